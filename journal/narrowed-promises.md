@@ -19,11 +19,8 @@ Worst first. None has a row in the README or a test that shows it, and none was 
 
 | | What | Harm | What a fix would take |
 | --- | --- | --- | --- |
-| N1 | History knows only the newest 1,024 blocks whose parent is over 32 slots back (`FarLink::MOST`). If nobody holds the parent of an older one, and the child is past the range, that parent passes as skipped. A lying leader can make such blocks. | Wrong answer | Keep the links in each segment's index, or give a gap where links were let go. |
 | N2 | Near the least `memory-limit`, several liars can force out an honest set that is 100 ms late. The fix of bug 86 ended the one case that a script showed, but a full pool still drops the oldest set at any age. | A lone node loses the block, with a `drop`. A member repairs it. | Search at the least memory for a case. Then put the liars' packets aside there, or raise the least limit. |
 | N3 | With 64 late blocks waiting for slow fetches (`MOST_FETCHES`), a fill passes a further `late` on, and never gives that block's ranges. | A consumer that leaves `late` to its fill lacks the block. It was told, and a fetch works. | Add the slot to the runs that the fill asks History for. |
-| N4 | A node offers peers only the last 4,096 conflicts that showed after their slots had closed (`MOST_CONFLICTS`). | A peer that was away can miss a proof. | An index of such proofs in each segment. |
-| N5 | After 32,768 openings in a slot, a set that repair or the host opens can be dropped with no event (`MOST_OPENINGS`). | A report is missing. The drop is counted. | One event for many drops. An event for each would let a lying peer grow the log without bound. |
 | N6 | Liars' sets of 1:1 to 5:1 gave honest blocks a p99 of 59 to 120 ms on four busy cores. | Time | Measure it again, since bug 86 changed the order of work. The rest is probably the owner's one lock, as in bug 244. |
 | N7 | A hostile relay that sends only to the leader or the substitutes hides a lost set, which then spreads by repair. | Seconds | Acknowledgements from other members (bug 92). |
 | N8 | Catching up can fill a slow link, and so delay live blocks. | Time | Pace transfers by the growth of their round trips. |
@@ -46,11 +43,11 @@ Worst first. None has a row in the README or a test that shows it, and none was 
 | | Short of rows, slots expire | Allowed. §4: "unless memory or the log forces that". The window's own expire only if over a third of its leaders lie. |
 | | Socket buffers are outside the limit | Allowed. §9: "Memory is its peak resident size". |
 | B8 | A crash gives `restart` in place of drops | Allowed. §4: "incomplete sets were lost unlisted". |
-| | Past 32,768 openings, drops give no event | Restored for sets that the network opens, bug 23. **Still narrowed** for the others, N5. |
+| | Past 32,768 openings, drops give no event | Restored for sets that the network opens, bug 23. For the others, each set's first drop is restored, bug 262. No design gives an event for each of its later ones. |
 | B8, C1, C3, C4, C7 | Fragments are not compared after the window | Restored, bug 141 †, up to 2% of a core for each worker. Beyond that it is allowed: §3 reports "as soon as the node holds the evidence", and §5's window refuses those packets. |
 | | 256 closed blocks with a child | Restored, in bug 68 |
-| | 1,024 waiting first sets; a flood of sets loses conflicts | Known issue 68 |
-| | 4,096 late conflicts | **Still narrowed**, N4 |
+| | 1,024 waiting first sets; a flood of sets loses conflicts | Restored, bug 68 |
+| | 4,096 late conflicts | Restored, bug 261 |
 | | A start compares only 16,384 slots | Restored, bug 60 |
 | C8 | A node that saw fewer sets says `expired` | Known issue 97 |
 | B9, E5, E8 | After a change of log, old conflicts repeat, and a `gap` names slots already had | They now have `maybe_had` (bugs 28 and 37), which is allowed. §4: "any other event that may be a repeat says so too". Bug 28 shows that no bounded cursor can be exact. |
@@ -68,7 +65,7 @@ Worst first. None has a row in the README or a test that shows it, and none was 
 | | A fill gives only a slot's first version | Allowed. §4's ranges give a slot once, and §7 leaves "another version" to fetch by id. |
 | | A fill leaves a `late` when 64 wait | **Still narrowed**, N3 |
 | H1, H2, H3 | History asks eight peers | Restored, bug 48. A second version among over 33 members is known issue 210. |
-| | Far parents are kept for 1,024 blocks | **Still narrowed**, N1 |
+| | Far parents are kept for 1,024 blocks | Restored, bug 260 |
 | | The 5 s grow by 1 s for each 4 kB | No design (bug 55): a liar who trickles sends the same bytes at the same times as an honest holder at 64 kbit/s, whose block must come. |
 | | A spare gets only what its primary holds | Allowed. §7: a spare "gets fragments and repair from there", and "only listed peers are served". |
 | H4 | A node that has reached no peer since its start refuses History and fetch | Allowed. §7: it gives "only the answer 'catching up'", and one "that reaches no peer at all stays unready". |

@@ -274,9 +274,17 @@ impl Ledger {
         self.sequencer.log_rival(proof, now, &mut self.journal);
     }
 
-    /// See [`Sequencer::take_unlinked`].
-    pub fn take_unlinked(&mut self) -> Vec<Vec<u8>> {
-        self.sequencer.take_unlinked().iter().map(|it| it.view().bytes().to_vec()).collect()
+    /// See [`Sequencer::hold_against_slot`].
+    pub fn hold_against_slot(&mut self, authentic: keelway_fragment::FragmentBuf, now: Now) {
+        self.sequencer.hold_against_slot(authentic, now, &mut self.journal);
+    }
+
+    /// See [`Sequencer::take_unlinked`]. The checks must wait until the log is durable past the position.
+    pub fn take_unlinked(&mut self) -> (keelway_reassembly::Unlinked, Position) {
+        let unlinked = self.sequencer.take_unlinked();
+        let shelves = unlinked.shelves.iter().map(|shelf| Position::start_of(shelf.segment));
+        let needed = shelves.chain(self.journal.appended.last().map(|last| last.position)).max();
+        (unlinked, needed.unwrap_or_default())
     }
 
     /// Logs an `overload` event. The caller keeps them to one a second.
@@ -342,7 +350,8 @@ impl Ledger {
             self.note_oldest();
             let checkpoint = Checkpoint::new(&mut self.marks, self.sequencer.snapshot());
             let stored = borsh::to_vec(&checkpoint).expect("writing to memory");
-            self.journal.log.start_segment(stored.into());
+            let segment = self.journal.log.start_segment(stored.into());
+            self.sequencer.shelve(segment);
         }
     }
 }

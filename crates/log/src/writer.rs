@@ -501,16 +501,18 @@ impl Log {
     }
 
     /// Starts a segment with the next commit. Until that is durable, it is as if this was never called.
+    /// Returns its number.
     ///
     /// # Panics
     /// If anything is pending.
-    pub fn start_segment(&mut self, checkpoint: Bytes) {
+    pub fn start_segment(&mut self, checkpoint: Bytes) -> u64 {
         assert_eq!(self.pending.bytes, 0, "a segment starts between commits");
         let segment = self.newest.as_ref().map_or(0, |newest| newest.base.file.segment + 1);
         self.checkpoint_bytes = checkpoint.len() as u64;
         self.pending = Records::starting_at(Position::start_of(segment));
         self.pending
             .push(if self.in_flight.is_empty() { &[] } else { FOLLOWS_UNSYNCED }, checkpoint);
+        segment
     }
 
     /// The bytes in the log's files, counting the newest segment and a spare file as full.

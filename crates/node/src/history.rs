@@ -155,7 +155,11 @@ impl Sources for LogAndPeers {
                 .far_links(peer, first_slot, patience)
                 .await
                 .map_err(fetch::cannot_ask),
-            None => Ok(Ok(self.node.core.archive.far_links(first_slot))),
+            None => {
+                let archive = self.node.core.archive.clone();
+                let links = keelway_pool::run(Queue::Host, move || archive.far_links(first_slot));
+                links.await.map(Ok).map_err(fetch::unreadable)
+            }
         }
     }
 

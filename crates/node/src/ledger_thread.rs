@@ -15,7 +15,7 @@ use keelway_stream::archive::SummaryWriter;
 
 use crate::core::Core;
 use crate::footprint;
-use crate::old_packets::{OldPackets, parent_block};
+use crate::unlinked::LinkChecks;
 
 const FULL_DISK_RETRY: Duration = Duration::from_millis(200);
 /// A job waits for the reports that came before it, but no longer than this for one slot's backlog.
@@ -35,7 +35,7 @@ pub struct LedgerThread {
     summaries: SummaryWriter,
     /// A small node has none, and takes its pages as it needs them.
     page_supply: Option<Task<()>>,
-    unlinked: OldPackets,
+    unlinked: LinkChecks,
     /// Each waits until the log is durable up to its position.
     answers: VecDeque<(Position, Answer)>,
     oldest_segment: u64,
@@ -53,7 +53,7 @@ impl LedgerThread {
             None
         };
         let page_supply = (!footprint::is_small(&core.settings)).then(|| Task::new((), supply));
-        let unlinked = OldPackets::new(core.clone(), parent_block);
+        let unlinked = LinkChecks::new(core.clone());
         let (answers, oldest_segment) = (VecDeque::new(), core.reader.segments().start);
         let mut this =
             Self { core, ledger, summaries, page_supply, unlinked, answers, oldest_segment };
@@ -157,7 +157,7 @@ impl LedgerThread {
         }
         core.room.note_cache_loan(self.ledger.cache_loan_bytes());
         if let Some(window) = ticked {
-            self.unlinked.offer(&mut self.ledger.take_unlinked());
+            self.unlinked.offer(self.ledger.take_unlinked());
             core.room.note_rows(self.ledger.sequencer().rows_in_use());
             self.ledger.offer_cache_loan(core.room.can_lend_to_cache());
             let feed = core.feed.clone();

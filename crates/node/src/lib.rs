@@ -75,6 +75,7 @@ pub mod settings;
 mod submit;
 mod tip_and_root;
 mod udp;
+mod unlinked;
 mod wake;
 mod worker_thread;
 

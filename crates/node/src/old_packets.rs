@@ -10,35 +10,16 @@ use std::time::{Duration, Instant};
 use keelway_fragment::{Authentic, Fragment, PublicKey, Root};
 use keelway_pool::Task;
 use keelway_reassembly::{CheckedProof, Claim, ConflictKind};
-use keelway_stream::archive::{Archive, ArchivedSet, Ending};
+use keelway_stream::archive::ArchivedSet;
 use parking_lot::Mutex;
 
 use crate::core::Core;
 
 const MOST_WAITING: usize = 64;
 /// After a check, the next waits this many times as long.
-const REST_PER_WORK: u32 = 50;
+pub const REST_PER_WORK: u32 = 50;
 
 type Waiting = Arc<Mutex<VecDeque<Vec<u8>>>>;
-
-/// Finds the logged set that a fragment must agree with.
-type Question = fn(&Archive, Fragment<'_>) -> Option<ArchivedSet>;
-
-/// For a packet from behind the window. A block's sets tile its slot, so any other set breaks a rule with the
-/// last one that starts no later.
-pub fn own_block(archive: &Archive, fragment: Fragment<'_>) -> Option<ArchivedSet> {
-    let (key, sets) = (fragment.key(), archive.sets(fragment.slot()).ok()?);
-    sets.iter().rfind(|set| set.start() <= key.index).or(sets.first()).copied()
-}
-
-/// For a data fragment of a first set. Only a parent that is complete and has no conflict counts.
-pub fn parent_block(archive: &Archive, fragment: Fragment<'_>) -> Option<ArchivedSet> {
-    let parent = Claim::of_fragment(fragment, fragment.root()).parent_slot()?;
-    let held = archive.held_in(parent..parent + 1).ok()?.slots.remove(&parent)?;
-    let is_complete = matches!(held.ending, Some(Ending::Complete { .. }));
-    (is_complete && held.proof_kinds.is_empty()).then_some(())?;
-    archive.sets(parent).ok()?.pop()
-}
 
 /// One thread's checks.
 pub struct OldPackets {
@@ -49,21 +30,29 @@ pub struct OldPackets {
 struct Checker {
     core: Arc<Core>,
     waiting: Waiting,
-    question: Question,
     /// The sets of the last authentic ones that showed nothing new.
     recent: VecDeque<Root>,
     /// Each leader's newest slot that was heard from behind the window.
     newest_old: HashMap<PublicKey, u64>,
+    /// Each packet that waits for the ledger holds a clone, so that a stalled log keeps few.
+    with_ledger: Arc<()>,
     /// A wake-up during a check is not paced by the task.
     rests_until: Instant,
 }
 
 impl OldPackets {
-    pub fn new(core: Arc<Core>, question: Question) -> Self {
+    pub fn new(core: Arc<Core>) -> Self {
         let waiting = Waiting::default();
         let (recent, newest_old, rests_until) = (VecDeque::new(), HashMap::new(), Instant::now());
-        let checker =
-            Checker { core, waiting: waiting.clone(), question, recent, newest_old, rests_until };
+        let with_ledger = Arc::default();
+        let checker = Checker {
+            core,
+            waiting: waiting.clone(),
+            recent,
+            newest_old,
+            with_ledger,
+            rests_until,
+        };
         Self { waiting, task: Task::new(checker, Checker::step) }
     }
 
@@ -106,26 +95,36 @@ impl Checker {
             self.core.tip.lock().note_old_fragment(self.core.now());
         }
         (!self.recent.contains(&root)).then_some(())?;
-        let proof = self.new_proof(fragment, root);
-        // The ledger may not take a proof yet, so a repeat of its packet is looked at again.
-        if proof.is_none() {
+        if Arc::strong_count(&self.with_ledger) <= MOST_WAITING {
+            let (copy, place) = (fragment.to_buf(), self.with_ledger.clone());
+            self.core.on_ledger(move |core, ledger| {
+                ledger.hold_against_slot(copy, core.now());
+                drop(place);
+            });
+        }
+        // A block's sets tile its slot, so any other set breaks a rule with the last one that starts no later.
+        let sets = self.core.archive.sets(slot).ok()?;
+        let other = sets.iter().rfind(|set| set.start() <= fragment.key().index).or(sets.first());
+        let proof = other.and_then(|&other| new_proof(&self.core, fragment, other));
+        // A repeat is looked at again while a set or a proof may still be on its way to the log.
+        if other.is_some() && proof.is_none() {
             self.recent.push_front(root);
             self.recent.truncate(MOST_WAITING);
         }
         proof
     }
+}
 
-    fn new_proof(&self, fragment: Fragment<'_>, root: Root) -> Option<CheckedProof> {
-        let (archive, schedule) = (&self.core.archive, self.core.schedule());
-        let (key, chain_version) = (fragment.key(), self.core.settings.chain_version);
-        let other = (self.question)(archive, fragment)?;
-        let logged = archive.read_sets(vec![other]).next()?.ok()?;
-        (*logged.root() != root).then_some(())?;
-        let fragments = [Claim::witnesses_of(&logged), vec![fragment.to_buf()]].concat();
-        let shown =
-            |&kind| CheckedProof::check(kind, key.slot, &fragments, &schedule, chain_version).ok();
-        let proof = ConflictKind::ALL.iter().find_map(shown)?;
-        let known = archive.proofs(key.slot).ok()?;
-        known.iter().all(|it| it.kind.abandons() != proof.kind().abandons()).then_some(proof)
-    }
+/// The proof that a fragment makes with a logged set, unless the log has its like already.
+pub fn new_proof(core: &Core, fragment: Fragment<'_>, other: ArchivedSet) -> Option<CheckedProof> {
+    let (archive, schedule) = (&core.archive, core.schedule());
+    let (key, chain_version) = (fragment.key(), core.settings.chain_version);
+    let logged = archive.read_sets(vec![other]).next()?.ok()?;
+    (*logged.root() != fragment.root()).then_some(())?;
+    let fragments = [Claim::witnesses_of(&logged), vec![fragment.to_buf()]].concat();
+    let shown =
+        |&kind| CheckedProof::check(kind, key.slot, &fragments, &schedule, chain_version).ok();
+    let proof = ConflictKind::ALL.iter().find_map(shown)?;
+    let known = archive.proofs(key.slot).ok()?;
+    known.iter().all(|it| it.kind.abandons() != proof.kind().abandons()).then_some(proof)
 }

@@ -18,7 +18,7 @@ use tokio::sync::mpsc;
 
 use crate::core::Core;
 use crate::crew::CHECKS_PER_VECTOR;
-use crate::old_packets::{OldPackets, own_block};
+use crate::old_packets::OldPackets;
 use crate::udp::Batch;
 
 /// Packets that come closer together than this are dense, and no nap is longer.
@@ -86,7 +86,7 @@ impl WorkerThread {
     pub fn new(core: Arc<Core>, index: usize, worker: Worker, relay: Relay) -> Self {
         Self {
             batch: Batch::new(core.crew.has_helpers()),
-            old_packets: OldPackets::new(core.clone(), own_block),
+            old_packets: OldPackets::new(core.clone()),
             core,
             index,
             worker,

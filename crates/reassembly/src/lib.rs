@@ -40,8 +40,9 @@ pub use proof::{
 };
 pub use record::{AbandonReason, DropReason, Event, LoggedSet, Record};
 pub use sequencer::{
-    FarLink, IncompleteSet, Lacking, LateBlocks, LatePart, MOST_ROWS_PER_SLOT, Missed, ROW_BYTES,
-    Sequencer, SequencerCounters, SequencerSnapshot, SlotNeeds, SlotStatus, Store,
+    FarLink, IncompleteSet, Lacking, LateBlocks, LatePart, Link, List, MOST_ROWS_PER_SLOT, Missed,
+    ROW_BYTES, Sequencer, SequencerCounters, SequencerSnapshot, Shelf, SlotNeeds, SlotStatus,
+    Store, Unlinked,
 };
 pub use set_table::SetTable;
 pub use strum::VariantArray;

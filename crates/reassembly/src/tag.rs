@@ -18,4 +18,9 @@ impl Tag {
         let hash = hasher.finish().to_le_bytes();
         Self(std::array::from_fn(|byte| hash[byte]))
     }
+
+    /// An evenly spread number below `end`, for a filter.
+    pub(crate) fn below(self, end: usize) -> usize {
+        u32::from_le_bytes(std::array::from_fn(|byte| self.0[byte])) as usize % end
+    }
 }

@@ -8,7 +8,7 @@ use keelway_fragment::{Authentic, Fragment, Root, Schedule, SignedSet, WholeSet}
 use keelway_ledger::LedgerError;
 use keelway_log::LogError;
 use keelway_reassembly::{
-    CheckedProof, ConflictKind, FarLink, Lacking, Sequencer, SlotStatus, Window,
+    CheckedProof, ConflictKind, Lacking, Sequencer, Shelf, SlotStatus, Window,
 };
 use keelway_signature::PublicKey;
 use keelway_stream::archive::{Archive, Ending, Holdings, MOST_SLOTS_PER_LOOK_UP};
@@ -18,6 +18,9 @@ use rangemap::RangeSet;
 use crate::serve::Store;
 use crate::{Leaders, SlotView, View};
 use keelway_peers::{Answer, Holding, MAX_POLL_SLOTS, Proof};
+
+/// A shelf is read from the disk once for so many answers to polls.
+const DRAWS_PER_SHELF: usize = 256;
 
 /// A node's log as a [`Store`].
 pub struct LocalLog {
@@ -29,6 +32,16 @@ pub struct LocalLog {
     /// As of the last view.
     lacking: Mutex<Lacking>,
     late_proofs: Mutex<Vec<(u64, ConflictKind)>>,
+    shelved_proofs: Mutex<ShelvedProofs>,
+}
+
+/// Older proofs than a view lists. They are offered too, one shelf at a time.
+#[derive(Default)]
+struct ShelvedProofs {
+    proofs: Vec<(u64, ConflictKind)>,
+    /// The segment of their shelf.
+    segment: u64,
+    draws_left: usize,
 }
 
 impl LocalLog {
@@ -40,17 +53,31 @@ impl LocalLog {
             newest: Mutex::default(),
             lacking: Mutex::default(),
             late_proofs: Mutex::default(),
+            shelved_proofs: Mutex::default(),
         }
     }
 
     /// Takes in what has become durable. It may wait for the disk.
     pub fn refresh(&self) {
         self.read(self.archive.refresh());
+        if let Some(shelf) = self.next_shelf() {
+            let mut proofs = self.read(self.archive.shelved_conflicts(shelf)).unwrap_or_default();
+            proofs.retain(|(_, kind)| kind.abandons());
+            let (segment, draws_left) = (shelf.segment, DRAWS_PER_SHELF);
+            *self.shelved_proofs.lock() = ShelvedProofs { proofs, segment, draws_left };
+        }
+    }
+
+    /// The shelf whose proofs are to be offered next, once the last has had its turn.
+    fn next_shelf(&self) -> Option<Shelf> {
+        let last = self.shelved_proofs.lock();
+        let shelves = (last.draws_left == 0).then(|| self.archive.conflict_shelves())?;
+        shelves.iter().find(|shelf| shelf.segment > last.segment).or(shelves.first()).copied()
     }
 
     /// Does the same if memory suffices, and returns whether it did.
     pub fn refresh_from_memory(&self) -> bool {
-        self.archive.refresh_from_memory()
+        self.archive.refresh_from_memory() && self.next_shelf().is_none()
     }
 
     /// Adds what the log held at the last refresh to a view from [`View::of`].
@@ -127,9 +154,11 @@ impl Store for LocalLog {
 
     fn late_proof(&self, draw: u64) -> Option<(u64, ConflictKind)> {
         // Half of the draws give the newest, which the fewest peers have.
-        let proofs = self.late_proofs.lock();
-        let age = (draw % 2 * (draw / 2)).checked_rem(proofs.len() as u64)?;
-        proofs.iter().nth_back(age as usize).copied()
+        let (proofs, mut shelved) = (self.late_proofs.lock(), self.shelved_proofs.lock());
+        shelved.draws_left = shelved.draws_left.saturating_sub(1);
+        let count = proofs.len() + shelved.proofs.len();
+        let age = (draw % 2 * (draw / 2)).checked_rem(count as u64)?;
+        shelved.proofs.iter().chain(proofs.iter()).nth_back(age as usize).copied()
     }
 
     fn blocks(&self, slots: &[Range<u64>]) -> Answer {
@@ -177,8 +206,8 @@ impl Store for LocalLog {
         sets.map_while(|set| self.read(set)).collect()
     }
 
-    fn far_links(&self, first_slot: u64) -> Vec<FarLink> {
-        self.archive.far_links(first_slot)
+    fn far_links(&self, first_slot: u64) -> Answer {
+        self.read(self.archive.far_links(first_slot)).map_or(Answer::CatchingUp, Answer::FarLinks)
     }
 
     fn proofs(&self, slot: u64) -> Vec<Proof> {

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use keelway_fragment::{Positions, Root, WholeSet};
-use keelway_reassembly::{ConflictKind, FarLink, LeakyBucket};
+use keelway_reassembly::{ConflictKind, LeakyBucket};
 
 use keelway_peers::{
     Answer, Holding, MAX_ANSWER_RANGES, MAX_POLL_SLOTS, MAX_REPLY_FRAGMENTS, Proof, Request, Upload,
@@ -32,9 +32,9 @@ pub trait Store {
     fn chain(&self, slot: u64, root: &Root, indices: u32) -> Vec<WholeSet>;
     /// The slot's proofs, one of each kind.
     fn proofs(&self, slot: u64) -> Vec<Proof>;
-    /// The far links to parents from this slot on, lowest first.
-    fn far_links(&self, _first_slot: u64) -> Vec<FarLink> {
-        Vec::new()
+    /// The [`Answer::FarLinks`] for parents from this slot on.
+    fn far_links(&self, _first_slot: u64) -> Answer {
+        Answer::FarLinks(Vec::new())
     }
 }
 
@@ -67,7 +67,7 @@ pub fn answer(request: &Request, store: &(impl Store + ?Sized)) -> Answer {
         Request::Images { slot, indices } => {
             Answer::Chain(store.sets(*slot, indices.clone()).iter().map(WholeSet::image).collect())
         }
-        Request::FarLinks { first_slot } => Answer::FarLinks(store.far_links(*first_slot)),
+        Request::FarLinks { first_slot } => store.far_links(*first_slot),
         Request::Proofs { slot, kinds } => {
             let mut proofs = store.proofs(*slot);
             proofs.retain(|proof| kinds >> proof.kind & 1 == 1);

@@ -10,6 +10,7 @@
 mod audit;
 mod late;
 mod search;
+mod shelves;
 mod slot_index;
 mod slots;
 mod summary;
@@ -95,6 +96,7 @@ impl Archive {
     pub fn refresh(&self) -> Result<(), LedgerError> {
         unless_overtaken(|| {
             self.read_on(&self.reader)?;
+            self.follow_shelves()?;
             let oldest = self.reader.segments().start;
             if self.with_slots(|slots| slots.oldest < oldest) == Some(true) {
                 let trimmed = Checkpoint::read_or_blank(&self.reader, oldest)?.sequencer.closed;
@@ -108,6 +110,7 @@ impl Archive {
     /// If it returns false, [`Self::refresh`] must do the rest.
     pub fn refresh_from_memory(&self) -> bool {
         self.read_on(&self.reader.memory_only()).is_ok()
+            && self.with_slots(|slots| slots.segment_with_shelves()).flatten().is_none()
     }
 
     /// Several threads may read the same page. Only the first to come back with it takes it in.
@@ -243,9 +246,9 @@ impl Archive {
             let index = late.following(indexes.remove(&slot));
             indexes.insert(slot, index);
         })?;
-        self.with_slots(|slots| {
-            indexes.iter_mut().for_each(|(&slot, it)| it.add_proofs(slots.late.conflicts_of(slot)));
-        });
+        for ((slot, kind), at) in self.late_conflicts(&indexes.keys().copied().collect())? {
+            indexes.entry(slot).and_modify(|index| index.add_proofs([(kind, at)]));
+        }
         Ok(indexes)
     }
 

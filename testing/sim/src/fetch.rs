@@ -154,7 +154,10 @@ impl Sources for Fetcher {
         first_slot: u64,
         patience: Duration,
     ) -> Result<Result<Vec<FarLink>, Miss>, Refusal> {
-        let Some(peer) = peer else { return Ok(Ok(self.archive.far_links(first_slot))) };
+        let Some(peer) = peer else {
+            let links = self.archive.far_links(first_slot);
+            return links.map(Ok).map_err(|error| Refusal::DamagedLog(error.to_string()));
+        };
         match self.caller.call_patiently(peer, Request::FarLinks { first_slot }, patience).await {
             Ok(Answer::FarLinks(links)) => Ok(Ok(links)),
             other => Ok(Err(other.err().map_or(Miss::Refused, miss_of))),

@@ -94,6 +94,28 @@ fn a_wrong_parent_root_is_reported_in_either_order_and_abandons_nothing() {
 }
 
 #[test]
+fn one_root_under_two_names_is_reported_however_many_sets_were_dropped_before() {
+    for (other_slot, conflicts) in [(9u64, 1), (12, 2)] {
+        let mut rig = Rig::new();
+        let sets = block(9, &[SMALL; 400]);
+        let rename = |stage, position, bytes: &mut [u8]| {
+            if (stage, position) == (Stage::BeforeHashing, 1) {
+                bytes[offset::SLOT..][..8].copy_from_slice(&other_slot.to_le_bytes());
+                bytes[offset::INDEX..][..4].copy_from_slice(&5_001u32.to_le_bytes());
+                bytes[offset::SET_INDEX..][..4].copy_from_slice(&5_000u32.to_le_bytes());
+            }
+        };
+        let twins = encode_set_with(&leader(), &sets[398].plan, &[], rename).fragments;
+        let flood = sets[..398].iter().map(|set| &set.data()[0]);
+        rig.send(&Vec::from_iter(flood.chain(&twins[..1]).cloned()));
+        rig.stop_and_start();
+        rig.send(&twins[1..2]);
+        rig.move_window(rig.setup.window);
+        assert_eq!(rig.proven_conflicts(), vec![ConflictKind::BadSet; conflicts]);
+    }
+}
+
+#[test]
 fn a_disputed_parent_is_no_evidence_against_its_child() {
     let (parent, rival) = (block(8, &[SMALL]), block_on(8, &[SMALL], [0; 32], 1));
     let mut rig = Rig::new();

@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use keelway_fragment::{Fragment, Shape};
 use keelway_reassembly::{
-    DropReason, Event, Load, MAX_SETS_PER_SLOT, MemoryLimits, Outcome, RelaySource, Report,
+    DropReason, Event, Load, MAX_SETS_PER_SLOT, MemoryLimits, Origin, Outcome, Packet, RelaySource,
+    Report,
 };
 
 use crate::rig::*;
@@ -61,6 +62,26 @@ fn sets_that_are_dropped_and_sent_again_are_logged_a_bounded_number_of_times() {
     }
     let drops = rig.drops(DropReason::Pressure).len();
     assert!((MAX_SETS_PER_SLOT..=2 * MAX_SETS_PER_SLOT).contains(&drops), "{drops} drops");
+}
+
+#[test]
+fn the_first_drop_of_a_set_is_reported_however_many_its_slot_has_had() {
+    let mut rig = rig_with(|limits| limits.set_bytes = 2 << 20);
+    let flood = first_parity(&block(20, &[SMALL; 2_000]));
+    let (worn, fresh) = flood.split_at(1_000);
+    for part in worn.chunks(250).cycle().take(200).chain(fresh.chunks(250)) {
+        for batch in part.chunks(64) {
+            let repaired = |bytes| Packet { origin: Origin::Repair, ..from_network(bytes) };
+            let batch = Vec::from_iter(batch.iter().map(Vec::as_slice).map(repaired));
+            rig.pipeline.ingest(&batch, rig.now, Load::Normal);
+            rig.commit();
+        }
+        rig.pass(Duration::from_millis(200));
+    }
+    rig.stop_and_start();
+    let drops = [DropReason::Pressure, DropReason::Shutdown].map(|it| rig.drops(it)).concat();
+    assert!((2 * MAX_SETS_PER_SLOT..2 * MAX_SETS_PER_SLOT + 2_000).contains(&drops.len()));
+    assert_eq!(HashSet::<_>::from_iter(drops).len(), 2_000);
 }
 
 #[test]

@@ -6,6 +6,7 @@ use bytes::Bytes;
 use keelway_fragment::{BlockEncoder, BlockPlan, EncodedSet, Shape};
 use keelway_log::{Log, LogReader, Options, RealDisk, SimDisk};
 use keelway_node::proto::{Kind, SubscribeRequest};
+use keelway_node::settings::Size;
 use keelway_node::{Keypair, Node, Schedule, Start};
 use keelway_reassembly::{Event, Record};
 
@@ -290,6 +291,30 @@ async fn a_second_version_that_first_comes_before_its_old_slot_has_closed_is_rep
 }
 
 #[tokio::test]
+async fn a_second_version_that_comes_once_after_the_window_is_held_against_an_unfinished_slot() {
+    for fragments in [1, 64] {
+        let mut rig = Rig::new(1);
+        write_schedule(&rig, 0, None);
+        // A slot stays open for a window's length of time.
+        rig.settings.window_behind = 400;
+        let (node, block) = (start(&rig), rig.block(TIP, 2));
+        rig.send(&node, &block.sets[0].fragments[..fragments]);
+        node.submit_fragments(rig.block(TIP + 1, 1).fragments()).await.unwrap();
+        events_until(&node, is_block(TIP + 1)).await;
+        node.set_tip(Some(TIP + 500));
+        let rival = Block::signed_by(&rig.leader, TIP, 2, 5);
+        rig.send(&node, &rival.sets[0].fragments[..1]);
+        let events = events_until(&node, |it| matches!(it, Kind::Abandoned(_))).await;
+        assert_eq!(wait_for(&node, |_| true).outcomes["too_old"], 1);
+        let conflict = events.iter().find_map(|it| match it {
+            Kind::Conflict(it) => Some((it.slot, &it.kind[..], it.proof.len())),
+            _ => None,
+        });
+        assert_eq!(conflict, Some((TIP, "equivocation", 2)));
+    }
+}
+
+#[tokio::test]
 async fn a_child_is_held_against_a_parent_that_only_the_log_still_knows() {
     let mut rig = Rig::new(1);
     (rig.settings.window_behind, rig.settings.window_ahead) = (2, 400);
@@ -317,6 +342,63 @@ async fn a_child_is_held_against_a_parent_that_only_the_log_still_knows() {
         _ => None,
     });
     assert_eq!(Vec::from_iter(conflicts), [(TIP + 501, "parent_root")]);
+}
+
+#[tokio::test]
+async fn a_parent_is_held_against_children_that_have_long_waited_for_it() {
+    let mut rig = Rig::new(1);
+    (rig.settings.window_behind, rig.settings.window_ahead) = (2, 2_000);
+    (rig.settings.log_limit, rig.settings.memory_limit) = (Size::mib(64), Size::mib(2_048));
+    let leaders = (0..TIP + 5_000).map(|slot| (slot, rig.leader.public()));
+    Schedule::from_leaders(leaders).write_file(rig.settings.schedule[0].join("0.json")).unwrap();
+    let node = start(&rig);
+    let block = |slot, parent: u64, parent_id| {
+        let parent_offset = (slot - parent) as u16;
+        let plan = BlockPlan { chain_version: CHAIN, slot, parent_offset, parent_id };
+        BlockEncoder::new(plan).finish(&rig.leader, Shape { k: 1, m: 1 }, &[1]).next().unwrap()
+    };
+    let submit = async |sets: &[EncodedSet]| {
+        for sets in sets.chunks(50) {
+            let fragments = sets.iter().flat_map(|set| set.fragments.clone()).map(Into::into);
+            node.submit_fragments(fragments.collect()).await.unwrap();
+        }
+    };
+    let checkpoint = || {
+        let disk = RealDisk::open_read_only(rig.settings.data_dir.join("log")).unwrap();
+        let reader = LogReader::open(Arc::new(disk)).ok()?;
+        keelway_ledger::Checkpoint::read(&reader, reader.segments().next_back()?).ok()
+    };
+    // Only the first two name the parent, and the second names it rightly.
+    let parent = block(TIP, TIP - 1, [0; 32]);
+    let mut children = vec![block(TIP + 1, TIP, [7; 32]), block(TIP + 2, TIP, parent.root)];
+    children.extend((3..1_100).map(|n| block(TIP + n, TIP - 1, [7; 32])));
+    submit(&children).await;
+    events_until(&node, is_block(TIP + 1_099)).await;
+    node.set_tip(Some(TIP + 1_200));
+    // Large blocks begin new segments, until one begins without the first children.
+    for slot in TIP + 1_200.. {
+        let is_cut = |it: keelway_ledger::Checkpoint| {
+            it.sequencer.closed.contains(TIP + 1_099)
+                && it.sequencer.late.is_some_and(|late| late.waiting_firsts().count() <= 1_024)
+        };
+        if checkpoint().is_some_and(is_cut) {
+            break;
+        }
+        let parent_offset = (slot - (TIP - 1)) as u16;
+        let plan = BlockPlan { chain_version: CHAIN, slot, parent_offset, parent_id: [7; 32] };
+        let (shape, bytes) = (Shape { k: 32, m: 32 }, vec![0; 600_000]);
+        submit(&Vec::from_iter(BlockEncoder::new(plan).finish(&rig.leader, shape, &bytes))).await;
+        events_until(&node, is_block(slot)).await;
+    }
+
+    node.set_root(Some(TIP - 1)).unwrap();
+    submit(&[parent]).await;
+    let events = events_until(&node, |it| matches!(it, Kind::Conflict(_))).await;
+    let conflicts = events.iter().filter_map(|event| match event {
+        Kind::Conflict(it) => Some((it.slot, &it.kind[..])),
+        _ => None,
+    });
+    assert_eq!(Vec::from_iter(conflicts), [(TIP + 1, "parent_root")]);
 }
 
 #[tokio::test]

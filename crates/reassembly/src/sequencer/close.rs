@@ -19,6 +19,7 @@ pub(super) type Drops = VecDeque<(u32, u8)>;
 impl Sequencer {
     /// Logs all the drops that wait in the backlog, for a clean stop.
     pub fn finish_closing(&mut self, now: Now, store: &mut dyn Store) {
+        self.sweep_roots(&mut Turn { now, store });
         while let Some((&slot, _)) = self.closing.first_key_value() {
             self.go_on_closing(slot, usize::MAX, &mut Turn { now, store });
         }
@@ -26,6 +27,7 @@ impl Sequencer {
 
     /// Ends a slot at once, and takes nothing more of it.
     pub(super) fn close(&mut self, slot: u64, if_open: AbandonReason, turn: &mut Turn<'_>) {
+        self.sweep_roots(turn);
         if !self.slots.contains_key(&slot) || self.closing.contains_key(&slot) {
             return;
         }

@@ -15,12 +15,6 @@ use crate::{
     encode_fragments,
 };
 
-/// Past this many dropped sets in a slot, a root under two names shows only when one is recovered.
-pub(super) const MOST_DROPPED_ROOTS_PER_SLOT: usize = 256;
-
-/// More than a default window's liars can sign between two ticks.
-const MOST_UNLINKED: usize = 64;
-
 impl Sequencer {
     /// Runs whenever more is known of some sets, and before anything of them is delivered.
     pub(super) fn check_against_others(&mut self, keys: &[SetKey], turn: &mut Turn<'_>) {
@@ -47,37 +41,10 @@ impl Sequencer {
         children.into_iter().for_each(|child| _ = self.check_parent_root(child, turn));
     }
 
-    /// One root under two names is a bad set that no owner sees whole.
-    pub(super) fn check_root_has_one_name(&mut self, claim: &Claim, turn: &mut Turn<'_>) {
-        let (key, other) =
-            (claim.key, *self.roots.entry(Tag::of(&claim.root)).or_insert(claim.key));
-        if other != key {
-            self.report_conflict(ConflictKind::BadSet, key, Some(other), Vec::new(), turn);
-            if other.slot != key.slot {
-                self.report_conflict(ConflictKind::BadSet, other, Some(key), Vec::new(), turn);
-            }
-        }
-    }
-
-    /// Runs when a set has been let go, and no longer pays for its entry.
-    pub(super) fn limit_roots(&mut self, claim: &Claim) {
-        let root = Tag::of(&claim.root);
-        let slot = self.slots.get(&claim.key.slot);
-        match slot.is_some_and(|slot| slot.remnants <= MOST_DROPPED_ROOTS_PER_SLOT) {
-            true => _ = self.roots.entry(root).or_insert(claim.key),
-            false => self.forget_root(root, claim.key),
-        }
-    }
-
-    pub(super) fn forget_root(&mut self, root: Tag, key: SetKey) {
-        if self.roots.get(&root) == Some(&key) {
-            self.roots.remove(&root);
-        }
-    }
-
     /// Runs when a block completes, for the children that came before it.
     pub(super) fn check_children(&mut self, parent: u64, turn: &mut Turn<'_>) {
-        let closed = self.late.links.firsts.iter().filter(|(_, first)| first.parent == parent);
+        let closed =
+            self.late.links.firsts.range(parent..).filter(|(_, first)| first.parent == parent);
         let children: Vec<u64> = (self.slots.range(parent..))
             .take_while(|(slot, _)| **slot - parent <= u16::MAX.into())
             .filter(|(_, state)| {
@@ -100,22 +67,20 @@ impl Sequencer {
             .or(closed_first.map(|it| (it.parent, Tag::of(&it.id))))?;
         let last = self.slots.get(&parent).and_then(Slot::undisputed_end);
         let closed_last = links.lasts.get(&parent);
-        let Some(id) = last.map(|it| it.root).or(closed_last.map(|it| Tag::of(&it.id))) else {
-            let is_forgotten = self.is_retired(parent) && !self.late.wanted.contains(parent);
-            if is_forgotten
-                && !links.reported.contains(child)
-                && self.unlinked.len() < MOST_UNLINKED
-            {
+        let id = last.map(|it| it.root).or(closed_last.map(|it| Tag::of(&it.id)));
+        let is_reported = links.is_reported(child);
+        (id != Some(named) && parent < child && is_reported != Some(true)).then_some(())?;
+        if id.is_none() || is_reported.is_none() {
+            if id.is_some() || (self.is_retired(parent) && !self.late.wanted.contains(parent)) {
                 let witnesses = match closed_first.filter(|_| first.is_none()) {
                     Some(it) => self.read_witnesses(it.position, it.is_whole, turn.store),
                     None => self.witnesses(SetKey { slot: child, index: 0 }, turn.store),
                 };
-                let data = witnesses.into_iter().find(|it| it.view().is_data());
-                self.unlinked.extend(data.map(|it| (child, it)));
+                self.unlinked
+                    .add_child(child, witnesses.into_iter().find(|it| it.view().is_data()));
             }
             return None;
-        };
-        (id != named && parent < child && !links.reported.contains(child)).then_some(())?;
+        }
 
         let tracked = last.iter().chain(&first).flat_map(|it| self.witnesses(it.key, turn.store));
         let closed = closed_last.into_iter().chain(closed_first);
@@ -126,12 +91,6 @@ impl Sequencer {
         self.counters.conflicts += 1;
         self.emit(Event::Conflict { slot: child, set: 0, kind }, encode_fragments(&proof), turn);
         Some(())
-    }
-
-    /// A fragment of each first set that has named a closed parent whose link is no longer kept. The caller
-    /// holds them against the log.
-    pub fn take_unlinked(&mut self) -> Vec<FragmentBuf> {
-        std::mem::take(&mut self.unlinked).into_values().collect()
     }
 
     /// Reports a conflict that set `key` has with set `other`, or that `fragments` show.
@@ -181,21 +140,33 @@ impl Sequencer {
         }
     }
 
+    /// Holds a fragment that came too late to be taken against the sets of its slot, if that is still
+    /// tracked. Those need not be complete.
+    pub fn hold_against_slot(&mut self, authentic: FragmentBuf, now: Now, store: &mut dyn Store) {
+        let claim = Claim::of_fragment(authentic.view(), authentic.view().root()).tagged();
+        let key = claim.key;
+        let slot = self.slots.get(&key.slot).filter(|slot| {
+            !self.closing.contains_key(&key.slot) && !slot.conflicts.iter().any(|it| it.abandons())
+        });
+        if let Some((kind, other)) = slot.and_then(|slot| slot.broken_rules(&claim).min()) {
+            self.report_conflict(kind, key, Some(other), vec![authentic], &mut Turn { now, store });
+        }
+    }
+
     /// Reports that a block in the log has another version, or a `parent_root`. The block stays as it is. For a closed
     /// slot, the caller has checked that the slot's own records hold no such report.
     pub fn log_rival(&mut self, proof: &CheckedProof, now: Now, store: &mut dyn Store) {
         let (SetKey { slot, index: set }, kind) = (proof.key(), proof.kind());
         let is_new = match self.slots.get(&slot) {
-            _ if !kind.abandons() => !self.late.links.reported.contains(slot),
+            _ if !kind.abandons() => self.late.links.is_reported(slot) != Some(true),
             Some(state) => {
                 state.block_id().is_some() && !state.conflicts.iter().any(|it| it.abandons())
             }
-            None => self.is_closed(slot) && !self.rivals_reported.contains(slot),
+            None => self.is_closed(slot),
         };
-        if is_new {
-            if kind.abandons() {
-                self.rivals_reported.insert(slot);
-            }
+        let reported = &mut self.rivals_reported[usize::from(kind.abandons())];
+        if is_new && !reported.contains(slot) {
+            reported.insert(slot);
             self.counters.conflicts += 1;
             let (conflict, blob) =
                 (Event::Conflict { slot, set, kind }, encode_fragments(proof.fragments()));

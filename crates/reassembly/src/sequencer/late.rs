@@ -15,10 +15,10 @@ use bytes::Bytes;
 use keelway_fragment::{FragmentBuf, Root, SetKey, SignedSet};
 use keelway_log::Position;
 
-use super::links::Links;
+use super::links::{Link, Links};
 use super::restore::read_unless_ended;
 use super::slot::Ending;
-use super::{SET_OVERHEAD_BYTES, Sequencer, SequencerSnapshot, Store, Turn};
+use super::{SET_OVERHEAD_BYTES, Sequencer, SequencerSnapshot, Shelf, Store, Turn};
 use crate::proof::pick_proof;
 use crate::{
     ANCHOR_SLOTS, AbandonReason, CheckedProof, Claim, Command, ConflictKind, Event, LoggedSet, Now,
@@ -29,8 +29,6 @@ use crate::{
 /// twice as many slots as a node keeps of past schedules.
 const MOST_HOLES: usize = 65_536;
 const MOST_FAR_PARENTS: usize = 4096;
-/// They add 17 bytes each to a checkpoint. The oldest in the log makes way.
-const MOST_CONFLICTS: usize = 4096;
 
 /// A block that names a parent over [`ANCHOR_SLOTS`] slots below it. Each is given by slot and id.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
@@ -42,14 +40,14 @@ pub struct FarLink {
 }
 
 impl FarLink {
-    /// How many a log remembers.
+    /// How many one answer lists.
     pub const MOST: usize = 1024;
 }
 
 /// The far links that a checkpoint lists. One of version 0.4.0 ends before them.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize)]
 pub struct FarLinks {
-    links: BTreeSet<FarLink>,
+    pub(super) links: BTreeSet<FarLink>,
     #[borsh(skip)]
     were_missing: bool,
 }
@@ -110,16 +108,19 @@ pub struct LateBlocks {
     pub unread_below: u64,
     /// Only the sequencer keeps these up.
     pub(super) links: Links,
-    /// The latest links behind `far_parents`.
+    /// The links to such parents, but for those on shelves.
     pub far_links: FarLinks,
     /// Each slot's first conflict of each kind that no `Closed` has followed. A search for a slot's
     /// records ends at its `Closed`, so later ones are found here. Empty if the checkpoint ends before
     /// this field.
     #[borsh(deserialize_with = "super::restore::read_if_present")]
-    conflicts: BTreeMap<(u64, ConflictKind), Position>,
+    pub(super) conflicts: BTreeMap<(u64, ConflictKind), Position>,
     /// Each slot's latest [`Record::NewLeader`]. Empty if the checkpoint ends before this field.
     #[borsh(deserialize_with = "super::restore::read_if_present")]
     new_leaders: BTreeMap<u64, Position>,
+    /// Oldest first. Empty if the checkpoint ends before this field.
+    #[borsh(deserialize_with = "super::restore::read_if_present")]
+    pub(super) shelves: Vec<Shelf>,
 }
 
 impl LateBlocks {
@@ -137,9 +138,6 @@ impl LateBlocks {
             self.far_links
                 .links
                 .insert(FarLink { parent: (parent_slot, parent_id), child: (slot, id) });
-            if self.far_links.len() > FarLink::MOST {
-                self.far_links.links.pop_first();
-            }
         }
         self.note_conflicts(record, position);
         if let Record::NewLeader { slot } = *record {
@@ -176,10 +174,6 @@ impl LateBlocks {
         match *record {
             Record::Event { event: Event::Conflict { slot, kind, .. }, .. } => {
                 conflicts.entry((slot, kind)).or_insert(position);
-                if conflicts.len() > MOST_CONFLICTS {
-                    let oldest = conflicts.values().min().copied();
-                    conflicts.retain(|_, at| Some(*at) != oldest);
-                }
             }
             Record::Closed { slot } => {
                 for &kind in ConflictKind::ALL {
@@ -190,6 +184,16 @@ impl LateBlocks {
             }
             _ => {}
         }
+    }
+
+    /// The slot and kind of each conflict that no `Closed` has followed, and where it is logged.
+    pub fn conflicts(&self) -> impl Iterator<Item = ((u64, ConflictKind), Position)> {
+        self.conflicts.iter().map(|(&conflict, &position)| (conflict, position))
+    }
+
+    /// The first sets of closed slots that have not met their parent.
+    pub fn waiting_firsts(&self) -> impl Iterator<Item = Link> {
+        self.links.firsts.values().copied()
     }
 
     /// The records of a slot's conflicts that were found after it had closed, or while it is not closed.
@@ -241,6 +245,7 @@ impl LateBlocks {
         self.unfinished.retain(|_, segments| segments.last() >= Some(&segment));
         self.conflicts.retain(|_, position| position.segment() >= segment);
         self.new_leaders.retain(|_, at| at.segment() >= segment);
+        self.shelves.retain(|shelf| shelf.segment > segment);
         self.links.forget_before(segment);
     }
 }
@@ -293,9 +298,9 @@ impl Sequencer {
         self.late.links.disputed_parents()
     }
 
-    /// The slot and kind of each conflict that no `Closed` has followed, and where it is logged.
+    /// See [`LateBlocks::conflicts`].
     pub fn late_conflicts(&self) -> impl Iterator<Item = ((u64, ConflictKind), Position)> {
-        self.late.conflicts.iter().map(|(&conflict, &position)| (conflict, position))
+        self.late.conflicts()
     }
 
     /// See [`LateBlocks::unread_below`].

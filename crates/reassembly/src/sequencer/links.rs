@@ -12,7 +12,7 @@ use super::row::Logged;
 use super::slot::Slot;
 use crate::{ConflictKind, Event, LoggedSet, Record, SlotSet};
 
-/// For first sets that wait for a parent, and for blocks that wait for a child.
+/// For blocks that wait for a child. The log is asked about those that have made way.
 const MOST_WAITING: usize = 1024;
 /// A block that has a child can get another only by a fork.
 const MOST_WITH_CHILD: usize = 256;
@@ -20,11 +20,14 @@ const MOST_REPORTED_RUNS: usize = 4096;
 
 /// One side of the link between two blocks: a child's first set, or a parent's last.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub(super) struct Link {
+pub struct Link {
+    /// The parent's slot.
     pub parent: u64,
     /// The parent's id, as this side has it.
     pub id: Root,
+    /// The set's record.
     pub position: Position,
+    /// Whether that holds the set, or else its remnant.
     pub is_whole: bool,
     is_matched: bool,
 }
@@ -94,6 +97,13 @@ impl Links {
         parents.map(|last| (last.parent, last.id)).collect()
     }
 
+    /// Whether the slot has had its `parent_root`. `None` if only the log can tell.
+    pub fn is_reported(&self, slot: u64) -> Option<bool> {
+        let is_exact =
+            self.reported.runs().len() < MOST_REPORTED_RUNS || slot >= self.reported.exact_from();
+        Some(self.reported.contains(slot)).filter(|&is_in| is_exact || !is_in)
+    }
+
     /// Forgets the sets that a trim has taken.
     pub fn forget_before(&mut self, segment: u64) {
         for links in [&mut self.firsts, &mut self.lasts] {
@@ -105,11 +115,12 @@ impl Links {
         let last = last.filter(|_| !self.reported.contains(slot));
         self.firsts.extend(first.filter(|it| it.parent < slot).map(|it| (slot, it)));
         self.lasts.extend(last.map(|it| (slot, it)));
-        self.firsts.retain(|_, first| {
-            let parent = self.lasts.get_mut(&first.parent).filter(|last| last.id == first.id);
-            parent.map(|last| last.is_matched = true).is_none()
-        });
-        limit(&mut self.firsts, false, MOST_WAITING);
+        let is_met = |&child: &u64, first: &mut Link| {
+            let is_new = child == slot || first.parent == slot;
+            let parent = is_new.then(|| self.lasts.get_mut(&first.parent)).flatten();
+            parent.filter(|last| last.id == first.id).map(|last| last.is_matched = true).is_some()
+        };
+        self.firsts.extract_if(slot.., is_met).for_each(drop);
         limit(&mut self.lasts, false, MOST_WAITING);
         limit(&mut self.lasts, true, MOST_WITH_CHILD);
     }

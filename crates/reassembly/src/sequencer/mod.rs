@@ -20,8 +20,11 @@ mod needs;
 mod restore;
 mod retire;
 mod room;
+mod roots;
 mod row;
+mod shelves;
 mod slot;
+mod unlinked;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -33,12 +36,15 @@ use keelway_log::Position;
 
 use self::late::Arriving;
 pub use self::late::{FarLink, LateBlocks, LatePart};
+pub use self::links::Link;
 pub use self::missed::Missed;
 pub use self::needs::{IncompleteSet, Lacking, SlotNeeds, SlotStatus};
 pub use self::restore::SequencerSnapshot;
 pub use self::room::{MOST_ROWS_PER_SLOT, ROW_BYTES};
 use self::row::Logged;
+pub use self::shelves::{List, Shelf};
 use self::slot::{Ending, Partial, Slot};
+pub use self::unlinked::Unlinked;
 use crate::fair::Pace;
 use crate::{
     AbandonReason, Claim, Command, ConflictKind, DropReason, Event, FairQueue, KnownSet, LoggedSet,
@@ -46,7 +52,7 @@ use crate::{
     Witnessed, encode_fragments,
 };
 
-/// Replays can have a set dropped again and again. Past this many in a slot, drops are only counted.
+/// Replays can have a set dropped again and again. Past this many in a slot, only a set's first drop is an event.
 const MOST_DROP_EVENTS_PER_SLOT: usize = 2 * MAX_SETS_PER_SLOT;
 
 /// About what a logged set and its `range` take besides the block's bytes.
@@ -101,10 +107,11 @@ pub struct Sequencer {
     /// The name under which each unrecovered set's root was first seen. A recovered set needs no
     /// entry: all of its leaves are known, and they agree on one name.
     roots: BTreeMap<Tag, SetKey>,
-    /// The slots that [`Self::log_rival`] has reported in this run.
-    rivals_reported: SlotSet,
-    /// By slot. See [`Self::take_unlinked`].
-    unlinked: BTreeMap<u64, FragmentBuf>,
+    /// How many entries it has got since the last sweep.
+    unswept: usize,
+    /// The slots that [`Self::log_rival`] has reported in this run, by whether that abandons them.
+    rivals_reported: [SlotSet; 2],
+    unlinked: Unlinked,
     /// Slots with more to deliver than one turn allowed.
     backlog: FairQueue<()>,
     /// `None` if the backlog has no limit.
@@ -423,7 +430,8 @@ impl Sequencer {
         let Some(slot) = self.slots.get(&key.slot) else { return };
         let Some(claim) = slot.claim(key.index) else { return };
         self.counters.drops += 1;
-        if slot.drops < MOST_DROP_EVENTS_PER_SLOT || reason != DropReason::Pressure {
+        let is_first = slot.rows.get(key.index).is_some_and(|row| row.logged == Logged::Nothing);
+        if is_first || slot.drops < MOST_DROP_EVENTS_PER_SLOT || reason != DropReason::Pressure {
             let k = claim.coding.map(|coding| coding.shape.k);
             let event = Event::Drop { slot: key.slot, set: key.index, reason, held, k };
             self.emit(event, Bytes::new(), turn);

@@ -155,6 +155,7 @@ impl Sequencer {
             }
         }
         self.late.note(record, position);
+        self.note_parent(record);
         if let Record::NewLeader { slot } = *record {
             self.forget_sets(slot);
         }

@@ -8,6 +8,7 @@ impl Sequencer {
     /// Closes what has left the window. Call it at the start, and then about once a slot.
     pub fn tick(&mut self, window: WindowState, now: Now, store: &mut dyn Store) {
         let turn = &mut Turn { now, store };
+        self.sweep_roots(turn);
         let window = match window {
             WindowState::Known(window) => window,
             WindowState::Unknown { host } => return self.review_without_tip(host, turn),

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use keelway_fragment::MAX_DATA_INDICES;
 
-use super::conflicts::MOST_DROPPED_ROOTS_PER_SLOT;
+use super::roots::MOST_DROPPED_ROOTS_PER_SLOT;
 use super::slot::{Ending, Slot};
 use super::{Sequencer, Turn};
 use crate::{AbandonReason, MAX_SETS_PER_SLOT, SetTable, Window};

@@ -26,6 +26,8 @@ const ENDS_BLOCK: u8 = 2;
 pub(super) const CONFLICTED: u8 = 4;
 /// Another set had claimed one of its parity indices before it.
 pub(super) const SHARES_PARITY: u8 = 8;
+/// Its root is yet to be held against those that the index of roots has no room for.
+pub(super) const UNSWEPT: u8 = 16;
 
 #[derive(Clone, Copy)]
 #[repr(Rust, packed(2))]
@@ -76,13 +78,17 @@ impl Row {
     }
 
     pub fn set_claim(&mut self, claim: &TaggedClaim) {
-        let (new, marks) = (Self::new(claim), self.flags & (CONFLICTED | SHARES_PARITY));
+        let (new, marks) = (Self::new(claim), self.flags & (CONFLICTED | SHARES_PARITY | UNSWEPT));
         *self =
             Self { position: self.position, logged: self.logged, flags: new.flags | marks, ..new };
     }
 
     pub fn has(&self, flag: u8) -> bool {
         self.flags & flag != 0
+    }
+
+    pub fn unmark(&mut self, flag: u8) {
+        self.flags &= !flag;
     }
 
     pub fn mark(&mut self, flag: u8) {

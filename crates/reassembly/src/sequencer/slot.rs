@@ -67,6 +67,8 @@ pub(super) struct Slot {
     /// How many `drop` events and remnants it has in the log.
     pub drops: usize,
     pub remnants: usize,
+    /// The lowest set that waits for a sweep of roots.
+    pub unswept_from: Option<u32>,
     /// The remnants that are not their set's first, with their set indices.
     pub later_remnants: Vec<(u32, Position)>,
     logged_fragments: u32,
@@ -157,14 +159,23 @@ impl Slot {
     /// The first rule that a claim breaks, and the other set unless that takes a search. While the
     /// others agree with each other, a claim that agrees with these few agrees with all.
     pub fn worst_conflict(&self, claim: &TaggedClaim) -> Option<(ConflictKind, Option<SetKey>)> {
-        let index = claim.key.index;
-        let named = [self.end_set, self.parent_set].into_iter().flatten();
-        let shares_parity = self.rows.get(index)?.has(SHARES_PARITY);
-        (self.before(index).into_iter().chain(self.after(index)))
-            .chain(named.filter_map(|index| self.claim(index)))
-            .filter_map(|other| Some((ConflictKind::between(claim, &other)?, Some(other.key))))
+        let shares_parity = self.rows.get(claim.key.index)?.has(SHARES_PARITY);
+        (self.broken_rules(claim).map(|(kind, other)| (kind, Some(other))))
             .chain(shares_parity.then_some((ConflictKind::ParityOverlap, None)))
             .min_by_key(|&(kind, other)| (kind, other.is_none(), other))
+    }
+
+    /// The rules that a claim breaks with those few, and with the one that is filed under its name.
+    pub fn broken_rules(
+        &self,
+        claim: &TaggedClaim,
+    ) -> impl Iterator<Item = (ConflictKind, SetKey)> {
+        let index = claim.key.index;
+        let filed = self.claim(index).filter(|filed| filed != claim);
+        let named = [self.end_set, self.parent_set].into_iter().flatten();
+        (self.before(index).into_iter().chain(self.after(index)).chain(filed))
+            .chain(named.filter_map(|index| self.claim(index)))
+            .filter_map(|other| Some((ConflictKind::between(claim, &other)?, other.key)))
     }
 
     /// A set that shares a parity index with this one. Only a proof needs it, so a slot pays for one

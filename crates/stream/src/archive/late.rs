@@ -7,20 +7,10 @@ use std::ops::ControlFlow;
 use keelway_fragment::{Fragment, FragmentBuf, SignedSet, WholeSet};
 use keelway_ledger::{LedgerError, Signers};
 use keelway_log::{BLOCK_BYTES, LogError, LogReader, Position};
-use keelway_reassembly::{Claim, Event, FarLink, LatePart, MAX_LOG_BYTES_PER_SLOT, Record, Tag};
+use keelway_reassembly::{Claim, Event, LatePart, MAX_LOG_BYTES_PER_SLOT, Record, Tag};
 
 use super::{read_fragments, unless_overtaken};
 use crate::walk::{first_segment_of, walk};
-
-impl super::Archive {
-    /// The far links of logged blocks to parents from `first_slot` on, by the last refresh.
-    pub fn far_links(&self, first_slot: u64) -> Vec<FarLink> {
-        let links = self.with_slots(|slots| {
-            slots.late.far_links.iter().filter(|it| it.parent.0 >= first_slot).copied().collect()
-        });
-        links.unwrap_or_default()
-    }
-}
 
 /// Holds a late block's sets, in index order, against what the log has of their slot.
 pub struct LateCheck {
@@ -107,30 +97,39 @@ impl LateCheck {
         Ok(LatePart::Set { set, logged_at })
     }
 
-    /// None if a trim has taken them meanwhile, or if the slot's leader did not sign them.
     fn witnesses(&self, claim: &LoggedClaim) -> Result<Vec<FragmentBuf>, LedgerError> {
-        let (reader, position) = (&self.reader, claim.position);
-        let read = || {
-            let fragments = match claim.is_whole {
-                true => WholeSet::from_image(reader.blob(position)?).ok().map(|set| {
-                    match self.signers.admits_set(position, &set) {
-                        true => Claim::witnesses_of(&set),
-                        false => Vec::new(),
-                    }
-                }),
-                false => Some(read_fragments(reader, position)?)
-                    .filter(|fragments| self.signers.admits_fragments(position, fragments))
-                    .iter()
-                    .flatten()
-                    .map(|it| Some(Fragment::parse(it, reader.chain_version()).ok()?.to_buf()))
-                    .collect(),
-            };
-            fragments.ok_or(LedgerError::Undecodable(position))
+        read_witnesses(&self.reader, &self.signers, claim.position, claim.is_whole)
+    }
+}
+
+/// The fragments that show the claim of a logged set or remnant. None if a trim has taken them
+/// meanwhile, or if the slot's leader did not sign them.
+pub(super) fn read_witnesses(
+    reader: &LogReader,
+    signers: &Signers,
+    position: Position,
+    is_whole: bool,
+) -> Result<Vec<FragmentBuf>, LedgerError> {
+    let read = || {
+        let fragments = match is_whole {
+            true => WholeSet::from_image(reader.blob(position)?).ok().map(|set| {
+                match signers.admits_set(position, &set) {
+                    true => Claim::witnesses_of(&set),
+                    false => Vec::new(),
+                }
+            }),
+            false => Some(read_fragments(reader, position)?)
+                .filter(|fragments| signers.admits_fragments(position, fragments))
+                .iter()
+                .flatten()
+                .map(|it| Some(Fragment::parse(it, reader.chain_version()).ok()?.to_buf()))
+                .collect(),
         };
-        match read() {
-            Err(LedgerError::Log(LogError::Trimmed { .. })) => Ok(Vec::new()),
-            outcome => outcome,
-        }
+        fragments.ok_or(LedgerError::Undecodable(position))
+    };
+    match read() {
+        Err(LedgerError::Log(LogError::Trimmed { .. })) => Ok(Vec::new()),
+        outcome => outcome,
     }
 }
 

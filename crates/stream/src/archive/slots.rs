@@ -24,6 +24,8 @@ pub struct Slots {
     pub oldest: u64,
     trimmed: SlotSet,
     pub late: LateBlocks,
+    /// The last segment whose checkpoint was read for its shelves.
+    pub shelves_known_in: u64,
     arriving: LateRecords<SlotIndex>,
     unclosed: SlotIndexes,
     cached: BTreeMap<u64, SlotIndex>,
@@ -40,6 +42,7 @@ impl Slots {
             oldest: 0,
             trimmed: SlotSet::default(),
             late: snapshot.late.unwrap_or_default(),
+            shelves_known_in: 0,
             arriving: LateRecords::default(),
             unclosed: SlotIndexes::new(MOST_UNCLOSED_BYTES),
             cached: BTreeMap::new(),
@@ -54,6 +57,12 @@ impl Slots {
 
     pub fn bytes(&self) -> usize {
         self.unclosed.bytes() + self.cached_bytes
+    }
+
+    /// The segment whose checkpoint may name shelves that would shorten the lists here.
+    pub fn segment_with_shelves(&self) -> Option<u64> {
+        let last_read = Position::from(u64::from(self.next).saturating_sub(1)).segment();
+        (self.late.is_crowded() && last_read > self.shelves_known_in).then_some(last_read)
     }
 
     /// Forgets what a trim has made useless, given the slots that were closed before `segment`.

@@ -10,6 +10,7 @@ use keelway_reassembly::{AbandonReason, ConflictKind, DropReason, Event, LoggedS
 
 use super::late::{SlotRecords, read_late};
 use super::read_fragments;
+use super::shelves::ConflictSearch;
 use super::slot_index::{Ending, SlotIndex};
 use crate::walk::{first_segment_of, walk};
 
@@ -108,7 +109,7 @@ impl SlotSummary {
             found = Draft::of_first_records(reader, slot)?;
         }
         let Some(mut draft) = found else { return Ok(None) };
-        for (_, mut position) in late.conflicts_of(slot) {
+        for (_, mut position) in ConflictSearch::new(&late, &[slot].into()).finish(reader)? {
             walk(reader, &mut position, |position, record| {
                 draft.note(position, record);
                 Ok(ControlFlow::Break(()))

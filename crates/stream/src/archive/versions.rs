@@ -94,9 +94,9 @@ impl Archive {
 
     /// The leader's newest whole version, or else its newest, with the proofs of all that are against it.
     fn choose(&self, slot: u64, versions: Vec<SlotIndex>) -> Result<SlotIndex, LedgerError> {
-        let later = self.with_slots(|slots| Vec::from_iter(slots.late.conflicts_of(slot)));
+        let later = self.late_conflicts(&[slot].into())?;
         let mut logged = Vec::from_iter(versions.iter().flat_map(|it| it.proofs.clone()));
-        logged.extend(later.unwrap_or_default());
+        logged.extend(later.into_iter().map(|((_, kind), at)| (kind, at)));
         let (mut chosen, newest) = (None::<SlotIndex>, versions.len());
         for (count, mut version) in (1..).zip(versions) {
             let is_better =

@@ -371,7 +371,7 @@ fn the_parent_of_a_late_block_is_owed_like_any_other() {
     let archive = Archive::new(node.reader());
     archive.refresh().unwrap();
     assert_eq!(archive.far_parents(), [0, 1].into_iter().collect());
-    assert!(archive.far_links(1).iter().map(|link| link.parent.0).eq([1]));
+    assert!(archive.far_links(1).unwrap().iter().map(|link| link.parent.0).eq([1]));
 }
 
 #[test]

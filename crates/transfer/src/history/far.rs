@@ -13,8 +13,21 @@ use super::search::FIRST_FOLLOWED;
 use super::{BlockName, Sources};
 use crate::Limit;
 
-/// The links that are yet to be checked, each with the sources that list it.
-pub(super) type FarLinks = BTreeMap<FarLink, BTreeSet<usize>>;
+/// What the sources have listed so far.
+pub(super) struct FarLinks {
+    /// The links that are yet to be checked, each with the sources that list it.
+    links: BTreeMap<FarLink, BTreeSet<usize>>,
+    /// The sources that may have more, each with the parent's slot to ask on from.
+    unlisted: BTreeMap<usize, u64>,
+}
+
+impl FarLinks {
+    /// Takes out the sources whose next page may start below the lowest link. So each is a page ahead at most.
+    fn take_due(&mut self) -> Vec<(usize, u64)> {
+        let lowest = self.links.keys().next().map_or(u64::MAX, |link| link.parent.0);
+        self.unlisted.extract_if(.., |_, next| *next <= lowest).collect()
+    }
+}
 
 impl<S: Sources> History<S> {
     /// The next block below `end` that a checked child past the range names, and that nothing was told of.
@@ -22,10 +35,23 @@ impl<S: Sources> History<S> {
         &mut self,
         end: u64,
     ) -> Result<Option<BlockName>, S::Error> {
-        if self.far_links.is_none() {
-            self.far_links = Some(self.list_far_links(end).await?);
-        }
-        while let Some((link, holders)) = self.far_links.as_mut().and_then(FarLinks::pop_first) {
+        let mut far = self.far_links.take().unwrap_or_else(|| {
+            let listers = self.far_listers().into_iter().map(|number| (number, self.slots.start));
+            FarLinks { links: BTreeMap::new(), unlisted: listers.collect() }
+        });
+        let parent = self.check_far_links(&mut far, end).await?;
+        self.far_links = Some(far);
+        Ok(parent)
+    }
+
+    async fn check_far_links(
+        &mut self,
+        far: &mut FarLinks,
+        end: u64,
+    ) -> Result<Option<BlockName>, S::Error> {
+        loop {
+            self.list_far_links(far, end).await?;
+            let Some((link, holders)) = far.links.pop_first() else { return Ok(None) };
             if link.parent.0 < self.ancestry.floor() || self.is_told(link.parent) {
                 continue;
             }
@@ -35,7 +61,8 @@ impl<S: Sources> History<S> {
                 // The block names another parent, so these holders lied. Drop their other links, since
                 // checking each would cost a whole block.
                 (Some(_), ..) => {
-                    let others = self.far_links.iter_mut().flat_map(FarLinks::values_mut);
+                    far.unlisted.retain(|number, _| !holders.contains(number));
+                    let others = far.links.values_mut();
                     others.for_each(|sources| sources.retain(|it| !holders.contains(it)));
                 }
                 // Signed sets earn nothing here, or a liar could give one for each made-up link.
@@ -50,44 +77,54 @@ impl<S: Sources> History<S> {
                 }
             }
         }
-        Ok(None)
     }
 
-    /// Asks each lister until it answers or counts as unreachable.
-    async fn list_far_links(&mut self, end: u64) -> Result<FarLinks, S::Error> {
+    /// Asks each lister that is due until it answers or counts as unreachable.
+    async fn list_far_links(&mut self, far: &mut FarLinks, end: u64) -> Result<(), S::Error> {
         let slots = self.slots.clone();
         let is_of_use = |link: &FarLink| {
             (slots.start..end).contains(&link.parent.0)
                 && link.child.0 >= slots.end
                 && link.parent.1 != [0; 32]
         };
-        let (mut all, mut unanswered) = (FarLinks::new(), self.far_listers());
-        while !unanswered.is_empty() {
-            let (store, first_slot) = (&self.store, slots.start);
-            let asks = Vec::from_iter(unanswered.drain(..).map(|number| {
+        while let mut due = far.take_due()
+            && !due.is_empty()
+        {
+            let store = &self.store;
+            due.retain(|&(number, _)| self.search.sources[number].is_reachable(store.now()));
+            let asks = Vec::from_iter(due.into_iter().map(|(number, first_slot)| {
                 let source = &self.search.sources[number];
                 let (links, began) =
                     (store.far_links(source.peer, first_slot, source.patience()), store.now());
-                async move { Ok((number, links.await?, store.now() - began)) }
+                async move { Ok((number, first_slot, links.await?, store.now() - began)) }
             }));
-            for (number, links, took) in try_join_all(asks).await? {
+            for (number, first_slot, links, took) in try_join_all(asks).await? {
                 let (source, now) = (&mut self.search.sources[number], store.now());
                 match links {
                     Ok(links) => {
                         source.note_answer();
+                        // A full page may end in the middle of its last slot.
+                        let last = links.iter().map(|link| link.parent.0).max().unwrap_or(0);
+                        let next = last.max(first_slot + 1);
+                        if links.len() >= FarLink::MOST && next < end {
+                            source.note_slow_answer(took, now);
+                            self.search.doubts_contact |= !source.is_reachable(now);
+                            far.unlisted.insert(number, next);
+                        }
                         for link in links.into_iter().filter(is_of_use) {
-                            all.entry(link).or_default().insert(number);
+                            far.links.entry(link).or_default().insert(number);
                         }
                     }
                     Err(miss) => {
                         source.note_miss(miss, took, store.is_overloaded(), now);
-                        unanswered.extend(source.is_reachable(now).then_some(number));
+                        far.unlisted
+                            .extend(source.is_reachable(now).then_some((number, first_slot)));
                         self.search.doubts_contact = true;
                     }
                 }
             }
         }
-        Ok(all)
+        Ok(())
     }
 
     /// A silent peer is waited for only if the range has an empty slot. In a large cluster, others stand

@@ -134,6 +134,16 @@ async fn a_far_link_that_no_signed_block_bears_out_causes_no_gap() {
 }
 
 #[tokio::test]
+async fn a_missing_parent_is_named_however_many_far_links_come_before_its_own() {
+    let mut blocks = chain((1..3_000).chain(3_001..4_000));
+    blocks.extend((1..2_500).map(|slot| (name(slot + 4_000, 0), name(slot, 0))));
+    blocks.insert(name(7_000, 0), name(3_000, 0));
+    let cluster = Cluster::new(Blocks::new(), [Peer::Holds(blocks)]);
+    let steps = cluster.history(1..3_001).await;
+    assert_eq!(steps.last(), Some(&missing(3_000..3_001, Some(name(3_000, 0)))));
+}
+
+#[tokio::test]
 async fn a_fork_between_two_lost_blocks_hides_neither() {
     let mut log = chain((1..10).chain([11]));
     log.extend(chain(13..100));

@@ -123,7 +123,7 @@ impl Sources for &Cluster {
     async fn far_links(
         &self,
         peer: Option<PublicKey>,
-        _: u64,
+        first_slot: u64,
         patience: Duration,
     ) -> Result<Result<Vec<FarLink>, Miss>, ()> {
         let blocks = match peer.map(|key| self.peer(&key)) {
@@ -134,7 +134,10 @@ impl Sources for &Cluster {
         };
         let far = blocks.iter().filter(|(child, parent)| child.0 - parent.0 > ANCHOR_SLOTS);
         let far = far.map(|(&child, &parent)| FarLink { parent, child });
-        Ok(Ok(far.chain(self.false_links.clone()).collect()))
+        let mut far = Vec::from_iter(far.filter(|link| link.parent.0 >= first_slot));
+        far.sort_unstable();
+        far.truncate(FarLink::MOST);
+        Ok(Ok([far, self.false_links.clone()].concat()))
     }
 
     fn far_parents(&self) -> SlotSet {

@@ -1,6 +1,6 @@
 //! The fill against a node that exists only as lists, in virtual time.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
@@ -188,11 +188,47 @@ fn a_block_whose_late_is_left_to_the_consumer_is_not_given_too() {
         Node::with_chain(1..=100, (1..).zip([gap(1, 100)].into_iter().chain(lates)).collect());
     node.cut_off_until = Duration::from_secs(3);
     let story = without_ranges(node.story(""));
-    assert!(story.contains(&"late 100".into()) && story.contains(&"block 2".into()));
+    assert!(story.contains(&"maybe 1".into()) && story.contains(&"block 2".into()));
     let mut slots: Vec<u64> =
         Vec::from_iter(story[1..].iter().map(|it| it.split_once(' ').unwrap().1.parse().unwrap()));
     slots.sort();
     assert_eq!(slots, Vec::from_iter(1..=100u64));
+}
+
+#[test]
+fn late_blocks_come_whole_and_once_however_many_wait_and_after_a_resume() {
+    let slots = || (1..=200).map(|n| 2 * n);
+    let mut node = Node::with_chain(slots(), slots().map(|it| (it, late(it, false))).collect());
+    node.cut_off_until = Duration::from_secs(3);
+    let sorted = |events: &[_]| BTreeSet::from_iter(without_ranges(story(events)));
+    let (events, blocks) = (node.fill_from(""), slots().map(|it| format!("block {it}")).collect());
+    assert_eq!((sorted(&events), events.len()), (blocks, 600));
+    let resumed = [&events[..1], &node.fill_from(&events[0].1.cursor)].concat();
+    assert_eq!((sorted(&resumed), resumed.len()), (sorted(&events), 600));
+}
+
+#[test]
+fn a_late_block_that_the_cursor_has_no_room_for_is_announced_and_still_comes() {
+    let slots = || (1..=600).map(|n| 2 * n);
+    let mut node = Node::with_chain(slots(), slots().map(|it| (it, late(it, false))).collect());
+    node.cut_off_until = Duration::from_secs(1);
+    let story = node.story("");
+    assert!(story.contains(&"late 1200".into()));
+    assert_eq!(story.iter().filter(|it| it.starts_with("block")).count(), 600);
+}
+
+#[test]
+fn a_call_that_began_before_a_late_does_not_pass_over_its_block() {
+    let (mut fill, now) = (Fill::new(Start::Oldest).unwrap().0, Duration::from_secs(1));
+    pass(&mut fill, [gap(100, 100)]);
+    assert_eq!(fill.history(), Some(100..=100));
+    let events = (1..=64).chain([100]).map(|slot| late(slot, false));
+    let events = events.map(|kind| Event { seq: 1, kind: Some(kind), ..Event::default() });
+    fill.on_batch(EventBatch { events: events.collect(), ..EventBatch::default() });
+    (1..=2).for_each(|step| _ = fill.poll(step * now));
+    fill.on_history(Ok(None), 2 * now);
+    fill.poll(3 * now);
+    assert_eq!(fill.history(), Some(100..=100));
 }
 
 #[test]

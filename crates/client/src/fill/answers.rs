@@ -41,6 +41,7 @@ impl Fill {
                 self.pass_over(first, last);
             }
         }
+        search.overtaken.iter().for_each(|run| self.progress.wanted.ask_anew(run.clone()));
         self.forget_excess();
         // With nothing left to want, the call would only go on to check the blocks past its end.
         if is_over || !search.is_of_use(&self.progress.wanted) {

@@ -46,8 +46,10 @@ const HOLD_ENDINGS: Duration = Duration::from_secs(2);
 const FEW_FETCHES: usize = 8;
 /// A fetch that takes this long is searching peers, and gives way to the others.
 const SLOW_FETCH: Duration = Duration::from_secs(2);
-/// Bounds the cursor. Past it a `late` is passed on as it is.
+/// Bounds the cursor. Past it History is asked for late blocks, since runs of slots take less room.
 const MOST_FETCHES: usize = 64;
+/// Past this many runs the cursor may forget such a slot, so the consumer gets its `late` as well.
+const MOST_UNASKED_LATES: usize = 256;
 /// A leader can cause many of the log's endings. Past this many they wait with the unlikely slots.
 const MOST_UNASKED_ENDINGS: usize = 64;
 /// Each report costs a new subscription.
@@ -309,16 +311,32 @@ impl Fill {
             return true;
         }
         late.maybe_had |= slot < *doubted_below && !wanted.overlaps(&(slot..=slot));
-        let is_taken = fetches.iter().any(|fetch| fetch.slot == slot && fetch.late.is_none())
-            || (!late.maybe_had && !self.takes_no_more && fetches.len() < MOST_FETCHES);
-        if is_taken {
-            let parent = (late.parent_slot, late.parent_id.to_vec());
-            fetches.push_back(Fetch::new(slot, late.id.to_vec(), Some(parent)));
-        } else {
+        let is_under_way = fetches.iter().any(|fetch| fetch.slot == slot && fetch.late.is_none());
+        if !is_under_way && (late.maybe_had || self.takes_no_more) {
             // The consumer fetches this block itself, so the fill must not give it too.
             self.leave_alone(slot);
+            return false;
         }
-        is_taken
+        if !is_under_way && fetches.len() >= MOST_FETCHES {
+            return self.leave_to_history(slot);
+        }
+        let parent = (late.parent_slot, late.parent_id.to_vec());
+        fetches.push_back(Fetch::new(slot, late.id.to_vec(), Some(parent)));
+        true
+    }
+
+    /// Has History asked for a block that the node has announced. Returns whether the cursor keeps the slot.
+    fn leave_to_history(&mut self, slot: u64) -> bool {
+        self.named.insert(slot..=slot);
+        let wanted = &mut self.progress.wanted;
+        let has_room = wanted.unasked.len() < MOST_UNASKED_LATES;
+        wanted.insert(slot..=slot, if has_room { Prospect::Unasked } else { Prospect::Missing });
+        if !has_room {
+            self.tell(slot..=slot);
+        } else if let Some(search) = &mut self.search {
+            search.overtaken.insert(slot..=slot);
+        }
+        has_room
     }
 
     /// Stops looking for the block of a slot whose leader has broken a rule. One that is under way is finished.

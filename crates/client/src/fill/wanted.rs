@@ -106,6 +106,13 @@ impl Wanted {
         }
     }
 
+    /// Notes that the wanted ones of these slots are to be asked for as if they never had been.
+    pub fn ask_anew(&mut self, slots: RangeInclusive<u64>) {
+        for run in [&self.missing, &self.unlikely].map(|it| within(it, slots.clone())).concat() {
+            self.insert(run, Prospect::Unasked);
+        }
+    }
+
     /// A run that there is no room for. Each prospect has its own room, so that skipped
     /// slots push out no missing one.
     pub fn excess(&self) -> Option<RangeInclusive<u64>> {
@@ -130,6 +137,8 @@ pub(super) struct Search {
     pub next_slot: u64,
     /// One that [only looks](Self::only_looks) names many runs, of which `slots` is one.
     pub request: Arc<HistoryRequest>,
+    /// The node has logged the blocks of these slots since the call began, so its silence on them is stale.
+    pub overtaken: Runs,
     began: Duration,
 }
 
@@ -145,7 +154,8 @@ impl Search {
             |run: &RangeInclusive<u64>| SlotRun { first_slot: *run.start(), last_slot: *run.end() };
         let again = again.into_iter().map(run).collect();
         let request = Arc::new(HistoryRequest { first_slot, last_slot, again });
-        Self { slots: slots.clone(), prospect, next_slot: first_slot, request, began: now }
+        let (slots, overtaken) = (slots.clone(), Runs::new());
+        Self { slots, prospect, next_slot: first_slot, request, overtaken, began: now }
     }
 
     /// Whether it only takes the blocks that are listed, so that its silence says nothing.

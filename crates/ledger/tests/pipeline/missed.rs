@@ -8,8 +8,8 @@ use keelway_fragment::{Keypair, Schedule};
 use keelway_ledger::Logged;
 use keelway_log::{Log, Options, SimDisk};
 use keelway_reassembly::{
-    AbandonReason, Event, HostSlots, Now, Record, SLOT_DURATION, SlotSet, TipSource, Window,
-    WindowSettings, WindowTracker,
+    AbandonReason, Event, HostSlots, LatePart, Now, Record, SLOT_DURATION, SlotSet, TipSource,
+    Window, WindowSettings, WindowTracker,
 };
 
 use crate::rig::*;
@@ -741,6 +741,29 @@ fn a_far_parent_among_thousands_of_trimmed_holes_is_a_gap() {
     send_child(&mut rig, 11_000, 1_001);
     rig.move_window(Window::around(11_200));
     assert_eq!(gaps(&rig), [(1_001, 1_002)]);
+}
+
+#[test]
+fn a_gap_wants_its_blocks_after_the_log_has_trimmed_it_and_until_no_block_can_name_them() {
+    let window = Window::around(1_000);
+    let mut rig = Rig::with(Setup { window, log_bytes: 1 << 20, ..Setup::default() });
+    let lacking = |rig: &Rig| rig.pipeline.books.sequencer().lacking(rig.setup.window);
+    lead(&mut rig, 1_000..1_001);
+    lead(&mut rig, 1_100..1_900);
+    assert_eq!(gaps(&rig), [(1_001, 1_100)]);
+    for _ in 0..2 {
+        assert_eq!(lacking(&rig).ranges(0).next(), Some(1_001..1_100));
+        assert!(!rig.pipeline.books.sequencer().lacks_block(1_099), "the log begins later");
+        rig.crash_and_start();
+    }
+    let set = block_on(1_050, &[SMALL], ID, 0)[0].signed();
+    assert!(rig.pipeline.books.log_late(LatePart::Set { set, logged_at: None }, rig.now));
+    rig.commit();
+    assert_eq!(rig.story(1_050), "L");
+
+    rig.pipeline.worker.schedule = Arc::new(schedule_of(70_000..70_800));
+    lead(&mut rig, 70_000..70_800);
+    assert!(!lacking(&rig).contains(1_099) && lacking(&rig).has_ended(69_999));
 }
 
 /// The clock jumps 8,000 slots ahead of a chain that has borne it out.

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use keelway_fragment::{
     BlockEncoder, BlockPlan, END_OF_BLOCK, EncodedSet, Keypair, Root, Schedule, SetPlan, Shape,
-    Verifier, WholeSet, encode_set,
+    SignedSet, Verifier, WholeSet, encode_set,
 };
 use keelway_ledger::{Ledger, LedgerSettings, Logged, Pipeline, PipelineSettings, decode_record};
 use keelway_log::{Disk, Options, Position, SimDisk};
@@ -49,6 +49,16 @@ impl Set {
         let mut plan = self.plan;
         edit(&mut plan);
         Self::new(plan, 99)
+    }
+
+    /// As a transfer gives it.
+    pub fn signed(&self) -> SignedSet {
+        let (mut rig, slot) = (Rig::new(), self.plan.key.slot);
+        rig.pipeline.worker.schedule = Arc::new(schedule_of(slot..slot + 1));
+        rig.send(&self.fragments);
+        let logged = rig.logged.iter().find(|it| matches!(it.record, Record::Set(_))).unwrap();
+        let image = rig.pipeline.books.log().blob(logged.position).unwrap();
+        SignedSet::check(WholeSet::from_image(image).unwrap(), &leader().public()).unwrap()
     }
 
     pub fn data(&self) -> &[Vec<u8>] {
@@ -114,8 +124,12 @@ pub struct Rig {
 }
 
 fn schedule() -> Schedule {
+    schedule_of(0..20_000)
+}
+
+pub fn schedule_of(slots: std::ops::Range<u64>) -> Schedule {
     let key = leader().public();
-    Schedule::from_leaders((0..20_000).map(|slot| (slot, key)))
+    Schedule::from_leaders(slots.map(|slot| (slot, key)))
 }
 
 fn start(disk: &SimDisk, setup: &Setup, now: Now) -> Pipeline {

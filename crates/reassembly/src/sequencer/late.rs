@@ -397,9 +397,11 @@ impl Sequencer {
         let crowded = [&self.closed, &self.missed.gaps, &self.late.wanted]
             .map(|slots| slots.start_of_newest_runs(MOST_HOLES));
         self.begins_at = crowded.into_iter().fold(trimmed_below.max(self.begins_at), u64::max);
-        self.late.forget_before(self.begins_at, segment);
         // A filled hole counts as ended, so it would get no gap. No coming block can name these as its parent.
         let out_of_reach = self.begins_at.saturating_sub(u16::MAX.into());
+        // The fill of a long outage trims its own gap, so a run of wanted slots is kept while its end is in reach.
+        let in_reach = self.late.wanted.runs().find(|run| *run.end() >= out_of_reach);
+        self.late.forget_before(in_reach.map_or(out_of_reach, |run| *run.start()), segment);
         let closed = self.closed.fill_holes_below(out_of_reach);
         if self.missed.gaps.fill_holes_below(out_of_reach) || closed {
             let filled = self.closed.runs().chain(self.missed.gaps.runs());

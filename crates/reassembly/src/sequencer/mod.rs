@@ -148,7 +148,7 @@ pub struct Sequencer {
     at_work: SlotSet,
     late: LateBlocks,
     arriving: Option<Arriving>,
-    /// Trimming has taken the slots below this one, so they are no longer looked for.
+    /// Trimming has taken the slots below this one, so they are looked for only if they want a late block.
     begins_at: u64,
     gaps_reported_below: u64,
     /// The regular window's tail at the last tick.

@@ -48,7 +48,7 @@ pub struct SlotNeeds {
 /// The slots that a log lacks a block for, at one moment. Clones are cheap.
 #[derive(Clone, Debug, Default)]
 pub struct Lacking {
-    /// From where the log begins, or the window if that is lower, to the newest slot admitted.
+    /// From where the log begins, or the window or a slot that wants a late block if that is lower, to the newest slot admitted.
     pub slots: Range<u64>,
     closed: SlotSet,
     gaps: SlotSet,
@@ -102,7 +102,8 @@ impl Lacking {
 impl Sequencer {
     /// What repair should look for.
     pub fn lacking(&self, window: Window) -> Lacking {
-        let begins_at = self.missed.floor.map_or(u64::MAX, |floor| floor.max(self.begins_at));
+        let begins_at = self.begins_at.min(self.late.wanted.first().unwrap_or(u64::MAX));
+        let begins_at = self.missed.floor.map_or(u64::MAX, |floor| floor.max(begins_at));
         let decided = self.slots.iter().filter(|(_, state)| !state.may_complete());
         let mut ended = self.late.wanted.clone();
         // In the regular window, repair goes on with an expired slot as with an open one.

@@ -35,6 +35,10 @@ pub fn restore(core: &Core) {
         let (length, rest) = rest.split_first_chunk()?;
         rest.get(..u64::from_le_bytes(*length) as usize).filter(|it| checksum(core, it) == *stated)
     };
-    sound().inspect(|marks| core.shared.owner().restore_relay_marks(marks));
+    if let Some(marks) = sound() {
+        let (schedule, mut owner) = (core.schedule(), core.shared.owner());
+        owner.keep_marks_by(Some(schedule));
+        owner.restore_relay_marks(marks);
+    }
     _ = core.folder.disk.remove(FILE_NAME);
 }

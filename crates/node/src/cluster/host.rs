@@ -14,9 +14,10 @@ use keelway_repair::local::{Chain, LocalLog};
 use keelway_repair::net::Host;
 use keelway_repair::serve::completing;
 use keelway_repair::{Readiness, Repairer, View};
+use keelway_stream::ArchivedSet;
 use keelway_transfer::SMALL_BYTES;
 use keelway_transfer::draft::{Draft, Drafts, Unfound};
-use tokio::sync::{RwLock, Semaphore, watch};
+use tokio::sync::{Mutex, RwLock, Semaphore, watch};
 
 use super::relay_wait::RelayWait;
 use crate::Settings;
@@ -28,6 +29,7 @@ const MOST_CONSUMER_LAG: Duration = Duration::from_secs(1);
 const TIP_WAIT: Duration = Duration::from_millis(50);
 const FORWARDED_SETS_AT_ONCE: usize = 8;
 const FORWARD_TURNS: usize = 8;
+const SLOT_TURNS: usize = 256;
 const RELAY_WAIT: Duration = Duration::from_millis(2);
 /// The sets of a late block that go into one commit: 1 MB in 32:32 sets, and 2 MB at most.
 const LATE_SETS_AT_ONCE: usize = 32;
@@ -43,6 +45,8 @@ pub struct PeerHost {
     log_start: Position,
     /// The ledger takes one late block at a time. Small ones go in one step, and so share a turn.
     late_turn: RwLock<()>,
+    /// Two fetches of one block can end together, and only the first may forward it.
+    slot_turns: [Mutex<()>; SLOT_TURNS],
     /// When it was last asked whether consumers keep up, and the answer.
     consumers: parking_lot::Mutex<(Instant, bool)>,
 }
@@ -56,6 +60,7 @@ impl PeerHost {
             relay_wait: RelayWait::default(),
             log_start: core.reader.end(),
             late_turn: RwLock::default(),
+            slot_turns: std::array::from_fn(|_| Mutex::default()),
             consumers: (Instant::now(), false).into(),
             core,
         }
@@ -81,17 +86,43 @@ impl PeerHost {
         place(self.core.reader.end()).saturating_sub(place(self.log_start))
     }
 
-    /// Feeds whole sets of one slot as fragments, since only those reach the relay.
+    /// Feeds whole sets of an open slot as fragments, so that the workers pass them on.
     async fn forward(&self, sets: Vec<SignedSet>) {
         for sets in sets.chunks(FORWARDED_SETS_AT_ONCE).map(<[_]>::to_vec) {
             let enough =
                 move || sets.iter().flat_map(|set| completing(set, Default::default())).collect();
             let _turn = self.forward_turns.acquire().await;
             let fragments = run(Queue::Host, enough).await;
-            while self.relay_wait.goes_on(self.relay.is_crowded(), self.core.clock.monotonic()) {
-                tokio::time::sleep(RELAY_WAIT).await;
-            }
+            self.wait_for_relay().await;
             self.core.feed(fragments, Origin::Repair).await;
+        }
+    }
+
+    /// Hands a late block's sets straight to the relay, since the workers may refuse their slot. Those
+    /// that were `logged` before have been passed on.
+    async fn forward_late(&self, parts: &[LatePart], logged: &[ArchivedSet]) {
+        let is_logged = |set: &SignedSet| {
+            let place = logged.binary_search_by_key(&set.key().index, |it| it.start());
+            place.is_ok_and(|place| logged[place].may_have_root(set.root()))
+        };
+        let sets = Vec::from_iter(parts.iter().filter_map(|part| match part {
+            LatePart::Set { set, .. } if !is_logged(set) => Some(set.clone()),
+            _ => None,
+        }));
+        for sets in sets.chunks(FORWARDED_SETS_AT_ONCE).map(<[_]>::to_vec) {
+            let leader = self.core.schedule().leader(sets[0].key().slot).copied();
+            let _turn = self.forward_turns.acquire().await;
+            let encode = move || Vec::from_iter(sets.iter().flat_map(|set| set.fragments()));
+            let fragments = run(Queue::Host, encode).await;
+            self.wait_for_relay().await;
+            let unsent = leader.map(|it| self.core.shared.owner().relay_late(&fragments, &it));
+            self.relay.pass_on(&mut unsent.unwrap_or_default());
+        }
+    }
+
+    async fn wait_for_relay(&self) {
+        while self.relay_wait.goes_on(self.relay.is_crowded(), self.core.clock.monotonic()) {
+            tokio::time::sleep(RELAY_WAIT).await;
         }
     }
 
@@ -102,12 +133,18 @@ impl PeerHost {
             move |ledger: &mut Ledger| ledger.sequencer().lacking(core.window()).has_ended(slot);
         let sized = draft.clone();
         let (sets, bytes) = run(Queue::Host, move || sized.size()).await;
+        let _slots_turn = self.slot_turns[slot as usize % SLOT_TURNS].lock().await;
         let _turn = match sets < LATE_SETS_AT_ONCE && bytes <= SMALL_BYTES {
             true => (Some(self.late_turn.read().await), None),
             false => (None, Some(self.late_turn.write().await)),
         };
         let has_ended = self.core.with_ledger(has_ended).await != Some(false);
-        let mut rest = run(Queue::Host, move || draft.finish_late()).await?;
+        let forwards_from = (has_ended && self.relay.forwards()).then(|| self.core.archive.clone());
+        let finish = move || {
+            (forwards_from.map(|log| log.sets(slot).unwrap_or_default()), draft.finish_late())
+        };
+        let (logged, rest) = run(Queue::Host, finish).await;
+        let mut rest = rest?;
         loop {
             let read = move || {
                 (rest.by_ref().take(LATE_SETS_AT_ONCE).collect::<Result<Vec<_>, _>>(), rest)
@@ -116,18 +153,11 @@ impl PeerHost {
             let (parts, core) = (parts?, self.core.clone());
             let is_last = parts.len() < LATE_SETS_AT_ONCE;
             let is_taken = if has_ended {
-                // A slot that has ended takes packets for as long as it is in the window.
-                let is_forwarded = self.relay.forwards() && core.window().is_regular(slot);
-                if is_forwarded {
-                    let sets = parts.iter().filter_map(|part| match part {
-                        LatePart::Set { set, .. } => Some(set.clone()),
-                        LatePart::Conflict(_) => None,
-                    });
-                    self.forward(sets.collect()).await;
+                if let Some(logged) = &logged {
+                    self.forward_late(&parts, logged).await;
                 }
                 let log = move |ledger: &mut Ledger| {
                     parts.into_iter().all(|it| ledger.log_late(it, core.now()))
-                        || (is_forwarded && !ledger.sequencer().lacks_block(slot))
                 };
                 self.core.with_ledger(log).await == Some(true)
             } else {
@@ -182,7 +212,9 @@ impl Host for PeerHost {
         view.consumers_keep_up = self.consumers_keep_up();
         view.is_memory_short = !self.core.can_lend_to_transfers();
         view.full_slots = {
-            let owner = self.core.shared.owner();
+            let schedule = self.relay.forwards().then(|| self.core.schedule());
+            let mut owner = self.core.shared.owner();
+            owner.keep_marks_by(schedule);
             view.slots.keys().copied().filter(|&slot| !owner.has_room(slot)).collect()
         };
         if !self.log.refresh_from_memory() {

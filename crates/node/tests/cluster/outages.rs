@@ -319,6 +319,46 @@ async fn a_block_that_comes_by_transfer_is_forwarded() {
 }
 
 #[tokio::test]
+async fn a_late_block_from_behind_the_window_is_forwarded_and_no_fragment_twice() {
+    for restarts in [false, true] {
+        let (mut rig, block) = (Rig::new(3), Block::new(TIP - 1, 3, 0));
+        let (late, socket) = (block.fragments(), rig.socket());
+        socket.set_read_timeout(Some(PATIENCE)).unwrap();
+        rig.preload(2, &[&block]).await;
+        rig.start(1);
+        let alone = rig.settings.clone();
+        rig.settings.window_behind = 5;
+        rig.settings.forward_to = vec![socket.local_addr().unwrap()];
+        rig.start(0);
+        rig.until_ready().await;
+        let (mut buffer, mut lacking) = ([0; 1500], late.clone());
+        let mut receive_until = |left| {
+            while lacking.len() > left {
+                let length = socket.recv(&mut buffer).expect("a fragment");
+                let at = lacking.iter().position(|fragment| *fragment == buffer[..length]);
+                lacking.swap_remove(at.expect("each comes once"));
+            }
+        };
+        // One whole set, and part of the next.
+        let early = late[..late.len() / 3 + 5].to_vec();
+        let left = late.len() - early.len();
+        early.iter().for_each(|it| _ = socket.send_to(it, rig.address(0)).unwrap());
+        receive_until(left);
+        rig.nodes[&0].set_tip(Some(TIP + 10));
+        let is_abandoned = |event: &Event| matches!(event.kind, Some(Kind::Abandoned(_)));
+        events_until(&rig.nodes[&0], is_abandoned).await;
+        if restarts {
+            rig.stop(0);
+            rig.start(0);
+            rig.nodes[&0].set_tip(Some(TIP + 10));
+        }
+        rig.settings = alone;
+        rig.start(2);
+        receive_until(0);
+    }
+}
+
+#[tokio::test]
 async fn a_node_that_cannot_catch_up_lets_consumers_read_before_it_trims() {
     let mut rig = Rig::new(2);
     rig.settings.log_limit = Size::mib(8);

@@ -10,6 +10,7 @@ mod aside;
 mod backlog;
 mod collect;
 mod evidence;
+mod late;
 mod relay_marks;
 mod reports;
 mod sets;
@@ -106,6 +107,7 @@ pub struct Owner {
     /// What the sets' pages held then, idle cells included.
     measured_bytes: usize,
     closed: SlotSet,
+    closed_marks: late::ClosedMarks,
     pub(crate) sets: Sets,
     /// Under the same lock as the sets, so that no packet stays here once its set is open.
     pub(crate) unverified: Unverified,
@@ -173,6 +175,7 @@ impl Owner {
             Command::ParityHint { key, first_parity } => self.hint_parity(key, first_parity),
             Command::Close { slot } => {
                 self.closed.insert(slot);
+                self.keep_marks_of(slot);
                 self.sets.forget_slot(slot);
                 self.searches.forget_slot(slot);
                 self.counters[Outcome::SlotClosed] += self.aside.forget_slot(slot) as u64;

@@ -87,7 +87,8 @@ impl ArchivedSet {
         Shape { k: self.row.k, m: 1 }.capacity(false) + IMAGE_OVERHEAD_BYTES
     }
 
-    pub(super) fn may_have_root(self, root: &Root) -> bool {
+    /// Only the start of its root is known.
+    pub fn may_have_root(self, root: &Root) -> bool {
         root.starts_with(&self.row.root_prefix)
     }
 }

@@ -15,7 +15,7 @@ That also covers a block from a slow holder, and a late block whose slot is stil
 
 Asking peers for fragments instead would have missed those two paths, and put the transfer on live repair's connection. Handing the rebuilt fragments straight to the relay would have needed a second record of what was sent.
 
-A late block of a slot that has left the window is still not forwarded: the node no longer knows which of its fragments it has sent, which is [bug 212](212-late-block-not-forwarded.md).
+A late block of a slot that has left the window was still not forwarded, which was [bug 212](212-late-block-not-forwarded.md). Since its fix, every late block goes straight to the relay.
 
 ## Tests and runs
 

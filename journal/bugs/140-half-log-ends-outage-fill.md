@@ -10,7 +10,7 @@ It was a known limit of 0.5.0, and a model showed it on real nodes.
 
 **Cause.** An outage had one budget of half the log, which was never renewed (repair/src/budget.rs). The contract allows this, since the limit keeps a fill from trimming what is unread.
 
-**Fix.** The budget is renewed once the tip has moved on by a window, a consumer is connected, and each connected one has read the log to within a second. The next half then comes as `late`. An outage of more than the whole log still stops, which is [bug 217](217-outage-over-a-log-stops.md).
+**Fix.** The budget is renewed once the tip has moved on by a window, a consumer is connected, and each connected one has read the log to within a second. The next half then comes as `late`. An outage of more than the whole log still stopped, which was [bug 217](217-outage-over-a-log-stops.md).
 
 A renewal after a pause alone would trim what a slow or absent validator has not read. Without the wait of a window, the fill could push out slots that peers still repair from this log.
 

@@ -320,8 +320,14 @@ async fn a_block_that_comes_by_transfer_is_forwarded() {
 
 #[tokio::test]
 async fn a_late_block_from_behind_the_window_is_forwarded_and_no_fragment_twice() {
+    // Three sets that are small enough for all of them to fit in a socket's buffer.
+    let (slot, shape) = (TIP - 1, Shape { k: 8, m: 8 });
+    let plan = BlockPlan { chain_version: CHAIN, slot, parent_offset: 1, parent_id: [0; 32] };
+    let bytes = vec![1; 3 * shape.capacity(false)];
+    let sets = BlockEncoder::new(plan).finish(&key(0), shape, &bytes).collect();
+    let block = Block { slot, bytes, sets };
     for restarts in [false, true] {
-        let (mut rig, block) = (Rig::new(3), Block::new(TIP - 1, 3, 0));
+        let mut rig = Rig::new(3);
         let (late, socket) = (block.fragments(), rig.socket());
         socket.set_read_timeout(Some(PATIENCE)).unwrap();
         rig.preload(2, &[&block]).await;
@@ -345,8 +351,7 @@ async fn a_late_block_from_behind_the_window_is_forwarded_and_no_fragment_twice(
         early.iter().for_each(|it| _ = socket.send_to(it, rig.address(0)).unwrap());
         receive_until(left);
         rig.nodes[&0].set_tip(Some(TIP + 10));
-        let is_abandoned = |event: &Event| matches!(event.kind, Some(Kind::Abandoned(_)));
-        events_until(&rig.nodes[&0], is_abandoned).await;
+        events_until(&rig.nodes[&0], |kind| matches!(kind, Kind::Abandoned(_))).await;
         if restarts {
             rig.stop(0);
             rig.start(0);

@@ -20,7 +20,6 @@ Worst first. None has a row in the README or a test that shows it, and none was 
 | | What | Harm | What a fix would take |
 | --- | --- | --- | --- |
 | N2 | Near the least `memory-limit`, several liars can force out an honest set that is 100 ms late. The fix of bug 86 ended the one case that a script showed, but a full pool still drops the oldest set at any age. | A lone node loses the block, with a `drop`. A member repairs it. | Search at the least memory for a case. Then put the liars' packets aside there, or raise the least limit. |
-| N3 | With 64 late blocks waiting for slow fetches (`MOST_FETCHES`), a fill passes a further `late` on, and never gives that block's ranges. | A consumer that leaves `late` to its fill lacks the block. It was told, and a fetch works. | Add the slot to the runs that the fill asks History for. |
 | N6 | Liars' sets of 1:1 to 5:1 gave honest blocks a p99 of 59 to 120 ms on four busy cores. | Time | Measure it again, since bug 86 changed the order of work. The rest is probably the owner's one lock, as in bug 244. |
 | N7 | A hostile relay that sends only to the leader or the substitutes hides a lost set, which then spreads by repair. | Seconds | Acknowledgements from other members (bug 92). |
 | N8 | Catching up can fill a slow link, and so delay live blocks. | Time | Pace transfers by the growth of their round trips. |
@@ -59,11 +58,11 @@ Worst first. None has a row in the README or a test that shows it, and none was 
 | | After downtime, a gap may wait as long as the downtime | Allowed. It waits only until a second leader signs, and §4 says that such a "`gap` waits for a second leader". |
 | G2 | A fast clock and two leaders cause a gap over coming slots | Restored while any honest packet comes. The rest is known issue 20, whose record shows that no design can end it. |
 | | A tiny log causes a gap over a running slot | Restored, bug 36 † |
-| G4, P14 | Holes beyond the newest 65,536 are not fetched | Known issue 21 |
-| | Filling stops at half of the log | Allowed. §7: "What would take over half of its own log is left to History". Since bug 140 it goes on while consumers keep up, until the log has wrapped (known issue 217). |
+| G4, P14 | Holes beyond the newest 65,536 are not fetched | Restored, bug 21. Past about 160,000 holes the older ones take turns, so G4's time does not hold for them. |
+| | Filling stops at half of the log | Allowed. §7: "What would take over half of its own log is left to History". Since bugs 140 and 217 it goes on while consumers keep up. |
 | G9 | A resumed block that nobody holds just stops | Restored, bug 35 †: a `drop` says so. |
 | | A fill gives only a slot's first version | Allowed. §4's ranges give a slot once, and §7 leaves "another version" to fetch by id. |
-| | A fill leaves a `late` when 64 wait | **Still narrowed**, N3 |
+| | A fill leaves a `late` when 64 wait | Restored, bug 250 |
 | H1, H2, H3 | History asks eight peers | Restored, bug 48. A second version among over 33 members is known issue 210. |
 | | Far parents are kept for 1,024 blocks | Restored, bug 260 |
 | | The 5 s grow by 1 s for each 4 kB | No design (bug 55): a liar who trickles sends the same bytes at the same times as an honest holder at 64 kbit/s, whose block must come. |

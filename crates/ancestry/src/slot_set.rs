@@ -19,6 +19,29 @@ const MOST_RUNS: usize = 4096;
 pub struct SlotSet(Arc<Vec<(u64, u64)>>);
 
 impl SlotSet {
+    /// The slots of these runs. It is quick if they are in order.
+    pub fn from_runs(runs: impl IntoIterator<Item = Range<u64>>) -> Self {
+        let mut set = Self::default();
+        runs.into_iter().for_each(|run| set.insert_run(run));
+        set
+    }
+
+    /// The slots that are in either set.
+    pub fn union(&self, other: &Self) -> Self {
+        let mut set = Self::default();
+        self.0.iter().merge(other.0.iter()).for_each(|&(first, last)| set.add(first, last));
+        set
+    }
+
+    /// The slots that are in this set alone.
+    pub fn without(&self, other: &Self) -> Self {
+        let mut set = Self::from_runs(self.within(0..u64::MAX).flat_map(|run| other.holes(run)));
+        if self.contains(u64::MAX) && !other.contains(u64::MAX) {
+            set.insert(u64::MAX);
+        }
+        set
+    }
+
     /// Adds one slot.
     pub fn insert(&mut self, slot: u64) {
         self.add(slot, slot);
@@ -80,7 +103,11 @@ impl SlotSet {
         let end = slot.min(self.exact_from());
         let holes = self.holes(self.first().unwrap_or(0)..end).filter(|hole| hole.end < slot);
         let narrowest = holes.k_smallest_by_key(excess, |hole| hole.end - hole.start);
-        narrowest.map(|hole| self.insert_run(hole)).count() > 0
+        let filled = Self::from_runs(narrowest.sorted_by_key(|hole| hole.start));
+        if !filled.is_empty() {
+            *self = self.union(&filled);
+        }
+        !filled.is_empty()
     }
 
     /// [`Self::fill_holes_below`] has filled no hole from this slot on.

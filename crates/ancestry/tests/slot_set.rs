@@ -19,11 +19,14 @@ fn a_slot_set_agrees_with_a_plain_set_at_both_ends_of_the_numbers() {
             assert!(set.holes(slots.clone()).flatten().eq(outside));
             assert_eq!(set.contains(start), plain.contains(&start));
             assert_eq!(set.last_below(start), plain.range(..start).next_back().copied());
+            let (before, run) = (set.clone(), SlotSet::from_runs([slots.clone()]));
             if rng.random() {
                 set.insert_run(slots.clone());
+                assert_eq!(set, before.union(&run));
                 plain.extend(slots);
             } else {
                 set.remove_run(slots.clone());
+                assert_eq!(set, before.without(&run));
                 plain.retain(|slot| !slots.contains(slot));
             }
             assert_eq!(set, plain.iter().copied().collect());

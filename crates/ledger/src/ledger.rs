@@ -223,9 +223,25 @@ impl Ledger {
     /// Closes what has left the window. While reports may be waiting, call [`Ledger::tick_beside`].
     pub fn tick(&mut self, window: impl Into<WindowState>, now: Now) {
         self.read_old_segments(OLD_RECORDS_PER_TICK);
+        self.read_page_of_holes(now);
         self.forget_closed_notices();
         self.sequencer.doubt_closed(self.journal.signers.lacking());
         self.sequencer.tick(window.into(), now, &mut self.journal);
+    }
+
+    fn read_page_of_holes(&mut self, now: Now) {
+        let Some(segment) = self.sequencer.page_due(now.monotonic) else { return };
+        let reader = self.log().reader();
+        let snapshot = match Checkpoint::read_stored(&reader, segment) {
+            Ok(checkpoint) => Some(checkpoint.sequencer),
+            Err(_) if segment >= reader.segments().end => return,
+            Err(LedgerError::Log(error)) if error.is_temporary() => return,
+            Err(error) => {
+                tracing::warn!(%error, "the node can't look for the old blocks that this checkpoint lists as lacking");
+                None
+            }
+        };
+        self.sequencer.recall_page(segment, snapshot, now.monotonic);
     }
 
     /// Reads about so many more records of the segments whose checkpoints list no endings, and notes
@@ -262,6 +278,11 @@ impl Ledger {
     /// See [`Sequencer::hold_open`].
     pub fn hold_open(&mut self, slots: SlotSet) {
         self.sequencer.hold_open(slots);
+    }
+
+    /// See [`Sequencer::note_fetches`].
+    pub fn note_fetches(&mut self, slots: SlotSet) {
+        self.sequencer.note_fetches(slots);
     }
 
     /// See [`Sequencer::log_late`]. Commit after about a megabyte of parts.
@@ -348,6 +369,7 @@ impl Ledger {
     pub(crate) fn start_segment_if_due(&mut self) {
         if self.log().pending_bytes() == 0 && self.log().wants_new_segment() {
             self.note_oldest();
+            self.sequencer.page_out_holes(self.log().end_in_flight().segment() + 1);
             let checkpoint = Checkpoint::new(&mut self.marks, self.sequencer.snapshot());
             let stored = borsh::to_vec(&checkpoint).expect("writing to memory");
             let segment = self.journal.log.start_segment(stored.into());

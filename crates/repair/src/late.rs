@@ -326,6 +326,11 @@ impl Repairer {
         self.late.open_slots = open().map(|block| block.slot).collect();
     }
 
+    /// The slots whose blocks are being fetched whole.
+    pub fn late_slots(&self) -> impl Iterator<Item = u64> {
+        self.late.running.iter().map(|(block, _)| block.slot)
+    }
+
     /// The fetch with this number has checked so many data indices so far.
     pub fn on_late_progress(&mut self, number: u64, indices: u32, now: Duration) {
         let running = self.late.running.iter().find(|(block, _)| block.number == number);

@@ -6,6 +6,7 @@ mod data_alone;
 mod forgers;
 mod memory;
 mod missed;
+mod old_holes;
 mod overlap;
 mod pace;
 mod pool;

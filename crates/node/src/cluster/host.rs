@@ -14,7 +14,7 @@ use keelway_repair::local::{Chain, LocalLog};
 use keelway_repair::net::Host;
 use keelway_repair::serve::completing;
 use keelway_repair::{Readiness, Repairer, View};
-use keelway_stream::ArchivedSet;
+use keelway_stream::archive::ArchivedSet;
 use keelway_transfer::SMALL_BYTES;
 use keelway_transfer::draft::{Draft, Drafts, Unfound};
 use tokio::sync::{Mutex, RwLock, Semaphore, watch};
@@ -47,6 +47,8 @@ pub struct PeerHost {
     late_turn: RwLock<()>,
     /// Two fetches of one block can end together, and only the first may forward it.
     slot_turns: [Mutex<()>; SLOT_TURNS],
+    /// The slots whose blocks were being fetched whole at repair's last step.
+    late_slots: parking_lot::Mutex<SlotSet>,
     /// When it was last asked whether consumers keep up, and the answer.
     consumers: parking_lot::Mutex<(Instant, bool)>,
 }
@@ -61,6 +63,7 @@ impl PeerHost {
             log_start: core.reader.end(),
             late_turn: RwLock::default(),
             slot_turns: std::array::from_fn(|_| Mutex::default()),
+            late_slots: Default::default(),
             consumers: (Instant::now(), false).into(),
             core,
         }
@@ -195,9 +198,11 @@ impl Host for PeerHost {
             tokio::time::sleep(TIP_WAIT).await;
         }
         let (core, asked_at) = (self.core.clone(), Instant::now());
+        let late_slots = self.late_slots.lock().clone();
         let mut view = (self.core)
             .with_ledger(move |ledger| {
                 ledger.hold_open(coming);
+                ledger.note_fetches(late_slots);
                 View::of(
                     ledger.sequencer(),
                     core.window(),
@@ -234,6 +239,7 @@ impl Host for PeerHost {
     }
 
     fn note_step(&self, repairer: &Repairer, now: Duration) {
+        *self.late_slots.lock() = repairer.late_slots().collect();
         let mut tip = self.core.tip.lock();
         tip.hold_for_repair(repairer.fetching_from());
         if let Some(at) = repairer.contact_at() {

@@ -25,9 +25,6 @@ use crate::{
     Record, SlotSet, encode_fragments,
 };
 
-/// A log with more holes than this counts as beginning at the newest ones. They span at least
-/// twice as many slots as a node keeps of past schedules.
-const MOST_HOLES: usize = 65_536;
 const MOST_FAR_PARENTS: usize = 4096;
 
 /// A block that names a parent over [`ANCHOR_SLOTS`] slots below it. Each is given by slot and id.
@@ -121,6 +118,9 @@ pub struct LateBlocks {
     /// Oldest first. Empty if the checkpoint ends before this field.
     #[borsh(deserialize_with = "super::restore::read_if_present")]
     pub(super) shelves: Vec<Shelf>,
+    /// Only the sequencer keeps these up. Empty if the checkpoint ends before this field.
+    #[borsh(deserialize_with = "super::restore::read_if_present")]
+    pub(super) pages: super::old_holes::Pages,
 }
 
 impl LateBlocks {
@@ -246,6 +246,7 @@ impl LateBlocks {
         self.conflicts.retain(|_, position| position.segment() >= segment);
         self.new_leaders.retain(|_, at| at.segment() >= segment);
         self.shelves.retain(|shelf| shelf.segment > segment);
+        self.pages.segments.retain(|&it| it >= segment);
         self.links.forget_before(segment);
     }
 }
@@ -268,6 +269,9 @@ impl Sequencer {
             LatePart::Conflict(proof) => proof.key(),
         };
         self.disown_if_doubted(key.slot, turn);
+        if !matches!(&part, LatePart::Conflict(proof) if !proof.kind().abandons()) {
+            self.want_if_recalled(key.slot, turn);
+        }
         match part {
             LatePart::Set { set, .. } if self.is_collecting_late(set.key().slot) => {
                 self.backlog.credit(set.key().slot, set.coding().shape.k.into());
@@ -330,7 +334,11 @@ impl Sequencer {
 
     /// Whether the slot's late block is being logged, so that its fragments are of no use.
     pub(super) fn is_arriving(&self, slot: u64) -> bool {
-        self.arriving.as_ref().is_some_and(|it| it.first.key.slot == slot)
+        self.arriving_slot() == Some(slot)
+    }
+
+    pub(super) fn arriving_slot(&self) -> Option<u64> {
+        self.arriving.as_ref().map(|it| it.first.key.slot)
     }
 
     fn log_late_set(
@@ -361,6 +369,7 @@ impl Sequencer {
             self.end_late(slot, Some(first_segment), turn);
             let late = Event::Late { slot, id: claim.root, parent_slot, parent_id };
             self.emit(late, self.late_blob(slot, logged_at.unwrap_or(position)), turn);
+            self.want_if_recalled(parent_slot, turn);
             self.check_parent_root(slot, turn);
             self.check_children(slot, turn);
         }
@@ -394,28 +403,30 @@ impl Sequencer {
         // A clock that was ahead can leave only future slots tracked.
         let trimmed_below = tracked.unwrap_or(0).min(self.held_below);
         let trimmed_below = trimmed_below.min(self.logged_host().0.root.unwrap_or(u64::MAX));
-        let crowded = [&self.closed, &self.missed.gaps, &self.late.wanted]
-            .map(|slots| slots.start_of_newest_runs(MOST_HOLES));
-        self.begins_at = crowded.into_iter().fold(trimmed_below.max(self.begins_at), u64::max);
+        self.begins_at = trimmed_below.max(self.begins_at);
+        self.recalled.page.slots.remove_run(0..self.begins_at);
         // A filled hole counts as ended, so it would get no gap. No coming block can name these as its parent.
         let out_of_reach = self.begins_at.saturating_sub(u16::MAX.into());
         // The fill of a long outage trims its own gap, so a run of wanted slots is kept while its end is in reach.
         let in_reach = self.late.wanted.runs().find(|run| *run.end() >= out_of_reach);
         self.late.forget_before(in_reach.map_or(out_of_reach, |run| *run.start()), segment);
-        let closed = self.closed.fill_holes_below(out_of_reach);
-        if self.missed.gaps.fill_holes_below(out_of_reach) || closed {
+        self.fill_holes_below(out_of_reach);
+        self.close_unwanted_gaps();
+    }
+
+    pub(super) fn fill_holes_below(&mut self, slot: u64) {
+        let closed = self.closed.fill_holes_below(slot);
+        if self.missed.gaps.fill_holes_below(slot) || closed {
             let filled = self.closed.runs().chain(self.missed.gaps.runs());
             filled.for_each(|run| self.ancestry.note_ended(run));
             self.commands.push(Command::RestoreClosed(self.closed.clone()));
         }
-        self.close_unwanted_gaps();
     }
 
     /// A gap that wants no late block takes no packets. The owner must know that before one comes,
     /// since the host goes by its word.
-    fn close_unwanted_gaps(&mut self) {
-        let mut unwanted = self.missed.gaps.clone();
-        self.late.wanted.runs().for_each(|run| unwanted.remove_slots(run));
+    pub(super) fn close_unwanted_gaps(&mut self) {
+        let mut unwanted = self.missed.gaps.without(&self.late.wanted);
         self.slots.keys().for_each(|&slot| unwanted.remove_slots(slot..=slot));
         if self.late.unread_below == 0 && !unwanted.is_empty() {
             self.commands.push(Command::RestoreClosed(unwanted));

@@ -17,6 +17,7 @@ mod late;
 mod links;
 mod missed;
 mod needs;
+mod old_holes;
 mod restore;
 mod retire;
 mod room;
@@ -148,6 +149,7 @@ pub struct Sequencer {
     at_work: SlotSet,
     late: LateBlocks,
     arriving: Option<Arriving>,
+    recalled: old_holes::Recalled,
     /// Trimming has taken the slots below this one, so they are looked for only if they want a late block.
     begins_at: u64,
     gaps_reported_below: u64,

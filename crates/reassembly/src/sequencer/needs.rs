@@ -55,6 +55,8 @@ pub struct Lacking {
     /// Slots that have a block or a conflict, and are not closed yet.
     decided: SlotSet,
     ended: SlotSet,
+    /// Old holes, which count as ended too. They are too many to join with those for each look.
+    recalled: SlotSet,
 }
 
 impl Lacking {
@@ -75,7 +77,10 @@ impl Lacking {
         let unended = (self.closed.holes(slots.clone()))
             .flat_map(|hole| self.gaps.holes(hole))
             .flat_map(|hole| self.decided.holes(hole));
-        let all = unended.merge_by(self.ended.within(slots), |a, b| a.start < b.start);
+        let is_lower = |a: &Range<u64>, b: &Range<u64>| a.start < b.start;
+        let ended =
+            self.ended.within(slots.clone()).merge_by(self.recalled.within(slots), is_lower);
+        let all = unended.merge_by(ended, is_lower);
         all.coalesce(|a, b| match b.start <= a.end {
             true => Ok(a.start..a.end.max(b.end)),
             false => Err((a, b)),
@@ -90,7 +95,7 @@ impl Lacking {
 
     /// Whether the slot has ended without a block, so that only a late one can help.
     pub fn has_ended(&self, slot: u64) -> bool {
-        self.slots.contains(&slot) && self.ended.contains(slot)
+        self.slots.contains(&slot) && (self.ended.contains(slot) || self.recalled.contains(slot))
     }
 
     /// The highest closed slot below `slot`.
@@ -123,6 +128,7 @@ impl Sequencer {
             gaps,
             decided: decided.map(|(&slot, _)| slot).collect(),
             ended,
+            recalled: self.recalled.page.slots.clone(),
         }
     }
 

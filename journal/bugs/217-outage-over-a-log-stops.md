@@ -17,5 +17,6 @@ Status: fixed
 
 **Test.** `a_gap_wants_its_blocks_after_the_log_has_trimmed_it_and_until_no_block_can_name_them`, seen to fail with its planted fault. `outage_over_a_log_stops.py` failed before, and now gets all 60 blocks.
 That takes about 70 s of the script's 75, since each of its seven halves waits for a window of 10.4 s.
+Three tests required a wanted slot to be given up at the first trim past it: `a_gap_from_before_the_log_begins_refuses_its_block`, `the_hosts_root_keeps_a_slot_wanted_from_before_the_log_begins` and `a_late_block_outlasts_its_slots_first_records_and_trimming_never_gives_it_again`. They now move the log on by 70,000 slots, and assert the same.
 
 **Cost.** Each such run stays in the checkpoints for 7 hours longer, at 16 bytes, and keeps the sweep going for that time. A fill can now wrap the log many times, but only while every connected consumer keeps up.

@@ -26,7 +26,7 @@ const SHAPE: Shape = Shape { k: 4, m: 4 };
 const ROOMY: u64 = 1 << 30;
 
 fn schedule_of(leader: &Keypair) -> Schedule {
-    Schedule::from_leaders((0..1000).map(|slot| (slot, leader.public())))
+    Schedule::from_leaders((0..1000).chain(70_000..70_100).map(|slot| (slot, leader.public())))
 }
 
 fn payload(slot: u64, version: u8) -> Vec<u8> {

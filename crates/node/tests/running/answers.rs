@@ -74,7 +74,11 @@ async fn a_gap_from_before_the_log_begins_refuses_its_block() {
     node.submit_fragments(rig.block(TIP, 1).fragments()).await.unwrap();
     events_until(&node, |event| matches!(event, Kind::Gap(_))).await;
     node.store_root(None);
-    for slot in TIP + 1..=TIP + 10 {
+    // A gap wants its block for as long as a block of the log could name it.
+    let later = TIP + 70_001..=TIP + 70_010;
+    let leaders = later.clone().map(|slot| (slot, rig.leader.public()));
+    node.add_schedule(&keelway_node::Schedule::from_leaders(leaders)).unwrap();
+    for slot in later {
         node.set_tip(Some(slot));
         node.submit_fragments(rig.block(slot, 12).fragments()).await.unwrap();
         node.flush().await.unwrap();

@@ -397,10 +397,14 @@ fn a_late_block_outlasts_its_slots_first_records_and_trimming_never_gives_it_aga
     assert_eq!((fetch(&archive, 1, &id), archive.held_in(0..4).unwrap().slots.len()), (None, 0));
     let mut node = node.restart(limit_bytes);
     assert!(!node.log_late(1, &blocks[1]));
-    let window = Window { held_below: 750, ..Window::EVERYTHING };
+    assert_eq!(lacking(&node.pipeline.books, 4), [2]);
+    for slot in 70_000..70_080 {
+        node.send_sets(&block(slot, 0));
+    }
+    let window = Window { held_below: 70_000, ..Window::EVERYTHING };
     node.disk.power_loss();
     let node = Node::open(node.disk, limit_bytes, window);
-    assert!(lacking(&node.pipeline.books, 10).is_empty(), "the log begins after slot 2");
+    assert!(lacking(&node.pipeline.books, 10).is_empty(), "the log begins long after slot 2");
 }
 
 #[test]
@@ -481,7 +485,7 @@ fn the_hosts_root_keeps_a_slot_wanted_from_before_the_log_begins() {
     let blocks = chain(0..4);
     for root in [None, Some(1)] {
         let mut node = Node::with_endings(1 << 20, &blocks);
-        for slot in 10..80 {
+        for slot in 70_010..70_080 {
             node.send_sets(&block(slot, 0));
             let (host, tail) = (Some(HostSlots { tip: None, root }), slot - 5);
             let window =

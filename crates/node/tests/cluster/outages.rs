@@ -320,7 +320,7 @@ async fn a_block_that_comes_by_transfer_is_forwarded() {
 
 #[tokio::test]
 async fn a_late_block_from_behind_the_window_is_forwarded_and_no_fragment_twice() {
-    // Three sets that are small enough for all of them to fit in a socket's buffer.
+    // The sets are small enough for all of them to fit in a socket's buffer.
     let (slot, shape) = (TIP - 1, Shape { k: 8, m: 8 });
     let plan = BlockPlan { chain_version: CHAIN, slot, parent_offset: 1, parent_id: [0; 32] };
     let bytes = vec![1; 3 * shape.capacity(false)];
@@ -346,7 +346,7 @@ async fn a_late_block_from_behind_the_window_is_forwarded_and_no_fragment_twice(
             }
         };
         // One whole set, and part of the next.
-        let early = late[..late.len() / 3 + 5].to_vec();
+        let early = late[..block.sets[0].fragments.len() + 5].to_vec();
         let left = late.len() - early.len();
         early.iter().for_each(|it| _ = socket.send_to(it, rig.address(0)).unwrap());
         receive_until(left);

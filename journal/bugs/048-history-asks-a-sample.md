@@ -18,7 +18,7 @@ With up to 33 members every peer lists every slot. In a larger cluster, all othe
 
 ## What failed, and what is left
 
-With over 33 members, a second version can still be overlooked. That is [bug 210](210-history-overlooks-second-version.md).
+With over 33 members, a second version could still be overlooked. That was [bug 210](210-history-overlooks-second-version.md).
 
 ## Tests and runs
 

@@ -154,7 +154,7 @@ impl Client {
 
     /// Gets the blocks of these slots, oldest first, from the node's log and its peers.
     pub async fn history(&self, first_slot: u64, last_slot: u64) -> Result<History, Error> {
-        self.history_of(proto::HistoryRequest { first_slot, last_slot, again: Vec::new() }).await
+        self.history_of(proto::HistoryRequest { first_slot, last_slot, ..Default::default() }).await
     }
 
     pub(crate) async fn history_of(

@@ -54,7 +54,7 @@ impl NodeHandle {
     pub fn history(&self, first_slot: u64, last_slot: u64) -> Result<History, Refusal> {
         History::new(
             self.clone(),
-            proto::HistoryRequest { first_slot, last_slot, again: Vec::new() },
+            proto::HistoryRequest { first_slot, last_slot, ..Default::default() },
         )
     }
 

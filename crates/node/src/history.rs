@@ -27,7 +27,7 @@ pub struct History {
 
 impl History {
     pub(crate) fn new(node: NodeHandle, request: proto::HistoryRequest) -> Result<Self, Refusal> {
-        let proto::HistoryRequest { first_slot, last_slot, again } = request;
+        let proto::HistoryRequest { first_slot, last_slot, again, skip_last_round } = request;
         let slots = checked(first_slot, last_slot)?;
         if again.len() > MOST_RUNS_AGAIN {
             return Err(Refusal::Invalid(format!("`again` holds at most {MOST_RUNS_AGAIN} runs")));
@@ -40,6 +40,7 @@ impl History {
         let store =
             LogAndPeers { node: node.clone(), ahead: Mutex::default(), proofs: Proofs::default() };
         let steps = match again.is_empty() {
+            true if skip_last_round => history::History::new(store, slots).without_last_round(),
             true => history::History::new(store, slots),
             false => history::History::again(store, &runs),
         };

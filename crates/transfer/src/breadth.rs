@@ -21,7 +21,7 @@ const MEMORY: Duration = Duration::from_secs(120);
 pub(crate) const OVERLOAD_PATIENCE: u32 = 6;
 
 /// It shrinks only while most answers are slow, which liars under a third can't bring about.
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub(crate) struct Breadth {
     extra: usize,
     was_slow: bool,

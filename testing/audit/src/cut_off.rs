@@ -24,7 +24,7 @@ pub async fn probe(link: &Link, before_chain: u64, findings: &mut Findings) {
     let request = HistoryRequest {
         first_slot: before_chain,
         last_slot: before_chain + 60,
-        again: Vec::new(),
+        ..Default::default()
     };
     let first_gap = async {
         let mut parts = link.client().history(request).await?.into_inner();

@@ -95,7 +95,8 @@ fn fetch(client: Client, (slot, id): (u64, Bytes), wants_conflict: bool) -> Fetc
     let call = async move {
         let mut fetched = client.fetch_block(slot, id?).await?;
         if wants_conflict {
-            let request = HistoryRequest { first_slot: slot, last_slot: slot, again: Vec::new() };
+            let request =
+                HistoryRequest { first_slot: slot, last_slot: slot, ..HistoryRequest::default() };
             match history(client, request).next().await {
                 Some(Ok(HistoryItem::Block(it))) if it.block.slot == slot => {
                     fetched.conflict = it.conflict

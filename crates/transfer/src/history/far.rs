@@ -4,6 +4,7 @@
 //! and checked against its leader's signature before the parent counts as missing.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use futures_util::future::try_join_all;
 use keelway_reassembly::FarLink;
@@ -22,11 +23,23 @@ pub(super) struct FarLinks {
 }
 
 impl FarLinks {
+    /// Has this source asked too.
+    pub fn ask(&mut self, number: usize, first_slot: u64) {
+        self.unlisted.insert(number, first_slot);
+    }
+
     /// Takes out the sources whose next page may start below the lowest link. So each is a page ahead at most.
     fn take_due(&mut self) -> Vec<(usize, u64)> {
         let lowest = self.links.keys().next().map_or(u64::MAX, |link| link.parent.0);
         self.unlisted.extract_if(.., |_, next| *next <= lowest).collect()
     }
+}
+
+/// Whether a child past the range names a parent from the range's start to `end`.
+pub(super) fn is_of_use(link: &FarLink, range: &Range<u64>, end: u64) -> bool {
+    (range.start..end).contains(&link.parent.0)
+        && link.child.0 >= range.end
+        && link.parent.1 != [0; 32]
 }
 
 impl<S: Sources> History<S> {
@@ -81,12 +94,6 @@ impl<S: Sources> History<S> {
 
     /// Asks each lister that is due until it answers or counts as unreachable.
     async fn list_far_links(&mut self, far: &mut FarLinks, end: u64) -> Result<(), S::Error> {
-        let slots = self.slots.clone();
-        let is_of_use = |link: &FarLink| {
-            (slots.start..end).contains(&link.parent.0)
-                && link.child.0 >= slots.end
-                && link.parent.1 != [0; 32]
-        };
         while let mut due = far.take_due()
             && !due.is_empty()
         {
@@ -103,6 +110,7 @@ impl<S: Sources> History<S> {
                 match links {
                     Ok(links) => {
                         source.note_answer();
+                        source.has_listed_links = true;
                         // A full page may end in the middle of its last slot.
                         let last = links.iter().map(|link| link.parent.0).max().unwrap_or(0);
                         let next = last.max(first_slot + 1);
@@ -111,7 +119,7 @@ impl<S: Sources> History<S> {
                             self.search.doubts_contact |= !source.is_reachable(now);
                             far.unlisted.insert(number, next);
                         }
-                        for link in links.into_iter().filter(is_of_use) {
+                        for link in links.into_iter().filter(|it| is_of_use(it, &self.slots, end)) {
                             far.links.entry(link).or_default().insert(number);
                         }
                     }

@@ -31,7 +31,9 @@ pub struct History<S: Sources> {
     pub(super) ancestry: Ancestry,
     witnesses: Witnesses,
     /// The tip when the call began. Blocks of later slots may have come since they were listed.
-    tip: u64,
+    pub(super) tip: u64,
+    /// Every peer that could be reached has listed all its blocks below this slot, or does not have to.
+    pub(super) asked_all_below: u64,
     /// Every peer that could be reached was asked about the empty slots below this one.
     pub(super) passed: u64,
     /// A missing parent from this slot on puts no slot of the range in doubt. `None` until that is known.
@@ -56,6 +58,7 @@ impl<S: Sources> History<S> {
             witnesses: Witnesses::default(),
             tip: store.tip(),
             passed: slots.start,
+            asked_all_below: slots.start,
             doubts_end: None,
             steps: VecDeque::new(),
             waiting: None,
@@ -77,6 +80,12 @@ impl<S: Sources> History<S> {
             let lowest = self.wanted.keys().next().map_or(u64::MAX, |(slot, _)| *slot);
             if self.passed < self.slots.end && lowest >= self.slots.end {
                 self.pass_over(self.slots.end).await?;
+            } else if lowest < end_of_use
+                && self.asked_all_below < self.passed
+                && self.asked_all_below < lowest.saturating_sub(FURTHEST_PARENT_SLOTS)
+            {
+                // The call is about to forget which blocks it gave.
+                self.ask_all(self.passed, None).await?;
             } else if lowest < end_of_use
                 && let Some((name, wanted)) = self.wanted.pop_first()
             {
@@ -115,6 +124,9 @@ impl<S: Sources> History<S> {
         let end = self.doubts_end.unwrap_or(u64::MAX);
         if let Some(parent) = self.next_far_parent(end).await? {
             return self.want_parent(parent).await;
+        }
+        if self.ask_all(self.near_end(), Some(end)).await? {
+            return Ok(());
         }
         // The log remembers a far parent's slot for longer than its child.
         let far_parents = self.store.far_parents();
@@ -237,6 +249,11 @@ impl<S: Sources> History<S> {
             self.ancestry.raise_floor(floor);
             self.witnesses.forget_below(floor);
         }
+    }
+
+    /// Whether the call has read some block of this slot.
+    pub(super) fn has_block_of(&self, slot: u64) -> bool {
+        self.witnesses.contains(slot)
     }
 
     /// Whether the block was dealt with or named as missing.

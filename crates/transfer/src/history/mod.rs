@@ -12,6 +12,7 @@
 mod again;
 mod far;
 mod holes;
+mod last_round;
 mod listing;
 mod search;
 mod source;

@@ -16,7 +16,7 @@ use keelway_signature::PublicKey;
 
 use super::holes::History;
 use super::source::Source;
-use super::{Listing, Sources};
+use super::{BlockName, Listing, Sources};
 use crate::Miss;
 use crate::breadth::Breadth;
 
@@ -41,7 +41,7 @@ pub(super) struct Search {
     pub doubts_contact: bool,
     /// No source is followed, and blocks of slots that have ended are of no use.
     pub is_for_holes: bool,
-    breadth: Breadth,
+    pub breadth: Breadth,
 }
 
 impl Search {
@@ -88,13 +88,13 @@ impl Search {
 }
 
 /// What came of asking a source to list.
-struct Answer {
+pub(super) struct Answer {
     source: usize,
     /// From the first slot that was asked about to the last.
     slots: Range<u64>,
     /// A page that does not lead on counts as refused.
-    listing: Result<Listing, Miss>,
-    took: Duration,
+    pub listing: Result<Listing, Miss>,
+    pub took: Duration,
 }
 
 impl<S: Sources> History<S> {
@@ -206,6 +206,9 @@ impl<S: Sources> History<S> {
         };
         source.note_answer();
         source.next = next.min(slots.end);
+        if !source.has_skipped && slots.start <= source.listed_all_below {
+            source.listed_all_below = source.next;
+        }
         blocks.retain(|slot, _| (slots.start..source.next).contains(slot));
         if next < slots.end {
             source.note_slow_answer(took, now);
@@ -216,11 +219,13 @@ impl<S: Sources> History<S> {
             blocks.retain(|&slot, _| !self.ancestry.ended().contains(slot));
         }
         let news = Vec::from_iter(blocks.into_iter().filter(|&name| !self.is_told(name)));
-        for &name in &news {
-            let holders = &mut self.wanted.entry(name).or_default().holders;
-            holders.extend((!holders.contains(&number)).then_some(number));
-        }
+        news.iter().for_each(|&name| self.want_listed(name, number));
         !news.is_empty()
+    }
+
+    pub(super) fn want_listed(&mut self, name: BlockName, holder: usize) {
+        let holders = &mut self.wanted.entry(name).or_default().holders;
+        holders.extend((!holders.contains(&holder)).then_some(holder));
     }
 
     pub(super) fn doubts_contact(&self) -> bool {
@@ -249,7 +254,7 @@ impl<S: Sources> History<S> {
 }
 
 /// Asks one source about these runs of slots. The log is asked about one only.
-async fn ask<S: Sources>(
+pub(super) async fn ask<S: Sources>(
     store: &S,
     number: usize,
     source: &Source,

@@ -24,11 +24,16 @@ const PAID_PER_BLOCK: Duration = Duration::from_millis(10);
 const REST_PER_WASTE: u32 = 4;
 const LEAST_RESTED_WASTE: Duration = Duration::from_secs(1);
 
+#[derive(Clone)]
 pub(super) struct Source {
     /// `None` for the log.
     pub peer: Option<PublicKey>,
     /// It has listed all that is of use below this.
     pub next: u64,
+    /// It has listed every slot of the call below this one, and was spared none.
+    pub listed_all_below: u64,
+    /// It has answered a request for its far links.
+    pub has_listed_links: bool,
     /// It lists every slot, and not only those that seem empty.
     pub is_followed: bool,
     /// It has given every block that it was asked for. So other peers need not list those slots.
@@ -53,6 +58,8 @@ impl Source {
         Self {
             peer,
             next: first_slot,
+            listed_all_below: first_slot,
+            has_listed_links: false,
             is_followed,
             is_trusted: true,
             has_skipped: false,

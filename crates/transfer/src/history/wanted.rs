@@ -71,6 +71,13 @@ impl<S: Sources> History<S> {
         if let Some((_, fetched)) = self.waiting.take_if(|(waiting, _)| *waiting == name) {
             return Ok(Some(fetched));
         }
+        // A version from the last round shares its time like any other.
+        if name.0 < self.passed
+            && self.has_block_of(name.0)
+            && self.pace.versions.is_none_or(|it| it.0 != name.0)
+        {
+            self.pace.versions = Some((name.0, VERSIONS_TIME));
+        }
         let limit = match self.pace.versions {
             _ if wanted.is_parent => Limit::Needed,
             Some((slot, time_left)) if slot == name.0 => {
@@ -193,6 +200,7 @@ impl<S: Sources> History<S> {
         source.failures += 1;
         if source.peer.is_some() && source.failures.is_power_of_two() {
             source.next = source.next.min(slot + 1);
+            source.listed_all_below = source.listed_all_below.min(slot + 1);
             self.wanted.retain(|name, wanted| {
                 wanted.holders.retain(|&holder| holder != number || name.0 <= slot);
                 wanted.is_parent || !wanted.holders.is_empty()

@@ -30,6 +30,10 @@ impl Witnesses {
         self.0.extract_if(..slot, |_| true).for_each(drop);
     }
 
+    pub fn contains(&self, slot: u64) -> bool {
+        self.0.contains(&slot)
+    }
+
     pub fn last(&self) -> Option<u64> {
         self.0.last().copied()
     }

@@ -273,6 +273,15 @@ impl Cluster {
         }
     }
 
+    /// As a fill calls it.
+    pub async fn without_last_round(&self, slots: Range<u64>) -> Vec<Step<BlockName>> {
+        let (mut history, mut steps) = (History::new(self, slots).without_last_round(), Vec::new());
+        while let Some(step) = history.next().await.unwrap() {
+            steps.push(step);
+        }
+        steps
+    }
+
     pub async fn history(&self, slots: Range<u64>) -> Vec<Step<BlockName>> {
         let (steps, end) = self.try_history(slots).await;
         end.unwrap();

@@ -121,10 +121,41 @@ async fn a_false_list_hides_no_block_of_a_peer_that_is_asked_only_about_empty_sl
 async fn a_large_cluster_is_searched_once_for_many_skipped_slots_and_at_a_pace() {
     let log = chain((1..2000).filter(|slot| slot % 20 > 0));
     let cluster = Cluster::new(log.clone(), vec![Peer::Holds(log.clone()); 208]);
-    assert_eq!(cluster.history(1..20).await, given(&log, 1..20));
+    assert_eq!(cluster.without_last_round(1..20).await, given(&log, 1..20));
     assert_eq!(cluster.paced.load(Relaxed), 0, "no slot is passed over");
+    assert_eq!(cluster.without_last_round(1..1900).await, given(&log, 1..1900));
+    assert_eq!(cluster.paced.swap(0, Relaxed), 200);
     assert_eq!(cluster.history(1..1900).await, given(&log, 1..1900));
-    assert_eq!(cluster.paced.load(Relaxed), 200);
+    assert_eq!(cluster.paced.load(Relaxed), 200 + 208, "the last round calls each peer once more");
+}
+
+#[tokio::test]
+async fn a_version_or_a_child_that_one_peer_of_a_large_cluster_keeps_is_not_overlooked() {
+    let log = chain((1..300).filter(|&slot| slot != 150));
+    let lost = name(150, 0);
+    let cases = [
+        ((name(100, 1), name(99, 0)), Step::Block(name(100, 1))),
+        ((name(205, 1), name(199, 1)), missing(199..200, Some(name(199, 1)))),
+        ((name(900, 0), lost), missing(150..151, Some(lost))),
+    ];
+    for ((block, parent), last) in cases {
+        let mut peers = vec![Peer::Holds(log.clone()); 100];
+        peers[77] = Peer::Holds(Blocks::from([(block, parent)]));
+        let steps = Cluster::new(log.clone(), peers).history(1..200).await;
+        assert_eq!(steps[..198], given(&log, 1..200));
+        assert_eq!(steps.last(), Some(&last));
+    }
+}
+
+#[tokio::test]
+async fn a_range_longer_than_the_call_remembers_has_its_second_versions_and_no_block_twice() {
+    let log = chain((1..200_000).step_by(30));
+    let mut peers = vec![Peer::Holds(log.clone()); 40];
+    let others = [31, 150_001].map(|slot| (name(slot, 1), name(slot - 30, 0)));
+    peers[35] = Peer::Holds(others.into());
+    let steps = Cluster::new(log.clone(), peers).history(1..190_000).await;
+    assert!(others.iter().all(|(block, _)| steps.contains(&Step::Block(*block))));
+    assert_eq!(steps.len(), given(&log, 1..190_000).len() + 2);
 }
 
 #[tokio::test]

@@ -66,7 +66,7 @@ impl Feed {
         self.present.get_or_init(|| Box::new(present));
     }
 
-    /// See [`Subscription::checked_by`].
+    /// See [`Subscription::open_checked`].
     pub fn checked_by(self, archive: Archive) -> Self {
         Self { archive, ..self }
     }
@@ -186,7 +186,7 @@ impl Feed {
         let opening = keelway_pool::run(Queue::Host, move || {
             let now = present.get().map(|present| present()).unwrap_or_default();
             let mut subscription =
-                Subscription::open_at(log, &start, if_too_old, now)?.checked_by(archive);
+                Subscription::open_checked(log, archive, &start, if_too_old, now)?;
             filled.iter().for_each(|block| subscription.note_filled(block.slot, block.parent_slot));
             Ok::<_, Refusal>(subscription)
         });

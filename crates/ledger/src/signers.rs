@@ -79,6 +79,11 @@ impl Signers {
         self.0.as_deref().map_or(0, |shared| shared.known().number)
     }
 
+    /// The schedule of today, which is empty if there is none.
+    pub fn schedule(&self) -> Arc<Schedule> {
+        self.0.as_deref().map(|shared| shared.known().schedule.clone()).unwrap_or_default()
+    }
+
     /// Whether sets of this slot can be told apart by their signers.
     pub fn knows_leader(&self, slot: u64) -> bool {
         self.0.as_deref().is_none_or(|shared| shared.known().schedule.leader(slot).is_some())

@@ -4,10 +4,11 @@
 //! mark and sequence number say where to read on. The positions in slots say what to pass on, and are
 //! what is left to go by when the log turns out to be another one.
 //!
-//! Its size is about 50 bytes, plus 2 for each run of slots that it remembers, 7 for each slot with a conflict and
+//! Its size is about 90 bytes, plus 2 for each run of slots that it remembers, 7 for each slot with a conflict and
 //! 30 for each open slot. The first two are capped here. The node's window caps the third.
 
 mod blockless;
+mod leaders;
 mod moves;
 mod owed;
 mod refused;
@@ -23,6 +24,7 @@ use keelway_reassembly::ConflictKind;
 use serde::{Deserialize, Serialize};
 
 use self::blockless::Blockless;
+use self::leaders::Leaders;
 use self::moves::Moves;
 pub(crate) use self::moves::Wait;
 pub(crate) use self::owed::{Loss, finished_runs};
@@ -67,6 +69,7 @@ pub struct Cursor {
     moves: Watched<Moves>,
     /// The slots for each kind of [`Refused`].
     refused: Watched<[SlotSet; 3]>,
+    leaders: Watched<Leaders>,
     /// No fill has given a block of this slot or a higher one. `None` if that is not known.
     unfilled_from: Option<u64>,
     /// The text lacked the part that says which slots ended without a block.

@@ -47,6 +47,7 @@ impl Recheck {
     ) -> Result<(), LedgerError> {
         self.passed.insert(slot);
         let (proofs, signed) = (self.archive.proofs(slot)?, self.archive.signed(slot)?);
+        cursor.note_leader(slot, &self.archive.signers.schedule());
         let was_proof_refused = cursor.was_refused(Refused::Proof, slot);
         let what =
             if signed.has_versions && !signed.is_replaced { Refused::Late } else { Refused::Range };

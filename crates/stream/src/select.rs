@@ -152,6 +152,17 @@ fn note_links(cursor: &mut Cursor, kind: &Kind) {
     }
 }
 
+/// The slot of an event that says what its leader made of it.
+pub(crate) fn slot_of_verdict(kind: &Kind) -> Option<u64> {
+    match *kind {
+        Kind::Block(proto::Block { slot, .. })
+        | Kind::Late(proto::Late { slot, .. })
+        | Kind::Abandoned(proto::Abandoned { slot, .. })
+        | Kind::Conflict(proto::Conflict { slot, .. }) => Some(slot),
+        _ => None,
+    }
+}
+
 /// An event of the consumer's own, which ends these slots for it whatever the log goes on to say.
 fn end_alone(cursor: &mut Cursor, slots: RangeInclusive<u64>, kind: Kind) -> proto::Event {
     let event = own_event(cursor, kind);

@@ -6,6 +6,7 @@
 use std::ops::{ControlFlow, RangeInclusive};
 use std::time::Duration;
 
+use keelway_fragment::Schedule;
 use keelway_ledger::Checkpoint;
 use keelway_log::{LogReader, Position};
 use keelway_proto::{Refusal, Start};
@@ -78,6 +79,7 @@ pub(crate) fn locate(
     start: &Start,
     if_too_old: IfTooOld,
     now: Present,
+    schedule: &Schedule,
 ) -> Result<(Place, Head), Fault> {
     if log.segments().is_empty() {
         return Err(Fault::Refused(Refusal::CatchingUp(
@@ -91,7 +93,9 @@ pub(crate) fn locate(
                 Start::Live => at_live(log, &head, now),
                 Start::Slot(slot) => at_slot(log, *slot, if_too_old, now),
                 Start::Cursor(text) => {
-                    at_cursor(log, &head, text.parse().map_err(Fault::Refused)?, if_too_old, now)
+                    let mut cursor: Cursor = text.parse().map_err(Fault::Refused)?;
+                    cursor.compare_leaders(schedule);
+                    at_cursor(log, &head, cursor, if_too_old, now)
                 }
             };
             let mut place = place?;

@@ -16,7 +16,9 @@ use crate::{
     head::Head,
     lookahead::Lookahead,
     recheck::Recheck,
-    select::{Logged, end_condemned, leave_out_the_past, precede, select, tell_loss},
+    select::{
+        Logged, end_condemned, leave_out_the_past, precede, select, slot_of_verdict, tell_loss,
+    },
     start::{IfTooOld, Place, Present, locate, past_damage, past_trim},
 };
 
@@ -56,6 +58,8 @@ pub struct ParentTimer {
 pub struct Subscription {
     log: LogReader,
     recheck: Recheck,
+    /// The schedule that the cursor's leaders were last compared with.
+    schedule_number: u64,
     cursor: Cursor,
     lookahead: Lookahead,
     /// A batch that is given out even if it stays empty. The first is one, since it carries the first cursor.
@@ -163,16 +167,30 @@ impl Subscription {
         if_too_old: IfTooOld,
         now: Present,
     ) -> Result<Self, Refusal> {
-        let floor_as_of = log.end();
+        Self::open_checked(log.clone(), Archive::new(log), start, if_too_old, now)
+    }
+
+    /// As [`open_at`](Self::open_at), and it gives no range or proof that the signers of this log's `archive`
+    /// refuse. A slot with such a range ends as `diverged`, and its block comes as `late` if a later schedule admits it.
+    pub fn open_checked(
+        log: LogReader,
+        archive: Archive,
+        start: &Start,
+        if_too_old: IfTooOld,
+        now: Present,
+    ) -> Result<Self, Refusal> {
+        let (floor_as_of, schedule_number) = (log.end(), archive.signers.schedule_number());
         let (Place { cursor, position, log_changed }, head) =
-            locate(&log, start, if_too_old, now).map_err(|fault| fault.into_refusal(&log))?;
+            locate(&log, start, if_too_old, now, &archive.signers.schedule())
+                .map_err(|fault| fault.into_refusal(&log))?;
         let unread = Unread::by(&cursor, &log).map_err(|fault| fault.into_refusal(&log))?;
         let run = head.run().mark;
         let parent_wait = cursor.wait().filter(|wait| wait.mark == run);
         let greeting = Some(EventBatch { log_changed, ..EventBatch::default() });
         Ok(Self {
             log: log.reading_ahead(),
-            recheck: Recheck::new(Archive::new(log.clone())),
+            recheck: Recheck::new(archive),
+            schedule_number,
             cursor,
             lookahead: Lookahead::starting_at(position),
             greeting,
@@ -189,12 +207,6 @@ impl Subscription {
             tip: now.tip,
             writer: Some(CursorWriter::default()),
         })
-    }
-
-    /// Gives no range or proof that the signers of this log's `archive` refuse. A slot with such a range ends
-    /// as `diverged`, and its block comes as `late` if a later schedule admits it.
-    pub fn checked_by(self, archive: Archive) -> Self {
-        Self { recheck: Recheck::new(archive), ..self }
     }
 
     /// Leaves every cursor empty, for a reader that never resumes. A cursor grows with each open slot.
@@ -433,12 +445,25 @@ impl Subscription {
                 event.slot().inspect(|&slot| self.recheck.look_again(slot));
                 let signers = &self.recheck.archive.signers;
                 if let Some(event) = select(log, signers, &mut self.cursor, &logged)? {
+                    if let Some(slot) = event.kind.as_ref().and_then(slot_of_verdict) {
+                        self.note_leader(slot);
+                    }
                     batch.push(event, self.cursor_text());
                 }
             }
             _ => {}
         }
         Ok(true)
+    }
+
+    /// A reload may have corrected a leader since the subscription opened.
+    fn note_leader(&mut self, slot: u64) {
+        let signers = &self.recheck.archive.signers;
+        let (number, schedule) = (signers.schedule_number(), signers.schedule());
+        if std::mem::replace(&mut self.schedule_number, number) != number {
+            self.cursor.compare_leaders(&schedule);
+        }
+        self.cursor.note_leader(slot, &schedule);
     }
 
     /// The segment being read is gone.

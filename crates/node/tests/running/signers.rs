@@ -182,6 +182,40 @@ async fn a_fill_that_may_have_had_the_strangers_block_from_history_is_told_so_wi
 }
 
 #[tokio::test]
+async fn a_consumer_that_leaves_a_misled_node_is_told_of_the_true_block_by_any_other() {
+    for has_conflict in [false, true] {
+        let (misled, sound) = (Rig::new(1), Rig::new(1));
+        write_schedule(&misled, 0, Some(TIP));
+        write_schedule(&sound, 0, None);
+        let [wrong, rival] = [5, 6].map(|seed| Block::signed_by(&stranger(), TIP, 2, seed));
+        let right = sound.block(TIP, 1);
+        let (misled, node) = (start(&misled), start(&sound));
+        node.submit_fragments(right.fragments()).await.unwrap();
+        let sent = match has_conflict {
+            true => vec![wrong.fragments()[0].clone(), rival.fragments()[0].clone()],
+            false => wrong.fragments(),
+        };
+        misled.submit_fragments(sent).await.unwrap();
+        let has_ended = |it: &Kind| matches!(it, Kind::Block(_) | Kind::Abandoned(_));
+        let (_, mut cursor) = read_on(&misled, Start::Oldest, has_ended).await;
+
+        // It comes back twice, and only a stay on the misled node makes the block news again.
+        for (next, visits, told) in [(1, false, 1), (2, false, 0), (3, true, 1)] {
+            let block = sound.block(TIP + next, 1);
+            if visits {
+                let mut subscriber = misled.subscribe(cursor).await.unwrap();
+                cursor = Start::Cursor(subscriber.next_batch().await.unwrap().cursor);
+            }
+            node.submit_fragments(block.fragments()).await.unwrap();
+            let events;
+            (events, cursor) = read_on(&node, cursor, is_block(block.slot)).await;
+            assert_eq!(story(&events, TIP), vec!["maybe_had"; told], "{has_conflict} {next}");
+            assert_eq!(events.iter().filter(|it| is_late(&right)(it)).count(), told);
+        }
+    }
+}
+
+#[tokio::test]
 async fn the_key_that_a_wrong_schedule_names_voids_no_block() {
     let mut rig = Rig::new(1);
     let (honest, liars) = (rig.block(TIP, 3), Block::signed_by(&stranger(), TIP, 2, 5));

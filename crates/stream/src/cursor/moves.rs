@@ -162,6 +162,11 @@ impl Cursor {
         read_until_seq
     }
 
+    /// Has the logs that the consumer has left read from their start again, if it goes back to one.
+    pub(super) fn forget_logs_left(&mut self) {
+        self.moves.has_forgotten_a_log |= !std::mem::take(&mut self.moves.logs_left).is_empty();
+    }
+
     /// Whether the consumer may have had the next event, if that is a `restart`, `drop` or `overload`: only
     /// two clocks say that it is new, or this may be a log that the cursor has forgotten.
     pub(crate) fn doubts_report(&self) -> bool {

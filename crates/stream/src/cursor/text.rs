@@ -10,6 +10,7 @@ use keelway_ancestry::{Debt, Doubt, SlotSet, Wanted};
 use keelway_proto::{Refusal, runs, unfilled};
 use serde::{Deserialize, Serialize, Serializer};
 
+use super::leaders::Leaders;
 use super::owed::MOST_DEBTS;
 use super::watched::Change;
 use super::{Backlog, Cursor, CursorWriter};
@@ -90,9 +91,10 @@ impl Cursor {
             &*self.moves,
         );
         let mut bytes = postcard::to_extend(&parts, bytes).expect("every length is known");
-        if self.refused.iter().any(|slots| !slots.is_empty()) {
-            let part = self.refused.each_ref().map(|slots| RunsOf(move || slots.runs()));
-            bytes = postcard::to_extend(&part, bytes).expect("every length is known");
+        if self.refused.iter().any(|slots| !slots.is_empty()) || !self.leaders.is_empty() {
+            let refused = self.refused.each_ref().map(|slots| RunsOf(move || slots.runs()));
+            bytes = postcard::to_extend(&(refused, &*self.leaders), bytes)
+                .expect("every length is known");
         }
         bytes.extend(self.unfilled_from.into_iter().flat_map(unfilled::part));
         bytes
@@ -109,6 +111,7 @@ impl Cursor {
             self.blockless.take_change(),
             self.moves.take_change(),
             self.refused.take_change(),
+            self.leaders.take_change(),
         ];
         changes.iter().any(|&change| change != Change::Nothing)
     }
@@ -134,6 +137,7 @@ impl Cursor {
             None => it.guess_moves(),
         }
         *it.refused = take::<[Slots; 3]>(rest)?.unwrap_or_default().map(|slots| slots.set());
+        *it.leaders = Some(take(rest)?.unwrap_or_default()).filter(Leaders::is_valid)?;
         let (owed_from, owed, timed, unavailable) = owed.unwrap_or_else(|| {
             // This cursor does not list its owed slots, so any of its holes may hold a missing parent.
             let lowest = lowest.into_iter().chain(it.open.keys().copied()).min();

@@ -30,7 +30,7 @@ const LOOK_BACK_ROUND: Duration = Duration::from_secs(2);
 /// A node that has no peer to ask waits this long for the member, if there is one, to look back.
 const LONE_WAIT: Duration = Duration::from_millis(3500);
 /// Liars with a third of the stake make up all of these once in 6,500 draws.
-const VOTERS: usize = 8;
+pub(super) const VOTERS: usize = 8;
 /// A spare that has lost its member asks this many peers where it is.
 const GUIDES: usize = 3;
 /// A peer takes up to 0.6 s to check this node's claim, so it is asked again a few times.
@@ -251,6 +251,7 @@ impl Greeter {
         let tally = self.collect_votes(VOTERS).await;
         let is_won = tally.is_won(was_member);
         let goes_on = self.directory.update(|state| {
+            state.count_reports();
             if state.role != role || role == Role::Spare || tally.here.len() + tally.against == 0 {
                 return false;
             } else if !is_won {

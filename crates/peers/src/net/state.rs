@@ -12,6 +12,7 @@ use tokio::sync::watch;
 use super::directory::{LaterTakeover, Membership, Placement, Role};
 use super::followers::{Followers, Holder};
 use super::rank::{BY_A_MINORITY, NOT_ELECTED, Rank, UNINHERITED};
+use super::standing::VOTERS;
 use super::tls::Tie;
 use crate::list::{Peer, PeerList, PeerListError};
 
@@ -324,9 +325,10 @@ impl State {
         let said = reported_at.entry(voter).or_default();
         *said = later.map(|it| it.address).or(*said);
         let Some(Location { address, takeover }) = later else { return };
-        let votes = reported_at.values().filter(|at| **at == Some(address)).count();
-        let voters = if is_settled { self.peers().count() } else { self.tenure.reported_at.len() };
-        let (known, by_most) = (self.membership.later_takeover, 2 * votes > voters);
+        // While a vote runs, those that are yet to answer count against.
+        let asked = if is_settled { usize::MAX } else { VOTERS.max(reported_at.len()) };
+        let by_most = self.is_reported_by_most(address, asked.min(self.peers().count()));
+        let known = self.membership.later_takeover;
         if by_most || !is_settled {
             let agreed = known.and_then(|it| it.address).filter(|at| *at != address);
             self.membership.later_takeover = Some(LaterTakeover {
@@ -336,6 +338,22 @@ impl State {
             });
             self.is_changed |= self.membership.later_takeover != known;
         }
+    }
+
+    /// Call it when a vote ends. The peers that have not answered by then have no say.
+    pub fn count_reports(&mut self) {
+        let reported_at = &self.tenure.reported_at;
+        let by_most = |at: &&SocketAddr| self.is_reported_by_most(**at, reported_at.len());
+        if let Some(&address) = reported_at.values().flatten().find(by_most)
+            && self.tenure.since <= BY_A_MINORITY
+            && let Some(later) = &mut self.membership.later_takeover
+        {
+            self.is_changed |= later.address.replace(address) != Some(address);
+        }
+    }
+
+    fn is_reported_by_most(&self, address: SocketAddr, voters: usize) -> bool {
+        2 * self.tenure.reported_at.values().filter(|at| **at == Some(address)).count() > voters
     }
 
     /// The takeover that a joining node of release 0.5.0 may hide, if this node can still give way to it.

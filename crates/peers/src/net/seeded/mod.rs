@@ -370,6 +370,32 @@ async fn a_stand_in_gives_way_to_a_takeover_that_an_earlier_release_hides_while_
 }
 
 #[tokio::test(start_paused = true)]
+async fn one_liar_that_answers_first_is_not_most_voters() {
+    let mut world = settled(4).await;
+    world.network.lock().liar = Some(key(0));
+    let mut lies_heard = 0;
+    for _ in 0..40 {
+        world.start((1, LISTED));
+        sleep(2 * DRAIN).await;
+        let later = world.directory((1, LISTED)).unwrap().later_takeover();
+        assert_eq!(later.and_then(|it| it.address), None);
+        lies_heard += usize::from(later.is_some());
+    }
+    assert!(lies_heard > 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_only_voter_that_answers_is_most_voters_once_the_others_have_had_their_time() {
+    let mut world = failed_over().await;
+    world.stop((1, SPARE));
+    world.stop((2, LISTED));
+    world.start((1, LISTED));
+    sleep(3 * DRAIN).await;
+    let later = world.directory((1, LISTED)).unwrap().later_takeover();
+    assert_eq!(later.and_then(|it| it.address), Some(address((1, SPARE))));
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_member_that_was_paused_through_a_takeover_knows_that_it_stands_in() {
     for members in [2, 4, 12] {
         let mut world = settled(members).await;

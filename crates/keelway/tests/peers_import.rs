@@ -147,7 +147,9 @@ fn an_update_replaces_an_import_whose_slot_was_too_high_and_keeps_a_planned_chan
     assert!(corrected == right && right.contains("0@900000"), "{corrected}");
     // The next epoch's import is no mistake.
     update(3, 1_296_000);
-    assert!(update(4, 864_000).contains(&format!("{} unknown 7@1296000", key(3))));
+    for slot in [864_000, 1_000_000] {
+        assert!(update(4, slot).contains(&format!("{} unknown 7@1296000", key(3))), "{slot}");
+    }
 }
 
 #[test]

@@ -23,10 +23,11 @@ impl Imports {
         Ok(Self(slots.flat_map(str::split_whitespace).flat_map(str::parse).collect()))
     }
 
-    /// Returns the imports that this one replaces. Its stakes hold for an epoch, so any that follow
-    /// it within one were a mistake.
+    /// Returns the imports that this one replaces. Its stakes hold until its epoch ends, so any that
+    /// follow it in that epoch were a mistake.
     pub fn add(&mut self, slot: u64) -> BTreeSet<u64> {
-        let follows = |it: &u64| *it > slot && it - slot < Schedule::SLOTS_PER_EPOCH;
+        let epoch = |slot| slot / Schedule::SLOTS_PER_EPOCH;
+        let follows = |it: &u64| *it > slot && epoch(*it) == epoch(slot);
         let replaced = self.0.extract_if(.., follows).collect();
         self.0.insert(slot);
         replaced

@@ -23,7 +23,6 @@ Worst first. None has a row in the README or a test that shows it, and none was 
 | N6 | Liars' sets of 1:1 to 5:1 gave honest blocks a p99 of 59 to 120 ms on four busy cores. | Time | Measure it again, since bug 86 changed the order of work. The rest is probably the owner's one lock, as in bug 244. |
 | N7 | A hostile relay that sends only to the leader or the substitutes hides a lost set, which then spreads by repair. | Seconds | Acknowledgements from other members (bug 92). |
 | N8 | Catching up can fill a slow link, and so delay live blocks. | Time | Pace transfers by the growth of their round trips. |
-| N9 | Until a start has measured a log of over 1,024 segments, the log can grow past `log-limit`. Bug 91's row names only its other causes. | Disk space | Count each unmeasured segment as full. |
 
 ## The exceptions
 
@@ -68,8 +67,8 @@ Worst first. None has a row in the README or a test that shows it, and none was 
 | | The 5 s grow by 1 s for each 4 kB | No design (bug 55): a liar who trickles sends the same bytes at the same times as an honest holder at 64 kbit/s, whose block must come. |
 | | A spare gets only what its primary holds | Allowed. §7: a spare "gets fragments and repair from there", and "only listed peers are served". |
 | H4 | A node that has reached no peer since its start refuses History and fetch | Allowed. §7: it gives "only the answer 'catching up'", and one "that reaches no peer at all stays unready". |
-| D6 | Commits and fetched blocks pass `log-limit` | Known issue 91 |
-| | So does a long log just after a start | **Still narrowed**, N9 |
+| D6 | Commits and fetched blocks pass `log-limit` | Restored for the commits of live blocks. The rest is known issue 91. |
+| | So does a long log just after a start | Restored, bug 285 |
 | M10 | A flood that outruns the CPU costs blocks | Allowed beyond 500,000 forgeries a second. §5: "Past what its CPU or disk can take, the node turns new packets away". |
 | M11, M12, M13 | With a silent host, two leaders move the tip ahead of the chain | Restored, bug 65, but for a liar's own turns next to the head. No design tells those from a chain that runs on, and §5 says that a silent host "costs no block". |
 | | A clock that is 6.4 s slow or 60 s fast refuses live packets | Allowed. §5: "The tip follows the clock", and "no packet moves it". |
@@ -97,7 +96,7 @@ Worst first. None has a row in the README or a test that shows it, and none was 
 | --- | --- | --- | --- |
 | 1 | After 30 s down, a node is live within 30 s, and peers keep 50 ms | nothing yet | The promise stands, and is marked as missed. Known issue 89. |
 | 2 | 50 ms holds when a late set releases 20 MB | measuring | Three runs gave 29 to 41 ms, where 0.5.0 had 29 to 82. They were on another machine, so they don't show that a fix did it. |
-| 3 | The node stays within `log-limit` | nothing yet | The promise stands. Known issue 91, and N9. |
+| 3 | The node stays within `log-limit` | nothing yet | The promise stands. Known issue 91. |
 | 4 | A gap never names a coming slot | the code, as far as any can | Bugs 20 and 36. Both pages name the one case that is left. |
 | 5 | Each ancestor ends, and a gap names only slots of which you had nothing | the code, in part | A gap in doubt has `maybe_had` (bug 28). The ancestor under a long fork is known issue 34. |
 | 6 | Events come once | the code | A `conflict` that may be a repeat has `maybe_had` (bug 37), as §4 asks. |

@@ -3,14 +3,18 @@ Status: open
 
 It was a known limit of 0.5.0, and a model showed it on real nodes.
 
-**Trigger.** Large blocks are fetched from peers while the log is full, or one commit is large for a tiny log.
+**Trigger.** Large blocks are fetched from peers while the log is full, or a late block comes to a log of under 64 MiB.
 
 **How it showed.** The folder passes `log-limit`. Status also named a trimmed event as the oldest kept, and showed a segment too many before each trim.
 
 **Done.** The status follows each trim, where it used to look every 10 s. It no longer counts a spare file that will never be made. The tests are `the_status_of_a_full_log_follows_each_trim` and `a_spare_that_the_next_trim_will_give_is_not_counted_as_taken`.
-`status_of_full_log.py` now finds no stale `seq`. It still fails, because a commit took its 2 MiB log up to 52 KiB past the limit in 10 of 1,200 answers.
 
-**Cause of the rest.** A block is checked from its end backwards, so it waits in a temporary file, which the limit does not count. A trim follows the commit that makes it due.
+A commit also took a log of 2 MiB up to 52 KiB past the limit, since a trim follows the commit that makes it due. The log now trims half a segment and 140 KiB earlier, which costs that much history: 15 to 18% of the smallest log, and 0.1% of the default one.
+`no_commit_takes_a_full_log_past_its_limit` tests that, and `status_of_full_log.py` passes. Trimming before the commit was not built, since a commit's events may name sets in the segment that would go.
+
+That made a segment more than 1/16 of what the log holds, so a start at `oldest` could miss that the first trim was near, and got `too_old`. The script of that older bug showed it. A log now counts as nearly full with 1/8 free.
+
+**Cause of the rest.** A block is checked from its end backwards, so it waits in a temporary file, which the limit does not count. A late block's commits take up to 2 MB, which is more than a small log keeps free.
 
 **Why it is open.** Each way to count those files was worked through and none was built, since each costs more than it saves.
 
@@ -22,4 +26,4 @@ It was a known limit of 0.5.0, and a model showed it on real nodes.
 
 The disk itself is safe, because the log keeps a margin of it free for these files. The manual's promise now says what the limit covers.
 
-**Tests.** `fetches_pass_log_limit.py` and `status_of_full_log.py`, in testing/known-issues/scripts. CI runs them and expects them to fail.
+**Test.** `fetches_pass_log_limit.py`, in testing/known-issues/scripts. CI runs it and expects it to fail.

@@ -97,12 +97,24 @@ fn doctor_fails_a_folder_or_a_socket_that_a_start_refuses() {
     statuses_when_ready(&folder).next().unwrap();
     assert_eq!(doctor(&folder, &[], "log").1["level"], "ok");
     drop(node);
+    // A second run, so that the first commit can't pass for a torn tail.
+    let node = start(&folder, &[]);
+    statuses_when_ready(&folder).next().unwrap();
+    drop(node);
     fs::create_dir_all(path("hurt/log")).unwrap();
     fs::write(path("hurt/log/identity"), [7; 4096]).unwrap();
+    fs::create_dir_all(path("spoiled/log")).unwrap();
+    for name in ["identity", "0000000000.segment"] {
+        let mut bytes = fs::read(path("my node/data/log").join(name)).unwrap();
+        // In the checkpoint's blob.
+        bytes[60] ^= u8::from(name != "identity");
+        fs::write(path("spoiled/log").join(name), bytes).unwrap();
+    }
     std::os::unix::fs::symlink("unmounted/data", path("link")).unwrap();
     for (flag, name) in [
         ("--chain-version=9", "log"),
         ("--data-dir=hurt", "log"),
+        ("--data-dir=spoiled", "log"),
         ("--data-dir=link", "disk_room"),
         (&format!("--api-socket={}", "s".repeat(120)), "limits"),
     ] {

@@ -15,6 +15,8 @@ const COUNT_EVERY: Duration = Duration::from_millis(5);
 /// The cache keeps nothing for longer, so consumers have that long to read those sets.
 const KEPT_FOR: Duration = Duration::from_secs(1);
 
+const _: () = assert!(keelway_log::BLOB_CELL_BYTES == keelway_fragment::CELL_BYTES);
+
 #[derive(Default)]
 pub(crate) struct CacheLoan {
     is_offered: bool,

@@ -12,7 +12,7 @@ use keelway_reassembly::{
 };
 
 use crate::notices::Notices;
-use crate::step::Pace;
+use crate::step::{BYTES_PER_LOCK, Pace};
 use crate::{Checkpoint, Mark, Signers, decode_record};
 
 /// No range is released from the oldest quarter of a full log.
@@ -22,6 +22,8 @@ const OPEN_SLOT_MARGIN_ONE_IN: u64 = 4;
 const OLD_RECORDS_AT_START: usize = 1 << 16;
 const OLD_RECORDS_PER_TICK: usize = 1 << 12;
 const OLD_SEGMENT_COST_RECORDS: usize = 1 << 10;
+/// With its records and its commit's padding.
+const LARGEST_SET_BYTES: usize = 76 << 10;
 
 /// Why a ledger can't open or go on.
 #[derive(Clone, Debug, thiserror::Error)]
@@ -217,7 +219,11 @@ impl Ledger {
 
     /// Reads what [`Ledger::open`] reads of a log, and fails where it would. It changes nothing.
     pub fn check(reader: &LogReader) -> Result<(), LedgerError> {
-        restore(reader, MemoryLimits::default()).map(drop)
+        match restore(reader, MemoryLimits::default()) {
+            // A running node has trimmed that part meanwhile.
+            Err(LedgerError::Log(LogError::Trimmed { .. })) => Ok(()),
+            outcome => outcome.map(drop),
+        }
     }
 
     /// Closes what has left the window. While reports may be waiting, call [`Ledger::tick_beside`].
@@ -326,6 +332,12 @@ impl Ledger {
         !self.journal.appended.is_empty() || self.sequencer.has_backlog()
     }
 
+    /// The most that a commit adds to such a log, for its [`Options::headroom_bytes`]. It passes the size at which it
+    /// is due by one batch of reports and one set. Half a segment is also room for a late block's sets.
+    pub fn headroom_bytes(log: Options) -> u64 {
+        log.segment_bytes / 2 + (BYTES_PER_LOCK + LARGEST_SET_BYTES) as u64
+    }
+
     /// Whether to commit before applying more. Larger commits would take the log past its limit.
     pub fn commit_is_due(&self) -> bool {
         !self.journal.appended.is_empty()
@@ -378,7 +390,7 @@ impl Ledger {
     }
 }
 
-/// Slow syncs need large commits to keep up, and a commit may take the log past its limit for a moment.
+/// Slow syncs need large commits to keep up.
 fn largest_commit_bytes(log: Options, syncs_per_commit: u64) -> usize {
     let per_sync = (log.limit_bytes / 512).max(log.segment_bytes / 16);
     (per_sync * syncs_per_commit).min(log.segment_bytes / 4) as usize

@@ -24,7 +24,7 @@ const LEAST_STEP_BYTES: usize = 1 << 20;
 const STEP_BYTES_PER_SYNC_US: usize = 200;
 const LEAST_PAUSE: Duration = Duration::from_millis(1);
 /// Reports taken from the owner at once.
-const BYTES_PER_LOCK: usize = 64 << 10;
+pub(crate) const BYTES_PER_LOCK: usize = 64 << 10;
 
 /// What takes the owner's reports: a [`Ledger`], or [`Unlogged`](crate::Unlogged).
 pub trait Books {

@@ -6,6 +6,17 @@ use std::time::Duration;
 /// A quiet log gives its memory back, so that thousands fit on one machine.
 pub const KEEP_FOR: Duration = Duration::from_secs(1);
 
+/// A set's buffer is a whole number of these, however short its blob is.
+pub const BLOB_CELL_BYTES: usize = 1536;
+
+/// A blob's entry in the cache, and the handle that shares its buffer.
+const BLOB_ENTRY_BYTES: usize = 128;
+
+/// The memory that the cache holds for a blob of this length.
+pub fn blob_memory_bytes(len: usize) -> usize {
+    len.next_multiple_of(BLOB_CELL_BYTES) + BLOB_ENTRY_BYTES
+}
+
 /// Values that take memory, of which the oldest go first.
 pub struct Recent<T> {
     items: VecDeque<Item<T>>,

@@ -121,7 +121,7 @@ impl Keeper {
         if let Some(file) = spare {
             work.adopt(file)?;
         }
-        let (limit_bytes, next_removal) = (options.limit_bytes, Duration::ZERO);
+        let (limit_bytes, next_removal) = (options.full_bytes(), Duration::ZERO);
         let worker =
             Worker { work: work.clone(), gauge, saved_peak_bytes, limit_bytes, next_removal };
         Ok(Self { work, worker: Task::new(worker, |worker| worker.step(true)) })
@@ -162,6 +162,19 @@ impl Keeper {
         }
         self.check()?;
         self.work.take_spare(segment)
+    }
+
+    /// Frees so much of the spare's end, unless that leaves under half a segment. Returns whether it did.
+    pub fn shorten_spare(&mut self, bytes: u64) -> Result<bool, LogError> {
+        self.finish();
+        let spare = self.work.spare.lock().clone();
+        let Some(Spare { file, size }) =
+            spare.filter(|it| it.size >= self.work.segment_bytes / 2 + bytes)
+        else {
+            return Ok(false);
+        };
+        let cut = file.truncate(size - bytes);
+        self.work.adopt(file).and(cut).map(|()| true)
     }
 
     /// The size of the next segment's file, or 0 if it is not ready.

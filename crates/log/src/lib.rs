@@ -44,6 +44,7 @@ mod sealed_sizes;
 mod stall;
 mod writer;
 
+pub use cache::BLOB_CELL_BYTES;
 pub use commit::CommitWrite;
 pub use disk::{BLOCK_BYTES, Blocks, Disk, DiskFile, RealDisk, SimDisk, Snapshot};
 pub use error::LogError;

@@ -17,6 +17,8 @@ pub struct Options {
     pub chain_version: u16,
     /// The most that all the log's files take together.
     pub limit_bytes: u64,
+    /// Trims keep this much of the limit free, since a trim only follows the commit that makes it due.
+    pub headroom_bytes: u64,
     /// A full disk trims the log no further than to this size, or to half of the disk if that is less.
     pub least_kept_bytes: u64,
     /// The size of a full segment's file.
@@ -31,7 +33,19 @@ impl Options {
     pub fn new(chain_version: u16, limit_bytes: u64) -> Self {
         let segment_bytes = (limit_bytes / 16).clamp(LEAST_SEGMENT_BYTES, MOST_SEGMENT_BYTES);
         let (least_kept_bytes, cache_bytes) = (LEAST_KEPT_BYTES, segment_bytes as usize / 2);
-        Self { chain_version, limit_bytes, least_kept_bytes, segment_bytes, cache_bytes }
+        Self {
+            chain_version,
+            limit_bytes,
+            headroom_bytes: 0,
+            least_kept_bytes,
+            segment_bytes,
+            cache_bytes,
+        }
+    }
+
+    /// The size from which on the log trims.
+    pub(crate) fn full_bytes(&self) -> u64 {
+        self.limit_bytes.saturating_sub(self.headroom_bytes)
     }
 
     /// Rounds the segment size to whole blocks, and checks that the limit has room for the newest

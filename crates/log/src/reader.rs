@@ -12,7 +12,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use parking_lot::Mutex;
 
-use crate::cache::{BySegment, Recent};
+use crate::cache::{BySegment, Recent, blob_memory_bytes};
 use crate::disk::BULK_READ_BYTES;
 use crate::folder::{Folder, SegmentFile, list_segments};
 use crate::format::{COMMIT_HEAD_BYTES, MAX_META_BYTES, RECORD_HEAD_BYTES, RecordHead};
@@ -434,7 +434,7 @@ impl LogReader {
             // An empty blob needs no cache entry, since the index shows that it is empty. It can't show
             // that for a commit's last record.
             if !blob.is_empty() || records.peek().is_none() {
-                durable.blobs.push((position, blob.clone()), blob.len(), now);
+                durable.blobs.push((position, blob.clone()), blob_memory_bytes(blob.len()), now);
             }
         }
         self.shrink_cache(&mut durable, now);

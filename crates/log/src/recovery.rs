@@ -68,6 +68,14 @@ pub fn recover(folder: &Folder, access: Access) -> Result<Found, LogError> {
     if let Some(missing) = (oldest..next.saturating_sub(1)).find(|&it| sealed.next() != Some(it)) {
         return Err(folder.damaged(Position::start_of(missing)));
     }
+    // If N has been emptied or removed, the log is rolled back, and the spare that was made for N + 1 is left over.
+    let is_emptied = match &unstarted[..] {
+        [_, file] => file.segment == next && file.size()? < BLOCK_BYTES as u64,
+        [_] => newest.is_some(),
+        _ => false,
+    };
+    let left_over = (is_emptied && unstarted[0].segment == next + 1 && torn.is_empty())
+        .then(|| unstarted.remove(0));
     // A file for segment N + 1 is made only once N is durable.
     if unstarted.iter().any(|file| file.segment > next) {
         let lost = if newest.is_some() { next } else { unstarted[unstarted.len() - 1].segment };
@@ -76,9 +84,15 @@ pub fn recover(folder: &Folder, access: Access) -> Result<Found, LogError> {
     let spare = unstarted.pop();
     // The index of segment N - 1 is also written only once N is durable, so an N that seems unused was
     // overwritten. If N's file is gone or cut short, the log has only been rolled back.
-    if let (Some(Newest { file, end, index }), Some(spare)) = (&newest, &spare)
-        && stored_index(file, Extent { end: *end, index_bytes: index.stored_bytes() as u32 })?
-            .is_some()
+    let has_index = match &newest {
+        Some(Newest { file, end, index }) => {
+            stored_index(file, Extent { end: *end, index_bytes: index.stored_bytes() as u32 })?
+                .is_some()
+        }
+        None => false,
+    };
+    if let Some(spare) = &spare
+        && has_index
         && spare.size()? >= BLOCK_BYTES as u64
         && torn.is_empty()
         // A running writer may have started it since it was read. The reader then sees the log as it was.
@@ -88,9 +102,18 @@ pub fn recover(folder: &Folder, access: Access) -> Result<Found, LogError> {
     }
 
     if access == Access::Write {
+        if let Some(file) = left_over {
+            tracing::warn!(file = %folder.path(next).display(), "the newest segment is empty or gone; going on without it");
+            folder.remove(file.segment)?;
+            folder.sync()?;
+        }
         // These go first, or a crash in between would leave an erased commit with its receipt.
         let end = newest.as_ref().map_or(Position::default(), |newest| newest.file.at(newest.end));
         receipts.erase_from(folder, end)?;
+        // After a rollback, that index would make the next unused file pass for an overwritten one.
+        if let Some(Newest { file, end, .. }) = newest.as_ref().filter(|_| has_index) {
+            erase_block(file, *end)?;
+        }
         torn.iter().try_for_each(|(file, offset)| erase_torn_commit(file, *offset))?;
     }
     Ok(Found { oldest, newest, spare })
@@ -100,6 +123,11 @@ pub fn recover(folder: &Folder, access: Access) -> Result<Found, LogError> {
 /// new commit can lead up to one that was discarded. The last goes first, so a crash here changes no verdict.
 fn erase_torn_commit(file: &SegmentFile, offset: u32) -> Result<(), LogError> {
     tracing::warn!(file = %file.folder.path(file.segment).display(), offset, "discarding a commit of a torn tail");
+    erase_block(file, offset)
+}
+
+/// Nothing from this block on is needed.
+fn erase_block(file: &SegmentFile, offset: u32) -> Result<(), LogError> {
     if u64::from(offset) + BLOCK_BYTES as u64 <= file.size()? {
         match file.write_durably(offset, &Blocks::zeroed(BLOCK_BYTES)) {
             // A copy-on-write file system needs room even to overwrite.

@@ -137,7 +137,7 @@ pub(crate) struct Gauge {
 
 impl Gauge {
     pub fn new(room: Room, options: Options, peak_bytes: u64) -> Self {
-        let Options { limit_bytes, .. } = options;
+        let limit_bytes = options.full_bytes();
         *room.0.shares.lock() = Shares {
             allowed_bytes: limit_bytes,
             floor_bytes: limit_bytes,
@@ -176,7 +176,8 @@ impl Gauge {
         let floor_by_peak = floor_of(self.peak_bytes);
         let least = self.options.least_kept_bytes.min(size / 2);
         let floor_bytes = floor_by_peak.max(least);
-        let allowed_bytes = left.saturating_sub(margin).max(floor_bytes).min(limit);
+        let allowed_bytes =
+            left.saturating_sub(margin).max(floor_bytes).min(self.options.full_bytes());
         let can_give = log_bytes > floor_bytes;
         *self.room.0.shares.lock() = Shares {
             allowed_bytes,

@@ -2,7 +2,7 @@
 //!
 //! An archive can have a million of them, and a start must not wait for each. So only the newest
 //! are measured at once, and the rest on the shared pool. Until then those count as empty, so the
-//! log may pass its limit for some seconds, and never trims too much.
+//! log never trims too much, and it goes by its saved peak to tell how many segments it may add.
 
 use std::collections::VecDeque;
 use std::ops::Range;

@@ -23,7 +23,7 @@ use crate::keeper::{Chore, Keeper, Spare};
 use crate::receipts::{self, Ring};
 use crate::recovery::{Access, recover};
 use crate::sealed_sizes::SealedSizes;
-use crate::{BLOCK_BYTES, Blocks, Disk, LogError, LogReader, Options, Position};
+use crate::{BLOCK_BYTES, Blocks, Disk, LogError, LogReader, Options, Position, WriteError};
 
 /// The next file is written out in advance if an eighth of a segment fills this quickly.
 const BUSY_PERIOD: Duration = Duration::from_secs(2);
@@ -46,6 +46,8 @@ pub struct Log {
     reader: LogReader,
     keeper: Keeper,
     sealed_sizes: SealedSizes,
+    /// Until those are measured, the log is full with more segments than this.
+    most_unmeasured_segments: u64,
     /// With the commits in flight.
     newest: Option<Segment>,
     /// The file for a started segment, while its first commit meets a full disk.
@@ -132,7 +134,11 @@ impl Log {
             newest = Some(Segment { base, end, index_bytes, lap: (folder.disk.now(), end) });
         }
         let start = durable.as_ref().map_or(Position::default(), |(end, _)| *end);
+        // The saved peak may be up to a segment low, and may lack the spare and most of the newest.
+        let room_bytes = options.full_bytes().saturating_sub(folder.saved_peak());
+        let room_segments = (room_bytes / options.segment_bytes).saturating_sub(3);
         let mut log = Self {
+            most_unmeasured_segments: start.segment() + 1 - found.oldest + room_segments,
             reader: LogReader::new(
                 folder.clone(),
                 options.cache_bytes,
@@ -363,14 +369,25 @@ impl Log {
         self.pending.bytes > 0 && self.pending.start.offset() == 0
     }
 
-    /// Lays out the pending records as a commit, and returns the file that it is for.
-    fn encode_pending(&mut self, out: &mut Blocks) -> Result<SegmentFile, LogError> {
-        let start = self.pending.start;
+    /// Writes the files that a first commit needs.
+    fn make_small_files(&mut self) -> Result<(), LogError> {
         if self.folder.lacks_identity {
             self.folder.save_identity()?;
         }
         if self.has_receipts && self.ring.is_none() {
             self.ring = Some(Ring::open(&self.folder)?);
+        }
+        Ok(())
+    }
+
+    /// Lays out the pending records as a commit, and returns the file that it is for.
+    fn encode_pending(&mut self, out: &mut Blocks) -> Result<SegmentFile, LogError> {
+        let start = self.pending.start;
+        // A log that lives by reusing its files has no other room to give.
+        while let Err(error) = self.make_small_files() {
+            if !error.is_full() || !self.keeper.shorten_spare(receipts::FILE_BYTES as u64)? {
+                return Err(error);
+            }
         }
         if self.is_starting_segment() && self.starting_file.is_none() {
             self.starting_file = Some(self.keeper.take_spare(start.segment())?);
@@ -484,8 +501,15 @@ impl Log {
     pub fn wants_new_segment(&self) -> bool {
         let Some(newest) = &self.newest else { return !self.is_starting_segment() };
         let segment_bytes = self.options.segment_bytes;
+        // On a full disk, a reused file that is somewhat short can't grow.
+        let is_short = (segment_bytes / 2..segment_bytes).contains(&newest.base.size);
+        let capacity = if is_short && self.folder.room.is_lacking() {
+            newest.base.size
+        } else {
+            segment_bytes
+        };
         // Leaves room for one more commit, so that the file seldom has to grow.
-        let is_full = newest.used_bytes() + segment_bytes / 32 >= segment_bytes;
+        let is_full = newest.used_bytes() + segment_bytes / 32 >= capacity;
         // The newest index is held in memory.
         let has_many_records = u64::from(newest.index_bytes) > (segment_bytes / 32).max(64 << 10);
         let spare_is_faster = || {
@@ -533,8 +557,14 @@ impl Log {
     }
 
     fn is_over_limit(&self) -> bool {
+        let has_outgrown_peak = || {
+            let kept = self.reader.segments();
+            !self.sealed_sizes.is_measured()
+                && kept.end - kept.start > self.most_unmeasured_segments
+        };
         !self.sealed_sizes.is_empty()
-            && self.reserved_bytes() > self.folder.room.shares().allowed_bytes
+            && (self.reserved_bytes() > self.folder.room.shares().allowed_bytes
+                || has_outgrown_peak())
     }
 
     /// Whether trimming has fallen over a segment behind, so that new records should wait for it.

@@ -356,6 +356,7 @@ fn open(
         .with_peers(settings.peers.is_some());
     let log_limit = limit - summary_limit_bytes(limit);
     let mut log = keelway_log::Options::new(settings.chain_version, log_limit);
+    log.headroom_bytes = Ledger::headroom_bytes(log);
     log.cache_bytes = log.cache_bytes.min(plan.log_cache_bytes);
     let ledger_settings = LedgerSettings { log, memory: plan.sets, mark: rand::random() };
     let mut ledger = Ledger::start(disk, ledger_settings, &mut tracker, &schedule, now)?;

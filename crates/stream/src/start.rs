@@ -22,8 +22,9 @@ use crate::{
 /// In a full log the oldest segment can go at any moment, so this share of the segments is a consumer's
 /// head start: 5 s of the default log at full load.
 const HEAD_START_ONE_IN: u64 = 32;
-/// A log that has yet to trim counts as full once less than this share of it is free.
-const NEARLY_FULL_ONE_IN: u64 = 16;
+/// A log that has yet to trim counts as full once less than this share of it is free. It grows by
+/// a segment at a time, so that must be more than one.
+const NEARLY_FULL_ONE_IN: u64 = 8;
 /// A shorter log has none to spare.
 const LEAST_SEGMENTS_FOR_HEAD_START: u64 = 8;
 

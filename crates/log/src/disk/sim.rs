@@ -142,6 +142,7 @@ struct State {
     capacity_bytes: Option<u64>,
     size_bytes: Option<u64>,
     temporary_bytes: u64,
+    most_used_bytes: u64,
     refuses_name_changes: bool,
     refuses_opens: bool,
     hangs: bool,
@@ -222,6 +223,7 @@ impl SimDisk {
             crashed: false,
             syncs_until_failure: None,
             capacity_bytes: None,
+            most_used_bytes: 0,
             size_bytes: None,
             temporary_bytes: 0,
             refuses_name_changes: false,
@@ -335,6 +337,11 @@ impl SimDisk {
     /// The length of all named files together.
     pub fn used_bytes(&self) -> u64 {
         self.0.lock().used_bytes()
+    }
+
+    /// The most that [`Self::used_bytes`] has been.
+    pub fn most_used_bytes(&self) -> u64 {
+        self.0.lock().most_used_bytes
     }
 
     /// Copies the disk as it is.
@@ -542,8 +549,12 @@ impl DiskFile for SimFile {
         let contents = self.contents(&mut state)?;
         let fits = room.saturating_add(contents.bytes.len() as u64).saturating_sub(offset);
         let written = fits.min(blocks.len() as u64) as usize;
+        let grows = offset as usize + written > contents.bytes.len();
         if written > 0 {
             contents.write(offset as usize, &blocks[..written]);
+        }
+        if grows {
+            state.most_used_bytes = state.most_used_bytes.max(state.used_bytes());
         }
         if written < blocks.len() { Err(io::ErrorKind::StorageFull.into()) } else { Ok(()) }
     }

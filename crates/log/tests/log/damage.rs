@@ -102,6 +102,32 @@ fn a_missing_or_short_segment_is_named() {
 }
 
 #[test]
+fn a_newest_segment_that_is_emptied_or_gone_is_a_rollback_beside_its_spare_too() {
+    for (is_gone, steps) in (0..12).flat_map(|steps| [(false, steps), (true, steps)]) {
+        let (disk, mut records, last_commit) = written(steps);
+        let newest = last_commit.segment();
+        let spare = disk.open_or_create(&segment_name(newest + 1)).unwrap();
+        spare.write_durably(0, &Blocks::zeroed(64 << 10)).unwrap();
+        match is_gone {
+            true => disk.remove(&segment_name(newest)).unwrap(),
+            false => disk.open(&segment_name(newest)).and_then(|it| it.truncate(0)).unwrap(),
+        }
+        disk.kill();
+        records.split_off(&Position::start_of(newest));
+        assert!(read_all(&LogReader::open(Arc::new(disk.clone())).unwrap()).unwrap() == records);
+        drop(open(&disk).unwrap());
+        let mut model = Model { committed: records, kept_from: newest, ..Model::new(steps) };
+        disk.crash_after(steps);
+        _ = open(&disk).and_then(|mut log| model.write(&mut log, 30));
+        disk.power_loss();
+        let mut log = open(&disk).unwrap();
+        model.check(&log.reader());
+        model.write(&mut log, 30).unwrap();
+        model.check(&log.reader());
+    }
+}
+
+#[test]
 fn a_position_that_is_no_record_gives_no_bytes() {
     let (disk, records, _) = written(4);
     let reader = open(&disk).unwrap().reader();

@@ -1,9 +1,12 @@
-use std::sync::Arc;
+use std::io;
+use std::path::Path;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
-use keelway_log::{Log, LogError, Options, Position, SimDisk};
+use keelway_log::{BLOB_CELL_BYTES, Disk, DiskFile, Log, LogError, Options, Position, SimDisk};
 use rand::Rng;
 
-use crate::model::{Model, TINY, open};
+use crate::model::{Model, TINY, open, segment_name};
 
 #[test]
 fn the_limit_covers_every_file() {
@@ -117,6 +120,25 @@ fn a_program_that_takes_all_free_room_gets_half_the_log_at_most() {
 }
 
 #[test]
+fn a_log_that_reuses_its_files_on_a_full_disk_finds_room_for_its_first_receipts() {
+    let disk = SimDisk::new(1);
+    let open = || Log::open(Arc::new(disk.clone()), Options::new(7, (8 << 20) + 100_000)).unwrap();
+    let (mut log, mut model) = (open(), Model::new(1));
+    model.most_blob_bytes = 2000;
+    model.write(&mut log, 3000).unwrap();
+    drop(log);
+    disk.set_size(1 << 30);
+    disk.set_capacity(Some(disk.used_bytes()));
+    model.write(&mut open(), 100).unwrap();
+
+    let mut log = open();
+    log.write_receipts();
+    model.write(&mut log, 4000).unwrap();
+    disk.power_loss();
+    model.check(&open().reader());
+}
+
+#[test]
 fn a_lack_of_descriptors_stalls_commits_until_there_are_some() {
     let (disk, mut model) = (SimDisk::new(3), Model::new(3));
     let mut log = open(&disk).unwrap();
@@ -145,6 +167,16 @@ fn memory_serves_the_newest_blobs_and_no_more_than_its_share() {
     let page = reader.entries(Position::default(), 10).unwrap();
     assert_eq!(page.entries.len(), 3);
     assert!(reader.entries(page.next, 10).unwrap().entries.is_empty());
+}
+
+#[test]
+fn a_small_blob_counts_for_the_whole_buffer_that_it_keeps() {
+    let mut log = open(&SimDisk::new(4)).unwrap();
+    let buffers = [(); 60].map(|()| bytes::Bytes::from(vec![5; BLOB_CELL_BYTES]));
+    buffers.iter().for_each(|buffer| _ = log.append(b"", buffer.slice(..160)));
+    log.commit().unwrap();
+    let kept_bytes = buffers.iter().filter(|it| !it.is_unique()).count() * BLOB_CELL_BYTES;
+    assert!((TINY.cache_bytes / 2..=TINY.cache_bytes).contains(&kept_bytes), "{kept_bytes}");
 }
 
 #[test]
@@ -218,6 +250,92 @@ fn a_log_of_more_segments_than_a_start_measures_still_comes_to_its_size() {
         std::thread::yield_now();
     }
     assert_eq!((log.segment_to_trim(), log.reserved_bytes()), (Some(0), size));
+}
+
+#[test]
+fn a_long_log_keeps_to_its_limit_while_a_start_measures_it() {
+    // The disk is ample, and the log is past the size from which it saves its peak.
+    let options =
+        Options { limit_bytes: 12 << 20, segment_bytes: 8 << 10, least_kept_bytes: 0, ..TINY };
+    let write = |log: &mut Log, segments| {
+        for _ in 0..segments {
+            log.start_segment("checkpoint".into());
+            log.commit().unwrap();
+            while let Some(segment) = log.last_segment_to_trim() {
+                log.trim_through(segment).unwrap();
+            }
+        }
+    };
+    for segments in [1200, 1600] {
+        let disk = SimDisk::new(3);
+        let mut log = Log::open(Arc::new(disk.clone()), options).unwrap();
+        write(&mut log, segments);
+        log.measure_room(Default::default());
+        let kept = log.reader().segments();
+        drop(log);
+
+        let disk = disk.with_threads(Default::default);
+        let gate = Arc::new(Mutex::new(()));
+        let slow = SlowToMeasure(disk.clone(), segment_name(kept.end - 1100), gate.clone());
+        let (mut log, _closed);
+        _closed = gate.lock().unwrap();
+        log = Log::open(Arc::new(slow), options).unwrap();
+        write(&mut log, 100);
+        assert_eq!(log.reader().segments().start, kept.start + 100 * u64::from(kept.start > 0));
+        write(&mut log, 400);
+        let count = log.reader().segments().count() as u64;
+        assert!((1500..=options.limit_bytes / options.segment_bytes).contains(&count), "{count}");
+    }
+}
+
+/// Gives the size of one file only while the lock is free.
+struct SlowToMeasure(SimDisk, String, Arc<Mutex<()>>);
+
+impl Disk for SlowToMeasure {
+    fn size_of(&self, name: &str) -> io::Result<u64> {
+        let _turn = (name == self.1).then(|| self.2.lock());
+        self.0.size_of(name)
+    }
+
+    fn folder(&self) -> &Path {
+        self.0.folder()
+    }
+
+    fn list(&self, visit: &mut dyn FnMut(&str)) -> io::Result<()> {
+        self.0.list(visit)
+    }
+
+    fn open(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
+        self.0.open(name)
+    }
+
+    fn open_or_create(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
+        self.0.open_or_create(name)
+    }
+
+    fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        self.0.rename(from, to)
+    }
+
+    fn remove(&self, name: &str) -> io::Result<()> {
+        self.0.remove(name)
+    }
+
+    fn sync_folder(&self) -> io::Result<()> {
+        self.0.sync_folder()
+    }
+
+    fn random(&self) -> u64 {
+        self.0.random()
+    }
+
+    fn now(&self) -> Duration {
+        self.0.now()
+    }
+
+    fn allows_threads(&self) -> bool {
+        true
+    }
 }
 
 #[test]

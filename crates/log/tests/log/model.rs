@@ -11,6 +11,7 @@ use rand_chacha::ChaCha8Rng;
 pub const TINY: Options = Options {
     chain_version: 7,
     limit_bytes: 330 << 10,
+    headroom_bytes: 0,
     least_kept_bytes: 256 << 20,
     segment_bytes: 64 << 10,
     cache_bytes: 16 << 10,

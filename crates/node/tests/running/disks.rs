@@ -138,6 +138,20 @@ async fn the_status_of_a_full_log_follows_each_trim() {
 }
 
 #[tokio::test]
+async fn no_commit_takes_a_full_log_past_its_limit() {
+    let (mut rig, disk) = rig_with_disk();
+    rig.settings.log_limit = Size::mib(2);
+    let node = rig.start();
+    for slot in TIP - 100..TIP {
+        node.submit_fragments(rig.block(slot, 1 + slot as usize % 7).fragments()).await.unwrap();
+        wait_for(&node, |status| status.last_block_slot == Some(slot));
+    }
+    // The summaries get 64 KiB.
+    let (most_bytes, limit) = (disk.most_used_bytes(), (2 << 20) - (64 << 10));
+    assert!((limit / 4 * 3..=limit).contains(&most_bytes), "{most_bytes}");
+}
+
+#[tokio::test]
 async fn a_write_that_hangs_fails_the_health_check_and_names_the_disk() {
     let (mut rig, started) = (Rig::new(2), std::time::Instant::now());
     let disk = rig.disk.insert(SimDisk::new(1).with_threads(move || started.elapsed())).clone();

@@ -214,6 +214,7 @@ fn open_store(
     let options = Options {
         chain_version,
         limit_bytes,
+        headroom_bytes: 0,
         // The main log makes room. Days of summaries are not worth giving up for it.
         least_kept_bytes: u64::MAX,
         segment_bytes: (limit_bytes / 64).clamp(16 << 10, 4 << 20),

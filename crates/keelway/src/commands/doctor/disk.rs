@@ -6,7 +6,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use keelway_ledger::LOG_FOLDER;
+use keelway_ledger::{LOG_FOLDER, Ledger, LedgerError};
 use keelway_log::{LogError, LogReader, RealDisk};
 use keelway_node::Settings;
 use rustix::fs::statfs;
@@ -49,12 +49,16 @@ pub fn room(settings: &Settings) -> Finding {
 
 /// Opens the log as a start does, but changes nothing.
 pub fn log(settings: &Settings, chain_version: Option<u16>) -> Finding {
-    let disk = RealDisk::open_read_only(settings.data_dir.join(LOG_FOLDER));
-    let log = disk.and_then(|disk| LogReader::open(Arc::new(disk)));
-    match log.and_then(|log| chain_version.map_or(Ok(()), |version| log.check_chain(version))) {
+    let check = || {
+        let disk = RealDisk::open_read_only(settings.data_dir.join(LOG_FOLDER))?;
+        let log = LogReader::open(Arc::new(disk))?;
+        chain_version.map_or(Ok(()), |version| log.check_chain(version))?;
+        Ledger::check(&log)
+    };
+    match check() {
         Ok(()) => Finding::ok("log", "it opens; `keelway log verify` reads all of it"),
-        Err(LogError::NoLog { .. }) => Finding::ok("log", "there is none yet"),
-        Err(error @ LogError::WrongChain { .. }) => {
+        Err(LedgerError::Log(LogError::NoLog { .. })) => Finding::ok("log", "there is none yet"),
+        Err(error @ LedgerError::Log(LogError::WrongChain { .. })) => {
             Finding::fail("log", error, "correct chain-version, or run `keelway log reset`")
         }
         Err(error) => Finding::fail("log", error, "run `keelway log verify` as the node's user"),

@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::mpsc;
 use std::time::{Duration, Instant};
 
-use keelway_ledger::{LOG_FOLDER, Ledger, LedgerError};
+use keelway_ledger::{LOG_FOLDER, Ledger};
 use keelway_log::{LogError, LogReader, RealDisk};
 use keelway_stream::archive::{Audit, SUMMARY_FOLDER, audit_checksums, audit_segment};
 
@@ -23,8 +23,6 @@ pub fn run(folder: &Folder) -> anyhow::Result<ExitCode> {
     let opened = folder.read(LOG_FOLDER);
     let refusal = opened.as_ref().ok().and_then(|reader| Ledger::check(reader).err());
     let mut log = audit(opened, |reader, segment| audit_segment(reader, segment, &schedule))?;
-    // A running node may have trimmed that part.
-    let refusal = refusal.filter(|it| !matches!(it, LedgerError::Log(LogError::Trimmed { .. })));
     log.faults.extend(refusal.map(|it| it.to_string()));
     let is_log_sound = log.faults.is_empty();
     match folder.read(SUMMARY_FOLDER) {

@@ -127,16 +127,19 @@ fn a_gap_over_many_open_slots_comes_in_batches_of_the_usual_size() {
 
 #[test]
 fn a_start_at_the_oldest_survives_the_first_trim_too() {
-    let (mut node, mut slot) = (TestNode::new(32 * SEGMENT_BYTES), 0);
-    let mut consumer = Consumer::default();
-    while node.log().segments().start == 0 {
-        consumer = Consumer::starting(&node, Start::Oldest, slot.max(1));
-        slot += 1;
-        node.send_blocks([slot]);
+    // In the shorter logs, one segment is over a sixteenth.
+    for eighths in (96..104).chain([256]) {
+        let (mut node, mut slot) = (TestNode::new(eighths * SEGMENT_BYTES / 8), 0);
+        let mut consumer = Consumer::default();
+        while node.log().segments().start == 0 {
+            consumer = Consumer::starting(&node, Start::Oldest, slot.max(1));
+            slot += 1;
+            node.send_blocks([slot]);
+        }
+        consumer.catch_up(&node);
+        assert!(consumer.ended.len() as u64 > slot - 10);
+        consumer.assert_has_blocks(slot + 1 - consumer.ended.len() as u64..=slot);
     }
-    consumer.catch_up(&node);
-    assert!(consumer.ended.len() as u64 > slot - 10);
-    consumer.assert_has_blocks(slot + 1 - consumer.ended.len() as u64..=slot);
 }
 
 #[test]

@@ -29,7 +29,7 @@ pub use format::{
 pub use keelway_signature::{Keypair, PublicKey, Signature, Signer, Verifier};
 pub use merkle::Root;
 pub use pages::{Buffer, CELL_BYTES, idle_fragment_bytes, reserve_pages, spare_page_bytes};
-pub use partial::{Offer, PartialSet};
+pub use partial::{Copied, Offer, PartialSet};
 pub use positions::Positions;
 pub use recovery::Workspace;
 pub use rules::shows_bad_set;

@@ -8,10 +8,10 @@ use keelway_kernels::sha256::Digest;
 use crate::format::Place;
 use crate::merkle::{self, Path};
 use crate::pages::{Buffer, CELL_BYTES};
-use crate::rules::contradict;
+use crate::rules::Header;
 use crate::{
     Authentic, Coding, Fragment, FragmentBuf, Hashed, MAX_POSITIONS, PARITY_BYTES, Positions, Root,
-    SetKey, Signature,
+    Rooted, SetKey, Signature,
 };
 
 /// What became of a fragment that was put to a [`PartialSet`]. Only `Added` changes the set.
@@ -38,10 +38,29 @@ struct Held {
 const _: () = assert!(PARITY_BYTES + size_of::<Path>() <= CELL_BYTES);
 
 impl Held {
+    fn new(fragment: Fragment<'_>, path: &Path) -> Self {
+        let cell = Buffer::holding(&[fragment.bytes(), path.as_flattened()]);
+        Self { place: fragment.place, cell }
+    }
+
     #[inline]
     fn view(&self) -> (Fragment<'_>, &Path) {
         let (bytes, path) = self.cell.split_at(self.cell.len() - size_of::<Path>());
         (self.place.view(bytes), path.as_chunks().0.try_into().expect("it has a path's length"))
+    }
+}
+
+/// A fragment with the root that its own proof leads to, and the copy of it that a set would keep.
+pub struct Copied<'a> {
+    fragment: Fragment<'a>,
+    root: Root,
+    held: Held,
+}
+
+impl<'a> Copied<'a> {
+    /// Copies the fragment.
+    pub fn new(&Rooted { fragment, ref path, root }: &Rooted<'a>) -> Self {
+        Self { fragment, root, held: Held::new(fragment, path) }
     }
 }
 
@@ -53,14 +72,12 @@ pub struct PartialSet {
     /// For each held position, its index in `held`, which is in order of arrival.
     arrival_of: [u8; MAX_POSITIONS],
     held: Vec<Held>,
-    last_data: Option<u8>,
-    any_parity: Option<u8>,
-    /// From `any_parity`, and kept here so that asking for it touches no fragment.
-    coding: Option<Coding>,
-    /// Likewise from the first fragment, and from `last_data`.
+    /// These are kept here so that asking about the set touches no fragment.
+    last_data: Option<Header>,
+    any_parity: Option<Header>,
+    /// Likewise, from the first fragment.
     key: SetKey,
     signature: Signature,
-    ends_block: bool,
 }
 
 impl PartialSet {
@@ -73,24 +90,31 @@ impl PartialSet {
             held: Vec::new(),
             last_data: None,
             any_parity: None,
-            coding: None,
             key: first.fragment().key(),
             signature: *first.fragment().signature(),
-            ends_block: false,
         };
-        set.store(first.fragment(), &first.0.path);
+        set.store(Header::of(first.fragment()), Held::new(first.fragment(), &first.0.path));
         set
     }
 
     /// Takes a fragment that has this set's signature and whose whole proof leads to its root.
     pub fn offer(&mut self, hashed: Hashed) -> Offer {
-        if hashed.fragment().signature() != self.signature() {
+        let fragment = hashed.fragment();
+        if fragment.signature() != self.signature() {
             return Offer::NotProven;
         }
         match self.path_to_root(&hashed) {
-            Some(path) => self.admit(hashed.fragment(), &path),
+            Some(path) => self.admit(fragment, || Held::new(fragment, &path)),
             None => Offer::NotProven,
         }
+    }
+
+    /// The same, with the hashing and the copying done. For a new position it reads no held fragment.
+    pub fn offer_copied(&mut self, Copied { fragment, root, held }: Copied) -> Offer {
+        if root != self.root || fragment.signature() != self.signature() {
+            return Offer::NotProven;
+        }
+        self.admit(fragment, || held)
     }
 
     /// Takes a fragment with this set's root, under any signature.
@@ -98,7 +122,7 @@ impl PartialSet {
         if *authentic.root() != self.root {
             return Offer::NotProven;
         }
-        self.admit(authentic.fragment(), &authentic.0.path)
+        self.admit(authentic.fragment(), || Held::new(authentic.fragment(), &authentic.0.path))
     }
 
     /// The name of the set.
@@ -140,22 +164,22 @@ impl PartialSet {
 
     /// The shape and parity range, once a parity fragment has come.
     pub fn coding(&self) -> Option<Coding> {
-        self.coding
+        self.any_parity.as_ref()?.coding
     }
 
     /// The data fragment with the highest position. No other can carry the end marker.
     pub fn last_data(&self) -> Option<Fragment<'_>> {
-        self.last_data.map(|position| self.at(position).0)
+        self.last_data.as_ref().map(|it| self.at(it.position).0)
     }
 
     /// That fragment's position, and whether it has the end marker.
     pub fn data_end(&self) -> Option<(u8, bool)> {
-        self.last_data.map(|position| (position, self.ends_block))
+        self.last_data.as_ref().map(|it| (it.position, it.ends_block))
     }
 
     /// The parity fragment that came first.
     pub fn any_parity(&self) -> Option<Fragment<'_>> {
-        self.any_parity.map(|position| self.at(position).0)
+        self.any_parity.as_ref().map(|it| self.at(it.position).0)
     }
 
     /// Whether the shape is known and `k` positions are held.
@@ -165,7 +189,7 @@ impl PartialSet {
 
     /// `n`, if the set holds exactly the data positions `0..n` and no parity.
     pub fn data_prefix(&self) -> Option<u8> {
-        let count = self.last_data? + 1;
+        let count = self.last_data.as_ref()?.position + 1;
         (self.any_parity.is_none() && self.held.len() == usize::from(count)).then_some(count)
     }
 
@@ -211,38 +235,36 @@ impl PartialSet {
         (path[fork] == relative.proof()[fork]).then_some(path)
     }
 
-    fn admit(&mut self, fragment: Fragment, path: &Path) -> Offer {
+    fn admit(&mut self, fragment: Fragment, copy: impl FnOnce() -> Held) -> Offer {
+        let header = Header::of(fragment);
         // Held fragments agree, so one that contradicts any of them contradicts one of these two.
-        let witnesses = [self.last_data(), self.any_parity()];
+        let witnesses = [&self.last_data, &self.any_parity];
         let twin = self.get(fragment.position());
         let rival = witnesses
             .into_iter()
             .flatten()
-            .find(|witness| contradict(*witness, fragment))
+            .find(|witness| witness.contradicts(&header))
+            .map(|witness| self.at(witness.position).0)
             // Only a collision of 20-byte nodes gives one position two contents.
             .or_else(|| twin.filter(|twin| twin.signed_bytes() != fragment.signed_bytes()));
         match (rival, twin) {
             (Some(rival), _) => Offer::Inconsistent(vec![rival.to_buf(), fragment.to_buf()]),
             (None, Some(_)) => Offer::Duplicate,
             (None, None) => {
-                self.store(fragment, path);
+                self.store(header, copy());
                 Offer::Added
             }
         }
     }
 
-    fn store(&mut self, fragment: Fragment, path: &Path) {
-        let (count, position) = (self.held.len(), fragment.position());
-        let cell = Buffer::holding(&[fragment.bytes(), path.as_flattened()]);
-        self.held.push(Held { place: fragment.place, cell });
-        self.positions.insert(position);
-        self.arrival_of[usize::from(position)] = count as u8;
-        if fragment.is_data() {
-            self.last_data = self.last_data.max(Some(position));
-            self.ends_block |= fragment.ends_block();
-        } else {
-            self.any_parity.get_or_insert(position);
-            self.coding = fragment.coding();
+    fn store(&mut self, header: Header, held: Held) {
+        self.arrival_of[usize::from(header.position)] = self.held.len() as u8;
+        self.held.push(held);
+        self.positions.insert(header.position);
+        if header.coding.is_some() {
+            self.any_parity.get_or_insert(header);
+        } else if self.last_data.as_ref().is_none_or(|last| last.position < header.position) {
+            self.last_data = Some(header);
         }
     }
 }

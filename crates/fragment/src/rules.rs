@@ -1,25 +1,61 @@
 //! What makes the fragments under one root a single consistent set. Live reassembly, recovery and
 //! the proof checker all ask here.
 
-use crate::{Authentic, Fragment, Offer, PartialSet, Workspace};
+use crate::{Authentic, Coding, Fragment, Offer, PartialSet, Root, SetKey, Workspace};
 
-/// Whether no consistent set holds both fragments.
+/// All that these rules read of a fragment.
+#[derive(Clone, Copy)]
+pub(crate) struct Header {
+    pub key: SetKey,
+    chained_root: Root,
+    pub coding: Option<Coding>,
+    parent_offset: Option<u16>,
+    chain_version: u16,
+    height: u8,
+    resigned: bool,
+    pub position: u8,
+    pub ends_block: bool,
+}
+
+impl Header {
+    #[inline]
+    pub fn of(fragment: Fragment) -> Self {
+        Self {
+            key: fragment.key(),
+            chained_root: *fragment.chained_root(),
+            coding: fragment.coding(),
+            parent_offset: fragment.parent_offset(),
+            chain_version: fragment.chain_version(),
+            height: fragment.height(),
+            resigned: fragment.resigned(),
+            position: fragment.position(),
+            ends_block: fragment.ends_block(),
+        }
+    }
+
+    /// Whether no consistent set holds both fragments.
+    #[inline]
+    pub fn contradicts(&self, other: &Self) -> bool {
+        let (a, b) = (self, other);
+        let shared = |it: &Self| (it.key, it.height, it.resigned, it.chain_version);
+        if shared(a) != shared(b) || a.chained_root != b.chained_root {
+            return true;
+        }
+        let misplaced =
+            |data: &Self, k: u8| data.position >= k || (data.ends_block && data.position != k - 1);
+        let past_end = |end: &Self, other: &Self| end.ends_block && other.position > end.position;
+        match (a.coding, b.coding) {
+            (Some(one), Some(other)) => one != other,
+            (Some(coding), None) => misplaced(b, coding.shape.k),
+            (None, Some(coding)) => misplaced(a, coding.shape.k),
+            (None, None) => a.parent_offset != b.parent_offset || past_end(a, b) || past_end(b, a),
+        }
+    }
+}
+
+/// See [`Header::contradicts`].
 pub(crate) fn contradict(a: Fragment, b: Fragment) -> bool {
-    let shared = |f: Fragment| (f.key(), f.height(), f.resigned(), f.chain_version());
-    if shared(a) != shared(b) || a.chained_root() != b.chained_root() {
-        return true;
-    }
-    let misplaced = |data: Fragment, k: u8| {
-        data.position() >= k || (data.ends_block() && data.position() != k - 1)
-    };
-    let past_end =
-        |end: Fragment, other: Fragment| end.ends_block() && other.position() > end.position();
-    match (a.coding(), b.coding()) {
-        (Some(one), Some(other)) => one != other,
-        (Some(coding), None) => misplaced(b, coding.shape.k),
-        (None, Some(coding)) => misplaced(a, coding.shape.k),
-        (None, None) => a.parent_offset() != b.parent_offset() || past_end(a, b) || past_end(b, a),
-    }
+    Header::of(a).contradicts(&Header::of(b))
 }
 
 /// Whether the fragments all have one root, and show that it is not the root of a consistent set.

@@ -103,10 +103,19 @@ impl Owner {
 
     /// Takes a fragment that had [`Standing::Known`].
     pub(crate) fn take_hashed(&mut self, hashed: Hashed<'_>, receipt: Receipt) -> Outcome {
-        let fragment = hashed.fragment();
+        self.take_known(hashed.fragment(), receipt, |set| set.offer(hashed))
+    }
+
+    /// The same for any way to `offer` it to its set.
+    pub(crate) fn take_known(
+        &mut self,
+        fragment: Fragment<'_>,
+        receipt: Receipt,
+        offer: impl FnOnce(&mut PartialSet) -> Offer,
+    ) -> Outcome {
         match self.sets.incomplete(fragment.key()) {
             Some(set) if !set.partial.is_recoverable() => {
-                let offer = Arc::make_mut(&mut set.partial).offer(hashed);
+                let offer = offer(Arc::make_mut(&mut set.partial));
                 set.is_forged |= matches!(offer, Offer::NotProven);
                 self.settle_offer(fragment, receipt, offer)
             }

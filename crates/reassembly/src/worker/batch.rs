@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use foldhash::HashMap;
 use keelway_fragment::{
-    Authentic, CELL_BYTES, Fragment, Hashed, PartialSet, PublicKey, Rooted, authenticate, climb,
+    Authentic, CELL_BYTES, Copied, Fragment, Hashed, PartialSet, PublicKey, Rooted, authenticate, climb,
     hash_leaves, prefetch_header, reserve_pages,
 };
 
@@ -32,6 +32,8 @@ pub(super) struct Lists<'a> {
     climbing: Vec<(Arrival<'a>, Next)>,
     leaves: Vec<Hashed<'a>>,
     rooted: Vec<Rooted<'a>>,
+    /// The packets whose roots are those of their sets.
+    copied: Vec<(Arrival<'a>, Copied<'a>)>,
     /// The packets whose signatures are checked, each with what is checked and the verdict.
     checked: Vec<Arrival<'a>>,
     checks: Vec<(Rooted<'a>, PublicKey)>,
@@ -47,6 +49,7 @@ impl Lists<'_> {
             climbing: Vec::with_capacity(BATCH),
             leaves: Vec::with_capacity(BATCH),
             rooted: Vec::with_capacity(BATCH),
+            copied: Vec::with_capacity(BATCH),
             checked: Vec::with_capacity(BATCH),
             checks: Vec::with_capacity(BATCH),
             verdicts: Vec::with_capacity(BATCH),
@@ -60,6 +63,7 @@ impl Lists<'_> {
             climbing: reuse(self.climbing),
             leaves: reuse(self.leaves),
             rooted: reuse(self.rooted),
+            copied: reuse(self.copied),
             checked: reuse(self.checked),
             checks: reuse(self.checks),
             verdicts: reuse(self.verdicts),
@@ -189,26 +193,31 @@ impl Worker {
         lists: &mut Lists<'a>,
         batch: &mut Batch<'a>,
     ) {
-        let Lists { climbing, leaves, rooted, checked, checks, .. } = lists;
+        let Lists { climbing, leaves, rooted, copied, checked, checks, .. } = lists;
         climb(leaves, rooted);
         let mut list_check = |arrival: Arrival<'a>, rooted: &Rooted<'a>, batch: &mut Batch<'a>| {
             checks.push((*rooted, batch.bundle_of(&arrival).leader()));
             checked.push(arrival);
         };
         let mut to_ask = Vec::new();
-        for ((&(arrival, next), rooted), leaf) in climbing.iter().zip(&*rooted).zip(&*leaves) {
+        for (&(arrival, next), rooted) in climbing.iter().zip(&*rooted) {
             match next {
                 Next::Compare(root) if root != *rooted.root() => {
                     self.counters[Outcome::BadProof] += 1
                 }
-                Next::Compare(_) => {
-                    self.counters[self.shared.owner().take_hashed(*leaf, arrival.receipt())] += 1;
-                }
+                Next::Compare(_) => copied.push((arrival, Copied::new(rooted))),
                 _ if batch.bundle_of(&arrival).refused == Some(*rooted.root()) => {
                     self.counters[Outcome::BadSignature] += 1;
                 }
                 Next::Ask => to_ask.push((arrival, rooted)),
                 _ => list_check(arrival, rooted, batch),
+            }
+        }
+        if !copied.is_empty() {
+            let mut owner = self.shared.owner();
+            for (arrival, copy) in copied.drain(..) {
+                let offer = |set: &mut PartialSet| set.offer_copied(copy);
+                self.counters[owner.take_known(arrival.fragment, arrival.receipt(), offer)] += 1;
             }
         }
         if !to_ask.is_empty() {

@@ -16,12 +16,16 @@ pub(super) const ROUNDS: usize = 3;
 /// A batch's checks for fragments that this node must pass on, beside those that are earned.
 const DUTY_CHECKS: usize = 4;
 
+/// So few packets of a set have their whole proofs hashed, and are copied, before the owner is locked.
+/// The set's fragments have probably left the cache, and a shorter proof would have to read them.
+const FEW_PACKETS: usize = 4;
+
 /// What follows once a packet's leaf is hashed.
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum Next {
     /// Its set checks its proof.
     Offer,
-    /// The same if it leads to this root. Forgeries of a set are then hashed without the lock.
+    /// The same if it leads to this root. It is then hashed and copied without the lock.
     Compare(Root),
     /// Its signature is checked.
     Check,
@@ -116,8 +120,8 @@ impl Worker {
                 Standing::Known(set) => {
                     let (key, root, held) = (set.key(), *set.root(), set.held().len());
                     let needs = pick_for(set, batch, bundle, round, &mut plan, &mut self.counters);
-                    let next =
-                        if owner.sets.is_forged(key) { Next::Compare(root) } else { Next::Offer };
+                    let is_apart = needs.count - held <= FEW_PACKETS || owner.sets.is_forged(key);
+                    let next = if is_apart { Next::Compare(root) } else { Next::Offer };
                     let shape = needs.complete_shape();
                     let lent = shape
                         .and_then(|shape| owner.begin_shortcut(key, shape, needs.count - held));

@@ -5,5 +5,5 @@ mod cpu;
 pub mod gf256;
 pub mod sha256;
 
-pub use cache::prefetch;
+pub use cache::{prefetch, prefetch_value};
 pub use cpu::{CpuPath, CpuPathError};

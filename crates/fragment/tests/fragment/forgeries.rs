@@ -1,4 +1,4 @@
-//! Nothing that the leader did not sign gets in, by either way of checking.
+//! Nothing that the leader did not sign gets in, by any way of checking.
 
 use keelway_fragment::*;
 use rand::seq::SliceRandom;
@@ -37,7 +37,12 @@ fn every_flipped_byte_is_refused_whatever_is_held() {
             for held in 0..11 {
                 let mut partial = gather(&set, [held]).unwrap();
                 for forged in &forgeries {
-                    assert_eq!(partial.offer(Hashed::new(parse(forged))), Offer::NotProven);
+                    let hashed = Hashed::new(parse(forged));
+                    assert_eq!(partial.offer(hashed), Offer::NotProven);
+                    assert_eq!(
+                        partial.offer_copied(Copied::new(&hashed.climb())),
+                        Offer::NotProven
+                    );
                     assert!(!partial.holds(parse(forged)) || forged[64..] == packet[64..]);
                 }
                 assert_eq!(partial.held().len(), 1);

@@ -59,7 +59,10 @@ pub fn gather(
     let mut hashed = Vec::new();
     hash_leaves(&fragments[1..], &mut hashed);
     for fragment in hashed {
-        match partial.offer(fragment) {
+        let by_copy = partial.clone().offer_copied(Copied::new(&fragment.climb()));
+        let offer = partial.offer(fragment);
+        assert_eq!(by_copy, offer);
+        match offer {
             Offer::Added => {}
             Offer::Inconsistent(proof) => return Err(proof),
             other => panic!("{other:?} for {fragment:?}"),

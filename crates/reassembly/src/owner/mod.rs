@@ -293,6 +293,8 @@ impl Owner {
 
     /// Notes what the batch has added to sets that stay incomplete, and which others have gone quiet.
     pub(crate) fn run_timers(&mut self, now: Duration) {
+        let due = self.quiet_timers.iter().take_while(|(due, _)| *due <= now);
+        self.sets.prefetch(self.touched.iter().chain(due.map(|(_, key)| key)).copied());
         for key in self.touched.drain(..) {
             let Some(set) = self.sets.incomplete(key) else { continue };
             (set.touched, set.last_added) = (false, now);

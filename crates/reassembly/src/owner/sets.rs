@@ -15,6 +15,7 @@ use std::time::Duration;
 use fixedbitset::FixedBitSet;
 use foldhash::HashMap;
 use keelway_fragment::{Authentic, Coding, PartialSet, SetKey};
+use keelway_kernels::prefetch_value;
 
 use super::shortcut::Shortcut;
 use crate::{
@@ -24,7 +25,7 @@ use crate::{
 
 /// Charged for each incomplete set beside its fragments: the two witnesses that the sequencer keeps
 /// (3,072), the shapes left to try (1,072), this struct with its index entries, and its root and claim.
-const INCOMPLETE_OVERHEAD_BYTES: usize = 4992;
+const INCOMPLETE_OVERHEAD_BYTES: usize = 5120;
 /// Full load delays packets by up to 100 ms.
 const LEAST_LIFE: Duration = Duration::from_millis(150);
 /// While memory is short, a slot opens sets only if it holds no more than this for each recent packet,
@@ -298,6 +299,14 @@ impl Sets {
 
     pub fn incomplete(&mut self, key: SetKey) -> Option<&mut Incomplete> {
         self.incomplete.get_mut(&key).map(Box::as_mut)
+    }
+
+    /// Starts to load these sets into the cache. A batch in random order meets a cold set with each
+    /// packet, and would otherwise wait for them one after another, with the owner locked.
+    pub fn prefetch(&self, keys: impl Iterator<Item = SetKey> + Clone) {
+        let sets = keys.filter_map(|key| self.incomplete.get(&key));
+        sets.clone().for_each(|set| prefetch_value(&**set));
+        sets.for_each(|set| prefetch_value(&*set.partial));
     }
 
     pub fn restore(&mut self, slot: u64, sets: &SetTable<KnownSet>, drops: usize) {

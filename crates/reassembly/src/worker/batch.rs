@@ -10,8 +10,8 @@ use std::time::Duration;
 
 use foldhash::HashMap;
 use keelway_fragment::{
-    Authentic, CELL_BYTES, Copied, Fragment, Hashed, PartialSet, PublicKey, Rooted, authenticate, climb,
-    hash_leaves, prefetch_header, reserve_pages,
+    Authentic, CELL_BYTES, Copied, Fragment, Hashed, PartialSet, PublicKey, Rooted, authenticate,
+    climb, hash_leaves, prefetch_header, reserve_pages,
 };
 
 use super::bundle::{Arrival, Batch};
@@ -215,6 +215,7 @@ impl Worker {
         }
         if !copied.is_empty() {
             let mut owner = self.shared.owner();
+            owner.sets.prefetch(copied.iter().map(|(arrival, _)| arrival.fragment.key()));
             for (arrival, copy) in copied.drain(..) {
                 let offer = |set: &mut PartialSet| set.offer_copied(copy);
                 self.counters[owner.take_known(arrival.fragment, arrival.receipt(), offer)] += 1;

@@ -110,6 +110,8 @@ impl Worker {
     ) -> Plan<'a> {
         let mut plan: Plan<'a> = std::mem::take(&mut self.plan);
         let mut owner = self.shared.owner();
+        let firsts = (0..batch.bundles.len()).filter_map(|at| Some(batch.first(at)?.fragment));
+        owner.sets.prefetch(firsts.map(Fragment::key));
         for bundle in 0..batch.bundles.len() {
             let Some(first @ Arrival { fragment, packet, .. }) = batch.first(bundle) else {
                 continue;
@@ -235,4 +237,38 @@ fn is_duty(owner: &Owner, arrival @ Arrival { fragment, .. }: &Arrival<'_>) -> b
     owner.relay_filter.as_ref().is_some_and(|wanted| {
         arrival.receipt().permit.is_some() || wanted(fragment.key(), fragment.position())
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use keelway_fragment::{BlockEncoder, BlockPlan, Keypair, Schedule, Verifier, encode_set};
+
+    use super::*;
+    use crate::{MemoryLimits, Now, Packet, Shared, Window};
+
+    #[test]
+    fn packets_that_come_scattered_leave_no_hashing_or_copying_for_the_lock() {
+        let leader = Keypair::from_seed([1; 32]);
+        let block = BlockPlan { chain_version: 7, slot: 9, parent_offset: 1, parent_id: [0; 32] };
+        let set = encode_set(&leader, &BlockEncoder::new(block).plan(Shape::STANDARD, 0), &[]);
+        let (origin, received_unix) = (Origin::Repair, Duration::ZERO);
+        let packets: Vec<_> =
+            set.fragments.iter().map(|bytes| Packet { bytes, origin, received_unix }).collect();
+        let shared = Shared::new(Owner::new(MemoryLimits::default()));
+        let schedule = Arc::new(Schedule::from_leaders([(9, leader.public())]));
+        let mut worker = Worker::new(shared, 7, Verifier::new(0), schedule, Window::EVERYTHING);
+        worker.step(&packets[..1], Now::default(), Load::Normal);
+
+        for (count, next) in [(1, Next::Compare(set.root)), (16, Next::Offer)] {
+            let mut batch = Batch::new();
+            for packet in &packets[1..=count] {
+                let fragment = Fragment::parse(packet.bytes, 7).unwrap();
+                batch.add((fragment, packet), &worker.hasher, || Some(leader.public()));
+            }
+            let plan = worker.plan_round(&mut batch, 1, Load::Normal, false);
+            assert!(plan.parts.iter().map(|part| part.next).eq([next]), "{count} packets");
+        }
+    }
 }

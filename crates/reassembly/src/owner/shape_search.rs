@@ -110,23 +110,19 @@ impl Owner {
                 continue;
             };
             let Some(k) = set.partial.data_prefix() else { continue };
-            let (mut untried, mut tries) = (std::mem::take(&mut set.untried), usize::MAX);
-            if depth == Depth::Fresh {
-                let last_found = self.searches.update(key.slot, |searches| searches.last_found);
-                let height = set.partial.first().height();
-                untried = candidates(key, k, height, set.parity_hint, last_found);
-                tries = FIRST_TURN_TRIES;
-            }
+            let untried = std::mem::take(&mut set.untried);
+            let last_found = self.searches.slots[&slot].last_found;
+            let fresh = (depth == Depth::Fresh).then_some((k, last_found));
             let (set, hint) = (set.partial.clone(), set.parity_hint);
             self.sets.count_with_workers(slot, 1);
-            return Some(Search { set, hint, untried, tries, failed: 0, leaves: 0, found: None });
+            return Some(Search { set, hint, untried, fresh, failed: 0, leaves: 0, found: None });
         }
     }
 
     /// Takes what came of a search, which used `workspace`.
     pub(crate) fn finish_search(
         &mut self,
-        search: Search,
+        search: &mut Search,
         workspace: &mut Workspace,
         now: Duration,
     ) {
@@ -137,7 +133,7 @@ impl Owner {
         if search.leaves > 0 {
             self.searches.charge(key.slot, search.leaves, now);
         }
-        if let Some(whole) = search.found {
+        if let Some(whole) = search.found.take() {
             let (index, coding) = (whole.end(), whole.coding());
             self.searches.update(key.slot, |searches| searches.last_found = Some(coding.shape));
             // The sequencer would say so too, but a run of such sets would wait for it each time.
@@ -151,7 +147,7 @@ impl Owner {
             && set.parity_hint == search.hint
         {
             // Otherwise the set or its hint has changed meanwhile, and its search begins again.
-            set.untried = search.untried;
+            set.untried = std::mem::take(&mut search.untried);
             self.searches.push(key, Depth::Long);
         }
     }
@@ -162,7 +158,8 @@ pub(crate) struct Search {
     set: Arc<PartialSet>,
     hint: Option<u32>,
     untried: Vec<Coding>,
-    tries: usize,
+    /// In a set's first turn: its k, and the slot's last shape. The worker lists the codings from these.
+    fresh: Option<(u8, Option<Shape>)>,
     failed: u64,
     leaves: u32,
     found: Option<SignedSet>,
@@ -171,8 +168,14 @@ pub(crate) struct Search {
 impl Search {
     /// Tries codings against the root, and returns the cost in leaves.
     pub fn run(&mut self, workspace: &mut Workspace) -> u32 {
+        let mut tries = usize::MAX;
+        if let Some((k, last_found)) = self.fresh {
+            let height = self.set.first().height();
+            self.untried = candidates(self.set.key(), k, height, self.hint, last_found);
+            tries = FIRST_TURN_TRIES;
+        }
         while self.leaves < LEAVES_PER_TURN
-            && (self.failed as usize) < self.tries
+            && (self.failed as usize) < tries
             && let Some(coding) = self.untried.pop()
         {
             match self.set.try_coding(coding, workspace) {
@@ -239,7 +242,7 @@ mod tests {
         while let Some(mut search) = owner.next_search(now * turns) {
             search.run(workspace);
             assert_eq!(owner.take_hashed(Hashed::new(fragment(3)), receipt), Outcome::Duplicate);
-            owner.finish_search(search, workspace, now * turns);
+            owner.finish_search(&mut search, workspace, now * turns);
             turns += 1;
         }
         assert!(turns > 2, "the shape must take more than one turn");

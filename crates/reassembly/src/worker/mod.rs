@@ -340,11 +340,13 @@ impl Worker {
             owner.finish_recovery(set, verdict, &mut self.workspace);
         }
         owner.run_timers(now);
-        let mut leaves = 0;
+        let (mut leaves, mut finished) = (0, None);
         while leaves < SEARCH_LEAVES_PER_STEP
-            && let Some(mut search) = owner.next_search(now)
+            && let Some(search) = owner.next_search(now)
         {
             drop(owner);
+            // The last search may be all that holds its set, so that too is freed without the lock.
+            let search = finished.insert(search);
             leaves += search.run(&mut self.workspace);
             owner = self.shared.owner();
             owner.finish_search(search, &mut self.workspace, now);

@@ -25,7 +25,7 @@ use crate::{
 
 /// Charged for each incomplete set beside its fragments: the two witnesses that the sequencer keeps
 /// (3,072), the shapes left to try (1,072), this struct with its index entries, and its root and claim.
-const INCOMPLETE_OVERHEAD_BYTES: usize = 5120;
+const INCOMPLETE_OVERHEAD_BYTES: usize = 4992;
 /// Full load delays packets by up to 100 ms.
 const LEAST_LIFE: Duration = Duration::from_millis(150);
 /// While memory is short, a slot opens sets only if it holds no more than this for each recent packet,

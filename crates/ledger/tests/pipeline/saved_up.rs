@@ -122,6 +122,22 @@ fn slots_that_keep_memory_short_leave_the_tip_room_for_sets_that_come_slowly() {
 }
 
 #[test]
+fn a_slot_whose_young_sets_wait_for_late_halves_opens_more_while_memory_is_short() {
+    let mut rig = rig_with(|limits| limits.set_bytes = 14 << 20);
+    let (honest, flood) = (block(TIP, &[EVEN; 24]), block(TIP + 5, &[SMALL; 2_000]));
+    rig.pass(Duration::from_millis(60));
+    rig.feed(&each(&honest[..20], |set| &set.parity()[3..]), Load::Normal);
+    rig.feed(&each(&flood, |set| &set.parity()[..1]), Load::Normal);
+    assert!(rig.pipeline.counters()[Outcome::TurnedAway] > 0);
+    // Each slot's packets count half from 100 ms on.
+    rig.pass(Duration::from_millis(50));
+    rig.feed(&[b"noise".to_vec()], Load::Normal);
+    rig.feed(&each(&honest[20..], |set| &set.parity()[3..]), Load::Normal);
+    rig.feed(&each(&honest, |set| &set.parity()[..3]), Load::Normal);
+    rig.assert_delivered(&honest);
+}
+
+#[test]
 fn slots_that_open_sets_in_turn_push_out_no_young_set_even_by_repair() {
     let flood: Vec<_> = (900..955).flat_map(|slot| block(slot, &[SMALL; 300])).collect();
     let flood = each(&flood, |set| &set.parity()[..1]);

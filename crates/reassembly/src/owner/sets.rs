@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use fixedbitset::FixedBitSet;
 use foldhash::HashMap;
-use keelway_fragment::{Authentic, Coding, PartialSet, SetKey};
+use keelway_fragment::{Authentic, CELL_BYTES, Coding, PartialSet, SetKey};
 use keelway_kernels::prefetch_value;
 
 use super::shortcut::Shortcut;
@@ -85,6 +85,7 @@ pub(crate) struct Slot {
     pub packets_since_relay: Cell<usize>,
     /// How many recoveries and searches of its sets workers have taken and not yet finished.
     pub with_workers: usize,
+    incomplete_sets: usize,
     incomplete_bytes: usize,
     /// The part of those in sets that have k positions.
     pub waiting_bytes: usize,
@@ -333,7 +334,10 @@ impl Sets {
             let (own, all) = packets();
             let share = (short / self.holders.max(1))
                 .max((short as f32 * own as f32 / all as f32) as usize);
-            let is_unpaid = held > (own * BYTES_PER_PACKET).max(self.limit_bytes / FEW_ONE_IN);
+            // Packets fade while their sets are still young, so each fragment that is held counts too.
+            let fragments = (held - slot.incomplete_sets * INCOMPLETE_OVERHEAD_BYTES) / CELL_BYTES;
+            let paid = own.max(fragments) * BYTES_PER_PACKET;
+            let is_unpaid = held > paid.max(self.limit_bytes / FEW_ONE_IN);
             // Repair brings whole sets, unless a peer lies.
             (origin.is_network() && held >= share) || (is_unpaid && !self.is_incomplete(key))
         };
@@ -467,8 +471,9 @@ impl Sets {
     }
 
     fn charge(&mut self, slot: u64, keep: Keep, before: usize, after: usize) {
-        let Slot { incomplete_bytes: held, waiting_bytes, .. } =
+        let Slot { incomplete_sets, incomplete_bytes: held, waiting_bytes, .. } =
             self.slots.entry(slot).or_default();
+        *incomplete_sets = *incomplete_sets + usize::from(after > 0) - usize::from(before > 0);
         self.holders -= usize::from(*held > 0);
         let waiting = (keep == Keep::UntilRecovered).then_some(waiting_bytes);
         for bytes in [&mut *held, &mut self.bytes[keep as usize]].into_iter().chain(waiting) {

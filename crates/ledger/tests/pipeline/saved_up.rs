@@ -133,7 +133,7 @@ fn a_slot_whose_young_sets_wait_for_late_halves_opens_more_while_memory_is_short
     rig.pass(Duration::from_millis(50));
     rig.feed(&[b"noise".to_vec()], Load::Normal);
     rig.feed(&each(&honest[20..], |set| &set.parity()[3..]), Load::Normal);
-    rig.feed(&each(&honest, |set| &set.parity()[..3]), Load::Normal);
+    rig.send(&each(&honest, |set| &set.parity()[..3]));
     rig.assert_delivered(&honest);
 }
 

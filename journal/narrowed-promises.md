@@ -19,8 +19,6 @@ Worst first. None has a row in the README or a test that shows it, and none was 
 
 | | What | Harm | What a fix would take |
 | --- | --- | --- | --- |
-| N2 | Near the least `memory-limit`, several liars can force out an honest set that is 100 ms late. The fix of bug 86 ended the one case that a script showed, but a full pool still drops the oldest set at any age. | A lone node loses the block, with a `drop`. A member repairs it. | Search at the least memory for a case. Then put the liars' packets aside there, or raise the least limit. |
-| N6 | Liars' sets of 1:1 to 5:1 gave honest blocks a p99 of 59 to 120 ms on four busy cores. | Time | Measure it again, since bug 86 changed the order of work. The rest is probably the owner's one lock, as in bug 244. |
 | N7 | A hostile relay that sends only to the leader or the substitutes hides a lost set, which then spreads by repair. | Seconds | Acknowledgements from other members (bug 92). |
 | N8 | Catching up can fill a slow link, and so delay live blocks. | Time | Pace transfers by the growth of their round trips. |
 
@@ -29,13 +27,13 @@ Worst first. None has a row in the README or a test that shows it, and none was 
 | Promise | Exception in 0.5.0 | Now |
 | --- | --- | --- |
 | B6, M7, S7 | Beside liars, only blocks with parity are covered, and a disk stall can cost a lone node one without | Restored, bug 83. Relaying such a block is known issue 96. |
-| | Tiny lying sets give 59 to 120 ms | **Still narrowed**, N6 |
+| | Tiny lying sets give 59 to 120 ms | Known issue 272 |
 | | Honest sets of four data fragments or fewer wait up to 2.4 s | Mostly restored, by bugs 82 and 86. Known issues 82 (2:2 with parity last is at the edge of 50 ms), 242 and 96 are the rest. |
 | B6, M1 | A slow disk passes 50 ms | No design: an event must be durable first. But [it now takes two syncs](#what-is-weaker-than-in-050). |
 | | Repair time comes on top | Allowed. §9 counts from the send that gives a set "k authentic positions". |
 | M8 | Relaying a block without parity takes 54 ms to 1 s beside liars | Known issue 96 |
 | | A full block in another's slot delays both | Allowed. Two full blocks at once are not "within full load's packet rate" (§5). |
-| B7, M2, M7 | Near the least memory, liars force out a late set | **Still narrowed**, N2 |
+| B7, M2, M7 | Near the least memory, liars force out a late set | Mostly restored, bug 270. Known issue 271 is the rest. |
 | | Above 7/8 of the pool, slots are refused fragments | Allowed. §5 forbids that only "while a quarter of the limit is free". Bug 87 ended the refusals there. |
 | | The host's sets are spared | Allowed. §7: "Ok means done". |
 | | Short of rows, slots expire | Allowed. §4: "unless memory or the log forces that". The window's own expire only if over a third of its leaders lie. |

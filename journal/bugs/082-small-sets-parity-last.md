@@ -40,3 +40,9 @@ With the loan, and with the second sync that bug 13 added meanwhile, two runs ga
 **Test.** `a_full_block_whose_parity_comes_last_waits_in_borrowed_memory_which_is_then_given_back`, which fails with its planted fault.
 
 **Cost.** Up to 32 MiB more while such blocks come. A node that is short of memory gets no loan, and reads from the disk as before.
+
+**On slow cores.** On a machine whose other cores were all busy, 2:2 had a p99 of 0.3 to 8 s, and lost no block. The owner's lock was held for two thirds of the time, and a third of that went on searches for shapes.
+A worker now lists a set's shapes, and frees the set, without the lock. With that and the mending of bug 244, runs in turn gave 3.0 and 4.6 s, against 2.0 and 3.4 before, so the wait did not shrink.
+
+The lock is not the only limit there. The data of 16,384 sets comes in 222 ms, which is 13.5 µs for each set, or 54 µs of four cores. Without their spinning, the workers took 47 µs for each, the API 7, and the ledger's one thread 21.
+So such cores can't keep 50 ms until a set costs the ledger a third less. The idle machine above just could.

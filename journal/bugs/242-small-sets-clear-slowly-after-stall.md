@@ -12,5 +12,6 @@ Found by the search, once its bounds applied to sets of four data fragments or f
 A second of full load is also more than the log's cache holds, so those sets are read from the disk, at the backlog's pace.
 
 **Tried.** The loan to the cache of bug 82 took `190` from 2.1 s to 1.7, and left `2` as it was.
+The mending of bug 244 can't help, since the search's workers never wait for the lock.
 
 **Test.** `a_sync_of_a_second_at_full_load_in_tiny_sets_with_parity_last` is an expected failure, and the search prints such attacks as expected failures.

@@ -21,6 +21,33 @@ Once the workers fall behind for longer than the memory lasts, the packets that 
 **What gained nothing.** A pass over each batch that starts to load its sets and their fragments, before the owner looks at each. On an idle machine, in three runs each of 16:16 with and without duplicates and of 32:32,
 p99 was 70 to 188 ms without it and 61 to 362 ms with it, on the same CPU time. No block was lost in any, but every run missed the 50 ms. That was before the mending above.
 
-**Proposed fix.** Check proofs and copy fragments outside the lock, as the shortcut does for a set that one batch completes. That is untried.
+**A second mending.** We timed each place that holds the lock, on a machine whose other cores were all busy. In the 4.8 s of the script it was held for 2.6 to 4.6 s. The largest part was checking proofs and copying fragments.
 
-**Test.** `shuffled_blocks_lost.py`, in testing/known-issues/scripts. CI runs it and expects it to fail, though an idle machine does not show it.
+- Up to four packets of a set in one batch now have their whole proofs hashed, and are copied, before the lock is taken. Under it, the root and the signature are compared with the set's.
+- A set keeps the headers of its two witnesses, so looking for a contradiction reads no held fragment.
+- Each loop over a batch first starts to load its sets. Judged by the time under the lock, and not by the p99, that does gain.
+
+| Build | Lock held, s | Blocks of 12 | The same beside four busy programs |
+| --- | --- | --- | --- |
+| Before | 4.4, 2.6, 4.6, 4.0 | 11, 12, 9, 12 | 4, 6 |
+| Proofs and copies outside the lock | 2.4, 2.1, 2.9, 1.9 | 12 each time | 10, 12, 6, 11 |
+| And loading the sets ahead | 1.8, 1.6 | 12 each time | 11, 10 |
+
+| Also tried, and not kept | Lock held, s | Why not |
+| --- | --- | --- |
+| Loading the fragments that duplicates are compared with | 1.8, 1.7 | No gain |
+| And reporting slow sets four times less often while workers are late | 1.5, 1.3 | It delays what repair knows, and beside busy programs gave 7 and 9 blocks |
+| And spinning a fifth as long for the lock | 1.8, 1.7 | No gain: 12 and 7 blocks |
+| Sharing the set with the worker, as the shortcut does | not built | In random order, two batches often meet at one set, and each meeting would copy all its fragments |
+
+**Cost.** Such packets have five or six nodes hashed where one or two would do. An incomplete set is about 110 bytes larger.
+
+**What is left.** Beside four busy programs the node got two cores, and needed about as much for this input. The same packets in order take 1.3, and lose no block.
+Workers that had lost their cores held the lock for a further 1.4 s. What remains under it is spread over look-ups, timers and claims, none above a third.
+
+The second cause turned out small. Packets are turned away from one slot at a time. A block has 90,000 packets, and 95,000, 116,000, 331,000 and 441,000 turned away cost 1, 2, 6 and 6 blocks.
+
+**Proposed fix.** Sort the packets that are put aside by set, so that a backlog costs what packets in order do. Or divide the lock by set. Neither was tried.
+
+**Tests.** `packets_that_come_scattered_leave_no_hashing_or_copying_for_the_lock` fails without the second mending. `every_flipped_byte_is_refused_whatever_is_held` and the tests of bad sets cover the new way in too.
+CI runs `shuffled_blocks_lost.py spin=4` and expects it to fail, though an idle machine may not show it.

@@ -1,6 +1,7 @@
 """No liar and no fault. A lone node with default settings on four cores gets honest blocks of k:k
 sets (k=16), with 10% lost and dup=0.2 repeats, each block's packets in random order within its
-slot. That is 224,000 packets a second. Control: set by set.
+slot. That is 224,000 packets a second. With spin=4, four busy programs share the node's cores.
+Control: set by set.
 
 Exit 1 if a block is lost. It shows only where memory is slow or the cores are shared.
 Needs 8 cores.
@@ -24,6 +25,8 @@ if not opt("control", 0):
 send = planned(blocks, [(0.4 * j / len(order), i, q) for j, (i, q) in enumerate(order)])
 OPT["bare"] = 1
 net, n = lone(lead_in=2)
+for _ in range(opt("spin", 0)):
+    net.spawn(["taskset", "-c", n.cpus, "timeout", "20", "sh", "-c", "while :; do :; done"])
 send(net, n)
 cpu = n.cpu()
 settle(net, n)

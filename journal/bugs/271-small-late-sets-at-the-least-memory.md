@@ -1,0 +1,20 @@
+# 271: at the least memory, liars crowd out honest small sets that are late
+
+Status: open
+
+Found by a model testing the fix of [bug 270](270-young-sets-look-unpaid.md).
+
+**Trigger.** As there, but the honest blocks have 1,000 sets of 4:4, which each wait 100 ms with three fragments.
+
+**How it showed.** 3 blocks of 4 were lost, with `overload` and `drop`, before that fix and after it. None was lost at the default limit.
+
+**Cause.** A set with three fragments holds 3.3 kB for each. While memory is short, slots with such sets open no more, or a liar's would push out every young set. For its first 100 ms, the honest slot looks the same as that liar's.
+So the node must keep all of both. At 300,000 packets a second, 100 ms are 37 MB as packets, and 98 MB as such sets. This node's pool is about 60 MB.
+
+In a model of the pool, one of 45 MB also drops honest 32:32 sets, beside 10 floods of 36. That was not shown on a real node.
+
+**Tried.** Bug 270 lists two rules that hold liars back sooner. They were not run on this input, since neither can tell these sets from a liar's.
+
+**Proposed fix.** While memory is short, keep new small sets as packets, and open each only once it has k positions. Packets that are put aside are unchecked and in order of arrival, so that needs a new store.
+
+**Test.** `late_sets_at_least_memory.py own_k=4 sets=1000`, in testing/known-issues/scripts. CI runs it and expects it to fail.

@@ -1,0 +1,16 @@
+# 272: liars' 1:1 sets delay honest blocks on slow cores
+
+Status: open
+
+Found by a model that measured a narrowed promise again.
+
+**Trigger.** A lone node on four cores, in a machine whose other cores are busy. Liars send one fragment of each of their 1:1 sets, at 235,000 a second, beside honest 10 MB blocks of 32:32 sets.
+
+**How it showed.** The honest p99 was 59 ms before the second mending of bug 244, and 60 and 122 ms after it. The last run also had five slow syncs. No block was lost. Beside 5:1 sets it was 42 and 35 ms.
+
+**Cause.** Not traced. It is not the work that bug 244 took out of the lock, since each of these packets opens a set. On these cores a small set costs [about 75 µs](082-small-sets-parity-last.md), so four of them can take under a quarter of this flood.
+The rest is put aside, but only once the wait in the sockets has grown, and honest packets wait there too. The honest p50 was 23 to 35 ms, which fits that.
+
+**Proposed fix.** Trace the wait. If it is in the sockets, put a dear slot's packets aside by what its sets cost in all, before any wait grows.
+
+**Test.** `tiny_lies_delay_blocks.py`, in testing/known-issues/scripts. CI runs it and expects it to fail, though an idle machine may not show it.

@@ -11,3 +11,14 @@ Three runs of each, in turn, on an idle 32-core machine: 0.5.0 against 66aa78d. 
 
 The 0.4 ms at the median is about one sync of this disk, and so probably the receipt of bug 13. We did not time each fix alone. Beside the churning liar, the node peaks at 230 MiB of 256, against 210.
 [Putting packets aside](putting-packets-aside.md#what-it-costs) has the figures of the first fixes.
+
+## At 38d7eb0
+
+The same method. Every block came in every run.
+
+| Case | p99 in ms, 0.5.0 | 38d7eb0 |
+| --- | --- | --- |
+| `lone:8` | 1.9, 1.6, 1.7 | 2.2, 2.4, 2.2 |
+| `member:8` | 2.4, 2.6, 2.6 | 2.7, 3.4, 2.9 |
+| `churn:11` | 16.9, 12.5, 10.8 | 15.4, 16.9, 16.9 |
+| `groups:5` | 13.6, 15.6, 9.2 | 8.7, 8.7, 11.8 |

@@ -94,8 +94,11 @@ pub async fn fetch(link: &Link, slot: u64, id: Root, sizes: &[usize], stall: Dur
 
 pub async fn history(link: &Link, slots: RangeInclusive<u64>, sent: &Mutex<Sent>) -> History {
     let asked_us = now_us();
-    let request =
-        HistoryRequest { first_slot: *slots.start(), last_slot: *slots.end(), ..Default::default() };
+    let request = HistoryRequest {
+        first_slot: *slots.start(),
+        last_slot: *slots.end(),
+        ..Default::default()
+    };
     let read = async {
         let mut parts = link.client().history(request).await?.into_inner();
         let (mut pieces, mut reading) = (Vec::new(), None::<Reading>);

@@ -695,3 +695,91 @@ fn searches_that_bring_no_block_share_one_wait() {
         fill.on_history(Ok(None), now);
     }
 }
+
+/// Answers a fill's calls for five minutes from the blocks that `parents` links. Those in `rare` can't be
+/// had until the fill has dealt with the rest. Returns the slots that never came.
+fn lacking_after_return(parents: &BTreeMap<u64, u64>, rare: &[u64], resumes: bool) -> Vec<u64> {
+    let (mut fill, _) = Fill::new(Start::Live).unwrap();
+    let last = *parents.keys().last().unwrap();
+    let gaps = [gap(1, 1), gap(3, 3), gap(5, 5), gap(10, last)];
+    let events = gaps.map(|kind| Event { kind: Some(kind), ..Event::default() }).into();
+    fill.on_batch(EventBatch { events, ..EventBatch::default() });
+    let (mut lacking, returns_at) = (BTreeSet::from_iter(parents.keys().copied()), 6000 * TICK);
+    let (mut cursor, mut call, mut items) = (String::new(), None, VecDeque::new());
+    let rare = BTreeSet::from_iter(rare);
+    for now in (0..30_000).map(|tick| tick * TICK) {
+        if resumes && now == returns_at {
+            (fill, call) = (Fill::new(Start::Cursor(cursor.clone())).unwrap().0, None);
+        }
+        while let Some(batch) = fill.poll(now) {
+            for event in batch.events {
+                if let Some(Kind::Block(block)) = event.kind {
+                    assert!(lacking.remove(&block.slot), "{} comes twice", block.slot);
+                }
+            }
+            cursor = batch.cursor;
+            assert!(cursor.len() < 8000);
+        }
+        fill.report(now).inspect(|_| fill.on_batch(EventBatch::default()));
+        let is_away = |slot: u64| now < returns_at && rare.contains(&slot);
+        if let Some((slot, _)) = fill.fetch() {
+            let found = Some(block(slot, parents[&slot])).filter(|_| !is_away(slot));
+            fill.on_fetch(found.ok_or(Refusal::NotFound(String::new()).into()), now);
+        }
+        if call.as_ref() != fill.history_request() {
+            call = fill.history_request().cloned();
+            let Some(request) = &call else { continue };
+            assert!(request.again.len() <= keelway_proto::MOST_RUNS_AGAIN);
+            let only_looks = !request.again.is_empty();
+            let slots = request.again.iter().flat_map(|it| it.first_slot..=it.last_slot);
+            let slots = BTreeSet::from_iter(slots.chain(request.first_slot..=request.last_slot));
+            let item = |slot| match parents.get(&slot)? {
+                &parent if !is_away(slot) => Some(HistoryItem::Block(block(slot, parent))),
+                _ if only_looks => None,
+                _ => Some(HistoryItem::Gap(HistoryGap {
+                    first_slot: slot,
+                    last_slot: slot,
+                    ..HistoryGap::default()
+                })),
+            };
+            items = slots.into_iter().filter_map(item).collect();
+        }
+        if call.is_some() {
+            call.take_if(|_| items.is_empty());
+            fill.on_history(Ok(items.pop_front()), now);
+        }
+    }
+    lacking.into_iter().collect()
+}
+
+/// One slot in three from `first` on is skipped.
+fn chain_with_skips(first: u64, last: u64) -> BTreeMap<u64, u64> {
+    Node::with_chain((10..=last).filter(|it| *it < first || it % 3 > 0), Vec::new()).parents
+}
+
+#[test]
+fn blocks_that_a_fork_passes_over_come_when_their_holder_is_back_also_after_a_resume() {
+    let one_fork = (vec![20, 21, 22, 23, 24], vec![(25, 19), (26, 24)]);
+    let in_turns = (vec![20, 22, 24], vec![(21, 19), (22, 20), (23, 21), (24, 22), (25, 24)]);
+    let far_link = (Vec::from_iter(20..150), vec![(200, 10), (202, 199)]);
+    for (rare, links) in [one_fork, in_turns, far_link] {
+        let mut parents = chain_with_skips(160, 700);
+        parents.extend(links);
+        for resumes in [false, true] {
+            assert_eq!(lacking_after_return(&parents, &rare, resumes), [0; 0], "{rare:?} {resumes}");
+        }
+    }
+}
+
+#[test]
+fn a_running_fill_forgets_no_slot_of_an_outage_with_many_missing_runs() {
+    let rare = Vec::from_iter((20..4000).filter(|it| it % 3 > 0));
+    assert_eq!(lacking_after_return(&chain_with_skips(4010, 4009), &rare, false), [0; 0]);
+}
+
+#[test]
+fn a_running_fill_asks_on_for_a_fork_that_nothing_names_under_many_skipped_slots() {
+    let mut parents = chain_with_skips(30, 1300);
+    parents.insert(21, 19);
+    assert_eq!(lacking_after_return(&parents, &[20], false), [0; 0]);
+}

@@ -72,18 +72,7 @@ impl Fill {
         }
         let first = if search.only_looks() { slot } else { first };
         if search.only_looks() {
-            // Its link passes over these, so a call for each would read the next blocks for nothing.
-            let after_parent = parent_of(&fetched.block).map_or(slot, |it| it.saturating_add(1));
-            if after_parent < slot {
-                self.progress.wanted.pass_over(after_parent..=slot - 1);
-                self.progress.wanted.doubt(after_parent..=slot - 1, &self.named);
-            }
-            // Unasked runs have little room, and this one surely has a block.
-            let wanted = &mut self.progress.wanted;
-            if let Some(parent) = parent_of(&fetched.block).filter(|it| wanted.unasked.contains(it))
-            {
-                wanted.note_missing(parent..=parent);
-            }
+            parent_of(&fetched.block).inspect(|&parent| self.note_link(parent, slot));
         } else if first < slot {
             self.progress.wanted.pass_over(first..=slot - 1);
         }
@@ -94,6 +83,23 @@ impl Fill {
                 self.turns.note_find(now);
             }
             self.offer(fetched);
+        }
+    }
+
+    /// Takes the link of a block that a look has found. A call for each slot that it passes over would read
+    /// the next blocks for nothing, unless it also passes over a known block, and so may be a fork.
+    fn note_link(&mut self, parent: u64, slot: u64) {
+        let wanted = &mut self.progress.wanted;
+        let between = parent.saturating_add(1)..=slot.saturating_sub(1);
+        if !between.is_empty()
+            && wanted.covers(&between)
+            && ![&self.named, &self.parents].iter().any(|it| it.overlaps(&between))
+        {
+            wanted.pass_over(between.clone());
+            wanted.doubt(between, &self.named);
+        }
+        if wanted.unasked.contains(&parent) {
+            wanted.note_missing_parent(parent);
         }
     }
 
@@ -172,7 +178,7 @@ impl Fill {
         let Some(slot) = parent_of(block).filter(|slot| wanted.unlikely.contains(slot)) else {
             return false;
         };
-        wanted.note_missing(slot..=slot);
+        wanted.note_missing_parent(slot);
         let has_room = fetches.len() < MOST_FETCHES;
         if has_room {
             fetches.push_front(Fetch::new(slot, block.parent_id.to_vec(), None));

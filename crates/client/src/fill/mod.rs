@@ -75,6 +75,8 @@ pub struct Fill {
     turns: Turns,
     /// Wanted slots that surely have a block. The cursor does not say which, so a resumed fill takes all missing ones.
     named: Runs,
+    /// The parents of the node's last blocks. A block may come before the gap for its parent.
+    parents: Runs,
     fetch_retry_at: Option<Duration>,
     /// The slot of the running fetch, and when that will count as slow.
     slow_at: Option<(u64, Duration)>,
@@ -268,6 +270,8 @@ impl Fill {
             }
             (_, Some(Kind::Block(block))) => {
                 self.newest_block = self.newest_block.max(block.slot);
+                self.parents.insert(block.parent_slot..=block.parent_slot);
+                keelway_proto::runs::pop_excess(&mut self.parents);
                 self.note_parent(block.parent_slot);
                 true
             }
@@ -359,7 +363,7 @@ impl Fill {
             self.named.insert(slot..=slot);
         }
         if self.progress.wanted.unlikely.contains(&slot) {
-            self.progress.wanted.note_missing(slot..=slot);
+            self.progress.wanted.note_missing_parent(slot);
         }
     }
 
@@ -386,7 +390,7 @@ impl Fill {
         }
     }
 
-    /// Keeps the cursor small.
+    /// Bounds the memory and the cursor.
     fn forget_excess(&mut self) {
         while let Some(run) = self.progress.wanted.excess() {
             self.tell(run.clone());
@@ -394,10 +398,8 @@ impl Fill {
             self.progress.wanted.remove(run);
         }
         // An ending may be held back only while the cursor knows of its slot.
-        if let Some(last) = self.progress.wanted.unsaved_through() {
-            let held = within(&self.progress.untold, 0..=last).into_iter();
-            let unsaved = held.flat_map(|run| within(&self.progress.wanted.missing, run));
-            Vec::from_iter(unsaved).into_iter().for_each(|run| self.tell(run));
+        for run in self.progress.wanted.unsaved(&self.progress.untold) {
+            self.tell(run);
         }
         let Progress { given, doubted_below, .. } = &mut self.progress;
         while let Some(run) = keelway_proto::runs::pop_excess(given) {

@@ -24,10 +24,16 @@ const LONGEST_UNLIKELY_PAUSE: Duration = Duration::from_secs(256);
 const MANY_RUNS: usize = 4;
 const LOOK_PAUSE: Duration = Duration::from_secs(2);
 
-/// Each event carries the cursor, so that holds only the highest runs of missing slots.
-const MISSING_RUNS_IN_CURSOR: usize = 128;
-/// A running fill keeps this many, which is as many as 65,536 slots can have.
-const MOST_MISSING_RUNS: usize = 1 << 15;
+/// Each event carries the cursor, so that holds only the highest runs of each prospect.
+const UNASKED_IN_CURSOR: usize = 512;
+const MISSING_IN_CURSOR: usize = 128;
+const UNLIKELY_IN_CURSOR: usize = 96;
+/// A running fill keeps this many of each, which is as many as 65,536 slots can have.
+const MOST_RUNS: usize = 1 << 15;
+/// A call for the cursor's unlikely runs takes this many older ones along. A node asks a peer about all in one request.
+const OLDER_RUNS_PER_CALL: usize = 144;
+/// The ancestors of a missing block may lie in any hole among the 32 blocks below it.
+const ANCESTOR_SLOTS: u64 = 64;
 
 /// What History has said of a wanted slot. It decides only how soon the slot is asked for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -35,30 +41,40 @@ pub(super) enum Prospect {
     Unasked,
     /// History or a child named it, and its block could not be had.
     Missing,
-    /// History passed over it. It was skipped, or holds a fork that no reachable peer has.
+    /// History or a block's link passed over it. It was skipped, or holds a fork that no reachable peer has.
     Unlikely,
 }
 
 /// Slots that have ended in the node's stream, and whose blocks the consumer lacks.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Wanted {
-    #[serde(with = "runs")]
+    #[serde(serialize_with = "highest::<UNASKED_IN_CURSOR, _>")]
+    #[serde(deserialize_with = "runs::deserialize")]
     pub unasked: Runs,
-    #[serde(serialize_with = "serialize_highest", deserialize_with = "runs::deserialize")]
+    #[serde(serialize_with = "highest::<MISSING_IN_CURSOR, _>")]
+    #[serde(deserialize_with = "runs::deserialize")]
     pub missing: Runs,
-    #[serde(with = "runs")]
+    #[serde(serialize_with = "highest::<UNLIKELY_IN_CURSOR, _>")]
+    #[serde(deserialize_with = "runs::deserialize")]
     pub unlikely: Runs,
 }
 
-fn serialize_highest<S: Serializer>(missing: &Runs, serializer: S) -> Result<S::Ok, S::Error> {
-    let highest = Vec::from_iter(missing.iter().rev().take(MISSING_RUNS_IN_CURSOR).cloned());
+fn highest<const MOST: usize, S: Serializer>(all: &Runs, serializer: S) -> Result<S::Ok, S::Error> {
+    let highest = Vec::from_iter(all.iter().rev().take(MOST).cloned());
     runs::serialize_runs(highest.into_iter().rev(), serializer)
 }
 
 impl Wanted {
-    /// The highest missing slot that the cursor has no room for.
-    pub fn unsaved_through(&self) -> Option<u64> {
-        self.missing.iter().nth_back(MISSING_RUNS_IN_CURSOR).map(|run| *run.end())
+    /// Those of these slots that are wanted, and that the cursor has no room for.
+    pub fn unsaved(&self, slots: &Runs) -> Vec<RangeInclusive<u64>> {
+        let rooms = [UNASKED_IN_CURSOR, MISSING_IN_CURSOR, UNLIKELY_IN_CURSOR];
+        let mut unsaved = Vec::new();
+        for (runs, room) in self.all().into_iter().zip(rooms) {
+            if let Some(last) = runs.iter().nth_back(room).map(|run| *run.end()) {
+                unsaved.extend(within(slots, 0..=last).into_iter().flat_map(|it| within(runs, it)));
+            }
+        }
+        unsaved
     }
 
     fn all(&self) -> [&Runs; 3] {
@@ -67,6 +83,11 @@ impl Wanted {
 
     pub fn overlaps(&self, slots: &RangeInclusive<u64>) -> bool {
         self.all().iter().any(|runs| runs.overlaps(slots))
+    }
+
+    pub fn covers(&self, slots: &RangeInclusive<u64>) -> bool {
+        let wanted = self.all().into_iter().flat_map(|runs| within(runs, slots.clone()));
+        Runs::from_iter(wanted).gaps(slots).next().is_none()
     }
 
     pub fn remove(&mut self, slots: RangeInclusive<u64>) {
@@ -106,6 +127,16 @@ impl Wanted {
         }
     }
 
+    /// Notes that a block names this wanted slot, whose own block was not found. So what passed over
+    /// the slots just below it may have been a fork, and History is to judge them again.
+    pub fn note_missing_parent(&mut self, slot: u64) {
+        self.note_missing(slot..=slot);
+        let near = slot.saturating_sub(ANCESTOR_SLOTS)..=slot;
+        for run in Vec::from_iter(self.unlikely.overlapping(&near).cloned()) {
+            self.insert(run, Prospect::Missing);
+        }
+    }
+
     /// Notes that the wanted ones of these slots are to be asked for as if they never had been.
     pub fn ask_anew(&mut self, slots: RangeInclusive<u64>) {
         for run in [&self.missing, &self.unlikely].map(|it| within(it, slots.clone())).concat() {
@@ -116,8 +147,7 @@ impl Wanted {
     /// A run that there is no room for. Each prospect has its own room, so that skipped
     /// slots push out no missing one.
     pub fn excess(&self) -> Option<RangeInclusive<u64>> {
-        let mut with_room = self.all().into_iter().zip([512, MOST_MISSING_RUNS, 96]);
-        with_room.find(|(runs, most)| runs.len() > *most)?.0.first().cloned()
+        self.all().into_iter().find(|runs| runs.len() > MOST_RUNS)?.first().cloned()
     }
 }
 
@@ -188,6 +218,8 @@ pub(super) struct Turns {
     missing_since: Duration,
     /// A node of 0.5.0 answers for one run of unlikely slots a call. That round runs downward from here, since new slots matter most.
     unlikely_below: Option<u64>,
+    /// The unlikely runs that are older than the cursor's take turns, downward from here.
+    older_below: Option<u64>,
     /// Calls for unlikely slots since asking again last brought a block.
     fruitless_calls: u32,
     last: Option<Prospect>,
@@ -234,11 +266,11 @@ impl Turns {
         let unasked = unasked.map(|slots| self.search_unasked(slots, wanted, now));
         let missing = wanted.missing.iter().find(|run| self.next_missing <= *run.start());
         let missing = missing.or(wanted.missing.first()).filter(|_| is_due(self.missing_at));
-        let mut unlikely = wanted.unlikely.iter().rev();
+        let mut unlikely = wanted.unlikely.iter().rev().take(UNLIKELY_IN_CURSOR);
         let unlikely = unlikely.find(|run| self.unlikely_below.is_none_or(|it| *run.start() < it));
         let unlikely = unlikely.or(wanted.unlikely.last()).filter(|_| is_due(self.unlikely_at));
         let again = unlikely
-            .map(|slots| Search::new(slots, wanted.unlikely.iter(), Prospect::Unlikely, now));
+            .map(|slots| Search::new(slots, self.unlikely_runs(wanted), Prospect::Unlikely, now));
         let again = again.or(missing.map(|slots| Search::new(slots, [], Prospect::Missing, now)));
         // A leader can keep unasked slots coming, so they take turns with the others.
         let search = match first_awaited.is_some() || self.last != Some(Prospect::Unasked) {
@@ -246,6 +278,16 @@ impl Turns {
             false => again.or(unasked),
         }?;
         Some(self.look_between(wanted, now).filter(|_| !search.only_looks()).unwrap_or(search))
+    }
+
+    /// The runs of the next call for unlikely slots, in order.
+    fn unlikely_runs<'a>(&self, wanted: &'a Wanted) -> Vec<&'a RangeInclusive<u64>> {
+        let mut from_top = wanted.unlikely.iter().rev();
+        let mut runs = Vec::from_iter(from_top.by_ref().take(UNLIKELY_IN_CURSOR));
+        let older = from_top.filter(|run| self.older_below.is_none_or(|it| *run.start() < it));
+        runs.extend(older.take(OLDER_RUNS_PER_CALL));
+        runs.reverse();
+        runs
     }
 
     /// A holder may come back while the runs each have their call, so all are looked at now and then.
@@ -267,7 +309,8 @@ impl Turns {
     ) -> Search {
         let is_new = |run: &&RangeInclusive<u64>| self.looked_at.gaps(run).next().is_some();
         let is_many = wanted.unasked.len() >= MANY_RUNS;
-        let again = Vec::from_iter(wanted.unasked.iter().filter(|run| is_many && is_new(run)));
+        let again = wanted.unasked.iter().filter(|run| is_many && is_new(run));
+        let again = Vec::from_iter(again.take(MOST_RUNS_AGAIN));
         Search::new(again.first().unwrap_or(&slots), again.clone(), Prospect::Unasked, now)
     }
 
@@ -307,6 +350,9 @@ impl Turns {
             }
             Prospect::Unlikely => {
                 self.unlikely_below = Some(*search.slots.start());
+                let has_lower = |slot| wanted.unlikely.first().is_some_and(|it| *it.start() < slot);
+                let lowest = search.runs().map(|run| *run.start()).min();
+                self.older_below = lowest.filter(|&slot| has_lower(slot));
                 self.fruitless_calls = self.fruitless_calls.saturating_add(1);
                 self.unlikely_at = Some(now + self.unlikely_pause().max(rest));
             }

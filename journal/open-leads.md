@@ -15,7 +15,6 @@ Three models that tested 38d7eb0 saw these and had no time for them. The scripts
 - Paging: seed 2103 (`load=lead-2103.pk`). One call named 1033-1034 in a gap, and the page 1033-1037 passed over them; the missing parent was 88 slots above. Nobody held a block there. docs/consuming.md says that both are "told the same".
 - A peer that answers "catching up" counts as unreachable at once. Just after all members had restarted, History said `not_found` for 30 blocks that such a peer held (troubled_holder.py without its `sleep(5)`, 2 of 2). docs/cluster.md says so, but an error that can be retried would be true.
 - While the host is silent (also just after a start), one early signer moved Status's tip 8 slots past the chain, across others' turns (seed 2002 of the old checker). docs/outages.md says "only across their own turns". No wrong event came of it.
-- By reading: `tail` with two nodes never exits if both refuse only after their first batch (client/src/node_stream.rs resets `refusals` at each batch), as with two damaged logs.
 - History to slot 2^64-1 ends its gap at 2^64-2.
 - Once, on overloaded cores, the Python example lacked the last 25 blocks of fill_under_load.py 25 s after the chain's end. With 55 s it lacked none.
 

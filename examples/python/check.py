@@ -23,7 +23,8 @@ from pathlib import Path
 from typing import Any
 from unittest.mock import MagicMock, patch
 
-from read_blocks import SCHEMA, apply, ask_again, connect, find_news, follow, messages, services
+import grpc
+from read_blocks import SCHEMA, Event, apply, connect, fetch_next, follow, messages, services
 
 PATIENCE_SECONDS = 120
 FRAGMENTS_PER_CALL = 1000
@@ -75,6 +76,16 @@ def submit(data_dir: Path, tip_slot: int, fragments: list[bytes]) -> None:
             node.SubmitFragments(messages.SubmitFragmentsRequest(fragments=batch))
 
 
+def take(db: sqlite3.Connection, channel: grpc.Channel, *events: Event) -> None:
+    """Applies these events, and makes the calls that a newly started example would."""
+    with db:
+        for event in events:
+            apply(db, event)
+    due: dict[Any, float] = {}
+    while fetch_next(db, services.KeelwayStub(channel), due):
+        pass
+
+
 def check(keelway: Path, folder: Path, db: sqlite3.Connection) -> None:
     made = subprocess.check_output(
         [keelway, "testnet", "capture", "honest", "--blocks=3", "--out", folder]
@@ -121,67 +132,73 @@ def check(keelway: Path, folder: Path, db: sqlite3.Connection) -> None:
 
     with db:
         db.execute("DELETE FROM blocks WHERE slot != ?", (second,))
+        db.execute("DELETE FROM missing")
     with running(keelway, "run", *chain, *settings, "--data-dir", folder / "replay"):
         submit(folder / "replay", third, [])
         with connect(folder / "replay") as channel, db:
             gap = messages.Event(gap=messages.Gap(first_slot=first, last_slot=third))
-            apply(db, services.KeelwayStub(channel), gap)
+            take(db, channel, gap)
             db.execute("DELETE FROM blocks WHERE slot = ?", (second,))
             lost = messages.Event(abandoned=messages.Abandoned(slot=second, reason="lost"))
-            apply(db, services.KeelwayStub(channel), lost)
+            take(db, channel, lost)
             assert dict(db.execute("SELECT slot, data FROM blocks")) == blocks
             (true_id,) = db.execute("SELECT id FROM blocks WHERE slot = ?", (first,)).fetchone()
             db.execute("UPDATE blocks SET id = x'00', data = x'00' WHERE slot = ?", (first,))
             late = messages.Event(late=messages.Late(slot=first, id=true_id, maybe_had=True))
-            apply(db, services.KeelwayStub(channel), late)
+            take(db, channel, late)
             assert dict(db.execute("SELECT slot, data FROM blocks")) == blocks
             db.execute("DELETE FROM missing")
             db.execute("DELETE FROM blocks WHERE slot = ?", (second,))
     with running(keelway, "run", *chain, *settings, "--data-dir", folder / "empty"):
         submit(folder / "empty", third, [])
         with connect(folder / "empty") as channel:
-            with db:
-                apply(db, services.KeelwayStub(channel), lost)
+            take(db, channel, lost)
             submit(folder / "empty", third, [f for f in fragments if slot_of(f) == second])
 
             def has_come() -> bool:
-                node = services.KeelwayStub(channel)
-                ask_again(db, node, find_news(node, db.execute("SELECT * FROM missing").fetchall()))
+                take(db, channel)
                 return len(db.execute("SELECT slot FROM blocks").fetchall()) == len(blocks)
 
             wait_until("History gives the missing block", has_come)
     assert dict(db.execute("SELECT slot, data FROM blocks")) == blocks
 
 
-def check_that_a_hung_history_holds_up_no_event(folder: Path, db: sqlite3.Connection) -> None:
-    is_asked, is_read = threading.Event(), threading.Event()
+class Busy(grpc.RpcError):
+    def trailing_metadata(self) -> Any:  # noqa: ANN401
+        return [("keelway-error", "busy")]
 
-    def history(_: object) -> MagicMock:
-        is_asked.set()
-        assert is_read.wait(PATIENCE_SECONDS), "events waited for History"
-        return MagicMock()
+
+def check_that_a_call_holds_up_no_event(folder: Path, db: sqlite3.Connection, event: Event) -> None:
+    """The event's call hangs until the next batch is read, is then refused, and must come again."""
+    is_asked, is_read, is_asked_again = (threading.Event() for _ in range(3))
+
+    def call(_: object) -> Iterator[Any]:
+        (is_asked_again if is_asked.is_set() else is_asked).set()
+        assert is_read.wait(PATIENCE_SECONDS), "events waited for a call"
+        raise Busy
 
     def subscribe(_: object) -> Iterator[Any]:
-        yield messages.EventBatch(cursor="first")
-        assert is_asked.wait(PATIENCE_SECONDS), "History was not asked"
+        yield messages.EventBatch(events=[event] if event else [], cursor="first")
+        assert is_asked.wait(PATIENCE_SECONDS), "no call was made"
         yield messages.EventBatch(cursor="second")
         is_read.set()
+        assert is_asked_again.wait(PATIENCE_SECONDS), "a refused call was not made again"
 
-    db.execute("INSERT INTO missing VALUES (0, 0)")
-    node = MagicMock(History=history, Subscribe=subscribe)
+    db.executescript("DELETE FROM missing; DELETE FROM lates; DELETE FROM resume")
+    if not event:
+        db.execute("INSERT INTO missing VALUES (0, 0)")
+    node = MagicMock(History=call, FetchBlock=call, Subscribe=subscribe)
     with patch.object(services, "KeelwayStub", return_value=node):
         follow(db, folder)
     assert db.execute("SELECT cursor FROM resume").fetchone() == ("second",)
 
 
-def check_that_many_gaps_take_one_call(folder: Path, db: sqlite3.Connection) -> None:
-    slots = range(2, 200, 2)
-    gaps = [messages.Event(gap=messages.Gap(first_slot=it, last_slot=it)) for it in slots]
-    node = MagicMock()
-    node.Subscribe.return_value = [messages.EventBatch(events=gaps, cursor="third")]
-    db.execute("DELETE FROM missing")
-    with patch.object(services, "KeelwayStub", return_value=node), patch("read_blocks.find_news"):
-        follow(db, folder)
+def check_that_many_gaps_take_one_call(db: sqlite3.Connection) -> None:
+    slots, node = range(2, 200, 2), MagicMock()
+    db.executescript("DELETE FROM missing; DELETE FROM lates")
+    for slot in slots:
+        apply(db, messages.Event(gap=messages.Gap(first_slot=slot, last_slot=slot)))
+    fetch_next(db, node, {})
     (call,) = node.History.call_args_list
     assert [run.first_slot for run in call.args[0].again] == list(slots)
     assert db.execute("SELECT count(*) FROM missing").fetchone() == (len(slots),)
@@ -190,12 +207,22 @@ def check_that_many_gaps_take_one_call(folder: Path, db: sqlite3.Connection) -> 
 def main() -> None:
     with (
         tempfile.TemporaryDirectory() as folder,
-        closing(sqlite3.connect(Path(folder) / "blocks.db", timeout=PATIENCE_SECONDS)) as db,
+        closing(
+            sqlite3.connect(
+                Path(folder) / "blocks.db", timeout=PATIENCE_SECONDS, check_same_thread=False
+            )
+        ) as db,
     ):
         db.executescript(SCHEMA)
         check(Path(sys.argv[1]).resolve(), Path(folder), db)
-        check_that_a_hung_history_holds_up_no_event(Path(folder), db)
-        check_that_many_gaps_take_one_call(Path(folder), db)
+        for event in [
+            None,
+            messages.Event(gap=messages.Gap(first_slot=1, last_slot=1)),
+            messages.Event(abandoned=messages.Abandoned(slot=1, reason="expired")),
+            messages.Event(late=messages.Late(slot=1, id=b"1")),
+        ]:
+            check_that_a_call_holds_up_no_event(Path(folder), db, event)
+        check_that_many_gaps_take_one_call(db)
     print("the Python example read every block, across kills, wipes, a late block and a gap")
 
 

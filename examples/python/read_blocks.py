@@ -6,15 +6,20 @@ That takes one thing: the cursor is saved in the same transaction as the events 
 For the slots of a `gap`, and for a slot that is abandoned through no fault of its leader, it asks
 History, which also has what the node's peers keep. What History can't give is asked for again
 later, since a trim or a wipe can take the `late` that would announce it.
+
+History and FetchBlock may wait for peers, and the log trims meanwhile. So the events only note what
+is missing, and a second thread fetches it.
 """
 
 import argparse
 import hashlib
 import sqlite3
 import sys
+import threading
 import time
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
 from pathlib import Path
 from typing import Any
 
@@ -25,7 +30,6 @@ messages, services = grpc.protos_and_services("keelway/v1/keelway.proto")
 # These types are made at run time by the line above.
 Event = Any
 Block = Any
-Late = Any
 Node = Any
 # The first and the last of a run of slots.
 Slots = tuple[int, int]
@@ -36,29 +40,34 @@ CREATE TABLE IF NOT EXISTS ranges (slot INT, start INT, data BLOB, PRIMARY KEY (
 CREATE TABLE IF NOT EXISTS blocks
     (slot INT PRIMARY KEY, id BLOB, parent_slot INT, parent_id BLOB, data BLOB);
 CREATE TABLE IF NOT EXISTS missing (first_slot INT PRIMARY KEY, last_slot INT);
+CREATE TABLE IF NOT EXISTS lates (slot INT, id BLOB, PRIMARY KEY (slot, id));
 CREATE TABLE IF NOT EXISTS resume (only_row INT PRIMARY KEY, cursor TEXT);
 """
 TEMPORARY_REFUSALS = {"catching_up", "busy", "stopping"}
 # No `late` comes for a block that the log has trimmed, or that is older than the log.
 REASONS_TO_ASK_HISTORY = {"lost", "diverged", "expired"}
 RETRY_SECONDS = 0.2
+RETRY_CALL_SECONDS = 2
 ASK_AGAIN_SECONDS = 20
 # A wipe gives a gap for each old skipped slot. A call for each would hold up the real ones.
 FEW_GAPS = 4
+MOST_RUNS_AGAIN = 1024
+# Both threads use one connection.
+DB_LOCK = threading.Lock()
 
 
-def apply_batch(db: sqlite3.Connection, node: Node, events: list[Event]) -> list[str | None]:
-    """Takes the listed blocks of many gaps in one call, and notes the gaps as missing."""
-    gaps = [(it.gap.first_slot, it.gap.last_slot) for it in events if it.HasField("gap")]
-    if len(gaps) <= FEW_GAPS:
-        return [apply(db, node, event) for event in events]
-    lines = [apply(db, node, event) for event in events if not event.HasField("gap")]
-    for slots in gaps:
-        note_missing(db, *slots)
-    return [*lines, fetch_history(db, node, *max(gaps), again=gaps)]
+@contextmanager
+def transaction(db: sqlite3.Connection) -> Iterator[list[str | None]]:
+    """Gives a list for lines, and prints them once the transaction is saved."""
+    lines: list[str | None] = []
+    with DB_LOCK:
+        with db:
+            yield lines
+        for line in filter(None, lines):
+            print(line, flush=True)
 
 
-def apply(db: sqlite3.Connection, node: Node, event: Event) -> str | None:
+def apply(db: sqlite3.Connection, event: Event) -> str | None:
     """Stores one event, and returns a line about it if it ends a slot."""
     match event.WhichOneof("kind"):
         case "range":
@@ -73,14 +82,16 @@ def apply(db: sqlite3.Connection, node: Node, event: Event) -> str | None:
         case "abandoned":
             slot, reason = event.abandoned.slot, event.abandoned.reason
             take_ranges(db, slot)
-            line = f"abandoned {slot}: {reason}"
             if reason in REASONS_TO_ASK_HISTORY:
-                return f"{line}\n{fetch_history(db, node, slot, slot)}"
-            return line
+                note_missing(db, slot, slot)
+            return f"abandoned {slot}: {reason}"
         case "gap":
-            return fetch_history(db, node, event.gap.first_slot, event.gap.last_slot)
+            note_missing(db, event.gap.first_slot, event.gap.last_slot)
+            return f"gap {event.gap.first_slot} to {event.gap.last_slot}"
         case "late":
-            return fetch_late(db, node, event.late)
+            late = (event.late.slot, event.late.id)
+            if not db.execute("SELECT 1 FROM blocks WHERE slot = ? AND id = ?", late).fetchone():
+                db.execute("INSERT OR IGNORE INTO lates VALUES (?, ?)", late)
     return None
 
 
@@ -102,87 +113,94 @@ def note_missing(db: sqlite3.Connection, first_slot: int, last_slot: int) -> Non
     )
 
 
-def has_news(node: Node, first_slot: int, last_slot: int) -> bool | None:
-    """Whether History now has anything else to say of these slots than that all are missing.
-
-    `None` means that all were skipped.
-    """
-    call = node.History(messages.HistoryRequest(first_slot=first_slot, last_slot=last_slot))
-    try:
-        item = next(call, None)
-    except grpc.RpcError:
-        return False
-    call.cancel()
-    if item is None:
-        return None
-    if not item.HasField("gap"):
-        return True
-    return (item.gap.first_slot, item.gap.last_slot) != (first_slot, last_slot)
-
-
-def find_news(node: Node, missing: list[Slots]) -> dict[Slots, bool | None]:
-    """Runs on a thread of its own, since each call may wait for a peer that does not answer."""
-    return {slots: news for slots in missing if (news := has_news(node, *slots)) is not False}
-
-
-def ask_again(db: sqlite3.Connection, node: Node, missing: dict[Slots, bool | None]) -> None:
-    """Asks History for slots that it named in a gap. Those that it names again stay missing."""
-    for (first_slot, last_slot), news in missing.items():
-        try:
-            with db:
-                db.execute(
-                    "DELETE FROM missing WHERE first_slot = ? AND last_slot = ?",
-                    (first_slot, last_slot),
-                )
-                lines = fetch_history(db, node, first_slot, last_slot).splitlines() if news else []
-        except grpc.RpcError:
-            # The slots stay missing. If the node is gone, the subscription says so.
-            return
-        for line in lines:
-            if line.startswith("block"):
-                print(line, flush=True)
-
-
 def fetch_history(
-    db: sqlite3.Connection, node: Node, first_slot: int, last_slot: int, again: Iterable[Slots] = ()
-) -> str:
-    """Stores the blocks of these slots that can be had. Of two versions it keeps the first."""
-    lines = [f"history {first_slot} to {last_slot}"]
-    block, data = None, bytearray()
-    runs = [messages.SlotRun(first_slot=first, last_slot=last) for first, last in sorted(again)]
-    request = messages.HistoryRequest(first_slot=first_slot, last_slot=last_slot, again=runs)
+    db: sqlite3.Connection, node: Node, slots: Slots, again: Iterable[Slots] = ()
+) -> list[Slots]:
+    """Stores the first version of each block that can be had, and returns History's gaps."""
+    block, data, gaps = None, bytearray(), []
+    runs = [messages.SlotRun(first_slot=first, last_slot=last) for first, last in again]
+    request = messages.HistoryRequest(
+        first_slot=slots[0], last_slot=slots[1], again=runs, skip_last_round=True
+    )
     for item in node.History(request):
         match item.WhichOneof("kind"):
             case "gap":
-                lines.append(f"gap {item.gap.first_slot} to {item.gap.last_slot}")
-                note_missing(db, item.gap.first_slot, item.gap.last_slot)
+                gaps.append((item.gap.first_slot, item.gap.last_slot))
             case "part":
                 if item.part.HasField("block"):
                     block, data = item.part.block, bytearray()
                 data += item.part.data
-                if block and len(data) == block.bytes and not has_block(db, block.slot):
-                    lines.append(store(db, block, bytes(data)))
-    return "\n".join(lines)
+                if block and len(data) == block.bytes:
+                    with transaction(db) as lines:
+                        if not has_block(db, block.slot):
+                            lines.append(store(db, block, bytes(data)))
+    return gaps
 
 
-def fetch_late(db: sqlite3.Connection, node: Node, late: Late) -> str | None:
+def fetch_run(db: sqlite3.Connection, node: Node, slots: Slots) -> list[Slots]:
+    """Asks History for a run of missing slots. Those that it names in a gap stay missing."""
+    gaps = fetch_history(db, node, slots)
+    with transaction(db):
+        db.execute("DELETE FROM missing WHERE first_slot = ? AND last_slot = ?", slots)
+        for gap in gaps:
+            note_missing(db, *gap)
+    return gaps
+
+
+def fetch_late(db: sqlite3.Connection, node: Node, slot: int, block_id: bytes) -> None:
     """Stores a block that came after its slot's ending.
 
     It replaces one with another id, since the operator may have corrected the slot's leader.
     """
-    if db.execute(
-        "SELECT 1 FROM blocks WHERE slot = ? AND id = ?", (late.slot, late.id)
-    ).fetchone():
-        return None
     try:
-        parts = list(node.FetchBlock(messages.FetchBlockRequest(slot=late.slot, id=late.id)))
+        parts = list(node.FetchBlock(messages.FetchBlockRequest(slot=slot, id=block_id)))
     except grpc.RpcError as error:
-        # Any other error undoes the batch, which then comes again.
         if refusal_of(error) != "not_found":
             raise
-        note_missing(db, late.slot, late.slot)
-        return f"late {late.slot}: the node has trimmed it, and no peer has it"
-    return store(db, parts[0].block, b"".join(part.data for part in parts))
+        parts = []
+    late = (slot, block_id)
+    with transaction(db) as lines:
+        db.execute("DELETE FROM lates WHERE slot = ? AND id = ?", late)
+        if not parts:
+            note_missing(db, slot, slot)
+            lines.append(f"late {slot}: the node has trimmed it, and no peer has it")
+        elif not db.execute("SELECT 1 FROM blocks WHERE slot = ? AND id = ?", late).fetchone():
+            lines.append(store(db, parts[0].block, b"".join(part.data for part in parts)))
+
+
+def fetch_next(db: sqlite3.Connection, node: Node, due: dict[Any, float]) -> bool:
+    """Makes one call, if one is due. `due` says when to ask again for a row. New rows go first."""
+    with transaction(db):
+        lates = db.execute("SELECT * FROM lates").fetchall()
+        missing = db.execute("SELECT * FROM missing ORDER BY first_slot").fetchall()
+    for row in due.keys() - {*lates, *missing}:
+        del due[row]
+    row = min(lates + missing, key=lambda row: due.get(row, 0), default=None)
+    if row is None or due.get(row, 0) > time.monotonic():
+        return False
+    new = [slots for slots in missing if slots not in due][:MOST_RUNS_AGAIN]
+    try:
+        if row in lates:
+            fetch_late(db, node, *row)
+        elif len(new) > FEW_GAPS:
+            # This takes the listed blocks of all. Each run still gets a call of its own.
+            fetch_history(db, node, max(new), again=new)
+            due.update(dict.fromkeys(new, time.monotonic()))
+        else:
+            gaps = fetch_run(db, node, row)
+            due.update(dict.fromkeys(gaps, time.monotonic() + ASK_AGAIN_SECONDS))
+    except grpc.RpcError:
+        # The row stays. If the node is gone, the subscription says so.
+        due[row] = time.monotonic() + RETRY_CALL_SECONDS
+        return False
+    return True
+
+
+def fetch_until(stop: threading.Event, db: sqlite3.Connection, node: Node) -> None:
+    due: dict[Any, float] = {}
+    while not stop.is_set():
+        if not fetch_next(db, node, due):
+            stop.wait(RETRY_SECONDS)
 
 
 def refusal_of(error: grpc.RpcError) -> str | None:
@@ -210,19 +228,17 @@ def follow(db: sqlite3.Connection, data_dir: Path) -> None:
     request = messages.SubscribeRequest(gap_if_too_old=True, heartbeats=True, **start)
     with ThreadPoolExecutor(1) as thread, connect(data_dir) as channel:
         node = services.KeelwayStub(channel)
-        search, ask_again_at = None, time.monotonic()
-        for batch in node.Subscribe(request):
-            with db:
-                lines = apply_batch(db, node, batch.events)
-                db.execute("INSERT OR REPLACE INTO resume VALUES (0, ?)", (batch.cursor,))
-            for line in filter(None, lines):
-                print(line, flush=True)
-            if search is None and time.monotonic() >= ask_again_at:
-                missing = db.execute("SELECT * FROM missing").fetchall()
-                search = thread.submit(find_news, node, missing)
-            if search is not None and search.done():
-                ask_again(db, node, search.result())
-                search, ask_again_at = None, time.monotonic() + ASK_AGAIN_SECONDS
+        stop = threading.Event()
+        fetching = thread.submit(fetch_until, stop, db, node)
+        try:
+            for batch in node.Subscribe(request):
+                with transaction(db) as lines:
+                    lines += [apply(db, event) for event in batch.events]
+                    db.execute("INSERT OR REPLACE INTO resume VALUES (0, ?)", (batch.cursor,))
+                if fetching.done():
+                    fetching.result()
+        finally:
+            stop.set()
 
 
 def main() -> None:
@@ -232,7 +248,7 @@ def main() -> None:
         "database", type=Path, help="the SQLite file to keep blocks and the cursor in"
     )
     args = parser.parse_args()
-    db = sqlite3.connect(args.database)
+    db = sqlite3.connect(args.database, check_same_thread=False)
     db.executescript(SCHEMA)
     reported = None
     while True:

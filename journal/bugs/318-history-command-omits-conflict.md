@@ -1,15 +1,14 @@
-# 318: history command omits conflict
+# 318: `keelway history` leaves out a block's conflict
 
-Status: open
+Status: fixed
 
-**Found by** a model checking a record of clients' requests, on real processes of 38d7eb0. No fix has been tried. The cause is from reading, and its lines are those of that commit.
+**Found by** a model checking a record of clients' requests.
 
-**Trigger.** `keelway history` gives a block of a slot with a conflict.
+**How it showed.** The `block` line of a slot with two signed versions had no sign of the conflict, though the API's answer had its proof.
 
-**How it shows.** It does not print the proof, which the API gives.
+**Cause.** The command never read that field.
 
-## The tester's record
+**Fix.** With `--json` the block's line has a field `conflict`, whose value is the line that `tail` prints, so `keelway proof verify` reads it. In text it is a second line.
+A JSON line of its own would break programs that expect only `block` and `gap` lines.
 
-- Kind: small. B8, docs/consuming.md History ("it comes with the block, in `conflict`", right under the command's usage).
-- Got: a `block` line for an equivocated slot, with no sign of the conflict, with or without `--json`, and exit 0. The gRPC answer has it.
-- Cause: keelway/src/commands/fetch.rs `describe` ignores `FetchedBlock::conflict`. Fix: print a `conflict` line, as `tail` does, so that `proof verify` can read it.
+**Test.** `history_prints_the_proof_of_a_conflict_with_its_block`, on two real nodes.

@@ -1,16 +1,16 @@
-# 319: fills keep all turns
+# 319: fills keep all turns for History and fetch
 
-Status: open
+Status: fixed
 
-**Found by** a model checking a record of clients' requests, on real processes of 38d7eb0. No fix has been tried. The cause is from reading, and its lines are those of that commit.
+**Found by** a model checking a record of clients' requests.
 
-**Trigger.** Four or more fills of one node each have about 100 missing runs.
+**How it showed.** Six fills of one node each had 100 missing runs. Another program's `keelway fetch` of a logged block got `busy` 40 times of 40.
 
-**How it shows.** Other calls of History and fetch get `busy` for up to a minute.
+**Cause.** The node has five turns, and refused a call at once if none was free. A fill makes its next call as soon as the last has ended, so it always got there first.
 
-## The tester's record
+**Fix.** A call now waits for a turn, in order, for up to 2 s. Its process's share of four counts the waiting ones too, so no process can fill the queue.
+A pause in the fill would mend only this one client.
 
-- Kind: availability, small. No promise says that turns are fair; docs/api.md says only that no one process can use them up. Listed since it starves the validator's own FetchBlock.
-- Trigger: a chain with many skipped slots and a few blocks that nobody has, so that each fill has about 100 "missing" runs, and asks for each in a call of its own, back to back, round after round.
-- Got: 35 s after the last fault, 25 tries in 5 s all got `busy` (seed=602 nodes=3 host=1 pace=0.15 secs=70: 2 of 3 runs; seed 608). The calls are not hung: their connections turn over. Cores were shared, so calls took 0.1 to 0.3 s.
-- Fix: let a refused caller queue for a turn, or let a fill ask for its missing runs in one `again` call and pause in proportion to the round's time.
+**Test.** `callers_that_call_again_at_once_keep_nobody_from_a_turn`. On real nodes none of the 40 fetches is refused now, and the slowest took 0.5 s. The script of [130](130-stuck-fills-shut-out-fetches.md) still passes.
+
+**Cost.** While five long calls run, `busy` comes 2 s later.

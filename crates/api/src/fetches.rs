@@ -11,7 +11,8 @@ use hyper::HeaderMap;
 use hyper::body::{Body as HttpBody, Frame};
 use keelway_proto::Refusal;
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::time::{Instant, sleep, timeout};
 use tonic::Status;
 use tonic::body::Body;
 
@@ -19,18 +20,26 @@ use crate::client::Client;
 use crate::quota::{Permit, Quota};
 use crate::seats::OpenCall;
 
-/// For one client. Each fetch or history holds a block on the disk, and a few parts in memory, until its caller has read it.
-const MOST_FETCHES: usize = 4;
+/// Each fetch or history holds a block on the disk, and a few parts in memory, until its caller has read it.
+const MOST_FETCHES: usize = 5;
+/// Those that wait for a turn count too.
+const MOST_OF_ONE_CLIENT: usize = 4;
+/// A call waits this long for a turn. Without a queue, callers that call again at once would keep them all.
+const QUEUE_TIME: Duration = Duration::from_secs(2);
 /// A call whose next part has not been taken for this long makes way.
 const STUCK_AFTER: Duration = Duration::from_secs(3);
 /// The memory of a call that has made way is free once its connection has closed.
 const CLOSING_TIME: Duration = Duration::from_millis(50);
 
 pub(crate) struct Fetches {
-    turns: Arc<Quota>,
+    shares: Arc<Quota>,
+    /// It serves its waiters in order.
+    turns: Arc<Semaphore>,
     /// Each is `None` once it has made way.
     open: Mutex<Vec<Weak<Mutex<Option<Fetch>>>>>,
 }
+
+pub(crate) type Turn = (Permit, OwnedSemaphorePermit);
 
 struct Fetch {
     client: Client,
@@ -38,17 +47,24 @@ struct Fetch {
     /// `None` while the connection waits for the next part.
     unread_since: Option<Instant>,
     call: OpenCall,
-    _turn: Permit,
+    _turn: Turn,
 }
 
 impl Fetches {
     pub fn new() -> Self {
-        let turns = Quota::with_share("fetches and histories", MOST_FETCHES);
-        Self { turns, open: Mutex::default() }
+        let shares = Quota::for_each_client("fetches and histories", MOST_OF_ONE_CLIENT);
+        Self { shares, turns: Arc::new(Semaphore::new(MOST_FETCHES)), open: Mutex::default() }
     }
 
-    pub async fn take_turn(&self, client: &Client) -> Result<Permit, Refusal> {
-        self.take(&self.turns, client, 1).await
+    pub async fn take_turn(&self, client: &Client) -> Result<Turn, Refusal> {
+        let share = self.shares.take(client, 1)?;
+        if self.turns.available_permits() == 0 && self.end_stuck(client) {
+            sleep(CLOSING_TIME).await;
+        }
+        let turn = timeout(QUEUE_TIME, self.turns.clone().acquire_owned()).await;
+        let why =
+            format!("the node's clients may hold at most {MOST_FETCHES} fetches and histories");
+        Ok((share, turn.ok().and_then(Result::ok).ok_or(Refusal::Busy(why))?))
     }
 
     /// Takes of `quota`. While other clients have used it up, their stuck calls are ended one by one.
@@ -69,7 +85,7 @@ impl Fetches {
     }
 
     /// Holds `turn` for as long as `parts` are being read.
-    pub fn watch(&self, client: Client, call: OpenCall, turn: Permit, parts: Body) -> Body {
+    pub fn watch(&self, client: Client, call: OpenCall, turn: Turn, parts: Body) -> Body {
         let fetch = Fetch { client, parts, unread_since: None, call, _turn: turn };
         let (fetch, mut open) = (Arc::new(Mutex::new(Some(fetch))), self.open.lock());
         open.retain(|it| it.strong_count() > 0);
@@ -128,6 +144,27 @@ mod tests {
 
     use super::*;
     use crate::seats::Seats;
+
+    #[tokio::test(start_paused = true)]
+    async fn callers_that_call_again_at_once_keep_nobody_from_a_turn() {
+        let fetches = Fetches::new();
+        let call_for_ever = async |pid| {
+            loop {
+                let _turn = fetches.take_turn(&Client::Process(pid)).await;
+                sleep(Duration::from_millis(300)).await;
+            }
+        };
+        let others = async {
+            for pid in 100..120 {
+                sleep(Duration::from_millis(70)).await;
+                assert!(fetches.take_turn(&Client::Process(pid)).await.is_ok());
+            }
+        };
+        tokio::select! {
+            _ = futures_util::future::join_all((0..8).map(call_for_ever)) => {}
+            () = others => {}
+        }
+    }
 
     #[tokio::test(start_paused = true)]
     async fn only_a_stuck_call_makes_way_and_only_for_a_process_that_is_within_its_share() {

@@ -12,6 +12,8 @@ pub(crate) struct Quota {
     /// What is counted, in the plural, for messages.
     what: &'static str,
     limit: usize,
+    /// The most that one client may hold.
+    share: usize,
     held: Mutex<HashMap<Client, usize>>,
     /// The quota of memory that these things are charged to as well.
     memory: Option<(Arc<Quota>, Weight)>,
@@ -35,7 +37,16 @@ pub(crate) struct Permit {
 
 impl Quota {
     pub fn new(what: &'static str, limit: usize) -> Arc<Self> {
-        Arc::new(Self { what, limit, held: Mutex::default(), memory: None })
+        Arc::new(Self::of(what, limit))
+    }
+
+    fn of(what: &'static str, limit: usize) -> Self {
+        Self { what, limit, share: limit - limit / 4, held: Mutex::default(), memory: None }
+    }
+
+    /// A quota that bounds only what each client holds.
+    pub fn for_each_client(what: &'static str, share: usize) -> Arc<Self> {
+        Arc::new(Self { share, ..Self::of(what, usize::MAX) })
     }
 
     /// A quota of which one client may hold `share`.
@@ -50,7 +61,7 @@ impl Quota {
         limit: usize,
         weight: Weight,
     ) -> Arc<Self> {
-        Arc::new(Self { what, limit, held: Mutex::default(), memory: Some((self.clone(), weight)) })
+        Arc::new(Self { memory: Some((self.clone(), weight)), ..Self::of(what, limit) })
     }
 
     /// Whether only what other clients hold could keep `client` from taking this much more.
@@ -59,11 +70,7 @@ impl Quota {
         let fits = |(memory, weight): &(Arc<Self>, Weight)| {
             memory.is_within_share(client, amount * weight.bytes + weight.leaves_bytes)
         };
-        own + amount <= self.share() && self.memory.as_ref().is_none_or(fits)
-    }
-
-    fn share(&self) -> usize {
-        self.limit - self.limit / 4
+        own + amount <= self.share && self.memory.as_ref().is_none_or(fits)
     }
 
     pub fn take(self: &Arc<Self>, client: &Client, amount: usize) -> Result<Permit, Refusal> {
@@ -80,11 +87,11 @@ impl Permit {
     }
 
     fn grow_leaving(&mut self, amount: usize, leaves: usize) -> Result<(), Refusal> {
-        let Quota { what, limit, held, memory } = &*self.quota;
+        let Quota { what, limit, share, held, memory } = &*self.quota;
         let (more, mut held) = (amount.saturating_sub(self.amount), held.lock());
-        let (total, share) = (held.values().sum::<usize>(), self.quota.share());
+        let total = held.values().sum::<usize>();
         let own = held.entry(self.client.clone()).or_default();
-        if more > 0 && *own + more + leaves > share {
+        if more > 0 && *own + more + leaves > *share {
             return Err(Refusal::Busy(format!("one process may hold at most {share} {what}")));
         }
         if more > 0 && total + more + leaves > *limit {

@@ -391,6 +391,24 @@ async fn one_nodes_refusals_do_not_end_the_wait_for_another_that_hangs() {
 }
 
 #[tokio::test]
+async fn the_client_gives_up_when_each_node_refuses_only_after_its_first_batch() {
+    let (folder, mut node) = (tempfile::tempdir().unwrap(), TestNode::new(ROOMY_BYTES));
+    node.send_blocks(1..=60);
+    node.disk.fail_reads_at("0000000001.segment", 20 << 10);
+    let sockets = ["a", "b"].map(|name| folder.path().join(name));
+    let _running = sockets.each_ref().map(|socket| Running::ready(socket, &node));
+    let [first, second] = sockets.map(Client::new);
+    let mut events = first.or(second).subscribe(Start::Oldest);
+    let reading = async {
+        loop {
+            events.next().await?;
+        }
+    };
+    let ending: Result<(), Error> = tokio::time::timeout(PATIENCE, reading).await.expect("an end");
+    assert!(matches!(refusal(ending), Refusal::DamagedLog(_)));
+}
+
+#[tokio::test]
 async fn heartbeats_go_only_to_those_who_ask() {
     let (_folder, socket, client) = socket();
     let mut node = TestNode::new(ROOMY_BYTES);

@@ -43,7 +43,7 @@ pub(crate) struct NodeStream {
 struct Trouble {
     pause: Duration,
     silences: u32,
-    /// Nodes in a row whose answer no waiting can cure.
+    /// Nodes in a row whose answer no waiting can cure. A batch without events does not end the row.
     refusals: usize,
     /// The causes that have been reported, at most one for each node.
     reported: Vec<String>,
@@ -98,7 +98,10 @@ impl NodeStream {
                     let is_first = std::mem::take(&mut self.is_new_connection);
                     let is_heartbeat =
                         !is_first && batch.events.is_empty() && resume == self.resume;
-                    (self.resume, self.trouble) = (resume, Trouble::default());
+                    // A node may send a first batch each time, and then refuse, as one with a damaged log does.
+                    let refusals = if batch.events.is_empty() { self.trouble.refusals } else { 0 };
+                    (self.resume, self.trouble) =
+                        (resume, Trouble { refusals, ..Trouble::default() });
                     self.filled.clear();
                     if !is_heartbeat {
                         return Ok(batch);

@@ -766,7 +766,11 @@ fn blocks_that_a_fork_passes_over_come_when_their_holder_is_back_also_after_a_re
         let mut parents = chain_with_skips(160, 700);
         parents.extend(links);
         for resumes in [false, true] {
-            assert_eq!(lacking_after_return(&parents, &rare, resumes), [0; 0], "{rare:?} {resumes}");
+            assert_eq!(
+                lacking_after_return(&parents, &rare, resumes),
+                [0; 0],
+                "{rare:?} {resumes}"
+            );
         }
     }
 }

@@ -200,6 +200,26 @@ async fn history_gives_a_new_node_its_peers_old_blocks_and_names_what_is_missing
 }
 
 #[tokio::test]
+async fn history_prints_the_proof_of_a_conflict_with_its_block() {
+    let [chain, rival] = [&[1, 2, 3][..], &[2]].map(|it| Chain::signed_by(&leader(), it.to_vec()));
+    let fill = async |old: &Client| {
+        let mut events = old.subscribe(Start::Oldest);
+        chain.lead(old, 1..=3).await;
+        let packet = &rival.0[&2].1[0].fragments[0];
+        std::net::UdpSocket::bind("127.0.0.1:0").unwrap().send_to(packet, own_address(21)).unwrap();
+        while !matches!(next(&mut events).await.kind, Some(Kind::Conflict(_))) {}
+    };
+    let Pair { folder, new: _new, old: _old } = pair(21, &leader(), fill, "").await;
+    let (folder, (_, lines)) = (folder.path(), history(folder.path(), "1 2"));
+    assert_eq!((lines[0].get("conflict"), &lines[1]["conflict"]["slot"]), (None, &2.into()));
+    std::fs::write(folder.join("proof"), lines[1]["conflict"].to_string()).unwrap();
+    let run = |words: &str| keelway(folder, words.split(' ')).output().unwrap();
+    assert!(run("proof verify proof --schedule schedule.json --chain-version 7").status.success());
+    let text = String::from_utf8(run("history 2 2 --data-dir new").stdout).unwrap();
+    assert!(text.contains("conflict   slot 2"), "{text}");
+}
+
+#[tokio::test]
 async fn a_peers_blocks_that_the_scheduled_leader_did_not_sign_are_never_given() {
     let impostor = Keypair::from_seed([2; 32]);
     let chain = Chain::signed_by(&impostor, 1..=5);

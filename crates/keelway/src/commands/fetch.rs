@@ -6,7 +6,7 @@ use std::{
 };
 
 use hex::FromHex;
-use keelway_client::{Error, FetchedBlock, Kind, Refusal};
+use keelway_client::{Error, Event, FetchedBlock, Kind, Printer, Refusal, Style};
 use sha2::{Digest, Sha256};
 
 use super::node::NodeArgs;
@@ -44,18 +44,21 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     if let Some(path) = &args.out {
         write_block(path, &fetched)?;
     }
-    super::say(describe(fetched, args.json))?;
+    super::say(describe(fetched, args.json)?)?;
     Ok(ExitCode::SUCCESS)
 }
 
-/// One line about a block.
-pub fn describe(FetchedBlock { block, pieces, .. }: FetchedBlock, json: bool) -> String {
+/// One line about a block. Its slot's conflict is a field in JSON, and otherwise a second line.
+pub fn describe(fetched: FetchedBlock, json: bool) -> anyhow::Result<String> {
+    let FetchedBlock { block, pieces, conflict, .. } = fetched;
+    let conflict = conflict.map(Kind::Conflict);
     let parent_id = hex::encode(&block.parent_id);
     if !json {
-        return format!("{}, parent id {parent_id}", Kind::Block(block));
+        let conflict = conflict.map(|it| format!("\n{it}")).unwrap_or_default();
+        return Ok(format!("{}, parent id {parent_id}{conflict}", Kind::Block(block)));
     }
     let sha256 = pieces.iter().fold(Sha256::new(), Digest::chain_update).finalize();
-    let line = serde_json::json!({
+    let mut line = serde_json::json!({
         "event": "block",
         "slot": block.slot,
         "id": hex::encode(&block.id),
@@ -64,7 +67,13 @@ pub fn describe(FetchedBlock { block, pieces, .. }: FetchedBlock, json: bool) ->
         "parent_slot": block.parent_slot,
         "parent_id": parent_id,
     });
-    line.to_string()
+    if conflict.is_some() {
+        // As `tail` prints it, so that `proof verify` can read it.
+        let (event, mut text) = (Event { kind: conflict, ..Event::default() }, Vec::new());
+        Printer::new(Style::Json).print(&event, &mut text)?;
+        line["conflict"] = serde_json::from_slice(&text)?;
+    }
+    Ok(line.to_string())
 }
 
 pub fn write_block(path: &Path, block: &FetchedBlock) -> anyhow::Result<()> {

@@ -48,7 +48,7 @@ async fn print_all(Args { first, last, node, out, json }: Args) -> anyhow::Resul
                     )?;
                     written.insert(slot);
                 }
-                describe(fetched, json)
+                describe(fetched, json)?
             }
             HistoryItem::Gap(gap) => {
                 is_whole = false;

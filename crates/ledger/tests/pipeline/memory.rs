@@ -4,6 +4,7 @@ use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use keelway_fragment::Shape;
 use keelway_reassembly::{DropReason, Load, MemoryLimits, Origin, Outcome, Packet};
 use rand::Rng;
 
@@ -24,6 +25,13 @@ fn send_slowly(rig: &mut Rig, sets: &[Set]) {
         rig.send(&set.parity()[..31]);
         rig.pass(SLOWLY);
     }
+}
+
+fn submit(rig: &mut Rig, fragments: &[Vec<u8>]) {
+    let packets =
+        fragments.iter().map(|bytes| Packet { origin: Origin::Host, ..from_network(bytes) });
+    rig.pipeline.ingest(&packets.collect::<Vec<_>>(), rig.now, Load::Normal);
+    rig.commit();
 }
 
 #[test]
@@ -85,12 +93,6 @@ fn reordered_chains_leave_no_backlog() {
 #[test]
 fn a_host_that_fills_the_memory_is_refused_new_sets_and_loses_none_that_were_taken() {
     let (own, mut rig) = (block(9, &[EVEN; 100]), Rig::with(tight()));
-    let submit = |rig: &mut Rig, fragments: &[Vec<u8>]| {
-        let packets =
-            fragments.iter().map(|bytes| Packet { origin: Origin::Host, ..from_network(bytes) });
-        rig.pipeline.ingest(&packets.collect::<Vec<_>>(), rig.now, Load::Normal);
-        rig.commit();
-    };
     own.iter().for_each(|set| submit(&mut rig, &set.parity()[1..]));
     let taken = rig.pipeline.counters()[Outcome::Accepted] as usize / 31;
     assert!((10..100).contains(&taken), "{taken} sets were taken");
@@ -119,21 +121,49 @@ fn the_hosts_own_sets_outlast_any_flood() {
     rig.assert_delivered(&own);
 }
 
-#[test]
-fn a_host_that_finishes_none_of_its_slots_leaves_others_room() {
+fn rig_of_32_mib() -> Rig {
     let mut setup = tight();
     setup.memory.set_bytes = 32 << 20;
-    let mut rig = Rig::with(setup);
-    let mut submit = |fragments: &[Vec<u8>]| {
-        let packets =
-            fragments.iter().map(|bytes| Packet { origin: Origin::Host, ..from_network(bytes) });
-        rig.pipeline.ingest(&packets.collect::<Vec<_>>(), rig.now, Load::Normal);
-        rig.commit();
-    };
-    (1..10).flat_map(|slot| block(slot, &[EVEN; 80])).for_each(|set| submit(&set.parity()[1..]));
-    let whole = block(20, &[EVEN; 80]);
-    whole.iter().for_each(|set| submit(set.parity()));
-    let held = rig.pipeline.shared.owner().incomplete_bytes();
-    assert!((16 << 20..24 << 20).contains(&held), "it holds {held} bytes");
-    rig.assert_delivered(&whole);
+    Rig::with(setup)
+}
+
+/// Sends a block that waits with 3 MB, for longer than a set's least life.
+fn assert_others_have_room(rig: &mut Rig) {
+    let honest = block(900, &[EVEN; 60]);
+    send_slowly(rig, &honest);
+    honest.iter().for_each(|set| rig.send(&set.parity()[31..]));
+    assert_eq!(rig.drops(DropReason::Pressure), []);
+    rig.assert_delivered(&honest);
+}
+
+fn leave_unfinished(rig: &mut Rig, slots: std::ops::Range<u64>, sets: usize) {
+    let sets = slots.flat_map(|slot| block(slot, &vec![EVEN; sets]));
+    sets.for_each(|set| submit(rig, &set.parity()[1..]));
+}
+
+#[test]
+fn a_host_that_finishes_none_of_its_slots_leaves_others_room() {
+    for (slots, sets) in [(1, 700), (70, 10), (9, 80)] {
+        let mut rig = rig_of_32_mib();
+        leave_unfinished(&mut rig, 1..1 + slots, sets);
+        let held = rig.pipeline.shared.owner().incomplete_bytes();
+        assert_others_have_room(&mut rig);
+        assert!((24 << 20..27 << 20).contains(&held), "it holds {held} bytes");
+    }
+}
+
+#[test]
+fn a_host_with_unfinished_slots_is_refused_no_set_that_comes_whole() {
+    let mut rig = rig_of_32_mib();
+    leave_unfinished(&mut rig, 1..10, 80);
+    let refused = rig.pipeline.counters()[Outcome::TurnedAway];
+    assert!(refused > 0);
+    for (slot, k, sent) in [(20, 1, 2), (30, 2, 4), (40, 32, 32), (50, 32, 64)] {
+        let sets = block(slot, &vec![Shape { k, m: k }; 512 / sent]);
+        let fragments = sets.iter().flat_map(|set| set.fragments[..sent].to_vec());
+        submit(&mut rig, &Vec::from_iter(fragments));
+        (0..20).for_each(|_| rig.pass(SLOWLY));
+        assert_eq!(rig.pipeline.counters()[Outcome::TurnedAway], refused, "{k}:{k}");
+        rig.assert_delivered(&sets);
+    }
 }

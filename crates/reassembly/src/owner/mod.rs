@@ -325,7 +325,7 @@ impl Owner {
     fn keep_within_pool(&mut self, now: Duration) {
         self.sets.limit_bytes = self.pool_bytes.saturating_sub(self.report_bytes());
         while self.sets.must_drop(now) && self.drop_oldest(DropReason::Pressure) {}
-        self.reports.hosts_bytes = self.sets.hosts_bytes();
+        self.reports.leave_for_host(self.sets.hosts_bytes(), self.pool_bytes);
         let usable = self.sets.unpinned_bytes() - self.sets.unpinned_bytes() / ASIDE_MARGIN_ONE_IN;
         self.shrink_aside_to(usable.saturating_sub(self.sets.bytes()));
     }

@@ -47,8 +47,8 @@ pub(super) struct Reports {
     pub queue: FairQueue<Vec<Report>>,
     /// The part of the pool that is reserved.
     pub limit: usize,
-    /// What the host's incomplete sets take of the pool. Reports must not push those out.
-    pub hosts_bytes: usize,
+    /// What recovered sets leave unused of that, so that they push out none of the host's incomplete sets.
+    for_host: usize,
     /// See [`forced_bytes`].
     forced: usize,
     /// The same for each slot that has any.
@@ -75,9 +75,15 @@ impl Reports {
         self.queue.push(slot, batch.iter().map(Report::bytes).sum(), batch);
     }
 
+    /// Takes what the host's incomplete sets hold of the whole pool.
+    pub fn leave_for_host(&mut self, hosts_bytes: usize, pool_bytes: usize) {
+        let past_loan = hosts_bytes.saturating_sub(pool_bytes.saturating_sub(self.limit));
+        self.for_host = hosts_bytes.min(self.limit / 2).max(past_loan.min(self.limit / 8 * 7));
+    }
+
     /// Recovered sets leave a sixteenth of the limit to the claims of incomplete ones.
     pub fn has_room(&self, slot: u64, coming_bytes: usize) -> bool {
-        let limit = self.limit - self.hosts_bytes.min(self.limit / 2);
+        let limit = self.limit.saturating_sub(self.for_host);
         self.queue.has_room(slot, coming_bytes, limit / 16 * 15, PRICE)
     }
 

@@ -6,9 +6,11 @@
 //!
 //! A set with k positions only waits for its turn, and is not dropped. So a slot's packets are put
 //! aside before its waiting sets take the others' memory.
+//!
+//! The host's sets are not dropped either. They come off the pool first, and the rules above share the rest.
 
 use std::cell::Cell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -35,8 +37,10 @@ pub(super) const FEW_ONE_IN: usize = 640;
 /// Each opening may end in a drop, which is logged. Past this, only repair opens a slot's sets.
 const MOST_OPENINGS: usize = 2 * MAX_SETS_PER_SLOT;
 
-/// About what a slot holds if its sets come whole, a batch at a time.
-const ONE_BATCH_BYTES: usize = 512 << 10;
+/// The twelfths of the limit up to which the host opens any set, and sets that come whole.
+const HOSTS_TWELFTHS: [usize; 2] = [9, 10];
+/// The ends of batches cut about so many whole sets in two at a time.
+const FEW_UNFINISHED: usize = 8;
 
 /// As many sets as a batch can open.
 const FREED_PER_BATCH: usize = 256;
@@ -89,6 +93,8 @@ pub(crate) struct Slot {
     incomplete_bytes: usize,
     /// The part of those in sets that have k positions.
     pub waiting_bytes: usize,
+    /// The sets that a batch of the host's has left short of fragments.
+    left_unfinished: BTreeSet<u32>,
     /// How often a set was opened, those that had been dropped included.
     openings: usize,
     /// The same, but they fade as a [`FairQueue`](crate::FairQueue)'s packets do.
@@ -271,6 +277,11 @@ impl Sets {
         self.bytes[Keep::ForHost as usize]
     }
 
+    /// The bytes of all others, and what the host's sets leave them of `limit_bytes`.
+    fn others_within(&self, limit_bytes: usize) -> (usize, usize) {
+        (self.bytes() - self.hosts_bytes(), limit_bytes.saturating_sub(self.hosts_bytes()))
+    }
+
     pub fn unpinned_bytes(&self) -> usize {
         self.limit_bytes.saturating_sub(self.pinned_bytes)
     }
@@ -327,9 +338,14 @@ impl Sets {
         origin: Origin,
         packets: impl Fn() -> (usize, usize),
     ) -> bool {
-        let is_exempt = self.least_life.is_zero();
-        let Some(slot) = self.slots.get(&key.slot).filter(|_| !is_exempt) else { return true };
-        let (held, short) = (slot.incomplete_bytes, short_from(self.limit_bytes));
+        if self.least_life.is_zero() {
+            return true;
+        }
+        let Some(slot) = self.slots.get(&key.slot) else {
+            return origin != Origin::Host || self.host_may_open(0);
+        };
+        let (others, limit) = self.others_within(self.limit_bytes);
+        let (held, short) = (slot.incomplete_bytes, short_from(limit));
         let is_over_share = || {
             let (own, all) = packets();
             let share = (short / self.holders.max(1))
@@ -337,20 +353,15 @@ impl Sets {
             // Packets fade while their sets are still young, so each fragment that is held counts too.
             let fragments = (held - slot.incomplete_sets * INCOMPLETE_OVERHEAD_BYTES) / CELL_BYTES;
             let paid = own.max(fragments) * BYTES_PER_PACKET;
-            let is_unpaid = held > paid.max(self.limit_bytes / FEW_ONE_IN);
+            let is_unpaid = held > paid.max(limit / FEW_ONE_IN);
             // Repair brings whole sets, unless a peer lies.
             (origin.is_network() && held >= share) || (is_unpaid && !self.is_incomplete(key))
         };
         // Otherwise the end of this batch makes room, by dropping sets that are old.
-        let is_short = self.bytes() > short && !self.has_old_set(self.batch_ended);
+        let is_short = others > short && !self.has_old_set(self.batch_ended);
         let is_refused = match origin {
-            // The host's sets are not dropped for others, so they must leave them room in advance.
-            // While memory is free, one block may take more, and sets that come whole still get in.
             Origin::Host => {
-                let is_hoard =
-                    held > ONE_BATCH_BYTES && self.hosts_bytes() > self.limit_bytes / 2 + held;
-                let is_past_half = is_short && self.hosts_bytes() > self.limit_bytes / 2;
-                (is_hoard || is_past_half) && !self.is_incomplete(key)
+                !self.host_may_open(slot.left_unfinished.len()) && !self.is_incomplete(key)
             }
             Origin::Network(_) | Origin::Repair => is_short && is_over_share(),
         };
@@ -358,6 +369,23 @@ impl Sets {
             origin.is_network() && slot.openings >= MOST_OPENINGS && !self.is_incomplete(key);
         !(is_refused || is_worn)
             || slot.rows.get(key.index).is_some_and(|it| it.state != State::Unfinished)
+    }
+
+    /// The host's sets are not dropped for others, so they must leave them room in advance.
+    fn host_may_open(&self, left_unfinished: usize) -> bool {
+        let come_whole = left_unfinished <= FEW_UNFINISHED;
+        self.hosts_bytes() <= self.limit_bytes / 12 * HOSTS_TWELFTHS[usize::from(come_whole)]
+    }
+
+    /// Notes how a batch of the host's has left a set. One with data alone may be whole, and only wait for its search.
+    pub fn note_submitted(&mut self, key: SetKey) {
+        let is_short = |set: &PartialSet| !set.is_recoverable() && set.data_prefix().is_none();
+        let is_unfinished = self.partial(key).is_some_and(is_short);
+        let Some(slot) = self.slots.get_mut(&key.slot) else { return };
+        match is_unfinished {
+            true => slot.left_unfinished.insert(key.index),
+            false => slot.left_unfinished.remove(&key.index),
+        };
     }
 
     /// Starts collecting a set that is new, or that was dropped under this same root.
@@ -430,8 +458,8 @@ impl Sets {
 
     /// Whether the oldest incomplete set has to go.
     pub fn must_drop(&self, now: Duration) -> bool {
-        self.bytes() > self.limit_bytes
-            || (self.bytes() > short_from(self.unpinned_bytes()) && self.has_old_set(now))
+        let (others, unpinned) = self.others_within(self.unpinned_bytes());
+        self.bytes() > self.limit_bytes || (others > short_from(unpinned) && self.has_old_set(now))
     }
 
     fn has_old_set(&self, now: Duration) -> bool {
@@ -467,6 +495,7 @@ impl Sets {
         let set = self.incomplete.remove(&key)?;
         self.by_age[set.keep as usize].remove(&set.age);
         self.charge(key.slot, set.keep, set.charged_bytes, 0);
+        self.slots.get_mut(&key.slot)?.left_unfinished.remove(&key.index);
         Some(set)
     }
 

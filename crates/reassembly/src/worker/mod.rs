@@ -14,7 +14,7 @@ use std::sync::{Arc, Mutex, MutexGuard, TryLockError};
 use std::time::Duration;
 
 use keelway_fragment::{
-    CELL_BYTES, Fragment, Schedule, Signature, Verifier, Workspace, reserve_pages,
+    CELL_BYTES, Fragment, Schedule, Signature, Verifier, Workspace, peek_key, reserve_pages,
 };
 
 use self::batch::Lists;
@@ -254,6 +254,7 @@ impl Worker {
             // For each fragment, and its copy as a witness. Page faults would hold the owner's lock.
             reserve_pages(2 * batch.len() * CELL_BYTES);
             self.take_batch(batch, now.monotonic, load);
+            self.note_submitted(batch);
             // The kernel's stamp on the clock that can't jump. Submissions don't queue in the sockets.
             let waited = now.unix.saturating_sub(batch[0].received_unix);
             let arrived = now.monotonic.saturating_sub(waited);
@@ -279,6 +280,17 @@ impl Worker {
         }
         if packets.is_empty() || bunch.is_some() {
             self.finish_batch(now.monotonic);
+        }
+    }
+
+    /// Only the worker that has a batch knows when that has brought its sets all that it will.
+    fn note_submitted(&self, batch: &[Packet<'_>]) {
+        let submitted = batch.iter().filter(|packet| packet.origin == Origin::Host);
+        let mut keys = Vec::from_iter(submitted.filter_map(|packet| peek_key(packet.bytes)));
+        keys.dedup();
+        if !keys.is_empty() {
+            let sets = &mut self.shared.owner().sets;
+            keys.into_iter().for_each(|key| sets.note_submitted(key));
         }
     }
 

@@ -64,6 +64,7 @@ mod handle;
 mod history;
 mod intake;
 mod ledger_thread;
+mod log_checks;
 mod monitor;
 mod node;
 mod old_packets;

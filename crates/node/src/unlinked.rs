@@ -1,21 +1,20 @@
 //! Looks in the log for the `parent_root` conflicts that the sequencer no longer has both sides of.
 //!
-//! Lying leaders decide how many there are, so the checks take a small share of one thread of the
-//! pool. What waits is kept as runs of slots, so none is left out.
+//! Lying leaders decide how many there are, so the checks are [paced](crate::log_checks).
+//! What waits is kept as runs of slots, so none is left out.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use keelway_fragment::{Fragment, FragmentBuf, Root};
 use keelway_log::Position;
-use keelway_pool::Task;
 use keelway_reassembly::{Claim, Link, Shelf, SlotSet, Unlinked};
 use keelway_stream::archive::Ending;
 use parking_lot::Mutex;
 
 use crate::core::Core;
-use crate::old_packets::{REST_PER_WORK, new_proof};
+use crate::log_checks::{Checker, Paced, report_conflict};
 
 /// How often to look whether the records that a check needs have become durable.
 const DURABLE_POLL: Duration = Duration::from_millis(50);
@@ -25,25 +24,22 @@ type Waiting = Arc<Mutex<(Unlinked, Position)>>;
 
 pub struct LinkChecks {
     waiting: Waiting,
-    task: Task<Checker>,
+    task: Paced<LinkChecker>,
 }
 
-struct Checker {
+struct LinkChecker {
     core: Arc<Core>,
     waiting: Waiting,
     taken: (Unlinked, Position),
     /// Of the shelf that was read last: the first sets whose parent has come.
     firsts: VecDeque<Link>,
-    /// A wake-up during a check is not paced by the task.
-    rests_until: Instant,
 }
 
 impl LinkChecks {
     pub fn new(core: Arc<Core>) -> Self {
         let (waiting, taken, firsts) = <(Waiting, _, _)>::default();
-        let rests_until = Instant::now();
-        let checker = Checker { core, waiting: waiting.clone(), taken, firsts, rests_until };
-        Self { waiting, task: Task::new(checker, Checker::step) }
+        let checker = LinkChecker { core, waiting: waiting.clone(), taken, firsts };
+        Self { waiting, task: Paced::new(checker) }
     }
 
     /// Never waits for a check.
@@ -53,17 +49,13 @@ impl LinkChecks {
             waiting.0.merge(unlinked);
             waiting.1 = waiting.1.max(needed);
             drop(waiting);
-            self.task.wake_after(Duration::ZERO);
+            self.task.wake();
         }
     }
 }
 
-impl Checker {
-    fn step(&mut self) -> Option<Duration> {
-        let began = Instant::now();
-        if began < self.rests_until {
-            return Some(self.rests_until - began);
-        }
+impl Checker for LinkChecker {
+    fn check_next(&mut self) -> Option<Duration> {
         if self.taken.0.is_empty() && self.firsts.is_empty() {
             self.taken = std::mem::take(&mut self.waiting.lock());
         }
@@ -84,11 +76,11 @@ impl Checker {
             let shelf = unlinked.shelves.pop()?;
             self.firsts = waiting_for(&self.core, shelf, &unlinked.parents);
         }
-        let rest = began.elapsed() * REST_PER_WORK;
-        self.rests_until = Instant::now() + rest;
-        Some(rest)
+        Some(Duration::ZERO)
     }
+}
 
+impl LinkChecker {
     fn logged_first(&self, slot: u64) -> Option<Vec<FragmentBuf>> {
         let archive = &self.core.archive;
         let set = archive.read_sets(archive.sets_in(slot, 0..1).ok()?).next()?.ok()?;
@@ -105,8 +97,7 @@ impl Checker {
         let claim = Claim::of_fragment(fragment, fragment.root());
         let parent = claim.parent_slot()?;
         (self.undisputed_id(parent)? != claim.chained_root).then_some(())?;
-        let proof = new_proof(&self.core, fragment, self.core.archive.sets(parent).ok()?.pop()?)?;
-        self.core.on_ledger(move |core, ledger| ledger.log_rival(&proof, core.now()));
+        report_conflict(&self.core, fragment, self.core.archive.sets(parent).ok()?.pop()?);
         Some(())
     }
 

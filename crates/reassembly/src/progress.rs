@@ -5,7 +5,30 @@
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
-use keelway_fragment::Schedule;
+use keelway_fragment::{PublicKey, Schedule};
+
+/// Tells a chain that runs on behind the window from one leader's late slots, and from repeats.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct OldSigners {
+    /// Each leader's newest slot that was heard there.
+    newest: BTreeMap<PublicKey, u64>,
+    /// Whose was last.
+    last: Option<PublicKey>,
+}
+
+impl OldSigners {
+    /// Takes a signed slot. It is a sign of such a chain if it is its leader's newest, and that leader
+    /// follows another or leads over a third of the slots `around` it.
+    pub fn note(&mut self, slot: u64, schedule: &Schedule, around: RangeInclusive<u64>) -> bool {
+        let Some(&leader) = schedule.leader(slot) else { return false };
+        if self.newest.get(&leader) >= Some(&slot) {
+            return false;
+        }
+        self.newest.insert(leader, slot);
+        self.last.replace(leader) != Some(leader)
+            || reached_by_a_third([slot].into_iter(), schedule, around).is_some()
+    }
+}
 
 /// A slot that the chain has surely reached: the leaders who have signed that far lead over a third of the
 /// slots of `window`, so one of them is honest. `signed` is newest first.

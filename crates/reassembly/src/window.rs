@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use keelway_fragment::Schedule;
 
 use crate::Sequencer;
-use crate::progress::{head_from, reached_by_a_third};
+use crate::progress::{OldSigners, head_from, reached_by_a_third};
 
 /// The length of one slot.
 pub const SLOT_DURATION: Duration = Duration::from_millis(400);
@@ -221,6 +221,7 @@ pub struct WindowTracker {
     proven_pace: Option<(u64, Duration)>,
     /// See [`Self::note_old_fragment`].
     heard_behind: Option<Duration>,
+    old_signers: OldSigners,
     /// The clock's tip and the monotonic time when the chain last bore the clock out.
     clock_confirmed: Option<(u64, Duration)>,
     /// The newest slot that any leader has signed.
@@ -254,6 +255,7 @@ impl WindowTracker {
             chain_pace: None,
             proven_pace: None,
             heard_behind: None,
+            old_signers: OldSigners::default(),
             clock_confirmed: None,
             newest_signed: 0,
             steady_since: (0, now.monotonic, Duration::ZERO),
@@ -288,9 +290,12 @@ impl WindowTracker {
     }
 
     /// Notes that an authentic fragment has come for a slot behind the window, as it does if the clock is fast.
-    /// For a window's length, a gap then waits for over a third of the leaders to bear the clock out.
-    pub fn note_old_fragment(&mut self, now: Now) {
-        self.heard_behind = Some(now.monotonic);
+    /// While the chain seems to run on there, a gap waits for over a third of the leaders to bear the clock out.
+    pub fn note_old_fragment(&mut self, slot: u64, schedule: &Schedule, now: Now) {
+        let around = slot.saturating_sub(SHARE_SLOTS)..=slot.saturating_add(SHARE_SLOTS);
+        if self.old_signers.note(slot, schedule, around) {
+            self.heard_behind = Some(now.monotonic);
+        }
     }
 
     /// Takes the host's new tip, or hands the tip back to the clock.

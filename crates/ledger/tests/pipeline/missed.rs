@@ -808,13 +808,42 @@ fn while_leaders_are_heard_behind_the_window_a_gap_takes_over_a_third_of_them() 
             tracker.follow(rig.pipeline.books.sequencer(), &schedule, now);
             rig.move_window(tracker.window(now));
             if is_heard && elapsed % 50 == 0 {
-                tracker.note_old_fragment(now);
+                tracker.note_old_fragment(slot - 7_900, &schedule, now);
             }
             if elapsed < signed {
                 send_child(&mut rig, slot, slot - 1);
             }
         }
         assert_eq!(gaps(&rig), if is_gap { vec![(1_060, 9_000)] } else { vec![] });
+    }
+}
+
+/// As above, but for three windows. Each case gives the old slot that is heard after so many slots.
+#[test]
+fn one_late_leader_or_a_repeated_packet_holds_no_gap_back() {
+    let (large, many) = (Keypair::from_seed([99; 32]).public(), many_leaders());
+    let leader = |slot| if slot < 900 { large } else { *many.leader(slot).unwrap() };
+    let schedule = Schedule::from_leaders((0..20_000).map(|slot| (slot, leader(slot))));
+    let cases: [(fn(u64) -> u64, _); 4] = [
+        (|elapsed| 1_200 + elapsed / 120 * 120, true),
+        (|elapsed| 1_200 + elapsed % 8, true),
+        (|elapsed| 1_200 + elapsed / 120 * 120 + elapsed % 120 / 60 * 4, false),
+        (|elapsed| elapsed, false),
+    ];
+    for (case, (heard, is_gap)) in cases.into_iter().enumerate() {
+        let mut rig = rig_at(1_000);
+        lead(&mut rig, 1_000..1_060);
+        let mut tracker = tracker(TipSource::Clock { genesis_unix: Duration::ZERO });
+        for elapsed in 0..450 {
+            let (slot, now) = (9_000 + u64::from(elapsed), after(elapsed, 9_000 + elapsed));
+            tracker.follow(rig.pipeline.books.sequencer(), &schedule, now);
+            rig.move_window(tracker.window(now));
+            tracker.note_old_fragment(heard(elapsed.into()), &schedule, now);
+            if elapsed < 8 {
+                send_child(&mut rig, slot, slot - 1);
+            }
+        }
+        assert_eq!(gaps(&rig), if is_gap { vec![(1_060, 9_000)] } else { vec![] }, "case {case}");
     }
 }
 

@@ -1,0 +1,63 @@
+//! What the checks against the log have in common. Strangers and lying leaders decide how many there
+//! are, so they take a small share of one thread of the pool.
+
+use std::time::{Duration, Instant};
+
+use keelway_fragment::Fragment;
+use keelway_pool::Task;
+use keelway_reassembly::{CheckedProof, Claim, ConflictKind};
+use keelway_stream::archive::ArchivedSet;
+
+use crate::core::Core;
+
+/// After a check, the next waits this many times as long.
+const REST_PER_WORK: u32 = 50;
+
+pub trait Checker: Send + 'static {
+    /// Makes one check. Returns the least pause before the next, or `None` if none waits.
+    fn check_next(&mut self) -> Option<Duration>;
+}
+
+/// Runs a checker on the pool, with a rest after each check.
+pub struct Paced<C>(Task<(C, Instant)>);
+
+impl<C: Checker> Paced<C> {
+    pub fn new(checker: C) -> Self {
+        Self(Task::new((checker, Instant::now()), |(checker, rests_until)| {
+            let began = Instant::now();
+            // A wake-up during a check is not paced by the task.
+            if began < *rests_until {
+                return Some(*rests_until - began);
+            }
+            let rest = checker.check_next()?.max(began.elapsed() * REST_PER_WORK);
+            *rests_until = Instant::now() + rest;
+            Some(rest)
+        }))
+    }
+
+    /// Never waits for a check.
+    pub fn wake(&self) {
+        self.0.wake_after(Duration::ZERO);
+    }
+}
+
+/// Has the proof that a fragment makes with a logged set reported, unless the log has its like
+/// already. Returns whether there is a new one.
+pub fn report_conflict(core: &Core, fragment: Fragment<'_>, other: ArchivedSet) -> bool {
+    let Some(proof) = new_proof(core, fragment, other) else { return false };
+    core.on_ledger(move |core, ledger| ledger.log_rival(&proof, core.now()));
+    true
+}
+
+fn new_proof(core: &Core, fragment: Fragment<'_>, other: ArchivedSet) -> Option<CheckedProof> {
+    let (archive, schedule) = (&core.archive, core.schedule());
+    let (key, chain_version) = (fragment.key(), core.settings.chain_version);
+    let logged = archive.read_sets(vec![other]).next()?.ok()?;
+    (*logged.root() != fragment.root()).then_some(())?;
+    let fragments = [Claim::witnesses_of(&logged), vec![fragment.to_buf()]].concat();
+    let shown =
+        |&kind| CheckedProof::check(kind, key.slot, &fragments, &schedule, chain_version).ok();
+    let proof = ConflictKind::ALL.iter().find_map(shown)?;
+    let known = archive.proofs(key.slot).ok()?;
+    known.iter().all(|it| it.kind.abandons() != proof.kind().abandons()).then_some(proof)
+}

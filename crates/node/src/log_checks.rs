@@ -1,6 +1,7 @@
 //! What the checks against the log have in common. Strangers and lying leaders decide how many there
 //! are, so they take a small share of one thread of the pool.
 
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use keelway_fragment::Fragment;
@@ -43,7 +44,7 @@ impl<C: Checker> Paced<C> {
 
 /// Has the proof that a fragment makes with a logged set reported, unless the log has its like
 /// already. Returns whether there is a new one.
-pub fn report_conflict(core: &Core, fragment: Fragment<'_>, other: ArchivedSet) -> bool {
+pub fn report_conflict(core: &Arc<Core>, fragment: Fragment<'_>, other: ArchivedSet) -> bool {
     let Some(proof) = new_proof(core, fragment, other) else { return false };
     core.on_ledger(move |core, ledger| ledger.log_rival(&proof, core.now()));
     true

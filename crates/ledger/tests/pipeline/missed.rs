@@ -824,7 +824,8 @@ fn one_late_leader_or_a_repeated_packet_holds_no_gap_back() {
     let (large, many) = (Keypair::from_seed([99; 32]).public(), many_leaders());
     let leader = |slot| if slot < 900 { large } else { *many.leader(slot).unwrap() };
     let schedule = Schedule::from_leaders((0..20_000).map(|slot| (slot, leader(slot))));
-    let cases: [(fn(u64) -> u64, _); 4] = [
+    type Heard = fn(u64) -> u64;
+    let cases: [(Heard, _); 4] = [
         (|elapsed| 1_200 + elapsed / 120 * 120, true),
         (|elapsed| 1_200 + elapsed % 8, true),
         (|elapsed| 1_200 + elapsed / 120 * 120 + elapsed % 120 / 60 * 4, false),

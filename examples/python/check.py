@@ -24,7 +24,17 @@ from typing import Any
 from unittest.mock import MagicMock, patch
 
 import grpc
-from read_blocks import SCHEMA, Event, apply, connect, fetch_next, follow, messages, services
+from read_blocks import (
+    SCHEMA,
+    Event,
+    apply,
+    connect,
+    fetch_next,
+    follow,
+    messages,
+    saved_cursor,
+    services,
+)
 
 PATIENCE_SECONDS = 120
 FRAGMENTS_PER_CALL = 1000
@@ -201,6 +211,7 @@ def check_that_many_gaps_take_one_call(db: sqlite3.Connection) -> None:
     fetch_next(db, node, {})
     (call,) = node.History.call_args_list
     assert [run.first_slot for run in call.args[0].again] == list(slots)
+    assert {"cursor": call.args[0].cursor} == saved_cursor(db)
     assert db.execute("SELECT count(*) FROM missing").fetchone() == (len(slots),)
 
 

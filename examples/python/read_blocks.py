@@ -105,6 +105,11 @@ def has_block(db: sqlite3.Connection, slot: int) -> bool:
     return db.execute("SELECT 1 FROM blocks WHERE slot = ?", (slot,)).fetchone() is not None
 
 
+def saved_cursor(db: sqlite3.Connection) -> dict[str, str]:
+    saved = db.execute("SELECT cursor FROM resume").fetchone()
+    return {"cursor": saved[0]} if saved else {}
+
+
 def note_missing(db: sqlite3.Connection, first_slot: int, last_slot: int) -> None:
     db.execute(
         "INSERT INTO missing VALUES (?, ?) ON CONFLICT (first_slot)"
@@ -119,8 +124,11 @@ def fetch_history(
     """Stores the first version of each block that can be had, and returns History's gaps."""
     block, data, gaps = None, bytearray(), []
     runs = [messages.SlotRun(first_slot=first, last_slot=last) for first, last in again]
+    # With the cursor, a node on a restarted chain refuses, and gives no blocks of that chain.
+    with transaction(db):
+        start = saved_cursor(db)
     request = messages.HistoryRequest(
-        first_slot=slots[0], last_slot=slots[1], again=runs, skip_last_round=True
+        first_slot=slots[0], last_slot=slots[1], again=runs, skip_last_round=True, **start
     )
     for item in node.History(request):
         match item.WhichOneof("kind"):
@@ -223,9 +231,7 @@ def connect(data_dir: Path) -> grpc.Channel:
 
 def follow(db: sqlite3.Connection, data_dir: Path) -> None:
     """Reads from the saved cursor until the connection ends."""
-    saved = db.execute("SELECT cursor FROM resume").fetchone()
-    start = {"cursor": saved[0]} if saved else {}
-    request = messages.SubscribeRequest(gap_if_too_old=True, heartbeats=True, **start)
+    request = messages.SubscribeRequest(gap_if_too_old=True, heartbeats=True, **saved_cursor(db))
     with ThreadPoolExecutor(1) as thread, connect(data_dir) as channel:
         node = services.KeelwayStub(channel)
         stop = threading.Event()

@@ -55,7 +55,7 @@ pub(crate) fn method_bytes(method: &str, message: &[u8]) -> Result<usize, Refusa
     Ok(match method {
         "Subscribe" => SUBSCRIPTION_BYTES + CURSOR_GROWTH * message.len(),
         "FetchBlock" => FETCH_BYTES,
-        "History" => HISTORY_BYTES,
+        "History" => HISTORY_BYTES + CURSOR_GROWTH * message.len(),
         "ServerReflectionInfo" => 2 * STREAM_BUFFER_BYTES,
         "SubmitFragments" => count_fragments(message)? * LISTED_FRAGMENT_BYTES,
         _ => 0,

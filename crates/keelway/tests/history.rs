@@ -23,10 +23,18 @@ struct Chain(BTreeMap<u64, (Vec<u8>, Vec<EncodedSet>)>);
 
 impl Chain {
     fn signed_by(leader: &Keypair, slots: impl IntoIterator<Item = u64>) -> Self {
+        Self::of_version(7, leader, slots)
+    }
+
+    fn of_version(
+        chain_version: u16,
+        leader: &Keypair,
+        slots: impl IntoIterator<Item = u64>,
+    ) -> Self {
         let (mut parent, shape) = ((0, [0; 32]), Shape { k: 8, m: 8 });
         let link = |slot: u64| {
             let (parent_offset, parent_id) = ((slot - parent.0) as u16, parent.1);
-            let plan = BlockPlan { chain_version: 7, slot, parent_offset, parent_id };
+            let plan = BlockPlan { chain_version, slot, parent_offset, parent_id };
             let bytes: Vec<u8> = (0..20_000).map(|at| (at * slot % 251) as u8).collect();
             let sets: Vec<_> = BlockEncoder::new(plan).finish(leader, shape, &bytes).collect();
             parent = (slot, sets[sets.len() - 1].root);
@@ -293,6 +301,26 @@ async fn a_live_fill_that_fails_over_gets_the_parent_that_lies_between_its_open_
     }
     blocks.sort();
     assert_eq!(blocks, [2, 3, 4]);
+}
+
+#[tokio::test]
+async fn a_fill_takes_no_block_from_a_node_on_a_restarted_chain() {
+    let (old, restarted) =
+        (Chain::signed_by(&leader(), 1..=4), Chain::of_version(8, &leader(), 1..=4));
+    let pair = pair(23, &leader(), async |it: &Client| old.lead(it, [1, 4]).await, "").await;
+    let mut events = pair.new.client.subscribe(Start::Slot(2)).fill_gaps();
+    let cursor = events_through(&mut events, 4).await.pop().unwrap().cursor;
+    let folder = pair.folder.path();
+    let node = Node::start(folder, "restarted", own_address(25), 1, "--chain-version 8").await;
+    restarted.lead(&node.client, 1..=4).await;
+
+    // The other node is down, so the client waits, and its fill goes on asking for slots 2 and 3.
+    let client = node.client.clone().or(Client::for_data_dir(folder.join("down")));
+    let mut events = client.subscribe(Start::Cursor(cursor)).fill_gaps();
+    let reading =
+        async { while matches!(events.next().await.unwrap().kind, Some(Kind::Gap(_))) {} };
+    let is_given = tokio::time::timeout(Duration::from_secs(3), reading).await.is_ok();
+    assert!(!is_given, "the fill gave a block of the new chain");
 }
 
 #[tokio::test]

@@ -11,6 +11,7 @@ use keelway_api::{HistoryItem, Refusal, WaitingBlock, proto};
 use keelway_fragment::{PublicKey, Root};
 use keelway_pool::Queue;
 use keelway_reassembly::{FarLink, SlotSet};
+use keelway_stream::Cursor;
 use keelway_transfer::history::{self, BlockName, Fetched, Listing, Sources, Step};
 use keelway_transfer::{Miss, Plan, Report};
 use parking_lot::Mutex;
@@ -27,7 +28,11 @@ pub struct History {
 
 impl History {
     pub(crate) fn new(node: NodeHandle, request: proto::HistoryRequest) -> Result<Self, Refusal> {
-        let proto::HistoryRequest { first_slot, last_slot, again, skip_last_round } = request;
+        let proto::HistoryRequest { first_slot, last_slot, again, skip_last_round, cursor } =
+            request;
+        if !cursor.is_empty() {
+            cursor.parse::<Cursor>()?.check_chain(node.core.reader.chain_version())?;
+        }
         let slots = checked(first_slot, last_slot)?;
         if again.len() > MOST_RUNS_AGAIN {
             return Err(Refusal::Invalid(format!("`again` holds at most {MOST_RUNS_AGAIN} runs")));

@@ -161,6 +161,14 @@ impl Cursor {
         Self { chain_version, ancestry: Ancestry::from_floor(u64::MAX).into(), ..Self::default() }
     }
 
+    /// Refuses a cursor that is not from the node's chain.
+    pub fn check_chain(&self, ours: u16) -> Result<(), keelway_proto::Refusal> {
+        let theirs = self.chain_version;
+        let why =
+            || format!("the cursor is from chain version {theirs}, and this node is on {ours}");
+        (theirs == ours).then_some(()).ok_or_else(|| keelway_proto::Refusal::OtherChain(why()))
+    }
+
     /// Moves to the start of the segment that opens with this checkpoint.
     pub(crate) fn enter(&mut self, checkpoint: &Checkpoint) {
         self.move_to(checkpoint.sequencer.next_seq);

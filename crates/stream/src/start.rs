@@ -256,11 +256,7 @@ fn at_cursor(
     if_too_old: IfTooOld,
     now: Present,
 ) -> Result<Place, Fault> {
-    if cursor.chain_version != log.chain_version() {
-        let (theirs, ours) = (cursor.chain_version, log.chain_version());
-        let why = format!("the cursor is from chain version {theirs}, and this node is on {ours}");
-        return Err(Fault::Refused(Refusal::OtherChain(why)));
-    }
+    cursor.check_chain(log.chain_version()).map_err(Fault::Refused)?;
     if if_too_old == IfTooOld::Gap {
         cursor.doubt_old_gaps();
     }

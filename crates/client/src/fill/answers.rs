@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use keelway_proto::{Block, DroppedSet, FetchedBlock, HistoryItem, Kind, Late, Range, SetEnd};
+use keelway_proto::{
+    Block, DroppedSet, FetchedBlock, HistoryItem, Kind, Late, Range, Refusal, SetEnd,
+};
 
 use super::progress::{Fetch, OpenSlot, Progress};
 use super::wanted::{Prospect, RETRY, Search};
@@ -36,6 +38,8 @@ impl Fill {
             }
             Ok(None) => self.pass_over(first, last),
             Err(error) if error.is_temporary() => {}
+            // It says nothing of these slots. The subscription will move to another node, or end.
+            Err(Error::Refused(Refusal::OtherChain(_))) => {}
             Err(_) => {
                 self.progress.wanted.note_missing(first..=last);
                 self.pass_over(first, last);

@@ -55,7 +55,12 @@ impl Calls {
     pub async fn work(&mut self) {
         let (request, block) = (self.fill.history_request(), self.fill.fetch());
         if self.history.as_ref().map(|(running, _)| running) != request {
-            self.history = request.map(|it| (it.clone(), history(self.client.clone(), it.clone())));
+            // The node at this socket may be on a restarted chain by now, and the cursor lets it tell.
+            let call = |it: &HistoryRequest| {
+                let cursor = self.fill.node_cursor.clone();
+                history(self.client.clone(), HistoryRequest { cursor, ..it.clone() })
+            };
+            self.history = request.map(|it| (it.clone(), call(it)));
         }
         if self.fetch.as_ref().map(|(running, _)| running) != block.as_ref() {
             let call = |block| fetch(self.client.clone(), block, self.fill.wants_conflict());

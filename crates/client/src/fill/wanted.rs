@@ -183,8 +183,13 @@ impl Search {
         let run =
             |run: &RangeInclusive<u64>| SlotRun { first_slot: *run.start(), last_slot: *run.end() };
         let again = again.into_iter().map(run).collect();
-        let request =
-            Arc::new(HistoryRequest { first_slot, last_slot, again, skip_last_round: true });
+        let request = Arc::new(HistoryRequest {
+            first_slot,
+            last_slot,
+            again,
+            skip_last_round: true,
+            cursor: String::new(),
+        });
         let (slots, overtaken) = (slots.clone(), Runs::new());
         Self { slots, prospect, next_slot: first_slot, request, overtaken, began: now }
     }

@@ -22,8 +22,9 @@ impl Node {
         tip: u64,
         more: &str,
     ) -> Self {
+        let chain = if more.contains("--chain-version") { "" } else { "--chain-version 7" };
         let words = format!(
-            "run --listen {listen} --schedule schedule.json --chain-version 7 --tip host \
+            "run --listen {listen} --schedule schedule.json {chain} --tip host \
              --genesis-unix-ms 0 --data-dir {name} --owners 1 {more}"
         );
         let mut command = keelway(folder, words.split_whitespace());

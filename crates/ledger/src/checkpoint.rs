@@ -73,7 +73,8 @@ impl Checkpoint {
         Ok(Self::new(&mut marks, sequencer.snapshot()))
     }
 
-    pub(crate) fn read_stored(reader: &LogReader, segment: u64) -> Result<Self, LedgerError> {
+    /// The checkpoint as it is on the disk.
+    pub fn read_stored(reader: &LogReader, segment: u64) -> Result<Self, LedgerError> {
         borsh::from_slice(&reader.checkpoint(segment)?)
             .map_err(|_| LedgerError::Undecodable(Position::start_of(segment)))
     }

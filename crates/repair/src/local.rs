@@ -174,12 +174,16 @@ impl Store for LocalLog {
             .take_while(|it| it.start < asked.end)
             .flat_map(|it| with_versions.holes(it))
             .for_each(|it| slots.remove(it));
-        // A log that can't be read must not pass for one that lacks the slots.
+        // A log that can't be read just now must not pass for one that lacks the slots.
         let Some(page) = self.read(self.archive.held_among(&Vec::from_iter(slots))) else {
             return Answer::CatchingUp;
         };
+        if let Some(&slot) = page.damaged.first() {
+            // This names the damaged file for the operator.
+            self.read(self.archive.held_in(slot..slot + 1));
+        }
         let ended = page.slots.into_iter().filter_map(|(slot, held)| {
-            let mut held = to_wire(held);
+            let mut held = Holding { id: held.whole_id(), ..to_wire(held) };
             held.ranges.truncate(held.id.is_some().into());
             (held.id.is_some() || held.is_conflicted()).then_some((slot, held))
         });

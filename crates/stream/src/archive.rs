@@ -30,7 +30,7 @@ use parking_lot::Mutex;
 pub use self::audit::{Audit, audit_checksums, audit_segment};
 pub use self::late::LateCheck;
 use self::late::read_late;
-use self::search::{Need, end_of_hole, index_slots};
+use self::search::{Damage, Need, end_of_hole, index_slots};
 use self::slot_index::SlotIndex;
 pub use self::slot_index::{ArchivedSet, Ending, Holdings};
 use self::slots::Slots;
@@ -38,7 +38,7 @@ pub use self::summary::{ConflictSummary, DropSummary, SlotSummary};
 pub use self::summary_store::{
     Remembered, SUMMARY_FOLDER, SummaryWriter, recall, summary_limit_bytes,
 };
-use crate::walk::replay_start;
+use crate::walk::{replay_start, split_damage};
 
 /// The most memory that an archive and a summary writer keep between calls, for the default window.
 pub const ARCHIVE_BYTES: usize = 20 << 20;
@@ -54,6 +54,8 @@ const RECORDS_PER_READ: usize = 1024;
 pub struct Held {
     /// Each slot below `next` that has a record.
     pub slots: BTreeMap<u64, Holdings>,
+    /// The slots below `next` of which damage keeps the log from telling what it holds.
+    pub damaged: BTreeSet<u64>,
     /// Where to ask on from. It is the end of the range once all is told.
     pub next: u64,
 }
@@ -117,16 +119,25 @@ impl Archive {
     fn read_on(&self, reader: &LogReader) -> Result<(), LedgerError> {
         while let Some(newest) = reader.segments().next_back() {
             let next = self.with_slots(|slots| slots.next);
-            let Some(from) = next.filter(|next| *next >= self.oldest()) else {
+            let page = match next.filter(|next| *next >= self.oldest()) {
+                Some(from) => {
+                    Some(split_damage(reader.entries(from, RECORDS_PER_READ).map_err(Into::into))?)
+                }
+                None => None,
+            };
+            let (Some(from), Some(Ok(page))) = (next, &page) else {
                 let snapshot = Checkpoint::read(reader, newest)?.sequencer;
                 let fresh = Slots::new(replay_start(reader, newest, &snapshot), snapshot);
+                // Damage is left behind like a trim, unless a slot that is not closed began before it.
+                if let Some(Err(damage)) = page.filter(|_| Some(fresh.next) <= next) {
+                    return Err(damage);
+                }
                 let mut slots = self.slots.lock();
                 if slots.as_ref().map(|slots| slots.next) == next {
                     *slots = Some(fresh);
                 }
                 continue;
             };
-            let page = reader.entries(from, RECORDS_PER_READ)?;
             let records: Vec<_> =
                 page.entries.iter().map(decode_record).collect::<Result<_, _>>()?;
             if let Some(slots) = self.slots.lock().as_mut().filter(|slots| slots.next == from) {
@@ -161,23 +172,31 @@ impl Archive {
     }
 
     /// What the log holds of the lowest of these slots, however old they are and wherever in the log
-    /// they lie. Stretches that it lacks are passed over in a call or two.
+    /// they lie. Stretches that it lacks are passed over in a call or two. It fails if damage hides one.
     pub fn held_in(&self, range: Range<u64>) -> Result<Held, LedgerError> {
-        let held = self.held_among(std::slice::from_ref(&range))?;
-        Ok(Held { next: held.next.min(range.end), ..held })
+        let (held, damage) = self.held_and_damage(std::slice::from_ref(&range))?;
+        let held = Held { next: held.next.min(range.end), ..held };
+        damage.into_values().next().map_or(Ok(held), Err)
     }
 
-    /// As [`Self::held_in`], for any number of ranges. `next` is `u64::MAX` once all is told.
+    /// As [`Self::held_in`], for any number of ranges, and damage costs only the slots that it hides.
+    /// `next` is `u64::MAX` once all is told.
     pub fn held_among(&self, ranges: &[Range<u64>]) -> Result<Held, LedgerError> {
+        let (held, damage) = self.held_and_damage(ranges)?;
+        Ok(Held { damaged: damage.into_keys().collect(), ..held })
+    }
+
+    fn held_and_damage(&self, ranges: &[Range<u64>]) -> Result<(Held, Damage), LedgerError> {
         unless_overtaken(|| {
             let (begun, oldest) = (self.begun_among(ranges)?, self.oldest());
             let next = begun.get(MOST_SLOTS_PER_LOOK_UP - 1).map_or(u64::MAX, |last| last + 1);
             let (mut held, mut on_disk) = (Held { next, ..Held::default() }, BTreeSet::new());
-            let mut with_one_version = Vec::new();
+            let (mut with_one_version, mut damage) = (Vec::new(), Damage::new());
             for slot in begun {
-                match self.signed_version(slot)? {
-                    Some(index) => _ = held.slots.insert(slot, index.holdings()),
-                    None => with_one_version.push(slot),
+                match split_damage(self.signed_version(slot))? {
+                    Ok(Some(index)) => _ = held.slots.insert(slot, index.holdings()),
+                    Ok(None) => with_one_version.push(slot),
+                    Err(error) => _ = damage.insert(slot, error),
                 }
             }
             self.with_slots(|slots| {
@@ -189,20 +208,16 @@ impl Archive {
                     }
                 }
             });
-            // Damage between a block and its slot's closing may cost a later proof, but not the block.
-            let indexes = match self.read_indexes(on_disk.clone(), Need::Everything) {
-                Err(error) if !error.is_disk_full() => self.read_indexes(on_disk, Need::Sets)?,
-                indexes => indexes?,
-            };
-            for (slot, index) in indexes {
+            for (slot, index) in self.read_indexes(on_disk, Need::Everything, &mut damage)? {
                 held.slots.insert(slot, self.usable(slot, &index));
                 self.with_slots(|slots| slots.cache(slot, index));
             }
-            if held.slots.is_empty() && next < u64::MAX {
+            if held.slots.is_empty() && damage.is_empty() && next < u64::MAX {
                 let closed: Option<SlotSet> = self.with_slots(|slots| slots.closed.clone());
-                held.next = end_of_hole(&self.reader, next - 1, &closed.unwrap_or_default())?;
+                let end = end_of_hole(&self.reader, next - 1, &closed.unwrap_or_default());
+                held.next = split_damage(end)?.unwrap_or(next);
             }
-            Ok(held)
+            Ok((held, damage))
         })
     }
 
@@ -232,20 +247,39 @@ impl Archive {
         self.with_slots(|slots| slots.late.far_parents.clone()).unwrap_or_default()
     }
 
-    /// Indexes from the disk those of these slots that the log has records of.
+    /// Indexes from the disk those of these slots that the log has records of. A slot that damage
+    /// touches goes in `damage` instead, unless all the sets of its block lie outside it.
     fn read_indexes(
         &self,
         wanted: BTreeSet<u64>,
         need: Need,
+        damage: &mut Damage,
     ) -> Result<BTreeMap<u64, SlotIndex>, LedgerError> {
-        let late = self.with_slots(|slots| {
-            wanted.iter().filter_map(|&slot| Some((slot, slots.late.segment_of(slot)?))).collect()
+        let mut late_by_segment = BTreeMap::<u64, BTreeMap<u64, u64>>::new();
+        self.with_slots(|slots| {
+            for (slot, segment) in
+                wanted.iter().filter_map(|&it| Some((it, slots.late.segment_of(it)?)))
+            {
+                late_by_segment.entry(segment).or_default().insert(slot, segment);
+            }
         });
-        let mut indexes = index_slots(&self.reader, wanted, need)?;
-        read_late(&self.reader, late.unwrap_or_default(), |slot, late: SlotIndex| {
-            let index = late.following(indexes.remove(&slot));
+        let mut indexes = index_slots(&self.reader, wanted, need, damage)?;
+        for late in late_by_segment.into_values() {
+            let read = read_late(&self.reader, late.clone(), |slot, late: SlotIndex| {
+                let index = late.following(indexes.remove(&slot));
+                indexes.insert(slot, index);
+            });
+            if let Err(error) = split_damage(read)? {
+                damage.extend(late.into_keys().map(|slot| (slot, error.clone())));
+            }
+        }
+        damage.retain(|&slot, _| {
+            let whole = indexes.remove(&slot).filter(|it| it.holdings().whole_id().is_some());
+            let Some(mut index) = whole else { return true };
+            index.lacks_late_conflicts = true;
             indexes.insert(slot, index);
-        })?;
+            false
+        });
         for ((slot, kind), at) in self.late_conflicts(&indexes.keys().copied().collect())? {
             indexes.entry(slot).and_modify(|index| index.add_proofs([(kind, at)]));
         }
@@ -389,8 +423,12 @@ impl Archive {
         if let Some(found) = from_memory.flatten() {
             return Ok(found);
         }
-        let mut indexes = unless_overtaken(|| self.read_indexes([slot].into(), need))?;
-        let Some(index) = indexes.remove(&slot) else { return Ok(T::default()) };
+        let index = unless_overtaken(|| {
+            let mut damage = Damage::new();
+            let index = self.read_indexes([slot].into(), need, &mut damage)?.remove(&slot);
+            damage.remove(&slot).map_or(Ok(index), Err)
+        })?;
+        let Some(index) = index else { return Ok(T::default()) };
         let found = answer(&index).unwrap_or_default();
         if was_closed {
             self.with_slots(|slots| slots.cache(slot, index));

@@ -3,7 +3,7 @@
 use std::ops::{ControlFlow, Range};
 
 use keelway_ledger::{Checkpoint, LedgerError, decode_record};
-use keelway_log::{LogReader, Position};
+use keelway_log::{LogError, LogReader, Position};
 use keelway_reassembly::{Record, SequencerSnapshot};
 
 const RECORDS_PER_READ: usize = 1024;
@@ -75,7 +75,8 @@ pub fn first_segment_of(
     Ok(Some(FirstSegment { segment, head_is_trimmed: false }))
 }
 
-/// The last of `segments` whose checkpoint passes a test that, once failed, stays failed. Else the first.
+/// The last of `segments` whose checkpoint can be read and passes a test that, once failed, stays failed.
+/// Else the first. So only a caller that goes on to read a damaged segment fails on it.
 pub fn last_segment_where(
     reader: &LogReader,
     mut segments: Range<u64>,
@@ -83,11 +84,39 @@ pub fn last_segment_where(
 ) -> Result<u64, LedgerError> {
     while segments.end - segments.start > 1 {
         let middle = segments.start.midpoint(segments.end);
-        if passes(&Checkpoint::read(reader, middle)?.sequencer) {
-            segments.start = middle;
-        } else {
-            segments.end = middle;
+        match first_checkpoint(reader, middle..segments.end)? {
+            Some((segment, before)) if passes(&before) => segments.start = segment,
+            _ => segments.end = middle,
         }
     }
     Ok(segments.start)
+}
+
+/// The first of `segments` whose checkpoint can be read, and the state before it.
+pub(crate) fn first_checkpoint(
+    reader: &LogReader,
+    segments: Range<u64>,
+) -> Result<Option<(u64, SequencerSnapshot)>, LedgerError> {
+    for segment in segments.clone() {
+        // If the first can't be made again from the segments before it, no later one can.
+        let read =
+            if segment == segments.start { Checkpoint::read } else { Checkpoint::read_stored };
+        if let Ok(checkpoint) = split_damage(read(reader, segment))? {
+            return Ok(Some((segment, checkpoint.sequencer)));
+        }
+    }
+    Ok(None)
+}
+
+/// The inner error spoils only the part of the log that was read. After the outer one, the same read may succeed.
+pub(crate) fn split_damage<T>(
+    read: Result<T, LedgerError>,
+) -> Result<Result<T, LedgerError>, LedgerError> {
+    match read {
+        Err(error) if error.is_disk_full() => Err(error),
+        Err(error @ LedgerError::Log(LogError::Trimmed { .. } | LogError::NotInMemory)) => {
+            Err(error)
+        }
+        read => Ok(read),
+    }
 }

@@ -369,3 +369,41 @@ fn a_damaged_checkpoint_costs_no_block_and_no_cursor() {
         }
     }
 }
+
+fn cut(disk: &SimDisk, segment: u64, len: u64) {
+    use keelway_log::Disk;
+    disk.open(&format!("{segment:010}.segment")).unwrap().truncate(len).unwrap();
+}
+
+#[test]
+fn two_damaged_neighbours_cost_no_later_block_and_no_later_cursor() {
+    let mut node = Node::new(ROOMY);
+    node.send_blocks(1..80);
+    let (disk, kept) = (node.disk.clone(), node.reader().segments());
+    let open = || LogReader::open(Arc::new(disk.clone())).unwrap();
+    let read = |start| rig::drain(&mut Subscription::open(open(), &start).unwrap()).unwrap();
+    let (events, intact) = (read(Start::Slot(55)), disk.snapshot());
+    let (had, owed) = events.split_at(events.len() / 2);
+    let first_needed = Archive::new(open()).sets(55).unwrap()[0].position.segment();
+    for segment in kept.start..first_needed - 1 {
+        disk.rollback(&intact);
+        cut(&disk, segment, 4 << 10);
+        disk.rot_at(&format!("{:010}.segment", segment + 1), 60);
+        assert!(Checkpoint::read(&open(), segment + 1).is_err());
+        let archive = Archive::new(open());
+        assert_eq!(fetch(&archive, 55, &block(55, 0)[4].root), Some(payload(55, 0)));
+        assert!(SlotSummary::from_log(&open(), 55).unwrap().is_some());
+        assert!(read(Start::Cursor(had.last().unwrap().cursor.clone())) == owed);
+        assert_eq!(read(Start::Slot(55)).len(), events.len());
+    }
+}
+
+#[test]
+fn an_archive_that_has_fallen_behind_goes_on_after_damage() {
+    let mut node = Node::new(ROOMY);
+    let idle = Archive::new(node.reader());
+    idle.refresh().unwrap();
+    node.send_blocks(1..60);
+    cut(&node.disk, 2, 4 << 10);
+    assert_eq!(fetch(&idle, 40, &block(40, 0)[4].root), Some(payload(40, 0)));
+}

@@ -10,7 +10,7 @@ use keelway_log::{BLOCK_BYTES, LogError, LogReader, Position};
 use keelway_reassembly::{Claim, Event, LatePart, MAX_LOG_BYTES_PER_SLOT, Record, Tag};
 
 use super::{read_fragments, unless_overtaken};
-use crate::walk::{first_segment_of, walk};
+use crate::walk::{first_checkpoint, first_segment_of, split_damage, walk};
 
 /// Holds a late block's sets, in index order, against what the log has of their slot.
 pub struct LateCheck {
@@ -30,7 +30,8 @@ struct LoggedClaim {
 }
 
 impl LateCheck {
-    /// Sets from earlier tries, which lie in the segments `tried_in`, count like any others.
+    /// Sets from earlier tries, which lie in the segments `tried_in`, count like any others. What can't
+    /// be read counts as trimmed, or it would keep the block out for good.
     pub(super) fn new(
         reader: &LogReader,
         signers: &Signers,
@@ -53,22 +54,29 @@ impl LateCheck {
                 let (root, is_whole) = (Tag::of(&root), bytes.is_some());
                 logged.push(LoggedClaim { index: key.index, root, position, is_whole });
             };
-            if let Some(first) = first_segment_of(reader, slot)? {
-                walk(reader, &mut Position::start_of(first.segment), |position, record| {
+            let mut from = first_segment_of(reader, slot)?.map(|first| first.segment);
+            while let Some(mut next) = from.take().map(Position::start_of) {
+                let walked = walk(reader, &mut next, |position, record| {
                     if !matches!(record, Record::LateSet { .. }) {
                         note(position, record);
                     }
                     Ok(stop_if(*record == Record::Closed { slot }))
-                })?;
+                });
+                if split_damage(walked)?.is_err() {
+                    let later =
+                        first_checkpoint(reader, next.segment() + 1..reader.segments().end)?;
+                    from = later.filter(|(_, at)| !at.closed.contains(slot)).map(|later| later.0);
+                }
             }
             for &segment in tried_in.range(reader.segments().start..) {
-                walk(reader, &mut Position::start_of(segment), |position, record| {
+                let walked = walk(reader, &mut Position::start_of(segment), |position, record| {
                     let is_past = position.segment() > segment;
                     if !is_past && matches!(record, Record::LateSet { .. }) {
                         note(position, record);
                     }
                     Ok(stop_if(is_past))
-                })?;
+                });
+                _ = split_damage(walked)?;
             }
             logged.sort_unstable_by_key(|it| std::cmp::Reverse(it.index));
             let avoids_copies = slot_bytes > MAX_LOG_BYTES_PER_SLOT / 2;
@@ -98,7 +106,8 @@ impl LateCheck {
     }
 
     fn witnesses(&self, claim: &LoggedClaim) -> Result<Vec<FragmentBuf>, LedgerError> {
-        read_witnesses(&self.reader, &self.signers, claim.position, claim.is_whole)
+        let read = read_witnesses(&self.reader, &self.signers, claim.position, claim.is_whole);
+        Ok(split_damage(read)?.unwrap_or_default())
     }
 }
 

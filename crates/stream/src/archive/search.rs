@@ -9,7 +9,7 @@ use keelway_log::{LogReader, Position};
 use keelway_reassembly::{Record, SequencerSnapshot, SlotSet};
 
 use super::slot_index::{SlotIndex, SlotIndexes};
-use crate::walk::{last_segment_where, walk};
+use crate::walk::{first_checkpoint, last_segment_where, split_damage, walk};
 
 /// The sets of 64 full blocks, or of five of the largest.
 const MOST_BYTES: usize = 1 << 20;
@@ -21,15 +21,20 @@ pub enum Need {
     Everything,
 }
 
-/// Indexes those of the `wanted` slots that the log has records of.
+/// The slots that may have records in a part of the log that can't be read, each with the error.
+pub type Damage = BTreeMap<u64, LedgerError>;
+
+/// Indexes those of the `wanted` slots that the log has records of. It reads on after `damage`.
 pub fn index_slots(
     reader: &LogReader,
     mut wanted: BTreeSet<u64>,
     need: Need,
+    damage: &mut Damage,
 ) -> Result<BTreeMap<u64, SlotIndex>, LedgerError> {
     let (mut found, mut segments) = (SlotIndexes::new(MOST_BYTES), reader.segments());
     while !wanted.is_empty() && !segments.is_empty() {
-        let before = Checkpoint::read_or_blank(reader, segments.start)?.sequencer;
+        let before = split_damage(Checkpoint::read(reader, segments.start))?;
+        let before = before.unwrap_or_default().sequencer;
         wanted.retain(|&slot| !before.closed.contains(slot));
         if wanted.is_empty() {
             break;
@@ -38,7 +43,7 @@ pub fn index_slots(
         if none_begun(&before) {
             segments.start = last_segment_where(reader, segments.clone(), none_begun)?;
         }
-        visit_segment(reader, segments.start, |slot, position, record| {
+        let visited = visit_segment(reader, segments.start, |slot, position, record| {
             if wanted.contains(&slot) {
                 found.note(slot, position, record);
                 let is_enough = need == Need::Sets && found.by_slot()[&slot].is_complete();
@@ -47,8 +52,13 @@ pub fn index_slots(
                 }
             }
             !wanted.is_empty()
-        })?;
+        });
         segments.start += 1;
+        if let Err(error) = split_damage(visited)? {
+            let after = first_checkpoint(reader, segments.clone())?;
+            let has_begun = |slot: &&u64| after.as_ref().is_none_or(|(_, it)| it.has_begun(**slot));
+            damage.extend(wanted.iter().filter(has_begun).map(|&slot| (slot, error.clone())));
+        }
     }
     let mut found = found.into_by_slot();
     found.values_mut().for_each(|index| index.lacks_late_conflicts = need == Need::Sets);
@@ -83,9 +93,12 @@ fn visit_segment(
     segment: u64,
     mut visit: impl FnMut(u64, Position, &Record) -> bool,
 ) -> Result<(), LedgerError> {
-    walk(reader, &mut Position::start_of(segment), |position, record| {
+    let mut next = Position::start_of(segment);
+    let walked = walk(reader, &mut next, |position, record| {
         let goes_on = position.segment() == segment
             && record.slot().is_none_or(|slot| visit(slot, position, record));
         Ok(if goes_on { ControlFlow::Continue(()) } else { ControlFlow::Break(()) })
-    })
+    });
+    // The walk ends at the next segment's first record, which need not be readable.
+    if next.segment() > segment { Ok(()) } else { walked }
 }

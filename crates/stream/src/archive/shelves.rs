@@ -32,7 +32,7 @@ impl Archive {
             if links.get(FarLink::MOST - 1).is_some_and(|it| it.parent.0 < *shelf.slots().start()) {
                 break;
             }
-            links.extend(of_use(&read_shelf(&self.reader, shelf)?));
+            links.extend(of_use(&blank_if_damaged(read_shelf(&self.reader, shelf))?));
             cut_to_page(&mut links);
         }
         Ok(links)

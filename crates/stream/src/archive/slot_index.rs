@@ -61,6 +61,23 @@ pub struct Holdings {
     pub proof_kinds: Vec<ConflictKind>,
 }
 
+impl Holdings {
+    /// The id of the block whose sets are all logged, whether or not it was delivered. In a slot with a
+    /// conflict they may not fit each other, which only a fetch shows.
+    pub fn whole_id(&self) -> Option<Root> {
+        let (first, end) = (self.ranges.first()?, self.end?);
+        let is_block = self.ending != Some(Ending::Abandoned(AbandonReason::TooManySets));
+        self.last_root.filter(|_| is_block && first.start == 0 && first.end >= end)
+    }
+
+    /// The slot and id of the parent, if the slot is complete and its block has this id.
+    pub fn parent_of(&self, id: Root) -> Option<(u64, Root)> {
+        self.parent_slot
+            .zip(self.parent_id)
+            .filter(|_| self.ending == Some(Ending::Complete { id }))
+    }
+}
+
 /// Where a logged set is, and what it covers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct ArchivedSet {

@@ -71,7 +71,8 @@ impl Cursor {
     }
 
     /// Moves on to the checkpoint of `segment`, unless the consumer needs events from the damage before it,
-    /// which began after `sound`. The block of a slot that ended for it without one is such an event.
+    /// which began after `sound`. The block of a slot that ended for it without one is such an event,
+    /// but not for a fill. That has the block or asks History for it, and its cursor does not tell which.
     pub(crate) fn step_over_damage(
         &mut self,
         sound: &Checkpoint,
@@ -83,7 +84,8 @@ impl Cursor {
             self.blockless.slots.iter().map(|run| *run.start()..run.end().saturating_add(1));
         let lacks_block = (awaited.flat_map(|run| decided.within(run)))
             .any(|run| earlier.holes(run).next().is_some());
-        !lacks_block && self.step_over_trim(checkpoint) && {
+        let may_fill = self.unfilled_from.is_none();
+        (may_fill || !lacks_block) && self.step_over_trim(checkpoint) && {
             self.moves.stepped_to_segment = segment;
             true
         }

@@ -495,3 +495,17 @@ fn the_hosts_root_keeps_a_slot_wanted_from_before_the_log_begins() {
         assert_eq!(node.log_late(2, &blocks[2]), root.is_some());
     }
 }
+
+#[test]
+fn damage_to_a_slots_first_records_keeps_its_late_block_neither_out_nor_hidden() {
+    let blocks = chain(0..4);
+    let mut node = Node::with_endings(ROOMY, &blocks);
+    let segment = Archive::new(node.reader()).sets(1).unwrap()[0].position.segment();
+    node.send_blocks(20..50);
+    cut(&node.disk, segment, 0);
+    assert!(node.log_late(1, &blocks[1]));
+    node.send_blocks(50..70);
+    let archive = Archive::new(node.reader());
+    assert_eq!(archive.held_in(1..2).unwrap().slots[&1].last_root, Some(blocks[1][4].root));
+    assert_eq!(fetch(&archive, 1, &blocks[1][4].root), Some(payload(1, 0)));
+}

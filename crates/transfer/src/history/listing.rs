@@ -1,6 +1,6 @@
 //! One page of a source's blocks.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use keelway_fragment::Root;
@@ -16,8 +16,8 @@ pub struct Listing {
     pub blocks: BTreeMap<u64, Root>,
     /// A kind of conflict that ends the slot, for each slot of which it has such a proof.
     pub proofs: BTreeMap<u64, ConflictKind>,
-    /// A slot at which the log is damaged, so that it can't tell what it holds there.
-    pub damaged: Option<u64>,
+    /// The slots at which the log is damaged, so that it can't tell what it holds there.
+    pub damaged: BTreeSet<u64>,
     /// Where to ask on from.
     pub next: u64,
 }
@@ -26,43 +26,19 @@ impl Listing {
     /// Lists every block whose sets are all logged, whether or not it was delivered. Damage costs
     /// only the slots that it touches. It waits for the disk.
     pub fn of_log(archive: &Archive, slots: Range<u64>) -> Result<Self, LedgerError> {
-        archive.refresh()?;
-        let unless_damaged = |width: u64| match archive.held_in(slots.start..slots.start + width) {
-            Err(error) if error.is_disk_full() => Err(error),
-            held => Ok(held.ok()),
-        };
-        let mut width = slots.end - slots.start;
-        if let Some(held) = unless_damaged(width)? {
-            return Ok(held.into());
-        }
-        let Some(first) = unless_damaged(1)? else {
-            return Ok(Self {
-                damaged: Some(slots.start),
-                next: slots.start + 1,
-                ..Self::default()
-            });
-        };
-        while width > 3 {
-            width /= 2;
-            if let Some(held) = unless_damaged(width)? {
-                return Ok(held.into());
-            }
-        }
-        Ok(first.into())
+        let held = archive.held_among(std::slice::from_ref(&slots))?;
+        Ok(Held { next: held.next.min(slots.end), ..held }.into())
     }
 }
 
 impl From<Held> for Listing {
-    fn from(Held { slots, next }: Held) -> Self {
+    fn from(Held { slots, damaged, next }: Held) -> Self {
         let proofs = slots.iter().filter_map(|(&slot, held)| {
             Some((slot, *held.proof_kinds.iter().find(|kind| kind.abandons())?))
         });
         let proofs = proofs.collect();
-        let whole = slots.into_iter().filter_map(|(slot, held)| {
-            let (first, end) = (held.ranges.first()?, held.end?);
-            (first.start == 0 && first.end >= end).then_some((slot, held.last_root?))
-        });
-        Self { blocks: whole.collect(), proofs, damaged: None, next }
+        let whole = slots.into_iter().filter_map(|(slot, held)| Some((slot, held.whole_id()?)));
+        Self { blocks: whole.collect(), proofs, damaged, next }
     }
 }
 
@@ -75,6 +51,6 @@ impl From<Page> for Listing {
             })
             .collect();
         let blocks = held.into_iter().filter_map(|(slot, held)| Some((slot, held.id?)));
-        Self { blocks: blocks.collect(), proofs, damaged: None, next: listed_below }
+        Self { blocks: blocks.collect(), proofs, damaged: BTreeSet::new(), next: listed_below }
     }
 }

@@ -214,7 +214,7 @@ impl<S: Sources> History<S> {
             source.note_slow_answer(took, now);
         }
         self.search.doubts_contact |= !source.is_reachable(now);
-        damaged.inspect(|&slot| self.search.damaged.insert(slot));
+        damaged.into_iter().for_each(|slot| self.search.damaged.insert(slot));
         if self.search.is_for_holes {
             blocks.retain(|&slot, _| !self.ancestry.ended().contains(slot));
         }

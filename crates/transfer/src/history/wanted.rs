@@ -103,9 +103,10 @@ impl<S: Sources> History<S> {
         for &number in wanted.holders.iter().filter(|_| !was_untried) {
             let (source, now) = (&mut self.search.sources[number], self.store.now());
             source.has_held_up |= report.is_out_of_time;
-            // One that gave signed sets may be honest and slow.
-            if !source.peer.is_some_and(|it| report.is_out_of_time && report.givers.contains(&it)) {
-                if !source.peer.is_some_and(|it| report.stalled.contains(&it)) {
+            // One that gave signed sets may be honest: slow, or the holder of sets that don't fit each other.
+            let has_given = source.peer.is_some_and(|it| report.givers.contains(&it));
+            if !(has_given && report.is_out_of_time) {
+                if !has_given && !source.peer.is_some_and(|it| report.stalled.contains(&it)) {
                     source.note_slow_answer(took, now);
                 }
                 self.distrust(number, name.0, &wanted.holders);

@@ -1,6 +1,6 @@
 //! A log and peers that only name their blocks, and a clock that counts their timeouts.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
@@ -53,6 +53,8 @@ pub enum Peer {
     Baits(Blocks),
     /// Lists these blocks, and gives one signed set in each fetch, which then runs out of time.
     Trickles(Blocks),
+    /// Holds and lists the first blocks. It also lists the second, whose sets are of two versions.
+    Spliced(Blocks, Blocks),
     /// Each call waits for its timeout.
     Mute,
     #[default]
@@ -173,6 +175,10 @@ impl Sources for &Cluster {
                 Some(Listing { blocks, next: first + count.max(1), ..Listing::default() })
             }
             Peer::Unlisted(_) | Peer::Stalls => Some(page([].into_iter(), &runs)),
+            Peer::Spliced(whole, spliced) => Some(page(
+                BTreeSet::from_iter(whole.keys().chain(spliced.keys()).copied()).into_iter(),
+                &runs,
+            )),
             Peer::Trickles(blocks) | Peer::Baits(blocks) => {
                 Some(page(blocks.keys().copied(), &runs))
             }
@@ -209,6 +215,10 @@ impl Sources for &Cluster {
             let held = self.held_by(self.peer(&key)).filter(|(_, oldest)| block.0 >= *oldest);
             match (self.peer(&key), held.and_then(|(blocks, _)| blocks.get(&block))) {
                 (Peer::Mute | Peer::Stalls | Peer::Baits(_), _) => report.stalled.push(key),
+                (Peer::Spliced(_, spliced), _) if spliced.contains_key(&block) => {
+                    report.givers.insert(key);
+                    return Ok(Fetched::Missing);
+                }
                 (Peer::Trickles(_), _) => _ = report.givers.insert(key),
                 (_, Some(named)) => (parent, _) = (Some(named), report.givers.insert(key)),
                 (_, None) => {}
@@ -249,6 +259,7 @@ impl Cluster {
             Peer::Holds(blocks)
             | Peer::Unlisted(blocks)
             | Peer::Dawdles(blocks)
+            | Peer::Spliced(blocks, _)
             | Peer::Busy(blocks, ..) => Some((blocks, 0)),
             Peer::Trims(blocks, oldest) => {
                 Some((blocks, if self.fetches.load(Relaxed) > 0 { *oldest } else { 0 }))

@@ -1,0 +1,50 @@
+//! What a node tells its peers of its old blocks.
+
+#[path = "../../stream/tests/subscription/rig.rs"]
+mod rig;
+
+use std::collections::BTreeMap;
+
+use keelway_fragment::Root;
+use keelway_log::Disk;
+use keelway_peers::checked::Page;
+use keelway_reassembly::Window;
+use keelway_repair::local::LocalLog;
+use keelway_repair::serve::Store;
+use keelway_stream::archive::Archive;
+use keelway_transfer::history::Listing;
+use rig::{ROOMY_BYTES, TestNode, block, block_of};
+
+fn listed_for_peers(node: &TestNode) -> BTreeMap<u64, Root> {
+    let asked = std::slice::from_ref(&(0..60));
+    let answer = LocalLog::new(Archive::new(node.log())).blocks(asked);
+    Listing::from(Page::check(asked, answer).expect("it lists")).blocks
+}
+
+#[test]
+fn peers_are_told_of_every_block_outside_a_damaged_segment() {
+    let mut node = TestNode::new(ROOMY_BYTES);
+    for slot in 1..50 {
+        node.send_blocks([slot]);
+        node.tick(Window { first: slot, expire_below: slot, ..Window::EVERYTHING });
+    }
+    let archive = Archive::new(node.log());
+    let is_outside =
+        |&slot: &u64| archive.sets(slot).unwrap().iter().all(|it| it.position.segment() != 3);
+    let sound = Vec::from_iter((1..50).filter(is_outside));
+    node.disk.open("0000000003.segment").unwrap().truncate(4 << 10).unwrap();
+    assert!(sound.len() < 49);
+    assert_eq!(Vec::from_iter(listed_for_peers(&node).into_keys()), sound);
+}
+
+#[test]
+fn peers_are_told_of_a_whole_block_whose_slot_was_abandoned() {
+    let (mut node, sets) = (TestNode::new(ROOMY_BYTES), block(5).sets);
+    node.send(&sets[1..]);
+    node.send(&block_of(5, &[(4, 0), (4, 1)]).sets[1..]);
+    node.send(&sets[..1]);
+    let own = Listing::of_log(&Archive::new(node.log()), 0..60).unwrap();
+    assert!(own.proofs.contains_key(&5));
+    assert_eq!(own.blocks, [(5, sets[3].root)].into());
+    assert_eq!(listed_for_peers(&node), own.blocks);
+}

@@ -3,7 +3,8 @@
 mod proofs;
 
 use std::collections::BTreeMap;
-use std::ops::Range;
+use std::mem::take;
+use std::ops::{Range, RangeInclusive};
 use std::time::Duration;
 
 use keelway_api::proto::MOST_RUNS_AGAIN;
@@ -24,6 +25,10 @@ use crate::{NodeHandle, fetch};
 pub struct History {
     node: NodeHandle,
     steps: history::History<LogAndPeers>,
+    /// What is left of a gap that is given in parts, and the id of its last slot's block.
+    missing: Option<(RangeInclusive<u64>, Option<Root>)>,
+    /// The call asks about slot `u64::MAX`, which no `Range` holds. The chain never passes it, so it is a gap.
+    owes_last_of_all: bool,
 }
 
 impl History {
@@ -49,7 +54,8 @@ impl History {
             true => history::History::new(store, slots),
             false => history::History::again(store, &runs),
         };
-        Ok(Self { node, steps })
+        let owes_last_of_all = last_slot == u64::MAX && again.is_empty();
+        Ok(Self { node, steps, missing: None, owes_last_of_all })
     }
 
     /// The next block or gap, or `None` at the end. The block is the host's memory, outside the
@@ -66,24 +72,46 @@ impl History {
         &mut self,
     ) -> Result<Option<HistoryItem<WaitingBlock>>, Refusal> {
         self.node.core.wait_for_schedule(None).await;
+        if let Some((slots, id)) = self.missing.take() {
+            return Ok(Some(HistoryItem::Gap(self.first_gap_of(slots, id))));
+        }
         let step = self.steps.next().await;
         // A node that stops has no peers, and would call their blocks missing.
         if self.node.core.is_stopping() {
             return Err(Refusal::Stopping);
         }
-        Ok(step?.map(|step| match step {
-            Step::Block(block) => HistoryItem::Block(block),
-            Step::Missing { slots, id } => HistoryItem::Gap(self.gap(slots, id)),
-        }))
+        let (slots, id) = match step? {
+            Some(Step::Block(block)) => return Ok(Some(HistoryItem::Block(block))),
+            Some(Step::Missing { slots, id: None })
+                if slots.end == u64::MAX && take(&mut self.owes_last_of_all) =>
+            {
+                (slots.start..=u64::MAX, None)
+            }
+            Some(Step::Missing { slots, id }) => (slots.start..=slots.end - 1, id),
+            None if take(&mut self.owes_last_of_all) => (u64::MAX..=u64::MAX, None),
+            None => return Ok(None),
+        };
+        Ok(Some(HistoryItem::Gap(self.first_gap_of(slots, id))))
     }
 
-    fn gap(&self, slots: Range<u64>, id: Option<Root>) -> proto::HistoryGap {
-        let (first_slot, last_slot) = (slots.start, slots.end - 1);
-        let schedule = self.node.core.schedule();
-        let is_scheduled =
-            [first_slot, last_slot].iter().all(|&slot| schedule.leader(slot).is_some());
+    /// Names the first of these slots, as far as all or none of them are scheduled, and keeps the rest.
+    fn first_gap_of(
+        &mut self,
+        slots: RangeInclusive<u64>,
+        mut id: Option<Root>,
+    ) -> proto::HistoryGap {
+        let (schedule, first_slot) = (self.node.core.schedule(), *slots.start());
+        let is_scheduled = schedule.leader(first_slot).is_some();
+        let last_alike = match is_scheduled {
+            true => first_slot + (schedule.slots_left(first_slot) - 1),
+            false => schedule.since(first_slot).first_slot().map_or(u64::MAX, |next| next - 1),
+        };
+        let last_slot = last_alike.min(*slots.end());
+        if last_slot < *slots.end() {
+            self.missing = Some((last_slot + 1..=*slots.end(), id.take()));
+        }
         let reason = match is_scheduled {
-            _ if self.steps.has_damage(slots) => "damaged_log",
+            _ if self.steps.has_damage(first_slot..last_slot.saturating_add(1)) => "damaged_log",
             true => "not_found",
             false => "unscheduled",
         };
@@ -144,8 +172,7 @@ impl Sources for LogAndPeers {
     async fn logged_parent(&self, (slot, id): BlockName) -> Option<BlockName> {
         let archive = self.node.core.archive.clone();
         let held = keelway_pool::run(Queue::Host, move || archive.held_in(slot..slot + 1)).await;
-        let (_, held) = held.ok()?.slots.into_iter().next()?;
-        held.parent_slot.zip(held.parent_id).filter(|_| held.last_root == Some(id))
+        held.ok()?.slots.get(&slot)?.parent_of(id)
     }
 
     async fn far_links(

@@ -85,7 +85,7 @@ pub enum Outcome {
     Refused,
     /// Nothing came back from the peer's machine, which says nothing of what it holds.
     Interrupted,
-    /// The peer's machine took the connection, but the peer hung up or was too slow with its handshake.
+    /// The peer's machine took the connection, but the peer hung up, was too slow with its handshake or is catching up.
     Busy,
     /// The peer was reached, and its answer stood still for longer than the patience.
     Stalled,
@@ -96,11 +96,11 @@ pub enum Outcome {
 /// Why a request got no answer. None of these says what the peer holds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Miss {
-    /// The peer is down or catching up, or gave an answer of the wrong kind.
+    /// The peer is down, or gave an answer of the wrong kind.
     Refused,
     /// Nothing came back from its machine.
     Unreached,
-    /// Its machine took the connection, so it is up, and may answer if it is given time.
+    /// Its machine took the connection, so it is up, and may answer if it is given time. It may be catching up.
     Busy,
 }
 

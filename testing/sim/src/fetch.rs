@@ -64,6 +64,21 @@ impl Fetcher {
         let route = SimRoute { caller: &self.caller, slot, draft };
         self.transfers.run(&route, plan, || self.peers.clone()).await
     }
+
+    /// As on a node, a peer that is catching up counts as busy, and is not called again at once.
+    async fn ask(
+        &self,
+        peer: PublicKey,
+        request: Request,
+        patience: Duration,
+    ) -> Result<Answer, Miss> {
+        let answer = self.caller.call_patiently(peer, request, patience).await.map_err(miss_of)?;
+        if answer == Answer::CatchingUp {
+            self.caller.sleep_until(self.caller.now() + patience / 8).await;
+            return Err(Miss::Busy);
+        }
+        Ok(answer)
+    }
 }
 
 struct SimRoute<'a> {
@@ -89,6 +104,7 @@ impl Route for SimRoute<'_> {
         let request = Request::Chain { slot: self.slot, root, indices };
         match self.caller.call_patiently(peer, request, patience).await {
             Ok(Answer::Chain(images)) => Outcome::Gain(self.draft.add_images(images, root)),
+            Ok(Answer::CatchingUp) => Outcome::Busy,
             Ok(_) => Outcome::Refused,
             Err(outcome) => outcome,
         }
@@ -144,7 +160,7 @@ impl Sources for Fetcher {
         patience: Duration,
     ) -> Result<Result<Listing, Miss>, Refusal> {
         let request = Request::Blocks { slots: slots.clone() };
-        let answer = self.caller.call_patiently(peer, request, patience).await.map_err(miss_of);
+        let answer = self.ask(peer, request, patience).await;
         Ok(answer.and_then(|it| Page::check(&slots, it).map(Listing::from).ok_or(Miss::Refused)))
     }
 
@@ -158,9 +174,9 @@ impl Sources for Fetcher {
             let links = self.archive.far_links(first_slot);
             return links.map(Ok).map_err(|error| Refusal::DamagedLog(error.to_string()));
         };
-        match self.caller.call_patiently(peer, Request::FarLinks { first_slot }, patience).await {
+        match self.ask(peer, Request::FarLinks { first_slot }, patience).await {
             Ok(Answer::FarLinks(links)) => Ok(Ok(links)),
-            other => Ok(Err(other.err().map_or(Miss::Refused, miss_of))),
+            other => Ok(Err(other.err().unwrap_or(Miss::Refused))),
         }
     }
 
@@ -169,8 +185,7 @@ impl Sources for Fetcher {
     }
 
     async fn logged_parent(&self, (slot, id): BlockName) -> Option<BlockName> {
-        let (_, held) = self.archive.held_in(slot..slot + 1).ok()?.slots.into_iter().next()?;
-        held.parent_slot.zip(held.parent_id).filter(|_| held.last_root == Some(id))
+        self.archive.held_in(slot..slot + 1).ok()?.slots.get(&slot)?.parent_of(id)
     }
 
     async fn fetch(

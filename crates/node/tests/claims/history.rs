@@ -212,3 +212,68 @@ async fn a_holder_whose_handshakes_take_over_four_seconds_is_not_passed_over() {
     let (blocks, gaps) = subject.history(500..503).await;
     assert_eq!((Vec::from_iter(blocks.iter().map(|it| it.0)), gaps), (vec![500, 501, 502], vec![]));
 }
+
+#[tokio::test]
+async fn the_only_holder_is_waited_for_while_it_catches_up() {
+    let (rig, blocks) = (Rig::new(3), Served::chain(500..512));
+    let (id, refusals) = (blocks[0].id, Arc::new(AtomicUsize::new(0)));
+    let left = refusals.clone();
+    honest_peer(&rig, 1, &[]).await;
+    mock(&rig, 2, move |request| {
+        let is_for_caller = match request {
+            Request::Blocks { slots } => slots[0].start == 500,
+            request => request.slot() == Some(500),
+        };
+        match is_for_caller && left.update(Relaxed, Relaxed, |it| it.saturating_sub(1)) > 0 {
+            true => (NOW, Answer::CatchingUp),
+            false => (NOW, serve(&blocks, request, 8)),
+        }
+    })
+    .await;
+    let subject = Subject::start(&rig, schedule(0..3000), 150, 1000);
+    subject.ready().await;
+    refusals.store(3, Relaxed);
+    let (blocks, gaps) = subject.history(500..512).await;
+    assert_eq!((blocks.len(), gaps), (12, Vec::new()));
+    refusals.store(3, Relaxed);
+    assert!(subject.node.fetch_block(500, id).await.is_ok());
+}
+
+#[tokio::test]
+async fn each_slot_up_to_the_last_of_all_is_named_with_its_own_reason() {
+    let epochs = schedule(0..2000).merged(&schedule(3000..4000)).unwrap();
+    let subject = Subject::start(&Rig::new(1), epochs, 150, 1000);
+    subject.ready().await;
+    let gaps = async |first, last| {
+        let (mut history, mut gaps) = (subject.node.history(first, last).unwrap(), Vec::new());
+        while let Some(keelway_node::HistoryItem::Gap(gap)) = history.next().await.unwrap() {
+            gaps.push((gap.first_slot..=gap.last_slot, gap.reason == "unscheduled"));
+        }
+        gaps
+    };
+    assert_eq!(gaps(u64::MAX, u64::MAX).await, [(u64::MAX..=u64::MAX, true)]);
+    let epochs = [(1500..=1999, false), (2000..=2999, true), (3000..=3999, false)];
+    assert_eq!(gaps(1500, 3999).await, epochs);
+    assert_eq!(gaps(1500, u64::MAX).await, [&epochs[..], &[(4000..=u64::MAX, true)]].concat());
+}
+
+#[tokio::test]
+async fn sets_of_two_versions_are_no_block_to_a_page_that_ends_before_them() {
+    let subject = Subject::start(&Rig::new(1), schedule(0..3000), 150, 1000);
+    subject.ready().await;
+    // Slot 901 is empty, 31 blocks follow it, and the parent of the next one is lost.
+    let (mut parent, mut parent_id, mut fragments) = (899, [0; 32], Vec::new());
+    for slot in [900].into_iter().chain(902..=931).chain(933..940) {
+        let place = (slot, (slot - parent) as u16, parent_id);
+        let block = Served::build(&crate::mock::leader(), place, (1, SMALL, b"a"), |_, _| {});
+        (parent, parent_id) = (slot, block.id);
+        fragments.extend((slot != 934).then_some(block.fragments));
+    }
+    let [a, b] = [b"a", b"b"].map(|payload| Served::honest(932, [0; 32], 2, payload).fragments);
+    for fragments in fragments.into_iter().chain([a[..8].to_vec(), b[8..].to_vec()]) {
+        subject.node.submit_fragments(fragments).await.unwrap();
+    }
+    subject.node.flush().await.unwrap();
+    assert!(subject.history(900..940).await.1.contains(&(901..902)));
+    assert_eq!(subject.history(901..902).await.1.first(), Some(&(901..902)));
+}

@@ -98,6 +98,7 @@ impl<H: Host> Route for NetRoute<'_, H> {
                 let add = move || draft.add_images(images, root);
                 Outcome::Gain(keelway_pool::run(Queue::Host, add).await)
             }
+            Ok((Answer::CatchingUp, _)) => Outcome::Busy,
             Ok(_) => Outcome::Refused,
             Err(error) if is_caused_by::<Stalled>(&error) => Outcome::Stalled,
             Err(error) if is_own_trouble(&error) => Outcome::Unsent,
@@ -197,6 +198,7 @@ impl<H: Host> Service<H> {
         let miss = loop {
             let given = self.transfers.given_by(&peer);
             match timeout_awake(SHORT_ANSWER_TIME + patience, &mut call).await {
+                Ok(Ok((Answer::CatchingUp, _))) => break Miss::Busy,
                 Ok(Ok((answer, _))) => {
                     self.transfers.note_answer(peer, began.elapsed(), self.now());
                     return Ok(Ok(answer));

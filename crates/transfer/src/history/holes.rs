@@ -111,7 +111,7 @@ impl<S: Sources> History<S> {
         }
         if self.doubts_end.is_none() {
             let (end, top) = (self.slots.end, self.witnesses.last().map_or(0, |slot| slot + 1));
-            let anchor = self.witnesses.anchor_under(top, |slot| self.store.leader(slot));
+            let anchor = self.witnesses.anchor_under(top);
             if self.holes(anchor.unwrap_or(0)..end).next().is_none() {
                 self.doubts_end = Some(if anchor.is_some() { top.max(end) } else { end });
             }
@@ -171,7 +171,7 @@ impl<S: Sources> History<S> {
         self.pass_over(name.0.min(self.slots.end)).await?;
         self.steps.extend(block.filter(|_| name.0 < self.slots.end).map(Step::Block));
         self.ancestry.note_block(Block::new(name.0, &name.1), None);
-        self.witnesses.insert(name.0);
+        self.witnesses.insert(name.0, |slot| self.store.leader(slot));
         self.forget_under(name.0.min(self.slots.end));
         Ok(())
     }
@@ -209,7 +209,7 @@ impl<S: Sources> History<S> {
 
     /// Names a parent that can't be had, and the holes in which its own ancestors may lie.
     async fn name_gap(&mut self, slot: u64, id: Option<Root>) -> Result<(), S::Error> {
-        let anchor = self.witnesses.anchor_under(slot, |slot| self.store.leader(slot));
+        let anchor = self.witnesses.anchor_under(slot);
         let mut holes = SlotSet::from_iter([slot]);
         self.holes(anchor.unwrap_or(0)..slot).for_each(|hole| holes.insert_run(hole));
         if let Some(lowest) = holes.first().filter(|&lowest| lowest < self.slots.end) {

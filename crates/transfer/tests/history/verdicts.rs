@@ -232,6 +232,27 @@ async fn a_caller_that_pages_is_told_the_same_as_one_that_does_not() {
 }
 
 #[tokio::test]
+async fn a_page_is_told_the_same_where_few_slots_under_a_lost_block_have_one() {
+    let mut log = chain((1..10).chain(12..50).chain((60..220).step_by(16)).chain(220..230));
+    log.remove(&name(220, 0));
+    let mut cluster = Cluster::new(log, []);
+    cluster.leaders = 200;
+    let (_, gaps) = told(cluster.history(1..230).await);
+    for slot in 1..230 {
+        let (_, in_page) = told(cluster.history(slot..slot + 1).await);
+        assert_eq!(in_page.contains(&slot), gaps.contains(&slot), "slot {slot}");
+    }
+}
+
+#[tokio::test]
+async fn a_peer_whose_sets_of_many_slots_do_not_fit_each_other_still_gives_its_block() {
+    let fork = Blocks::from([(name(500, 0), name(1, 0))]);
+    let log = chain([1, 600, 601]);
+    let peers = [Peer::Spliced(fork, chain(2..400)), Peer::Holds(log.clone())];
+    assert_eq!(Cluster::new(log, peers).history(2..600).await, [Step::Block(name(500, 0))]);
+}
+
+#[tokio::test]
 async fn no_slot_from_the_tip_on_counts_as_skipped() {
     let mut cluster = Cluster::new(chain((1..10).chain([23, 24])), []);
     cluster.tip = Some(10);

@@ -7,15 +7,12 @@ Three models that tested 38d7eb0 saw these and had no time for them. The scripts
 - Deleting a wrong schedule file of expired slots and reloading does not unload it (settings.md: "until they expire"; schedules.rs SLOTS_KEPT keeps 65,536 more). The log's blocks stay hidden and History says `not_found`, until a restart or the right file. schedule_slips.py seed=2 or 4 shows it.
 - O15/O16 (doctor_vs_run.py): `doctor` passes and `status` says "safe to restart" after a reload, while `run` fails, for `metrics` on the node's own TCP port, and a `data-dir` or `api-socket` that another node uses. `status` also says safe for a `metrics` port that another program holds.
 - U4, 0.2.0 only (upgrade_diff.py old=0_2 seed=2): a 0.2.0 cursor taken to ANOTHER node gets its gaps again without `maybe_had` (the rest of bug 38). With window-behind <= 16, the upgraded node logs a 0.2.0 gap a second time (`adopt_old_gaps` leaves out the last 16 slots).
-- `history MAX MAX` (u64) prints nothing and exits 0. `history A MAX` calls coming scheduled slots `unscheduled`. The new build still calls itself 0.5.0, so `status` can't show who is upgraded.
+- The new build still calls itself 0.5.0, so `status` can't show who is upgraded.
 - Once, after random failovers in a list of one member, one node gave no `gap` where two others did.
 
 ## From the record of clients' requests
 
-- Paging: seed 2103 (`load=lead-2103.pk`). One call named 1033-1034 in a gap, and the page 1033-1037 passed over them; the missing parent was 88 slots above. Nobody held a block there. docs/consuming.md says that both are "told the same".
-- A peer that answers "catching up" counts as unreachable at once. Just after all members had restarted, History said `not_found` for 30 blocks that such a peer held (troubled_holder.py without its `sleep(5)`, 2 of 2). docs/cluster.md says so, but an error that can be retried would be true.
 - While the host is silent (also just after a start), one early signer moved Status's tip 8 slots past the chain, across others' turns (seed 2002 of the old checker). docs/outages.md says "only across their own turns". No wrong event came of it.
-- History to slot 2^64-1 ends its gap at 2^64-2.
 - Once, on overloaded cores, the Python example lacked the last 25 blocks of fill_under_load.py 25 s after the chain's end. With 55 s it lacked none.
 
 ## From the core

@@ -1,47 +1,26 @@
-# 305: live consumer gets no late
+# 305: a live consumer gets no `late` for a slot that ended before it began
 
-Status: open
+Status: fixed
 
-**Found by** a model checking a record of clients' requests, on real processes of 38d7eb0. No fix has been tried. The cause is from reading, and its lines are those of that commit.
+**Found by** a model checking a record of clients' requests.
 
-**Trigger.** A consumer starts live after a slot's `gap`, and that block is logged later.
+**How it showed.** The node logged a `gap` for a slot whose only holder was down. A consumer started `live`, the holder came back, and the node logged `late`. The consumer got no event for a block that all of its own descend from.
+`oldest` did the same if the `gap` had been trimmed.
 
-**How it shows.** It gets no event for the block.
+**Cause.** The cursor wanted nothing of any slot that had ended before its start, however it had ended.
 
-## The tester's record
+**Fix.** Such a block now comes as `late`, after a `gap` of the consumer's own from that slot up to its start. On the first log, each `late` after the start counts. For other logs the cursor lists the slots that lacked a block at the start,
+and those of an older log that it passes in silence. Their blocks count whether that log gets them as ranges or as `late`.
 
-- Kind: lost data (to that stream), broken promise. SPEC 4 (a live start "gives the open slots and every block that is logged later"; timeouts "never decide whether it comes"), E6, keelway.proto `live` ("What is logged from now on"),
-  docs/consuming.md ("the node may later fetch a block that is older than your first one. You then get a `gap` ... and then that block").
-- Trigger: an ordinary fault. The only holder of block S is down, and the node logs a `gap` for S. A consumer starts `--live`, with or without `--fill`. The holder returns, and the node logs `late` for S.
-- Got: no event for S, though every block that the consumer has descends from it. History at its start could not give S either, so a host that does "live, then History for the past" is never told. Right: a `gap` of its own and then `late`, as for other old slots.
-- Runs: 3 of 3, and random seed 505 (5 blocks). Control (it starts before the timer has run out): `gap`, `late`.
-- Cause: stream/src/cursor/blockless.rs `wants_block` gives `None` for all of `before_start`, and start.rs `at_live` puts there the slots that ended without a block, too. It looks deliberate, but no document says so. By reading, `oldest` does the same for a slot whose `gap` was trimmed.
-- Fix: a `Late` record that is logged after the start is news by definition. Give a `gap` for the slot (and `unnamed_above`), then the `late`.
+A second fault was behind the first. After a change of log, a gap over slots from before the start counted as a doubt, so a second old block in it gave no `late`. No event has named those slots, so nothing is in doubt.
 
-## The script
+| Option | Why not |
+| --- | --- |
+| Give every `late` that is logged after the start | A node that fills an old outage would give blocks that the first log had before the start. One that gets the block as ranges would give nothing. |
+| Give every block that is logged after the start | At each failover, the block just before the start can be a millisecond later there. |
 
-It uses the rigs of the shared fault scripts, and has yet to be ported to testing/known-issues, so CI does not run it.
+**Tests.** `a_block_that_the_first_log_lacked_at_a_live_start_comes_from_any_log_that_gets_it_later`, `a_block_that_an_older_log_lacked_at_a_live_start_comes_when_that_log_gets_it` and
+`a_start_at_the_oldest_gets_a_late_block_whose_gap_was_trimmed`, each seen to fail before the fix. `a_logged_late_follows_each_consumers_own_ending_once` demanded the bug, and now demands the exact `gap` and both `late` events.
+`live_gets_no_late.py` passes on real processes.
 
-```python
-"""live_gets_no_late.py KEELWAY [control=1]
-
-Node a has logged a `gap` for slot S, whose only holder is down. A consumer then starts `--live --fill` on a. The holder comes back, and a logs S as `late`.
-SPEC 4: a live start gives "every block that is logged later". Control: the consumer starts before the gap.
-"""
-from more_rig import *
-
-async def case(net):
-    net.flags = dict(window_behind=12); nodes = a, b, c = net.members(3); keys = [Key(f"leader{i}") for i in range(3)]; net.schedule(lambda slot: keys[slot % 3]); await net.start(nodes)
-    async def blocks(count, to):
-        for _ in range(count): await net.at(slot := net.tip() + 1); net.send([f for one in net.block(slot, sets=1).sets for f in one.fragments], to)
-        return slot
-    log = Consumer(a, name="log"); await blocks(3, nodes); live = lambda: [Consumer(a, "--live", fill=fill) for fill in (False, True)]
-    if opt("control", 0): users = live(); await sleep(0.5)
-    net.cut([c], [a, b]); slot = await blocks(1, [c]); await sleep(0.3); await c.stop(signal.SIGTERM); net.heal()
-    chain = asyncio.ensure_future(blocks(999, nodes)); assert await until(lambda: slot in log.gaps(), 20)
-    if not opt("control", 0): users = live()
-    await sleep(2); await c.start(); assert await until(lambda: slot in log.blocks, 40); await sleep(4)
-    for user in [log, *users]: print(user.name, f"has {len(user.blocks)} blocks; of slot {slot}:", [e["event"] for e in user.events if e.get("slot", e.get("last_slot")) == slot])
-    return any(slot not in user.blocks for user in users)
-main(case)
-```
+**Cost.** Up to 32 runs of slots in the cursor, in a new last part that older nodes read past. A fill asks History for the whole gap.

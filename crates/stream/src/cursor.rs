@@ -27,7 +27,7 @@ use self::blockless::Blockless;
 use self::leaders::Leaders;
 use self::moves::Moves;
 pub(crate) use self::moves::Wait;
-pub(crate) use self::owed::{Loss, finished_runs};
+pub(crate) use self::owed::{Loss, finished_runs, lacked_before};
 pub(crate) use self::refused::Refused;
 use self::watched::Watched;
 pub(crate) use self::writer::CursorWriter;
@@ -287,6 +287,7 @@ impl Cursor {
     fn leave_log(&mut self) {
         *self.closed = self.ancestry.ended().clone();
         self.blockless.has_left_a_log = true;
+        self.forget_order_of_versions();
         self.ancestry.start_timers(Duration::ZERO, u64::MAX);
         for position in self.open.values_mut() {
             position.orphaned = true;

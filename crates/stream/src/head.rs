@@ -7,9 +7,10 @@ use keelway_ancestry::SlotSet;
 use keelway_ledger::{Checkpoint, Mark};
 use keelway_log::LogReader;
 use keelway_proto::runs::Runs;
-use keelway_reassembly::{Event, Record, SequencerSnapshot};
+use keelway_reassembly::{AbandonReason, Event, Record, SequencerSnapshot};
 
-use crate::{cursor::finished_runs, fault::Fault, walk::scan};
+use crate::cursor::{finished_runs, lacked_before};
+use crate::{fault::Fault, walk::scan};
 
 pub(crate) struct Head {
     pub segment: u64,
@@ -23,6 +24,8 @@ pub(crate) struct Head {
     pub open: BTreeSet<u64>,
     /// Slots that ended since `before`.
     pub ended: Vec<RangeInclusive<u64>>,
+    /// Slots that ended without a block, and may yet get one.
+    pub lacked: SlotSet,
     /// The log will give no slot below this.
     pub final_below: u64,
 }
@@ -34,8 +37,9 @@ impl Head {
         let open = before.open.runs().flatten().collect();
         let (next_seq, final_below, ended) =
             (before.next_seq, before.missed.final_below, Vec::new());
+        let lacked = lacked_before(&before).clone();
         let mut head =
-            Self { segment, marks, next_seq, unix_us: 0, before, open, ended, final_below };
+            Self { segment, marks, next_seq, unix_us: 0, before, open, ended, lacked, final_below };
         scan(log, segment, |record| {
             head.note(record);
             ControlFlow::Continue(())
@@ -54,8 +58,15 @@ impl Head {
                     Event::Block { slot, .. } | Event::Abandoned { slot, .. } => {
                         self.open.remove(&slot);
                         self.ended.push(slot..=slot);
+                        if let Event::Abandoned { reason: AbandonReason::Expired, .. } = event {
+                            self.lacked.insert(slot);
+                        }
                     }
-                    Event::Gap { start, end } if start < end => self.ended.push(start..=end - 1),
+                    Event::Gap { start, end } if start < end => {
+                        self.ended.push(start..=end - 1);
+                        self.lacked.insert_run(start..end);
+                    }
+                    Event::Late { slot, .. } => self.lacked.remove_slots(slot..=slot),
                     _ => {}
                 }
             }

@@ -9,6 +9,7 @@
 use std::ops::RangeInclusive;
 
 use bytes::Bytes;
+use keelway_ancestry::SlotSet;
 use keelway_fragment::{Root, SetKey, WholeSet};
 use keelway_ledger::Signers;
 use keelway_log::{LogError, LogReader, Position};
@@ -39,16 +40,18 @@ enum Choice {
     Abandon { slot: u64, reason: &'static str },
 }
 
-/// Moves the cursor past `logged`, and returns what the consumer gets for it, without a cursor.
+/// Moves the cursor past `logged`, and returns what the consumer gets for it, without a cursor. `run` is the
+/// mark of the node's present run.
 pub(crate) fn select(
     log: &LogReader,
+    run: u64,
     signers: &Signers,
     cursor: &mut Cursor,
     logged: &Logged,
 ) -> Result<Option<proto::Event>, Fault> {
     let Logged { seq, unix_us, .. } = *logged;
     let choice = if is_wanted(cursor, logged) {
-        choose(log, signers, cursor, logged)?
+        choose(log, run, signers, cursor, logged)?
     } else {
         Choice::Skip
     };
@@ -67,11 +70,20 @@ pub(crate) fn select(
 pub(crate) fn leave_out_the_past(cursor: &mut Cursor, logged: &Logged) {
     if cursor.is_before_its_time(logged.unix_us) {
         match logged.event {
-            Event::Gap { start, end } if start < end => cursor.end_before_start(start..=end - 1),
+            Event::Gap { start, end } if start < end => {
+                let ended = cursor.end_before_start(start..=end - 1);
+                cursor.note_lacked_at_start(&ended);
+            }
+            Event::Abandoned { slot, reason: AbandonReason::Expired }
+                if cursor.is_below_start(slot) =>
+            {
+                cursor.end_before_start(slot..=slot);
+                cursor.note_lacked_at_start(&SlotSet::from_iter([slot]));
+            }
             Event::Range { slot, .. }
             | Event::Block { slot, .. }
             | Event::Abandoned { slot, .. }
-            | Event::Late { slot, .. } => cursor.end_before_start(slot..=slot),
+            | Event::Late { slot, .. } => _ = cursor.end_before_start(slot..=slot),
             _ => {}
         }
     }
@@ -80,10 +92,9 @@ pub(crate) fn leave_out_the_past(cursor: &mut Cursor, logged: &Logged) {
 /// The next event of its own that the consumer must get before [`select`] may give it `logged`.
 pub(crate) fn precede(cursor: &mut Cursor, logged: &Logged) -> Option<proto::Event> {
     is_wanted(cursor, logged).then_some(())?;
-    let own_gap = |cursor: &mut Cursor, slot| {
-        cursor.wants_block(slot)?;
-        cursor.unnamed_above(slot).map(Loss::Gap)
-    };
+    let is_late = matches!(logged.event, Event::Late { .. });
+    let own_gap =
+        |cursor: &mut Cursor, slot| cursor.unnamed_for_block(slot, is_late).map(Loss::Gap);
     let loss = match logged.event {
         // The consumer may have some of its slots from another log. `select` gives the last piece.
         Event::Gap { start, end } if start < end => {
@@ -227,6 +238,7 @@ fn cut_off(log: &LogReader, cursor: &Cursor, slot: u64, seq: u64) -> Result<Choi
 
 fn choose(
     log: &LogReader,
+    run: u64,
     signers: &Signers,
     cursor: &mut Cursor,
     logged: &Logged,
@@ -314,6 +326,10 @@ fn choose(
                 data: whole.payload(),
             })
         }
+        Event::Abandoned { slot, .. } if is_for_strangers_fault(signers, cursor, logged) => {
+            cursor.note_refused(Refused::Range, slot);
+            return Ok(Choice::Abandon { slot, reason: DIVERGED });
+        }
         Event::Abandoned { slot, reason } => Kind::Abandoned(proto::Abandoned {
             slot,
             reason: reason.to_string(),
@@ -329,6 +345,9 @@ fn choose(
                 cursor.note_refused(Refused::Proof, slot);
                 return Ok(Choice::Skip);
             }
+            if proof.is_empty() && is_for_strangers_fault(signers, cursor, logged) {
+                return Ok(Choice::Skip);
+            }
             let maybe_had = cursor.doubts_conflicts_of(slot);
             conflict(cursor, SetKey { slot, index: set }, kind, proof, maybe_had)
         }
@@ -338,14 +357,16 @@ fn choose(
             reason: reason.to_string(),
             held: held.into(),
             needed: k.map(u32::from),
-            maybe_had: cursor.doubts_report(),
+            maybe_had: cursor.doubts_report(logged.unix_us, run),
         }),
         Event::Overload { socket_drops, turned_away } => Kind::Overload(proto::Overload {
             lost_at_socket: socket_drops,
             turned_away,
-            maybe_had: cursor.doubts_report(),
+            maybe_had: cursor.doubts_report(logged.unix_us, run),
         }),
-        Event::Restart => Kind::Restart(proto::Restart { maybe_had: cursor.doubts_report() }),
+        Event::Restart => {
+            Kind::Restart(proto::Restart { maybe_had: cursor.doubts_report(logged.unix_us, run) })
+        }
         Event::Gap { start, end } => {
             let losses = (start < end).then(|| cursor.losses_in_gap(start..=end - 1));
             let Some(Loss::Gap(slots)) = losses.and_then(|mut losses| losses.pop()) else {
@@ -372,6 +393,25 @@ pub(crate) fn conflict(
     }
     let proof = proof.into_iter().map(Bytes::from).collect();
     Kind::Conflict(proto::Conflict { slot, set, kind: kind.to_string(), proof, maybe_had })
+}
+
+/// Whether an event that blames the slot's leader, and has no proof of its own, rests on what was refused.
+fn is_for_strangers_fault(signers: &Signers, cursor: &Cursor, logged: &Logged) -> bool {
+    let has_refusals = |slot| signers.has_refused(slot, ..logged.position);
+    let lacks_proof = |slot, is_wanted: &dyn Fn(ConflictKind) -> bool| {
+        (cursor.was_refused(Refused::Proof, slot) || has_refusals(slot))
+            && !ConflictKind::ALL
+                .iter()
+                .any(|&it| is_wanted(it) && cursor.has_proof(slot, it as u8))
+    };
+    match logged.event {
+        Event::Conflict { slot, kind, .. } => lacks_proof(slot, &|it| it == kind),
+        Event::Abandoned { slot, reason: AbandonReason::Conflict } => {
+            lacks_proof(slot, &|it| it.abandons())
+        }
+        Event::Abandoned { slot, reason: AbandonReason::TooManySets } => has_refusals(slot),
+        _ => false,
+    }
 }
 
 /// For the `late` of a slot that has had a new leader: whether the present one signed its block.

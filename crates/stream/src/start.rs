@@ -13,7 +13,7 @@ use keelway_proto::{Refusal, Start};
 use keelway_reassembly::{Event, Record, SequencerSnapshot, Window};
 
 use crate::{
-    cursor::{Cursor, finished_runs},
+    cursor::{Cursor, finished_runs, lacked_before},
     fault::{Fault, oldest_checkpoint},
     head::Head,
     walk::{last_segment_where, scan},
@@ -134,6 +134,7 @@ fn at_oldest(log: &LogReader, now: Present) -> Result<Place, Fault> {
     before.open.runs().for_each(|run| cursor.close_slots(run));
     cursor.note_ended(finished_runs(&before).filter_map(|run| now.passed_of(run)));
     cursor.start_after(before.highest_begun().map(|slot| slot.min(now.last_passed())));
+    cursor.note_lacked_at_start(lacked_before(&before));
     // The first cursor comes before any event, and must already say where its consumer begins.
     let mut first = None;
     scan(log, segment, |record| match record {
@@ -209,6 +210,7 @@ fn at_live(log: &LogReader, head: &Head, now: Present) -> Result<Place, Fault> {
     head.before.open.runs().for_each(|run| seen.insert_slots(run));
     let newest = seen.last_below(early_from);
     cursor.start_after(newest);
+    cursor.note_lacked_at_start(&head.lacked);
     cursor.begin(now.unix_us.max(head.unix_us), newest.map(|slot| slot + 1), now.tip);
     head.open.first().inspect(|&&slot| cursor.owe_from(slot));
     if head.open.is_empty() && !has_early {
@@ -262,7 +264,7 @@ fn at_cursor(
     }
     let (oldest, trimmed) = oldest_checkpoint(log)?;
     cursor.name_run_of_start(head);
-    if head.end_of_run(cursor.mark).is_some_and(|end| cursor.assumes_until_seq() <= end) {
+    if cursor.is_of_log(head) {
         if cursor.is_of_older_version {
             recall_gaps(log, oldest, &mut cursor)?;
         }

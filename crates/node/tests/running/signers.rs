@@ -216,6 +216,62 @@ async fn a_consumer_that_leaves_a_misled_node_is_told_of_the_true_block_by_any_o
 }
 
 #[tokio::test]
+async fn a_strangers_two_versions_accuse_nobody_once_the_schedule_is_corrected() {
+    for is_whole in [false, true] {
+        let rig = Rig::new(1);
+        let [wrong, rival] = [5, 6].map(|seed| Block::signed_by(&stranger(), TIP, 3, seed));
+        let (right, next) = (rig.block(TIP, 1), rig.block(TIP + 1, 1));
+        write_schedule(&rig, 0, Some(TIP));
+        let node = start(&rig);
+        let count = if is_whole { wrong.fragments().len() } else { 1 };
+        node.submit_fragments(wrong.fragments()[..count].to_vec()).await.unwrap();
+        if is_whole {
+            events_until(&node, is_block(TIP)).await;
+        }
+        node.submit_fragments(rival.fragments()[..count].to_vec()).await.unwrap();
+        events_until(&node, |it| match it {
+            Kind::Conflict(it) => it.proof.is_empty(),
+            other => matches!(other, Kind::Abandoned(_)),
+        })
+        .await;
+        drop(node);
+
+        write_schedule(&rig, 0, None);
+        let node = start(&rig);
+        node.submit_fragments(right.fragments()).await.unwrap();
+        events_until(&node, is_late(&right)).await;
+        node.submit_fragments(next.fragments()).await.unwrap();
+        let events = events_until(&node, is_block(next.slot)).await;
+        assert_eq!(story(&events, TIP), ["diverged", "late"], "{is_whole}");
+    }
+}
+
+#[tokio::test]
+async fn the_true_block_is_the_last_word_on_a_log_that_has_the_versions_in_another_order() {
+    let (first, second) = (Rig::new(1), Rig::new(1));
+    let (wrong, right) = (Block::signed_by(&stranger(), TIP, 1, 5), first.block(TIP, 1));
+    for (rig, blocks) in [(&first, [&right, &wrong]), (&second, [&wrong, &right])] {
+        for block in blocks {
+            write_schedule(rig, 0, (block.id() == wrong.id()).then_some(TIP));
+            let node = start(rig);
+            node.submit_fragments(block.fragments()).await.unwrap();
+            let is_logged = |it: &Kind| is_block(TIP)(it) || is_late(block)(it);
+            events_until(&node, is_logged).await;
+        }
+    }
+    let node = start(&second);
+    node.submit_fragments(second.block(TIP - 1, 1).fragments()).await.unwrap();
+    let (_, cursor) = read_on(&node, Start::Oldest, is_block(TIP - 1)).await;
+    drop(node);
+    let (_, misled) = read_on(&start(&first), cursor, is_late(&wrong)).await;
+    // Without all of the leaders in a cursor's span, the second node can't tell that they differ.
+    write_schedule(&second, TIP, None);
+    let node = start(&second);
+    let (events, _) = read_on(&node, misled, is_late(&right)).await;
+    assert_eq!(story(&events, TIP), ["maybe_had"]);
+}
+
+#[tokio::test]
 async fn the_key_that_a_wrong_schedule_names_voids_no_block() {
     let mut rig = Rig::new(1);
     let (honest, liars) = (rig.block(TIP, 3), Block::signed_by(&stranger(), TIP, 2, 5));

@@ -186,6 +186,11 @@ impl LateBlocks {
         }
     }
 
+    /// The slots that ended without a block, and may yet get one.
+    pub fn wanted(&self) -> &SlotSet {
+        &self.wanted
+    }
+
     /// The slot and kind of each conflict that no `Closed` has followed, and where it is logged.
     pub fn conflicts(&self) -> impl Iterator<Item = ((u64, ConflictKind), Position)> {
         self.conflicts.iter().map(|(&conflict, &position)| (conflict, position))

@@ -5,9 +5,13 @@
 
 use std::ops::RangeInclusive;
 
+use keelway_ancestry::SlotSet;
 use keelway_proto::runs::{self, Runs};
 
 use super::Cursor;
+
+/// Past this many, runs are joined. A block between them then counts as news if a log gets it after the start.
+const MOST_LACKED_RUNS: usize = 32;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(super) struct Blockless {
@@ -17,12 +21,16 @@ pub(super) struct Blockless {
     pub has_left_a_log: bool,
     /// Slots in here that count as ended did so before the consumer began, so no event has named them.
     pub before_start: Runs,
+    /// Those of them that ended without a block. Their blocks are news, if a log gets them after the start.
+    pub lacked_at_start: SlotSet,
 }
 
 impl Cursor {
     /// Notes that the consumer was told how these slots ended, and whether a block may still come.
     pub(crate) fn note_told(&mut self, slots: RangeInclusive<u64>, may_come_late: bool) {
-        let Blockless { slots: blockless, before_start, .. } = &mut *self.blockless;
+        let Blockless { slots: blockless, before_start, lacked_at_start, .. } =
+            &mut *self.blockless;
+        lacked_at_start.remove_slots(slots.clone());
         before_start.remove(slots.clone());
         while runs::pop_excess(before_start).is_some() {}
         if may_come_late {
@@ -45,9 +53,16 @@ impl Cursor {
         self.blockless.before_start.extend(slot.map(|slot| 0..=slot));
     }
 
+    /// Notes that these slots had ended without a block when the consumer began.
+    pub(crate) fn note_lacked_at_start(&mut self, slots: &SlotSet) {
+        let mut lacked = self.blockless.lacked_at_start.union(slots);
+        lacked.fill_narrowest_holes(MOST_LACKED_RUNS);
+        self.blockless.lacked_at_start = lacked;
+    }
+
     /// Whether the consumer wants to hear of a whole block of `slot`, and if so whether it may have had it.
     pub(crate) fn wants_block(&self, slot: u64) -> Option<bool> {
-        let Blockless { slots, has_left_a_log, before_start } = &*self.blockless;
+        let Blockless { slots, has_left_a_log, before_start, .. } = &*self.blockless;
         let is_given = self.open.contains_key(&slot);
         if slot < self.from_slot || (before_start.contains(&slot) && !is_given) {
             None
@@ -58,9 +73,28 @@ impl Cursor {
         }
     }
 
-    /// The next slots above `slot` that ended before the consumer began. A block of `slot` moves
-    /// its start below them, so it must be told that they will not come.
-    pub(crate) fn unnamed_above(&mut self, slot: u64) -> Option<RangeInclusive<u64>> {
+    /// The next slots that the consumer must get a gap for before a block of `slot` that is logged after its
+    /// start. They ended before it began, and that block moves its start below them.
+    ///
+    /// The slot itself is among them if the first log lacked its block, as a `late` of that log shows.
+    pub(crate) fn unnamed_for_block(
+        &mut self,
+        slot: u64,
+        is_late: bool,
+    ) -> Option<RangeInclusive<u64>> {
+        let Blockless { has_left_a_log, before_start, lacked_at_start, .. } = &*self.blockless;
+        let was_lacked = if *has_left_a_log { lacked_at_start.contains(slot) } else { is_late };
+        let is_unnamed = before_start.contains(&slot) && !self.open.contains_key(&slot);
+        if was_lacked && is_unnamed && slot >= self.from_slot {
+            let above = self.unnamed_above(slot).filter(|run| *run.start() == slot + 1);
+            return Some(slot..=above.map_or(slot, |run| *run.end()));
+        }
+        self.wants_block(slot)?;
+        self.unnamed_above(slot)
+    }
+
+    /// The lowest run of slots above `slot` that ended before the consumer began.
+    pub(super) fn unnamed_above(&mut self, slot: u64) -> Option<RangeInclusive<u64>> {
         let above = slot.checked_add(1)?..=u64::MAX;
         let last = self.blockless.before_start.overlapping(&above).next_back()?.end();
         let holes = self.holes_in(slot + 1..=*last);

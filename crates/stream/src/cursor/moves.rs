@@ -6,6 +6,7 @@
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
+use keelway_ancestry::SlotSet;
 use keelway_ledger::Checkpoint;
 use serde::{Deserialize, Serialize};
 
@@ -37,6 +38,9 @@ pub(super) struct Moves {
     stepped_to_segment: u64,
     /// It has left a log that `logs_left` no longer has.
     has_forgotten_a_log: bool,
+    /// It came to a log that may be a copy of one that it had read up to this time. A later event is no repeat.
+    #[serde(skip)]
+    pub reread_until_unix_us: u64,
 }
 
 /// A subscription's [`ParentTimer`](crate::ParentTimer), so that the next one need not start it again.
@@ -48,6 +52,12 @@ pub(crate) struct Wait {
     pub owed_below: u64,
     /// The waits before this one have given up on the slots below this.
     pub overdue_below: u64,
+}
+
+/// The number below which the consumer has read this log, as one of those that it has left.
+fn read_until_seq(logs_left: &[(u64, u64)], head: &Head) -> u64 {
+    let shared = logs_left.iter().filter_map(|&(mark, seq)| Some(head.end_of_run(mark)?.min(seq)));
+    shared.max().unwrap_or(0)
 }
 
 impl Cursor {
@@ -133,6 +143,13 @@ impl Cursor {
         }
     }
 
+    /// Whether the cursor's place is one in this log. A place in an old part of a copy is not, if the
+    /// consumer had read on in the original.
+    pub(crate) fn is_of_log(&self, head: &Head) -> bool {
+        head.end_of_run(self.mark).is_some_and(|end| self.assumes_until_seq() <= end)
+            && read_until_seq(&self.moves.logs_left, head) <= self.next_seq
+    }
+
     /// Goes to another log, and returns the number below which the consumer has read that one.
     pub(crate) fn change_log(&mut self, head: &Head) -> u64 {
         let end_of_run = |mark| head.end_of_run(mark);
@@ -149,8 +166,7 @@ impl Cursor {
         let Moves { logs_left, arrived_at_seq, live_tip, has_forgotten_a_log, .. } =
             &mut *self.moves;
         logs_left.insert(0, (self.mark, self.next_seq));
-        let shared = logs_left.iter().filter_map(|&(mark, seq)| Some(end_of_run(mark)?.min(seq)));
-        let (read_until_seq, known) = (shared.max().unwrap_or(0), logs_left.len());
+        let (read_until_seq, known) = (read_until_seq(logs_left, head), logs_left.len());
         logs_left.retain(|&(mark, seq)| end_of_run(mark).is_none_or(|end| end < seq));
         // All the rest is news if the consumer was last in this run, or comes back to a log that it
         // left. Any other may be a copy of the last one, and only the clock can tell which events of
@@ -161,6 +177,10 @@ impl Cursor {
         *has_forgotten_a_log |= logs_left.len() > MOST_LOGS_LEFT;
         logs_left.truncate(MOST_LOGS_LEFT);
         (*arrived_at_seq, *live_tip) = (head.next_seq, None);
+        // The backlog ends if the consumer moves on, and a cursor from it passes for one of any other copy.
+        if !is_rest_new {
+            self.moves.reread_until_unix_us = until_unix_us;
+        }
         read_until_seq
     }
 
@@ -169,10 +189,12 @@ impl Cursor {
         self.moves.has_forgotten_a_log |= !std::mem::take(&mut self.moves.logs_left).is_empty();
     }
 
-    /// Whether the consumer may have had the next event, if that is a `restart`, `drop` or `overload`: only
-    /// two clocks say that it is new, or this may be a log that the cursor has forgotten.
-    pub(crate) fn doubts_report(&self) -> bool {
+    /// Whether the consumer may have had the next event, if that is a `restart`, `drop` or `overload` of this
+    /// time: the log may be a copy of an earlier one, or one that the cursor has forgotten. No copy has the
+    /// run that is going, whose mark is `run`.
+    pub(crate) fn doubts_report(&self, unix_us: u64, run: u64) -> bool {
         matches!(self.backlog, Some(Backlog::Shared { .. }))
+            || (unix_us <= self.moves.reread_until_unix_us && self.mark != run)
             || (self.moves.has_forgotten_a_log && self.has_arrived_after(self.next_seq + 1))
     }
 
@@ -205,14 +227,17 @@ impl Cursor {
         self.owed_from.is_some_and(|first| slot < first) && !self.open.contains_key(&slot)
     }
 
-    /// Ends those of these slots that are below the consumer's start, without an event.
-    pub(crate) fn end_before_start(&mut self, slots: RangeInclusive<u64>) {
-        let Some(last) = self.owed_from.and_then(|first| first.checked_sub(1)) else { return };
-        for run in self.holes_in(*slots.start()..=last.min(*slots.end())).runs() {
+    /// Ends those of these slots that are below the consumer's start, without an event, and returns them.
+    pub(crate) fn end_before_start(&mut self, slots: RangeInclusive<u64>) -> SlotSet {
+        let last = self.owed_from.and_then(|first| first.checked_sub(1));
+        let ended = last.map(|last| self.holes_in(*slots.start()..=last.min(*slots.end())));
+        let ended = ended.unwrap_or_default();
+        for run in ended.runs() {
             self.start_after(Some(*run.end()));
             self.close_slots(run);
             self.stay_small();
         }
+        ended
     }
 
     /// Whether the consumer is only looking back at `slot`, so that it need not be refused if a trim cuts into that.

@@ -67,12 +67,14 @@ impl Cursor {
         let was_open = self.open.extract_if(slots.clone(), |_, _| true).count() > 0;
         self.owe_from(*slots.start());
         self.ancestry.note_ended(slots.clone());
+        // A closed slot is named only in doubt, unless it ended before the start. The consumer may have had
+        // its block, and a `late` must say so.
+        let named = self.blockless.before_start.gaps(&slots).filter(|_| !was_open);
+        let doubted =
+            named.flat_map(|run| self.closed.within(*run.start()..run.end().saturating_add(1)));
+        let doubted = Vec::from_iter(doubted);
         self.note_told(slots.clone(), may_come_late);
-        // A closed slot is named only in doubt. The consumer may have had its block, and a `late` must say so.
-        let doubted = self.closed.within(*slots.start()..slots.end().saturating_add(1));
-        doubted
-            .filter(|_| !was_open)
-            .for_each(|run| self.blockless.slots.remove(run.start..=run.end - 1));
+        doubted.into_iter().for_each(|run| self.blockless.slots.remove(run.start..=run.end - 1));
         self.note_unknown_parent(slots);
     }
 
@@ -312,6 +314,11 @@ impl Cursor {
         slot < self.from_slot
             || (self.ancestry.ended().contains(slot) && !self.open.contains_key(&slot))
     }
+}
+
+/// The slots that had ended without a block before this point, and may yet get one.
+pub(crate) fn lacked_before(before: &SequencerSnapshot) -> &SlotSet {
+    before.late.as_ref().map_or(&before.missed.gaps, |late| late.wanted())
 }
 
 /// The slots that had a verdict, or were in a gap, before this point.

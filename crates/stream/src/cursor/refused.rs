@@ -33,6 +33,14 @@ impl Cursor {
         self.note_refused(other, slot);
     }
 
+    /// Another log may have a slot's versions in another order, so there any of them may be the refused one.
+    pub(super) fn forget_order_of_versions(&mut self) {
+        let [ranges, lates, _] = &mut *self.refused;
+        *ranges = ranges.union(lates);
+        ranges.fill_narrowest_holes(MOST_RUNS);
+        lates.clone_from(ranges);
+    }
+
     pub(crate) fn was_refused(&self, what: Refused, slot: u64) -> bool {
         self.refused[what as usize].contains(slot)
     }

@@ -91,9 +91,18 @@ impl Cursor {
             &*self.moves,
         );
         let mut bytes = postcard::to_extend(&parts, bytes).expect("every length is known");
-        if self.refused.iter().any(|slots| !slots.is_empty()) || !self.leaders.is_empty() {
+        let (lacked, reread) = (&blockless.lacked_at_start, self.moves.reread_until_unix_us);
+        let has_last_part = !lacked.is_empty() || reread > 0;
+        if has_last_part
+            || self.refused.iter().any(|slots| !slots.is_empty())
+            || !self.leaders.is_empty()
+        {
             let refused = self.refused.each_ref().map(|slots| RunsOf(move || slots.runs()));
             bytes = postcard::to_extend(&(refused, &*self.leaders), bytes)
+                .expect("every length is known");
+        }
+        if has_last_part {
+            bytes = postcard::to_extend(&(RunsOf(|| lacked.runs()), reread), bytes)
                 .expect("every length is known");
         }
         bytes.extend(self.unfilled_from.into_iter().flat_map(unfilled::part));
@@ -138,6 +147,8 @@ impl Cursor {
         }
         *it.refused = take::<[Slots; 3]>(rest)?.unwrap_or_default().map(|slots| slots.set());
         *it.leaders = Some(take(rest)?.unwrap_or_default()).filter(Leaders::is_valid)?;
+        let (lacked, reread): (Slots, u64) = take(rest)?.unwrap_or_default();
+        (it.blockless.lacked_at_start, it.moves.reread_until_unix_us) = (lacked.set(), reread);
         let (owed_from, owed, timed, unavailable) = owed.unwrap_or_else(|| {
             // This cursor does not list its owed slots, so any of its holes may hold a missing parent.
             let lowest = lowest.into_iter().chain(it.open.keys().copied()).min();

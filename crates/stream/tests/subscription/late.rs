@@ -39,10 +39,61 @@ fn a_logged_late_follows_each_consumers_own_ending_once() {
         for consumer in [&mut same_log, &mut has_both, &mut live] {
             step_through(consumer, &node);
         }
-        assert_eq!([&same_log.late[..], &has_both.late, &live.late], [&[3, 5][..], &[], &[]]);
-        assert!(live.gaps.is_empty() && same_log.maybe_had.is_empty());
+        assert_eq!([&same_log.late[..], &has_both.late, &live.late], [&[3, 5][..], &[], &[3, 5]]);
+        assert!(live.gaps == [3..=9] && same_log.maybe_had.is_empty());
         node.restart(|disk| disk.rollback(&copy));
     }
+}
+
+#[test]
+fn a_block_that_the_first_log_lacked_at_a_live_start_comes_from_any_log_that_gets_it_later() {
+    let chain = Chain::of(1..=9);
+    for has_ended_there in [false, true] {
+        let first = with_two_blockless_slots(&chain);
+        let mut second = TestNode::beside(&first, ROOMY_BYTES);
+        let mut live = Consumer::starting(&first, Start::Live, 9);
+        // The first log had slot 2 before the consumer began.
+        [1..=1, 4..=4, 6..=9].into_iter().for_each(|slots| chain.send(&mut second, slots));
+        if has_ended_there {
+            give_up_below(&mut second, 6);
+        }
+        for slot in [2, 3, 5] {
+            match has_ended_there {
+                true => second.send_late(slot, &chain.0[&slot]),
+                false => chain.send(&mut second, slot..=slot),
+            }
+            step_through(&mut live, &second);
+        }
+        assert_eq!((live.gaps, live.late), (vec![3..=9], vec![3, 5]), "{has_ended_there}");
+    }
+}
+
+#[test]
+fn a_block_that_an_older_log_lacked_at_a_live_start_comes_when_that_log_gets_it() {
+    let chain = Chain::of(1..=10);
+    let mut old = with_two_blockless_slots(&chain);
+    let mut young = TestNode::beside(&old, ROOMY_BYTES);
+    let mut live = Consumer::starting(&young, Start::Live, 10);
+    chain.send(&mut young, 10..=10);
+    live.catch_up(&young);
+    live.read_on(&old);
+    old.wait_for(&young);
+    [5, 3].into_iter().for_each(|slot| old.send_late(slot, &chain.0[&slot]));
+    step_through(&mut live, &old);
+    assert_eq!((live.gaps, live.late), (vec![5..=9, 3..=4], vec![5, 3]));
+}
+
+#[test]
+fn a_start_at_the_oldest_gets_a_late_block_whose_gap_was_trimmed() {
+    let (chain, mut node) = (Chain::of(1..=9), TestNode::new(6 * SEGMENT_BYTES));
+    [1..=4, 6..=9].into_iter().for_each(|slots| chain.send(&mut node, slots));
+    give_up_below(&mut node, 6);
+    node.send_blocks(10..=50);
+    node.send_late(5, &chain.0[&5]);
+    let mut consumer = Consumer::default();
+    step_through(&mut consumer, &node);
+    let first = *consumer.ended.keys().next().unwrap();
+    assert_eq!((consumer.gaps, consumer.late), (vec![5..=first - 1], vec![5]));
 }
 
 #[test]

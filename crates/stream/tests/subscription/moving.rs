@@ -136,6 +136,32 @@ fn a_restart_that_may_be_a_repeat_says_so() {
 }
 
 #[test]
+fn a_restart_says_that_it_may_be_a_repeat_after_a_short_stay_on_an_older_copy_of_its_log() {
+    for goes_to_the_original in [false, true] {
+        let mut node = TestNode::new(ROOMY_BYTES);
+        let (other, mut consumer) = (younger_than(&node), Consumer::default());
+        node.send_blocks(1..=2);
+        node.restart(|_| {});
+        let copy = node.disk.snapshot();
+        node.restart(|_| {});
+        consumer.read_on(&node);
+        assert_eq!(consumer.restarts, 2);
+
+        let mut restored = TestNode::beside(&other, ROOMY_BYTES);
+        restored.restart(|disk| disk.rollback(&copy));
+        let mut start = Consumer::starting(&restored, consumer.start, 2).start;
+        if !goes_to_the_original {
+            start = Consumer::starting(&other, start, 2).start;
+        }
+        let had = node.read(&Start::Oldest).unwrap();
+        for event in if goes_to_the_original { &node } else { &restored }.read(&start).unwrap() {
+            let is_repeat = had.iter().any(|it| (it.seq, it.unix_us) == (event.seq, event.unix_us));
+            assert!(matches!(event.kind, Some(Kind::Restart(it)) if it.maybe_had || !is_repeat));
+        }
+    }
+}
+
+#[test]
 fn a_conflict_that_may_be_a_repeat_says_so() {
     let mut first = TestNode::new(ROOMY_BYTES);
     let (mut second, mut consumer) = (younger_than(&first), Consumer::default());

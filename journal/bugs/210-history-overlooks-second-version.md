@@ -21,6 +21,8 @@ Until a peer has answered, the caller can't tell a cluster in which it holds ano
 | Ask all peers about slots for which a source lists a conflict | It misses the version that nobody has compared yet, which is this case. One liar's claims would also bring on the first option. |
 | Ask the others at the end of the call | Chosen. The blocks come as soon as before. |
 
+[Bug 332](332-second-version-out-of-order.md) has since moved the round before the blocks.
+
 **Fix.** Before a call ends, each peer that can be reached lists the slots that it was spared, the 32 after the range, and its far links. So a child that one peer keeps now shows its missing parent too.
 A call forgets its blocks after 65,535 slots, so a longer range has such a round for each stretch.
 

@@ -12,7 +12,7 @@ impl<S: Sources> History<S> {
     /// Gives the first version of each of these slots that a source lists, and proves nothing of the others.
     pub fn again(store: S, slots: &SlotSet) -> Self {
         let end = slots.last().map_or(0, |last| last.saturating_add(1));
-        let mut history = Self::new(store, slots.first().unwrap_or(0)..end);
+        let mut history = Self::new(store, slots.first().unwrap_or(0)..end).without_last_round();
         history.search.ask_only_about_holes();
         for other in slots.holes(history.slots.clone()) {
             history.ancestry.note_ended(other.start..=other.end - 1);

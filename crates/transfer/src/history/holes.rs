@@ -32,8 +32,8 @@ pub struct History<S: Sources> {
     witnesses: Witnesses,
     /// The tip when the call began. Blocks of later slots may have come since they were listed.
     pub(super) tip: u64,
-    /// Every peer that could be reached has listed all its blocks below this slot, or does not have to.
-    pub(super) asked_all_below: u64,
+    /// Peers that are not followed must list every slot too.
+    pub(super) asks_all: bool,
     /// Every peer that could be reached was asked about the empty slots below this one.
     pub(super) passed: u64,
     /// A missing parent from this slot on puts no slot of the range in doubt. `None` until that is known.
@@ -50,15 +50,16 @@ pub struct History<S: Sources> {
 impl<S: Sources> History<S> {
     /// Asks nobody until [`Self::next`] is called.
     pub fn new(store: S, slots: Range<u64>) -> Self {
+        let search = Search::new(store.peers(), &slots);
         Self {
-            search: Search::new(store.peers(), &slots),
+            asks_all: !search.is_small(),
+            search,
             wanted: BTreeMap::new(),
             pace: Pace::default(),
             ancestry: Ancestry::from_floor(slots.start),
             witnesses: Witnesses::default(),
             tip: store.tip(),
             passed: slots.start,
-            asked_all_below: slots.start,
             doubts_end: None,
             steps: VecDeque::new(),
             waiting: None,
@@ -80,12 +81,6 @@ impl<S: Sources> History<S> {
             let lowest = self.wanted.keys().next().map_or(u64::MAX, |(slot, _)| *slot);
             if self.passed < self.slots.end && lowest >= self.slots.end {
                 self.pass_over(self.slots.end).await?;
-            } else if lowest < end_of_use
-                && self.asked_all_below < self.passed
-                && self.asked_all_below < lowest.saturating_sub(FURTHEST_PARENT_SLOTS)
-            {
-                // The call is about to forget which blocks it gave.
-                self.ask_all(self.passed, None).await?;
             } else if lowest < end_of_use
                 && let Some((name, wanted)) = self.wanted.pop_first()
             {
@@ -125,7 +120,7 @@ impl<S: Sources> History<S> {
         if let Some(parent) = self.next_far_parent(end).await? {
             return self.want_parent(parent).await;
         }
-        if self.ask_all(self.near_end(), Some(end)).await? {
+        if self.ask_all(end).await? {
             return Ok(());
         }
         // The log remembers a far parent's slot for longer than its child.

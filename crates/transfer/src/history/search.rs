@@ -25,7 +25,7 @@ const MOST_FOLLOWED: usize = 32;
 /// How many it follows at first if it has more.
 pub(super) const FIRST_FOLLOWED: usize = 8;
 /// Before a large cluster is searched, the followed sources list this many blocks ahead.
-const STRETCH_BLOCKS: usize = 2048;
+pub(super) const STRETCH_BLOCKS: usize = 2048;
 /// The runs of empty slots in one request, which then stays under 4 KiB.
 const MOST_RUNS: usize = 240;
 
@@ -76,7 +76,7 @@ impl Search {
     }
 
     /// Takes the place of the peer that is least use just now, if too many are followed.
-    fn follow(&mut self, number: usize) {
+    pub fn follow(&mut self, number: usize) {
         let followed = self.sources_where(|source| source.is_followed && source.peer.is_some());
         if followed.len() >= MOST_FOLLOWED
             && let Some(&furthest) = followed.iter().max_by_key(|&&it| self.sources[it].next)
@@ -102,7 +102,9 @@ impl<S: Sources> History<S> {
     pub(super) async fn list_on(&mut self, end_of_use: u64) -> Result<(), S::Error> {
         loop {
             let lowest = self.wanted.keys().next().map_or(u64::MAX, |(slot, _)| *slot);
-            if self.list_followed(lowest.min(end_of_use - 1)).await? {
+            if self.list_followed(lowest.min(end_of_use - 1)).await?
+                || self.list_all_below(lowest).await?
+            {
                 continue;
             }
             let (end, now) = (self.search.end.min(end_of_use), self.store.now());
@@ -130,7 +132,7 @@ impl<S: Sources> History<S> {
     }
 
     /// Gets a page from each followed source that has not listed `slot`. Returns whether there was one.
-    async fn list_followed(&mut self, slot: u64) -> Result<bool, S::Error> {
+    pub(super) async fn list_followed(&mut self, slot: u64) -> Result<bool, S::Error> {
         let ends = [self.slots.end, self.slots.end.saturating_add(3 * ANCHOR_SLOTS)];
         let rest = |next| next..ends.into_iter().find(|&end| next < end).unwrap_or(u64::MAX);
         let behind = self.search.sources_where(|it| it.is_followed && it.next <= slot);
@@ -213,6 +215,10 @@ impl<S: Sources> History<S> {
         if next < slots.end {
             source.note_slow_answer(took, now);
         }
+        // A source lists a whole stretch before the call gets a block, so those of the log pay for its pages.
+        let is_logged = |name| self.wanted.get(&name).is_some_and(|it| it.holders.contains(&0));
+        let logged = blocks.iter().filter(|&(&slot, &id)| self.asks_all && is_logged((slot, id)));
+        logged.for_each(|_| source.note_block(false));
         self.search.doubts_contact |= !source.is_reachable(now);
         damaged.into_iter().for_each(|slot| self.search.damaged.insert(slot));
         if self.search.is_for_holes {

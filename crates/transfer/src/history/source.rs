@@ -30,7 +30,7 @@ pub(super) struct Source {
     pub peer: Option<PublicKey>,
     /// It has listed all that is of use below this.
     pub next: u64,
-    /// It has listed every slot of the call below this one, and was spared none.
+    /// It has listed every slot of the call below this one, or could not be reached for them.
     pub listed_all_below: u64,
     /// It has answered a request for its far links.
     pub has_listed_links: bool,

@@ -194,6 +194,8 @@ impl<S: Sources> History<S> {
         if std::mem::take(&mut sources[number].is_trusted) {
             for (other, source) in sources.iter_mut().enumerate().filter(|(_, it)| it.has_skipped) {
                 source.next = source.next.min(slot + u64::from(holders.contains(&other)));
+                source.listed_all_below = source.listed_all_below.min(source.next);
+                source.has_listed_links = false;
             }
         }
         // It may have trimmed many blocks since it listed them. One new page shows that for all.

@@ -28,11 +28,11 @@ async fn the_few_peers_that_reach_back_are_found_among_many() {
     peers[120] = Peer::Holds(part(&blocks, 300..700));
     peers[199] = Peer::Holds(part(&blocks, 1..310));
     let cluster = Cluster::new(part(&blocks, 950..1000), peers);
-    assert_eq!(cluster.without_last_round(5..600).await, given(&blocks, 5..600));
-    let calls = cluster.calls.swap(0, Relaxed);
-    assert!(calls < 600 + 400, "a peer is not asked again for each block");
     assert_eq!(cluster.history(5..600).await, given(&blocks, 5..600));
-    assert!(cluster.calls.load(Relaxed) < calls + 2 * 200, "nor in the last round");
+    let calls = cluster.calls.swap(0, Relaxed);
+    assert!(calls < 600 + 400, "a peer is not asked again for each block: {calls}");
+    assert_eq!(cluster.without_last_round(5..600).await, given(&blocks, 5..600));
+    assert!(cluster.calls.load(Relaxed) < 600 + 400, "nor for a fill");
 }
 
 #[tokio::test]

@@ -126,7 +126,9 @@ async fn a_large_cluster_is_searched_once_for_many_skipped_slots_and_at_a_pace()
     assert_eq!(cluster.without_last_round(1..1900).await, given(&log, 1..1900));
     assert_eq!(cluster.paced.swap(0, Relaxed), 200);
     assert_eq!(cluster.history(1..1900).await, given(&log, 1..1900));
-    assert_eq!(cluster.paced.load(Relaxed), 200 + 208, "the last round calls each peer once more");
+    assert_eq!(cluster.paced.swap(0, Relaxed), 200);
+    assert_eq!(cluster.history(1..20).await, given(&log, 1..20));
+    assert_eq!(cluster.paced.load(Relaxed), 200, "each peer may have another version");
 }
 
 #[tokio::test]
@@ -134,7 +136,6 @@ async fn a_version_or_a_child_that_one_peer_of_a_large_cluster_keeps_is_not_over
     let log = chain((1..300).filter(|&slot| slot != 150));
     let lost = name(150, 0);
     let cases = [
-        ((name(100, 1), name(99, 0)), Step::Block(name(100, 1))),
         ((name(205, 1), name(199, 1)), missing(199..200, Some(name(199, 1)))),
         ((name(900, 0), lost), missing(150..151, Some(lost))),
     ];
@@ -145,6 +146,30 @@ async fn a_version_or_a_child_that_one_peer_of_a_large_cluster_keeps_is_not_over
         assert_eq!(steps[..198], given(&log, 1..200));
         assert_eq!(steps.last(), Some(&last));
     }
+}
+
+#[tokio::test]
+async fn a_version_that_one_peer_of_a_large_cluster_keeps_comes_in_order() {
+    let log = chain((1..5000).filter(|&slot| slot != 150));
+    let others = [1, 100, 2049, 4500].map(|slot| (name(slot, 1), name(slot - 1, 0)));
+    let mut peers = vec![Peer::Holds(log.clone()); 100];
+    peers[77] = Peer::Holds(others.into());
+    let all = Blocks::from_iter(log.clone().into_iter().chain(others));
+    for own in [log, Blocks::new()] {
+        let cluster = Cluster::new(own, peers.clone());
+        assert_eq!(cluster.history(1..4900).await, given(&all, 1..4900));
+        let paced = cluster.paced.load(Relaxed);
+        assert!(paced <= 3 * 100, "{paced} calls for three stretches");
+    }
+}
+
+#[tokio::test]
+async fn a_version_comes_in_order_though_the_peer_that_lists_it_first_does_not_give_it() {
+    let (log, other) = (chain(1..300), Blocks::from([(name(100, 1), name(99, 0))]));
+    let mut peers = vec![Peer::Holds(log.clone()); 100];
+    (peers[3], peers[77]) = (Peer::Trims(other.clone(), 200), Peer::Holds(other.clone()));
+    let all = Blocks::from_iter(log.clone().into_iter().chain(other));
+    assert_eq!(Cluster::new(log, peers).history(1..200).await, given(&all, 1..200));
 }
 
 #[tokio::test]

@@ -60,7 +60,7 @@ Worst first. None has a row in the README or a test that shows it, and none was 
 | G9 | A resumed block that nobody holds just stops | Restored, bug 35 †: a `drop` says so. |
 | | A fill gives only a slot's first version | Allowed. §4's ranges give a slot once, and §7 leaves "another version" to fetch by id. |
 | | A fill leaves a `late` when 64 wait | Restored, bug 250 |
-| H1, H2, H3 | History asks eight peers | Restored, bugs 48 and 210. |
+| H1, H2, H3 | History asks eight peers | Restored, bugs 48, 210 and 332. |
 | | Far parents are kept for 1,024 blocks | Restored, bug 260 |
 | | The 5 s grow by 1 s for each 4 kB | No design (bug 55): a liar who trickles sends the same bytes at the same times as an honest holder at 64 kbit/s, whose block must come. |
 | | A spare gets only what its primary holds | Allowed. §7: a spare "gets fragments and repair from there", and "only listed peers are served". |

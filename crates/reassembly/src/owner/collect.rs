@@ -172,7 +172,7 @@ impl Owner {
         if self.turns_away(key, origin) || self.sets.is_incomplete(key) {
             return Err(Outcome::TurnedAway);
         }
-        self.sets.open(authentic, origin, now);
+        self.sets.open(authentic, now);
         Ok(Offer::Added)
     }
 

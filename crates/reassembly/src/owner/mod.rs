@@ -220,7 +220,6 @@ impl Owner {
         };
         // A set without parity starts its search only once it has gone quiet.
         let fresh = self.quiet_timers.iter().map(|(_, key)| key.slot);
-        let fresh = fresh.chain(self.sets.slots_with_lean_sets());
         // A worker queues its batch's verdicts only at the batch's end.
         let fresh = fresh.chain(self.verdicts.iter().map(Report::slot));
         self.sets.slots.iter().filter(has_work).map(|(&slot, _)| slot).chain(fresh).collect()
@@ -263,18 +262,10 @@ impl Owner {
         let searches = self.searches.next(|slot| self.has_room(slot)).map(|(due, _)| due);
         let at_once = self.sets.forgotten.first().map(|_| Duration::ZERO);
         let recovery = self.next_recovery(0, Duration::ZERO).map(|(due, _)| due);
-        [
-            quiet,
-            searches,
-            recovery,
-            at_once,
-            self.sets.lean_due(),
-            self.aside_due(),
-            self.measure_due(),
-        ]
-        .into_iter()
-        .flatten()
-        .min()
+        [quiet, searches, recovery, at_once, self.aside_due(), self.measure_due()]
+            .into_iter()
+            .flatten()
+            .min()
     }
 
     /// Drops every incomplete set, for a clean stop.
@@ -287,7 +278,6 @@ impl Owner {
     pub(crate) fn advance(&mut self, now: Duration) {
         self.reports.queue.advance(now);
         if let halvings @ 1.. = self.recoverable.advance(now) {
-            self.sets.recent_bytes >>= halvings;
             for slot in self.sets.slots.values_mut() {
                 slot.recent_openings >>= halvings;
                 // Old packets fade here too, or a leader could save them up to pay for a burst at the
@@ -306,7 +296,6 @@ impl Owner {
         let due = self.quiet_timers.iter().take_while(|(due, _)| *due <= now);
         self.sets.prefetch(self.touched.iter().chain(due.map(|(_, key)| key)).copied());
         for key in self.touched.drain(..) {
-            self.sets.recharge(key);
             let Some(set) = self.sets.incomplete(key) else { continue };
             (set.touched, set.last_added) = (false, now);
             if set.has_urgent_news() {
@@ -316,10 +305,7 @@ impl Owner {
             {
                 arm(&mut self.quiet_timers, quiet_at(set), key);
             }
-        }
-        while let Some(report) = self.sets.announce_old(now) {
-            self.claims.push(report);
-            self.has_urgent_report = true;
+            self.sets.recharge(key);
         }
         while let Some((_, key)) = self.quiet_timers.pop_front_if(|(due, _)| *due <= now) {
             self.check_quiet(key, now);

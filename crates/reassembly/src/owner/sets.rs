@@ -4,22 +4,19 @@
 //! make every set die young in that way. So while even the oldest is young, a slot that holds more
 //! than its share takes no further fragment. That is the average, or its part of recent packets.
 //!
-//! A small set takes far more than its fragments, mostly for the sequencer's copies. So while young sets
-//! are filling the pool, small ones are *lean*: the sequencer hears of them only once they are old.
-//!
 //! A set with k positions only waits for its turn, and is not dropped. So a slot's packets are put
 //! aside before its waiting sets take the others' memory.
 //!
 //! The host's sets are not dropped either. They come off the pool first, and the rules above share the rest.
 
 use std::cell::Cell;
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use fixedbitset::FixedBitSet;
 use foldhash::HashMap;
-use keelway_fragment::{Authentic, Coding, PartialSet, SetKey};
+use keelway_fragment::{Authentic, CELL_BYTES, Coding, PartialSet, SetKey};
 use keelway_kernels::prefetch_value;
 
 use super::shortcut::Shortcut;
@@ -31,12 +28,6 @@ use crate::{
 /// Charged for each incomplete set beside its fragments: the two witnesses that the sequencer keeps
 /// (3,072), the shapes left to try (1,072), this struct with its index entries, and its root and claim.
 const INCOMPLETE_OVERHEAD_BYTES: usize = 4992;
-/// The same for a lean set, which has no witnesses, and pays for its shapes once it has some to try.
-const LEAN_OVERHEAD_BYTES: usize = 1088;
-/// With so many fragments, the witnesses add little to a set.
-const LEAN_BELOW_FRAGMENTS: usize = 16;
-/// New sets are lean once this part of the limit is taken, and as much was taken lately.
-const LEAN_FROM_ONE_IN: usize = 4;
 /// Full load delays packets by up to 100 ms.
 const LEAST_LIFE: Duration = Duration::from_millis(150);
 /// While memory is short, a slot opens sets only if it holds no more than this for each recent packet,
@@ -98,7 +89,7 @@ pub(crate) struct Slot {
     pub packets_since_relay: Cell<usize>,
     /// How many recoveries and searches of its sets workers have taken and not yet finished.
     pub with_workers: usize,
-    incomplete_fragments: usize,
+    incomplete_sets: usize,
     incomplete_bytes: usize,
     /// The part of those in sets that have k positions.
     pub waiting_bytes: usize,
@@ -157,12 +148,9 @@ pub(crate) struct Incomplete {
     is_announced: bool,
     /// Names that place. It differs for each opening, and after each claim.
     ticket: u64,
-    /// It announces nothing for now.
-    is_lean: bool,
     age: Age,
     keep: Keep,
     charged_bytes: usize,
-    charged_fragments: u8,
 }
 
 /// When a set was opened, and how many were before it.
@@ -212,7 +200,7 @@ impl Incomplete {
     /// A place in the queue for the set's news, unless it has one. The claim is made when its turn comes,
     /// so it takes no room while a sync is slow, and a set that is recovered by then needs none.
     pub fn announce(&mut self) -> Option<Report> {
-        (!self.is_lean && !std::mem::replace(&mut self.is_announced, true)).then(|| self.progress())
+        (!std::mem::replace(&mut self.is_announced, true)).then(|| self.progress())
     }
 
     pub fn has_waiting_claim(&self) -> bool {
@@ -236,7 +224,7 @@ impl Incomplete {
     pub fn new_claim(&mut self) -> Option<Report> {
         let outline = Some(self.outline());
         (std::mem::replace(&mut self.reported, outline) != outline).then(|| {
-            (self.is_announced, self.is_lean, self.ticket) = (false, false, self.ticket + 1);
+            (self.is_announced, self.ticket) = (false, self.ticket + 1);
             Report::Claim { facts: self.facts(), held: self.partial.held() }
         })
     }
@@ -258,10 +246,6 @@ pub(crate) struct Sets {
     /// The sets of closed slots. Freeing a whole slot's at once would hold up packets for 20 ms.
     #[expect(clippy::vec_box, reason = "they are large, and boxed already")]
     pub forgotten: Vec<Box<Incomplete>>,
-    /// The sets that were opened lean, oldest first.
-    lean: VecDeque<(Age, SetKey)>,
-    /// What the sets have lately taken. It fades as a slot's openings do.
-    pub recent_bytes: usize,
     /// How many slots have an incomplete set.
     holders: usize,
     /// When the last batch ended.
@@ -360,67 +344,31 @@ impl Sets {
         let Some(slot) = self.slots.get(&key.slot) else {
             return origin != Origin::Host || self.host_may_open(0);
         };
-        let (_, limit) = self.others_within(self.limit_bytes);
+        let (others, limit) = self.others_within(self.limit_bytes);
         let (held, short) = (slot.incomplete_bytes, short_from(limit));
         let is_over_share = || {
             let (own, all) = packets();
             let share = (short / self.holders.max(1))
                 .max((short as f32 * own as f32 / all as f32) as usize);
             // Packets fade while their sets are still young, so each fragment that is held counts too.
-            let fragments = slot.incomplete_fragments;
+            let fragments = (held - slot.incomplete_sets * INCOMPLETE_OVERHEAD_BYTES) / CELL_BYTES;
             let paid = own.max(fragments) * BYTES_PER_PACKET;
             let is_unpaid = held > paid.max(limit / FEW_ONE_IN);
             // Repair brings whole sets, unless a peer lies.
             (origin.is_network() && held >= share) || (is_unpaid && !self.is_incomplete(key))
         };
+        // Otherwise the end of this batch makes room, by dropping sets that are old.
+        let is_short = others > short && !self.has_old_set(self.batch_ended);
         let is_refused = match origin {
             Origin::Host => {
                 !self.host_may_open(slot.left_unfinished.len()) && !self.is_incomplete(key)
             }
-            Origin::Network(_) | Origin::Repair => self.is_short() && is_over_share(),
+            Origin::Network(_) | Origin::Repair => is_short && is_over_share(),
         };
         let is_worn =
             origin.is_network() && slot.openings >= MOST_OPENINGS && !self.is_incomplete(key);
         !(is_refused || is_worn)
             || slot.rows.get(key.index).is_some_and(|it| it.state != State::Unfinished)
-    }
-
-    /// With an old set, the end of this batch makes room by dropping that.
-    fn is_short(&self) -> bool {
-        let (others, limit) = self.others_within(self.limit_bytes);
-        others > short_from(limit) && !self.has_old_set(self.batch_ended)
-    }
-
-    /// Whether the network's new sets begin lean.
-    fn is_filling(&self) -> bool {
-        let (others, limit) = self.others_within(self.limit_bytes);
-        !self.least_life.is_zero()
-            && (others.min(self.recent_bytes) > limit / LEAN_FROM_ONE_IN || self.is_short())
-    }
-
-    /// The monotonic time at which the next lean set is old.
-    pub fn lean_due(&self) -> Option<Duration> {
-        self.lean.front().map(|&((opened, _), _)| opened + self.least_life)
-    }
-
-    /// With repeats, and maybe slots whose lean sets have just been recovered.
-    pub fn slots_with_lean_sets(&self) -> impl Iterator<Item = u64> {
-        self.lean.iter().map(|(_, key)| key.slot)
-    }
-
-    /// Announces the next lean set that has become old.
-    pub fn announce_old(&mut self, now: Duration) -> Option<Report> {
-        loop {
-            let (is_due, &(age, key)) = (self.lean_due()? <= now, self.lean.front()?);
-            let set = self.incomplete.get_mut(&key).filter(|set| set.is_lean && set.age == age);
-            self.lean.pop_front_if(|_| is_due || set.is_none())?;
-            if let Some(set) = set {
-                set.is_lean = false;
-                let report = set.announce();
-                self.recharge(key);
-                return report;
-            }
-        }
     }
 
     /// The host's sets are not dropped for others, so they must leave them room in advance.
@@ -441,9 +389,8 @@ impl Sets {
     }
 
     /// Starts collecting a set that is new, or that was dropped under this same root.
-    pub fn open(&mut self, first: Authentic<'_>, origin: Origin, now: Duration) {
+    pub fn open(&mut self, first: Authentic<'_>, now: Duration) {
         let (key, age) = (first.fragment().key(), (now, self.opened));
-        let may_be_lean = origin.is_network() && self.is_filling();
         self.opened += 1;
         self.by_age[Keep::WhileYoung as usize].insert(age, key);
         let (root, signature) =
@@ -454,9 +401,6 @@ impl Sets {
         slot.rows.insert(key.index, row);
         slot.openings += 1;
         slot.recent_openings += 1;
-        // A slot's only set may need the sequencer's hint, which its successors then get from it.
-        let is_lean = may_be_lean && slot.incomplete_bytes > 0;
-        self.lean.extend(is_lean.then_some((age, key)));
         let set = Incomplete {
             partial: Arc::new(PartialSet::new(first)),
             repaired: 0,
@@ -473,11 +417,9 @@ impl Sets {
             reported: None,
             is_announced: false,
             ticket: age.1 << u16::BITS,
-            is_lean,
             age,
             keep: Keep::WhileYoung,
             charged_bytes: 0,
-            charged_fragments: 0,
         };
         self.incomplete.insert(key, Box::new(set));
         self.recharge(key);
@@ -497,18 +439,9 @@ impl Sets {
     /// Brings the accounts up to date with what an incomplete set holds.
     pub fn recharge(&mut self, key: SetKey) {
         let Some(set) = self.incomplete(key) else { return };
-        let fragments = set.partial.held().len();
-        set.is_lean &= fragments < LEAN_BELOW_FRAGMENTS && set.keep != Keep::ForHost;
-        let overhead = match set.is_lean {
-            true => LEAN_OVERHEAD_BYTES + set.untried.capacity() * size_of::<Coding>(),
-            false => INCOMPLETE_OVERHEAD_BYTES,
-        };
-        let after = set.partial.heap_bytes() + overhead;
-        let added =
-            fragments - usize::from(std::mem::replace(&mut set.charged_fragments, fragments as u8));
+        let after = set.partial.heap_bytes() + INCOMPLETE_OVERHEAD_BYTES;
         let (before, keep) = (std::mem::replace(&mut set.charged_bytes, after), set.keep);
-        self.recent_bytes += after.saturating_sub(before);
-        self.charge(key.slot, keep, before, after).incomplete_fragments += added;
+        self.charge(key.slot, keep, before, after);
     }
 
     /// Ends a set's collection for good, and hands over what it had.
@@ -561,21 +494,20 @@ impl Sets {
     fn remove(&mut self, key: SetKey) -> Option<Box<Incomplete>> {
         let set = self.incomplete.remove(&key)?;
         self.by_age[set.keep as usize].remove(&set.age);
-        let slot = self.charge(key.slot, set.keep, set.charged_bytes, 0);
-        slot.incomplete_fragments -= usize::from(set.charged_fragments);
-        slot.left_unfinished.remove(&key.index);
+        self.charge(key.slot, set.keep, set.charged_bytes, 0);
+        self.slots.get_mut(&key.slot)?.left_unfinished.remove(&key.index);
         Some(set)
     }
 
-    fn charge(&mut self, slot: u64, keep: Keep, before: usize, after: usize) -> &mut Slot {
-        let slot = self.slots.entry(slot).or_default();
-        let Slot { incomplete_bytes: held, waiting_bytes, .. } = slot;
+    fn charge(&mut self, slot: u64, keep: Keep, before: usize, after: usize) {
+        let Slot { incomplete_sets, incomplete_bytes: held, waiting_bytes, .. } =
+            self.slots.entry(slot).or_default();
+        *incomplete_sets = *incomplete_sets + usize::from(after > 0) - usize::from(before > 0);
         self.holders -= usize::from(*held > 0);
         let waiting = (keep == Keep::UntilRecovered).then_some(waiting_bytes);
         for bytes in [&mut *held, &mut self.bytes[keep as usize]].into_iter().chain(waiting) {
             *bytes = *bytes - before + after;
         }
         self.holders += usize::from(*held > 0);
-        slot
     }
 }

@@ -149,7 +149,6 @@ impl Owner {
             // Otherwise the set or its hint has changed meanwhile, and its search begins again.
             set.untried = std::mem::take(&mut search.untried);
             self.searches.push(key, Depth::Long);
-            self.sets.recharge(key);
         }
     }
 }

@@ -15,6 +15,19 @@ In a model of the pool, one of 45 MB also drops honest 32:32 sets, beside 10 flo
 
 **Tried.** Bug 270 lists two rules that hold liars back sooner. They were not run on this input, since neither can tell these sets from a liar's.
 
+**Tried: lean sets.** Most of a small set's 5 kB is the sequencer's copy of its witnesses. So while young sets filled a quarter of the pool, small ones were announced only once they were 150 ms old, and were charged 1 kB.
+The commit is "Try lean sets, which the sequencer hears of only once they are old", and the next one takes it out.
+
+| Honest sets | Liars' sets | Blocks lost of 4, before | With lean sets |
+| --- | --- | --- | --- |
+| 4:4 | 8:8 | 4, 3, 4 | 1, 0, 2 |
+| 4:4 | 4:4 | 1 | 0 |
+| 3:3 | 18:18 | 3 | 0 |
+| 32:32 | 2:2 with one fragment, at 100,000 a second | 0, 0, 0 | 2, 4, 4 |
+
+The last row is worse than the bug. Probably the liars' lean sets counted as paid for, so they were no longer held back, and pushed out the usual honest sets. A slot that closed also gave no `drop` for its lean sets.
+
 **Proposed fix.** While memory is short, keep new small sets as packets, and open each only once it has k positions. Packets that are put aside are unchecked and in order of arrival, so that needs a new store.
+The liars' sets must also leave it room, which they now do not.
 
 **Test.** `late_sets_at_least_memory.py own_k=4 sets=1000`, in testing/known-issues/scripts. CI runs it and expects it to fail.

@@ -191,10 +191,11 @@ impl Ledger {
             ledger.sequencer.close_trimmed(&oldest.sequencer, now, &mut ledger.journal);
         }
         ledger.read_old_segments(OLD_RECORDS_AT_START);
+        let window = window(&ledger.sequencer);
         if let Some(schedule) = schedule.cloned().map(Arc::new) {
             let end = reader.end();
             ledger.journal.signers = Signers::new(reader, move || schedule.clone());
-            ledger.sequencer.doubt_unsigned(&ledger.journal);
+            ledger.sequencer.doubt_unsigned(window, &ledger.journal);
             for slot in ledger.sequencer.doubted_slots() {
                 ledger.journal.signers.note_lacking(slot, end);
             }
@@ -202,7 +203,7 @@ impl Ledger {
         }
         // This comes first, so that the tick spares the slots whose events an earlier run still owed.
         ledger.sequencer.restore_owners();
-        ledger.tick(window(&ledger.sequencer), now);
+        ledger.tick(window, now);
         ledger.note_oldest();
         Ok(ledger)
     }

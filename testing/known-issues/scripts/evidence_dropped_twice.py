@@ -9,7 +9,7 @@ import socket
 import sys
 import time
 
-from rigs.load import LIAR, Net, Sets, events, opt
+from rigs.load import LIAR, Net, Sets, events, opt, until
 
 count, slot = 10 if opt("control", 0) else 20, 1014
 sets = Sets(LIAR, slot, count, k=8, m=8, end=False)
@@ -24,6 +24,7 @@ def of_slot(kind):
     return [e for e in events(*n.tails) if e["event"] == kind and e["slot"] == slot]
 
 
+until(net.at(1000))
 for position in (1, 5):
     for i in range(count):
         udp.sendto(sets.frag(16 * i + position), (n.ip, n.port))

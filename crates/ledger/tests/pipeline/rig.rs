@@ -141,7 +141,7 @@ fn start_on(disk: Arc<dyn Disk>, seed: u64, setup: &Setup, now: Now) -> Pipeline
     Pipeline::new(owner_settings(setup), ledger)
 }
 
-fn ledger_settings(setup: &Setup, mark: u64) -> LedgerSettings {
+pub fn ledger_settings(setup: &Setup, mark: u64) -> LedgerSettings {
     LedgerSettings { log: Options::new(CHAIN, setup.log_bytes), memory: setup.memory, mark }
 }
 

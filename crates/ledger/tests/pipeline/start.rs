@@ -1,8 +1,10 @@
 //! No slot is judged by a window that is unknown or out of date.
 
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
+use keelway_ledger::Ledger;
 use keelway_reassembly::{Record, SLOT_DURATION, TipSource, Window, WindowTracker};
 
 use crate::missed::{after, gaps, send_child, tracker};
@@ -35,6 +37,22 @@ fn a_restart_under_the_hosts_tip_keeps_every_open_slot_of_the_window() {
     send_sets(&mut rig, 1_850..2_017, 0);
     rig.crash_and_start_with(&mut tracker(TipSource::AwaitingHost));
     assert_all_complete(&mut rig, 1_850..2_017);
+}
+
+/// A replay closes no slot.
+#[test]
+fn a_start_on_a_replays_log_neither_reads_nor_queues_each_of_its_blocks() {
+    let mut rig = Rig::new();
+    (0..2).for_each(|set| send_sets(&mut rig, 1_000..2_000, set));
+    rig.now = after(0, 2_000);
+    let before = rig.disk.reads();
+    let settings = ledger_settings(&rig.setup, 1);
+    let (disk, schedule) = (Arc::new(rig.disk.clone()), schedule_of(0..3_000));
+    drop(rig.pipeline);
+    let ledger = Ledger::start(disk, settings, &mut tracker(CLOCK), &schedule, rig.now).unwrap();
+    assert!(!ledger.sequencer().has_backlog());
+    let reads = rig.disk.reads() - before;
+    assert!(reads < 500, "{reads} reads");
 }
 
 #[test]

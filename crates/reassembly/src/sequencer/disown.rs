@@ -11,13 +11,18 @@ use keelway_log::Position;
 use super::row::Logged;
 use super::slot::Slot;
 use super::{Sequencer, Store, Turn};
-use crate::{AbandonReason, Command, Record};
+use crate::{AbandonReason, Command, Record, WindowState};
 
 impl Sequencer {
     /// Notes each tracked slot that another key began. The owner is not told of its sets, and so takes the
     /// present leader's afresh. Call it before [`Sequencer::restore_owners`].
-    pub fn doubt_unsigned(&mut self, store: &dyn Store) {
-        let unsigned = self.slots.keys().copied().filter(|&slot| self.is_unsigned(slot, store));
+    ///
+    /// A replay leaves any number of slots tracked. Those that the first tick closes are left to their readers.
+    pub fn doubt_unsigned(&mut self, window: WindowState, store: &dyn Store) {
+        let closes_below = self.makes_way_below(window);
+        let staying =
+            self.slots.iter().filter(|&(&slot, it)| slot >= closes_below || it.may_complete());
+        let unsigned = staying.map(|(&slot, _)| slot).filter(|&slot| self.is_unsigned(slot, store));
         self.doubted = unsigned.collect();
         self.restored.retain(|slot, _| !self.doubted.contains(slot));
         self.commands.extend(self.doubted.iter().map(|&slot| Command::Forget { slot }));

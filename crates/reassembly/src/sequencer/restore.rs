@@ -202,7 +202,10 @@ impl Sequencer {
             if self.parked.contains(&slot) {
                 self.unsettled.extend(state.claims_from(state.next_index).map(|claim| claim.key));
             }
-            self.backlog.push(slot, 1, ());
+            // Each turn looks at every slot that waits, and a replay leaves any number of ended ones.
+            if state.may_complete() {
+                self.backlog.push(slot, 1, ());
+            }
         }
     }
 

@@ -2,9 +2,21 @@
 
 use super::slot::{Ending, Slot};
 use super::{Sequencer, Store, Turn};
-use crate::{AbandonReason, Now, WindowState};
+use crate::{AbandonReason, Now, Window, WindowState};
+
+fn room_for_ended(window: Window) -> u64 {
+    (window.held_above - window.held_below).saturating_add(1)
+}
 
 impl Sequencer {
+    /// The ended slots below this one are too many to outlast a tick at this window.
+    pub(super) fn makes_way_below(&self, window: WindowState) -> u64 {
+        let WindowState::Known(window) = window else { return 0 };
+        let mut ended = self.slots.iter().rev().filter(|(_, state)| !state.may_complete());
+        let newest = ended.nth(room_for_ended(window) as usize);
+        newest.map_or(0, |(&slot, _)| window.held_below.min(slot + 1))
+    }
+
     /// Closes what has left the window. Call it at the start, and then about once a slot.
     pub fn tick(&mut self, window: WindowState, now: Now, store: &mut dyn Store) {
         let turn = &mut Turn { now, store };
@@ -24,8 +36,7 @@ impl Sequencer {
             state.ending == Ending::Expired && left.binary_search(&slot).is_ok()
         });
         // Ended slots outlast a jump of the clock too, but not at the cost of more than a window.
-        let room = (window.held_above - window.held_below).saturating_add(1);
-        let mut excess = (self.slots.len() as u64).saturating_sub(room);
+        let mut excess = (self.slots.len() as u64).saturating_sub(room_for_ended(window));
         let behind = self.slots.range(..window.expire_below).map(|(&slot, _)| slot);
         let overdue: Vec<_> = behind.filter(|&slot| self.is_overdue(slot, window)).collect();
         let spared = self.spared.clone();

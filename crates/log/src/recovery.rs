@@ -68,14 +68,18 @@ pub fn recover(folder: &Folder, access: Access) -> Result<Found, LogError> {
     if let Some(missing) = (oldest..next.saturating_sub(1)).find(|&it| sealed.next() != Some(it)) {
         return Err(folder.damaged(Position::start_of(missing)));
     }
-    // If N has been emptied or removed, the log is rolled back, and the spare that was made for N + 1 is left over.
+    // If N has been removed, or cut short of its first commit, the log is rolled back, and the spare that was made for N + 1 is left over.
     let is_emptied = match &unstarted[..] {
-        [_, file] => file.segment == next && file.size()? < BLOCK_BYTES as u64,
+        [_, file] => {
+            let first_bytes = file.commit_head(0)?.map_or(BLOCK_BYTES as u32, |head| head.len);
+            file.segment == next && file.size()? < first_bytes.into()
+        }
         [_] => newest.is_some(),
         _ => false,
     };
-    let left_over = (is_emptied && unstarted[0].segment == next + 1 && torn.is_empty())
-        .then(|| unstarted.remove(0));
+    let is_unused = torn.iter().all(|(file, _)| file.segment == next);
+    let left_over =
+        (is_emptied && unstarted[0].segment == next + 1 && is_unused).then(|| unstarted.remove(0));
     // A file for segment N + 1 is made only once N is durable.
     if unstarted.iter().any(|file| file.segment > next) {
         let lost = if newest.is_some() { next } else { unstarted[unstarted.len() - 1].segment };

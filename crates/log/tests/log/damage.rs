@@ -103,14 +103,15 @@ fn a_missing_or_short_segment_is_named() {
 
 #[test]
 fn a_newest_segment_that_is_emptied_or_gone_is_a_rollback_beside_its_spare_too() {
-    for (is_gone, steps) in (0..12).flat_map(|steps| [(false, steps), (true, steps)]) {
+    // The last length keeps the first commit's head, but not its checkpoint.
+    for (len, steps) in (0..12).flat_map(|steps| [None, Some(0), Some(60)].map(|it| (it, steps))) {
         let (disk, mut records, last_commit) = written(steps);
         let newest = last_commit.segment();
         let spare = disk.open_or_create(&segment_name(newest + 1)).unwrap();
         spare.write_durably(0, &Blocks::zeroed(64 << 10)).unwrap();
-        match is_gone {
-            true => disk.remove(&segment_name(newest)).unwrap(),
-            false => disk.open(&segment_name(newest)).and_then(|it| it.truncate(0)).unwrap(),
+        match len {
+            None => disk.remove(&segment_name(newest)).unwrap(),
+            Some(len) => disk.open(&segment_name(newest)).and_then(|it| it.truncate(len)).unwrap(),
         }
         disk.kill();
         records.split_off(&Position::start_of(newest));

@@ -24,6 +24,7 @@ use crate::monitor::History;
 use crate::room::Room;
 use crate::schedules::ScheduleFiles;
 use crate::udp::Port;
+use crate::unread::Unread;
 use crate::wake::{Channel, Unparker};
 use crate::worker_thread::Submission;
 use crate::{NodeError, Settings};
@@ -65,6 +66,7 @@ pub struct Core {
     /// Changes after each commit.
     pub commits: watch::Sender<()>,
     pub feed: Feed,
+    pub unread: Unread,
 
     pub readiness: Mutex<Readiness>,
     pub ending: Ending,

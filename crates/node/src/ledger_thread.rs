@@ -204,6 +204,7 @@ impl LedgerThread {
             if logged.iter().any(|logged| concerns_consumers(&logged.record)) {
                 core.feed.committed();
             }
+            core.unread.note_commit(&logged);
             core.history.lock().note_commit(&logged, &self.ledger, sync_time, now);
             if logged.iter().any(|logged| matches!(logged.record, Record::Started { .. })) {
                 core.change_readiness(|readiness| readiness.mark_is_logged = true);

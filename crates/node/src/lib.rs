@@ -77,6 +77,7 @@ mod submit;
 mod tip_and_root;
 mod udp;
 mod unlinked;
+mod unread;
 mod wake;
 mod worker_thread;
 

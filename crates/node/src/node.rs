@@ -34,7 +34,7 @@ use crate::settings::MemoryPlan;
 use crate::udp::{Batch, Port};
 use crate::wake::Channel;
 use crate::worker_thread::WorkerThread;
-use crate::{NodeError, NodeHandle, Settings, footprint, relay_marks, schedules};
+use crate::{NodeError, NodeHandle, Settings, footprint, relay_marks, schedules, unread};
 
 /// Room for the signature tables of the host's own key and the base point.
 const HOST_TABLE_BYTES: usize = 512 << 10;
@@ -321,6 +321,7 @@ impl Drop for Workers {
         if let Some(Err(error)) = marks.map(|marks| relay_marks::save(&self.0, &marks)) {
             tracing::warn!(%error, "can't store what was relayed; the next run may repeat some");
         }
+        _ = unread::store(&self.0);
     }
 }
 
@@ -374,6 +375,7 @@ fn open(
     owner.note_memory(room.measure(), now.monotonic);
 
     let core = Core {
+        unread: unread::Unread::restore(&*folder.disk, reader.end()),
         folder,
         room,
         identity,
@@ -436,6 +438,7 @@ async fn serve(
     tokio::spawn(monitor::summary::run(node.core.clone()));
     tokio::spawn(node.reloads.clone().relieve_pool());
     tokio::spawn(data_folder::watch(node.core.clone()));
+    tokio::spawn(unread::keep_stored(node.core.clone()));
     let Some(server) = data_folder::wait_for_api(&node.core, server).await? else { return Ok(()) };
     let feed = node.core.feed.clone();
     let server = server.with_memory(plan.api_bytes).with_threads(threads);

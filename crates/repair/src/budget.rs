@@ -20,7 +20,7 @@ const PAUSE: Duration = Duration::from_secs(10);
 const MOST_OUTAGES: usize = 64;
 /// A window that falls back by more than this was in the wrong place.
 const MOST_TAIL_DOUBT: u64 = 16;
-/// Consumers are let in once this run has logged so many quarters of an outage's half of the log.
+/// Consumers are let in once so many quarters of an outage's half of the log are unread.
 const QUARTERS_UNREAD: u64 = 5;
 /// With that much unread, fetching waits until consumers have had this long to connect.
 const CONSUMERS_HEAD_START: Duration = Duration::from_secs(1);
@@ -234,7 +234,7 @@ fn bytes_of(indices: usize) -> u64 {
     indices as u64 * BYTES_PER_INDEX
 }
 
-/// Whether this run will soon trim its own first events, once so many indices more have come.
+/// Whether the log will soon trim what consumers could not read, once so many indices more have come.
 fn is_wrapping(view: &View, indices: usize) -> bool {
     let unread = view.logged_bytes.map(|logged| logged + bytes_of(indices));
     unread.is_some_and(|unread| unread / QUARTERS_UNREAD > view.fill_limit_bytes / 4)

@@ -40,7 +40,7 @@ pub struct View {
     pub late_proofs: Vec<(u64, ConflictKind)>,
     /// What this run has logged of slots behind the regular window.
     pub filled_bytes: u64,
-    /// How much the log has grown in this run, trimmed bytes included, if the driver measures that.
+    /// How much the log has grown unread by consumers, trimmed bytes included, if the driver measures that.
     pub logged_bytes: Option<u64>,
     /// The most that one outage may take of the log.
     pub fill_limit_bytes: u64,

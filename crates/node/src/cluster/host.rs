@@ -41,8 +41,8 @@ pub struct PeerHost {
     /// Many answers that are forwarded at once would overflow the relay's queue.
     forward_turns: Semaphore,
     relay_wait: RelayWait,
-    /// Where the log ended when this run began.
-    log_start: Position,
+    /// The lowest place that [`Core::unread`] has named, or else where the log ended when this began.
+    unread_from: parking_lot::Mutex<Position>,
     /// The ledger takes one late block at a time. Small ones go in one step, and so share a turn.
     late_turn: RwLock<()>,
     /// Two fetches of one block can end together, and only the first may forward it.
@@ -60,7 +60,7 @@ impl PeerHost {
             relay,
             forward_turns: Semaphore::new(FORWARD_TURNS),
             relay_wait: RelayWait::default(),
-            log_start: core.reader.end(),
+            unread_from: core.reader.end().into(),
             late_turn: RwLock::default(),
             slot_turns: std::array::from_fn(|_| Mutex::default()),
             late_slots: Default::default(),
@@ -81,12 +81,14 @@ impl PeerHost {
         last.1
     }
 
-    /// About how much the log has grown in this run.
+    /// About how much the log has grown since consumers were last able to read it.
     fn logged_bytes(&self) -> u64 {
         let Settings { chain_version, log_limit, .. } = self.core.settings;
         let segment_bytes = Options::new(chain_version, log_limit.0).segment_bytes;
         let place = |at: Position| at.segment() * segment_bytes + u64::from(at.offset());
-        place(self.core.reader.end()).saturating_sub(place(self.log_start))
+        let mut from = self.unread_from.lock();
+        *from = self.core.unread.from().map_or(*from, |unread| unread.min(*from));
+        place(self.core.reader.end()).saturating_sub(place(*from))
     }
 
     /// Feeds whole sets of an open slot as fragments, so that the workers pass them on.

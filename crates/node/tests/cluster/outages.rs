@@ -376,11 +376,7 @@ async fn a_node_that_cannot_catch_up_lets_consumers_read_before_it_trims() {
     for block in &blocks[12..] {
         node.submit_fragments(block.fragments()).await.unwrap();
     }
-    let since = Instant::now();
-    while node.subscribe(Start::Oldest).await.is_err() {
-        assert!(since.elapsed() < PATIENCE, "consumers are still refused");
-        tokio::time::sleep(Duration::from_millis(2)).await;
-    }
+    until_consumers_are_let_in(&rig).await;
     // No slot waits for another, so the tip's block need not be the last.
     let (mut subscriber, mut events) = (node.subscribe(Start::Oldest).await.unwrap(), Vec::new());
     for block in &blocks {
@@ -390,4 +386,54 @@ async fn a_node_that_cannot_catch_up_lets_consumers_read_before_it_trims() {
     }
     assert_delivered(&events, &blocks);
     assert!(node.readiness().is_err());
+}
+
+/// Node 0 reaches no peer, and must let consumers in all the same.
+async fn until_consumers_are_let_in(rig: &Rig) {
+    let (node, since) = (&rig.nodes[&0], Instant::now());
+    while node.subscribe(Start::Oldest).await.is_err() {
+        assert!(since.elapsed() < PATIENCE, "consumers are still refused");
+        tokio::time::sleep(Duration::from_millis(2)).await;
+    }
+    assert!(node.readiness().is_err());
+}
+
+#[tokio::test]
+async fn what_an_earlier_run_kept_from_consumers_counts_as_unread() {
+    let mut rig = Rig::new(2);
+    rig.settings.log_limit = Size::mib(8);
+    let blocks = chain(TIP - 23..=TIP, 8);
+    for (run, blocks) in blocks.chunks(12).enumerate() {
+        (run > 0).then(|| rig.stop(0));
+        rig.start(0);
+        assert!(rig.nodes[&0].subscribe(Start::Oldest).await.is_err());
+        for block in blocks {
+            rig.nodes[&0].submit_fragments(block.fragments()).await.unwrap();
+        }
+    }
+    until_consumers_are_let_in(&rig).await;
+    rig.stop(0);
+    assert!(!rig.folder.path().join("0/unread").exists());
+}
+
+#[tokio::test]
+async fn an_old_set_counts_as_unread_once_catching_up_has_given_its_range() {
+    let mut rig = Rig::new(2);
+    rig.settings.log_limit = Size::mib(8);
+    let blocks = chain(TIP - 23..=TIP, 8);
+    let mut first_set = blocks[0].fragments();
+    let alone = rig.try_start(0, Settings { peers: None, ..rig.settings.clone() }).unwrap();
+    alone.set_tip(Some(TIP));
+    alone.submit_fragments(first_set.split_off(64)).await.unwrap();
+    for block in &blocks[1..12] {
+        alone.submit_fragments(block.fragments()).await.unwrap();
+    }
+    alone.stop().unwrap();
+    rig.start(0);
+    for block in &blocks[12..] {
+        rig.nodes[&0].submit_fragments(block.fragments()).await.unwrap();
+    }
+    assert!(rig.nodes[&0].subscribe(Start::Oldest).await.is_err());
+    rig.nodes[&0].submit_fragments(first_set).await.unwrap();
+    until_consumers_are_let_in(&rig).await;
 }

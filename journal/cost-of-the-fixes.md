@@ -22,3 +22,16 @@ The same method. Every block came in every run.
 | `member:8` | 2.4, 2.6, 2.6 | 2.7, 3.4, 2.9 |
 | `churn:11` | 16.9, 12.5, 10.8 | 15.4, 16.9, 16.9 |
 | `groups:5` | 13.6, 15.6, 9.2 | 8.7, 8.7, 11.8 |
+
+## At b532365
+
+The same method. Every block came in every run.
+
+| Case | p99 in ms, 0.5.0 | b532365 |
+| --- | --- | --- |
+| `lone:8` | 1.3, 1.8, 1.6 | 2.3, 2.7, 2.2 |
+| `member:8` | 2.3, 2.6, 3.1 | 2.9, 2.7, 3.3 |
+| `churn:11` | 17.4, 11.3, 13.1 | 17.4, 14.8, 18.9 |
+| `groups:5` | 14.6, 7.2, 18.4 | 15.6, 26, 48 |
+
+The last row looked like a regression, though the host kept the 48 ms run's cores waiting for 3 s. So we ran `groups:5` alone, five times in turn: 50, 14.3, 11.8, 11.0 and 17.9 ms at 38d7eb0, against 14.1, 20.0, 14.6, 15.1 and 25 at b532365. The cores used were the same, 2.8 to 3.4 against 2.7 to 3.1. The medians are 14.3 and 15.1, which these runs can't tell apart.

@@ -256,6 +256,23 @@ fn the_events_of_a_runs_own_start_are_printed() {
 }
 
 #[test]
+fn a_log_over_the_default_limit_is_refused_and_not_cut_down() {
+    let folder = Folder::new();
+    let blocks = (1000..1030).flat_map(|slot| fragments(slot, &payload(1, 100_000)));
+    folder.capture(&blocks.collect::<Vec<_>>());
+    folder.lines(&[&REPLAY[..], &["--log-limit", "16MiB"]].concat());
+    let files = fs::read_dir(folder.path("data/log")).unwrap().map(|it| it.unwrap().path());
+    let oldest = files.min().unwrap();
+    // A hole takes no disk.
+    fs::File::options().write(true).open(&oldest).unwrap().set_len(17 << 30).unwrap();
+
+    let output = folder.run(&REPLAY);
+    assert_eq!(output.status.code(), Some(2));
+    assert!(String::from_utf8_lossy(&output.stderr).contains("give --log-limit"), "{output:?}");
+    assert!(oldest.exists());
+}
+
+#[test]
 fn a_wrong_length_near_the_end_is_damage_and_no_cut() {
     let folder = Folder::new();
     folder.capture(&fragments(1000, b"block"));

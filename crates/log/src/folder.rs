@@ -47,6 +47,15 @@ pub fn list_segments(disk: &dyn Disk) -> Result<Vec<u32>, LogError> {
     Ok(segments)
 }
 
+/// The length of all segment files together.
+pub fn segment_bytes(disk: &dyn Disk) -> Result<u64, LogError> {
+    let size = |segment: u32| {
+        let name = segment_name(segment.into());
+        disk.size_of(&name).map_err(failed(disk, "measure", &name))
+    };
+    list_segments(disk)?.into_iter().map(size).sum()
+}
+
 /// A folder whose identity has been read.
 #[derive(Clone)]
 pub struct Folder {

@@ -48,6 +48,7 @@ pub use cache::BLOB_CELL_BYTES;
 pub use commit::CommitWrite;
 pub use disk::{BLOCK_BYTES, Blocks, Disk, DiskFile, RealDisk, SimDisk, Snapshot};
 pub use error::LogError;
+pub use folder::segment_bytes;
 pub use format::MAX_META_BYTES;
 pub use options::Options;
 pub use position::Position;

@@ -29,7 +29,7 @@ pub use bucket::LeakyBucket;
 pub use claim::{Claim, SignatureTag};
 pub use conflict::ConflictKind;
 pub use fair::FairQueue;
-pub use keelway_ancestry::{ANCHOR_SLOTS, SlotSet};
+pub use keelway_ancestry::{ANCHOR_SLOTS, Block, SlotSet};
 pub use limits::{MAX_LOG_BYTES_PER_SLOT, MAX_RELAYED_PER_SLOT, MAX_SETS_PER_SLOT};
 pub use memory::{MemoryLimits, SetMemory};
 pub use message::{Command, KnownSet, Report, Witnessed};

@@ -10,7 +10,7 @@ use keelway_api::Latencies;
 use keelway_api::proto::{ChainStatus, LeaderReport};
 use keelway_fragment::{PublicKey, Schedule};
 use keelway_pool::Queue;
-use keelway_reassembly::{Event, Now, Record, SLOT_DURATION, Sequencer};
+use keelway_reassembly::{Block, Event, Now, Record, SLOT_DURATION, Sequencer};
 use keelway_stream::archive::{Archive, Ending};
 
 use super::descent::{Descent, MOST_BLOCKS};
@@ -56,16 +56,18 @@ impl Chain {
             _ => return,
         };
         match event {
-            Event::Block { slot, parent_slot, .. } => {
-                self.descent.note_block(slot, parent_slot);
+            Event::Block { slot, id, parent_slot, parent_id, .. } => {
+                self.descent
+                    .note_block(Block::new(slot, &id), Block::parent(parent_slot, &parent_id));
                 let wait = sequencer.first_heard(slot).map(|at| now.monotonic.saturating_sub(at));
                 let is_repaired = self.outcomes.get(&slot).is_some_and(|it| it.is_repaired);
                 wait.into_iter().for_each(|wait| self.waits[usize::from(is_repaired)].record(wait));
                 let wait = wait.unwrap_or_default();
                 self.note_outcome(slot, |it| (it.has_block, it.wait) = (true, wait));
             }
-            Event::Late { slot, parent_slot, .. } => {
-                self.descent.note_block(slot, parent_slot);
+            Event::Late { slot, id, parent_slot, parent_id, .. } => {
+                self.descent
+                    .note_block(Block::new(slot, &id), Block::parent(parent_slot, &parent_id));
                 self.late_blocks += 1;
                 self.note_outcome(slot, |it| (it.has_block, it.is_repaired) = (true, true));
             }
@@ -87,7 +89,9 @@ impl Chain {
     }
 
     fn review(&mut self, sequencer: &Sequencer) {
-        self.missing_ancestor = self.descent.common_end().filter(|&it| sequencer.lacks_block(it));
+        let is_lacking =
+            |it: &Block| sequencer.lacks_block(it.slot) || self.descent.has_rival_of(*it);
+        self.missing_ancestor = self.descent.common_end().filter(is_lacking).map(|it| it.slot);
         self.owed_slots = sequencer.owed_slots().count() as u64;
     }
 }
@@ -138,28 +142,33 @@ fn troubled_leaders(outcomes: Vec<(u64, Outcome)>, schedule: &Schedule) -> Vec<L
 }
 
 /// Reads the links of earlier runs' blocks, so that a restart does not hide a missing ancestor.
-/// It reads nothing unless the log has missed a slot.
 pub async fn recall(core: &Core) -> Option<()> {
     let slots = core.with_ledger(|ledger| {
         let newest = ledger.sequencer().tracked_slots().last()?;
-        let first = newest.saturating_sub(MOST_BLOCKS as u64);
-        Some(ledger.sequencer().first_missed_from(first)?..newest.saturating_add(1))
+        Some(newest.saturating_sub(MOST_BLOCKS as u64)..newest.saturating_add(1))
     });
     let (mut slots, chain) = (slots.await??, core.history.lock().chain.clone());
     while !slots.is_empty() {
         let (archive, asked) = (core.archive.clone(), slots.clone());
         let page = keelway_pool::run(Queue::Upkeep, move || links_in(&archive, asked));
         let (links, next) = page.await?;
-        links.into_iter().for_each(|(slot, parent)| chain.lock().descent.note_block(slot, parent));
+        links
+            .into_iter()
+            .for_each(|(block, parent)| chain.lock().descent.note_block(block, parent));
         slots.start = next;
     }
     core.with_ledger(move |ledger| chain.lock().review(ledger.sequencer())).await
 }
 
+/// A block and its parent.
+type Link = (Block, Option<Block>);
+
 /// The first blocks of these slots with their parents, and where to ask on from.
-fn links_in(archive: &Archive, slots: Range<u64>) -> Option<(Vec<(u64, u64)>, u64)> {
+fn links_in(archive: &Archive, slots: Range<u64>) -> Option<(Vec<Link>, u64)> {
     let held = archive.held_in(slots).ok()?;
-    let blocks =
-        held.slots.iter().filter(|it| matches!(it.1.ending, Some(Ending::Complete { .. })));
-    Some((blocks.filter_map(|(&slot, it)| Some((slot, it.parent_slot?))).collect(), held.next))
+    let links = held.slots.iter().filter_map(|(&slot, it)| {
+        let Ending::Complete { id } = it.ending? else { return None };
+        Some((Block::new(slot, &id), Block::parent(it.parent_slot?, &it.parent_id?)))
+    });
+    Some((links.collect(), held.next))
 }

@@ -5,36 +5,52 @@
 
 use std::collections::BTreeMap;
 
+use keelway_reassembly::Block;
+
 /// About half an hour of blocks. A late block further back than that is taken to close every hole.
 pub const MOST_BLOCKS: usize = 4096;
 /// Four leaders' turns, so that a majority takes three of them.
 const NEWEST_BLOCKS: usize = 16;
 const LEAST_DESCENDANTS: usize = 3;
 
-/// For each logged block, the nearest ancestor that is not known to be logged.
+/// The logged blocks, by slot.
 #[derive(Default)]
-pub struct Descent(BTreeMap<u64, u64>);
+pub struct Descent(BTreeMap<u64, Logged>);
+
+struct Logged {
+    block: Block,
+    /// The nearest ancestor that is not known to be logged. `None` if all are, back to the chain's first.
+    end: Option<Block>,
+}
 
 impl Descent {
     /// Blocks may come in any order.
-    pub fn note_block(&mut self, slot: u64, parent_slot: u64) {
-        if parent_slot >= slot {
+    pub fn note_block(&mut self, block: Block, parent: Option<Block>) {
+        if parent.is_some_and(|parent| parent.slot >= block.slot) {
             return;
         }
-        let unknown = self.0.get(&parent_slot).copied().unwrap_or(parent_slot);
-        let descendants = self.0.range_mut(slot..).filter(|(_, ancestor)| **ancestor == slot);
-        descendants.for_each(|(_, ancestor)| *ancestor = unknown);
-        self.0.insert(slot, unknown);
+        let end = parent.and_then(|parent| match self.0.get(&parent.slot) {
+            Some(logged) if logged.block == parent => logged.end,
+            _ => Some(parent),
+        });
+        let descendants = self.0.range_mut(block.slot..).filter(|(_, it)| it.end == Some(block));
+        descendants.for_each(|(_, it)| it.end = end);
+        self.0.insert(block.slot, Logged { block, end });
         if self.0.len() > MOST_BLOCKS {
             self.0.pop_first();
         }
     }
 
     /// The ancestor at which most of the newest blocks' known descent ends.
-    pub fn common_end(&self) -> Option<u64> {
-        let ends = self.0.values().rev().take(NEWEST_BLOCKS).copied();
+    pub fn common_end(&self) -> Option<Block> {
+        let ends = self.0.values().rev().take(NEWEST_BLOCKS).map(|it| it.end);
         let needed = (ends.len() / 2 + 1).max(LEAST_DESCENDANTS);
-        ends.clone().find(|&end| ends.clone().filter(|&it| it == end).count() >= needed)
+        ends.clone().find(|&end| ends.clone().filter(|&it| it == end).count() >= needed)?
+    }
+
+    /// Whether the log has another version of this block.
+    pub fn has_rival_of(&self, block: Block) -> bool {
+        self.0.get(&block.slot).is_some_and(|logged| logged.block != block)
     }
 }
 
@@ -42,22 +58,25 @@ impl Descent {
 mod tests {
     use super::*;
 
+    fn block(slot: u64) -> Block {
+        Block::new(slot, &[1; 32])
+    }
+
     #[test]
     fn a_hole_counts_once_most_blocks_descend_from_it_and_until_it_is_filled() {
         let mut descent = Descent::default();
-        (10..30).for_each(|slot| descent.note_block(slot, slot - 1));
-        assert_eq!(descent.common_end(), Some(9));
+        let mut end_after = |links: &mut dyn Iterator<Item = (u64, u64)>| {
+            links.for_each(|(slot, parent)| descent.note_block(block(slot), Some(block(parent))));
+            descent.common_end().map(|it| it.slot)
+        };
+        let run = |slots: std::ops::Range<u64>| slots.map(|slot| (slot, slot - 1));
+        assert_eq!(end_after(&mut run(10..30)), Some(9));
 
         // One leader's fork from a slot that was skipped.
-        (31..35).for_each(|slot| descent.note_block(slot, slot - 1));
-        descent.note_block(35, 29);
-        assert_eq!(descent.common_end(), Some(9));
+        assert_eq!(end_after(&mut run(31..35).chain([(35, 29)])), Some(9));
 
-        (38..50).for_each(|slot| descent.note_block(slot, slot - 1));
-        assert_eq!(descent.common_end(), Some(37));
-        descent.note_block(37, 36);
-        assert_eq!(descent.common_end(), Some(36));
-        descent.note_block(36, 35);
-        assert_eq!(descent.common_end(), Some(9));
+        assert_eq!(end_after(&mut run(38..50)), Some(37));
+        assert_eq!(end_after(&mut run(37..38)), Some(36));
+        assert_eq!(end_after(&mut run(36..37)), Some(9));
     }
 }

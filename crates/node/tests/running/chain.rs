@@ -1,24 +1,35 @@
 //! What the status says of the chain.
 
+use std::collections::BTreeMap;
+use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
-use keelway_fragment::{BlockEncoder, BlockPlan, Shape};
+use keelway_fragment::{BlockEncoder, BlockPlan, EncodedSet, Shape};
 use keelway_node::proto::ChainStatus;
 use keelway_node::{Node, NodeStatus};
 
 use crate::rig::{CHAIN, Rig, TIP, wait_for};
 use crate::support::StoreRoot;
 
-/// A block on top of the slot before it.
-async fn lead(rig: &Rig, node: &Node, slot: u64) {
-    lead_on(rig, node, slot, [9; 32]).await;
+/// A block of one set on top of the slot before it.
+fn block_on(rig: &Rig, slot: u64, parent_id: [u8; 32]) -> EncodedSet {
+    let plan = BlockPlan { chain_version: CHAIN, slot, parent_offset: 1, parent_id };
+    BlockEncoder::new(plan).finish(&rig.leader, Shape::STANDARD, &[1; 100]).next().unwrap()
 }
 
-async fn lead_on(rig: &Rig, node: &Node, slot: u64, parent_id: [u8; 32]) {
-    let plan = BlockPlan { chain_version: CHAIN, slot, parent_offset: 1, parent_id };
-    let sets = BlockEncoder::new(plan).finish(&rig.leader, Shape::STANDARD, &[1; 100]);
-    let fragments = sets.flat_map(|set| set.fragments).map(Bytes::from).collect();
+/// Each names the one before it.
+fn blocks_on(rig: &Rig, slots: Range<u64>, mut parent_id: [u8; 32]) -> BTreeMap<u64, EncodedSet> {
+    let block = |slot| {
+        let block = block_on(rig, slot, parent_id);
+        parent_id = block.root;
+        (slot, block)
+    };
+    slots.map(block).collect()
+}
+
+async fn lead(node: &Node, block: &EncodedSet) {
+    let fragments = block.fragments.iter().cloned().map(Bytes::from).collect();
     node.submit_fragments(fragments).await.unwrap();
     node.flush().await.unwrap();
 }
@@ -31,12 +42,13 @@ fn chain(status: &NodeStatus) -> &ChainStatus {
 async fn a_missing_ancestor_is_named_across_a_restart_until_it_comes_or_is_rooted() {
     let (rig, missing) = (Rig::new(1), TIP - 20);
     let node = rig.start();
+    let blocks = blocks_on(&rig, TIP - 25..TIP, [9; 32]);
     for slot in TIP - 25..missing {
-        lead(&rig, &node, slot).await;
+        lead(&node, &blocks[&slot]).await;
     }
     assert_eq!(chain(&wait_for(&node, |it| it.blocks == 5)).missing_ancestor, None);
     for slot in missing + 1..TIP {
-        lead(&rig, &node, slot).await;
+        lead(&node, &blocks[&slot]).await;
     }
     let status = wait_for(&node, |it| chain(it).missing_ancestor == Some(missing));
     assert_eq!(chain(&status).missing_leader, rig.leader.public().to_string());
@@ -48,7 +60,7 @@ async fn a_missing_ancestor_is_named_across_a_restart_until_it_comes_or_is_roote
     node.store_root(Some(missing));
     assert_eq!(chain(&node.status()).missing_ancestor, None);
     node.store_root(None);
-    lead(&rig, &node, missing).await;
+    lead(&node, &blocks[&missing]).await;
     wait_for(&node, |it| chain(it).missing_ancestor.is_none() && chain(it).owed_slots == 0);
 }
 
@@ -79,9 +91,8 @@ async fn a_chain_that_starts_after_the_node_misses_no_ancestor() {
     let rig = Rig::new(1);
     let node = rig.start();
     node.flush().await.unwrap();
-    lead_on(&rig, &node, TIP + 2, [0; 32]).await;
-    for slot in TIP + 3..TIP + 8 {
-        lead(&rig, &node, slot).await;
+    for block in blocks_on(&rig, TIP + 2..TIP + 8, [0; 32]).values() {
+        lead(&node, block).await;
     }
     assert_eq!(chain(&wait_for(&node, |it| it.blocks == 6)).missing_ancestor, None);
 }
@@ -97,12 +108,40 @@ async fn an_ancestor_that_was_abandoned_for_a_conflict_is_named_across_a_restart
         let first = sets.next().unwrap().fragments;
         node.submit_fragments(first.into_iter().map(Bytes::from).collect()).await.unwrap();
     }
-    for slot in missing + 1..TIP + 8 {
+    for (slot, block) in blocks_on(&rig, missing + 1..TIP + 8, [9; 32]) {
         node.set_tip(Some(slot));
-        lead(&rig, &node, slot).await;
+        lead(&node, &block).await;
     }
     wait_for(&node, |it| chain(it).missing_ancestor == Some(missing));
     node.stop().unwrap();
     let node = rig.start();
     wait_for(&node, |it| chain(it).missing_ancestor == Some(missing));
+}
+
+#[tokio::test]
+async fn an_ancestor_of_which_the_log_has_another_version_is_named_across_a_restart() {
+    let (rig, missing) = (Rig::new(1), TIP - 8);
+    let node = rig.start();
+    lead(&node, &block_on(&rig, missing, [1; 32])).await;
+    for block in blocks_on(&rig, missing..TIP, [2; 32]).values().skip(1) {
+        lead(&node, block).await;
+    }
+    wait_for(&node, |it| chain(it).missing_ancestor == Some(missing));
+    node.stop().unwrap();
+    let node = rig.start();
+    wait_for(&node, |it| chain(it).missing_ancestor == Some(missing));
+}
+
+#[tokio::test]
+async fn the_slot_under_a_chains_first_block_is_no_ancestor_even_if_it_was_abandoned() {
+    let rig = Rig::new(1);
+    let node = rig.start();
+    for parent_id in [[1; 32], [2; 32]] {
+        let fragment = block_on(&rig, TIP - 8, parent_id).fragments.swap_remove(0);
+        node.submit_fragments(vec![fragment.into()]).await.unwrap();
+    }
+    for block in blocks_on(&rig, TIP - 7..TIP, [0; 32]).values() {
+        lead(&node, block).await;
+    }
+    assert_eq!(chain(&wait_for(&node, |it| it.blocks == 7)).missing_ancestor, None);
 }

@@ -178,20 +178,6 @@ impl Sequencer {
         owed.filter(|&slot| slot >= self.ancestry.floor() && !self.ancestry.ended().contains(slot))
     }
 
-    /// The lowest slot from `first` on that is owed, or has ended and still lacks its block.
-    pub fn first_missed_from(&self, first: u64) -> Option<u64> {
-        let ended = self.late.wanted.within(first..u64::MAX).next().map(|run| run.start);
-        // Those that were abandoned for a conflict want no late block.
-        let begun = self.ancestry.parents().range(first..).map(|(&slot, _)| slot);
-        let abandoned = begun.filter(|&slot| self.status(slot) != SlotStatus::Open).take(1);
-        self.owed_slots()
-            .find(|&slot| slot >= first)
-            .into_iter()
-            .chain(ended)
-            .chain(abandoned)
-            .min()
-    }
-
     /// The monotonic time at which this run first heard of a slot that is still tracked.
     pub fn first_heard(&self, slot: u64) -> Option<std::time::Duration> {
         self.slots.get(&slot)?.first_heard

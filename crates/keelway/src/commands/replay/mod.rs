@@ -18,7 +18,7 @@ use std::thread;
 use keelway_capture::{Batch, Reader, Tally};
 use keelway_client::Style;
 use keelway_ledger::{LOG_FOLDER, Ledger, LedgerSettings};
-use keelway_log::{Options, RealDisk};
+use keelway_log::{Disk, Options, RealDisk, segment_bytes};
 use keelway_node::{Settings, settings::Size};
 use keelway_reassembly::{Counters, Event, Now, Outcome, Record, SlotSet, SlotStatus, Window};
 use keelway_stream::{Transcript, archive::Archive};
@@ -45,9 +45,9 @@ pub struct Args {
     /// Folder for SLOT.block files; made if missing
     #[arg(long, value_name = "DIR")]
     out: PathBuf,
-    /// Most disk that the log may take; the oldest part goes first
-    #[arg(long, value_name = "SIZE", default_value_t = Settings::default().log_limit)]
-    log_limit: Size,
+    /// Most disk that the log may take; the oldest part goes first. The default is 16GiB, and a larger log is then refused
+    #[arg(long, value_name = "SIZE")]
+    log_limit: Option<Size>,
     /// Print one JSON object a line
     #[arg(long)]
     json: bool,
@@ -96,7 +96,7 @@ impl Replay {
         let (schedule, chain_version) = (args.chain.load_schedule()?, args.chain.chain_version);
         let block_files = BlockFiles::new(&args.out)?;
         let disk = Arc::new(RealDisk::open(args.data_dir.join(LOG_FOLDER))?);
-        let log = Options::new(chain_version, args.log_limit.0);
+        let log = Options::new(chain_version, log_limit(args, &*disk)?.0);
         let settings = LedgerSettings { log, memory: MEMORY, mark: rand::random() };
         let mut ledger = Ledger::open(disk, settings, Window::EVERYTHING, Now::default())?;
         ledger.write_receipts();
@@ -167,6 +167,20 @@ impl Replay {
         }
         read()
     }
+}
+
+/// The log may be a node's, with a far higher limit. Only the user's own word may cut that down.
+fn log_limit(args: &Args, disk: &dyn Disk) -> anyhow::Result<Size> {
+    if let Some(limit) = args.log_limit {
+        return Ok(limit);
+    }
+    let (limit, folder) = (Settings::default().log_limit, args.data_dir.display());
+    anyhow::ensure!(
+        segment_bytes(disk)? <= limit.0,
+        "the log in {folder} is larger than the default limit of {limit}, so a replay would delete \
+         its oldest part; give --log-limit, such as that of the node whose log it is"
+    );
+    Ok(limit)
 }
 
 type Reading = thread::JoinHandle<Result<Tally, keelway_capture::Error>>;

@@ -137,10 +137,10 @@ async fn the_slot_under_a_chains_first_block_is_no_ancestor_even_if_it_was_aband
     let rig = Rig::new(1);
     let node = rig.start();
     for parent_id in [[1; 32], [2; 32]] {
-        let fragment = block_on(&rig, TIP - 8, parent_id).fragments.swap_remove(0);
+        let fragment = block_on(&rig, TIP + 1, parent_id).fragments.swap_remove(0);
         node.submit_fragments(vec![fragment.into()]).await.unwrap();
     }
-    for block in blocks_on(&rig, TIP - 7..TIP, [0; 32]).values() {
+    for block in blocks_on(&rig, TIP + 2..TIP + 9, [0; 32]).values() {
         lead(&node, block).await;
     }
     assert_eq!(chain(&wait_for(&node, |it| it.blocks == 7)).missing_ancestor, None);

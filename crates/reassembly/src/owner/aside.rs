@@ -4,10 +4,10 @@
 //! but never discard them. They lie in memory that the sets leave free, and are turned away only when
 //! the sets need it back. A forger can therefore evict no set with them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use keelway_fragment::{Buffer, CELL_BYTES, PARITY_BYTES, PublicKey, Signature, peek_key};
+use keelway_fragment::{Buffer, CELL_BYTES, PARITY_BYTES, PublicKey, Signature};
 
 use crate::{Origin, Packet};
 
@@ -18,8 +18,6 @@ const MOST_PACKET_BYTES: usize = PARITY_BYTES + size_of::<Signature>();
 const PACKETS_PER_BUNCH: usize = BUNCH_BYTES / MOST_PACKET_BYTES;
 /// What a bunch is charged.
 const CHARGED_BYTES: usize = BUNCH_BYTES + PACKETS_PER_BUNCH * size_of::<Entry>();
-/// A slot's packets are kept apart by runs of so many indices, so that their sets complete one run at a time.
-const INDICES_PER_RUN: u32 = 512;
 /// This part of the turns goes to the bunch that has waited longest, so that no slot is starved.
 const OLDEST_ONE_IN: u64 = 8;
 
@@ -53,8 +51,8 @@ impl Bunch {
 
 #[derive(Default)]
 struct Lane {
-    /// By their run and their number. Never empty.
-    bunches: BTreeMap<(u32, u64), Bunch>,
+    /// Never empty.
+    bunches: VecDeque<Bunch>,
     /// The most that a packet of the slot has cost the node, since its first one was put aside.
     price: f32,
 }
@@ -91,19 +89,14 @@ impl Aside {
         lane.price = lane.price.max(price);
         let has_room =
             |last: &Bunch| last.entries.len() < PACKETS_PER_BUNCH && last.leader == leader;
-        let run = peek_key(packet.bytes).map_or(0, |key| key.index / INDICES_PER_RUN);
-        let of_run = (run, 0)..(run + 1, 0);
-        if !lane.bunches.range(of_run.clone()).next_back().is_some_and(|(_, last)| has_room(last)) {
+        if !lane.bunches.back().is_some_and(has_room) {
             let bytes = Buffer::with_capacity(BUNCH_BYTES);
             let entries = Vec::with_capacity(PACKETS_PER_BUNCH);
-            lane.bunches.insert(
-                (run, self.begun),
-                Bunch { slot, leader, bytes, entries, number: self.begun },
-            );
+            lane.bunches.push_back(Bunch { slot, leader, bytes, entries, number: self.begun });
             (self.begun, self.bunches) = (self.begun + 1, self.bunches + 1);
         }
         let Packet { bytes, origin, received_unix } = packet;
-        let (_, bunch) = lane.bunches.range_mut(of_run).next_back().expect("it has one with room");
+        let bunch = lane.bunches.back_mut().expect("it has one with room");
         bunch.bytes.extend_from_slice(bytes);
         bunch.entries.push(Entry { len: bytes.len() as u16, origin, received_unix });
         self.packets += 1;
@@ -112,10 +105,9 @@ impl Aside {
     /// The slot whose turn it is, among those that `may_go`. That is usually the cheapest.
     pub fn next(&self, may_go: impl Fn(u64) -> bool) -> Option<u64> {
         let is_oldests_turn = self.turns % OLDEST_ONE_IN == OLDEST_ONE_IN - 1;
-        let number = |lane: &Lane| lane.bunches.values().next().map(|first| first.number);
         let rank = |lane: &Lane| match is_oldests_turn {
-            true => (0, number(lane)),
-            false => (lane.price as u64, number(lane)),
+            true => (0, lane.bunches[0].number),
+            false => (lane.price as u64, lane.bunches[0].number),
         };
         let allowed = self.lanes.iter().filter(|(slot, _)| may_go(**slot));
         allowed.min_by_key(|(_, lane)| rank(lane)).map(|(&slot, _)| slot)
@@ -124,7 +116,7 @@ impl Aside {
     /// Takes a slot's oldest packets.
     pub fn take_turn(&mut self, slot: u64) -> Option<Bunch> {
         self.turns += 1;
-        self.pop(slot, true)
+        self.pop(slot, VecDeque::pop_front)
     }
 
     /// Lets go of the dearest slots' newest packets until the rest fit. Returns how many went.
@@ -133,7 +125,7 @@ impl Aside {
         while self.bytes() > bytes
             && let Some((&slot, _)) = self.lanes.iter().max_by_key(|(_, lane)| lane.price as u64)
         {
-            self.pop(slot, false);
+            self.pop(slot, VecDeque::pop_back);
         }
         before - self.packets
     }
@@ -141,13 +133,13 @@ impl Aside {
     /// Lets go of a slot's packets. Returns how many there were.
     pub fn forget_slot(&mut self, slot: u64) -> usize {
         let before = self.packets;
-        while self.pop(slot, false).is_some() {}
+        while self.pop(slot, VecDeque::pop_back).is_some() {}
         before - self.packets
     }
 
-    fn pop(&mut self, slot: u64, is_first: bool) -> Option<Bunch> {
+    fn pop(&mut self, slot: u64, end: fn(&mut VecDeque<Bunch>) -> Option<Bunch>) -> Option<Bunch> {
         let bunches = &mut self.lanes.get_mut(&slot)?.bunches;
-        let (_, bunch) = if is_first { bunches.pop_first() } else { bunches.pop_last() }?;
+        let bunch = end(bunches)?;
         if bunches.is_empty() {
             self.lanes.remove(&slot);
         }

@@ -47,7 +47,11 @@ Workers that had lost their cores held the lock for a further 1.4 s. What remain
 
 The second cause turned out small. Packets are turned away from one slot at a time. A block has 90,000 packets, and 95,000, 116,000, 331,000 and 441,000 turned away cost 1, 2, 6 and 6 blocks.
 
-**Proposed fix.** Sort the packets that are put aside by set, so that a backlog costs what packets in order do. Or divide the lock by set. Neither was tried.
+**A third try.** The packets that are put aside were kept by runs of 512 indices, so that a backlog completes 32 sets at a time and finds them in the cache.
+In four runs in turn beside four busy programs, the node got 5, 5, 12 and 12 blocks without that, and 4, 12, 7 and 12 with it. The machine's other cores were all busy.
+That shows no gain, and a liar could leave a bunch nearly empty in each run. The commit is "Try keeping the packets that are put aside by runs of indices", and the next one takes it out.
+
+**Proposed fix.** Divide the lock by set, or sort a backlog fully, so that each set is recovered from one batch. Neither was tried.
 
 **Tests.** `packets_that_come_scattered_leave_no_hashing_or_copying_for_the_lock` fails without the second mending. `every_flipped_byte_is_refused_whatever_is_held` and the tests of bad sets cover the new way in too.
 CI runs `shuffled_blocks_lost.py spin=4` and expects it to fail, though an idle machine may not show it.

@@ -1,8 +1,8 @@
 # 314: rotation shuts out inherited spares
 
-Status: open
+Status: fixed
 
-**Found by** a model testing upgrades and the operator's tools, on real processes of 38d7eb0. No fix has been tried. The cause is from reading, and its lines are those of that commit.
+**Found by** a model testing upgrades and the operator's tools, on real processes of 38d7eb0.
 
 **Trigger.** A promoted spare rotates its key.
 
@@ -11,3 +11,15 @@ Status: open
 ## The tester's record
 
 moving.md: "Until a restart, or a reload that changes `spares`, the node admits all those that its primary did". state.rs `replace` clears `fellow_spares` when the key changes. The spare is cut off. 2 of 2; control passes.
+
+## Fix
+
+A member that takes another key keeps the spares that it inherited. So does a spare whose primary's key is rotated. See [312](312-rotation-strands-demoted-primary.md).
+
+## Tests
+
+`inherited_spares_follow_a_member_through_a_rotation` failed before the fix. The script `misc_ops` with `case=inherit` passes on real processes.
+
+## Cost
+
+None.

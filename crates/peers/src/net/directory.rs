@@ -29,7 +29,7 @@ pub struct Membership {
     pub endpoint: Endpoint,
     /// The list as its file has it.
     pub list: Arc<PeerList>,
-    /// The member that the node follows while its own key is not listed.
+    /// The member that the node follows while its own key is not listed, or its line has ended.
     pub primary: Option<PublicKey>,
     /// Unlisted keys that may follow this node.
     pub spares: Vec<PublicKey>,
@@ -206,6 +206,12 @@ impl Directory {
             (it.endpoint, it.takeover, it.doubtful_takeover, it.is_new) = (endpoint, 0, 0, false);
         };
         self.replace(change, Some((self.clock)()))
+    }
+
+    /// Follows the primary, if the line of the node's own key has ended by `slot`.
+    pub(super) fn retire_key(&self, slot: u64) {
+        self.state().retired_by = Some(slot);
+        _ = self.replace(|_| {}, None);
     }
 
     fn replace(

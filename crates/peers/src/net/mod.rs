@@ -11,6 +11,7 @@ mod inquiries;
 mod pacing;
 mod permits;
 mod rank;
+mod rotation;
 #[cfg(test)]
 mod seeded;
 mod standing;

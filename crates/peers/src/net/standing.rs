@@ -105,10 +105,16 @@ impl Greeter {
         let here = self.directory.address;
         let mut own = BTreeSet::from([here]);
         loop {
-            let (me, instance, left) = self.directory.update(|state| {
+            let (me, instance, mut left, doubtful) = self.directory.update(|state| {
                 state.end_lapsed_leases();
-                (state.identity(), state.instance, state.addresses_left())
+                (
+                    state.identity(),
+                    state.instance,
+                    state.addresses_left(),
+                    state.doubtful_addresses(),
+                )
             });
+            left.extend(&doubtful);
             let is_own = async |&at| {
                 let reply = self.greet(me, at, Speech::Call).await.ok()?;
                 // A spare with this key may follow a third node that has it.
@@ -120,11 +126,15 @@ impl Greeter {
             };
             let found = join_all(left.difference(&own).map(is_own)).await;
             own.extend(found.into_iter().flatten());
+            if let Some(&address) = doubtful.iter().find(|at| own.contains(at)) {
+                self.directory.update(|state| state.note_hint(me, address));
+            }
             sleep(LOOK_BACK_ROUND).await;
         }
     }
 
     async fn round(self: &Arc<Self>) {
+        self.leave_retired_key().await;
         if let Some((member, address)) = self.directory.following() {
             match self.answers(member, address, Speech::Call).await {
                 Some(reply) => self.take_members_moves(reply.moves),
@@ -159,7 +169,7 @@ impl Greeter {
             state.tenure.had_votes = false;
             moves.retain(|it| it.0 != state.member.0);
             moves.iter().for_each(|it| state.note_hint(PublicKey(it.0), it.1));
-            state.identity() == state.member
+            state.listed_address(&state.identity()).is_some()
         });
         if is_listed && !moves.is_empty() {
             tokio::spawn(self.clone().follow_moves(moves));
@@ -175,6 +185,7 @@ impl Greeter {
             guides.flat_map(|key| places(key).map(|at| Some((key, at?)))).flatten().collect()
         };
         guides.extend(self.directory.state().listed_address(&member).map(|at| (member, at)));
+        guides.extend(self.directory.state().other_keys());
         let ask = async |(guide, address)| {
             let reply = self.greet(guide, address, Speech::Call).await.ok()?;
             Some(self.follow_report(member, reply.knows_you_at?).await)

@@ -63,11 +63,14 @@ pub(super) struct State {
     pub membership: Membership,
     /// See [`Membership::member`].
     pub member: PublicKey,
+    /// The tip at which the node left its own key, whose line had ended, to follow its primary.
+    pub retired_by: Option<u64>,
     pub role: Role,
     pub tenure: Tenure,
     /// Tells this run from another node with the same key.
     pub instance: u64,
-    /// The spares of the member that this node followed. They may follow this node in turn.
+    /// The spares of the member that this node followed, and those that have the member's former key.
+    /// They may follow this node in turn.
     pub fellow_spares: Vec<PublicKey>,
     /// Only listed members, and only those that differ from the list.
     pub moves: BTreeMap<PublicKey, Location>,
@@ -86,6 +89,7 @@ impl State {
         let mut state = Self {
             membership,
             member,
+            retired_by: None,
             role: if is_listed { Role::Joining } else { Role::Spare },
             tenure: Tenure::default(),
             instance: rng.random(),
@@ -112,8 +116,14 @@ impl State {
         new: Membership,
         takes_over_at: Option<u64>,
     ) -> Result<(), PeerListError> {
-        let (member, was_listed) = (new.member()?, self.member == self.identity());
-        if new.spares != self.membership.spares || member != self.member {
+        let retired_by = self.retired_by.filter(|_| takes_over_at.is_none());
+        let successor = retired_by.and_then(|slot| new.successor(slot));
+        let member = successor.map_or_else(|| new.member(), Ok)?;
+        self.retired_by = retired_by.filter(|_| successor.is_some());
+        let (before, was_listed) = (self.member, self.member == self.identity());
+        let was_at = self.hint(&before).or(self.location(&before).map(|at| at.address));
+        let stays_member = self.role != Role::Spare && member == new.endpoint.identity();
+        if new.spares != self.membership.spares {
             self.fellow_spares.clear();
         }
         let latest_known = self.rank().takeover.max(self.tenure.winners_takeover);
@@ -126,6 +136,14 @@ impl State {
         let address_in = |list: &PeerList, key| list.find(&key).map(|peer| peer.address);
         self.moves.retain(|key, _| address_in(&old, *key) == address_in(new, *key));
         self.member = member;
+        // A list that no longer has the old key can't say whether this is a rotation.
+        let may_be_rotation = self.takes_turns(&before) || self.listed_address(&before).is_none();
+        if let Some(address) = was_at.filter(|at| may_be_rotation && *at != Peer::UNKNOWN) {
+            self.membership.last_seen.entry(member).or_insert(address);
+        }
+        if member != before && !stays_member && !self.takes_turns(&before) {
+            self.fellow_spares.clear();
+        }
         if member != self.identity() {
             (self.role, self.tenure) = (Role::Spare, Tenure::default());
         } else if let Some(now) = takes_over_at {
@@ -169,7 +187,9 @@ impl State {
     pub fn former_addresses(&self, member: &PublicKey) -> BTreeSet<SocketAddr> {
         let tried = [self.location(member).map(|at| at.address), Some(Peer::UNKNOWN)];
         let former = [self.listed_address(member), self.membership.last_seen.get(member).copied()];
-        former.into_iter().filter(|at| !tried.contains(at)).flatten().collect()
+        let other_keys = (*member == self.member).then(|| self.other_keys()).into_iter().flatten();
+        let former = former.into_iter().chain(other_keys.map(|(_, at)| Some(at)));
+        former.filter(|at| !tried.contains(at)).flatten().collect()
     }
 
     /// Where a member is said to be, or was in an earlier run, if that is not its location.
@@ -189,12 +209,11 @@ impl State {
             && self.location(&member).is_some_and(|at| at.address != address)
     }
 
-    /// The other members. There are none if all lines have one address: those are one node's keys.
+    /// The other members. There are none if all lines are one node's keys.
     pub fn peers(&self) -> impl Iterator<Item = &Peer> {
-        let home = self.listed_address(&self.member).filter(|at| *at != Peer::UNKNOWN);
         let all = self.membership.list.peers().iter();
         let has_others =
-            all.clone().any(|it| it.identity != self.member && Some(it.address) != home);
+            all.clone().any(|it| it.identity != self.member && !self.is_other_key(&it.identity));
         all.filter(move |peer| has_others && peer.identity != self.member)
     }
 
@@ -394,7 +413,7 @@ impl State {
 
     /// Whether `key` may follow this node.
     pub fn has_spare(&self, key: &PublicKey) -> bool {
-        *key == self.identity() || self.spares().any(|spare| spare == key)
+        *key == self.identity() || self.spares().any(|spare| spare == key) || self.is_other_key(key)
     }
 
     pub fn admits(&self, key: &PublicKey) -> bool {
@@ -412,8 +431,13 @@ impl State {
     }
 
     pub fn renew_lease(&mut self, follower @ Holder { key, address }: Holder) {
+        let is_other_key = self.is_other_key(&key);
+        if is_other_key && !self.fellow_spares.contains(&key) {
+            // It goes on following once the list has dropped that key.
+            self.fellow_spares.push(key);
+        }
         if self.has_spare(&key) && self.followers.renew(follower) {
-            if key != self.identity() {
+            if key != self.identity() && !is_other_key {
                 self.membership.last_seen.insert(key, address);
             }
             self.is_changed = true;
@@ -448,7 +472,7 @@ impl State {
         let (key, is_alone) = (self.identity(), self.peers().next().is_none());
         match is_alone && self.is_demoted() {
             true => (Holder { key, address: Peer::UNKNOWN }.alias(), true),
-            false => (key, is_alone || key != self.member),
+            false => (key, is_alone || self.listed_address(&key).is_none()),
         }
     }
 
@@ -468,12 +492,12 @@ mod tests {
     use super::*;
     use crate::net::Endpoint;
 
-    /// How many peers a node has if it is listed at host 1, and the list's other key has moved.
-    fn peers_after_move(listed_at: u8, moved_to: u8) -> usize {
+    /// How many peers a node has if it is listed at host 1 from slot 9, and the list's other key has moved.
+    fn peers_after_move(listed_at: u8, stakes: &str, moved_to: u8) -> usize {
         let at = |host| SocketAddr::from(([10, 0, 0, host], 1));
         let [own, other] = [1, 2].map(|it| Keypair::from_seed([it; 32]));
         let (new, old) = (own.public(), other.public());
-        let text = format!("{new} {} 1@9\n{old} {} 1 none@9\n", at(1), at(listed_at));
+        let text = format!("{new} {} 1@9\n{old} {} {stakes}\n", at(1), at(listed_at));
         let list = Arc::new(PeerList::parse(&text).unwrap());
         let membership = Membership::new(Endpoint::new(Arc::new(own), 1), list);
         let mut state = State::new(membership, StdRng::seed_from_u64(0)).unwrap();
@@ -483,11 +507,17 @@ mod tests {
 
     #[test]
     fn a_member_that_moves_to_this_nodes_listed_address_is_still_a_peer() {
-        assert_eq!(peers_after_move(2, 1), 1);
+        assert_eq!(peers_after_move(2, "1", 1), 1);
+        assert_eq!(peers_after_move(2, "1 none@10", 1), 1);
+    }
+
+    #[test]
+    fn a_member_that_leaves_as_this_one_joins_is_a_peer() {
+        assert_eq!(peers_after_move(2, "1 none@9", 3), 1);
     }
 
     #[test]
     fn the_only_members_old_key_is_no_peer_after_a_move() {
-        assert_eq!(peers_after_move(1, 3), 0);
+        assert_eq!(peers_after_move(1, "1 none@9", 3), 0);
     }
 }

@@ -27,6 +27,7 @@ pub type Machine = (u16, u16);
 /// The machine that the list names. The last one is configured as a spare, and the others have the member's key.
 pub const LISTED: u16 = 0;
 pub const SPARE: u16 = 3;
+pub const TIP: u64 = 9;
 
 pub fn address((member, machine): Machine) -> SocketAddr {
     let [high, low] = member.to_be_bytes();
@@ -36,6 +37,11 @@ pub fn address((member, machine): Machine) -> SocketAddr {
 fn keypair(member: u16, is_spare: bool) -> Keypair {
     let number = (2 * member + u16::from(is_spare)).to_le_bytes();
     Keypair::from_seed(std::array::from_fn(|byte| number[byte % 2]))
+}
+
+/// The key to which a member rotates.
+pub fn next_key() -> Endpoint {
+    endpoint(u16::MAX / 2, false)
 }
 
 pub fn key(member: u16) -> PublicKey {
@@ -171,7 +177,7 @@ pub struct World {
     /// What each stopped machine has in its data folder.
     pub folders: BTreeMap<Machine, Membership>,
     pub rng: StdRng,
-    list: Arc<PeerList>,
+    pub list: Arc<PeerList>,
     began: Instant,
 }
 
@@ -244,7 +250,7 @@ impl World {
         let directory = Directory::with(membership, address(machine), rng, clock).unwrap();
         let (network, is_alive) = (Arc::downgrade(&self.network), Arc::new(AtomicBool::new(true)));
         let cable = Cable { network, directory: directory.clone(), is_alive: is_alive.clone() };
-        let greeter = Arc::new(Greeter::over(Box::new(cable), directory, Box::new(|| 0)));
+        let greeter = Arc::new(Greeter::over(Box::new(cable), directory, Box::new(|| TIP)));
         let running = greeter.clone();
         let task = tokio::spawn(async move { running.run().await });
         self.network.lock().running.insert(address(machine), Process { greeter, task, is_alive });

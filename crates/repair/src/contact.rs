@@ -37,13 +37,22 @@ impl Contact {
         self.answered_at.unwrap_or_default().saturating_sub(then.max(self.resumed_at))
     }
 
-    pub fn note_poll(&mut self, is_served: bool) {
-        self.polls_in_doubt =
-            if is_served { self.polls_in_doubt.saturating_sub(1) } else { POLLS_TO_SHOW_READY };
+    pub fn note_poll(&mut self, partner: &Partner, roster: &Roster) {
+        self.polls_in_doubt = match partner.is_serving {
+            _ if !roster.is_spare() => 0,
+            _ if partner.kind == Kind::Follower => self.polls_in_doubt,
+            true => self.polls_in_doubt.saturating_sub(1),
+            false => POLLS_TO_SHOW_READY,
+        };
+    }
+
+    /// Whether this is a spare whose primary has said that it is not ready.
+    pub fn doubts_primary(&self, roster: &Roster) -> bool {
+        roster.is_spare() && self.polls_in_doubt > 0
     }
 
     pub fn note_answer(&mut self, partner: &Partner, roster: &mut Roster, now: Duration) {
-        if roster.is_spare() && self.polls_in_doubt > 0 {
+        if self.doubts_primary(roster) {
             // A spare reaches the cluster only through its primary.
             roster.note_error(&partner.identity, "the primary is not ready");
         } else if partner.kind != Kind::Follower {

@@ -34,6 +34,9 @@ pub enum Lag {
     /// Holds the latest failure, with the peer's address.
     #[error("cut off: no peer has answered for 4 s (last try: {})", .0.as_deref().unwrap_or("none"))]
     CutOff(Option<String>),
+    /// A spare reaches the cluster only through its primary.
+    #[error("cut off: its primary is not ready")]
+    PrimaryUnready,
     /// Peers answer again, and the status does not yet count what is left to fill.
     #[error("finding out what it missed while it was cut off")]
     Rejoining,
@@ -82,10 +85,12 @@ impl Repairer {
         let behind = self.slots_behind(view, now, out);
         let is_cut_off = now >= self.contact.cut_off_at();
         let cut_off = is_cut_off.then(|| Lag::CutOff(self.roster.last_error.clone()));
-        let was_cut_off = matches!(self.lag, Some(Lag::CutOff(_) | Lag::Rejoining));
+        let doubt = self.contact.doubts_primary(&self.roster).then_some(Lag::PrimaryUnready);
+        let was_cut_off =
+            matches!(self.lag, Some(Lag::CutOff(_) | Lag::PrimaryUnready | Lag::Rejoining));
         let is_rejoining = was_cut_off && self.catch_up.is_none() && !self.knows_outage(view, now);
         let rejoining = is_rejoining.then_some(Lag::Rejoining);
-        self.lag = cut_off.or(behind.map(Lag::Behind)).or(rejoining);
+        self.lag = cut_off.or(behind.map(Lag::Behind)).or(doubt).or(rejoining);
     }
 
     /// Whether all that partners offer of the past is [coming](Self::coming), and so is counted.

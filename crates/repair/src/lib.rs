@@ -250,6 +250,7 @@ impl Repairer {
     pub fn has_news(&self) -> bool {
         self.catch_up.is_some()
             || self.lag.is_some()
+            || self.contact.doubts_primary(&self.roster)
             || self.partners.len() < PARTNERS.min(self.roster.others())
             || self.partners.iter().any(|p| !p.offers.is_empty() || !p.survey.is_finished())
     }
@@ -306,7 +307,7 @@ impl Repairer {
         let poll = partner.open_poll.take_if(|poll| poll.id == reply.id);
         if let Some(open) = &poll {
             partner.is_serving = !matches!(reply.answer, Answer::CatchingUp);
-            self.contact.note_poll(partner.is_serving);
+            self.contact.note_poll(partner, &self.roster);
             if !partner.is_serving {
                 self.comparisons.note_silence(peer);
             } else if partner.polled_at == Some(open.sent_at) {

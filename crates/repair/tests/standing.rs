@@ -325,6 +325,20 @@ fn a_spare_is_not_ready_while_its_primary_warns_it_at_every_other_poll() {
 }
 
 #[test]
+fn a_spare_is_not_ready_from_its_primarys_first_warning() {
+    let (mut spare, mut was_warned) = (Node::new(77, 1, 0, TIP - 10).caught_up(), false);
+    while !was_warned {
+        assert_eq!(spare.repairer.lag(), None);
+        spare.step(|_, request| {
+            was_warned |= matches!(request, Request::Holdings { .. });
+            if was_warned { Some(Answer::CatchingUp) } else { hold_nothing(request) }
+        });
+    }
+    spare.step(|_, _| None);
+    assert!(spare.repairer.lag().is_some_and(|lag| lag.to_string().contains("primary")));
+}
+
+#[test]
 fn a_peer_that_gives_only_live_sets_holds_no_old_slot_open() {
     let mut node = Node::new(0, 2, 0, 900).caught_up();
     for tip in TIP..TIP + 300 {

@@ -218,3 +218,36 @@ fn a_wrong_file_is_named_with_its_cause() {
         assert!(message.contains(cause), "{message}");
     }
 }
+
+/// Imports these stakes into the file `list`, and gives the stakes of keys 1 and 2 in that slot.
+fn stakes_after_update(folder: &TempDir, stakes: &[(u8, u64)], slot: u64) -> [Option<u64>; 2] {
+    let flags = format!("--update list --from-slot {slot} --out list");
+    import(folder, &[validators(stakes), gossip(&[(stakes[0].0, 1)])], &flags).unwrap();
+    let list = PeerList::from_file(&folder.path().join("list")).unwrap();
+    [1, 2].map(|number| list.find(&key(number))?.stake_at(slot))
+}
+
+#[test]
+fn an_update_keeps_a_planned_rotation_that_its_stakes_do_not_know_of() {
+    let folder = tempfile::tempdir().unwrap();
+    for (slot, host) in [(864_000, 1), (800_000, 1), (864_000, 2)] {
+        let [old, new] = [key(1), key(2)];
+        let list = format!("{old} 192.0.2.1:1 5 none@{slot}\n{new} 192.0.2.{host}:1 5@{slot}\n");
+        std::fs::write(folder.path().join("list"), list).unwrap();
+        for named in [1, 1, 2, 1] {
+            assert_eq!(stakes_after_update(&folder, &[(named, 5)], 864_000), [None, Some(5)]);
+        }
+        // Stakes that were taken after the rotation have the last word.
+        assert_eq!(stakes_after_update(&folder, &[(1, 6)], 1_296_000), [Some(6), None]);
+    }
+}
+
+#[test]
+fn importing_again_undoes_a_change_of_identity_that_an_import_made() {
+    let folder = tempfile::tempdir().unwrap();
+    std::fs::write(folder.path().join("list"), format!("{} 192.0.2.1:8002 5\n", key(1))).unwrap();
+    for _ in 0..2 {
+        assert_eq!(stakes_after_update(&folder, &[(2, 6)], 864_000), [None, Some(6)]);
+    }
+    assert_eq!(stakes_after_update(&folder, &[(1, 6)], 864_000), [Some(6), None]);
+}

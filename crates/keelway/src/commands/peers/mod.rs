@@ -4,6 +4,7 @@
 //! epoch agree on the relay tree, whatever their gossip showed at the time.
 
 mod imports;
+mod rotations;
 mod solana;
 
 use std::cmp::Reverse;
@@ -20,6 +21,7 @@ use keelway_peers::{Peer, PeerList, StakeChange};
 use keelway_signature::{PublicKey, without_secrets};
 
 use self::imports::Imports;
+use self::rotations::Rotation;
 use self::solana::Snapshot;
 
 /// An update keeps the stakes of this many epochs, its own included.
@@ -50,7 +52,7 @@ struct Import {
     /// Use a member's `tvu` address instead, where getClusterNodes gives one
     #[arg(long)]
     tvu: bool,
-    /// Keep this list's stakes before and after --from-slot, its lines of stake 0, its ports and uploads, and addresses that gossip lacks
+    /// Keep this list's stakes before and after --from-slot, its planned rotations, its lines of stake 0, its ports and uploads, and addresses that gossip lacks
     #[arg(long, value_name = "LIST", requires = "from_slot")]
     update: Option<PathBuf>,
     /// The first slot with the imported stakes
@@ -79,12 +81,15 @@ pub fn run(Args { action: Action::Import(args) }: Args) -> anyhow::Result<ExitCo
     let old = args.update.as_deref().map(PeerList::from_file).transpose()?;
     let from_slot = args.from_slot.unwrap_or(0);
     let mut imports = args.update.as_deref().map(Imports::in_file).transpose()?.unwrap_or_default();
+    let is_repeat = imports.has(from_slot);
     let replaced = imports.add(from_slot);
     let mut old = old.map(|list| list.peers().to_vec()).unwrap_or_default();
     for peer in &mut old {
         let kept = peer.stakes.iter().filter(|change| !replaced.contains(&change.from_slot));
         peer.stakes = kept.copied().collect();
     }
+    let planned = imports.planned(&old);
+    let kept = follow_rotations(&mut stakes, &planned, from_slot);
     let mut peers = with_stakes(&old, &stakes, from_slot);
     set_addresses(&mut peers, from_slot, |peer| {
         let contact = snapshot.contacts.get(&peer.identity)?;
@@ -94,6 +99,7 @@ pub fn run(Args { action: Action::Import(args) }: Args) -> anyhow::Result<ExitCo
         };
         Some(contact.tvu.filter(|_| args.tvu).unwrap_or((contact.ip, port).into()))
     });
+    imports.note_rotations(&peers, &planned);
     let list = PeerList::new(peers)?;
     let changes = list.peers().iter().flat_map(|peer| &peer.stakes);
     let change_slots: BTreeSet<_> = changes.map(|change| change.from_slot).collect();
@@ -113,6 +119,20 @@ pub fn run(Args { action: Action::Import(args) }: Args) -> anyhow::Result<ExitCo
     for slot in replaced {
         _ = writeln!(io::stderr(), "this replaces the import at slot {slot}");
     }
+    for Rotation { slot, old, new } in &kept {
+        _ = writeln!(
+            io::stderr(),
+            "kept the rotation at slot {slot}: {new} has the stake of {old}"
+        );
+    }
+    for peer in old.iter().filter(|_| !is_repeat && from_slot > 0) {
+        let stake = list.find(&peer.identity).and_then(|it| it.stake_at(from_slot));
+        let is_kept = kept.iter().any(|it| it.new == peer.identity);
+        if !is_kept && peer.stakes.iter().any(|it| it.from_slot == from_slot && it.stake != stake) {
+            let key = peer.identity;
+            _ = writeln!(io::stderr(), "this replaces the change of {key} at slot {from_slot}");
+        }
+    }
     for &slot in change_slots.iter().filter(|slot| **slot > from_slot) {
         let fingerprint = list.fingerprint(slot..=slot);
         _ = writeln!(
@@ -121,6 +141,26 @@ pub fn run(Args { action: Action::Import(args) }: Args) -> anyhow::Result<ExitCo
         );
     }
     Ok(ExitCode::SUCCESS)
+}
+
+/// Gives each new key its old key's stake, and returns those rotations. Stakes are taken in the epoch
+/// before `from_slot`, so they may be older than a rotation in that epoch.
+fn follow_rotations(
+    stakes: &mut BTreeMap<PublicKey, u64>,
+    planned: &[Rotation],
+    from_slot: u64,
+) -> Vec<Rotation> {
+    let mut kept = Vec::new();
+    for rotation in planned {
+        if from_slot.checked_sub(rotation.slot).is_some_and(|age| age < Schedule::SLOTS_PER_EPOCH)
+            && !stakes.contains_key(&rotation.new)
+            && let Some(stake) = stakes.remove(&rotation.old)
+        {
+            stakes.insert(rotation.new, stake);
+            kept.push(*rotation);
+        }
+    }
+    kept
 }
 
 /// The old peers and the new, with `stakes` in force from `from_slot` until a peer's next change.

@@ -4,8 +4,6 @@ Three models that tested 38d7eb0 saw these and had no time for them. The scripts
 
 ## From the operator's tools
 
-- Deleting a wrong schedule file of expired slots and reloading does not unload it (settings.md: "until they expire"; schedules.rs SLOTS_KEPT keeps 65,536 more). The log's blocks stay hidden and History says `not_found`, until a restart or the right file. schedule_slips.py seed=2 or 4 shows it.
-- O15/O16 (doctor_vs_run.py): `doctor` passes and `status` says "safe to restart" after a reload, while `run` fails, for `metrics` on the node's own TCP port, and a `data-dir` or `api-socket` that another node uses. `status` also says safe for a `metrics` port that another program holds.
 - U4, 0.2.0 only (upgrade_diff.py old=0_2 seed=2): a 0.2.0 cursor taken to ANOTHER node gets its gaps again without `maybe_had` (the rest of bug 38). With window-behind <= 16, the upgraded node logs a 0.2.0 gap a second time (`adopt_old_gaps` leaves out the last 16 slots).
 - The new build still calls itself 0.5.0, so `status` can't show who is upgraded.
 - Once, after random failovers in a list of one member, one node gave no `gap` where two others did.
@@ -17,6 +15,5 @@ Three models that tested 38d7eb0 saw these and had no time for them. The scripts
 
 ## From the core
 
-- `status` shows a `next_seq` of 0 while a start waits on a full disk.
 - Under 1,200 old packets a second, old conflicts came 10 s late, or only after the flood.
 - In one run under load, blocks never came after cuts longer than every log. Trimming is the likely cause, but that was not confirmed.

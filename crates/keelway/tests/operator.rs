@@ -90,6 +90,25 @@ fn doctor_gives_the_fix_for_each_mistake() {
 }
 
 #[test]
+fn doctor_fails_what_another_node_or_the_node_itself_has_taken() {
+    let (folder, other) = (set_up(50_000), set_up(50_000));
+    let _node = start(&other, &[]);
+    statuses_when_ready(&other).next().unwrap();
+    let (data, listen) = (other.path().join("my node/data"), "--listen=127.0.0.1:1");
+    let data_dir = format!("--data-dir={}", data.display());
+    let socket = format!("--api-socket={}/api.sock", data.display());
+    for flags in [&[&*data_dir, listen][..], &[&socket, listen], &[&data_dir, "--api-socket=own"]] {
+        assert_eq!(doctor(&folder, flags, "ports").1["level"], "fail", "{flags:?}");
+    }
+    assert_eq!(doctor(&other, &[listen], "ports").1["level"], "ok");
+    for (metrics, level) in [("0.0.0.0:1", "fail"), ("127.0.0.1:1", "fail"), ("127.0.0.2:1", "ok")]
+    {
+        let flags = [listen, "--peers=peers", &format!("--metrics={metrics}")];
+        assert_eq!(doctor(&folder, &flags, "limits").1["level"], level);
+    }
+}
+
+#[test]
 fn doctor_fails_a_folder_or_a_socket_that_a_start_refuses() {
     let folder = set_up(50_000);
     let path = |name: &str| folder.path().join(name);

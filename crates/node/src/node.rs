@@ -394,7 +394,7 @@ fn open(
         workers_have_ended: false.into(),
         ledger_thread: Default::default(),
         jobs: Channel::new(Semaphore::MAX_PERMITS),
-        history: Mutex::new(History::new(limit)),
+        history: Mutex::new(History::new(limit, &ledger)),
         commits: watch::Sender::new(()),
         feed: Feed::new(reader.clone()).checked_by(archive.clone()),
         archive,

@@ -1,7 +1,6 @@
 //! Reads a running node's files again. If any of them is bad, nothing changes.
 
 use std::error::Error;
-use std::net::UdpSocket;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -187,20 +186,7 @@ impl NodeHandle {
         if new.data_dir != old.data_dir {
             new.check_data_dir()?;
         }
-        let addresses = [
-            ("listen", Some(new.listen)),
-            ("peer-listen", new.peer_listen),
-            ("metrics", new.metrics),
-        ];
-        for (setting, address) in addresses.into_iter().filter_map(|it| Some((it.0, it.1?))) {
-            let mut any_port = address;
-            any_port.set_port(0);
-            UdpSocket::bind(any_port).map_err(|cause| NodeError::Bind {
-                setting,
-                address,
-                cause,
-            })?;
-        }
+        new.check_vacancy(Some(old))?;
         if !self.reloads.reads_key || new.identity.as_deref().is_some_and(is_read_once) {
             return Ok(());
         }

@@ -23,7 +23,7 @@ const FILES_AT_START: usize = 2;
 const BYTES_AT_START: u64 = 64 << 20;
 /// The coarsest step of file systems' times. A file younger than this can change and keep its time.
 const TIME_STEP: Duration = Duration::from_secs(2);
-/// The leaders of a deleted file are kept for seven hours, for an outage that is yet to be found.
+/// The host's corrections of the files outlast its further additions for seven hours.
 const SLOTS_KEPT: u64 = 65_536;
 /// A host can't take epochs back, so its oldest go once they take this much: about 30 of them.
 const MOST_HOST_BYTES: usize = 8 << 20;
@@ -126,15 +126,17 @@ impl ScheduleFiles {
     }
 
     /// The node's schedule with these files. It fails if a slot that has not expired would change its leader.
+    /// Of a deleted file only such slots stay, since it may have been deleted for being wrong.
     pub fn applied_to(&self, core: &Core) -> Result<Schedule, ScheduleError> {
-        self.with(core, &self.from_files)
+        self.with(core, &self.from_files, 0)
     }
 
-    fn with(&self, core: &Core, more: &Schedule) -> Result<Schedule, ScheduleError> {
+    /// Keeps the running schedule's leaders for this many `expired` slots.
+    fn with(&self, core: &Core, more: &Schedule, expired: u64) -> Result<Schedule, ScheduleError> {
         let (running, window) = (core.schedule(), core.window());
         let unexpired = window.first.min(window.expire_below);
         running.since(unexpired).merged(more)?;
-        let recent = running.since(unexpired.saturating_sub(SLOTS_KEPT));
+        let recent = running.since(unexpired.saturating_sub(expired));
         Ok(self.from_host.corrected_by(&self.from_files).corrected_by(&recent).corrected_by(more))
     }
 
@@ -183,7 +185,7 @@ impl NodeHandle {
     /// node may still take would get another leader.
     pub fn add_schedule(&self, more: &Schedule) -> Result<(), ScheduleError> {
         let mut files = self.core.schedule_files.lock();
-        let schedule = files.with(&self.core, more)?;
+        let schedule = files.with(&self.core, more, SLOTS_KEPT)?;
         *self.core.schedule.lock() = Arc::new(schedule);
         let mut kept = files.from_host.corrected_by(more);
         while kept.bytes() > MOST_HOST_BYTES

@@ -1,10 +1,8 @@
 //! The flags that name a running node, for the commands that use its API.
 
-use std::os::unix::net::UnixStream;
 use std::path::PathBuf;
 
 use keelway_client::Client;
-use keelway_client::proto::with_short_path;
 use keelway_node::Settings;
 
 /// Which node to talk to.
@@ -55,9 +53,4 @@ impl NodesArgs {
         let clients = sockets.chain(self.data_dir.iter().map(Client::for_data_dir));
         clients.reduce(Client::or).ok_or_else(|| anyhow::anyhow!("no node is named"))
     }
-}
-
-/// Whether a node answers on the API socket that these settings name.
-pub fn is_node_running(settings: &Settings) -> bool {
-    with_short_path(&settings.api_socket_path(), |path| UnixStream::connect(path)).is_ok()
 }

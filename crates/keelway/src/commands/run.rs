@@ -19,7 +19,6 @@ use signal_hook::iterator::backend::SignalDelivery;
 use signal_hook::iterator::exfiltrator::SignalOnly;
 
 use self::stderr::Stderr;
-use super::node::is_node_running;
 
 /// How soon a node's failure is noticed, and how long the last lines wait for a reader.
 const PATIENCE: Duration = Duration::from_millis(250);
@@ -91,7 +90,7 @@ fn run_node(source: SettingsArgs, stderr: &Stderr) -> anyhow::Result<ExitCode> {
                     return Ok(ExitCode::SUCCESS);
                 }
             }
-            Err(error) if error.is_port_taken() && !is_node_running(&settings) => {
+            Err(error) if error.is_port_taken() && !settings.is_socket_taken() => {
                 if since.elapsed() > ADDRESS_WAIT {
                     tracing::error!("{error}; `ss -lnptu` shows which program has it");
                     return Ok(ExitCode::FAILURE);

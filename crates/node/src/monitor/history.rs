@@ -35,12 +35,13 @@ pub struct History {
 }
 
 impl History {
-    pub fn new(log_limit_bytes: u64) -> Self {
+    pub fn new(limit_bytes: u64, ledger: &Ledger) -> Self {
+        let (bytes, next_seq) = (ledger.log().taken_bytes(), ledger.sequencer().next_seq());
         Self {
             abandoned: zeros(AbandonReason::VARIANTS),
             conflicts: zeros(ConflictKind::VARIANTS),
             drops: zeros(DropReason::VARIANTS),
-            log: LogStatus { limit_bytes: log_limit_bytes, ..LogStatus::default() },
+            log: LogStatus { limit_bytes, bytes, next_seq, ..LogStatus::default() },
             ..Self::default()
         }
     }

@@ -12,9 +12,10 @@ use super::{Settings, SettingsError};
 const LONGEST_SOCKET_NAME: usize = 107 - "/proc/self/fd/9/".len();
 
 impl Settings {
-    /// Refuses cores and paths that a start on this machine could not use. It changes nothing.
+    /// Refuses cores, ports and paths that a start on this machine could not use. It changes nothing.
     pub fn check_machine(&self) -> Result<(), SettingsError> {
         self.check_dedicated_cores()?;
+        self.check_own_ports()?;
         let Some(socket) = &self.api_socket else { return Ok(()) };
         self.check_socket(socket).map_err(|why| SettingsError::Invalid {
             name: "api-socket",

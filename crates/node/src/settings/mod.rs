@@ -6,6 +6,7 @@ mod machine;
 mod memory;
 mod size;
 mod sources;
+mod vacancy;
 
 use std::net::{Ipv4Addr, SocketAddr};
 use std::num::NonZero;

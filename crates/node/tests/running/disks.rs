@@ -62,6 +62,19 @@ async fn a_full_disk_fills_the_queue_then_turns_packets_away_and_clears_by_itsel
     assert_eq!(reported, settled.outcomes["turned_away"]);
 }
 
+#[tokio::test]
+async fn the_status_describes_the_log_before_a_start_has_written_to_it() {
+    let (rig, disk) = rig_with_disk();
+    let node = rig.start();
+    rig.send(&node, &rig.block(TIP, 2).fragments());
+    events_until(&node, is_block(TIP)).await;
+    let before = wait_for(&node, |status| status.blocks == 1).log.unwrap();
+    node.stop().unwrap();
+    disk.set_capacity(Some(0));
+    let log = rig.start().status().log.unwrap();
+    assert!(log.next_seq >= before.next_seq && log.bytes > 0, "{log:?}");
+}
+
 #[test]
 fn a_stop_does_not_wait_for_a_full_disk() {
     let (rig, disk) = rig_with_disk();

@@ -4,7 +4,7 @@ use std::io::{Read, Write};
 use std::path::PathBuf;
 use std::time::Duration;
 
-use keelway_node::{Keypair, Node, Schedule};
+use keelway_node::{Keypair, Node, Schedule, Settings};
 
 use crate::rig::{Rig, TIP, wait_for};
 
@@ -141,10 +141,7 @@ fn a_restart_is_not_called_safe_while_a_file_is_bad() {
 #[test]
 fn a_restart_is_not_called_safe_while_the_data_folder_can_not_be_made() {
     let (rig, folder) = (Rig::new(1), tempfile::tempdir().unwrap());
-    let next = keelway_node::Settings {
-        data_dir: folder.path().join("link/data"),
-        ..rig.settings.clone()
-    };
+    let next = Settings { data_dir: folder.path().join("link/data"), ..rig.settings.clone() };
     let source = std::sync::Arc::new(move || Ok(next.clone()));
     let host = keelway_node::Host { settings: Some(source), ..Default::default() };
     let node = keelway_node::Node::start_with(rig.settings.clone(), host).unwrap();
@@ -152,4 +149,42 @@ fn a_restart_is_not_called_safe_while_the_data_folder_can_not_be_made() {
     assert!(!is_refused());
     std::os::unix::fs::symlink("nowhere", folder.path().join("link")).unwrap();
     assert!(is_refused());
+}
+
+#[test]
+fn a_reload_unloads_the_expired_slots_of_a_deleted_file() {
+    let rig = Rig::new(1);
+    let (node, file) = (rig.start(), |name| rig.settings.schedule[0].join(name));
+    Schedule::from_leaders([(2 * TIP, rig.leader.public())]).write_file(file("1.json")).unwrap();
+    std::fs::remove_file(file("0.json")).unwrap();
+    node.reload().unwrap();
+    assert_eq!(first_slot(&node), TIP - 150);
+}
+
+#[test]
+fn a_restart_is_not_called_safe_while_another_program_has_what_it_needs() {
+    let (rig, other_rig) = (Rig::new(1), Rig::new(1));
+    let (other, port) = (other_rig.start(), std::net::TcpListener::bind("127.0.0.1:0").unwrap());
+    let own = || rig.settings.clone();
+    let next = std::sync::Arc::new(std::sync::Mutex::new(own()));
+    let source = next.clone();
+    let source = std::sync::Arc::new(move || Ok(source.lock().unwrap().clone()));
+    let host = keelway_node::Host { settings: Some(source), ..Default::default() };
+    let node = Node::start_with(own(), host).unwrap();
+    let risk = |settings| {
+        *next.lock().unwrap() = settings;
+        node.reload().unwrap();
+        node.status().restart_risk
+    };
+    let theirs = &other_rig.settings;
+    for (setting, settings) in [
+        ("listen", Settings { listen: other.local_addr(), ..own() }),
+        ("metrics", Settings { metrics: port.local_addr().ok(), ..own() }),
+        ("data-dir", Settings { data_dir: theirs.data_dir.clone(), ..own() }),
+        ("api-socket", Settings { api_socket: Some(theirs.api_socket_path()), ..own() }),
+    ] {
+        assert!(risk(settings).contains(setting), "{setting}");
+    }
+    let data_dir = rig.settings.data_dir.join("log/..");
+    assert!(!risk(Settings { data_dir, ..own() }).contains("would fail"));
 }

@@ -2,19 +2,25 @@
 
 use std::fs;
 use std::io;
-use std::net::{SocketAddr, TcpListener, UdpSocket};
+use std::net::SocketAddr;
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
+use keelway_client::Client;
 use keelway_client::proto::ScheduleStatus;
-use keelway_node::{Settings, SettingsArgs, load_schedule, settings::TipSource};
+use keelway_node::{
+    NodeError, NodeStatus, Settings, SettingsArgs, load_schedule, settings::TipSource,
+};
 use keelway_peers::PeerList;
 use keelway_signature::{Keypair, PublicKey};
+use tokio::time::timeout;
 
 use crate::commands::findings::{self, Finding};
-use crate::commands::node::is_node_running;
 use crate::commands::{quoted, run, units};
+
+const STATUS_PATIENCE: Duration = Duration::from_secs(3);
+const OWN_PATHS_FIX: &str = "give each node its own data-dir and api-socket";
 
 pub fn config(args: &SettingsArgs, missing: &[&str]) -> Finding {
     let file = args.config().map(|path| path.display().to_string());
@@ -131,19 +137,38 @@ fn peers(path: &Path, identity: Option<PublicKey>, settings: &Settings) -> Findi
 }
 
 pub fn ports(settings: &Settings) -> Finding {
-    if is_node_running(settings) {
-        return Finding::ok("ports", "the node is running; see `keelway status`");
+    if settings.is_socket_taken() {
+        return running_node(settings);
     }
-    let peer_listen =
-        settings.peers.as_ref().map(|_| settings.peer_listen.unwrap_or(settings.listen));
-    let tcp = [("peer-listen", peer_listen), ("metrics", settings.metrics)];
-    let tcp = tcp.into_iter().filter_map(|(setting, address)| {
-        Some(unbindable(setting, address?, TcpListener::bind(address?).err()?))
-    });
-    let udp = UdpSocket::bind(settings.listen).err();
-    let problem =
-        udp.map(|error| unbindable("listen", settings.listen, error)).into_iter().chain(tcp).next();
-    problem.unwrap_or_else(|| Finding::ok("ports", format!("{} is free", settings.listen)))
+    match settings.check_vacancy(None) {
+        Ok(()) => Finding::ok("ports", format!("{} is free", settings.listen)),
+        Err(NodeError::Bind { setting, address, cause }) => unbindable(setting, address, cause),
+        Err(error) => Finding::fail("ports", error, OWN_PATHS_FIX),
+    }
+}
+
+/// The node on the socket is taken for this config's if it has its key or its address.
+fn running_node(settings: &Settings) -> Finding {
+    let ask =
+        async { timeout(STATUS_PATIENCE, Client::new(settings.api_socket_path()).status()).await };
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
+    let status = runtime.ok().and_then(|it| it.block_on(ask).ok()?.ok());
+    let key = settings.identity.as_ref().and_then(|path| Keypair::read(path).ok());
+    let key = key.map(|it| it.public().to_string());
+    let is_other = |it: &NodeStatus| {
+        let has_address = settings.listen.port() == 0 || it.listen == settings.listen.to_string();
+        !has_address && key.as_ref() != Some(&it.identity)
+    };
+    let Some(other) = status.filter(is_other) else {
+        return Finding::ok("ports", "the node is running; see `keelway status`");
+    };
+    let socket = settings.api_socket_path();
+    let detail = format!("a node at {} has the socket {}", other.listen, socket.display());
+    let fix = format!("stop that node first, or {OWN_PATHS_FIX}");
+    match key.is_some() && !other.identity.is_empty() {
+        true => Finding::fail("ports", detail, fix),
+        false => Finding::warn("ports", detail, fix),
+    }
 }
 
 fn unbindable(setting: &str, address: SocketAddr, error: io::Error) -> Finding {

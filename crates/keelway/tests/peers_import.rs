@@ -251,3 +251,18 @@ fn importing_again_undoes_a_change_of_identity_that_an_import_made() {
     }
     assert_eq!(stakes_after_update(&folder, &[(1, 6)], 864_000), [Some(6), None]);
 }
+
+#[test]
+fn an_import_for_an_earlier_epoch_leaves_the_stakes_of_a_later_import() {
+    for next in [5, 7] {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("list");
+        std::fs::write(&path, format!("{} unknown 5\n{} unknown 5\n", key(1), key(3))).unwrap();
+        stakes_after_update(&folder, &[(1, 5), (3, next)], 864_000);
+        let stakes = [(1, 6), (2, 4), (3, 5)];
+        assert_eq!(stakes_after_update(&folder, &stakes, 500_000), [Some(6), Some(4)]);
+        let list = PeerList::from_file(&path).unwrap();
+        let stakes = [1, 2, 3].map(|it| list.find(&key(it)).unwrap().stake_at(864_000));
+        assert_eq!(stakes, [Some(5), None, Some(next)]);
+    }
+}

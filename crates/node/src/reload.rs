@@ -1,6 +1,7 @@
 //! Reads a running node's files again. If any of them is bad, nothing changes.
 
 use std::error::Error;
+use std::ops::RangeInclusive;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -34,6 +35,8 @@ pub struct Reloads {
     last_refusal: Mutex<LastRefusal>,
     /// Why a start would refuse the settings that the last reload read.
     start_fault: Mutex<Option<String>>,
+    /// Coming slots whose leaders the node has only from files that have since been deleted or replaced.
+    unfiled: Mutex<Option<RangeInclusive<u64>>>,
     /// Those who wait for the next reload to begin. `None` while no thread is reloading.
     callers: Mutex<Option<Vec<Caller>>>,
     /// When that thread began its current turn.
@@ -55,16 +58,23 @@ impl Reloads {
             reads_key,
             last_refusal: Mutex::default(),
             start_fault: Mutex::default(),
+            unfiled: Mutex::default(),
             callers: Mutex::default(),
             began: Mutex::default(),
         }
     }
 
     /// Why the last reload was refused, or else nothing, and what it found against a restart.
-    pub fn outcome(&self) -> (String, Option<String>) {
+    pub fn outcome(&self, tip: u64) -> (String, Option<String>) {
         let LastRefusal { text, stops_a_start } = self.last_refusal.lock().clone();
         let bad_file = "the last reload found a bad file, on which a start may fail";
-        (text, stops_a_start.then(|| bad_file.into()).or(self.start_fault.lock().clone()))
+        let unfiled =
+            self.unfiled.lock().clone().filter(|slots| tip <= *slots.end()).map(|slots| {
+                let (first, last) = (tip.max(*slots.start()), slots.end());
+                format!("no schedule file has the leaders of slots {first} to {last} any more")
+            });
+        let fault = stops_a_start.then(|| bad_file.into()).or(self.start_fault.lock().clone());
+        (text, fault.or(unfiled))
     }
 
     pub fn note_refusal(&self, why: impl ToString, stops_a_start: bool) {
@@ -139,6 +149,11 @@ impl NodeHandle {
         let reloads = &self.reloads;
         let note_bad_file = |error: &NodeError| reloads.note_refusal(error, true);
         let (new, new_files) = self.read_files(files).inspect_err(note_bad_file)?;
+        let unfiled = new_files.lacked_of(&self.core);
+        if let Some(slots) = &unfiled {
+            tracing::warn!(?slots, "a restart would lose leaders that no schedule file has now");
+        }
+        *reloads.unfiled.lock() = unfiled;
         let applied = self.apply(&new, new_files, files);
         // The node can run on with such settings, and must still get its next schedule.
         *reloads.start_fault.lock() = self.check_start(&new).err().map(|why| {

@@ -6,6 +6,7 @@
 use std::collections::HashMap;
 use std::ffi::OsString;
 use std::io;
+use std::ops::RangeInclusive;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -138,6 +139,15 @@ impl ScheduleFiles {
         running.since(unexpired).merged(more)?;
         let recent = running.since(unexpired.saturating_sub(expired));
         Ok(self.from_host.corrected_by(&self.from_files).corrected_by(&recent).corrected_by(more))
+    }
+
+    /// The first and last of the node's slots, from the tip on, that a start with these files would lack.
+    pub fn lacked_of(&self, core: &Core) -> Option<RangeInclusive<u64>> {
+        let at_start = self.from_host.corrected_by(&self.from_files);
+        let coming = core.schedule().since(core.window().tip);
+        let mut lacked = coming.iter().map(|it| it.0).filter(|it| at_start.leader(*it).is_none());
+        let first = lacked.next()?;
+        Some(first..=lacked.last().unwrap_or(first))
     }
 
     pub fn are_all_read(&self) -> bool {

@@ -186,6 +186,10 @@ impl Member {
         self.takeover.depends_on_config().then(|| self.directory.identity())
     }
 
+    pub fn is_storing_takeover(&self) -> bool {
+        self.takeover.is_storing()
+    }
+
     /// From now on a takeover is confirmed only once [`Self::watch_identity`] has looked at the config.
     pub fn await_config(&self) {
         self.takeover.await_config();

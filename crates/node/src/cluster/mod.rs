@@ -120,6 +120,10 @@ impl Cluster {
         self.member.as_ref()?.taken_key()
     }
 
+    pub fn is_storing_takeover(&self) -> bool {
+        self.member.as_ref().is_some_and(|member| member.is_storing_takeover())
+    }
+
     /// Adds the cluster's part to `status`.
     pub fn status(&self, status: NodeStatus) -> NodeStatus {
         let tip = status.window.unwrap_or_default().tip;

@@ -203,6 +203,12 @@ impl TakeoverFile {
             || contents.former_seal.is_some()
     }
 
+    /// Whether this run has had a takeover, and the file is behind.
+    pub fn is_storing(&self) -> bool {
+        let contents = self.contents.lock();
+        contents.takeovers > 0 && contents.stored < contents.changes
+    }
+
     /// Promises that [`Self::note_config_read`] is called after each takeover that has a seed.
     pub fn await_config(&self) {
         self.contents.lock().takeovers_read = Some(0);

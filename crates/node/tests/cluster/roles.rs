@@ -66,6 +66,7 @@ async fn a_takeover_has_its_room_in_advance_and_is_stored_once_it_can_be() {
     std::fs::create_dir(&file).unwrap();
     let refusal = net.rig.nodes[&SPARE].set_identity(Arc::new(key(PRIMARY))).unwrap_err();
     assert!(refusal.to_string().contains("not stored"), "{refusal}");
+    assert!(net.rig.nodes[&SPARE].status().restart_risk.contains("not stored"));
     net.rig.until_moved(&[0, 1], 1).await;
     std::fs::remove_dir(&file).unwrap();
     until("it is stored", || text().starts_with(&key(PRIMARY).public().to_string())).await;

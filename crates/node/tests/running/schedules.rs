@@ -188,3 +188,17 @@ fn a_restart_is_not_called_safe_while_another_program_has_what_it_needs() {
     let data_dir = rig.settings.data_dir.join("log/..");
     assert!(!risk(Settings { data_dir, ..own() }).contains("would fail"));
 }
+
+#[test]
+fn a_restart_is_not_called_safe_while_no_file_has_the_leaders_of_coming_slots() {
+    let rig = Rig::new(1);
+    let (node, next) = (rig.start(), Schedule::from_leaders([(TIP + 11, rig.leader.public())]));
+    let lacks_file = || node.status().restart_risk.contains("no schedule file");
+    node.reload().unwrap();
+    assert!(!lacks_file());
+    next.write_file(rig.settings.schedule[0].join("0.json")).unwrap();
+    node.reload().unwrap();
+    assert!(lacks_file());
+    node.set_tip(Some(TIP + 11));
+    assert!(!lacks_file());
+}

@@ -42,6 +42,10 @@ impl Imports {
         self.slots.contains(&slot)
     }
 
+    pub fn after(&self, slot: u64) -> impl Iterator<Item = u64> {
+        self.slots.iter().copied().filter(move |it| *it > slot)
+    }
+
     /// The rotations in `peers` that no import made.
     pub fn planned(&self, peers: &[Peer]) -> Vec<Rotation> {
         rotations_in(peers).into_iter().filter(|it| !self.new_keys.contains(&it.new)).collect()
@@ -64,9 +68,11 @@ impl Imports {
         replaced
     }
 
-    /// The lines for a list whose stakes change at these slots, if an import made any of the changes.
-    pub fn comment(&self, change_slots: &BTreeSet<u64>) -> String {
-        let slots = self.slots.intersection(change_slots).filter(|slot| **slot > 0);
+    /// The lines for a list whose stakes change at these slots. An import from `newest` on is named even
+    /// if it changed nothing, since its stakes must outlast a later import for an earlier slot.
+    pub fn comment(&self, change_slots: &BTreeSet<u64>, newest: u64) -> String {
+        let slots = self.slots.iter().filter(|it| **it >= newest || change_slots.contains(it));
+        let slots = slots.filter(|slot| **slot > 0);
         let slots: String = slots.map(|slot| format!(" {slot}")).collect();
         let keys: String = self.new_keys.iter().map(|key| format!(" {key}")).collect();
         let lines =

@@ -84,13 +84,17 @@ pub fn run(Args { action: Action::Import(args) }: Args) -> anyhow::Result<ExitCo
     let is_repeat = imports.has(from_slot);
     let replaced = imports.add(from_slot);
     let mut old = old.map(|list| list.peers().to_vec()).unwrap_or_default();
+    let later_imports = Vec::from_iter(imports.after(from_slot));
     for peer in &mut old {
-        let kept = peer.stakes.iter().filter(|change| !replaced.contains(&change.from_slot));
-        peer.stakes = kept.copied().collect();
+        // A later import set every stake, though the list shows only those that it changed.
+        let slots = peer.stakes.iter().map(|it| it.from_slot).chain(later_imports.iter().copied());
+        let kept = BTreeSet::from_iter(slots.filter(|slot| !replaced.contains(slot)));
+        let change = |from_slot| StakeChange { from_slot, stake: peer.stake_at(from_slot) };
+        peer.stakes = kept.into_iter().map(change).collect();
     }
     let planned = imports.planned(&old);
     let kept = follow_rotations(&mut stakes, &planned, from_slot);
-    let mut peers = with_stakes(&old, &stakes, from_slot);
+    let mut peers = with_stakes(&old, &stakes, from_slot, &later_imports);
     set_addresses(&mut peers, from_slot, |peer| {
         let contact = snapshot.contacts.get(&peer.identity)?;
         let port = match peer.address {
@@ -103,7 +107,7 @@ pub fn run(Args { action: Action::Import(args) }: Args) -> anyhow::Result<ExitCo
     let list = PeerList::new(peers)?;
     let changes = list.peers().iter().flat_map(|peer| &peer.stakes);
     let change_slots: BTreeSet<_> = changes.map(|change| change.from_slot).collect();
-    let text = format!("{}{list}", imports.comment(&change_slots));
+    let text = format!("{}{list}", imports.comment(&change_slots, from_slot));
     match &args.out {
         Some(path) => super::whole_file::write(path, &[text])?,
         None => write!(io::stdout(), "{text}")?,
@@ -164,10 +168,17 @@ fn follow_rotations(
 }
 
 /// The old peers and the new, with `stakes` in force from `from_slot` until a peer's next change.
-fn with_stakes(old: &[Peer], stakes: &BTreeMap<PublicKey, u64>, from_slot: u64) -> Vec<Peer> {
+/// A new peer was in none of the `later_imports`.
+fn with_stakes(
+    old: &[Peer],
+    stakes: &BTreeMap<PublicKey, u64>,
+    from_slot: u64,
+    later_imports: &[u64],
+) -> Vec<Peer> {
     let earlier = earlier_slots_kept(old, from_slot);
     let new = stakes.keys().map(|&identity| {
-        (identity, Peer { stakes: Box::new([]), ..Peer::new(identity, Peer::UNKNOWN, 0) })
+        let absent = later_imports.iter().map(|&from_slot| StakeChange { from_slot, stake: None });
+        (identity, Peer { stakes: absent.collect(), ..Peer::new(identity, Peer::UNKNOWN, 0) })
     });
     let mut peers: BTreeMap<_, _> = new.collect();
     peers.extend(old.iter().map(|peer| (peer.identity, peer.clone())));

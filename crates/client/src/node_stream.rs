@@ -72,6 +72,7 @@ impl NodeStream {
     /// Subscribes again, to tell the node of these blocks.
     pub fn report(&mut self, filled: Vec<FilledBlock>) {
         (self.filled, self.opening, self.batches) = (filled, None, None);
+        self.silent_at = None;
     }
 
     pub async fn next(&mut self) -> Result<EventBatch, Error> {
@@ -190,4 +191,25 @@ async fn open(
         tokio::time::sleep(pause).await;
     }
     Batches::open(client.open_socket()?, request).await
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::time::{sleep, timeout};
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_new_subscription_is_not_blamed_for_the_time_that_the_consumer_took() {
+        let folder = tempfile::tempdir().unwrap();
+        let socket = folder.path().join("slow.sock");
+        let _has_yet_to_answer = std::os::unix::net::UnixListener::bind(&socket).unwrap();
+        let mut stream = NodeStream::new(Client::new(socket), Start::Oldest);
+        stream.on_wait = Box::new(|error| panic!("{error}"));
+        for _ in 0..2 {
+            assert!(timeout(FIRST_PATIENCE / 2, stream.next()).await.is_err());
+            sleep(FIRST_PATIENCE).await;
+            stream.report(Vec::new());
+        }
+    }
 }

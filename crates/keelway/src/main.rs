@@ -9,6 +9,7 @@ use std::io;
 use std::process::ExitCode;
 
 use clap::Parser;
+use keelway_client::{Error, Refusal};
 use keelway_kernels::CpuPath;
 
 const BAD_INPUT: u8 = 2;
@@ -33,11 +34,17 @@ fn main() -> ExitCode {
             return ExitCode::from(OUTPUT_CLOSED);
         }
         commands::warn(format_args!("{error:#}"));
-        match error.downcast_ref().is_some_and(keelway_client::Error::is_temporary) {
+        match error.downcast_ref().is_some_and(is_the_nodes_trouble) {
             true => ExitCode::FAILURE,
             false => ExitCode::from(BAD_INPUT),
         }
     })
+}
+
+/// Whether a call was right, and failed for the state of its node.
+fn is_the_nodes_trouble(error: &Error) -> bool {
+    error.is_temporary()
+        || matches!(error, Error::Refused(Refusal::TooOld { .. } | Refusal::DamagedLog(_)))
 }
 
 /// The parser quotes a word that it refuses, which may be a keypair in place of a public key.

@@ -341,6 +341,9 @@ async fn a_client_that_fills_gaps_gets_what_its_node_has_trimmed() {
     let start = || Start::Slot(TIP - 120);
     let refused = new.subscribe(start()).next().await;
     assert!(matches!(refused, Err(keelway_client::Error::Refused(Refusal::TooOld { .. }))));
+    let words = format!("tail --data-dir new --from-slot {}", TIP - 120);
+    let tail = keelway(pair.folder.path(), words.split(' ')).output().unwrap();
+    assert_eq!(tail.status.code(), Some(1), "a trim is no bad usage");
     let expected = events_through(&mut old.subscribe(start()), TIP).await;
     let filled = fill_in_order(new.subscribe(start()).fill_gaps(), chain.0.len()).await;
     assert!(contents(&filled) == contents(&expected));

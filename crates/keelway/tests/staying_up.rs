@@ -216,6 +216,22 @@ fn too_low_a_limit_on_files_or_memory_refuses_the_start() {
 }
 
 #[tokio::test]
+async fn a_restart_is_not_called_safe_while_the_settings_pass_a_limit_of_the_process() {
+    let folder = folder();
+    let folder = folder.path();
+    let set = |limit| std::fs::write(folder.join("config"), format!("memory-limit = '{limit}'"));
+    set("512MiB").unwrap();
+    let command = command(folder, 77, "ulimit -d 4000000;", "--config config");
+    let (_node, client) = start(command, folder, 77).await;
+    for (limit, is_refused) in [("8GiB", true), ("512MiB", false)] {
+        set(limit).unwrap();
+        client.reload().await.unwrap();
+        let risk = client.status().await.unwrap().restart_risk;
+        assert_eq!(risk.contains("ulimit -d"), is_refused, "{risk}");
+    }
+}
+
+#[tokio::test]
 async fn the_need_that_a_refusal_names_is_enough() {
     let folder = folder();
     let folder = folder.path();

@@ -93,7 +93,7 @@ pub use keelway_api::{
 pub use keelway_fragment::{Keypair, PublicKey, Schedule, Signer};
 pub use monitor::LOST_LOG_LINES;
 pub use node::{Host, Node};
-pub use reload::SettingsSource;
+pub use reload::{SettingsSource, StartCheck};
 pub use schedules::load_schedule;
 pub use settings::{CoreList, Settings, SettingsArgs, SettingsError};
 pub use udp::SOCKET_BUFFER_BYTES;

@@ -28,7 +28,7 @@ use crate::handle::ApiBackend;
 use crate::intake::Intake;
 use crate::ledger_thread::LedgerThread;
 use crate::monitor::{self, History};
-use crate::reload::{Reloads, SettingsSource};
+use crate::reload::{Reloads, SettingsSource, StartCheck};
 use crate::room::Room;
 use crate::settings::MemoryPlan;
 use crate::udp::{Batch, Port};
@@ -55,6 +55,8 @@ pub struct Host {
     pub disk: Option<Arc<dyn Disk>>,
     /// Gives the settings again at each [reload](NodeHandle::reload).
     pub settings: Option<SettingsSource>,
+    /// Says at each reload why the host would not start a node with these settings.
+    pub start_check: Option<StartCheck>,
 }
 
 /// A running node. It derefs to its [`NodeHandle`], and dropping it is a clean stop.
@@ -85,7 +87,7 @@ impl Node {
         let metrics = settings.metrics.map(|address| listen_on("metrics", address)).transpose()?;
         let identity = signer.as_ref().map(|signer| signer.public());
         let identity_source = host.settings.clone().filter(|_| host.signer.is_none());
-        let reloads = Arc::new(Reloads::new(host.settings.clone(), host.signer.is_none()));
+        let reloads = Arc::new(Reloads::new(&host));
         let (core, ledger) = open(settings, plan, identity, host)?;
         let (cluster, serve_peers) = Cluster::new(core.clone(), signer)?;
         identity_source.into_iter().for_each(|source| cluster.watch_identity(source));

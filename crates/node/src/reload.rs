@@ -15,7 +15,7 @@ use tokio::sync::oneshot;
 
 use crate::monitor::status;
 use crate::schedules::ScheduleFiles;
-use crate::{NodeError, NodeHandle, Settings, SettingsError};
+use crate::{Host, NodeError, NodeHandle, Settings, SettingsError};
 
 /// The settings that a reload applies.
 const RELOADED: [&str; 4] = ["schedule", "primary", "spares", "forward-to"];
@@ -26,10 +26,14 @@ const RELIEVED_THREADS: usize = 3;
 /// Gives a node's settings as they are now.
 pub type SettingsSource = Arc<dyn Fn() -> Result<Settings, SettingsError> + Send + Sync>;
 
+/// Fails with the cause if a start would refuse these settings.
+pub type StartCheck = Arc<dyn Fn(&Settings) -> Result<(), String> + Send + Sync>;
+
 type Caller = oneshot::Sender<Result<ReloadReply, String>>;
 
 pub struct Reloads {
     source: Option<SettingsSource>,
+    start_check: Option<StartCheck>,
     /// A start reads the `identity` file, unless the host gives a signer.
     reads_key: bool,
     last_refusal: Mutex<LastRefusal>,
@@ -52,10 +56,11 @@ struct LastRefusal {
 }
 
 impl Reloads {
-    pub fn new(source: Option<SettingsSource>, reads_key: bool) -> Self {
+    pub fn new(host: &Host) -> Self {
         Self {
-            source,
-            reads_key,
+            source: host.settings.clone(),
+            start_check: host.start_check.clone(),
+            reads_key: host.signer.is_none(),
             last_refusal: Mutex::default(),
             start_fault: Mutex::default(),
             unfiled: Mutex::default(),
@@ -195,6 +200,7 @@ impl NodeHandle {
     fn check_start(&self, new: &Settings) -> Result<(), Box<dyn Error>> {
         let old = &self.core.settings;
         new.validate().and_then(|()| new.check_machine())?;
+        self.reloads.start_check.iter().try_for_each(|check| check(new))?;
         if new.chain_version != old.chain_version && new.data_dir == old.data_dir {
             return Err("`chain-version` is not that of the log".into());
         }

@@ -58,7 +58,8 @@ fn run_node(source: SettingsArgs, stderr: &Stderr) -> anyhow::Result<ExitCode> {
         SignalDelivery::with_pipe(read, write, SignalOnly, [SIGHUP, SIGINT, SIGTERM])?;
     let watch = hung_start::Watch::begin()?;
     let settings = source.load()?;
-    limits::check(&settings)?;
+    let inherited = limits::open_files();
+    limits::check(&settings, inherited)?;
     let mut pause_is_ended_by_stop = || {
         stderr.write_or_wait(Some(signals.get_read().as_fd()), PATIENCE);
         signals.pending().any(|signal| signal != SIGHUP)
@@ -78,7 +79,13 @@ fn run_node(source: SettingsArgs, stderr: &Stderr) -> anyhow::Result<ExitCode> {
             return Ok(ExitCode::SUCCESS);
         }
     }
-    let host = Host { settings: Some(Arc::new(move || source.load())), ..Host::default() };
+    let host = Host {
+        settings: Some(Arc::new(move || source.load())),
+        start_check: Some(Arc::new(move |new| {
+            limits::check(new, inherited).map_err(|it| it.to_string())
+        })),
+        ..Host::default()
+    };
     let mut has_warned = false;
     let node = loop {
         match Node::start_with(settings.clone(), host.clone()) {

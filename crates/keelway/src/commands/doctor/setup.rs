@@ -45,7 +45,7 @@ pub fn limits(settings: &Settings) -> Finding {
     if let Err(error) = with_folder.validate().and_then(|()| settings.check_machine()) {
         return Finding::fail("limits", error, "change it");
     }
-    match run::limits::check(&with_folder) {
+    match run::limits::check(&with_folder, run::limits::open_files()) {
         Ok(()) => Finding::ok("limits", "this process may use enough files and memory"),
         Err(error) => Finding::fail("limits", error, "raise it wherever the node is started"),
     }

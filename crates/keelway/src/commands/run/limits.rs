@@ -23,8 +23,14 @@ const KERNEL_BYTES: u64 = 64 << 20;
 /// A fetched block, which is larger than a segment of the log.
 const LARGEST_FILE_BYTES: u64 = 256 << 20;
 
-pub fn check(settings: &Settings) -> anyhow::Result<()> {
-    let (needed, allowed) = (files_needed(settings), raise_file_limit());
+/// How many files the process has open.
+pub fn open_files() -> usize {
+    fs::read_dir("/proc/self/fd").map_or(0, Iterator::count)
+}
+
+/// `inherited` is [`open_files`] before the node has started.
+pub fn check(settings: &Settings, inherited: usize) -> anyhow::Result<()> {
+    let (needed, allowed) = (files_needed(settings, inherited), raise_file_limit());
     ensure!(
         allowed >= needed,
         "this node may need {needed} open files, and its process is allowed {allowed}; \
@@ -67,8 +73,7 @@ pub fn check(settings: &Settings) -> anyhow::Result<()> {
     Ok(())
 }
 
-fn files_needed(settings: &Settings) -> u64 {
-    let inherited = fs::read_dir("/proc/self/fd").map_or(0, Iterator::count);
+fn files_needed(settings: &Settings, inherited: usize) -> u64 {
     // The start names what is wrong with a bad list.
     let list = settings.peers.as_deref().and_then(|path| PeerList::from_file(path).ok());
     let members = list.map_or(0, |list| list.peers().len() as u64);

@@ -124,7 +124,10 @@ pub(crate) fn precede(cursor: &mut Cursor, logged: &Logged) -> Option<proto::Eve
 pub(crate) fn tell_loss(cursor: &mut Cursor, loss: Loss) -> proto::Event {
     match loss {
         Loss::OpenSlot(slot) => abandon(cursor, slot, LOST),
-        Loss::Gap(slots) => end_alone(cursor, slots.clone(), gap(&slots, false)),
+        Loss::Gap(slots) => {
+            let gap = gap(&slots, cursor.may_have_had_gap(*slots.start()));
+            end_alone(cursor, slots, gap)
+        }
         Loss::Doubt(slots) => end_alone(cursor, slots.clone(), gap(&slots, true)),
     }
 }
@@ -372,7 +375,7 @@ fn choose(
             let Some(Loss::Gap(slots)) = losses.and_then(|mut losses| losses.pop()) else {
                 return Ok(Choice::Skip);
             };
-            gap(&slots, false)
+            gap(&slots, cursor.may_have_had_gap(*slots.start()))
         }
     }))
 }

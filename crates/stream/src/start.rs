@@ -294,6 +294,7 @@ fn recall_gaps(log: &LogReader, oldest: u64, cursor: &mut Cursor) -> Result<(), 
         }
         ControlFlow::Continue(())
     })?;
+    cursor.note_gaps_listed();
     Ok(())
 }
 

@@ -590,6 +590,14 @@ fn a_released_versions_long_log_is_read_after_the_start_and_through_crashes() {
 }
 
 #[test]
+fn a_released_versions_gap_just_below_its_last_block_is_not_logged_again() {
+    let mut rig = released_log((960..995).chain(996..1_000), 995..996, 1_000);
+    send_child(&mut rig, 1_000, 995);
+    rig.move_window(Window::around(1_600));
+    assert_eq!(gaps(&rig), [(995, 996)]);
+}
+
+#[test]
 fn a_released_versions_true_gap_gives_no_ranges() {
     let mut rig = released_log((500..600).chain(900..1_000), 600..900, 1_000);
     rig.move_window(Window { first: 0, ..Window::around(1_000) });

@@ -293,7 +293,10 @@ impl Sequencer {
     fn adopt_old_gaps(&mut self, turn: &mut Turn<'_>) {
         let (None, Some(lowest)) = (self.missed.floor, self.lowest_seen()) else { return };
         let newest = self.seen_slots_newest_first().next().unwrap_or(0);
-        let passed = newest.saturating_sub(WindowSettings::default().ahead.into());
+        // The newest slot may have been signed early. That matters only if the gaps reach as far.
+        let lead = WindowSettings::default().ahead.into();
+        let passed =
+            newest.saturating_sub(if self.gaps_reported_below < newest { 0 } else { lead });
         let mut seen = self.closed.clone();
         self.slots.keys().for_each(|&slot| seen.insert(slot));
         for Range { start, end } in seen.holes(lowest..passed.min(self.gaps_reported_below)) {

@@ -23,6 +23,8 @@ pub(super) struct Blockless {
     pub before_start: Runs,
     /// Those of them that ended without a block. Their blocks are news, if a log gets them after the start.
     pub lacked_at_start: SlotSet,
+    /// A hole below this slot may have had a gap that the cursor's text did not list.
+    pub unlisted_below: u64,
 }
 
 impl Cursor {
@@ -41,6 +43,16 @@ impl Cursor {
         while let Some(lowest) = runs::pop_excess(blockless) {
             self.ancestry.distrust_below(lowest.end().saturating_add(1));
         }
+    }
+
+    /// Whether the consumer may have had a gap for this hole.
+    pub(crate) fn may_have_had_gap(&self, slot: u64) -> bool {
+        slot < self.blockless.unlisted_below
+    }
+
+    /// Says that the cursor has been told of every gap that its consumer has had.
+    pub(crate) fn note_gaps_listed(&mut self) {
+        self.blockless.unlisted_below = 0;
     }
 
     /// Notes that the slot's leader broke a rule, so that no log's block of it is announced.

@@ -92,7 +92,7 @@ impl Cursor {
         );
         let mut bytes = postcard::to_extend(&parts, bytes).expect("every length is known");
         let (lacked, reread) = (&blockless.lacked_at_start, self.moves.reread_until_unix_us);
-        let has_last_part = !lacked.is_empty() || reread > 0;
+        let has_last_part = !lacked.is_empty() || reread > 0 || blockless.unlisted_below > 0;
         if has_last_part
             || self.refused.iter().any(|slots| !slots.is_empty())
             || !self.leaders.is_empty()
@@ -102,8 +102,8 @@ impl Cursor {
                 .expect("every length is known");
         }
         if has_last_part {
-            bytes = postcard::to_extend(&(RunsOf(|| lacked.runs()), reread), bytes)
-                .expect("every length is known");
+            let part = (RunsOf(|| lacked.runs()), reread, blockless.unlisted_below);
+            bytes = postcard::to_extend(&part, bytes).expect("every length is known");
         }
         bytes.extend(self.unfilled_from.into_iter().flat_map(unfilled::part));
         bytes
@@ -147,7 +147,9 @@ impl Cursor {
         }
         *it.refused = take::<[Slots; 3]>(rest)?.unwrap_or_default().map(|slots| slots.set());
         *it.leaders = Some(take(rest)?.unwrap_or_default()).filter(Leaders::is_valid)?;
-        let (lacked, reread): (Slots, u64) = take(rest)?.unwrap_or_default();
+        let (lacked, reread, unlisted_below): (Slots, u64, u64) = take(rest)?.unwrap_or_default();
+        it.blockless.unlisted_below =
+            if owed.is_some() { unlisted_below } else { newest.unwrap_or(0) };
         (it.blockless.lacked_at_start, it.moves.reread_until_unix_us) = (lacked.set(), reread);
         let (owed_from, owed, timed, unavailable) = owed.unwrap_or_else(|| {
             // This cursor does not list its owed slots, so any of its holes may hold a missing parent.

@@ -236,6 +236,27 @@ fn a_cursor_of_version_0_2_0_gets_no_second_gap_before_a_late() {
 }
 
 #[test]
+fn on_another_log_a_cursor_of_version_0_2_0_gets_its_gap_again_only_in_doubt() {
+    use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
+    let chain = Chain::of(1..=12);
+    let (node, mut consumer) = with_slots(&chain, &[1..=4, 6..=9]);
+    let mut other = younger_than(&node);
+    [1..=4, 6..=9, 11..=12].into_iter().for_each(|slots| chain.send(&mut other, slots));
+    // It lists its blocks, and not the gap that it had for slot 5.
+    consumer.gaps.push(5..=5);
+    let (place, ended) = ([7, 1, 26, 0, 0, 0, 0], [2, 1, 3, 2, 3]);
+    let mut bytes = [&place[..], &[0], &ended, &[0]].concat();
+    bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
+    consumer.start = Start::Cursor(format!("k1.{}", BASE64_URL_SAFE_NO_PAD.encode(bytes)));
+    consumer.read_on(&other);
+    give_up_below(&mut other, 11);
+    other.send_late(5, &chain.0[&5]);
+    step_through(&mut consumer, &other);
+    assert_eq!((consumer.gaps, consumer.doubts), (vec![5..=5, 10..=10], vec![5..=5]));
+    assert_eq!(consumer.late, [5]);
+}
+
+#[test]
 fn a_slot_whose_conflict_was_the_last_event_is_abandoned_on_a_log_that_has_one_version() {
     let (mut first, mut consumer) = (TestNode::new(ROOMY_BYTES), Consumer::default());
     first.send([&block(1).sets[0], &block_of(1, &[(4, 1)]).sets[0]]);

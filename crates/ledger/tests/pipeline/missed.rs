@@ -598,6 +598,38 @@ fn a_released_versions_gap_just_below_its_last_block_is_not_logged_again() {
 }
 
 #[test]
+fn a_child_in_a_released_versions_log_is_held_against_a_parent_that_comes_late() {
+    for (is_false, story) in [(false, ""), (true, "c")] {
+        let mut source = rig_at(600);
+        let parent = child(&source, 599, 598);
+        let id = if is_false { [7; 32] } else { parent.root };
+        source.send(&child_of_version(600, 599, id).fragments);
+        let is_set = |it: &&Logged| matches!(it.record, Record::Set(_));
+        let set = *source.logged.iter().find(is_set).unwrap();
+        let image = source.pipeline.books.log().reader().blob(set.position).unwrap();
+
+        let mut rig = released_log((500..599).chain(600..1_000), 599..600, 1_000);
+        let released = rig.pipeline.books.log().reader();
+        rig.disk = SimDisk::new(3);
+        let mut log = Log::open(Arc::new(rig.disk.clone()), Options::new(CHAIN, 1 << 30)).unwrap();
+        log.start_segment(released.checkpoint(0).unwrap());
+        log.append(&set.record.encode(), image);
+        log.commit().unwrap();
+        log.start_segment(released.checkpoint(0).unwrap());
+        rig.logged.truncate(2);
+        for logged in &mut rig.logged {
+            logged.position = log.append(&logged.record.encode(), Default::default());
+        }
+        log.commit().unwrap();
+        drop(log);
+        rig.crash_and_start();
+        rig.move_window(Window { first: 0, ..Window::around(1_000) });
+        rig.send(&parent.fragments);
+        assert_eq!([rig.story(599), rig.story(600)], ["L", story]);
+    }
+}
+
+#[test]
 fn a_released_versions_true_gap_gives_no_ranges() {
     let mut rig = released_log((500..600).chain(900..1_000), 600..900, 1_000);
     rig.move_window(Window { first: 0, ..Window::around(1_000) });

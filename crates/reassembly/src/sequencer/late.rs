@@ -324,6 +324,13 @@ impl Sequencer {
         for run in self.late.by_segment.values().flat_map(SlotSet::runs) {
             self.late.wanted.remove_run(*run.start()..run.end() + 1);
         }
+        self.late.links.note_unread(records, |slot| !self.slots.contains_key(&slot));
+        // A parent may have come before its child was read.
+        for (&child, first) in &self.late.links.firsts {
+            if self.late.segment_of(first.parent).is_some() {
+                self.unlinked.children.insert(child);
+            }
+        }
         self.late.unread_below -= 1;
     }
 

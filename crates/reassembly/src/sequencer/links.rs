@@ -5,7 +5,7 @@
 use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use keelway_fragment::Root;
+use keelway_fragment::{Root, SetKey};
 use keelway_log::Position;
 
 use super::row::Logged;
@@ -86,6 +86,33 @@ impl Links {
             }
             _ => {}
         }
+    }
+
+    /// Takes on a segment whose checkpoint had no links. Those come newest first, so a first set waits
+    /// until its parent's block has been read.
+    pub fn note_unread(&mut self, records: &[(Record, Position)], is_closed: impl Fn(u64) -> bool) {
+        let mut blocks = SlotSet::default();
+        for &(record, position) in records {
+            let (claim, is_whole) = match record {
+                Record::Set(set) => (set.claim, true),
+                Record::Remnant { claim, .. } => (claim, false),
+                Record::Event { event: Event::Block { slot, .. }, .. } => {
+                    blocks.insert(slot);
+                    continue;
+                }
+                _ => continue,
+            };
+            let SetKey { slot, index } = claim.key;
+            if let Some(parent) = claim.parent_slot().filter(|&it| index == 0 && it < slot)
+                && is_closed(slot)
+                && self.firsts.get(&slot).is_none_or(|first| !first.is_whole)
+            {
+                let id = claim.chained_root;
+                self.firsts
+                    .insert(slot, Link { parent, id, position, is_whole, is_matched: false });
+            }
+        }
+        self.firsts.retain(|_, first| !blocks.contains(first.parent));
     }
 
     /// The blocks of which a child names another version, and that have no conflict yet.

@@ -4,7 +4,6 @@ Three models that tested 38d7eb0 saw these and had no time for them. The scripts
 
 ## From the operator's tools
 
-- U4, 0.2.0 only (upgrade_diff.py old=0_2 seed=2): a 0.2.0 cursor taken to ANOTHER node gets its gaps again without `maybe_had` (the rest of bug 38). With window-behind <= 16, the upgraded node logs a 0.2.0 gap a second time (`adopt_old_gaps` leaves out the last 16 slots).
 - The new build still calls itself 0.5.0, so `status` can't show who is upgraded.
 - Once, after random failovers in a list of one member, one node gave no `gap` where two others did.
 

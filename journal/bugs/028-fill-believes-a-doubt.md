@@ -27,6 +27,8 @@ Remembering 128 holes would have passed the script and fixed nothing.
 
 **Scripts.** fill_gives_block_twice `how=same` and fill_backlog_repeats_blocks (three times each) and fill_walks_back_after_upgrade pass. With `how=wipe` no block comes twice, but the script
 counts the one marked `gap` as a fault. A copy that excuses only a marked gap, and only after the wipe, passes, and fails on 0.5.0.
+`a_fill_gives_no_block_twice_and_marks_a_gap_only_for_a_parent_that_it_has_forgotten` replaces that case, on real processes. It allows one marked gap, of that one slot, and none while the cursor still remembers it.
+The parent lies in the cursor's first run of slots, which a cursor could keep apart from the filled holes. That would pass the script, and help no consumer that has run for an hour.
 
 **Cost.** `Gap` has a new field, so Rust code that builds one or matches all of its fields must name it. A fill of 0.5.0 ignores the mark, and a node of 0.5.0 sets none.
 

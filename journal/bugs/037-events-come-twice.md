@@ -20,6 +20,6 @@ Giving all such reports would repeat a whole log's at each restore from a backup
 
 The simulator and the audit compare one event across consumers, and now leave `maybe_had` out of that. Seed 975 showed the need.
 
-**Scripts.** Both failback_repeats_events pass. failover_repeats_conflict counts a marked conflict as a repeat. A copy that excuses only those passes, and fails on 0.5.0. A `tail` that went round six real nodes got the first one's `restart` again, now marked.
+**Scripts.** Both failback_repeats_events pass. failover_repeats_conflict counts a marked conflict as a repeat. A copy that excuses only those passes, and fails on 0.5.0. `only_the_conflicts_that_a_cursor_has_forgotten_come_again_and_each_is_marked` replaces it, on real processes: of 40 conflicts exactly the oldest 8 come again, each marked, and of 30 none. A `tail` that went round six real nodes got the first one's `restart` again, now marked.
 
 **Cost.** About 18 characters of the cursor for each log left. A failback no longer reads the log from its start.

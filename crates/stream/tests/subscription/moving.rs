@@ -235,19 +235,33 @@ fn a_cursor_of_version_0_2_0_gets_no_second_gap_before_a_late() {
     assert_eq!((consumer.gaps, consumer.late), (vec![5..=5], vec![5]));
 }
 
-#[test]
-fn on_another_log_a_cursor_of_version_0_2_0_gets_its_gap_again_only_in_doubt() {
+/// Another node, and a consumer whose cursor lists blocks 1 to 9, and not the gap that it had for slot 5.
+fn leaving_version_0_2_0(chain: &Chain) -> (TestNode, Consumer) {
     use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
-    let chain = Chain::of(1..=12);
-    let (node, mut consumer) = with_slots(&chain, &[1..=4, 6..=9]);
-    let mut other = younger_than(&node);
-    [1..=4, 6..=9, 11..=12].into_iter().for_each(|slots| chain.send(&mut other, slots));
-    // It lists its blocks, and not the gap that it had for slot 5.
+    let (node, mut consumer) = with_slots(chain, &[1..=4, 6..=9]);
     consumer.gaps.push(5..=5);
     let (place, ended) = ([7, 1, 26, 0, 0, 0, 0], [2, 1, 3, 2, 3]);
     let mut bytes = [&place[..], &[0], &ended, &[0]].concat();
     bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
     consumer.start = Start::Cursor(format!("k1.{}", BASE64_URL_SAFE_NO_PAD.encode(bytes)));
+    (younger_than(&node), consumer)
+}
+
+/// Known issue 351.
+#[test]
+#[should_panic(expected = "slot 5 was in a gap")]
+fn a_cursor_of_version_0_2_0_gets_late_for_its_gap_on_another_log() {
+    let chain = Chain::of(1..=9);
+    let (mut other, mut consumer) = leaving_version_0_2_0(&chain);
+    chain.send(&mut other, 1..=9);
+    consumer.catch_up(&other);
+}
+
+#[test]
+fn on_another_log_a_cursor_of_version_0_2_0_gets_its_gap_again_only_in_doubt() {
+    let chain = Chain::of(1..=12);
+    let (mut other, mut consumer) = leaving_version_0_2_0(&chain);
+    [1..=4, 6..=9, 11..=12].into_iter().for_each(|slots| chain.send(&mut other, slots));
     consumer.read_on(&other);
     give_up_below(&mut other, 11);
     other.send_late(5, &chain.0[&5]);

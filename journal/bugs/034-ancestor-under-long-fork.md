@@ -16,6 +16,26 @@ So the only rule that names the ancestor names every skipped slot of that stretc
 **What was tried.** That rule, by letting the search for holes go down 65,535 slots. Four tests of the ledger then failed, among them `a_missed_parent_is_a_gap_and_a_skipped_slot_is_not`.
 By arithmetic, with one leader in twenty absent, one missed block would give about 800 gaps, and a fill would [read up to 64 blocks for each](213-fill-starves-behind-skipped-slots.md). That is worse than the bug, so it was not kept. A longer run than 32 only moves the limit.
 
+**A second try** went down that far only when a gap is logged, so that ids and debts are kept as before. It is the commit "Try naming every hole in reach of a missing block", which the next one takes back.
+The script passed. Then a real node led 1,620 slots with every fortieth skipped, a consumer started `live`, and one block was missed 45 slots later:
+
+| Rule | Gaps that the consumer got | The lowest named slot |
+| --- | --- | --- |
+| Stop at 32 seen slots | 1 | the missed one |
+| Name every hole in reach | 42 | 1,630 slots before its start |
+
+Three tests of the ledger failed, since each tells a skipped slot from a missed one. One run of each. On a full stretch that rate gives 1,600 gaps, which any leader can cause with a false parent.
+By reading, they would push true gaps out of the 96 runs that a cursor and a fill remember, and a fill would then stop asking for real blocks. The bug costs no block: if any peer has the ancestor, the sweep fetches it.
+
+| Not built | Why |
+| --- | --- |
+| Go down to the host's root | It does nothing for a node without a host. Just after `SetRoot`, another slot's gap could name holes that are promised as ranges. |
+| The subscription names the holes | It can't see which slots a peer is delivering, so one false parent would turn an outage's ranges into `late`. |
+| One `gap` with `maybe_had` over the stretch | It names delivered slots on an unchanged log, which the contract forbids. |
+| A field in `gap` for how far the doubt reaches | It would always say the same: the unknown parent's own parent is unknown too. |
+
+So the doubt is now part of what `gap` means, in the manual and in `keelway.proto`. They used to say that a slot without an event was skipped.
+
 Meanwhile the consumer has the missing block's `gap`, and so knows that its chain is broken there. The ancestor is named once that block turns up.
 
 **Test.** `ancestor_under_long_fork.py`, in testing/known-issues/scripts. CI runs it and expects it to fail.

@@ -232,7 +232,7 @@ impl Ancestry {
             // Skip a slot that the walk from a higher one has passed, since that walk covered its holes.
             if slot < walked_to {
                 is_held = false;
-                for hole in self.holes_in_reach(self.floor, slot, u16::MAX.into()) {
+                for hole in self.holes_under(slot) {
                     walked_to = hole.start;
                     is_held |= held.within(hole.clone()).next().is_some();
                     held.holes(hole).for_each(|run| missing.insert_run(run));
@@ -285,18 +285,9 @@ impl Ancestry {
     }
 
     fn holes_between(&self, floor: u64, slot: u64) -> impl Iterator<Item = Range<u64>> {
-        self.holes_in_reach(floor, slot, ANCHOR_SLOTS)
-    }
-
-    fn holes_in_reach(
-        &self,
-        floor: u64,
-        slot: u64,
-        reach: u64,
-    ) -> impl Iterator<Item = Range<u64>> {
         let mut end = slot.saturating_add(1);
         std::iter::from_fn(move || {
-            let anchor = end.saturating_sub(reach).max(floor);
+            let anchor = end.saturating_sub(ANCHOR_SLOTS).max(floor);
             while end > anchor {
                 let sets = [&self.ended, &self.begun].into_iter();
                 let known = sets.filter_map(|set| set.within(0..end).next_back());

@@ -70,7 +70,7 @@ impl LedgerThread {
         keelway_pool::ask_for_short_slices();
         self.ledger.allow_commits_in_flight(keelway_pool::most_running() as u32);
         let (mut jobs, mut last_idle, mut last_count) =
-            (Vec::new(), Instant::now(), Instant::now());
+            (VecDeque::new(), Instant::now(), Instant::now());
         if !footprint::is_small(&core.settings) {
             self.ledger.reserve_buffer();
         }
@@ -93,7 +93,12 @@ impl LedgerThread {
             }
             let is_due = self.ledger.is_idle() || last_idle.elapsed() > JOB_PATIENCE;
             if is_due && !self.ledger.has_due_records() {
-                jobs.drain(..).for_each(|job| self.run_job(job));
+                // The steps of many late blocks must not add up to one large commit.
+                while !(self.ledger.commit_is_due() && self.ledger.has_due_records())
+                    && let Some(job) = jobs.pop_front()
+                {
+                    self.run_job(job);
+                }
                 last_idle = Instant::now();
             }
             core.wake_for_deadline();
@@ -111,7 +116,7 @@ impl LedgerThread {
         if core.ending.has_failed() { Ok(()) } else { self.stop_cleanly(jobs) }
     }
 
-    fn stop_cleanly(&mut self, jobs: Vec<Job>) -> Result<(), LedgerError> {
+    fn stop_cleanly(&mut self, jobs: VecDeque<Job>) -> Result<(), LedgerError> {
         self.core.shared.shut_down();
         self.ledger.allow_commits_in_flight(1);
         self.commit()?;

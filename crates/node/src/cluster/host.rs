@@ -31,7 +31,7 @@ const FORWARDED_SETS_AT_ONCE: usize = 8;
 const FORWARD_TURNS: usize = 8;
 const SLOT_TURNS: usize = 256;
 const RELAY_WAIT: Duration = Duration::from_millis(2);
-/// The sets of a late block that go into one commit: 1 MB in 32:32 sets, and 2 MB at most.
+/// The most sets of a late block that go into one commit: 1 MB in 32:32 sets, and 2 MB at most.
 const LATE_SETS_AT_ONCE: usize = 32;
 
 pub struct PeerHost {
@@ -81,11 +81,14 @@ impl PeerHost {
         last.1
     }
 
+    fn segment_bytes(&self) -> u64 {
+        let Settings { chain_version, log_limit, .. } = self.core.settings;
+        Options::new(chain_version, log_limit.0).segment_bytes
+    }
+
     /// About how much the log has grown since consumers were last able to read it.
     fn logged_bytes(&self) -> u64 {
-        let Settings { chain_version, log_limit, .. } = self.core.settings;
-        let segment_bytes = Options::new(chain_version, log_limit.0).segment_bytes;
-        let place = |at: Position| at.segment() * segment_bytes + u64::from(at.offset());
+        let place = |at: Position| at.segment() * self.segment_bytes() + u64::from(at.offset());
         let mut from = self.unread_from.lock();
         *from = self.core.unread.from().map_or(*from, |unread| unread.min(*from));
         place(self.core.reader.end()).saturating_sub(place(*from))
@@ -139,7 +142,10 @@ impl PeerHost {
         let sized = draft.clone();
         let (sets, bytes) = run(Queue::Host, move || sized.size()).await;
         let _slots_turn = self.slot_turns[slot as usize % SLOT_TURNS].lock().await;
-        let _turn = match sets < LATE_SETS_AT_ONCE && bytes <= SMALL_BYTES {
+        let is_small = sets < LATE_SETS_AT_ONCE && bytes <= SMALL_BYTES;
+        // A larger step would not fit in the room that the log keeps free under its limit.
+        let step_bytes = if is_small { u64::MAX } else { self.segment_bytes() / 4 };
+        let _turn = match is_small {
             true => (Some(self.late_turn.read().await), None),
             false => (None, Some(self.late_turn.write().await)),
         };
@@ -151,12 +157,9 @@ impl PeerHost {
         let (logged, rest) = run(Queue::Host, finish).await;
         let mut rest = rest?;
         loop {
-            let read = move || {
-                (rest.by_ref().take(LATE_SETS_AT_ONCE).collect::<Result<Vec<_>, _>>(), rest)
-            };
-            let (parts, unread) = run(Queue::Host, read).await;
-            let (parts, core) = (parts?, self.core.clone());
-            let is_last = parts.len() < LATE_SETS_AT_ONCE;
+            let read = move || (next_step(&mut rest, step_bytes), rest);
+            let (step, unread) = run(Queue::Host, read).await;
+            let ((parts, is_last), core) = (step?, self.core.clone());
             let is_taken = if has_ended {
                 if let Some(logged) = &logged {
                     self.forward_late(&parts, logged).await;
@@ -183,6 +186,22 @@ impl PeerHost {
             rest = unread;
         }
     }
+}
+
+/// The next parts of a late block, up to the one that reaches `bytes`, and whether none is left.
+fn next_step(
+    rest: &mut impl Iterator<Item = Result<LatePart, Unfound>>,
+    mut bytes: u64,
+) -> Result<(Vec<LatePart>, bool), Unfound> {
+    let mut parts = Vec::new();
+    while parts.len() < LATE_SETS_AT_ONCE && bytes > 0 {
+        let Some(part) = rest.next().transpose()? else { return Ok((parts, true)) };
+        if let LatePart::Set { set, logged_at: None } = &part {
+            bytes = bytes.saturating_sub(set.payload_len() as u64);
+        }
+        parts.push(part);
+    }
+    Ok((parts, false))
 }
 
 impl Host for PeerHost {

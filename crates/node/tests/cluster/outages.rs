@@ -159,6 +159,29 @@ async fn a_block_whose_slot_has_ended_comes_late_and_is_passed_on() {
 }
 
 #[tokio::test]
+async fn a_late_blocks_commits_are_as_small_as_a_small_log_needs() {
+    use keelway_log::Disk;
+    let blocks = chain(TIP - 9..=TIP, 1);
+    let late = Block::new(blocks[1].slot, 34, 0);
+    let mut rig = Rig::new(3);
+    (rig.settings.window_behind, rig.settings.log_limit) = (5, Size::mib(4));
+    rig.preload(2, &[&late]).await;
+    for node in 0..2 {
+        live_through(&rig, node, &blocks[..2], 0).await;
+        live_through(&rig, node, &blocks[2..], usize::MAX).await;
+        rig.start(node);
+    }
+    rig.until_ready().await;
+    events_until(&rig.nodes[&0], |it| matches!(it, Kind::Gap(it) if it.last_slot == late.slot))
+        .await;
+    rig.start(2);
+    events_until(&rig.nodes[&0], |it| matches!(it, Kind::Late(_))).await;
+    // A segment is a 16th of the limit, and ends with the commit that passes that.
+    let sizes = (0..16).filter_map(|it| rig.disks[0].size_of(&format!("{it:010}.segment")).ok());
+    assert!(sizes.max().unwrap() < 2 * (256 << 10));
+}
+
+#[tokio::test]
 async fn a_conflict_in_a_slot_that_has_ended_is_still_learned_from_peers() {
     let (blocks, slot) = (chain(TIP - 9..=TIP, 2), TIP - 8);
     let mut rig = Rig::new(3);

@@ -65,7 +65,7 @@ Worst first. None has a row in the README or a test that shows it, and none was 
 | | The 5 s grow by 1 s for each 4 kB | No design (bug 55): a liar who trickles sends the same bytes at the same times as an honest holder at 64 kbit/s, whose block must come. |
 | | A spare gets only what its primary holds | Allowed. §7: a spare "gets fragments and repair from there", and "only listed peers are served". |
 | H4 | A node that has reached no peer since its start refuses History and fetch | Allowed. §7: it gives "only the answer 'catching up'", and one "that reaches no peer at all stays unready". |
-| D6 | Commits and fetched blocks pass `log-limit` | Restored for the commits of live blocks. The rest is known issue 91. |
+| D6 | Commits and fetched blocks pass `log-limit` | Restored for commits. The rest is known issue 91. |
 | | So does a long log just after a start | Restored, bug 285 |
 | M10 | A flood that outruns the CPU costs blocks | Allowed beyond 500,000 forgeries a second. §5: "Past what its CPU or disk can take, the node turns new packets away". |
 | M11, M12, M13 | With a silent host, two leaders move the tip ahead of the chain | Restored, bug 65, but for a liar's own turns next to the head. No design tells those from a chain that runs on, and §5 says that a silent host "costs no block". |

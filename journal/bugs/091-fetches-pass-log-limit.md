@@ -3,7 +3,7 @@ Status: open
 
 It was a known limit of 0.5.0, and a model showed it on real nodes.
 
-**Trigger.** Large blocks are fetched from peers while the log is full, or a late block comes to a log of under 64 MiB.
+**Trigger.** Large blocks are fetched from peers while the log is full, for a caller or as late blocks.
 
 **How it showed.** The folder passes `log-limit`. Status also named a trimmed event as the oldest kept, and showed a segment too many before each trim.
 
@@ -14,7 +14,9 @@ A commit also took a log of 2 MiB up to 52 KiB past the limit, since a trim foll
 
 That made a segment more than 1/16 of what the log holds, so a start at `oldest` could miss that the first trim was near, and got `too_old`. The script of that older bug showed it. A log now counts as nearly full with 1/8 free.
 
-**Cause of the rest.** A block is checked from its end backwards, so it waits in a temporary file, which the limit does not count. A late block's commits take up to 2 MB, which is more than a small log keeps free.
+A late block was logged in steps of 32 sets, and the steps of many small blocks could share a commit. One block took a log of 4 MiB to 4,652 KiB. A step now ends at a quarter of a segment, and the ledger takes no further step once a commit is due. `a_late_blocks_commits_are_as_small_as_a_small_log_needs` failed without the first of those, and no test shows the second. A log of under 128 MiB needs more commits for a late block.
+
+**Cause of the rest.** A block is checked from its end backwards, so it waits in a temporary file, which the limit does not count.
 
 **Why it is open.** Each way to count those files was worked through and none was built, since each costs more than it saves.
 

@@ -2,12 +2,13 @@
 
 use std::sync::{Arc, OnceLock};
 
-use keelway_log::LogReader;
+use keelway_log::{LogReader, Position};
 use keelway_pool::Queue;
 use keelway_proto::{ConsumerStatus, Refusal, Start, SubscribeRequest};
 use keelway_stream::archive::Archive;
-use keelway_stream::{IfTooOld, Present, Subscription};
-use tokio::sync::watch;
+use keelway_stream::{IfTooOld, Present, Subscription, place_of_cursor};
+use parking_lot::Mutex;
+use tokio::sync::{Semaphore, watch};
 
 use crate::client::Caller;
 use crate::progress::Consumers;
@@ -41,6 +42,8 @@ pub struct Feed {
     /// Any send means that the log may have stalled.
     stalls: watch::Sender<()>,
     consumers: Arc<Consumers>,
+    /// See [`Self::take_refused_place`]. One cursor is looked up at a time.
+    refused: Arc<(Mutex<Option<Position>>, Semaphore)>,
     present: Arc<OnceLock<Box<dyn Fn() -> Present + Send + Sync>>>,
 }
 
@@ -57,6 +60,7 @@ impl Feed {
             delays: watch::Sender::default(),
             stalls: watch::Sender::default(),
             consumers: Arc::default(),
+            refused: Arc::new((Mutex::default(), Semaphore::new(1))),
             present: Arc::default(),
         }
     }
@@ -178,6 +182,10 @@ impl Feed {
         }
         let if_too_old = if request.gap_if_too_old { IfTooOld::Gap } else { IfTooOld::Refuse };
         let (heartbeats, start) = (request.heartbeats, Start::from(request));
+        if let (Err(Refusal::CatchingUp(_)), Start::Cursor(cursor)) = (self.check_serving(), &start)
+        {
+            self.note_refused(cursor.clone()).await;
+        }
         self.check_serving()?;
         let consumer = self.consumers.admit(caller)?;
         self.wait_out_delays().await?;
@@ -198,6 +206,21 @@ impl Feed {
             consumer,
             heartbeats,
         ))
+    }
+
+    /// The oldest place in the log that a consumer was refused at since the last call. The node must let
+    /// consumers in before it trims that.
+    pub fn take_refused_place(&self) -> Option<Position> {
+        self.refused.0.lock().take()
+    }
+
+    /// A consumer that is passed over here calls again.
+    async fn note_refused(&self, cursor: String) {
+        let (log, (oldest, turn)) = (self.log.clone(), &*self.refused);
+        let Some(_turn) = turn.try_acquire().ok().filter(|_| log.stall().is_none()) else { return };
+        let place = keelway_pool::run(Queue::Host, move || place_of_cursor(&log, &cursor)).await;
+        let mut oldest = oldest.lock();
+        *oldest = oldest.iter().copied().chain(place).min();
     }
 
     pub(crate) fn check_serving(&self) -> Result<(), Refusal> {

@@ -109,6 +109,15 @@ pub(crate) fn locate(
     }
 }
 
+/// Where this log goes on for a cursor of its own. `None` for any other, and if that part is gone.
+pub fn place_of_cursor(log: &LogReader, text: &str) -> Option<Position> {
+    let cursor: Cursor = text.parse().ok()?;
+    if log.segments().is_empty() || !cursor.is_of_log(&Head::read(log).ok()?) {
+        return None;
+    }
+    Some(seek_seq(log, cursor.next_seq, cursor).ok()?.position)
+}
+
 /// The oldest segment that is not about to go, and the state before it.
 fn oldest_lasting(log: &LogReader, log_bytes: u64) -> Result<(u64, SequencerSnapshot), Fault> {
     let kept = oldest_checkpoint(log)?.0..log.segments().end;

@@ -41,7 +41,7 @@ pub struct PeerHost {
     /// Many answers that are forwarded at once would overflow the relay's queue.
     forward_turns: Semaphore,
     relay_wait: RelayWait,
-    /// The lowest place that [`Core::unread`] has named, or else where the log ended when this began.
+    /// The oldest place that consumers have been kept from reading.
     unread_from: parking_lot::Mutex<Position>,
     /// The ledger takes one late block at a time. Small ones go in one step, and so share a turn.
     late_turn: RwLock<()>,
@@ -90,7 +90,8 @@ impl PeerHost {
     fn logged_bytes(&self) -> u64 {
         let place = |at: Position| at.segment() * self.segment_bytes() + u64::from(at.offset());
         let mut from = self.unread_from.lock();
-        *from = self.core.unread.from().map_or(*from, |unread| unread.min(*from));
+        let places = [self.core.unread.from(), self.core.feed.take_refused_place()];
+        *from = places.into_iter().flatten().fold(*from, Position::min);
         place(self.core.reader.end()).saturating_sub(place(*from))
     }
 

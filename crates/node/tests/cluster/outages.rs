@@ -460,3 +460,26 @@ async fn an_old_set_counts_as_unread_once_catching_up_has_given_its_range() {
     rig.nodes[&0].submit_fragments(first_set).await.unwrap();
     until_consumers_are_let_in(&rig).await;
 }
+
+#[tokio::test]
+async fn what_a_refused_consumer_had_left_unread_counts_too() {
+    let mut rig = Rig::new(2);
+    rig.settings.log_limit = Size::mib(8);
+    let blocks = chain(TIP - 23..=TIP, 8);
+    let alone = rig.try_start(0, Settings { peers: None, ..rig.settings.clone() }).unwrap();
+    alone.set_tip(Some(TIP));
+    let mut subscriber = alone.subscribe(Start::Oldest).await.unwrap();
+    let behind = Start::Cursor(subscriber.next_batch().await.unwrap().cursor);
+    for block in &blocks[..12] {
+        alone.submit_fragments(block.fragments()).await.unwrap();
+    }
+    drop(subscriber);
+    alone.stop().unwrap();
+    rig.start(0);
+    for block in &blocks[12..] {
+        rig.nodes[&0].submit_fragments(block.fragments()).await.unwrap();
+    }
+    assert!(rig.nodes[&0].subscribe(Start::Oldest).await.is_err());
+    _ = rig.nodes[&0].subscribe(behind).await;
+    until_consumers_are_let_in(&rig).await;
+}

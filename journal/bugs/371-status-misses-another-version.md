@@ -13,3 +13,5 @@ Status: fixed
 **Test.** `an_ancestor_of_which_the_log_has_another_version_is_named_across_a_restart` fails without the fix. The older tests of that file now build real chains, with their assertions unchanged. The finder's script passes on real processes.
 
 **Cost.** 40 more bytes for each of 4,096 blocks, and that read in the background after each start.
+
+**The fix's own bug.** A model testing the fix found that the longer read now met old damage, and gave up there. A restart then hid any missing ancestor. The read now steps over damaged slots. `damage_to_an_old_segment_hides_no_missing_ancestor_after_a_restart` fails without that.

@@ -165,7 +165,7 @@ type Link = (Block, Option<Block>);
 
 /// The first blocks of these slots with their parents, and where to ask on from.
 fn links_in(archive: &Archive, slots: Range<u64>) -> Option<(Vec<Link>, u64)> {
-    let held = archive.held_in(slots).ok()?;
+    let held = archive.held_among(std::slice::from_ref(&slots)).ok()?;
     let links = held.slots.iter().filter_map(|(&slot, it)| {
         let Ending::Complete { id } = it.ending? else { return None };
         Some((Block::new(slot, &id), Block::parent(it.parent_slot?, &it.parent_id?)))

@@ -145,3 +145,33 @@ async fn the_slot_under_a_chains_first_block_is_no_ancestor_even_if_it_was_aband
     }
     assert_eq!(chain(&wait_for(&node, |it| it.blocks == 7)).missing_ancestor, None);
 }
+
+#[tokio::test]
+async fn damage_to_an_old_segment_hides_no_missing_ancestor_after_a_restart() {
+    let (mut rig, missing) = (Rig::new(1), TIP - 20);
+    (rig.settings.window_behind, rig.settings.log_limit) = (4, "32MiB".parse().unwrap());
+    let node = Node::start(rig.settings.clone()).unwrap();
+    for slot in TIP - 75..TIP - 45 {
+        node.set_tip(Some(slot));
+        node.submit_fragments(rig.block(slot, 12).fragments()).await.unwrap();
+        node.flush().await.unwrap();
+    }
+    for (slot, block) in blocks_on(&rig, TIP - 45..TIP, [9; 32]) {
+        node.set_tip(Some(slot));
+        if slot != missing {
+            lead(&node, &block).await;
+        }
+    }
+    // The old slots have closed by the time of the gap, and no start needs them once a segment has begun.
+    wait_for(&node, |it| chain(it).missing_ancestor == Some(missing) && chain(it).gaps > 0);
+    node.submit_fragments(rig.block(TIP, 150).fragments()).await.unwrap();
+    node.flush().await.unwrap();
+    node.stop().unwrap();
+
+    let files = std::fs::read_dir(rig.settings.data_dir.join("log")).unwrap();
+    let mut files = Vec::from_iter(files.map(|file| file.unwrap().path()));
+    files.sort();
+    let length = files[1].metadata().unwrap().len();
+    std::fs::write(&files[1], vec![0xff; length as usize]).unwrap();
+    wait_for(&rig.start(), |it| chain(it).missing_ancestor == Some(missing));
+}

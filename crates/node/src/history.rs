@@ -140,6 +140,10 @@ impl Sources for LogAndPeers {
         self.node.cluster.peers_to_ask()
     }
 
+    fn relatives(&self) -> Vec<PublicKey> {
+        self.node.cluster.relatives()
+    }
+
     fn now(&self) -> Duration {
         self.node.core.now().monotonic
     }

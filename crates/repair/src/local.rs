@@ -8,7 +8,7 @@ use keelway_fragment::{Authentic, Fragment, Root, Schedule, SignedSet, WholeSet}
 use keelway_ledger::LedgerError;
 use keelway_log::LogError;
 use keelway_reassembly::{
-    CheckedProof, ConflictKind, Lacking, Sequencer, Shelf, SlotStatus, Window,
+    CheckedProof, ConflictKind, Lacking, Sequencer, Shelf, SlotSet, SlotStatus, Window,
 };
 use keelway_signature::PublicKey;
 use keelway_stream::archive::{Archive, Ending, Holdings, MOST_SLOTS_PER_LOOK_UP};
@@ -107,6 +107,14 @@ impl LocalLog {
         let pages = slots.chunks(MOST_SLOTS_PER_LOOK_UP);
         let held = pages.filter_map(|slots| self.read(self.archive.held_among(slots)));
         held.flat_map(|page| page.slots).map(|(slot, held)| (slot, to_wire(held))).collect()
+    }
+
+    /// The past ones of these slots that repair does not look for, such as those from before the log begins.
+    pub(crate) fn unsought(&self, slots: SlotSet) -> SlotSet {
+        let lacking = self.lacking.lock().clone();
+        let (first, last) = (slots.first().unwrap_or(u64::MAX), slots.last().unwrap_or(0));
+        let sought = lacking.ranges(first).take_while(|run| run.start <= last);
+        slots.without(&SlotSet::from_runs(sought.chain(Some(lacking.slots.end..u64::MAX))))
     }
 
     /// See [`Archive::check_signer`].

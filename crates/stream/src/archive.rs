@@ -31,6 +31,7 @@ pub use self::audit::{Audit, audit_checksums, audit_segment};
 pub use self::late::LateCheck;
 use self::late::read_late;
 use self::search::{Damage, Need, end_of_hole, index_slots};
+pub use self::shelves::cut_to_page;
 use self::slot_index::SlotIndex;
 pub use self::slot_index::{ArchivedSet, Ending, Holdings};
 use self::slots::Slots;

@@ -249,6 +249,10 @@ impl Member {
         self.service.peers_to_ask(None)
     }
 
+    pub fn relatives(&self) -> Vec<PublicKey> {
+        self.service.relatives()
+    }
+
     pub fn is_overloaded(&self) -> bool {
         self.service.is_overloaded()
     }

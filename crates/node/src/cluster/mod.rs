@@ -170,6 +170,11 @@ impl Cluster {
         self.member.as_ref().map(Member::peers_to_ask).unwrap_or_default()
     }
 
+    /// The other nodes of this member, such as its spares.
+    pub fn relatives(&self) -> Vec<PublicKey> {
+        self.member.as_ref().map(Member::relatives).unwrap_or_default()
+    }
+
     /// The first blocks that a peer holds of these runs of slots, if it answers.
     pub async fn list_blocks(
         &self,

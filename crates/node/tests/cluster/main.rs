@@ -11,6 +11,7 @@ mod rig;
 mod rivals;
 mod roles;
 mod signers;
+mod spares;
 mod substitutes;
 #[path = "../support/mod.rs"]
 mod support;

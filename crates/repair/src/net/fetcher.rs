@@ -5,6 +5,7 @@ use std::mem::replace;
 use std::ops::Range;
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures_util::future::OptionFuture;
@@ -30,32 +31,32 @@ use keelway_transfer::history::Listing;
 use keelway_transfer::{Ask, FIRST_PATIENCE, Miss, Outcome, Plan, Report, Route, Scope};
 
 /// An answer's last set may reach this far beyond the indices asked for.
-const OVERSHOOT: usize = MAX_SHARDS as usize - 1;
+pub(super) const OVERSHOOT: usize = MAX_SHARDS as usize - 1;
 /// The answers of one transfer may together be this many indices longer than that.
-const EXCESS_INDICES: usize = 384;
+pub(super) const EXCESS_INDICES: usize = 384;
 /// Twice what a full page takes.
-const LARGEST_LISTING_BYTES: usize = 32 << 10;
+pub(super) const LARGEST_LISTING_BYTES: usize = 32 << 10;
 /// A short answer is waited for this long on top of its patience, and as long again whenever its peer
 /// has served others meanwhile.
 const SHORT_ANSWER_TIME: Duration = Duration::from_secs(8);
 /// A miss that may pass takes at least this part of the patience, so that its peer is not called again at once.
 const BACK_OFF_PART: u32 = 8;
-const LARGEST_FAR_LINKS_BYTES: usize = 64 + FarLink::MOST * size_of::<FarLink>();
+pub(super) const LARGEST_FAR_LINKS_BYTES: usize = 64 + FarLink::MOST * size_of::<FarLink>();
 
 /// Even a set of one index is shorter, as an image, than a parity fragment.
-fn image_bytes(indices: usize) -> usize {
+pub(super) fn image_bytes(indices: usize) -> usize {
     indices * PARITY_BYTES
 }
 
 /// Whether a call failed for want of something on this node, which says nothing about the peer.
-fn is_own_trouble(error: &io::Error) -> bool {
+pub(super) fn is_own_trouble(error: &io::Error) -> bool {
     let own = [Errno::MFILE, Errno::NFILE, Errno::NOBUFS, Errno::NOMEM, Errno::ADDRINUSE];
     Errno::from_io_error(error).is_some_and(|errno| own.contains(&errno))
 }
 
 /// `EADDRNOTAVAIL` may be this node's lack of ports, so it is no refusal. But an IPv6 peer gives it for
 /// good on a host without IPv6, and as the node's own trouble it would let that peer fail every call.
-fn miss_of(error: &io::Error) -> Miss {
+pub(super) fn miss_of(error: &io::Error) -> Miss {
     match error.kind() {
         _ if is_caused_by::<Stalled>(error) || is_caused_by::<SlowHandshake>(error) => Miss::Busy,
         _ if is_hang_up(error) => Miss::Busy,
@@ -70,6 +71,8 @@ struct NetRoute<'a, H> {
     service: &'a Service<H>,
     draft: &'a Arc<Draft>,
     excess: Arc<Semaphore>,
+    /// A spare's answer does not show that the node reaches the cluster.
+    has_member_answered: AtomicBool,
 }
 
 impl<H: Host> Route for NetRoute<'_, H> {
@@ -94,6 +97,8 @@ impl<H: Host> Route for NetRoute<'_, H> {
         };
         match self.service.links.call(peer, query).await {
             Ok((Answer::Chain(images), _room)) => {
+                let is_member = self.service.list().find(&peer).is_some();
+                self.has_member_answered.fetch_or(is_member, Relaxed);
                 let draft = self.draft.clone();
                 let add = move || draft.add_images(images, root);
                 Outcome::Gain(keelway_pool::run(Queue::Host, add).await)
@@ -116,13 +121,16 @@ impl<H: Host> Service<H> {
     pub async fn fetch(self: Arc<Self>, draft: Arc<Draft>, plan: Plan) -> Report {
         let is_search = plan.scope == Scope::Everyone;
         let _turn = OptionFuture::from(is_search.then(|| self.searches.acquire())).await;
-        let everyone = || self.peers_to_ask(self.parts.host.chain().leader(draft.slot()));
+        let leader = self.parts.host.chain().leader(draft.slot());
+        let everyone = || [self.relatives(), self.peers_to_ask(leader)].concat();
         let route = NetRoute {
             service: &self,
             draft: &draft,
             excess: Arc::new(Semaphore::new(image_bytes(EXCESS_INDICES))),
+            has_member_answered: AtomicBool::new(false),
         };
-        self.transfers.run(&route, plan, everyone).await
+        let report = self.transfers.run(&route, plan, everyone).await;
+        Report { is_answered: route.has_member_answered.into_inner(), ..report }
     }
 
     /// Makes a call for the images of so many data indices, and checks them away from live work.
@@ -229,6 +237,11 @@ impl<H: Host> Service<H> {
     /// Waits until one more peer may be called in a search of the whole cluster.
     pub async fn pace_search(self: Arc<Self>) {
         sleep_until(self.started + self.transfers.book_search_call(self.now())).await;
+    }
+
+    /// The other nodes of this member, which no list names: its spares, or the node that has replaced this one.
+    pub fn relatives(&self) -> Vec<PublicKey> {
+        self.parts.directory.followers()
     }
 
     /// Every other peer: partners, then the `preferred` one, then the rest in random order.

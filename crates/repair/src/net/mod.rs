@@ -4,6 +4,7 @@ mod compare;
 mod driver;
 mod fetcher;
 mod server;
+mod spares;
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
@@ -93,6 +94,7 @@ pub struct Service<H> {
     transfers: Transfers,
     searches: Semaphore,
     links: Links,
+    silent_spares: spares::SilentSpares,
 }
 
 impl<H: Host> Service<H> {
@@ -110,6 +112,7 @@ impl<H: Host> Service<H> {
             transfers: Transfers::default(),
             searches: Semaphore::new(CONCURRENT_SEARCHES),
             links,
+            silent_spares: spares::SilentSpares::default(),
         })
     }
 
@@ -118,6 +121,7 @@ impl<H: Host> Service<H> {
         tokio::select! {
             () = server::accept_peers(self.clone(), listener) => {}
             () = self.greeter.run() => {}
+            () = self.retry_spares() => {}
             () = driver::repair(self.clone()) => {}
         }
     }

@@ -256,10 +256,16 @@ impl<H: Host> Server<H> {
         self: Arc<Self>,
         Party { peer, is_transfer }: Party,
         Call { id, request }: Call,
-        _permits: (OwnedSemaphorePermit, OwnedSemaphorePermit),
+        (_turn, room): (OwnedSemaphorePermit, OwnedSemaphorePermit),
     ) -> Bytes {
         let request = Arc::new(request);
-        let (answer, work) = self.answer(&request).await;
+        let (mut answer, work) = self.answer(&request).await;
+        let spares = self.service.spares_for(&peer);
+        if !spares.is_empty() {
+            // Other peers must not wait for a spare too.
+            drop(room);
+            answer = self.service.add_spares(spares, (&request, is_transfer), answer).await;
+        }
         let answer =
             if self.must_warn(&peer, &request, &answer) { Answer::CatchingUp } else { answer };
         let frame = keelway_peers::Message::encode(&Reply { id, answer });

@@ -84,7 +84,8 @@ impl Archive {
     }
 }
 
-fn cut_to_page(links: &mut Vec<FarLink>) {
+/// Sorts links, and leaves those that one answer of [`Archive::far_links`] has.
+pub fn cut_to_page(links: &mut Vec<FarLink>) {
     links.sort_unstable_by_key(|link| (link.parent, std::cmp::Reverse(link.child)));
     links.dedup();
     if links.len() >= FarLink::MOST {

@@ -50,7 +50,7 @@ pub struct History<S: Sources> {
 impl<S: Sources> History<S> {
     /// Asks nobody until [`Self::next`] is called.
     pub fn new(store: S, slots: Range<u64>) -> Self {
-        let search = Search::new(store.peers(), &slots);
+        let search = Search::new(store.peers(), store.relatives(), &slots);
         Self {
             asks_all: !search.is_small(),
             search,

@@ -42,6 +42,11 @@ pub trait Sources {
 
     /// The other members, likeliest to answer first.
     fn peers(&self) -> Vec<PublicKey>;
+    /// The other nodes of this member, such as its spares. They are asked as peers are, but their answers
+    /// don't show that the node reaches the cluster.
+    fn relatives(&self) -> Vec<PublicKey> {
+        Vec::new()
+    }
     /// The time on any monotonic clock.
     fn now(&self) -> Duration;
     /// The chain's current slot.

@@ -31,8 +31,10 @@ const MOST_RUNS: usize = 240;
 
 /// The log and the peers, and how far each has listed.
 pub(super) struct Search {
-    /// The log is the first.
+    /// The log is the first. The other members follow, and then this member's other nodes.
     pub sources: Vec<Source>,
+    /// How many other members there are.
+    members: usize,
     /// Every peer is asked about the empty slots below this one.
     pub end: u64,
     /// The slots at which the log can't be read.
@@ -45,14 +47,17 @@ pub(super) struct Search {
 }
 
 impl Search {
-    pub fn new(peers: Vec<PublicKey>, slots: &Range<u64>) -> Self {
-        let followed = if peers.len() <= MOST_FOLLOWED { MOST_FOLLOWED } else { FIRST_FOLLOWED };
+    pub fn new(peers: Vec<PublicKey>, relatives: Vec<PublicKey>, slots: &Range<u64>) -> Self {
+        let members = peers.len();
+        let followed = if members <= MOST_FOLLOWED { MOST_FOLLOWED } else { FIRST_FOLLOWED };
         let peers = [None].into_iter().chain(peers.into_iter().map(Some)).enumerate();
         let sources =
             peers.map(|(number, peer)| Source::new(peer, slots.start, number <= followed));
-        let (sources, damaged) = (sources.collect(), SlotSet::default());
+        let relatives = relatives.into_iter().map(|it| Source::new(Some(it), slots.start, true));
+        let (sources, damaged) = (sources.chain(relatives).collect(), SlotSet::default());
         Self {
             sources,
+            members,
             end: slots.end,
             damaged,
             doubts_contact: false,
@@ -72,7 +77,7 @@ impl Search {
     }
 
     pub fn is_small(&self) -> bool {
-        self.sources.len() <= MOST_FOLLOWED + 1
+        self.members <= MOST_FOLLOWED
     }
 
     /// Takes the place of the peer that is least use just now, if too many are followed.
@@ -238,19 +243,20 @@ impl<S: Sources> History<S> {
         self.search.doubts_contact || self.store.is_cut_off_with_primary()
     }
 
-    /// Fails unless a peer that counts as reachable answers now. A node without peers passes.
+    /// Fails unless a member that counts as reachable answers now. A node without peers passes.
     pub(super) async fn check_contact(&mut self, slot: u64) -> Result<(), S::Error> {
         let (store, sources, now) = (&self.store, &self.search.sources, self.store.now());
         if store.is_cut_off_with_primary() {
             return Err(store.cut_off());
         }
         let mut peers = self.search.sources_where(|it| it.peer.is_some() && it.is_reachable(now));
+        peers.retain(|&number| number <= self.search.members);
         peers.sort_by_key(|&number| (sources[number].is_silent(), !sources[number].is_followed));
         let ask_one = move |number: usize| {
             ask(store, number, &sources[number], once(slot..slot + 1).collect())
         };
         let mut answers = pin!(stream::iter(peers).map(ask_one).buffer_unordered(FIRST_FOLLOWED));
-        while sources.len() > 1
+        while self.search.members > 0
             && answers.next().await.ok_or_else(|| store.cut_off())??.listing.is_err()
         {}
         // No peer is really asked about an unscheduled slot.

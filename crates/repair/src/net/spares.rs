@@ -1,0 +1,200 @@
+//! Lets a member answer for its spares, which no other member can call.
+//!
+//! A spare's log may reach further back than the member's, as when it is the former primary. So what
+//! the member's log lacks is asked of its spares, and passed on. The asker checks it like any answer.
+
+use std::collections::{BTreeMap, HashMap};
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::StreamExt;
+use futures_util::future::join_all;
+use futures_util::stream::FuturesUnordered;
+use keelway_peers::checked::Page;
+use keelway_peers::net::Role;
+use keelway_peers::{
+    Answer, Holding, MAX_REPLY_BYTES, MAX_SURVEY_RANGES, MAX_SURVEY_SLOTS, Request,
+};
+use keelway_reassembly::SlotSet;
+use keelway_signature::PublicKey;
+use keelway_stream::archive::cut_to_page;
+use keelway_transfer::Miss;
+use keelway_transfer::links::{Query, timeout_awake};
+use parking_lot::Mutex;
+use tokio::sync::{Notify, Semaphore};
+use tokio::time::sleep;
+
+use super::fetcher::{
+    EXCESS_INDICES, LARGEST_FAR_LINKS_BYTES, LARGEST_LISTING_BYTES, OVERSHOOT, image_bytes,
+    is_own_trouble, miss_of,
+};
+use super::{Host, Service};
+
+/// How long a spare's answer may take. A partner waits twice as long for the member's.
+const ANSWER_TIME: Duration = Duration::from_secs(1);
+/// Sets for a transfer may take longer, unless they stand still for the patience.
+const TRANSFER_TIME: Duration = Duration::from_secs(60);
+const PATIENCE: Duration = Duration::from_secs(2);
+/// A spare that is silent for this long counts as unreachable. Peers give a busy member over twice
+/// as long, so they still get the blocks of its own log.
+const GIVEN_UP_AFTER: Duration = Duration::from_secs(8);
+const RETRY_PAUSE: Duration = Duration::from_millis(200);
+
+/// The spares that have left a request unanswered. No asker waits for them until they answer it.
+#[derive(Default)]
+pub(super) struct SilentSpares {
+    /// By name: since when, and the request.
+    requests: Mutex<HashMap<PublicKey, (Duration, Request)>>,
+    added: Notify,
+}
+
+impl<H: Host> Service<H> {
+    /// The spares whose blocks this node offers to `asker`. A spare offers none, so no request goes in a circle.
+    pub(super) fn spares_for(&self, asker: &PublicKey) -> Vec<PublicKey> {
+        let directory = &self.parts.directory;
+        let mut spares = directory.followers();
+        // Several nodes can have the member's own key.
+        let is_asker = |key| key == *asker && key != directory.identity();
+        spares.retain(|name| {
+            directory.placement().borrow().role != Role::Spare
+                && directory.resolve(name).is_some_and(|(key, _)| !is_asker(key))
+        });
+        spares
+    }
+
+    /// Adds what `spares` hold to the log's `own` answer. A transfer takes an answer to be final, so it is
+    /// told "catching up" while a spare may yet answer. Repair asks again by itself.
+    pub(super) async fn add_spares(
+        &self,
+        spares: Vec<PublicKey>,
+        (request, is_transfer): (&Request, bool),
+        mut own: Answer,
+    ) -> Answer {
+        let Some(rest) = &self.left_to_ask(request, is_transfer, &mut own) else { return own };
+        let ask = |spare| self.ask_spare(spare, rest);
+        let mut answers = FuturesUnordered::from_iter(spares.into_iter().map(ask));
+        let mut is_awaited = false;
+        while let Some(theirs) = answers.next().await {
+            match theirs {
+                Some(Answer::CatchingUp) => is_awaited = true,
+                Some(theirs) if rest.slot().is_none() => merge(rest, &mut own, theirs),
+                Some(theirs) if !is_empty(&theirs) => return theirs,
+                _ => {}
+            }
+        }
+        if is_awaited && is_transfer { Answer::CatchingUp } else { own }
+    }
+
+    /// The part of `request` that `own` leaves open. A page is shortened if that is too much for one request.
+    fn left_to_ask(
+        &self,
+        request: &Request,
+        is_transfer: bool,
+        own: &mut Answer,
+    ) -> Option<Request> {
+        match (request, own) {
+            (Request::Blocks { slots }, Answer::Blocks { held, listed_below, .. }) => {
+                let mut open = SlotSet::from_runs(slots.iter().cloned());
+                let blocks = held.iter().filter(|(_, held)| held.id.is_some());
+                open = open.without(&blocks.map(|(slot, _)| *slot).collect());
+                if !is_transfer {
+                    // The sweep brings the rest from the spares, so live repair need not wait behind this.
+                    open = self.parts.host.log().unsought(open);
+                }
+                let mut runs = open.within(0..*listed_below);
+                let slots = Vec::from_iter(runs.by_ref().take(MAX_SURVEY_RANGES));
+                *listed_below = runs.next().map_or(*listed_below, |run| run.start);
+                held.retain(|(slot, _)| slot < listed_below);
+                (!slots.is_empty()).then_some(Request::Blocks { slots })
+            }
+            (_, Answer::FarLinks(_)) => Some(request.clone()),
+            (_, own) => is_empty(own).then(|| request.clone()),
+        }
+    }
+
+    /// "Catching up" stands for any spare that may yet answer, and `None` for one that can't be reached.
+    async fn ask_spare(&self, spare: PublicKey, request: &Request) -> Option<Answer> {
+        let silent = &self.silent_spares;
+        let since = silent.requests.lock().get(&spare).map(|(since, _)| *since);
+        if let Some(since) = since {
+            return (self.now() < since + GIVEN_UP_AFTER).then_some(Answer::CatchingUp);
+        }
+        let answer = self.call_spare(spare, request.clone()).await;
+        if answer == Some(Answer::CatchingUp) {
+            silent.requests.lock().entry(spare).or_insert((self.now(), request.clone()));
+            silent.added.notify_one();
+        }
+        answer
+    }
+
+    async fn call_spare(&self, spare: PublicKey, request: Request) -> Option<Answer> {
+        let sets = |indices: u32| image_bytes(indices as usize + 2 * OVERSHOOT);
+        let (most_bytes, time) = match &request {
+            Request::Blocks { .. } => (LARGEST_LISTING_BYTES, ANSWER_TIME),
+            Request::FarLinks { .. } => (LARGEST_FAR_LINKS_BYTES, ANSWER_TIME),
+            Request::Chain { indices, .. } => (sets(*indices), TRANSFER_TIME),
+            Request::Images { indices, .. } => (sets(indices.end - indices.start), TRANSFER_TIME),
+            _ => (MAX_REPLY_BYTES, ANSWER_TIME),
+        };
+        let excess = Some(Arc::new(Semaphore::new(image_bytes(EXCESS_INDICES))));
+        let query = Query { request, patience: PATIENCE, most_bytes, excess };
+        match timeout_awake(time, self.links.call(spare, query)).await {
+            Ok(Ok((answer, _room))) => Some(answer),
+            Ok(Err(error)) if miss_of(&error) == Miss::Refused && !is_own_trouble(&error) => None,
+            _ => Some(Answer::CatchingUp),
+        }
+    }
+
+    /// Repeats each silent spare's request until it answers or has gone.
+    pub(super) async fn retry_spares(&self) {
+        let silent = &self.silent_spares;
+        loop {
+            let open = silent.requests.lock().clone();
+            if open.is_empty() {
+                silent.added.notified().await;
+            }
+            let retry = |(spare, (_, request))| async move {
+                if self.call_spare(spare, request).await != Some(Answer::CatchingUp) {
+                    silent.requests.lock().remove(&spare);
+                }
+            };
+            join_all(open.into_iter().map(retry)).await;
+            sleep(RETRY_PAUSE).await;
+        }
+    }
+}
+
+/// Whether it answers a request for sets or proofs with none.
+fn is_empty(answer: &Answer) -> bool {
+    match answer {
+        Answer::Chain(sets) | Answer::Fragments(sets) => sets.is_empty(),
+        Answer::Proofs(proofs) => proofs.is_empty(),
+        _ => false,
+    }
+}
+
+/// Adds a spare's list for `request` to the member's. A page ends where the shorter of the two does.
+fn merge(request: &Request, own: &mut Answer, theirs: Answer) {
+    match (request, own, theirs) {
+        (Request::Blocks { slots }, Answer::Blocks { held, listed_below, .. }, theirs) => {
+            let Some(page) = Page::check(slots, theirs) else { return };
+            let mut all = BTreeMap::from_iter(held.drain(..));
+            for (slot, theirs) in page.held {
+                let mine = all.entry(slot).or_default();
+                // Proofs are served from one log, which is the member's if that has any.
+                let proof_kinds =
+                    if mine.is_conflicted() { mine.proof_kinds } else { theirs.proof_kinds };
+                let block = if mine.id.is_some() { std::mem::take(mine) } else { theirs };
+                *mine = Holding { proof_kinds, ..block };
+            }
+            let too_many = all.keys().nth(MAX_SURVEY_SLOTS).copied().unwrap_or(u64::MAX);
+            *listed_below = page.listed_below.min(*listed_below).min(too_many);
+            held.extend(all.into_iter().filter(|(slot, _)| slot < listed_below));
+        }
+        (_, Answer::FarLinks(links), Answer::FarLinks(theirs)) => {
+            links.extend(theirs);
+            cut_to_page(links);
+        }
+        _ => {}
+    }
+}

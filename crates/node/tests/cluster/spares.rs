@@ -1,13 +1,13 @@
 //! Blocks that only a member's spare holds, from before the member's own log begins.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use keelway_node::{HistoryItem, Node, Refusal};
 use keelway_peers::net::{Directory, Greeter, Membership, Protocol};
-use keelway_peers::{Answer, Call, PeerList, Reply, Request};
+use keelway_peers::{Answer, Call, Holding, PeerList, Reply, Request};
 use tokio::net::TcpListener;
-use tokio::sync::watch;
 
 use crate::rig::{
     Block, PATIENCE, Rig, TIP, delivered, endpoint, events_until, is_block, key, until,
@@ -82,24 +82,34 @@ fn directory(rig: &Rig, node: usize) -> Arc<Directory> {
         .unwrap()
 }
 
-/// Plays a spare that gives `answer` to every request.
-async fn play_spare(rig: &Rig, node: usize, answer: watch::Receiver<Answer>) {
+/// Plays a spare that lists three blocks, after it has told so many transfers that it is catching up.
+async fn play_spare(rig: &Rig, node: usize, refusals: Arc<AtomicUsize>) {
     let (directory, listener) = (directory(rig, node), TcpListener::bind(rig.address(node)).await);
     let greeter = Arc::new(Greeter::new(directory.clone(), || TIP));
     let following = greeter.clone();
     tokio::spawn(async move { following.run().await });
     tokio::spawn(async move {
         while let Ok((stream, _)) = listener.as_ref().unwrap().accept().await {
-            let (directory, greeter, answer) = (directory.clone(), greeter.clone(), answer.clone());
+            let (directory, greeter, refusals) =
+                (directory.clone(), greeter.clone(), refusals.clone());
             tokio::spawn(async move {
                 let connection = directory.answer(stream).await?;
                 if connection.protocol == Protocol::Greeting {
                     return greeter.welcome(connection).await;
                 }
+                let is_transfer = connection.protocol == Protocol::Transfer;
                 let (mut replies, mut calls) = connection.split::<Reply, Call>();
                 loop {
                     let id = calls.receive().await?.0.id;
-                    let answer = answer.borrow().clone();
+                    let ranges = Vec::from_iter(Some(0..32));
+                    let block = Holding { ranges, id: Some([1; 32]), proof_kinds: 0 };
+                    let held = [OLD - 1, OLD + 1, OLD + 9].map(|it| (it, block.clone())).into();
+                    let refuses = !is_transfer
+                        || refusals.try_update(Relaxed, Relaxed, |it| it.checked_sub(1)).is_ok();
+                    let answer = match refuses {
+                        true => Answer::CatchingUp,
+                        false => Answer::Blocks { held, listed_below: u64::MAX, reaches_from: 0 },
+                    };
                     replies.send(&Reply { id, answer }).await?;
                 }
             });
@@ -115,11 +125,12 @@ async fn a_member_waits_for_a_spare_that_is_catching_up_but_not_for_ever() {
     (0..2).for_each(|node| rig.start(node));
     rig.until_ready().await;
     rig.stop(1);
-    let answer = watch::Sender::new(Answer::CatchingUp);
-    play_spare(&rig, 2, answer.subscribe()).await;
+    let refusals = Arc::new(AtomicUsize::new(2));
+    play_spare(&rig, 2, refusals.clone()).await;
     until("the spare follows", || !rig.member(0).spares.is_empty()).await;
 
-    let connection = directory(&rig, 1).connect(key(0).public(), Protocol::Transfer).await.unwrap();
+    let asker = directory(&rig, 1);
+    let connection = asker.connect(key(0).public(), Protocol::Transfer).await.unwrap();
     let (mut calls, mut replies) = connection.split::<Call, Reply>();
     let since = Instant::now();
     let mut listed = async || {
@@ -128,16 +139,13 @@ async fn a_member_waits_for_a_spare_that_is_catching_up_but_not_for_ever() {
         let request = Request::Blocks { slots: Vec::from_iter(Some(OLD - 5..OLD + 5)) };
         calls.send(&Call { id: 0, request }).await.unwrap();
         let Answer::Blocks { held, .. } = replies.receive().await.unwrap().0.answer else {
-            return None;
+            panic!("no list");
         };
-        Some(Vec::from_iter(held.into_iter().map(|(slot, _)| slot)))
+        Vec::from_iter(held.into_iter().map(|(slot, _)| slot))
     };
-    assert_eq!(listed().await, None);
-    while listed().await != Some(vec![OLD]) {}
-
-    let ranges = Vec::from_iter(Some(0..32));
-    let block = keelway_peers::Holding { ranges, id: Some([1; 32]), proof_kinds: 0 };
-    let held = [OLD - 1, OLD + 1, OLD + 9].map(|slot| (slot, block.clone())).into();
-    answer.send_replace(Answer::Blocks { held, listed_below: u64::MAX, reaches_from: 0 });
-    while listed().await != Some(vec![OLD - 1, OLD, OLD + 1]) {}
+    assert_eq!(listed().await, [OLD - 1, OLD, OLD + 1]);
+    refusals.store(usize::MAX, Relaxed);
+    assert_eq!(listed().await, [OLD]);
+    refusals.store(0, Relaxed);
+    while listed().await != [OLD - 1, OLD, OLD + 1] {}
 }

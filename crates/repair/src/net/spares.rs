@@ -40,7 +40,7 @@ const PATIENCE: Duration = Duration::from_secs(2);
 const GIVEN_UP_AFTER: Duration = Duration::from_secs(8);
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
 
-/// The spares that have left a request unanswered. No asker waits for them until they answer it.
+/// The spares that have left a request unanswered. They get no other until they answer it.
 #[derive(Default)]
 pub(super) struct SilentSpares {
     /// By name: since when, and the request.
@@ -62,8 +62,7 @@ impl<H: Host> Service<H> {
         spares
     }
 
-    /// Adds what `spares` hold to the log's `own` answer. A transfer takes an answer to be final, so it is
-    /// told "catching up" while a spare may yet answer. Repair asks again by itself.
+    /// Adds what `spares` hold to the log's `own` answer.
     pub(super) async fn add_spares(
         &self,
         spares: Vec<PublicKey>,
@@ -71,18 +70,16 @@ impl<H: Host> Service<H> {
         mut own: Answer,
     ) -> Answer {
         let Some(rest) = &self.left_to_ask(request, is_transfer, &mut own) else { return own };
-        let ask = |spare| self.ask_spare(spare, rest);
+        let ask = |spare| self.ask_spare(spare, rest, is_transfer);
         let mut answers = FuturesUnordered::from_iter(spares.into_iter().map(ask));
-        let mut is_awaited = false;
         while let Some(theirs) = answers.next().await {
             match theirs {
-                Some(Answer::CatchingUp) => is_awaited = true,
                 Some(theirs) if rest.slot().is_none() => merge(rest, &mut own, theirs),
                 Some(theirs) if !is_empty(&theirs) => return theirs,
                 _ => {}
             }
         }
-        if is_awaited && is_transfer { Answer::CatchingUp } else { own }
+        own
     }
 
     /// The part of `request` that `own` leaves open. A page is shortened if that is too much for one request.
@@ -112,21 +109,33 @@ impl<H: Host> Service<H> {
         }
     }
 
-    /// "Catching up" stands for any spare that may yet answer, and `None` for one that can't be reached.
-    async fn ask_spare(&self, spare: PublicKey, request: &Request) -> Option<Answer> {
-        let silent = &self.silent_spares;
-        let since = silent.requests.lock().get(&spare).map(|(since, _)| *since);
-        if let Some(since) = since {
-            return (self.now() < since + GIVEN_UP_AFTER).then_some(Answer::CatchingUp);
+    /// A transfer takes its answer to be final, so it waits for a silent spare until that is given up.
+    /// Repair asks again by itself.
+    async fn ask_spare(
+        &self,
+        spare: PublicKey,
+        request: &Request,
+        is_transfer: bool,
+    ) -> Option<Answer> {
+        let (silent, began) = (&self.silent_spares, self.now());
+        loop {
+            if !silent.requests.lock().contains_key(&spare) {
+                match self.call_spare(spare, request.clone()).await {
+                    Some(Answer::CatchingUp) => {}
+                    answer => return answer,
+                }
+                silent.requests.lock().entry(spare).or_insert((self.now(), request.clone()));
+                silent.added.notify_one();
+            }
+            let since = silent.requests.lock().get(&spare).map_or(began, |it| began.min(it.0));
+            if !is_transfer || self.now() >= since + GIVEN_UP_AFTER {
+                return None;
+            }
+            sleep(RETRY_PAUSE).await;
         }
-        let answer = self.call_spare(spare, request.clone()).await;
-        if answer == Some(Answer::CatchingUp) {
-            silent.requests.lock().entry(spare).or_insert((self.now(), request.clone()));
-            silent.added.notify_one();
-        }
-        answer
     }
 
+    /// "Catching up" stands for any spare that may yet answer, and `None` for one that is down.
     async fn call_spare(&self, spare: PublicKey, request: Request) -> Option<Answer> {
         let sets = |indices: u32| image_bytes(indices as usize + 2 * OVERSHOOT);
         let (most_bytes, time) = match &request {

@@ -1,0 +1,15 @@
+# 384: `keelway slot` leaves out the conflicts of a slot that ended in a gap
+
+Status: fixed
+
+**Found by** a model that held `keelway slot` against the events, in 2 of 15 runs.
+
+**How it showed.** Two versions of a slot came as fragments after its `gap`. The stream gave `conflict`, but `keelway slot` said `gap` with no conflict, and `--proof` said that none was kept.
+
+**Cause.** Such a slot's records have no ending, so the gap won over them, and a gap had no place for conflicts.
+
+**Fix.** A gap carries the conflicts of the slot's records and summaries, and all three forms of output give them. If a peer's proof ends such a slot, the verdict is still `abandoned` for a conflict, with that proof.
+
+**Test.** `a_slot_of_a_gap_shows_a_conflict_that_came_afterwards` fails with each of its two planted faults, one for the log and one for the summaries.
+
+**Cost.** None.

@@ -23,4 +23,4 @@ A second fault was behind the first. After a change of log, a gap over slots fro
 `a_start_at_the_oldest_gets_a_late_block_whose_gap_was_trimmed`, each seen to fail before the fix. `a_logged_late_follows_each_consumers_own_ending_once` demanded the bug, and now demands the exact `gap` and both `late` events.
 `live_gets_no_late.py` passes on real processes.
 
-**Cost.** Up to 32 runs of slots in the cursor, in a new last part that older nodes read past. A fill asks History for the whole gap.
+**Cost.** Up to 32 runs of slots in the cursor, in a new last part that older nodes read past. A fill asked History for the whole gap, which [401](401-late-block-replays-the-past.md) narrowed to the one slot.

@@ -13,4 +13,4 @@ An error that can be retried was not chosen. One peer that said "catching up" fo
 
 **Test.** `the_only_holder_is_waited_for_while_it_catches_up` failed without the fix.
 
-**Cost.** While a peer catches up, a History call over an empty slot, or a fetch of a block that nobody else has, takes until that peer is ready, or 20 s.
+**Cost.** While a peer catches up, a History call over an empty slot, or a fetch of a block that nobody else has, takes until that peer is ready, or 20 s. [400](400-unready-peer-stalls-every-history-call.md) ends that for a peer that stays unready.

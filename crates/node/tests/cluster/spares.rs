@@ -149,3 +149,27 @@ async fn a_member_waits_for_a_spare_that_is_catching_up_but_not_for_ever() {
     refusals.store(0, Relaxed);
     while listed().await != [OLD - 1, OLD, OLD + 1] {}
 }
+
+#[tokio::test]
+async fn a_node_that_never_gets_a_tip_stops_telling_transfers_to_wait_for_it() {
+    let (rig, since) = (Rig::new(2), Instant::now());
+    let _node = rig.try_start(0, rig.settings.clone()).unwrap();
+    let asker = directory(&rig, 1);
+    let slots = Vec::from_iter(Some(OLD..OLD + 5));
+    let is_told_to_wait = async |protocol, request| {
+        let connection = asker.connect(key(0).public(), protocol).await.unwrap();
+        let (mut calls, mut replies) = connection.split::<Call, Reply>();
+        calls.send(&Call { id: 0, request }).await.unwrap();
+        let answer = replies.receive().await.unwrap().0.answer;
+        assert!(matches!(answer, Answer::CatchingUp | Answer::Taken), "{answer:?}");
+        answer == Answer::CatchingUp
+    };
+    while is_told_to_wait(Protocol::Transfer, Request::Blocks { slots: slots.clone() }).await {
+        assert!(since.elapsed() < Duration::from_secs(20) + PATIENCE);
+        tokio::time::sleep(Duration::from_secs(1)).await;
+    }
+    assert!(since.elapsed() >= Duration::from_secs(20), "it was given up too soon");
+    let chain = Request::Chain { slot: OLD, root: Block::new(OLD, 1, 0).id(), indices: 32 };
+    assert!(!is_told_to_wait(Protocol::Transfer, chain).await);
+    assert!(is_told_to_wait(Protocol::Repair, Request::Blocks { slots }).await);
+}

@@ -26,6 +26,11 @@ use keelway_peers::Counter;
 use keelway_peers::net::{Admission, Connection, Permits, Protocol, Receiver, Sender};
 use keelway_peers::{Answer, Call, Reply, Request};
 
+/// It is of the wrong kind for a transfer's request, so every version counts the peer as down and does not wait.
+pub(super) const DO_NOT_WAIT: Answer = Answer::Taken;
+/// How long after its start transfers wait for a node that has not begun to catch up, and for one that has.
+const AWAITED_IF_IDLE: Duration = Duration::from_secs(20);
+const AWAITED_IF_CATCHING_UP: Duration = Duration::from_secs(60);
 /// TLS buffers up to 50 kB for each.
 const CONNECTIONS: usize = 192;
 /// For each peer, by whether they are for transfers. One of protocol 2 calls them all repair.
@@ -266,8 +271,11 @@ impl<H: Host> Server<H> {
             drop(room);
             answer = self.service.add_spares(spares, (&request, is_transfer), answer).await;
         }
-        let answer =
-            if self.must_warn(&peer, &request, &answer) { Answer::CatchingUp } else { answer };
+        if self.must_warn(&peer, &request, &answer) {
+            answer = Answer::CatchingUp;
+        } else if is_transfer && answer == Answer::CatchingUp && self.is_overdue_for(&request) {
+            answer = DO_NOT_WAIT;
+        }
         let frame = keelway_peers::Message::encode(&Reply { id, answer });
         let (rate, now) = (self.service.parts.serve_bytes_per_s, self.service.now());
         self.with_limit(&peer, |limit| {
@@ -281,6 +289,18 @@ impl<H: Host> Server<H> {
             share.charge(frame.len() as u64, relayed, upload.unwrap_or_default(), now);
         }
         frame
+    }
+
+    /// Each History call and fetch waits anew for a peer that is catching up. Only that peer knows since
+    /// when it has been, so it ends the waits itself.
+    fn is_overdue_for(&self, request: &Request) -> bool {
+        let awaited = match *self.service.parts.readiness.borrow() {
+            Readiness::Ready => return false,
+            Readiness::NoPeerReached { .. } => AWAITED_IF_IDLE,
+            Readiness::CatchingUp { .. } => AWAITED_IF_CATCHING_UP,
+        };
+        matches!(request, Request::Blocks { .. } | Request::Chain { .. } | Request::FarLinks { .. })
+            && self.service.now() >= awaited
     }
 
     /// A spare is not ready while its primary is cut off, behind or stalled. The only way to tell it

@@ -28,6 +28,7 @@ use super::fetcher::{
     EXCESS_INDICES, LARGEST_FAR_LINKS_BYTES, LARGEST_LISTING_BYTES, OVERSHOOT, image_bytes,
     is_own_trouble, miss_of,
 };
+use super::server::DO_NOT_WAIT;
 use super::{Host, Service};
 
 /// How long a spare's answer may take. A partner waits twice as long for the member's.
@@ -148,7 +149,7 @@ impl<H: Host> Service<H> {
         let excess = Some(Arc::new(Semaphore::new(image_bytes(EXCESS_INDICES))));
         let query = Query { request, patience: PATIENCE, most_bytes, excess };
         match timeout_awake(time, self.links.call(spare, query)).await {
-            Ok(Ok((answer, _room))) => Some(answer),
+            Ok(Ok((answer, _room))) => Some(answer).filter(|it| *it != DO_NOT_WAIT),
             Ok(Err(error)) if miss_of(&error) == Miss::Refused && !is_own_trouble(&error) => None,
             _ => Some(Answer::CatchingUp),
         }

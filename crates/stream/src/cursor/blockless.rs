@@ -86,9 +86,10 @@ impl Cursor {
     }
 
     /// The next slots that the consumer must get a gap for before a block of `slot` that is logged after its
-    /// start. They ended before it began, and that block moves its start below them.
+    /// start. They ended before it began.
     ///
-    /// The slot itself is among them if the first log lacked its block, as a `late` of that log shows.
+    /// One is the slot itself, if the first log lacked its block, as a `late` of that log shows. The slots
+    /// above it are named only if the consumer's start has moved below them.
     pub(crate) fn unnamed_for_block(
         &mut self,
         slot: u64,
@@ -98,11 +99,30 @@ impl Cursor {
         let was_lacked = if *has_left_a_log { lacked_at_start.contains(slot) } else { is_late };
         let is_unnamed = before_start.contains(&slot) && !self.open.contains_key(&slot);
         if was_lacked && is_unnamed && slot >= self.from_slot {
-            let above = self.unnamed_above(slot).filter(|run| *run.start() == slot + 1);
-            return Some(slot..=above.map_or(slot, |run| *run.end()));
+            return Some(self.gap_for_lacked(slot));
         }
-        self.wants_block(slot)?;
+        self.wants_block(slot).filter(|_| self.owed_from.is_some_and(|first| first <= slot))?;
         self.unnamed_above(slot)
+    }
+
+    /// A gap for one slot splits a run of `before_start`. Once those are many, it takes the lacked slots above too.
+    fn gap_for_lacked(&self, slot: u64) -> RangeInclusive<u64> {
+        let Blockless { before_start, lacked_at_start, .. } = &*self.blockless;
+        let is_crowded = before_start.len() > MOST_LACKED_RUNS;
+        let run = before_start.get(&slot).filter(|_| is_crowded);
+        let end = run.map_or(slot, |run| run.end().saturating_add(1));
+        let end = self.owed_from.map_or(end, |first| first.min(end));
+        let ends = [lacked_at_start, self.ancestry.ended()]
+            .map(|slots| slots.holes(slot..end.max(slot)).next().map_or(end, |hole| hole.start));
+        slot..=ends[0].min(ends[1]).saturating_sub(1).max(slot)
+    }
+
+    /// Whether all of these slots had ended before the consumer began, and are below its start.
+    pub(super) fn is_past(&self, slots: &RangeInclusive<u64>) -> bool {
+        self.owed_from.is_none_or(|first| *slots.end() < first)
+            && self.blockless.before_start.gaps(slots).next().is_none()
+            && self.ancestry.ended().holes(*slots.start()..slots.end().saturating_add(1)).count()
+                == 0
     }
 
     /// The lowest run of slots above `slot` that ended before the consumer began.

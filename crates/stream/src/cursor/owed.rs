@@ -65,6 +65,10 @@ impl Cursor {
     /// Notes that the consumer was told that these slots ended without a block.
     pub(crate) fn note_blockless(&mut self, slots: RangeInclusive<u64>, may_come_late: bool) {
         let was_open = self.open.extract_if(slots.clone(), |_, _| true).count() > 0;
+        // Such a gap only announces a late block. The consumer is owed nothing around it.
+        if !was_open && may_come_late && self.is_past(&slots) {
+            return self.note_told(slots, true);
+        }
         self.owe_from(*slots.start());
         self.ancestry.note_ended(slots.clone());
         // A closed slot is named only in doubt, unless it ended before the start. The consumer may have had

@@ -40,7 +40,7 @@ fn a_logged_late_follows_each_consumers_own_ending_once() {
             step_through(consumer, &node);
         }
         assert_eq!([&same_log.late[..], &has_both.late, &live.late], [&[3, 5][..], &[], &[3, 5]]);
-        assert!(live.gaps == [3..=9] && same_log.maybe_had.is_empty());
+        assert!(live.gaps == [3..=3, 5..=5] && same_log.maybe_had.is_empty());
         node.restart(|disk| disk.rollback(&copy));
     }
 }
@@ -64,7 +64,7 @@ fn a_block_that_the_first_log_lacked_at_a_live_start_comes_from_any_log_that_get
             }
             step_through(&mut live, &second);
         }
-        assert_eq!((live.gaps, live.late), (vec![3..=9], vec![3, 5]), "{has_ended_there}");
+        assert_eq!((live.gaps, live.late), (vec![3..=3, 5..=5], vec![3, 5]), "{has_ended_there}");
     }
 }
 
@@ -80,7 +80,7 @@ fn a_block_that_an_older_log_lacked_at_a_live_start_comes_when_that_log_gets_it(
     old.wait_for(&young);
     [5, 3].into_iter().for_each(|slot| old.send_late(slot, &chain.0[&slot]));
     step_through(&mut live, &old);
-    assert_eq!((live.gaps, live.late), (vec![5..=9, 3..=4], vec![5, 3]));
+    assert_eq!((live.gaps, live.late), (vec![5..=5, 3..=3], vec![5, 3]));
 }
 
 #[test]
@@ -92,8 +92,29 @@ fn a_start_at_the_oldest_gets_a_late_block_whose_gap_was_trimmed() {
     node.send_late(5, &chain.0[&5]);
     let mut consumer = Consumer::default();
     step_through(&mut consumer, &node);
-    let first = *consumer.ended.keys().next().unwrap();
-    assert_eq!((consumer.gaps, consumer.late), (vec![5..=first - 1], vec![5]));
+    assert_eq!((consumer.gaps, consumer.late), (vec![5..=5], vec![5]));
+}
+
+#[test]
+fn many_late_blocks_from_before_a_live_start_all_come_and_no_gap_names_an_older_block() {
+    for is_newest_first in [false, true] {
+        let mut slots = Vec::from_iter((2..=240).step_by(2));
+        let (chain, mut node) = (Chain::of(1..=250), TestNode::new(ROOMY_BYTES));
+        [1..=1, 241..=250].into_iter().for_each(|slots| chain.send(&mut node, slots));
+        give_up_below(&mut node, 241);
+        let mut live = Consumer::starting(&node, Start::Live, 250);
+        if is_newest_first {
+            slots.reverse();
+        }
+        slots.iter().for_each(|slot| node.send_late(*slot, &chain.0[slot]));
+        live.catch_up(&node);
+        assert_eq!(live.late, slots);
+        assert!(
+            live.gaps.iter().all(|gap| 1 < *gap.start() && *gap.end() < 241),
+            "{:?}",
+            live.gaps
+        );
+    }
 }
 
 #[test]

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use keelway_client::fill::Fill;
+use keelway_ledger::Checkpoint;
 use keelway_log::LogReader;
 use keelway_stream::proto::Late;
 use keelway_stream::{Event, EventBatch, IfTooOld, Kind, Present, Refusal, Start, Subscription};
@@ -231,6 +232,12 @@ impl Consumer {
         self.rules.note_tip((tip..).find(|&slot| !has_ended(slot)).unwrap_or(tip));
         if event.seq == 0 && self.if_too_old == IfTooOld::Gap && log.segments().start > 0 {
             self.rules.note_trim();
+        }
+        if self.if_too_old == IfTooOld::Gap
+            && self.last_seq.is_some_and(|last| event.seq > last + 1)
+            && let Ok(oldest) = Checkpoint::read(log, log.segments().start)
+        {
+            self.rules.note_trimmed_before(oldest.sequencer.next_seq);
         }
         let set = self.rules.check(&at.truth.chain, event, block.map(|block| &block.plan));
         let set = set.map_err(|why| anyhow!(why))?;

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, ensure};
 use keelway_fragment::{SetKey, peek_key};
-use keelway_reassembly::{Origin, Packet, Sequencer, SlotStatus, Window};
+use keelway_reassembly::{Origin, Owner, Packet, Sequencer, SlotStatus, Window};
 
 /// Ages count the checks, so sets that were opened between two checks are equally old.
 #[derive(Default)]
@@ -30,8 +30,9 @@ impl DropOrder {
         self.youngest_dropped = self.youngest_dropped.max(age.unwrap_or(0));
     }
 
-    /// Call it when every report is durable. No set that is kept may be older than one that was dropped.
-    pub fn check(&mut self, sequencer: &Sequencer) -> Result<()> {
+    /// Call it when every report is durable. No incomplete set that is kept may be older than one that
+    /// was dropped. Only the owner knows that a set has k positions by now, and so is not incomplete.
+    pub fn check(&mut self, sequencer: &Sequencer, owner: &Owner) -> Result<()> {
         let is_gone = |key: &&SetKey| {
             sequencer.status(key.slot) == SlotStatus::Open && sequencer.is_let_go(**key)
         };
@@ -45,7 +46,9 @@ impl DropOrder {
                 let key = SetKey { slot: needs.slot, index: set.index };
                 let age = self.ages.get(&key).copied().unwrap_or(self.checks);
                 ensure!(
-                    age >= self.youngest_dropped || self.hosts_sets.contains(&key),
+                    age >= self.youngest_dropped
+                        || self.hosts_sets.contains(&key)
+                        || owner.awaits_recovery(key),
                     "a set was dropped before an older one, {key:?}"
                 );
                 ages.insert(key, age);

@@ -211,6 +211,7 @@ impl Member {
         let (tip, slots) = (at.scenario.tip(at.now), &at.scenario.chain.slots);
         let past =
             (tip + 1 - u64::from(at.scenario.window.behind)).max(slots.start)..tip.min(slots.end);
+        self.wiretap.first_true_tail.get_or_insert(tip - u64::from(at.scenario.window.behind));
         self.wiretap.true_window = if can_know_tip { past } else { 0..0 };
         let waited = at.now - std::mem::replace(&mut self.ledger_idle_at, at.now);
         if has_news || at.now >= self.due {
@@ -233,7 +234,12 @@ impl Member {
                         .zip(last)
                         .is_some_and(|(held, last)| held.first() == Some(&(0..last.end())))
             };
-            self.wiretap.check_caught_up(self.list.peers().len() - 1, sequencer, is_logged)?;
+            self.wiretap.check_caught_up(
+                self.list.peers().len() - 1,
+                sequencer,
+                window,
+                is_logged,
+            )?;
         }
         Ok(())
     }

@@ -365,7 +365,7 @@ impl Node {
         }
         let Some(run) = &mut self.run else { return Ok(false) };
         if has_stepped && !at.scenario.is_measured {
-            run.drops.check(run.pipeline.books.sequencer())?;
+            run.drops.check(run.pipeline.books.sequencer(), &run.pipeline.shared.owner())?;
         }
         Ok(true)
     }

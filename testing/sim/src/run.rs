@@ -1,12 +1,12 @@
 //! One run of a node's process: the production workers and ledger, stepped in a seeded order.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use bytes::Bytes;
-use keelway_fragment::{Verifier, peek_key};
+use keelway_fragment::{Fragment, Verifier, peek_key};
 use keelway_ledger::{Ledger, LedgerError, Logged, Pipeline, PipelineSettings};
 use keelway_log::{CommitWrite, SimDisk};
 use keelway_reassembly::{
@@ -47,6 +47,8 @@ pub(crate) struct Run {
     owes_tick: bool,
     /// Fragments from the host and from repair, which wait for room instead of being turned away.
     submitted: VecDeque<(Bytes, Origin)>,
+    /// The slots for which `SubmitFragments` would have answered `partly_taken`, since memory was full.
+    pub partly_taken: BTreeSet<u64>,
     /// Consumers are served from the run's first commit on.
     has_committed: bool,
     /// Its last commit found the disk full.
@@ -104,6 +106,7 @@ impl Run {
             next_host_word: at.now,
             owes_tick: false,
             submitted: VecDeque::new(),
+            partly_taken: BTreeSet::new(),
             has_committed: false,
             was_stalled: false,
             has_stepped: false,
@@ -219,6 +222,14 @@ impl Run {
         ensure!(counted + waiting as u64 == self.packets_fed, "a packet has no outcome, or two");
         let (held, limit) = (self.pipeline.held_bytes(), at.scenario.memory.set_bytes);
         ensure!(held <= limit, "incomplete sets hold {held} of {limit} bytes");
+        let submitted = packets.iter().filter(|packet| packet.origin == Origin::Host);
+        let submitted = submitted.filter_map(|it| Fragment::parse(it.bytes, CHAIN_VERSION).ok());
+        let owner = self.pipeline.shared.owner();
+        let untaken = submitted.filter(|&fragment| !owner.has_taken(fragment));
+        // While a quarter of the limit is free, nothing excuses a refusal.
+        if held > limit / 4 * 3 {
+            self.partly_taken.extend(untaken.map(|fragment| fragment.slot()));
+        }
         Ok(())
     }
 

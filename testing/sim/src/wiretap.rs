@@ -42,6 +42,8 @@ pub(crate) struct Wiretap {
     /// The slots of each peer's last poll that lie in the regular window or the true one. While the
     /// host is silent, a poll also reaches below both.
     polled: BTreeMap<PublicKey, Range<u64>>,
+    /// Where the chain's true window started at the run's first step, whether or not the node can know.
+    pub first_true_tail: Option<u64>,
     /// The past slots of the chain's true window, if the node can know them.
     pub true_window: Range<u64>,
     /// Those of them, as of its first poll, that each peer holds and has not been polled for.
@@ -128,12 +130,17 @@ impl Wiretap {
         &self,
         others: usize,
         sequencer: &Sequencer,
+        window: Window,
         is_logged: impl Fn(u64) -> bool,
     ) -> Result<()> {
         ensure!(!self.first_offers.is_empty(), "ready, though no peer has answered");
+        // Behind a stale tip, a node may poll for a slot that has expired and left the true window.
+        let lacking = sequencer.lacking(window);
+        let is_bygone = |slot| Some(slot) < self.first_true_tail && lacking.has_ended(slot);
         let has_ended = |&slot: &u64| {
             !matches!(sequencer.status(slot), SlotStatus::Unseen | SlotStatus::Open)
                 || is_logged(slot)
+                || is_bygone(slot)
         };
         let matched = self
             .first_offers

@@ -116,8 +116,8 @@ pub(crate) fn run(scenario: &Scenario) -> Result<Tally> {
             // Honest peers that were down when a node called them leave it with the hostile ones too.
             is_held_up |= honest < nodes.len() && !nodes[..honest].iter().all(Node::is_ready);
         }
-        if slot == slots.end + 1 {
-            submit_dropped_blocks_again(&nodes, at);
+        if slot > slots.end {
+            submit_lost_blocks_again(&mut nodes, slot == slots.end + 1, at);
         }
         if slots.contains(&slot) {
             senders::lead(slot, at);
@@ -263,14 +263,18 @@ fn move_consumer(nodes: &mut [Node], from: usize, at: &mut Moment<'_>) {
 }
 
 /// Repair of floods can fill memory in the calm too. If a leader's node then drops a set of its own
-/// block, only the validator still has it.
-fn submit_dropped_blocks_again(nodes: &[Node], at: &mut Moment<'_>) {
+/// block, or refuses one with `partly_taken`, only the validator still has it. It submits a dropped
+/// block once more, at the `first` call, and a refused one again after each refusal.
+fn submit_lost_blocks_again(nodes: &mut [Node], first: bool, at: &mut Moment<'_>) {
     let chain = &at.scenario.chain;
     for slot in at.scenario.calm_slots().filter(|&slot| chain.is_honest(slot)) {
+        let Some(own) = chain.leader_node(slot).map(|own| &mut nodes[own]) else { continue };
+        let was_refused = own.run.as_mut().is_some_and(|run| run.partly_taken.remove(&slot));
+        let was_dropped = first && own.history.pressed.contains(&slot);
         // While each set is in some honest node's log, it is for repair to finish the block.
         let honest = nodes.iter().filter(|node| at.scenario.conduct[node.index] == Conduct::Honest);
         let is_lost = |root| !honest.clone().any(|node| node.history.has_logged(root));
-        if chain.leader_node(slot).is_some_and(|own| nodes[own].history.pressed.contains(&slot))
+        if (was_refused || was_dropped)
             && at.truth.blocks[&slot].sets.iter().any(|set| is_lost(&set.root))
         {
             at.tally.note("dropped block submitted again");

@@ -98,3 +98,25 @@ fn a_node_with_a_stale_tip_waits_for_blocks_that_only_a_survey_has_offered() {
 fn an_overtaken_consumer_gets_no_gap_for_the_current_slot() {
     keelway_sim::run(20_967).unwrap();
 }
+
+#[test]
+fn a_trim_of_a_restart_event_alone_gives_no_gap() {
+    keelway_sim::run(54_120).unwrap();
+}
+
+#[test]
+fn a_set_that_only_waits_for_recovery_outlasts_younger_ones() {
+    for seed in [51_256, 57_008] {
+        keelway_sim::run(seed).unwrap();
+    }
+}
+
+#[test]
+fn readiness_does_not_wait_for_an_expired_slot_below_the_true_window() {
+    keelway_sim::run(25_092).unwrap();
+}
+
+#[test]
+fn a_block_that_was_refused_for_memory_comes_once_the_host_submits_it_again() {
+    keelway_sim::run(14_108).unwrap();
+}

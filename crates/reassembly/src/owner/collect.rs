@@ -88,6 +88,11 @@ impl Owner {
         self.sets.partial(fragment.key()).is_some_and(|set| set.signature() == fragment.signature())
     }
 
+    /// Whether a set has k positions, and only waits for its turn to be recovered.
+    pub fn awaits_recovery(&self, key: SetKey) -> bool {
+        self.sets.partial(key).is_some_and(PartialSet::is_recoverable)
+    }
+
     /// Whether a slot takes no new set. The sequencer closes it at the first one past the limit.
     pub(super) fn is_closed(&self, slot: u64) -> bool {
         match self.sets.slots.get(&slot) {

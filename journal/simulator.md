@@ -250,6 +250,24 @@ port with three peers and steps of 25 ms missed the old rate of 150 MB/s (160 MB
 Of seeds 0 to 99,999, 19 failed at 8faadc0: see [the last seeds](last-seeds-of-0.5.0.md). At 99bbbe8, 99,999 passed and 20967 failed, in 415 core-minutes.
 190e001 then changed when a slot's timer starts. After it, at c57274a, only seeds 0 to 2,999 and the other 18 that had failed were run. They passed.
 
+## Five seeds beyond 8,000
+
+Five seeds of a longer run failed at 369beb4. In each the fault was the simulator's, and the node's behaviour is unchanged. All five also pass at 369beb4 with only
+these changes, so none passes by a change of timing.
+
+| Seed | What happened | Why the node is right | The check now |
+| --- | --- | --- | --- |
+| 54120 | A consumer with `gap_if_too_old` got event 3 after event 1. A full disk had trimmed event 2, a `restart`. | No slot was lost, so there is none for a `gap` to name. The manual says that such a consumer is not told of other trimmed events. The check allowed a skip only after a `gap`. | It passes over only events that the log has trimmed, and only for such a consumer. |
+| 51256, 57008 | A set outlasted a younger one. It had k positions, and waited for recovery. | §5 drops the oldest *incomplete* sets. The check went by the sequencer, whose count of positions was older than the owner's. | It asks the owner whether the set has k positions. |
+| 25092 | A node turned ready without block 1018. The slot had expired, and the true window began at 1022. The node had polled for it behind a stale tip. | §7 owes the window. The check excused a slot that had ended only if it was closed too, and an expired slot reads as open until then. | It also excuses a slot that has ended and lay below the true window at the start. |
+| 14108 | A leader's node refused its host's block in the calm. Sets that the host had left unfinished in the storm held 95% of its 512 KiB. | §5 allows that with under a quarter free, and the real call answers `partly_taken`. The simulated host never heard that answer. | The host submits the block again in each slot after the chain's end, while it is refused with under a quarter free. The block must still come as ranges. |
+
+Two first guesses were wrong: that 54120 stepped over damage, and that slot 1018 was open.
+
+One lead is left from 25092. `Partner::settle` drops the debt for a slot that has ended, and repair counts an expired slot as ended once it has left the window.
+So a node might turn ready before the block of an expired slot that was still in the true window when it asked. That block would come as `late`. The check still
+fails on that, and no seed has shown it.
+
 ## What it missed
 
 - A block could complete ahead of evidence that came in the same batch. The simulator's lies each break one rule, and it does not

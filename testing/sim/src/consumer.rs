@@ -237,7 +237,7 @@ impl Consumer {
             && self.last_seq.is_some_and(|last| event.seq > last + 1)
             && let Ok(oldest) = Checkpoint::read(log, log.segments().start)
         {
-            self.rules.note_trimmed_before(oldest.sequencer.next_seq);
+            self.rules.note_trimmed_before(oldest.sequencer.next_seq.min(event.seq));
         }
         let set = self.rules.check(&at.truth.chain, event, block.map(|block| &block.plan));
         let set = set.map_err(|why| anyhow!(why))?;

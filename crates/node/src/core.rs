@@ -22,6 +22,7 @@ use crate::intake::Intake;
 use crate::ledger_thread::Job;
 use crate::monitor::History;
 use crate::room::Room;
+use crate::runs::runs;
 use crate::schedules::ScheduleFiles;
 use crate::udp::Port;
 use crate::unread::Unread;
@@ -201,7 +202,7 @@ impl Core {
     pub async fn feed(&self, fragments: Vec<Bytes>, origin: Origin) -> Vec<Bytes> {
         let received_unix = self.now().unix;
         let (untaken, mut answers) = mpsc::unbounded_channel();
-        for part in fragments.chunks(SUBMISSION_FRAGMENTS) {
+        for part in runs(&fragments, SUBMISSION_FRAGMENTS) {
             self.wait_for_room(peek_key(&part[0]).map_or(0, |key| key.slot)).await;
             let part = Submission {
                 fragments: part.to_vec(),

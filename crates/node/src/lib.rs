@@ -72,6 +72,7 @@ mod old_packets;
 mod relay_marks;
 mod reload;
 mod room;
+mod runs;
 mod schedules;
 pub mod settings;
 mod submit;

@@ -149,6 +149,29 @@ fn a_host_that_finishes_none_of_its_slots_leaves_others_room() {
         let held = rig.pipeline.shared.owner().incomplete_bytes();
         assert_others_have_room(&mut rig);
         assert!((24 << 20..27 << 20).contains(&held), "it holds {held} bytes");
+        let whole = block(100, &[EVEN; 80]);
+        whole.iter().for_each(|set| submit(&mut rig, set.parity()));
+        rig.assert_delivered(&whole);
+    }
+}
+
+#[test]
+fn many_unfinished_slots_leave_room_for_sets_that_calls_cut_or_that_have_no_parity() {
+    let mut rig = rig_of_32_mib();
+    leave_unfinished(&mut rig, 1..2, 700);
+    for slot in 2..40 {
+        let sets = block(slot, &[EVEN; 16]);
+        let fragments = sets.iter().flat_map(|set| set.parity()[1..].to_vec());
+        submit(&mut rig, &Vec::from_iter(fragments.take(8 * 31)));
+    }
+    let refused = rig.pipeline.counters()[Outcome::TurnedAway];
+    for (slot, sent) in [(100, 0..64), (110, 32..64), (120, 0..32)] {
+        let sets = block(slot, &[EVEN; 10]);
+        let fragments = sets.iter().flat_map(|set| set.fragments[sent.clone()].to_vec());
+        Vec::from_iter(fragments).chunks(50).for_each(|call| submit(&mut rig, call));
+        (0..20).for_each(|_| rig.pass(SLOWLY));
+        assert_eq!(rig.pipeline.counters()[Outcome::TurnedAway], refused, "{sent:?}");
+        rig.assert_delivered(&sets);
     }
 }
 

@@ -32,6 +32,7 @@ use self::member::{Member, Run};
 use self::takeover::Receipt;
 pub use self::takeover::takeover_fault;
 use crate::core::Core;
+use crate::runs::runs;
 use crate::{NodeError, Settings, SettingsSource};
 
 /// The host's fragments are fed in runs of this many, so that the relay's queue can't overflow.
@@ -142,7 +143,7 @@ impl Cluster {
     /// Returns those that were not taken.
     pub async fn submit(&self, fragments: Vec<Bytes>) -> Vec<Bytes> {
         let (relay, mut untaken) = (&self.relay, Vec::new());
-        for run in fragments.chunks(SUBMIT_RUN) {
+        for run in runs(&fragments, SUBMIT_RUN) {
             while relay.is_backed_up() {
                 tokio::time::sleep(RELAY_WAIT).await;
             }

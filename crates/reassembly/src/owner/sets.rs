@@ -10,7 +10,7 @@
 //! The host's sets are not dropped either. They come off the pool first, and the rules above share the rest.
 
 use std::cell::Cell;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -19,6 +19,7 @@ use foldhash::HashMap;
 use keelway_fragment::{Authentic, CELL_BYTES, Coding, PartialSet, SetKey};
 use keelway_kernels::prefetch_value;
 
+use super::host::{Brought, Submitted};
 use super::shortcut::Shortcut;
 use crate::{
     Claim, KnownSet, MAX_RELAYED_PER_SLOT, MAX_SETS_PER_SLOT, Origin, Report, SetTable,
@@ -36,11 +37,6 @@ const BYTES_PER_PACKET: usize = 2560;
 pub(super) const FEW_ONE_IN: usize = 640;
 /// Each opening may end in a drop, which is logged. Past this, only repair opens a slot's sets.
 const MOST_OPENINGS: usize = 2 * MAX_SETS_PER_SLOT;
-
-/// The twelfths of the limit up to which the host opens any set, and sets that come whole.
-const HOSTS_TWELFTHS: [usize; 2] = [9, 10];
-/// The ends of batches cut about so many whole sets in two at a time.
-const FEW_UNFINISHED: usize = 8;
 
 /// As many sets as a batch can open.
 const FREED_PER_BATCH: usize = 256;
@@ -93,8 +89,6 @@ pub(crate) struct Slot {
     incomplete_bytes: usize,
     /// The part of those in sets that have k positions.
     pub waiting_bytes: usize,
-    /// The sets that a batch of the host's has left short of fragments.
-    left_unfinished: BTreeSet<u32>,
     /// How often a set was opened, those that had been dropped included.
     openings: usize,
     /// The same, but they fade as a [`FairQueue`](crate::FairQueue)'s packets do.
@@ -246,6 +240,7 @@ pub(crate) struct Sets {
     /// The sets of closed slots. Freeing a whole slot's at once would hold up packets for 20 ms.
     #[expect(clippy::vec_box, reason = "they are large, and boxed already")]
     pub forgotten: Vec<Box<Incomplete>>,
+    submitted: Submitted,
     /// How many slots have an incomplete set.
     holders: usize,
     /// When the last batch ended.
@@ -342,7 +337,7 @@ impl Sets {
             return true;
         }
         let Some(slot) = self.slots.get(&key.slot) else {
-            return origin != Origin::Host || self.host_may_open(0);
+            return origin != Origin::Host || self.host_may_open(key);
         };
         let (others, limit) = self.others_within(self.limit_bytes);
         let (held, short) = (slot.incomplete_bytes, short_from(limit));
@@ -360,9 +355,7 @@ impl Sets {
         // Otherwise the end of this batch makes room, by dropping sets that are old.
         let is_short = others > short && !self.has_old_set(self.batch_ended);
         let is_refused = match origin {
-            Origin::Host => {
-                !self.host_may_open(slot.left_unfinished.len()) && !self.is_incomplete(key)
-            }
+            Origin::Host => !self.is_incomplete(key) && !self.host_may_open(key),
             Origin::Network(_) | Origin::Repair => is_short && is_over_share(),
         };
         let is_worn =
@@ -371,21 +364,23 @@ impl Sets {
             || slot.rows.get(key.index).is_some_and(|it| it.state != State::Unfinished)
     }
 
-    /// The host's sets are not dropped for others, so they must leave them room in advance.
-    fn host_may_open(&self, left_unfinished: usize) -> bool {
-        let come_whole = left_unfinished <= FEW_UNFINISHED;
-        self.hosts_bytes() <= self.limit_bytes / 12 * HOSTS_TWELFTHS[usize::from(come_whole)]
+    fn host_may_open(&self, key: SetKey) -> bool {
+        self.hosts_bytes() <= self.submitted.most_bytes(key, self.limit_bytes)
+    }
+
+    /// Notes what a batch of the host's is about to bring to a set, if it would open it.
+    pub fn expect_submitted(&mut self, key: SetKey, brought: &Brought) {
+        let is_done = self.row(key).is_some_and(|row| row.state != State::Unfinished);
+        if !is_done && !self.is_incomplete(key) {
+            self.submitted.expect(key, brought);
+        }
     }
 
     /// Notes how a batch of the host's has left a set. One with data alone may be whole, and only wait for its search.
     pub fn note_submitted(&mut self, key: SetKey) {
         let is_short = |set: &PartialSet| !set.is_recoverable() && set.data_prefix().is_none();
         let is_unfinished = self.partial(key).is_some_and(is_short);
-        let Some(slot) = self.slots.get_mut(&key.slot) else { return };
-        match is_unfinished {
-            true => slot.left_unfinished.insert(key.index),
-            false => slot.left_unfinished.remove(&key.index),
-        };
+        self.submitted.note(key, is_unfinished);
     }
 
     /// Starts collecting a set that is new, or that was dropped under this same root.
@@ -495,7 +490,7 @@ impl Sets {
         let set = self.incomplete.remove(&key)?;
         self.by_age[set.keep as usize].remove(&set.age);
         self.charge(key.slot, set.keep, set.charged_bytes, 0);
-        self.slots.get_mut(&key.slot)?.left_unfinished.remove(&key.index);
+        self.submitted.note(key, false);
         Some(set)
     }
 

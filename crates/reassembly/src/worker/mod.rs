@@ -9,12 +9,13 @@ mod bundle;
 mod plan;
 mod unverified;
 
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::sync::{Arc, Mutex, MutexGuard, TryLockError};
 use std::time::Duration;
 
 use keelway_fragment::{
-    CELL_BYTES, Fragment, Schedule, Signature, Verifier, Workspace, peek_key, reserve_pages,
+    CELL_BYTES, Fragment, Schedule, SetKey, Signature, Verifier, Workspace, reserve_pages,
 };
 
 use self::batch::Lists;
@@ -23,6 +24,7 @@ use self::plan::Plan;
 pub use self::unverified::UNVERIFIED_BYTES;
 pub(crate) use self::unverified::Unverified;
 use self::unverified::{Buffers, IdHasher};
+use crate::owner::Brought;
 use crate::{Counters, Now, Outcome, Owner, Relayed, Window};
 
 /// Packets worked on together: enough to fill the lanes, few enough to stay in cache.
@@ -253,8 +255,9 @@ impl Worker {
         for batch in packets.chunks(BATCH) {
             // For each fragment, and its copy as a witness. Page faults would hold the owner's lock.
             reserve_pages(2 * batch.len() * CELL_BYTES);
+            let submitted = self.expect_submitted(batch);
             self.take_batch(batch, now.monotonic, load);
-            self.note_submitted(batch);
+            self.note_submitted(&submitted);
             // The kernel's stamp on the clock that can't jump. Submissions don't queue in the sockets.
             let waited = now.unix.saturating_sub(batch[0].received_unix);
             let arrived = now.monotonic.saturating_sub(waited);
@@ -283,14 +286,26 @@ impl Worker {
         }
     }
 
+    /// Tells the owner what the batch will bring to the host's sets, and returns their keys.
+    fn expect_submitted(&self, batch: &[Packet<'_>]) -> Vec<SetKey> {
+        let mut sets = BTreeMap::<SetKey, Brought>::new();
+        for packet in batch.iter().filter(|packet| packet.origin == Origin::Host) {
+            if let Ok(fragment) = Fragment::parse(packet.bytes, self.chain_version) {
+                sets.entry(fragment.key()).or_default().add(fragment);
+            }
+        }
+        if !sets.is_empty() {
+            let mut owner = self.shared.owner();
+            sets.iter().for_each(|(&key, brought)| owner.sets.expect_submitted(key, brought));
+        }
+        sets.into_keys().collect()
+    }
+
     /// Only the worker that has a batch knows when that has brought its sets all that it will.
-    fn note_submitted(&self, batch: &[Packet<'_>]) {
-        let submitted = batch.iter().filter(|packet| packet.origin == Origin::Host);
-        let mut keys = Vec::from_iter(submitted.filter_map(|packet| peek_key(packet.bytes)));
-        keys.dedup();
+    fn note_submitted(&self, keys: &[SetKey]) {
         if !keys.is_empty() {
             let sets = &mut self.shared.owner().sets;
-            keys.into_iter().for_each(|key| sets.note_submitted(key));
+            keys.iter().for_each(|&key| sets.note_submitted(key));
         }
     }
 

@@ -18,7 +18,7 @@ Recovered sets now also leave the host whatever it holds beyond the borrowed mem
 | One cap for all of the host's sets | A host at the cap could not submit a sound block for a window's length. |
 | No cap for sets that come whole | A set with data alone looks whole until its search has failed, and each slot can leave a few sets unfinished. |
 
-**Cost.** A host that has left about 40 further slots unfinished past 3/4 of the default pool is refused whole sets too, until one expires.
+**Cost.** A host that had left about 40 further slots unfinished past 3/4 of the default pool was refused whole sets too, which was [bug 405](405-hosts-unfinished-slots-shut-out-its-sound-block.md).
 A set that is open always takes more fragments, so a host that opens many sets and then fills them can pass 5/6.
 
 **Test.** `a_host_that_finishes_none_of_its_slots_leaves_others_room` now has one huge slot and 70 small ones too, and an honest block. It lost that block without the fix. The finder's script gets 8 blocks of 8.

@@ -90,10 +90,15 @@ async fn a_slot_of_a_gap_shows_a_conflict_that_came_afterwards() {
     };
     node.stop().unwrap();
     check();
-    // These blocks wrap the log, which leaves only the slot's summary.
+    // The slot closes, and the stop saves its summary before any trim can come first.
     let node = start(&folder, 7, 2, 16);
     _ = node.set_root(None);
-    for slot in 104..124 {
+    node.set_tip(Some(110));
+    node.flush().await.unwrap();
+    node.stop().unwrap();
+    // These blocks wrap the log, which leaves only the slot's summary.
+    let node = start(&folder, 7, 2, 16);
+    for slot in 110..130 {
         node.set_tip(Some(slot));
         let (leader, plan) = (leader(), BlockPlan { slot, ..plan });
         let sets = BlockEncoder::new(plan).finish(&leader, Shape::STANDARD, &[7; 1 << 20]);

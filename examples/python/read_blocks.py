@@ -231,7 +231,9 @@ def connect(data_dir: Path) -> grpc.Channel:
 
 def follow(db: sqlite3.Connection, data_dir: Path) -> None:
     """Reads from the saved cursor until the connection ends."""
-    request = messages.SubscribeRequest(gap_if_too_old=True, heartbeats=True, **saved_cursor(db))
+    request = messages.SubscribeRequest(
+        gap_if_too_old=True, fills_gaps=True, heartbeats=True, **saved_cursor(db)
+    )
     with ThreadPoolExecutor(1) as thread, connect(data_dir) as channel:
         node = services.KeelwayStub(channel)
         stop = threading.Event()

@@ -19,4 +19,4 @@ Status: fixed
 
 **Test.** `damage_that_hides_the_block_of_a_consumers_gap_is_not_stepped_over` now has a fill too, and failed without the fix. The finder's script passes on real processes.
 
-**Cost.** A consumer that sets `gap_if_too_old` and does not fill gets no error for a block that only the damaged segment has. The slot stays a `gap` for it.
+**Cost.** This brought bug 205 back for a consumer that sets `gap_if_too_old` and does not fill: [bug 412](412-gap-flag-hides-a-late-block.md). Since its fix, only a subscriber that also sets `fills_gaps` steps over. A fill gets no error for a block that only the damaged segment has, and goes on asking for it.

@@ -180,7 +180,11 @@ impl Feed {
         if filled.len() > MOST_FILLED {
             return Err(Refusal::Invalid(format!("`filled` has over {MOST_FILLED} blocks")));
         }
-        let if_too_old = if request.gap_if_too_old { IfTooOld::Gap } else { IfTooOld::Refuse };
+        let if_too_old = match (request.gap_if_too_old, request.fills_gaps) {
+            (false, _) => IfTooOld::Refuse,
+            (true, false) => IfTooOld::Gap,
+            (true, true) => IfTooOld::Fill,
+        };
         let (heartbeats, start) = (request.heartbeats, Start::from(request));
         if let (Err(Refusal::CatchingUp(_)), Start::Cursor(cursor)) = (self.check_serving(), &start)
         {

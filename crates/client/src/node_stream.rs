@@ -167,6 +167,7 @@ impl NodeStream {
                 let opening = self.opening.get_or_insert_with(|| {
                     let request = SubscribeRequest {
                         gap_if_too_old: self.fills_gaps,
+                        fills_gaps: self.fills_gaps,
                         filled: self.filled.clone(),
                         heartbeats: true,
                         ..self.resume.clone().into()

@@ -72,6 +72,8 @@ pub struct Cursor {
     leaders: Watched<Leaders>,
     /// No fill has given a block of this slot or a higher one. `None` if that is not known.
     unfilled_from: Option<u64>,
+    /// The present subscriber says that it fills. This is not in the text, since the next one may not.
+    pub(crate) is_of_fill: bool,
     /// The text lacked the part that says which slots ended without a block.
     pub(crate) is_of_older_version: bool,
     /// The text lacked the part that says where the consumer began.

@@ -43,6 +43,8 @@ pub enum IfTooOld {
     Refuse,
     /// Name those slots in a `gap`, and go on with the rest.
     Gap,
+    /// As `Gap`, for a consumer that asks History for its gaps. Damage that hides their blocks does not stop it.
+    Fill,
 }
 
 /// Where the chain is when a subscription opens. The log alone can't tell, since a leader may sign early.
@@ -96,11 +98,13 @@ pub(crate) fn locate(
                 Start::Cursor(text) => {
                     let mut cursor: Cursor = text.parse().map_err(Fault::Refused)?;
                     cursor.compare_leaders(schedule);
+                    cursor.is_of_fill = if_too_old == IfTooOld::Fill;
                     at_cursor(log, &head, cursor, if_too_old, now)
                 }
             };
             let mut place = place?;
-            place.cursor.note_subscriber(if_too_old == IfTooOld::Gap);
+            place.cursor.is_of_fill = if_too_old == IfTooOld::Fill;
+            place.cursor.note_subscriber(if_too_old != IfTooOld::Refuse);
             Ok((place, head))
         });
         if !matches!(found, Err(Fault::Overtaken)) {
@@ -176,7 +180,7 @@ pub(crate) fn past_trim(
         return Err(Fault::lacking_before(log, oldest));
     }
     cursor.skip_slots_before(&trimmed, tip);
-    if if_too_old == IfTooOld::Gap && cursor.lacks_slots_before(&trimmed) {
+    if if_too_old != IfTooOld::Refuse && cursor.lacks_slots_before(&trimmed) {
         cursor.skip_slots_before(&oldest_lasting(log, 0)?.1, tip);
     }
     seek_seq(log, least_seq.max(trimmed.next_seq), cursor)
@@ -268,7 +272,7 @@ fn at_cursor(
     now: Present,
 ) -> Result<Place, Fault> {
     cursor.check_chain(log.chain_version()).map_err(Fault::Refused)?;
-    if if_too_old == IfTooOld::Gap {
+    if if_too_old != IfTooOld::Refuse {
         cursor.doubt_old_gaps();
     }
     let (oldest, trimmed) = oldest_checkpoint(log)?;

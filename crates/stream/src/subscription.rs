@@ -295,7 +295,7 @@ impl Subscription {
     }
 
     fn accepts_trim(&self, log: &LogReader) -> bool {
-        self.if_too_old == IfTooOld::Gap
+        self.if_too_old != IfTooOld::Refuse
             || oldest_checkpoint(log)
                 .is_ok_and(|(_, oldest)| self.cursor.is_in_head_start(oldest.sequencer.next_seq))
     }

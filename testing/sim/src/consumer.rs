@@ -76,7 +76,7 @@ impl Consumer {
 
     /// One whose client fills.
     pub fn filling(start: Start, lineage: u64) -> Self {
-        Self { fills: true, if_too_old: IfTooOld::Gap, ..Self::new(start, lineage) }
+        Self { fills: true, if_too_old: IfTooOld::Fill, ..Self::new(start, lineage) }
     }
 
     pub fn has_block(&self, slot: u64) -> bool {
@@ -230,10 +230,10 @@ impl Consumer {
         // Those stay ended for it on another log.
         let has_ended = |slot| at.history.has_ended(slot) || self.ended_early.contains(&slot);
         self.rules.note_tip((tip..).find(|&slot| !has_ended(slot)).unwrap_or(tip));
-        if event.seq == 0 && self.if_too_old == IfTooOld::Gap && log.segments().start > 0 {
+        if event.seq == 0 && self.if_too_old != IfTooOld::Refuse && log.segments().start > 0 {
             self.rules.note_trim();
         }
-        if self.if_too_old == IfTooOld::Gap
+        if self.if_too_old != IfTooOld::Refuse
             && self.last_seq.is_some_and(|last| event.seq > last + 1)
             && let Ok(oldest) = Checkpoint::read(log, log.segments().start)
         {

@@ -65,7 +65,7 @@ impl Filler {
     ) -> Result<(), Refusal> {
         let Some(filled) = self.fill.report(at.now) else { return Ok(()) };
         at.tally.note("fill reported its blocks");
-        *subscription = Subscription::open_with(log.clone(), &self.resume, IfTooOld::Gap)?;
+        *subscription = Subscription::open_with(log.clone(), &self.resume, IfTooOld::Fill)?;
         filled.iter().for_each(|block| subscription.note_filled(block.slot, block.parent_slot));
         Ok(())
     }

@@ -94,8 +94,7 @@ impl Cursor {
             self.blockless.slots.iter().map(|run| *run.start()..run.end().saturating_add(1));
         let lacks_block = (awaited.flat_map(|run| decided.within(run)))
             .any(|run| earlier.holes(run).next().is_some());
-        let may_fill = self.unfilled_from.is_none();
-        (may_fill || !lacks_block) && self.step_over_trim(checkpoint) && {
+        (self.is_of_fill || !lacks_block) && self.step_over_trim(checkpoint) && {
             self.moves.stepped_to_segment = segment;
             true
         }

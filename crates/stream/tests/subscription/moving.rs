@@ -408,8 +408,12 @@ fn damage_that_hides_the_block_of_a_consumers_gap_is_not_stepped_over() {
     assert!(events.iter().any(|it| matches!(it.kind, Some(Kind::Late(_)))));
     cut(&mut old, segment, 4 << 10);
     assert!(matches!(old.read(&consumer.start), Err(Refusal::DamagedLog(_))));
+    // Accepting a trim is not accepting damage.
+    let mut plain = Subscription::open_with(old.log(), &consumer.start, IfTooOld::Gap).unwrap();
+    let refusal = std::iter::from_fn(|| plain.poll().transpose()).find_map(Result::err);
+    assert!(matches!(refusal, Some(Refusal::DamagedLog(_))));
     // A fill has that block from History, or goes on asking for it.
-    let mut fill = Subscription::open_with(old.log(), &consumer.start, IfTooOld::Gap).unwrap();
+    let mut fill = Subscription::open_with(old.log(), &consumer.start, IfTooOld::Fill).unwrap();
     consumer.take_all(&mut fill);
     assert!(consumer.ended[&45].is_ok() && consumer.gaps == [10..=10]);
 }

@@ -1,0 +1,41 @@
+"""One of four members has just started, and has no tip. A block is lost for good, and five fills of
+another member go on asking for it. Control: the first member is down.
+
+Exit 1 if `keelway fetch` of a block in that member's own log gets `busy`.
+"""
+
+import asyncio
+
+from rigs.basics import CONTROL, now, sleep, until
+from rigs.chains import leaders, send
+from rigs.cluster import Consumer, main
+
+
+async def case(net):
+    leaders(net)
+    net.flags = dict(window_behind=10, log_limit="32MiB", owners=1)
+    *nodes, unready = net.members(4)
+    if not CONTROL:
+        await unready.start(tip="host")
+    await net.start(nodes)
+    node, first = nodes[1], net.tip() + 1
+
+    async def chain():
+        for slot in range(first, first + 200):
+            await net.at(slot)
+            send(net, net.block(slot, sets=1, k=4), [] if slot == first + 3 else nodes)
+
+    net.chain = asyncio.ensure_future(chain())
+    fills = [Consumer(node, "--from-slot", first, fill=True, name=f"f{i}") for i in range(5)]
+    assert await until(lambda: all(it.gaps() for it in fills), 30)
+    end = now() + 20
+    while now() < end:
+        code, _, error = await node.command("fetch", first, net.signed[first].id)
+        if code:
+            net.say(error)
+            return True
+        await sleep(1)
+    return False
+
+
+main(case)

@@ -43,6 +43,8 @@ pub(super) enum Speech {
     Probe,
     /// A probe that does not wait long.
     Glance,
+    /// A glance in which it does not claim its key, so that the peer does not move that key here.
+    Peek,
     /// A call in which it claims this takeover, to which a node with an earlier one gives way.
     Dare(u64),
     /// It asks a member whether this key is its spare.
@@ -179,7 +181,9 @@ impl Greeter {
         speech: Speech,
     ) -> io::Result<Greeting> {
         let patience = match speech {
-            Speech::Challenge(_) | Speech::Glance | Speech::Dare(_) => Patience::Brief,
+            Speech::Challenge(_) | Speech::Glance | Speech::Peek | Speech::Dare(_) => {
+                Patience::Brief
+            }
             _ => Patience::Full,
         };
         let speak = |ends| self.greeting(peer, ends, speech, peer, (self.tip)());
@@ -415,7 +419,7 @@ impl Greeter {
             told.extend(known.get_key_value(&member));
             moves.extend(told.into_iter().map(|(key, at)| (key.0, at.address, at.takeover)));
         }
-        let is_probe = matches!(speech, Speech::Probe | Speech::Glance);
+        let is_probe = matches!(speech, Speech::Probe | Speech::Glance | Speech::Peek);
         let is_call = !is_probe && !matches!(speech, Speech::Answer(_));
         let postscript = Some(Postscript {
             // A source can be trusted only if this node knows who took its call.
@@ -444,6 +448,7 @@ impl Greeter {
             instance: rank.instance,
             role: match state.role {
                 Role::Spare => Role::Spare,
+                _ if speech == Speech::Peek => Role::Spare,
                 _ if let Speech::Dare(takeover) = speech => Role::Member { takeover },
                 _ => Role::Member { takeover: rank.takeover },
             },

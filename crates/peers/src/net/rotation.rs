@@ -48,6 +48,11 @@ impl State {
             && self.places(key).any(|at| self.places(&self.member).any(|own| own == at))
     }
 
+    /// Whether this node was the spare of `key` until it took the key that comes after.
+    pub fn is_predecessor(&self, key: &PublicKey) -> bool {
+        self.predecessor == Some(*key) && self.takes_turns(key)
+    }
+
     /// The member's other keys, each with every address that it has.
     pub fn other_keys(&self) -> impl Iterator<Item = (PublicKey, SocketAddr)> {
         let keys = self.membership.list.peers().iter().map(|peer| peer.identity);
@@ -67,19 +72,24 @@ impl State {
 }
 
 impl Greeter {
-    /// Makes a node whose key has been retired the spare of its `primary`. A member waits until that
-    /// answers, since it may itself be the node that is yet to get the new key.
+    /// Makes a node whose key has been retired the spare of its `primary`. Unless it has been a spare, it
+    /// waits until that answers, since it may itself be the node that is yet to get the new key.
     pub(super) async fn leave_retired_key(&self) {
         let slot = (self.tip)();
-        let (primary, is_member, places) = {
+        let (primary, was_spare, speech, places) = {
             let state = self.directory.state();
             let primary = state.membership.successor(slot);
             let Some(primary) = primary.filter(|it| *it != state.member) else { return };
             let places = Vec::from_iter(state.places(&primary).chain(state.places(&state.member)));
-            (primary, matches!(state.role, Role::Member { .. }), places)
+            let (was_spare, speech) = match state.role {
+                Role::Spare => (true, Speech::Peek),
+                Role::Joining => (state.membership.last_seen.contains_key(&primary), Speech::Peek),
+                Role::Member { .. } => (false, Speech::Glance),
+            };
+            (primary, was_spare, speech, places)
         };
-        let calls = places.into_iter().map(|at| self.answers(primary, at, Speech::Glance));
-        if !is_member || join_all(calls).await.iter().any(Option::is_some) {
+        let calls = places.into_iter().map(|at| self.answers(primary, at, speech));
+        if was_spare || join_all(calls).await.iter().any(Option::is_some) {
             self.directory.retire_key(slot);
         }
     }

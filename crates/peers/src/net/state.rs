@@ -65,6 +65,8 @@ pub(super) struct State {
     pub member: PublicKey,
     /// The tip at which the node left its own key, whose line had ended, to follow its primary.
     pub retired_by: Option<u64>,
+    /// See [`State::is_predecessor`].
+    pub predecessor: Option<PublicKey>,
     pub role: Role,
     pub tenure: Tenure,
     /// Tells this run from another node with the same key.
@@ -90,6 +92,7 @@ impl State {
             membership,
             member,
             retired_by: None,
+            predecessor: None,
             role: if is_listed { Role::Joining } else { Role::Spare },
             tenure: Tenure::default(),
             instance: rng.random(),
@@ -138,7 +141,10 @@ impl State {
         self.member = member;
         // A list that no longer has the old key can't say whether this is a rotation.
         let may_be_rotation = self.takes_turns(&before) || self.listed_address(&before).is_none();
-        if let Some(address) = was_at.filter(|at| may_be_rotation && *at != Peer::UNKNOWN) {
+        if self.role == Role::Spare && member == self.identity() && self.takes_turns(&before) {
+            // The old key's node may run on with blocks that this one lacks, so it is a peer until it follows.
+            self.predecessor = Some(before);
+        } else if let Some(address) = was_at.filter(|at| may_be_rotation && *at != Peer::UNKNOWN) {
             self.membership.last_seen.entry(member).or_insert(address);
         }
         if member != before && !stays_member && !self.takes_turns(&before) {
@@ -413,7 +419,10 @@ impl State {
 
     /// Whether `key` may follow this node.
     pub fn has_spare(&self, key: &PublicKey) -> bool {
-        *key == self.identity() || self.spares().any(|spare| spare == key) || self.is_other_key(key)
+        *key == self.identity()
+            || self.spares().any(|spare| spare == key)
+            || self.is_other_key(key)
+            || self.is_predecessor(key)
     }
 
     pub fn admits(&self, key: &PublicKey) -> bool {
@@ -431,6 +440,9 @@ impl State {
     }
 
     pub fn renew_lease(&mut self, follower @ Holder { key, address }: Holder) {
+        if self.is_predecessor(&key) && !self.is_other_key(&key) {
+            self.membership.last_seen.entry(self.member).or_insert(address);
+        }
         let is_other_key = self.is_other_key(&key);
         if is_other_key && !self.fellow_spares.contains(&key) {
             // It goes on following once the list has dropped that key.

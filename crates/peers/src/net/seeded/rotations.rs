@@ -152,3 +152,48 @@ async fn a_retired_key_that_no_spare_has_is_shut_out_with_its_line() {
     hand_out_list(&world, LISTED, false);
     assert!(!world.directory((0, MEMBER)).unwrap().admits(&key(0)));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_spare_that_takes_the_new_key_has_the_old_member_for_a_peer_until_that_follows_it() {
+    let mut world = settled(1).await;
+    world.start((0, SPARE));
+    sleep(2 * DRAIN).await;
+    hand_out_list(&world, SPARE, true);
+    sleep(DRAIN).await;
+    let new = world.directory((0, SPARE)).unwrap();
+    new.take_over(next_key()).unwrap();
+    sleep(3 * DRAIN).await;
+    assert_eq!(Vec::from_iter(new.state().peers().map(|it| it.identity)), [key(0)]);
+    assert!(new.state().sources().find(&key(0)).is_some());
+    set_primary(&world, LISTED);
+    sleep(3 * DRAIN).await;
+    assert_eq!(world.role_names(0), ["spare", "member"]);
+    assert_eq!(new.placement().borrow().spares, [address((0, LISTED))]);
+    assert_eq!(new.state().peers().count(), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_member_that_restarts_before_it_gets_its_new_key_stays_the_member() {
+    for members in [1, 4] {
+        let mut world = settled(members).await;
+        hand_out_list(&world, LISTED, true);
+        set_primary(&world, LISTED);
+        world.start((0, LISTED));
+        sleep(3 * DRAIN).await;
+        assert_eq!(world.role_names(0), ["member"]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_spare_with_the_old_key_that_was_down_for_the_rotation_follows_the_new_one() {
+    for (members, listed_at) in [(4, LISTED), (4, MEMBER), (1, LISTED), (1, MEMBER)] {
+        let mut world = failed_over(members).await;
+        hand_out_list(&world, listed_at, true);
+        world.stop((0, LISTED));
+        take_next_key(&world);
+        sleep(DRAIN).await;
+        world.folders.get_mut(&(0, LISTED)).unwrap().primary = Some(next_key().identity());
+        world.start((0, LISTED));
+        assert_fed(&world, &[LISTED]).await;
+    }
+}

@@ -28,3 +28,9 @@ Models saw these on later builds, up to ae3b22f.
 - Two members on two cores each, at full load, completed no block for 80 s after one restarted. It needs a run on 12 cores.
 - `keelway slot` on a running node once said `open` just after a gap.
 - A lone member that is replaced on an empty folder, at an unlisted address, is never found by its spares.
+
+## Tests that a reviewer found weaker
+
+- The simulator's host submits again whenever all sets hold over 3/4 of the pool. That would hide a refusal that strangers' sets caused.
+- Since bug 301, the 695 runs of `a_parent_that_a_look_has_not_found_is_not_forgotten_among_many_skipped_slots` overflow nothing. It should resume from its cursor before the loop, and its planted fault should name it again.
+- The wipe test of `forgetting.rs` watches a few slots after the fork, where the script that it replaces watched 80.

@@ -31,4 +31,4 @@ They now have stakes at the same time, as in 151 itself. `a_member_that_leaves_a
 
 ## Cost
 
-None measured.
+A member that leaves as this one joins, and moves to this one's listed address, can't be told from this node's old key. It is then no peer.

@@ -13,3 +13,5 @@ Status: fixed
 **Test.** `a_slot_of_a_gap_shows_a_conflict_that_came_afterwards` fails with each of its two planted faults, one for the log and one for the summaries.
 
 **Cost.** None.
+
+**The test's own race.** It wrapped a 16 MiB log within the 200 ms before the summaries are first read, and so failed half of its runs on idle cores. It had passed 20 of 20 on one core. A first mending only flushed before a stop, which does not close the slot. It now waits for a later gap and stops, and passed 156 of 156.

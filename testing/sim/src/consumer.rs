@@ -234,7 +234,8 @@ impl Consumer {
             self.rules.note_trim();
         }
         if self.if_too_old != IfTooOld::Refuse
-            && self.last_seq.is_some_and(|last| event.seq > last + 1)
+            && let Some(last) = self.last_seq.filter(|last| event.seq > last + 1)
+            && at.history.slot_events.range(last + 1..event.seq).next().is_none()
             && let Ok(oldest) = Checkpoint::read(log, log.segments().start)
         {
             self.rules.note_trimmed_before(oldest.sequencer.next_seq.min(event.seq));

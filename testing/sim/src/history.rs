@@ -32,6 +32,8 @@ pub(crate) struct History {
     block_ids: BTreeMap<u64, Root>,
     conflicts: BTreeSet<(u64, ConflictKind)>,
     first_of_their_kind: BTreeSet<u64>,
+    /// The events that give a slot's data or end it. No consumer may miss one without a `gap`.
+    pub slot_events: BTreeSet<u64>,
     /// The slots of which a set was dropped for memory.
     pub pressed: BTreeSet<u64>,
     /// Each event as a consumer first got it.
@@ -101,6 +103,12 @@ impl History {
     }
 
     fn note_event(&mut self, seq: u64, event: Event, tally: &mut Tally) -> Result<()> {
+        if !matches!(
+            event,
+            Event::Restart | Event::Drop { .. } | Event::Overload { .. } | Event::Conflict { .. }
+        ) {
+            self.slot_events.insert(seq);
+        }
         match event {
             Event::Range { slot, start, end, .. } => {
                 let expected = self.next_index.insert(slot, end);

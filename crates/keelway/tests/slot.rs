@@ -81,20 +81,24 @@ async fn a_slot_of_a_gap_shows_a_conflict_that_came_afterwards() {
         BlockEncoder::new(plan).finish(&leader(), Shape::STANDARD, &[8]).next().unwrap();
     _ = node.submit_fragments(vec![rival.fragments.remove(0).into()]).await;
     wait_for(&node, |event| matches!(event, Kind::Conflict(_))).await;
-    let check = || {
+    let check = |source: &str| {
         assert_eq!(verdict(&folder, 100), "gap");
         for form in [&[][..], &["--json"], &["--proof=equivocation"]] {
             let output = run(folder.path(), &[&["slot", "100", "--data-dir=."], form].concat());
-            assert!(String::from_utf8(output.stdout).unwrap().contains("equivocation"), "{form:?}");
+            assert!(
+                String::from_utf8(output.stdout).unwrap().contains("equivocation"),
+                "{form:?} from the {source}"
+            );
         }
     };
     node.stop().unwrap();
-    check();
-    // The slot closes, and the stop saves its summary before any trim can come first.
+    check("log");
+    // The slot has closed by the time of a later gap, and the stop saves its summary before any trim.
     let node = start(&folder, 7, 2, 16);
     _ = node.set_root(None);
     node.set_tip(Some(110));
-    node.flush().await.unwrap();
+    lead(&node, 108, 4).await;
+    wait_for(&node, |event| matches!(event, Kind::Gap(gap) if gap.last_slot == 107)).await;
     node.stop().unwrap();
     // These blocks wrap the log, which leaves only the slot's summary.
     let node = start(&folder, 7, 2, 16);
@@ -107,7 +111,7 @@ async fn a_slot_of_a_gap_shows_a_conflict_that_came_afterwards() {
         node.flush().await.unwrap();
     }
     node.stop().unwrap();
-    check();
+    check("summary");
 }
 
 #[tokio::test]

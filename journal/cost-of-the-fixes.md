@@ -35,3 +35,16 @@ The same method. Every block came in every run.
 | `groups:5` | 14.6, 7.2, 18.4 | 15.6, 26, 48 |
 
 The last row looked like a regression, though the host kept the 48 ms run's cores waiting for 3 s. So we ran `groups:5` alone, five times in turn: 50, 14.3, 11.8, 11.0 and 17.9 ms at 38d7eb0, against 14.1, 20.0, 14.6, 15.1 and 25 at b532365. The cores used were the same, 2.8 to 3.4 against 2.7 to 3.1. The medians are 14.3 and 15.1, which these runs can't tell apart.
+
+## At b74d875
+
+The same method, with longer runs of the first two cases. Every block came in every run.
+
+| Case | p50 in ms, 0.5.0 | b74d875 | p99 in ms, 0.5.0 | b74d875 | Cores, before and after |
+| --- | --- | --- | --- | --- | --- |
+| `lone:20` | 0.8, 0.8, 0.8 | 1.2, 1.4, 1.2 | 1.7, 1.6, 1.8 | 2.2, 2.8, 2.2 | 1.72 to 1.76; 1.69 to 1.85 |
+| `member:20` | 0.8, 0.9, 0.9 | 1.2, 1.4, 1.1 | 2.6, 2.8, 2.9 | 3.1, 3.8, 3.1 | 1.86 to 1.89; 1.88 to 2.12 |
+| `churn:11` | 0.8, 0.9, 0.9 | 1.5, 1.8, 1.5 | 13.8, 12.5, 11.8 | 15.6, **56**, 17.4 | 1.53 to 1.60; 1.64 to 1.87 |
+| `groups:5` | 2.0, 2.9, 2.1 | 2.0, 3.2, 2.3 | 9.5, 12.0, 16.9 | 21, 16.9, 9.0 | 2.70 to 3.22; 2.52 to 3.03 |
+
+One run of `churn:11` missed the 50 ms. All four cases took a tenth more CPU in that run, and the host kept its cores waiting for 0.6 s, against 0.2 to 0.4 in the others. That suggests a slower host, but we have not traced it.

@@ -34,3 +34,8 @@ Models saw these on later builds, up to ae3b22f.
 - The simulator's host submits again whenever all sets hold over 3/4 of the pool. That would hide a refusal that strangers' sets caused.
 - Since bug 301, the 695 runs of `a_parent_that_a_look_has_not_found_is_not_forgotten_among_many_skipped_slots` overflow nothing. It should resume from its cursor before the loop, and its planted fault should name it again.
 - The wipe test of `forgetting.rs` watches a few slots after the fork, where the script that it replaces watched 80.
+
+## From the last runs on 4d727de
+
+- `many_holes_end_search.py` (bug 21) gave a fault once, on eight cores that 14 scripts and the tests shared: the fork block had not come 60 s after the heal. With free cores it came within a second, on this build and three earlier ones. The cause is unknown, so a lost request that is never asked again is not ruled out.
+- One of three runs of `churn:11` had a p99 of 56 ms. [The costs](cost-of-the-fixes.md#at-b74d875) have the runs.

@@ -37,5 +37,4 @@ Models saw these on later builds, up to ae3b22f.
 
 ## From the last runs on 4d727de
 
-- `many_holes_end_search.py` (bug 21) gave a fault once, on eight cores that 14 scripts and the tests shared: the fork block had not come 60 s after the heal. With free cores it came within a second, on this build and three earlier ones. The cause is unknown, so a lost request that is never asked again is not ruled out.
 - One of three runs of `churn:11` had a p99 of 56 ms. [The costs](cost-of-the-fixes.md#at-b74d875) have the runs.

@@ -57,7 +57,6 @@ mod core;
 mod crew;
 mod data_folder;
 mod error;
-mod evidence;
 mod fetch;
 mod footprint;
 mod forecast;

@@ -1,7 +1,7 @@
 //! Each lie gets its kind and a proof, whatever order the evidence comes in and wherever it is kept.
 
 use keelway_fragment::{Keypair, Shape, Stage, encode_set_with, offset};
-use keelway_reassembly::{ConflictKind, Outcome, SlotStatus, Window};
+use keelway_reassembly::{ConflictKind, Outcome};
 use rand::seq::SliceRandom;
 
 use crate::rig::*;
@@ -267,29 +267,6 @@ fn a_node_that_gets_only_what_is_forwarded_proves_the_same_conflict() {
     }
 }
 
-/// The log may have trimmed them by the time that the late block comes.
-#[test]
-fn the_owner_knows_that_an_expired_slots_whole_sets_were_passed_on() {
-    for restarts in [false, true] {
-        let relay = Some(std::sync::Arc::new(|_, _| true) as _);
-        let (mut rig, sets) =
-            (Rig::with(Setup { relay, ..Setup::default() }), block(9, &[SMALL; 3]));
-        rig.send(&sets[1].fragments);
-        if restarts {
-            rig.stop_and_start();
-        }
-        rig.pipeline.shared.owner().keep_marks_by(Some(schedule_of(0..10).into()));
-        rig.move_window(Window { first: 50, expire_below: 50, ..Window::EVERYTHING });
-        rig.send(&everything(&block(50, &[SMALL])));
-        assert_eq!(rig.pipeline.books.sequencer().status(9), SlotStatus::Closed);
-        let unsent = sets.iter().map(|set| {
-            let fragments = Vec::from_iter(set.signed().fragments());
-            rig.pipeline.shared.owner().relay_late(&fragments, &leader().public()).len()
-        });
-        assert_eq!(Vec::from_iter(unsent), [sets[0].fragments.len(), 0, sets[2].fragments.len()]);
-    }
-}
-
 #[test]
 fn an_incomplete_sets_conflict_is_not_logged_again_after_a_restart() {
     let versions = [0, 1].map(|it| block_on(9, &[SMALL], [0; 32], it)[0].data()[0].clone());
@@ -298,13 +275,4 @@ fn an_incomplete_sets_conflict_is_not_logged_again_after_a_restart() {
     rig.crash_and_start();
     rig.send(&versions);
     assert_eq!(rig.story(9), "cA");
-}
-
-#[test]
-fn a_batch_keeps_the_packets_that_show_most_of_an_old_set() {
-    let window = Window { first: 50, ..Window::EVERYTHING };
-    let (mut rig, sets) = (Rig::with(Setup { window, ..Setup::default() }), block(9, &[SMALL; 2]));
-    rig.send(&everything(&sets));
-    let telling = sets.iter().flat_map(|set| [set.data().last().unwrap(), &set.parity()[0]]);
-    assert!(rig.pipeline.worker.too_old.iter().eq(telling));
 }

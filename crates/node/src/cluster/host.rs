@@ -22,7 +22,6 @@ use tokio::sync::{Mutex, RwLock, Semaphore, watch};
 use super::relay_wait::RelayWait;
 use crate::Settings;
 use crate::core::Core;
-use crate::evidence::Evidence;
 
 /// A ledger that takes this long to answer has a slow or full disk.
 const CONGESTED_WAIT: Duration = Duration::from_millis(500);
@@ -166,9 +165,8 @@ impl PeerHost {
                 if let Some(logged) = &logged {
                     self.forward_late(&parts, logged).await;
                 }
-                let relay = self.relay.clone();
                 let log = move |ledger: &mut Ledger| {
-                    parts.into_iter().all(|it| log_late(&core, &relay, ledger, it))
+                    parts.into_iter().all(|it| ledger.log_late(it, core.now()))
                 };
                 self.core.with_ledger(log).await == Some(true)
             } else {
@@ -205,14 +203,6 @@ fn next_step(
         parts.push(part);
     }
     Ok((parts, false))
-}
-
-fn log_late(core: &Arc<Core>, relay: &Relay, ledger: &mut Ledger, part: LatePart) -> bool {
-    match &part {
-        LatePart::Set { .. } => ledger.log_late(part, core.now()),
-        LatePart::Conflict(proof) => Evidence::new(core, relay, proof.fragments())
-            .log_with(ledger, |it, now| it.log_late(part, now)),
-    }
 }
 
 impl Host for PeerHost {
@@ -305,16 +295,12 @@ impl Host for PeerHost {
     }
 
     fn log_late_proof(&self, proof: CheckedProof) {
-        let (core, relay) = (self.core.clone(), self.relay.clone());
         self.core
-            .on_ledger(move |_, ledger| log_late(&core, &relay, ledger, LatePart::Conflict(proof)));
+            .on_ledger(|core, ledger| _ = ledger.log_late(LatePart::Conflict(proof), core.now()));
     }
 
     fn log_rival(&self, proof: CheckedProof) {
-        let evidence = Evidence::new(&self.core, &self.relay, proof.fragments());
-        self.core.on_ledger(move |_, ledger| {
-            evidence.log_with(ledger, |it, now| it.log_rival(&proof, now))
-        });
+        self.core.on_ledger(move |core, ledger| ledger.log_rival(&proof, core.now()));
     }
 
     fn commits(&self) -> watch::Receiver<()> {

@@ -1,15 +1,15 @@
 //! Passes on the fragments of a late block, whose slot may have left the window and been closed.
 //!
-//! The log shows which sets were passed on whole. It does not show that of an unfinished set's fragments, nor
-//! once it has trimmed the sets, so a slot that is closed without a block leaves its marks here.
+//! The log shows which sets were passed on whole. It does not show that of an unfinished set's fragments, so
+//! a slot that is closed with such a set leaves its marks here.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
 use std::sync::Arc;
 
 use fixedbitset::FixedBitSet;
 use keelway_fragment::{FragmentBuf, PublicKey, Schedule};
 
+use super::sets::State;
 use super::{Owner, RelaySource, Relayed};
 
 /// Enough for 64 full blocks, or 1,500 of a tenth of a megabyte and less. Past it the lowest slot's
@@ -49,19 +49,13 @@ impl Owner {
         self.closed_marks.schedule = schedule;
     }
 
-    /// Call it before the slot is forgotten. Its marks lack the `logged` sets of earlier runs.
-    pub(super) fn keep_marks_of(&mut self, number: u64, logged: &[[Range<u32>; 2]]) {
+    /// Call it before the slot is forgotten.
+    pub(super) fn keep_marks_of(&mut self, number: u64) {
         if let Some(leader) = self.closed_marks.leader(number)
             && let Some(slot) = self.sets.slots.get_mut(&number)
+            && slot.rows.from(0).any(|(_, row)| row.state != State::Finished)
         {
-            let mut marks = std::mem::take(&mut slot.relayed);
-            for set in logged {
-                for (marks, indices) in marks.iter_mut().zip(set) {
-                    marks.grow((indices.end as usize).next_power_of_two());
-                    marks.insert_range(indices.start as usize..indices.end as usize);
-                }
-            }
-            self.closed_marks.insert(number, leader, marks);
+            self.closed_marks.insert(number, leader, std::mem::take(&mut slot.relayed));
         }
     }
 

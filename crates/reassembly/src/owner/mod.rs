@@ -175,9 +175,9 @@ impl Owner {
     pub fn command(&mut self, command: Command) {
         match command {
             Command::ParityHint { key, first_parity } => self.hint_parity(key, first_parity),
-            Command::AwaitLate { slot, logged } => self.keep_marks_of(slot, &logged),
             Command::Close { slot } => {
                 self.closed.insert(slot);
+                self.keep_marks_of(slot);
                 self.sets.forget_slot(slot);
                 self.searches.forget_slot(slot);
                 self.counters[Outcome::SlotClosed] += self.aside.forget_slot(slot) as u64;

@@ -93,8 +93,6 @@ pub struct SequencerCounters {
     pub abandoned: u64,
     /// Conflicts found, those that were only counted included.
     pub conflicts: u64,
-    /// Conflicts logged with a proof.
-    pub proofs: u64,
     /// Incomplete sets let go.
     pub drops: u64,
     /// About what the log has taken of slots behind the regular window.
@@ -460,8 +458,6 @@ impl Sequencer {
         {
             self.commands.push(Command::Charge { slot, bytes: self.notice_cost() });
         }
-        self.counters.proofs +=
-            u64::from(matches!(event, Event::Conflict { .. }) && !blob.is_empty());
         if let Event::Range { slot, start, .. } = event {
             keelway_stamps::sequenced(slot, start);
         }

@@ -59,7 +59,7 @@ impl Archive {
         Ok(stored.conflicts().filter(|(_, at)| *at >= oldest).map(|(key, _)| key).collect())
     }
 
-    /// The [`LateBlocks::conflicts`] of these slots, oldest first.
+    /// The conflicts of these slots that no `Closed` has followed, oldest first.
     pub(super) fn late_conflicts(
         &self,
         slots: &BTreeSet<u64>,

@@ -1,6 +1,8 @@
 # 384: `keelway slot` leaves out the conflicts of a slot that ended in a gap
 
-Status: fixed
+Status: open
+
+The fix described here is commit f3633f1, which was reverted with its tests. With it, the audit's `splits` saw 28 fragments relayed twice, probably since 381's fix sends a fragment once alone and once inside a late proof. The other four fixes shared that commit. To put them back, take the mended test of 384 from 4d727de.
 
 **Found by** a model that held `keelway slot` against the events, in 2 of 15 runs.
 

@@ -1,0 +1,22 @@
+# 380: a proof that is logged in an open slot behind the window never reaches peers
+
+Status: open
+
+The fix described here is commit f3633f1, which was reverted with its tests. With it, the audit's `splits` saw 28 fragments relayed twice, probably since 381's fix sends a fragment once alone and once inside a late proof. The other four fixes shared that commit. To put them back, take the mended test of 384 from 4d727de.
+
+**Found by** a model testing the core with storms of faults. It is of the kind of [60](060-block-without-its-proof.md).
+
+**How it showed.** A member's disk was full for longer than the window, while a leader gave it part of a second version. It then logged `conflict` and `abandoned`. Its peers kept their `block` and never reported a conflict, in 9 of 12 runs.
+
+**Cause.** A proof is pushed only in the window. Behind it, answers to polls named only the conflicts that no `Closed` had followed, and this slot closed just after its conflict. The peers had the block and saw no silence, so they asked nothing.
+
+**Fix.** A slot's first conflict that abandons it stays in that list for as long as the log has it, whenever it was found. The list is longer for that, so a quarter of the answers name the newest proof, a quarter one of the newest 16, and the others any.
+
+| Other option | Why not |
+| --- | --- |
+| Keep only a conflict that is found behind the window | On a full disk it can be found in the window and become durable long after. The records also don't say where the window was, so a replay could not repeat the choice. |
+| Push every new proof, wherever its slot is | A push goes once, to four partners. |
+
+**Test.** `a_proof_from_before_its_slot_closed_is_still_offered` fails with its planted fault. `proof_from_old_open_slot_stays.py` failed before, and passes.
+
+**Cost.** Each slot with a conflict takes 17 bytes in each checkpoint, up to the 4,096 after which the list is [shelved](../shelves.md). The format is the same. A node that logged a proof under an earlier release does not list it, and compares one page when a peer names it.

@@ -21,7 +21,7 @@ use keelway_client::{Client, EventBatch, Kind};
 use keelway_fragment::WholeSet;
 use keelway_ledger::{Checkpoint, Mark};
 use keelway_log::{Log, Options, Position, RealDisk};
-use keelway_reassembly::{Event, Record};
+use keelway_types::{Event, Record};
 
 const FRAGMENTS_PER_SECOND: u64 = 104_000;
 const SETS_PER_SLOT: u64 = 1300;

@@ -22,7 +22,7 @@ use keelway_client::{Client, HistoryItem, Kind, Start};
 use keelway_fragment::{BlockEncoder, BlockPlan, Keypair, Schedule, Shape};
 use keelway_ledger::{Checkpoint, LOG_FOLDER};
 use keelway_log::{Disk, Log, Options, SimDisk};
-use keelway_reassembly::Record;
+use keelway_types::Record;
 use rand::{Rng, SeedableRng};
 
 const CHAIN: u16 = 7;

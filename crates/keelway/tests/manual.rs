@@ -10,9 +10,10 @@ use std::path::{Path, PathBuf};
 
 use clap::Args;
 use keelway_fragment::{BlockEncoder, BlockPlan, Shape};
+use keelway_intake::Outcome;
 use keelway_node::{Host, Node, Schedule, Settings, SettingsArgs, Start};
 use keelway_peers::{Peer, PeerList};
-use keelway_reassembly::{Outcome, VariantArray};
+use keelway_types::VariantArray;
 use support::leader;
 use support::member::{own_address, until};
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use keelway_ledger::{Ledger, LedgerSettings};
 use keelway_log::{Options, RealDisk};
-use keelway_reassembly::{MemoryLimits, Now, Window};
+use keelway_types::{MemoryLimits, Now, Window};
 
 #[test]
 fn the_first_start_on_an_old_log_names_an_overwritten_segment() {

@@ -2,7 +2,8 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use keelway_log::{Entry, LogError, LogReader, Position};
-use keelway_reassembly::{Record, Sequencer, SequencerSnapshot};
+use keelway_sequencer::{Sequencer, SequencerSnapshot};
+use keelway_types::Record;
 
 use crate::LedgerError;
 

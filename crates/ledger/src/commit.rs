@@ -5,7 +5,7 @@
 //! the oldest segment's slots join the next commit, and the segment goes once that is durable.
 
 use keelway_log::{CommitWrite, Finished, LogError, Position};
-use keelway_reassembly::{Now, Record};
+use keelway_types::{Now, Record};
 
 use crate::{Ledger, LedgerError, Logged};
 

@@ -6,9 +6,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use keelway_fragment::{Schedule, WholeSet};
 use keelway_log::{Disk, Log, LogError, LogReader, Options, Position};
-use keelway_reassembly::{
-    Event, LateBlocks, LatePart, MemoryLimits, Now, Record, Sequencer, SlotSet, Store, Window,
-    WindowState, WindowTracker, decode_fragments,
+use keelway_sequencer::{LateBlocks, LatePart, Sequencer, Store, WindowTracker};
+use keelway_types::{
+    Event, MemoryLimits, Now, Record, SlotSet, Window, WindowState, decode_fragments,
 };
 
 use crate::notices::Notices;
@@ -298,7 +298,7 @@ impl Ledger {
     }
 
     /// See [`Sequencer::log_rival`].
-    pub fn log_rival(&mut self, proof: &keelway_reassembly::CheckedProof, now: Now) {
+    pub fn log_rival(&mut self, proof: &keelway_types::CheckedProof, now: Now) {
         self.sequencer.log_rival(proof, now, &mut self.journal);
     }
 
@@ -308,7 +308,7 @@ impl Ledger {
     }
 
     /// See [`Sequencer::take_unlinked`]. The checks must wait until the log is durable past the position.
-    pub fn take_unlinked(&mut self) -> (keelway_reassembly::Unlinked, Position) {
+    pub fn take_unlinked(&mut self) -> (keelway_sequencer::Unlinked, Position) {
         let unlinked = self.sequencer.take_unlinked();
         let shelves = unlinked.shelves.iter().map(|shelf| Position::start_of(shelf.segment));
         let needed = shelves.chain(self.journal.appended.last().map(|last| last.position)).max();

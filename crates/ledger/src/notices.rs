@@ -7,7 +7,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use keelway_log::Position;
-use keelway_reassembly::{Event, Record, SLOT_DURATION, SlotStatus};
+use keelway_sequencer::SlotStatus;
+use keelway_types::{Event, Record, SLOT_DURATION};
 
 use crate::Ledger;
 

@@ -5,11 +5,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use keelway_fragment::{Schedule, Verifier};
+use keelway_intake::{Counters, Load, Owner, Packet, RelayFilter, Relayed, Shared, Worker};
 use keelway_log::Position;
-use keelway_reassembly::{
-    Command, Counters, Load, MemoryLimits, Now, Owner, Packet, Record, RelayFilter, Relayed,
-    Report, Sequencer, SequencerSnapshot, Shared, Store, Window, Worker,
-};
+use keelway_sequencer::{Sequencer, SequencerSnapshot, Store};
+use keelway_types::{Command, MemoryLimits, Now, Record, Report, Window};
 
 use crate::{Books, Ledger};
 

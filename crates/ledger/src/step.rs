@@ -5,8 +5,9 @@
 
 use std::time::Duration;
 
+use keelway_intake::{Outcome, Shared};
 use keelway_log::{CommitWrite, Position};
-use keelway_reassembly::{Command, Now, Outcome, Report, SLOT_DURATION, Shared, WindowState};
+use keelway_types::{Command, Now, Report, SLOT_DURATION, WindowState};
 
 use crate::cache_loan::CacheLoan;
 use crate::overlap::Overlap;

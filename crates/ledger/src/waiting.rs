@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use keelway_reassembly::{SLOT_DURATION, SlotSet};
+use keelway_types::{SLOT_DURATION, SlotSet};
 
 /// The ledger has stalled if it has not taken all due reports for this long. An idle one looks once a slot.
 const STALL: Duration = Duration::from_millis(600);

@@ -7,12 +7,12 @@ use std::time::{Duration, Instant, SystemTime};
 use bytes::Bytes;
 use keelway_api::Feed;
 use keelway_fragment::{PublicKey, Schedule, SignedSet, peek_key};
+use keelway_intake::{Counters, Origin, Outcome, Shared};
 use keelway_ledger::Ledger;
 use keelway_log::LogReader;
-use keelway_reassembly::{
-    Counters, Now, Origin, Outcome, Shared, SlotSet, Window, WindowState, WindowTracker,
-};
+use keelway_sequencer::WindowTracker;
 use keelway_stream::archive::Archive;
+use keelway_types::{Now, SlotSet, Window, WindowState};
 use parking_lot::{Condvar, Mutex};
 use tokio::sync::{SetOnce, mpsc, oneshot, watch};
 

@@ -16,8 +16,8 @@ use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
 
+use keelway_intake::Checked;
 use keelway_pool::share_of;
-use keelway_reassembly::Checked;
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 
 use crate::core::Clock;

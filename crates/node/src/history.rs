@@ -11,10 +11,11 @@ use keelway_api::proto::MOST_RUNS_AGAIN;
 use keelway_api::{HistoryItem, Refusal, WaitingBlock, proto};
 use keelway_fragment::{PublicKey, Root};
 use keelway_pool::Queue;
-use keelway_reassembly::{FarLink, SlotSet};
+use keelway_sequencer::FarLink;
 use keelway_stream::Cursor;
 use keelway_transfer::history::{self, BlockName, Fetched, Listing, Sources, Step};
 use keelway_transfer::{Miss, Plan, Report};
+use keelway_types::SlotSet;
 use parking_lot::Mutex;
 
 use self::proofs::Proofs;

@@ -4,7 +4,7 @@ use std::io;
 use std::time::Duration;
 
 use keelway_fragment::{Fragment, Signature};
-use keelway_reassembly::RelayFilter;
+use keelway_intake::RelayFilter;
 
 use crate::forecast::Forecast;
 use crate::udp::{Batch, Port};

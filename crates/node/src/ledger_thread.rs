@@ -10,8 +10,8 @@ use keelway_fragment::{reserve_pages, spare_page_bytes};
 use keelway_ledger::{Begun, Durable, Ledger, LedgerError};
 use keelway_log::Position;
 use keelway_pool::{Queue, Task};
-use keelway_reassembly::{Record, SLOT_DURATION, WindowState};
 use keelway_stream::archive::SummaryWriter;
+use keelway_types::{Record, SLOT_DURATION, WindowState};
 
 use crate::core::Core;
 use crate::footprint;
@@ -171,7 +171,7 @@ impl LedgerThread {
                 let WindowState::Known(window) = window else { return };
                 feed.expire_below(window.lost_below);
                 feed.abandon_below(window.abandon_below);
-                let keelway_reassembly::Window { owed_below, waited, patience, .. } = window;
+                let keelway_types::Window { owed_below, waited, patience, .. } = window;
                 feed.run_parent_timer(keelway_stream::ParentTimer { owed_below, waited, patience });
             }));
         }
@@ -244,7 +244,7 @@ impl Drop for LedgerThread {
 
 #[cfg(test)]
 mod tests {
-    use keelway_reassembly::Outcome;
+    use keelway_intake::Outcome;
 
     use crate::proto::Kind;
     use crate::{Host, Node, NodeError, Schedule, Settings, Start};

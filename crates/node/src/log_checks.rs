@@ -6,8 +6,8 @@ use std::time::{Duration, Instant};
 
 use keelway_fragment::Fragment;
 use keelway_pool::Task;
-use keelway_reassembly::{CheckedProof, Claim, ConflictKind};
 use keelway_stream::archive::ArchivedSet;
+use keelway_types::{CheckedProof, Claim, ConflictKind};
 
 use crate::core::Core;
 

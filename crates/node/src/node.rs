@@ -11,10 +11,11 @@ use std::time::{Duration, Instant};
 
 use keelway_api::{Feed, Server, Threads};
 use keelway_fragment::{Keypair, PublicKey, Schedule, Signer, Verifier};
+use keelway_intake::{Owner, Shared, Worker};
 use keelway_kernels::CpuPath;
 use keelway_ledger::{LOG_FOLDER, Ledger, LedgerError, LedgerSettings};
 use keelway_log::{Disk, Stall};
-use keelway_reassembly::{Owner, Shared, WindowTracker, Worker};
+use keelway_sequencer::WindowTracker;
 use keelway_stream::Present;
 use keelway_stream::archive::{Archive, SummaryWriter, summary_limit_bytes};
 use parking_lot::Mutex;

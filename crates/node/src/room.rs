@@ -6,7 +6,7 @@ use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 
 use keelway_ledger::CACHE_LOAN_BYTES;
-use keelway_reassembly::{ROW_BYTES, SetMemory};
+use keelway_types::{ROW_BYTES, SetMemory};
 
 use crate::settings::MemoryPlan;
 

@@ -13,7 +13,7 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use keelway_fragment::{Schedule, ScheduleError};
-use keelway_reassembly::WindowTracker;
+use keelway_sequencer::WindowTracker;
 
 use crate::core::{Clock, Core};
 use crate::settings::TipSource;

@@ -6,8 +6,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use keelway_api::Refusal;
 use keelway_fragment::{Fragment, peek_key};
+use keelway_intake::Owner;
 use keelway_pool::Queue;
-use keelway_reassembly::{Owner, SlotSet, Window, authenticate_all};
+use keelway_types::{SlotSet, Window, authenticate_all};
 
 use crate::NodeHandle;
 use crate::core::Core;

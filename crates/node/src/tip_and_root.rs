@@ -5,7 +5,7 @@ use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::Duration;
 
 use keelway_api::{Refusal, proto};
-use keelway_reassembly::TipSource;
+use keelway_types::TipSource;
 use tokio::sync::oneshot;
 
 use crate::NodeHandle;

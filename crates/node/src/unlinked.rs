@@ -9,8 +9,9 @@ use std::time::Duration;
 
 use keelway_fragment::{Fragment, FragmentBuf, Root};
 use keelway_log::Position;
-use keelway_reassembly::{Claim, Link, Shelf, SlotSet, Unlinked};
+use keelway_sequencer::{Link, Shelf, Unlinked};
 use keelway_stream::archive::Ending;
+use keelway_types::{Claim, SlotSet};
 use parking_lot::Mutex;
 
 use crate::core::Core;

@@ -9,7 +9,7 @@ use std::time::Duration;
 use keelway_ledger::Logged;
 use keelway_log::{BLOCK_BYTES, Blocks, Disk, Position};
 use keelway_pool::Queue;
-use keelway_reassembly::{Event, Record};
+use keelway_types::{Event, Record};
 use parking_lot::Mutex;
 
 use crate::core::Core;

@@ -12,7 +12,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use keelway_reassembly::{Filling, Load, Origin, Packet, RelayFilter, Worker};
+use keelway_intake::{Filling, Load, Origin, Packet, RelayFilter, Worker};
 use keelway_relay::Relay;
 use tokio::sync::mpsc;
 

@@ -80,12 +80,12 @@ fn the_memory_plan_leaves_room_for_the_window() {
         MemoryPlan::new(&Settings { owners: Some(6), memory_limit: limit, ..Settings::default() })
             .unwrap();
     let planned = plan.sets.set_bytes
-        + plan.sets.rows * keelway_reassembly::ROW_BYTES
+        + plan.sets.rows * keelway_types::ROW_BYTES
         + 2 * plan.log_cache_bytes
         + plan.signature_table_bytes
         + plan.api_bytes;
     assert!(planned as u64 + Size::mib(48).0 < limit.0);
-    let largest = keelway_reassembly::MOST_ROWS_PER_SLOT;
+    let largest = keelway_types::MOST_ROWS_PER_SLOT;
     assert!(plan.sets.rows > 120 * largest && plan.api_bytes >= 44 << 20);
     let default = Settings { owners: Some(6), peers: Some("peers".into()), ..Settings::default() };
     let default = MemoryPlan::new(&default).unwrap();

@@ -9,8 +9,8 @@ use std::ops::{Deref, Range};
 
 use bytes::Bytes;
 use keelway_fragment::{MAX_SHARDS, SignedSet, WholeSet, peek_key};
-use keelway_reassembly::CheckedProof;
 use keelway_signature::PublicKey;
+use keelway_types::CheckedProof;
 
 use crate::message::{Answer, Call, Holding, MAX_ANSWER_RANGES, Proof, Reply, Request};
 

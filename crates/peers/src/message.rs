@@ -10,7 +10,7 @@ use std::ops::Range;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use keelway_fragment::{Positions, Root};
-use keelway_reassembly::FarLink;
+use keelway_sequencer::FarLink;
 use sha2::{Digest, Sha256};
 
 /// Agreed in the TLS handshake, with the chain version. It covers the relay tree too.

@@ -6,7 +6,7 @@ use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use keelway_fragment::PARITY_BYTES;
-use keelway_reassembly::Relayed;
+use keelway_intake::Relayed;
 use keelway_signature::{PublicKey, Signer};
 
 use super::liveness::{PROBE_INTERVAL, PROBE_SLOTS_AHEAD};

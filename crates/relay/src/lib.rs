@@ -23,7 +23,7 @@ use std::time::{Duration, Instant};
 
 use arc_swap::ArcSwap;
 use keelway_fragment::{Fragment, SetKey};
-use keelway_reassembly::{Packet, RelayFilter, Relayed};
+use keelway_intake::{Packet, RelayFilter, Relayed};
 use keelway_signature::PublicKey;
 use parking_lot::{Condvar, Mutex};
 

@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use keelway_fragment::Shape;
-use keelway_reassembly::{FairQueue, LeakyBucket, RelaySource, Relayed};
+use keelway_intake::{RelaySource, Relayed};
+use keelway_types::{FairQueue, LeakyBucket};
 
 use super::route::{Routes, fragment_id, is_fresh};
 use keelway_peers::Upload;

@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use keelway_fragment::SetKey;
-use keelway_reassembly::{Origin, RelaySource, Relayed};
+use keelway_intake::{Origin, RelaySource, Relayed};
 use keelway_signature::{PublicKey, Signer};
 
 use keelway_peers::FragmentId;

@@ -7,8 +7,8 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use keelway_fragment::{DATA_BYTES, PARITY_BYTES, SetKey};
+use keelway_intake::{Origin, Packet, RelaySource, Relayed};
 use keelway_peers::{Counter, Counters, Peer, PeerList};
-use keelway_reassembly::{Origin, Packet, RelaySource, Relayed};
 use keelway_relay::{Liveness, Relay, Routes, Slots};
 use keelway_signature::{Keypair, PublicKey};
 

@@ -7,8 +7,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use keelway_reassembly::SlotSet;
 use keelway_signature::PublicKey;
+use keelway_types::SlotSet;
 
 use super::budget::FillBudget;
 use super::partner::Partner;

@@ -46,8 +46,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use keelway_reassembly::CheckedProof;
 use keelway_signature::PublicKey;
+use keelway_types::CheckedProof;
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
@@ -207,12 +207,12 @@ impl Repairer {
     }
 
     /// When a member last answered, for
-    /// [`WindowTracker::note_contact`](keelway_reassembly::WindowTracker::note_contact).
+    /// [`WindowTracker::note_contact`](keelway_sequencer::WindowTracker::note_contact).
     pub fn contact_at(&self) -> Option<Duration> {
         self.contact.answered_at
     }
 
-    /// For [`WindowTracker::hold_for_repair`](keelway_reassembly::WindowTracker::hold_for_repair),
+    /// For [`WindowTracker::hold_for_repair`](keelway_sequencer::WindowTracker::hold_for_repair),
     /// after each step: answers must be admitted however old their slots are by then.
     pub fn fetching_from(&self) -> Option<u64> {
         let polls = self.partners.iter().filter_map(|partner| partner.open_poll.as_ref());

@@ -7,11 +7,10 @@ use bytes::Bytes;
 use keelway_fragment::{Authentic, Fragment, Root, Schedule, SignedSet, WholeSet};
 use keelway_ledger::LedgerError;
 use keelway_log::LogError;
-use keelway_reassembly::{
-    CheckedProof, ConflictKind, Lacking, Sequencer, Shelf, SlotSet, SlotStatus, Window,
-};
+use keelway_sequencer::{Lacking, Sequencer, Shelf, SlotStatus};
 use keelway_signature::PublicKey;
 use keelway_stream::archive::{Archive, Ending, Holdings, MOST_SLOTS_PER_LOOK_UP};
+use keelway_types::{CheckedProof, ConflictKind, SlotSet, Window};
 use parking_lot::Mutex;
 use rangemap::RangeSet;
 

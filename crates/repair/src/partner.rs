@@ -416,7 +416,8 @@ impl Partner {
 
 #[cfg(test)]
 mod tests {
-    use keelway_reassembly::{ConflictKind, Lacking, SlotSet};
+    use keelway_sequencer::Lacking;
+    use keelway_types::{ConflictKind, SlotSet};
 
     use super::*;
 

@@ -8,7 +8,8 @@ use bytes::Bytes;
 use keelway_fragment::{MAX_SHARDS, PARITY_BYTES, Root, SignedSet, WholeSet};
 use keelway_peers::checked::Page;
 use keelway_peers::{Answer, Holding, Request};
-use keelway_reassembly::{CheckedProof, Claim, ConflictKind, LatePart};
+use keelway_sequencer::LatePart;
+use keelway_types::{CheckedProof, Claim, ConflictKind};
 
 use crate::Leaders;
 use crate::local::{Chain, LocalLog};

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use keelway_fragment::{Positions, Root, WholeSet};
-use keelway_reassembly::{ConflictKind, LeakyBucket};
+use keelway_types::{ConflictKind, LeakyBucket};
 
 use keelway_peers::{
     Answer, Holding, MAX_ANSWER_RANGES, MAX_POLL_SLOTS, MAX_REPLY_FRAGMENTS, Proof, Request, Upload,

@@ -4,8 +4,9 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use keelway_fragment::{Positions, Root};
-use keelway_reassembly::{ConflictKind, Lacking, SlotSet};
+use keelway_sequencer::Lacking;
 use keelway_signature::PublicKey;
+use keelway_types::{ConflictKind, SlotSet};
 
 use super::budget::FillBudget;
 use keelway_peers::Holding;

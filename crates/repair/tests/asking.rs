@@ -4,9 +4,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use keelway_peers::{Answer, Call, Holding, Peer, PeerList, Reply, Request};
-use keelway_reassembly::{Lacking, SlotSet};
 use keelway_repair::{Action, Leaders, Readiness, Repairer, SlotView, View};
+use keelway_sequencer::Lacking;
 use keelway_signature::PublicKey;
+use keelway_types::SlotSet;
 
 struct Unlisted;
 

@@ -7,11 +7,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use keelway_peers::{Answer, Holding, Peer, PeerList, Reply, Request};
-use keelway_reassembly::{Lacking, SlotSet};
 use keelway_repair::{
     Action, Lag, LateBlock, LateEnd, Leaders, Readiness, Repairer, SlotView, View,
 };
+use keelway_sequencer::Lacking;
 use keelway_signature::PublicKey;
+use keelway_types::SlotSet;
 
 const TIP: u64 = 1000;
 const WINDOW: Range<u64> = TIP - 10..TIP + 2;

@@ -8,11 +8,11 @@ use std::collections::BTreeMap;
 use keelway_fragment::Root;
 use keelway_log::Disk;
 use keelway_peers::checked::Page;
-use keelway_reassembly::Window;
 use keelway_repair::local::LocalLog;
 use keelway_repair::serve::Store;
 use keelway_stream::archive::Archive;
 use keelway_transfer::history::Listing;
+use keelway_types::Window;
 use rig::{ROOMY_BYTES, TestNode, block, block_of};
 
 fn listed_for_peers(node: &TestNode) -> BTreeMap<u64, Root> {

@@ -12,13 +12,13 @@ use keelway_fragment::Schedule;
 use keelway_log::{Log, Options, SimDisk};
 use keelway_peers::net::{Directory, Endpoint, Membership};
 use keelway_peers::{Call, Counter, Counters, Peer, PeerList, Proof, Request};
-use keelway_reassembly::SlotSet;
 use keelway_repair::local::{Chain, LocalLog};
 use keelway_repair::net::{Host, Parts, Service};
 use keelway_repair::{Readiness, View};
 use keelway_signature::Keypair;
 use keelway_stream::archive::Archive;
 use keelway_transfer::draft::{Draft, Drafts};
+use keelway_types::SlotSet;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::sync::watch;
 

@@ -4,16 +4,16 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use keelway_fragment::{BlockEncoder, BlockPlan, Keypair, Schedule, Shape};
+use keelway_intake::{Load, Origin, Packet};
 use keelway_ledger::{Checkpoint, Ledger, LedgerSettings, Pipeline, PipelineSettings};
 use keelway_log::{Options, SimDisk};
 use keelway_peers::Answer;
-use keelway_reassembly::{
-    CheckedProof, ConflictKind, FarLink, Load, MemoryLimits, Now, Origin, Packet, Window,
-};
 use keelway_repair::local::LocalLog;
 use keelway_repair::serve::Store;
+use keelway_sequencer::FarLink;
 use keelway_signature::Verifier;
 use keelway_stream::archive::{Archive, SlotSummary};
+use keelway_types::{CheckedProof, ConflictKind, MemoryLimits, Now, Window};
 
 const CHAIN: u16 = 7;
 const SLOTS: std::ops::Range<u64> = 100..5_100;

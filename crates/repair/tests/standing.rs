@@ -6,9 +6,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use keelway_peers::{Answer, Holding, Peer, PeerList, Reply, Request};
-use keelway_reassembly::{Lacking, SlotSet};
 use keelway_repair::{Action, Lag, Leaders, Readiness, Repairer, SlotView, View};
+use keelway_sequencer::Lacking;
 use keelway_signature::PublicKey;
+use keelway_types::SlotSet;
 
 const TIP: u64 = 1000;
 /// From here on, members 3, 2, 1 and 0 lead two slots each in turn. Before, no member leads.

@@ -24,7 +24,7 @@ use std::sync::Arc;
 use keelway_fragment::{Root, WholeSet};
 use keelway_ledger::{Checkpoint, LedgerError, Signers, decode_record};
 use keelway_log::{LogError, LogReader, Position};
-use keelway_reassembly::{ConflictKind, SlotSet, decode_fragments};
+use keelway_types::{ConflictKind, SlotSet, decode_fragments};
 use parking_lot::Mutex;
 
 pub use self::audit::{Audit, audit_checksums, audit_segment};

@@ -20,7 +20,7 @@ use std::{collections::BTreeMap, ops::RangeInclusive, time::Duration};
 
 use keelway_ancestry::{Ancestry, SlotSet};
 use keelway_ledger::Checkpoint;
-use keelway_reassembly::ConflictKind;
+use keelway_types::ConflictKind;
 use serde::{Deserialize, Serialize};
 
 use self::blockless::Blockless;

@@ -7,7 +7,8 @@ use keelway_ancestry::SlotSet;
 use keelway_ledger::{Checkpoint, Mark};
 use keelway_log::LogReader;
 use keelway_proto::runs::Runs;
-use keelway_reassembly::{AbandonReason, Event, Record, SequencerSnapshot};
+use keelway_sequencer::SequencerSnapshot;
+use keelway_types::{AbandonReason, Event, Record};
 
 use crate::cursor::{finished_runs, lacked_before};
 use crate::{fault::Fault, walk::scan};

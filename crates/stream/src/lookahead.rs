@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 
 use keelway_ledger::decode_record;
 use keelway_log::{LogError, LogReader, Position};
-use keelway_reassembly::{Event, Record};
+use keelway_types::{Event, Record};
 
 use crate::{
     cursor::Cursor,

@@ -14,7 +14,7 @@ use keelway_fragment::{Root, SetKey, WholeSet};
 use keelway_ledger::Signers;
 use keelway_log::{LogError, LogReader, Position};
 use keelway_proto::{self as proto, Kind};
-use keelway_reassembly::{AbandonReason, ConflictKind, Event, decode_fragments};
+use keelway_types::{AbandonReason, ConflictKind, Event, decode_fragments};
 
 use crate::{
     cursor::{Backlog, Cursor, Fit, Loss, OpenSlot, Refused},

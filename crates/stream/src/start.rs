@@ -10,7 +10,8 @@ use keelway_fragment::Schedule;
 use keelway_ledger::Checkpoint;
 use keelway_log::{LogReader, Position};
 use keelway_proto::{Refusal, Start};
-use keelway_reassembly::{Event, Record, SequencerSnapshot, Window};
+use keelway_sequencer::SequencerSnapshot;
+use keelway_types::{Event, Record, Window};
 
 use crate::{
     cursor::{Cursor, finished_runs, lacked_before},

@@ -6,7 +6,8 @@ use keelway_ancestry::SlotSet;
 use keelway_ledger::{Checkpoint, LedgerError};
 use keelway_log::{LogError, LogReader, Position};
 use keelway_proto::{Event, EventBatch, Refusal, Start};
-use keelway_reassembly::{Record, SLOT_DURATION, SequencerSnapshot};
+use keelway_sequencer::SequencerSnapshot;
+use keelway_types::{Record, SLOT_DURATION};
 use prost::Message;
 
 use crate::{

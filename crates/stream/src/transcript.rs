@@ -10,7 +10,8 @@ use keelway_fragment::WholeSet;
 use keelway_ledger::{Checkpoint, LedgerError};
 use keelway_log::{LogError, LogReader, Position};
 use keelway_proto::{self as proto, Kind};
-use keelway_reassembly::{Event, Record, SequencerSnapshot, SlotSet, decode_fragments};
+use keelway_sequencer::SequencerSnapshot;
+use keelway_types::{Event, Record, SlotSet, decode_fragments};
 
 use crate::walk::{replay_start, walk};
 

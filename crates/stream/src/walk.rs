@@ -4,7 +4,8 @@ use std::ops::{ControlFlow, Range};
 
 use keelway_ledger::{Checkpoint, LedgerError, decode_record};
 use keelway_log::{LogError, LogReader, Position};
-use keelway_reassembly::{Record, SequencerSnapshot};
+use keelway_sequencer::SequencerSnapshot;
+use keelway_types::Record;
 
 const RECORDS_PER_READ: usize = 1024;
 

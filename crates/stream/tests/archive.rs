@@ -8,17 +8,17 @@ mod rig;
 use std::sync::Arc;
 
 use keelway_fragment::{BlockEncoder, BlockPlan, EncodedSet, Keypair, Schedule, Shape};
+use keelway_intake::{Load, Origin, Packet};
 use keelway_ledger::{Checkpoint, LedgerSettings, Pipeline};
 use keelway_log::{LogReader, Options, SimDisk};
 use keelway_proto::Start;
-use keelway_reassembly::{
-    AbandonReason, ConflictKind, DropReason, Load, MemoryLimits, Now, Origin, Packet, Window,
-    verify_proof,
-};
 use keelway_stream::Subscription;
 use keelway_stream::archive::{
     Archive, Audit, DropSummary, Ending, Holdings, Remembered, SlotSummary, SummaryWriter,
     audit_segment, recall,
+};
+use keelway_types::{
+    AbandonReason, ConflictKind, DropReason, MemoryLimits, Now, Window, verify_proof,
 };
 use rig::{CHAIN, leader, open_pipeline};
 

@@ -191,7 +191,7 @@ fn stalled_consumers_share_one_budget_and_lose_it_but_no_event() {
     wait_until_held(&meter, BUDGET_BYTES / 2..=BUDGET_BYTES);
 
     meter.seconds.store(2, Relaxed);
-    log.append(&keelway_reassembly::Record::Stopped.encode(), Bytes::new());
+    log.append(&keelway_types::Record::Stopped.encode(), Bytes::new());
     log.commit().unwrap();
     wait_until_held(&meter, 0..=0);
     let rest_bytes: usize = std::iter::from_fn(|| poll(&mut stalled[0])).sum();

@@ -5,8 +5,8 @@
 
 use bytes::Bytes;
 use keelway_fragment::{Root, SignedSet, WholeSet};
-use keelway_reassembly::MAX_SETS_PER_SLOT;
 use keelway_signature::PublicKey;
+use keelway_types::MAX_SETS_PER_SLOT;
 use rangemap::RangeSet;
 
 /// The rules between the sets of a block. It keeps none of their bytes.

@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use keelway_fragment::Root;
-use keelway_reassembly::LeakyBucket;
 use keelway_signature::PublicKey;
+use keelway_types::LeakyBucket;
 
 use super::breadth::Load;
 use super::limit::Progress;

@@ -5,8 +5,8 @@ use keelway_fragment::{
     BlockEncoder, BlockPlan, END_OF_BLOCK, Keypair, PartialSet, SetPlan, Shape, SignedSet,
     Workspace,
 };
-use keelway_reassembly::MAX_SETS_PER_SLOT;
 use keelway_transfer::fetch::{BlockCheck, proven_sets};
+use keelway_types::MAX_SETS_PER_SLOT;
 
 const SHAPE: Shape = Shape { k: 1, m: 1 };
 

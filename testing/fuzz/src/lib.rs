@@ -7,9 +7,10 @@ use keelway_fragment::{
     Authentic, Coding, END_OF_BLOCK, EncodedSet, Fragment, Keypair, Offer, PartialSet, Root,
     Schedule, SetKey, SetPlan, Shape, Stage, Verifier, Workspace, encode_set_with, offset,
 };
+use keelway_intake::{Load, Origin, Packet};
 use keelway_ledger::{Ledger, LedgerError, LedgerSettings, Pipeline, PipelineSettings};
 use keelway_log::{Options, SimDisk};
-use keelway_reassembly::{Load, MemoryLimits, Now, Origin, Packet, Window};
+use keelway_types::{MemoryLimits, Now, Window};
 
 pub const CHAIN: u16 = 7;
 pub const SLOTS: u8 = 4;

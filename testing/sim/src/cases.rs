@@ -3,8 +3,8 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use keelway_reassembly::WindowSettings;
 use keelway_testnet::traffic::{Chain, Lie, PeerLie, Seed};
+use keelway_types::WindowSettings;
 
 use crate::epochs::Epochs;
 use crate::faults::Fault;

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
-use keelway_reassembly::Origin;
+use keelway_intake::Origin;
 use keelway_repair::Repairer;
 use keelway_stream::Start;
 use keelway_testnet::traffic::{Chain, PeerLie};

@@ -6,10 +6,10 @@ use std::ops::Range;
 use keelway_fragment::PublicKey;
 use keelway_ledger::Ledger;
 use keelway_peers::{Answer, Request};
-use keelway_reassembly::{CheckedProof, Now};
 use keelway_repair::Repairer;
 use keelway_repair::local::{Chain, LocalLog};
 use keelway_repair::rivals::{Sides, compare};
+use keelway_types::{CheckedProof, Now};
 
 use crate::Tally;
 use crate::caller::Task;

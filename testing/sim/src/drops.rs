@@ -4,7 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, ensure};
 use keelway_fragment::{SetKey, peek_key};
-use keelway_reassembly::{Origin, Owner, Packet, Sequencer, SlotStatus, Window};
+use keelway_intake::{Origin, Owner, Packet};
+use keelway_sequencer::{Sequencer, SlotStatus};
+use keelway_types::Window;
 
 /// Ages count the checks, so sets that were opened between two checks are equally old.
 #[derive(Default)]

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use keelway_fragment::Schedule;
-use keelway_reassembly::SLOT_DURATION;
+use keelway_types::SLOT_DURATION;
 use parking_lot::Mutex;
 use rand::Rng;
 

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use keelway_reassembly::{Now, SLOT_DURATION, WindowSettings};
+use keelway_types::{Now, SLOT_DURATION, WindowSettings};
 
 /// The tips that one run has been shown, by its wall clock or its host.
 #[derive(Clone)]

@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use anyhow::Result;
-use keelway_reassembly::SLOT_DURATION;
 use keelway_stream::{IfTooOld, Start};
 use keelway_testnet::traffic::{Forgery, PeerLie};
+use keelway_types::SLOT_DURATION;
 use rand::Rng;
 
 use crate::consumer::Consumer;

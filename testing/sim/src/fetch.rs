@@ -8,7 +8,7 @@ use std::time::Duration;
 use keelway_fragment::{PublicKey, Root};
 use keelway_peers::checked::Page;
 use keelway_peers::{Answer, Request};
-use keelway_reassembly::FarLink;
+use keelway_sequencer::FarLink;
 use keelway_stream::Refusal;
 use keelway_stream::archive::Archive;
 use keelway_stream::proto::{Block, FetchedBlock};
@@ -180,7 +180,7 @@ impl Sources for Fetcher {
         }
     }
 
-    fn far_parents(&self) -> keelway_reassembly::SlotSet {
+    fn far_parents(&self) -> keelway_types::SlotSet {
         self.archive.far_parents()
     }
 

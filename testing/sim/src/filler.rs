@@ -6,9 +6,9 @@ use anyhow::{Result, ensure};
 use bytes::Bytes;
 use keelway_client::fill::Fill;
 use keelway_log::LogReader;
-use keelway_reassembly::SLOT_DURATION;
 use keelway_stream::proto::HistoryRequest;
 use keelway_stream::{EventBatch, IfTooOld, Kind, Refusal, Start, Subscription};
+use keelway_types::SLOT_DURATION;
 
 use crate::consumer::{self, Surroundings};
 use crate::requests::{FetchCall, HistoryCall, by_id};

@@ -7,10 +7,10 @@ use std::ops::Range;
 use anyhow::{Result, ensure};
 use keelway_fragment::{Root, SetKey};
 use keelway_log::LogReader;
-use keelway_reassembly::{ConflictKind, DropReason, Event, Record};
 use keelway_stream::Kind;
 use keelway_stream::proto::{Block, DroppedSet, Late, Overload};
 use keelway_testnet::traffic::SignedBlock;
+use keelway_types::{ConflictKind, DropReason, Event, Record};
 
 use crate::Tally;
 
@@ -27,7 +27,7 @@ pub(crate) struct History {
     next_index: BTreeMap<u64, u32>,
     first_segments: BTreeMap<u64, u64>,
     ended: BTreeSet<u64>,
-    gaps: keelway_reassembly::SlotSet,
+    gaps: keelway_types::SlotSet,
     /// Of each `block` and `late`.
     block_ids: BTreeMap<u64, Root>,
     conflicts: BTreeSet<(u64, ConflictKind)>,

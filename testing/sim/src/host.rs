@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use keelway_reassembly::TipSource;
+use keelway_types::TipSource;
 
 use crate::outage::OutageKind;
 use crate::world::Moment;

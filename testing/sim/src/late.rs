@@ -4,9 +4,10 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use keelway_fragment::PublicKey;
 use keelway_ledger::Ledger;
-use keelway_reassembly::{LatePart, Now, Window};
 use keelway_repair::{LateBlock, LateEnd};
+use keelway_sequencer::LatePart;
 use keelway_transfer::draft::Draft;
+use keelway_types::{Now, Window};
 use rand::Rng;
 
 use crate::caller::Task;

@@ -45,7 +45,7 @@ use std::sync::Once;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
-use keelway_reassembly::SLOT_DURATION;
+use keelway_types::SLOT_DURATION;
 
 pub use cluster::Cluster;
 pub use conduct::Conduct;

@@ -7,18 +7,20 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use bytes::Bytes;
 use keelway_fragment::{PublicKey, Root, SetKey, SignedSet};
+use keelway_intake::{Origin, RelayFilter, RelaySource};
 use keelway_ledger::Pipeline;
 use keelway_peers::checked::OpenCalls;
 use keelway_peers::{
     Answer, Call, Message, OLDEST_PROTOCOL_VERSION, PROTOCOL_VERSION, PeerList, Reply, Request,
 };
-use keelway_reassembly::{LatePart, Now, Origin, RelayFilter, RelaySource, Tag, Window};
 use keelway_relay::Routes;
 use keelway_repair::local::{Chain, LocalLog};
 use keelway_repair::serve::{Store, answer};
 use keelway_repair::{Action, Readiness, Repairer, View};
+use keelway_sequencer::LatePart;
 use keelway_testnet::traffic::Liar;
 use keelway_transfer::fetch::{BlockCheck, proven_sets};
+use keelway_types::{Now, Tag, Window};
 use rand::Rng;
 
 use crate::compare::Comparisons;

@@ -7,8 +7,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use keelway_intake::Origin;
 use keelway_peers::{Answer, Call, PeerList, Reply};
-use keelway_reassembly::Origin;
 use rand::Rng;
 
 /// What a slow link loses of its datagrams.

@@ -8,16 +8,15 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use keelway_fragment::SetKey;
+use keelway_intake::{Load, Origin};
 use keelway_ledger::{Ledger, LedgerError, LedgerSettings, Logged};
 use keelway_log::{LogError, SimDisk, Snapshot};
 use keelway_peers::PeerList;
-use keelway_reassembly::{
-    AbandonReason, DropReason, Event, Load, Now, Origin, Record, SLOT_DURATION, SlotStatus, Window,
-    WindowTracker,
-};
+use keelway_sequencer::{SlotStatus, WindowTracker};
 use keelway_stream::Start;
 use keelway_stream::archive::Archive;
 use keelway_testnet::traffic::SignedBlock;
+use keelway_types::{AbandonReason, DropReason, Event, Now, Record, SLOT_DURATION, Window};
 use rand::Rng;
 use rand::seq::SliceRandom;
 

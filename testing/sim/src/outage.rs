@@ -3,8 +3,8 @@
 use std::ops::Range;
 
 use anyhow::Result;
-use keelway_reassembly::{MemoryLimits, SLOT_DURATION, VariantArray};
 use keelway_testnet::traffic::{Chain, Lie};
+use keelway_types::{MemoryLimits, SLOT_DURATION, VariantArray};
 use rand::Rng;
 
 use crate::Scenario;

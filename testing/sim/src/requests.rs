@@ -5,12 +5,12 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use keelway_reassembly::SlotSet;
 use keelway_stream::Refusal;
 use keelway_stream::proto::{FetchedBlock, HistoryGap, HistoryItem, HistoryRequest};
 use keelway_testnet::traffic::Lie;
 use keelway_transfer::history::{BlockName, History, Sources, Step};
 use keelway_transfer::{Limit, Plan, Report, Scope};
+use keelway_types::SlotSet;
 use parking_lot::Mutex;
 
 use crate::caller::Task;

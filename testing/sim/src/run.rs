@@ -7,12 +7,11 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use bytes::Bytes;
 use keelway_fragment::{Fragment, Verifier, peek_key};
+use keelway_intake::{Load, Origin, Packet, Worker};
 use keelway_ledger::{Ledger, LedgerError, Logged, Pipeline, PipelineSettings};
 use keelway_log::{CommitWrite, SimDisk};
-use keelway_reassembly::{
-    Load, Now, Origin, Packet, SLOT_DURATION, SlotStatus, TipSource, Window, WindowState,
-    WindowTracker, Worker,
-};
+use keelway_sequencer::{SlotStatus, WindowTracker};
+use keelway_types::{Now, SLOT_DURATION, TipSource, Window, WindowState};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 

@@ -4,8 +4,8 @@ use std::ops::Range;
 use std::time::Duration;
 
 use keelway_log::Options;
-use keelway_reassembly::{MemoryLimits, SLOT_DURATION, VariantArray, WindowSettings};
 use keelway_testnet::traffic::{Chain, Lie, PeerLie, Seed, Shapes, Weather};
+use keelway_types::{MemoryLimits, SLOT_DURATION, VariantArray, WindowSettings};
 use rand::Rng;
 use rand::seq::{IndexedRandom, SliceRandom};
 

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use keelway_reassembly::Origin;
+use keelway_intake::Origin;
 use keelway_testnet::traffic::{Forger, Lie, SetIndices, SignedBlock, Weather};
 use rand::Rng;
 use rand::seq::{IndexedRandom, IteratorRandom};

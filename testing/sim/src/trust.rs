@@ -1,8 +1,8 @@
 //! What no peer's word may do: put a set in the log, accuse a leader, or make a node call itself behind.
 
 use anyhow::{Result, ensure};
-use keelway_reassembly::{ConflictKind, Event, Record, SignatureTag};
 use keelway_repair::Lag;
+use keelway_types::{ConflictKind, Event, Record, SignatureTag};
 
 use crate::conduct::Conduct;
 use crate::epochs::Loaded;

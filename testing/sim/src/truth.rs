@@ -5,10 +5,10 @@ use std::sync::Arc;
 
 use anyhow::{Result, ensure};
 use keelway_fragment::Schedule;
-use keelway_reassembly::{ConflictKind, verify_proof};
 use keelway_stream::proto::{Conflict, FetchedBlock};
 use keelway_testnet::check::fetched_version;
 use keelway_testnet::traffic::{Chain, SignedBlock};
+use keelway_types::{ConflictKind, verify_proof};
 
 use crate::Scenario;
 use crate::scenario::CHAIN_VERSION;

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use anyhow::{Context, Result, ensure};
-use keelway_reassembly::SlotStatus;
+use keelway_sequencer::SlotStatus;
 use keelway_testnet::traffic::Lie;
 
 use crate::node::Node;

@@ -6,7 +6,8 @@ use std::ops::Range;
 use anyhow::{Result, ensure};
 use keelway_fragment::{PublicKey, Schedule};
 use keelway_peers::{Answer, Call, Reply, Request};
-use keelway_reassembly::{Sequencer, SlotStatus, Window};
+use keelway_sequencer::{Sequencer, SlotStatus};
+use keelway_types::Window;
 
 use crate::conduct::Conduct;
 use crate::world::Moment;

@@ -6,9 +6,10 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use keelway_peers::{Peer, PeerList};
-use keelway_reassembly::{SLOT_DURATION, SlotStatus};
+use keelway_sequencer::SlotStatus;
 use keelway_stream::Start;
 use keelway_testnet::traffic::{Forger, Lie};
+use keelway_types::SLOT_DURATION;
 use rand::Rng;
 use rand::seq::IndexedRandom;
 use rand_chacha::ChaCha8Rng;

@@ -10,9 +10,10 @@ use std::time::Duration;
 
 use keelway_capture::{Batch, Tally};
 use keelway_fragment::{Schedule, Verifier};
+use keelway_intake::{Counters, Load, Origin, Packet};
 use keelway_ledger::{Books, Pipeline, PipelineSettings};
 use keelway_node::{Settings, settings::MemoryPlan};
-use keelway_reassembly::{Counters, Load, MemoryLimits, Now, Origin, Packet, Window};
+use keelway_types::{MemoryLimits, Now, Window};
 
 /// No slot leaves the window, so far more is tracked than on a node. The log's limit bounds it.
 pub const MEMORY: MemoryLimits = MemoryLimits { set_bytes: 1 << 30, rows: usize::MAX / 2 };

@@ -7,7 +7,7 @@ use std::process::ExitCode;
 
 use anyhow::{Context, anyhow, ensure};
 use base64::prelude::{BASE64_STANDARD, Engine};
-use keelway_reassembly::{ConflictKind, verify_proof};
+use keelway_types::{ConflictKind, verify_proof};
 use serde::Deserialize;
 
 use super::chain::ChainArgs;

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-pub const SLOT_MS: u64 = keelway_reassembly::SLOT_DURATION.as_millis() as u64;
+pub const SLOT_MS: u64 = keelway_types::SLOT_DURATION.as_millis() as u64;
 
 /// Such as `16.0 GiB`.
 pub fn bytes(count: u64) -> String {

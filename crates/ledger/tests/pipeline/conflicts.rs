@@ -1,7 +1,8 @@
 //! Each lie gets its kind and a proof, whatever order the evidence comes in and wherever it is kept.
 
 use keelway_fragment::{Keypair, Shape, Stage, encode_set_with, offset};
-use keelway_reassembly::{ConflictKind, Outcome};
+use keelway_intake::Outcome;
+use keelway_types::ConflictKind;
 use rand::seq::SliceRandom;
 
 use crate::rig::*;

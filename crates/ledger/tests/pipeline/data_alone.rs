@@ -3,8 +3,9 @@
 use std::time::Duration;
 
 use keelway_fragment::Shape;
+use keelway_intake::{Load, Origin, Packet};
 use keelway_ledger::{Books, Pipeline, Unlogged};
-use keelway_reassembly::{Command, Load, Now, Origin, Packet, Report};
+use keelway_types::{Command, Now, Report};
 use rand::Rng;
 use rand::seq::SliceRandom;
 

@@ -4,7 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use keelway_fragment::{PARITY_BYTES, Shape, Stage, encode_set_with, offset};
-use keelway_reassembly::{Load, Outcome, Packet, Window};
+use keelway_intake::{Load, Outcome, Packet};
+use keelway_types::Window;
 use rand::Rng;
 use rand::seq::SliceRandom;
 

@@ -5,7 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use keelway_fragment::Shape;
-use keelway_reassembly::{DropReason, Load, MemoryLimits, Origin, Outcome, Packet};
+use keelway_intake::{Load, Origin, Outcome, Packet};
+use keelway_types::{DropReason, MemoryLimits};
 use rand::Rng;
 
 use crate::rig::*;

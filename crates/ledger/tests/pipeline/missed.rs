@@ -7,9 +7,10 @@ use std::time::Duration;
 use keelway_fragment::{Keypair, Schedule};
 use keelway_ledger::Logged;
 use keelway_log::{Log, Options, SimDisk};
-use keelway_reassembly::{
-    AbandonReason, Event, HostSlots, LatePart, Now, Record, SLOT_DURATION, SlotSet, TipSource,
-    Window, WindowSettings, WindowTracker,
+use keelway_sequencer::{LatePart, WindowTracker};
+use keelway_types::{
+    AbandonReason, Event, HostSlots, Now, Record, SLOT_DURATION, SlotSet, TipSource, Window,
+    WindowSettings,
 };
 
 use crate::rig::*;

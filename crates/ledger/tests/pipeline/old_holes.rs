@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use keelway_ledger::Checkpoint;
 use keelway_log::{Log, Options};
-use keelway_reassembly::{Lacking, LatePart, Record, SlotSet, Window};
+use keelway_sequencer::{Lacking, LatePart};
+use keelway_types::{Record, SlotSet, Window};
 
 use crate::missed::gaps;
 use crate::rig::*;

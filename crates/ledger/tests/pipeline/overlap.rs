@@ -4,9 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use keelway_intake::Load;
 use keelway_ledger::{Logged, decode_record};
 use keelway_log::{CommitWrite, LogError, LogReader, Position};
-use keelway_reassembly::{Load, Record};
+use keelway_types::Record;
 use rand::Rng;
 
 use crate::rig::{EVEN, Rig, Set, Setup, block, from_network, rng};

@@ -3,9 +3,10 @@
 use std::time::Duration;
 
 use keelway_fragment::Shape;
-use keelway_reassembly::{
-    DropReason, Event, Load, MAX_SETS_PER_SLOT, Record, SLOT_DURATION, SetMemory, SlotStatus,
-    Window,
+use keelway_intake::Load;
+use keelway_sequencer::SlotStatus;
+use keelway_types::{
+    DropReason, Event, MAX_SETS_PER_SLOT, Record, SLOT_DURATION, SetMemory, Window,
 };
 use rand::seq::SliceRandom;
 

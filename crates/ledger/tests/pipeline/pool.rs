@@ -3,9 +3,8 @@
 use std::time::Duration;
 
 use keelway_fragment::{Shape, offset};
-use keelway_reassembly::{
-    DropReason, Load, MemoryLimits, Origin, Outcome, Packet, Report, SetMemory,
-};
+use keelway_intake::{Load, Origin, Outcome, Packet};
+use keelway_types::{DropReason, MemoryLimits, Report, SetMemory};
 
 use crate::rig::*;
 

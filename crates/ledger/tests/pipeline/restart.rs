@@ -1,6 +1,7 @@
 //! What outlives a crash, and what outlives trimming.
 
-use keelway_reassembly::{Event, Outcome};
+use keelway_intake::Outcome;
+use keelway_types::Event;
 
 use crate::rig::*;
 
@@ -96,7 +97,7 @@ fn a_log_with_parked_slots_opens_whole() {
     rig.send(&[everything(&second), everything(&third)].concat());
     assert_eq!(rig.pipeline.counters().recoveries, 2);
     assert_eq!(rig.story(900), "rrrrcA");
-    assert_eq!(rig.proven_conflicts()[0], keelway_reassembly::ConflictKind::ParityOverlap);
+    assert_eq!(rig.proven_conflicts()[0], keelway_types::ConflictKind::ParityOverlap);
     rig.assert_delivered(&second);
     rig.assert_delivered(&third);
 }

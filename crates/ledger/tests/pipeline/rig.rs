@@ -8,11 +8,13 @@ use keelway_fragment::{
     BlockEncoder, BlockPlan, END_OF_BLOCK, EncodedSet, Keypair, Root, Schedule, SetPlan, Shape,
     SignedSet, Verifier, WholeSet, encode_set,
 };
+use keelway_intake::{Load, Origin, Packet, RelayFilter};
 use keelway_ledger::{Ledger, LedgerSettings, Logged, Pipeline, PipelineSettings, decode_record};
 use keelway_log::{Disk, Options, Position, SimDisk};
-use keelway_reassembly::{
-    ConflictKind, DropReason, Event, Load, MemoryLimits, Now, Origin, Packet, Record, RelayFilter,
-    Window, WindowTracker, decode_fragments, verify_proof,
+use keelway_sequencer::WindowTracker;
+use keelway_types::{
+    ConflictKind, DropReason, Event, MemoryLimits, Now, Record, Window, decode_fragments,
+    verify_proof,
 };
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;

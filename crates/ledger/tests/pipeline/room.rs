@@ -1,10 +1,12 @@
 //! What one slot can cost the sequencer, whatever its leader signs.
 
 use keelway_fragment::{Buffer, Shape};
+use keelway_intake::{Load, Origin, Outcome, Packet};
 use keelway_ledger::{Pipeline, Unlogged};
-use keelway_reassembly::{
-    ConflictKind, DropReason, Event, Load, MAX_SETS_PER_SLOT, MOST_ROWS_PER_SLOT, MemoryLimits,
-    Now, Origin, Outcome, Packet, ROW_BYTES, Record, SLOT_DURATION, SlotStatus, Window,
+use keelway_sequencer::SlotStatus;
+use keelway_types::{
+    ConflictKind, DropReason, Event, MAX_SETS_PER_SLOT, MOST_ROWS_PER_SLOT, MemoryLimits, Now,
+    ROW_BYTES, Record, SLOT_DURATION, Window,
 };
 
 use crate::rig::*;

@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use keelway_fragment::Shape;
-use keelway_reassembly::{DropReason, Event, Load, MemoryLimits, Origin, Outcome, Packet};
+use keelway_intake::{Load, Origin, Outcome, Packet};
+use keelway_types::{DropReason, Event, MemoryLimits};
 
 use crate::rig::*;
 use crate::window::at;

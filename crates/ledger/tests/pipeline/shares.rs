@@ -5,10 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use keelway_fragment::{Fragment, Shape};
-use keelway_reassembly::{
-    DropReason, Event, Load, MAX_SETS_PER_SLOT, MemoryLimits, Origin, Outcome, Packet, RelaySource,
-    Report,
-};
+use keelway_intake::{Load, Origin, Outcome, Packet, RelaySource};
+use keelway_types::{DropReason, Event, MAX_SETS_PER_SLOT, MemoryLimits, Report};
 
 use crate::rig::*;
 

@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use keelway_fragment::Shape;
+use keelway_intake::{Load, Outcome};
 use keelway_ledger::Books;
-use keelway_reassembly::{
-    Command, Load, Outcome, SLOT_DURATION, SlotSet, SlotStatus, Window, WindowState,
-};
+use keelway_sequencer::SlotStatus;
+use keelway_types::{Command, SLOT_DURATION, SlotSet, Window, WindowState};
 
 use crate::missed::{child, gaps, lead, rig_at, send_child};
 use crate::rig::*;

@@ -5,7 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use keelway_ledger::Ledger;
-use keelway_reassembly::{Record, SLOT_DURATION, TipSource, Window, WindowTracker};
+use keelway_sequencer::WindowTracker;
+use keelway_types::{Record, SLOT_DURATION, TipSource, Window};
 
 use crate::missed::{after, gaps, send_child, tracker};
 use crate::rig::*;

@@ -3,7 +3,8 @@
 use std::ops::Range;
 
 use keelway_fragment::Shape;
-use keelway_reassembly::{SlotSet, TipSource, Window, WindowTracker};
+use keelway_sequencer::WindowTracker;
+use keelway_types::{SlotSet, TipSource, Window};
 
 use crate::missed::{after, child, gaps, lead, rig_at, send_child, tracker};
 use crate::rig::*;

@@ -3,9 +3,9 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use keelway_reassembly::{
-    MemoryLimits, Now, Outcome, SLOT_DURATION, TipSource, Window, WindowSettings, WindowTracker,
-};
+use keelway_intake::Outcome;
+use keelway_sequencer::WindowTracker;
+use keelway_types::{MemoryLimits, Now, SLOT_DURATION, TipSource, Window, WindowSettings};
 
 use crate::rig::*;
 
@@ -126,7 +126,7 @@ fn old_slots_that_are_filled_in_either_order_are_checked_against_each_other() {
         rig.send(&everything(&block(sooner, &[SMALL])));
         rig.move_window(Window { first: later, ..at(1_000) });
         rig.send(&everything(&block(later, &[SMALL])));
-        assert_eq!(rig.proven_conflicts(), [keelway_reassembly::ConflictKind::ParentRoot]);
+        assert_eq!(rig.proven_conflicts(), [keelway_types::ConflictKind::ParentRoot]);
     }
 }
 

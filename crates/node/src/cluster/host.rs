@@ -5,18 +5,20 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use keelway_fragment::SignedSet;
+use keelway_intake::Origin;
 use keelway_ledger::Ledger;
 use keelway_log::{Options, Position};
 use keelway_pool::{Queue, run};
-use keelway_reassembly::{CheckedProof, LatePart, Origin, SlotSet};
 use keelway_relay::Relay;
 use keelway_repair::local::{Chain, LocalLog};
 use keelway_repair::net::Host;
 use keelway_repair::serve::completing;
 use keelway_repair::{Readiness, Repairer, View};
+use keelway_sequencer::LatePart;
 use keelway_stream::archive::ArchivedSet;
 use keelway_transfer::SMALL_BYTES;
 use keelway_transfer::draft::{Draft, Drafts, Unfound};
+use keelway_types::{CheckedProof, SlotSet};
 use tokio::sync::{Mutex, RwLock, Semaphore, watch};
 
 use super::relay_wait::RelayWait;

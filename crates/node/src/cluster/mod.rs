@@ -16,9 +16,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use keelway_api::proto::{MemberStatus, NodeStatus};
 use keelway_fragment::{PublicKey, Signer, peek_key};
+use keelway_intake::Origin;
 use keelway_peers::Counters;
 use keelway_peers::net::{Placement, Role};
-use keelway_reassembly::Origin;
 use keelway_relay::{Relay, Routes};
 use keelway_transfer::draft::Draft;
 use keelway_transfer::history::{BlockName, Listing};
@@ -192,8 +192,8 @@ impl Cluster {
     pub async fn fetch_proof(
         &self,
         peer: PublicKey,
-        conflict: (u64, keelway_reassembly::ConflictKind),
-    ) -> Option<keelway_reassembly::CheckedProof> {
+        conflict: (u64, keelway_types::ConflictKind),
+    ) -> Option<keelway_types::CheckedProof> {
         self.member.as_ref()?.run(|service| service.fetch_proof(peer, conflict)).await?
     }
 
@@ -203,7 +203,7 @@ impl Cluster {
         peer: PublicKey,
         first_slot: u64,
         patience: Duration,
-    ) -> std::io::Result<Result<Vec<keelway_reassembly::FarLink>, Miss>> {
+    ) -> std::io::Result<Result<Vec<keelway_sequencer::FarLink>, Miss>> {
         let Some(member) = &self.member else { return Ok(Err(Miss::Refused)) };
         let links = member.run(|service| service.far_links(peer, first_slot, patience)).await;
         links.unwrap_or(Ok(Err(Miss::Refused)))

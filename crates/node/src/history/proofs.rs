@@ -6,8 +6,8 @@ use bytes::Bytes;
 use keelway_api::proto;
 use keelway_fragment::PublicKey;
 use keelway_pool::{Queue, run};
-use keelway_reassembly::{CheckedProof, ConflictKind};
 use keelway_transfer::history::Listing;
+use keelway_types::{CheckedProof, ConflictKind};
 use parking_lot::Mutex;
 
 use crate::NodeHandle;

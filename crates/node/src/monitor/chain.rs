@@ -10,8 +10,9 @@ use keelway_api::Latencies;
 use keelway_api::proto::{ChainStatus, LeaderReport};
 use keelway_fragment::{PublicKey, Schedule};
 use keelway_pool::Queue;
-use keelway_reassembly::{Block, Event, Now, Record, SLOT_DURATION, Sequencer};
+use keelway_sequencer::Sequencer;
 use keelway_stream::archive::{Archive, Ending};
+use keelway_types::{Block, Event, Now, Record, SLOT_DURATION};
 
 use super::descent::{Descent, MOST_BLOCKS};
 use crate::core::Core;

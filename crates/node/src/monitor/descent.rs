@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use keelway_reassembly::Block;
+use keelway_types::Block;
 
 /// About half an hour of blocks. A late block further back than that is taken to close every hole.
 pub const MOST_BLOCKS: usize = 4096;

@@ -6,9 +6,7 @@ use std::time::Duration;
 
 use keelway_api::{Latencies, proto::LogStatus};
 use keelway_ledger::{Ledger, Logged};
-use keelway_reassembly::{
-    AbandonReason, ConflictKind, DropReason, Event, Now, Record, VariantArray,
-};
+use keelway_types::{AbandonReason, ConflictKind, DropReason, Event, Now, Record, VariantArray};
 use parking_lot::Mutex;
 
 use super::chain::Chain;

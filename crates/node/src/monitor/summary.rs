@@ -4,10 +4,11 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use keelway_intake::Outcome;
 use keelway_ledger::{Checkpoint, decode_record};
 use keelway_log::{LogReader, Position};
 use keelway_pool::Queue;
-use keelway_reassembly::{Outcome, Record};
+use keelway_types::Record;
 
 use crate::core::Core;
 

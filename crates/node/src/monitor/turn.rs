@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use keelway_api::NodeStatus;
 use keelway_fragment::{PublicKey, Schedule};
-use keelway_reassembly::SLOT_DURATION;
+use keelway_types::SLOT_DURATION;
 
 /// A restart and its catching up take seconds. The rest is a margin for one that goes wrong.
 const RESTART_TIME: Duration = Duration::from_secs(120);

@@ -2,8 +2,9 @@
 //! allocation: a quiet node holds almost none of it. Sets borrow what the other parts leave unused.
 
 use keelway_api::{MOST_MEMORY_BYTES, USUAL_MEMORY_BYTES};
-use keelway_reassembly::{MOST_ROWS_PER_SLOT, MemoryLimits, ROW_BYTES, UNVERIFIED_BYTES};
+use keelway_intake::UNVERIFIED_BYTES;
 use keelway_stream::archive::ARCHIVE_BYTES;
+use keelway_types::{MOST_ROWS_PER_SLOT, MemoryLimits, ROW_BYTES};
 
 use super::{Settings, SettingsError, Size};
 

@@ -14,7 +14,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use keelway_fragment::PublicKey;
-use keelway_reassembly::{self as reassembly, SLOT_DURATION, WindowSettings};
+use keelway_types::{self as reassembly, SLOT_DURATION, WindowSettings};
 use serde::{Deserialize, Serialize};
 
 pub use cores::CoreList;

@@ -128,7 +128,7 @@ mod tests {
     use std::io::Write;
     use std::time::Duration;
 
-    use keelway_reassembly::Origin;
+    use keelway_intake::Origin;
 
     use super::*;
 

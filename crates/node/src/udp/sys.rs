@@ -8,7 +8,7 @@ use std::os::fd::AsRawFd;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use keelway_reassembly::{Origin, Packet};
+use keelway_intake::{Origin, Packet};
 
 use super::Port;
 

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use keelway_node::proto::Kind;
 use keelway_node::{Keypair, Settings};
 use keelway_peers::net::Endpoint;
-use keelway_reassembly::{ConflictKind, verify_proof};
 use keelway_signature::{PublicKey, Signature, Signer};
+use keelway_types::{ConflictKind, verify_proof};
 use parking_lot::Mutex;
 use tokio::net::TcpListener;
 

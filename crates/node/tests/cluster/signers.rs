@@ -5,7 +5,7 @@ use std::sync::Arc;
 use keelway_log::LogReader;
 use keelway_node::proto::Kind;
 use keelway_node::{Host, Node, Schedule, Settings, Start};
-use keelway_reassembly::Record;
+use keelway_types::Record;
 
 use crate::rig::*;
 

@@ -8,7 +8,7 @@ use keelway_log::{Log, LogReader, Options, RealDisk, SimDisk};
 use keelway_node::proto::{Kind, SubscribeRequest};
 use keelway_node::settings::Size;
 use keelway_node::{Keypair, Node, Schedule, Start};
-use keelway_reassembly::{Event, Record};
+use keelway_types::{Event, Record};
 
 use crate::rig::*;
 

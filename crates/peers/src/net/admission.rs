@@ -10,7 +10,7 @@ use std::net::{IpAddr, Ipv6Addr};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use keelway_reassembly::LeakyBucket;
+use keelway_types::LeakyBucket;
 use tokio::time::{Instant, sleep};
 
 use super::permits::{Permit, Permits};

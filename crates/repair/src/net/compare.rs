@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use keelway_peers::{Answer, Request};
 use keelway_pool::{Queue, run};
-use keelway_reassembly::CheckedProof;
 use keelway_signature::PublicKey;
+use keelway_types::CheckedProof;
 
 use super::{Host, Service};
 use crate::local::{Chain, LocalLog};

@@ -11,8 +11,8 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use keelway_peers::net::Protocol;
-use keelway_reassembly::SlotSet;
 use keelway_signature::PublicKey;
+use keelway_types::SlotSet;
 use tokio::sync::{Semaphore, mpsc};
 use tokio::task::{AbortHandle, JoinError, JoinSet};
 use tokio::time::sleep_until;

@@ -11,11 +11,12 @@ use std::time::Duration;
 use futures_util::future::OptionFuture;
 use keelway_fragment::{MAX_SHARDS, PARITY_BYTES, Root};
 use keelway_pool::Queue;
-use keelway_reassembly::{CheckedProof, ConflictKind, FarLink};
+use keelway_sequencer::FarLink;
 use keelway_signature::PublicKey;
 use keelway_transfer::links::{
     Query, Room, SlowHandshake, Stalled, TooOld, is_caused_by, is_hang_up, timeout_awake,
 };
+use keelway_types::{CheckedProof, ConflictKind};
 use rand::seq::SliceRandom;
 use rustix::io::Errno;
 use tokio::sync::Semaphore;

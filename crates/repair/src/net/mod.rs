@@ -12,9 +12,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use keelway_fragment::SignedSet;
-use keelway_reassembly::{CheckedProof, SlotSet};
 use keelway_signature::PublicKey;
 use keelway_transfer::links::Links;
+use keelway_types::{CheckedProof, SlotSet};
 use parking_lot::Mutex;
 use tokio::net::TcpListener;
 use tokio::sync::{Semaphore, watch};

@@ -15,11 +15,11 @@ use keelway_peers::net::Role;
 use keelway_peers::{
     Answer, Holding, MAX_REPLY_BYTES, MAX_SURVEY_RANGES, MAX_SURVEY_SLOTS, Request,
 };
-use keelway_reassembly::SlotSet;
 use keelway_signature::PublicKey;
 use keelway_stream::archive::cut_to_page;
 use keelway_transfer::Miss;
 use keelway_transfer::links::{Query, timeout_awake};
+use keelway_types::SlotSet;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, Semaphore};
 use tokio::time::sleep;

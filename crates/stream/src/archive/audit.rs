@@ -6,9 +6,7 @@ use bytes::Bytes;
 use keelway_fragment::{Schedule, WholeSet};
 use keelway_ledger::{Checkpoint, LedgerError, decode_record};
 use keelway_log::{Entry, LogError, LogReader, Position};
-use keelway_reassembly::{
-    Claim, Event, ProofError, Record, SlotSet, decode_fragments, verify_proof,
-};
+use keelway_types::{Claim, Event, ProofError, Record, SlotSet, decode_fragments, verify_proof};
 
 /// What a check found.
 #[derive(Debug, Default)]

@@ -7,7 +7,8 @@ use std::ops::ControlFlow;
 use keelway_fragment::{Fragment, FragmentBuf, SignedSet, WholeSet};
 use keelway_ledger::{LedgerError, Signers};
 use keelway_log::{BLOCK_BYTES, LogError, LogReader, Position};
-use keelway_reassembly::{Claim, Event, LatePart, MAX_LOG_BYTES_PER_SLOT, Record, Tag};
+use keelway_sequencer::LatePart;
+use keelway_types::{Claim, Event, MAX_LOG_BYTES_PER_SLOT, Record, Tag};
 
 use super::{read_fragments, unless_overtaken};
 use crate::walk::{first_checkpoint, first_segment_of, split_damage, walk};

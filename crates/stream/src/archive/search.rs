@@ -6,7 +6,8 @@ use std::ops::ControlFlow;
 
 use keelway_ledger::{Checkpoint, LedgerError};
 use keelway_log::{LogReader, Position};
-use keelway_reassembly::{Record, SequencerSnapshot, SlotSet};
+use keelway_sequencer::SequencerSnapshot;
+use keelway_types::{Record, SlotSet};
 
 use super::slot_index::{SlotIndex, SlotIndexes};
 use crate::walk::{first_checkpoint, last_segment_where, split_damage, walk};

@@ -5,7 +5,8 @@ use std::collections::BTreeSet;
 use keelway_fragment::FragmentBuf;
 use keelway_ledger::{Checkpoint, LedgerError};
 use keelway_log::{LogError, LogReader, Position};
-use keelway_reassembly::{ConflictKind, FarLink, LateBlocks, Link, List, Shelf};
+use keelway_sequencer::{FarLink, LateBlocks, Link, List, Shelf};
+use keelway_types::ConflictKind;
 
 use super::Archive;
 use super::late::read_witnesses;

@@ -8,7 +8,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use fixedbitset::FixedBitSet;
 use keelway_fragment::{Root, Shape};
 use keelway_log::Position;
-use keelway_reassembly::{AbandonReason, Claim, ConflictKind, Event, LoggedSet, Record};
+use keelway_types::{AbandonReason, Claim, ConflictKind, Event, LoggedSet, Record};
 
 use super::late::SlotRecords;
 use crate::lookahead::IMAGE_OVERHEAD_BYTES;

@@ -4,7 +4,8 @@ use std::collections::{BTreeMap, VecDeque};
 use std::ops::ControlFlow;
 
 use keelway_log::Position;
-use keelway_reassembly::{LateBlocks, Record, SequencerSnapshot, SlotSet};
+use keelway_sequencer::{LateBlocks, SequencerSnapshot};
+use keelway_types::{Record, SlotSet};
 use rangemap::RangeInclusiveSet;
 
 use super::late::LateRecords;

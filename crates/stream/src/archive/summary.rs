@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use keelway_fragment::PublicKey;
 use keelway_ledger::{Checkpoint, LedgerError};
 use keelway_log::{LogReader, Position};
-use keelway_reassembly::{AbandonReason, ConflictKind, DropReason, Event, LoggedSet, Record};
+use keelway_types::{AbandonReason, ConflictKind, DropReason, Event, LoggedSet, Record};
 
 use super::late::{SlotRecords, read_late};
 use super::read_fragments;

@@ -15,7 +15,7 @@ use keelway_fragment::PublicKey;
 use keelway_ledger::{Checkpoint, LedgerError};
 use keelway_log::{Log, LogError, LogReader, Options, Position, RealDisk};
 use keelway_pool::Task;
-use keelway_reassembly::{Event, Record, SlotSet};
+use keelway_types::{Event, Record, SlotSet};
 
 use super::late::LateRecords;
 use super::summary::{Draft, SlotSummary};

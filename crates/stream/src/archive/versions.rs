@@ -5,7 +5,7 @@ use std::ops::ControlFlow;
 
 use keelway_ledger::LedgerError;
 use keelway_log::Position;
-use keelway_reassembly::{Record, SlotSet};
+use keelway_types::{Record, SlotSet};
 
 use super::late::{LateRecords, stop_if};
 use super::search::Need;

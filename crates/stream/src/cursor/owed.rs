@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use keelway_ancestry::{Block, SlotSet};
 use keelway_proto::runs::Runs;
-use keelway_reassembly::SequencerSnapshot;
+use keelway_sequencer::SequencerSnapshot;
 
 use super::Cursor;
 

@@ -5,9 +5,8 @@ use std::ops::Range;
 use keelway_fragment::{Root, SignedSet};
 use keelway_ledger::{Ledger, decode_record};
 use keelway_log::{Position, RealDisk};
-use keelway_reassembly::{
-    Event, HostSlots, LatePart, MAX_LOG_BYTES_PER_SLOT, MAX_SETS_PER_SLOT, Record,
-};
+use keelway_sequencer::LatePart;
+use keelway_types::{Event, HostSlots, MAX_LOG_BYTES_PER_SLOT, MAX_SETS_PER_SLOT, Record};
 
 use super::*;
 
@@ -333,7 +332,7 @@ fn a_wrong_parent_root_is_reported_once_however_the_two_blocks_come() {
                     decode_record(entry)?
                 {
                     assert_eq!((slot, kind), (2, ConflictKind::ParentRoot));
-                    let proof = keelway_reassembly::decode_fragments(&reader.blob(entry.position)?);
+                    let proof = keelway_types::decode_fragments(&reader.blob(entry.position)?);
                     verify_proof(kind, 2, &proof.unwrap(), &schedule_of(&leader()), CHAIN).unwrap();
                     reports += 1;
                 }

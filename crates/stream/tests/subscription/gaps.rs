@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
 use keelway_log::SimDisk;
-use keelway_reassembly::Window;
 use keelway_stream::{Start, Subscription};
+use keelway_types::Window;
 
 use crate::rig::*;
 

@@ -218,10 +218,7 @@ fn an_expired_slot_in_the_window_is_completed_by_its_fragments_or_by_a_peers_blo
         let chain = Chain::of(1..=3);
         let (mut node, mut consumer) = with_slots(&chain, &[1..=1, 3..=3]);
         node.send(&chain.0[&2].sets[..1]);
-        node.tick(keelway_reassembly::Window {
-            gap_below: 3,
-            ..keelway_reassembly::Window::EVERYTHING
-        });
+        node.tick(keelway_types::Window { gap_below: 3, ..keelway_types::Window::EVERYTHING });
         if from_peer {
             node.send_late(2, &chain.0[&2]);
         }

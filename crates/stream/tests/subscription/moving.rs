@@ -392,7 +392,7 @@ fn a_cursor_behind_an_unreadable_oldest_checkpoint_is_not_called_too_old() {
 fn damage_that_hides_the_block_of_a_consumers_gap_is_not_stepped_over() {
     let chain = Chain::of(1..=45);
     let (mut young, mut consumer) = with_slots(&chain, &[1..=9, 11..=40]);
-    young.tick(keelway_reassembly::Window::around(300));
+    young.tick(keelway_types::Window::around(300));
     consumer.catch_up(&young);
     assert_eq!(consumer.gaps, [10..=10]);
     let mut old = TestNode::beside(&young, ROOMY_BYTES);

@@ -7,11 +7,12 @@ use std::{collections::BTreeMap, ops::RangeInclusive, sync::Arc, time::Duration}
 use keelway_fragment::{
     BlockEncoder, BlockPlan, END_OF_BLOCK, EncodedSet, Keypair, Schedule, Shape, Verifier,
 };
+use keelway_intake::{Load, Origin, Packet};
 use keelway_ledger::{Ledger, LedgerSettings, Pipeline, PipelineSettings};
 use keelway_log::{LogReader, Options, SimDisk};
-use keelway_reassembly::{Load, MemoryLimits, Now, Origin, Packet, Window};
 use keelway_stream::archive::Archive;
 use keelway_stream::{Event, IfTooOld, Kind, Present, Refusal, Start, Subscription};
+use keelway_types::{MemoryLimits, Now, Window};
 
 pub const CHAIN: u16 = 7;
 pub const ROOMY_BYTES: u64 = 256 << 20;

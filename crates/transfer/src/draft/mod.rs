@@ -8,7 +8,7 @@ use std::io;
 use bytes::{Bytes, BytesMut};
 use keelway_fragment::{PublicKey, Root, SignedChecksum, SignedSet, WholeSet};
 use keelway_ledger::LedgerError;
-use keelway_reassembly::LatePart;
+use keelway_sequencer::LatePart;
 use keelway_stream::archive::Archive;
 use keelway_stream::proto::SetEnd;
 use parking_lot::Mutex;

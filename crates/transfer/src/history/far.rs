@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use futures_util::future::try_join_all;
-use keelway_reassembly::FarLink;
+use keelway_sequencer::FarLink;
 
 use super::holes::History;
 use super::search::FIRST_FOLLOWED;

@@ -11,7 +11,8 @@ use std::time::Duration;
 use futures_util::TryStreamExt;
 use futures_util::stream::FuturesUnordered;
 use keelway_ancestry::{Ancestry, Block};
-use keelway_reassembly::{ANCHOR_SLOTS, FarLink};
+use keelway_sequencer::FarLink;
+use keelway_types::ANCHOR_SLOTS;
 
 use super::far::is_of_use;
 use super::holes::History;

@@ -6,8 +6,8 @@ use std::ops::Range;
 use keelway_fragment::Root;
 use keelway_ledger::LedgerError;
 use keelway_peers::checked::Page;
-use keelway_reassembly::ConflictKind;
 use keelway_stream::archive::{Archive, Held};
+use keelway_types::ConflictKind;
 
 /// The first blocks that a source holds of some slots.
 #[derive(Clone, Debug, Default)]

@@ -23,8 +23,9 @@ use std::ops::Range;
 use std::time::Duration;
 
 use keelway_fragment::Root;
-use keelway_reassembly::{FarLink, SlotSet};
+use keelway_sequencer::FarLink;
 use keelway_signature::PublicKey;
+use keelway_types::SlotSet;
 
 pub use self::holes::History;
 pub use self::listing::Listing;
@@ -90,7 +91,7 @@ pub trait Sources {
     fn logged_parent(&self, _: BlockName) -> impl Future<Output = Option<BlockName>> + Send {
         async { None }
     }
-    /// The slots that blocks of the log name as their parents from over [`keelway_reassembly::ANCHOR_SLOTS`] slots above.
+    /// The slots that blocks of the log name as their parents from over [`keelway_types::ANCHOR_SLOTS`] slots above.
     fn far_parents(&self) -> SlotSet;
     /// Says that [`Self::fetch`] will soon be called for this block, which only peers list.
     fn fetch_ahead(&self, _block: BlockName, _plan: Plan) {}

@@ -11,8 +11,8 @@ use std::time::Duration;
 
 use futures_util::stream::FuturesUnordered;
 use futures_util::{StreamExt, TryStreamExt, stream};
-use keelway_reassembly::{ANCHOR_SLOTS, SlotSet};
 use keelway_signature::PublicKey;
+use keelway_types::{ANCHOR_SLOTS, SlotSet};
 
 use super::holes::History;
 use super::source::Source;

@@ -4,12 +4,13 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use keelway_fragment::{BlockEncoder, BlockPlan, Keypair, Schedule, Shape};
+use keelway_intake::{Load, Origin, Packet};
 use keelway_ledger::{Ledger, LedgerSettings, Pipeline, PipelineSettings};
 use keelway_log::{LogReader, Options, SimDisk};
-use keelway_reassembly::{Load, MemoryLimits, Now, Origin, Packet, Window};
 use keelway_signature::Verifier;
 use keelway_stream::archive::Archive;
 use keelway_transfer::history::Listing;
+use keelway_types::{MemoryLimits, Now, Window};
 
 const SLOTS: std::ops::Range<u64> = 1..60;
 

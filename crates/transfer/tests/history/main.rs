@@ -6,7 +6,7 @@ mod verdicts;
 
 use std::sync::atomic::Ordering::Relaxed;
 
-use keelway_reassembly::FarLink;
+use keelway_sequencer::FarLink;
 use keelway_transfer::history::{History, Step};
 
 use self::rig::{Blocks, Cluster, Peer, chain, given, missing, name, part};

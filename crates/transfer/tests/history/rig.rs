@@ -5,10 +5,11 @@ use std::ops::Range;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
-use keelway_reassembly::{ANCHOR_SLOTS, FarLink, SlotSet};
+use keelway_sequencer::FarLink;
 use keelway_signature::PublicKey;
 use keelway_transfer::history::{BlockName, Fetched, History, Listing, Sources, Step};
 use keelway_transfer::{Limit, Miss, Plan, Report, Scope};
+use keelway_types::{ANCHOR_SLOTS, SlotSet};
 
 const PAGE: usize = 32;
 

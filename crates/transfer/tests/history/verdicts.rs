@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::atomic::Ordering::Relaxed;
 
-use keelway_reassembly::FarLink;
+use keelway_sequencer::FarLink;
 use keelway_transfer::history::{BlockName, History, Step};
 
 use crate::rig::{Blocks, Cluster, Peer, chain, given, missing, name, part};

@@ -8,7 +8,7 @@ use keelway_fragment::{EncodedSet, Root, SignedSet, WholeSet};
 use keelway_fuzz::{AnySet, CHAIN, Flips, LEADER, SCHEDULE, SLOTS, feed, image_of, start};
 use keelway_ledger::{Logged, Pipeline};
 use keelway_log::SimDisk;
-use keelway_reassembly::{Event, Now, Record, Window, decode_fragments, verify_proof};
+use keelway_types::{Event, Now, Record, Window, decode_fragments, verify_proof};
 
 #[derive(Arbitrary, Debug)]
 enum Step {

@@ -7,7 +7,7 @@ use std::sync::{Arc, LazyLock};
 use arbitrary::Arbitrary;
 use keelway_fuzz::{start, written_disk};
 use keelway_log::{BLOCK_BYTES, Blocks, Disk, LogReader, Position, SimDisk, Snapshot};
-use keelway_reassembly::Record;
+use keelway_types::Record;
 
 type Records = BTreeMap<Position, (Vec<u8>, Option<Vec<u8>>)>;
 

@@ -6,7 +6,7 @@ use std::sync::LazyLock;
 use arbitrary::Arbitrary;
 use keelway_fragment::{BlockEncoder, BlockPlan, EncodedSet, Shape};
 use keelway_fuzz::{AnySet, CHAIN, LEADER, SCHEDULE, SLOTS};
-use keelway_reassembly::{ConflictKind, decode_fragments, verify_proof};
+use keelway_types::{ConflictKind, decode_fragments, verify_proof};
 
 static HONEST: LazyLock<Vec<EncodedSet>> = LazyLock::new(|| {
     let mut sets: Vec<EncodedSet> = Vec::new();

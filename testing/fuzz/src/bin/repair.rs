@@ -13,11 +13,11 @@ use keelway_log::{SimDisk, Snapshot};
 use keelway_peers::{
     Answer, Call, Holding, Message, PROTOCOL_VERSION, Peer, PeerList, Reply, Request,
 };
-use keelway_reassembly::{Event, Now, Record, Window};
 use keelway_repair::local::{Chain, LocalLog};
 use keelway_repair::serve::answer;
 use keelway_repair::{Action, Repairer, View};
 use keelway_stream::archive::Archive;
+use keelway_types::{Event, Now, Record, Window};
 
 const LOG_BYTES: u64 = 1 << 20;
 

@@ -5,10 +5,10 @@ use std::str::FromStr;
 
 use bytes::Bytes;
 use keelway_fragment::{Coding, END_OF_BLOCK, Keypair, SetKey, Shape};
-use keelway_reassembly::MAX_SETS_PER_SLOT;
 use keelway_testnet::traffic::{
     BlockPlan, Content, Damage, Forger, Link, Seed, SetIndices, SetSpec,
 };
+use keelway_types::MAX_SETS_PER_SLOT;
 use rand::Rng;
 use rand::seq::SliceRandom;
 use strum::VariantArray;

@@ -2,7 +2,7 @@
 
 use std::ops::{Index, IndexMut};
 
-use keelway_reassembly::MAX_SETS_PER_SLOT;
+use keelway_types::MAX_SETS_PER_SLOT;
 use strum::{EnumCount, VariantArray};
 
 /// One measure of an attack. Those of one node are the worst node's.

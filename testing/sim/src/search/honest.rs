@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use keelway_fragment::{END_OF_BLOCK, Shape};
-use keelway_reassembly::{MAX_SETS_PER_SLOT, SLOT_DURATION};
 use keelway_testnet::traffic::{BlockPlan, Chain, Shapes, Timeline, Weather};
+use keelway_types::{MAX_SETS_PER_SLOT, SLOT_DURATION};
 use rand::Rng;
 use strum::VariantArray;
 

@@ -9,13 +9,14 @@ use std::time::Duration;
 
 use anyhow::{Result, anyhow};
 use keelway_fragment::SetKey;
+use keelway_intake::Relayed;
 use keelway_log::{LogReader, SimDisk};
 use keelway_peers::{Peer, PeerList};
-use keelway_reassembly::{LeakyBucket, Relayed};
 use keelway_relay::{RelayQueue, Routes, Uplink};
 use keelway_stream::{Event, Kind, Start, Subscription};
 use keelway_testnet::check::StreamRules;
 use keelway_testnet::traffic::{BlockPlan, Chain, Seed};
+use keelway_types::LeakyBucket;
 
 use super::rivals::Duty;
 

@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::Bytes;
-use keelway_reassembly::{MAX_SETS_PER_SLOT, SLOT_DURATION};
 use keelway_testnet::traffic::{BlockPlan, Chain, Content, Seed, SetSpec, Shapes};
+use keelway_types::{MAX_SETS_PER_SLOT, SLOT_DURATION};
 use rand::Rng;
 use strum::VariantArray;
 

@@ -13,13 +13,14 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use bytes::Bytes;
 use keelway_fragment::{Schedule, SetKey, Shape, Verifier};
+use keelway_intake::{Load, Origin, Outcome, Packet};
 use keelway_ledger::{Ledger, LedgerSettings, Logged, Pipeline, PipelineSettings};
 use keelway_log::{CommitWrite, Options, Position, SimDisk};
-use keelway_reassembly::{
-    Load, MemoryLimits, Now, Origin, Outcome, Packet, Record, SLOT_DURATION, TipSource,
-    WindowSettings, WindowState, WindowTracker,
-};
+use keelway_sequencer::WindowTracker;
 use keelway_testnet::traffic::{BlockPlan, Chain, Seed, SignedBlock, Timeline};
+use keelway_types::{
+    MemoryLimits, Now, Record, SLOT_DURATION, TipSource, WindowSettings, WindowState,
+};
 
 use super::meters::{Consumer, Relay, nanos, p99_ms};
 use super::rivals::{FIRST_SLOT, Rivals, start_of};

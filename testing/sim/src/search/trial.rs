@@ -6,10 +6,11 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use bytes::Bytes;
-use keelway_reassembly::{Origin, SLOT_DURATION};
+use keelway_intake::Origin;
 use keelway_stream::{Kind, Start, Subscription};
 use keelway_testnet::check::StreamRules;
 use keelway_testnet::traffic::{BlockPlan, Chain, Seed, Shapes};
+use keelway_types::SLOT_DURATION;
 use rustix::time::{ClockId, clock_gettime};
 
 use super::attack::{Attack, Audience, Forged, Signed};

@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 use anyhow::Context;
 use keelway_client::proto::Conflict;
 use keelway_fragment::Schedule;
-use keelway_reassembly::verify_proof;
+use keelway_types::verify_proof;
 use parking_lot::Mutex;
 
 use super::consumer::Bookmark;

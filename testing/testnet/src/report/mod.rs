@@ -9,7 +9,7 @@ mod text;
 
 use std::collections::BTreeMap;
 
-use keelway_reassembly::Outcome;
+use keelway_intake::Outcome;
 use serde::Serialize;
 
 use node::NodeFigures;

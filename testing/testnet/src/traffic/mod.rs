@@ -21,7 +21,7 @@ pub use chain::{Chain, ChainSigner};
 pub use content::Content;
 pub use floods::Floods;
 pub use forger::{Forger, SetIndices};
-pub use keelway_reassembly::SLOT_DURATION as SLOT;
+pub use keelway_types::SLOT_DURATION as SLOT;
 pub use liar::{Forgery, Liar, PeerLie, SLOW_ANSWER};
 pub use lies::Lie;
 pub use seed::Seed;

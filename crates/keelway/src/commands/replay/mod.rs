@@ -17,11 +17,13 @@ use std::thread;
 
 use keelway_capture::{Batch, Reader, Tally};
 use keelway_client::Style;
+use keelway_intake::{Counters, Outcome};
 use keelway_ledger::{LOG_FOLDER, Ledger, LedgerSettings};
 use keelway_log::{Disk, Options, RealDisk, segment_bytes};
 use keelway_node::{Settings, settings::Size};
-use keelway_reassembly::{Counters, Event, Now, Outcome, Record, SlotSet, SlotStatus, Window};
+use keelway_sequencer::SlotStatus;
 use keelway_stream::{Transcript, archive::Archive};
+use keelway_types::{Event, Now, Record, SlotSet, Window};
 use serde::Serialize;
 
 use super::chain::ChainArgs;

@@ -10,8 +10,8 @@ use anyhow::{Context, anyhow};
 use keelway_fragment::PublicKey;
 use keelway_ledger::{Checkpoint, LOG_FOLDER, LedgerError};
 use keelway_log::{LogError, LogReader};
-use keelway_reassembly::ConflictKind;
 use keelway_stream::archive::{Archive, Ending, Remembered, SUMMARY_FOLDER, SlotSummary, recall};
+use keelway_types::ConflictKind;
 
 use super::log::FolderArgs;
 use super::units::SLOT_MS;

@@ -2,8 +2,8 @@
 
 use std::time::{Duration, UNIX_EPOCH};
 
-use keelway_reassembly::{AbandonReason, MAX_SETS_PER_SLOT};
 use keelway_stream::archive::{Ending, Remembered, SlotSummary};
+use keelway_types::{AbandonReason, MAX_SETS_PER_SLOT};
 
 use super::{Finding, Report};
 use crate::commands::units;

@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use keelway_client::NodeStatus;
-use keelway_reassembly::Outcome;
+use keelway_intake::Outcome;
 
 use super::interval::{Interval, age, is_silent, outcome, packets, repaired};
 use crate::commands::findings::{self, Finding};

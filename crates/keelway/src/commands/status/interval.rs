@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use keelway_client::NodeStatus;
-use keelway_reassembly::SLOT_DURATION;
+use keelway_types::SLOT_DURATION;
 
 pub struct Interval {
     pub before: NodeStatus,

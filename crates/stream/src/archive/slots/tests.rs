@@ -2,7 +2,7 @@
 
 use keelway_fragment::SetKey;
 use keelway_log::{Log, Options, SimDisk};
-use keelway_reassembly::{Claim, LoggedSet, MAX_SETS_PER_SLOT, Record};
+use keelway_types::{Claim, LoggedSet, MAX_SETS_PER_SLOT, Record};
 
 use crate::archive::slot_index::SlotIndexes;
 use crate::archive::*;

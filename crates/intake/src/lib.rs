@@ -1,0 +1,16 @@
+//! The packet path, without I/O: packets and time go in, and recovered sets come out.
+//!
+//! [`Worker`]s authenticate packets for one [`Owner`], which collects and recovers the sets. It sends
+//! [`Report`](keelway_types::Report)s to the sequencer, which steers it with
+//! [`Command`](keelway_types::Command)s.
+//!
+//! Nothing here reads a clock, starts a thread or does I/O, so a node, a replay, a benchmark and the
+//! simulator all run the same code.
+
+mod outcome;
+mod owner;
+mod worker;
+
+pub use outcome::{Counters, Outcome};
+pub use owner::{Filling, Owner, RelayFilter, RelaySource, Relayed};
+pub use worker::{Checked, Load, Origin, Packet, Shared, UNVERIFIED_BYTES, Worker};

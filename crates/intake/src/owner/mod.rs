@@ -1,0 +1,384 @@
+//! The one owner of all sets: it collects and drops them, and queues what the sequencer
+//! must hear.
+//!
+//! It keeps nothing lasting of a packet before its signature is known to be good, and has each set recovered at
+//! most once. [`Worker`](crate::Worker)s hash, check signatures and recover, and lock the owner
+//! only to file what comes of it.
+
+mod admission;
+mod aside;
+mod backlog;
+mod collect;
+mod evidence;
+mod host;
+mod late;
+mod relay_marks;
+mod reports;
+mod sets;
+mod shape_search;
+mod shortcut;
+mod taken;
+mod whole;
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use keelway_fragment::SetKey;
+use keelway_types::{
+    Command, DropReason, FairQueue, MemoryLimits, Pace, Report, SetMemory, SlotSet,
+};
+
+use self::aside::Aside;
+pub(crate) use self::aside::Bunch;
+pub use self::backlog::Filling;
+use self::backlog::SocketBacklog;
+pub(crate) use self::collect::Standing;
+pub(crate) use self::host::Brought;
+use self::reports::Reports;
+use self::sets::{Incomplete, Sets};
+use self::shape_search::SearchQueue;
+use crate::worker::Unverified;
+use crate::{Counters, Origin, Outcome};
+
+/// A set that gets nothing for this long is reported as stalled.
+const QUIET: Duration = Duration::from_millis(2);
+/// The same once it has been quiet before and has grown since. With a delay of its own on each packet,
+/// every packet would otherwise cost a report. Repair waits for 20 ms before it asks.
+const QUIET_AGAIN: Duration = Duration::from_millis(16);
+/// The same if it may have all its data and no parity, and its shape is then searched for. It is a
+/// little less than the time between two reads, so that one without a packet of the set is enough.
+const QUIET_WITH_DATA_ALONE: Duration = Duration::from_micros(400);
+
+/// Packets that are put aside leave this part of the pool free for the sets of the next batches.
+const ASIDE_MARGIN_ONE_IN: usize = 16;
+
+/// How often the node measures its memory while the sets take over a quarter of what is reserved.
+const MEASURE_EVERY: Duration = Duration::from_millis(5);
+
+/// Says whether this node has anyone to pass a set's position on to.
+pub type RelayFilter = Arc<dyn Fn(SetKey, u8) -> bool + Send + Sync>;
+
+/// How the node came by a fragment that it passes on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum RelaySource {
+    /// It arrived, and is authentic.
+    Arrived(Origin),
+    /// It was rebuilt.
+    Recovered {
+        /// Whether the set needed repair.
+        repaired: bool,
+    },
+    /// It shows a conflict with a fragment that was passed on. Members get proofs, and do not need it.
+    Evidence,
+}
+
+/// A fragment to pass on. Each data or parity index of a slot comes out at most once in a run, and then
+/// only as [`RelaySource::Evidence`].
+#[derive(Clone, Debug)]
+pub struct Relayed {
+    /// Its set.
+    pub key: SetKey,
+    /// Its position in the set.
+    pub position: u8,
+    /// The wire bytes.
+    pub bytes: Vec<u8>,
+    /// How it came.
+    pub source: RelaySource,
+    /// The bytes after it, if they could be the leader's signature that names this node a
+    /// substitute relay. They are unchecked, and the [`RelayFilter`] was not asked.
+    pub permit: Option<keelway_fragment::Signature>,
+    /// The slot's packets since its last such fragment, duplicates included. They pay for relaying it.
+    pub packets: usize,
+}
+
+/// Every set of a node. See the [crate] docs.
+#[derive(Default)]
+pub struct Owner {
+    /// Totals since the start.
+    pub counters: Counters,
+    /// `None` on a node that passes nothing on.
+    pub relay_filter: Option<RelayFilter>,
+    /// Set when a report is queued that can't wait for the ledger's next step. Whoever wakes it clears this.
+    pub has_urgent_report: bool,
+    /// The one pool, for incomplete sets and reports together.
+    pool_bytes: usize,
+    /// `None` if nobody measures the memory.
+    measured_at: Option<Duration>,
+    /// What the sets' pages held then, idle cells included.
+    measured_bytes: usize,
+    closed: SlotSet,
+    closed_marks: late::ClosedMarks,
+    pub(crate) sets: Sets,
+    /// Under the same lock as the sets, so that no packet stays here once its set is open.
+    pub(crate) unverified: Unverified,
+    pub(crate) relayed: Vec<Relayed>,
+    /// Sets that gained a fragment in this batch.
+    touched: Vec<SetKey>,
+    /// This batch's reports. Verdicts come after all claims.
+    claims: Vec<Report>,
+    verdicts: Vec<Report>,
+    reports: Reports,
+    /// The slots of this batch's accepted packets, each with a count.
+    accepted: Vec<(u64, usize)>,
+    /// Reports that must follow the verdict on a set that a worker is recovering.
+    rivals_of_recovering: Vec<(SetKey, Report)>,
+    /// The indices of sets that have k positions, at their cost in leaves. A leader can leave any
+    /// number of sets one fragment short, so even cheap ones take turns.
+    recoverable: FairQueue<u32>,
+    /// For the slots whose recoveries cost more than their packets pay for.
+    recovery_pace: Pace,
+    /// What this batch's fragments add to the leaves that its step may recover.
+    leaves_earned: usize,
+    /// About what this batch's recoveries will add to the reports.
+    coming_bytes: usize,
+    quiet_timers: VecDeque<(Duration, SetKey)>,
+    searches: SearchQueue,
+    sockets: SocketBacklog,
+    aside: Aside,
+}
+
+impl Owner {
+    /// An owner that knows no set. Give it the sequencer's first commands before any packet.
+    pub fn new(limits: MemoryLimits) -> Self {
+        let MemoryLimits { set_bytes, .. } = limits;
+        let mut owner =
+            Self { pool_bytes: set_bytes, sets: Sets::new(set_bytes), ..Self::default() };
+        owner.reports.limit = set_bytes;
+        owner
+    }
+
+    /// Sizes the pool by what the node has now, for the next step. Once called, call it again by [`Owner::measure_due`].
+    pub fn note_memory(&mut self, memory: SetMemory, now: Duration) {
+        let used = self.used_bytes();
+        let with_loan = memory.free_bytes.map_or(0, |free| used.saturating_add_signed(free));
+        self.pool_bytes = memory.reserved_bytes.max(with_loan);
+        let by_pages = memory.reserved_bytes.saturating_sub(memory.idle_bytes).max(with_loan);
+        self.sets.pinned_bytes = self.pool_bytes - by_pages;
+        self.measured_bytes = used + memory.idle_bytes;
+        (self.reports.limit, self.measured_at) = (memory.reserved_bytes, Some(now));
+    }
+
+    /// The monotonic time by which [`Owner::note_memory`] is wanted. It may be past.
+    pub fn measure_due(&self) -> Option<Duration> {
+        let is_in_use = self.used_bytes().max(self.measured_bytes) > self.reports.limit / 4;
+        self.measured_at.filter(|_| is_in_use).map(|at| at + MEASURE_EVERY)
+    }
+
+    /// For a replay: when memory is short, always drop the oldest set and never refuse a new one.
+    pub fn admit_every_set(&mut self) {
+        self.sets.least_life = Duration::ZERO;
+    }
+
+    /// Takes the sequencer's word.
+    pub fn command(&mut self, command: Command) {
+        match command {
+            Command::ParityHint { key, first_parity } => self.hint_parity(key, first_parity),
+            Command::Close { slot } => {
+                self.closed.insert(slot);
+                self.keep_marks_of(slot);
+                self.sets.forget_slot(slot);
+                self.searches.forget_slot(slot);
+                self.counters[Outcome::SlotClosed] += self.aside.forget_slot(slot) as u64;
+                while self.recoverable.pop_of(slot).is_some() {}
+            }
+            Command::Charge { slot, bytes } => self.reports.charge(slot, bytes),
+            Command::RestoreClosed(mut slots) => {
+                // They lack the slots that are still logging their drops, which must stay closed.
+                self.closed.runs().for_each(|run| slots.insert_slots(run));
+                self.closed = slots;
+            }
+            Command::Forget { slot } => self.sets.forget_slot(slot),
+            Command::RestoreSets { slot, sets, drops } => self.sets.restore(slot, &sets, drops),
+        }
+    }
+
+    /// The reports whose turn it is, until they reach `bytes`, in batches. Each batch is about one
+    /// slot, and must be judged together. Given the time, those that no packets paid for are paced.
+    pub fn take_reports(&mut self, bytes: usize, paced_at: Option<Duration>) -> Vec<Vec<Report>> {
+        // Halve each slot's past packets and past costs at the same moment, or its cost per packet would
+        // seem to double.
+        paced_at.inspect(|&now| self.advance(now));
+        self.reports.take(bytes, paced_at, |key, ticket| self.sets.incomplete(key)?.news(ticket))
+    }
+
+    /// The monotonic time from which there is another report to take. It may be past.
+    pub fn reports_due(&self) -> Option<Duration> {
+        self.reports.next().map(|(due, _)| due)
+    }
+
+    /// The slots with packets aside, or a report, a recovery or a search that is waiting or under way, in no order and with repeats.
+    pub fn slots_with_work(&self) -> Vec<u64> {
+        self.slots_with_sets_in_work().into_iter().chain(self.aside.slots()).collect()
+    }
+
+    /// The same without those that only have packets put aside, which anyone can send.
+    pub fn slots_with_sets_in_work(&self) -> Vec<u64> {
+        let has_work = |&(&slot, state): &(&u64, &sets::Slot)| {
+            state.with_workers + self.recoverable.cost_of(slot) + self.reports.queue.cost_of(slot)
+                > 0
+                || self.searches.is_waiting(slot)
+        };
+        // A set without parity starts its search only once it has gone quiet.
+        let fresh = self.quiet_timers.iter().map(|(_, key)| key.slot);
+        // A worker queues its batch's verdicts only at the batch's end.
+        let fresh = fresh.chain(self.verdicts.iter().map(Report::slot));
+        self.sets.slots.iter().filter(has_work).map(|(&slot, _)| slot).chain(fresh).collect()
+    }
+
+    /// Whether the slot's reports are within their share of the queue. If not, its sets wait to be
+    /// recovered, and its fragments from the host or from repair should wait too.
+    pub fn has_room(&self, slot: u64) -> bool {
+        self.reports.has_room(slot, 0)
+    }
+
+    /// Bytes in reports that wait for the sequencer.
+    pub fn report_bytes(&self) -> usize {
+        self.reports.queue.cost()
+    }
+
+    /// Packets that wait for [`Worker::check_unverified`](crate::Worker::check_unverified), and are not counted yet.
+    pub fn unverified(&self) -> usize {
+        self.unverified.len()
+    }
+
+    /// Packets that wait until their slot has time or room, and are not counted yet either.
+    pub fn packets_aside(&self) -> usize {
+        self.aside.packets()
+    }
+
+    /// How often a set was opened since the start. Each time took a signature check.
+    pub fn sets_opened(&self) -> u64 {
+        self.sets.opened
+    }
+
+    /// Bytes in incomplete sets.
+    pub fn incomplete_bytes(&self) -> usize {
+        self.sets.bytes()
+    }
+
+    /// The monotonic time by which a worker must take a step, even with no packet. It may be past.
+    pub fn next_deadline(&self) -> Option<Duration> {
+        let quiet = self.quiet_timers.front().map(|&(due, _)| due);
+        let searches = self.searches.next(|slot| self.has_room(slot)).map(|(due, _)| due);
+        let at_once = self.sets.forgotten.first().map(|_| Duration::ZERO);
+        let recovery = self.next_recovery(0, Duration::ZERO).map(|(due, _)| due);
+        [quiet, searches, recovery, at_once, self.aside_due(), self.measure_due()]
+            .into_iter()
+            .flatten()
+            .min()
+    }
+
+    /// Drops every incomplete set, for a clean stop.
+    pub(crate) fn shut_down(&mut self) {
+        self.shrink_aside_to(0);
+        while self.drop_oldest(DropReason::Shutdown) {}
+    }
+
+    /// Credits each slot with the packets that this batch has accepted.
+    pub(crate) fn advance(&mut self, now: Duration) {
+        self.reports.queue.advance(now);
+        if let halvings @ 1.. = self.recoverable.advance(now) {
+            for slot in self.sets.slots.values_mut() {
+                slot.recent_openings >>= halvings;
+                // Old packets fade here too, or a leader could save them up to pay for a burst at the
+                // relay.
+                *slot.packets_since_relay.get_mut() >>= halvings;
+            }
+        }
+        for (slot, packets) in self.accepted.drain(..) {
+            self.reports.queue.credit(slot, packets);
+            self.recoverable.credit(slot, packets);
+        }
+    }
+
+    /// Notes what the batch has added to sets that stay incomplete, and which others have gone quiet.
+    pub(crate) fn run_timers(&mut self, now: Duration) {
+        let due = self.quiet_timers.iter().take_while(|(due, _)| *due <= now);
+        self.sets.prefetch(self.touched.iter().chain(due.map(|(_, key)| key)).copied());
+        for key in self.touched.drain(..) {
+            let Some(set) = self.sets.incomplete(key) else { continue };
+            (set.touched, set.last_added) = (false, now);
+            if set.has_urgent_news() {
+                self.claims.extend(set.announce());
+            }
+            if !std::mem::replace(&mut set.timer_armed, true) || set.partial.data_prefix().is_some()
+            {
+                arm(&mut self.quiet_timers, quiet_at(set), key);
+            }
+            self.sets.recharge(key);
+        }
+        while let Some((_, key)) = self.quiet_timers.pop_front_if(|(due, _)| *due <= now) {
+            self.check_quiet(key, now);
+        }
+    }
+
+    /// Queues the batch's reports, and drops sets if memory is short.
+    pub(crate) fn finish_batch(&mut self, now: Duration) {
+        // Drop the timers of finished sets, so that they cause no wake-up.
+        while self.quiet_timers.pop_front_if(|(_, key)| !self.sets.is_incomplete(*key)).is_some() {}
+        self.queue_reports();
+        self.keep_within_pool(now);
+        self.sets.finish_batch(now);
+    }
+
+    /// Drops the oldest incomplete sets until they fit in what the reports leave of the pool.
+    fn keep_within_pool(&mut self, now: Duration) {
+        self.sets.limit_bytes = self.pool_bytes.saturating_sub(self.report_bytes());
+        while self.sets.must_drop(now) && self.drop_oldest(DropReason::Pressure) {}
+        self.reports.leave_for_host(self.sets.hosts_bytes(), self.pool_bytes);
+        let usable = self.sets.unpinned_bytes() - self.sets.unpinned_bytes() / ASIDE_MARGIN_ONE_IN;
+        self.shrink_aside_to(usable.saturating_sub(self.sets.bytes()));
+    }
+
+    fn used_bytes(&self) -> usize {
+        self.sets.bytes() + self.report_bytes() + self.aside.bytes()
+    }
+
+    /// Returns false if there is no incomplete set.
+    fn drop_oldest(&mut self, reason: DropReason) -> bool {
+        let Some(mut set) = self.sets.drop_oldest() else { return false };
+        let (key, held) = (set.partial.key(), set.partial.held());
+        let reports = set.new_claim().into_iter().chain([Report::Dropped { key, held, reason }]);
+        self.reports.push(key.slot, reports.collect());
+        self.has_urgent_report = true;
+        true
+    }
+
+    fn check_quiet(&mut self, key: SetKey, now: Duration) {
+        let Some(set) = self.sets.incomplete(key).filter(|set| set.timer_armed) else { return };
+        let due = quiet_at(set);
+        set.timer_armed = due > now;
+        set.is_slow |= due <= now;
+        self.claims.extend((due <= now).then(|| set.announce()).flatten());
+        // A claim wakes the ledger only now, since most sets are recovered first and wake it anyway.
+        self.has_urgent_report |= set.has_waiting_claim();
+        match set.timer_armed {
+            true => arm(&mut self.quiet_timers, due, key),
+            false => self.begin_search(key),
+        }
+    }
+
+    fn queue_reports(&mut self) {
+        self.coming_bytes = 0;
+        self.has_urgent_report |= !self.verdicts.is_empty();
+        self.claims.append(&mut self.verdicts);
+        self.claims.sort_by_key(Report::slot);
+        let mut reports = self.claims.drain(..).peekable();
+        while let Some(slot) = reports.peek().map(Report::slot) {
+            let own: Vec<_> =
+                std::iter::from_fn(|| reports.next_if(|next| next.slot() == slot)).collect();
+            self.reports.push(slot, own);
+        }
+    }
+}
+
+fn quiet_at(set: &Incomplete) -> Duration {
+    let quiet = if set.is_slow { QUIET_AGAIN } else { QUIET };
+    set.last_added + set.partial.data_prefix().map_or(quiet, |_| QUIET_WITH_DATA_ALONE)
+}
+
+/// Keeps the timers in order.
+fn arm(timers: &mut VecDeque<(Duration, SetKey)>, due: Duration, key: SetKey) {
+    timers.insert(timers.partition_point(|&(other, _)| other <= due), (due, key));
+}

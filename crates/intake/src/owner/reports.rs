@@ -1,0 +1,194 @@
+//! What waits for the sequencer. Reports can't be dropped, so a slot that is out of room has its
+//! sets wait for recovery, or its packets put aside.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use keelway_fragment::SetKey;
+use keelway_types::{FairQueue, Pace, Report};
+
+/// What a packet pays for, in bytes of reports. One of a 32:32 set costs about half of it.
+const PRICE: f32 = 2560.0;
+/// No set whose packets have all just come costs this much for each.
+const SAVED_UP_PRICE: f32 = 4.0 * PRICE;
+/// Until drops and lies take this part of the limit, no packet is put aside for their sake.
+const FORCED_ONE_IN: usize = 64;
+/// Filing a set's news takes the ledger as long as logging this many bytes.
+const FILING_BYTES: usize = 2048;
+/// Reports that waited for a slow commit make up for this much of it, or the disk would set the pace.
+const LONGEST_MADE_UP: Duration = Duration::from_millis(25);
+
+/// It takes time and no room, so a slot rides out a slow commit as far as the memory allows.
+fn filing_cost(batch: &[Report]) -> usize {
+    FILING_BYTES
+        * batch
+            .iter()
+            .filter(|it| !matches!(it, Report::Stalled { .. } | Report::SavedUp { .. }))
+            .count()
+}
+
+/// The bytes of those reports that can't be put off: drops, and what shows that a leader lies.
+fn forced_bytes(batch: &[Report]) -> usize {
+    let is_forced = |it: &&Report| {
+        matches!(it, Report::Claim { .. } | Report::Failed { .. } | Report::Dropped { .. })
+    };
+    batch.iter().filter(is_forced).map(Report::bytes).sum()
+}
+
+fn drops_in(batch: &[Report]) -> usize {
+    batch.iter().filter(|it| matches!(it, Report::Dropped { .. })).count()
+}
+
+#[derive(Default)]
+pub(super) struct Reports {
+    /// One slot's part of one batch at a time.
+    pub queue: FairQueue<Vec<Report>>,
+    /// The part of the pool that is reserved.
+    pub limit: usize,
+    /// What recovered sets leave unused of that, so that they push out none of the host's incomplete sets.
+    for_host: usize,
+    /// See [`forced_bytes`].
+    forced: usize,
+    /// The same for each slot that has any.
+    forced_by: BTreeMap<u64, usize>,
+    /// How many of those are drops.
+    drops: usize,
+    /// For the slots that cost more than their packets pay for.
+    pace: Pace,
+    /// When reports were last taken at that pace.
+    paced_at: Option<Duration>,
+    /// Since when reports have been left waiting.
+    waiting_since: Option<Duration>,
+}
+
+impl Reports {
+    pub fn push(&mut self, slot: u64, mut batch: Vec<Report>) {
+        self.queue.charge(slot, filing_cost(&batch));
+        let has_set = batch.iter().any(|it| matches!(it, Report::Recovered { .. }));
+        if has_set && self.queue.cost_per_arrival(slot) > SAVED_UP_PRICE {
+            batch.insert(0, Report::SavedUp { slot });
+        }
+        self.note_forced(slot, forced_bytes(&batch).cast_signed());
+        self.drops += drops_in(&batch);
+        self.queue.push(slot, batch.iter().map(Report::bytes).sum(), batch);
+    }
+
+    /// Takes what the host's incomplete sets hold of the whole pool.
+    pub fn leave_for_host(&mut self, hosts_bytes: usize, pool_bytes: usize) {
+        let past_loan = hosts_bytes.saturating_sub(pool_bytes.saturating_sub(self.limit));
+        self.for_host = hosts_bytes.min(self.limit / 2).max(past_loan.min(self.limit / 8 * 7));
+    }
+
+    /// Recovered sets leave a sixteenth of the limit to the claims of incomplete ones.
+    pub fn has_room(&self, slot: u64, coming_bytes: usize) -> bool {
+        let limit = self.limit.saturating_sub(self.for_host);
+        self.queue.has_room(slot, coming_bytes, limit / 16 * 15, PRICE)
+    }
+
+    /// A slot whose sets wait to be recovered still collects others, in borrowed memory. That adds next
+    /// to nothing to the queue until its leader lies or sets are dropped, so only then does it need room.
+    /// Any slot's drops count, since a new set pushes out the oldest, whoever's that is.
+    pub fn has_room_for_claims(&self, slot: u64) -> bool {
+        self.forced < self.limit / FORCED_ONE_IN
+            || (self.drops == 0 && !self.forced_by.contains_key(&slot))
+            || self.queue.has_room(slot, 0, self.limit, PRICE)
+    }
+
+    /// Charges a slot for what its reports turned out to cost.
+    pub fn charge(&mut self, slot: u64, bytes: usize) {
+        self.queue.charge(slot, bytes);
+        self.spend(bytes);
+    }
+
+    /// Charges a slot for a set of so many bytes that has to wait for room.
+    pub fn charge_for_waiting(&mut self, slot: u64, bytes: usize) {
+        self.queue.charge(slot, bytes + FILING_BYTES);
+    }
+
+    /// When the next batch may be taken, and its slot.
+    pub fn next(&self) -> Option<(Duration, u64)> {
+        let paced = self.pace.due(Pace::SPARE_BURST);
+        let due = |slot| Some(if self.is_paced(slot) { paced } else { Duration::ZERO });
+        self.queue.next_due(self.paced_at.unwrap_or_default(), due)
+    }
+
+    /// Drops enter the queue whether or not there is room. Waiting must not let them fill it.
+    fn is_paced(&self, slot: u64) -> bool {
+        self.paced_at.is_some()
+            && self.queue.cost() < self.limit / 2
+            && self.queue.cost_per_packet(slot) > PRICE
+    }
+
+    /// `news` gives what takes the place of a [`Report::Stalled`] with this key and ticket.
+    pub fn take(
+        &mut self,
+        bytes: usize,
+        paced_at: Option<Duration>,
+        mut news: impl FnMut(SetKey, u64) -> Option<Report>,
+    ) -> Vec<Vec<Report>> {
+        let (now, rest) = (paced_at.unwrap_or_default(), self.queue.cost().saturating_sub(bytes));
+        self.paced_at = paced_at;
+        let next = || {
+            let (_, slot) =
+                self.next().filter(|&(due, _)| due <= now && self.queue.cost() > rest)?;
+            let is_paced = self.is_paced(slot);
+            let (queued_bytes, mut batch) = self.queue.pop_of(slot)?;
+            let charged = queued_bytes + filing_cost(&batch);
+            self.note_forced(slot, -forced_bytes(&batch).cast_signed());
+            self.drops -= drops_in(&batch);
+            batch.retain_mut(|report| match *report {
+                Report::Stalled { key, ticket, .. } => {
+                    news(key, ticket).map(|it| *report = it).is_some()
+                }
+                _ => true,
+            });
+            let cost = batch.iter().map(Report::bytes).sum::<usize>() + filing_cost(&batch);
+            self.queue.charge(slot, cost.saturating_sub(charged));
+            self.queue.note_turn(slot, cost);
+            self.spend(if is_paced { cost } else { 0 });
+            Some(batch)
+        };
+        let batches = std::iter::from_fn(next).filter(|batch| !batch.is_empty()).collect();
+        self.waiting_since = self.waiting_since.or(paced_at).filter(|_| self.queue.items() > 0);
+        batches
+    }
+
+    fn note_forced(&mut self, slot: u64, change: isize) {
+        if change != 0 {
+            self.forced = self.forced.strict_add_signed(change);
+            let own = self.forced_by.remove(&slot).unwrap_or(0).strict_add_signed(change);
+            self.forced_by.extend((own > 0).then_some((slot, own)));
+        }
+    }
+
+    fn spend(&mut self, bytes: usize) {
+        let Some(now) = self.paced_at else { return };
+        let since = self.waiting_since.unwrap_or(now).max(now.saturating_sub(LONGEST_MADE_UP));
+        self.pace.charge(bytes, since);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use keelway_fragment::Positions;
+    use keelway_types::DropReason;
+
+    use super::*;
+
+    #[test]
+    fn a_dear_slot_that_pushes_out_another_slots_sets_runs_out_of_room_and_a_cheap_one_does_not() {
+        let (mut reports, [old, dear, cheap]) =
+            (Reports { limit: 1 << 20, ..Reports::default() }, [1, 2, 3]);
+        for index in 0..150 {
+            let (key, held) = (SetKey { slot: old, index }, Positions::default());
+            reports.push(old, vec![Report::Dropped { key, held, reason: DropReason::Pressure }]);
+        }
+        for (slot, packets) in [(dear, 100), (cheap, 1_000)] {
+            reports.queue.credit(slot, packets);
+            reports.charge(slot, 500_000);
+        }
+        assert_eq!([dear, cheap].map(|slot| reports.has_room_for_claims(slot)), [false, true]);
+        reports.take(usize::MAX, None, |_, _| None);
+        assert!(reports.has_room_for_claims(dear));
+    }
+}

@@ -1,0 +1,509 @@
+//! One row for every set, the fragments of the incomplete ones, and the bound on their memory.
+//!
+//! When memory is short, the oldest incomplete set goes. A leader who opens sets fast enough could
+//! make every set die young in that way. So while even the oldest is young, a slot that holds more
+//! than its share takes no further fragment. That is the average, or its part of recent packets.
+//!
+//! A set with k positions only waits for its turn, and is not dropped. So a slot's packets are put
+//! aside before its waiting sets take the others' memory.
+//!
+//! The host's sets are not dropped either. They come off the pool first, and the rules above share the rest.
+
+use std::cell::Cell;
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use fixedbitset::FixedBitSet;
+use foldhash::HashMap;
+use keelway_fragment::{Authentic, CELL_BYTES, Coding, PartialSet, SetKey};
+use keelway_kernels::prefetch_value;
+use keelway_types::{
+    Claim, KnownSet, MAX_RELAYED_PER_SLOT, MAX_SETS_PER_SLOT, Report, SetTable, SignatureTag, Tag,
+    Witnessed,
+};
+
+use super::host::{Brought, Submitted};
+use super::shortcut::Shortcut;
+use crate::Origin;
+
+/// Charged for each incomplete set beside its fragments: the two witnesses that the sequencer keeps
+/// (3,072), the shapes left to try (1,072), this struct with its index entries, and its root and claim.
+const INCOMPLETE_OVERHEAD_BYTES: usize = 4992;
+/// Full load delays packets by up to 100 ms.
+const LEAST_LIFE: Duration = Duration::from_millis(150);
+/// While memory is short, a slot opens sets only if it holds no more than this for each recent packet,
+/// or so little of the limit that a third of a window's slots can't fill the last eighth.
+const BYTES_PER_PACKET: usize = 2560;
+pub(super) const FEW_ONE_IN: usize = 640;
+/// Each opening may end in a drop, which is logged. Past this, only repair opens a slot's sets.
+const MOST_OPENINGS: usize = 2 * MAX_SETS_PER_SLOT;
+
+/// As many sets as a batch can open.
+const FREED_PER_BATCH: usize = 256;
+
+/// All that is kept of a set that is finished or dropped, until its slot is closed.
+pub(crate) struct Row {
+    pub root: Tag,
+    pub signature: Tag,
+    pub state: State,
+    /// One rival version is proof enough. Further ones are only counted.
+    pub rival_reported: bool,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum State {
+    /// Incomplete, or dropped.
+    Unfinished,
+    /// A worker has its fragments.
+    Recovering,
+    /// Recovered or failed. Either way it is never worked on again.
+    Finished,
+}
+
+/// How firmly an incomplete set is kept when memory is short.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Keep {
+    WhileYoung,
+    /// It has k positions.
+    UntilRecovered,
+    /// No peer could give back the host's own fragments, so their set is never dropped for another's sake.
+    ForHost,
+}
+
+const _: () = assert!(SetTable::<Row>::ROW_BYTES == 16);
+
+#[derive(Default)]
+pub(crate) struct Slot {
+    pub rows: SetTable<Row>,
+    /// The parity indices and the data indices that have been offered to the relay.
+    pub relayed: [FixedBitSet; 2],
+    /// How many fragments that makes, with the evidence.
+    pub relayed_count: usize,
+    /// A bit for each kind of evidence that has been.
+    pub evidence: u8,
+    /// Duplicates included. Workers count those while they look at its sets.
+    pub packets_since_relay: Cell<usize>,
+    /// How many recoveries and searches of its sets workers have taken and not yet finished.
+    pub with_workers: usize,
+    incomplete_sets: usize,
+    incomplete_bytes: usize,
+    /// The part of those in sets that have k positions.
+    pub waiting_bytes: usize,
+    /// How often a set was opened, those that had been dropped included.
+    openings: usize,
+    /// The same, but they fade as a [`FairQueue`](keelway_types::FairQueue)'s packets do.
+    pub recent_openings: usize,
+    /// How many of its packets that were put aside have failed their check.
+    pub forged_aside: u64,
+}
+
+impl Slot {
+    /// Says whether the index is new. Overlapping sets share their bits, which bounds a slot's relaying.
+    pub fn mark_relayed(&mut self, is_data: bool, index: u32) -> bool {
+        let relayed = &mut self.relayed[usize::from(is_data)];
+        relayed.grow((index as usize + 1).next_power_of_two());
+        !relayed.put(index as usize) && self.count_relayed()
+    }
+
+    /// The same for a kind of evidence.
+    pub fn mark_evidence(&mut self, kind: u8) -> bool {
+        let before = self.evidence;
+        self.evidence |= 1 << kind;
+        self.evidence != before && self.count_relayed()
+    }
+
+    fn count_relayed(&mut self) -> bool {
+        self.relayed_count += 1;
+        self.relayed_count <= MAX_RELAYED_PER_SLOT
+    }
+}
+
+pub(crate) struct Incomplete {
+    /// Shared with a worker while that searches for its shape.
+    pub partial: Arc<PartialSet>,
+    pub repaired: u8,
+    /// When the packet that counts as the set's latest was received.
+    pub received_unix: Duration,
+    pub last_added: Duration,
+    pub touched: bool,
+    /// A packet under its signature has had a bad proof.
+    pub is_forged: bool,
+    /// It was dropped before, so some of its fragments may have been passed on.
+    pub is_reopened: bool,
+    pub timer_armed: bool,
+    /// It has gone quiet before, so its fragments come far apart.
+    pub is_slow: bool,
+    pub shortcut: Shortcut,
+    pub parity_hint: Option<u32>,
+    /// Codings still to try against the root, likeliest last.
+    pub untried: Vec<Coding>,
+    reported: Option<Outline>,
+    /// Whether it has a place in the queue of reports.
+    is_announced: bool,
+    /// Names that place. It differs for each opening, and after each claim.
+    ticket: u64,
+    age: Age,
+    keep: Keep,
+    charged_bytes: usize,
+}
+
+/// When a set was opened, and how many were before it.
+type Age = (Duration, u64);
+
+/// All of a set's claim that a further fragment can change. It is known without reading any fragment,
+/// since those have left the cache if a set's packets come far apart.
+#[derive(Clone, Copy, PartialEq)]
+struct Outline {
+    has_parity: bool,
+    /// `None` without data.
+    ends_block: Option<bool>,
+    /// The highest data position, until parity gives k.
+    last_data: Option<u8>,
+}
+
+impl Incomplete {
+    fn outline(&self) -> Outline {
+        let (has_parity, (last_data, ends_block)) =
+            (self.partial.coding().is_some(), self.partial.data_end().unzip());
+        Outline { has_parity, ends_block, last_data: last_data.filter(|_| !has_parity) }
+    }
+
+    /// The widest data fragment and any parity fragment show all that is known of a set.
+    pub fn facts(&self) -> Witnessed {
+        let fragments = self.partial.last_data().into_iter().chain(self.partial.any_parity());
+        let witnesses = fragments.map(|fragment| fragment.to_buf()).collect();
+        Witnessed { claim: self.claim(), witnesses }
+    }
+
+    fn claim(&self) -> Claim {
+        (self.partial.last_data().into_iter().chain(self.partial.any_parity()))
+            .map(|fragment| Claim::of_fragment(fragment, *self.partial.root()))
+            .reduce(|data, parity| data.widened(&parity))
+            .expect("a set opens with a fragment")
+    }
+
+    /// Whether the sequencer must hear of the set now. If it only has more data, that can wait until
+    /// it goes quiet, or a set that comes slowly would cost a claim for each fragment.
+    pub fn has_urgent_news(&self) -> bool {
+        !self.is_announced
+            && self
+                .reported
+                .is_none_or(|old| old != Outline { last_data: old.last_data, ..self.outline() })
+    }
+
+    /// A place in the queue for the set's news, unless it has one. The claim is made when its turn comes,
+    /// so it takes no room while a sync is slow, and a set that is recovered by then needs none.
+    pub fn announce(&mut self) -> Option<Report> {
+        (!std::mem::replace(&mut self.is_announced, true)).then(|| self.progress())
+    }
+
+    pub fn has_waiting_claim(&self) -> bool {
+        self.is_announced && self.reported != Some(self.outline())
+    }
+
+    /// What takes the place that the set announced, unless a claim has been made since, as for a
+    /// rival or a drop. That one is further back in the queue, and a newer one must not pass it.
+    pub fn news(&mut self, ticket: u64) -> Option<Report> {
+        (ticket == self.ticket).then(|| {
+            self.is_announced = false;
+            self.new_claim().unwrap_or_else(|| self.progress())
+        })
+    }
+
+    fn progress(&self) -> Report {
+        Report::Stalled { key: self.partial.key(), held: self.partial.held(), ticket: self.ticket }
+    }
+
+    /// What the sequencer has not yet been told.
+    pub fn new_claim(&mut self) -> Option<Report> {
+        let outline = Some(self.outline());
+        (std::mem::replace(&mut self.reported, outline) != outline).then(|| {
+            (self.is_announced, self.ticket) = (false, self.ticket + 1);
+            Report::Claim { facts: self.facts(), held: self.partial.held() }
+        })
+    }
+}
+
+/// The rest of the limit is kept for slots that are within their share.
+fn short_from(limit_bytes: usize) -> usize {
+    limit_bytes / 8 * 7
+}
+
+#[derive(Default)]
+pub(crate) struct Sets {
+    pub slots: HashMap<u64, Slot>,
+    pub least_life: Duration,
+    incomplete: HashMap<SetKey, Box<Incomplete>>,
+    /// For each [`Keep`]: its incomplete sets, oldest first, and their bytes.
+    by_age: [BTreeMap<Age, SetKey>; 3],
+    bytes: [usize; 3],
+    /// The sets of closed slots. Freeing a whole slot's at once would hold up packets for 20 ms.
+    #[expect(clippy::vec_box, reason = "they are large, and boxed already")]
+    pub forgotten: Vec<Box<Incomplete>>,
+    submitted: Submitted,
+    /// How many slots have an incomplete set.
+    holders: usize,
+    /// When the last batch ended.
+    batch_ended: Duration,
+    pub opened: u64,
+    /// What the reports leave of the pool.
+    pub limit_bytes: usize,
+    /// The part of that which is idle cells in pages that a few fragments keep. Young sets can use
+    /// those cells, so only old sets are dropped to get the pages back.
+    pub pinned_bytes: usize,
+}
+
+impl Sets {
+    pub fn new(limit_bytes: usize) -> Self {
+        Self { limit_bytes, least_life: LEAST_LIFE, ..Self::default() }
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.bytes.iter().sum()
+    }
+
+    /// The part of those in sets that have k positions.
+    pub fn waiting_bytes(&self) -> usize {
+        self.bytes[Keep::UntilRecovered as usize]
+    }
+
+    /// The part of those in the host's sets.
+    pub fn hosts_bytes(&self) -> usize {
+        self.bytes[Keep::ForHost as usize]
+    }
+
+    /// The bytes of all others, and what the host's sets leave them of `limit_bytes`.
+    fn others_within(&self, limit_bytes: usize) -> (usize, usize) {
+        (self.bytes() - self.hosts_bytes(), limit_bytes.saturating_sub(self.hosts_bytes()))
+    }
+
+    pub fn unpinned_bytes(&self) -> usize {
+        self.limit_bytes.saturating_sub(self.pinned_bytes)
+    }
+
+    pub fn row(&mut self, key: SetKey) -> Option<&mut Row> {
+        self.slots.get_mut(&key.slot)?.rows.get_mut(key.index)
+    }
+
+    /// Counts a recovery or a search that a worker takes (1) or finishes (-1), unless its slot has closed.
+    pub fn count_with_workers(&mut self, slot: u64, change: isize) {
+        if let Some(slot) = self.slots.get_mut(&slot) {
+            slot.with_workers = slot.with_workers.saturating_add_signed(change);
+        }
+    }
+
+    pub fn is_incomplete(&self, key: SetKey) -> bool {
+        self.incomplete.contains_key(&key)
+    }
+
+    pub fn is_forged(&self, key: SetKey) -> bool {
+        self.incomplete.get(&key).is_some_and(|set| set.is_forged)
+    }
+
+    pub fn partial(&self, key: SetKey) -> Option<&PartialSet> {
+        self.incomplete.get(&key).map(|set| &*set.partial)
+    }
+
+    pub fn incomplete(&mut self, key: SetKey) -> Option<&mut Incomplete> {
+        self.incomplete.get_mut(&key).map(Box::as_mut)
+    }
+
+    /// Starts to load these sets into the cache. A batch in random order meets a cold set with each
+    /// packet, and would otherwise wait for them one after another, with the owner locked.
+    pub fn prefetch(&self, keys: impl Iterator<Item = SetKey> + Clone) {
+        let sets = keys.filter_map(|key| self.incomplete.get(&key));
+        sets.clone().for_each(|set| prefetch_value(&**set));
+        sets.for_each(|set| prefetch_value(&*set.partial));
+    }
+
+    pub fn restore(&mut self, slot: u64, sets: &SetTable<KnownSet>, drops: usize) {
+        let Slot { rows, openings, .. } = self.slots.entry(slot).or_default();
+        // The limit on a slot's `drop` events spans restarts, so the one on its openings must too.
+        *openings = drops;
+        for (index, &KnownSet { root, signature, finished }) in sets.from(0) {
+            let state = if finished { State::Finished } else { State::Unfinished };
+            rows.insert(index, Row { root, signature, state, rival_reported: false });
+        }
+    }
+
+    /// Whether the set may take a fragment. `packets` gives its slot's recent packets, and all slots'.
+    pub fn has_room_for(
+        &self,
+        key: SetKey,
+        origin: Origin,
+        packets: impl Fn() -> (usize, usize),
+    ) -> bool {
+        if self.least_life.is_zero() {
+            return true;
+        }
+        let Some(slot) = self.slots.get(&key.slot) else {
+            return origin != Origin::Host || self.host_may_open(key);
+        };
+        let (others, limit) = self.others_within(self.limit_bytes);
+        let (held, short) = (slot.incomplete_bytes, short_from(limit));
+        let is_over_share = || {
+            let (own, all) = packets();
+            let share = (short / self.holders.max(1))
+                .max((short as f32 * own as f32 / all as f32) as usize);
+            // Packets fade while their sets are still young, so each fragment that is held counts too.
+            let fragments = (held - slot.incomplete_sets * INCOMPLETE_OVERHEAD_BYTES) / CELL_BYTES;
+            let paid = own.max(fragments) * BYTES_PER_PACKET;
+            let is_unpaid = held > paid.max(limit / FEW_ONE_IN);
+            // Repair brings whole sets, unless a peer lies.
+            (origin.is_network() && held >= share) || (is_unpaid && !self.is_incomplete(key))
+        };
+        // Otherwise the end of this batch makes room, by dropping sets that are old.
+        let is_short = others > short && !self.has_old_set(self.batch_ended);
+        let is_refused = match origin {
+            Origin::Host => !self.is_incomplete(key) && !self.host_may_open(key),
+            Origin::Network(_) | Origin::Repair => is_short && is_over_share(),
+        };
+        let is_worn =
+            origin.is_network() && slot.openings >= MOST_OPENINGS && !self.is_incomplete(key);
+        !(is_refused || is_worn)
+            || slot.rows.get(key.index).is_some_and(|it| it.state != State::Unfinished)
+    }
+
+    fn host_may_open(&self, key: SetKey) -> bool {
+        self.hosts_bytes() <= self.submitted.most_bytes(key, self.limit_bytes)
+    }
+
+    /// Notes what a batch of the host's is about to bring to a set, if it would open it.
+    pub fn expect_submitted(&mut self, key: SetKey, brought: &Brought) {
+        let is_done = self.row(key).is_some_and(|row| row.state != State::Unfinished);
+        if !is_done && !self.is_incomplete(key) {
+            self.submitted.expect(key, brought);
+        }
+    }
+
+    /// Notes how a batch of the host's has left a set. One with data alone may be whole, and only wait for its search.
+    pub fn note_submitted(&mut self, key: SetKey) {
+        let is_short = |set: &PartialSet| !set.is_recoverable() && set.data_prefix().is_none();
+        let is_unfinished = self.partial(key).is_some_and(is_short);
+        self.submitted.note(key, is_unfinished);
+    }
+
+    /// Starts collecting a set that is new, or that was dropped under this same root.
+    pub fn open(&mut self, first: Authentic<'_>, now: Duration) {
+        let (key, age) = (first.fragment().key(), (now, self.opened));
+        self.opened += 1;
+        self.by_age[Keep::WhileYoung as usize].insert(age, key);
+        let (root, signature) =
+            (Tag::of(first.root()), SignatureTag::from(first.fragment().signature()).tag());
+        let row = Row { root, signature, state: State::Unfinished, rival_reported: false };
+        let slot = self.slots.entry(key.slot).or_default();
+        let is_reopened = slot.rows.get(key.index).is_some();
+        slot.rows.insert(key.index, row);
+        slot.openings += 1;
+        slot.recent_openings += 1;
+        let set = Incomplete {
+            partial: Arc::new(PartialSet::new(first)),
+            repaired: 0,
+            received_unix: Duration::ZERO,
+            last_added: Duration::ZERO,
+            touched: false,
+            is_forged: false,
+            is_reopened,
+            timer_armed: false,
+            is_slow: false,
+            shortcut: Shortcut::Untried,
+            parity_hint: None,
+            untried: Vec::new(),
+            reported: None,
+            is_announced: false,
+            ticket: age.1 << u16::BITS,
+            age,
+            keep: Keep::WhileYoung,
+            charged_bytes: 0,
+        };
+        self.incomplete.insert(key, Box::new(set));
+        self.recharge(key);
+    }
+
+    /// Keeps an incomplete set at least so firmly.
+    pub fn keep(&mut self, key: SetKey, keep: Keep) {
+        let Some(set) = self.incomplete(key).filter(|set| set.keep < keep) else { return };
+        let (before, age, bytes) =
+            (std::mem::replace(&mut set.keep, keep), set.age, set.charged_bytes);
+        self.by_age[before as usize].remove(&age);
+        self.by_age[keep as usize].insert(age, key);
+        self.charge(key.slot, before, bytes, 0);
+        self.charge(key.slot, keep, 0, bytes);
+    }
+
+    /// Brings the accounts up to date with what an incomplete set holds.
+    pub fn recharge(&mut self, key: SetKey) {
+        let Some(set) = self.incomplete(key) else { return };
+        let after = set.partial.heap_bytes() + INCOMPLETE_OVERHEAD_BYTES;
+        let (before, keep) = (std::mem::replace(&mut set.charged_bytes, after), set.keep);
+        self.charge(key.slot, keep, before, after);
+    }
+
+    /// Ends a set's collection for good, and hands over what it had.
+    pub fn take(&mut self, key: SetKey, state: State) -> Option<Box<Incomplete>> {
+        let set = self.remove(key)?;
+        self.row(key).expect("an incomplete set has a row").state = state;
+        Some(set)
+    }
+
+    pub fn finish_batch(&mut self, now: Duration) {
+        self.batch_ended = now;
+        self.forgotten.truncate(self.forgotten.len().saturating_sub(FREED_PER_BATCH));
+    }
+
+    /// Whether the oldest incomplete set has to go.
+    pub fn must_drop(&self, now: Duration) -> bool {
+        let (others, unpinned) = self.others_within(self.unpinned_bytes());
+        self.bytes() > self.limit_bytes || (others > short_from(unpinned) && self.has_old_set(now))
+    }
+
+    fn has_old_set(&self, now: Duration) -> bool {
+        let oldest = self.by_age[Keep::WhileYoung as usize].first_key_value();
+        oldest.is_some_and(|(&(opened, _), _)| opened + self.least_life <= now)
+    }
+
+    /// Drops the oldest incomplete set, and hands over what it had. It can still be completed.
+    pub fn drop_oldest(&mut self) -> Option<Box<Incomplete>> {
+        let (_, &key) = self.next_to_drop()?;
+        self.remove(key)
+    }
+
+    pub fn forget_slot(&mut self, slot: u64) {
+        let rows = self.slots.get(&slot).into_iter().flat_map(|it| it.rows.from(0));
+        let unfinished: Vec<_> =
+            rows.filter(|(_, row)| row.state == State::Unfinished).map(|(at, _)| at).collect();
+        for index in unfinished {
+            let set = self.remove(SetKey { slot, index });
+            self.forgotten.extend(set);
+        }
+        self.slots.remove(&slot);
+    }
+
+    /// Sets that are kept more firmly go only at a stop, or if the pool has shrunk below what they alone hold.
+    fn next_to_drop(&self) -> Option<(&Age, &SetKey)> {
+        let is_hosts_turn = self.hosts_bytes() > self.limit_bytes;
+        let first = if is_hosts_turn { Keep::ForHost } else { Keep::WhileYoung };
+        self.by_age[first as usize..].iter().find_map(BTreeMap::first_key_value)
+    }
+
+    fn remove(&mut self, key: SetKey) -> Option<Box<Incomplete>> {
+        let set = self.incomplete.remove(&key)?;
+        self.by_age[set.keep as usize].remove(&set.age);
+        self.charge(key.slot, set.keep, set.charged_bytes, 0);
+        self.submitted.note(key, false);
+        Some(set)
+    }
+
+    fn charge(&mut self, slot: u64, keep: Keep, before: usize, after: usize) {
+        let Slot { incomplete_sets, incomplete_bytes: held, waiting_bytes, .. } =
+            self.slots.entry(slot).or_default();
+        *incomplete_sets = *incomplete_sets + usize::from(after > 0) - usize::from(before > 0);
+        self.holders -= usize::from(*held > 0);
+        let waiting = (keep == Keep::UntilRecovered).then_some(waiting_bytes);
+        for bytes in [&mut *held, &mut self.bytes[keep as usize]].into_iter().chain(waiting) {
+            *bytes = *bytes - before + after;
+        }
+        self.holders += usize::from(*held > 0);
+    }
+}

@@ -1,0 +1,252 @@
+//! Finding the shape of a set that has only data, by trying candidates against its root.
+//!
+//! A withheld tail looks the same as a whole set, so failed tries are paid for from the slot's
+//! budget and the node's. An empty budget puts tries off and never cancels them. The slot that has
+//! failed least goes first, and within it fresh sets go before long searches.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use keelway_fragment::{Coding, PartialSet, SetKey, Shape, SignedSet, Workspace, candidate_shapes};
+use keelway_types::LeakyBucket;
+
+use super::Owner;
+
+/// Hashing a leaf takes about 0.3 µs, so one slot gets about a third of a core, and all three quarters.
+const SLOT_TIME_PER_LEAF: Duration = Duration::from_micros(1);
+const NODE_TIME_PER_LEAF: Duration = Duration::from_nanos(400);
+/// How far a slot may run ahead of its rate: 40,000 leaves, or ten searches of the worst shape.
+const SLOT_BURST: Duration = Duration::from_millis(40);
+const NODE_BURST: Duration = Duration::from_millis(2);
+/// A turn ends once its failed tries have cost this much, since its worker reads no packet meanwhile.
+const LEAVES_PER_TURN: u32 = 256;
+/// A set's first turn covers the likeliest shapes only.
+const FIRST_TURN_TRIES: usize = 4;
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Depth {
+    Fresh,
+    Long,
+}
+
+#[derive(Default)]
+struct SlotSearches {
+    waiting: BTreeSet<(Depth, u32)>,
+    failed_tries: LeakyBucket,
+    /// Leaders mostly repeat themselves.
+    last_found: Option<Shape>,
+}
+
+#[derive(Default)]
+pub(super) struct SearchQueue {
+    slots: BTreeMap<u64, SlotSearches>,
+    /// The slots with a set waiting, least debt first.
+    busy: BTreeSet<(LeakyBucket, u64)>,
+    failed_tries: LeakyBucket,
+}
+
+impl SearchQueue {
+    /// When the next turn is, and whose, among the slots that `may_go`.
+    pub fn next(&self, may_go: impl Fn(u64) -> bool) -> Option<(Duration, u64)> {
+        let &(failed_tries, slot) = self.busy.iter().find(|&&(_, slot)| may_go(slot))?;
+        Some((failed_tries.due(SLOT_BURST).max(self.failed_tries.due(NODE_BURST)), slot))
+    }
+
+    pub fn is_waiting(&self, slot: u64) -> bool {
+        self.slots.get(&slot).is_some_and(|searches| !searches.waiting.is_empty())
+    }
+
+    pub fn forget_slot(&mut self, slot: u64) {
+        if let Some(searches) = self.slots.remove(&slot) {
+            self.busy.remove(&(searches.failed_tries, slot));
+        }
+    }
+
+    fn push(&mut self, key: SetKey, depth: Depth) {
+        self.update(key.slot, |searches| searches.waiting.insert((depth, key.index)));
+    }
+
+    fn charge(&mut self, slot: u64, leaves: u32, now: Duration) {
+        self.failed_tries.charge(NODE_TIME_PER_LEAF * leaves, now);
+        self.update(slot, |it| it.failed_tries.charge(SLOT_TIME_PER_LEAF * leaves, now));
+    }
+
+    fn update<T>(&mut self, slot: u64, change: impl FnOnce(&mut SlotSearches) -> T) -> T {
+        let searches = self.slots.entry(slot).or_default();
+        self.busy.remove(&(searches.failed_tries, slot));
+        let result = change(searches);
+        if !searches.waiting.is_empty() {
+            self.busy.insert((searches.failed_tries, slot));
+        }
+        result
+    }
+}
+
+impl Owner {
+    pub(super) fn hint_parity(&mut self, key: SetKey, first_parity: u32) {
+        let Some(set) = self.sets.incomplete(key) else { return };
+        // A set that is still arriving starts its search when it goes quiet.
+        if set.parity_hint.replace(first_parity) != Some(first_parity) && !set.timer_armed {
+            self.begin_search(key);
+        }
+    }
+
+    pub(super) fn begin_search(&mut self, key: SetKey) {
+        if self.sets.incomplete(key).is_some_and(|set| set.partial.data_prefix().is_some()) {
+            self.searches.push(key, Depth::Fresh);
+        }
+    }
+
+    /// Hands out the search whose turn it is. It must come back to [`Owner::finish_search`].
+    pub(crate) fn next_search(&mut self, now: Duration) -> Option<Search> {
+        loop {
+            let next = self.searches.next(|it| self.reports.has_room(it, self.coming_bytes));
+            let (_, slot) = next.filter(|&(due, _)| due <= now)?;
+            let (depth, index) = self.searches.update(slot, |it| it.waiting.pop_first())?;
+            let key = SetKey { slot, index };
+            // A set that has grown since will come back when it goes quiet again.
+            let Some(set) = self.sets.incomplete(key).filter(|set| !set.timer_armed) else {
+                continue;
+            };
+            let Some(k) = set.partial.data_prefix() else { continue };
+            let untried = std::mem::take(&mut set.untried);
+            let last_found = self.searches.slots[&slot].last_found;
+            let fresh = (depth == Depth::Fresh).then_some((k, last_found));
+            let (set, hint) = (set.partial.clone(), set.parity_hint);
+            self.sets.count_with_workers(slot, 1);
+            return Some(Search { set, hint, untried, fresh, failed: 0, leaves: 0, found: None });
+        }
+    }
+
+    /// Takes what came of a search, which used `workspace`.
+    pub(crate) fn finish_search(
+        &mut self,
+        search: &mut Search,
+        workspace: &mut Workspace,
+        now: Duration,
+    ) {
+        let key = search.set.key();
+        self.counters.failed_shape_tries += search.failed;
+        self.sets.count_with_workers(key.slot, -1);
+        let Some(set) = self.sets.incomplete(key) else { return };
+        if search.leaves > 0 {
+            self.searches.charge(key.slot, search.leaves, now);
+        }
+        if let Some(whole) = search.found.take() {
+            let (index, coding) = (whole.end(), whole.coding());
+            self.searches.update(key.slot, |searches| searches.last_found = Some(coding.shape));
+            // The sequencer would say so too, but a run of such sets would wait for it each time.
+            if coding.parity_end() != index && !whole.ends_block() {
+                self.hint_parity(SetKey { index, ..key }, coding.parity_end());
+            }
+            let set = self.take_to_recover(key);
+            self.finish_recovery(&set, Ok(whole), workspace);
+        } else if !search.untried.is_empty()
+            && set.partial.held() == search.set.held()
+            && set.parity_hint == search.hint
+        {
+            // Otherwise the set or its hint has changed meanwhile, and its search begins again.
+            set.untried = std::mem::take(&mut search.untried);
+            self.searches.push(key, Depth::Long);
+        }
+    }
+}
+
+/// One turn at one set's shape.
+pub(crate) struct Search {
+    set: Arc<PartialSet>,
+    hint: Option<u32>,
+    untried: Vec<Coding>,
+    /// In a set's first turn: its k, and the slot's last shape. The worker lists the codings from these.
+    fresh: Option<(u8, Option<Shape>)>,
+    failed: u64,
+    leaves: u32,
+    found: Option<SignedSet>,
+}
+
+impl Search {
+    /// Tries codings against the root, and returns the cost in leaves.
+    pub fn run(&mut self, workspace: &mut Workspace) -> u32 {
+        let mut tries = usize::MAX;
+        if let Some((k, last_found)) = self.fresh {
+            let height = self.set.first().height();
+            self.untried = candidates(self.set.key(), k, height, self.hint, last_found);
+            tries = FIRST_TURN_TRIES;
+        }
+        while self.leaves < LEAVES_PER_TURN
+            && (self.failed as usize) < tries
+            && let Some(coding) = self.untried.pop()
+        {
+            match self.set.try_coding(coding, workspace) {
+                Ok(whole) => {
+                    self.found = Some(whole);
+                    break;
+                }
+                // Coding the parity costs about as much again as hashing the data did.
+                Err(leaves) => self.leaves += leaves + u32::from(coding.shape.k) / 4 + 1,
+            }
+            self.failed += 1;
+        }
+        self.leaves + self.found.as_ref().map_or(1, |whole| whole.coding().shape.total() as u32)
+    }
+}
+
+/// Every coding that a set of `k` data fragments must be tried with, likeliest last.
+fn candidates(
+    key: SetKey,
+    k: u8,
+    height: u8,
+    parity_hint: Option<u32>,
+    last_found: Option<Shape>,
+) -> Vec<Coding> {
+    let mut shapes: Vec<Shape> = candidate_shapes(k, height).collect();
+    shapes.sort_by_key(|&shape| Some(shape) != last_found);
+    let starts = parity_hint.filter(|&hint| hint != key.index).into_iter().chain([key.index]);
+    // Try the likeliest shape with both first parity indices, since a search may run long. Then try all
+    // other shapes with the first of those indices, and then with the second.
+    let with = |shapes: &[Shape]| {
+        let each = |first_parity| shapes.iter().map(move |&shape| Coding { shape, first_parity });
+        starts.clone().flat_map(each).collect::<Vec<_>>()
+    };
+    let (likeliest, others) = shapes.split_at(shapes.len().min(1));
+    (with(likeliest).into_iter().chain(with(others))).rev().collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use keelway_fragment::{
+        Authentic, BlockEncoder, BlockPlan, Fragment, Hashed, Keypair, encode_set,
+    };
+    use keelway_types::MemoryLimits;
+
+    use super::*;
+    use crate::worker::Receipt;
+    use crate::{Origin, Outcome};
+
+    #[test]
+    fn a_search_goes_on_after_packets_that_add_nothing_to_its_set() {
+        let (leader, shape) = (Keypair::from_seed([1; 32]), Shape { k: 41, m: 66 });
+        let block = BlockPlan { chain_version: 7, slot: 9, parent_offset: 1, parent_id: [0; 32] };
+        let packets = encode_set(&leader, &BlockEncoder::new(block).plan(shape, 0), &[]).fragments;
+        let fragment = |at: usize| Fragment::parse(&packets[at], 7).unwrap();
+        let receipt =
+            Receipt { origin: Origin::Repair, permit: None, received_unix: Duration::ZERO };
+        let (mut owner, now) = (Owner::new(MemoryLimits::default()), Duration::from_secs(1));
+        for at in 0..41 {
+            let authentic = Authentic::check(fragment(at), &leader.public()).unwrap();
+            owner.take_authentic(authentic, receipt, Duration::ZERO);
+        }
+        [Duration::ZERO, now].into_iter().for_each(|now| owner.run_timers(now));
+
+        let (workspace, mut turns) = (&mut Workspace::default(), 1);
+        while let Some(mut search) = owner.next_search(now * turns) {
+            search.run(workspace);
+            assert_eq!(owner.take_hashed(Hashed::new(fragment(3)), receipt), Outcome::Duplicate);
+            owner.finish_search(&mut search, workspace, now * turns);
+            turns += 1;
+        }
+        assert!(turns > 2, "the shape must take more than one turn");
+        assert_eq!(owner.counters.recoveries, 1);
+    }
+}

@@ -1,0 +1,120 @@
+//! Recovering a set straight from the batch that brings it to k positions.
+//!
+//! The usual way checks each proof and copies each fragment with the owner locked. On busy cores a
+//! worker often loses its core meanwhile, and all others then wait for it. The shortcut does neither:
+//! the worker rebuilds the set without the lock, and the whole tree vouches for the new fragments.
+//!
+//! One forgery among them spoils the try. Each set therefore gets only one, and then goes the usual way.
+
+use std::sync::Arc;
+
+use keelway_fragment::{Fragment, PartialSet, SetKey, Shape, SignedSet, Workspace};
+
+use super::Owner;
+use crate::Outcome;
+use crate::worker::Receipt;
+
+/// A shortcut is worth its risk if the batch has at least this part of the k positions.
+const LEAST_NEW_ONE_IN: usize = 4;
+
+/// How far a set is with its one try.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(crate) enum Shortcut {
+    #[default]
+    Untried,
+    /// No other worker may recover the set meanwhile.
+    Running,
+    Failed,
+}
+
+impl Owner {
+    /// Lends a set to a worker that has `new` fragments, which seem to be all that it lacks for this
+    /// `shape`. The worker must then call [`Owner::finish_shortcut`].
+    pub(crate) fn begin_shortcut(
+        &mut self,
+        key: SetKey,
+        shape: Shape,
+        new: usize,
+    ) -> Option<Arc<PartialSet>> {
+        // Sets that cost more to rebuild than their packets have paid for must wait for their turn.
+        let is_cheap = shape.m <= shape.k && new * LEAST_NEW_ONE_IN >= shape.k.into();
+        let has_room =
+            self.reports.has_room(key.slot, self.coming_bytes) && !self.is_paced(key.slot);
+        let set = self.sets.incomplete(key).filter(|set| set.shortcut == Shortcut::Untried)?;
+        let lent = (is_cheap && has_room).then(|| {
+            set.shortcut = Shortcut::Running;
+            self.coming_bytes += shape.capacity(false);
+            set.partial.clone()
+        });
+        self.sets.count_with_workers(key.slot, lent.is_some().into());
+        lent
+    }
+
+    /// Takes the set that `workspace` has just rebuilt with the `new` fragments, and counts those.
+    /// Returns false if there is none, or the set is gone. They must then be offered one by one.
+    pub(crate) fn finish_shortcut<'a>(
+        &mut self,
+        key: SetKey,
+        whole: Option<SignedSet>,
+        new: impl Iterator<Item = (Fragment<'a>, Receipt)>,
+        workspace: &mut Workspace,
+        mut count: impl FnMut(Outcome),
+    ) -> bool {
+        self.sets.count_with_workers(key.slot, -1);
+        let Some(set) = self.sets.incomplete(key) else { return false };
+        let held = set.partial.held();
+        let Some(whole) = whole else {
+            set.shortcut = Shortcut::Failed;
+            self.leaves_earned += self.queue_if_recoverable(key);
+            return false;
+        };
+        for (fragment, receipt) in new {
+            // Another worker may have brought the same position meanwhile.
+            if held.contains(fragment.position()) {
+                count(Outcome::Duplicate);
+            } else {
+                self.note_added(fragment, receipt);
+                count(Outcome::Accepted);
+            }
+        }
+        self.note_enough(key.slot, whole.coding().shape);
+        let set = self.take_to_recover(key);
+        self.finish_recovery(&set, Ok(whole), workspace);
+        true
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use keelway_fragment::{Authentic, BlockEncoder, BlockPlan, Hashed, Keypair, encode_set};
+    use keelway_types::MemoryLimits;
+
+    use super::*;
+    use crate::Origin;
+
+    #[test]
+    fn a_set_that_others_complete_during_its_shortcut_waits_for_it_and_gets_no_second_try() {
+        let (leader, shape) = (Keypair::from_seed([1; 32]), Shape::STANDARD);
+        let block = BlockPlan { chain_version: 7, slot: 9, parent_offset: 1, parent_id: [0; 32] };
+        let plan = BlockEncoder::new(block).plan(shape, 0);
+        let packets = encode_set(&leader, &plan, &[]).fragments;
+        let fragment = |at: usize| Fragment::parse(&packets[at], 7).unwrap();
+        let receipt =
+            Receipt { origin: Origin::Repair, permit: None, received_unix: Duration::ZERO };
+        let mut owner = Owner::new(MemoryLimits::default());
+        let first = Authentic::check(fragment(0), &leader.public()).unwrap();
+        owner.take_authentic(first, receipt, Duration::ZERO);
+
+        assert!(owner.begin_shortcut(plan.key, shape, 31).is_some());
+        (32..63).for_each(|at| _ = owner.take_hashed(Hashed::new(fragment(at)), receipt));
+        assert!(owner.begin_shortcut(plan.key, shape, 31).is_none());
+        assert!(owner.take_recoverable(Duration::ZERO).is_empty());
+
+        let workspace = &mut Workspace::default();
+        assert!(!owner.finish_shortcut(plan.key, None, std::iter::empty(), workspace, |_| {}));
+        assert!(owner.begin_shortcut(plan.key, shape, 31).is_none());
+        assert_eq!(owner.take_recoverable(Duration::ZERO).len(), 1);
+    }
+}

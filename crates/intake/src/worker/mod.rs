@@ -1,0 +1,387 @@
+//! From raw packets to authentic fragments, at the least cost that settles each one.
+//!
+//! Any number of workers can share one [`Owner`], and each may get any packet. A worker counts each
+//! packet under one [`Outcome`], or leaves it for any worker to check: in the queue of unverified
+//! packets, or put aside until its slot has time and room. It hashes, checks and recovers without the owner's lock, which is all that it waits for.
+
+mod batch;
+mod bundle;
+mod plan;
+mod unverified;
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::sync::{Arc, Mutex, MutexGuard, TryLockError};
+use std::time::Duration;
+
+use keelway_fragment::{
+    CELL_BYTES, Fragment, Schedule, SetKey, Signature, Verifier, Workspace, reserve_pages,
+};
+use keelway_types::{Now, Window};
+
+use self::batch::Lists;
+use self::bundle::Batch;
+use self::plan::Plan;
+pub use self::unverified::UNVERIFIED_BYTES;
+pub(crate) use self::unverified::Unverified;
+use self::unverified::{Buffers, IdHasher};
+use crate::owner::Brought;
+use crate::{Counters, Outcome, Owner, Relayed};
+
+/// Packets worked on together: enough to fill the lanes, few enough to stay in cache.
+const BATCH: usize = 256;
+/// Searches for shapes that one step makes, in leaves: about 0.3 ms.
+const SEARCH_LEAVES_PER_STEP: u32 = 768;
+/// Pages are kept ready for so many cells for each packet from the queue. It may open a set, and the
+/// ledger may be copying the witnesses of several batches of such sets. Faults would hold the owner's lock.
+const OPENING_CELLS: usize = 16;
+/// For the sets' fragments, and as much again for unverified packets.
+const RESERVED_BYTES: usize = 2 << 20;
+/// About 50 µs.
+const SPINS: usize = 128;
+const LOCK_NAP: Duration = Duration::from_micros(200);
+
+/// Where a packet came from. It never affects a verdict.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Origin {
+    /// The fragment socket. The address may be spoofed.
+    Network(SocketAddr),
+    /// A peer's answer.
+    Repair,
+    /// The host validator.
+    Host,
+}
+
+impl Origin {
+    pub(crate) fn is_network(self) -> bool {
+        matches!(self, Self::Network(_))
+    }
+}
+
+/// One datagram, not yet trusted in any way.
+#[derive(Clone, Copy, Debug)]
+pub struct Packet<'a> {
+    /// The UDP payload.
+    pub bytes: &'a [u8],
+    /// Where it came from.
+    pub origin: Origin,
+    /// When it arrived, since 1970.
+    pub received_unix: Duration,
+}
+
+impl Packet<'_> {
+    /// Without the bytes after its `fragment`, unless they could be a relay's permit.
+    fn without_junk(self, fragment: Fragment<'_>) -> Self {
+        let len = fragment.bytes().len();
+        let has_permit = self.bytes.len() == len + size_of::<Signature>();
+        Self { bytes: if has_permit { self.bytes } else { &self.bytes[..len] }, ..self }
+    }
+}
+
+/// All of a [`Packet`] but its fragment.
+#[derive(Clone, Copy)]
+pub(crate) struct Receipt {
+    pub origin: Origin,
+    pub permit: Option<Signature>,
+    pub received_unix: Duration,
+}
+
+/// How much time a worker has for signature checks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Load {
+    /// As much as they take, as in a replay. Every packet is settled at once.
+    Normal,
+    /// Packets keep coming, as on a live node. Checks that the traffic has not earned wait for spare time.
+    Busy,
+    /// The sockets are about to overflow, so the passing of time earns no checks.
+    Saturated,
+}
+
+/// What came of one batch of the queue of unverified packets.
+#[derive(Clone, Copy, Debug)]
+pub struct Checked {
+    /// How many packets were taken.
+    pub packets: usize,
+    /// How many were authentic and new, with the siblings that they brought along.
+    pub accepted: usize,
+}
+
+/// What a node's workers and its ledger share.
+pub struct Shared(Mutex<Owner>);
+
+impl Shared {
+    /// Puts `owner` behind a lock.
+    pub fn new(owner: Owner) -> Arc<Self> {
+        Arc::new(Self(Mutex::new(owner)))
+    }
+
+    /// Locks the owner. Packets wait meanwhile, so do no I/O with it.
+    ///
+    /// It spins first, since sleeping and waking cost more than the lock is held for. If the holder has
+    /// lost its core, it then naps and tries again. Waiting in the kernel would form a queue in which
+    /// each thread is woken only once the one before it has had a core.
+    pub fn owner(&self) -> MutexGuard<'_, Owner> {
+        loop {
+            for _ in 0..SPINS {
+                match self.0.try_lock() {
+                    Ok(guard) => return guard,
+                    // A panic stops the node, so poisoning tells nothing new.
+                    Err(TryLockError::Poisoned(poisoned)) => return poisoned.into_inner(),
+                    Err(TryLockError::WouldBlock) => (0..16).for_each(|_| std::hint::spin_loop()),
+                }
+            }
+            std::thread::sleep(LOCK_NAP);
+        }
+    }
+
+    /// Takes the buffers that full load needs. Page faults would hold up its first packets for long
+    /// enough that they would need many more.
+    pub fn reserve_buffers(&self) {
+        self.owner().unverified.reserve(RESERVED_BYTES);
+        reserve_pages(RESERVED_BYTES);
+    }
+
+    /// See [`Owner::unverified`].
+    pub fn unverified(&self) -> usize {
+        self.owner().unverified()
+    }
+
+    /// For a clean stop, after the workers' last steps: turns away what is still unverified, and
+    /// drops every incomplete set.
+    pub fn shut_down(&self) {
+        let mut owner = self.owner();
+        let unverified = owner.unverified.clear();
+        owner.counters[Outcome::TurnedAway] += unverified as u64;
+        owner.shut_down();
+    }
+}
+
+/// What one thread needs to work on packets.
+///
+/// Its loop is: [`Worker::step`] for each batch of packets and at [`Owner::next_deadline`], and
+/// [`Worker::check_unverified`] while there is neither.
+pub struct Worker {
+    /// The slots that are admitted. Keep it up to date.
+    pub window: Window,
+    /// The leaders. Keep it up to date.
+    pub schedule: Arc<Schedule>,
+    /// Fragments to pass on. Steps append to it, and the caller drains it.
+    pub relayed: Vec<Relayed>,
+    /// A few unchecked fragments of slots behind the window, which may show a second version of a logged
+    /// block. The caller may drain it.
+    pub too_old: Vec<Vec<u8>>,
+    shared: Arc<Shared>,
+    chain_version: u16,
+    verifier: Verifier,
+    workspace: Workspace,
+    /// Not yet added to the owner's.
+    counters: Counters,
+    /// For copies of packets that have to wait.
+    buffers: Buffers,
+    /// Packets that have left the queue, and that this worker must settle.
+    taken: Buffers,
+    hasher: IdHasher,
+    /// Empty between steps, and kept for their memory.
+    batch: Batch<'static>,
+    plan: Plan<'static>,
+    lists: Lists<'static>,
+}
+
+/// Empties a list, and keeps its memory for items that differ only in what they borrow.
+fn reuse<T, U>(mut list: Vec<T>) -> Vec<U> {
+    list.clear();
+    // The standard library collects in place when the two types have one layout.
+    list.into_iter().map(|_| unreachable!("it is empty")).collect()
+}
+
+/// Another worker for the same owner and signature tables.
+impl Clone for Worker {
+    fn clone(&self) -> Self {
+        let (shared, verifier) = (self.shared.clone(), self.verifier.clone());
+        Self::new(shared, self.chain_version, verifier, self.schedule.clone(), self.window)
+    }
+}
+
+impl Worker {
+    /// A worker for `shared`, which refuses the packets of any other chain.
+    pub fn new(
+        shared: Arc<Shared>,
+        chain_version: u16,
+        verifier: Verifier,
+        schedule: Arc<Schedule>,
+        window: Window,
+    ) -> Self {
+        let (relayed, workspace, counters, buffers, taken) = Default::default();
+        let (batch, plan, lists) = (Batch::new(), Plan::default(), Lists::new());
+        let hasher = shared.owner().unverified.hasher.clone();
+        Self {
+            window,
+            schedule,
+            relayed,
+            too_old: Vec::new(),
+            shared,
+            chain_version,
+            verifier,
+            workspace,
+            counters,
+            buffers,
+            taken,
+            hasher,
+            batch,
+            plan,
+            lists,
+        }
+    }
+
+    /// Takes packets, in any number, and does the owner's work that is due. Those from the host and
+    /// from repair are all settled on return.
+    pub fn step(&mut self, packets: &[Packet<'_>], now: Now, load: Load) {
+        let mut is_urgent = false;
+        self.step_and_wake(packets, now, load, || is_urgent = true);
+        if is_urgent {
+            self.shared.owner().has_urgent_report = true;
+        }
+    }
+
+    /// The same. If it has to make room in the queue of unverified packets, which can take milliseconds,
+    /// it first finishes the batch, and has the caller `wake` the ledger if that has an urgent report.
+    pub fn step_and_wake(
+        &mut self,
+        packets: &[Packet<'_>],
+        now: Now,
+        load: Load,
+        mut wake: impl FnMut(),
+    ) {
+        keelway_stamps::read();
+        for batch in packets.chunks(BATCH) {
+            // For each fragment, and its copy as a witness. Page faults would hold the owner's lock.
+            reserve_pages(2 * batch.len() * CELL_BYTES);
+            let submitted = self.expect_submitted(batch);
+            self.take_batch(batch, now.monotonic, load);
+            self.note_submitted(&submitted);
+            // The kernel's stamp on the clock that can't jump. Submissions don't queue in the sockets.
+            let waited = now.unix.saturating_sub(batch[0].received_unix);
+            let arrived = now.monotonic.saturating_sub(waited);
+            let arrived = if batch[0].origin.is_network() { arrived } else { Duration::ZERO };
+            let mut has_overdue = false;
+            self.settle_taken(now.monotonic, |unverified, _| {
+                unverified.pass_time(arrived, load != Load::Saturated);
+                has_overdue = unverified.has_overdue();
+            });
+            self.finish_batch(now.monotonic);
+            if has_overdue {
+                if std::mem::take(&mut self.shared.owner().has_urgent_report) {
+                    wake();
+                }
+                self.settle_taken(now.monotonic, Unverified::take_overdue);
+                self.finish_batch(now.monotonic);
+            }
+        }
+        let bunch = self.shared.owner().take_aside(now.monotonic);
+        if let Some(bunch) = &bunch {
+            self.take_bunch(bunch, now.monotonic);
+            self.settle_taken(now.monotonic, |_, _| {});
+        }
+        if packets.is_empty() || bunch.is_some() {
+            self.finish_batch(now.monotonic);
+        }
+    }
+
+    /// Tells the owner what the batch will bring to the host's sets, and returns their keys.
+    fn expect_submitted(&self, batch: &[Packet<'_>]) -> Vec<SetKey> {
+        let mut sets = BTreeMap::<SetKey, Brought>::new();
+        for packet in batch.iter().filter(|packet| packet.origin == Origin::Host) {
+            if let Ok(fragment) = Fragment::parse(packet.bytes, self.chain_version) {
+                sets.entry(fragment.key()).or_default().add(fragment);
+            }
+        }
+        if !sets.is_empty() {
+            let mut owner = self.shared.owner();
+            sets.iter().for_each(|(&key, brought)| owner.sets.expect_submitted(key, brought));
+        }
+        sets.into_keys().collect()
+    }
+
+    /// Only the worker that has a batch knows when that has brought its sets all that it will.
+    fn note_submitted(&self, keys: &[SetKey]) {
+        if !keys.is_empty() {
+            let sets = &mut self.shared.owner().sets;
+            keys.iter().for_each(|&key| sets.note_submitted(key));
+        }
+    }
+
+    /// Counts datagrams that the caller took for the relay. The next step adds them to the totals.
+    pub fn count_probes(&mut self, probes: usize) {
+        self.counters[Outcome::Probe] += probes as u64;
+    }
+
+    /// Checks one batch of the queue of unverified packets. Returns false if the queue was empty.
+    pub fn check_unverified(&mut self, now: Now) -> bool {
+        self.check_some_unverified(usize::MAX, now).packets > 0
+    }
+
+    /// The same for a batch of at `most` so many packets.
+    pub fn check_some_unverified(&mut self, most: usize, now: Now) -> Checked {
+        keelway_stamps::read();
+        self.shared.owner().unverified.take_oldest(most, &mut self.taken);
+        let mut checked = Checked { packets: self.taken.len(), accepted: 0 };
+        if checked.packets > 0 {
+            self.settle_taken(now.monotonic, |_, _| {});
+            checked.accepted = self.counters[Outcome::Accepted] as usize;
+            self.finish_batch(now.monotonic);
+        }
+        checked
+    }
+
+    /// Settles the packets that were taken from the queue, the siblings of those that open a set, and
+    /// whatever `take_more` takes, until there are none.
+    fn settle_taken(
+        &mut self,
+        now: Duration,
+        mut take_more: impl FnMut(&mut Unverified, &mut Buffers),
+    ) {
+        loop {
+            if !self.taken.is_empty() {
+                let mut taken = std::mem::take(&mut self.taken);
+                self.take_waiting(&taken, now);
+                self.buffers.append(&mut taken);
+            }
+            let unverified = &mut self.shared.owner().unverified;
+            unverified.exchange_buffers(&mut self.buffers, 0);
+            take_more(unverified, &mut self.taken);
+            if self.taken.is_empty() {
+                return;
+            }
+        }
+    }
+
+    /// Reports are queued with the counts, so whoever sees a packet counted can wait for its effects.
+    fn finish_batch(&mut self, now: Duration) {
+        let mut owner = self.shared.owner();
+        owner.advance(now);
+        // These are freed after the lock, since pages may go back to the system.
+        let recovered = owner.take_recoverable(now);
+        for set in &recovered {
+            drop(owner);
+            let verdict = set.partial.recover(&mut self.workspace);
+            owner = self.shared.owner();
+            owner.finish_recovery(set, verdict, &mut self.workspace);
+        }
+        owner.run_timers(now);
+        let (mut leaves, mut finished) = (0, None);
+        while leaves < SEARCH_LEAVES_PER_STEP
+            && let Some(search) = owner.next_search(now)
+        {
+            drop(owner);
+            // The last search may be all that holds its set, so that too is freed without the lock.
+            let search = finished.insert(search);
+            leaves += search.run(&mut self.workspace);
+            owner = self.shared.owner();
+            owner.finish_search(search, &mut self.workspace, now);
+        }
+        owner.finish_batch(now);
+        owner.counters += std::mem::take(&mut self.counters);
+        self.relayed.append(&mut owner.relayed);
+        drop(owner);
+    }
+}

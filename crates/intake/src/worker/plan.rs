@@ -1,0 +1,275 @@
+//! Choosing what one round does with each bundle. This is the look-up, for which the owner is locked.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use keelway_fragment::{Fragment, PartialSet, Positions, Root, Shape};
+
+use super::bundle::{Arrival, Batch};
+use super::unverified::Decision;
+use super::{Load, Origin, Worker, reuse};
+use crate::owner::Standing;
+use crate::{Counters, Outcome, Owner};
+
+/// The last round hashes all that is left.
+pub(super) const ROUNDS: usize = 3;
+/// A batch's checks for fragments that this node must pass on, beside those that are earned.
+const DUTY_CHECKS: usize = 4;
+
+/// So few packets of a set have their whole proofs hashed, and are copied, before the owner is locked.
+/// The set's fragments have probably left the cache, and a shorter proof would have to read them.
+const FEW_PACKETS: usize = 4;
+
+/// What follows once a packet's leaf is hashed.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Next {
+    /// Its set checks its proof.
+    Offer,
+    /// The same if it leads to this root. It is then hashed and copied without the lock.
+    Compare(Root),
+    /// Its signature is checked.
+    Check,
+    /// The rule is asked about its root.
+    Ask,
+}
+
+/// One bundle's part of the packets that a round hashes.
+pub(super) struct Part {
+    pub places: Range<usize>,
+    pub next: Next,
+    /// The set, if these packets seem to complete it and the owner has lent it for that.
+    pub shortcut: Option<Arc<PartialSet>>,
+}
+
+/// What one round works on.
+#[derive(Default)]
+pub(super) struct Plan<'a> {
+    pub to_hash: Vec<Arrival<'a>>,
+    pub parts: Vec<Part>,
+    pub to_queue: Vec<Arrival<'a>>,
+    /// The bundles that need a signature check.
+    unverified: Vec<usize>,
+}
+
+impl Plan<'_> {
+    /// Empties it, and keeps its memory for the next round.
+    pub fn reuse(self) -> Plan<'static> {
+        let Self { to_hash, parts, to_queue, unverified } = self;
+        let (parts, unverified) = (reuse(parts), reuse(unverified));
+        Plan { to_hash: reuse(to_hash), parts, to_queue: reuse(to_queue), unverified }
+    }
+
+    /// Makes a part of the packets that were added since the last one.
+    fn end_part(&mut self, next: Next, shortcut: Option<Arc<PartialSet>>) {
+        let places = self.parts.last().map_or(0, |last| last.places.end)..self.to_hash.len();
+        if !places.is_empty() {
+            self.parts.push(Part { places, next, shortcut });
+        }
+    }
+}
+
+/// What an incomplete set lacks.
+struct Needs {
+    /// The positions held, and those picked in this round.
+    expected: Positions,
+    count: usize,
+    /// From a held or a picked parity fragment. A forged one only makes others wait a round.
+    shape: Option<Shape>,
+}
+
+impl Needs {
+    fn of(set: &PartialSet) -> Self {
+        let shape = set.coding().map(|coding| coding.shape);
+        Self { expected: set.held(), count: set.held().len(), shape }
+    }
+
+    /// The shape, if the set will have k positions.
+    fn complete_shape(&self) -> Option<Shape> {
+        self.shape.filter(|shape| self.count >= shape.k.into())
+    }
+
+    /// Says whether the fragment is probably needed, and if so counts on it.
+    fn include(&mut self, fragment: Fragment<'_>) -> bool {
+        if self.complete_shape().is_some() || !self.expected.insert(fragment.position()) {
+            return false;
+        }
+        self.count += 1;
+        self.shape = self.shape.or_else(|| fragment.coding().map(|coding| coding.shape));
+        true
+    }
+}
+
+impl Worker {
+    /// Settles what needs no hashing, takes out this round's work, and leaves the rest in the batch.
+    pub(super) fn plan_round<'a>(
+        &mut self,
+        batch: &mut Batch<'a>,
+        round: usize,
+        load: Load,
+        may_wait: bool,
+    ) -> Plan<'a> {
+        let mut plan: Plan<'a> = std::mem::take(&mut self.plan);
+        let mut owner = self.shared.owner();
+        let firsts = (0..batch.bundles.len()).filter_map(|at| Some(batch.first(at)?.fragment));
+        owner.sets.prefetch(firsts.map(Fragment::key));
+        for bundle in 0..batch.bundles.len() {
+            let Some(first @ Arrival { fragment, packet, .. }) = batch.first(bundle) else {
+                continue;
+            };
+            let may_wait = may_wait && packet.origin.is_network();
+            let outcome = match owner.standing(fragment, packet.origin, may_wait) {
+                Standing::Settled(outcome) => outcome,
+                Standing::Known(set) => {
+                    let (key, root, held) = (set.key(), *set.root(), set.held().len());
+                    let needs = pick_for(set, batch, bundle, round, &mut plan, &mut self.counters);
+                    let is_apart = needs.count - held <= FEW_PACKETS || owner.sets.is_forged(key);
+                    let next = if is_apart { Next::Compare(root) } else { Next::Offer };
+                    let shape = needs.complete_shape();
+                    let lent = shape
+                        .and_then(|shape| owner.begin_shortcut(key, shape, needs.count - held));
+                    plan.end_part(next, lent);
+                    continue;
+                }
+                Standing::Unverified | Standing::MustWait
+                    if batch.bundles[bundle].leader.is_none() =>
+                {
+                    Outcome::Unscheduled
+                }
+                Standing::Unverified
+                    if !may_wait
+                        || batch.bundles[bundle].pending > 1
+                        || !owner.waits_if_alone(fragment)
+                        || is_duty(&owner, &first) =>
+                {
+                    plan.unverified.push(bundle);
+                    continue;
+                }
+                Standing::Unverified | Standing::MustWait => {
+                    let leader = batch.bundles[bundle].leader();
+                    while let Some(Arrival { fragment, packet, .. }) = batch.take_first(bundle) {
+                        owner.put_aside(packet.without_junk(fragment), fragment.slot(), leader);
+                    }
+                    continue;
+                }
+            };
+            let packets = std::mem::take(&mut batch.bundles[bundle].pending);
+            self.counters[outcome] += packets as u64;
+            if outcome == Outcome::Duplicate {
+                owner.note_duplicates(fragment.slot(), packets);
+            }
+        }
+        plan_checks(&mut owner, batch, &mut plan, round, load);
+        if load != Load::Normal && !plan.unverified.is_empty() {
+            let wanted = plan.to_queue.len() + plan.to_hash.len();
+            owner.unverified.exchange_buffers(&mut self.buffers, wanted);
+        }
+        plan
+    }
+}
+
+/// Picks those of a bundle's packets that its incomplete set needs, and counts those that it holds.
+fn pick_for<'a>(
+    set: &PartialSet,
+    batch: &mut Batch<'a>,
+    bundle: usize,
+    round: usize,
+    plan: &mut Plan<'a>,
+    counters: &mut Counters,
+) -> Needs {
+    let mut needs = Needs::of(set);
+    batch.take(bundle, |arrival| {
+        // The host's copy must reach the set, which is then kept for it.
+        if arrival.packet.origin != Origin::Host && set.holds(arrival.fragment) {
+            counters[Outcome::Duplicate] += 1;
+            return true;
+        }
+        let is_picked = round == ROUNDS || needs.include(arrival.fragment);
+        plan.to_hash.extend(is_picked.then_some(*arrival));
+        is_picked
+    });
+    needs
+}
+
+/// Has each unverified bundle's first packet checked, or all its packets hashed, or all of them wait.
+fn plan_checks<'a>(
+    owner: &mut Owner,
+    batch: &mut Batch<'a>,
+    plan: &mut Plan<'a>,
+    round: usize,
+    load: Load,
+) {
+    let mut duty_checks = DUTY_CHECKS;
+    for at in 0..plan.unverified.len() {
+        let bundle = plan.unverified[at];
+        let first = batch.first(bundle).expect("it was looked up");
+        let must_settle = load == Load::Normal || !first.packet.origin.is_network();
+        let (is_first_only, next) = match round {
+            1 if must_settle || owner.unverified.checks_at_once(plan.unverified.len()) => {
+                (true, Next::Check)
+            }
+            1 if duty_checks > 0 && is_duty(owner, &first) => {
+                duty_checks -= 1;
+                (true, Next::Check)
+            }
+            1 => {
+                match owner.unverified.decide(batch.bundles[bundle].id, batch.bundles[bundle].shown)
+                {
+                    Decision::Check => (true, Next::Check),
+                    Decision::AskByRoot => (false, Next::Ask),
+                    Decision::Wait => {
+                        batch.take_all(bundle, &mut plan.to_queue);
+                        continue;
+                    }
+                }
+            }
+            _ => (false, if must_settle { Next::Check } else { Next::Ask }),
+        };
+        match is_first_only {
+            true => plan.to_hash.extend(batch.take_first(bundle)),
+            false => batch.take_all(bundle, &mut plan.to_hash),
+        }
+        plan.end_part(next, None);
+    }
+}
+
+/// A relay's own fragment is the first of its set to come, and the whole cluster waits for it.
+fn is_duty(owner: &Owner, arrival @ Arrival { fragment, .. }: &Arrival<'_>) -> bool {
+    owner.relay_filter.as_ref().is_some_and(|wanted| {
+        arrival.receipt().permit.is_some() || wanted(fragment.key(), fragment.position())
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use keelway_fragment::{BlockEncoder, BlockPlan, Keypair, Schedule, Verifier, encode_set};
+    use keelway_types::{MemoryLimits, Now, Window};
+
+    use super::*;
+    use crate::{Packet, Shared};
+
+    #[test]
+    fn packets_that_come_scattered_leave_no_hashing_or_copying_for_the_lock() {
+        let leader = Keypair::from_seed([1; 32]);
+        let block = BlockPlan { chain_version: 7, slot: 9, parent_offset: 1, parent_id: [0; 32] };
+        let set = encode_set(&leader, &BlockEncoder::new(block).plan(Shape::STANDARD, 0), &[]);
+        let (origin, received_unix) = (Origin::Repair, Duration::ZERO);
+        let packets: Vec<_> =
+            set.fragments.iter().map(|bytes| Packet { bytes, origin, received_unix }).collect();
+        let shared = Shared::new(Owner::new(MemoryLimits::default()));
+        let schedule = Arc::new(Schedule::from_leaders([(9, leader.public())]));
+        let mut worker = Worker::new(shared, 7, Verifier::new(0), schedule, Window::EVERYTHING);
+        worker.step(&packets[..1], Now::default(), Load::Normal);
+
+        for (count, next) in [(1, Next::Compare(set.root)), (16, Next::Offer)] {
+            let mut batch = Batch::new();
+            for packet in &packets[1..=count] {
+                let fragment = Fragment::parse(packet.bytes, 7).unwrap();
+                batch.add((fragment, packet), &worker.hasher, || Some(leader.public()));
+            }
+            let plan = worker.plan_round(&mut batch, 1, Load::Normal, false);
+            assert!(plan.parts.iter().map(|part| part.next).eq([next]), "{count} packets");
+        }
+    }
+}

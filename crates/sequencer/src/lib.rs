@@ -1,0 +1,15 @@
+//! Slots, without I/O: recovered sets and time go in, and records for the log come out.
+//!
+//! The [`Sequencer`] checks the owner's [`Report`](keelway_types::Report)s against each other, puts
+//! the sets in order and appends [`Record`](keelway_types::Record)s to a [`Store`]. The
+//! [`WindowTracker`] works out which slots are admitted, and which may be given up on.
+
+mod progress;
+mod sequencer;
+mod tracker;
+
+pub use sequencer::{
+    FarLink, IncompleteSet, Lacking, LateBlocks, LatePart, Link, List, Missed, Sequencer,
+    SequencerCounters, SequencerSnapshot, Shelf, SlotNeeds, SlotStatus, Store, Unlinked,
+};
+pub use tracker::WindowTracker;

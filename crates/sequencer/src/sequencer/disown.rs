@@ -1,0 +1,92 @@
+//! Slots whose logged sets are not by the leader that the schedule names now.
+//!
+//! The schedule may be what is wrong, so nothing is logged on its word. Such a slot is only *doubted*, in
+//! memory, and repair looks for its block. Once the present leader has signed something for it, a
+//! `NewLeader` record begins another version, whose block comes as `late`. The earlier one stays in the log.
+
+use bytes::Bytes;
+use keelway_fragment::SetKey;
+use keelway_log::Position;
+use keelway_types::{AbandonReason, Command, Record, WindowState};
+
+use super::row::Logged;
+use super::slot::Slot;
+use super::{Sequencer, Store, Turn};
+
+impl Sequencer {
+    /// Notes each tracked slot that another key began. The owner is not told of its sets, and so takes the
+    /// present leader's afresh. Call it before [`Sequencer::restore_owners`].
+    ///
+    /// A replay leaves any number of slots tracked. Those that the first tick closes are left to their readers.
+    pub fn doubt_unsigned(&mut self, window: WindowState, store: &dyn Store) {
+        let closes_below = self.makes_way_below(window);
+        let staying =
+            self.slots.iter().filter(|&(&slot, it)| slot >= closes_below || it.may_complete());
+        let unsigned = staying.map(|(&slot, _)| slot).filter(|&slot| self.is_unsigned(slot, store));
+        self.doubted = unsigned.collect();
+        self.restored.retain(|slot, _| !self.doubted.contains(slot));
+        self.commands.extend(self.doubted.iter().map(|&slot| Command::Forget { slot }));
+    }
+
+    /// The slots that [`Sequencer::doubt_unsigned`] has found, and that are still tracked.
+    pub fn doubted_slots(&self) -> impl Iterator<Item = u64> {
+        self.doubted.iter().copied()
+    }
+
+    /// Takes the slots of which readers found no set by the present leader, each with how far they had
+    /// read, in place of the last ones. Those that are closed want a late block.
+    pub fn doubt_closed(&mut self, slots: impl IntoIterator<Item = (u64, Position)>) {
+        let holds = |&(slot, end): &(u64, Position)| {
+            self.is_retired(slot) && self.late.new_leader_at(slot) < Some(end)
+        };
+        self.doubted_closed = slots.into_iter().filter(holds).map(|(slot, _)| slot).collect();
+    }
+
+    /// Runs when something that the slot's present leader signed has come, before it is filed.
+    pub(super) fn disown_if_doubted(&mut self, slot: u64, turn: &mut Turn<'_>) {
+        if !self.doubted.is_empty()
+            && !self.closing.contains_key(&slot)
+            && self.doubted.remove(&slot)
+        {
+            self.disown_if_unsigned(slot, turn);
+        }
+    }
+
+    /// Returns whether it did. A slot that has had its ending gets no other.
+    pub(super) fn disown_if_unsigned(&mut self, slot: u64, turn: &mut Turn<'_>) -> bool {
+        let is_unsigned = self.is_unsigned(slot, turn.store);
+        if is_unsigned {
+            self.abandon(slot, AbandonReason::Diverged, turn);
+            self.append(Record::NewLeader { slot }, Bytes::new(), turn);
+        }
+        is_unsigned
+    }
+
+    /// Every later set was held against the first, so that one decides.
+    fn is_unsigned(&self, slot: u64, store: &dyn Store) -> bool {
+        let rows = self.slots.get(&slot).into_iter().flat_map(|state| state.rows.from(0));
+        let first = rows
+            .filter(|(_, row)| matches!(row.logged, Logged::Whole | Logged::Remnant))
+            .map(|(_, row)| (row.position, row.logged == Logged::Whole))
+            .min();
+        first.is_some_and(|(at, is_whole)| !store.is_signed(at, is_whole))
+    }
+
+    /// The blob of a slot's `late`, given where one of the block's sets is logged.
+    pub(super) fn late_blob(&self, slot: u64, set: Position) -> Bytes {
+        let stored = self.late.new_leader_at(slot).and_then(|_| borsh::to_vec(&set).ok());
+        stored.unwrap_or_default().into()
+    }
+
+    /// Forgets all of a slot's last version but where its records begin.
+    pub(super) fn forget_sets(&mut self, slot: u64) {
+        self.doubted_closed.remove_slots(slot..=slot);
+        self.restored.remove(&slot);
+        let Some(state) = self.slots.get_mut(&slot) else { return };
+        let old = std::mem::replace(state, Slot::new(slot));
+        state.first_segment = old.first_segment;
+        for (index, row) in old.rows.from(0) {
+            self.forget_root(row.root, SetKey { slot, index });
+        }
+    }
+}

@@ -1,0 +1,446 @@
+//! Blocks that come after their slot has ended in a `gap` or has expired.
+//!
+//! The caller has the whole block and has checked it, so its sets need no rows. They are logged in
+//! order, over as many commits as they take, and count only once `late` follows them. After a crash
+//! in between, the slot is still wanted and its block is logged anew.
+//!
+//! An expired slot that is still collecting has rows. It takes the sets as if they had been recovered.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::ops::Deref;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use keelway_fragment::{FragmentBuf, Root, SetKey, SignedSet};
+use keelway_log::Position;
+use keelway_types::{
+    ANCHOR_SLOTS, AbandonReason, CheckedProof, Claim, Command, ConflictKind, Event, LoggedSet, Now,
+    Record, SlotSet, encode_fragments, pick_proof,
+};
+
+use super::links::{Link, Links};
+use super::restore::read_unless_ended;
+use super::slot::Ending;
+use super::{SET_OVERHEAD_BYTES, Sequencer, SequencerSnapshot, Shelf, Store, Turn};
+
+const MOST_FAR_PARENTS: usize = 4096;
+
+/// A block that names a parent over [`ANCHOR_SLOTS`] slots below it. Each is given by slot and id.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub struct FarLink {
+    /// The block that is named.
+    pub parent: (u64, Root),
+    /// The block that names it.
+    pub child: (u64, Root),
+}
+
+impl FarLink {
+    /// How many one answer lists.
+    pub const MOST: usize = 1024;
+}
+
+/// The far links that a checkpoint lists. One of version 0.4.0 ends before them.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize)]
+pub struct FarLinks {
+    pub(super) links: BTreeSet<FarLink>,
+    #[borsh(skip)]
+    were_missing: bool,
+}
+
+impl BorshDeserialize for FarLinks {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let links = read_unless_ended(reader)?;
+        Ok(Self { were_missing: links.is_none(), links: links.unwrap_or_default() })
+    }
+}
+
+impl Deref for FarLinks {
+    type Target = BTreeSet<FarLink>;
+
+    fn deref(&self) -> &Self::Target {
+        &self.links
+    }
+}
+
+/// One step in logging a late block.
+#[derive(Debug)]
+pub enum LatePart {
+    /// The block's next set.
+    Set {
+        /// The set, checked against the rest of the block.
+        set: SignedSet,
+        /// An earlier record that holds its bytes, if they are not to be logged again.
+        logged_at: Option<Position>,
+    },
+    /// The block contradicts what the log has of its slot.
+    Conflict(CheckedProof),
+}
+
+impl LatePart {
+    /// The conflict, if any, between a late set and the authentic fragments of a logged one.
+    pub fn conflict(set: &SignedSet, logged: Vec<FragmentBuf>) -> Option<Self> {
+        let (key, fragments) = (set.key(), [logged, Claim::witnesses_of(set)].concat());
+        ConflictKind::ALL.iter().find_map(|&kind| {
+            let proof = pick_proof(kind, key.slot, &fragments);
+            CheckedProof::new(kind, key.slot, proof).map(Self::Conflict)
+        })
+    }
+}
+
+/// Which ended slots still want a block, and where the late ones lie. It is part of each checkpoint.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct LateBlocks {
+    /// Slots that ended in a gap or expired, and have had neither a block nor a conflict since.
+    pub(super) wanted: SlotSet,
+    /// For each segment, the slots whose late records start in it.
+    by_segment: BTreeMap<u64, SlotSet>,
+    /// For each late block that has no end yet, the segments with bytes of it.
+    unfinished: BTreeMap<u64, BTreeSet<u64>>,
+    /// The latest slots that a block names as its parent from over [`ANCHOR_SLOTS`] slots above.
+    pub far_parents: SlotSet,
+    /// The segments below this one have checkpoints that list no endings, and their records are yet to be
+    /// noted.
+    pub unread_below: u64,
+    /// Only the sequencer keeps these up.
+    pub(super) links: Links,
+    /// The links to such parents, but for those on shelves.
+    pub far_links: FarLinks,
+    /// Each slot's first conflict of each kind that no `Closed` has followed. A search for a slot's
+    /// records ends at its `Closed`, so later ones are found here. Empty if the checkpoint ends before
+    /// this field.
+    #[borsh(deserialize_with = "super::restore::read_if_present")]
+    pub(super) conflicts: BTreeMap<(u64, ConflictKind), Position>,
+    /// Each slot's latest [`Record::NewLeader`]. Empty if the checkpoint ends before this field.
+    #[borsh(deserialize_with = "super::restore::read_if_present")]
+    new_leaders: BTreeMap<u64, Position>,
+    /// Oldest first. Empty if the checkpoint ends before this field.
+    #[borsh(deserialize_with = "super::restore::read_if_present")]
+    pub(super) shelves: Vec<Shelf>,
+    /// Only the sequencer keeps these up. Empty if the checkpoint ends before this field.
+    #[borsh(deserialize_with = "super::restore::read_if_present")]
+    pub(super) pages: super::old_holes::Pages,
+}
+
+impl LateBlocks {
+    /// Takes on what a record says. Reading a stretch of the log again changes nothing.
+    pub fn note(&mut self, record: &Record, position: Position) {
+        if let Record::Event { event, .. } = *record
+            && let Event::Block { slot, id, parent_slot, parent_id, .. }
+            | Event::Late { slot, id, parent_slot, parent_id } = event
+            && slot.saturating_sub(parent_slot) > ANCHOR_SLOTS
+            && parent_id != Root::default()
+        {
+            self.far_parents.insert(parent_slot);
+            let oldest = self.far_parents.start_of_newest_runs(MOST_FAR_PARENTS);
+            self.far_parents.remove_run(0..oldest);
+            self.far_links
+                .links
+                .insert(FarLink { parent: (parent_slot, parent_id), child: (slot, id) });
+        }
+        self.note_conflicts(record, position);
+        if let Record::NewLeader { slot } = *record {
+            self.wanted.insert(slot);
+            self.new_leaders.insert(slot, position);
+            self.conflicts.retain(|(of, _), at| *of != slot || *at > position);
+        }
+        match *record {
+            Record::GivenUp { start, end } => self.wanted.insert_run(start..end),
+            Record::Event {
+                event: Event::Abandoned { slot, reason: AbandonReason::Expired },
+                ..
+            } => self.wanted.insert(slot),
+            Record::Event { event: Event::Late { slot, .. }, .. } => {
+                self.wanted.remove_run(slot..slot + 1);
+            }
+            Record::Event { event: Event::Conflict { slot, kind, .. }, .. } if kind.abandons() => {
+                self.wanted.remove_run(slot..slot + 1);
+            }
+            Record::LateSet { set, logged_at: None } => {
+                self.unfinished.entry(set.claim.key.slot).or_default().insert(position.segment());
+            }
+            Record::LateEnd { slot, first_segment } => {
+                self.unfinished.remove(&slot);
+                let segment = first_segment.unwrap_or(position.segment());
+                self.by_segment.entry(segment).or_default().insert(slot);
+            }
+            _ => {}
+        }
+    }
+
+    fn note_conflicts(&mut self, record: &Record, position: Position) {
+        let conflicts = &mut self.conflicts;
+        match *record {
+            Record::Event { event: Event::Conflict { slot, kind, .. }, .. } => {
+                conflicts.entry((slot, kind)).or_insert(position);
+            }
+            Record::Closed { slot } => {
+                for &kind in ConflictKind::ALL {
+                    if conflicts.get(&(slot, kind)).is_some_and(|at| *at < position) {
+                        conflicts.remove(&(slot, kind));
+                    }
+                }
+            }
+            _ => {}
+        }
+    }
+
+    /// The slots that ended without a block, and may yet get one.
+    pub fn wanted(&self) -> &SlotSet {
+        &self.wanted
+    }
+
+    /// The slot and kind of each conflict that no `Closed` has followed, and where it is logged.
+    pub fn conflicts(&self) -> impl Iterator<Item = ((u64, ConflictKind), Position)> {
+        self.conflicts.iter().map(|(&conflict, &position)| (conflict, position))
+    }
+
+    /// The first sets of closed slots that have not met their parent.
+    pub fn waiting_firsts(&self) -> impl Iterator<Item = Link> {
+        self.links.firsts.values().copied()
+    }
+
+    /// The records of a slot's conflicts that were found after it had closed, or while it is not closed.
+    pub fn conflicts_of(&self, slot: u64) -> impl Iterator<Item = (ConflictKind, Position)> {
+        let kinds = ConflictKind::ALL.iter();
+        kinds.filter_map(move |&kind| Some((kind, *self.conflicts.get(&(slot, kind))?)))
+    }
+
+    /// Where the slot's latest [`Record::NewLeader`] is. `None` if it has only one version.
+    pub fn new_leader_at(&self, slot: u64) -> Option<Position> {
+        self.new_leaders.get(&slot).copied()
+    }
+
+    /// The slots that have several versions.
+    pub fn with_new_leaders(&self) -> impl Iterator<Item = u64> {
+        self.new_leaders.keys().copied()
+    }
+
+    /// For a checkpoint that was read: whether 0.5.0 or later wrote it. Those check every late block.
+    pub fn is_from_release_that_checks(&self) -> bool {
+        !self.far_links.were_missing
+    }
+
+    /// The segment in which a slot's latest late block, or the conflict that it showed, starts.
+    pub fn segment_of(&self, slot: u64) -> Option<u64> {
+        self.segments_of(slot).next_back()
+    }
+
+    /// The same for each of its versions.
+    pub fn segments_of(&self, slot: u64) -> impl DoubleEndedIterator<Item = u64> {
+        let with_slot = self.by_segment.iter().filter(move |(_, slots)| slots.contains(slot));
+        with_slot.map(|(&segment, _)| segment)
+    }
+
+    /// The segments with sets from tries at a slot's late block that were cut short.
+    pub fn tried_in(&self, slot: u64) -> BTreeSet<u64> {
+        self.unfinished.get(&slot).cloned().unwrap_or_default()
+    }
+
+    /// The slots that have late records, segment by segment.
+    pub fn slots(&self) -> impl Iterator<Item = &SlotSet> {
+        self.by_segment.values()
+    }
+
+    /// Forgets the slots under `slot`, and the records before `segment`.
+    pub fn forget_before(&mut self, slot: u64, segment: u64) {
+        self.wanted.remove_run(0..slot);
+        self.by_segment = self.by_segment.split_off(&segment);
+        self.unfinished.retain(|_, segments| segments.last() >= Some(&segment));
+        self.conflicts.retain(|_, position| position.segment() >= segment);
+        self.new_leaders.retain(|_, at| at.segment() >= segment);
+        self.shelves.retain(|shelf| shelf.segment > segment);
+        self.pages.segments.retain(|&it| it >= segment);
+        self.links.forget_before(segment);
+    }
+}
+
+/// The late block whose sets are being logged.
+pub(super) struct Arriving {
+    first: Claim,
+    first_segment: u64,
+    /// The name and the chained root that its next set must have.
+    next: (SetKey, Root),
+}
+
+impl Sequencer {
+    /// Logs one part of a late block. A set at index 0 starts it, and its last set logs `late`.
+    /// Returns false if no further part is of use: the slot wants none, or the part is out of order.
+    pub fn log_late(&mut self, part: LatePart, now: Now, store: &mut dyn Store) -> bool {
+        let turn = &mut Turn { now, store };
+        let key = match &part {
+            LatePart::Set { set, .. } => set.key(),
+            LatePart::Conflict(proof) => proof.key(),
+        };
+        self.disown_if_doubted(key.slot, turn);
+        if !matches!(&part, LatePart::Conflict(proof) if !proof.kind().abandons()) {
+            self.want_if_recalled(key.slot, turn);
+        }
+        match part {
+            LatePart::Set { set, .. } if self.is_collecting_late(set.key().slot) => {
+                self.backlog.credit(set.key().slot, set.coding().shape.k.into());
+                self.take_whole(&set, set.coding().shape.k, now.unix, turn);
+                self.settle(now, turn.store);
+                true
+            }
+            LatePart::Set { set, logged_at } => self.log_late_set(&set, logged_at, turn).is_some(),
+            LatePart::Conflict(proof) => {
+                let (SetKey { slot, index }, kind) = (proof.key(), proof.kind());
+                if kind.abandons() && self.is_collecting_late(slot) {
+                    self.close_now(slot, AbandonReason::Expired, turn);
+                }
+                if kind.abandons() && self.wants_late(slot) {
+                    self.counters.conflicts += 1;
+                    self.end_late(slot, None, turn);
+                    let conflict = Event::Conflict { slot, set: index, kind };
+                    self.emit(conflict, encode_fragments(proof.fragments()), turn);
+                }
+                false
+            }
+        }
+    }
+
+    /// The slots and ids of closed blocks of which a child names another version. Whichever peer
+    /// holds that version has the evidence of a conflict.
+    pub fn disputed_parents(&self) -> BTreeMap<u64, Root> {
+        self.late.links.disputed_parents()
+    }
+
+    /// See [`LateBlocks::conflicts`].
+    pub fn late_conflicts(&self) -> impl Iterator<Item = ((u64, ConflictKind), Position)> {
+        self.late.conflicts()
+    }
+
+    /// See [`LateBlocks::unread_below`].
+    pub fn unread_below(&self) -> u64 {
+        self.late.unread_below
+    }
+
+    /// Takes on the endings in the newest segment that was unread, given its records.
+    pub fn note_unread(&mut self, records: &[(Record, Position)]) {
+        records.iter().for_each(|(record, position)| self.late.note(record, *position));
+        // After a crash, a segment may be read again when its slots have had their late blocks.
+        for run in self.late.by_segment.values().flat_map(SlotSet::runs) {
+            self.late.wanted.remove_run(*run.start()..run.end() + 1);
+        }
+        self.late.links.note_unread(records, |slot| !self.slots.contains_key(&slot));
+        // A parent may have come before its child was read.
+        for (&child, first) in &self.late.links.firsts {
+            if self.late.segment_of(first.parent).is_some() {
+                self.unlinked.children.insert(child);
+            }
+        }
+        self.late.unread_below -= 1;
+    }
+
+    fn wants_late(&self, slot: u64) -> bool {
+        (self.late.wanted.contains(slot) || self.doubted_closed.contains(slot))
+            && !self.slots.contains_key(&slot)
+    }
+
+    fn is_collecting_late(&self, slot: u64) -> bool {
+        let ending = self.slots.get(&slot).map(|state| state.ending);
+        ending == Some(Ending::Expired) && !self.closing.contains_key(&slot)
+    }
+
+    /// Whether the slot's late block is being logged, so that its fragments are of no use.
+    pub(super) fn is_arriving(&self, slot: u64) -> bool {
+        self.arriving_slot() == Some(slot)
+    }
+
+    pub(super) fn arriving_slot(&self) -> Option<u64> {
+        self.arriving.as_ref().map(|it| it.first.key.slot)
+    }
+
+    fn log_late_set(
+        &mut self,
+        whole: &SignedSet,
+        logged_at: Option<Position>,
+        turn: &mut Turn<'_>,
+    ) -> Option<()> {
+        let (claim, slot) = (Claim::of_whole(whole), whole.key().slot);
+        self.wants_late(slot).then_some(())?;
+        let earlier = match claim.key.index {
+            0 => None,
+            _ => Some(self.arriving.take_if(|it| it.next == (claim.key, claim.chained_root))?),
+        };
+        let (bytes, received_unix_us) =
+            (whole.payload_len() as u32, turn.now.unix.as_micros() as u64);
+        let set = LoggedSet { claim, bytes, repaired: claim.least_k, received_unix_us };
+        let image = if logged_at.is_none() { whole.image() } else { Bytes::new() };
+        let position = self.append(Record::LateSet { set, logged_at }, image, turn);
+        self.counters.filled_bytes += u64::from(bytes) + SET_OVERHEAD_BYTES;
+
+        let (first, first_segment) =
+            earlier.map_or((claim, position.segment()), |it| (it.first, it.first_segment));
+        let next = (SetKey { slot, index: claim.end() }, claim.root);
+        self.arriving = (!claim.ends_block).then_some(Arriving { first, first_segment, next });
+        if claim.ends_block {
+            let (parent_slot, parent_id) = (first.parent_slot()?, first.chained_root);
+            self.end_late(slot, Some(first_segment), turn);
+            let late = Event::Late { slot, id: claim.root, parent_slot, parent_id };
+            self.emit(late, self.late_blob(slot, logged_at.unwrap_or(position)), turn);
+            self.want_if_recalled(parent_slot, turn);
+            self.check_parent_root(slot, turn);
+            self.check_children(slot, turn);
+        }
+        Some(())
+    }
+
+    fn end_late(&mut self, slot: u64, first_segment: Option<u64>, turn: &mut Turn<'_>) {
+        if self.doubted_closed.contains(slot) {
+            self.append(Record::NewLeader { slot }, Bytes::new(), turn);
+        }
+        // A slot of a gap has no record yet. Readers of the log find slots among the closed ones.
+        if !self.closed.contains(slot) {
+            self.append(Record::Closed { slot }, Bytes::new(), turn);
+            self.commands.push(Command::Close { slot });
+        }
+        self.append(Record::LateEnd { slot, first_segment }, Bytes::new(), turn);
+    }
+
+    /// A late block that a trim overtakes does not fit in the log, so it is left to History.
+    pub(super) fn release_late(&mut self, segment: u64) {
+        if let Some(arriving) = self.arriving.take_if(|it| it.first_segment <= segment) {
+            let slot = arriving.first.key.slot;
+            self.late.wanted.remove_run(slot..slot + 1);
+        }
+    }
+
+    /// Notes where the log begins, given its oldest segment and the snapshot that this opens with.
+    /// Slots from there on are known exactly, and older ones only well enough never to be given twice.
+    pub fn note_oldest(&mut self, segment: u64, before: &SequencerSnapshot) {
+        let tracked = [before.open.first(), before.ended.first()].into_iter().flatten().min();
+        // A clock that was ahead can leave only future slots tracked.
+        let trimmed_below = tracked.unwrap_or(0).min(self.held_below);
+        let trimmed_below = trimmed_below.min(self.logged_host().0.root.unwrap_or(u64::MAX));
+        self.begins_at = trimmed_below.max(self.begins_at);
+        self.recalled.page.slots.remove_run(0..self.begins_at);
+        // A filled hole counts as ended, so it would get no gap. No coming block can name these as its parent.
+        let out_of_reach = self.begins_at.saturating_sub(u16::MAX.into());
+        // The fill of a long outage trims its own gap, so a run of wanted slots is kept while its end is in reach.
+        let in_reach = self.late.wanted.runs().find(|run| *run.end() >= out_of_reach);
+        self.late.forget_before(in_reach.map_or(out_of_reach, |run| *run.start()), segment);
+        self.fill_holes_below(out_of_reach);
+        self.close_unwanted_gaps();
+    }
+
+    pub(super) fn fill_holes_below(&mut self, slot: u64) {
+        let closed = self.closed.fill_holes_below(slot);
+        if self.missed.gaps.fill_holes_below(slot) || closed {
+            let filled = self.closed.runs().chain(self.missed.gaps.runs());
+            filled.for_each(|run| self.ancestry.note_ended(run));
+            self.commands.push(Command::RestoreClosed(self.closed.clone()));
+        }
+    }
+
+    /// A gap that wants no late block takes no packets. The owner must know that before one comes,
+    /// since the host goes by its word.
+    pub(super) fn close_unwanted_gaps(&mut self) {
+        let mut unwanted = self.missed.gaps.without(&self.late.wanted);
+        self.slots.keys().for_each(|&slot| unwanted.remove_slots(slot..=slot));
+        if self.late.unread_below == 0 && !unwanted.is_empty() {
+            self.commands.push(Command::RestoreClosed(unwanted));
+        }
+    }
+}

@@ -1,0 +1,81 @@
+//! Letting go of slots.
+
+use keelway_types::{AbandonReason, Now, Window, WindowState};
+
+use super::slot::{Ending, Slot};
+use super::{Sequencer, Store, Turn};
+
+fn room_for_ended(window: Window) -> u64 {
+    (window.held_above - window.held_below).saturating_add(1)
+}
+
+impl Sequencer {
+    /// The ended slots below this one are too many to outlast a tick at this window.
+    pub(super) fn makes_way_below(&self, window: WindowState) -> u64 {
+        let WindowState::Known(window) = window else { return 0 };
+        let mut ended = self.slots.iter().rev().filter(|(_, state)| !state.may_complete());
+        let newest = ended.nth(room_for_ended(window) as usize);
+        newest.map_or(0, |(&slot, _)| window.held_below.min(slot + 1))
+    }
+
+    /// Closes what has left the window. Call it at the start, and then about once a slot.
+    pub fn tick(&mut self, window: WindowState, now: Now, store: &mut dyn Store) {
+        let turn = &mut Turn { now, store };
+        self.sweep_roots(turn);
+        let window = match window {
+            WindowState::Known(window) => window,
+            WindowState::Unknown { host } => return self.review_without_tip(host, turn),
+        };
+        self.held_below = window.held_below;
+        self.review_missed(window, turn);
+        let is_left = |&slot: &u64| {
+            !self.is_coming(slot) && !self.at_work.contains(slot) && self.backlog.cost_of(slot) == 0
+        };
+        let left = self.slots.range(..window.expire_below).map(|(&slot, _)| slot).filter(is_left);
+        let left = Vec::from_iter(left);
+        self.close_all(Self::close, turn, |slot, state| {
+            state.ending == Ending::Expired && left.binary_search(&slot).is_ok()
+        });
+        // Ended slots outlast a jump of the clock too, but not at the cost of more than a window.
+        let mut excess = (self.slots.len() as u64).saturating_sub(room_for_ended(window));
+        let behind = self.slots.range(..window.expire_below).map(|(&slot, _)| slot);
+        let overdue: Vec<_> = behind.filter(|&slot| self.is_overdue(slot, window)).collect();
+        let spared = self.spared.clone();
+        self.close_all(Self::close, turn, |slot, state| {
+            let makes_way = excess > 0 && slot < window.held_below && !spared.contains(slot);
+            let is_due =
+                !state.may_complete() && (overdue.binary_search(&slot).is_ok() || makes_way);
+            excess = excess.saturating_sub(is_due.into());
+            is_due
+        });
+        self.make_room(window, turn);
+        self.window = Some(window);
+        self.limit_open_slots(turn);
+    }
+
+    /// Closes every slot with a record in this segment or an older one, so that it can be trimmed.
+    ///
+    /// Open slots go `margin` segments sooner. Otherwise a late fragment could release a range whose
+    /// bytes are next to go, and throw even a prompt consumer out of the log.
+    pub fn release_segment(&mut self, segment: u64, margin: u64, now: Now, store: &mut dyn Store) {
+        self.release_late(segment);
+        self.close_all(Self::close_now, &mut Turn { now, store }, |_, state| {
+            let last = segment + if state.may_complete() { margin } else { 0 };
+            state.first_segment.is_some_and(|first| first <= last)
+        });
+    }
+
+    fn close_all(
+        &mut self,
+        close: fn(&mut Self, u64, AbandonReason, &mut Turn<'_>),
+        turn: &mut Turn<'_>,
+        mut is_due: impl FnMut(u64, &Slot) -> bool,
+    ) {
+        let due: Vec<u64> = (self.slots.iter())
+            .filter_map(|(&slot, state)| is_due(slot, state).then_some(slot))
+            .collect();
+        for slot in due {
+            close(self, slot, AbandonReason::Expired, turn);
+        }
+    }
+}

@@ -1,0 +1,352 @@
+//! Works out the window from the clock, the host's tip and what leaders have signed.
+
+use std::time::Duration;
+
+use keelway_fragment::Schedule;
+use keelway_types::{
+    HostSlots, Now, SLOT_DURATION, TipSource, Window, WindowSettings, WindowState, slots_in,
+};
+
+use crate::Sequencer;
+use crate::progress::{OldSigners, head_from, reached_by_a_third};
+
+/// A chain may run faster than [`SLOT_DURATION`] by one part in this many.
+const CHAIN_SLACK_ONE_IN: u64 = 8;
+/// One leader's run of slots is no longer than this.
+const LEADER_RUN_SLOTS: u64 = 8;
+/// A leader's share of the schedule is taken over this many slots on either side.
+const SHARE_SLOTS: u64 = 64;
+
+/// The search for a stretch that most leaders have signed goes back through this many seen slots.
+const MOST_SLOTS_SEARCHED: usize = 4096;
+
+/// A member's timers run on for this long after a peer's last answer. Repair polls more often.
+const CONTACT_LASTS: Duration = Duration::from_secs(2);
+
+/// Where a chain that keeps time is, if it was at that slot at that monotonic time.
+fn by_pace(pace: Option<(u64, Duration)>, now: Now) -> u64 {
+    pace.map_or(0, |(slot, at)| slot + slots_in(now.monotonic.saturating_sub(at)))
+}
+
+/// Works out the [`Window`] as time passes. Ask it about once a slot, or more often.
+///
+/// While the host is silent, the chain may have halted, run on, or done each for a while. So the
+/// window stretches from the host's last tip to where the chain could be by now.
+#[derive(Clone, Debug)]
+pub struct WindowTracker {
+    settings: WindowSettings,
+    source: TipSource,
+    root: Option<u64>,
+    host_has_set: bool,
+    is_restored: bool,
+    /// When the host set the tip, or this run learned that it had, and how old the tip was then.
+    tip_set: Option<(Duration, Duration)>,
+    /// The wall clock's time at which an earlier run logged the tip, until the host sets another.
+    tip_logged_unix: Option<Duration>,
+    /// See [`Self::follow`].
+    chain_reached: u64,
+    chain_tip: u64,
+    /// The end of the newest window's length in which most slots were seen. A third of the leaders
+    /// can't put it a window ahead of the chain.
+    most_leaders_reached: u64,
+    /// A slot that the chain had reached at that monotonic time: the one that is furthest ahead of it.
+    chain_pace: Option<(u64, Duration)>,
+    /// The same by the word of over a third of the leaders, which no liars can give alone.
+    proven_pace: Option<(u64, Duration)>,
+    /// See [`Self::note_old_fragment`].
+    heard_behind: Option<Duration>,
+    old_signers: OldSigners,
+    /// The clock's tip and the monotonic time when the chain last bore the clock out.
+    clock_confirmed: Option<(u64, Duration)>,
+    /// The newest slot that any leader has signed.
+    newest_signed: u64,
+    /// The tip, the monotonic time and [`Window::waited`] when the tip last jumped.
+    steady_since: (u64, Duration, Duration),
+    repair_from: Option<u64>,
+    /// The lowest slot that a partner is delivering. A mere offer must hold no ending back.
+    delivering_from: u64,
+    /// See [`Window::waited`], and the monotonic time up to which that is counted.
+    waited: Duration,
+    counted_to: Duration,
+    /// The monotonic time at which the timers stop, unless a peer answers.
+    timers_stop: Duration,
+}
+
+impl WindowTracker {
+    /// A tracker for a run that starts `now`.
+    pub fn new(settings: WindowSettings, source: TipSource, now: Now) -> Self {
+        Self {
+            settings,
+            source,
+            root: None,
+            host_has_set: false,
+            is_restored: false,
+            tip_set: None,
+            tip_logged_unix: None,
+            chain_reached: 0,
+            chain_tip: 0,
+            most_leaders_reached: 0,
+            chain_pace: None,
+            proven_pace: None,
+            heard_behind: None,
+            old_signers: OldSigners::default(),
+            clock_confirmed: None,
+            newest_signed: 0,
+            steady_since: (0, now.monotonic, Duration::ZERO),
+            repair_from: None,
+            delivering_from: u64::MAX,
+            waited: Duration::ZERO,
+            counted_to: now.monotonic,
+            timers_stop: Duration::MAX,
+        }
+    }
+
+    /// With peers, the slots' timers run only while [`Self::note_contact`] is being called.
+    pub fn with_peers(self, has_peers: bool) -> Self {
+        Self { timers_stop: if has_peers { Duration::ZERO } else { Duration::MAX }, ..self }
+    }
+
+    /// Notes that a peer answered at this monotonic time.
+    pub fn note_contact(&mut self, at: Duration) {
+        self.run_timers(at);
+        let has_had_contact = !self.timers_stop.is_zero();
+        if has_had_contact && at.saturating_sub(self.timers_stop) > CONTACT_LASTS {
+            // The timers ran on into a cut. Without that time back, they could run out before any
+            // peer has been asked.
+            self.counted_to = self.counted_to.max(at + CONTACT_LASTS);
+        }
+        self.timers_stop = self.timers_stop.max(at + CONTACT_LASTS);
+    }
+
+    fn run_timers(&mut self, now: Duration) {
+        self.waited += now.min(self.timers_stop).saturating_sub(self.counted_to);
+        self.counted_to = self.counted_to.max(now);
+    }
+
+    /// Notes that an authentic fragment has come for a slot behind the window, as it does if the clock is fast.
+    /// While the chain seems to run on there, a gap waits for over a third of the leaders to bear the clock out.
+    pub fn note_old_fragment(&mut self, slot: u64, schedule: &Schedule, now: Now) {
+        let around = slot.saturating_sub(SHARE_SLOTS)..=slot.saturating_add(SHARE_SLOTS);
+        if self.old_signers.note(slot, schedule, around) {
+            self.heard_behind = Some(now.monotonic);
+        }
+    }
+
+    /// Takes the host's new tip, or hands the tip back to the clock.
+    pub fn set_source(&mut self, source: TipSource) {
+        (self.source, self.tip_set, self.tip_logged_unix) = (source, None, None);
+        self.host_has_set = true;
+    }
+
+    /// Holds the window's tail at the host's last rooted slot, or lets it go.
+    pub fn set_root(&mut self, root: Option<u64>) {
+        (self.root, self.host_has_set) = (root, true);
+    }
+
+    /// Admits packets from the oldest slot that repair is fetching on, or lets go of that.
+    pub fn hold_for_repair(&mut self, from: Option<u64>) {
+        self.repair_from = from;
+    }
+
+    /// Whether the window means anything yet.
+    pub fn is_tip_known(&self) -> bool {
+        self.source != TipSource::AwaitingHost
+    }
+
+    /// What the host has set, in this run or an earlier one.
+    pub fn host(&self) -> HostSlots {
+        let tip = if let TipSource::Host { tip } = self.source { Some(tip) } else { None };
+        HostSlots { tip, root: self.root }
+    }
+
+    /// Learns from the log. Call it once the log is open, and then before each tick.
+    ///
+    /// The first call restores the host's tip and root. Each call works out which slot the chain has
+    /// surely reached: two leaders have signed that far, or one that leads most slots.
+    pub fn follow(&mut self, sequencer: &Sequencer, schedule: &Schedule, now: Now) {
+        if !std::mem::replace(&mut self.is_restored, true) {
+            let (HostSlots { tip, root }, logged_unix) = sequencer.logged_host();
+            self.root = root;
+            if let Some(tip) = tip {
+                self.source = TipSource::Host { tip };
+                self.tip_set = Some((now.monotonic, now.unix.saturating_sub(logged_unix)));
+                self.tip_logged_unix = Some(logged_unix);
+            }
+        }
+        self.delivering_from = sequencer.first_held_open().unwrap_or(u64::MAX);
+        let seen = || sequencer.seen_slots_newest_first().take(MOST_SLOTS_SEARCHED);
+        let (known, span) = (self.most_leaders_reached, self.settings.behind);
+        let stretches = seen().take_while(|&end| end > known).zip(seen().skip(span as usize / 2));
+        let mut dense = stretches.filter(|(end, start)| end - start <= span.into());
+        self.most_leaders_reached = dense.next().map_or(known, |(end, _)| end);
+
+        let signed = || {
+            let slots = sequencer.seen_slots_newest_first().take(4 * SHARE_SLOTS as usize);
+            slots.filter_map(|slot| Some((slot, schedule.leader(slot)?)))
+        };
+        let Some((newest, leader)) = signed().next() else { return };
+        self.newest_signed = newest;
+        let around = newest.saturating_sub(SHARE_SLOTS)..newest.saturating_add(SHARE_SLOTS);
+        let votes = around.filter_map(|slot| schedule.leader(slot));
+        let leads_most = votes.map(|other| if other == leader { 1 } else { -1 }).sum::<i32>() > 0;
+        let reached = signed().find(|&(_, other)| leads_most || other != leader);
+        self.chain_reached = reached.map_or(0, |(slot, _)| slot);
+
+        let behind = u64::from(span).min(MOST_SLOTS_SEARCHED as u64);
+        let ahead = u64::from(self.settings.ahead).min(MOST_SLOTS_SEARCHED as u64);
+        let window = newest.saturating_sub(behind)..=newest.saturating_add(ahead);
+        let proven = reached_by_a_third(seen(), schedule, window);
+        if let Some(slot) = proven.filter(|&slot| slot > by_pace(self.proven_pace, now)) {
+            self.proven_pace = Some((slot, now.monotonic));
+        }
+        if let TipSource::Host { tip } = self.source {
+            let head = head_from(proven.map_or(tip, |slot| slot.max(tip)), seen());
+            self.chain_reached = self.chain_reached.min(head);
+        }
+        if reached.is_some() && self.chain_reached > self.surely_reached(now) {
+            self.chain_pace = Some((self.chain_reached, now.monotonic));
+        }
+        let near = signed().find(|&(slot, _)| slot <= self.chain_reached + LEADER_RUN_SLOTS);
+        self.chain_tip = near.map_or(0, |(slot, _)| slot);
+        self.confirm_clock(reached.map(|(slot, _)| slot), now);
+    }
+
+    /// Two leaders who have `reached` the clock's window bear it out at first. After that it takes
+    /// most leaders, since two could also sign for the time that a fast clock shows.
+    fn confirm_clock(&mut self, reached: Option<u64>, now: Now) {
+        let TipSource::Clock { .. } = self.source else { return };
+        let (tip, _) = self.possible_tips(now);
+        let witness = match self.clock_confirmed {
+            None => reached,
+            Some(_) => Some(self.most_leaders_reached),
+        };
+        let ahead = u64::from(self.settings.ahead);
+        if witness.is_some_and(|slot| (tip.saturating_sub(ahead)..=tip + ahead).contains(&slot)) {
+            self.clock_confirmed = Some((tip, now.monotonic));
+        }
+    }
+
+    /// The clock's `tip`, or where it would be without a jump of a window or more since the chain was at `pace`.
+    /// A smaller jump does no harm, because a slot's timer runs for a window from the slot's own time.
+    fn without_jump(&self, tip: u64, now: Now, pace: Option<(u64, Duration)>) -> u64 {
+        let Some(expected) = pace.map(|_| by_pace(pace, now) + 1) else { return tip };
+        if self.tail_of(tip) + 2 > expected { tip.min(expected) } else { tip }
+    }
+
+    /// [Follows](Self::follow) the log, and gives what a tick at `now` goes by.
+    pub fn for_tick(
+        &mut self,
+        sequencer: &Sequencer,
+        schedule: &Schedule,
+        now: Now,
+    ) -> WindowState {
+        self.follow(sequencer, schedule, now);
+        match self.is_tip_known() {
+            true => WindowState::Known(self.window(now)),
+            false => WindowState::Unknown { host: self.host_to_log() },
+        }
+    }
+
+    fn host_to_log(&self) -> Option<HostSlots> {
+        self.host_has_set.then(|| self.host())
+    }
+
+    /// The window at `now`. Until the tip is known it admits packets as if that were slot 0.
+    pub fn window(&mut self, now: Now) -> Window {
+        let (least, most) = self.possible_tips(now);
+        let tip = self.chain_tip.clamp(least, most);
+        // Two liars can move the tip while the host is silent, so nothing final may rest on it.
+        let passed = self.tail_of(self.most_leaders_reached.clamp(least, tip));
+        self.run_timers(now.monotonic);
+        let patience = SLOT_DURATION * self.settings.behind;
+        let has_waited = self.waited >= patience;
+        // A clock can be fast, so it counts only as far as signatures and monotonic time bear it out.
+        let (passed, gap_below) = match (self.host().tip, self.chain_pace) {
+            (Some(_), _) => (passed, passed.max(least)),
+            (None, None) => (passed, 0),
+            (None, Some(_)) => {
+                let reached =
+                    self.without_jump(tip, now, self.clock_confirmed).min(self.surely_reached(now));
+                // Leaders are heard far behind the clock, so those who bear it out may be early. An expiry
+                // can't be false, but a gap can.
+                let is_doubted = self.heard_behind.is_some_and(|at| now.monotonic < at + patience);
+                let proven = self.proven_pace.unwrap_or((0, now.monotonic));
+                let doubt = is_doubted.then_some(proven);
+                (self.tail_of(reached), reached.min(self.without_jump(tip, now, doubt)))
+            }
+        };
+        let (root, ahead) = (self.root.unwrap_or(u64::MAX), u64::from(self.settings.ahead));
+        let tail = self.tail_of(least).min(root);
+        let first = tail.min(self.repair_from.unwrap_or(u64::MAX));
+        let awaited_from = tail.min(self.delivering_from);
+        // Unlike a gap, the end of a begun slot can't be false. So it waits only for time, as the log's own do.
+        let is_steady = self.steady_for(tip, now) >= patience;
+        let host_tip_age = (self.tip_set)
+            .map_or(Duration::ZERO, |(at, age)| age + now.monotonic.saturating_sub(at));
+        let current = self.chain_tip.min(least.saturating_add(slots_in(host_tip_age)));
+        Window {
+            first,
+            held_below: self.tail_of(tip),
+            tip,
+            new_log_floor: Some(tip),
+            tip_doubt: tip - self.chain_reached.clamp(least, tip),
+            least_tip: least,
+            tip_lag: current.saturating_sub(tip),
+            held_above: tip.saturating_add(ahead),
+            last: most.saturating_add(ahead),
+            expire_below: passed.min(root),
+            gap_below,
+            lost_below: if has_waited { passed.min(gap_below).min(awaited_from) } else { 0 },
+            owed_below: gap_below.min(self.delivering_from),
+            abandon_below: if is_steady {
+                passed.min(self.newest_signed).min(awaited_from)
+            } else {
+                0
+            },
+            waited: self.waited,
+            is_cut_off: now.monotonic > self.timers_stop,
+            patience,
+            host: self.host_to_log(),
+            host_tip_age,
+        }
+    }
+
+    /// For how long, by the slots' timers, the tip has kept pace with monotonic time.
+    fn steady_for(&mut self, tip: u64, now: Now) -> Duration {
+        let (slot, at, _) = self.steady_since;
+        if tip.abs_diff(slot.saturating_add(slots_in(now.monotonic.saturating_sub(at)))) > 1 {
+            self.steady_since = (tip, now.monotonic, self.waited);
+        }
+        self.waited - self.steady_since.2
+    }
+
+    /// Where the chain must be if it keeps time, by monotonic time alone.
+    fn surely_reached(&self, now: Now) -> u64 {
+        by_pace(self.chain_pace, now)
+    }
+
+    fn tail_of(&self, tip: u64) -> u64 {
+        tip.saturating_sub(self.settings.behind.into())
+    }
+
+    /// The lowest and highest slot that may be current. They differ only while the host is silent.
+    fn possible_tips(&mut self, now: Now) -> (u64, u64) {
+        match self.source {
+            TipSource::Clock { genesis_unix } => {
+                let tip = slots_in(now.unix.saturating_sub(genesis_unix));
+                (tip, tip)
+            }
+            TipSource::AwaitingHost => (0, 0),
+            TipSource::Host { tip } => {
+                let (at, age) = *self.tip_set.get_or_insert((now.monotonic, Duration::ZERO));
+                // The clock may have been slow at the start, and have come back since.
+                let by_clock = self.tip_logged_unix.map(|logged| now.unix.saturating_sub(logged));
+                let silence = (age + now.monotonic.saturating_sub(at)).max(by_clock.unwrap_or(age));
+                // During a shorter silence, the window's slots ahead of the tip still cover the chain.
+                let is_silent = silence >= SLOT_DURATION * self.settings.ahead / 2;
+                let slots = if is_silent { slots_in(silence) } else { 0 };
+                (tip, tip.saturating_add(slots + slots / CHAIN_SLACK_ONE_IN))
+            }
+        }
+    }
+}

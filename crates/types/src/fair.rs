@@ -1,0 +1,289 @@
+//! The one way in which slots share a queue, so that no leader can hold up another.
+//!
+//! The slot that has lately cost the least for each of its packets goes first. Leaders together send
+//! no more than full load's packets, so all slots that are cheaper than an honest one fit beside it.
+//! Work that a leader multiplies, or saves up and sets off at once, has few recent packets behind
+//! it, and gets only what is spare. How near a slot is to the tip counts for nothing.
+//!
+//! An honest leader sends more of a set than it takes, so those packets count for its slot's place too.
+//! Anyone can send repeats, so they count only up to the positions that its sets did not need.
+//!
+//! Costs are only a model, and an honest slot can look a little dearer than a liar's. So an eighth
+//! of all service goes to the waiting slot that has lately had the least, and none is starved.
+
+use std::cell::Cell;
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use crate::LeakyBucket;
+
+/// A slot's packets and costs count half after this long. Full load delays packets by as much.
+const HALF_LIFE: Duration = Duration::from_millis(100);
+/// Every slot counts as having this many packets more, so that a new one is cheap.
+const FREE_PACKETS: usize = 16;
+/// A slot that has lately cost less than this part of the limit has room unless all is full.
+const GUARANTEED_ONE_IN: usize = 256;
+
+/// This part of the service is shared equally. A relay's duty leaves a fifth of its upload spare.
+const SHARED_ONE_IN: isize = 8;
+
+struct Lane<T> {
+    items: VecDeque<(usize, T)>,
+    /// The cost of those items.
+    held: usize,
+    /// An item counts here from when it is added.
+    recent_cost: usize,
+    /// The work that was really done for it.
+    recent_service: usize,
+    recent_packets: usize,
+    recent_duplicates: Cell<usize>,
+    /// The positions that its sets did not need.
+    recent_spare: usize,
+}
+
+impl<T> Lane<T> {
+    fn cost_per_packet(&self) -> f32 {
+        self.recent_cost.max(self.held) as f32 / (self.recent_packets + FREE_PACKETS) as f32
+    }
+
+    /// The lowest goes first.
+    fn rank(&self) -> f32 {
+        let packets = self.recent_packets + self.recent_duplicates.get().min(self.recent_spare);
+        self.recent_cost.max(self.held) as f32 / (packets + FREE_PACKETS) as f32
+    }
+
+    /// What is held does not count, or a slow sync would make an honest slot dear as its packets fade.
+    fn cost_per_arrival(&self) -> f32 {
+        self.recent_cost as f32 / (self.arrivals() + FREE_PACKETS) as f32
+    }
+
+    fn arrivals(&self) -> usize {
+        self.recent_packets + self.recent_duplicates.get()
+    }
+}
+
+/// A queue that slots share by cost, in any one unit. Each slot's items keep their order.
+pub struct FairQueue<T> {
+    lanes: BTreeMap<u64, Lane<T>>,
+    held: usize,
+    items: usize,
+    recent_packets: usize,
+    halvings: u128,
+    /// While this is positive, the next turn goes to the slot that has had the least.
+    owed_to_least_served: isize,
+}
+
+impl<T> Default for FairQueue<T> {
+    fn default() -> Self {
+        Self {
+            lanes: BTreeMap::new(),
+            held: 0,
+            items: 0,
+            recent_packets: 0,
+            halvings: 0,
+            owed_to_least_served: 0,
+        }
+    }
+}
+
+impl<T> FairQueue<T> {
+    /// Lets past packets and costs fade, up to this monotonic time. Returns how often they were halved.
+    pub fn advance(&mut self, now: Duration) -> u32 {
+        let more = (now.as_millis() / HALF_LIFE.as_millis()).saturating_sub(self.halvings);
+        if more > 0 {
+            self.halvings += more;
+            self.lanes.retain(|_, lane| {
+                lane.recent_cost >>= more.min(63);
+                lane.recent_service >>= more.min(63);
+                lane.recent_packets >>= more.min(63);
+                *lane.recent_duplicates.get_mut() >>= more.min(63);
+                lane.recent_spare >>= more.min(63);
+                lane.items.len() + lane.recent_cost + lane.recent_service + lane.recent_packets > 0
+            });
+            self.recent_packets = self.lanes.values().map(|lane| lane.recent_packets).sum();
+        }
+        more.min(63) as u32
+    }
+
+    /// Notes authentic packets of a slot, which pay for its costs.
+    pub fn credit(&mut self, slot: u64, packets: usize) {
+        self.lane(slot).recent_packets += packets;
+        self.recent_packets += packets;
+    }
+
+    /// Notes packets that the slot did not need. They pay for room, and never for pace.
+    pub fn note_duplicates(&self, slot: u64, count: usize) {
+        if let Some(lane) = self.lanes.get(&slot) {
+            lane.recent_duplicates.update(|packets| packets + count);
+        }
+    }
+
+    /// Notes positions that a set did not need. So many duplicates pay for the slot's place too.
+    pub fn note_spare(&mut self, slot: u64, positions: usize) {
+        self.lane(slot).recent_spare += positions;
+    }
+
+    /// Notes a cost that is no item's.
+    pub fn charge(&mut self, slot: u64, cost: usize) {
+        self.lane(slot).recent_cost += cost;
+    }
+
+    /// Adds an item, and charges its slot.
+    pub fn push(&mut self, slot: u64, cost: usize, item: T) {
+        self.charge(slot, cost);
+        self.hold(slot, cost, item);
+    }
+
+    /// Adds an item whose cost counts against its slot only while it waits.
+    pub fn hold(&mut self, slot: u64, cost: usize, item: T) {
+        let lane = self.lane(slot);
+        lane.items.push_back((cost, item));
+        lane.held += cost;
+        (self.held, self.items) = (self.held + cost, self.items + 1);
+    }
+
+    /// The slot whose turn it is, among those that `may_go`. End the turn with [`Self::note_turn`].
+    pub fn next(&self, may_go: impl Fn(u64) -> bool) -> Option<u64> {
+        let rank = |lane: &Lane<T>| match self.is_shared_turn() {
+            true => lane.recent_service as f32,
+            false => lane.rank(),
+        };
+        let allowed = self.waiting().filter(|&(slot, _)| may_go(slot));
+        let ranked = allowed.map(|(slot, lane)| (slot, rank(lane)));
+        ranked.min_by(|a, b| a.1.total_cmp(&b.1)).map(|(slot, _)| slot)
+    }
+
+    /// The next turn and its time, where each slot may go from when it is `due`. A slot that has to
+    /// wait for its pace holds up no other.
+    pub fn next_due(
+        &self,
+        now: Duration,
+        due: impl Fn(u64) -> Option<Duration>,
+    ) -> Option<(Duration, u64)> {
+        let earliest = self.waiting().filter_map(|(slot, _)| due(slot)).min()?;
+        let slot = self.next(|slot| due(slot).is_some_and(|due| due <= earliest.max(now)))?;
+        Some((earliest, slot))
+    }
+
+    /// Notes the work that a slot's turn took.
+    pub fn note_turn(&mut self, slot: u64, cost: usize) {
+        self.lane(slot).recent_service += cost;
+        let weight = if self.is_shared_turn() { 1 - SHARED_ONE_IN } else { 1 };
+        self.owed_to_least_served += weight * cost as isize;
+    }
+
+    /// Notes work that went ahead without waiting for a turn. Those that wait are owed their part of it too.
+    pub fn note_overtaking(&mut self, cost: usize) {
+        self.owed_to_least_served += if self.items > 0 { cost as isize } else { 0 };
+    }
+
+    /// Whether the next turn goes to the slot that has had the least, however dear it is.
+    pub fn is_shared_turn(&self) -> bool {
+        self.owed_to_least_served > 0
+    }
+
+    /// The dearest slot that has anything waiting.
+    pub fn last(&self) -> Option<u64> {
+        let costs = self.waiting().map(|(slot, lane)| (slot, lane.cost_per_packet()));
+        costs.max_by(|a, b| a.1.total_cmp(&b.1)).map(|(slot, _)| slot)
+    }
+
+    /// Takes a slot's oldest item, with its cost.
+    pub fn pop_of(&mut self, slot: u64) -> Option<(usize, T)> {
+        let lane = self.lanes.get_mut(&slot)?;
+        let (cost, item) = lane.items.pop_front()?;
+        lane.held -= cost;
+        (self.held, self.items) = (self.held - cost, self.items - 1);
+        Some((cost, item))
+    }
+
+    /// What a slot has lately cost, or still holds, for each of its recent packets.
+    pub fn cost_per_packet(&self, slot: u64) -> f32 {
+        self.lanes.get(&slot).map_or(0.0, Lane::cost_per_packet)
+    }
+
+    /// What a slot has lately cost for each packet that arrived, duplicates included.
+    pub fn cost_per_arrival(&self, slot: u64) -> f32 {
+        self.lanes.get(&slot).map_or(0.0, Lane::cost_per_arrival)
+    }
+
+    /// A slot's recent packets, and those of all slots.
+    pub fn packets(&self, slot: u64) -> (usize, usize) {
+        (self.lanes.get(&slot).map_or(0, |lane| lane.recent_packets), self.recent_packets)
+    }
+
+    /// A slot's recent packets, with its duplicates.
+    pub fn arrivals(&self, slot: u64) -> usize {
+        self.lanes.get(&slot).map_or(0, Lane::arrivals)
+    }
+
+    /// Whether a slot may add to a queue of items that can't be dropped, once `coming` is in it.
+    ///
+    /// A slot that costs `price` for each packet that arrives has room until half of `limit` is taken,
+    /// a cheaper one up to seven eighths, and a dearer one down to a quarter. So only slots that fill
+    /// the queue no faster than honest ones can take those ones' room. None may hold more than is free.
+    pub fn has_room(&self, slot: u64, coming: usize, limit: usize, price: f32) -> bool {
+        let (held, all) = (self.cost_of(slot) + coming, self.held + coming);
+        let lane = self.lanes.get(&slot);
+        let recent = lane.map_or(0, |lane| lane.recent_cost).max(held);
+        let cost = lane.map_or(0.0, Lane::cost_per_arrival);
+        let open_part = (1.0 - cost / price / 2.0).clamp(0.25, 0.875);
+        held < limit.saturating_sub(all)
+            && (recent <= limit / GUARANTEED_ONE_IN || (all as f32) < open_part * limit as f32)
+    }
+
+    /// The cost of all that waits.
+    pub fn cost(&self) -> usize {
+        self.held
+    }
+
+    /// The cost of what waits for one slot.
+    pub fn cost_of(&self, slot: u64) -> usize {
+        self.lanes.get(&slot).map_or(0, |lane| lane.held)
+    }
+
+    /// How many items wait.
+    pub fn items(&self) -> usize {
+        self.items
+    }
+
+    fn waiting(&self) -> impl Iterator<Item = (u64, &Lane<T>)> {
+        let lanes = (self.items > 0).then(|| self.lanes.iter()).into_iter().flatten();
+        let lanes = lanes.filter(|(_, lane)| !lane.items.is_empty());
+        lanes.map(|(&slot, lane)| (slot, lane))
+    }
+
+    fn lane(&mut self, slot: u64) -> &mut Lane<T> {
+        let new = || Lane {
+            items: VecDeque::new(),
+            held: 0,
+            recent_cost: 0,
+            recent_service: 0,
+            recent_packets: 0,
+            recent_duplicates: Cell::new(0),
+            recent_spare: 0,
+        };
+        self.lanes.entry(slot).or_insert_with(new)
+    }
+}
+
+/// Limits work to what the slowest consumer absorbs beside the live slots. Costs are in bytes.
+#[derive(Default)]
+pub struct Pace(LeakyBucket);
+
+impl Pace {
+    const BYTES_PER_US: u64 = 600;
+    /// How far work that no packets paid for may run ahead: 3 MB.
+    pub const SPARE_BURST: Duration = Duration::from_millis(5);
+
+    /// Counts work of this cost.
+    pub fn charge(&mut self, bytes: usize, now: Duration) {
+        let time = Duration::from_nanos(bytes as u64 * 1000 / Self::BYTES_PER_US);
+        self.0.charge(time, now);
+    }
+
+    /// From when more may go, if it may be `burst` ahead.
+    pub fn due(&self, burst: Duration) -> Duration {
+        self.0.due(burst)
+    }
+}

@@ -1,0 +1,38 @@
+//! What the packet path, the sequencer and their users share: time and the window, claims and
+//! conflict proofs, the log's records, limits, and the queues that share work between slots.
+
+mod bucket;
+mod claim;
+mod conflict;
+mod fair;
+mod limits;
+mod memory;
+mod message;
+mod proof;
+mod record;
+mod set_table;
+mod tag;
+mod window;
+
+pub use bucket::LeakyBucket;
+pub use claim::{Claim, SignatureTag};
+pub use conflict::ConflictKind;
+pub use fair::{FairQueue, Pace};
+pub use keelway_ancestry::{ANCHOR_SLOTS, Block, SlotSet};
+pub use limits::{MAX_LOG_BYTES_PER_SLOT, MAX_RELAYED_PER_SLOT, MAX_SETS_PER_SLOT};
+pub use memory::{
+    INDICES_PER_ROW, MOST_DROPPED_ROOTS_PER_SLOT, MOST_ROWS_PER_SLOT, MemoryLimits, ROW_BYTES,
+    SLOT_ROWS, SetMemory,
+};
+pub use message::{Command, KnownSet, Report, Witnessed};
+pub use proof::{
+    CheckedProof, ProofError, authenticate_all, decode_fragments, encode_fragments, pick_proof,
+    verify_proof,
+};
+pub use record::{AbandonReason, DropReason, Event, LoggedSet, Record};
+pub use set_table::SetTable;
+pub use strum::VariantArray;
+pub use tag::Tag;
+pub use window::{
+    HostSlots, Now, SLOT_DURATION, TipSource, Window, WindowSettings, WindowState, slots_in,
+};

@@ -1,0 +1,89 @@
+//! What the owner and the sequencer tell each other.
+
+use std::time::Duration;
+
+use keelway_fragment::{CELL_BYTES, FragmentBuf, Positions, SetKey, SignedSet};
+
+use crate::{Claim, DropReason, SetTable, SlotSet, Tag};
+
+/// A claim with the one or two authentic fragments that show all of it.
+#[derive(Clone, Debug)]
+pub struct Witnessed {
+    /// What is known of the set.
+    pub claim: Claim,
+    /// The fragments that show it.
+    pub witnesses: Vec<FragmentBuf>,
+}
+
+/// From the owner to the sequencer. One slot's reports must arrive in order, and none may be lost.
+#[derive(Clone, Debug)]
+#[expect(missing_docs, reason = "only the owner makes these, and only the sequencer reads them")]
+pub enum Report {
+    /// A set is new, or more is known of it. Under a second root, this is an equivocation.
+    Claim { facts: Witnessed, held: Positions },
+    /// A set has gone quiet with these positions. While it is queued, this also stands in for a claim,
+    /// which the owner makes when it is taken, if the set still has this `ticket`.
+    Stalled { key: SetKey, held: Positions, ticket: u64 },
+    /// A set was recovered and matches its root.
+    Recovered { set: SignedSet, repaired: u8, received_unix: Duration },
+    /// A set is bad, as `proof` shows.
+    Failed { facts: Witnessed, proof: Vec<FragmentBuf> },
+    /// An incomplete set was let go.
+    Dropped { key: SetKey, held: Positions, reason: DropReason },
+    /// The rest of this batch was saved up: the slot's recent packets are too few to pay for its sets.
+    SavedUp { slot: u64 },
+}
+
+impl Report {
+    /// The slot that the report is about.
+    pub fn slot(&self) -> u64 {
+        match self {
+            Self::Claim { facts, .. } | Self::Failed { facts, .. } => facts.claim.key.slot,
+            Self::Stalled { key, .. } | Self::Dropped { key, .. } => key.slot,
+            Self::Recovered { set, .. } => set.key().slot,
+            Self::SavedUp { slot } => *slot,
+        }
+    }
+
+    /// About how much memory the report holds, for queues that are bounded in bytes.
+    pub fn bytes(&self) -> usize {
+        size_of::<Self>()
+            + match self {
+                Self::Claim { facts, .. } => facts.witnesses.len() * CELL_BYTES,
+                Self::Failed { facts, proof } => (facts.witnesses.len() + proof.len()) * CELL_BYTES,
+                Self::Recovered { set, .. } => set.image().len().next_multiple_of(CELL_BYTES),
+                // The sequencer still holds its witnesses, and will log them.
+                Self::Dropped { .. } => 2 * CELL_BYTES,
+                Self::Stalled { .. } | Self::SavedUp { .. } => 0,
+            }
+    }
+}
+
+/// From the sequencer to the owner.
+#[derive(Clone, Debug)]
+#[expect(missing_docs, reason = "only this crate makes or reads them")]
+pub enum Command {
+    /// The set before this one has parity indices up to `first_parity`.
+    ParityHint { key: SetKey, first_parity: u32 },
+    /// Forget this slot, and take no more packets for it.
+    Close { slot: u64 },
+    /// The slot's reports have given events that cost a consumer as much as this many bytes.
+    Charge { slot: u64, bytes: usize },
+    /// The slots that the log has as closed, at a start and when trimming adds to them. It reopens none.
+    RestoreClosed(SlotSet),
+    /// At a start: what earlier runs relayed of this slot was not its present leader's.
+    Forget { slot: u64 },
+    /// At a start: the sets that earlier runs finished or dropped, and how many `drop` events they logged.
+    RestoreSets { slot: u64, sets: SetTable<KnownSet>, drops: usize },
+}
+
+/// What the owner must know of a set that it is not collecting.
+#[derive(Clone, Copy, Debug)]
+pub struct KnownSet {
+    /// [`Tag::of`] its root.
+    pub root: Tag,
+    /// [`SignatureTag::tag`](crate::SignatureTag::tag) of the signature that it was seen under.
+    pub signature: Tag,
+    /// It was recovered or has failed, and is never worked on again.
+    pub finished: bool,
+}

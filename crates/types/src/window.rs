@@ -1,0 +1,174 @@
+//! Time, and the slots that a node takes packets for.
+
+use std::time::Duration;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+/// The length of one slot.
+pub const SLOT_DURATION: Duration = Duration::from_millis(400);
+
+/// How many whole slots pass in that time.
+pub fn slots_in(time: Duration) -> u64 {
+    (time.as_millis() / SLOT_DURATION.as_millis()) as u64
+}
+
+/// One reading of both clocks.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Now {
+    /// Since any fixed moment of this run. Never goes back.
+    pub monotonic: Duration,
+    /// Since 1970. May jump either way.
+    pub unix: Duration,
+}
+
+/// What the host validator has set.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct HostSlots {
+    /// `None` while the clock moves the tip.
+    pub tip: Option<u64>,
+    /// Its last rooted slot.
+    pub root: Option<u64>,
+}
+
+/// The slots that are admitted at one moment, and those that may be given up on.
+///
+/// The *regular* window is `held_below..=held_above`. It has a fixed size.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Window {
+    /// The oldest slot admitted.
+    pub first: u64,
+    /// Slots below this one are admitted only for the host's root, a silent host, or repair.
+    pub held_below: u64,
+    /// The current slot.
+    pub tip: u64,
+    /// Where a log begins if it is still empty: at the tip. A replay has none, and leaves that to its packets.
+    pub new_log_floor: Option<u64>,
+    /// While the host is silent, this many of the slots up to the tip rest on one leader's word.
+    pub tip_doubt: u64,
+    /// The chain has surely reached this slot. It is below the tip only while the host is silent.
+    pub least_tip: u64,
+    /// How many slots the chain has gone past the tip, while the host's silence is too short to move it.
+    pub tip_lag: u64,
+    /// Slots above this one are admitted only because the host is silent.
+    pub held_above: u64,
+    /// The newest slot admitted.
+    pub last: u64,
+    /// An open slot below this one expires once its timer has run out.
+    pub expire_below: u64,
+    /// The chain has passed the slots below this one, so an owed one ends once its timer has run out.
+    pub gap_below: u64,
+    /// A consumer's slots below this one that the log lacks are lost to it. Never by the clock alone.
+    pub lost_below: u64,
+    /// A parent that only a consumer knows to be missing ends below this slot, once its timer has run out.
+    pub owed_below: u64,
+    /// The slots that a consumer has begun are also lost below this one, even while only one leader has signed.
+    pub abandon_below: u64,
+    /// The clock of the slots' timers: monotonic time, less that in which a member reached no peer.
+    pub waited: Duration,
+    /// The timers stand still, because this member reaches no peer.
+    pub is_cut_off: bool,
+    /// How long a slot's timer runs: a window's length.
+    pub patience: Duration,
+    /// To be logged. `None` until the host has set something in this run.
+    pub host: Option<HostSlots>,
+    /// How long ago the host set that tip. A slow disk may log it much later.
+    pub host_tip_age: Duration,
+}
+
+impl Window {
+    /// Admits every slot and gives up on none.
+    pub const EVERYTHING: Self = Self {
+        first: 0,
+        held_below: 0,
+        tip: 0,
+        new_log_floor: None,
+        tip_doubt: 0,
+        least_tip: u64::MAX,
+        tip_lag: 0,
+        held_above: u64::MAX,
+        last: u64::MAX,
+        expire_below: 0,
+        gap_below: 0,
+        lost_below: 0,
+        owed_below: 0,
+        abandon_below: 0,
+        waited: Duration::ZERO,
+        is_cut_off: false,
+        patience: Duration::ZERO,
+        host: None,
+        host_tip_age: Duration::ZERO,
+    };
+
+    /// The default window, with timers that run out at once and gaps only behind it.
+    pub fn around(tip: u64) -> Self {
+        let WindowSettings { behind, ahead } = WindowSettings::default();
+        let (first, last) = (tip.saturating_sub(behind.into()), tip + u64::from(ahead));
+        Self {
+            first,
+            held_below: first,
+            tip,
+            new_log_floor: Some(tip),
+            held_above: last,
+            last,
+            expire_below: first,
+            lost_below: first,
+            gap_below: first,
+            ..Self::EVERYTHING
+        }
+    }
+
+    /// Whether the slot is in the regular window.
+    pub fn is_regular(&self, slot: u64) -> bool {
+        (self.held_below..=self.held_above).contains(&slot)
+    }
+}
+
+/// What a tick goes by. A slot's end is final, so none is judged by a window that is only a guess.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum WindowState {
+    /// The host is to set the tip, and has not done so in this run or an earlier one.
+    Unknown {
+        /// See [`Window::host`]. It may have a root.
+        host: Option<HostSlots>,
+    },
+    /// The clock or the host has given the tip.
+    Known(Window),
+}
+
+impl From<Window> for WindowState {
+    fn from(window: Window) -> Self {
+        Self::Known(window)
+    }
+}
+
+/// What moves the tip.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum TipSource {
+    /// The wall clock.
+    Clock {
+        /// When slot 0 starts.
+        genesis_unix: Duration,
+    },
+    /// The host validator.
+    Host {
+        /// The tip that it set last.
+        tip: u64,
+    },
+    /// The host validator, which has set no tip yet.
+    AwaitingHost,
+}
+
+/// How far the window reaches on either side of the tip.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct WindowSettings {
+    /// Slots behind the tip.
+    pub behind: u32,
+    /// Slots ahead of the tip.
+    pub ahead: u32,
+}
+
+impl Default for WindowSettings {
+    fn default() -> Self {
+        Self { behind: 150, ahead: 16 }
+    }
+}

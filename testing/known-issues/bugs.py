@@ -1,4 +1,4 @@
-"""The list of open bugs, and the README's lines and the journal's files that must agree with it."""
+"""The list of bugs and their scripts. The README and the journal must agree with it."""
 
 import re
 import tomllib
@@ -21,6 +21,7 @@ class Test:
     run: str
     seconds: int
     cores: int = 0
+    fixed: bool = False
 
     @property
     def script(self) -> Path:
@@ -38,10 +39,12 @@ class Bug:
 
 
 def read_list() -> dict[int, Bug]:
-    bugs = {}
-    for number, entry in tomllib.loads(LIST.read_text()).items():
-        tests = [Test(int(number), **test) for test in entry.pop("tests", [])]
-        bugs[int(number)] = Bug(tests, **entry)
+    bugs, fixed = {}, fixed_bugs()
+    for key, entry in tomllib.loads(LIST.read_text()).items():
+        number = int(key)
+        status = {"fixed": number in fixed}
+        tests = [Test(number, **status | test) for test in entry.pop("tests", [])]
+        bugs[number] = Bug(tests, **entry)
     return bugs
 
 
@@ -52,61 +55,39 @@ def journal_files() -> dict[int, list[Path]]:
     return dict(files)
 
 
-def is_fixed(journal_file: Path) -> bool:
-    return re.search(r"^Status: fixed", journal_file.read_text(), re.MULTILINE) is not None
+def fixed_bugs() -> set[int]:
+    return {
+        number
+        for number, files in journal_files().items()
+        if any(re.search(r"^Status: fixed", it.read_text(), re.MULTILINE) for it in files)
+    }
 
 
 def disagreements() -> list[str]:
     """What is wrong with the list. None of it depends on timing or on the machine."""
     bugs, journal = read_list(), journal_files()
+    still_open = journal.keys() - fixed_bugs()
     section = SECTION.search(README.read_text())
-    places = {
-        "the README's known issues": [int(it) for it in ROW.findall(section[0] if section else "")],
-        "the open files of journal/bugs": [
-            number for number, files in journal.items() if not any(map(is_fixed, files))
-        ],
+    rows = {int(it) for it in ROW.findall(section[0] if section else "")}
+    untested = {number for number, bug in bugs.items() if bug.untested}
+    tested = {number for number, bug in bugs.items() if bug.tests}
+    faults = {
+        "has several journal files": {number for number, files in journal.items() if files[1:]},
+        f"is in {LIST.name}, but has no journal file": bugs.keys() - journal.keys(),
+        "is open, but not in the README's known issues": still_open - rows,
+        "is in the README's known issues, but is not open": rows - still_open,
+        f"is open, but has no test and no reason in {LIST.name}": still_open - tested - untested,
+        f"is not open, but {LIST.name} calls it untested": untested - still_open,
     }
-    wrong = [f"bug {n} has several journal files" for n, files in journal.items() if files[1:]]
-    for place, numbers in places.items():
-        wrong += [f"bug {n} is in {LIST.name}, but not in {place}" for n in bugs.keys() - numbers]
-        wrong += [f"bug {n} is in {place}, but not in {LIST.name}" for n in numbers - bugs.keys()]
-    for number, bug in bugs.items():
-        if not bug.tests and not bug.untested:
-            wrong.append(f"bug {number} has neither a test nor a reason")
-        wrong += [f"{test.script} is missing" for test in bug.tests if not test.script.is_file()]
+    wrong = [f"bug {n} {fault}" for fault, numbers in faults.items() for n in sorted(numbers)]
+
+    listed = {test.script for bug in bugs.values() for test in bug.tests}
+    present = set(SCRIPTS.glob("*.py"))
+    wrong += [f"{script} is missing" for script in sorted(listed - present)]
+    wrong += [f"{script} is not in {LIST.name}" for script in sorted(present - listed)]
     for script in SCRIPTS.rglob("*.py"):
         try:
             compile(script.read_text(), script, "exec")
         except SyntaxError as error:
             wrong.append(f"{script} does not compile: {error}")
     return wrong
-
-
-def prune() -> None:
-    """Takes out each bug that the journal calls fixed, and then each file that no test needs."""
-    fixed = set()
-    for number, files in journal_files().items():
-        if any(map(is_fixed, files)):
-            fixed.add(number)
-        # The record of a real attempt replaces that of a bug which nobody had tried.
-        if any(not path.stem.endswith("-untried") for path in files):
-            for path in JOURNAL.glob(f"{number:03}-*-untried.md"):
-                path.unlink()
-
-    def unless_fixed(entry: re.Match[str]) -> str:
-        return "" if int(entry[1]) in fixed else entry[0]
-
-    README.write_text(SECTION.sub(lambda it: ROW.sub(unless_fixed, it[0]), README.read_text()))
-    entries = re.sub(r"^\[(\d+)\]\n(?:.+\n)*\n*", unless_fixed, LIST.read_text(), flags=re.M)
-    LIST.write_text(entries.rstrip() + "\n")
-
-    needed = {SCRIPTS / "ruff.toml", SCRIPTS / "rigs/__init__.py"}
-    unread = [test.script for bug in read_list().values() for test in bug.tests]
-    while unread:
-        if (path := unread.pop()) not in needed:
-            needed |= {path, path.with_suffix(".rs")}
-            text = path.read_text()
-            unread += [SCRIPTS / f"rigs/{it}.py" for it in re.findall(r"from rigs\.(\w+)", text)]
-            needed |= {SCRIPTS / "rigs" / it for it in re.findall(r'"(\w+\.c)"', text)}
-    for path in set(SCRIPTS.rglob("*.*")) - needed:
-        path.unlink()

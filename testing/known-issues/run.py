@@ -1,9 +1,9 @@
 #!/usr/bin/env python3
-"""Runs the tests of the open bugs, each of which is expected to fail. It needs root.
+"""Runs the scripts of bugs.toml on real processes, many at a time. It needs root.
 
 A script exits 1 while its bug shows, 0 if it does not, and with another code if it could not run.
-Races and slow machines change that, so by default no script's outcome fails this program. It fails
-if bugs.toml, the README and journal/bugs disagree, or if a script is missing or does not compile.
+The scripts of a bug that the journal calls fixed must pass. Those of an open bug are expected to
+fail, but races and slow machines change that, so they fail this program only with --strict.
 """
 
 import argparse
@@ -23,14 +23,22 @@ import bugs
 from bugs import Test
 
 # The scripts mostly wait for slots to pass.
-JOBS_PER_CORE = 3
+JOBS_PER_CORE = 2
 GRACE_SECONDS = 1
 
 
 class Outcome(StrEnum):
+    PASSED = "passed"
+    FAILED = "FAILED"
     STILL_FAILS = "still fails"
     DID_NOT_SHOW = "did not show"
     COULD_NOT_RUN = "could not run"
+    SKIPPED = "SKIPPED"
+
+    @staticmethod
+    def of_broken(test: Test) -> "Outcome":
+        """A fixed bug's script that does not finish guards nothing, and may have met a hang."""
+        return Outcome.FAILED if test.fixed else Outcome.COULD_NOT_RUN
 
 
 class Job:
@@ -40,6 +48,8 @@ class Job:
         self.test, self.cores, self.started = test, cores, time.monotonic()
         self.log = logs / f"{test.bug} {test.run}.log".replace(" ", "_")
         self.folder = tempfile.TemporaryDirectory(prefix="kw", ignore_cleanup_errors=True)
+        # Some scripts run a node as another user.
+        os.chmod(self.folder.name, 0o755)
         pinned = ["taskset", "-c", ",".join(map(str, cores))]
         with self.log.open("w") as log:
             self.process = subprocess.Popen(
@@ -62,11 +72,11 @@ class Job:
     def outcome(self) -> tuple[Outcome, str]:
         output = self.log.read_text(errors="replace")
         if self.process.returncode == 0:
-            return Outcome.DID_NOT_SHOW, ""
+            return Outcome.PASSED if self.test.fixed else Outcome.DID_NOT_SHOW, ""
         # Python also exits 1 on an uncaught error.
         if self.process.returncode == 1 and "Traceback (most recent call last)" not in output:
-            return Outcome.STILL_FAILS, ""
-        return Outcome.COULD_NOT_RUN, output.strip().rpartition("\n")[2][:200]
+            return (Outcome.FAILED, "it is back") if self.test.fixed else (Outcome.STILL_FAILS, "")
+        return Outcome.of_broken(self.test), output.strip().rpartition("\n")[2][:200]
 
 
 def stop(jobs: list[Job]) -> None:
@@ -125,7 +135,7 @@ def run_all(tests: list[Test], args: argparse.Namespace) -> Counter[Outcome]:
     waiting = []
     for test in sorted(tests, key=lambda it: (bool(it.cores) == is_small, -it.seconds)):
         if test.cores > len(usable):
-            report(test, Outcome.COULD_NOT_RUN, f"it needs {test.cores} cores")
+            report(test, Outcome.SKIPPED, f"it needs {test.cores} cores")
         else:
             waiting.append(test)
 
@@ -145,59 +155,52 @@ def run_all(tests: list[Test], args: argparse.Namespace) -> Counter[Outcome]:
                 if has_exited or job.seconds > args.script_limit:
                     stop([job])
                     running.remove(job)
-                    outcome = job.outcome() if has_exited else (Outcome.COULD_NOT_RUN, "too slow")
-                    report(job.test, *outcome, job.seconds)
+                    too_slow = Outcome.of_broken(job.test), "too slow"
+                    report(job.test, *(job.outcome() if has_exited else too_slow), job.seconds)
     finally:
         stop(running)
     for job in running:
-        report(job.test, Outcome.COULD_NOT_RUN, "the time ran out", job.seconds)
+        report(job.test, Outcome.of_broken(job.test), "the time ran out", job.seconds)
     for test in waiting:
-        report(test, Outcome.COULD_NOT_RUN, "the time ran out before its turn")
+        report(test, Outcome.of_broken(test), "the time ran out before its turn")
     return outcomes
+
+
+def is_named(test: Test, names: list[str]) -> bool:
+    return bool({str(test.bug), test.script.stem, "fixed" if test.fixed else "open"} & set(names))
 
 
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     add = parser.add_argument
     add("binary", nargs="?", type=Path, help="a `keelway`; with none, only the list is checked")
-    add("numbers", nargs="*", type=int, metavar="bug", help="the default is all")
-    add("--strict", action="store_true", help="fail unless every test still fails")
-    add("--prune", action="store_true", help="first take out the bugs that the journal calls fixed")
-    add("-j", "--jobs", type=int, help="scripts at a time; the default is three for each core")
+    add("names", nargs="*", help="bugs' numbers, scripts' names, `open` or `fixed`; default: all")
+    add("--strict", action="store_true", help="also fail unless each open bug shows")
+    add("-j", "--jobs", type=int, help="scripts at a time; the default is two for each core")
     add("--limit", type=int, default=3600, help="seconds for the whole run")
-    add("--script-limit", type=int, default=600, help="seconds for each script")
+    add("--script-limit", type=int, default=900, help="seconds for each script")
     add("--logs", type=Path, default=bugs.README.with_name("target") / "known-issues/logs")
     args = parser.parse_intermixed_args()
 
-    if args.prune:
-        bugs.prune()
-    if wrong := bugs.disagreements():
-        print(*wrong, "After a fix, run this with --prune.", sep="\n")
-        return 1
-    listed = bugs.read_list()
-    if unknown := set(args.numbers) - listed.keys():
-        parser.error(f"these are not open bugs: {sorted(unknown)}")
     if not args.binary:
-        print(f"The list, the README and the journal agree on {len(listed)} open bugs.")
-        return 0
+        wrong = bugs.disagreements()
+        print(*wrong or ["The list, the README and the journal agree."], sep="\n")
+        return int(bool(wrong))
     if not args.binary.is_file():
         parser.error(f"there is no {args.binary}")
     args.binary = args.binary.resolve()
 
-    chosen = {number: listed[number] for number in args.numbers or listed}
-    for number, bug in chosen.items():
-        if bug.untested:
-            print(f"{'untested':21} {number:3}  {bug.untested}")
+    tests = [test for bug in bugs.read_list().values() for test in bug.tests]
+    if unknown := [it for it in args.names if not any(is_named(test, [it]) for test in tests)]:
+        parser.error(f"these name no script: {' '.join(unknown)}")
     args.logs.mkdir(parents=True, exist_ok=True)
     print(f"Each script's output is in {args.logs}.")
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
-    outcomes = run_all([test for bug in chosen.values() for test in bug.tests], args)
-    print(
-        f"{len(chosen)} open bugs, {sum(not bug.tests for bug in chosen.values())} with no test.",
-        f"Of {outcomes.total()} tests,",
-        ", ".join(f"{outcome}: {outcomes[outcome]}" for outcome in Outcome),
-    )
-    return int(args.strict and outcomes[Outcome.STILL_FAILS] < outcomes.total())
+    outcomes = run_all([it for it in tests if not args.names or is_named(it, args.names)], args)
+    counts = ", ".join(f"{it}: {outcomes[it]}" for it in Outcome if outcomes[it])
+    print(f"Of {outcomes.total()} scripts, {counts}")
+    unseen = outcomes.total() - outcomes[Outcome.PASSED] - outcomes[Outcome.STILL_FAILS]
+    return int(bool(outcomes[Outcome.FAILED] or args.strict and unseen))
 
 
 if __name__ == "__main__":

@@ -1,0 +1,51 @@
+"""Builds older releases, and the Rust programs that some scripts run.
+
+Call these before `main`, since cargo may need the network.
+"""
+
+import fcntl
+import os
+import shutil
+import subprocess
+from pathlib import Path
+
+CHECKOUT = Path(__file__).resolve().parents[4]
+
+BUILDS = Path(os.environ.get("CARGO_TARGET_DIR", CHECKOUT / "target")).resolve() / "known-issues"
+
+MANIFEST = """[package]
+name = "programs"
+edition = "2024"
+[workspace]
+[dependencies]
+keelway-client = {{ path = "{checkout}/crates/client" }}
+keelway-fragment = {{ path = "{checkout}/crates/fragment" }}
+keelway-node = {{ path = "{checkout}/crates/node" }}
+anyhow = "1"
+bytes = "1"
+hex = "0.4"
+tokio = {{ version = "1", features = ["rt-multi-thread", "macros", "time"] }}
+[[bin]]
+name = "{source.stem}"
+path = "{source}"
+"""
+
+
+def program(source):
+    """The path of a Rust program of one file, built on this checkout's crates."""
+    source, folder = Path(source).resolve(), BUILDS / "programs"
+    if "KW_INSIDE" not in os.environ:
+        folder.mkdir(parents=True, exist_ok=True)
+        quick = dict(CARGO_PROFILE_RELEASE_OPT_LEVEL="1", CARGO_PROFILE_RELEASE_LTO="off")
+        with (folder / "lock").open("w") as lock:
+            fcntl.flock(lock, fcntl.LOCK_EX)
+            shutil.copy(CHECKOUT / "Cargo.lock", folder)
+            (folder / "Cargo.toml").write_text(MANIFEST.format(checkout=CHECKOUT, source=source))
+            cargo = ["nice", "cargo", "build", "--release", "--quiet", "--target-dir", "target"]
+            subprocess.run(cargo, cwd=folder, env=os.environ | quick, check=True)
+    return folder / "target/release" / source.stem
+
+
+def release(version):
+    """The path of an older `keelway`."""
+    return subprocess.check_output([CHECKOUT / "testing/build-release", version], text=True).strip()

@@ -1,0 +1,124 @@
+// A drive in memory, as one file of a FUSE file system. It takes these lines on its standard input:
+// `misread OFFSET TIMES`, `slow MICROSECONDS_PER_64_KIB_READ` and `flush MICROSECONDS`.
+#include <errno.h>
+#include <fcntl.h>
+#include <linux/fuse.h>
+#include <pthread.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/mount.h>
+#include <sys/stat.h>
+#include <sys/uio.h>
+#include <unistd.h>
+static int fd;
+static char *bytes;
+static size_t size;
+static _Atomic long wrong_at, wrong_times, delay, flush;
+static pthread_mutex_t turn = PTHREAD_MUTEX_INITIALIZER;
+
+static void reply(struct fuse_in_header *h, int e, void *p, size_t n) {
+  struct fuse_out_header o = {sizeof o + (e ? 0 : n), -e, h->unique};
+  (void)!writev(fd, (struct iovec[]){{&o, sizeof o}, {p, e ? 0 : n}}, 2);
+}
+
+static struct fuse_attr attr(int n) {
+  return (struct fuse_attr){.ino = n,
+                            .mode = n == 1 ? S_IFDIR | 0755 : S_IFREG | 0600,
+                            .nlink = 1,
+                            .size = n == 1 ? 0 : size,
+                            .blksize = 4096};
+}
+
+#define REPLY(type, ...)                                                                           \
+  {                                                                                                \
+    struct type o = {__VA_ARGS__};                                                                 \
+    reply(h, 0, &o, sizeof o);                                                                     \
+    break;                                                                                         \
+  }
+
+static void *serve(void *_) {
+  size_t room = (1 << 20) + 8192;
+  char *in = malloc(room), *out = malloc(room);
+  struct fuse_in_header *h = (void *)in;
+  for (;;) {
+    if (read(fd, in, room) < 0) {
+      if (errno == ENODEV || errno == ECONNABORTED)
+        exit(0);
+      continue;
+    }
+    switch (h->opcode) {
+    case FUSE_INIT:
+      REPLY(fuse_init_out, .major = 7, .minor = 31,
+            .flags = FUSE_ASYNC_READ | FUSE_BIG_WRITES | FUSE_ASYNC_DIO | FUSE_MAX_PAGES,
+            .max_background = 64, .congestion_threshold = 64, .max_write = 1 << 20,
+            .max_pages = 256)
+    case FUSE_LOOKUP:
+      REPLY(fuse_entry_out, .nodeid = 2, .entry_valid = 9999, .attr_valid = 9999, .attr = attr(2))
+    case FUSE_GETATTR:
+    case FUSE_SETATTR:
+      REPLY(fuse_attr_out, .attr_valid = 9999, .attr = attr(h->nodeid))
+    case FUSE_OPEN:
+      REPLY(fuse_open_out, .open_flags = FOPEN_DIRECT_IO | 1 << 6)
+    case FUSE_STATFS:
+      REPLY(fuse_statfs_out, .st.bsize = 4096)
+    case FUSE_READ: {
+      struct fuse_read_in *r = (void *)(h + 1);
+      size_t n = r->offset >= size ? 0 : r->size < size - r->offset ? r->size : size - r->offset;
+      if (delay) {
+        pthread_mutex_lock(&turn);
+        usleep(delay * n / 65536);
+        pthread_mutex_unlock(&turn);
+      }
+      memcpy(out, bytes + r->offset, n);
+      if (wrong_times && wrong_at - r->offset < n) {
+        wrong_times--;
+        out[wrong_at - r->offset] ^= 1;
+      }
+      reply(h, 0, out, n);
+      break;
+    }
+    case FUSE_WRITE: {
+      struct fuse_write_in *w = (void *)(h + 1);
+      memcpy(bytes + w->offset, w + 1, w->size);
+      REPLY(fuse_write_out, w->size)
+    }
+    case FUSE_FSYNC:
+      if (flush)
+        usleep(flush);
+      reply(h, 0, 0, 0);
+      break;
+    case FUSE_FLUSH:
+    case FUSE_RELEASE:
+      reply(h, 0, 0, 0);
+      break;
+    case FUSE_FORGET:
+    case FUSE_BATCH_FORGET:
+    case FUSE_INTERRUPT:
+      break;
+    default:
+      reply(h, ENOSYS, 0, 0);
+    }
+  }
+}
+
+int main(int count, char **words) {
+  char line[99];
+  long a, b;
+  pthread_t thread;
+  bytes = calloc(size = atol(words[2]) << 20, 1);
+  sprintf(line, "fd=%d,rootmode=40000,user_id=0,group_id=0,allow_other",
+          fd = open("/dev/fuse", O_RDWR));
+  if (mount("drive", words[1], "fuse", 0, line))
+    return 2;
+  for (int i = 0; i < 12; i++)
+    pthread_create(&thread, 0, serve, 0);
+  while (printf("%ld\n", (long)wrong_times), fflush(stdout), fgets(line, 99, stdin)) {
+    if (sscanf(line, "misread %ld %ld", &a, &b) == 2)
+      wrong_at = a, wrong_times = b;
+    if (sscanf(line, "slow %ld", &a))
+      delay = a;
+    if (sscanf(line, "flush %ld", &a))
+      flush = a;
+  }
+}

@@ -9,7 +9,9 @@ use anyhow::Context;
 use keelway_fragment::Shape;
 use serde::Serialize;
 
-use crate::traffic::{Chain, FULL_BOGUS_PER_S, Forger, SLOT, Seed, SetIndices, Shapes, Weather};
+use crate::traffic::{
+    Chain, FULL_BOGUS_PER_S, FULL_SLOT, Forger, Seed, SetIndices, Shapes, Weather,
+};
 use crate::{CHAIN_VERSION, source_address};
 
 /// Leaders in a node's default window.
@@ -19,7 +21,7 @@ const FIRST_SLOT: u64 = 1000;
 const SETS_PER_BLOCK: u32 = 1024;
 /// The time that such a block takes at the full rate of 1,299 sets a slot.
 const BLOCK_SPAN: Duration =
-    Duration::from_nanos(SLOT.as_nanos() as u64 * SETS_PER_BLOCK as u64 / 1299);
+    Duration::from_nanos(FULL_SLOT.as_nanos() as u64 * SETS_PER_BLOCK as u64 / 1299);
 const EPOCH: Duration = Duration::from_secs(1_800_000_000);
 
 /// What a capture holds.

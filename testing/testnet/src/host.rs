@@ -23,12 +23,12 @@ use crate::record::{Record, Status};
 use crate::report::Tally;
 use crate::run::Run;
 use crate::send::{hostile, leader};
-use crate::traffic::SLOT;
 use crate::{busy_cores, busy_disk, member};
 
 const STEP: Duration = Duration::from_millis(10);
 /// A machine that stands still for this long was frozen from outside.
 const FROZEN: Duration = Duration::from_secs(2);
+const READY_PATIENCE: Duration = Duration::from_millis(400);
 const STATUS_PATIENCE: Duration = Duration::from_secs(10);
 /// Seconds of notes at any load. Past it, consumers wait for the judge.
 const NOTES_QUEUED: usize = 1 << 16;
@@ -278,10 +278,10 @@ impl Host<'_> {
         for node in run.own_nodes() {
             while !run.stop.is_cancelled() {
                 let (client, patience) =
-                    (run.client(node), run.clock.until(Duration::ZERO).min(SLOT * 2));
+                    (run.client(node), run.clock.until(Duration::ZERO).min(READY_PATIENCE * 2));
                 let why = match self
                     .runtime
-                    .block_on(tokio::time::timeout(patience + SLOT, client.status()))
+                    .block_on(tokio::time::timeout(patience + READY_PATIENCE, client.status()))
                 {
                     Ok(Ok(status)) if status.ready => break,
                     Ok(Ok(status)) => status.not_ready_reason,

@@ -23,7 +23,7 @@ fn is_authentic(chain: &Chain, packet: &[u8]) -> bool {
 fn full_weather_has_the_stated_rate_loss_skew_and_delay() {
     let plan = BlockPlan::honest(SEED, 9, 1, FULL_BLOCK_BYTES, Shapes::Even);
     assert_eq!(plan.sets.iter().map(|set| set.bytes).sum::<usize>(), FULL_BLOCK_BYTES);
-    let timeline = Weather::FULL.timeline(&plan, SLOT, &mut SEED.rng("weather", 9));
+    let timeline = Weather::FULL.timeline(&plan, FULL_SLOT, &mut SEED.rng("weather", 9));
     let packets = &timeline.packets;
     assert!((100_000..100_200).contains(&packets.len()), "{}", packets.len());
     assert_eq!(timeline.sets_topped_up, 0);
@@ -50,7 +50,7 @@ fn full_weather_has_the_stated_rate_loss_skew_and_delay() {
 #[test]
 fn every_set_is_completed_by_exactly_its_kth_position() {
     let plan = BlockPlan::honest(SEED, 9, 1, 10_000_000, Shapes::Mixed);
-    let timeline = Weather::FULL.timeline(&plan, SLOT, &mut SEED.rng("weather", 9));
+    let timeline = Weather::FULL.timeline(&plan, FULL_SLOT, &mut SEED.rng("weather", 9));
     assert!(timeline.sets_topped_up > 0);
     let mut seen = vec![HashSet::new(); plan.sets.len()];
     for packet in &timeline.packets {
@@ -134,12 +134,13 @@ fn paced_floods_are_well_formed_in_the_window_and_keep_the_total_at_full_load() 
             for slot in chain.slots.clone() {
                 let Some(plan) = chain.plan(slot) else { continue };
                 let packets = plan.sets.iter().map(|set| set.sent.len()).sum::<usize>() as f64;
-                let own_time = (SLOT * (slot - 100) as u32, SLOT);
+                let own_time = (FULL_SLOT * (slot - 100) as u32, FULL_SLOT);
                 let (begins, span) = chain.flood_time(slot).unwrap_or(own_time);
-                assert!(begins + SLOT * 16 > own_time.0);
+                assert!(begins + FULL_SLOT * 16 > own_time.0);
                 let copies =
                     if plan.lie.is_none() { Weather::FULL.packets_per_fragment } else { 1.0 };
-                let [first, end] = [begins, begins + span].map(|time| time.div_duration_f64(SLOT));
+                let [first, end] =
+                    [begins, begins + span].map(|time| time.div_duration_f64(FULL_SLOT));
                 let slots = first.round() as usize..(end - 1e-6).ceil() as usize;
                 rates[slots]
                     .iter_mut()

@@ -18,7 +18,7 @@ use crate::record::{Record, Seen};
 use crate::run::Run;
 
 /// A checker that starts late answers for the slots that have 20 s left in the window.
-const SLOTS_OWED_AT_START: u64 = 100;
+const OWED_AT_START: Duration = Duration::from_secs(40);
 const STALL: Duration = Duration::from_secs(60);
 
 /// All that a consumer needs in order to go on after a crash.
@@ -56,7 +56,7 @@ pub(crate) async fn watch(
         run.record(Record::Disturbed { node, kind: None, from_us, to_us: now_us });
     }
     if resumed.is_none() {
-        let from_slot = plan.slot_at(run.clock.now()) - SLOTS_OWED_AT_START;
+        let from_slot = plan.slot_at(run.clock.now()) - plan.chain.slots_in(OWED_AT_START);
         run.record(Record::Watching { node, from_slot });
     }
     let bookmark = resumed.unwrap_or_default();

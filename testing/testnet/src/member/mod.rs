@@ -19,7 +19,7 @@ use crate::histogram::Histogram;
 use crate::nodes::OwnNetwork;
 use crate::record::Record;
 use crate::run::Run;
-use crate::traffic::{MEAN_STAKE, SLOT};
+use crate::traffic::MEAN_STAKE;
 use sink::Sink;
 
 /// Lines in the peer list.
@@ -29,7 +29,7 @@ const SAMPLE_EVERY: usize = 100;
 /// The sinks never block, because the node would pay for waking them.
 const NAP: Duration = Duration::from_millis(2);
 /// Longer than any delay that the senders add.
-const LAST_PACKETS: Duration = SLOT.saturating_mul(2);
+const LAST_PACKETS: Duration = Duration::from_millis(800);
 
 /// The node's place in the list.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

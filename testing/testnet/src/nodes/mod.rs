@@ -25,7 +25,7 @@ use crate::launcher::Launch;
 use crate::plan::{Fault, FaultKind};
 use crate::record::{Record, Status};
 use crate::run::Run;
-use crate::traffic::SLOT;
+use crate::traffic::FULL_SLOT;
 
 const SCHEDULE_FILE: &str = "schedule.json";
 const PEERS_FILE: &str = "peers.txt";
@@ -139,13 +139,13 @@ impl<'a> Group<'a> {
         if !now.is_zero() && now >= self.next_sample {
             self.sample();
             if let Some((host, usage)) = run.host.zip(self.machine.usage())
-                && now < run.plan.end() + SLOT
+                && now < run.plan.end() + run.plan.slot_time()
             {
                 run.record(Record::Machine { host, at_us: micros(now), usage });
             }
             if run.plan.nodes == 1
                 && run.plan.faults.is_empty()
-                && now < run.plan.end() + SLOT / 4
+                && now < run.plan.end() + run.plan.slot_time() / 4
                 && let Some(cpu_us) = self.running.get(&0).and_then(Process::thread_cpu_us)
             {
                 run.record(Record::Threads { at_us: micros(now), cpu_us });
@@ -279,13 +279,17 @@ fn write_shared_files(run: &Run) -> anyhow::Result<()> {
         chain.chain_version,
         plan.genesis_unix_ms()
     );
+    // Version 0.6.0, which `--upgrade-from` may name, does not know this setting.
+    if chain.slot_time != FULL_SLOT {
+        config += &format!("slot-ms = {}\n", chain.slot_time.as_millis());
+    }
     if plan.nodes > 1 && !chain.lies.iter().any(|lie| lie.is_flood()) {
         // Many nodes share a disk, so each gets room for the run or for two windows and two outages,
         // and half as much again.
         let outage =
             plan.faults.iter().map(|fault| fault.to - fault.from).max().unwrap_or_default();
         let slots = (chain.slots.end - chain.slots.start)
-            .min(340 + 2 * outage.div_duration_f64(SLOT) as u64);
+            .min(2 * chain.slots_in(Duration::from_secs(68) + outage));
         config += &format!(
             "log-limit = {}\n",
             slots * (chain.block_bytes as u64 + 20_000) * 3 / 2 + (4 << 20)

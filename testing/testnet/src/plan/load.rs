@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::ensure;
 use serde::{Deserialize, Serialize};
 
-use super::{Attack, FIRST_SLOT, Load, Options, slot_time};
+use super::{Attack, FIRST_SLOT, Load, Options, sped_up};
 use crate::CHAIN_VERSION;
 use crate::traffic::{Chain, FULL_BLOCK_BYTES, FULL_BOGUS_PER_S, Floods, Lie, Seed, Weather};
 
@@ -15,6 +15,7 @@ const LARGEST_BLOCK_BYTES: usize = 63_000_000;
 const LARGEST_MIXED_BLOCK_BYTES: usize = 55_000_000;
 /// 313 sets, which are 20,032 fragments.
 const BURST_BYTES: usize = 313 * 30_816;
+const BURST_EVERY_MS: u64 = 5200;
 
 /// Hostile packets a second for each node.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -65,9 +66,12 @@ pub(super) fn traffic(options: &Options, is_cluster: bool) -> anyhow::Result<(Ch
         usual_lies.extend((is_cluster && options.nodes > 1).then_some(Lie::Split));
     }
     let lies = options.lies.clone().unwrap_or(usual_lies);
+    let slot_time = Duration::from_millis(options.slot_ms.into());
     let slots = FIRST_SLOT
-        ..FIRST_SLOT + (options.seconds.as_micros() / slot_time(options.speed).as_micros()) as u64;
-    let usual_period = |lie: &Lie| if lie.is_flood() { lie.slots_needed().max(8) } else { 3 };
+        ..FIRST_SLOT
+            + (options.seconds.as_micros() / sped_up(slot_time, options.speed).as_micros()) as u64;
+    let usual_period =
+        |lie: &Lie| if lie.is_flood() { lie.slots_needed(slot_time).max(8) } else { 3 };
     let usual_together = if lies.contains(&Lie::UnfinishedSets) { 4 } else { 1 };
     let chain = Chain {
         floods: Floods {
@@ -75,8 +79,13 @@ pub(super) fn traffic(options: &Options, is_cluster: bool) -> anyhow::Result<(Ch
             together: options.floods_together.unwrap_or(usual_together),
             displace: options.load == Load::Full && !options.whole_blocks,
         },
+        slot_time,
         shapes: options.shapes,
-        block_every: if options.load == Load::Burst { 13 } else { 1 },
+        block_every: if options.load == Load::Burst {
+            BURST_EVERY_MS / u64::from(options.slot_ms)
+        } else {
+            1
+        },
         lie_every: options.lie_every.or(lies.iter().map(usual_period).max()).unwrap_or(3),
         lies,
         ..Chain::honest(Seed(options.seed), CHAIN_VERSION, slots, largest.min(wanted as usize))

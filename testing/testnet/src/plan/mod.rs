@@ -23,10 +23,12 @@ pub use crate::member::Member;
 use crate::clock::micros;
 use crate::host::own_cores;
 use crate::member::MEMBERS;
-use crate::traffic::{Chain, Floods, Lie, MEAN_STAKE, SLOT, Weather, stakes};
+use crate::traffic::{Chain, Floods, Lie, MEAN_STAKE, Weather, stakes};
 
 /// Far enough from slot 0 for a whole window of bogus keys.
 const FIRST_SLOT: u64 = 1000;
+/// A node leads no slot that starts this near to one of its faults.
+const LEADER_MARGIN: Duration = Duration::from_millis(800);
 
 /// The machines of a test.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -116,8 +118,8 @@ pub struct Plan {
     pub metrics_port: Option<u16>,
 }
 
-fn slot_time(speed: Option<f64>) -> Duration {
-    speed.map_or(SLOT, |speed| Duration::from_micros((micros(SLOT) as f64 / speed) as u64))
+fn sped_up(time: Duration, speed: Option<f64>) -> Duration {
+    speed.map_or(time, |speed| Duration::from_micros((micros(time) as f64 / speed) as u64))
 }
 
 impl Plan {
@@ -141,6 +143,7 @@ impl Plan {
             needed.as_secs_f64()
         );
         let (chain, weather) = load::traffic(options, is_cluster)?;
+        let slot_time = sped_up(chain.slot_time, options.speed);
         let hosts = match &machines {
             Machines::Loopback(_) => 1,
             Machines::Hosts(hosts) => hosts.len().max(1),
@@ -176,7 +179,7 @@ impl Plan {
             block_span: if options.load == Load::Burst {
                 Duration::from_millis(40)
             } else {
-                slot_time(options.speed)
+                slot_time
             },
             speed: options.speed,
             late_set: options.attack.contains(&Attack::LateSet),
@@ -218,9 +221,10 @@ impl Plan {
 
     fn validate(&self) -> anyhow::Result<()> {
         let Chain { slots, lies, lie_every, block_every, .. } = &self.chain;
+        ensure!(slots.start == FIRST_SLOT && !slots.is_empty(), "a run needs at least one slot");
         ensure!(
-            slots.start == FIRST_SLOT && !slots.is_empty(),
-            "a run needs at least one slot, 0.4 s"
+            (100..=2000).contains(&self.chain.slot_time.as_millis()),
+            "a slot takes 100 to 2,000 ms"
         );
         ensure!(
             *lie_every >= 2 && *block_every >= 1 && !self.interval.is_zero(),
@@ -270,7 +274,7 @@ impl Plan {
 
     /// Honest nodes lead in turn. One that is about to go down, or has just come up, misses its turn.
     fn choose_leader(&self, slot: u64) -> usize {
-        let (at, margin) = (self.slot_start(slot), SLOT * 2);
+        let (at, margin) = (self.slot_start(slot), LEADER_MARGIN.max(self.slot_time() * 2));
         let is_down = |node: &usize| {
             let hits =
                 |fault: &Fault| fault.kind != FaultKind::Partition && fault.nodes.contains(node);
@@ -401,18 +405,20 @@ impl Plan {
 
     /// The leaders of every slot that is ever in a node's window.
     pub fn schedule(&self) -> Schedule {
-        self.chain
-            .schedule(self.chain.slots.start - 400..=self.slot_at(self.end() + self.settle) + 100)
+        let [before, after] = [160, 40].map(|s| self.chain.slots_in(Duration::from_secs(s)));
+        let first = self.chain.slots.start.saturating_sub(before);
+        self.chain.schedule(first..=self.slot_at(self.end() + self.settle) + after)
     }
 
     /// When slot 0 started.
     pub fn genesis_unix_ms(&self) -> u64 {
-        self.start_unix_ms.saturating_sub(self.chain.slots.start * SLOT.as_millis() as u64)
+        self.start_unix_ms
+            .saturating_sub(self.chain.slots.start * self.chain.slot_time.as_millis() as u64)
     }
 
     /// How long a slot lasts.
     pub fn slot_time(&self) -> Duration {
-        slot_time(self.speed)
+        sped_up(self.chain.slot_time, self.speed)
     }
 
     /// When `slot` starts.

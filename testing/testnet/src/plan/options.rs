@@ -61,7 +61,7 @@ pub enum Attack {
     StalledConsumer,
     /// A second consumer of node 0 reads the whole log, starting halfway through the run
     BacklogReader,
-    /// The first set of each block comes 200 ms late, and releases half a block of waiting sets
+    /// The first set of each block comes half a slot late, and releases half a block of waiting sets
     LateSet,
     /// Every honest block comes 2 s after its slot, as it does at a node whose clock is fast
     LateBlocks,
@@ -91,11 +91,14 @@ pub struct Options {
     #[arg(long, default_value_t = 1, value_name = "X")]
     pub seed: u64,
 
+    /// Length of a slot; each slot has the load's whole block
+    #[arg(long, default_value_t = 400, value_name = "MS", value_parser = value_parser!(u16).range(100..=2000), help_heading = "Traffic")]
+    pub slot_ms: u16,
     /// Multiplies the load; past 63 MB a block, the rest is duplicates
     #[arg(long, default_value_t = 1.0, value_name = "X", value_parser = factor, help_heading = "Traffic")]
     pub scale: f64,
     /// Sends a lone node the same blocks and hostile packets this many times as fast, in shorter slots
-    #[arg(long, value_name = "X", value_parser = speed, conflicts_with_all = ["faults", "attack"], help_heading = "Traffic")]
+    #[arg(long, value_name = "X", value_parser = speed, conflicts_with_all = ["faults", "attack", "slot_ms"], help_heading = "Traffic")]
     pub speed: Option<f64>,
     /// Size of each block, in place of the load's
     #[arg(long, value_name = "SIZE", help_heading = "Traffic")]

@@ -10,7 +10,7 @@ use crate::histogram::{Histogram, NEVER};
 use crate::member::Duty;
 use crate::plan::{FaultKind, Plan};
 use crate::record::{self, MachineUsage, Record, Seen, Status, Usage};
-use crate::traffic::{Lie, SLOT};
+use crate::traffic::{FULL_SLOT, Lie};
 
 const VIOLATIONS_KEPT: usize = 20;
 /// Delayed packets, and a node's time to listen again, reach this far beyond a fault.
@@ -282,7 +282,7 @@ impl Tally {
 
     fn was_sent_during(&self, slot: u64, disturbance: &Disturbance) -> bool {
         let (start, span) = self.plan.sending(slot);
-        disturbance.span_us.start < micros(start + span + SLOT / 2)
+        disturbance.span_us.start < micros(start + span + FULL_SLOT / 2)
             && micros(start) < disturbance.span_us.end + FAULT_MARGIN_US
     }
 

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::fmt::{self, Display, Formatter};
 
 use super::{Quantiles, Spread, Summary};
-use crate::traffic::SLOT;
+use crate::traffic::FULL_SLOT;
 
 fn number(value: f64) -> String {
     match value {
@@ -142,7 +142,7 @@ impl Display for Summary {
         row("Packets", counts(&self.outcomes))?;
         row("Other events", counts(&self.events))?;
         self.problems.iter().try_for_each(|problem| writeln!(f, "  {problem}"))?;
-        if self.sender_lag_ms > SLOT.as_millis() as f64 {
+        if self.sender_lag_ms > FULL_SLOT.as_millis() as f64 {
             writeln!(
                 f,
                 "Note: the senders fell behind, so the load was lower than planned. The machine is too busy or too small."

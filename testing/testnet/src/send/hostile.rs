@@ -13,13 +13,13 @@ use super::udp::{BATCH, Sender};
 use super::{LONGEST_LAG, Lag, threads_for};
 use crate::plan::Noise;
 use crate::run::Run;
-use crate::traffic::{Forger, SLOT, SetIndices};
+use crate::traffic::{FULL_SLOT, Forger, SetIndices};
 
-/// A node's default window, less the slot that is about to leave it.
-const SLOTS_BEHIND: u64 = 149;
-const SLOTS_AHEAD: u64 = 16;
+/// A node's default window.
+const BEHIND: Duration = Duration::from_secs(60);
+const AHEAD: Duration = Duration::from_millis(6400);
 /// Replays reach back past the window.
-const OLDEST_REPLAY_SLOTS: u64 = 200;
+const OLDEST_REPLAY: Duration = Duration::from_secs(80);
 const PATH_ROUND: Duration = Duration::from_secs(20);
 
 #[derive(Clone, Copy)]
@@ -81,7 +81,7 @@ fn open_paths(run: &Run, sender: &mut Sender, targets: &[SocketAddrV4]) {
     for &target in targets.iter().cycle().take_while(|_| is_early()) {
         sender.push(None, target, &[]);
         sender.flush();
-        std::thread::sleep((PATH_ROUND / targets.len() as u32).min(SLOT));
+        std::thread::sleep((PATH_ROUND / targets.len() as u32).min(FULL_SLOT));
     }
     sender.sent = 0;
 }
@@ -142,10 +142,11 @@ impl Source<'_> {
     }
 
     fn fresh_key(&mut self, now: Duration) -> SetKey {
-        let tip = self.run.plan.slot_at(now);
+        let (tip, chain) = (self.run.plan.slot_at(now), &self.run.plan.chain);
         let slots = match self.run.plan.noise.aimed_at_tip {
             true => tip..=tip,
-            false => tip - SLOTS_BEHIND..=tip + SLOTS_AHEAD,
+            // The oldest slot is about to leave the window.
+            false => tip + 1 - chain.slots_in(BEHIND)..=tip + chain.slots_in(AHEAD),
         };
         self.forger.fresh_key(slots, SetIndices::Unused)
     }
@@ -176,7 +177,8 @@ impl Source<'_> {
                 Some(())
             }
             Kind::Replay => {
-                let ages = 2..=(tip - run.plan.chain.slots.start).clamp(2, OLDEST_REPLAY_SLOTS);
+                let ages = 2..=(tip - run.plan.chain.slots.start)
+                    .clamp(2, run.plan.chain.slots_in(OLDEST_REPLAY));
                 let known = run.blocks.peek(tip - rng.random_range(ages))?;
                 known.if_signed()?.samples.choose(rng)?.clone_into(out);
                 Some(())

@@ -13,7 +13,7 @@ use super::{LONGEST_LAG, Lag};
 use crate::blocks::KnownSlot;
 use crate::record::Record;
 use crate::run::Run;
-use crate::traffic::{Lie, Packet, SLOT, SignedBlock};
+use crate::traffic::{FULL_SLOT, Lie, Packet, SignedBlock};
 
 /// One machine can't send a split block to thousands of nodes in time, so the largest stakes get it.
 const MOST_SPLIT_NODES: usize = 64;
@@ -49,7 +49,7 @@ pub(super) fn send(run: &Run, mut sender: Sender, queue: &Receiver<Job>) {
         jobs.extend(queue.try_iter());
         let wait = jobs.iter().map(|job| run.clock.until(job.due())).min();
         if wait != Some(Duration::ZERO) {
-            let wait = wait.unwrap_or(SLOT).min(SLOT);
+            let wait = wait.unwrap_or(FULL_SLOT).min(FULL_SLOT);
             match queue.recv_timeout(wait) {
                 Ok(job) => jobs.push(job),
                 Err(RecvTimeoutError::Disconnected) if jobs.is_empty() => break,

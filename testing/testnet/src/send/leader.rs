@@ -14,9 +14,9 @@ use super::{LONGEST_LAG, submit, threads_for};
 use crate::blocks::KnownSlot;
 use crate::plan::{Feed, Plan};
 use crate::run::Run;
-use crate::traffic::{Chain, SLOT, SignedBlock, Weather, run_of};
+use crate::traffic::{Chain, FULL_SLOT, SignedBlock, Weather, run_of};
 
-/// What one thread can sign in a slot on the slowest CPU path, with time to spare.
+/// What one thread can sign in 400 ms on the slowest CPU path, with time to spare.
 const BYTES_PER_SIGNER: usize = 10_000_000;
 const FLOOD_SIGNERS: u64 = 4;
 const FLOOD_PACKETS_PER_S: f64 = 200_000.0;
@@ -45,7 +45,8 @@ pub(crate) fn start(run: &Arc<Run>, leads: Option<Handle>) -> std::io::Result<Ve
 
     // Signers take branches in turn. Others take the floods, which are due out of turn.
     let chain = &run.plan.chain;
-    let bytes_per_slot = chain.block_bytes * run.plan.speed.map_or(1, |it| it.ceil() as usize);
+    let bytes_per_slot =
+        chain.block_bytes * FULL_SLOT.div_duration_f64(run.plan.slot_time()).ceil() as usize;
     let signers = bytes_per_slot.div_ceil(BYTES_PER_SIGNER).max(1) as u64;
     let flood_signers = if has_floods(&run.plan) { FLOOD_SIGNERS } else { 0 };
     for signer in 0..signers + flood_signers {
@@ -124,7 +125,7 @@ fn sign(
         }
     }
     while in_flight.iter().any(|block| Arc::strong_count(block) > 1)
-        && run.sleep_until(run.clock.now() + SLOT / 8, Duration::ZERO)
+        && run.sleep_until(run.clock.now() + FULL_SLOT / 8, Duration::ZERO)
     {}
 }
 

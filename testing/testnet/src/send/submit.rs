@@ -11,7 +11,7 @@ use crate::blocks::KnownSlot;
 use crate::clock::micros;
 use crate::record::Record;
 use crate::run::Run;
-use crate::traffic::{SLOT, SignedBlock};
+use crate::traffic::{FULL_SLOT, SignedBlock};
 
 /// Keeps a request of the largest sets under 4 MB.
 const SETS_PER_REQUEST: usize = 16;
@@ -26,7 +26,7 @@ pub(super) async fn submit(
     let (start, span) = run.plan.sending(block.plan.slot);
     let due = |set: usize| start + span * set as u32 / block.sets.len() as u32;
     let submit_all = async {
-        run.clock.wait_until(start.saturating_sub(SLOT / 8)).await;
+        run.clock.wait_until(start.saturating_sub(FULL_SLOT / 8)).await;
         let mut api = KeelwayClient::new(run.client(node).channel().await?);
         let (mut next, mut worst_lag) = (0, Duration::ZERO);
         while next < block.sets.len() {

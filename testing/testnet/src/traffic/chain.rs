@@ -2,11 +2,12 @@
 
 use std::collections::BTreeMap;
 use std::ops::{Range, RangeInclusive};
+use std::time::Duration;
 
 use keelway_fragment::{Keypair, Root, Schedule};
 use serde::{Deserialize, Serialize};
 
-use super::{BlockPlan, Floods, Lie, Link, Seed, Shapes, SignedBlock};
+use super::{BlockPlan, FULL_SLOT, Floods, Lie, Link, Seed, Shapes, SignedBlock};
 
 /// A run of slots, each with an honest block, a lie or nothing.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -17,6 +18,8 @@ pub struct Chain {
     pub chain_version: u16,
     /// The slots of the run. The first is at least 2.
     pub slots: Range<u64>,
+    /// The length of a slot.
+    pub slot_time: Duration,
     /// The size of each honest block, unless it makes room for a flood.
     pub block_bytes: usize,
     /// The sets of honest blocks.
@@ -51,6 +54,7 @@ impl Chain {
             seed,
             chain_version,
             slots,
+            slot_time: FULL_SLOT,
             block_bytes,
             shapes: Shapes::Even,
             block_every: 1,
@@ -61,6 +65,11 @@ impl Chain {
             parents: BTreeMap::new(),
             rival_parents: BTreeMap::new(),
         }
+    }
+
+    /// How many whole slots pass in `time`.
+    pub fn slots_in(&self, time: Duration) -> u64 {
+        (time.as_micros() / self.slot_time.as_micros()) as u64
     }
 
     /// The node that leads `slot`, if one does.

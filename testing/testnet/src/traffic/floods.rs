@@ -6,10 +6,10 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use super::{BlockPlan, Chain, Lie, SLOT};
+use super::{BlockPlan, Chain, Lie};
 
-/// A node's default window reaches 16 slots ahead. This leaves room for clocks that differ.
-const MOST_SLOTS_AHEAD: u64 = 14;
+/// A node's default window reaches 6.4 s ahead. This leaves room for clocks that differ.
+const MOST_TIME_AHEAD: Duration = Duration::from_millis(5600);
 /// Authentic packets a second at full load, duplicates included.
 const FULL_PACKETS_PER_S: f64 = 250_000.0;
 
@@ -46,9 +46,9 @@ impl Pace {
 
 impl Lie {
     /// The shortest period of lies in which all of this one can be sent.
-    pub fn slots_needed(self) -> u64 {
-        let time = self.pace().map_or(SLOT, |pace| pace.time_for_one_set() * pace.sets as u32);
-        time.div_duration_f64(SLOT).ceil() as u64
+    pub fn slots_needed(self, slot_time: Duration) -> u64 {
+        let time = self.pace().map_or(slot_time, |pace| pace.time_for_one_set() * pace.sets as u32);
+        time.div_duration_f64(slot_time).ceil() as u64
     }
 }
 
@@ -56,7 +56,8 @@ impl Chain {
     /// A flood is cut short if it would otherwise run into the next one.
     fn pace(&self, lie: Lie) -> Option<Pace> {
         let (pace, scale) = (lie.pace()?, self.floods.scale);
-        let most = (SLOT * self.lie_every as u32).div_duration_f64(pace.time_for_one_set());
+        let most =
+            (self.slot_time * self.lie_every as u32).div_duration_f64(pace.time_for_one_set());
         let sets = scaled(pace.sets.min(most as usize), scale);
         Some(Pace { sets, packets_per_s: pace.packets_per_s * scale, ..pace })
     }
@@ -79,11 +80,11 @@ impl Chain {
         let first_turn = (slot - self.slots.start) / every / together * together;
         let turns = together.min((self.slots.end - self.slots.start) / every - first_turn);
         let last = (first_turn + turns) * every - 1;
-        let begins = (first_turn * every).max(last.saturating_sub(MOST_SLOTS_AHEAD));
-        let span = self.pace(lie).map_or(SLOT * (last + 1 - begins) as u32, |pace| {
+        let begins = (first_turn * every).max(last.saturating_sub(self.slots_in(MOST_TIME_AHEAD)));
+        let span = self.pace(lie).map_or(self.slot_time * (last + 1 - begins) as u32, |pace| {
             pace.time_for_one_set() * (pace.sets as u64 * turns) as u32
         });
-        Some((SLOT * begins as u32, span))
+        Some((self.slot_time * begins as u32, span))
     }
 
     /// The size of the honest block in `slot`.
@@ -91,12 +92,12 @@ impl Chain {
         if !self.floods.displace {
             return self.block_bytes;
         }
-        let start = SLOT * (slot - self.slots.start) as u32;
+        let start = self.slot_time * (slot - self.slots.start) as u32;
         let reach = 2 * self.lie_every * self.floods.together;
         let rate_now = |liar: u64| {
             let (begins, span) = self.flood_time(liar)?;
             let pace = self.pace(self.lie(liar)?)?;
-            (begins < start + SLOT && start < begins + span).then_some(pace.packets_per_s)
+            (begins < start + self.slot_time && start < begins + span).then_some(pace.packets_per_s)
         };
         let rate =
             (slot.saturating_sub(reach)..slot + reach).filter_map(rate_now).fold(0.0, f64::max);

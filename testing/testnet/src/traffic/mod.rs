@@ -16,12 +16,13 @@ mod seed;
 mod stakes;
 mod weather;
 
+use std::time::Duration;
+
 pub use block::{BlockPlan, Damage, Link, SetSpec, Shapes, SignedBlock};
 pub use chain::{Chain, ChainSigner};
 pub use content::Content;
 pub use floods::Floods;
 pub use forger::{Forger, SetIndices};
-pub use keelway_types::SLOT_DURATION as SLOT;
 pub use liar::{Forgery, Liar, PeerLie, SLOW_ANSWER};
 pub use lies::Lie;
 pub use seed::Seed;
@@ -29,6 +30,8 @@ pub use stakes::{MEAN_STAKE, stakes};
 pub(crate) use weather::run_of;
 pub use weather::{Packet, Timeline, Weather};
 
+/// The length of a slot at full load.
+pub const FULL_SLOT: Duration = Duration::from_millis(400);
 /// The size of a block at full load.
 pub const FULL_BLOCK_BYTES: usize = 40_000_000;
 /// Bogus set keys a second at full load.

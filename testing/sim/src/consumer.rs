@@ -134,6 +134,10 @@ impl Consumer {
                 }
                 None => batch.cursor,
             };
+            // A fill wraps the node's cursor in its own.
+            if !self.fills {
+                cursor.parse::<keelway_stream::Cursor>()?.check_invariants();
+            }
             (self.start, self.lineage) = (Start::Cursor(cursor), at.history.lineage);
         }
     }

@@ -120,6 +120,10 @@ impl Run {
         self.has_committed && self.member.as_ref().is_none_or(Member::is_ready)
     }
 
+    pub fn check_invariants(&self) {
+        self.pipeline.books.sequencer().check_invariants();
+    }
+
     /// Whether its host speaks or its clock is right. A restored tip needs a clock that was never wrong.
     pub fn can_know_tip(&self, node: usize, now: Now, at: &Moment<'_>) -> bool {
         let is_of_clock =

@@ -206,6 +206,9 @@ pub(crate) fn run(scenario: &Scenario) -> Result<Tally> {
 pub(crate) fn step(nodes: &mut [Node], at: &mut Moment<'_>, length: Duration) -> Result<()> {
     for node in &mut *nodes {
         node.step(at).with_context(|| format!("node {} at {:?}", node.index, at.now))?;
+        if let Some(run) = node.run.as_ref().filter(|_| !at.scenario.is_measured) {
+            run.check_invariants();
+        }
     }
     crate::holders::update(nodes, at);
     at.now += length;

@@ -13,6 +13,7 @@ mod close;
 mod conflicts;
 mod deliver;
 mod disown;
+mod invariants;
 mod late;
 mod links;
 mod missed;

@@ -83,7 +83,7 @@ impl Feed {
         wake_here(|| self.ended_below.send_modify(|_| {}));
     }
 
-    /// Gives a batch to each subscriber that wants heartbeats. Call it once a slot, while the log can be written.
+    /// Gives a batch to each subscriber that wants heartbeats. Call it at each tick, while the log can be written.
     pub fn heartbeat(&self) {
         self.ended_below.send_modify(|it| it.heartbeat += 1);
     }

@@ -21,7 +21,7 @@ use crate::subscriber::Opened;
 use crate::{Backend, Feed, WaitingBlock};
 
 const LARGEST_PART_BYTES: usize = 1 << 20;
-/// One slot: how often a node calls [`Feed::heartbeat`].
+/// The longest time between two of a node's calls of [`Feed::heartbeat`].
 const HEARTBEAT_MS: u32 = 400;
 
 type Reply<T> = Result<Response<T>, Status>;

@@ -19,7 +19,7 @@ pub use checkpoint::{Checkpoint, Mark, decode_record};
 pub use ledger::{Ledger, LedgerError, LedgerSettings, Logged};
 pub use pipeline::{Pipeline, PipelineSettings, Unlogged};
 pub use signers::Signers;
-pub use step::{Begun, Books, Durable, Stepped};
+pub use step::{Begun, Books, Durable, Stepped, TICK_PERIOD};
 
 /// The log's folder within a node's data folder.
 pub const LOG_FOLDER: &str = "log";

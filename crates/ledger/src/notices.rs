@@ -8,15 +8,15 @@ use std::time::Duration;
 
 use keelway_log::Position;
 use keelway_sequencer::SlotStatus;
-use keelway_types::{Event, Record, SLOT_DURATION};
+use keelway_types::{Event, Record};
 
-use crate::Ledger;
+use crate::{Ledger, TICK_PERIOD};
 
 /// They take about 1 MB.
 const MOST_LONE_COMMITS: u32 = 256;
 /// Padding is then at most a sixteenth of a commit.
 const MOST_HELD_BYTES: usize = 64 << 10;
-const LONGEST_HOLD: Duration = SLOT_DURATION;
+const LONGEST_HOLD: Duration = TICK_PERIOD;
 
 #[derive(Default)]
 pub(crate) struct Notices {

@@ -7,16 +7,18 @@ use std::time::Duration;
 
 use keelway_intake::{Outcome, Shared};
 use keelway_log::{CommitWrite, Position};
-use keelway_types::{Command, Now, Report, SLOT_DURATION, WindowState};
+use keelway_types::{Command, Now, Report, WindowState};
 
 use crate::cache_loan::CacheLoan;
 use crate::overlap::Overlap;
 use crate::waiting::Waiting;
 use crate::{Ledger, LedgerError, Logged};
 
+/// The ledger ticks once a slot, and at least this often. Consumers' heartbeats ride on its ticks.
+pub const TICK_PERIOD: Duration = Duration::from_millis(400);
 const OVERLOAD_EVENT_GAP: Duration = Duration::from_secs(1);
 /// Until a later commit says that one was durable, only its receipt tells damage from a torn tail. If none has
-/// come after this long, an empty one says so too. It is longer than a slot, so a live chain needs none.
+/// come after this long, an empty one says so too. A live chain of default slots needs none.
 const SEAL_AFTER: Duration = Duration::from_millis(500);
 const MEASURE_ROOM_EVERY: Duration = Duration::from_millis(200);
 /// A step takes about this much of a backlog, so that one slot's does not hold up the next commit.
@@ -139,7 +141,7 @@ impl Ledger {
         Ok(Stepped { logged: self.finish(clock())?.logged, ticked })
     }
 
-    /// Applies reports, ticks with `window` once a slot, and begins a commit. Call it when the owner has
+    /// Applies reports, ticks with `window` if that is due, and begins a commit. Call it when the owner has
     /// reports, and by [`Ledger::next_step`]. Call [`Ledger::finish`] after it. Any error is final.
     pub fn begin<W: Into<WindowState>>(
         &mut self,
@@ -164,9 +166,13 @@ impl Ledger {
         self.pace.waiting.note_step(is_caught_up, now.monotonic);
         let ticked = (now.monotonic >= self.pace.next_tick)
             .then(|| self.tick_beside(shared, window(self), now));
-        if ticked.is_some() {
+        if let Some(window) = ticked {
             self.report_overload(shared, now);
-            self.pace.next_tick = now.monotonic + SLOT_DURATION;
+            let period = match window {
+                WindowState::Known(window) => window.slot_length.duration().min(TICK_PERIOD),
+                WindowState::Unknown { .. } => TICK_PERIOD,
+            };
+            self.pace.next_tick = now.monotonic + period;
         }
         let overlaps = self.log().commits_in_flight() > 0
             || (self.pace.overlap.is_on(now.monotonic) && self.log().may_overlap());

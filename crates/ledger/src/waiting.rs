@@ -7,9 +7,11 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use keelway_types::{SLOT_DURATION, SlotSet};
+use keelway_types::SlotSet;
 
-/// The ledger has stalled if it has not taken all due reports for this long. An idle one looks once a slot.
+use crate::TICK_PERIOD;
+
+/// The ledger has stalled if it has not taken all due reports for this long. An idle one looks at each tick.
 const STALL: Duration = Duration::from_millis(600);
 /// A full pool takes about 2 s to recover and log, at the pace of slots that no recent packet pays for.
 const SPARED_AFTER_STALL: Duration = Duration::from_secs(10);
@@ -40,7 +42,7 @@ impl Waiting {
         let until = |slot| match self.spared_until.get(&slot) {
             _ if has_stalled => now + SPARED_AFTER_STALL,
             Some(&until) => until,
-            None => now + SLOT_DURATION,
+            None => now + TICK_PERIOD,
         };
         self.spared_until = waiting.into_iter().map(|slot| (slot, until(slot))).collect();
         self.spared_until.iter().filter(|(_, until)| now < **until).map(|(&slot, _)| slot).collect()

@@ -7,11 +7,11 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::time::{Duration, Instant};
 
 use keelway_fragment::{reserve_pages, spare_page_bytes};
-use keelway_ledger::{Begun, Durable, Ledger, LedgerError};
+use keelway_ledger::{Begun, Durable, Ledger, LedgerError, TICK_PERIOD};
 use keelway_log::Position;
 use keelway_pool::{Queue, Task};
 use keelway_stream::archive::SummaryWriter;
-use keelway_types::{Record, SLOT_DURATION, WindowState};
+use keelway_types::{Record, WindowState};
 
 use crate::core::Core;
 use crate::footprint;
@@ -77,7 +77,7 @@ impl LedgerThread {
         let spins = core.settings.ledger_core().is_some();
         while !core.workers_have_ended.load(SeqCst) {
             jobs.extend(std::iter::from_fn(|| core.jobs.try_recv()));
-            if last_count.elapsed() > SLOT_DURATION / 2 {
+            if last_count.elapsed() > TICK_PERIOD / 2 {
                 // For the next `overload` event. It takes a system call for each socket.
                 core.counters();
                 last_count = Instant::now();

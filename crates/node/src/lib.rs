@@ -92,6 +92,7 @@ pub use keelway_api::{
     Subscriber, proto,
 };
 pub use keelway_fragment::{Keypair, PublicKey, Schedule, Signer};
+pub use keelway_types::{SlotChange, SlotLength, SlotTiming};
 pub use monitor::LOST_LOG_LINES;
 pub use node::{Host, Node};
 pub use reload::{SettingsSource, StartCheck};

@@ -75,6 +75,7 @@ impl Node {
 
     /// Like [`start`](Self::start), with the host's own signer, schedule or disk.
     pub fn start_with(settings: Settings, host: Host) -> Result<Self, NodeError> {
+        let settings = settings.scaled_to_slots();
         settings.validate()?;
         settings.check_machine()?;
         let plan = MemoryPlan::new(&settings)?;
@@ -357,6 +358,7 @@ fn open(
     let clock = Clock::start();
     let now = clock.now();
     let mut tracker = WindowTracker::new(settings.window(), settings.first_tip(), now)
+        .with_timing(settings.slot_timing())
         .with_peers(settings.peers.is_some());
     let log_limit = limit - summary_limit_bytes(limit);
     let mut log = keelway_log::Options::new(settings.chain_version, log_limit);

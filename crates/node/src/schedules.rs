@@ -44,7 +44,8 @@ pub(crate) fn start(
     let now = Clock::start().now();
     let last_slot = match settings.tip {
         TipSource::Clock => {
-            WindowTracker::new(settings.window(), settings.clock_tip(), now).window(now).last
+            let tracker = WindowTracker::new(settings.window(), settings.clock_tip(), now);
+            tracker.with_timing(settings.slot_timing()).window(now).last
         }
         // The host has not spoken yet. A chain publishes no more than the next epoch's schedule.
         TipSource::Host => u64::MAX,

@@ -4,6 +4,7 @@
 //! the sets in order and appends [`Record`](keelway_types::Record)s to a [`Store`]. The
 //! [`WindowTracker`] works out which slots are admitted, and which may be given up on.
 
+mod host_pace;
 mod progress;
 mod sequencer;
 mod tracker;

@@ -4,14 +4,17 @@ use std::time::Duration;
 
 use keelway_fragment::Schedule;
 use keelway_types::{
-    HostSlots, Now, SLOT_DURATION, TipSource, Window, WindowSettings, WindowState, slots_in,
+    HostSlots, Now, SlotLength, SlotTiming, TipSource, Window, WindowSettings, WindowState,
 };
 
 use crate::Sequencer;
+use crate::host_pace::HostPace;
 use crate::progress::{OldSigners, head_from, reached_by_a_third};
 
-/// A chain may run faster than [`SLOT_DURATION`] by one part in this many.
+/// A chain may run faster than its pace so far by one part in this many.
 const CHAIN_SLACK_ONE_IN: u64 = 8;
+/// A measured pace that is off the slot length by less than one part in this many shows only jitter.
+const JITTER_ONE_IN: u64 = 32;
 /// One leader's run of slots is no longer than this.
 const LEADER_RUN_SLOTS: u64 = 8;
 /// A leader's share of the schedule is taken over this many slots on either side.
@@ -23,11 +26,6 @@ const MOST_SLOTS_SEARCHED: usize = 4096;
 /// A member's timers run on for this long after a peer's last answer. Repair polls more often.
 const CONTACT_LASTS: Duration = Duration::from_secs(2);
 
-/// Where a chain that keeps time is, if it was at that slot at that monotonic time.
-fn by_pace(pace: Option<(u64, Duration)>, now: Now) -> u64 {
-    pace.map_or(0, |(slot, at)| slot + slots_in(now.monotonic.saturating_sub(at)))
-}
-
 /// Works out the [`Window`] as time passes. Ask it about once a slot, or more often.
 ///
 /// While the host is silent, the chain may have halted, run on, or done each for a while. So the
@@ -35,7 +33,9 @@ fn by_pace(pace: Option<(u64, Duration)>, now: Now) -> u64 {
 #[derive(Clone, Debug)]
 pub struct WindowTracker {
     settings: WindowSettings,
+    timing: SlotTiming,
     source: TipSource,
+    host_pace: HostPace,
     root: Option<u64>,
     host_has_set: bool,
     is_restored: bool,
@@ -77,7 +77,9 @@ impl WindowTracker {
     pub fn new(settings: WindowSettings, source: TipSource, now: Now) -> Self {
         Self {
             settings,
+            timing: SlotTiming::default(),
             source,
+            host_pace: HostPace::default(),
             root: None,
             host_has_set: false,
             is_restored: false,
@@ -99,6 +101,41 @@ impl WindowTracker {
             counted_to: now.monotonic,
             timers_stop: Duration::MAX,
         }
+    }
+
+    /// For a chain whose slots do not all have the default length.
+    pub fn with_timing(self, timing: SlotTiming) -> Self {
+        Self { timing, ..self }
+    }
+
+    /// Takes new slot lengths. If they differ for a past slot, the clock's tip jumps.
+    pub fn set_timing(&mut self, timing: SlotTiming) {
+        self.timing = timing;
+    }
+
+    /// The lengths that slots are set to have.
+    pub fn timing(&self) -> &SlotTiming {
+        &self.timing
+    }
+
+    /// The same, but with the [host's pace](Self::host_pace) until the next change.
+    pub fn paced_timing(&self) -> SlotTiming {
+        match self.host().tip.zip(self.host_pace()) {
+            Some((tip, pace)) => self.timing.with_length_at(tip, pace),
+            None => self.timing.clone(),
+        }
+    }
+
+    /// The time for each slot by which the host's tip has really moved, if that is not the slot length.
+    pub fn host_pace(&self) -> Option<SlotLength> {
+        let length = self.timing.length_at(self.host().tip?).ms();
+        self.host_pace.measured.filter(|pace| pace.ms().abs_diff(length) > length / JITTER_ONE_IN)
+    }
+
+    /// Goes by an earlier run's [`Self::host_pace`] until this run has measured it.
+    pub fn with_host_pace(mut self, pace: Option<SlotLength>) -> Self {
+        self.host_pace.measured = pace;
+        self
     }
 
     /// With peers, the slots' timers run only while [`Self::note_contact`] is being called.
@@ -175,9 +212,10 @@ impl WindowTracker {
         }
         self.delivering_from = sequencer.first_held_open().unwrap_or(u64::MAX);
         let seen = || sequencer.seen_slots_newest_first().take(MOST_SLOTS_SEARCHED);
-        let (known, span) = (self.most_leaders_reached, self.settings.behind);
+        let known = self.most_leaders_reached;
+        let span = self.settings.slots_behind(&self.timing, seen().next().unwrap_or(0));
         let stretches = seen().take_while(|&end| end > known).zip(seen().skip(span as usize / 2));
-        let mut dense = stretches.filter(|(end, start)| end - start <= span.into());
+        let mut dense = stretches.filter(|(end, start)| end - start <= span);
         self.most_leaders_reached = dense.next().map_or(known, |(end, _)| end);
 
         let signed = || {
@@ -192,11 +230,11 @@ impl WindowTracker {
         let reached = signed().find(|&(_, other)| leads_most || other != leader);
         self.chain_reached = reached.map_or(0, |(slot, _)| slot);
 
-        let behind = u64::from(span).min(MOST_SLOTS_SEARCHED as u64);
-        let ahead = u64::from(self.settings.ahead).min(MOST_SLOTS_SEARCHED as u64);
+        let behind = span.min(MOST_SLOTS_SEARCHED as u64);
+        let ahead = self.ahead_of(newest).min(MOST_SLOTS_SEARCHED as u64);
         let window = newest.saturating_sub(behind)..=newest.saturating_add(ahead);
         let proven = reached_by_a_third(seen(), schedule, window);
-        if let Some(slot) = proven.filter(|&slot| slot > by_pace(self.proven_pace, now)) {
+        if let Some(slot) = proven.filter(|&slot| slot > self.by_pace(self.proven_pace, now)) {
             self.proven_pace = Some((slot, now.monotonic));
         }
         if let TipSource::Host { tip } = self.source {
@@ -220,7 +258,7 @@ impl WindowTracker {
             None => reached,
             Some(_) => Some(self.most_leaders_reached),
         };
-        let ahead = u64::from(self.settings.ahead);
+        let ahead = self.ahead_of(tip);
         if witness.is_some_and(|slot| (tip.saturating_sub(ahead)..=tip + ahead).contains(&slot)) {
             self.clock_confirmed = Some((tip, now.monotonic));
         }
@@ -229,7 +267,7 @@ impl WindowTracker {
     /// The clock's `tip`, or where it would be without a jump of a window or more since the chain was at `pace`.
     /// A smaller jump does no harm, because a slot's timer runs for a window from the slot's own time.
     fn without_jump(&self, tip: u64, now: Now, pace: Option<(u64, Duration)>) -> u64 {
-        let Some(expected) = pace.map(|_| by_pace(pace, now) + 1) else { return tip };
+        let Some(expected) = pace.map(|_| self.by_pace(pace, now) + 1) else { return tip };
         if self.tail_of(tip) + 2 > expected { tip.min(expected) } else { tip }
     }
 
@@ -258,7 +296,7 @@ impl WindowTracker {
         // Two liars can move the tip while the host is silent, so nothing final may rest on it.
         let passed = self.tail_of(self.most_leaders_reached.clamp(least, tip));
         self.run_timers(now.monotonic);
-        let patience = SLOT_DURATION * self.settings.behind;
+        let patience = self.settings.time_behind(&self.timing, least);
         let has_waited = self.waited >= patience;
         // A clock can be fast, so it counts only as far as signatures and monotonic time bear it out.
         let (passed, gap_below) = match (self.host().tip, self.chain_pace) {
@@ -275,7 +313,7 @@ impl WindowTracker {
                 (self.tail_of(reached), reached.min(self.without_jump(tip, now, doubt)))
             }
         };
-        let (root, ahead) = (self.root.unwrap_or(u64::MAX), u64::from(self.settings.ahead));
+        let root = self.root.unwrap_or(u64::MAX);
         let tail = self.tail_of(least).min(root);
         let first = tail.min(self.repair_from.unwrap_or(u64::MAX));
         let awaited_from = tail.min(self.delivering_from);
@@ -283,7 +321,10 @@ impl WindowTracker {
         let is_steady = self.steady_for(tip, now) >= patience;
         let host_tip_age = (self.tip_set)
             .map_or(Duration::ZERO, |(at, age)| age + now.monotonic.saturating_sub(at));
-        let current = self.chain_tip.min(least.saturating_add(slots_in(host_tip_age)));
+        let slots_since_host_tip = self.slots_made(least, host_tip_age);
+        let current = self.chain_tip.min(least.saturating_add(slots_since_host_tip));
+        let slot_length = self.timing.length_at(tip);
+        let pace = self.host_pace().filter(|_| self.timing.length_at(least) == slot_length);
         Window {
             first,
             held_below: self.tail_of(tip),
@@ -292,8 +333,8 @@ impl WindowTracker {
             tip_doubt: tip - self.chain_reached.clamp(least, tip),
             least_tip: least,
             tip_lag: current.saturating_sub(tip),
-            held_above: tip.saturating_add(ahead),
-            last: most.saturating_add(ahead),
+            held_above: tip.saturating_add(self.ahead_of(tip)),
+            last: most.saturating_add(self.ahead_of(most)),
             expire_below: passed.min(root),
             gap_below,
             lost_below: if has_waited { passed.min(gap_below).min(awaited_from) } else { 0 },
@@ -308,13 +349,17 @@ impl WindowTracker {
             patience,
             host: self.host_to_log(),
             host_tip_age,
+            slots_since_host_tip,
+            is_host_silent: most > least,
+            slot_length,
+            pace: pace.unwrap_or(slot_length),
         }
     }
 
     /// For how long, by the slots' timers, the tip has kept pace with monotonic time.
     fn steady_for(&mut self, tip: u64, now: Now) -> Duration {
         let (slot, at, _) = self.steady_since;
-        if tip.abs_diff(slot.saturating_add(slots_in(now.monotonic.saturating_sub(at)))) > 1 {
+        if tip.abs_diff(self.by_pace(Some((slot, at)), now)) > 1 {
             self.steady_since = (tip, now.monotonic, self.waited);
         }
         self.waited - self.steady_since.2
@@ -322,29 +367,57 @@ impl WindowTracker {
 
     /// Where the chain must be if it keeps time, by monotonic time alone.
     fn surely_reached(&self, now: Now) -> u64 {
-        by_pace(self.chain_pace, now)
+        self.by_pace(self.chain_pace, now)
+    }
+
+    /// Where a chain that keeps time is, if it was at that slot at that monotonic time.
+    fn by_pace(&self, pace: Option<(u64, Duration)>, now: Now) -> u64 {
+        pace.map_or(0, |(slot, at)| self.timing.slot_after(slot, now.monotonic.saturating_sub(at)))
     }
 
     fn tail_of(&self, tip: u64) -> u64 {
-        tip.saturating_sub(self.settings.behind.into())
+        tip.saturating_sub(self.settings.slots_behind(&self.timing, tip))
+    }
+
+    fn ahead_of(&self, tip: u64) -> u64 {
+        self.settings.slots_ahead(&self.timing, tip)
+    }
+
+    /// How many slots the chain makes in `time` from the host's `tip` on. Too few would lose blocks, and
+    /// too many only admit early ones. So a host whose tip has been slow does not slow this.
+    fn slots_made(&self, tip: u64, time: Duration) -> u64 {
+        let by_host = self.host_pace().map_or(0, |pace| pace.slots_in(time));
+        by_host.max(self.timing.slot_after(tip, time) - tip)
+    }
+
+    fn note_host_tip(&mut self, tip: u64, now: Duration) {
+        let last = self.host_pace.last_tip().unwrap_or(tip);
+        if self.timing.length_at(last) != self.timing.length_at(tip) {
+            self.host_pace = HostPace::default();
+        }
+        self.host_pace.note(tip, now);
     }
 
     /// The lowest and highest slot that may be current. They differ only while the host is silent.
     fn possible_tips(&mut self, now: Now) -> (u64, u64) {
         match self.source {
             TipSource::Clock { genesis_unix } => {
-                let tip = slots_in(now.unix.saturating_sub(genesis_unix));
+                let tip = self.timing.slot_at(now.unix.saturating_sub(genesis_unix));
                 (tip, tip)
             }
             TipSource::AwaitingHost => (0, 0),
             TipSource::Host { tip } => {
+                if self.tip_set.is_none() {
+                    self.note_host_tip(tip, now.monotonic);
+                }
                 let (at, age) = *self.tip_set.get_or_insert((now.monotonic, Duration::ZERO));
                 // The clock may have been slow at the start, and have come back since.
                 let by_clock = self.tip_logged_unix.map(|logged| now.unix.saturating_sub(logged));
                 let silence = (age + now.monotonic.saturating_sub(at)).max(by_clock.unwrap_or(age));
                 // During a shorter silence, the window's slots ahead of the tip still cover the chain.
-                let is_silent = silence >= SLOT_DURATION * self.settings.ahead / 2;
-                let slots = if is_silent { slots_in(silence) } else { 0 };
+                let is_silent =
+                    self.slots_made(tip, silence.saturating_mul(2)) >= self.ahead_of(tip);
+                let slots = if is_silent { self.slots_made(tip, silence) } else { 0 };
                 (tip, tip.saturating_add(slots + slots / CHAIN_SLACK_ONE_IN))
             }
         }

@@ -12,6 +12,7 @@ mod proof;
 mod record;
 mod set_table;
 mod tag;
+mod timing;
 mod window;
 
 pub use bucket::LeakyBucket;
@@ -33,6 +34,7 @@ pub use record::{AbandonReason, DropReason, Event, LoggedSet, Record};
 pub use set_table::SetTable;
 pub use strum::VariantArray;
 pub use tag::Tag;
+pub use timing::{SlotChange, SlotLength, SlotTiming, TimingError};
 pub use window::{
-    HostSlots, Now, SLOT_DURATION, TipSource, Window, WindowSettings, WindowState, slots_in,
+    HostSlots, Now, Reach, SLOT_DURATION, TipSource, Window, WindowSettings, WindowState,
 };

@@ -4,13 +4,10 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-/// The length of one slot.
-pub const SLOT_DURATION: Duration = Duration::from_millis(400);
+use crate::{SlotLength, SlotTiming};
 
-/// How many whole slots pass in that time.
-pub fn slots_in(time: Duration) -> u64 {
-    (time.as_millis() / SLOT_DURATION.as_millis()) as u64
-}
+/// The default length of a slot, for tests. A node goes by its [`SlotTiming`].
+pub const SLOT_DURATION: Duration = SlotLength::DEFAULT.duration();
 
 /// One reading of both clocks.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -32,7 +29,7 @@ pub struct HostSlots {
 
 /// The slots that are admitted at one moment, and those that may be given up on.
 ///
-/// The *regular* window is `held_below..=held_above`. It has a fixed size.
+/// The *regular* window is `held_below..=held_above`. Only the slot length changes its size.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Window {
     /// The oldest slot admitted.
@@ -73,6 +70,14 @@ pub struct Window {
     pub host: Option<HostSlots>,
     /// How long ago the host set that tip. A slow disk may log it much later.
     pub host_tip_age: Duration,
+    /// How many slots a chain that has not halted has made in that time.
+    pub slots_since_host_tip: u64,
+    /// The host has set no tip for so long that the window stretches ahead.
+    pub is_host_silent: bool,
+    /// The length that the tip's slot is set to have.
+    pub slot_length: SlotLength,
+    /// The time for each slot by which the host's tip has really moved, or else `slot_length`.
+    pub pace: SlotLength,
 }
 
 impl Window {
@@ -97,12 +102,17 @@ impl Window {
         patience: Duration::ZERO,
         host: None,
         host_tip_age: Duration::ZERO,
+        slots_since_host_tip: 0,
+        is_host_silent: false,
+        slot_length: SlotLength::DEFAULT,
+        pace: SlotLength::DEFAULT,
     };
 
     /// The default window, with timers that run out at once and gaps only behind it.
     pub fn around(tip: u64) -> Self {
-        let WindowSettings { behind, ahead } = WindowSettings::default();
-        let (first, last) = (tip.saturating_sub(behind.into()), tip + u64::from(ahead));
+        let (settings, timing) = (WindowSettings::default(), SlotTiming::default());
+        let first = tip.saturating_sub(settings.slots_behind(&timing, tip));
+        let last = tip + settings.slots_ahead(&timing, tip);
         Self {
             first,
             held_below: first,
@@ -158,17 +168,72 @@ pub enum TipSource {
     AwaitingHost,
 }
 
+/// How far the window reaches on one side of the tip.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Reach {
+    /// So many slots, however long they are.
+    Slots(u32),
+    /// The slots that cover this time.
+    Time(Duration),
+}
+
 /// How far the window reaches on either side of the tip.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct WindowSettings {
-    /// Slots behind the tip.
-    pub behind: u32,
-    /// Slots ahead of the tip.
-    pub ahead: u32,
+    /// Behind the tip.
+    pub behind: Reach,
+    /// Ahead of the tip.
+    pub ahead: Reach,
 }
 
 impl Default for WindowSettings {
     fn default() -> Self {
-        Self { behind: 150, ahead: 16 }
+        let [behind, ahead] = [60_000, 6_400].map(Duration::from_millis).map(Reach::Time);
+        Self { behind, ahead }
+    }
+}
+
+impl WindowSettings {
+    /// A window that is counted in slots.
+    pub const fn slots(behind: u32, ahead: u32) -> Self {
+        Self { behind: Reach::Slots(behind), ahead: Reach::Slots(ahead) }
+    }
+
+    /// How many slots the window has behind `tip`. On a young chain, that counts slots before genesis.
+    pub fn slots_behind(self, timing: &SlotTiming, tip: u64) -> u64 {
+        match self.behind {
+            Reach::Slots(slots) => slots.into(),
+            Reach::Time(time) => {
+                let before_genesis = time.saturating_sub(timing.start_of(tip));
+                let since_genesis = tip - timing.slot_before(tip, time);
+                since_genesis + timing.length_at(0).slots_covering(before_genesis)
+            }
+        }
+    }
+
+    /// How long those slots take.
+    pub fn time_behind(self, timing: &SlotTiming, tip: u64) -> Duration {
+        match self.behind {
+            Reach::Slots(slots) => {
+                let before_genesis = u64::from(slots).saturating_sub(tip);
+                let since_genesis = timing.time_between(tip.saturating_sub(slots.into()), tip);
+                since_genesis + timing.length_at(0).time_of(before_genesis)
+            }
+            Reach::Time(time) => time,
+        }
+    }
+
+    /// How many slots the window has ahead of `tip`.
+    pub fn slots_ahead(self, timing: &SlotTiming, tip: u64) -> u64 {
+        match self.ahead {
+            Reach::Slots(slots) => slots.into(),
+            Reach::Time(time) => timing.slots_covering(tip, time),
+        }
+    }
+
+    /// The most slots that the regular window ever has, with its tip.
+    pub fn most_slots(self, timing: &SlotTiming) -> u64 {
+        let shortest = timing.shortest().into();
+        self.slots_behind(&shortest, 0) + 1 + self.slots_ahead(&shortest, 0)
     }
 }

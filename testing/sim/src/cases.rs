@@ -4,12 +4,12 @@ use std::ops::Range;
 use std::time::Duration;
 
 use keelway_testnet::traffic::{Chain, Lie, PeerLie, Seed};
-use keelway_types::WindowSettings;
 
 use crate::epochs::Epochs;
 use crate::faults::Fault;
 use crate::outage::{Outage, OutageKind};
 use crate::scenario::FIRST_SLOT;
+use crate::scenario::WindowSlots;
 use crate::{CHAIN_VERSION, Conduct, Scenario, world};
 
 /// A storm of `stormy` slots without any fault, and then the calm. Only slot `split` has a lie.
@@ -20,7 +20,7 @@ fn scenario(seed: u64, nodes: usize, stormy: u64, split: u64) -> Scenario {
     if nodes > 1 {
         chain.leaders = slots.map(|slot| 1 + slot as usize % (nodes - 1)).collect();
     }
-    let window = WindowSettings { behind: 24, ahead: 4 };
+    let window = WindowSlots { behind: 24, ahead: 4 };
     Scenario { storm_ends: FIRST_SLOT + stormy, window, ..Scenario::calm(chain, nodes) }
 }
 

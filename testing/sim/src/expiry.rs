@@ -4,12 +4,14 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use keelway_types::{Now, SLOT_DURATION, WindowSettings};
+use keelway_types::{Now, SLOT_DURATION};
+
+use crate::scenario::WindowSlots;
 
 /// The tips that one run has been shown, by its wall clock or its host.
 #[derive(Clone)]
 pub(crate) struct Expiry {
-    window: WindowSettings,
+    window: WindowSlots,
     started: Duration,
     /// The newest block in the log at the start. One that outlasted a failed sync was never reported.
     newest_at_start: Option<u64>,
@@ -27,7 +29,7 @@ pub(crate) struct Expiry {
 
 impl Expiry {
     pub fn new(
-        window: WindowSettings,
+        window: WindowSlots,
         may_have_host: bool,
         newest_at_start: Option<u64>,
         now: Duration,

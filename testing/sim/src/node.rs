@@ -316,8 +316,8 @@ impl Node {
     fn start(&mut self, at: &mut Moment<'_>) -> Result<()> {
         let (scenario, now) = (at.scenario, self.clock(at));
         let source = scenario.host.first_tip();
-        let mut tracker =
-            WindowTracker::new(scenario.window, source, now).with_peers(self.peers.is_some());
+        let mut tracker = WindowTracker::new(scenario.window.into(), source, now)
+            .with_peers(self.peers.is_some());
         let log = crowding::log_options(scenario);
         let settings = LedgerSettings { log, memory: scenario.memory, mark: at.rng.random() };
         let (disk, schedule) = (Arc::new(self.disk.clone()), Loaded::at_start(self.index, at));

@@ -68,7 +68,7 @@ pub struct Scenario {
     /// The share of sets of which too little arrives at first.
     pub(crate) starved_sets: f64,
     pub(crate) workers: usize,
-    pub(crate) window: WindowSettings,
+    pub(crate) window: WindowSlots,
     pub(crate) memory: MemoryLimits,
     pub(crate) log_bytes: u64,
     /// Each run has only some kinds, so that the rare ones get to go deep.
@@ -115,10 +115,7 @@ impl Scenario {
             },
             starved_sets: pick(rng, &[0.0, 0.1, 0.6]),
             workers: pick(rng, &[1, 1, 2, 5]),
-            window: WindowSettings {
-                behind: pick(rng, &[4, 10, 40]),
-                ahead: rng.random_range(1..5),
-            },
+            window: WindowSlots { behind: pick(rng, &[4, 10, 40]), ahead: rng.random_range(1..5) },
             memory: MemoryLimits {
                 set_bytes: incomplete_bytes + pick(rng, &[0, 512 << 10]),
                 ..MemoryLimits::default()
@@ -203,7 +200,7 @@ impl Scenario {
             weather: Weather::CALM,
             starved_sets: 0.0,
             workers: 1,
-            window: WindowSettings::default(),
+            window: WindowSlots { behind: 150, ahead: 16 },
             memory: MemoryLimits::default(),
             log_bytes: 16 << 30,
             faults: Vec::new(),
@@ -357,4 +354,17 @@ impl Scenario {
 
 pub(crate) fn pick<T: Copy>(rng: &mut impl Rng, choices: &[T]) -> T {
     *choices.choose(rng).expect("there is a choice")
+}
+
+/// A window that is counted in slots.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct WindowSlots {
+    pub behind: u32,
+    pub ahead: u32,
+}
+
+impl From<WindowSlots> for WindowSettings {
+    fn from(WindowSlots { behind, ahead }: WindowSlots) -> Self {
+        Self::slots(behind, ahead)
+    }
 }

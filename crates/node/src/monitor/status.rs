@@ -94,15 +94,13 @@ pub fn readiness(core: &Core) -> Result<(), String> {
 
 pub fn window(core: &Core) -> proto::Window {
     let (window, tip) = (core.window(), core.tip.lock());
-    let ahead = core.settings.window_ahead.into();
     proto::Window {
         first: window.first,
         tip: window.tip,
         last: window.last,
         tip_from_host: tip.host().tip.is_some() || !tip.is_tip_known(),
         root: tip.host().root,
-        host_silent_ms: (window.last > window.least_tip.saturating_add(ahead))
-            .then_some(window.host_tip_age.as_millis() as u64),
+        host_silent_ms: window.is_host_silent.then_some(window.host_tip_age.as_millis() as u64),
     }
 }
 

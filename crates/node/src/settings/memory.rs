@@ -49,7 +49,7 @@ pub struct MemoryPlan {
 }
 
 fn window_slots(settings: &Settings) -> usize {
-    settings.window_behind as usize + 1 + settings.window_ahead as usize
+    settings.window().most_slots(&settings.slot_timing()) as usize
 }
 
 /// The parts that grow with the limit, in the order in which they are filled. The least for rows is

@@ -5,21 +5,24 @@ mod cores;
 mod machine;
 mod memory;
 mod size;
+mod slots;
 mod sources;
 mod vacancy;
 
+use std::collections::BTreeSet;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::num::NonZero;
 use std::path::PathBuf;
 use std::time::Duration;
 
 use keelway_fragment::PublicKey;
-use keelway_types::{self as reassembly, SLOT_DURATION, WindowSettings};
+use keelway_types::{self as reassembly, SlotChange, SlotTiming};
 use serde::{Deserialize, Serialize};
 
 pub use cores::CoreList;
 pub use memory::MemoryPlan;
 pub use size::Size;
+pub use slots::Scaled;
 pub use sources::SettingsArgs;
 
 const MAX_OWNERS: usize = 256;
@@ -46,6 +49,10 @@ pub struct Settings {
     /// When slot 0 started, in milliseconds since 1970
     #[arg(long, value_name = "T")]
     pub genesis_unix_ms: u64,
+    /// Length of a slot, from 100 to 2000 ms; repeat it as MS@SLOT for a change from that slot on; read again on reload
+    #[arg(long, value_name = "MS[@SLOT]")]
+    #[serde(with = "slots")]
+    pub slot_ms: Vec<SlotChange>,
     /// Folder for the log; made if missing
     #[arg(long, value_name = "DIR")]
     pub data_dir: PathBuf,
@@ -58,16 +65,16 @@ pub struct Settings {
     /// Cores on which nothing else runs, such as 2-4; the node spins on the lowest two; none if unset
     #[arg(long, value_name = "LIST")]
     pub dedicated_cores: Option<CoreList>,
-    /// Most memory that the whole process may hold
+    /// Most memory that the whole process may hold; the default grows for slots under 400 ms
     #[arg(long, value_name = "SIZE")]
     pub memory_limit: Size,
-    /// Most disk that the log may take; the oldest part goes first
+    /// Most disk that the log may take; the oldest part goes first; the default grows for slots under 400 ms
     #[arg(long, value_name = "SIZE")]
     pub log_limit: Size,
-    /// Slots behind the tip that are still accepted
+    /// Slots behind the tip that are still accepted; the default is 60 s at any slot length
     #[arg(long, value_name = "SLOTS")]
     pub window_behind: u32,
-    /// Slots ahead of the tip that are already accepted
+    /// Slots ahead of the tip that are already accepted; the default is 6.4 s at any slot length
     #[arg(long, value_name = "SLOTS")]
     pub window_ahead: u32,
     /// What moves the tip: clock, or host (the validator sets it)
@@ -89,7 +96,7 @@ pub struct Settings {
     /// TCP address to bind for repair and catching up; the same as `listen` if unset
     #[arg(long, value_name = "ADDR")]
     pub peer_listen: Option<SocketAddr>,
-    /// Most that one peer is served in a second
+    /// Most that one peer is served in a second; the default grows for slots under 400 ms
     #[arg(long, value_name = "SIZE")]
     pub serve_rate: Size,
     /// The address at which others reach `listen`, if it differs
@@ -102,13 +109,18 @@ pub struct Settings {
     /// TCP address for /metrics, /health and /ready; off if unset
     #[arg(long, value_name = "ADDR")]
     pub metrics: Option<SocketAddr>,
+    /// A setting that has its default value follows the slot length, unless it is named here. A flag
+    /// or a line of the file that gives the default value does that.
+    #[arg(skip)]
+    #[serde(skip)]
+    pub pinned: BTreeSet<Scaled>,
 }
 
 /// What moves the window's tip. No packet ever does.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
 #[serde(rename_all = "kebab-case")]
 pub enum TipSource {
-    /// The wall clock: one slot every 400 ms from genesis.
+    /// The wall clock: slots of `slot-ms` from genesis.
     Clock,
     /// The host validator, through the library or the API. Until it does, the tip is slot 0.
     Host,
@@ -145,6 +157,7 @@ impl Default for Settings {
             schedule: Vec::new(),
             chain_version: 0,
             genesis_unix_ms: 0,
+            slot_ms: vec![SlotChange::default()],
             data_dir: PathBuf::new(),
             api_socket: None,
             owners: None,
@@ -163,6 +176,7 @@ impl Default for Settings {
             advertise: None,
             forward_to: Vec::new(),
             metrics: None,
+            pinned: BTreeSet::new(),
         }
     }
 }
@@ -183,16 +197,6 @@ impl Settings {
         self.owners.or_else(most_that_fit).unwrap_or(1)
     }
 
-    /// The slot that the clock is in, at `unix` after 1970.
-    pub fn slot_at(&self, unix: Duration) -> u64 {
-        let elapsed = unix.saturating_sub(Duration::from_millis(self.genesis_unix_ms));
-        (elapsed.as_millis() / SLOT_DURATION.as_millis()) as u64
-    }
-
-    pub(crate) fn window(&self) -> WindowSettings {
-        WindowSettings { behind: self.window_behind, ahead: self.window_ahead }
-    }
-
     pub(crate) fn clock_tip(&self) -> reassembly::TipSource {
         reassembly::TipSource::Clock { genesis_unix: Duration::from_millis(self.genesis_unix_ms) }
     }
@@ -209,6 +213,9 @@ impl Settings {
         let invalid = |name, cause| Err(SettingsError::Invalid { name, cause });
         if self.data_dir.as_os_str().is_empty() {
             return Err(SettingsError::Missing("data-dir"));
+        }
+        if let Err(error) = SlotTiming::new(self.slot_ms.iter().copied()) {
+            return invalid("slot-ms", error.to_string());
         }
         if !(1..=MAX_OWNERS).contains(&self.owner_count()) {
             return invalid("owners", format!("must be from 1 to {MAX_OWNERS}"));
@@ -227,6 +234,6 @@ impl Settings {
         if self.window_behind == 0 {
             return invalid("window-behind", "must be at least 1".into());
         }
-        MemoryPlan::new(self).map(drop)
+        MemoryPlan::new(&self.clone().scaled_to_slots()).map(drop)
     }
 }

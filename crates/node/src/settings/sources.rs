@@ -57,6 +57,8 @@ impl SettingsArgs {
             _ => in_file.contains_key(name) || self.has_flag(name),
         };
         let missing = REQUIRED.into_iter().filter(|name| !given(name)).collect();
+        let settings =
+            settings.scaled_unless(|name| in_file.contains_key(name) || self.has_flag(name));
         Ok((settings, missing))
     }
 }
@@ -99,7 +101,8 @@ impl FromArgMatches for SettingsArgs {
 impl Settings {
     /// Reads a TOML file. Settings that it leaves out keep their defaults.
     pub fn from_file(path: &Path) -> Result<Self, SettingsError> {
-        read_file(path).map(|(settings, _)| settings)
+        read_file(path)
+            .map(|(settings, in_file)| settings.scaled_unless(|name| in_file.contains_key(name)))
     }
 
     /// The API socket that a TOML file leads to, even if its other lines are bad. A running node must
@@ -119,13 +122,14 @@ impl Settings {
     /// A config file that explains each setting. Those at their default are commented out,
     /// and so are the required ones named in `missing`.
     pub fn to_commented_toml(&self, missing: &[&str]) -> String {
-        let (values, defaults) = (as_table(self), as_table(&Self::default()));
+        let (values, defaults) = (as_table(self), as_table(&self.defaults_for_slots()));
         let mut text =
             String::from("# Keelway node. Flags of the same names override this file.\n");
         for flag in flags().get_arguments() {
             let name = name_of(flag);
             let required = REQUIRED.contains(&name);
-            let chosen = |value| required || Some(value) != defaults.get(name);
+            let chosen =
+                |value| required || self.is_pinned(name) || Some(value) != defaults.get(name);
             let line = match values.get(name).filter(|_| !missing.contains(&name)) {
                 Some(value) if chosen(value) => format!("{name} = {value}"),
                 Some(value) => format!("# {name} = {value}"),

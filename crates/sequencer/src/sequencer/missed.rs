@@ -14,7 +14,6 @@ use keelway_ancestry::{Ancestry, Block, Debt, IdPrefix, Wanted};
 use keelway_fragment::Root;
 use keelway_types::{
     ANCHOR_SLOTS, AbandonReason, ConflictKind, Event, HostSlots, Record, SlotSet, Window,
-    WindowSettings, slots_in,
 };
 
 use super::slot::Ending;
@@ -293,7 +292,7 @@ impl Sequencer {
         let (None, Some(lowest)) = (self.missed.floor, self.lowest_seen()) else { return };
         let newest = self.seen_slots_newest_first().next().unwrap_or(0);
         // The newest slot may have been signed early. That matters only if the gaps reach as far.
-        let lead = WindowSettings::default().ahead.into();
+        let lead = Window::around(0).last;
         let passed =
             newest.saturating_sub(if self.gaps_reported_below < newest { 0 } else { lead });
         let mut seen = self.closed.clone();
@@ -313,15 +312,15 @@ impl Sequencer {
     /// The floor is the tip at which the log began, or a lower slot that it took or the host needs.
     fn move_floor(&mut self, window: Window, turn: &mut Turn<'_>) {
         let (lowest, now) = (self.lowest_seen(), turn.now.monotonic);
-        let tip = window.new_log_floor;
+        let (tip, pace) = (window.new_log_floor, window.pace.min(window.slot_length));
         // The first tip of an empty log may be from before the clock or the host put it right.
         let has_jumped = self.empty_at.is_some_and(|(earlier, at)| {
-            window.held_below > earlier.saturating_add(slots_in(now.saturating_sub(at)))
+            window.held_below > earlier.saturating_add(pace.slots_in(now.saturating_sub(at)))
         });
         let floor = self.missed.floor.filter(|_| !has_jumped);
         let began = tip.filter(|_| lowest.is_none() || has_jumped);
         // A tip that the host set before some downtime was right then, and the chain has run on since.
-        let since_set = slots_in(window.host_tip_age);
+        let since_set = window.slots_since_host_tip;
         self.empty_at =
             tip.filter(|_| lowest.is_none()).map(|tip| (tip.saturating_add(since_set), now));
         let root = first_unrooted(window.host);

@@ -1,6 +1,6 @@
 # 413: importing again can't undo a change of identity that 0.5.0 imported
 
-Status: open
+Status: fixed
 
 **Found by** a model testing the newest fixes. It is a regression from the fix of [315](315-import-drops-rotation.md). That fix is kept, because 315 lost a rotation silently, and here the import says what it kept.
 
@@ -10,6 +10,12 @@ Status: open
 
 **Cause, from reading.** The old list has no `Imported as new identities` comment, so `Imports::planned` takes the pair of lines for a planned rotation.
 
-**Proposed fix.** Always write that comment, even when it is empty. In a list without it, take a pair at an import's slot for that import's, and name what is removed. That would drop a rotation planned there under 0.5.0, though not silently. No fix has been tried yet.
+**Not taken.** Taking every pair in a list without comments for an import's. A list that was written by hand has none either, so that brings back bug 315.
 
-**Test.** CI runs `old_import_not_undone.py` and expects it to fail. The script holds the list as 0.5.0 wrote it.
+**Fix.** A list counts as imported at `--from-slot` if it is, byte for byte, what 0.5.0 would have printed for the same stakes and port, apart from the changed identities. The import names each rotation that it undoes.
+A first import now writes a comment too, so no list of this release can be mistaken for such a one.
+
+**What is left.** The two cases can have the same bytes. A rotation that was planned by hand is undone, though not silently, if the list has no comment, the new line was put in the order of keys with single spaces, and no member's stake has changed.
+That takes a chain with fixed stakes, and the first update of a list since it was made by hand or by an older release.
+
+**Tests.** `importing_again_undoes_a_change_of_identity_that_0_5_0_imported_and_no_planned_one` failed before the fix. The script `old_import_not_undone.py` passes.

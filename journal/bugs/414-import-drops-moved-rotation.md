@@ -1,6 +1,6 @@
 # 414: an import drops the planned rotation of a validator that has moved
 
-Status: open
+Status: fixed
 
 **Found by** a model testing the newest fixes. It is what is left of [315](315-import-drops-rotation.md). Older builds have it too.
 
@@ -10,6 +10,8 @@ Status: open
 
 **Cause, from reading.** The first import gives the new address only to the old key's line. Then neither address nor stake pairs the two lines.
 
-**Proposed fix.** Let `set_addresses` move both lines of a rotation, or record planned pairs in the list's comment. No fix has been tried yet.
+**Fix.** The import records each planned pair in a comment, which pairs the lines from then on. A new key that shared the old one's address also moves with it.
 
-**Test.** CI runs `import_drops_moved_rotation.py` and expects it to fail.
+**Not enough.** Moving both lines alone. A pair with two addresses, or with none, is paired only by its stake, so the first import that changed the stake split it without any move.
+
+**Tests.** `a_planned_rotation_outlasts_imports_that_change_its_stake_and_address` failed before the fix. The script `import_drops_moved_rotation.py` passes in both its cases.

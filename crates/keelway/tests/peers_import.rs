@@ -266,3 +266,85 @@ fn an_import_for_an_earlier_epoch_leaves_the_stakes_of_a_later_import() {
         assert_eq!(stakes, [Some(5), None, Some(next)]);
     }
 }
+
+/// Key 1's stake in slot `at`, after an import at each of `slots` has given it that slot's number.
+fn last_import_in_force(slots: &[u64], flags: &str, at: u64) -> u64 {
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join("list");
+    std::fs::write(&path, format!("{} unknown 5\n", key(1))).unwrap();
+    for &slot in slots {
+        let flags = format!("--update list --from-slot {slot} --out list {flags}");
+        import(&folder, &[validators(&[(1, slot)])], &flags).unwrap();
+    }
+    PeerList::from_file(&path).unwrap().find(&key(1)).unwrap().stake_at(at).unwrap()
+}
+
+#[test]
+fn an_import_leaves_the_next_epochs_stakes_wherever_epochs_begin() {
+    for (slots, next) in [
+        // After Solana's warm-up, and during it.
+        (&[956_256, 906_256][..], 956_256),
+        (&[524_256, 956_256, 906_256], 956_256),
+        (&[524_256, 956_256, 864_000], 956_256),
+        (&[131_040, 262_112, 131_040], 262_112),
+        // Short epochs, of which one begins where a usual one would.
+        (&[8192, 16_384, 9000], 16_384),
+        (&[863_000, 864_000, 865_000, 864_000], 865_000),
+    ] {
+        assert_eq!(last_import_in_force(slots, "", next), next, "{slots:?}");
+    }
+}
+
+#[test]
+fn a_slot_that_was_too_high_is_corrected_wherever_epochs_begin() {
+    for (slots, flags, at, expected) in [
+        (&[900_000, 524_256][..], "", 900_000, 524_256),
+        (&[524_256, 900_000, 800_000], "", 900_000, 800_000),
+        (&[9000, 16_384, 8192], "--epochs 8192@16384", 9000, 8192),
+        (&[9000, 16_384, 8192], "--epochs 8192@16384", 16_384, 16_384),
+    ] {
+        assert_eq!(last_import_in_force(slots, flags, at), expected, "{slots:?}");
+    }
+}
+
+#[test]
+fn importing_again_undoes_a_change_of_identity_that_0_5_0_imported_and_no_planned_one() {
+    let folder = tempfile::tempdir().unwrap();
+    let [old, new, other] = [1, 2, 3].map(key);
+    let by_0_5_0 = format!(
+        "{old} 192.0.2.1:8002 5 none@864000\n{new} 192.0.2.1:8002 5@864000\n{other} unknown 7\n"
+    );
+    let first = [validators(&[(1, 5), (3, 7)]), gossip(&[(1, 1)])];
+    import(&folder, &first, "--out list").unwrap();
+    let planned = std::fs::read_to_string(folder.path().join("list")).unwrap();
+    let planned =
+        planned.replace(" 5\n", &format!(" 5 none@864000\n{new} 192.0.2.1:8002 5@864000\n"));
+    for (list, others_stake, expected) in [
+        (by_0_5_0.clone(), 7, [Some(5), None]),
+        // These stakes were never imported, or someone has edited the list since.
+        (by_0_5_0.clone(), 8, [None, Some(5)]),
+        (by_0_5_0.replace(" none", "  none"), 7, [None, Some(5)]),
+        (planned, 7, [None, Some(5)]),
+    ] {
+        std::fs::write(folder.path().join("list"), &list).unwrap();
+        let stakes = stakes_after_update(&folder, &[(1, 5), (3, others_stake)], 864_000);
+        assert_eq!(stakes, expected, "{list}");
+    }
+}
+
+#[test]
+fn a_planned_rotation_outlasts_imports_that_change_its_stake_and_address() {
+    let folder = tempfile::tempdir().unwrap();
+    let (path, [old, new]) = (folder.path().join("list"), [1, 2].map(key));
+    // Gossip has the old key at 192.0.2.1.
+    for (listed, expected) in [("192.0.2.9:1", "192.0.2.1:1"), ("192.0.2.8:1", "192.0.2.8:1")] {
+        for (slot, second_import) in [(864_000, 864_000), (1_295_000, 1_296_000)] {
+            let list = format!("{old} 192.0.2.9:1 5 none@{slot}\n{new} {listed} 5@{slot}\n");
+            std::fs::write(&path, list).unwrap();
+            stakes_after_update(&folder, &[(1, 6)], 864_000);
+            assert_eq!(stakes_after_update(&folder, &[(1, 6)], second_import), [None, Some(6)]);
+            let address = PeerList::from_file(&path).unwrap().find(&new).unwrap().address;
+            assert_eq!(address.to_string(), expected);
+        }
+    }
+}

@@ -3,14 +3,14 @@
 //! Who is listed, and with what stake, depends on the stakes alone. So operators who import the same
 //! epoch agree on the relay tree, whatever their gossip showed at the time.
 
+mod epochs;
 mod imports;
+mod merge;
 mod rotations;
 mod solana;
 
-use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, Write};
-use std::net::SocketAddr;
 use std::num::NonZero;
 use std::path::PathBuf;
 use std::process::ExitCode;
@@ -20,12 +20,12 @@ use keelway_fragment::Schedule;
 use keelway_peers::{Peer, PeerList, StakeChange};
 use keelway_signature::{PublicKey, without_secrets};
 
+use self::epochs::Epochs;
 use self::imports::Imports;
-use self::rotations::Rotation;
+use self::merge::{follow_rotations, set_addresses, with_stakes};
+use self::rotations::{Rotation, rotations_in};
 use self::solana::Snapshot;
 
-/// An update keeps the stakes of this many epochs, its own included.
-const EPOCHS_KEPT: u64 = 4;
 const USUAL_PORT: u16 = 8002;
 
 #[derive(clap::Args)]
@@ -58,9 +58,50 @@ struct Import {
     /// The first slot with the imported stakes
     #[arg(long, value_name = "SLOT", requires = "update")]
     from_slot: Option<u64>,
+    /// An epoch's length and first slot, such as 8192@16384 [default: Solana's 432,000 slots, if an import is at the start of such an epoch]
+    #[arg(long, value_name = "SLOTS@FIRST", requires = "update")]
+    epochs: Option<Epochs>,
     /// Replace this file with the list, in place of printing it
     #[arg(long, value_name = "LIST")]
     out: Option<PathBuf>,
+}
+
+impl Import {
+    fn port_of_new_members(&self) -> u16 {
+        self.port.map_or(USUAL_PORT, NonZero::get)
+    }
+
+    /// The list to update, and its text. A pipe can be read only once, so it gives no text.
+    fn old_list(&self) -> anyhow::Result<Option<(PeerList, String)>> {
+        let Some(path) = &self.update else { return Ok(None) };
+        let list = PeerList::from_file(path)?;
+        let text = path.is_file().then(|| std::fs::read_to_string(path)).transpose();
+        Ok(Some((list, text.with_context(|| path.display().to_string())?.unwrap_or_default())))
+    }
+
+    /// Release 0.5.0 wrote no comments. It made this import before if the list is, byte for byte,
+    /// what it would have printed for these stakes had some validators had other identities.
+    fn repeats_unrecorded(
+        &self,
+        list: &PeerList,
+        text: &str,
+        stakes: &BTreeMap<PublicKey, u64>,
+        slot: u64,
+    ) -> bool {
+        let mut rotations = rotations_in(list.peers(), &BTreeMap::new());
+        rotations.retain(|it| it.slot == slot);
+        let mut seen = stakes.clone();
+        follow_rotations(&mut seen, &rotations, slot, 1);
+        let listed = list.peers().iter().filter_map(|it| Some((it.identity, it.stake_at(slot)?)));
+        let has_imported_port = |peer: &Peer| {
+            self.tvu
+                || peer.address == Peer::UNKNOWN
+                || peer.address.port() == self.port_of_new_members()
+        };
+        text == list.to_string()
+            && seen == listed.filter(|(_, stake)| *stake > 0).collect()
+            && rotations.iter().filter_map(|it| list.find(&it.new)).all(has_imported_port)
+    }
 }
 
 pub fn run(Args { action: Action::Import(args) }: Args) -> anyhow::Result<ExitCode> {
@@ -78,12 +119,19 @@ pub fn run(Args { action: Action::Import(args) }: Args) -> anyhow::Result<ExitCo
         "no file gives addresses; add what `solana gossip --output json` prints"
     );
 
-    let old = args.update.as_deref().map(PeerList::from_file).transpose()?;
+    let old = args.old_list()?;
     let from_slot = args.from_slot.unwrap_or(0);
-    let mut imports = args.update.as_deref().map(Imports::in_file).transpose()?.unwrap_or_default();
-    let is_repeat = imports.has(from_slot);
-    let replaced = imports.add(from_slot);
-    let mut old = old.map(|list| list.peers().to_vec()).unwrap_or_default();
+    let mut imports = Imports::in_comments_of(old.as_ref().map_or("", |(_, text)| text));
+    if let Some((list, text)) = &old
+        && args.repeats_unrecorded(list, text, &stakes, from_slot)
+    {
+        imports.note_unrecorded(list.peers(), from_slot);
+    }
+    let is_repeat = imports.slots().contains(&from_slot);
+    let epochs = args.epochs.or_else(|| Epochs::shown_by(imports.slots(), from_slot));
+    let epoch_slots = epochs.map_or(Schedule::SLOTS_PER_EPOCH, |it| it.slots);
+    let replaced = imports.add(from_slot, epochs);
+    let mut old = old.map(|(list, _)| list.peers().to_vec()).unwrap_or_default();
     let later_imports = Vec::from_iter(imports.after(from_slot));
     for peer in &mut old {
         // A later import set every stake, though the list shows only those that it changed.
@@ -93,16 +141,22 @@ pub fn run(Args { action: Action::Import(args) }: Args) -> anyhow::Result<ExitCo
         peer.stakes = kept.into_iter().map(change).collect();
     }
     let planned = imports.planned(&old);
-    let kept = follow_rotations(&mut stakes, &planned, from_slot);
-    let mut peers = with_stakes(&old, &stakes, from_slot, &later_imports);
+    let kept = follow_rotations(&mut stakes, &planned, from_slot, epoch_slots);
+    let mut peers = with_stakes(&old, &stakes, from_slot, epoch_slots, &later_imports);
     set_addresses(&mut peers, from_slot, |peer| {
-        let contact = snapshot.contacts.get(&peer.identity)?;
+        // Gossip does not know a planned key yet. If it shares the old key's address, it moves with that.
+        let contact = snapshot.contacts.get(&peer.identity).or_else(|| {
+            let old_key = planned.iter().find(|it| it.new == peer.identity)?.old;
+            old.iter().find(|it| (it.identity, it.address) == (old_key, peer.address))?;
+            snapshot.contacts.get(&old_key)
+        })?;
         let port = match peer.address {
-            Peer::UNKNOWN => args.port.map_or(USUAL_PORT, NonZero::get),
+            Peer::UNKNOWN => args.port_of_new_members(),
             listed => listed.port(),
         };
         Some(contact.tvu.filter(|_| args.tvu).unwrap_or((contact.ip, port).into()))
     });
+    let rotations = imports.rotations(&old);
     imports.note_rotations(&peers, &planned);
     let list = PeerList::new(peers)?;
     let changes = list.peers().iter().flat_map(|peer| &peer.stakes);
@@ -113,118 +167,47 @@ pub fn run(Args { action: Action::Import(args) }: Args) -> anyhow::Result<ExitCo
         None => write!(io::stdout(), "{text}")?,
     }
     let lacks_address = |key| list.find(key).is_some_and(|peer| peer.address == Peer::UNKNOWN);
-    _ = writeln!(
-        io::stderr(),
+    tell(format!(
         "{} members from slot {from_slot}, {} of them without an address; stakes fingerprint in that slot: {:016x}",
         stakes.len(),
         stakes.keys().filter(|key| lacks_address(key)).count(),
         list.fingerprint(from_slot..=from_slot),
-    );
+    ));
     for slot in replaced {
-        _ = writeln!(io::stderr(), "this replaces the import at slot {slot}");
+        tell(format!("this replaces the import at slot {slot}"));
+    }
+    for slot in later_imports.iter().filter(|_| epochs.is_none()) {
+        tell(format!(
+            "kept the import at slot {slot}, which may be a later epoch's; if it is a mistake in this one, add --epochs"
+        ));
     }
     for Rotation { slot, old, new } in &kept {
-        _ = writeln!(
-            io::stderr(),
-            "kept the rotation at slot {slot}: {new} has the stake of {old}"
-        );
+        tell(format!("kept the rotation at slot {slot}: {new} has the stake of {old}"));
+    }
+    for Rotation { slot, old: old_key, new } in rotations {
+        let was_in_force =
+            old.iter().any(|it| it.identity == new && it.stake_at(from_slot) > Some(0));
+        if was_in_force && stakes.contains_key(&old_key) && !stakes.contains_key(&new) {
+            tell(format!(
+                "this undoes the rotation at slot {slot}: {old_key} has the stake of {new}"
+            ));
+        }
     }
     for peer in old.iter().filter(|_| !is_repeat && from_slot > 0) {
         let stake = list.find(&peer.identity).and_then(|it| it.stake_at(from_slot));
         let is_kept = kept.iter().any(|it| it.new == peer.identity);
         if !is_kept && peer.stakes.iter().any(|it| it.from_slot == from_slot && it.stake != stake) {
-            let key = peer.identity;
-            _ = writeln!(io::stderr(), "this replaces the change of {key} at slot {from_slot}");
+            tell(format!("this replaces the change of {} at slot {from_slot}", peer.identity));
         }
     }
     for &slot in change_slots.iter().filter(|slot| **slot > from_slot) {
         let fingerprint = list.fingerprint(slot..=slot);
-        _ = writeln!(
-            io::stderr(),
-            "kept a change at slot {slot}, with the fingerprint {fingerprint:016x}"
-        );
+        tell(format!("kept a change at slot {slot}, with the fingerprint {fingerprint:016x}"));
     }
     Ok(ExitCode::SUCCESS)
 }
 
-/// Gives each new key its old key's stake, and returns those rotations. Stakes are taken in the epoch
-/// before `from_slot`, so they may be older than a rotation in that epoch.
-fn follow_rotations(
-    stakes: &mut BTreeMap<PublicKey, u64>,
-    planned: &[Rotation],
-    from_slot: u64,
-) -> Vec<Rotation> {
-    let mut kept = Vec::new();
-    for rotation in planned {
-        if from_slot.checked_sub(rotation.slot).is_some_and(|age| age < Schedule::SLOTS_PER_EPOCH)
-            && !stakes.contains_key(&rotation.new)
-            && let Some(stake) = stakes.remove(&rotation.old)
-        {
-            stakes.insert(rotation.new, stake);
-            kept.push(*rotation);
-        }
-    }
-    kept
-}
-
-/// The old peers and the new, with `stakes` in force from `from_slot` until a peer's next change.
-/// A new peer was in none of the `later_imports`.
-fn with_stakes(
-    old: &[Peer],
-    stakes: &BTreeMap<PublicKey, u64>,
-    from_slot: u64,
-    later_imports: &[u64],
-) -> Vec<Peer> {
-    let earlier = earlier_slots_kept(old, from_slot);
-    let new = stakes.keys().map(|&identity| {
-        let absent = later_imports.iter().map(|&from_slot| StakeChange { from_slot, stake: None });
-        (identity, Peer { stakes: absent.collect(), ..Peer::new(identity, Peer::UNKNOWN, 0) })
-    });
-    let mut peers: BTreeMap<_, _> = new.collect();
-    peers.extend(old.iter().map(|peer| (peer.identity, peer.clone())));
-    let updated = peers.into_values().map(|peer| {
-        // The oldest stakes that are kept stand for all earlier slots.
-        let kept = earlier.iter().enumerate().map(|(nth, &slot)| StakeChange {
-            from_slot: if nth == 0 { 0 } else { slot },
-            stake: peer.stake_at(slot),
-        });
-        // Solana knows nothing of a member that an operator has listed only to get fragments.
-        let listener = peer.stake_at(from_slot).filter(|stake| *stake == 0);
-        let next =
-            StakeChange { from_slot, stake: stakes.get(&peer.identity).copied().or(listener) };
-        let later = peer.stakes.iter().copied().filter(|change| change.from_slot > from_slot);
-        let mut changes: Vec<_> =
-            kept.chain([next]).chain(later).skip_while(|it| it.stake.is_none()).collect();
-        changes.dedup_by_key(|change| change.stake);
-        Peer { stakes: changes.into(), ..peer }
-    });
-    updated.filter(|peer| !peer.stakes.is_empty()).collect()
-}
-
-/// The slots before `from_slot` at which stakes that are kept begin. They are counted in slots, since a
-/// change may be a key's rotation that is yet to come. Short epochs go once the list is full.
-fn earlier_slots_kept(old: &[Peer], from_slot: u64) -> Vec<u64> {
-    let all = old.iter().flat_map(|peer| &peer.stakes).map(|change| change.from_slot);
-    let all: BTreeSet<_> = all.chain([0, from_slot]).collect();
-    let horizon = from_slot.saturating_sub((EPOCHS_KEPT - 1) * Schedule::SLOTS_PER_EPOCH);
-    let oldest = all.range(..=horizon).next_back().copied().unwrap_or(0);
-    let room = PeerList::MOST_CHANGE_SLOTS.saturating_sub(all.range(from_slot..).count());
-    let kept = all.range(oldest..from_slot).rev().take(room.max(EPOCHS_KEPT as usize - 1));
-    Vec::from_iter(kept.copied()).into_iter().rev().collect()
-}
-
-/// Where two members would share an address in some slot, the larger stake gets it. The other is
-/// found once its node greets this one. A validator that changes its identity keeps it under both.
-fn set_addresses(peers: &mut [Peer], slot: u64, gossiped: impl Fn(&Peer) -> Option<SocketAddr>) {
-    peers.sort_by_key(|peer| Reverse((gossiped(peer).is_some(), peer.stake_at(slot))));
-    let changes = peers.iter().flat_map(|peer| &peer.stakes);
-    let first_slots: BTreeSet<_> = changes.map(|change| change.from_slot).collect();
-    let mut taken = BTreeSet::new();
-    for peer in peers {
-        let address = gossiped(peer).unwrap_or(peer.address);
-        let staked = first_slots.iter().filter(|slot| peer.stake_at(**slot).is_some());
-        let needed: BTreeSet<_> = staked.map(|&slot| (address, slot)).collect();
-        peer.address = if taken.is_disjoint(&needed) { address } else { Peer::UNKNOWN };
-        taken.extend(needed.into_iter().filter(|_| peer.address == address));
-    }
+/// Standard output may be the list, and standard error may be closed.
+fn tell(line: String) {
+    _ = writeln!(io::stderr(), "{line}");
 }

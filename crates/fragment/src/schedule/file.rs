@@ -2,6 +2,7 @@
 //! is read as a stream, because an epoch's file is twenty times the size of the schedule in it.
 
 use std::error::Error;
+use std::ffi::OsStr;
 use std::fmt;
 use std::fs::File;
 use std::io::{BufRead, BufReader, BufWriter, Read, Write};
@@ -122,8 +123,8 @@ fn slot_in_name(path: &Path) -> Option<u64> {
     path.file_stem()?.to_str()?.rsplit_once('@')?.1.parse().ok()
 }
 
-fn read(path: &Path) -> Result<Schedule, Box<dyn Error>> {
-    let mut reader = BufReader::with_capacity(64 * 1024, File::open(path)?);
+fn read(path: &Path, content: std::io::Result<impl Read>) -> Result<Schedule, Box<dyn Error>> {
+    let mut reader = BufReader::with_capacity(64 * 1024, content?);
     match reader.fill_buf()? {
         [] => return Err("the file is empty".into()),
         [0xFF, 0xFE, ..] | [0xFE, 0xFF, ..] | [0, _, ..] | [_, 0, ..] => {
@@ -167,8 +168,21 @@ impl Schedule {
     /// The name of a `getLeaderSchedule` reply must end in `@` and its epoch's first slot, before the extension.
     pub fn from_file(path: impl AsRef<Path>) -> Result<Self, ScheduleError> {
         let path = path.as_ref();
-        read(path)
+        read(path, File::open(path))
             .map_err(|cause| ScheduleError::File { path: path.into(), cause: cause.to_string() })
+    }
+
+    /// What [`Self::from_file`] would give if the file at `path` had this content.
+    pub fn from_content(path: &Path, content: &[u8]) -> Result<Self, ScheduleError> {
+        read(path, Ok(content))
+            .map_err(|cause| ScheduleError::File { path: path.into(), cause: cause.to_string() })
+    }
+
+    /// Whether a file of this name counts in a folder of schedules.
+    pub fn is_file_name(name: &OsStr) -> bool {
+        // Editors and copying tools keep their unfinished files under hidden names.
+        let bytes = name.as_encoded_bytes().to_ascii_lowercase();
+        bytes.ends_with(b".json") && !bytes.starts_with(b".")
     }
 
     /// Where a file's slots probably begin, from its name or its first entry. It checks nothing.

@@ -7,8 +7,8 @@ use serde::Serialize;
 
 use super::units;
 
-pub const SCHEDULE_FIX: &str = "save `solana leader-schedule --epoch EPOCH --output json` in the \
-    folder that the schedule setting names, and run `keelway reload`";
+pub const SCHEDULE_FIX: &str = "run `solana leader-schedule --epoch EPOCH --output json | keelway \
+    schedule save EPOCH.json` in the folder that the schedule setting names, and then `keelway reload`";
 /// Two hours, as in the alert rules.
 const FEW_SLOTS_LEFT: u64 = 18_000;
 

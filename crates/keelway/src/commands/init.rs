@@ -83,7 +83,10 @@ pub fn run(Args { folder, settings }: Args) -> anyhow::Result<ExitCode> {
     }
     if settings.schedule[0].is_relative() {
         let schedules = quoted(&folder.join("schedules/EPOCH.json"));
-        writeln!(out, "  solana leader-schedule --output json > {schedules}")?;
+        writeln!(
+            out,
+            "  solana leader-schedule --output json | keelway schedule save {schedules}"
+        )?;
     }
     writeln!(out, "  keelway doctor --config {0}\n  keelway run --config {0}", quoted(&config))?;
     Ok(ExitCode::SUCCESS)

@@ -22,6 +22,7 @@ mod playback;
 mod proof;
 mod replay;
 mod run;
+mod schedule;
 mod slot;
 mod status;
 mod tail;
@@ -43,6 +44,8 @@ pub enum Command {
     Reload(control::ReloadArgs),
     /// Switch a running node's key; a listed key makes it that member
     SetIdentity(control::SetIdentityArgs),
+    /// Check a leader schedule and save it
+    Schedule(schedule::Args),
     /// Make a peer list
     Peers(peers::Args),
     /// Print a running node's events as they come
@@ -76,6 +79,7 @@ impl Command {
             Self::Status(args) => status::run(args),
             Self::Reload(args) => control::reload(args),
             Self::SetIdentity(args) => control::set_identity(args),
+            Self::Schedule(args) => schedule::run(args),
             Self::Peers(args) => peers::run(args),
             Self::Tail(args) => tail::run(args),
             Self::Fetch(args) => fetch::run(args),

@@ -15,6 +15,7 @@ use crate::{BLOCK_BYTES, Blocks, Disk, DiskFile, LogError, Position, Room};
 const IDENTITY: &str = "identity";
 const UNFINISHED_IDENTITY: &str = "identity.new";
 const PEAK: &str = "peak";
+const FIRST_FORMAT_WITH_RECEIPTS: u16 = 3;
 
 fn segment_name(segment: u64) -> String {
     format!("{segment:010}.segment")
@@ -66,12 +67,14 @@ pub struct Folder {
     pub room: Room,
     /// Whether `identity` is yet to be written in this version's format. No commit may come before it.
     pub lacks_identity: bool,
+    /// Whether the log was opened in a format that has no receipts.
+    pub predates_receipts: bool,
 }
 
 impl Folder {
     fn new(disk: Arc<dyn Disk>, chain_version: u16, secret: Secret) -> Self {
-        let (priority, room) = Default::default();
-        Self { disk, chain_version, secret, priority, room, lacks_identity: false }
+        let (priority, room, lacks_identity, predates_receipts) = Default::default();
+        Self { disk, chain_version, secret, priority, room, lacks_identity, predates_receipts }
     }
 
     pub fn open(disk: Arc<dyn Disk>) -> Result<Self, LogError> {
@@ -96,8 +99,7 @@ impl Folder {
                 secret,
                 ..
             }) => {
-                let lacks_identity = version < FORMAT_VERSION;
-                Ok(Self { lacks_identity, ..Self::new(disk, chain_version, secret) })
+                Ok(Self { lacks_identity: version < FORMAT_VERSION, predates_receipts: version < FIRST_FORMAT_WITH_RECEIPTS, ..Self::new(disk, chain_version, secret) })
             }
             Some(other) => Err(LogError::WrongFormat {
                 file,

@@ -6,7 +6,8 @@
 //! The file is a ring of blocks, each with one commit's start and end. A receipt is overwritten only
 //! after a later commit has said that its commit is durable, and has been shown itself.
 //!
-//! A receipt holds only for the very file that its commit went to. A copy of that file may be older.
+//! A receipt always holds for the file that its commit went to. It holds for a copy of that file too,
+//! unless the copy is older than the receipts, as in a backup of a running node.
 
 use std::io;
 use std::ops::Range;
@@ -23,6 +24,7 @@ const RING_BLOCKS: usize = 2 * MOST_IN_FLIGHT;
 pub const FILE_BYTES: usize = RING_BLOCKS * BLOCK_BYTES;
 const FRAME_BYTES: usize = SUM_BYTES + 2 * size_of::<Position>() + size_of::<u64>();
 
+/// Where a commit starts and ends, and the [id](DiskFile::id) of the file that it went to.
 type CommitAndFileId = (Range<Position>, u64);
 
 /// The file as a start finds it.
@@ -52,12 +54,11 @@ impl Stored {
         Ok(Self { file: Some(file), blocks })
     }
 
-    /// The file's commits that have a receipt. An earlier format has none, so there they were left
-    /// when a backup was put back.
-    pub fn commits_in(&self, file: &SegmentFile) -> impl Iterator<Item = &Range<Position>> {
-        let all = self.blocks.iter().flatten().flatten().filter(|_| !file.folder.lacks_identity);
-        all.filter(|(commit, id)| commit.start.segment() == file.segment && *id == file.id())
-            .map(|(commit, _)| commit)
+    /// The segment's commits that have a receipt. Beside a log of a format that has none, the receipts
+    /// were left over when a backup was put back.
+    pub fn commits_in(&self, file: &SegmentFile) -> impl Iterator<Item = &CommitAndFileId> {
+        let all = self.blocks.iter().flatten().flatten().filter(|_| !file.folder.predates_receipts);
+        all.filter(|(commit, _)| commit.start.segment() == file.segment)
     }
 
     /// Erases the receipts from `end` on, and any block that may hide one. They are of commits that

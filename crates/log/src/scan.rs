@@ -5,6 +5,8 @@
 //! it starts the torn tail, even if later commits that were in flight with it are whole. A commit that has
 //! a receipt is never taken for torn. Nor is one with a block that the drive can't read, which may be whole.
 
+use std::ops::Range;
+
 use bytes::Bytes;
 
 use crate::folder::SegmentFile;
@@ -12,7 +14,7 @@ use crate::format::{
     COMMIT_HEAD_BYTES, CommitHead, Extent, FOLLOWS_UNSYNCED, RecordHead, SUM_BYTES,
 };
 use crate::index::Index;
-use crate::{BLOCK_BYTES, LogError, receipts};
+use crate::{BLOCK_BYTES, LogError, Position, receipts};
 
 /// A restart waits for each of these reads in turn, so they are few.
 const CHUNK_BYTES: usize = 4 << 20;
@@ -48,9 +50,7 @@ impl<'a> Scan<'a> {
     /// A damaged blob before the tail is left for whoever reads it to find.
     pub fn of_newest(file: &'a SegmentFile, receipts: &receipts::Stored) -> Result<Self, LogError> {
         let mut scan = Self::new(file)?;
-        // A file that was cut short has only been rolled back.
-        let here = receipts.commits_in(file).filter(|it| u64::from(it.end.offset()) <= scan.size);
-        scan.with_receipt = here.map(|commit| commit.start.offset()).collect();
+        scan.heed(receipts)?;
         scan.walk_to_fault()?;
         // Beside a running writer, the faulty commit may have been finished in the meantime.
         while scan.durable_end > scan.end || (scan.may_be_whole && scan.torn_by_blob().is_none()) {
@@ -119,6 +119,33 @@ impl<'a> Scan<'a> {
             with_receipt: Vec::new(),
             may_be_whole: false,
         })
+    }
+
+    /// Notes the commits whose receipts hold for this file. A copy with no trace of the last commit
+    /// that has a receipt was taken before the receipts were, and may end anywhere.
+    fn heed(&mut self, receipts: &receipts::Stored) -> Result<(), LogError> {
+        let file = self.file;
+        let last = receipts.commits_in(file).max_by_key(|(commit, _)| commit.start);
+        let Some((last, written_to)) = last else { return Ok(()) };
+        if *written_to == file.id() || self.has_trace_of(last)? {
+            let commits = receipts.commits_in(file).map(|(commit, _)| commit);
+            // A file that was cut short has only been rolled back.
+            let here = commits.filter(|commit| u64::from(commit.end.offset()) <= self.size);
+            self.with_receipt = here.map(|commit| commit.start.offset()).collect();
+        }
+        Ok(())
+    }
+
+    /// Whether the commit's head, or that of any of its records, is sound. A head passes only at
+    /// the position for which it was written, so a reused file's old contents give no trace.
+    fn has_trace_of(&self, commit: &Range<Position>) -> Result<bool, LogError> {
+        let (file, secret, start) = (self.file, self.file.folder.secret, commit.start.offset());
+        let bytes = file.read(start, commit.end.offset().saturating_sub(start) as usize)?;
+        let starts_record = |at: usize| {
+            RecordHead::parse(secret, file.at(start + at as u32), &bytes[at..]).is_some()
+        };
+        Ok(CommitHead::parse(secret, commit.start, &bytes).is_some()
+            || (COMMIT_HEAD_BYTES..bytes.len()).any(starts_record))
     }
 
     /// At least `len` bytes from `offset`, unless the file ends first.

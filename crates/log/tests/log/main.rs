@@ -1,5 +1,6 @@
 //! The log against a model of what was committed.
 
+mod copies;
 mod crashes;
 mod damage;
 mod full_mounts;

@@ -145,29 +145,3 @@ fn writes_do_not_overlap_where_direct_io_goes_through_the_page_cache() {
     let disk = RealDisk::open(folder.path()).unwrap();
     assert!(!disk.open_or_create("file").unwrap().allows_overlap());
 }
-
-#[test]
-fn a_receipt_makes_damage_only_of_the_file_that_its_commit_went_to() {
-    let folder = tempfile::tempdir().unwrap();
-    let open = || {
-        let disk = std::sync::Arc::new(RealDisk::open(folder.path()).unwrap());
-        keelway_log::Log::open(disk, crate::model::TINY)
-    };
-    let [segment, copy] = ["0000000000.segment", "copy"].map(|name| folder.path().join(name));
-    let mut log = open().unwrap();
-    log.write_receipts();
-    log.append(b"first", "blob".into());
-    log.commit().unwrap();
-    // A reused file has its full size from the start.
-    let (mut earlier, end) = (std::fs::read(&segment).unwrap(), log.reader().end());
-    earlier.resize(64 << 10, 0);
-    log.append(b"second", "blob".into());
-    log.commit().unwrap();
-    drop(log);
-
-    std::fs::write(&segment, &earlier).unwrap();
-    assert!(matches!(open(), Err(keelway_log::LogError::Damaged { .. })));
-    std::fs::copy(&segment, &copy).unwrap();
-    std::fs::rename(&copy, &segment).unwrap();
-    assert_eq!(open().unwrap().reader().end(), end);
-}

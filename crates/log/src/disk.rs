@@ -8,11 +8,13 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
+mod access;
 mod blocks;
 mod bulk;
 mod real;
 mod sim;
 
+pub use access::check_writable_folder;
 pub use blocks::Blocks;
 pub(crate) use blocks::HUGE_PAGE_BYTES;
 pub(crate) use bulk::{BULK_READ_BYTES, memory_for_read};
@@ -28,6 +30,10 @@ pub trait Disk: Send + Sync {
     fn folder(&self) -> &Path;
     /// Shows each file's name to `visit`, in any order. There may be millions.
     fn list(&self, visit: &mut dyn FnMut(&str)) -> io::Result<()>;
+    /// Like [`Disk::list`], but it may stop after so many names.
+    fn list_some(&self, _most: usize, visit: &mut dyn FnMut(&str)) -> io::Result<()> {
+        self.list(visit)
+    }
     /// A file's length.
     fn size_of(&self, name: &str) -> io::Result<u64> {
         self.open(name)?.size()
@@ -39,6 +45,10 @@ pub trait Disk: Send + Sync {
     /// Like [`Disk::open_or_create`], for a file that must take overwrites on a full disk.
     fn open_for_overwriting(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
         self.open_or_create(name)
+    }
+    /// Fails if this process may not write to the file, or to the folder if `name` is empty.
+    fn check_writable(&self, _name: &str) -> io::Result<()> {
+        Ok(())
     }
     /// Renames a file in one step.
     fn rename(&self, from: &str, to: &str) -> io::Result<()>;

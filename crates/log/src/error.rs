@@ -26,6 +26,11 @@ pub enum LogError {
     Damaged { file: PathBuf, offset: u64 },
     #[error("another process is using {}; each node needs its own data folder", folder.display())]
     Locked { folder: PathBuf },
+    #[error(
+        "this user may not write {}; give all of the log's files to the node's user with `chown -R`",
+        file.display()
+    )]
+    NotPermitted { file: PathBuf },
     #[error("{} holds no Keelway log", folder.display())]
     NoLog { folder: PathBuf },
     #[error(

@@ -10,15 +10,49 @@ use rustix::io::Errno;
 
 use crate::format::{CommitHead, Extent, FORMAT_VERSION, Identity, MAGIC, SUM_BYTES, Secret, put};
 use crate::priority::Priority;
-use crate::{BLOCK_BYTES, Blocks, Disk, DiskFile, LogError, Position, Room};
+use crate::{BLOCK_BYTES, Blocks, Disk, DiskFile, LogError, Position, Room, receipts};
 
 const IDENTITY: &str = "identity";
 const UNFINISHED_IDENTITY: &str = "identity.new";
 const PEAK: &str = "peak";
 const FIRST_FORMAT_WITH_RECEIPTS: u16 = 3;
 
+/// An archive may have millions of files, and checking them all would slow its start.
+pub const FILES_CHECKED_AT_START: usize = 4096;
+
 fn segment_name(segment: u64) -> String {
     format!("{segment:010}.segment")
+}
+
+fn segment_number(name: &str) -> Option<u32> {
+    let digits = name.strip_suffix(".segment")?;
+    digits.parse().ok().filter(|_| digits.len() == 10 && !digits.starts_with('+'))
+}
+
+/// Whether a log keeps a file of this name. Its folder may hold others, such as `lost+found`.
+pub fn is_log_file(name: &str) -> bool {
+    [IDENTITY, UNFINISHED_IDENTITY, PEAK, receipts::NAME].contains(&name) || segment_number(name).is_some()
+}
+
+/// Fails if this process may not write to the log's folder, or to one of up to `most_files` of its files.
+pub fn check_writable_log(disk: &dyn Disk, most_files: usize) -> Result<(), LogError> {
+    let check = |name: &str| {
+        let Err(cause) = disk.check_writable(name) else { return Ok(()) };
+        match Errno::from_io_error(&cause) {
+            Some(Errno::ACCESS) => Err(LogError::NotPermitted { file: disk.folder().join(name) }),
+            Some(Errno::PERM | Errno::ROFS) => Err(failed(disk, "write", name)(cause)),
+            // A running node may have trimmed it. Damage is named to whoever reads the file.
+            _ => Ok(()),
+        }
+    };
+    let mut verdict = check("");
+    let mut visit = |name: &str| {
+        if verdict.is_ok() && is_log_file(name) {
+            verdict = check(name);
+        }
+    };
+    disk.list_some(most_files, &mut visit).map_err(failed(disk, "list", ""))?;
+    verdict
 }
 
 fn failed<'a>(
@@ -36,12 +70,8 @@ fn is_bad_block(cause: &io::Error) -> bool {
 
 /// The numbers of the segment files, in order.
 pub fn list_segments(disk: &dyn Disk) -> Result<Vec<u32>, LogError> {
-    let number = |name: &str| {
-        let digits = name.strip_suffix(".segment")?;
-        digits.parse::<u32>().ok().filter(|_| digits.len() == 10 && !digits.starts_with('+'))
-    };
     let mut segments = Vec::new();
-    disk.list(&mut |name| segments.extend(number(name))).map_err(failed(disk, "list", ""))?;
+    disk.list(&mut |name| segments.extend(segment_number(name))).map_err(failed(disk, "list", ""))?;
     segments.sort_unstable();
     // A file that is renamed during the listing may be seen twice.
     segments.dedup();
@@ -111,6 +141,7 @@ impl Folder {
 
     /// Opens the folder for a writer, and makes the names in it durable.
     pub fn open_or_create(disk: Arc<dyn Disk>, chain_version: u16) -> Result<Self, LogError> {
+        check_writable_log(&*disk, FILES_CHECKED_AT_START)?;
         let folder = match Self::open(disk.clone()) {
             Err(LogError::NoLog { .. }) => Self::create(disk, chain_version)?,
             opened => opened?,

@@ -350,9 +350,12 @@ impl Work {
                 making.as_ref().is_some_and(|it| spare >= it.taken_below)
                     && self.spare.lock().is_none()
             };
+            // Another user's file can be removed, but not written.
+            let is_refused = || matches!(self.folder.segment(segment), Err(LogError::Io { .. }));
             // On a full disk even a rename can fail, and removing is what helps.
             let reused = (reuse_as.take())
-                .filter(|&spare| is_free(spare) && self.folder.rename(segment, spare).is_ok());
+                .filter(|&spare| is_free(spare) && !is_refused())
+.filter(|&spare| self.folder.rename(segment, spare).is_ok());
             if reused.is_none() {
                 self.folder.remove(segment)?;
             }

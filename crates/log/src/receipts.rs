@@ -17,7 +17,7 @@ use crate::folder::{Folder, SegmentFile};
 use crate::format::{SUM_BYTES, put};
 use crate::{BLOCK_BYTES, Blocks, DiskFile, LogError, Position, WriteError};
 
-const NAME: &str = "receipts";
+pub const NAME: &str = "receipts";
 /// The ring is sized for this many commits in flight.
 pub const MOST_IN_FLIGHT: usize = 6;
 const RING_BLOCKS: usize = 2 * MOST_IN_FLIGHT;

@@ -16,7 +16,7 @@ use rustix::fs::{Advice, AtFlags, Dir, FallocateFlags, IFlags, Mode, OFlags, Sta
 use rustix::io::{Errno, ReadWriteFlags};
 
 use super::bulk::{BULK_READ_BYTES, BulkBuffers, memory_for_read};
-use super::{BLOCK_BYTES, Blocks, Disk, DiskFile};
+use super::{BLOCK_BYTES, Blocks, Disk, DiskFile, access};
 use crate::{LogError, WriteError};
 
 /// A process that was just killed keeps its lock until its last write returns.
@@ -206,7 +206,11 @@ impl Disk for RealDisk {
     }
 
     fn list(&self, visit: &mut dyn FnMut(&str)) -> io::Result<()> {
-        for entry in Dir::read_from(&self.folder)? {
+        self.list_some(usize::MAX, visit)
+    }
+
+    fn list_some(&self, most: usize, visit: &mut dyn FnMut(&str)) -> io::Result<()> {
+        for entry in Dir::read_from(&self.folder)?.take(most.saturating_add([".", ".."].len())) {
             match &*entry?.file_name().to_string_lossy() {
                 "." | ".." => {}
                 name => visit(name),
@@ -234,6 +238,13 @@ impl Disk for RealDisk {
             _ = rustix::fs::ioctl_setflags(&file, flags | IFlags::NOCOW);
         }
         self.open(name)
+    }
+
+    fn check_writable(&self, name: &str) -> io::Result<()> {
+        match name {
+            "" => access::check_folder(&self.folder, Path::new(name)),
+            _ => access::check_file(&self.folder, Path::new(name)),
+        }
     }
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
@@ -352,7 +363,8 @@ impl RealFile {
                 Ok(0) => return Err(io::ErrorKind::WriteZero.into()),
                 Ok(written) => done += written,
                 Err(Errno::INTR) => {}
-                Err(Errno::NOSYS | Errno::OPNOTSUPP) => {
+                // A sandbox may answer a call that it does not know with `EPERM`.
+                Err(Errno::NOSYS | Errno::OPNOTSUPP | Errno::PERM) => {
                     return self.write_then_sync(offset, blocks);
                 }
                 Err(errno) => return Err(errno.into()),

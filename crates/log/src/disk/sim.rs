@@ -150,6 +150,8 @@ struct State {
     misread: Option<(FileId, u64, u32)>,
     /// A byte of a file at which reads fail.
     bad_block: Option<(FileId, u64)>,
+    /// A file that this user may not open.
+    forbidden: Option<FileId>,
     allows_threads: bool,
     clock: Option<Box<dyn FnMut() -> Duration + Send>>,
 }
@@ -231,6 +233,7 @@ impl SimDisk {
             hangs: false,
             misread: None,
             bad_block: None,
+            forbidden: None,
             allows_threads: false,
             clock: None,
         })))
@@ -392,6 +395,12 @@ impl SimDisk {
         state.bad_block = state.held.names.get(name).map(|&file| (file, offset));
     }
 
+    /// Lets this file be renamed and removed, but not opened, as if it were another user's.
+    pub fn forbid(&self, name: &str) {
+        let mut state = self.0.lock();
+        state.forbidden = state.named(name).ok();
+    }
+
     /// Flips a bit of the given byte, if there is such a byte.
     pub fn rot_at(&self, name: &str, offset: u64) {
         let state = &mut *self.0.lock();
@@ -419,6 +428,9 @@ impl Disk for SimDisk {
         state.alive()?;
         if state.refuses_opens {
             return Err(rustix::io::Errno::MFILE.into());
+        }
+        if state.forbidden == Some(state.named(name)?) {
+            return Err(rustix::io::Errno::ACCESS.into());
         }
         Ok(Arc::new(SimFile { disk: self.clone(), file: state.named(name)?, boot: state.boot }))
     }

@@ -370,3 +370,18 @@ fn a_spare_that_the_next_trim_will_give_is_not_counted_as_taken() {
     }
     assert!(trims > 3);
 }
+
+#[test]
+fn an_old_segment_of_another_user_is_removed_and_not_reused() {
+    let (disk, mut model) = (SimDisk::new(1), Model::new(1));
+    let mut log = open(&disk).unwrap();
+    while log.reader().segments().start == 0 {
+        model.write(&mut log, 1).unwrap();
+    }
+    let oldest = log.reader().segments().start;
+    disk.forbid(&segment_name(oldest));
+    while log.reader().segments().start < oldest + 3 {
+        model.write(&mut log, 1).unwrap();
+    }
+    model.check(&log.reader());
+}

@@ -4,7 +4,8 @@ use std::io;
 use std::os::unix::fs::FileTypeExt;
 use std::path::{Path, PathBuf, absolute};
 
-use rustix::fs::{Access, AtFlags, CWD, accessat};
+use keelway_ledger::LOG_FOLDER;
+use keelway_log::{FILES_CHECKED_AT_START, LogError, RealDisk, check_writable_folder, check_writable_log};
 
 use super::{Settings, SettingsError};
 
@@ -23,11 +24,16 @@ impl Settings {
         })
     }
 
-    /// Refuses a data folder that a start could neither write to nor make.
+    /// Refuses a data folder that a start could neither write to nor make, or whose log it could not write.
     pub(crate) fn check_data_dir(&self) -> Result<(), SettingsError> {
         let check = |path: PathBuf| {
             let nearest = path.ancestors().find(|it| it.symlink_metadata().is_ok());
-            check_writable(nearest.unwrap_or(&path))
+            check_writable_folder(nearest.unwrap_or(&path))?;
+            match RealDisk::open_read_only(path.join(LOG_FOLDER)) {
+                Err(LogError::NoLog { .. }) => Ok(()),
+                log => log.and_then(|log| check_writable_log(&log, FILES_CHECKED_AT_START)),
+            }
+            .map_err(io::Error::other)
         };
         absolute(&self.data_dir).and_then(check).map_err(|why| SettingsError::Invalid {
             name: "data-dir",
@@ -49,10 +55,6 @@ impl Settings {
         if is_made && !folder.exists() {
             return Ok(());
         }
-        check_writable(folder)
+        check_writable_folder(folder)
     }
-}
-
-fn check_writable(folder: &Path) -> io::Result<()> {
-    Ok(accessat(CWD, folder.join("."), Access::WRITE_OK | Access::EXEC_OK, AtFlags::EACCESS)?)
 }

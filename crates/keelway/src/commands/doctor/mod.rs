@@ -6,6 +6,7 @@
 mod disk;
 mod duty;
 mod machine;
+mod owner;
 mod service;
 mod setup;
 
@@ -55,6 +56,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     report(machine::socket_buffers())?;
     report(machine::cpu())?;
     if given("data-dir") {
+        report(owner::check(&settings.data_dir))?;
         report(disk::log(&settings, given("chain-version").then_some(settings.chain_version)))?;
         report(disk::room(&settings))?;
         report(disk::sync_latency(&settings.data_dir))?;

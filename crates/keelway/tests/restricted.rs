@@ -1,0 +1,60 @@
+//! A node that may not do all that it likes: other users' files, and filtered system calls.
+
+mod support;
+
+use std::fs::{self, Permissions};
+use std::os::unix::fs::PermissionsExt;
+use std::process::Stdio;
+
+use rustix::process::Signal;
+use rustix::thread::{CapabilitySet, remove_capability_from_bounding_set};
+use support::old_kernel::refusing_newer_calls;
+use support::set_up::{CONFIG, run, set_up, start, statuses_when_ready};
+use support::{Running, keelway};
+
+/// Makes this thread's children obey files' modes even as root, so that a mode can stand in for an owner.
+fn obey_modes() {
+    for capability in [CapabilitySet::DAC_OVERRIDE, CapabilitySet::DAC_READ_SEARCH] {
+        // An ordinary user may not do this, and need not.
+        _ = remove_capability_from_bounding_set(capability);
+    }
+}
+
+#[test]
+fn a_start_and_doctor_both_refuse_a_log_that_the_node_could_not_write() {
+    obey_modes();
+    let folder = set_up(50_000);
+    let node = start(&folder, &[]);
+    statuses_when_ready(&folder).next().unwrap();
+    drop(node);
+    // A start needs to write neither of these at once.
+    fs::write(folder.path().join("my node/data/log/peak"), "").unwrap();
+    for name in ["my node/data/log/peak", "my node/data/log/"] {
+        let set_mode = |mode| fs::set_permissions(folder.path().join(name), Permissions::from_mode(mode));
+        set_mode(0o500).unwrap();
+        let doctor = run(folder.path(), &[&["doctor"], &CONFIG[..]].concat());
+        let (said, cause) = (String::from_utf8(doctor.stdout).unwrap(), format!("may not write {name}"));
+        assert!(said.contains(&cause) && said.contains("chown -R"), "{said}");
+        assert_eq!(doctor.status.code(), Some(1));
+
+        let mut command = keelway(folder.path(), [&["run"], &CONFIG[..]].concat());
+        let mut node = Running(command.stderr(Stdio::piped()).spawn().unwrap());
+        assert_eq!(node.exit_code(), Some(2));
+        let said = std::io::read_to_string(node.0.stderr.take().unwrap()).unwrap();
+        assert!(said.contains(&cause), "{said}");
+        set_mode(0o700).unwrap();
+    }
+}
+
+#[test]
+fn a_node_runs_where_newer_system_calls_are_refused() {
+    let folder = set_up(50_000);
+    let socket = "--api-socket=my node/data/api.sock";
+    fs::create_dir_all(folder.path().join("my node/data")).unwrap();
+    let mut command = keelway(folder.path(), [&["run", socket], &CONFIG[..]].concat());
+    refusing_newer_calls(&mut command);
+    let mut node = Running(command.stderr(Stdio::null()).spawn().unwrap());
+    statuses_when_ready(&folder).next().unwrap();
+    node.signal(Signal::TERM);
+    assert_eq!(node.exit_code(), Some(0));
+}

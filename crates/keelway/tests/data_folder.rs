@@ -144,6 +144,52 @@ fn a_full_disk_stops_neither_a_reset_nor_the_next_start() {
         wait_for test -S disk/data/api.sock
         wait_for test -s disk/data/log/0000000000.segment
     "#;
+    run_with_own_mounts(SCRIPT);
+}
+
+/// The last line shows that a second reset takes another name, and that the first one's advice works.
+#[test]
+fn a_log_on_a_disk_of_its_own_stays_there_after_a_reset_even_if_that_is_full() {
+    const SCRIPT: &str = r#"
+        mkdir disk && mount -t tmpfs -o nr_inodes=32 tmpfs disk || exit 77
+        set -ex
+        mv data/log/* disk; mkdir disk/lost+found data/slots
+        cp disk/0000000000.segment before
+        if $is_link; then rmdir data/log; ln -s ../disk data/log; else mount --bind disk data/log; fi
+        if $is_full; then for n in $(seq 32); do true > disk/filler-$n || break; done; fi
+        "$0" log reset --data-dir data > said
+        rm -f disk/filler-*
+        test -d data/old-1/slots; test -d data/log/lost+found
+        $is_full || "$0" slot 1 --data-dir data/old-1 | grep "Slot 1 completed"
+        "$0" $replay 8
+        test -s disk/identity
+        "$0" log reset --data-dir data
+        if $is_full; then cmp before disk/old-1.0*; else cmp before disk/old-1/0*; fi
+        eval "$(sed -n 's/.*room back: //p' said)"
+        test "$(echo disk/* data/old-*)" = "disk/lost+found disk/old-2 data/old-2"
+    "#;
+    for (is_link, is_full) in [(true, false), (false, false), (true, true), (false, true)] {
+        run_with_own_mounts(&format!("is_link={is_link} is_full={is_full} replay='{REPLAY}'{SCRIPT}"));
+    }
+}
+
+#[test]
+fn doctor_measures_the_disk_that_the_log_is_on() {
+    run_with_own_mounts(
+        r#"
+        mkdir disk && mount -t tmpfs -o size=16m tmpfs disk || exit 77
+        set -ex
+        mv data/log/* disk; rmdir data/log; ln -s ../disk data/log
+        mkdir disk/old-1; head -c 8M /dev/zero > disk/old-1/0000000000.segment
+        "$0" doctor --data-dir data --log-limit 12MiB | tee said
+        grep "only 8.* for a log of" said
+        grep "data/log is in memory" said
+    "#,
+    );
+}
+
+/// Runs a shell script beside a replayed data folder, in a mount namespace of its own. `$0` is the program.
+fn run_with_own_mounts(script: &str) {
     let folder = Folder::replayed();
     let unshare = |words: &[&str]| {
         let mut unshare = Command::new("unshare");
@@ -152,7 +198,7 @@ fn a_full_disk_stops_neither_a_reset_nor_the_next_start() {
     if !unshare(&["true"]).is_ok_and(|output| output.status.success()) {
         return support::skip("this machine gives no mount namespace");
     }
-    let output = unshare(&["sh", "-c", SCRIPT, env!("CARGO_BIN_EXE_keelway")]).unwrap();
+    let output = unshare(&["sh", "-c", script, env!("CARGO_BIN_EXE_keelway")]).unwrap();
     if output.status.code() == Some(77) {
         return support::skip("this machine lets no tmpfs be mounted");
     }

@@ -3,10 +3,11 @@
 use std::fs;
 use std::io;
 use std::os::unix::fs::MetadataExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use keelway_ledger::LOG_FOLDER;
+use keelway_log::is_log_file;
 use keelway_stream::archive::{SUMMARY_FOLDER, summary_limit_bytes};
 
 use super::units;
@@ -14,11 +15,18 @@ use super::units;
 /// What 40 MB blocks put into the log.
 pub const FULL_LOAD_BYTES_PER_S: f64 = 100e6;
 
-/// The free room under a data folder, which need not exist yet, and what its log has already taken.
+/// The free room on the disk of a data folder's log, and what the log has already taken there.
 pub fn room_bytes(data_dir: &Path) -> io::Result<u64> {
-    let disk = rustix::fs::statvfs(nearest_existing(data_dir))?;
-    let taken = [LOG_FOLDER, SUMMARY_FOLDER].map(|name| bytes_under(&data_dir.join(name)));
-    Ok(disk.f_bavail * disk.f_frsize + taken.iter().sum::<u64>())
+    let place = log_place(data_dir);
+    let (disk, device) = (rustix::fs::statvfs(&place)?, place.metadata()?.dev());
+    let folders = [LOG_FOLDER, SUMMARY_FOLDER].map(|name| data_dir.join(name));
+    let on_disk = folders.iter().filter(|it| it.metadata().is_ok_and(|it| it.dev() == device));
+    Ok(disk.f_bavail * disk.f_frsize + on_disk.map(|folder| log_bytes(folder)).sum::<u64>())
+}
+
+/// The log's folder, which may be a link or a mount, or else the folder in which it will be made.
+pub fn log_place(data_dir: &Path) -> PathBuf {
+    nearest_existing(&data_dir.join(LOG_FOLDER)).into()
 }
 
 /// Such as `covers an outage of 85 s at full load`. A node fills at most half of its log from peers.
@@ -29,16 +37,12 @@ pub fn describe_cover(log_limit_bytes: u64) -> String {
 }
 
 /// A link to nowhere counts, since no folder can be made in its place.
-pub fn nearest_existing(path: &Path) -> &Path {
+fn nearest_existing(path: &Path) -> &Path {
     path.ancestors().find(|folder| folder.symlink_metadata().is_ok()).unwrap_or(Path::new("."))
 }
 
-fn bytes_under(folder: &Path) -> u64 {
+fn log_bytes(folder: &Path) -> u64 {
     let entries = fs::read_dir(folder).into_iter().flatten().flatten();
-    let size = |entry: fs::DirEntry| match entry.metadata() {
-        Ok(inner) if inner.is_dir() => bytes_under(&entry.path()),
-        Ok(file) => file.blocks() * 512,
-        Err(_) => 0,
-    };
-    entries.map(size).sum()
+    let own = entries.filter(|entry| entry.file_name().to_str().is_some_and(is_log_file));
+    own.flat_map(|entry| entry.metadata()).map(|file| file.blocks() * 512).sum()
 }

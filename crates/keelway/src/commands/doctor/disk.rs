@@ -1,4 +1,4 @@
-//! Checks of the disk under the data folder, which need not exist yet.
+//! Checks of the disk under the log, which need not exist yet.
 
 use std::io;
 use std::os::unix::fs::FileExt;
@@ -13,7 +13,7 @@ use rustix::fs::statfs;
 
 use crate::commands::findings::Finding;
 use crate::commands::log_room::{
-    FULL_LOAD_BYTES_PER_S, describe_cover, nearest_existing, room_bytes,
+    FULL_LOAD_BYTES_PER_S, describe_cover, log_place, room_bytes,
 };
 use crate::commands::{quoted, units};
 
@@ -27,7 +27,7 @@ const PROBE_TIME_LIMIT: Duration = Duration::from_secs(3);
 const MAX_SYNC_P99: Duration = Duration::from_millis(20);
 
 pub fn room(settings: &Settings) -> Finding {
-    let folder = nearest_existing(&settings.data_dir);
+    let folder = log_place(&settings.data_dir);
     let room = match room_bytes(&settings.data_dir) {
         Ok(room) => room,
         Err(error) => return unusable("disk_room", &settings.data_dir, error),
@@ -66,7 +66,7 @@ pub fn log(settings: &Settings, chain_version: Option<u16>) -> Finding {
 }
 
 pub fn sync_latency(data_dir: &Path) -> Finding {
-    let folder = nearest_existing(data_dir);
+    let folder = &log_place(data_dir);
     if statfs(folder).is_ok_and(|disk| disk.f_type == libc::TMPFS_MAGIC) {
         let detail = format!("{} is in memory, so a reboot loses the log", folder.display());
         return Finding::warn("sync_latency", detail, "set data-dir to a folder on an SSD");
@@ -111,14 +111,16 @@ fn judge_syncs(mut times: Vec<Duration>) -> Finding {
 }
 
 fn unusable(name: &'static str, data_dir: &Path, error: io::Error) -> Finding {
+    let log = data_dir.join(LOG_FOLDER);
+    let folder = if log.symlink_metadata().is_ok() { &log } else { data_dir };
     let fix = match error.kind() {
         io::ErrorKind::PermissionDenied => {
-            format!("run as the node's user, or sudo install -d -o \"$USER\" {}", quoted(data_dir))
+            format!("run as the node's user, or sudo install -d -o \"$USER\" {}", quoted(folder))
         }
         io::ErrorKind::StorageFull => "free some room on its disk".into(),
         _ => "set data-dir to a folder that can be written".into(),
     };
-    Finding::fail(name, format!("can't write in {}: {error}", data_dir.display()), fix)
+    Finding::fail(name, format!("can't write in {}: {error}", folder.display()), fix)
 }
 
 #[cfg(test)]

@@ -3,6 +3,7 @@
 
 use std::path::{Path, absolute};
 
+use keelway_ledger::LOG_FOLDER;
 use keelway_node::Settings;
 
 use crate::commands::findings::Finding;
@@ -17,10 +18,12 @@ const UNIT_CHANGES: [&str; 2] =
 /// `None` if nothing is hidden. A config in a home folder is not the service's, so it is not judged.
 pub fn check(config: Option<&Path>, settings: &Settings) -> Option<Finding> {
     let is_the_units = config.and_then(|path| absolute(path).ok()) == Some(UNITS_CONFIG.into());
+    let log = settings.data_dir.join(LOG_FOLDER);
     let single = [
         ("identity", settings.identity.as_deref()),
         ("peers", settings.peers.as_deref()),
         ("data-dir", Some(settings.data_dir.as_path()).filter(|_| config.is_some())),
+        ("data-dir", Some(log.as_path()).filter(|_| config.is_some())),
         ("api-socket", settings.api_socket.as_deref()),
         ("config", config),
     ];

@@ -169,7 +169,9 @@ fn a_log_on_a_disk_of_its_own_stays_there_after_a_reset_even_if_that_is_full() {
         test "$(echo disk/* data/old-*)" = "disk/lost+found disk/old-2 data/old-2"
     "#;
     for (is_link, is_full) in [(true, false), (false, false), (true, true), (false, true)] {
-        run_with_own_mounts(&format!("is_link={is_link} is_full={is_full} replay='{REPLAY}'{SCRIPT}"));
+        run_with_own_mounts(&format!(
+            "is_link={is_link} is_full={is_full} replay='{REPLAY}'{SCRIPT}"
+        ));
     }
 }
 

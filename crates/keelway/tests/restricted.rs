@@ -1,10 +1,12 @@
-//! A node that may not do all that it likes: other users' files, and filtered system calls.
+//! A node that may not do all that it likes: other users' files and pipes, and filtered system calls.
 
 mod support;
 
 use std::fs::{self, Permissions};
+use std::io::{Read, Write};
 use std::os::unix::fs::PermissionsExt;
 use std::process::Stdio;
+use std::time::Duration;
 
 use rustix::process::Signal;
 use rustix::thread::{CapabilitySet, remove_capability_from_bounding_set};
@@ -30,10 +32,12 @@ fn a_start_and_doctor_both_refuse_a_log_that_the_node_could_not_write() {
     // A start needs to write neither of these at once.
     fs::write(folder.path().join("my node/data/log/peak"), "").unwrap();
     for name in ["my node/data/log/peak", "my node/data/log/"] {
-        let set_mode = |mode| fs::set_permissions(folder.path().join(name), Permissions::from_mode(mode));
+        let set_mode =
+            |mode| fs::set_permissions(folder.path().join(name), Permissions::from_mode(mode));
         set_mode(0o500).unwrap();
         let doctor = run(folder.path(), &[&["doctor"], &CONFIG[..]].concat());
-        let (said, cause) = (String::from_utf8(doctor.stdout).unwrap(), format!("may not write {name}"));
+        let (said, cause) =
+            (String::from_utf8(doctor.stdout).unwrap(), format!("may not write {name}"));
         assert!(said.contains(&cause) && said.contains("chown -R"), "{said}");
         assert_eq!(doctor.status.code(), Some(1));
 
@@ -57,4 +61,46 @@ fn a_node_runs_where_newer_system_calls_are_refused() {
     statuses_when_ready(&folder).next().unwrap();
     node.signal(Signal::TERM);
     assert_eq!(node.exit_code(), Some(0));
+}
+
+const PAGE: [u8; 4096] = [b'x'; 4096];
+
+#[test]
+fn a_full_pipe_that_another_user_owns_and_writes_to_does_not_hold_up_a_stop() {
+    obey_modes();
+    let folder = set_up(50_000);
+    let (mut reader, mut pipe) = std::io::pipe().unwrap();
+    rustix::fs::fchmod(&pipe, rustix::fs::Mode::empty()).unwrap();
+    let mut command = keelway(folder.path(), [&["run"], &CONFIG[..]].concat());
+    let mut node = Running(command.stderr(pipe.try_clone().unwrap()).spawn().unwrap());
+    statuses_when_ready(&folder).next().unwrap();
+    std::thread::spawn(move || while pipe.write_all(&PAGE).is_ok() {});
+
+    // A reload gives the node a line to write. Both writers then race for the page that is read.
+    let mut node_loses_a_race = || {
+        node.signal(Signal::HUP);
+        reader.read_exact(&mut PAGE.clone()).unwrap();
+        (0..3).all(|_| {
+            std::thread::sleep(Duration::from_millis(5));
+            let call = fs::read_to_string(format!("/proc/{}/syscall", node.0.id())).unwrap();
+            call.starts_with(&format!("{} ", libc::SYS_write))
+        })
+    };
+    if !(0..3000).any(|_| node_loses_a_race()) {
+        support::skip("the other writer never took the room that the node had seen");
+    }
+    node.signal(Signal::TERM);
+    assert_eq!(node.exit_code(), Some(0));
+}
+
+#[test]
+fn a_start_that_fails_exits_though_standard_error_is_full() {
+    let folder = set_up(1);
+    let (_reader, mut pipe) = std::io::pipe().unwrap();
+    rustix::io::ioctl_fionbio(&pipe, true).unwrap();
+    while pipe.write_all(&PAGE).is_ok() {}
+    rustix::io::ioctl_fionbio(&pipe, false).unwrap();
+    let mut command =
+        keelway(folder.path(), [&["run", "--schedule=nowhere"], &CONFIG[..]].concat());
+    assert_eq!(Running(command.stderr(pipe).spawn().unwrap()).exit_code(), Some(2));
 }

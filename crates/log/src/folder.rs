@@ -31,7 +31,8 @@ fn segment_number(name: &str) -> Option<u32> {
 
 /// Whether a log keeps a file of this name. Its folder may hold others, such as `lost+found`.
 pub fn is_log_file(name: &str) -> bool {
-    [IDENTITY, UNFINISHED_IDENTITY, PEAK, receipts::NAME].contains(&name) || segment_number(name).is_some()
+    [IDENTITY, UNFINISHED_IDENTITY, PEAK, receipts::NAME].contains(&name)
+        || segment_number(name).is_some()
 }
 
 /// Fails if this process may not write to the log's folder, or to one of up to `most_files` of its files.
@@ -71,7 +72,8 @@ fn is_bad_block(cause: &io::Error) -> bool {
 /// The numbers of the segment files, in order.
 pub fn list_segments(disk: &dyn Disk) -> Result<Vec<u32>, LogError> {
     let mut segments = Vec::new();
-    disk.list(&mut |name| segments.extend(segment_number(name))).map_err(failed(disk, "list", ""))?;
+    disk.list(&mut |name| segments.extend(segment_number(name)))
+        .map_err(failed(disk, "list", ""))?;
     segments.sort_unstable();
     // A file that is renamed during the listing may be seen twice.
     segments.dedup();
@@ -128,9 +130,11 @@ impl Folder {
                 chain_version,
                 secret,
                 ..
-            }) => {
-                Ok(Self { lacks_identity: version < FORMAT_VERSION, predates_receipts: version < FIRST_FORMAT_WITH_RECEIPTS, ..Self::new(disk, chain_version, secret) })
-            }
+            }) => Ok(Self {
+                lacks_identity: version < FORMAT_VERSION,
+                predates_receipts: version < FIRST_FORMAT_WITH_RECEIPTS,
+                ..Self::new(disk, chain_version, secret)
+            }),
             Some(other) => Err(LogError::WrongFormat {
                 file,
                 found: other.format_version,

@@ -355,7 +355,7 @@ impl Work {
             // On a full disk even a rename can fail, and removing is what helps.
             let reused = (reuse_as.take())
                 .filter(|&spare| is_free(spare) && !is_refused())
-.filter(|&spare| self.folder.rename(segment, spare).is_ok());
+                .filter(|&spare| self.folder.rename(segment, spare).is_ok());
             if reused.is_none() {
                 self.folder.remove(segment)?;
             }

@@ -46,7 +46,9 @@ mod writer;
 
 pub use cache::BLOB_CELL_BYTES;
 pub use commit::CommitWrite;
-pub use disk::{BLOCK_BYTES, Blocks, Disk, DiskFile, RealDisk, SimDisk, Snapshot, check_writable_folder};
+pub use disk::{
+    BLOCK_BYTES, Blocks, Disk, DiskFile, RealDisk, SimDisk, Snapshot, check_writable_folder,
+};
 pub use error::LogError;
 pub use folder::{FILES_CHECKED_AT_START, check_writable_log, is_log_file, segment_bytes};
 pub use format::MAX_META_BYTES;

@@ -3,9 +3,10 @@
 mod addresses;
 mod hung_start;
 pub(super) mod limits;
+mod outlet;
 mod stderr;
 
-use std::io::IsTerminal;
+use std::io::{IsTerminal, Write};
 use std::os::fd::AsFd;
 use std::os::unix::net::UnixStream;
 use std::process::ExitCode;
@@ -46,9 +47,13 @@ enum LogFormat {
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let stderr = start_logging(args.log_format, args.log_level)?;
-    let outcome = run_node(args.settings, &stderr);
+    // `main` would wait for a reader to print the error, and by now no signal could end that wait.
+    let code = run_node(args.settings, &stderr).unwrap_or_else(|error| {
+        _ = (&*stderr).write_all(format!("keelway: {error:#}\n").as_bytes());
+        ExitCode::from(crate::BAD_INPUT)
+    });
     stderr.drain(PATIENCE);
-    outcome
+    Ok(code)
 }
 
 fn run_node(source: SettingsArgs, stderr: &Stderr) -> anyhow::Result<ExitCode> {

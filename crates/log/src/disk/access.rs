@@ -28,6 +28,7 @@ pub(super) fn check_file(base: impl AsFd, path: &Path) -> io::Result<()> {
 }
 
 fn check(base: impl AsFd, path: &Path, access: Access, flags: OFlags) -> Result<(), Errno> {
-    let open = |_| openat(&base, path, flags | OFlags::RDWR | OFlags::CLOEXEC, Mode::empty()).map(drop);
+    let open =
+        |_| openat(&base, path, flags | OFlags::RDWR | OFlags::CLOEXEC, Mode::empty()).map(drop);
     accessat(&base, path, access | Access::WRITE_OK, AtFlags::empty()).or_else(open)
 }

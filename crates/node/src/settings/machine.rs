@@ -5,7 +5,9 @@ use std::os::unix::fs::FileTypeExt;
 use std::path::{Path, PathBuf, absolute};
 
 use keelway_ledger::LOG_FOLDER;
-use keelway_log::{FILES_CHECKED_AT_START, LogError, RealDisk, check_writable_folder, check_writable_log};
+use keelway_log::{
+    FILES_CHECKED_AT_START, LogError, RealDisk, check_writable_folder, check_writable_log,
+};
 
 use super::{Settings, SettingsError};
 

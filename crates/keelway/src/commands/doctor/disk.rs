@@ -12,9 +12,7 @@ use keelway_node::Settings;
 use rustix::fs::statfs;
 
 use crate::commands::findings::Finding;
-use crate::commands::log_room::{
-    FULL_LOAD_BYTES_PER_S, describe_cover, log_place, room_bytes,
-};
+use crate::commands::log_room::{FULL_LOAD_BYTES_PER_S, describe_cover, log_place, room_bytes};
 use crate::commands::{quoted, units};
 
 /// A commit of 5 ms at full load.

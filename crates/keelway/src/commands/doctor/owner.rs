@@ -52,7 +52,8 @@ fn open(folder: &Path) -> Result<Option<RealDisk>, LogError> {
 fn fix(data_dir: &Path) -> String {
     // `chown -R` follows no link, unless it is named with a slash at its end.
     let links = [LOG_FOLDER, SUMMARY_FOLDER].map(|name| data_dir.join(name));
-    let folders = [data_dir].into_iter().chain(links.iter().map(|it| &**it).filter(|it| it.is_symlink()));
+    let folders =
+        [data_dir].into_iter().chain(links.iter().map(|it| &**it).filter(|it| it.is_symlink()));
     let folders = Vec::from_iter(folders.map(|folder| quoted(&folder.join("")))).join(" ");
     let (user, group) = (geteuid().as_raw(), getegid().as_raw());
     format!("run as the node's user, or sudo chown -R {user}:{group} {folders}")

@@ -29,7 +29,8 @@ pub fn run(data_dir: &Path) -> anyhow::Result<ExitCode> {
     let places =
         set_aside(&folder).with_context(|| format!("data folder {}", data_dir.display()))?;
     let mut out = io::stdout().lock();
-    let shown = Vec::from_iter(places.iter().map(|it| it.written(|path| path.display().to_string())));
+    let shown =
+        Vec::from_iter(places.iter().map(|it| it.written(|path| path.display().to_string())));
     writeln!(
         out,
         "The old log is now in {}, and the node's next start makes a new one.",
@@ -90,7 +91,9 @@ fn free_name(folder: &RealDisk) -> String {
     for within in ["", LOG_FOLDER, SUMMARY_FOLDER] {
         let entries = folder.folder().join(within).read_dir().into_iter().flatten().flatten();
         let names = entries.filter_map(|entry| entry.file_name().into_string().ok());
-        used.extend(names.filter_map(|it| it.strip_prefix("old-")?.split('.').next()?.parse::<u64>().ok()));
+        used.extend(
+            names.filter_map(|it| it.strip_prefix("old-")?.split('.').next()?.parse::<u64>().ok()),
+        );
     }
     let number = (1..).find(|number| !used.contains(number)).expect("the numbers are endless");
     format!("old-{number}")
@@ -109,7 +112,11 @@ fn move_whole(folder: &RealDisk, name: &str, to: &str) -> io::Result<bool> {
         return Ok(false);
     }
     match folder.rename(name, to) {
-        Err(error) if matches!(error.kind(), ErrorKind::ResourceBusy | ErrorKind::CrossesDevices) => Ok(false),
+        Err(error)
+            if matches!(error.kind(), ErrorKind::ResourceBusy | ErrorKind::CrossesDevices) =>
+        {
+            Ok(false)
+        }
         renamed => renamed.map(|()| true),
     }
 }

@@ -3,16 +3,16 @@
 
 use std::collections::VecDeque;
 use std::io::{self, Write};
-use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
 use keelway_node::LOST_LOG_LINES;
 use rustix::event::{EventfdFlags, PollFd, PollFlags, Timespec, eventfd, poll};
-use rustix::fs::{FileType, Mode, OFlags, fstat, open};
 use rustix::io::Errno;
-use rustix::net::{SendFlags, send};
+
+use super::outlet::Outlet;
 
 const MOST_QUEUED_BYTES: usize = 64 << 10;
 /// A pipe that has any room takes this much without waiting.
@@ -24,7 +24,7 @@ pub struct Stderr {
     queued: OwnedFd,
     /// Lost lines that a later line has told of.
     told_lost: Mutex<u64>,
-    out: Outlet,
+    outlet: Outlet,
 }
 
 #[derive(Default)]
@@ -33,38 +33,17 @@ struct Queue {
     bytes: usize,
 }
 
-/// Writes without waiting, since another program may take the room that a poll has seen. The flag for
-/// that can't be set on the descriptor itself, whose flags that program shares.
-struct Outlet(OwnedFd);
-
-impl Outlet {
-    fn to(out: BorrowedFd) -> io::Result<Self> {
-        let kind = FileType::from_raw_mode(fstat(out)?.st_mode);
-        let flags = OFlags::WRONLY | OFlags::NONBLOCK | OFlags::NOCTTY | OFlags::CLOEXEC;
-        let reopen = || open(format!("/proc/self/fd/{}", out.as_raw_fd()), flags, Mode::empty());
-        let own = matches!(kind, FileType::Fifo | FileType::CharacterDevice).then(reopen);
-        Ok(Self(own.and_then(Result::ok).map_or_else(|| out.try_clone_to_owned(), Ok)?))
-    }
-
-    fn write(&self, bytes: &[u8]) -> Result<usize, Errno> {
-        match send(&self.0, bytes, SendFlags::DONTWAIT | SendFlags::NOSIGNAL) {
-            Err(Errno::NOTSOCK) => rustix::io::write(&self.0, bytes),
-            sent => sent,
-        }
-    }
-}
-
 impl Stderr {
     pub fn new() -> io::Result<Self> {
         let queued = eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?;
-        let out = Outlet::to(io::stderr().as_fd())?;
-        Ok(Self { queue: Mutex::default(), queued, told_lost: Mutex::default(), out })
+        let outlet = Outlet::to(io::stderr().as_fd())?;
+        Ok(Self { queue: Mutex::default(), queued, told_lost: Mutex::default(), outlet })
     }
 
     /// Writes what there is room for, and waits until there is more to do, `other` is readable, or
     /// `patience` has passed.
     pub fn write_or_wait(&self, other: Option<BorrowedFd>, patience: Duration) {
-        let (out, has_lines) = (&self.out.0, self.has_lines());
+        let (out, has_lines) = (&self.outlet.out, self.has_lines());
         let mut watched = vec![match has_lines {
             true => PollFd::new(out, PollFlags::OUT),
             false => PollFd::new(&self.queued, PollFlags::IN),
@@ -93,7 +72,7 @@ impl Stderr {
 
     fn write_line(&self) {
         let Some(mut line) = lock(&self.queue).lines.pop_front() else { return };
-        let (done, is_working) = match self.out.write(&line[..line.len().min(WRITE_BYTES)]) {
+        let (done, is_working) = match self.outlet.write(&line[..line.len().min(WRITE_BYTES)]) {
             Ok(written) => (written, true),
             Err(Errno::AGAIN | Errno::INTR) => (0, false),
             Err(_) => {
@@ -140,23 +119,4 @@ impl Write for &Stderr {
 
 fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().unwrap_or_else(PoisonError::into_inner)
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_full_pipe_or_socket_is_not_waited_for() {
-        let (_pipe_reader, pipe) = io::pipe().unwrap();
-        let (_socket_reader, socket) = std::os::unix::net::UnixStream::pair().unwrap();
-        for out in [pipe.as_fd(), socket.as_fd()] {
-            let (outlet, (filled, is_filled)) =
-                (Outlet::to(out).unwrap(), std::sync::mpsc::channel());
-            let fill =
-                move || std::iter::repeat_with(|| outlet.write(&[0; 100])).find_map(Result::err);
-            std::thread::spawn(move || filled.send(fill()));
-            assert_eq!(is_filled.recv_timeout(Duration::from_secs(60)), Ok(Some(Errno::AGAIN)));
-        }
-    }
 }

@@ -1,6 +1,7 @@
 //! Whether another program has a port, the folder or the socket that a start needs.
 
 use std::fs::{File, TryLockError};
+use std::io::{BufRead, BufReader, ErrorKind};
 use std::net::{IpAddr, SocketAddr, UdpSocket};
 use std::os::unix::net::UnixStream;
 use std::path::Path;
@@ -12,15 +13,64 @@ use super::{Settings, SettingsError};
 use crate::NodeError;
 use crate::cluster::listen_on;
 
+/// Whether a socket that is bound to `wide` gets what is sent to `address`.
+fn covers(wide: SocketAddr, address: SocketAddr) -> bool {
+    let [wide_ip, ip] = [wide, address].map(|it| it.ip().to_canonical());
+    let covers_ip =
+        wide_ip == ip || wide_ip.is_unspecified() && (wide_ip.is_ipv6() || ip.is_ipv4());
+    wide.port() == address.port() && wide.port() != 0 && covers_ip
+}
+
 /// Whether one socket can't be bound to each of these.
 fn clash(one: SocketAddr, other: SocketAddr) -> bool {
-    let covers = |wide: IpAddr, ip: IpAddr| {
-        wide == ip || wide.is_unspecified() && (wide.is_ipv6() || ip.is_ipv4())
+    covers(one, other) || covers(other, one)
+}
+
+/// The addresses of the machine's UDP sockets, or of its TCP listeners. `protocol` is `udp` or `tcp`.
+fn bound_addresses(protocol: &str) -> impl Iterator<Item = SocketAddr> {
+    const LISTENING: &str = "0A";
+    let tables = ["", "6"].map(|family| File::open(format!("/proc/self/net/{protocol}{family}")));
+    let rows = tables
+        .into_iter()
+        .flatten()
+        .flat_map(|it| BufReader::new(it).lines().map_while(Result::ok));
+    rows.filter_map(move |row| match Vec::from_iter(row.split_whitespace())[..] {
+        [_, local, _, state, ..] if protocol == "udp" || state == LISTENING => parse_address(local),
+        _ => None,
+    })
+}
+
+/// Linux prints an IP address as 32-bit words in the machine's byte order: `0100007F:1F42` is 127.0.0.1:8002.
+fn parse_address(text: &str) -> Option<SocketAddr> {
+    let (ip, port) = text.split_once(':')?;
+    let word = |at| u32::from_str_radix(ip.get(at..at + 8)?, 16).ok().map(u32::to_ne_bytes);
+    let bytes = (0..ip.len()).step_by(8).map(word).collect::<Option<Vec<_>>>()?.concat();
+    let ip = match <[u8; 4]>::try_from(bytes) {
+        Ok(v4) => IpAddr::from(v4),
+        Err(bytes) => IpAddr::from(<[u8; 16]>::try_from(bytes).ok()?),
     };
-    let [one_ip, other_ip] = [one, other].map(|it| it.ip().to_canonical());
-    one.port() == other.port()
-        && one.port() != 0
-        && (covers(one_ip, other_ip) || covers(other_ip, one_ip))
+    Some(SocketAddr::new(ip, u16::from_str_radix(port, 16).ok()?))
+}
+
+/// What to bind to find out whether `address` will be free once the node's `own` sockets are closed.
+/// While one of those is in the way, only the IP address can be tried, and the kernel's tables must
+/// show whether another program has the port too, on another of the machine's addresses.
+fn address_to_try(
+    setting: &'static str,
+    protocol: &str,
+    address: SocketAddr,
+    own: &[SocketAddr],
+) -> Result<SocketAddr, NodeError> {
+    if !own.iter().any(|&own| clash(own, address)) {
+        return Ok(address);
+    }
+    let is_own = |bound| own.iter().any(|&own| covers(own, bound));
+    if !is_own(address) && bound_addresses(protocol).any(|it| covers(address, it) && !is_own(it)) {
+        return Err(NodeError::Bind { setting, address, cause: ErrorKind::AddrInUse.into() });
+    }
+    let mut any_port = address;
+    any_port.set_port(0);
+    Ok(any_port)
 }
 
 fn is_same_file(one: &Path, other: &Path) -> bool {
@@ -54,17 +104,12 @@ impl Settings {
     /// Fails if a start would find a port, the folder or the socket taken, once the node that runs
     /// with the settings `running`, if any, has stopped.
     pub fn check_vacancy(&self, running: Option<&Self>) -> Result<(), NodeError> {
-        // Of a port that is to be freed, only the IP address can be tried.
-        let to_try = |mut address: SocketAddr, is_freed: bool| {
-            address.set_port(if is_freed { 0 } else { address.port() });
-            address
-        };
-        let address = self.listen;
-        UdpSocket::bind(to_try(address, running.is_some_and(|it| clash(it.listen, address))))
+        let (address, own) = (self.listen, running.map(|it| it.listen));
+        UdpSocket::bind(address_to_try("listen", "udp", address, own.as_slice())?)
             .map_err(|cause| NodeError::Bind { setting: "listen", address, cause })?;
+        let own = Vec::from_iter(running.into_iter().flat_map(Self::tcp_addresses).map(|it| it.1));
         for (setting, address) in self.tcp_addresses() {
-            let mut held = running.into_iter().flat_map(Self::tcp_addresses);
-            listen_on(setting, to_try(address, held.any(|it| clash(it.1, address))))?;
+            listen_on(setting, address_to_try(setting, "tcp", address, &own)?)?;
         }
 
         let taken = |name, path: &Path| {

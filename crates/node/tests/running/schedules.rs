@@ -190,6 +190,27 @@ fn a_restart_is_not_called_safe_while_another_program_has_what_it_needs() {
 }
 
 #[test]
+fn a_wider_address_is_not_vacant_while_another_program_has_its_port_on_any_address() {
+    use std::net::{Ipv4Addr, SocketAddr, TcpListener, UdpSocket};
+
+    // No other test uses this port, and the kernel gives out only higher ones.
+    let [own, other, wide] = [[127, 0, 0, 1].into(), [127, 0, 0, 2].into(), Ipv4Addr::UNSPECIFIED]
+        .map(|ip| SocketAddr::from((ip, 16416)));
+    let _own = (UdpSocket::bind(own).unwrap(), TcpListener::bind(own).unwrap());
+    let running = Settings { listen: own, metrics: Some(own), ..Settings::default() };
+    let refusals = || {
+        [(wide, own), (own, wide)].map(|(listen, metrics)| {
+            let next = Settings { listen, metrics: Some(metrics), ..running.clone() };
+            next.check_vacancy(Some(&running)).err().map(|error| error.to_string())
+        })
+    };
+    assert_eq!(refusals(), [None, None]);
+    let _other = (UdpSocket::bind(other).unwrap(), TcpListener::bind(other).unwrap());
+    let [listen, metrics] = refusals().map(Option::unwrap);
+    assert!(listen.contains("listen") && metrics.contains("metrics"), "{listen}; {metrics}");
+}
+
+#[test]
 fn a_restart_is_not_called_safe_while_no_file_has_the_leaders_of_coming_slots() {
     let rig = Rig::new(1);
     let (node, next) = (rig.start(), Schedule::from_leaders([(TIP + 11, rig.leader.public())]));

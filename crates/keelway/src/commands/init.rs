@@ -71,12 +71,7 @@ pub fn run(Args { folder, settings }: Args) -> anyhow::Result<ExitCode> {
     let mut out = io::stdout().lock();
     writeln!(out, "Wrote {}", config.display())?;
     writeln!(out, "{} {}", if kept_key { "Kept " } else { "Wrote" }, identity.display())?;
-    writeln!(
-        out,
-        "\nA log-limit of {} {}.",
-        settings.log_limit,
-        describe_cover(settings.log_limit.0)
-    )?;
+    writeln!(out, "\nA log-limit of {} {}.", settings.log_limit, describe_cover(&settings))?;
     writeln!(out, "\nIdentity, for peer lists: {public}\n\nNext:")?;
     if !missing.is_empty() {
         writeln!(out, "  set {} in the config", missing.join(" and "))?;

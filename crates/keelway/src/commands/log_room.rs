@@ -8,12 +8,17 @@ use std::time::Duration;
 
 use keelway_ledger::LOG_FOLDER;
 use keelway_log::is_log_file;
+use keelway_node::Settings;
 use keelway_stream::archive::{SUMMARY_FOLDER, summary_limit_bytes};
 
 use super::units;
 
-/// What 40 MB blocks put into the log.
-pub const FULL_LOAD_BYTES_PER_S: f64 = 100e6;
+const FULL_BLOCK_BYTES: f64 = 40e6;
+
+/// What a full block in every slot puts into the log.
+pub fn full_load_bytes_per_s(settings: &Settings) -> f64 {
+    FULL_BLOCK_BYTES / settings.slot_timing().shortest().duration().as_secs_f64()
+}
 
 /// The free room on the disk of a data folder's log, and what the log has already taken there.
 pub fn room_bytes(data_dir: &Path) -> io::Result<u64> {
@@ -30,9 +35,11 @@ pub fn log_place(data_dir: &Path) -> PathBuf {
 }
 
 /// Such as `covers an outage of 85 s at full load`. A node fills at most half of its log from peers.
-pub fn describe_cover(log_limit_bytes: u64) -> String {
+pub fn describe_cover(settings: &Settings) -> String {
+    let log_limit_bytes = settings.log_limit.0;
     let half = log_limit_bytes.saturating_sub(summary_limit_bytes(log_limit_bytes)) / 2;
-    let outage = units::span(Duration::from_secs_f64(half as f64 / FULL_LOAD_BYTES_PER_S));
+    let outage =
+        units::span(Duration::from_secs_f64(half as f64 / full_load_bytes_per_s(settings)));
     format!("covers an outage of {outage} at full load")
 }
 

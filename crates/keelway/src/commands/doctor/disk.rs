@@ -12,7 +12,7 @@ use keelway_node::Settings;
 use rustix::fs::statfs;
 
 use crate::commands::findings::Finding;
-use crate::commands::log_room::{FULL_LOAD_BYTES_PER_S, describe_cover, log_place, room_bytes};
+use crate::commands::log_room::{describe_cover, full_load_bytes_per_s, log_place, room_bytes};
 use crate::commands::{quoted, units};
 
 /// A commit of 5 ms at full load.
@@ -32,10 +32,7 @@ pub fn room(settings: &Settings) -> Finding {
     };
     let detail = format!("{} for a log of {}", units::bytes(room), settings.log_limit);
     if room >= settings.log_limit.0 {
-        return Finding::ok(
-            "disk_room",
-            format!("{detail}, which {}", describe_cover(settings.log_limit.0)),
-        );
+        return Finding::ok("disk_room", format!("{detail}, which {}", describe_cover(settings)));
     }
     let more = units::bytes(settings.log_limit.0 - room);
     let mut fix = format!("free {more} on the disk of {}", folder.display());
@@ -63,14 +60,15 @@ pub fn log(settings: &Settings, chain_version: Option<u16>) -> Finding {
     }
 }
 
-pub fn sync_latency(data_dir: &Path) -> Finding {
+pub fn sync_latency(settings: &Settings) -> Finding {
+    let data_dir = &settings.data_dir;
     let folder = &log_place(data_dir);
     if statfs(folder).is_ok_and(|disk| disk.f_type == libc::TMPFS_MAGIC) {
         let detail = format!("{} is in memory, so a reboot loses the log", folder.display());
         return Finding::warn("sync_latency", detail, "set data-dir to a folder on an SSD");
     }
     match time_syncs(folder) {
-        Ok(times) => judge_syncs(times),
+        Ok(times) => judge_syncs(times, full_load_bytes_per_s(settings)),
         Err(error) => unusable("sync_latency", data_dir, error),
     }
 }
@@ -90,17 +88,17 @@ fn time_syncs(folder: &Path) -> io::Result<Vec<Duration>> {
     Ok(times)
 }
 
-fn judge_syncs(mut times: Vec<Duration>) -> Finding {
+fn judge_syncs(mut times: Vec<Duration>, needed_bytes_per_s: f64) -> Finding {
     times.sort_unstable();
     let quantile = |percent: usize| times[(times.len() * percent).div_ceil(100) - 1];
     let seconds = times.iter().sum::<Duration>().as_secs_f64();
     let bytes_per_s = (times.len() * PROBE_WRITE_BYTES) as f64 / seconds;
     let (p50, p99) = (units::span(quantile(50)), units::span(quantile(99)));
     let detail = format!("p50 {p50}, p99 {p99}, {:.0} MB/s", bytes_per_s / 1e6);
-    if quantile(99) <= MAX_SYNC_P99 && bytes_per_s >= FULL_LOAD_BYTES_PER_S {
+    if quantile(99) <= MAX_SYNC_P99 && bytes_per_s >= needed_bytes_per_s {
         return Finding::ok("sync_latency", detail);
     }
-    let needs = format!("{} ms and {} MB/s", MAX_SYNC_P99.as_millis(), FULL_LOAD_BYTES_PER_S / 1e6);
+    let needs = format!("{} ms and {:.0} MB/s", MAX_SYNC_P99.as_millis(), needed_bytes_per_s / 1e6);
     Finding::warn(
         "sync_latency",
         format!("{detail}; full load needs {needs}"),
@@ -131,7 +129,7 @@ mod tests {
         let level = |usual_ms, slowest_ms| {
             let mut times = vec![Duration::from_millis(usual_ms); 197];
             times.extend([Duration::from_millis(slowest_ms); 3]);
-            judge_syncs(times).level
+            judge_syncs(times, 100e6).level
         };
         assert_eq!([level(1, 5), level(1, 30), level(8, 8)], [Level::Ok, Level::Warn, Level::Warn]);
     }

@@ -59,7 +59,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         report(owner::check(&settings.data_dir))?;
         report(disk::log(&settings, given("chain-version").then_some(settings.chain_version)))?;
         report(disk::room(&settings))?;
-        report(disk::sync_latency(&settings.data_dir))?;
+        report(disk::sync_latency(&settings))?;
     }
     Ok(super::verdict(passed))
 }

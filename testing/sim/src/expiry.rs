@@ -4,14 +4,16 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use keelway_types::{Now, SLOT_DURATION};
+use keelway_types::{Now, SlotTiming};
 
+use crate::Scenario;
 use crate::scenario::WindowSlots;
 
 /// The tips that one run has been shown, by its wall clock or its host.
 #[derive(Clone)]
 pub(crate) struct Expiry {
     window: WindowSlots,
+    timing: SlotTiming,
     started: Duration,
     /// The newest block in the log at the start. One that outlasted a failed sync was never reported.
     newest_at_start: Option<u64>,
@@ -28,19 +30,15 @@ pub(crate) struct Expiry {
 }
 
 impl Expiry {
-    pub fn new(
-        window: WindowSlots,
-        may_have_host: bool,
-        newest_at_start: Option<u64>,
-        now: Duration,
-    ) -> Self {
+    pub fn new(scenario: &Scenario, newest_at_start: Option<u64>, now: Duration) -> Self {
         Self {
-            window,
+            window: scenario.window,
+            timing: scenario.timing.clone(),
             started: now,
             newest_at_start,
             first_current: BTreeMap::new(),
             host: None,
-            may_have_host,
+            may_have_host: scenario.host.sets_tip,
             root: None,
             now,
             tip: 0,
@@ -53,9 +51,10 @@ impl Expiry {
 
     /// A node whose host is silent may go by what leaders have signed, and they may be early.
     pub fn read_clock(&mut self, now: Now, true_tip: u64) {
-        let by_clock = (now.unix.as_millis() / SLOT_DURATION.as_millis()) as u64;
+        let by_clock = self.timing.slot_at(now.unix);
+        let length = |slot| self.timing.length_at(slot).duration();
         self.tip = match self.host {
-            Some((tip, set_at)) if now.monotonic <= set_at + SLOT_DURATION => tip,
+            Some((tip, set_at)) if now.monotonic <= set_at + length(tip) => tip,
             Some(_) => true_tip + u64::from(self.window.ahead),
             None if self.may_have_host => by_clock.max(true_tip + u64::from(self.window.ahead)),
             None => by_clock,
@@ -83,13 +82,15 @@ impl Expiry {
         earlier: &[Self],
     ) -> Result<()> {
         let (behind, runs) = (self.window.behind, || earlier.iter().chain([self]));
+        // Across a change, the window takes at least as long as it would with the shorter slots.
+        let length = self.timing.shortest().time_of(behind.into());
         let restored_at = runs().find(|it| it.newest_at_start > Some(slot)).map(|it| it.started);
         let later_block_at = later_block_at.into_iter().chain(restored_at).min();
-        let is_owed = later_block_at.is_some_and(|at| self.now >= at + SLOT_DURATION * behind);
+        let is_owed = later_block_at.is_some_and(|at| self.now >= at + length);
         let margin = if is_owed { 0 } else { behind.into() };
         ensure!(slot + margin < self.tip, "slot {slot} expired in the window");
         let open_for: Duration = runs().map(|run| run.time_admitted(slot)).sum();
-        ensure!(open_for >= SLOT_DURATION * behind, "slot {slot} expired after only {open_for:?}");
+        ensure!(open_for >= length, "slot {slot} expired after only {open_for:?}");
         Ok(())
     }
 

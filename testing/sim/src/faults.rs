@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::Result;
 use keelway_stream::{IfTooOld, Start};
 use keelway_testnet::traffic::{Forgery, PeerLie};
-use keelway_types::SLOT_DURATION;
+use keelway_types::SlotLength;
 use rand::Rng;
 
 use crate::consumer::Consumer;
@@ -56,7 +56,7 @@ const MOST_CONSUMERS: usize = 5;
 impl Node {
     pub fn suffer(&mut self, fault: Fault, at: &mut Moment<'_>) -> Result<()> {
         let slots = pick(at.rng, &[0.1, 1.0, 3.0, 12.0]);
-        let until = at.now + SLOT_DURATION.mul_f64(slots * at.rng.random::<f64>());
+        let until = at.now + SlotLength::DEFAULT.duration().mul_f64(slots * at.rng.random::<f64>());
         self.suffer_until(fault, until, at)
     }
 

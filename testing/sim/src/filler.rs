@@ -8,13 +8,14 @@ use keelway_client::fill::Fill;
 use keelway_log::LogReader;
 use keelway_stream::proto::HistoryRequest;
 use keelway_stream::{EventBatch, IfTooOld, Kind, Refusal, Start, Subscription};
-use keelway_types::SLOT_DURATION;
 
 use crate::consumer::{self, Surroundings};
 use crate::requests::{FetchCall, HistoryCall, by_id};
 
 /// A fill holds up live events only while blocks are coming. It has this long to see that none is.
 const LONGEST_HOLD: Duration = Duration::from_secs(1);
+/// A consumer that has not read for this long was stalled.
+const STALL: Duration = Duration::from_millis(400);
 
 /// It lasts for one connection, so every hang-up and crash resumes a fill from its cursor alone.
 pub(crate) struct Filler {
@@ -72,7 +73,7 @@ impl Filler {
 
     /// Works until the fill has a batch for the consumer, or must wait.
     fn poll(&mut self, at: &mut Surroundings<'_>) -> Result<Option<EventBatch>> {
-        let was_stalled = at.now > std::mem::replace(&mut self.polled_at, at.now) + SLOT_DURATION;
+        let was_stalled = at.now > std::mem::replace(&mut self.polled_at, at.now) + STALL;
         let batch = loop {
             let batch = self.fill.poll(at.now);
             if batch.is_some() || !(self.poll_fetch(at)? || self.poll_history(at)?) {

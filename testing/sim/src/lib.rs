@@ -45,7 +45,7 @@ use std::sync::Once;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
-use keelway_types::SLOT_DURATION;
+use keelway_types::SlotTiming;
 
 pub use cluster::Cluster;
 pub use conduct::Conduct;
@@ -57,6 +57,12 @@ pub fn run(seed: u64) -> anyhow::Result<Tally> {
     let replay = format!("cargo run --release -p keelway-sim -- --first {seed} --seeds 1");
     naming_panics(replay.clone(), || world::run(&Scenario::new(seed)))
         .map_err(|error| error.context(format!("to replay: {replay}")))
+}
+
+/// Runs a seed with slots of the default length, whichever it would pick. A seed that once found a bug
+/// finds it only with the slots that it had then.
+pub fn run_with_default_slots(seed: u64) -> anyhow::Result<Tally> {
+    world::run(&Scenario::with_timing(seed, SlotTiming::default()))
 }
 
 /// A release build aborts at a panic, so only a hook can still say how to replay it.
@@ -81,6 +87,6 @@ pub static TRACES: AtomicBool = AtomicBool::new(false);
 
 fn trace(node: usize, now: Duration, what: std::fmt::Arguments<'_>) {
     if TRACES.load(Relaxed) {
-        eprintln!("{:.3} node {node}: {what}", now.div_duration_f64(SLOT_DURATION));
+        eprintln!("{:.3} node {node}: {what}", now.as_secs_f64());
     }
 }

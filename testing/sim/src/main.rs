@@ -18,7 +18,7 @@ struct Args {
     /// Run only the seeds with lying peers, missing epochs, or a version for each side of a partition
     #[arg(long)]
     trust: bool,
-    /// Print what happens, with times in slots. Use it with one seed
+    /// Print what happens, with seconds since genesis. Use it with one seed
     #[arg(long)]
     trace: bool,
 }

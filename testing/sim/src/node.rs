@@ -16,7 +16,7 @@ use keelway_sequencer::{SlotStatus, WindowTracker};
 use keelway_stream::Start;
 use keelway_stream::archive::Archive;
 use keelway_testnet::traffic::SignedBlock;
-use keelway_types::{AbandonReason, DropReason, Event, Now, Record, SLOT_DURATION, Window};
+use keelway_types::{AbandonReason, DropReason, Event, Now, Record, Window};
 use rand::Rng;
 use rand::seq::SliceRandom;
 
@@ -102,7 +102,7 @@ impl Node {
     pub fn step(&mut self, at: &mut Moment<'_>) -> Result<()> {
         self.crowd_disk(at);
         self.reload_if_due(at);
-        let by_clock = self.clock(at).unix.div_duration_f64(SLOT_DURATION) as u64;
+        let by_clock = at.scenario.timing.slot_at(self.clock(at).unix);
         let is_misled = by_clock != at.scenario.tip(at.now)
             && at.scenario.host.word(self.index, at).tip.is_none();
         if is_misled || at.now < self.ailments.clock_wrong_until {
@@ -317,6 +317,7 @@ impl Node {
         let (scenario, now) = (at.scenario, self.clock(at));
         let source = scenario.host.first_tip();
         let mut tracker = WindowTracker::new(scenario.window.into(), source, now)
+            .with_timing(scenario.timing.clone())
             .with_peers(self.peers.is_some());
         let log = crowding::log_options(scenario);
         let settings = LedgerSettings { log, memory: scenario.memory, mark: at.rng.random() };

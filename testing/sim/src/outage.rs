@@ -1,10 +1,11 @@
 //! Runs in which some nodes, or their hosts, are away for several windows.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use anyhow::Result;
 use keelway_testnet::traffic::{Chain, Lie};
-use keelway_types::{MemoryLimits, SLOT_DURATION, VariantArray};
+use keelway_types::{MemoryLimits, VariantArray};
 use rand::Rng;
 
 use crate::Scenario;
@@ -28,7 +29,7 @@ const GENTLE_FAULTS: [Fault; 9] = [
     Fault::Pause,
 ];
 /// Time for a block to spread from one peer before the way to it closes.
-const REPAIR_SLOTS: u32 = 3;
+const REPAIR: Duration = Duration::from_millis(1200);
 const LONE_HOLDER_ONE_IN: u32 = 5;
 const CONSUMER_FAULTS: [Fault; 3] = [Fault::StallConsumer, Fault::NewConsumer, Fault::Request];
 
@@ -65,7 +66,7 @@ pub(crate) struct Outage {
 impl Outage {
     /// Makes the window short and the storm long, and picks the hosts.
     pub fn add_to(scenario: &mut Scenario, rng: &mut impl Rng) {
-        let behind = pick(rng, &[16, 24]);
+        let behind = scenario.as_long_as(pick(rng, &[16, 24]));
         (scenario.window.behind, scenario.log_bytes) = (behind, 64 << 20);
         let honest = scenario.conduct.partition_point(|&it| it == Conduct::Honest);
         let kind = match pick(rng, OutageKind::VARIANTS) {
@@ -94,7 +95,7 @@ impl Outage {
             sets_tip,
             is_awaited: false,
             root_lag: rng.random_ratio(1, 3).then(|| pick(rng, &[2, 32])),
-            clock_lead: SLOT_DURATION * pick(rng, &[0, 0, 700]) * u32::from(sets_tip),
+            clock_lead: Duration::from_secs(pick(rng, &[0, 0, 280])) * u32::from(sets_tip),
         };
         if outage.is_gentle {
             let has_steady_peer = honest > 1 && !outage.is_partition();
@@ -180,8 +181,8 @@ impl Outage {
         // A node can't tell a slow or cut-off peer from a dead one. But it knows when it reaches none.
         let is_alone = self.is_partition() && self.nodes == 1 && self.hits(node);
         // A replay can bring a peer a block at any time, even after the slot has rightly ended here.
-        let mut in_time =
-            scenario.start_of(slot) + SLOT_DURATION * (scenario.window.behind / 2 + 1);
+        let mut in_time = scenario.start_of(slot)
+            + scenario.timing.shortest().time_of(u64::from(scenario.window.behind / 2 + 1));
         if self.hits(node) && self.slots.contains(&slot) && (is_alone || self.stops_nodes()) {
             in_time = in_time.max(scenario.start_of(self.slots.end));
         }
@@ -195,8 +196,8 @@ impl Outage {
             let had_at = peer.block_times.get(&slot).zip(peer.first_ready_at);
             had_at.map(|(&completed, ready)| completed.max(ready)).is_some_and(|had_at| {
                 // Beside a slow link, this node may have been down just before.
-                let has_spread = self.is_partition()
-                    && had_at + SLOT_DURATION * REPAIR_SLOTS < scenario.start_of(self.slots.start);
+                let has_spread =
+                    self.is_partition() && had_at + REPAIR < scenario.start_of(self.slots.start);
                 let is_way_open = has_spread || slot > self.slots.end;
                 let is_steady = self.is_partition() || !self.hits(peer.index);
                 had_at <= in_time && is_steady && (is_way_open || !is_hindered)

@@ -11,7 +11,7 @@ use keelway_intake::{Load, Origin, Packet, Worker};
 use keelway_ledger::{Ledger, LedgerError, Logged, Pipeline, PipelineSettings};
 use keelway_log::{CommitWrite, SimDisk};
 use keelway_sequencer::{SlotStatus, WindowTracker};
-use keelway_types::{Now, SLOT_DURATION, TipSource, Window, WindowState};
+use keelway_types::{Now, TipSource, Window, WindowState};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -89,7 +89,7 @@ impl Run {
         let is_complete = |&slot: &u64| ledger.sequencer().status(slot) == SlotStatus::Complete;
         let newest_block = ledger.sequencer().tracked_slots().filter(is_complete).max();
         let pipeline = Pipeline::new(settings, ledger);
-        let mut expiry = Expiry::new(scenario.window, scenario.host.sets_tip, newest_block, at.now);
+        let mut expiry = Expiry::new(scenario, newest_block, at.now);
         expiry.root = tracker.host().root;
         Self {
             workers: vec![pipeline.worker.clone(); scenario.workers],
@@ -131,7 +131,7 @@ impl Run {
         match self.tracker.host().tip {
             Some(_) if at.scenario.host.word(node, at).tip.is_some() => true,
             Some(_) => !at.scenario.faults.iter().any(is_of_clock),
-            None => now.unix.div_duration_f64(SLOT_DURATION) as u64 == at.scenario.tip(at.now),
+            None => at.scenario.timing.slot_at(now.unix) == at.scenario.tip(at.now),
         }
     }
 
@@ -139,7 +139,7 @@ impl Run {
     pub fn begin_step(&mut self, node: usize, now: Now, at: &mut Moment<'_>) {
         self.has_stepped = true;
         if at.now >= self.next_host_word {
-            self.next_host_word = at.now + SLOT_DURATION / 2;
+            self.next_host_word = at.now + at.scenario.slot_time(at.now) / 2;
             let (word, before) = (at.scenario.host.word(node, at), self.tracker.host());
             if let Some(tip) = word.tip {
                 self.tracker.set_source(TipSource::Host { tip });

@@ -5,7 +5,9 @@ use std::time::Duration;
 
 use keelway_log::Options;
 use keelway_testnet::traffic::{Chain, Lie, PeerLie, Seed, Shapes, Weather};
-use keelway_types::{MemoryLimits, SLOT_DURATION, VariantArray, WindowSettings};
+use keelway_types::{
+    MemoryLimits, SlotChange, SlotLength, SlotTiming, VariantArray, WindowSettings,
+};
 use rand::Rng;
 use rand::seq::{IndexedRandom, SliceRandom};
 
@@ -24,8 +26,7 @@ const CALM_SLOTS: u64 = 4;
 const CLUSTER_ONE_IN: u32 = 5;
 /// Of the clusters, one in this many is large, one has a long partition, and one is cramped.
 const RARE_CLUSTER_ONE_IN: u32 = 6;
-/// 30 s.
-const LONG_PARTITION_SLOTS: u64 = 75;
+const LONG_PARTITION: Duration = Duration::from_secs(30);
 const FLOODS: [Lie; 4] = [Lie::NeverFinish, Lie::WithholdFirst, Lie::TinySets, Lie::DataPrefixes];
 const FLOODS_ONE_IN: u32 = 3;
 const OUTAGE_ONE_IN: u32 = 3;
@@ -38,11 +39,17 @@ const SPARSE_ONE_IN: u32 = 16;
 /// More skipped slots, and more runs of them, than a cursor can remember.
 const SPARSE_EXTRA_SLOTS: u64 = 300;
 
+/// One seed in this many has other slot lengths than the default.
+const RETIMED_ONE_IN: u32 = 3;
+const SLOT_MS: [u64; 8] = [100, 200, 200, 200, 300, 400, 1000, 2000];
+
 /// One run's sizes, leaders and faults.
 #[derive(Clone, Debug)]
 pub struct Scenario {
     pub(crate) seed: Seed,
     pub(crate) chain: Chain,
+    /// The lengths of the chain's slots, which every node is told.
+    pub(crate) timing: SlotTiming,
     /// One entry for each node. A single node has no peers.
     pub(crate) conduct: Vec<Conduct>,
     /// What the nodes with [`Conduct::Lies`] do.
@@ -81,10 +88,22 @@ pub struct Scenario {
 impl Scenario {
     /// The scenario of this seed.
     pub fn new(seed: u64) -> Self {
-        let seed = Seed(seed);
+        let rng = &mut Seed(seed).rng("timing", 0);
+        let count = if rng.random_ratio(1, RETIMED_ONE_IN) { rng.random_range(1..=2) } else { 0 };
+        let changes = [0, FIRST_SLOT + rng.random_range(0..48)].map(|from_slot| {
+            let length = SlotLength::nearest(Duration::from_millis(pick(rng, &SLOT_MS)));
+            SlotChange { from_slot, length }
+        });
+        let timing = SlotTiming::new(changes.into_iter().take(count));
+        Self::with_timing(seed, timing.expect("the changes are in different slots"))
+    }
+
+    /// The scenario of this seed on a chain with these slot lengths.
+    pub fn with_timing(seed: u64, timing: SlotTiming) -> Self {
+        let (seed, shortest) = (Seed(seed), timing.shortest());
         let rng = &mut seed.rng("scenario", 0);
         let storm_ends = FIRST_SLOT + rng.random_range(8..32);
-        let slots = FIRST_SLOT..storm_ends + SETTLING_SLOTS + CALM_SLOTS;
+        let slots = FIRST_SLOT..storm_ends + shortest.scale(SETTLING_SLOTS) + CALM_SLOTS;
         let mut chain = Chain::honest(seed, CHAIN_VERSION, slots, rng.random_range(0..120_000));
         chain.shapes = pick(rng, &[Shapes::Even, Shapes::Mixed, Shapes::Mixed, Shapes::DataOnly]);
         chain.lies = [&Lie::CONFLICTS[..], &[Lie::Split]].concat();
@@ -97,6 +116,7 @@ impl Scenario {
         let mut scenario = Self {
             seed,
             chain,
+            timing,
             conduct: vec![Conduct::Honest],
             peer_lies: Vec::new(),
             hoarded: Vec::new(),
@@ -125,6 +145,8 @@ impl Scenario {
             faults_per_slot: pick(rng, &[0.2, 1.0, 3.0]),
             script: Vec::new(),
         };
+        scenario.window.behind = scenario.as_long_as(scenario.window.behind);
+        scenario.window.ahead = scenario.as_long_as(scenario.window.ahead);
         if rng.random_ratio(1, OUTAGE_ONE_IN) {
             if rng.random_ratio(2, 3) {
                 scenario.add_peers(rng.random_range(2..7), rng);
@@ -187,6 +209,7 @@ impl Scenario {
             seed: chain.seed,
             storm_ends: chain.slots.start,
             chain,
+            timing: SlotTiming::default(),
             conduct: vec![Conduct::Honest; nodes],
             peer_lies: Vec::new(),
             hoarded: Vec::new(),
@@ -267,21 +290,31 @@ impl Scenario {
 
     /// The true time at which the chain enters `slot`.
     pub(crate) fn start_of(&self, slot: u64) -> Duration {
-        let halt =
-            self.halt().filter(|halt| slot > halt.start).map_or(0, |halt| halt.end - halt.start);
-        SLOT_DURATION * (slot + halt) as u32
+        let (start, halt) = (self.timing.start_of(slot), self.halt());
+        if start > halt.start { start + (halt.end - halt.start) } else { start }
     }
 
     /// The slot that the chain is in.
     pub(crate) fn tip(&self, now: Duration) -> u64 {
-        let elapsed = (now.as_millis() / SLOT_DURATION.as_millis()) as u64;
-        self.halt()
-            .map_or(elapsed, |halt| elapsed - (elapsed.clamp(halt.start, halt.end) - halt.start))
+        let halt = self.halt();
+        self.timing.slot_at(now - (now.clamp(halt.start, halt.end) - halt.start))
     }
 
-    /// While the clock passes these slots, the chain stays in the first.
-    fn halt(&self) -> Option<&Range<u64>> {
-        self.outage.as_ref().filter(|it| it.kind == OutageKind::Halt).map(|it| &it.slots)
+    /// The length of that slot.
+    pub(crate) fn slot_time(&self, now: Duration) -> Duration {
+        self.timing.length_at(self.tip(now)).duration()
+    }
+
+    /// Enough slots to last as long as so many of the default length, and no fewer than those.
+    pub(crate) fn as_long_as(&self, default_slots: u32) -> u32 {
+        self.timing.shortest().scale(default_slots.into()) as u32
+    }
+
+    /// The time for which the chain stays in one slot. It is empty if the chain never halts.
+    fn halt(&self) -> Range<Duration> {
+        let halt = self.outage.as_ref().filter(|it| it.kind == OutageKind::Halt);
+        let slots = halt.map_or(0..0, |it| it.slots.clone());
+        self.timing.start_of(slots.start)..self.timing.start_of(slots.end)
     }
 
     /// Old blocks are then replayed after every record of them, their closing too, has been trimmed.
@@ -313,7 +346,8 @@ impl Scenario {
             0 => (honest, self.chain.block_bytes) = (rng.random_range(10..20), 1),
             1 => {
                 self.long_partition = Some(FIRST_SLOT + 4);
-                self.lengthen_storm(FIRST_SLOT + 4 + LONG_PARTITION_SLOTS - self.storm_ends);
+                let end = self.timing.slot_after(FIRST_SLOT + 4, LONG_PARTITION);
+                self.lengthen_storm(end.saturating_sub(self.storm_ends));
                 self.chain.block_bytes = 1;
             }
             2 => self.is_cramped = true,
@@ -321,7 +355,7 @@ impl Scenario {
         }
         self.add_peers(honest, rng);
         if !self.is_cramped {
-            (self.window.behind, self.log_bytes) = (150, 64 << 20);
+            (self.window.behind, self.log_bytes) = (self.as_long_as(150), 64 << 20);
         }
     }
 
@@ -348,7 +382,7 @@ impl Scenario {
 
     /// The slots whose honest blocks every node must deliver.
     pub(crate) fn calm_slots(&self) -> Range<u64> {
-        self.storm_ends + SETTLING_SLOTS..self.chain.slots.end
+        self.storm_ends + self.timing.shortest().scale(SETTLING_SLOTS)..self.chain.slots.end
     }
 }
 

@@ -12,7 +12,7 @@ use crate::conduct::Conduct;
 use crate::network::{Delivery, address};
 use crate::world::Moment;
 
-/// A leader sends its block over this long.
+/// A leader sends its block over this long, or half a slot if that is less.
 const SENDING: Duration = Duration::from_millis(200);
 const EARLY_FRAGMENT_ONE_IN: u32 = 20;
 const FORGERIES_PER_SLOT: usize = 12;
@@ -81,7 +81,11 @@ pub(crate) fn send(slot: u64, at: &mut Moment<'_>) {
         at.tally.note("only the version with a false parent sent");
         first_sent = block.sets.len() / 2;
     }
-    let sending = if is_burst { Duration::from_millis(1) } else { SENDING };
+    let sending = if is_burst {
+        Duration::from_millis(1)
+    } else {
+        SENDING.min(scenario.slot_time(at.now) / 2)
+    };
     for packet in weather.timeline(&block.plan, sending, rng).packets {
         let set = usize::from(packet.set);
         if set < first_sent || (starved[set] && packet.position % 3 != 0) {

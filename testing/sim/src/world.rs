@@ -9,7 +9,6 @@ use keelway_peers::{Peer, PeerList};
 use keelway_sequencer::SlotStatus;
 use keelway_stream::Start;
 use keelway_testnet::traffic::{Forger, Lie};
-use keelway_types::SLOT_DURATION;
 use rand::Rng;
 use rand::seq::IndexedRandom;
 use rand_chacha::ChaCha8Rng;
@@ -31,11 +30,12 @@ use crate::verdict::{
 use crate::{Scenario, Tally, senders};
 
 pub(crate) const STEP: Duration = Duration::from_millis(25);
-const STEPS_PER_SLOT: u32 = 16;
-/// How long after the last block a cluster has to finish its repairs: 20 s.
-const REPAIR_SLOTS: u64 = 50;
-/// Time for two slow answers: 4.8 s.
-const DAWDLER_SLOTS: u32 = 12;
+/// The time between two looks at a condition, and the step while a run only waits for the window to pass.
+const LONG_STEP: Duration = Duration::from_millis(400);
+/// How long after the last block a cluster has to finish its repairs.
+const REPAIR: Duration = Duration::from_secs(20);
+/// Time for two slow answers.
+const DAWDLING: Duration = Duration::from_millis(4800);
 /// Once the way to a block is open, it takes 25 s and its transfer.
 const LONGEST_SEARCH: Duration = Duration::from_secs(25 + 3);
 /// Peers that have answered are tried again for 30 s, once each has had its 2 s.
@@ -44,7 +44,7 @@ const LONGEST_CATCHING_UP: Duration = Duration::from_secs(30 + 6);
 const LONGEST_PROBE: Duration = Duration::from_secs(300);
 /// One fault in this many hits every node at once.
 const COMMON_FAULT_ONE_IN: u32 = 10;
-const STEPS_PER_SNAPSHOT: u32 = 8 * STEPS_PER_SLOT;
+const STEPS_PER_SNAPSHOT: u32 = 128;
 
 /// What every part of one step shares.
 pub(crate) struct Moment<'a> {
@@ -89,7 +89,8 @@ pub(crate) fn run(scenario: &Scenario) -> Result<Tally> {
     }
     let slots = scenario.chain.slots.clone();
     let (mut probe, mut is_held_up) = (None, scenario.waits_for_hostile_peers());
-    let judged = slots.end + if nodes.len() > 1 { REPAIR_SLOTS } else { 0 };
+    let after_last_block = |time| scenario.timing.slot_after(slots.end, time);
+    let judged = if nodes.len() > 1 { after_last_block(REPAIR) } else { slots.end };
     let (mut known_halfway, mut kept_in_calm) = (BTreeSet::new(), BTreeSet::new());
     let honest = scenario.conduct.partition_point(|&it| it == Conduct::Honest);
     for slot in slots.start..=judged {
@@ -111,7 +112,7 @@ pub(crate) fn run(scenario: &Scenario) -> Result<Tally> {
             at.tally.note("partition of 30 s");
             at.network.partition(at.rng.random(), Duration::MAX, at.rng);
         }
-        if slot == slots.end + REPAIR_SLOTS / 2 {
+        if slot == after_last_block(REPAIR / 2) {
             known_halfway = known_to_the_honest(&nodes, at);
             probe = Probe::start(&mut nodes[..honest], at);
             // Honest peers that were down when a node called them leave it with the hostile ones too.
@@ -173,8 +174,11 @@ pub(crate) fn run(scenario: &Scenario) -> Result<Tally> {
     }
 
     at.is_winding_down = true;
-    for _ in 0..2 * scenario.window.behind + 2 {
-        step(&mut nodes, at, SLOT_DURATION)?;
+    let tip = scenario.tip(at.now);
+    let two_windows_on = tip + u64::from(2 * scenario.window.behind + 2);
+    let passed_at = at.now + scenario.timing.time_between(tip, two_windows_on);
+    while at.now < passed_at {
+        step(&mut nodes, at, LONG_STEP)?;
     }
     for node in &nodes {
         (check_no_silent_hole(node, at).and_then(|()| check_all_ended(node)))
@@ -215,6 +219,10 @@ pub(crate) fn step(nodes: &mut [Node], at: &mut Moment<'_>, length: Duration) ->
     Ok(())
 }
 
+fn run_for(nodes: &mut [Node], time: Duration, at: &mut Moment<'_>) -> Result<()> {
+    (0..time.as_millis() / STEP.as_millis()).try_for_each(|_| step(nodes, at, STEP))
+}
+
 /// Runs on until `check` passes, which it must by the deadline.
 fn step_until(
     nodes: &mut [Node],
@@ -223,7 +231,7 @@ fn step_until(
     check: impl Fn(&[Node], &Moment<'_>) -> Result<()>,
 ) -> Result<()> {
     while at.now < deadline && check(nodes, at).is_err() {
-        (0..STEPS_PER_SLOT).try_for_each(|_| step(nodes, at, STEP))?;
+        run_for(nodes, LONG_STEP, at)?;
     }
     check(nodes, at)
 }
@@ -233,7 +241,8 @@ fn cause_faults(nodes: &mut [Node], at: &mut Moment<'_>) -> Result<()> {
         let due = nodes.iter_mut().filter(|_| at.rng.random_ratio(1, STEPS_PER_SNAPSHOT));
         due.for_each(Node::take_snapshot);
     }
-    if at.rng.random_bool(at.scenario.faults_per_slot / f64::from(STEPS_PER_SLOT))
+    let steps_per_slot = at.scenario.slot_time(at.now).div_duration_f64(STEP);
+    if at.rng.random_bool(at.scenario.faults_per_slot / steps_per_slot)
         && let Some(&fault) = at.scenario.faults.choose(at.rng)
     {
         let one = at.rng.random_range(0..nodes.len());
@@ -325,8 +334,7 @@ fn outlast_catching_up(
     let ready_at = at.now;
     for _ in 0..2 {
         *known_halfway = known_to_the_honest(nodes, at);
-        (0..REPAIR_SLOTS / 2 * u64::from(STEPS_PER_SLOT))
-            .try_for_each(|_| step(nodes, at, STEP))?;
+        run_for(nodes, REPAIR / 2, at)?;
     }
     Ok(ready_at)
 }
@@ -361,7 +369,7 @@ fn outlast_echoes(
     for node in nodes.iter_mut().filter(|node| is_erratic(&conduct[node.index])) {
         node.kill(Duration::MAX);
     }
-    (0..REPAIR_SLOTS / 2 * u64::from(STEPS_PER_SLOT)).try_for_each(|_| step(nodes, at, STEP))
+    run_for(nodes, REPAIR / 2, at)
 }
 
 /// A slow peer that alone holds something may keep a node catching up, but only by feeding it.
@@ -371,9 +379,6 @@ fn outlast_dawdlers(nodes: &mut [Node], at: &mut Moment<'_>) -> Result<()> {
     if !conduct.contains(&Conduct::Dawdles) {
         return Ok(());
     }
-    let run_on = |nodes: &mut [Node], at: &mut Moment<'_>| {
-        (0..DAWDLER_SLOTS * STEPS_PER_SLOT).try_for_each(|_| step(nodes, at, STEP))
-    };
     // Slow peers must not starve the repair of the calm's blocks.
     let honest = nodes.iter().filter(|node| conduct[node.index] == Conduct::Honest);
     for node in honest.filter(|node| node.is_ready() && at.scenario.keeps_whole_run()) {
@@ -383,7 +388,7 @@ fn outlast_dawdlers(nodes: &mut [Node], at: &mut Moment<'_>) -> Result<()> {
     }
     if !nodes.iter().all(Node::is_ready) {
         let before: Vec<_> = nodes.iter().map(|node| node.history.sets_and_proofs()).collect();
-        run_on(nodes, at)?;
+        run_for(nodes, DAWDLING, at)?;
         for (node, before) in nodes.iter().zip(before) {
             let was_fed = node.history.sets_and_proofs() > before;
             ensure!(node.is_ready() || was_fed, "node {} is stuck catching up", node.index);
@@ -392,7 +397,7 @@ fn outlast_dawdlers(nodes: &mut [Node], at: &mut Moment<'_>) -> Result<()> {
     for node in nodes.iter_mut().filter(|node| conduct[node.index] == Conduct::Dawdles) {
         node.kill(Duration::MAX);
     }
-    run_on(nodes, at)
+    run_for(nodes, DAWDLING, at)
 }
 
 /// Whatever was dropped can still complete. After a restart, nothing that was done is done again.

@@ -67,56 +67,56 @@ fn a_seed_repeats_its_run() {
 
 #[test]
 fn commits_in_flight_do_not_outrun_the_trimming_of_the_smallest_log() {
-    keelway_sim::run(28_793).unwrap();
+    keelway_sim::run_with_default_slots(28_793).unwrap();
 }
 
 #[test]
 fn a_liars_offer_does_not_hold_back_the_gap_under_a_new_log() {
     for seed in [10_131, 17_110] {
-        keelway_sim::run(seed).unwrap();
+        keelway_sim::run_with_default_slots(seed).unwrap();
     }
 }
 
 #[test]
 fn old_blocks_are_compared_after_a_start_with_a_wrong_clock_or_without_their_schedule() {
     for seed in [9_321, 1_899] {
-        keelway_sim::run(seed).unwrap();
+        keelway_sim::run_with_default_slots(seed).unwrap();
     }
 }
 
 #[test]
 fn two_honest_members_do_not_wait_in_turn_for_a_withholder() {
-    keelway_sim::run(13_773).unwrap();
+    keelway_sim::run_with_default_slots(13_773).unwrap();
 }
 
 #[test]
 fn a_node_with_a_stale_tip_waits_for_blocks_that_only_a_survey_has_offered() {
-    keelway_sim::run(95_154).unwrap();
+    keelway_sim::run_with_default_slots(95_154).unwrap();
 }
 
 #[test]
 fn an_overtaken_consumer_gets_no_gap_for_the_current_slot() {
-    keelway_sim::run(20_967).unwrap();
+    keelway_sim::run_with_default_slots(20_967).unwrap();
 }
 
 #[test]
 fn a_trim_of_a_restart_event_alone_gives_no_gap() {
-    keelway_sim::run(54_120).unwrap();
+    keelway_sim::run_with_default_slots(54_120).unwrap();
 }
 
 #[test]
 fn a_set_that_only_waits_for_recovery_outlasts_younger_ones() {
     for seed in [51_256, 57_008] {
-        keelway_sim::run(seed).unwrap();
+        keelway_sim::run_with_default_slots(seed).unwrap();
     }
 }
 
 #[test]
 fn readiness_does_not_wait_for_an_expired_slot_below_the_true_window() {
-    keelway_sim::run(25_092).unwrap();
+    keelway_sim::run_with_default_slots(25_092).unwrap();
 }
 
 #[test]
 fn a_block_that_was_refused_for_memory_comes_once_the_host_submits_it_again() {
-    keelway_sim::run(14_108).unwrap();
+    keelway_sim::run_with_default_slots(14_108).unwrap();
 }

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use keelway_fragment::{END_OF_BLOCK, Shape};
-use keelway_testnet::traffic::{BlockPlan, Chain, Shapes, Timeline, Weather};
-use keelway_types::{MAX_SETS_PER_SLOT, SLOT_DURATION};
+use keelway_testnet::traffic::{BlockPlan, Chain, FULL_SLOT, Shapes, Timeline, Weather};
+use keelway_types::MAX_SETS_PER_SLOT;
 use rand::Rng;
 use strum::VariantArray;
 
@@ -107,11 +107,11 @@ impl Honest {
     pub fn timeline(&self, plan: &BlockPlan, rng: &mut impl Rng) -> Timeline {
         let with_jitter = |ms| Weather::FULL.with_jitter(Duration::from_millis(ms));
         let weather = self.jitter_ms.map_or(Weather::FULL, with_jitter);
-        let mut timeline = weather.timeline(plan, SLOT_DURATION, rng);
+        let mut timeline = weather.timeline(plan, FULL_SLOT, rng);
         match self.sending {
             Sending::BySet => {}
-            Sending::AsRelays => timeline.gather_runs(plan, SLOT_DURATION),
-            Sending::ParityLast => timeline.put_parity_last(plan, SLOT_DURATION),
+            Sending::AsRelays => timeline.gather_runs(plan, FULL_SLOT),
+            Sending::ParityLast => timeline.put_parity_last(plan, FULL_SLOT),
         }
         timeline
     }

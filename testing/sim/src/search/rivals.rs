@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::Bytes;
-use keelway_testnet::traffic::{BlockPlan, Chain, Content, Seed, SetSpec, Shapes};
-use keelway_types::{MAX_SETS_PER_SLOT, SLOT_DURATION};
+use keelway_testnet::traffic::{BlockPlan, Chain, Content, FULL_SLOT, Seed, SetSpec, Shapes};
+use keelway_types::MAX_SETS_PER_SLOT;
 use rand::Rng;
 use strum::VariantArray;
 
@@ -86,7 +86,7 @@ pub(super) struct Lies {
 }
 
 pub(super) fn start_of(slot: u64) -> Duration {
-    SLOT_DURATION * slot as u32
+    FULL_SLOT * slot as u32
 }
 
 /// Every third slot is a liar's.
@@ -236,7 +236,7 @@ impl Rivals {
         let spare = FULL_LOAD_PACKETS_PER_S - self.blocks.packets_per_s();
         let gap = Duration::from_secs(1) / self.each.packets_per_s.min(spare) as u32;
         let late = Duration::from_millis(self.honest_late_ms);
-        at = start_of(FIRST_SLOT) + late + SLOT_DURATION / 2;
+        at = start_of(FIRST_SLOT) + late + FULL_SLOT / 2;
         live.sort_by_key(|(order, ..)| *order);
         for (_, slot, bytes) in live {
             at = gap

@@ -17,10 +17,8 @@ use keelway_intake::{Load, Origin, Outcome, Packet};
 use keelway_ledger::{Ledger, LedgerSettings, Logged, Pipeline, PipelineSettings};
 use keelway_log::{CommitWrite, Options, Position, SimDisk};
 use keelway_sequencer::WindowTracker;
-use keelway_testnet::traffic::{BlockPlan, Chain, Seed, SignedBlock, Timeline};
-use keelway_types::{
-    MemoryLimits, Now, Record, SLOT_DURATION, TipSource, WindowSettings, WindowState,
-};
+use keelway_testnet::traffic::{BlockPlan, Chain, FULL_SLOT, Seed, SignedBlock, Timeline};
+use keelway_types::{MemoryLimits, Now, Record, TipSource, WindowSettings, WindowState};
 
 use super::meters::{Consumer, Relay, nanos, p99_ms};
 use super::rivals::{FIRST_SLOT, Rivals, start_of};
@@ -120,7 +118,7 @@ impl Trial {
         let lies = rivals.lies(&chain);
         let first =
             lies.packets.iter().map(|(at, _)| *at).fold(start_of(FIRST_SLOT), Duration::min);
-        let now = clock(first - SLOT_DURATION);
+        let now = clock(first - FULL_SLOT);
         let arrivals = lies
             .packets
             .into_iter()

@@ -9,8 +9,7 @@ use bytes::Bytes;
 use keelway_intake::Origin;
 use keelway_stream::{Kind, Start, Subscription};
 use keelway_testnet::check::StreamRules;
-use keelway_testnet::traffic::{BlockPlan, Chain, Seed, Shapes};
-use keelway_types::SLOT_DURATION;
+use keelway_testnet::traffic::{BlockPlan, Chain, FULL_SLOT, Seed, Shapes};
 use rustix::time::{ClockId, clock_gettime};
 
 use super::attack::{Attack, Audience, Forged, Signed};
@@ -152,7 +151,7 @@ fn run(scenario: &Scenario, traffic: Traffic) -> Result<Costs> {
     };
     let (mut costs, is_lone) = (Costs::default(), nodes.len() == 1);
     let late_start = sent_by.max(scenario.start_of(LAST_HONEST_SLOT + 1));
-    let end = late_start + SLOT_DURATION * if is_lone { 1 } else { AFTERMATH_SLOTS as u32 };
+    let end = late_start + FULL_SLOT * if is_lone { 1 } else { AFTERMATH_SLOTS as u32 };
     while at.now < end {
         let tip = scenario.tip(at.now);
         if at.now == scenario.start_of(tip) {
@@ -180,7 +179,7 @@ fn run(scenario: &Scenario, traffic: Traffic) -> Result<Costs> {
                 watch.cpu = Duration::ZERO;
             } else if at.now <= sent_by + 2 * STEP {
                 costs.raise(Cost::CpuMs, watch.cpu.as_millis() as u64);
-                let time = (sent_by - scenario.start_of(ATTACK_BEGINS)).max(SLOT_DURATION);
+                let time = (sent_by - scenario.start_of(ATTACK_BEGINS)).max(FULL_SLOT);
                 costs.raise(Cost::CpuPercent, (100.0 * watch.cpu.div_duration_f64(time)) as u64);
             }
         }

@@ -74,7 +74,7 @@ pub(super) struct CatchUp {
     answered: BTreeSet<PublicKey>,
     /// The window at the first poll that was answered, or since the tip jumped.
     owed: Option<Range<u64>>,
-    /// The most data indices that a fetch from a slow holder has checked of each slot.
+    /// The most data indices that a fetch of a whole block has checked of each slot.
     fetched: BTreeMap<u64, u32>,
     /// The tip at the last step.
     tip: u64,
@@ -263,8 +263,7 @@ impl Repairer {
 
     /// Whether readiness waits for this slot.
     pub(super) fn is_owed(&self, slot: u64) -> bool {
-        let mut debts = self.partners.iter().flat_map(|partner| &partner.debt);
-        self.catch_up.is_some() && debts.any(|debt| debt.contains_key(&slot))
+        self.catch_up.is_some() && self.partners.iter().any(|partner| partner.owes(slot))
     }
 
     /// The data indices of the window that are held, and the most that one partner has yet to give.
@@ -272,8 +271,8 @@ impl Repairer {
         let window_from = self.window_from(view);
         let held = view.slots.range(window_from..).map(|(_, it)| it.holding.indices());
         let to_give = |partner: &Partner| {
-            let owes = |slot| partner.debt.iter().any(|debt| debt.contains_key(slot));
-            let offers = partner.offers.range(window_from..).filter(|(slot, _)| !owes(slot));
+            let offers =
+                partner.offers.range(window_from..).filter(|(slot, _)| !partner.owes(**slot));
             partner.debt.iter().flatten().chain(offers).map(|(_, it)| it.indices()).sum()
         };
         (held.sum(), self.partners.iter().map(to_give).max().unwrap_or(0))

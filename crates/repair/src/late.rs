@@ -141,9 +141,11 @@ impl LateFetches {
         out.push(Action::FetchLate(block));
     }
 
-    /// The next block and its data indices. Partners come last whose offers have failed most.
+    /// The next block from `first_slot` on, and its data indices. Partners come last whose offers have
+    /// failed most.
     fn choose(
         &self,
+        first_slot: u64,
         partners: &[Partner],
         leaders: &impl Leaders,
         now: Duration,
@@ -154,7 +156,8 @@ impl LateFetches {
             self.running.iter().any(|(it, began)| it.slot == slot && now < *began + HEAD_START)
         };
         let offers = free.iter().flat_map(|partner| {
-            let open = partner.late_offers.iter().filter(|(slot, _)| !has_head_start(**slot));
+            let open =
+                partner.late_offers.range(first_slot..).filter(|(slot, _)| !has_head_start(**slot));
             open.filter_map(|(&slot, offer)| {
                 Some((partner.failed_offers, leaders.leader(slot)?, slot, offer))
             })
@@ -171,6 +174,7 @@ impl LateFetches {
     /// The next small block that nobody is asked for, from the partner that has the fewest extra.
     fn choose_extra(
         &self,
+        first_slot: u64,
         partners: &[Partner],
         leaders: &impl Leaders,
     ) -> Option<(LateBlock, usize)> {
@@ -180,7 +184,7 @@ impl LateFetches {
         let offers = partners.iter().filter_map(|partner| {
             let open = extra.clone().filter(|block| block.holders == [partner.identity]).count();
             (open < partner.extra_late).then_some(())?;
-            let small = (partner.late_offers.iter())
+            let small = (partner.late_offers.range(first_slot..))
                 .filter(|(slot, offer)| offer.indices() <= SMALL_INDICES && !running.contains(slot))
                 .filter_map(|(&slot, offer)| Some((leaders.leader(slot)?, slot, offer)));
             let next = small.min_by_key(|&(leader, slot, _)| (self.turns.get(&leader), slot))?;
@@ -205,21 +209,27 @@ impl Repairer {
         let unwanted = self.late.running.extract_if(.., |(it, _)| !is_wanted(it.slot));
         out.extend(unwanted.map(|(block, _)| Action::CancelLate(block.number)));
         self.late.running.iter().for_each(|(it, _)| self.budget.note_fetching(it.slot, now));
-        for partner in &mut self.partners {
-            partner.late_offers.retain(|&slot, _| leaders.leader(slot).is_some());
-        }
         self.fetch_from_slow_holders(view, leaders, now, out);
         if view.congested || self.budget.is_paused(std::iter::empty(), view, now) {
             return;
         }
-        self.fill_place(view, leaders, now, out);
+        // Older blocks must take neither the holders nor the link from those that readiness waits for.
+        let first_slot = self.first_owed_late_block().unwrap_or(0);
+        self.fill_place(first_slot, view, leaders, now, out);
         while !view.is_memory_short
-            && let Some((block, indices)) = self.late.choose_extra(&self.partners, leaders)
+            && let Some((block, indices)) =
+                self.late.choose_extra(first_slot, &self.partners, leaders)
             && let open = self.late.running.len() * SMALL_INDICES
             && self.admit_late(&block, (indices, open), view, now) == Admission::Now
         {
             self.late.start(block, now, out);
         }
+    }
+
+    fn first_owed_late_block(&self) -> Option<u64> {
+        self.catch_up.as_ref()?;
+        let first_of = |it: &Partner| it.late_offers.keys().copied().find(|&slot| it.owes(slot));
+        self.partners.iter().filter_map(first_of).min()
     }
 
     /// Drops the offer if it is too large, so that a false size is in no other block's way.
@@ -230,6 +240,9 @@ impl Repairer {
         view: &View,
         now: Duration,
     ) -> Admission {
+        if self.is_owed(slot) {
+            return Admission::Now;
+        }
         let window_from = self.window_from(view);
         let admission = self.budget.admit((slot, indices), open_indices, window_from, view, now);
         for partner in self.partners.iter_mut().filter(|_| admission == Admission::TooLarge) {
@@ -240,6 +253,7 @@ impl Repairer {
 
     fn fill_place(
         &mut self,
+        first_slot: u64,
         view: &View,
         leaders: &impl Leaders,
         now: Duration,
@@ -250,7 +264,8 @@ impl Repairer {
         }
         let open = (self.late.running.len() - self.late.placed().count()) * SMALL_INDICES;
         let (mut block, indices) = loop {
-            let Some((block, indices)) = self.late.choose(&self.partners, leaders, now) else {
+            let Some((block, indices)) = self.late.choose(first_slot, &self.partners, leaders, now)
+            else {
                 return self.late.turns.retain(|_, _| !self.late.running.is_empty());
             };
             match self.admit_late(&block, (indices, open), view, now) {
@@ -344,7 +359,7 @@ impl Repairer {
         let Some(at) = self.late.running.iter().position(|(it, _)| it.number == end.number) else {
             return;
         };
-        let (LateBlock { slot, holders, .. }, began) = self.late.running.remove(at);
+        let (LateBlock { slot, holders, is_extra, .. }, began) = self.late.running.remove(at);
         if end.is_logged {
             self.budget.note_block(slot);
         }
@@ -362,9 +377,11 @@ impl Repairer {
                 true => MOST_EXTRA.min(*extra + EXTRA_EARNED),
                 false => *extra / 2,
             };
+            // Catching up excuses no failure, but an extra fetch is also given up for being slow.
+            let must_give = self.catch_up.is_some() && self.partners[at].owes(slot) && !is_extra;
             if has_delivered {
                 self.partners[at].note_delivery(slot, now);
-            } else if !end.is_logged && !self.partners[at].excuse_failed_offer() {
+            } else if !end.is_logged && (must_give || !self.partners[at].excuse_failed_offer()) {
                 self.replace(at, Fault::Fruitless, "it withheld what it offered", now, out);
             }
         }

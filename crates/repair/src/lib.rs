@@ -388,8 +388,7 @@ impl Repairer {
         self.plans.entry(slot).and_modify(|plan| plan.note_failure(partner.identity));
         // A peer that withholds a slot during catching up is replaced. If it stayed, the node could
         // become ready without that slot.
-        let is_owed =
-            self.catch_up.is_some() && partner.debt.iter().any(|it| it.contains_key(&slot));
+        let is_owed = self.catch_up.is_some() && partner.owes(slot);
         if is_owed || slot >= partner.survey.tail() || !partner.excuse_failed_offer() {
             return self.replace(at, Fault::Fruitless, "it withheld what it offered", now, out);
         }
@@ -456,7 +455,7 @@ impl Repairer {
                     self.comparisons.add(partner.identity, slot..slot + 1, now);
                 }
             }
-            for (slot, indices) in partner.settle(view, now) {
+            for (slot, indices) in partner.settle(view, leaders, now) {
                 self.roster.forgive(&partner.identity);
                 self.budget.note_delivery((slot, indices as usize), window_from, view, now);
                 self.records.note_delivery(partner.identity, indices, now);

@@ -221,6 +221,10 @@ impl Partner {
         self.debt.is_some()
     }
 
+    pub fn owes(&self, slot: u64) -> bool {
+        self.debt.as_ref().is_some_and(|debt| debt.contains_key(&slot))
+    }
+
     /// Makes a call, and returns its id.
     pub fn call(&mut self, request: Request, now: Duration, out: &mut Vec<Action>) -> u64 {
         if !self.is_awaited() {
@@ -306,7 +310,12 @@ impl Partner {
 
     /// Closes the requests that are met and trims the offers. Returns the slot and size of each
     /// that this partner delivered.
-    pub fn settle(&mut self, view: &View, now: Duration) -> Vec<(u64, u32)> {
+    pub fn settle(
+        &mut self,
+        view: &View,
+        leaders: &impl Leaders,
+        now: Duration,
+    ) -> Vec<(u64, u32)> {
         let is_done = |open: &mut OpenRequest| open.answered_at.is_some() && open.is_met(view);
         let mut delivered = Vec::new();
         for met in self.requests.extract_if(.., is_done).filter(|met| !met.is_junk) {
@@ -318,14 +327,20 @@ impl Partner {
         let has_ended = |slot: &u64| view.lacking.has_ended(*slot);
         self.late_offers
             .extend(self.offers.extract_if(.., |slot, it| has_ended(slot) && !it.is_conflicted()));
-        self.late_offers.retain(|slot, offer| has_ended(slot) && offer.id.is_some());
+        let is_late_block = |slot: &u64, offer: &mut Holding| {
+            has_ended(slot) && offer.id.is_some() && leaders.leader(*slot).is_some()
+        };
+        self.late_offers.retain(is_late_block);
         let trim =
             |slot: &u64, offer: &mut Holding| view.slot(*slot).is_some_and(|mine| mine.trim(offer));
         self.offers.retain(trim);
-        // What is never asked for can't be owed, or the node would be catching up for ever.
-        let is_asked_for = |slot: &u64, owed: &Holding| !has_ended(slot) || owed.is_conflicted();
-        let owed = self.debt.iter_mut();
-        owed.for_each(|owed| owed.retain(|slot, it| trim(slot, it) && is_asked_for(slot, it)));
+        // Of a slot that has ended, the node asks only for a whole block or a proof that abandons it.
+        // If anything else were owed, it would be catching up for ever.
+        let is_owed = |slot: &u64, owed: &mut Holding| match has_ended(slot) {
+            true if !owed.is_conflicted() => is_late_block(slot, owed),
+            _ => trim(slot, owed),
+        };
+        self.debt.iter_mut().for_each(|debt| debt.retain(is_owed));
         delivered
     }
 
@@ -420,6 +435,7 @@ mod tests {
     use keelway_types::{ConflictKind, SlotSet};
 
     use super::*;
+    use crate::local::Chain;
 
     #[test]
     fn what_is_kept_of_a_partners_offers_is_bounded() {
@@ -447,7 +463,8 @@ mod tests {
                 .offers
                 .insert(7, Holding { proof_kinds: 1 << kind as u8, ..Holding::default() });
             partner.debt = Some(partner.offers.clone());
-            partner.settle(&view, Duration::ZERO);
+            let chain = Chain { schedule: Default::default(), version: 0 };
+            partner.settle(&view, &chain, Duration::ZERO);
             assert_eq!(partner.offers.contains_key(&7), is_owed);
             assert_eq!(partner.debt.unwrap().contains_key(&7), is_owed);
         }

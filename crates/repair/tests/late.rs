@@ -145,6 +145,10 @@ impl Node {
     fn has_fetch(&self) -> bool {
         !self.fetches.is_empty()
     }
+
+    fn is_ready(&self) -> bool {
+        *self.repairer.readiness() == Readiness::Ready
+    }
 }
 
 #[test]
@@ -453,4 +457,31 @@ fn a_slow_holder_is_asked_for_one_whole_block_after_another_and_for_no_images() 
         assert_eq!(node.end_fetch(true), slot);
         node.view.slots.get_mut(&slot).unwrap().ended = true;
     }
+}
+
+/// Slot 5 is behind the window, and the log has no room for it before the node is ready.
+#[test]
+fn a_node_is_ready_only_with_the_windows_blocks_whose_slots_had_ended() {
+    let mut ended = vec![5, TIP - 7, TIP - 5];
+    let (mut node, held) = (Node::new(0, list(4), 0, &ended), ended.clone());
+    node.view.fill_limit_bytes = 0;
+    for slot in [TIP - 7, TIP - 5] {
+        assert!(!node.run_until(secs(10), |_, request| holding(&held, request), Node::is_ready));
+        assert_eq!(node.end_fetch(true), slot);
+        ended.retain(|&other| other != slot);
+        node.set_ended(&ended);
+    }
+    assert!(node.run_until(secs(1), |_, request| holding(&held, request), Node::is_ready));
+}
+
+#[test]
+fn peers_that_withhold_a_late_block_of_the_window_keep_a_node_unready_for_30_s() {
+    let (mut node, held) = (Node::new(0, list(9), 0, &[TIP - 5]), [TIP - 5]);
+    while !node.is_ready() && node.now < secs(60) {
+        node.now = node.step(|_, request| holding(&held, request));
+        while node.has_fetch() {
+            node.end_fetch(false);
+        }
+    }
+    assert!((secs(30)..secs(37)).contains(&node.now), "{:?}", node.now);
 }

@@ -93,20 +93,25 @@ impl LateTasks {
             let drafts = service.parts.host.drafts();
             let draft = move || Arc::new(drafts.for_log((slot, id), leader));
             let draft = keelway_pool::run(keelway_pool::Queue::Host, draft).await;
+            let note_progress = || async {
+                let draft = draft.clone();
+                let size = move || draft.size();
+                let (sets, bytes) = keelway_pool::run(keelway_pool::Queue::Host, size).await;
+                let indices = (bytes / BYTES_PER_INDEX).max(sets as u64);
+                progress.lock().insert(number, indices as u32);
+            };
             let watch = async {
                 loop {
                     tokio::time::sleep(PROGRESS_PERIOD).await;
-                    let draft = draft.clone();
-                    let size = move || draft.size();
-                    let (sets, bytes) = keelway_pool::run(keelway_pool::Queue::Host, size).await;
-                    let indices = (bytes / BYTES_PER_INDEX).max(sets as u64);
-                    progress.lock().insert(number, indices as u32);
+                    note_progress().await;
                 }
             };
             let givers = tokio::select! {
                 report = service.clone().fetch(draft.clone(), block.plan()) => report.givers,
                 never = watch => never,
             };
+            // Many quick blocks in a row must keep catching up from giving up too.
+            note_progress().await;
             LateEnd { number, is_logged: service.parts.host.log_late(draft).await, givers }
         });
         self.by_number.retain(|_, task| !task.is_finished());
@@ -151,9 +156,7 @@ pub(super) async fn repair<H: Host>(service: Arc<Service<H>>) {
         while let Some(ended) = driver.late.tasks.try_join_next() {
             driver.end_late(ended);
         }
-        for (number, indices) in driver.late.progress.lock().drain() {
-            driver.repairer.on_late_progress(number, indices, service.now());
-        }
+        driver.take_late_progress();
         while driver.ingests.try_join_next().is_some() {}
         view.congested |= driver.ingests.len() >= ANSWERS_QUEUED;
         service.links.set_memory_short(view.is_memory_short);
@@ -219,7 +222,14 @@ impl<H: Host> Driver<H> {
         self.repairer.has_news()
     }
 
+    fn take_late_progress(&mut self) {
+        for (number, indices) in self.late.progress.lock().drain() {
+            self.repairer.on_late_progress(number, indices, self.service.now());
+        }
+    }
+
     fn end_late(&mut self, ended: Result<LateEnd, JoinError>) {
+        self.take_late_progress();
         if let Ok(end) = ended {
             self.repairer.on_late_done(end, self.service.now(), &mut self.actions);
             self.act(None);

@@ -348,3 +348,22 @@ fn a_planned_rotation_outlasts_imports_that_change_its_stake_and_address() {
         }
     }
 }
+
+#[test]
+fn an_imports_comments_are_read_or_refused_and_never_overlooked() {
+    let folder = tempfile::tempdir().unwrap();
+    let (path, stakes) = (folder.path().join("list"), [validators(&[(1, 6)])]);
+    let list = format!("# Imported at slots: 864001\n{} unknown 5 7@864001\n", key(1));
+    let corrected = Ok(format!("{} unknown 5 6@864000\n", key(1)));
+    let update = || import(&folder, &stakes, "--update list --from-slot 864000");
+
+    std::fs::write(&path, list.replace(' ', "\u{a0}")).unwrap();
+    assert_eq!(update(), corrected);
+    std::fs::write(&path, list.replace(": 864001", ": 864,001")).unwrap();
+    assert!(update().unwrap_err().contains("864,001"));
+
+    std::fs::remove_file(&path).unwrap();
+    rustix::fs::mkfifoat(rustix::fs::CWD, &path, 0o600.into()).unwrap();
+    std::thread::spawn(move || std::fs::write(path, list));
+    assert_eq!(update(), corrected);
+}

@@ -202,6 +202,11 @@ impl PeerList {
 
     /// Reads a list from a file. The error names the file.
     pub fn from_file(path: &Path) -> Result<Self, PeerListError> {
+        Ok(Self::from_file_with_text(path)?.0)
+    }
+
+    /// Also gives the file's text, with its comments. A pipe can't be read again for those.
+    pub fn from_file_with_text(path: &Path) -> Result<(Self, String), PeerListError> {
         let named = |cause| PeerListError { path: Some(path.to_owned()), cause };
         let mut bytes = Vec::new();
         std::fs::File::open(path)
@@ -211,7 +216,7 @@ impl PeerList {
             return Err(named(format!("is larger than {} MiB", MAX_FILE_BYTES >> 20)));
         }
         let text = str::from_utf8(&bytes).map_err(|_| named("is not UTF-8 text".into()))?;
-        Self::parse(text).map_err(|error| named(error.cause))
+        Ok((Self::parse(text).map_err(|error| named(error.cause))?, text.into()))
     }
 
     /// Writes the list in the form that [`Self::from_file`] reads.

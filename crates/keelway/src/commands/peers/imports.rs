@@ -3,8 +3,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use anyhow::Context;
 use keelway_peers::Peer;
-use keelway_signature::PublicKey;
+use keelway_signature::{PublicKey, without_secrets};
 
 use super::epochs::Epochs;
 use super::rotations::{Rotation, rotations_in};
@@ -21,21 +22,16 @@ pub struct Imports {
 }
 
 impl Imports {
-    pub fn in_comments_of(list: &str) -> Self {
-        let words = |comment| {
-            let lines =
-                list.lines().filter_map(move |line| Some(line.split_once::<&str>(comment)?.1));
-            lines.flat_map(str::split_whitespace)
-        };
+    pub fn in_comments_of(list: &str) -> anyhow::Result<Self> {
         let plan = |word: &str| {
             let (old, new) = word.split_once('>')?;
             new.parse().ok().zip(old.parse().ok())
         };
-        Self {
-            slots: words(COMMENT).flat_map(str::parse).collect(),
-            new_keys: words(KEYS_COMMENT).flat_map(str::parse).collect(),
-            plans: words(PLANS_COMMENT).filter_map(plan).collect(),
-        }
+        Ok(Self {
+            slots: words_after(COMMENT, list, |word| word.parse().ok())?,
+            new_keys: words_after(KEYS_COMMENT, list, |word| word.parse().ok())?,
+            plans: words_after(PLANS_COMMENT, list, plan)?,
+        })
     }
 
     /// Notes an import at `slot` that left no comment.
@@ -89,4 +85,18 @@ impl Imports {
         let lines = lines.into_iter().filter(|it| !it.1.is_empty());
         lines.map(|(comment, words)| format!("{comment}{words}\n")).collect()
     }
+}
+
+/// Any blanks may part a comment's words, as they may those of a peer's line.
+fn words_after<T, All: FromIterator<T>>(
+    comment: &str,
+    list: &str,
+    parse: impl Fn(&str) -> Option<T>,
+) -> anyhow::Result<All> {
+    let lines = list.lines().map(|line| Vec::from_iter(line.split_whitespace()).join(" "));
+    let ends = Vec::from_iter(lines.filter_map(|it| Some(it.split_once(comment)?.1.to_owned())));
+    let words = ends.iter().flat_map(|end| end.split('#').take(1)).flat_map(str::split_whitespace);
+    let bad =
+        |word| format!("the list has {word:?} after `{comment}`; correct or remove that word");
+    words.map(|word| parse(word).with_context(|| without_secrets(bad(word)))).collect()
 }

@@ -71,14 +71,6 @@ impl Import {
         self.port.map_or(USUAL_PORT, NonZero::get)
     }
 
-    /// The list to update, and its text. A pipe can be read only once, so it gives no text.
-    fn old_list(&self) -> anyhow::Result<Option<(PeerList, String)>> {
-        let Some(path) = &self.update else { return Ok(None) };
-        let list = PeerList::from_file(path)?;
-        let text = path.is_file().then(|| std::fs::read_to_string(path)).transpose();
-        Ok(Some((list, text.with_context(|| path.display().to_string())?.unwrap_or_default())))
-    }
-
     /// Release 0.5.0 wrote no comments. It made this import before if the list is, byte for byte,
     /// what it would have printed for these stakes had some validators had other identities.
     fn repeats_unrecorded(
@@ -119,9 +111,9 @@ pub fn run(Args { action: Action::Import(args) }: Args) -> anyhow::Result<ExitCo
         "no file gives addresses; add what `solana gossip --output json` prints"
     );
 
-    let old = args.old_list()?;
+    let old = args.update.as_deref().map(PeerList::from_file_with_text).transpose()?;
     let from_slot = args.from_slot.unwrap_or(0);
-    let mut imports = Imports::in_comments_of(old.as_ref().map_or("", |(_, text)| text));
+    let mut imports = Imports::in_comments_of(old.as_ref().map_or("", |(_, text)| text))?;
     if let Some((list, text)) = &old
         && args.repeats_unrecorded(list, text, &stakes, from_slot)
     {

@@ -33,7 +33,7 @@ groups:
         for: 1m
         labels: {severity: page}
         annotations:
-          summary: No packet reaches the UDP port, so blocks come late, by repair alone. Check the firewall and the listed address.
+          summary: No packet reaches the UDP port, so blocks come late, by repair alone. `keelway status` says why.
 
       - alert: KeelwayNoBlocks
         expr: irate(keelway_blocks_total[3m]) == 0

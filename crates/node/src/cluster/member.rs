@@ -221,6 +221,8 @@ impl Member {
             listed_address: it.listed_address.to_string(),
             spares: placement.spares.iter().map(ToString::to_string).collect(),
             unreached_spares: it.unreached_spares.iter().map(ToString::to_string).collect(),
+            unfed_spares: it.unfed_spares.iter().map(ToString::to_string).collect(),
+            lacks_stake: placement.list.find(&it.member).and_then(|it| it.stake_at(tip)).is_none(),
             moved_members: it.moved_members as u32,
             stakes_fingerprint: format!("{:016x}", placement.list.fingerprint(tip..=tip)),
             differing_peers: it.differing_peers.iter().map(ToString::to_string).collect(),

@@ -462,3 +462,29 @@ async fn a_spare_can_not_aim_its_primarys_stream_at_a_third_party() {
     let is_named = || rig.member(1).unreached_spares == [rig.address(8).to_string()];
     until("the status names it", is_named).await;
 }
+
+#[tokio::test]
+async fn a_fifth_spare_is_named_as_unfed_until_another_leaves() {
+    let mut rig = Rig::new(1);
+    let spares = (1..6).map(|node| key(node).public()).collect();
+    rig.start_as(0, 0, Settings { spares, ..rig.settings.clone() });
+    rig.settings.primary = Some(key(0).public());
+    (1..6).for_each(|node| rig.start(node));
+    let counts = |it: MemberStatus| (it.spares.len(), it.unfed_spares.len());
+    until("one is unfed", || counts(rig.member(0)) == (4, 1)).await;
+    rig.stop(1);
+    until("all are fed", || counts(rig.member(0)) == (4, 0)).await;
+}
+
+#[tokio::test]
+async fn a_member_lacks_stake_only_outside_its_lines_slots() {
+    let mut rig = Rig::new(2);
+    let change = |from_slot, stake| StakeChange { from_slot, stake };
+    rig.peers[1].stakes = [change(TIP + 1, Some(0)), change(TIP + 2, None)].into();
+    rig.write_list();
+    rig.start(1);
+    for (tip, lacks_stake) in [(TIP, true), (TIP + 1, false), (TIP + 2, true)] {
+        rig.nodes[&1].set_tip(Some(tip));
+        assert_eq!(rig.member(1).lacks_stake, lacks_stake, "{tip}");
+    }
+}

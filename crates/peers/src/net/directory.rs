@@ -17,7 +17,7 @@ use rand::rngs::StdRng;
 use tokio::net::TcpStream;
 use tokio::sync::{Notify, watch};
 
-use super::followers::Holder;
+use super::followers::{Holder, MOST_FED};
 use super::state::{Purpose, State};
 use super::{Connection, Endpoint, Protocol};
 use crate::list::{Peer, PeerList, PeerListError};
@@ -126,6 +126,8 @@ pub struct Summary {
     pub stands_in: bool,
     /// Spares that ask to follow this node, but do not answer when it calls them back.
     pub unreached_spares: Vec<SocketAddr>,
+    /// Spares that follow this node, but get no fragments because it feeds enough others.
+    pub unfed_spares: Vec<SocketAddr>,
     /// Listed peers besides this node.
     pub other_members: usize,
     /// Members that are not at their listed address.
@@ -289,6 +291,7 @@ impl Directory {
         let state = self.state();
         let list = &state.membership.list;
         let listed = |key| list.find(key).map_or(Peer::UNKNOWN, |peer| peer.address);
+        let followers = state.relatives().filter(|it| state.has_follower(*it));
         Summary {
             role: state.shown_role(),
             member: state.member,
@@ -296,6 +299,7 @@ impl Directory {
             listed_address: listed(&state.member),
             stands_in: state.stands_in(),
             unreached_spares: state.unreached_spares(),
+            unfed_spares: Vec::from_iter(followers.skip(MOST_FED).map(|it| it.address)),
             other_members: list.peers().len() - usize::from(state.member == state.identity()),
             moved_members: state.moves.iter().filter(|(key, at)| listed(key) != at.address).count(),
             differing_peers: state.differing.iter().copied().collect(),

@@ -13,7 +13,7 @@ use tokio::time::Instant;
 /// A spare follows for this long after it last asked.
 const LEASE: Duration = Duration::from_secs(3);
 /// Each of these costs its primary a copy of the whole stream.
-const MOST_FED: usize = 4;
+pub(super) const MOST_FED: usize = 4;
 /// The others are still asked for blocks that only they may hold.
 const MOST_KNOWN: usize = 16;
 /// A spare that goes on asking is called back, and fails, more often than this.

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use keelway_client::NodeStatus;
+use keelway_intake::Outcome;
 use keelway_types::SLOT_DURATION;
 
 pub struct Interval {
@@ -33,6 +34,18 @@ pub fn packets(status: &NodeStatus) -> u64 {
 
 pub fn outcome(status: &NodeStatus, name: &str) -> u64 {
     status.outcomes.get(name).copied().unwrap_or(0)
+}
+
+pub fn sum(status: &NodeStatus, kinds: &[Outcome]) -> u64 {
+    kinds.iter().map(|kind| outcome(status, kind.name())).sum()
+}
+
+pub fn is_spare(status: &NodeStatus) -> bool {
+    status.member.as_ref().is_some_and(|member| member.role == "spare")
+}
+
+pub fn lacks_stake(status: &NodeStatus) -> bool {
+    status.member.as_ref().is_some_and(|member| member.lacks_stake)
 }
 
 pub fn repaired(status: &NodeStatus) -> u64 {

@@ -214,3 +214,62 @@ fn a_spare_that_can_not_be_called_back_is_named() {
     };
     assert_eq!(names(&[HONEST], change), ["receiving", "spare_unreached"]);
 }
+
+#[test]
+fn a_host_is_not_blamed_for_a_tip_that_stands_still_with_the_chain() {
+    let last_block = |slot, age_ms| {
+        interval(&[PROBE], move |status| {
+            status.window.as_mut().unwrap().tip_from_host = true;
+            (status.last_block_slot, status.last_block_unix_ms) =
+                (Some(slot), Some(NOW_MS - age_ms));
+        })
+    };
+    for age_ms in [0u64, 2500, 4900] {
+        assert_eq!(names_in(&last_block(TIP - 1, age_ms)), ["receiving"]);
+        for slot in [TIP + 10, TIP - 75] {
+            let wrong = traffic(&last_block(slot, age_ms)).unwrap();
+            assert!(wrong.detail.contains(&format!("the host set slot {TIP},")), "{wrong}");
+        }
+    }
+}
+
+#[test]
+fn a_silent_host_is_not_said_to_have_set_the_tip_that_the_node_worked_out() {
+    let refusing = interval(&[(Outcome::TooNew, 500)], |status| {
+        let window = status.window.as_mut().unwrap();
+        (window.tip_from_host, window.host_silent_ms) = (true, Some(9000));
+    });
+    assert_eq!(names_in(&refusing), ["wrong_tip", "silent_host"]);
+    assert!(!traffic(&refusing).unwrap().detail.contains("host set"));
+}
+
+#[test]
+fn a_member_without_stake_is_told_that_and_not_to_check_its_network() {
+    let change = |status: &mut NodeStatus| {
+        repaired_block(status);
+        (status.recoveries, status.repaired_sets) = (100, 100);
+        status.member.get_or_insert_default().lacks_stake = true;
+    };
+    assert_eq!(names(&[PROBE, HONEST], change), ["receiving", "no_stake"]);
+    assert_eq!(names(&[HONEST, (Outcome::TooOld, 900)], change), ["receiving", "no_stake"]);
+}
+
+#[test]
+fn a_spare_that_is_not_fed_is_named_on_both_nodes() {
+    let on_primary = |status: &mut NodeStatus| {
+        block_of(TIP)(status);
+        status.member.get_or_insert_default().unfed_spares = vec!["192.0.2.1:8002".into()];
+    };
+    assert_eq!(names(&[HONEST], on_primary), ["receiving", "too_many_spares"]);
+    let on_spare = interval(&[PROBE, HONEST], |status| {
+        repaired_block(status);
+        (status.recoveries, status.repaired_sets) = (100, 100);
+        status.member.get_or_insert_default().role = "spare".into();
+    });
+    assert_eq!(names_in(&on_spare), ["not_fed", "much_repair"]);
+    assert!(repairs(&on_spare).unwrap().fix.unwrap().contains("primary"));
+
+    let mut closed = on_spare;
+    closed.after.outcomes.remove(PROBE.0.name());
+    assert_eq!(names_in(&closed), ["closed_firewall", "much_repair"]);
+}

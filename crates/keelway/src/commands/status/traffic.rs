@@ -1,0 +1,214 @@
+//! Says whether blocks come, and if not, what the packets show of the cause.
+//!
+//! Anyone can send packets with any chain version or slot. So refused packets are blamed on a
+//! setting only while the socket brings no authentic ones.
+
+use std::time::Duration;
+
+use keelway_client::NodeStatus;
+use keelway_intake::Outcome;
+
+use super::interval::{Interval, age, is_silent, is_spare, lacks_stake, packets, repaired, sum};
+use crate::commands::findings::Finding;
+use crate::commands::units::{SLOT_MS, span, span_of_slots};
+
+/// Longer than three absent leaders in a row.
+const RECENT: Duration = Duration::from_secs(5);
+/// A block that completes this far from its own time, either way, points to the clock.
+const SLOTS_LATE: u64 = 25;
+const SLOTS_EARLY: u64 = 4;
+/// A primary does not tell a spare whether it feeds it.
+pub const ASK_THE_PRIMARY: &str =
+    "run `keelway status` on the primary, which feeds at most four spares and names any others";
+
+pub fn traffic(interval: &Interval) -> Option<Finding> {
+    let status = &interval.after;
+    let repaired = interval.rise(repaired);
+    // The two counters are not read at one instant, hence the tenth.
+    let only_repaired = |count: u64| count <= repaired + repaired / 10;
+    // Without stake, repair is how blocks are meant to come.
+    let needs_repair = repaired > 0 && !lacks_stake(status);
+    if needs_repair
+        && is_silent(&interval.before)
+        && only_repaired(interval.rise(packets).saturating_sub(interval.probed.into()))
+    {
+        return Some(only_by_repair(interval));
+    }
+    if interval.probed && interval.rise(packets) == 0 {
+        return Some(firewall(status, "a test packet from this machine did not arrive"));
+    }
+
+    let never_authentic = authentic(status) == 0;
+    let count = |kind: Outcome| match never_authentic {
+        true => sum(status, &[kind]),
+        false => interval.rise(|status| sum(status, &[kind])),
+    };
+    let recent_block = age(status, status.last_block_unix_ms).is_some_and(|age| age < RECENT);
+    let refusals = [
+        Outcome::WrongChainVersion,
+        Outcome::TooOld,
+        Outcome::TooNew,
+        Outcome::Unscheduled,
+        Outcome::BadSignature,
+    ];
+    let refusal =
+        refusals.into_iter().filter(|kind| count(*kind) > 0).max_by_key(|kind| count(*kind));
+    match refusal {
+        Some(kind)
+            if only_repaired(interval.rise(authentic)) && (needs_repair || !recent_block) =>
+        {
+            refused(interval, kind)
+        }
+        _ if recent_block => Some(receiving(interval)),
+        _ if interval.rise(|status| sum(status, &[Outcome::Accepted])) > 0 => Some(Finding::fail(
+            "no_blocks",
+            "authentic fragments come, but no block completes",
+            "ask `keelway slot N` what a recent slot lacks; without peers, lost sets stay lost",
+        )),
+        _ => Some(idle(status)),
+    }
+}
+
+fn only_by_repair(interval: &Interval) -> Finding {
+    let status = &interval.after;
+    let is_probe_lost = interval.probed && interval.rise(|it| sum(it, &[Outcome::Malformed])) == 0;
+    if is_probe_lost || !is_spare(status) {
+        return firewall(status, "peers have fragments, but they come only by repair");
+    }
+    let fix =
+        format!("{ASK_THE_PRIMARY}; if it feeds this one, open UDP port {} to it", port(status));
+    Finding::fail("not_fed", "this spare gets its primary's fragments only by repair", fix)
+}
+
+fn refused(interval: &Interval, kind: Outcome) -> Option<Finding> {
+    let status = &interval.after;
+    let window = status.window.unwrap_or_default();
+    Some(match kind {
+        Outcome::WrongChainVersion => {
+            let (ours, theirs) = (status.chain_version, status.other_chain_version?);
+            Finding::fail(
+                "wrong_chain_version",
+                format!("packets carry version {theirs}, and this node takes {ours}"),
+                format!(
+                    "if the chain's version is {theirs}, set chain-version = {theirs}, with a new or reset data folder"
+                ),
+            )
+        }
+        Outcome::TooOld | Outcome::TooNew => {
+            let slot = status.outside_window_slot?;
+            wrong_tip(
+                interval,
+                format!("packets are for slot {slot}"),
+                slot,
+                window.tip,
+                Finding::fail,
+            )
+        }
+        Outcome::BadSignature => Finding::fail(
+            "wrong_leaders",
+            "no packet is signed by the leader that the schedule names",
+            "check that the schedule is this chain's; if it is, only forgeries are arriving",
+        ),
+        // Packets of unscheduled slots are explained by the `schedule` finding.
+        _ => return None,
+    })
+}
+
+fn receiving(interval: &Interval) -> Finding {
+    let status = &interval.after;
+    let slot = status.last_block_slot.unwrap_or_default();
+    let age_ms = age(status, status.last_block_unix_ms).unwrap_or_default().as_millis() as u64;
+    let window = status.window.unwrap_or_default();
+    // The clock's tip has moved on since that block. A host's may have too, or the chain has halted.
+    let least_tip_then = window.tip.saturating_sub(age_ms / SLOT_MS);
+    let tip = if window.tip_from_host { window.tip } else { least_tip_then };
+    let on_time = least_tip_then.saturating_sub(SLOTS_LATE)..=tip.saturating_add(SLOTS_EARLY);
+    if status.ready && !on_time.contains(&slot) {
+        let seen = format!("the newest block is of slot {slot}");
+        return wrong_tip(interval, seen, slot, tip, Finding::warn);
+    }
+    let detail = match interval.rise(|status| status.blocks) {
+        0 => format!("the last block came {} ago", span(Duration::from_millis(age_ms))),
+        _ => format!("{:.1} blocks/s", interval.per_second(|status| status.blocks)),
+    };
+    Finding::ok("receiving", detail)
+}
+
+fn wrong_tip(
+    interval: &Interval,
+    seen: String,
+    slot: u64,
+    tip: u64,
+    finding: fn(&'static str, String, &'static str) -> Finding,
+) -> Finding {
+    let way = if tip > slot { "ahead" } else { "behind" };
+    let off = format!("slot {tip}, which is {} {way}", span_of_slots(tip.abs_diff(slot)));
+    let window = interval.after.window.unwrap_or_default();
+    let source = match window.host_silent_ms {
+        Some(_) => "without word from the host the node is at",
+        None => "the host set",
+    };
+    match window.tip_from_host {
+        true => finding(
+            "wrong_tip",
+            format!("{seen}, but {source} {off}"),
+            "have the host validator keep the tip up to date",
+        ),
+        false => finding(
+            "wrong_clock",
+            format!("{seen}, but the clock says {off}"),
+            match interval.is_clock_synchronised {
+                true => {
+                    "the clock is synchronised, so correct genesis-unix-ms; a chain whose slots drift from the clock needs tip = \"host\""
+                }
+                false => {
+                    "set the clock (sudo timedatectl set-ntp true), or correct genesis-unix-ms; a chain whose slots drift from the clock needs tip = \"host\""
+                }
+            },
+        ),
+    }
+}
+
+fn firewall(status: &NodeStatus, evidence: &str) -> Finding {
+    let port = port(status);
+    let fix = format!(
+        "open UDP port {port} (sudo ufw allow {port}/udp, and any cloud firewall), and check this node's address in the peer list"
+    );
+    Finding::fail("closed_firewall", evidence, fix)
+}
+
+fn idle(status: &NodeStatus) -> Finding {
+    let since = match age(status, status.last_block_unix_ms) {
+        Some(age) => format!("no block for {}", span(age)),
+        None => "no block since the start".into(),
+    };
+    match &status.peers {
+        Some(peers) if peers.listed > 0 && peers.connected == 0 => Finding::fail(
+            "cut_off",
+            format!("{since}, and none of {} peers answers", peers.listed),
+            "check this machine's network, and that TCP to the peers' ports is allowed",
+        ),
+        Some(peers) if peers.listed > 0 => {
+            Finding::ok("idle_chain", format!("{since}, and peers have nothing new either"))
+        }
+        // Without a peer to ask, a firewall further out looks like silence.
+        _ => Finding::warn(
+            "no_senders",
+            format!(
+                "{since}; the port is open on this machine, so the chain is idle or the way here is closed"
+            ),
+            format!(
+                "on a sender, run `echo > /dev/udp/THIS_HOST/{}`; if the count of packets stays, open the firewall between",
+                port(status)
+            ),
+        ),
+    }
+}
+
+fn port(status: &NodeStatus) -> &str {
+    status.listen.rsplit(':').next().unwrap_or_default()
+}
+
+fn authentic(status: &NodeStatus) -> u64 {
+    sum(status, &[Outcome::Accepted, Outcome::Duplicate])
+}

@@ -7,7 +7,7 @@ and all were caught. But that says nothing of any later commit, and nobody else 
 
 ## The decision
 
-Each fault is now an exact replacement of text in [planted/faults.toml](../testing/planted/faults.toml), and
+Each fault is now an exact replacement of text in [planted/faults/](../testing/planted/faults), and
 [planted/run.py](../testing/planted/README.md) tries them all in about 20 core-minutes. Patch files would break whenever a
 neighbouring line changed. Switches compiled into the product would ship the faults.
 

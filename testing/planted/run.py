@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Plants each fault of faults.toml in a scratch copy of the tree, and checks that its tests fail.
+"""Plants each fault of faults/ in a scratch copy of the tree, and checks that its tests fail.
 
 Exits with 0 if every fault was caught, 1 if one was missed, and 2 if one could not be tried.
 """
@@ -155,7 +155,8 @@ def try_all(faults: list[Fault], scratch: Path) -> int:
 
 
 def main() -> int:
-    data = tomllib.loads((FOLDER / "faults.toml").read_text())
+    # Read as one document, so that a name that is used twice is an error.
+    data = tomllib.loads("".join(file.read_text() for file in sorted(FOLDER.glob("faults/*.toml"))))
     faults = {name: Fault(name, **fields) for name, fields in data.items()}
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("names", nargs="*", metavar="NAME", help="the faults to try; default: all")

@@ -9,11 +9,11 @@ use keelway_fragment::PARITY_BYTES;
 use keelway_intake::Relayed;
 use keelway_signature::{PublicKey, Signer};
 
-use super::liveness::{PROBE_INTERVAL, PROBE_SLOTS_AHEAD};
+use super::liveness::{PROBE_AHEAD, PROBE_INTERVAL};
 use super::outlet::Outlet;
 use super::permit::Permits;
 use super::round::Round;
-use super::route::{FEW_MEMBERS, Hop, Routes, fragment_id, is_fresh, is_repaired};
+use super::route::{FEW_MEMBERS, Hop, Routes, fragment_id, is_repaired};
 use super::{Shared, Slots};
 use keelway_peers::Counter;
 
@@ -68,7 +68,7 @@ impl<S: Slots> Dispatcher<S> {
         // Every other node has what this one fetches to catch up.
         let is_old_news = fragments.iter().any(is_repaired) && self.slots.is_catching_up();
         let route = |it| {
-            let is_wanted = is_fresh(&it, tip) && !(is_old_news && is_repaired(&it));
+            let is_wanted = routes.is_fresh(&it, tip) && !(is_old_news && is_repaired(&it));
             (is_wanted.then(|| self.hop(routes, &it)).flatten(), it)
         };
         fragments.into_iter().map(route).collect()
@@ -104,7 +104,8 @@ impl<S: Slots> Dispatcher<S> {
 
     /// Returns the time until the next call.
     fn probe(&mut self, routes: &Routes, tip: u64, now: Duration) -> Duration {
-        let mut coming = (1..=PROBE_SLOTS_AHEAD).map(|ahead| tip.saturating_add(ahead));
+        let slots = routes.timing.slots_covering(tip, PROBE_AHEAD);
+        let mut coming = (1..=slots).map(|ahead| tip.saturating_add(ahead));
         let leader = coming.find_map(|slot| self.key_for(routes, slot));
         let Some((leader, list)) = leader.zip(routes.list.as_ref()) else {
             self.shared.liveness.lock().forget_if_stale(now);

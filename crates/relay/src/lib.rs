@@ -29,7 +29,7 @@ use parking_lot::{Condvar, Mutex};
 
 use self::dispatch::Dispatcher;
 pub use self::echoes::{ECHO_WAIT, Echoes};
-pub use self::liveness::{Liveness, PROBE_INTERVAL, PROBE_SLOTS_AHEAD, Probe};
+pub use self::liveness::{Liveness, PROBE_AHEAD, PROBE_INTERVAL, Probe};
 use self::outlet::Outlet;
 pub use self::outlet::{OldKernel, SEND_BUFFER_BYTES, check_kernel};
 pub use self::queue::{LONGEST_ROUND, MAX_WAIT, RelayQueue, Uplink, batching_wait};
@@ -38,8 +38,8 @@ use self::route::fragment_id;
 pub use self::route::{Hop, Routes};
 use keelway_peers::{Counter, Counters};
 
-/// How many of the host's own slots are remembered.
-const OWN_SLOTS: usize = 32;
+/// How many of the host's own slots are remembered: 12.8 s of the shortest.
+const OWN_SLOTS: usize = 128;
 
 /// A flood of probes then costs little more than reading it. A limit for each asker would let a
 /// trickle of spoofed ones make the node look dead.

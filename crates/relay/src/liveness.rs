@@ -11,8 +11,8 @@ use keelway_signature::PublicKey;
 
 use keelway_peers::{PeerIndex, PeerList};
 
-/// A node probes while it leads any of this many slots after the tip.
-pub const PROBE_SLOTS_AHEAD: u64 = 3;
+/// A node starts to probe at least this long before a slot that it leads.
+pub const PROBE_AHEAD: Duration = Duration::from_millis(1200);
 /// Probes leave in small bursts, so that their answers fit any socket buffer.
 pub const PROBE_INTERVAL: Duration = Duration::from_millis(10);
 const PROBES_PER_BURST: usize = 64;

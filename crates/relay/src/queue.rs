@@ -7,7 +7,7 @@ use keelway_fragment::Shape;
 use keelway_intake::{RelaySource, Relayed};
 use keelway_types::{FairQueue, LeakyBucket};
 
-use super::route::{Routes, fragment_id, is_fresh};
+use super::route::{Routes, fragment_id};
 use keelway_peers::Upload;
 use keelway_peers::duty::WIRE_BYTES;
 
@@ -117,7 +117,8 @@ impl RelayQueue {
     /// Takes a round's worth, once that has had time to fill. Also returns how many were too old.
     pub fn take(&mut self, routes: &Routes, tip: u64, now: Duration) -> (Vec<Relayed>, usize) {
         let datagrams_per_s = routes.upload().bits_per_s() / (WIRE_BYTES * 8);
-        let price = datagrams_per_s as f32 / PAYING_PACKETS_PER_S as f32;
+        let packets_per_s = routes.timing.length_at(tip).scale(PAYING_PACKETS_PER_S);
+        let price = datagrams_per_s as f32 / packets_per_s as f32;
         let copy_time = Duration::from_secs(routes.members(tip) as u64) / datagrams_per_s as u32;
         let (mut fragments, mut dropped) = (Vec::new(), 0);
         self.fragments.advance(now);
@@ -144,7 +145,8 @@ impl RelayQueue {
             self.fragments.note_turn(lane, copies);
             let id = fragment_id(fragment.key, fragment.position);
             let is_duty = fragment.permit.is_some() || routes.relays(id);
-            self.duty.charge(copy_time * u32::from(is_duty && is_fresh(&fragment, tip)), now);
+            self.duty
+                .charge(copy_time * u32::from(is_duty && routes.is_fresh(&fragment, tip)), now);
             fragments.push(fragment);
         }
         self.lacking.clear();

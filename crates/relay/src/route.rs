@@ -2,19 +2,21 @@
 
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::time::Duration;
 
 use keelway_fragment::SetKey;
 use keelway_intake::{Origin, RelaySource, Relayed};
 use keelway_signature::{PublicKey, Signer};
+use keelway_types::SlotTiming;
 
 use keelway_peers::FragmentId;
 use keelway_peers::Upload;
 use keelway_peers::duty::FULL_LOAD_BITS_PER_S;
 use keelway_peers::{Peer, PeerIndex, PeerList};
 
-/// Repaired fragments go down the tree only this many slots behind the tip. Later, whoever lacks
+/// Repaired fragments go down the tree only this far behind the tip. Later, whoever lacks
 /// them has asked for them, and a node that is catching up would flood the rest.
-const FRESH_SLOTS: u64 = 8;
+const FRESH_TIME: Duration = Duration::from_millis(3200);
 /// Above this many members, sending to all of them takes long enough to hold up other sends.
 pub(super) const FEW_MEMBERS: usize = 64;
 
@@ -36,6 +38,7 @@ pub struct Routes {
     pub(super) me: Option<PeerIndex>,
     pub(super) signer: Option<Arc<dyn Signer>>,
     pub(super) forward_to: Vec<SocketAddr>,
+    pub(super) timing: SlotTiming,
 }
 
 pub(super) fn fragment_id(key: SetKey, position: u8) -> FragmentId {
@@ -47,12 +50,17 @@ impl Routes {
     /// still sends its host's fragments to their relays. `forward_to` gets every fragment.
     pub fn new(member: Option<(Arc<PeerList>, PublicKey)>, forward_to: Vec<SocketAddr>) -> Self {
         let me = member.as_ref().and_then(|(list, me)| list.index_of(me));
-        Self { list: member.map(|(list, _)| list), me, signer: None, forward_to }
+        Self { list: member.map(|(list, _)| list), me, forward_to, ..Self::default() }
     }
 
     /// With the identity's key, the node can name substitutes in the slots that it leads.
     pub fn with_signer(self, signer: Arc<dyn Signer>) -> Self {
         Self { signer: Some(signer), ..self }
+    }
+
+    /// For a chain whose slots do not all have the default length. The tree is the same at any length.
+    pub fn with_timing(self, timing: SlotTiming) -> Self {
+        Self { timing, ..self }
     }
 
     /// For a spare, which may hold a member's key while the duty is still its primary's.
@@ -119,7 +127,7 @@ impl Routes {
             true => self.first_hop(id, None),
             false => self.relays(id).then_some(Hop::Members),
         };
-        if let Some(hop) = hop.filter(|_| is_fresh(fragment, tip)) {
+        if let Some(hop) = hop.filter(|_| self.is_fresh(fragment, tip)) {
             out.extend(self.addresses_of(hop, id.slot));
         }
         out.extend(&self.forward_to);
@@ -129,7 +137,8 @@ impl Routes {
     pub fn duty_bits_per_s(&self, slot: u64) -> u64 {
         let duty = |(list, me): (&PeerList, _)| list.tree(slot).duties().find(|duty| duty.0 == me);
         let share = self.member().and_then(duty).map_or(0.0, |(_, share)| share);
-        (share * self.members(slot).saturating_sub(1) as f64 * FULL_LOAD_BITS_PER_S as f64) as u64
+        let one_copy = self.timing.length_at(slot).scale(FULL_LOAD_BITS_PER_S);
+        (share * self.members(slot).saturating_sub(1) as f64 * one_copy as f64) as u64
     }
 
     /// The node's upload, as the list gives it.
@@ -171,15 +180,15 @@ impl Routes {
         self.member().map(|(list, me)| list.peer(me))
     }
 
+    /// Whether other members can still use the fragment.
+    pub(super) fn is_fresh(&self, fragment: &Relayed, tip: u64) -> bool {
+        let is_recent = || fragment.key.slot >= self.timing.slot_before(tip, FRESH_TIME);
+        fragment.source != RelaySource::Evidence && (!is_repaired(fragment) || is_recent())
+    }
+
     fn member(&self) -> Option<(&PeerList, PeerIndex)> {
         self.list.as_deref().zip(self.me)
     }
-}
-
-/// Whether other members can still use the fragment.
-pub(super) fn is_fresh(fragment: &Relayed, tip: u64) -> bool {
-    fragment.source != RelaySource::Evidence
-        && (!is_repaired(fragment) || fragment.key.slot >= tip.saturating_sub(FRESH_SLOTS))
 }
 
 pub(crate) fn is_repaired(fragment: &Relayed) -> bool {

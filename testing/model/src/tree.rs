@@ -7,13 +7,13 @@ use keelway_fragment::{Positions, SetKey};
 use keelway_peers::duty::WIRE_BYTES;
 use keelway_peers::{FragmentId, Upload};
 use keelway_relay::{
-    ECHO_WAIT, Echoes, Hop, LONGEST_ROUND, Liveness, MAX_WAIT, PROBE_INTERVAL, PROBE_SLOTS_AHEAD,
-    Routes, batching_wait,
+    ECHO_WAIT, Echoes, Hop, LONGEST_ROUND, Liveness, MAX_WAIT, PROBE_AHEAD, PROBE_INTERVAL, Routes,
+    batching_wait,
 };
 use keelway_signature::PublicKey;
 
 use crate::network::{REORDER_MS, identity, mix};
-use crate::{K, NEVER, POSITIONS, Run, SLOT_MS, duration, millis};
+use crate::{K, NEVER, POSITIONS, Run, duration, millis};
 
 /// One fragment's way from its relay to all members.
 #[derive(Clone, Copy)]
@@ -49,7 +49,7 @@ pub fn nth(times: &mut [f32], rank: usize) -> f32 {
 fn probe(run: &Run, slot: usize) -> Liveness {
     let (network, leader, start) = (run.network, run.leaders[slot], run.slot_start(slot));
     let (mut liveness, mut answers) = (Liveness::default(), Vec::new());
-    let mut now = start - PROBE_SLOTS_AHEAD as f32 * SLOT_MS;
+    let mut now = start - PROBE_AHEAD.as_millis() as f32;
     while now < start {
         for (peer, probe) in liveness.due(&network.list, &identity(leader), duration(now)) {
             let (peer, packet) = (usize::from(peer), mix(now.to_bits().into(), peer.into()));

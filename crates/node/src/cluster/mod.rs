@@ -242,14 +242,15 @@ impl Cluster {
         }
     }
 
-    fn set_routes(&self) {
+    pub fn set_routes(&self) {
         // Held throughout, so that an older view can't be set after a newer one.
         let forward_to = self.forward_to.lock();
         let placement = self.member.as_ref().map(|it| it.directory.placement().borrow().clone());
         let spares = placement.iter().flat_map(|placement| &placement.spares);
         let addresses = forward_to.iter().chain(spares).copied().collect();
         let member = placement.as_ref().map(|it| (it.list.clone(), it.signer.public()));
-        let routes = Routes::new(member, addresses);
+        let routes =
+            Routes::new(member, addresses).with_timing(self.core.tip.lock().timing().clone());
         let routes = match placement.filter(|it| it.role != Role::Spare) {
             Some(placement) => routes.with_signer(placement.signer),
             None => routes.without_duty(),

@@ -171,8 +171,7 @@ impl LedgerThread {
                 let WindowState::Known(window) = window else { return };
                 feed.expire_below(window.lost_below);
                 feed.abandon_below(window.abandon_below);
-                let keelway_types::Window { owed_below, waited, patience, .. } = window;
-                feed.run_parent_timer(keelway_stream::ParentTimer { owed_below, waited, patience });
+                feed.run_parent_timer(window.into());
             }));
         }
         self.finish()

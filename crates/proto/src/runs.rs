@@ -13,7 +13,12 @@ pub type Runs = RangeInclusiveSet<u64>;
 
 /// Takes out the lowest run if there are too many.
 pub fn pop_excess(runs: &mut Runs) -> Option<RangeInclusive<u64>> {
-    let lowest = runs.first().filter(|_| runs.len() > MOST_RUNS)?.clone();
+    pop_beyond(runs, MOST_RUNS)
+}
+
+/// Takes out the lowest run if there are more than `most`.
+pub fn pop_beyond(runs: &mut Runs, most: usize) -> Option<RangeInclusive<u64>> {
+    let lowest = runs.first().filter(|_| runs.len() > most)?.clone();
     runs.remove(lowest.clone());
     Some(lowest)
 }

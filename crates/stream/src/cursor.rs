@@ -21,7 +21,7 @@ use std::{collections::BTreeMap, ops::RangeInclusive, time::Duration};
 
 use keelway_ancestry::{Ancestry, SlotSet};
 use keelway_ledger::Checkpoint;
-use keelway_types::ConflictKind;
+use keelway_types::{ConflictKind, SlotLength};
 use serde::{Deserialize, Serialize};
 
 use self::blockless::Blockless;
@@ -34,7 +34,7 @@ use self::watched::Watched;
 pub(crate) use self::writer::CursorWriter;
 
 const MOST_CONFLICTED_SLOTS: usize = 32;
-/// More than the 84 runs that the default window can hold.
+/// More than the 84 runs that the default window can hold. Like that window, it grows with shorter slots.
 const MOST_RUNS: usize = 96;
 
 /// The part of a root that a cursor keeps: as much as the Merkle tree keeps of its own nodes.
@@ -75,6 +75,8 @@ pub struct Cursor {
     unfilled_from: Option<u64>,
     /// The present subscriber says that it fills. This is not in the text, since the next one may not.
     pub(crate) is_of_fill: bool,
+    /// The node's, for the limits on what is remembered. It is not in the text.
+    pub(crate) slot_length: SlotLength,
     /// The text lacked the part that says which slots ended without a block.
     pub(crate) is_of_older_version: bool,
     /// The text lacked the part that says where the consumer began.
@@ -237,11 +239,17 @@ impl Cursor {
         self.ancestry.note_ended(slots);
     }
 
+    /// A count that suits the default window at the default slot length, for this one.
+    fn scaled(&self, count: usize) -> usize {
+        self.slot_length.scale(count as u64) as usize
+    }
+
     fn stay_small(&mut self) {
         self.limit_debts();
-        self.ancestry.limit_runs(MOST_RUNS);
+        let most_runs = self.scaled(MOST_RUNS);
+        self.ancestry.limit_runs(most_runs);
         // Closed slots have all ended, so two runs of them can join where every slot between has too.
-        let excess = self.closed.runs().len().saturating_sub(MOST_RUNS);
+        let excess = self.closed.runs().len().saturating_sub(most_runs);
         if excess > 0 {
             let holes = self
                 .closed

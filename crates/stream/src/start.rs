@@ -11,7 +11,7 @@ use keelway_ledger::Checkpoint;
 use keelway_log::{LogReader, Position};
 use keelway_proto::{Refusal, Start};
 use keelway_sequencer::SequencerSnapshot;
-use keelway_types::{Event, Record, Window};
+use keelway_types::{Event, Record, SlotLength, Window};
 
 use crate::{
     cursor::{Cursor, finished_runs, lacked_before},
@@ -57,6 +57,8 @@ pub struct Present {
     pub unix_us: u64,
     /// What the log's files take, which tells whether its first trim is near.
     pub log_bytes: u64,
+    /// With shorter slots, a cursor remembers more of them.
+    pub slot_length: SlotLength,
 }
 
 impl Present {
@@ -64,7 +66,12 @@ impl Present {
     pub fn of(window: &Window, unix: Duration) -> Self {
         // A tip of 0 is one that the host has yet to set.
         let tip = Some(window.tip - window.tip_doubt).filter(|&tip| tip > 0);
-        Self { tip, unix_us: unix.as_micros() as u64, log_bytes: 0 }
+        Self {
+            tip,
+            unix_us: unix.as_micros() as u64,
+            log_bytes: 0,
+            slot_length: window.slot_length,
+        }
     }
 
     fn last_passed(self) -> u64 {
@@ -98,6 +105,7 @@ pub(crate) fn locate(
                 Start::Slot(slot) => at_slot(log, *slot, if_too_old, now),
                 Start::Cursor(text) => {
                     let mut cursor: Cursor = text.parse().map_err(Fault::Refused)?;
+                    cursor.slot_length = now.slot_length;
                     cursor.compare_leaders(schedule);
                     cursor.is_of_fill = if_too_old == IfTooOld::Fill;
                     at_cursor(log, &head, cursor, if_too_old, now)
@@ -141,6 +149,7 @@ fn oldest_lasting(log: &LogReader, log_bytes: u64) -> Result<(u64, SequencerSnap
 fn at_oldest(log: &LogReader, now: Present) -> Result<Place, Fault> {
     let (segment, Checkpoint { sequencer: before, .. }) = oldest_checkpoint(log)?;
     let mut cursor = Cursor::new(log.chain_version());
+    cursor.slot_length = now.slot_length;
     let (lasting, before_lasting) = oldest_lasting(log, now.log_bytes)?;
     if lasting > segment {
         cursor.give_head_start(before_lasting.next_seq);
@@ -217,6 +226,7 @@ pub(crate) fn past_damage(
 /// comes from index 0, as the open slots do.
 fn at_live(log: &LogReader, head: &Head, now: Present) -> Result<Place, Fault> {
     let mut cursor = Cursor::new(log.chain_version());
+    cursor.slot_length = now.slot_length;
     let mut seen = head.finished();
     let early_from = now.last_passed().saturating_add(1);
     let has_early = seen.last() > Some(now.last_passed());
@@ -247,6 +257,7 @@ fn at_live(log: &LogReader, head: &Head, now: Present) -> Result<Place, Fault> {
 
 fn at_slot(log: &LogReader, slot: u64, if_too_old: IfTooOld, now: Present) -> Result<Place, Fault> {
     let mut cursor = Cursor::new(log.chain_version());
+    cursor.slot_length = now.slot_length;
     cursor.from_slot = slot;
     cursor.owe_from(slot);
     let (oldest, Checkpoint { sequencer: trimmed, .. }) = oldest_checkpoint(log)?;

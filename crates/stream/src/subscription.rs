@@ -7,7 +7,7 @@ use keelway_ledger::{Checkpoint, LedgerError};
 use keelway_log::{LogError, LogReader, Position};
 use keelway_proto::{Event, EventBatch, Refusal, Start};
 use keelway_sequencer::SequencerSnapshot;
-use keelway_types::{Record, SLOT_DURATION};
+use keelway_types::{Record, SlotLength, Window};
 use prost::Message;
 
 use crate::{
@@ -51,6 +51,18 @@ pub struct ParentTimer {
     pub waited: Duration,
     /// The window's `patience`.
     pub patience: Duration,
+    /// How many slots the regular window has behind its tip.
+    pub slots_behind: u64,
+    /// The window's `slot_length`.
+    pub slot_length: SlotLength,
+}
+
+impl From<Window> for ParentTimer {
+    fn from(window: Window) -> Self {
+        let Window { owed_below, waited, patience, slot_length, .. } = window;
+        let slots_behind = window.tip.saturating_sub(window.held_below);
+        Self { owed_below, waited, patience, slots_behind, slot_length }
+    }
 }
 
 /// One consumer's view of a log: each durable event once and in order, each slot from index 0.
@@ -237,6 +249,7 @@ impl Subscription {
     /// lacks such a parent keeps its root below it, and so [`expire_below`](Self::expire_below) stands still.
     pub fn run_parent_timer(&mut self, now: ParentTimer) {
         self.tip = self.tip.max(Some(now.owed_below).filter(|&slot| slot > 0));
+        self.cursor.slot_length = self.cursor.slot_length.min(now.slot_length);
         let (mark, began, owed_below) = (self.run, now.waited, now.owed_below);
         let fresh = |overdue_below| Wait { mark, began, owed_below, overdue_below };
         // A wait counts only for the slots that the chain had passed when it began.
@@ -247,9 +260,8 @@ impl Subscription {
         // The consumer may save no cursor between events. So a resumed subscription also ends
         // parents that have left the window.
         if self.is_resumed && now.waited >= now.patience {
-            let window_slots = now.patience.div_duration_f64(SLOT_DURATION) as u64;
             wait.overdue_below =
-                wait.overdue_below.max(now.owed_below.saturating_sub(window_slots));
+                wait.overdue_below.max(now.owed_below.saturating_sub(now.slots_behind));
         }
         wait.overdue_below = wait.overdue_below.min(now.owed_below);
         self.parent_wait = Some(wait);

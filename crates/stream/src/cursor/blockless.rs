@@ -8,7 +8,7 @@ use std::ops::RangeInclusive;
 use keelway_ancestry::SlotSet;
 use keelway_proto::runs::{self, Runs};
 
-use super::Cursor;
+use super::{Cursor, MOST_RUNS};
 
 /// Past this many, runs are joined. A block between them then counts as news if a log gets it after the start.
 const MOST_LACKED_RUNS: usize = 32;
@@ -30,17 +30,18 @@ pub(super) struct Blockless {
 impl Cursor {
     /// Notes that the consumer was told how these slots ended, and whether a block may still come.
     pub(crate) fn note_told(&mut self, slots: RangeInclusive<u64>, may_come_late: bool) {
+        let most_runs = self.scaled(MOST_RUNS);
         let Blockless { slots: blockless, before_start, lacked_at_start, .. } =
             &mut *self.blockless;
         lacked_at_start.remove_slots(slots.clone());
         before_start.remove(slots.clone());
-        while runs::pop_excess(before_start).is_some() {}
+        while runs::pop_beyond(before_start, most_runs).is_some() {}
         if may_come_late {
             blockless.insert(slots)
         } else {
             blockless.remove(slots)
         }
-        while let Some(lowest) = runs::pop_excess(blockless) {
+        while let Some(lowest) = runs::pop_beyond(blockless, most_runs) {
             self.ancestry.distrust_below(lowest.end().saturating_add(1));
         }
     }

@@ -19,8 +19,8 @@ pub(super) const MOST_DEBTS: usize = 128;
 const MOST_SPARED_HOLES: usize = 64;
 /// Four times the slots that a default window admits ahead of its tip.
 const MOST_CURRENT_SLOTS: usize = 64;
-/// If the log has given no block and no gap for the holes under a slot in two hours, they were skipped.
-const LONGEST_WAIT_SLOTS: u64 = 18_000;
+/// If the log has given no block and no gap for the holes under a slot in this long, they were skipped.
+const LONGEST_WAIT: Duration = Duration::from_secs(2 * 3600);
 
 /// What a consumer must be told of slots that it will not get.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -108,8 +108,11 @@ impl Cursor {
     pub(super) fn limit_debts(&mut self) {
         // One leader may have signed far ahead, so the chain's place is taken from below the newest run.
         let newest = self.ancestry.ended().runs().rev().take(2).map(|run| *run.end()).min();
-        self.ancestry
-            .limit_debts(MOST_DEBTS, newest.unwrap_or(0).saturating_sub(LONGEST_WAIT_SLOTS));
+        let stale_below =
+            newest.unwrap_or(0).saturating_sub(self.slot_length.slots_in(LONGEST_WAIT));
+        // No release reads more than twice as many back from a text. That is over a third of any default window.
+        let most = self.scaled(MOST_DEBTS).min(2 * MOST_DEBTS);
+        self.ancestry.limit_debts(most, stale_below);
     }
 
     /// Gives up on the missing ancestors below `end` that this log does not know to be owed.
@@ -165,7 +168,8 @@ impl Cursor {
         unseen.into_iter().rev().take(MOST_SPARED_HOLES).for_each(|hole| lacked.remove(hole));
         let current = lacked.iter().rev().flat_map(|run| run.clone().rev());
         let current = current.take_while(|&slot| tip.is_some_and(|tip| slot >= tip));
-        let current = current.take(MOST_CURRENT_SLOTS).filter(|&slot| before.has_begun(slot));
+        let current =
+            current.take(self.scaled(MOST_CURRENT_SLOTS)).filter(|&slot| before.has_begun(slot));
         let current: Vec<_> = current.collect();
         let lost: Vec<_> = open.map(|&slot| slot..=slot).chain(lacked).collect();
         // As open slots, each of them is abandoned instead.

@@ -310,7 +310,9 @@ fn a_parent_that_only_the_old_log_named_is_a_gap_after_a_window_though_a_root_ho
     for (owed_below, seconds) in [(8, 10), (8, 69), (6, 70), (8, 71), (8, 130), (8, 190)] {
         assert_eq!(consumer.gaps, []);
         let [waited, patience] = [seconds, 60].map(std::time::Duration::from_secs);
-        subscription.run_parent_timer(keelway_stream::ParentTimer { owed_below, waited, patience });
+        subscription.run_parent_timer(
+            Window { owed_below, waited, patience, ..Window::around(1_000) }.into(),
+        );
         drain(&mut subscription).unwrap().iter().for_each(|event| consumer.take(event));
     }
     assert_eq!(consumer.gaps, [5..=6]);
@@ -326,7 +328,9 @@ fn such_a_parent_is_a_gap_also_for_a_consumer_that_subscribes_again_and_again() 
         let mut subscription = Subscription::open(node.log(), &consumer.start).unwrap();
         let [waited, patience] = [100 + 10 * step, 60].map(std::time::Duration::from_secs);
         let owed_below = 8 + 25 * step;
-        subscription.run_parent_timer(keelway_stream::ParentTimer { owed_below, waited, patience });
+        subscription.run_parent_timer(
+            Window { owed_below, waited, patience, ..Window::around(1_000) }.into(),
+        );
         while let Some(batch) = subscription.poll().unwrap() {
             batch.events.iter().for_each(|event| consumer.take(event));
             consumer.start = Start::Cursor(batch.cursor);
@@ -345,7 +349,9 @@ fn subscribing_again_does_not_put_that_gap_off_while_the_tip_stands_still() {
         let mut subscription = Subscription::open(node.log(), &consumer.start).unwrap();
         let [waited, patience] = [100 + 10 * step, 60].map(std::time::Duration::from_secs);
         let owed_below = 8;
-        subscription.run_parent_timer(keelway_stream::ParentTimer { owed_below, waited, patience });
+        subscription.run_parent_timer(
+            Window { owed_below, waited, patience, ..Window::around(1_000) }.into(),
+        );
         consumer.take_all(&mut subscription);
         consumer.start = Start::Cursor(subscription.cursor());
     }

@@ -233,3 +233,26 @@ fn an_expired_slot_in_the_window_is_completed_by_its_fragments_or_by_a_peers_blo
         }
     }
 }
+
+#[test]
+fn a_cursor_remembers_every_hole_of_a_window_of_short_slots() {
+    let (odd, all) = (Chain::of((1..665).step_by(2)), Chain::of(1..5));
+    let slot_length = keelway_types::SlotLength::SHORTEST;
+    let (mut node, mut consumer) = (TestNode::new(ROOMY_BYTES), Consumer::default());
+    let mut catch_up = |node: &TestNode| {
+        let now = keelway_stream::Present { slot_length, ..Default::default() };
+        let opened = Subscription::open_at(node.log(), &consumer.start, IfTooOld::Refuse, now);
+        let mut subscription = opened.unwrap();
+        consumer.take_all(&mut subscription);
+        consumer.start = Start::Cursor(subscription.cursor());
+    };
+    odd.send(&mut node, 1..=663);
+    catch_up(&node);
+    all.after_a_wipe(&mut node, 1..=4);
+    catch_up(&node);
+    assert!(
+        consumer.maybe_had.is_empty() && consumer.ended[&2].is_ok(),
+        "{:?}",
+        consumer.maybe_had
+    );
+}

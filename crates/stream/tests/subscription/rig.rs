@@ -221,7 +221,12 @@ impl Consumer {
     /// One that subscribes while the chain is in slot `tip`, and keeps a cursor from before any event.
     pub fn starting(node: &TestNode, start: Start, tip: u64) -> Self {
         let log_bytes = node.pipeline.as_ref().unwrap().books.log().reserved_bytes();
-        let now = Present { tip: Some(tip), unix_us: node.now.unix.as_micros() as u64, log_bytes };
+        let now = Present {
+            tip: Some(tip),
+            unix_us: node.now.unix.as_micros() as u64,
+            log_bytes,
+            ..Present::default()
+        };
         let subscription = Subscription::open_at(node.log(), &start, IfTooOld::Refuse, now);
         Self { start: Start::Cursor(subscription.unwrap().cursor()), ..Self::default() }
     }

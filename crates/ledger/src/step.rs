@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use keelway_intake::{Outcome, Shared};
 use keelway_log::{CommitWrite, Position};
-use keelway_types::{Command, Now, Report, WindowState};
+use keelway_types::{Command, Now, Report, SlotLength, WindowState};
 
 use crate::cache_loan::CacheLoan;
 use crate::overlap::Overlap;
@@ -24,7 +24,7 @@ const MEASURE_ROOM_EVERY: Duration = Duration::from_millis(200);
 /// A step takes about this much of a backlog, so that one slot's does not hold up the next commit.
 const LEAST_STEP_BYTES: usize = 1 << 20;
 /// After a slow sync it takes more: twice what full load brings meanwhile.
-const STEP_BYTES_PER_SYNC_US: usize = 200;
+const STEP_BYTES_PER_SYNC_US: u64 = 200;
 const LEAST_PAUSE: Duration = Duration::from_millis(1);
 /// Reports taken from the owner at once.
 pub(crate) const BYTES_PER_LOCK: usize = 64 << 10;
@@ -80,6 +80,8 @@ impl Books for Ledger {
 #[derive(Default)]
 pub(crate) struct Pace {
     next_tick: Duration,
+    /// As of the last tick that knew the tip.
+    slot_length: SlotLength,
     next_overload_event: Duration,
     /// Socket drops and packets turned away that `overload` events have told of.
     reported_losses: [u64; 2],
@@ -155,7 +157,8 @@ impl Ledger {
             self.exchange(shared, now, true, |_, _| false);
             return Ok(Begun::default());
         }
-        let most = self.pace.last_sync_time.as_micros() as usize * STEP_BYTES_PER_SYNC_US;
+        let bytes_per_us = self.pace.slot_length.scale(STEP_BYTES_PER_SYNC_US) as usize;
+        let most = self.pace.last_sync_time.as_micros() as usize * bytes_per_us;
         self.sequencer.pace_backlog();
         let has_room = !self.log().is_far_over_limit();
         self.pace.reports_due = self.exchange(shared, now, true, |ledger, bytes| {
@@ -168,10 +171,10 @@ impl Ledger {
             .then(|| self.tick_beside(shared, window(self), now));
         if let Some(window) = ticked {
             self.report_overload(shared, now);
-            let period = match window {
-                WindowState::Known(window) => window.slot_length.duration().min(TICK_PERIOD),
-                WindowState::Unknown { .. } => TICK_PERIOD,
-            };
+            if let WindowState::Known(window) = window {
+                self.pace.slot_length = window.slot_length;
+            }
+            let period = self.pace.slot_length.duration().min(TICK_PERIOD);
             self.pace.next_tick = now.monotonic + period;
         }
         let overlaps = self.log().commits_in_flight() > 0

@@ -12,7 +12,7 @@ use keelway_ledger::Ledger;
 use keelway_log::LogReader;
 use keelway_sequencer::WindowTracker;
 use keelway_stream::archive::Archive;
-use keelway_types::{Now, SlotSet, Window, WindowState};
+use keelway_types::{Now, SlotLength, SlotSet, Window, WindowState};
 use parking_lot::{Condvar, Mutex};
 use tokio::sync::{SetOnce, mpsc, oneshot, watch};
 
@@ -42,6 +42,8 @@ pub struct Core {
     pub identity: Option<PublicKey>,
     pub clock: Clock,
     pub tip: Mutex<WindowTracker>,
+    /// The host's pace as its file has it. Only those who write that file wait for this lock.
+    pub stored_pace: Mutex<Option<SlotLength>>,
     pub schedule: Arc<Mutex<Arc<Schedule>>>,
     /// Held while the next schedule is worked out, so that two changes can't undo each other.
     pub schedule_files: Mutex<ScheduleFiles>,

@@ -74,6 +74,7 @@ mod room;
 mod runs;
 mod schedules;
 pub mod settings;
+mod slot_timing;
 mod submit;
 mod tip_and_root;
 mod udp;

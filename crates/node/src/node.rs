@@ -35,7 +35,9 @@ use crate::settings::MemoryPlan;
 use crate::udp::{Batch, Port};
 use crate::wake::Channel;
 use crate::worker_thread::WorkerThread;
-use crate::{NodeError, NodeHandle, Settings, footprint, relay_marks, schedules, unread};
+use crate::{
+    NodeError, NodeHandle, Settings, footprint, relay_marks, schedules, slot_timing, unread,
+};
 
 /// Room for the signature tables of the host's own key and the base point.
 const HOST_TABLE_BYTES: usize = 512 << 10;
@@ -326,6 +328,7 @@ impl Drop for Workers {
             tracing::warn!(%error, "can't store what was relayed; the next run may repeat some");
         }
         _ = unread::store(&self.0);
+        _ = slot_timing::store_pace(&self.0);
     }
 }
 
@@ -357,8 +360,10 @@ fn open(
 
     let clock = Clock::start();
     let now = clock.now();
+    let stored_pace = slot_timing::stored_pace(&*folder.disk);
     let mut tracker = WindowTracker::new(settings.window(), settings.first_tip(), now)
         .with_timing(settings.slot_timing())
+        .with_host_pace(stored_pace)
         .with_peers(settings.peers.is_some());
     let log_limit = limit - summary_limit_bytes(limit);
     let mut log = keelway_log::Options::new(settings.chain_version, log_limit);
@@ -386,6 +391,7 @@ fn open(
         identity,
         clock,
         tip: Mutex::new(tracker),
+        stored_pace: Mutex::new(stored_pace),
         schedule,
         schedule_files: Mutex::new(schedule_files),
         has_read_schedules: Default::default(),
@@ -443,6 +449,7 @@ async fn serve(
     tokio::spawn(monitor::summary::run(node.core.clone()));
     tokio::spawn(node.reloads.clone().relieve_pool());
     tokio::spawn(data_folder::watch(node.core.clone()));
+    tokio::spawn(slot_timing::keep_pace_stored(node.core.clone()));
     tokio::spawn(unread::keep_stored(node.core.clone()));
     let Some(server) = data_folder::wait_for_api(&node.core, server).await? else { return Ok(()) };
     let feed = node.core.feed.clone();

@@ -189,6 +189,10 @@ impl NodeHandle {
         // Only a start joins or leaves a cluster.
         let keeps_peers = old.peers.is_some() == new.peers.is_some();
         let mut need_restart = old.differences(new);
+        need_restart.retain(|name| name != "slot-ms");
+        if reloads.source.is_some() && self.set_slot_timing(new.slot_timing()).is_err() {
+            need_restart.push("slot-ms".into());
+        }
         need_restart
             .retain(|name| !(RELOADED.contains(&&**name) || name == "peers" && keeps_peers));
         let schedule = status::schedule(&self.core);
@@ -223,6 +227,7 @@ impl NodeHandle {
     fn read_files(&self, known: &ScheduleFiles) -> Result<(Settings, ScheduleFiles), NodeError> {
         let source = self.reloads.source.as_ref();
         let settings = source.map_or_else(|| Ok(self.core.settings.clone()), |read| read())?;
+        let settings = settings.scaled_to_slots();
         // A member's list is read when it is applied.
         if let Some(path) = settings.peers.as_ref().filter(|_| self.core.settings.peers.is_none()) {
             PeerList::from_file(path)?;

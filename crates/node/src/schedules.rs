@@ -24,7 +24,7 @@ const FILES_AT_START: usize = 2;
 const BYTES_AT_START: u64 = 64 << 20;
 /// The coarsest step of file systems' times. A file younger than this can change and keep its time.
 const TIME_STEP: Duration = Duration::from_secs(2);
-/// The host's corrections of the files outlast its further additions for seven hours.
+/// The host's corrections of the files outlast its further additions for seven hours of default slots.
 const SLOTS_KEPT: u64 = 65_536;
 /// A host can't take epochs back, so its oldest go once they take this much: about 30 of them.
 const MOST_HOST_BYTES: usize = 8 << 20;
@@ -196,7 +196,8 @@ impl NodeHandle {
     /// node may still take would get another leader.
     pub fn add_schedule(&self, more: &Schedule) -> Result<(), ScheduleError> {
         let mut files = self.core.schedule_files.lock();
-        let schedule = files.with(&self.core, more, SLOTS_KEPT)?;
+        let slots_kept = self.core.window().slot_length.scale(SLOTS_KEPT);
+        let schedule = files.with(&self.core, more, slots_kept)?;
         *self.core.schedule.lock() = Arc::new(schedule);
         let mut kept = files.from_host.corrected_by(more);
         while kept.bytes() > MOST_HOST_BYTES

@@ -115,3 +115,36 @@ fn a_small_limit_leaves_the_log_enough_to_read_ahead() {
     assert!(cache_bytes(150, None).min(cache_bytes(150, Some("peers"))) >= 2 << 20);
     assert_eq!(cache_bytes(40, None), 16 << 20);
 }
+
+#[test]
+fn defaults_follow_the_slot_length_and_given_values_do_not() {
+    let sizes = |it: &Settings| [it.memory_limit, it.log_limit, it.serve_rate].map(|it| it.0 >> 20);
+    for (slot_ms, times) in [("100", 4), ("[400, \"200@5000\"]", 2), ("400", 1), ("2000", 1)] {
+        let settings = load(format!("{REQUIRED}peers = \"p\"\nslot-ms = {slot_ms}"), &[]).unwrap();
+        assert_eq!(sizes(&settings), [512, 16_384, 100].map(|mib| mib * times));
+        assert_eq!(settings.window(), keelway_types::WindowSettings::default());
+        assert!(MemoryPlan::new(&settings).unwrap().sets.set_bytes as u64 >= times * (40 << 20));
+        assert_eq!(load(settings.to_commented_toml(&[]), &[]).unwrap(), settings);
+        assert!(settings.to_commented_toml(&[]).contains("\n# memory-limit = "));
+    }
+    let flags = ["--slot-ms", "400", "--slot-ms", "200@5000", "--window-ahead", "16"];
+    let config = format!("{REQUIRED}memory-limit = \"512MiB\"\nwindow-behind = 150");
+    let settings = load(config, &flags).unwrap();
+    assert_eq!(sizes(&settings), [512, 32_768, 200]);
+    assert_eq!(settings.window(), keelway_types::WindowSettings::slots(150, 16));
+    assert_eq!(load(settings.to_commented_toml(&[]), &[]).unwrap(), settings);
+}
+
+#[test]
+fn bad_slot_lengths_are_named() {
+    for (value, cause) in [
+        ("99", "from 100 to 2000"),
+        ("0.4", "must be milliseconds"),
+        ("\"200@soon\"", "such as 200@5000"),
+        ("[400, 200]", "gives slot 0 two lengths"),
+    ] {
+        let error = load(format!("{REQUIRED}slot-ms = {value}"), &[]).unwrap_err();
+        assert!(error.contains("`slot-ms`") && error.contains(cause), "{error}");
+    }
+    assert!(load(REQUIRED, &["--slot-ms", "2001"]).unwrap_err().contains("from 100 to 2000"));
+}

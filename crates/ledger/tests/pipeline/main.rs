@@ -15,6 +15,7 @@ mod rig;
 mod room;
 mod saved_up;
 mod shares;
+mod slot_lengths;
 mod stalls;
 mod start;
 mod timers;

@@ -831,7 +831,7 @@ fn after_a_jump_of_the_clock_a_gap_takes_more_than_two_leaders() {
 }
 
 /// Thirty leaders take turns of four slots.
-fn many_leaders() -> Schedule {
+pub fn many_leaders() -> Schedule {
     let keys: Vec<_> = (0..30).map(|seed| Keypair::from_seed([seed; 32]).public()).collect();
     Schedule::from_leaders((0..20_000).map(|slot| (slot, keys[slot as usize / 4 % 30])))
 }

@@ -8,6 +8,7 @@ mod packets;
 mod rig;
 mod schedules;
 mod signers;
+mod slot_lengths;
 #[path = "../support/slow_disk.rs"]
 mod slow_disk;
 #[path = "../support/mod.rs"]

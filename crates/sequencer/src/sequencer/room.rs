@@ -17,7 +17,7 @@ use super::{Sequencer, Turn};
 /// Ended slots that are only held leave this part of the rows free for the live ones to grow into.
 const FREE_ONE_IN: usize = 8;
 
-/// How many slots may be open beyond a window's length. Each makes every cursor longer.
+/// How many slots may be open beyond a window's length, if they last 400 ms. Each makes every cursor longer.
 const SPARE_OPEN_SLOTS: u64 = 128;
 
 fn own_rows(slot: &Slot) -> usize {
@@ -69,7 +69,8 @@ impl Sequencer {
         let is_judged = |slot: &u64| *slot <= window.last || self.timers.contains_key(slot);
         let mut open: Vec<u64> = open.map(|(&slot, _)| slot).filter(is_judged).collect();
         // One place stays free, since a new slot's first range is logged before another slot ends.
-        let most = (window.held_above - window.held_below).saturating_add(SPARE_OPEN_SLOTS);
+        let spare = window.slot_length.scale(SPARE_OPEN_SLOTS);
+        let most = (window.held_above - window.held_below).saturating_add(spare);
         self.open_slots = open.len().min(most as usize);
         if open.len() > self.open_slots {
             open.sort_by_cached_key(|slot| {

@@ -252,9 +252,7 @@ fn files_at(path: &Path) -> io::Result<Vec<PathBuf>> {
     let mut files = Vec::new();
     for entry in path.read_dir()? {
         let name = entry?.file_name();
-        // Editors and copying tools keep their unfinished files under hidden names.
-        let bytes = name.as_encoded_bytes().to_ascii_lowercase();
-        if bytes.ends_with(b".json") && !bytes.starts_with(b".") {
+        if Schedule::is_file_name(&name) {
             files.push(path.join(name));
         }
     }

@@ -18,7 +18,7 @@ use keelway_peers::{Holding, Request};
 /// A partner with this many indices of a slot open is getting through it quickly.
 const STREAMING_INDICES: u32 = 2048;
 /// Repaired fragments of older slots than this are not relayed, so whole sets will do.
-const FRESH_SLOTS: u64 = 8;
+const FRESH_TIME: Duration = Duration::from_millis(3200);
 /// Each stretch of an offer costs about as much work as this many indices.
 const STRETCH_COST: usize = 64;
 /// In a slot with more stretches than this, a request also spans sets that are held already.
@@ -136,7 +136,7 @@ impl Repairer {
             let partner = &self.partners[at];
             let need = match is_live {
                 true => Need::Live,
-                false if slot < view.tip.saturating_sub(FRESH_SLOTS) => partner.need_of_old(),
+                false if slot < view.slot_before_tip(FRESH_TIME) => partner.need_of_old(),
                 false => Need::Fragments,
             };
             if !partner.offers.contains_key(&slot)

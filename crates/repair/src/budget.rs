@@ -18,7 +18,7 @@ pub(crate) const BYTES_PER_INDEX: u64 = 1000;
 const PAUSE: Duration = Duration::from_secs(10);
 /// Each spent outage has taken a quarter of the log, so older ones have been trimmed.
 const MOST_OUTAGES: usize = 64;
-/// A window that falls back by more than this was in the wrong place.
+/// A window that falls back by more than this many default slots was in the wrong place.
 const MOST_TAIL_DOUBT: u64 = 16;
 /// Consumers are let in once so many quarters of an outage's half of the log are unread.
 const QUARTERS_UNREAD: u64 = 5;
@@ -164,7 +164,7 @@ impl FillBudget {
         let after_root = view.root.map(|root| root.saturating_add(1));
         let by_root = after_root.and_then(|slot| Some(slot..self.left_to_history.get(&slot)?.end));
         let by_window = || {
-            let wrong_from = window_from.saturating_add(MOST_TAIL_DOUBT);
+            let wrong_from = window_from.saturating_add(view.slot_length.scale(MOST_TAIL_DOUBT));
             self.left_to_history.overlapping(wrong_from..u64::MAX).next().cloned()
         };
         if let Some(slots) = by_root.or_else(by_window) {

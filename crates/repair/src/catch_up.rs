@@ -20,7 +20,7 @@ const WAIT_PER_INDEX: Duration = Duration::from_micros(100);
 /// If all that a node waits for may be liars, an index of any other block adds this. It takes 150 ms
 /// on the slowest link that is promised to work, of 64 kbit/s.
 const WAIT_PER_HONEST_INDEX: Duration = Duration::from_millis(200);
-/// A tip that moves by more than this between two steps has jumped.
+/// A tip that moves by more than this many default slots between two steps has jumped.
 const MOST_SLOTS_PER_STEP: u64 = 16;
 /// Slow partners can't be told from liars, so the node takes a further one this often.
 const WIDENING_PERIOD: Duration = Duration::from_secs(5);
@@ -188,8 +188,8 @@ impl CatchUp {
     /// Only the node's own tip moves the slots that are owed. If a peer's word did, it could have
     /// the live ones count for ever.
     fn follow_tip(&mut self, view: &View) {
-        let has_jumped =
-            std::mem::replace(&mut self.tip, view.tip).abs_diff(view.tip) > MOST_SLOTS_PER_STEP;
+        let has_jumped = std::mem::replace(&mut self.tip, view.tip).abs_diff(view.tip)
+            > view.slot_length.scale(MOST_SLOTS_PER_STEP);
         if has_jumped && let Some(owed) = &mut self.owed {
             *owed = view.polled.clone();
             self.polled_from = self.polled_from.min(owed.start);

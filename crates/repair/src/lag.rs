@@ -14,7 +14,7 @@ use super::roster::Roster;
 use super::{Action, Repairer, View};
 
 /// A node is behind once its newest block has been this far from its peers' for a while.
-const MOST_SLOTS_BEHIND: u64 = 10;
+const MOST_LAG: Duration = Duration::from_secs(4);
 const BEHIND_AFTER: Duration = Duration::from_secs(1);
 /// In a larger cluster, the node asks only this many members.
 const MOST_WITNESSES: usize = 96;
@@ -77,6 +77,10 @@ impl Witnesses {
     }
 }
 
+fn is_far(lead_slots: u64, view: &View) -> bool {
+    view.slot_length.time_of(lead_slots) > MOST_LAG
+}
+
 impl Repairer {
     pub(super) fn judge_lag(&mut self, view: &View, now: Duration, out: &mut Vec<Action>) {
         if self.roster.others() == 0 {
@@ -125,7 +129,7 @@ impl Repairer {
             });
             let lead = theirs.saturating_sub(mine);
             leads.push((lead, peer));
-            lead > MOST_SLOTS_BEHIND && now < heard_at + WORD_LASTS
+            is_far(lead, view) && now < heard_at + WORD_LASTS
         });
         leads
     }
@@ -134,14 +138,14 @@ impl Repairer {
         let mut leads = self.leads(view, now);
         leads.sort_unstable_by(|a, b| b.cmp(a));
         let (behind, witnesses) = (leads.get(1).or(leads.first()), &mut self.witnesses);
-        let Some(&(behind, _)) = behind.filter(|(lead, _)| *lead > MOST_SLOTS_BEHIND) else {
+        let Some(&(behind, _)) = behind.filter(|(lead, _)| is_far(*lead, view)) else {
             witnesses.suspected_since = None;
             witnesses.ahead.clear();
             return None;
         };
         witnesses.draw_if_none(&mut self.roster);
         for (lead, peer) in leads.into_iter().filter(|(_, peer)| witnesses.all.contains(peer)) {
-            match lead > MOST_SLOTS_BEHIND {
+            match is_far(lead, view) {
                 true => witnesses.ahead.insert(peer),
                 false => witnesses.ahead.remove(&peer),
             };

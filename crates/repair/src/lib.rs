@@ -561,7 +561,9 @@ impl Repairer {
         let offered = self.partners.iter().flat_map(|partner| partner.offers.keys());
         for &slot in seen.map(|(slot, _)| slot).chain(offered) {
             let is_seen = || view.slot(slot).is_some_and(SlotView::is_seen);
-            self.plans.entry(slot).or_insert_with(|| SlotPlan::new(is_seen(), now));
+            self.plans
+                .entry(slot)
+                .or_insert_with(|| SlotPlan::new(is_seen(), view.slot_length, now));
         }
         for (&slot, plan) in &mut self.plans {
             view.slot(slot).inspect(|mine| plan.observe(mine, now));

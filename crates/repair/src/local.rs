@@ -262,6 +262,7 @@ impl View {
         let mut view = Self {
             late_proofs: late_proofs.into_iter().map(|(proof, _)| proof).collect(),
             tip: window.tip,
+            slot_length: window.slot_length,
             slots: slots.collect(),
             polled,
             doubted_slots,

@@ -22,7 +22,7 @@ pub(super) const PICK_PAUSE: Duration = Duration::from_millis(50);
 /// one of the last few is unseen. An older unseen slot was most likely skipped.
 const CALM_POLLS: Duration = Duration::from_secs(1);
 const KEEN_POLLS: Duration = Duration::from_millis(500);
-const RECENT_SLOTS: u64 = 16;
+const RECENT: Duration = Duration::from_millis(6400);
 
 /// The most partners that a node calls in order to find the right ones sooner.
 const MOST_SOUGHT: usize = 16;
@@ -73,7 +73,7 @@ impl Repairer {
         let is_keen = self.catch_up.is_some()
             || view
                 .unfinished()
-                .any(|(slot, mine)| mine.is_seen() || slot + RECENT_SLOTS >= view.tip);
+                .any(|(slot, mine)| mine.is_seen() || slot >= view.slot_before_tip(RECENT));
         let period = if is_keen { KEEN_POLLS } else { CALM_POLLS };
         if now >= self.pace.polled_at + period {
             self.poll_next(view, now, out);
@@ -227,9 +227,10 @@ impl Repairer {
         let doubted = if is_whole && self.catch_up.is_some() { view.doubted_slots } else { 0 };
         let doubted_from = slots.start - doubted;
         let first_slot = doubted_from.max(slots.end.saturating_sub(MAX_POLL_SLOTS as u64));
+        let recent_slots = view.slot_length.slots_covering(RECENT);
         let is_tip_unsure = view.doubted_slots > 0
             || view.lacking.slots.end > view.polled.end
-            || slots.end > partner.polled_below.saturating_add(RECENT_SLOTS);
+            || slots.end > partner.polled_below.saturating_add(recent_slots);
         let salt = self.roster.rng.random();
         let fingerprint = |slot| view.slots.get(&slot).map_or(0, |s| s.holding.fingerprint(salt));
         let fingerprints = (first_slot..slots.end).map(fingerprint).collect();

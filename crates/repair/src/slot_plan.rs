@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use keelway_signature::PublicKey;
+use keelway_types::SlotLength;
 
 use super::view::SlotView;
 
@@ -13,8 +14,8 @@ const STALL: Duration = Duration::from_millis(20);
 const WAITS_MS: [u64; 14] = [20, 30, 50, 75, 100, 100, 100, 150, 200, 300, 600, 1200, 2400, 4800];
 /// With no hole the leader may only be pausing: for this long, or until its slot is over.
 const TAIL_WAIT: Duration = Duration::from_millis(150);
-const SLOT_TIME: Duration = Duration::from_millis(400);
-const LIVE_TIME: Duration = Duration::from_secs(2);
+/// A leader may still be sending for this long after its slot is over.
+const OVERRUN: Duration = Duration::from_millis(1600);
 pub(super) const NEW_PARTNERS: usize = 2;
 /// The most polls that one slot causes.
 pub const POLLS_PER_SLOT: u32 = 128;
@@ -33,7 +34,8 @@ pub(super) enum Nudge {
 
 #[derive(Debug)]
 pub(super) struct SlotPlan {
-    began_at: Duration,
+    /// One slot's length after the plan was made.
+    over_at: Duration,
     /// Its first fragments came down the tree, before any partner offered it.
     came_unasked: bool,
     prefix_end: u32,
@@ -55,9 +57,9 @@ pub(super) struct SlotPlan {
 }
 
 impl SlotPlan {
-    pub fn new(is_seen: bool, now: Duration) -> Self {
+    pub fn new(is_seen: bool, length: SlotLength, now: Duration) -> Self {
         Self {
-            began_at: now,
+            over_at: now + length.duration(),
             came_unasked: is_seen,
             prefix_end: 0,
             quiet_since: now,
@@ -84,7 +86,7 @@ impl SlotPlan {
 
     /// Whether its leader is probably sending it now, wherever the tip is.
     pub fn is_live(&self, now: Duration) -> bool {
-        self.came_unasked && now < self.began_at + LIVE_TIME
+        self.came_unasked && now < self.over_at + OVERRUN
     }
 
     pub fn is_stalled(&self) -> bool {
@@ -113,7 +115,7 @@ impl SlotPlan {
             1 if !self.has_set || self.is_overtaken => due,
             1 if self.has_hole => after_round_trip,
             2 if self.is_overtaken => after_round_trip,
-            1 => (self.quiet_since + TAIL_WAIT).max(self.began_at + SLOT_TIME),
+            1 => (self.quiet_since + TAIL_WAIT).max(self.over_at),
             _ => due,
         })
     }

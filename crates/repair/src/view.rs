@@ -2,14 +2,18 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::time::Duration;
 
 use keelway_fragment::{Positions, Root};
 use keelway_sequencer::Lacking;
 use keelway_signature::PublicKey;
-use keelway_types::{ConflictKind, SlotSet};
+use keelway_types::{ConflictKind, SlotLength, SlotSet};
 
 use super::budget::FillBudget;
 use keelway_peers::Holding;
+
+/// A block may still be on its way down the tree for this long after its slot.
+const SPREADING_TIME: Duration = Duration::from_millis(800);
 
 static UNSEEN: SlotView = SlotView::empty(false);
 static ENDED: SlotView = SlotView::empty(true);
@@ -19,6 +23,8 @@ static ENDED: SlotView = SlotView::empty(true);
 pub struct View {
     /// The slot that the clock or the host says is current.
     pub tip: u64,
+    /// The length of that slot.
+    pub slot_length: SlotLength,
     /// The host's last rooted slot, if the driver knows it.
     pub root: Option<u64>,
     /// The regular window, which polls cover.
@@ -121,7 +127,11 @@ impl View {
 
     /// Later slots may still be on their way down the tree.
     pub(super) fn past_below(&self) -> u64 {
-        self.tip.saturating_sub(2)
+        self.slot_before_tip(SPREADING_TIME)
+    }
+
+    pub(super) fn slot_before_tip(&self, time: Duration) -> u64 {
+        self.tip.saturating_sub(self.slot_length.slots_covering(time))
     }
 
     /// The newest complete block that is tracked.

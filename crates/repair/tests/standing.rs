@@ -731,3 +731,19 @@ fn a_node_says_that_it_is_cut_off_within_five_seconds_of_losing_all_peers() {
     node.run(5, |_, _| None);
     assert!(matches!(node.repairer.lag(), Some(Lag::CutOff(_))));
 }
+
+#[test]
+fn a_node_is_behind_from_four_seconds_on_at_any_slot_length() {
+    for (slot_ms, most_slots) in [(100, 40), (200, 20), (400, 10), (2000, 2)] {
+        for lead in [most_slots, most_slots + 1] {
+            let mut node = Node::new(0, 4, 1, TIP).caught_up();
+            node.view.slot_length = keelway_types::SlotLength::from_ms(slot_ms).unwrap();
+            node.view
+                .slots
+                .insert(TIP, SlotView { holding: block(1), ended: true, ..SlotView::default() });
+            node.run(8, |_, request| serve_with_newest(TIP + lead..TIP + lead + 1, 1, request));
+            let expected = (lead > most_slots).then_some(Lag::Behind(lead));
+            assert_eq!(node.repairer.lag(), expected.as_ref(), "{slot_ms} ms");
+        }
+    }
+}

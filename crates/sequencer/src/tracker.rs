@@ -47,7 +47,7 @@ pub struct WindowTracker {
     chain_reached: u64,
     chain_tip: u64,
     /// The end of the newest window's length in which most slots were seen. A third of the leaders
-    /// can't put it a window ahead of the chain.
+    /// can't put it a window ahead of the chain. It is 0 until there is such a stretch.
     most_leaders_reached: u64,
     /// A slot that the chain had reached at that monotonic time: the one that is furthest ahead of it.
     chain_pace: Option<(u64, Duration)>,
@@ -256,7 +256,7 @@ impl WindowTracker {
         let (tip, _) = self.possible_tips(now);
         let witness = match self.clock_confirmed {
             None => reached,
-            Some(_) => Some(self.most_leaders_reached),
+            Some(_) => Some(self.most_leaders_reached).filter(|&slot| slot > 0),
         };
         let ahead = self.ahead_of(tip);
         if witness.is_some_and(|slot| (tip.saturating_sub(ahead)..=tip + ahead).contains(&slot)) {

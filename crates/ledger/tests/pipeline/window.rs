@@ -7,6 +7,7 @@ use keelway_intake::Outcome;
 use keelway_sequencer::WindowTracker;
 use keelway_types::{MemoryLimits, Now, SLOT_DURATION, TipSource, Window, WindowSettings};
 
+use crate::missed::{after, lead, many_leaders, rig_at, tracker};
 use crate::rig::*;
 
 pub fn at(tip: u64) -> Window {
@@ -142,4 +143,19 @@ fn a_clock_that_no_block_has_borne_out_loses_a_consumer_nothing() {
     assert!(windows[399].expire_below > 9_000 && windows.iter().all(|it| it.lost_below == 0));
     tracker.set_source(TipSource::Host { tip: 9_400 });
     assert!(tracker.window(now(400)).lost_below > 9_000);
+}
+
+/// Bug 530. The log has too few slots for most leaders to bear a clock out.
+#[test]
+fn a_clock_that_falls_to_genesis_and_comes_back_holds_no_ending_back() {
+    for fallen_to in [0, 5] {
+        let (mut rig, schedule) = (rig_at(1_000), many_leaders());
+        lead(&mut rig, 1_000..1_012);
+        let mut tracker = tracker(TipSource::Clock { genesis_unix: Duration::ZERO });
+        for now in [after(0, 1_012), after(1, fallen_to), after(200, 1_212)] {
+            tracker.follow(rig.pipeline.books.sequencer(), &schedule, now);
+        }
+        let window = tracker.window(after(200, 1_212));
+        assert!(window.gap_below > 1_200 && window.expire_below > 1_050, "{window:?}");
+    }
 }

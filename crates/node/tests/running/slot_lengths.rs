@@ -56,6 +56,20 @@ async fn a_node_on_its_clock_takes_the_current_block_at_any_length_and_after_a_c
     }
 }
 
+#[tokio::test]
+async fn a_run_with_the_wrong_length_does_no_lasting_harm() {
+    let mut rig = on_the_clock("400");
+    for (round, wrong) in (0..).zip(["100", "2000", "400"]) {
+        let node = Node::start(rig.settings.clone()).unwrap();
+        let slot = node.status().window.unwrap().tip + round;
+        expect_block(&rig, &node, slot).await;
+        node.stop().unwrap();
+        let right = std::mem::replace(&mut rig.settings.slot_ms, lengths(wrong));
+        Node::start(rig.settings.clone()).unwrap().stop().unwrap();
+        rig.settings.slot_ms = right;
+    }
+}
+
 #[test]
 fn a_reload_takes_a_coming_change_but_none_that_would_move_the_clocks_tip() {
     let (mut rig, mut host) = (on_the_clock("2000"), Host::default());

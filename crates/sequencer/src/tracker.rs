@@ -386,7 +386,7 @@ impl WindowTracker {
     /// How many slots the chain makes in `time` from the host's `tip` on. Too few would lose blocks, and
     /// too many only admit early ones. So a host whose tip has been slow does not slow this.
     fn slots_made(&self, tip: u64, time: Duration) -> u64 {
-        let by_host = SlotLength::SHORTEST.slots_in(time);
+        let by_host = self.host_pace().map_or(0, |pace| pace.slots_in(time));
         by_host.max(self.timing.slot_after(tip, time) - tip)
     }
 

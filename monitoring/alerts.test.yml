@@ -201,3 +201,26 @@ tests:
           - {labels: '{alertname="KeelwayMemoryPressure", instance="MemoryPressure"}', value: 1}
           - {labels: '{alertname="KeelwayDutyUndone", instance="DutyUndone"}', value: 1}
           - {labels: '{alertname="KeelwayMuchRepair", instance="MuchRepair"}', value: 1}
+
+  - name: the rules about slots go by their pace
+    interval: 15s
+    input_series:
+      - {series: 'keelway_slot_pace_seconds{instance="fast"}', values: 0.2x80}
+      - {series: 'keelway_schedule_slots_left{instance="fast"}', values: 30000x80}
+      - {series: 'keelway_schedule_left_seconds{instance="fast"}', values: 6000x80}
+      - {series: 'keelway_blocks_total{instance="fast"}', values: 0+75x80}
+      - {series: 'keelway_lag_slots{instance="fast"}', values: 15x80}
+      - {series: 'keelway_abandoned_slots_total{instance="fast", reason="expired"}', values: 0+3x80}
+      - {series: 'keelway_slot_pace_seconds{instance="slow"}', values: 2x80}
+      - {series: 'keelway_schedule_slots_left{instance="slow"}', values: 9000x80}
+      - {series: 'keelway_schedule_left_seconds{instance="slow"}', values: 18000x80}
+      - {series: 'keelway_blocks_total{instance="slow"}', values: 0+7x80}
+      - {series: 'keelway_lag_slots{instance="slow"}', values: 15x80}
+      - {series: 'keelway_abandoned_slots_total{instance="slow", reason="expired"}', values: 0+1x80}
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples:
+          - {labels: '{alertname="KeelwayScheduleEnding", instance="fast"}', value: 1}
+          - {labels: '{alertname="KeelwayLagging", instance="slow"}', value: 1}
+          - {labels: '{alertname="KeelwaySlotsExpiring", instance="slow"}', value: 1}

@@ -55,8 +55,11 @@ groups:
         annotations:
           summary: A full or hanging disk stops the log. `keelway status` says which.
 
+      # After `or`, here and in KeelwaySlotsExpiring, comes the rule for a node of 0.6.0, which knows only slots of 400 ms.
       - alert: KeelwayScheduleEnding
-        expr: keelway_schedule_slots_left < 18000
+        expr: >-
+          keelway_schedule_left_seconds < 7200
+          or (keelway_schedule_slots_left < 18000 unless keelway_schedule_left_seconds)
         for: 1m
         labels: {severity: page}
         annotations:
@@ -97,8 +100,11 @@ groups:
         annotations:
           summary: A program that read blocks within the last hour has no subscription now.
 
+      # Two absent leaders in a row cause a lag of up to 10 slots, however long those are.
       - alert: KeelwayLagging
-        expr: abs(keelway_lag_slots) > 10 and (irate(keelway_blocks_total[3m]) > 0 or rate(keelway_blocks_total[20s]) > 0)
+        expr: >-
+          (abs(keelway_lag_slots) > 10 unless abs(keelway_lag_slots) * keelway_slot_pace_seconds <= 4)
+          and (irate(keelway_blocks_total[3m]) > 0 or rate(keelway_blocks_total[20s]) > 0)
         for: 5m
         labels: {severity: warn}
         annotations:
@@ -142,7 +148,10 @@ groups:
           summary: Incomplete sets are dropped to stay under memory-limit.
 
       - alert: KeelwaySlotsExpiring
-        expr: increase(keelway_abandoned_slots_total{reason="expired"}[10m]) > 75
+        expr: >-
+          increase(keelway_abandoned_slots_total{reason="expired"}[10m])
+          > ignoring (reason) group_left () (0.05 * 600 / keelway_slot_pace_seconds)
+          or (increase(keelway_abandoned_slots_total{reason="expired"}[10m]) > 75 unless ignoring (reason) keelway_slot_pace_seconds)
         labels: {severity: warn}
         annotations:
           summary: Over 5% of slots began but never completed. See `keelway slot N`.

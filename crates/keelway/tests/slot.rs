@@ -102,3 +102,13 @@ async fn the_summaries_of_another_chain_are_not_told_and_new_ones_follow_once_th
     node.stop().unwrap();
     assert!(summaries.join("identity").exists());
 }
+
+#[test]
+fn a_slot_is_dated_by_the_configs_slot_lengths() {
+    let folder = tempfile::tempdir().unwrap();
+    start(&folder, 7, 150, 16).stop().unwrap();
+    let config = "data-dir = '.'\ngenesis-unix-ms = 1000\nslot-ms = [200, '1000@100']\n";
+    std::fs::write(folder.path().join("keelway.toml"), config).unwrap();
+    let output = run(folder.path(), &["slot", "110", "--config=keelway.toml"]);
+    assert!(String::from_utf8_lossy(&output.stdout).contains("T00:00:31.000Z"), "{output:?}");
+}

@@ -94,7 +94,8 @@ pub use keelway_api::{
 };
 pub use keelway_fragment::{Keypair, PublicKey, Schedule, Signer};
 pub use keelway_types::{SlotChange, SlotLength, SlotTiming};
-pub use monitor::LOST_LOG_LINES;
+pub use monitor::status::paced_timing;
+pub use monitor::{LOST_LOG_LINES, WAIT_PAST_SLOT};
 pub use node::{Host, Node};
 pub use reload::{SettingsSource, StartCheck};
 pub use schedules::load_schedule;

@@ -1,16 +1,18 @@
 //! What `doctor` and `status` tell an operator: a named check, what was seen, and the fix.
 
 use std::fmt;
+use std::time::Duration;
 
 use keelway_client::proto::ScheduleStatus;
+use keelway_types::SlotTiming;
 use serde::Serialize;
 
-use super::units;
+use super::units::span;
 
 pub const SCHEDULE_FIX: &str = "run `solana leader-schedule --epoch EPOCH --output json | keelway \
     schedule save EPOCH.json` in the folder that the schedule setting names, and then `keelway reload`";
-/// Two hours, as in the alert rules.
-const FEW_SLOTS_LEFT: u64 = 18_000;
+/// As in the alert rules.
+const LITTLE_TIME_LEFT: Duration = Duration::from_secs(2 * 3600);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(rename_all = "snake_case")]
@@ -63,14 +65,18 @@ impl fmt::Display for Finding {
 }
 
 /// Whether the schedule covers the slot `tip`, and for how long.
-pub fn schedule(schedule: &ScheduleStatus, tip: u64) -> Finding {
+pub fn schedule(schedule: &ScheduleStatus, tip: u64, timing: &SlotTiming) -> Finding {
     let ScheduleStatus { first_slot, last_slot, slots_left } = *schedule;
-    let lasts = format!("{slots_left} slots left, or {}", units::span_of_slots(slots_left));
+    let time_left = timing.time_between(tip, tip.saturating_add(slots_left));
+    let lasts = format!("{slots_left} slots left, or {}", span(time_left));
     let lacks = match slots_left {
-        FEW_SLOTS_LEFT.. => return Finding::ok("schedule", lasts),
+        _ if time_left >= LITTLE_TIME_LEFT => return Finding::ok("schedule", lasts),
         1.. => return Finding::warn("schedule", format!("only {lasts}"), SCHEDULE_FIX),
         0 if tip > last_slot => {
-            format!("ran out at slot {last_slot}, {} before", units::span_of_slots(tip - last_slot))
+            format!(
+                "ran out at slot {last_slot}, {} before",
+                span(timing.time_between(last_slot, tip))
+            )
         }
         0 => format!("spans slots {first_slot} to {last_slot}, but lacks"),
     };

@@ -2,8 +2,6 @@
 
 use std::time::Duration;
 
-pub const SLOT_MS: u64 = keelway_types::SLOT_DURATION.as_millis() as u64;
-
 /// Such as `16.0 GiB`.
 pub fn bytes(count: u64) -> String {
     bytesize::ByteSize(count).to_string()
@@ -19,9 +17,4 @@ pub fn span(duration: Duration) -> String {
         seconds @ ..172_800.0 => format!("{:.1} h", seconds / 3_600.0),
         seconds => format!("{:.1} days", seconds / 86_400.0),
     }
-}
-
-/// How long that many slots last.
-pub fn span_of_slots(slots: u64) -> String {
-    span(Duration::from_millis(slots.saturating_mul(SLOT_MS)))
 }

@@ -12,16 +12,17 @@ use keelway_fragment::{PublicKey, Schedule};
 use keelway_pool::Queue;
 use keelway_sequencer::Sequencer;
 use keelway_stream::archive::{Archive, Ending};
-use keelway_types::{Block, Event, Now, Record, SLOT_DURATION};
+use keelway_types::{Block, Event, Now, Record, SlotTiming};
 
 use super::descent::{Descent, MOST_BLOCKS};
 use crate::core::Core;
 
-/// About seven minutes.
+/// Enough for 256 turns.
 const SLOTS_REMEMBERED: usize = 1024;
 const MOST_LEADERS_NAMED: usize = 8;
-/// A leader sends for a whole slot, so only a longer wait is trouble.
-const LONG_WAIT: Duration = SLOT_DURATION.saturating_mul(2);
+/// A leader sends for a whole slot, and its last fragment may take a longer way than its first.
+/// A block is slow only if it takes longer than its slot and this.
+pub const WAIT_PAST_SLOT: Duration = Duration::from_millis(400);
 
 /// How one slot went.
 #[derive(Clone, Copy, Default)]
@@ -98,7 +99,7 @@ impl Chain {
 }
 
 /// The lock is held only for copies, since the ledger's thread needs it after each commit.
-pub fn status(core: &Core, root: Option<u64>) -> ChainStatus {
+pub fn status(core: &Core, root: Option<u64>, timing: &SlotTiming) -> ChainStatus {
     let schedule = core.schedule();
     let chain = core.history.lock().chain.clone();
     let chain = chain.lock();
@@ -116,29 +117,34 @@ pub fn status(core: &Core, root: Option<u64>) -> ChainStatus {
         late_blocks,
         block_wait: Some(waits[0].quantiles()),
         repaired_block_wait: Some(waits[1].quantiles()),
-        leaders: troubled_leaders(outcomes, &schedule),
+        leaders: troubled_leaders(outcomes, &schedule, timing),
     }
 }
 
-fn troubled_leaders(outcomes: Vec<(u64, Outcome)>, schedule: &Schedule) -> Vec<LeaderReport> {
-    let mut reports = BTreeMap::<PublicKey, LeaderReport>::new();
+fn troubled_leaders(
+    outcomes: Vec<(u64, Outcome)>,
+    schedule: &Schedule,
+    timing: &SlotTiming,
+) -> Vec<LeaderReport> {
+    let mut reports = BTreeMap::<PublicKey, (LeaderReport, Duration)>::new();
     for (slot, outcome) in outcomes {
         let Some(&leader) = schedule.leader(slot) else { continue };
-        let report = reports.entry(leader).or_default();
+        let (report, overrun) = reports.entry(leader).or_default();
+        let usual = timing.length_at(slot).duration() + WAIT_PAST_SLOT;
+        *overrun = outcome.wait.saturating_sub(usual).max(*overrun);
         report.blocks += u32::from(outcome.has_block);
         report.repaired += u32::from(outcome.has_block && outcome.is_repaired);
         report.abandoned += u32::from(outcome.is_abandoned);
         report.conflicts += u32::from(outcome.has_conflict);
         report.longest_wait_ms = report.longest_wait_ms.max(outcome.wait.as_millis() as u64);
     }
-    let trouble = |it: &LeaderReport| {
-        let long_wait_ms = it.longest_wait_ms.saturating_sub(LONG_WAIT.as_millis() as u64);
-        (it.abandoned + it.conflicts, long_wait_ms, it.repaired)
+    let trouble = |(it, overrun): &(LeaderReport, Duration)| {
+        (it.abandoned + it.conflicts, overrun.as_millis(), it.repaired)
     };
     let mut troubled = Vec::from_iter(reports.into_iter().filter(|it| trouble(&it.1) > (0, 0, 0)));
     troubled.sort_by_key(|(_, report)| Reverse(trouble(report)));
     let named =
-        |(key, report): (PublicKey, _)| LeaderReport { identity: key.to_string(), ..report };
+        |(key, (report, _)): (PublicKey, _)| LeaderReport { identity: key.to_string(), ..report };
     troubled.into_iter().take(MOST_LEADERS_NAMED).map(named).collect()
 }
 

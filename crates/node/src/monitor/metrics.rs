@@ -7,14 +7,16 @@
 use std::collections::BTreeMap;
 use std::fmt;
 use std::sync::Arc;
+use std::time::Duration;
 
-use keelway_api::proto::ConsumerStatus;
+use keelway_api::proto::{ConsumerStatus, Window};
 use keelway_api::{Latencies, NodeStatus};
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric, text};
 use prometheus_client::metrics::MetricType;
 use prometheus_client::registry::Registry;
 
+use super::status::paced_timing;
 use crate::NodeHandle;
 
 pub fn render(node: &NodeHandle) -> String {
@@ -81,14 +83,18 @@ impl Snapshot {
 
     fn chain(&self, page: &mut Page) -> fmt::Result {
         let status = &self.status;
-        let tip = status.window.unwrap_or_default().tip;
+        let Window { tip, slot_ms, pace_ms, .. } = status.window.unwrap_or_default();
+        let slots_left = status.schedule.unwrap_or_default().slots_left;
         page.gauge("ready", "1 while /ready answers 200.", u64::from(status.ready))?;
         page.gauge("serving", "1 while consumers may subscribe.", u64::from(self.is_serving))?;
         page.gauge("tip_slot", "The window's tip.", tip)?;
+        page.seconds("slot_length_seconds", "The length that the tip's slot is set to have.", Duration::from_millis(slot_ms))?;
+        page.seconds("slot_pace_seconds", "The time for each slot by which the tip really moves.", Duration::from_millis(pace_ms))?;
         page.gauge("last_block_slot", "The highest slot completed.", status.last_block_slot)?;
         page.signed_gauge("lag_slots", "The tip minus the highest slot completed. Negative if blocks are ahead of the tip.", status.last_block_slot.map(|slot| tip.wrapping_sub(slot) as i64))?;
         page.gauge("reload_refused", "1 if the last reload was refused.", u64::from(!status.reload_refusal.is_empty()))?;
-        page.gauge("schedule_slots_left", "Slots from the tip on whose leader is known.", status.schedule.unwrap_or_default().slots_left)?;
+        page.gauge("schedule_slots_left", "Slots from the tip on whose leader is known.", slots_left)?;
+        page.seconds("schedule_left_seconds", "How long those slots last.", paced_timing(status).time_between(tip, tip.saturating_add(slots_left)))?;
         page.gauge("last_packet_age_seconds", "Time since a datagram of 64 bytes or more last came.", self.seconds_since(status.last_packet_unix_ms))
     }
 
@@ -103,6 +109,7 @@ impl Snapshot {
         page.histogram("repaired_block_wait_seconds", "The same for blocks that needed repair.", &self.block_waits[1])?;
         page.gauge("host_silent_seconds", "For how long the host has been silent, or 0.", window.host_silent_ms.unwrap_or(0) / 1000)?;
         page.gauge("slots_until_own_slot", "Slots from the tip to the next that this node leads.", status.next_own_slot.map(|slot| slot.saturating_sub(window.tip)))?;
+        page.seconds("until_own_slot_seconds", "How long those slots last.", status.next_own_slot.map(|slot| paced_timing(status).time_between(window.tip, slot)))?;
         page.gauge("safe_to_restart", "1 while a restart would cost no block.", u64::from(status.restart_risk.is_empty()))?;
         page.labelled_gauge("build_info", "Always 1.", ("version", &status.version), 1)
     }
@@ -156,7 +163,7 @@ impl Snapshot {
         page.counter("partners_silent", "Partners replaced for silence.", peers.silent_partners)?;
         page.counter("partners_fruitless", "Partners replaced for not giving what they offered.", peers.fruitless_partners)?;
         page.counter("peer_connections_refused", "Connections that proved no listed key.", peers.refused_connections)?;
-        page.seconds("slowest_peer_answer_seconds", "What the slowest peer that was asked lately takes to answer.", self.status.peer_reports.iter().map(|it| it.answer_us).max().unwrap_or(0))?;
+        page.seconds("slowest_peer_answer_seconds", "What the slowest peer that was asked lately takes to answer.", Duration::from_micros(self.status.peer_reports.iter().map(|it| it.answer_us).max().unwrap_or(0)))?;
         page.counter("repair_requests_sent", "Repair requests made.", peers.repair_requests_sent)?;
         page.counter("repair_requests_served", "Repair requests answered.", peers.repair_requests_served)?;
         page.counter("repair_requests_refused", "Requests held back by a peer's rate limit.", peers.repair_requests_refused)?;
@@ -183,8 +190,14 @@ impl Page<'_> {
         self.0.encode_descriptor(&name, help, None, MetricType::Gauge)?.encode_gauge(&value)
     }
 
-    fn seconds(&mut self, name: &str, help: &str, us: u64) -> fmt::Result {
-        let (name, seconds) = (full_name(name), us as f64 / 1e6);
+    fn seconds(
+        &mut self,
+        name: &str,
+        help: &str,
+        time: impl Into<Option<Duration>>,
+    ) -> fmt::Result {
+        let (name, Some(time)) = (full_name(name), time.into()) else { return Ok(()) };
+        let seconds = time.as_secs_f64();
         self.0.encode_descriptor(&name, help, None, MetricType::Gauge)?.encode_gauge(&seconds)
     }
 

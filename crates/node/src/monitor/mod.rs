@@ -9,6 +9,7 @@ pub mod status;
 pub mod summary;
 mod turn;
 
+pub use chain::WAIT_PAST_SLOT;
 pub use history::History;
 
 /// Lines that the process could not write. Whoever writes them counts here, for the status.

@@ -6,6 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use keelway_api::{NodeStatus, Refusal, proto};
 use keelway_kernels::CpuPath;
 use keelway_log::Stall;
+use keelway_types::{SlotChange, SlotLength, SlotTiming};
 
 use crate::core::Core;
 
@@ -19,6 +20,7 @@ pub fn of(core: &Core) -> NodeStatus {
     let (disk_stalled, write_hangs) = (stall.is_some(), matches!(stall, Some(Stall::Hung { .. })));
     let lacks_room = core.reader.room().is_lacking();
     let window = window(core);
+    let timing = core.tip.lock().paced_timing();
     NodeStatus {
         version: env!("CARGO_PKG_VERSION").into(),
         ready: readiness.is_ok(),
@@ -31,7 +33,12 @@ pub fn of(core: &Core) -> NodeStatus {
         unix_ms: now.unix.as_millis() as u64,
         genesis_unix_ms: core.settings.genesis_unix_ms,
         window: Some(window),
-        chain: Some(super::chain::status(core, window.root)),
+        pace_ms_from_slot: timing
+            .changes()
+            .iter()
+            .map(|it| (it.from_slot, it.length.ms()))
+            .collect(),
+        chain: Some(super::chain::status(core, window.root, &timing)),
         schedule: Some(schedule(core)),
         outcomes: owned(counters.outcomes().map(|(outcome, count)| (outcome.name(), count))),
         packets_aside,
@@ -59,6 +66,14 @@ pub fn of(core: &Core) -> NodeStatus {
         subscribers: core.feed.subscribers() as u32,
         ..NodeStatus::default()
     }
+}
+
+/// How long slots take by a node's status, which goes by the pace at which its host's tip has really moved.
+pub fn paced_timing(status: &NodeStatus) -> SlotTiming {
+    let changes = status.pace_ms_from_slot.iter().filter_map(|(&from_slot, &ms)| {
+        Some(SlotChange { from_slot, length: SlotLength::from_ms(ms).ok()? })
+    });
+    SlotTiming::new(changes).expect("a map has each slot once")
 }
 
 /// Adds when the node leads next, and whether it may restart. `status` must have the cluster's part.
@@ -100,6 +115,8 @@ pub fn window(core: &Core) -> proto::Window {
         last: window.last,
         tip_from_host: tip.host().tip.is_some() || !tip.is_tip_known(),
         root: tip.host().root,
+        slot_ms: window.slot_length.ms(),
+        pace_ms: window.pace.ms(),
         host_silent_ms: window.is_host_silent.then_some(window.host_tip_age.as_millis() as u64),
     }
 }

@@ -5,12 +5,13 @@ use std::time::Duration;
 
 use keelway_api::NodeStatus;
 use keelway_fragment::{PublicKey, Schedule};
-use keelway_types::SLOT_DURATION;
+
+use super::status::paced_timing;
 
 /// A restart and its catching up take seconds. The rest is a margin for one that goes wrong.
 const RESTART_TIME: Duration = Duration::from_secs(120);
 /// After its own slot, the node may still be the only one with that block.
-const SPREAD_SLOTS: u64 = 12;
+const SPREAD_TIME: Duration = Duration::from_millis(4800);
 
 /// The last search of the schedule, which can take milliseconds.
 #[derive(Default)]
@@ -42,10 +43,11 @@ pub fn restart_risk(
 ) -> Option<String> {
     let tip = status.window.unwrap_or_default().tip;
     let leads = |slot: &u64| key.is_some() && schedule.leader(*slot) == key.as_ref();
-    let margin = (RESTART_TIME.as_millis() / SLOT_DURATION.as_millis()) as u64;
+    let timing = paced_timing(status);
+    let margin = timing.slots_covering(tip, RESTART_TIME);
     if let Some(slot) = status.next_own_slot.filter(|slot| slot.saturating_sub(tip) < margin) {
         Some(format!("it leads slot {slot} within two minutes"))
-    } else if let Some(slot) = (tip.saturating_sub(SPREAD_SLOTS)..tip).rfind(leads) {
+    } else if let Some(slot) = (timing.slot_before(tip, SPREAD_TIME)..tip).rfind(leads) {
         Some(format!("it has just led slot {slot}, and peers may still need its block"))
     } else if status.peers.as_ref().is_none_or(|peers| peers.connected == 0) {
         Some("no peer could give it the blocks that it would miss".into())
@@ -84,5 +86,30 @@ mod tests {
         assert_eq!(at(3500, 3), (None, true));
         assert_eq!(at(3900, 3), (None, false));
         assert_eq!(at(20, 3), (Some(1000), true));
+    }
+
+    #[test]
+    fn the_margins_around_a_turn_are_times_at_any_slot_length() {
+        let [me, other] = [1, 2].map(|byte| PublicKey([byte; 32]));
+        let leader = |slot| (slot, if slot == 1000 { me } else { other });
+        let schedule = Schedule::from_leaders((0..4000).map(leader));
+        for (paces, last_safe, safe_again) in [
+            (&[(0, 200)][..], 400, 1025),
+            (&[(0, 2000)], 940, 1004),
+            (&[(0, 400), (800, 100)], 550, 1049),
+        ] {
+            let is_safe = |tip| {
+                let status = NodeStatus {
+                    window: Some(Window { tip, ..Window::default() }),
+                    peers: Some(PeerStatus { connected: 1, ..PeerStatus::default() }),
+                    next_own_slot: (tip <= 1000).then_some(1000),
+                    pace_ms_from_slot: paces.iter().copied().collect(),
+                    ..NodeStatus::default()
+                };
+                restart_risk(&status, Some(me), &schedule).is_none()
+            };
+            let tips = [last_safe, last_safe + 1, safe_again - 1, safe_again];
+            assert_eq!(tips.map(is_safe), [true, false, false, true], "{paces:?}");
+        }
     }
 }

@@ -70,7 +70,11 @@ pub fn schedule(settings: &Settings) -> Finding {
     }
     let tip = settings.slot_at(now);
     let slots_left = schedule.slots_left(tip);
-    findings::schedule(&ScheduleStatus { first_slot, last_slot, slots_left }, tip)
+    findings::schedule(
+        &ScheduleStatus { first_slot, last_slot, slots_left },
+        tip,
+        &settings.slot_timing(),
+    )
 }
 
 pub fn identity_and_peers(settings: &Settings) -> Vec<Finding> {

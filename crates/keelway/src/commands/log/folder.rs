@@ -7,6 +7,7 @@ use keelway_fragment::Schedule;
 use keelway_ledger::LOG_FOLDER;
 use keelway_log::{LogError, LogReader, RealDisk};
 use keelway_node::{Settings, load_schedule};
+use keelway_types::SlotTiming;
 
 #[derive(clap::Args)]
 pub struct FolderArgs {
@@ -24,7 +25,8 @@ pub struct FolderArgs {
 pub struct Folder {
     pub data_dir: PathBuf,
     /// Known only from a config file.
-    pub genesis_unix_ms: Option<u64>,
+    genesis_unix_ms: Option<u64>,
+    timing: SlotTiming,
     schedule_files: Vec<PathBuf>,
 }
 
@@ -32,6 +34,7 @@ impl FolderArgs {
     pub fn load(self) -> anyhow::Result<Folder> {
         let settings =
             self.config.as_deref().map(Settings::from_file).transpose()?.unwrap_or_default();
+        let timing = settings.slot_timing();
         let data_dir = self.data_dir.unwrap_or(settings.data_dir);
         anyhow::ensure!(
             data_dir != PathBuf::new(),
@@ -40,6 +43,7 @@ impl FolderArgs {
         Ok(Folder {
             data_dir,
             genesis_unix_ms: Some(settings.genesis_unix_ms).filter(|&genesis| genesis > 0),
+            timing,
             schedule_files: if self.schedule.is_empty() {
                 settings.schedule
             } else {
@@ -50,6 +54,12 @@ impl FolderArgs {
 }
 
 impl Folder {
+    /// When `slot` begins by the config's genesis and slot lengths.
+    pub fn start_unix_us(&self, slot: u64) -> Option<u64> {
+        let genesis_us = u128::from(self.genesis_unix_ms?) * 1000;
+        (genesis_us + self.timing.start_of(slot).as_micros()).try_into().ok()
+    }
+
     /// Empty if no file was named.
     pub fn schedule(&self) -> anyhow::Result<Schedule> {
         Ok(load_schedule(&self.schedule_files)?)

@@ -14,7 +14,6 @@ use keelway_stream::archive::{Archive, Ending, Remembered, SUMMARY_FOLDER, SlotS
 use keelway_types::ConflictKind;
 
 use super::log::FolderArgs;
-use super::units::SLOT_MS;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -77,9 +76,7 @@ pub fn run(Args { slot, folder, json, proof }: Args) -> anyhow::Result<ExitCode>
     let mut report = Report {
         slot,
         leader: stored_leader.or(scheduled),
-        start_unix_us: folder
-            .genesis_unix_ms
-            .and_then(|genesis| slot.checked_mul(SLOT_MS)?.checked_add(genesis)?.checked_mul(1000)),
+        start_unix_us: folder.start_unix_us(slot),
         finding: find(&log, slot, stored)?,
         child: None,
     };

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use keelway_client::NodeStatus;
 use keelway_intake::Outcome;
+use keelway_node::paced_timing;
 
 use super::interval::{Interval, is_spare, lacks_stake, sum};
 use super::traffic::{ASK_THE_PRIMARY, traffic};
@@ -21,7 +22,8 @@ pub fn findings(interval: &Interval) -> Vec<Finding> {
         let fix = "have the host validator set the tip, or set tip = \"clock\"";
         return vec![Finding::fail("no_tip", "the host has set no tip, so no slot is taken", fix)];
     }
-    let schedule = findings::schedule(&status.schedule.unwrap_or_default(), tip);
+    let schedule =
+        findings::schedule(&status.schedule.unwrap_or_default(), tip, &paced_timing(status));
     if let Some(stall) = stall(status) {
         // No block completes and packets are turned away, whatever the network does.
         return vec![schedule, stall];

@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use keelway_client::NodeStatus;
 use keelway_intake::Outcome;
-use keelway_types::SLOT_DURATION;
+use keelway_node::paced_timing;
+use keelway_types::SlotLength;
 
 pub struct Interval {
     pub before: NodeStatus,
@@ -57,7 +58,12 @@ pub fn age(status: &NodeStatus, unix_ms: Option<u64>) -> Option<Duration> {
     unix_ms.map(|then| Duration::from_millis(status.unix_ms.saturating_sub(then)))
 }
 
+/// How long slots take at the tip.
+pub fn pace(status: &NodeStatus) -> SlotLength {
+    paced_timing(status).length_at(status.window.unwrap_or_default().tip)
+}
+
 /// Whether the socket has had no datagram for a whole slot.
 pub fn is_silent(status: &NodeStatus) -> bool {
-    age(status, status.last_packet_unix_ms).is_none_or(|age| age >= SLOT_DURATION)
+    age(status, status.last_packet_unix_ms).is_none_or(|age| age >= pace(status).duration())
 }

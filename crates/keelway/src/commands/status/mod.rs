@@ -98,7 +98,7 @@ async fn ask(client: &Client) -> Result<NodeStatus, Finding> {
         let detail = format!("no answer within {} s", ANSWER_TIME_LIMIT.as_secs());
         return Err(Finding::fail("node", detail, "resume or restart the node; it may be frozen"));
     };
-    answer.map(with_unknowns).map_err(|error| {
+    let status = answer.map_err(|error| {
         let fix = match error.is_temporary() {
             true => {
                 "start it with `keelway run`; `journalctl -u keelway` says why a service stopped"
@@ -106,15 +106,17 @@ async fn ask(client: &Client) -> Result<NodeStatus, Finding> {
             false => "check the path, and run as the node's user or a member of its group",
         };
         Finding::fail("node", error, fix)
-    })
+    });
+    status.and_then(refuse_older)
 }
 
-/// An older node says nothing of its turn, and an empty risk would read as none.
-fn with_unknowns(mut status: NodeStatus) -> NodeStatus {
-    if status.chain.is_none() {
-        status.restart_risk = format!("unknown: version {} does not tell", status.version);
+/// What an old node leaves out would read as good news, such as no risk in a restart.
+fn refuse_older(status: NodeStatus) -> Result<NodeStatus, Finding> {
+    if status.chain.is_some() {
+        return Ok(status);
     }
-    status
+    let detail = format!("it runs version {}, which is too old for this command", status.version);
+    Err(Finding::fail("node", detail, "use that version's `keelway status`"))
 }
 
 /// Sends one short datagram to the node's own port, to see whether this machine lets it in.
@@ -137,15 +139,8 @@ mod tests {
 
     #[test]
     fn a_node_that_does_not_tell_its_turn_is_not_called_safe_to_restart() {
-        let after = with_unknowns(NodeStatus { version: "0.4.0".into(), ..NodeStatus::default() });
-        assert!(after.restart_risk.starts_with("unknown"));
-        let interval = Interval {
-            before: after.clone(),
-            after,
-            probed: false,
-            checksum_errors: 0,
-            is_clock_synchronised: true,
-        };
-        assert!(view::render(Some(&interval), &[]).contains("turn      unknown"));
+        let old = NodeStatus { version: "0.4.0".into(), ..NodeStatus::default() };
+        let refusal = refuse_older(old).unwrap_err();
+        assert!(!refusal.passed() && refusal.detail.contains("0.4.0"));
     }
 }

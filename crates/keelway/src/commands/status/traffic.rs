@@ -7,16 +7,20 @@ use std::time::Duration;
 
 use keelway_client::NodeStatus;
 use keelway_intake::Outcome;
+use keelway_node::paced_timing;
 
-use super::interval::{Interval, age, is_silent, is_spare, lacks_stake, packets, repaired, sum};
+use super::interval::{
+    Interval, age, is_silent, is_spare, lacks_stake, pace, packets, repaired, sum,
+};
 use crate::commands::findings::Finding;
-use crate::commands::units::{SLOT_MS, span, span_of_slots};
+use crate::commands::units::span;
 
-/// Longer than three absent leaders in a row.
+/// A block is recent for this long, or for the slots of three absent leaders if those take longer.
 const RECENT: Duration = Duration::from_secs(5);
+const RECENT_SLOTS: u64 = 12;
 /// A block that completes this far from its own time, either way, points to the clock.
-const SLOTS_LATE: u64 = 25;
-const SLOTS_EARLY: u64 = 4;
+const LATE: Duration = Duration::from_secs(10);
+const EARLY: Duration = Duration::from_millis(1600);
 /// A primary does not tell a spare whether it feeds it.
 pub const ASK_THE_PRIMARY: &str =
     "run `keelway status` on the primary, which feeds at most four spares and names any others";
@@ -43,7 +47,8 @@ pub fn traffic(interval: &Interval) -> Option<Finding> {
         true => sum(status, &[kind]),
         false => interval.rise(|status| sum(status, &[kind])),
     };
-    let recent_block = age(status, status.last_block_unix_ms).is_some_and(|age| age < RECENT);
+    let recent_block = age(status, status.last_block_unix_ms)
+        .is_some_and(|age| age < RECENT.max(pace(status).time_of(RECENT_SLOTS)));
     let refusals = [
         Outcome::WrongChainVersion,
         Outcome::TooOld,
@@ -118,11 +123,12 @@ fn receiving(interval: &Interval) -> Finding {
     let status = &interval.after;
     let slot = status.last_block_slot.unwrap_or_default();
     let age_ms = age(status, status.last_block_unix_ms).unwrap_or_default().as_millis() as u64;
-    let window = status.window.unwrap_or_default();
+    let (window, pace) = (status.window.unwrap_or_default(), pace(status));
     // The clock's tip has moved on since that block. A host's may have too, or the chain has halted.
-    let least_tip_then = window.tip.saturating_sub(age_ms / SLOT_MS);
+    let least_tip_then = window.tip.saturating_sub(age_ms / pace.ms());
     let tip = if window.tip_from_host { window.tip } else { least_tip_then };
-    let on_time = least_tip_then.saturating_sub(SLOTS_LATE)..=tip.saturating_add(SLOTS_EARLY);
+    let on_time = least_tip_then.saturating_sub(pace.slots_covering(LATE))
+        ..=tip.saturating_add(pace.slots_covering(EARLY));
     if status.ready && !on_time.contains(&slot) {
         let seen = format!("the newest block is of slot {slot}");
         return wrong_tip(interval, seen, slot, tip, Finding::warn);
@@ -142,7 +148,8 @@ fn wrong_tip(
     finding: fn(&'static str, String, &'static str) -> Finding,
 ) -> Finding {
     let way = if tip > slot { "ahead" } else { "behind" };
-    let off = format!("slot {tip}, which is {} {way}", span_of_slots(tip.abs_diff(slot)));
+    let distance = paced_timing(&interval.after).time_between(tip.min(slot), tip.max(slot));
+    let off = format!("slot {tip}, which is {} {way}", span(distance));
     let window = interval.after.window.unwrap_or_default();
     let source = match window.host_silent_ms {
         Some(_) => "without word from the host the node is at",

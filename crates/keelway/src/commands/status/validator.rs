@@ -4,16 +4,16 @@ use std::time::Duration;
 
 use keelway_client::NodeStatus;
 use keelway_client::proto::PeerReport;
+use keelway_node::{WAIT_PAST_SLOT, paced_timing};
 
+use super::interval::pace;
 use crate::commands::findings::Finding;
-use crate::commands::units::{span, span_of_slots};
+use crate::commands::units::span;
 
 /// The promise for a whole delivery.
 const SLOW_SYNC: Duration = Duration::from_millis(50);
 /// Longer than any round trip on Earth.
 const SLOW_ANSWER: Duration = Duration::from_millis(500);
-/// A leader sends for 400 ms, so this is as long again.
-const SLOW_BLOCK: Duration = Duration::from_millis(800);
 const RECENT_FAILURE: Duration = Duration::from_secs(30);
 
 pub fn findings(status: &NodeStatus) -> impl Iterator<Item = Finding> {
@@ -25,7 +25,7 @@ pub fn findings(status: &NodeStatus) -> impl Iterator<Item = Finding> {
 fn missing_ancestor(status: &NodeStatus) -> Option<Finding> {
     let chain = status.chain.as_ref()?;
     let slot = chain.missing_ancestor?;
-    let age = span_of_slots(status.window.unwrap_or_default().tip.saturating_sub(slot));
+    let age = span(paced_timing(status).time_between(slot, status.window.unwrap_or_default().tip));
     let leader = if chain.missing_leader.is_empty() { "unknown" } else { &chain.missing_leader };
     let detail = format!(
         "the newest blocks descend from slot {slot} ({age} ago, leader {leader}), whose block this \
@@ -71,7 +71,8 @@ fn slow_blocks(status: &NodeStatus) -> Option<Finding> {
     let wait = Duration::from_micros(most.recent_p50_us);
     let detail = format!("blocks take {} from their first fragment, and {cause}", span(wait));
     let fix = "see the other findings, and the rows `peer` and `leader`";
-    (wait > SLOW_BLOCK).then(|| Finding::warn("slow_blocks", detail, fix))
+    (wait > pace(status).duration() + WAIT_PAST_SLOT)
+        .then(|| Finding::warn("slow_blocks", detail, fix))
 }
 
 fn slow_peer(status: &NodeStatus) -> Option<Finding> {

@@ -5,10 +5,11 @@ use std::time::Duration;
 
 use keelway_client::NodeStatus;
 use keelway_client::proto::{ChainStatus, Latency, LeaderReport, MemberStatus, PeerReport};
+use keelway_node::paced_timing;
 
-use super::interval::{Interval, age, outcome, packets, repaired};
+use super::interval::{Interval, age, outcome, pace, packets, repaired};
 use crate::commands::findings::Finding;
-use crate::commands::units::{bytes, span, span_of_slots};
+use crate::commands::units::{bytes, span};
 
 /// `--json` has them all.
 const MOST_PEER_ROWS: usize = 8;
@@ -50,9 +51,15 @@ fn figures(interval: &Interval) -> Vec<String> {
     }
     let (first, tip, last) = (window.first, window.tip, window.last);
     let source = if window.tip_from_host { "host" } else { "clock" };
+    let slots = match (window.slot_ms, window.pace_ms) {
+        (set, real) if set != real => format!("slots take {real} ms, but slot-ms is {set}"),
+        _ => format!("slots of {} ms", pace(status).ms()),
+    };
     row(
         "chain",
-        format!("version {chain_version}, slot {tip} by the {source}, window {first} to {last}"),
+        format!(
+            "version {chain_version}, slot {tip} by the {source}, window {first} to {last}; {slots}"
+        ),
     );
 
     let newest = status.last_block_slot.zip(age(status, status.last_block_unix_ms));
@@ -121,7 +128,7 @@ fn figures(interval: &Interval) -> Vec<String> {
 }
 
 fn validator_rows(status: &NodeStatus) -> Vec<(&'static str, String)> {
-    let Some(chain) = &status.chain else { return vec![("turn", status.restart_risk.clone())] };
+    let Some(chain) = &status.chain else { return Vec::new() };
     let ChainStatus { owed_slots, gaps, late_blocks, .. } = chain;
     let waits = [chain.block_wait, chain.repaired_block_wait];
     let [plain, repaired] =
@@ -141,7 +148,7 @@ fn validator_rows(status: &NodeStatus) -> Vec<(&'static str, String)> {
     }
     let tip = status.window.unwrap_or_default().tip;
     let turn = status.next_own_slot.map_or("leads no scheduled slot".into(), |slot| {
-        format!("leads slot {slot}, in {}", span_of_slots(slot.saturating_sub(tip)))
+        format!("leads slot {slot}, in {}", span(paced_timing(status).time_between(tip, slot)))
     });
     let restart = match &*status.restart_risk {
         "" => "safe to restart".into(),

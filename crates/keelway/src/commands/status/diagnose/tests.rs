@@ -1,4 +1,6 @@
-use keelway_client::proto::{ConsumerStatus, LogStatus, PeerStatus, ScheduleStatus, Window};
+use keelway_client::proto::{
+    ConsumerStatus, Latency, LogStatus, PeerStatus, ScheduleStatus, Window,
+};
 
 use super::*;
 
@@ -272,4 +274,29 @@ fn a_spare_that_is_not_fed_is_named_on_both_nodes() {
     let mut closed = on_spare;
     closed.after.outcomes.remove(PROBE.0.name());
     assert_eq!(names_in(&closed), ["closed_firewall", "much_repair"]);
+}
+
+#[test]
+fn limits_and_spans_are_times_at_any_slot_length() {
+    let at_pace = |ms: u64, slots_behind: u64, slots_left| {
+        interval(&[HONEST], |status| {
+            block_of(TIP - slots_behind)(status);
+            status.pace_ms_from_slot = [(0, ms)].into();
+            status.schedule.as_mut().unwrap().slots_left = slots_left;
+            status.next_own_slot = Some(TIP + 50);
+            let one_second = Latency { recent_p50_us: 1_000_000, ..Latency::default() };
+            let chain = status.chain.get_or_insert_default();
+            (chain.block_wait, chain.repaired_block_wait) = (Some(one_second), Some(one_second));
+        })
+    };
+    let warnings = |interval: &Interval| {
+        Vec::from_iter(findings(interval).iter().filter(|it| it.fix.is_some()).map(|it| it.name))
+    };
+    let (fast, slow) = (at_pace(100, 75, 50_000), at_pace(2000, 10, 4000));
+    assert_eq!(warnings(&fast), ["schedule", "slow_blocks"]);
+    assert_eq!(warnings(&slow), ["wrong_clock"]);
+    let text = super::super::view::render(Some(&slow), &findings(&slow));
+    for span in ["in 100 s", "20 s ahead", "or 2.2 h"] {
+        assert!(text.contains(span), "{span}: {text}");
+    }
 }

@@ -13,10 +13,6 @@ use keelway_fragment::{Positions, Root};
 use keelway_sequencer::FarLink;
 use sha2::{Digest, Sha256};
 
-/// Agreed in the TLS handshake, with the chain version. It covers the relay tree too.
-pub const PROTOCOL_VERSION: u16 = 3;
-/// The oldest protocol that a node also speaks. It has the same relay tree and the same greetings.
-pub const OLDEST_PROTOCOL_VERSION: u16 = 2;
 /// The largest encoded [`Call`]: a proof of 134 fragments fits.
 pub const MAX_CALL_BYTES: usize = 192 << 10;
 /// The largest encoded [`Reply`]: eight proofs fit, and so do the sets of one request.
@@ -178,14 +174,6 @@ impl Request {
             | Self::Chain { slot, .. }
             | Self::Images { slot, .. } => Some(slot),
             _ => None,
-        }
-    }
-
-    /// The first version of the protocol that has it. An older peer must not be sent it.
-    pub fn first_version(&self) -> u16 {
-        match self {
-            Self::Images { .. } | Self::FarLinks { .. } => 3,
-            _ => OLDEST_PROTOCOL_VERSION,
         }
     }
 }

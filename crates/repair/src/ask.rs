@@ -76,7 +76,7 @@ impl Repairer {
             for lane in lanes {
                 for &slot in lane {
                     let is_full =
-                        |p: &Partner| p.offers.is_empty() || p.room(p.need_of_old()).is_none();
+                        |p: &Partner| p.offers.is_empty() || p.room(Need::Images).is_none();
                     let open = self.open_requests().map(|open| open.indices() as usize);
                     if self.partners.iter().all(is_full) || self.budget.is_paused(open, view, now) {
                         break;
@@ -136,7 +136,7 @@ impl Repairer {
             let partner = &self.partners[at];
             let need = match is_live {
                 true => Need::Live,
-                false if slot < view.slot_before_tip(FRESH_TIME) => partner.need_of_old(),
+                false if slot < view.slot_before_tip(FRESH_TIME) => Need::Images,
                 false => Need::Fragments,
             };
             if !partner.offers.contains_key(&slot)

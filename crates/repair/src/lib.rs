@@ -288,11 +288,6 @@ impl Repairer {
         }
     }
 
-    /// The connection to `peer` has this version of the protocol. Until then it counts as the oldest.
-    pub fn note_version(&mut self, peer: PublicKey, version: u16) {
-        self.position(&peer).inspect(|&at| self.partners[at].version = version);
-    }
-
     /// Takes a reply.
     pub fn on_reply(
         &mut self,

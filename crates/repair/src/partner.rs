@@ -13,9 +13,7 @@ use super::survey::Survey;
 use super::view::View;
 use super::{Action, Leaders};
 use keelway_peers::checked::Offers;
-use keelway_peers::{
-    Call, Holding, MAX_ANSWER_RANGES, MAX_POLL_SLOTS, OLDEST_PROTOCOL_VERSION, Request,
-};
+use keelway_peers::{Call, Holding, MAX_ANSWER_RANGES, MAX_POLL_SLOTS, Request};
 
 /// A partner that is silent for this long, or whose answer has come to nothing, is replaced.
 pub const PATIENCE: Duration = Duration::from_secs(2);
@@ -128,8 +126,6 @@ pub(super) enum Kind {
 pub(super) struct Partner {
     pub identity: PublicKey,
     pub kind: Kind,
-    /// Of the peer protocol.
-    pub version: u16,
     last_id: u64,
     pub since: Duration,
     /// When it last answered, or was asked after a time with nothing to answer.
@@ -182,7 +178,6 @@ impl Partner {
         Self {
             identity,
             kind,
-            version: OLDEST_PROTOCOL_VERSION,
             last_id: 0,
             polled_below: 0,
             late_offers: BTreeMap::new(),
@@ -271,11 +266,6 @@ impl Partner {
             self.round_trip.min(if self.round_trip < PATIENCE { took } else { took / 3 });
     }
 
-    /// Whether it can be asked for images.
-    pub fn has_images(&self) -> bool {
-        self.version > OLDEST_PROTOCOL_VERSION
-    }
-
     /// Its requests for images, or its others, that are not durable yet, and their data indices.
     fn open(&self, is_whole: bool) -> (usize, u32) {
         let open = self.requests.iter().filter(|open| open.is_whole == is_whole);
@@ -293,11 +283,6 @@ impl Partner {
         let (requests, indices) = self.open(need == Need::Images);
         (indices < self.allowance.indices() + extra && requests < most_requests)
             .then(|| self.allowance.request_indices())
-    }
-
-    /// How it is asked for a slot that is too old to be relayed.
-    pub fn need_of_old(&self) -> Need {
-        if self.has_images() { Need::Images } else { Need::Fragments }
     }
 
     /// For how long a new request is left to this partner. Repair of the window can't wait long.

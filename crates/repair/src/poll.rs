@@ -31,9 +31,7 @@ const MOST_SOUGHT: usize = 16;
 /// distance calls for them.
 const BACKLOG_SLOTS: usize = 8;
 const BACKLOG_INDICES_PER_PARTNER: usize = 1024;
-const MS_PER_PARTNER: usize = 4;
-/// A partner that serves images has several connections, and so does the work of this many.
-const LINKS_PER_PARTNER: usize = 5;
+const MS_PER_PARTNER: usize = 20;
 /// The most standing partners, for whatever reason.
 const MAX_PARTNERS: usize = 48;
 /// After a start, a node tries up to this many partners at this pace, until one is near.
@@ -90,12 +88,7 @@ impl Repairer {
         let believed = offering.filter(|it| is_believed || it.believed_from.is_some());
         let indices = believed.map(|it| it.offers.values().map(Holding::indices).sum::<usize>());
         let by_size = indices.max().unwrap_or(0).div_ceil(BACKLOG_INDICES_PER_PARTNER);
-        let links = if self.partners.iter().all(|it| it.has_images() || !it.has_answered()) {
-            LINKS_PER_PARTNER
-        } else {
-            1
-        };
-        by_size.min(PARTNERS + farthest_ms / MS_PER_PARTNER / links)
+        by_size.min(PARTNERS + farthest_ms / MS_PER_PARTNER)
     }
 
     /// About how far apart in time the runs of one set can arrive, since each takes its own two hops.

@@ -452,7 +452,6 @@ fn a_slow_holder_is_asked_for_one_whole_block_after_another_and_for_no_images() 
                 assert!(!matches!(request, Request::Images { .. }));
                 holding(&held, request)
             });
-            node.repairer.note_version(key(1), keelway_peers::PROTOCOL_VERSION);
         }
         assert_eq!(node.end_fetch(true), slot);
         node.view.slots.get_mut(&slot).unwrap().ended = true;

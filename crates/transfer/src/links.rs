@@ -14,7 +14,7 @@ use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::time::Duration;
 
 use keelway_peers::net::{Directory, Protocol, Receiver, Sender};
-use keelway_peers::{Answer, Call, Counter, Counters, PROTOCOL_VERSION, Reply, Request};
+use keelway_peers::{Answer, Call, Counter, Counters, Reply, Request};
 use keelway_signature::PublicKey;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
@@ -24,9 +24,9 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::FIRST_PATIENCE;
 use crate::shared::BUSY_PATIENCE;
 
-/// A node of protocol 2 serves three connections for each peer, and repair has one of them.
+/// A busy peer gets this many connections even when it or this node is short of memory.
 const LEAST_PER_PEER: usize = 2;
-/// For a peer of this protocol: so many if it is near, and one more for each 20 ms of round trip.
+/// Otherwise it gets so many if it is near, and one more for each 20 ms of round trip.
 const NEAR_PER_PEER: usize = 4;
 const HANDSHAKE_PER_LINK: Duration = Duration::from_millis(40);
 /// The most connections to one peer.
@@ -76,11 +76,6 @@ pub struct Stalled;
 #[error("it was too slow with its handshake")]
 pub struct SlowHandshake;
 
-/// The peer's protocol lacks the request.
-#[derive(Debug, thiserror::Error)]
-#[error("its protocol lacks the request")]
-pub struct TooOld;
-
 /// One node's connections for transfers.
 pub struct Links {
     peers: Mutex<HashMap<PublicKey, PeerLinks>>,
@@ -100,7 +95,7 @@ struct Shared {
 #[derive(Default)]
 struct PeerLinks {
     links: Vec<Link>,
-    /// How many it may have. 0 until a handshake has shown its version and its distance.
+    /// How many it may have. 0 until a handshake has shown its distance.
     most: Arc<AtomicUsize>,
     /// Its first connection waits for one of the node's places.
     is_queued: Arc<AtomicBool>,
@@ -152,7 +147,7 @@ impl Links {
         answered.ok()?.ok().map(|(answer, _)| answer)
     }
 
-    /// Makes one request. It fails with [`TooOld`] if the peer's protocol lacks it.
+    /// Makes one request.
     pub async fn call(&self, peer: PublicKey, query: Query) -> io::Result<(Answer, Room)> {
         for _ in 0..2 {
             let (done, outcome) = oneshot::channel();
@@ -221,10 +216,10 @@ impl Carrier {
             },
         };
         match self.connect(handshake_time).await {
-            Ok((version, sender, receiver)) => {
+            Ok((sender, receiver)) => {
                 let (sent, open) = mpsc::unbounded_channel();
                 tokio::select! {
-                    _ = self.send(version, sender, &mut queued, sent) => {}
+                    _ = self.send(sender, &mut queued, sent) => {}
                     () = self.receive(receiver, open) => {}
                 }
             }
@@ -238,7 +233,7 @@ impl Carrier {
         }
     }
 
-    async fn connect(&self, time: Duration) -> io::Result<(u16, Sender<Call>, Receiver<Reply>)> {
+    async fn connect(&self, time: Duration) -> io::Result<(Sender<Call>, Receiver<Reply>)> {
         self.check_callers()?;
         let (began, mut is_reached) = (Instant::now(), false);
         let directory = &self.shared.directory;
@@ -248,13 +243,9 @@ impl Carrier {
             connected => connected??,
         };
         let by_distance = began.elapsed().div_duration_f32(HANDSHAKE_PER_LINK) as usize;
-        let most = match connection.version {
-            PROTOCOL_VERSION => MOST_PER_PEER.min(NEAR_PER_PEER + by_distance),
-            _ => LEAST_PER_PEER,
-        };
+        let most = MOST_PER_PEER.min(NEAR_PER_PEER + by_distance);
         let _ = self.most.compare_exchange(0, most, Relaxed, Relaxed);
-        let (version, (sender, receiver)) = (connection.version, connection.split());
-        Ok((version, sender, receiver))
+        Ok(connection.split())
     }
 
     /// A peer that is short of connections or of memory hangs up on the node that has the most.
@@ -269,15 +260,14 @@ impl Carrier {
 
     async fn send(
         &self,
-        version: u16,
         mut sender: Sender<Call>,
         queued: &mut mpsc::UnboundedReceiver<Job>,
         sent: mpsc::UnboundedSender<Job>,
     ) -> io::Result<Infallible> {
         loop {
             let job = queued.recv().await.ok_or(ErrorKind::Interrupted)?;
-            if job.done.is_closed() || version < job.query.request.first_version() {
-                self.finish(job, Err(io::Error::new(ErrorKind::Unsupported, TooOld)));
+            if job.done.is_closed() {
+                self.finish(job, Err(ErrorKind::Interrupted.into()));
                 continue;
             }
             let call = Call { id: 0, request: job.query.request.clone() };

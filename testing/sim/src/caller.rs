@@ -13,7 +13,6 @@ use keelway_peers::{Answer, Call, PeerList, Request};
 use keelway_transfer::{FIRST_PATIENCE, Outcome};
 use parking_lot::Mutex;
 
-use crate::member::version_of;
 use crate::network::{Delivery, Link};
 use crate::world::Moment;
 
@@ -65,14 +64,9 @@ impl Caller {
 
     /// Sends the requests that the tasks have made.
     pub fn send(&self, asker: usize, list: &PeerList, at: &mut Moment<'_>) {
-        let State { unsent, links, answers, .. } = &mut *self.0.lock();
+        let State { unsent, links, .. } = &mut *self.0.lock();
         for (number, peer, request) in unsent.drain(..) {
             if let Some(server) = list.find(&peer).and_then(|it| at.network.node_at(it.address)) {
-                // The node sends a peer no request that its protocol lacks.
-                if request.first_version() > version_of(server, at) {
-                    answers.insert(number, Some(Answer::FarLinks(Vec::new())));
-                    continue;
-                }
                 crate::trace(asker, at.now, format_args!("asks node {server}: {request:?}"));
                 let link = at.network.connect(asker, server);
                 links.insert(link, number);

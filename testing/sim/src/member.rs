@@ -10,9 +10,7 @@ use keelway_fragment::{PublicKey, Root, SetKey, SignedSet};
 use keelway_intake::{Origin, RelayFilter, RelaySource};
 use keelway_ledger::Pipeline;
 use keelway_peers::checked::OpenCalls;
-use keelway_peers::{
-    Answer, Call, Message, OLDEST_PROTOCOL_VERSION, PROTOCOL_VERSION, PeerList, Reply, Request,
-};
+use keelway_peers::{Answer, Call, Message, PeerList, Reply, Request};
 use keelway_relay::Routes;
 use keelway_repair::local::{Chain, LocalLog};
 use keelway_repair::serve::{Store, answer};
@@ -36,12 +34,6 @@ use crate::world::Moment;
 /// A node whose ledger takes this long to give repair its view is congested.
 const CONGESTED_WAIT: Duration = Duration::from_millis(500);
 const TRANSFER_LINKS: u64 = 3;
-
-/// A quarter of the nodes speak only the oldest protocol.
-pub(crate) fn version_of(node: usize, at: &Moment<'_>) -> u16 {
-    let is_old = at.scenario.seed.derive("protocol", node as u64)[0].is_multiple_of(4);
-    if is_old { OLDEST_PROTOCOL_VERSION } else { PROTOCOL_VERSION }
-}
 
 pub(crate) struct Member {
     index: usize,
@@ -147,8 +139,6 @@ impl Member {
         match delivery {
             Delivery::Call(link, call) => return self.serve(link, call, at),
             Delivery::Reply(link, reply) if let Some(key @ (peer, _)) = peer_on(link) => {
-                let version = version_of(self.index, at).min(version_of(link.server, at));
-                self.repairer.note_version(peer, version);
                 crate::trace(
                     self.index,
                     at.now,
@@ -325,10 +315,6 @@ impl Member {
 
     fn serve(&mut self, link: Link, call: Call, at: &mut Moment<'_>) -> Result<()> {
         ensure!(call.is_valid(), "a call breaks the protocol's limits");
-        ensure!(
-            call.request.first_version() <= version_of(self.index, at),
-            "a call is of a later protocol"
-        );
         if let Request::TakeProof(proof) = &call.request {
             self.ingest(proof.fragments.clone(), at);
         }

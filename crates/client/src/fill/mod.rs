@@ -134,7 +134,7 @@ impl Fill {
         self.search.as_ref().map(|search| &*search.request)
     }
 
-    /// That call's range, which is all that a node of 0.5.0 reads of it.
+    /// That call's range. If it names many runs, this is one of them.
     pub fn history(&self) -> Option<RangeInclusive<u64>> {
         self.search.as_ref().map(|search| search.slots.clone())
     }

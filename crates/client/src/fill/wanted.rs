@@ -221,8 +221,6 @@ pub(super) struct Turns {
     /// Where the present round over the missing slots goes on. It runs upward.
     next_missing: u64,
     missing_since: Duration,
-    /// A node of 0.5.0 answers for one run of unlikely slots a call. That round runs downward from here, since new slots matter most.
-    unlikely_below: Option<u64>,
     /// The unlikely runs that are older than the cursor's take turns, downward from here.
     older_below: Option<u64>,
     /// Calls for unlikely slots since asking again last brought a block.
@@ -271,9 +269,7 @@ impl Turns {
         let unasked = unasked.map(|slots| self.search_unasked(slots, wanted, now));
         let missing = wanted.missing.iter().find(|run| self.next_missing <= *run.start());
         let missing = missing.or(wanted.missing.first()).filter(|_| is_due(self.missing_at));
-        let mut unlikely = wanted.unlikely.iter().rev().take(UNLIKELY_IN_CURSOR);
-        let unlikely = unlikely.find(|run| self.unlikely_below.is_none_or(|it| *run.start() < it));
-        let unlikely = unlikely.or(wanted.unlikely.last()).filter(|_| is_due(self.unlikely_at));
+        let unlikely = wanted.unlikely.last().filter(|_| is_due(self.unlikely_at));
         let again = unlikely
             .map(|slots| Search::new(slots, self.unlikely_runs(wanted), Prospect::Unlikely, now));
         let again = again.or(missing.map(|slots| Search::new(slots, [], Prospect::Missing, now)));
@@ -354,7 +350,6 @@ impl Turns {
                 }
             }
             Prospect::Unlikely => {
-                self.unlikely_below = Some(*search.slots.start());
                 let has_lower = |slot| wanted.unlikely.first().is_some_and(|it| *it.start() < slot);
                 let lowest = search.runs().map(|run| *run.start()).min();
                 self.older_below = lowest.filter(|&slot| has_lower(slot));

@@ -1,14 +1,13 @@
-//! Catching up on logged sets: they keep every rule, and an older peer is not asked for them.
+//! Catching up on logged sets: they keep every rule.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 
 use keelway_node::proto::Kind;
-use keelway_peers::net::Endpoint;
-use keelway_peers::{Answer, Holding, OLDEST_PROTOCOL_VERSION, Request};
+use keelway_peers::{Answer, Holding, Request};
 
-use crate::mock::{NOW, SMALL, Served, Subject, leader, mock, mock_at, schedule, serve, within};
-use crate::rig::{CHAIN, Rig, key};
+use crate::mock::{NOW, SMALL, Served, Subject, leader, mock, schedule, serve, within};
+use crate::rig::{Rig, key};
 
 /// What a peer says that holds `blocks` in its window, and gives them only as images.
 fn serve_images(blocks: &[Served], request: &Request) -> Answer {
@@ -79,29 +78,4 @@ async fn images_that_break_a_rule_or_rival_a_known_set_give_a_conflict() {
     let mut kinds = Vec::from_iter(subject.conflicts().into_iter().map(|it| (it.0, it.2)));
     kinds.sort();
     assert_eq!(kinds, [(901, "chain".into()), (902, "equivocation".into())]);
-}
-
-#[tokio::test]
-async fn a_peer_of_the_oldest_protocol_gives_fragments_and_is_sent_no_later_request() {
-    let (rig, blocks) = (Rig::new(2), [Served::honest(900, [0; 32], 3, b"bytes")]);
-    let (old, was_sent) = (Served::chain(500..503), Arc::new(AtomicBool::new(false)));
-    let endpoint = Endpoint::speaking(OLDEST_PROTOCOL_VERSION, Arc::new(key(1)), CHAIN);
-    let is_sent = was_sent.clone();
-    mock_at(&rig, 1, endpoint, move |request| {
-        is_sent.fetch_or(
-            matches!(request, Request::Images { .. } | Request::FarLinks { .. }),
-            Relaxed,
-        );
-        let answer = match request {
-            Request::Holdings { .. } => serve_images(&blocks, request),
-            Request::Sets { .. } => Answer::Fragments(blocks[0].fragments.clone()),
-            _ => serve(&old, request, 8),
-        };
-        (NOW, answer)
-    })
-    .await;
-    let subject = Subject::start(&rig, schedule(0..3000), 150, 1000);
-    within(30, || range_slots(&subject).len() == 3).await.expect("its block");
-    assert_eq!(subject.history(500..503).await.0.len(), 3);
-    assert!(!was_sent.load(Relaxed));
 }

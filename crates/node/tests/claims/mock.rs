@@ -147,16 +147,7 @@ pub async fn mock(
     number: usize,
     script: impl Fn(&Request) -> (Duration, Answer) + Send + Sync + 'static,
 ) {
-    mock_at(rig, number, endpoint(number), script).await;
-}
-
-pub async fn mock_at(
-    rig: &Rig,
-    number: usize,
-    endpoint: keelway_peers::net::Endpoint,
-    script: impl Fn(&Request) -> (Duration, Answer) + Send + Sync + 'static,
-) {
-    slow_mock_at(rig, number, endpoint, || NOW, script).await;
+    slow_mock_at(rig, number, endpoint(number), || NOW, script).await;
 }
 
 /// Its machine takes each connection at once, and it begins the handshake after the `pause`.

@@ -100,14 +100,14 @@ async fn a_node_of_another_chain_says_why_no_peer_will_do() {
 async fn a_node_says_that_its_peers_speak_an_older_protocol() {
     let mut rig = Rig::new(2);
     let listener = TcpListener::bind(rig.address(1)).await.unwrap();
-    let old = Endpoint::speaking(1, Arc::new(key(1)), CHAIN);
+    let old = Endpoint::speaking(2..=2, Arc::new(key(1)), CHAIN);
     tokio::spawn(async move {
         while let Ok((stream, _)) = listener.accept().await {
             let _ = old.answer(stream).await;
         }
     });
     rig.start(0);
-    let says_why = || rig.nodes[&0].readiness().unwrap_err().contains("peer protocol 1");
+    let says_why = || rig.nodes[&0].readiness().unwrap_err().contains("peer protocol 2");
     until("it says why", says_why).await;
 }
 

@@ -45,8 +45,6 @@ pub(super) enum Speech {
     Glance,
     /// A glance in which it does not claim its key, so that the peer does not move that key here.
     Peek,
-    /// A call in which it claims this takeover, to which a node with an earlier one gives way.
-    Dare(u64),
     /// It asks a member whether this key is its spare.
     Inquiry(PublicKey),
     /// It answers a call, which may have been an inquiry about a key.
@@ -150,7 +148,7 @@ impl Greeter {
             incumbent.map_or(is_contested, |it| match it.instance == claimant.instance {
                 // One node answers at both. If it names the new address at the old, that only passes calls on.
                 true => it.address(known.address.ip()) == claimed.address,
-                false => it.yields_to(claimant.rank()),
+                false => claimant.rank().outranks(it.rank()),
             });
         let takeover = claimant.role.takeover();
         self.directory.update(|state| {
@@ -181,9 +179,7 @@ impl Greeter {
         speech: Speech,
     ) -> io::Result<Greeting> {
         let patience = match speech {
-            Speech::Challenge(_) | Speech::Glance | Speech::Peek | Speech::Dare(_) => {
-                Patience::Brief
-            }
+            Speech::Challenge(_) | Speech::Glance | Speech::Peek => Patience::Brief,
             _ => Patience::Full,
         };
         let speak = |ends| self.greeting(peer, ends, speech, peer, (self.tip)());
@@ -211,33 +207,12 @@ impl Greeter {
         });
     }
 
-    /// A node of release 0.5.0 hides its takeover while it joins, and gives way once a member answers
-    /// it. So a stand-in first claims a takeover just below the one that it stands in for. A caller
-    /// that has that one stays, and any other becomes a spare before it replies.
-    async fn test_hidden_takeover(&self, me: PublicKey, address: SocketAddr, instance: u64) {
-        let hidden = self.directory.state().takeover_hidden_at(address, instance);
-        let reply = match hidden {
-            Some(number) => self.answers(me, address, Speech::Dare(number - 1)).await,
-            None => None,
-        };
-        let has_it = reply.is_some_and(|it| it.instance == instance);
-        self.directory.update(|state| match state.takeover_hidden_at(address, instance) {
-            Some(number) if has_it => {
-                state.step_down(number);
-                state.membership.last_seen.insert(me, address);
-                self.directory.role_changed.notify_one();
-            }
-            _ => state.tenure.turned_away = Some(instance),
-        });
-    }
-
     /// Answers a greeting. An unlisted key gets no answer, unless it is a spare whose primary has moved.
     pub async fn welcome(self: &Arc<Self>, connection: Connection) -> io::Result<()> {
-        let (peer, ends, takes_credentials) =
-            (connection.key, connection.ends, connection.takes_credentials);
+        let (peer, ends) = (connection.key, connection.ends);
         let (mut sender, mut receiver) = connection.split::<Greeting, Greeting>();
         let answer = self.answer(peer, ends, receiver.receive().await?.0).await?;
-        sender.send(&answer.for_peer(takes_credentials)).await.map(drop)
+        sender.send(&answer).await.map(drop)
     }
 
     pub(super) async fn answer(
@@ -256,10 +231,6 @@ impl Greeter {
         }
         let address = call.address(ends.remote);
         self.note(peer, address, &call);
-        let is_unranked = call.credentials.is_none() && call.role == Role::Member { takeover: 0 };
-        if is_unranked && peer == self.directory.identity() {
-            self.test_hidden_takeover(peer, address, call.instance).await;
-        }
         self.announced.lock().iter_mut().for_each(|it| it.note_call_of(peer));
         if call.instance != self.directory.state().instance {
             self.take_claim(peer, address, &call, ends);
@@ -449,7 +420,6 @@ impl Greeter {
             role: match state.role {
                 Role::Spare => Role::Spare,
                 _ if speech == Speech::Peek => Role::Spare,
-                _ if let Speech::Dare(takeover) = speech => Role::Member { takeover },
                 _ => Role::Member { takeover: rank.takeover },
             },
             member: state.member.0,

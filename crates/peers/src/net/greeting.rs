@@ -39,7 +39,7 @@ pub struct Greeting {
     pub moves: Vec<Move>,
     /// A greeting without one is refused.
     pub postscript: Option<Postscript>,
-    /// Left out between this node and one of release 0.5.0 or earlier.
+    /// Left out of the answer to another member's spare. A speaker without them ranks as not elected.
     #[borsh(serialize_with = "write_if_any", deserialize_with = "read_if_any")]
     pub credentials: Option<Credentials>,
 }
@@ -94,19 +94,6 @@ impl Greeting {
         let since = self.credentials.as_ref().map_or(NOT_ELECTED, |it| it.since);
         let stands_in_for = self.credentials.as_ref().map_or(0, |it| it.stands_in_for);
         Rank { takeover: self.role.takeover(), since, instance: self.instance, stands_in_for }
-    }
-
-    /// Whether the speaker must give way to `other`. Without credentials only its takeover is known.
-    pub(super) fn yields_to(&self, other: Rank) -> bool {
-        match self.credentials {
-            Some(_) => other.outranks(self.rank()),
-            None => other.takeover > self.role.takeover(),
-        }
-    }
-
-    /// The greeting as its receiver can read it.
-    pub(super) fn for_peer(self, takes_credentials: bool) -> Self {
-        Self { credentials: self.credentials.filter(|_| takes_credentials), ..self }
     }
 
     /// The address that the speaker names, given the IP address that the connection shows.

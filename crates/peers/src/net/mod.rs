@@ -10,6 +10,7 @@ mod greeting;
 mod inquiries;
 mod pacing;
 mod permits;
+mod protocol;
 mod rank;
 mod rotation;
 #[cfg(test)]
@@ -25,6 +26,7 @@ pub use self::directory::{Directory, LaterTakeover, Membership, Placement, Role,
 pub use self::greeter::Greeter;
 pub use self::greeting::{Credentials, Greeting, Postscript};
 pub use self::permits::Permits;
+pub use self::protocol::{PROTOCOL_VERSIONS, Protocol};
 pub use self::rank::{Rank, RankProof};
 pub use self::takeover::Takeover;
-pub use self::tls::{Connection, Endpoint, Protocol, Receiver, Sender};
+pub use self::tls::{Connection, Endpoint, Receiver, Sender};

@@ -40,8 +40,6 @@ const ASK_GAP: Duration = Duration::from_millis(150);
 /// Where one peer looks for the member with this node's key.
 enum Vote {
     Here(Support),
-    /// At a node of release 0.5.0 or earlier, which proves the key but states no rank.
-    UnrankedRival,
     /// At an address where no node answers this one, or at a node that is joining too and goes first.
     Elsewhere,
 }
@@ -58,19 +56,14 @@ struct Support {
 struct Tally {
     asked: usize,
     here: Vec<Support>,
-    /// All other votes, of which some are for unranked rivals.
     against: usize,
-    unranked: usize,
 }
 
 impl Tally {
     /// A vote against is only a peer's word, so a tie is a win: the peer may be a liar.
     fn is_won(&self, was_member: bool) -> bool {
         let here = self.here.len();
-        match was_member {
-            true => here > 0 && here >= self.unranked,
-            false => here > self.unranked && here >= self.against,
-        }
+        here > 0 && (was_member || here >= self.against)
     }
 
     fn is_majority(&self) -> bool {
@@ -243,10 +236,7 @@ impl Greeter {
         {
             match vote.ok().flatten() {
                 Some(Vote::Here(support)) => tally.here.push(support),
-                Some(other) => {
-                    tally.against += 1;
-                    tally.unranked += usize::from(matches!(other, Vote::UnrankedRival));
-                }
+                Some(Vote::Elsewhere) => tally.against += 1,
                 None => {}
             }
         }
@@ -267,9 +257,6 @@ impl Greeter {
                 return false;
             } else if !is_won {
                 state.tenure.is_followed = false;
-                if tally.unranked > 0 {
-                    state.step_down(0);
-                }
             } else if tally.is_majority() || state.tenure.reported_takeover == 0 {
                 // A minority could be one liar, so it can settle only that there is nothing to inherit.
                 state.inherit_takeover();
@@ -348,16 +335,12 @@ impl Greeter {
                 // On a machine with several addresses, the node that answers there may be this one.
                 // If it names another address, the connection was passed on, and the peer will leave.
                 let named = it.address(address.ip());
-                match (it.instance == rank.instance, it.credentials) {
-                    (true, _) if named == address || is_source || named != own => {
-                        return here(named == address, left);
-                    }
-                    (true, _) => {}
-                    (false, None) => return Some(Vote::UnrankedRival),
+                if it.instance != rank.instance {
                     // It is joining too, or one of the two would have given way.
-                    (false, Some(_)) => {
-                        return (it.instance > rank.instance).then_some(Vote::Elsewhere);
-                    }
+                    return (it.instance > rank.instance).then_some(Vote::Elsewhere);
+                }
+                if named == address || is_source || named != own {
+                    return here(named == address, left);
                 }
             }
             if is_source {

@@ -52,8 +52,6 @@ pub(super) struct Tenure {
     pub reported_takeover: u64,
     /// Where each peer last had a later takeover than this node's, if it had one.
     reported_at: BTreeMap<PublicKey, Option<SocketAddr>>,
-    /// A run of release 0.5.0 or earlier that this node has answered as the member. It will give way.
-    pub turned_away: Option<u64>,
     has_inherited: bool,
     /// The takeover of the node to which this one gave way.
     winners_takeover: u64,
@@ -379,13 +377,6 @@ impl State {
 
     fn is_reported_by_most(&self, address: SocketAddr, voters: usize) -> bool {
         2 * self.tenure.reported_at.values().filter(|at| **at == Some(address)).count() > voters
-    }
-
-    /// The takeover that a joining node of release 0.5.0 may hide, if this node can still give way to it.
-    pub fn takeover_hidden_at(&self, address: SocketAddr, instance: u64) -> Option<u64> {
-        let later = self.membership.later_takeover.filter(|it| it.address == Some(address))?;
-        let is_open = self.role != Role::Spare && self.tenure.turned_away != Some(instance);
-        is_open.then_some(later.number)
     }
 
     pub fn set_role(&mut self, role: Role) {

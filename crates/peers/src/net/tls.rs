@@ -7,6 +7,7 @@
 
 use std::marker::PhantomData;
 use std::net::{IpAddr, SocketAddr};
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::{fmt, io};
 
@@ -27,33 +28,19 @@ use tokio::net::{TcpSocket, TcpStream};
 use tokio::sync::watch;
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
+use super::protocol::{PROTOCOL_VERSIONS, Protocol};
 use crate::list::Peer;
-use crate::message::{Call, Message, OLDEST_PROTOCOL_VERSION, PROTOCOL_VERSION, Reply};
+use crate::message::{Call, Message, Reply};
 
 /// The DER that comes before an Ed25519 key in a `SubjectPublicKeyInfo` (RFC 8410).
 const KEY_PREFIX: [u8; 12] = [0x30, 0x2a, 0x30, 5, 6, 3, 0x2b, 0x65, 0x70, 3, 0x21, 0];
 /// How everything that TLS 1.3 signs begins (RFC 8446, 4.4.3).
 const SIGNED_PREFIX: [u8; 64] = [b' '; 64];
-const GREETING_SUFFIX: &str = "/postscript/greeting";
-/// For greetings that end in [`Credentials`](super::Credentials), which 0.5.0 would refuse.
-const RANKED_GREETING_SUFFIX: &str = "/rank/postscript/greeting";
-const TRANSFER_SUFFIX: &str = "/transfer";
 /// TLS by itself reads a few kB with each system call.
 const TRANSFER_READ_BYTES: usize = 32 << 10;
 /// The least that tokio takes. Longer reads pass the buffer by.
 const UNBUFFERED: usize = 1;
 const LENGTH_BYTES: usize = size_of::<u32>();
-
-/// What a connection is for. The handshake names it, with the chain and the protocol's version.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Protocol {
-    /// [`Call`]s and their [`Reply`]s.
-    Repair,
-    /// One [`Greeting`](super::Greeting) each way.
-    Greeting,
-    /// Calls for old blocks, which yield to live repair. A node of protocol 2 takes it as `Repair`.
-    Transfer,
-}
 
 /// What a greeting needs to know of its connection.
 #[derive(Clone, Copy)]
@@ -87,7 +74,6 @@ pub struct Connection {
     /// The newest version of the protocol that both ends speak.
     pub version: u16,
     pub(super) ends: Ends,
-    pub(super) takes_credentials: bool,
     pub(super) tie: Option<Tie>,
     stream: Stream,
 }
@@ -96,26 +82,16 @@ impl Connection {
     fn new(stream: Stream) -> io::Result<Self> {
         let (socket, state) = stream.get_ref();
         let socket = socket.get_ref();
-        let name = state.alpn_protocol();
-        let name = name.ok_or_else(|| io::Error::other("it names no protocol version"))?;
-        let name = str::from_utf8(name).map_err(io::Error::other)?;
-        let version = name.split('/').nth(1).and_then(|it| it.parse().ok()).unwrap_or_default();
-        if version < OLDEST_PROTOCOL_VERSION {
-            return Err(io::Error::other("it speaks peer protocol 1, as Keelway 0.2.0 does"));
-        }
-        let protocol = match name {
-            _ if name.ends_with(GREETING_SUFFIX) => Protocol::Greeting,
-            _ if name.ends_with(TRANSFER_SUFFIX) => Protocol::Transfer,
-            _ => Protocol::Repair,
-        };
+        let agreed = state.alpn_protocol().and_then(Protocol::parse);
+        let (protocol, version) =
+            agreed.ok_or_else(|| io::Error::other("it names no protocol version"))?;
         let key = state.peer_certificates().and_then(|keys| parse_key(keys.first()?).ok());
         let key = key.ok_or_else(|| io::Error::other("it proved no key"))?;
         let ends = Ends {
             local: socket.local_addr()?.ip().to_canonical(),
             remote: socket.peer_addr()?.ip().to_canonical(),
         };
-        let takes_credentials = name.ends_with(RANKED_GREETING_SUFFIX);
-        Ok(Self { key, protocol, version, ends, takes_credentials, tie: None, stream })
+        Ok(Self { key, protocol, version, ends, tie: None, stream })
     }
 
     /// Its two halves.
@@ -131,6 +107,7 @@ impl Connection {
 pub struct Endpoint {
     pub(super) signer: Arc<dyn Signer>,
     pub(super) chain_version: u16,
+    oldest_version: u16,
     source: Option<IpAddr>,
     /// One for each [`Protocol`].
     connectors: [TlsConnector; 3],
@@ -140,23 +117,19 @@ pub struct Endpoint {
 impl Endpoint {
     /// An endpoint that proves `signer`'s key, and talks only to nodes of the same chain.
     pub fn new(signer: Arc<dyn Signer>, chain_version: u16) -> Self {
-        Self::speaking(PROTOCOL_VERSION, signer, chain_version)
+        Self::speaking(PROTOCOL_VERSIONS, signer, chain_version)
     }
 
-    /// Like [`Self::new`], but its handshakes name no later `version` of the peer protocol than this.
-    pub fn speaking(version: u16, signer: Arc<dyn Signer>, chain_version: u16) -> Self {
+    /// Like [`Self::new`], but its handshakes name these `versions` of the peer protocol.
+    pub fn speaking(
+        versions: RangeInclusive<u16>,
+        signer: Arc<dyn Signer>,
+        chain_version: u16,
+    ) -> Self {
         const SUPPORTED: &str = "ring has cipher suites for TLS 1.3";
         let identity = signer.public();
         let key = CertificateDer::from([&KEY_PREFIX[..], &identity.0].concat());
         let key = Arc::new(CertifiedKey::new(vec![key], Arc::new(IdentitySigner(signer.clone()))));
-        let name = |version, suffix| {
-            format!("keelway/{version}/chain/{chain_version}{suffix}").into_bytes()
-        };
-        let oldest = version.min(OLDEST_PROTOCOL_VERSION);
-        // Newest first, since a server takes the first of its own names that it is offered.
-        let repair = Vec::from_iter((oldest..=version).rev().map(|it| name(it, "")));
-        let transfer = Vec::from_iter((version > oldest).then(|| name(version, TRANSFER_SUFFIX)));
-        let greeting = vec![name(oldest, RANKED_GREETING_SUFFIX), name(oldest, GREETING_SUFFIX)];
         #[allow(deprecated, reason = "it lacks post-quantum secrecy, and blocks are public")]
         let mut provider = rustls::crypto::ring::default_provider();
         // If P-384 is offered at all, it takes most of a handshake's time.
@@ -172,15 +145,8 @@ impl Endpoint {
                 key.clone(),
             )));
         client.resumption = Resumption::disabled();
-        // No node serves a peer of protocol 1. It is offered so that the error can tell such a peer from
-        // one of another chain.
-        let offers = [
-            [&repair[..], &[name(1, "")]].concat(),
-            greeting.clone(),
-            [&transfer[..], &repair].concat(),
-        ];
-        let connectors = offers.map(|offered| {
-            client.alpn_protocols = offered;
+        let connectors = Protocol::ALL.map(|protocol| {
+            client.alpn_protocols = protocol.offer(versions.clone(), chain_version);
             Arc::new(client.clone()).into()
         });
 
@@ -189,11 +155,13 @@ impl Endpoint {
             .expect(SUPPORTED)
             .with_client_cert_verifier(Arc::new(KeyProof))
             .with_cert_resolver(Arc::new(AlwaysResolvesServerRawPublicKeys::new(key)));
-        server.alpn_protocols = [transfer, repair, greeting].concat();
+        server.alpn_protocols =
+            Protocol::ALL.map(|it| it.names(versions.clone(), chain_version)).concat();
         server.session_storage = Arc::new(NoServerSessionStorage {});
         server.send_tls13_tickets = 0;
 
-        Self { signer, chain_version, source: None, connectors, acceptor: Arc::new(server).into() }
+        let (oldest_version, acceptor) = (*versions.start(), Arc::new(server).into());
+        Self { signer, chain_version, oldest_version, source: None, connectors, acceptor }
     }
 
     /// Makes outgoing connections come from `ip`, if it is a specific address.
@@ -242,6 +210,13 @@ impl Endpoint {
         let stream = BufReader::with_capacity(buffer, stream);
         let handshake = self.connectors[protocol as usize].connect(name, stream);
         match Connection::new(handshake.await.map_err(in_plain_words)?.into())? {
+            Connection { protocol: Protocol::Repair, version, .. }
+                if version < self.oldest_version =>
+            {
+                Err(io::Error::other(format!(
+                    "it speaks peer protocol {version}, which is too old"
+                )))
+            }
             connection if connection.key == identity => Ok(connection),
             Connection { key, .. } => {
                 Err(io::Error::other(format!("it has the identity {key}, not {identity}")))
@@ -277,7 +252,7 @@ type Stream = TlsStream<BufReader<TcpStream>>;
 fn in_plain_words(error: io::Error) -> io::Error {
     match error.get_ref().and_then(|cause| cause.downcast_ref()) {
         Some(rustls::Error::AlertReceived(rustls::AlertDescription::NoApplicationProtocol)) => {
-            io::Error::other("it has another chain version, or is of a later release")
+            io::Error::other("it has another chain version, or is of a much older or newer release")
         }
         _ => error,
     }

@@ -8,8 +8,8 @@ use futures_util::future::{BoxFuture, select_ok};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::followers::Holder;
-use super::tls::{Ends, Protocol};
-use super::{Directory, Greeting};
+use super::tls::Ends;
+use super::{Directory, Greeting, Protocol};
 
 /// An address that accepts no connection in this time does not answer. The kernel resends a lost
 /// SYN only after a second, so a second try starts meanwhile.
@@ -71,7 +71,7 @@ impl Wire for Tcp {
             drop(tries);
             let exchange = async {
                 let connection = endpoint.open(stream, callee.key, Protocol::Greeting).await?;
-                let call = speak(connection.ends).for_peer(connection.takes_credentials);
+                let call = speak(connection.ends);
                 let (mut sender, mut receiver) = connection.split::<Greeting, Greeting>();
                 sender.send(&call).await?;
                 receiver.receive().await

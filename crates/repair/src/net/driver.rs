@@ -43,14 +43,8 @@ const SHARED_ANSWER_BYTES: usize = 5 * MAX_REPLY_BYTES;
 struct Event {
     peer: PublicKey,
     link: tokio::task::Id,
-    what: io::Result<News>,
-}
-
-enum News {
-    /// The peer speaks this version of the protocol.
-    Connected(u16),
     /// A reply comes with its memory, which is held until the owner has had it.
-    Reply(CheckedReply, Memory),
+    what: io::Result<(CheckedReply, Memory)>,
 }
 
 type Memory = Box<dyn Any + Send>;
@@ -208,8 +202,7 @@ impl<H: Host> Driver<H> {
         }
         let (host, now) = (&self.service.parts.host, self.service.now());
         match what {
-            Ok(News::Connected(version)) => self.repairer.note_version(peer, version),
-            Ok(News::Reply(reply, room)) => {
+            Ok((reply, room)) => {
                 self.repairer.on_reply(peer, reply, &host.chain(), now, &mut self.actions);
                 self.act(Some(room));
             }
@@ -298,7 +291,7 @@ impl<H: Host> Driver<H> {
         while transfers.try_join_next().is_some() {}
         transfers.spawn(async move {
             let answered = service.fetch_images(peer, call, indices).await;
-            let what = answered.map(|(reply, room)| News::Reply(reply, Box::new(room)));
+            let what = answered.map(|(reply, room)| (reply, Box::new(room) as Memory));
             let _ = events.send(Event { peer, link, what }).await;
         });
     }
@@ -358,7 +351,7 @@ async fn carry<H: Host>(
         let event = Event { peer, link: tokio::task::id(), what: Ok(news) };
         events.send(event).await.map_err(|_| hung_up())
     };
-    let (version, (mut sender, mut receiver)) = (connection.version, connection.split());
+    let (mut sender, mut receiver) = connection.split();
     // A reply that nobody asked for ends the connection, so a partner can't flood this node.
     let open = parking_lot::Mutex::new(OpenCalls::default());
     let send = async {
@@ -369,7 +362,6 @@ async fn carry<H: Host>(
         }
     };
     let receive = async {
-        tell(News::Connected(version)).await?;
         let own_memory = Arc::new(Semaphore::new(OWN_ANSWER_BYTES));
         loop {
             let size = receiver.next_size().await?;
@@ -383,7 +375,7 @@ async fn carry<H: Host>(
             service.count(Counter::ReceivedBytes, bytes);
             let reply = open.lock().check(reply, &service.parts.host.chain());
             let reply = reply.ok_or_else(|| io::Error::other("it answered what was not asked"))?;
-            tell(News::Reply(reply, Box::new(room))).await?;
+            tell((reply, Box::new(room) as Memory)).await?;
         }
     };
     tokio::select! {

@@ -14,7 +14,7 @@ use keelway_pool::Queue;
 use keelway_sequencer::FarLink;
 use keelway_signature::PublicKey;
 use keelway_transfer::links::{
-    Query, Room, SlowHandshake, Stalled, TooOld, is_caused_by, is_hang_up, timeout_awake,
+    Query, Room, SlowHandshake, Stalled, is_caused_by, is_hang_up, timeout_awake,
 };
 use keelway_types::{CheckedProof, ConflictKind};
 use rand::seq::SliceRandom;
@@ -159,7 +159,6 @@ impl<H: Host> Service<H> {
         let request = Request::FarLinks { first_slot };
         match self.ask(peer, request, LARGEST_FAR_LINKS_BYTES, patience).await {
             Ok(Ok(Answer::FarLinks(links))) => Ok(Ok(links)),
-            Err(error) if is_caused_by::<TooOld>(&error) => Ok(Ok(Vec::new())),
             other => Ok(other?.and(Err(Miss::Refused))),
         }
     }
@@ -213,7 +212,6 @@ impl<H: Host> Service<H> {
                     return Ok(Ok(answer));
                 }
                 Ok(Err(error)) if is_own_trouble(&error) => return Err(error),
-                Ok(Err(error)) if is_caused_by::<TooOld>(&error) => return Err(error),
                 Ok(Err(error)) => break miss_of(&error),
                 Err(_) => {
                     // Time in this node's own queue is not the peer's.

@@ -342,35 +342,6 @@ async fn a_node_that_starts_out_of_the_members_reach_becomes_a_spare_and_never_s
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_stand_in_gives_way_to_a_takeover_that_an_earlier_release_hides_while_it_joins() {
-    for (has_takeover, is_in_reach) in [(true, true), (false, true), (true, false)] {
-        let mut world = failed_over().await;
-        world.stop((1, SPARE));
-        for _ in 0..2 {
-            world.start((1, LISTED));
-            sleep(2 * DRAIN).await;
-        }
-        // It only answers, and the test calls for it. As in 0.5.0, it ranks by its stored takeover.
-        world.folders.get_mut(&(1, SPARE)).unwrap().takeover *= u64::from(has_takeover);
-        world.start((1, SPARE));
-        world.make_old((1, SPARE));
-        let instance = world.directory((1, SPARE)).unwrap().state().instance;
-        let call = Greeting { instance, ..call(Role::Member { takeover: 0 }, (1, SPARE)) };
-        let ends = Ends { local: address((1, LISTED)).ip(), remote: address((1, SPARE)).ip() };
-        world.cut_if(!is_in_reach, [(1, LISTED), (1, SPARE)]);
-        let gives_way = has_takeover && is_in_reach;
-        // Once it has been answered as by the member, it gives way itself.
-        for _ in 0..2 {
-            let stand_in = world.greeter((1, LISTED)).unwrap();
-            let answer = stand_in.answer(key(1), ends, call.clone()).await.unwrap();
-            assert_eq!(answer.role == Role::Spare, gives_way);
-            world.network.lock().cut_pairs.clear();
-        }
-        assert_eq!(world.role_names(1)[1], if has_takeover { "joining" } else { "spare" });
-    }
-}
-
-#[tokio::test(start_paused = true)]
 async fn one_liar_that_answers_first_is_not_most_voters() {
     let mut world = settled(4).await;
     world.network.lock().liar = Some(key(0));

@@ -66,7 +66,6 @@ pub struct Network {
     pub cut_pairs: BTreeSet<[SocketAddr; 2]>,
     /// Their kernels take connections, and nothing else happens.
     pub hung: BTreeSet<SocketAddr>,
-    old: Option<SocketAddr>,
     pub liar: Option<PublicKey>,
     /// How often the liar says that its caller is the member.
     pub flattery: f64,
@@ -137,18 +136,11 @@ impl Cable {
             travel(round_trip).await?;
             (callee.directory.identity() == to.key).then_some(())?;
             let (local, remote) = (from.address.ip(), to.address.ip());
-            let call =
-                speak(Ends { local, remote }).for_peer(network.lock().old != Some(to.address));
+            let call = speak(Ends { local, remote });
             let call = Greeting::decode(&call.encode()).unwrap();
             travel(round_trip / 2).await?;
             let ends = Ends { local: remote, remote: local };
             let mut answer = callee.answer(from.key, ends, call).await.ok()?;
-            if network.lock().old == Some(to.address) {
-                answer.credentials = None;
-                if let Role::Member { takeover } = &mut answer.role {
-                    *takeover = 0;
-                }
-            }
             if network.lock().liar == Some(to.key) && from.key != to.key {
                 network.lock().twist(&mut answer, from);
             }
@@ -193,7 +185,6 @@ impl World {
             cut_pairs,
             hung,
             liar,
-            old: None,
             flattery: 0.0,
             overheard,
             longest_round_trip_ms,
@@ -217,13 +208,6 @@ impl World {
     pub fn roles(&self, member: u16) -> Vec<(Machine, Role)> {
         let role = |machine| Some((machine, self.directory(machine)?.summary().role));
         (LISTED..=SPARE).filter_map(|machine| role((member, machine))).collect()
-    }
-
-    /// Makes it answer as a joining node of release 0.5.0 does, and call nobody.
-    pub fn make_old(&self, machine: Machine) {
-        let network = &mut *self.network.lock();
-        network.running[&address(machine)].task.abort();
-        network.old = Some(address(machine));
     }
 
     pub fn cut_if(&self, is_cut: bool, pair: [Machine; 2]) {

@@ -1,0 +1,63 @@
+//! The names (ALPN) by which two nodes agree on a chain, a purpose and a version of the protocol.
+//!
+//! A caller offers every version that it speaks for one purpose, and the callee takes the newest of
+//! its own. So a release can add a version and still talk to the release before it.
+
+use std::ops::RangeInclusive;
+
+/// The versions of repair, transfers and the relay tree that a node speaks. To add a request, raise
+/// the end, and send it only where [`Connection::version`](super::Connection::version) allows.
+/// Raising the start cuts off the releases that speak nothing newer: 0.6.0 speaks up to 3.
+pub const PROTOCOL_VERSIONS: RangeInclusive<u16> = 3..=3;
+/// Greetings have a version of their own, since 0.6.0 takes them only under this one.
+const GREETING_VERSION: u16 = 2;
+const GREETING_SUFFIX: &str = "/postscript/greeting";
+/// 0.6.0 greets under both of these. They carry the same message.
+const GREETING_SUFFIXES: [&str; 2] = ["/rank/postscript/greeting", GREETING_SUFFIX];
+const TRANSFER_SUFFIX: &str = "/transfer";
+
+/// What a connection is for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Protocol {
+    /// [`Call`](crate::Call)s and their [`Reply`](crate::Reply)s.
+    Repair,
+    /// One [`Greeting`](super::Greeting) each way.
+    Greeting,
+    /// Calls for old blocks, which yield to live repair.
+    Transfer,
+}
+
+impl Protocol {
+    pub(super) const ALL: [Self; 3] = [Self::Repair, Self::Greeting, Self::Transfer];
+
+    /// The names that a node takes. The newest is first, since a callee takes the first of its own
+    /// names that it is offered.
+    pub(super) fn names(self, versions: RangeInclusive<u16>, chain_version: u16) -> Vec<Vec<u8>> {
+        let name = |version, suffix| {
+            format!("keelway/{version}/chain/{chain_version}{suffix}").into_bytes()
+        };
+        match self {
+            Self::Repair => versions.rev().map(|it| name(it, "")).collect(),
+            Self::Transfer => versions.rev().map(|it| name(it, TRANSFER_SUFFIX)).collect(),
+            Self::Greeting => GREETING_SUFFIXES.map(|it| name(GREETING_VERSION, it)).into(),
+        }
+    }
+
+    /// The names that a caller offers. For repair it adds the version below its own, and hangs up on
+    /// a peer that takes it. So the error can tell an old release from another chain.
+    pub(super) fn offer(self, versions: RangeInclusive<u16>, chain_version: u16) -> Vec<Vec<u8>> {
+        let (oldest, newest) = versions.into_inner();
+        self.names(oldest - u16::from(self == Self::Repair)..=newest, chain_version)
+    }
+
+    /// The purpose and the version in one of those names.
+    pub(super) fn parse(name: &[u8]) -> Option<(Self, u16)> {
+        let name = str::from_utf8(name).ok()?;
+        let protocol = match name {
+            _ if name.ends_with(GREETING_SUFFIX) => Self::Greeting,
+            _ if name.ends_with(TRANSFER_SUFFIX) => Self::Transfer,
+            _ => Self::Repair,
+        };
+        Some((protocol, name.split('/').nth(1)?.parse().ok()?))
+    }
+}

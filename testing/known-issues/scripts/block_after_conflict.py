@@ -50,12 +50,16 @@ async def case(net):
         net.heal()
         assert await until(lambda: has(plain, "conflict"), 40)
         await sleep(2)
+        # A fill may finish a block that it is fetching when it comes to the conflict.
+        net.cut([b], [a, third])
         user = Consumer(a, "--from-slot", first, fill=True)
+        assert await until(lambda: has(user, "conflict"), 40)
+        net.heal()
     else:
         assert await until(lambda: has(plain, "abandoned"), 5)
         user = plain
         await user.move(b, forget=1 - control)
-    await until(lambda: has(user, "block"), 12)
+    await until(lambda: has(user, "block"), 20)
 
     def story(c):
         return [

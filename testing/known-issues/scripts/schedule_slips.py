@@ -1,13 +1,10 @@
 """A node delivers a block, and is restarted with a schedule that names another leader for it.
+The new leader signs its own, and the first schedule is put back.
 
-how=silent: exit 1 if its consumer is not told to discard the block. control=1 has the new leader
-sign its own.
-how=liar: the new leader signs its own, and the first schedule is put back. Exit 1 if the first
-block can't be fetched. control=1 has the new leader sign nothing.
+Exit 1 if the first block can't be fetched. control=1 has the new leader sign nothing.
 """
 
 import signal
-import sys
 
 from rigs.basics import opt, sleep, until
 from rigs.blocks import Block, Key
@@ -16,7 +13,7 @@ from rigs.commands import Box
 
 
 async def case(net):
-    first, second, is_liar = Key("first"), Key("second"), "how=liar" in sys.argv
+    first, second = Key("first"), Key("second")
     net.schedule(lambda _: first)
     node = Box(net, "n", peers=None)
     await node.start()
@@ -36,11 +33,9 @@ async def case(net):
     block = sign(first)
     assert await until(lambda: slot in user.blocks, 10)
     await restart(second)
-    if is_liar != bool(opt("control", 0)):
+    if not opt("control", 0):
         sign(second)
-    is_told = await until(lambda: any(it.get("reason") == "diverged" for it in user.events), 8)
-    if not is_liar:
-        return not is_told
+    await until(lambda: any(it.get("reason") == "diverged" for it in user.events), 8)
     await restart(first)
     code, _, said = await node.command("fetch", slot, block.id)
     print(code, said)

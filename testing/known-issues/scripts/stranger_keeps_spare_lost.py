@@ -64,7 +64,7 @@ async def case(net):
 
         await until(follows, 40)
         took.append(round(now() - moved, 1))
-    assert not any(t.done() for t in tasks)
+    assert calls and not any(t.done() for t in tasks)
     net.say(
         f"the spare followed after {took} s (40 is never); {calls / (now() - began):.0f} "
         f"calls a second, of which {told} were answered"

@@ -13,6 +13,8 @@ CHECKOUT = Path(__file__).resolve().parents[4]
 
 BUILDS = Path(os.environ.get("CARGO_TARGET_DIR", CHECKOUT / "target")).resolve() / "known-issues"
 
+LAST_RELEASE = "0.6.0"
+
 MANIFEST = """[package]
 name = "programs"
 edition = "2024"

@@ -1,0 +1,203 @@
+"""Has a release write a data folder for crates/keelway/tests/frozen.rs. In the folder above, run:
+
+    PYTHONPATH=. python3 tools/freeze_folder.py KEELWAY out=NAME.tar.xz [how=rich|plain|crowded]
+
+how=rich has every kind of event, a slot with two leaders, a takeover and trimmed segments.
+how=plain is the same without the second leader and a peer's move, which 0.5.0 gets wrong.
+how=crowded has only the last segment of a log of 130,000 blocks, whose checkpoint has a page of
+holes and points back to shelves. Beside the folder go what its consumers and `slot` printed, and
+the fragments that its last block still lacks.
+"""
+
+import asyncio
+import json
+import shutil
+import signal
+import tarfile
+
+from rigs.basics import FIRST, opt, sleep, until
+from rigs.blocks import Block, Key, flat
+from rigs.chains import TINY, host, send, write_schedule
+from rigs.cluster import Consumer, Node, main
+from rigs.commands import has_role, run
+from rigs.log_files import segments
+
+HOW = opt("how", "rich")
+WINDOW = 10
+LEADERS = [Key(f"leader {n}") for n in range(3)]
+# A checkpoint lists 65,536 holes and those of 65,535 slots before them. A page takes 8,192 more.
+HOLES_FOR_A_PAGE = 108_000
+
+
+def schedule(net, first, end, strangers_slots=()):
+    net.leader = {slot: LEADERS[slot % 3] for slot in range(first, end)}
+    net.leader |= dict.fromkeys(strangers_slots, Key("stranger"))
+    write_schedule(net, net.folder / "schedule.json", first, end)
+
+
+async def advance(net, nodes):
+    net.slot += 1
+    await asyncio.gather(*(node.set_tip(net.slot) for node in nodes))
+    return net.slot
+
+
+async def grow(net, nodes, tail, count, **shape):
+    for _ in range(count):
+        send(net, net.block(await advance(net, nodes), **shape or TINY), nodes)
+        assert await until(lambda: net.slot in tail.blocks, 10)
+        await sleep(0.35)
+
+
+async def rich(net):
+    net.flags = dict(tip="host", window_behind=WINDOW, log_limit="1MiB", owners=1)
+    # The folder remembers these addresses, and a test must find nothing there.
+    addresses = (f"127.77.60.{n}" for n in range(1, 255))
+    net.new_address = lambda: next(addresses)
+    primary, peer = net.members(2)
+    node = Node(net, "node", primary=primary.key.text)
+    primary.flags["spares"] = node.key.text
+    nodes, contested = [node, peer], FIRST + 41
+    schedule(net, FIRST, FIRST + 100, [contested] if HOW == "rich" else [])
+    net.slot = FIRST
+    host(net, net.nodes)
+    await net.start(net.nodes)
+
+    if HOW == "rich":
+        await peer.stop(signal.SIGTERM)
+        peer.host = net.new_address()
+        await net.start([peer])
+    assert await until(lambda: has_role(peer, "member"), 20)
+    await sleep(2)
+    assert await node.set_identity(primary.key) not in (None, False)
+    await primary.stop()
+
+    plain, fill = Consumer(node), Consumer(node, fill=True)
+    await grow(net, nodes, plain, 30, sets=1, k=16)
+    await grow(net, nodes, plain, 10)
+    stranger = Block(net.leader[contested], await advance(net, nodes), net.head, **TINY)
+    await peer.stop(signal.SIGTERM)
+    send(net, stranger, [node])
+    assert await until(lambda: contested in plain.blocks and contested in fill.blocks, 10)
+    await node.stop()
+    # Under the corrected schedule, earlier cursors no longer give the stranger's block.
+    since = {tail: tail.events.index(tail.blocks[contested]) for tail in (plain, fill)}
+    schedule(net, FIRST, FIRST + 100)
+    await net.start(nodes)
+    send(net, net.block(contested, **TINY), nodes)
+    await grow(net, nodes, plain, 2)
+
+    missed = net.block(await advance(net, nodes), sets=2, k=2)
+    await grow(net, nodes, plain, 2)
+    net.block(await advance(net, nodes), **TINY)  # Nobody ever gets it.
+    await grow(net, nodes, plain, 2)
+    expired = net.block(await advance(net, nodes), sets=2, k=2)
+    net.send(flat(expired)[:5], nodes)
+    disputed = await advance(net, nodes)
+    for _ in range(2):
+        version = Block(net.leader[disputed], disputed, net.head, sets=2, k=2)
+        net.send(version.sets[0].fragments, nodes)
+        await sleep(0.3)
+    await grow(net, nodes, plain, WINDOW + 4)
+    assert await until(lambda: missed.slot in plain.gaps(), 20)
+    assert await until(lambda: expired.slot in plain.abandoned(), 20)
+
+    # A peer with an empty disk and a wider window takes the two blocks, and they come late.
+    await peer.stop()
+    peer.wipe()
+    peer.flags["window_behind"] = 60
+    await net.start([peer])
+    for block in missed, expired:
+        send(net, block, [peer])
+    for tail in plain, fill:
+        assert await until(lambda: {missed.slot, expired.slot} <= set(tail.blocks), 90)
+    await grow(net, nodes, plain, 2)
+
+    files = await leave_block_open(net, node)
+    files["plain.jsonl"], files["fill.jsonl"] = (it.events[since[it] :] for it in (plain, fill))
+    files["trimmed.jsonl"] = plain.events[:1]
+    files["slots.jsonl"] = [
+        json.loads(run(net.binary, "slot", slot, "--data-dir", node.data, "--json").stdout)
+        for slot in range(FIRST + 1, disputed + 1)
+    ]
+    files["identity.json"] = [json.loads((node.folder / "key.json").read_text())]
+    files["about.json"][0]["member"] = primary.key.text
+    return node, files
+
+
+def segments_in_use(node):
+    def is_in_use(path):
+        with path.open("rb") as file:
+            return any(file.read(16))
+
+    return list(filter(is_in_use, segments(node)))
+
+
+async def crowded(net):
+    net.flags = dict(tip="host", window_ahead=200, log_limit="1GiB", owners=1)
+    node = Node(net, "node")
+    schedule(net, FIRST, FIRST + 300_000)
+    net.slot = FIRST
+    host(net, [node])
+    await net.start([node])
+    # Twenty forks take the even slots in turn, so each block names a far parent.
+    heads, in_use = [net.block(FIRST, **TINY)] * 20, None
+    send(net, net.head, [node])
+    while in_use is None or segments_in_use(node) == in_use:
+        fragments = []
+        for fork in range(20):
+            net.slot += 2
+            heads[fork] = Block(net.leader[net.slot], net.slot, heads[fork], sets=1, k=1)
+            heads[fork].parent = None
+            fragments += flat(heads[fork])
+        await node.set_tip(net.slot)
+        assert await node.submit(fragments, 20), net.slot
+        if in_use is None and net.slot > FIRST + 2 * HOLES_FOR_A_PAGE:
+            in_use = segments_in_use(node)
+
+    # The window must lie in the last segment.
+    await node.stop(signal.SIGTERM)
+    node.flags["window_behind"] = WINDOW
+    schedule(net, net.slot - 1000, net.slot + 100)
+    await net.start([node])
+    net.head, plain = heads[-1], Consumer(node, "--from-slot", net.slot + 1)
+    await grow(net, [node], plain, 3 * WINDOW)
+    await node.stop(signal.SIGTERM)
+    for path in in_use:
+        path.unlink()
+    shutil.rmtree(node.data / "slots")
+    await net.start([node])
+    files = await leave_block_open(net, node)
+    return node, files | {"plain.jsonl": plain.events}
+
+
+async def leave_block_open(net, node):
+    block = net.block(await advance(net, [node]), sets=2, k=2)
+    net.send(flat(block)[:5], [node])
+    await sleep(1)
+    oldest = Consumer(node, name="oldest")
+    has_come = await until(lambda: any(it.get("slot") == block.slot for it in oldest.events), 60)
+    assert has_come, (oldest.events[-1:], oldest.exits)
+    await node.stop(signal.SIGTERM)
+    await sleep(1)
+    about = {"tip": net.slot, "lacking": [it.hex() for it in block.sets[1].fragments]}
+    return {"about.json": [about], "oldest.jsonl": oldest.events}
+
+
+async def case(net):
+    node, files = await (crowded if HOW == "crowded" else rich)(net)
+    assert not net.crashes
+    with tarfile.open(opt("out", "frozen.tar.xz"), "w:xz") as archive:
+        archive.add(node.data, "data")
+        for name, lines in files.items():
+            stored = [without_rigs_fields(line) for line in lines]
+            (net.folder / name).write_text("".join(json.dumps(it) + "\n" for it in stored))
+        for name in "schedule.json", *files:
+            archive.add(net.folder / name, name)
+
+
+def without_rigs_fields(line):
+    is_event = isinstance(line, dict) and "cursor" in line
+    return {k: v for k, v in line.items() if k not in ("at", "node")} if is_event else line
+
+
+main(case)

@@ -1,9 +1,11 @@
 //! What a repairer asks of its peers, step by step.
 
+mod scripted;
+
 use std::sync::Arc;
 use std::time::Duration;
 
-use keelway_peers::{Answer, Call, Holding, Peer, PeerList, Reply, Request};
+use keelway_peers::{Answer, Holding, Peer, PeerList, Request};
 use keelway_repair::{Action, Leaders, Readiness, Repairer, SlotView, View};
 use keelway_sequencer::Lacking;
 use keelway_signature::PublicKey;
@@ -26,8 +28,8 @@ fn step(repairer: &mut Repairer, view: &View, now: Duration) -> Vec<u64> {
     let (mut actions, mut asked) = (Vec::new(), Vec::new());
     repairer.step(view, &Unlisted, now, &mut actions);
     for action in actions {
-        let Action::Call { peer, call: Call { id, request } } = action else { continue };
-        let answer = if let Request::Sets { slot, .. } = request {
+        let Action::Call { peer, call } = action else { continue };
+        let answer = if let Request::Sets { slot, .. } = scripted::request(&call) {
             asked.push(slot);
             Answer::Fragments(vec!["a fragment".into()])
         } else {
@@ -36,7 +38,7 @@ fn step(repairer: &mut Repairer, view: &View, now: Duration) -> Vec<u64> {
         };
         repairer.on_reply(
             peer,
-            Reply { id, answer }.check(&request, &Unlisted),
+            scripted::reply(&call, answer, &Unlisted),
             &Unlisted,
             now,
             &mut Vec::new(),
@@ -99,9 +101,9 @@ fn withhold(repairer: &mut Repairer, view: &View, second: u64, held: &[u64]) {
         let mut actions = Vec::new();
         repairer.step(view, &Unlisted, now, &mut actions);
         for action in actions {
-            let Action::Call { peer, call: Call { id, request } } = action else { continue };
+            let Action::Call { peer, call } = action else { continue };
             let set = Holding { ranges: std::iter::once(0..32).collect(), ..Holding::default() };
-            let answer = match request {
+            let answer = match scripted::request(&call) {
                 Request::Sets { .. } => Answer::Fragments(Vec::new()),
                 Request::Blocks { .. } => {
                     Answer::Blocks { held: Vec::new(), listed_below: u64::MAX, reaches_from: 0 }
@@ -110,7 +112,7 @@ fn withhold(repairer: &mut Repairer, view: &View, second: u64, held: &[u64]) {
             };
             repairer.on_reply(
                 peer,
-                Reply { id, answer }.check(&request, &Unlisted),
+                scripted::reply(&call, answer, &Unlisted),
                 &Unlisted,
                 now,
                 &mut Vec::new(),

@@ -1,12 +1,14 @@
 //! Repair against scripted peers, in virtual time: late blocks, the sweep, and contact with peers.
 
+mod scripted;
+
 use std::cmp::Reverse;
 use std::collections::{BTreeSet, BinaryHeap};
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use keelway_peers::{Answer, Holding, Peer, PeerList, Reply, Request};
+use keelway_peers::{Answer, Holding, Peer, PeerList, Request};
 use keelway_repair::{
     Action, Lag, LateBlock, LateEnd, Leaders, Readiness, Repairer, SlotView, View,
 };
@@ -77,6 +79,7 @@ struct Node {
     /// Every late fetch that it has started.
     fetches: Vec<LateBlock>,
     cancelled: Vec<u64>,
+    calls_for_images: usize,
 }
 
 impl Node {
@@ -85,7 +88,8 @@ impl Node {
         let repairer = Repairer::new(key(me), list, seed, Duration::ZERO);
         let view = View { tip: TIP, polled: WINDOW, fill_limit_bytes: 1 << 30, ..View::default() };
         let (now, round_trip, fetches, cancelled) = Default::default();
-        let mut node = Self { repairer, view, now, round_trip, fetches, cancelled };
+        let mut node =
+            Self { repairer, view, now, round_trip, fetches, cancelled, calls_for_images: 0 };
         node.set_ended(ended);
         node
     }
@@ -103,8 +107,12 @@ impl Node {
         for action in actions {
             match action {
                 Action::Call { peer, call } => {
-                    let Some(answer) = answer(node_of(peer), &call.request) else { continue };
-                    let reply = Reply { id: call.id, answer }.check(&call.request, &Schedule);
+                    self.calls_for_images +=
+                        usize::from(matches!(call.request, Request::Images { .. }));
+                    let Some(answer) = answer(node_of(peer), &scripted::request(&call)) else {
+                        continue;
+                    };
+                    let reply = scripted::reply(&call, answer, &Schedule);
                     let at = self.now + self.round_trip;
                     self.repairer.on_reply(peer, reply, &Schedule, at, &mut Vec::new());
                     due = if self.repairer.has_news() { self.now + STEP } else { due };
@@ -444,14 +452,12 @@ fn a_node_that_catches_up_waits_for_a_slow_holder_while_new_sets_are_checked() {
 #[test]
 fn a_slow_holder_is_asked_for_one_whole_block_after_another_and_for_no_images() {
     let held = [TIP - 10, TIP - 9];
-    let mut node = beside_slow_holder(&held);
+    let mut node = Node { calls_for_images: 0, ..beside_slow_holder(&held) };
     for slot in held {
         for _ in 0..250 {
             node.now += STEP;
-            node.step(|_, request| {
-                assert!(!matches!(request, Request::Images { .. }));
-                holding(&held, request)
-            });
+            node.step(|_, request| holding(&held, request));
+            assert_eq!(node.calls_for_images, 0);
         }
         assert_eq!(node.end_fetch(true), slot);
         node.view.slots.get_mut(&slot).unwrap().ended = true;

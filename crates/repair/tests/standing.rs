@@ -1,11 +1,13 @@
 //! What peers' claims can and can't do to a node's readiness, lag and endings, in virtual time.
 
+mod scripted;
+
 use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use keelway_peers::{Answer, Holding, Peer, PeerList, Reply, Request};
+use keelway_peers::{Answer, Holding, Peer, PeerList, Request};
 use keelway_repair::{Action, Lag, Leaders, Readiness, Repairer, SlotView, View};
 use keelway_sequencer::Lacking;
 use keelway_signature::PublicKey;
@@ -119,15 +121,15 @@ impl Node {
                 self.compared.push((node_of(peer), slots.clone()));
                 self.repairer.on_compared(peer, Some(slots), self.now);
             } else if let Action::Call { peer, call } = action
-                && let Some(answer) = answer(node_of(peer), &call.request)
+                && let Some(answer) = answer(node_of(peer), &scripted::request(&call))
             {
-                if let Request::Sets { slot, indices, .. } = &call.request {
+                if let Request::Sets { slot, indices, .. } = &scripted::request(&call) {
                     self.asked.push(*slot);
                     if answer == Answer::Fragments(vec![SIGNED.into()]) {
                         self.log(*slot, indices.clone());
                     }
                 }
-                let reply = Reply { id: call.id, answer }.check(&call.request, &self.schedule);
+                let reply = scripted::reply(&call, answer, &self.schedule);
                 self.repairer.on_reply(peer, reply, &self.schedule, self.now, &mut Vec::new());
             }
         }

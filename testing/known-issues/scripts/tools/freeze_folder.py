@@ -4,7 +4,7 @@
 
 how=rich has every kind of event, a slot with two leaders, a takeover and trimmed segments.
 how=plain is the same without the second leader and a peer's move, which 0.5.0 gets wrong.
-how=crowded has only the last segment of a log of 130,000 blocks, whose checkpoint has a page of
+how=crowded has only the last segment of a log of 110,000 blocks, whose checkpoint has a page of
 holes and points back to shelves. Beside the folder go what its consumers and `slot` printed, and
 the fragments that its last block still lacks.
 """
@@ -112,7 +112,9 @@ async def rich(net):
         assert await until(lambda: {missed.slot, expired.slot} <= set(tail.blocks), 90)
     await grow(net, nodes, plain, 2)
 
-    files = await leave_block_open(net, node)
+    oldest, first_segment = Consumer(node, name="oldest"), segments(node)[0]
+    files = await leave_block_open(net, node, oldest) | {"oldest.jsonl": oldest.events}
+    assert first_segment.exists(), "the log was trimmed under the oldest consumer"
     files["plain.jsonl"], files["fill.jsonl"] = (it.events[since[it] :] for it in (plain, fill))
     files["trimmed.jsonl"] = plain.events[:1]
     files["slots.jsonl"] = [
@@ -161,26 +163,22 @@ async def crowded(net):
     await net.start([node])
     net.head, plain = heads[-1], Consumer(node, "--from-slot", net.slot + 1)
     await grow(net, [node], plain, 3 * WINDOW)
-    await node.stop(signal.SIGTERM)
+    files = await leave_block_open(net, node, plain)
     for path in in_use:
         path.unlink()
     shutil.rmtree(node.data / "slots")
-    await net.start([node])
-    files = await leave_block_open(net, node)
     return node, files | {"plain.jsonl": plain.events}
 
 
-async def leave_block_open(net, node):
+async def leave_block_open(net, node, tail):
     block = net.block(await advance(net, [node]), sets=2, k=2)
     net.send(flat(block)[:5], [node])
+    assert await until(lambda: any(it.get("slot") == block.slot for it in tail.events), 10)
     await sleep(1)
-    oldest = Consumer(node, name="oldest")
-    has_come = await until(lambda: any(it.get("slot") == block.slot for it in oldest.events), 60)
-    assert has_come, (oldest.events[-1:], oldest.exits)
     await node.stop(signal.SIGTERM)
     await sleep(1)
     about = {"tip": net.slot, "lacking": [it.hex() for it in block.sets[1].fragments]}
-    return {"about.json": [about], "oldest.jsonl": oldest.events}
+    return {"about.json": [about]}
 
 
 async def case(net):

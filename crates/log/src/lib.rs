@@ -42,6 +42,7 @@ mod room;
 mod scan;
 mod sealed_sizes;
 mod stall;
+mod temporary;
 mod writer;
 
 pub use cache::BLOB_CELL_BYTES;
@@ -55,6 +56,7 @@ pub use format::MAX_META_BYTES;
 pub use options::Options;
 pub use position::Position;
 pub use reader::{Entry, LogReader, Page};
-pub use room::{Room, TemporaryFile, WriteError};
+pub use room::{Room, WriteError};
 pub use stall::Stall;
+pub use temporary::TemporaryFile;
 pub use writer::{Finished, Log};

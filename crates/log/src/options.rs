@@ -10,6 +10,9 @@ const MOST_SEGMENT_BYTES: u64 = 32 << 20;
 /// Trimming a smaller log would free too little to be worth its loss.
 const LEAST_KEPT_BYTES: u64 = 256 << 20;
 
+/// Three of the largest fetched blocks fit without a trim. A small log leaves an eighth of its limit.
+const ALWAYS_LENT_BYTES: u64 = 256 << 20;
+
 /// How a log is opened. All but the chain version may differ from one opening to the next.
 #[derive(Clone, Copy, Debug)]
 pub struct Options {
@@ -21,6 +24,8 @@ pub struct Options {
     pub headroom_bytes: u64,
     /// A full disk trims the log no further than to this size, or to half of the disk if that is less.
     pub least_kept_bytes: u64,
+    /// The most of the limit that the log gives up for [temporary files](crate::TemporaryFile).
+    pub most_lent_bytes: u64,
     /// The size of a full segment's file.
     pub segment_bytes: u64,
     /// Reading ahead and the newest blobs share twice this much memory. Both are taken
@@ -38,6 +43,7 @@ impl Options {
             limit_bytes,
             headroom_bytes: 0,
             least_kept_bytes,
+            most_lent_bytes: limit_bytes.saturating_sub(least_kept_bytes).min(limit_bytes / 2),
             segment_bytes,
             cache_bytes,
         }
@@ -45,7 +51,12 @@ impl Options {
 
     /// The size from which on the log trims.
     pub(crate) fn full_bytes(&self) -> u64 {
-        self.limit_bytes.saturating_sub(self.headroom_bytes)
+        self.limit_bytes.saturating_sub(self.headroom_bytes + self.least_lent_bytes())
+    }
+
+    /// What the log leaves to temporary files even while there are none.
+    pub(crate) fn least_lent_bytes(&self) -> u64 {
+        ALWAYS_LENT_BYTES.min(self.limit_bytes / 8).min(self.most_lent_bytes)
     }
 
     /// Rounds the segment size to whole blocks, and checks that the limit has room for the newest

@@ -8,13 +8,13 @@
 //! journal/full-disk.md has the alternatives.
 
 use std::io;
-use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 
+use crate::temporary::Loan;
 use crate::{Disk, LogError, Options};
 
 /// Three of the largest fetched blocks. On a small disk the margin is an eighth of it.
@@ -28,8 +28,6 @@ const SEGMENTS_BELOW_FLOOR: u64 = 4;
 /// How long freed room may take to show as free, and how long a hidden limit is heeded.
 /// Btrfs shows it after its next transaction, which is due every 30 s.
 const SETTLING_TIME: Duration = Duration::from_secs(60);
-/// A fetch waits this long for a trim, which takes a slot's time at most on a working disk.
-const TEMPORARY_FILE_PATIENCE: Duration = Duration::from_secs(2);
 const RETRY_PAUSE: Duration = Duration::from_millis(20);
 
 /// An error that may mean a full disk.
@@ -59,6 +57,7 @@ struct Shared {
     /// Whether a write has found no room since the last measurement.
     was_refused: AtomicBool,
     shares: Mutex<Shares>,
+    loan: Loan,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -113,6 +112,10 @@ impl Room {
         self.0.was_refused.load(SeqCst)
     }
 
+    pub(crate) fn loan(&self) -> &Loan {
+        &self.0.loan
+    }
+
     pub(crate) fn shares(&self) -> Shares {
         *self.0.shares.lock()
     }
@@ -144,6 +147,8 @@ impl Gauge {
             capacity_bytes: limit_bytes,
             ..Shares::default()
         };
+        // Until it is measured, the log may be full.
+        room.loan().review(&options, options.limit_bytes);
         let (left_bytes, before_trims, hidden_limit) = Default::default();
         Self {
             room,
@@ -179,8 +184,9 @@ impl Gauge {
         let allowed_bytes =
             left.saturating_sub(margin).max(floor_bytes).min(self.options.full_bytes());
         let can_give = log_bytes > floor_bytes;
+        let beside_loan = self.room.loan().review(&self.options, log_bytes);
         *self.room.0.shares.lock() = Shares {
-            allowed_bytes,
+            allowed_bytes: allowed_bytes.min(beside_loan),
             floor_bytes,
             capacity_bytes: allowed_bytes.min(left),
             can_give,
@@ -211,30 +217,5 @@ impl Gauge {
         }
         (self.left_bytes, self.had_margin) = (left, left.saturating_sub(log_bytes) >= margin);
         left
-    }
-}
-
-/// A file without a name on a log's disk. Its room is freed when it is dropped, or at a crash.
-pub struct TemporaryFile {
-    file: Box<dyn FileExt + Send + Sync>,
-    room: Room,
-    patience: Duration,
-}
-
-impl TemporaryFile {
-    pub(crate) fn new(disk: &dyn Disk, room: Room) -> io::Result<Self> {
-        // Without threads, no one could trim meanwhile.
-        let patience = TEMPORARY_FILE_PATIENCE * u32::from(disk.allows_threads());
-        Ok(Self { file: room.write(patience, || disk.temporary_file())?, room, patience })
-    }
-
-    /// Writes all of `bytes`. On a full disk it waits a little for the log to make room.
-    pub fn write_all_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
-        self.room.write(self.patience, || self.file.write_all_at(bytes, offset))
-    }
-
-    /// Fills `bytes` from the file.
-    pub fn read_exact_at(&self, bytes: &mut [u8], offset: u64) -> io::Result<()> {
-        self.file.read_exact_at(bytes, offset)
     }
 }

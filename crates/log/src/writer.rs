@@ -337,19 +337,25 @@ impl Log {
     /// [trim](Self::segment_to_trim) due. Call it a few times a second.
     pub fn measure_room(&mut self, now: Duration) {
         self.asked_at = now;
-        let was_refused = self.folder.room.was_refused();
+        let (was_refused, loan) = (self.folder.room.was_refused(), self.folder.room.loan());
+        let is_held_up = loan.is_awaited() && self.keeper.has_chores();
         // Each measurement wakes a thread, which a light node would notice.
         let is_ample = self.folder.disk.allows_threads() && self.folder.room.shares().is_ample;
-        if is_ample && !was_refused && now < self.measured_at + MEASURE_AMPLE_ROOM_EVERY {
+        let is_calm = is_ample && !was_refused && !loan.is_in_use();
+        if is_calm && now < self.measured_at + MEASURE_AMPLE_ROOM_EVERY {
             return;
         }
         self.measured_at = now;
-        if self.sealed_sizes.is_measured() {
-            self.keeper.assign(Chore::Measure { log_bytes: self.file_bytes(), now });
-        }
-        // The refused writer may be waiting on the pool's only thread.
-        if was_refused {
+        self.assign_measurement();
+        // The writer that needs the room may be waiting on the pool's only thread.
+        if was_refused || is_held_up {
             self.keeper.finish();
+        }
+    }
+
+    fn assign_measurement(&mut self) {
+        if self.sealed_sizes.is_measured() {
+            self.keeper.assign(Chore::Measure { log_bytes: self.file_bytes(), now: self.asked_at });
         }
     }
 
@@ -614,6 +620,9 @@ impl Log {
         let mut reuse_as = reuse.then_some(kept.end);
         for it in segments {
             self.keeper.assign(Chore::Retire { segments: it..it + 1, reuse_as: reuse_as.take() });
+        }
+        if self.folder.room.loan().is_awaited() {
+            self.assign_measurement();
         }
         if std::mem::take(&mut self.out_of_room) {
             self.reader.stall_watch().during(&*self.folder.disk, || self.keeper.finish());

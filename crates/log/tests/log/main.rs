@@ -9,3 +9,4 @@ mod limits;
 mod model;
 mod real_disk;
 mod room;
+mod temporary;

@@ -24,7 +24,8 @@ pub fn check(settings: &Settings) -> Option<Finding> {
         TipSource::Host => u64::MAX,
         _ => settings.slot_at(SystemTime::now().duration_since(UNIX_EPOCH).ok()?),
     };
-    let routes = Routes::new(Some((list, identity)), Vec::new());
+    let routes =
+        Routes::new(Some((list, identity)), Vec::new()).with_timing(settings.slot_timing());
     let cores = std::thread::available_parallelism().map_or(1, |cores| cores.get() as u64);
     Some(judge(routes.duty_bits_per_s(slot), routes.upload().bits_per_s(), fastest_link(), cores))
 }

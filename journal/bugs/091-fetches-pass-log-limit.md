@@ -1,5 +1,5 @@
 # 91: fetches take the folder past `log-limit`
-Status: open
+Status: fixed
 
 It was a known limit of 0.5.0, and a model showed it on real nodes.
 
@@ -18,7 +18,7 @@ A late block was logged in steps of 32 sets, and the steps of many small blocks 
 
 **Cause of the rest.** A block is checked from its end backwards, so it waits in a temporary file, which the limit does not count.
 
-**Why it is open.** Each way to count those files was worked through and none was built, since each costs more than it saves.
+**Options.** Version 0.6.0 left it open, since each of these costs too much by itself.
 
 | Option | What goes wrong |
 | --- | --- |
@@ -26,6 +26,13 @@ A late block was logged in steps of 32 sets, and the steps of many small blocks 
 | Set room aside for all fetches at once | That is over 1 GB. The default log would fall below the 8/3 windows that a member needs at full load. |
 | Set room aside for one, and queue the others | A caller that stops reading would hold up every fetch. A log under 70 MB could not fetch the largest block at all. |
 
-The disk itself is safe, because the log keeps a margin of it free for these files. The manual's promise now says what the limit covers.
+**Fix.** The first two are combined, as on a crowded disk. The log always leaves 256 MiB, or 1/8 of its limit, so a history or a few fetches trim nothing from a log of 1.5 GiB or more. Beyond that it trims early, to leave a quarter more than the files hold. A write waits until the segments are gone.
+A fetch that waits may hold a small node's only pool thread, so the ledger then does the removals itself.
 
-**Test.** `fetches_pass_log_limit.py`, in testing/known-issues/scripts. CI runs it and expects it to fail.
+**Cost.** The default log keeps 1.6% less. A full log of a few hundred MiB loses its oldest blocks to large fetches. In the script, on three busy cores, four fetches took 0.8 to 2.1 s where they had taken 0.6, and the folder's peak went from 511 MiB to between 372 and 390, of 400.
+
+**What is left.** The log gives up at most half of its limit, and nothing of its first 256 MiB. Fetches that need more still pass the limit. The default limit has room for over 100 of the largest blocks. Refusing the rest would make History fail for good on a small node.
+
+**Tests.** `a_full_log_and_its_temporary_files_keep_within_the_limit_together` failed while the files were not counted. `a_small_temporary_file_trims_nothing_and_a_huge_one_only_half_of_the_log` bounds the cost.
+
+**Script.** `fetches_pass_log_limit.py` passes.

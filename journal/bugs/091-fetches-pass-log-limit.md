@@ -26,10 +26,12 @@ A late block was logged in steps of 32 sets, and the steps of many small blocks 
 | Set room aside for all fetches at once | That is over 1 GB. The default log would fall below the 8/3 windows that a member needs at full load. |
 | Set room aside for one, and queue the others | A caller that stops reading would hold up every fetch. A log under 70 MB could not fetch the largest block at all. |
 
-**Fix.** The first two are combined, as on a crowded disk. The log always leaves 256 MiB, or 1/8 of its limit, so a history or a few fetches trim nothing from a log of 1.5 GiB or more. Beyond that it trims early, to leave a quarter more than the files hold. A write waits until the segments are gone.
+**Fix.** The first two are combined, as on a crowded disk. The log always leaves 256 MiB, or 1/32 of its limit, so five full blocks trim nothing from a log of 8 GiB or more. Beyond that it trims early, to leave a quarter and a segment more than the files hold. A write waits until the segments are gone.
 A fetch that waits may hold a small node's only pool thread, so the ledger then does the removals itself.
 
-**Cost.** The default log keeps 1.6% less. A full log of a few hundred MiB loses its oldest blocks to large fetches. In the script, on three busy cores, four fetches took 0.8 to 2.1 s where they had taken 0.6, and the folder's peak went from 511 MiB to between 372 and 390, of 400.
+The first version always left 1/8 of a small log, so that fewer fetches would trim. But `old_peak_stalls_log.py` then never saw a log of 1,500 MiB reach its usual size. Room that is always left costs more history than room that is lent for a moment.
+
+**Cost.** The default log keeps 1.6% less. A full log of under 3 GiB can lose its oldest blocks to a history of full blocks, even to one that was about to read them. In the script, on three busy cores, four fetches took 0.8 to 2.1 s where they had taken 0.6, and the folder's peak went from 511 MiB to between 372 and 390, of 400.
 
 **What is left.** The log gives up at most half of its limit, and nothing of its first 256 MiB. Fetches that need more still pass the limit. The default limit has room for over 100 of the largest blocks. Refusing the rest would make History fail for good on a small node.
 

@@ -10,7 +10,7 @@ const MOST_SEGMENT_BYTES: u64 = 32 << 20;
 /// Trimming a smaller log would free too little to be worth its loss.
 const LEAST_KEPT_BYTES: u64 = 256 << 20;
 
-/// Three of the largest fetched blocks fit without a trim. A small log leaves an eighth of its limit.
+/// Three of the largest fetched blocks fit without a trim. A log of under 8 GiB leaves 1/32 of its limit.
 const ALWAYS_LENT_BYTES: u64 = 256 << 20;
 
 /// How a log is opened. All but the chain version may differ from one opening to the next.
@@ -56,7 +56,7 @@ impl Options {
 
     /// What the log leaves to temporary files even while there are none.
     pub(crate) fn least_lent_bytes(&self) -> u64 {
-        ALWAYS_LENT_BYTES.min(self.limit_bytes / 8).min(self.most_lent_bytes)
+        ALWAYS_LENT_BYTES.min(self.limit_bytes / 32).min(self.most_lent_bytes)
     }
 
     /// Rounds the segment size to whole blocks, and checks that the limit has room for the newest

@@ -49,12 +49,16 @@ impl Loan {
     pub fn review(&self, options: &Options, log_bytes: u64) -> u64 {
         let Options { limit_bytes, headroom_bytes, most_lent_bytes, .. } = *options;
         let mut balance = self.balance.lock();
-        // A quarter more, so that files which grow steadily need not wait.
-        let lent =
-            (balance.wanted_bytes / 4 * 5).clamp(options.least_lent_bytes(), most_lent_bytes);
+        // Files that are growing get some more than they hold, so that they seldom wait.
+        let (least, expected) = (options.least_lent_bytes(), balance.wanted_bytes / 4 * 5);
+        let lent = if expected <= least {
+            least
+        } else {
+            most_lent_bytes.min(expected + options.segment_bytes)
+        };
         let unused = limit_bytes.saturating_sub(log_bytes);
         // A log that is far from full can't take half of its unused room before the next review.
-        let granted = lent.min(unused).max(unused / 2).max(options.least_lent_bytes());
+        let granted = lent.min(unused).max(unused / 2).max(least);
         balance.granted_bytes = (granted < most_lent_bytes).then_some(granted);
         self.changed.notify_all();
         limit_bytes.saturating_sub(headroom_bytes + lent)

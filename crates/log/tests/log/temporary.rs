@@ -61,7 +61,7 @@ fn a_small_temporary_file_trims_nothing_and_a_huge_one_only_half_of_the_log() {
     let disk = SimDisk::new(1);
     let (mut log, mut model) = full_log(&disk);
     let kept_from = model.kept_from;
-    let _small = file_of(LIMIT_BYTES / 16, &disk, &mut log, &mut model);
+    let _small = file_of(LIMIT_BYTES / 64, &disk, &mut log, &mut model);
     log.measure_room(Duration::ZERO);
     assert_eq!((model.kept_from, log.segment_to_trim()), (kept_from, None));
 

@@ -31,10 +31,10 @@ A fetch that waits may hold a small node's only pool thread, so the ledger then 
 
 The first version always left 1/8 of a small log, so that fewer fetches would trim. But `old_peak_stalls_log.py` then never saw a log of 1,500 MiB reach its usual size. Room that is always left costs more history than room that is lent for a moment.
 
-**Cost.** The default log keeps 1.6% less. A full log of under 3 GiB can lose its oldest blocks to a history of full blocks, even to one that was about to read them. In the script, on three busy cores, four fetches took 0.8 to 2.1 s where they had taken 0.6, and the folder's peak went from 511 MiB to between 372 and 390, of 400.
+**Cost.** The default log keeps 1.6% less. A full log of under 3 GiB can lose its oldest blocks to a history of full blocks, even to one that was about to read them. In the script, on three busy cores, the folder's peak went from 480 and 511 MiB to between 378 and 393, of 400. Fetches that had to wait took about 0.8 s where they had taken 0.6, and 2.6 s with one owner.
 
 **What is left.** The log gives up at most half of its limit, and nothing of its first 256 MiB. Fetches that need more still pass the limit. The default limit has room for over 100 of the largest blocks. Refusing the rest would make History fail for good on a small node.
 
 **Tests.** `a_full_log_and_its_temporary_files_keep_within_the_limit_together` failed while the files were not counted. `a_small_temporary_file_trims_nothing_and_a_huge_one_only_half_of_the_log` bounds the cost.
 
-**Script.** `fetches_pass_log_limit.py` passes.
+**Script.** `fetches_pass_log_limit.py` passed in all 4 runs that gave a verdict. In 7 more a fetch failed. Where the error was printed, the starved peer had no such block, as also happens without the fix.

@@ -15,8 +15,8 @@ Status: fixed
 | Tie the receipts to the folder | An old backup has no `receipts`, so the folder's own stay. |
 | Tie each receipt to its segment's file | Chosen. |
 
-**Test.** `a_receipt_makes_damage_only_of_the_file_that_its_commit_went_to`. I saw it fail without the fix. The rule for an earlier format has no test.
+**Test.** `a_commit_that_left_no_trace_is_damage_only_in_the_file_that_it_went_to`. I saw it fail without the fix. The rule for an earlier format has no test.
 
 **Scripts.** `live_copy_refused.py` and `restore_over_folder.py` pass.
 
-**Cost.** In a copy of a crashed node's folder, damage to the last commits passes for a torn tail, as it did before receipts. A copy that was taken from a running node and is written back into the very same files can still be refused, until `log/receipts` is deleted.
+**Cost.** In a copy of a crashed node's folder, damage to the last commits passes for a torn tail, as it did before receipts. That became [bug 503](503-receipts-tied-to-the-inode.md). A copy that was taken from a running node and is written back into the very same files can still be refused, until `log/receipts` is deleted.

@@ -9,8 +9,7 @@ use keelway_ledger::Logged;
 use keelway_log::{Log, Options, SimDisk};
 use keelway_sequencer::{LatePart, WindowTracker};
 use keelway_types::{
-    AbandonReason, Event, HostSlots, Now, Record, SLOT_DURATION, SlotSet, TipSource, Window,
-    WindowSettings,
+    AbandonReason, Event, HostSlots, Now, Record, SlotSet, TipSource, Window, WindowSettings,
 };
 
 use crate::rig::*;

@@ -5,9 +5,7 @@ use std::time::Duration;
 use keelway_fragment::Shape;
 use keelway_intake::Load;
 use keelway_sequencer::SlotStatus;
-use keelway_types::{
-    DropReason, Event, MAX_SETS_PER_SLOT, Record, SLOT_DURATION, SetMemory, Window,
-};
+use keelway_types::{DropReason, Event, MAX_SETS_PER_SLOT, Record, SetMemory, Window};
 use rand::seq::SliceRandom;
 
 use crate::rig::*;

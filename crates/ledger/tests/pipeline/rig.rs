@@ -13,12 +13,13 @@ use keelway_ledger::{Ledger, LedgerSettings, Logged, Pipeline, PipelineSettings,
 use keelway_log::{Disk, Options, Position, SimDisk};
 use keelway_sequencer::WindowTracker;
 use keelway_types::{
-    ConflictKind, DropReason, Event, MemoryLimits, Now, Record, Window, decode_fragments,
-    verify_proof,
+    ConflictKind, DropReason, Event, MemoryLimits, Now, Record, SlotLength, Window,
+    decode_fragments, verify_proof,
 };
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
+pub const SLOT_DURATION: Duration = SlotLength::DEFAULT.duration();
 pub const CHAIN: u16 = 7;
 pub const EVEN: Shape = Shape { k: 32, m: 32 };
 pub const SMALL: Shape = Shape { k: 4, m: 4 };

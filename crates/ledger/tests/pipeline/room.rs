@@ -6,7 +6,7 @@ use keelway_ledger::{Pipeline, Unlogged};
 use keelway_sequencer::SlotStatus;
 use keelway_types::{
     ConflictKind, DropReason, Event, MAX_SETS_PER_SLOT, MOST_ROWS_PER_SLOT, MemoryLimits, Now,
-    ROW_BYTES, Record, SLOT_DURATION, Window,
+    ROW_BYTES, Record, Window,
 };
 
 use crate::rig::*;

@@ -6,7 +6,7 @@ use keelway_fragment::Shape;
 use keelway_intake::{Load, Outcome};
 use keelway_ledger::Books;
 use keelway_sequencer::SlotStatus;
-use keelway_types::{Command, SLOT_DURATION, SlotSet, Window, WindowState};
+use keelway_types::{Command, SlotSet, Window, WindowState};
 
 use crate::missed::{child, gaps, lead, rig_at, send_child};
 use crate::rig::*;

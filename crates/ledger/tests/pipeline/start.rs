@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use keelway_ledger::Ledger;
 use keelway_sequencer::WindowTracker;
-use keelway_types::{Record, SLOT_DURATION, TipSource, Window};
+use keelway_types::{Record, TipSource, Window};
 
 use crate::missed::{after, gaps, send_child, tracker};
 use crate::rig::*;

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use keelway_intake::Outcome;
 use keelway_sequencer::WindowTracker;
-use keelway_types::{MemoryLimits, Now, SLOT_DURATION, TipSource, Window, WindowSettings};
+use keelway_types::{MemoryLimits, Now, TipSource, Window, WindowSettings};
 
 use crate::missed::{after, lead, many_leaders, rig_at, tracker};
 use crate::rig::*;

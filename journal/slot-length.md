@@ -64,3 +64,6 @@ So a small file keeps it, and only while it is off the set length by over a sixt
 | 100 | 376 of 376 | 0 |
 | 200 | 188 of 188 | 0 |
 | 2000, for 30 s | 40 of 40 | 0 |
+
+One more run had four members on a chain of 200 ms slots: two that were told the length, one that was not, and one of 0.6.0, which alone got every seventh block.
+The hosts of a told member and of the untold one were silent for 80 s, and the untold one was killed and down for 8 s of that. Each consumer got all 450 blocks, and all members ended ready.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use keelway_fragment::Schedule;
-use keelway_types::SLOT_DURATION;
+use keelway_types::SlotLength;
 use parking_lot::Mutex;
 use rand::Rng;
 
@@ -57,7 +57,10 @@ impl Loaded {
         let (known, completed_at) = match epochs {
             Some(it) if tip >= it.boundary && (node == 0 && tip == it.stop.end || rng.random()) => {
                 at.tally.note("start without the old epoch");
-                (it.boundary..u64::MAX, at.now + SLOT_DURATION * pick(rng, &[1, 6, 30, 1000]))
+                (
+                    it.boundary..u64::MAX,
+                    at.now + SlotLength::DEFAULT.time_of(pick(rng, &[1, 6, 30, 1000])),
+                )
             }
             Some(it) if tip < it.boundary && rng.random_ratio(1, 3) => {
                 at.tally.note("start without the new epoch");

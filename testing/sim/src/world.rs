@@ -174,9 +174,9 @@ pub(crate) fn run(scenario: &Scenario) -> Result<Tally> {
     }
 
     at.is_winding_down = true;
-    let tip = scenario.tip(at.now);
-    let two_windows_on = tip + u64::from(2 * scenario.window.behind + 2);
-    let passed_at = at.now + scenario.timing.time_between(tip, two_windows_on);
+    let longest = scenario.timing.changes().iter().map(|change| change.length).max();
+    let two_windows = u64::from(2 * scenario.window.behind + 2);
+    let passed_at = at.now + longest.unwrap_or_default().time_of(two_windows);
     while at.now < passed_at {
         step(&mut nodes, at, LONG_STEP)?;
     }

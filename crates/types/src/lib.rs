@@ -35,6 +35,4 @@ pub use set_table::SetTable;
 pub use strum::VariantArray;
 pub use tag::Tag;
 pub use timing::{SlotChange, SlotLength, SlotTiming, TimingError};
-pub use window::{
-    HostSlots, Now, Reach, SLOT_DURATION, TipSource, Window, WindowSettings, WindowState,
-};
+pub use window::{HostSlots, Now, Reach, TipSource, Window, WindowSettings, WindowState};

@@ -6,9 +6,6 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{SlotLength, SlotTiming};
 
-/// The default length of a slot, for tests. A node goes by its [`SlotTiming`].
-pub const SLOT_DURATION: Duration = SlotLength::DEFAULT.duration();
-
 /// One reading of both clocks.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Now {

@@ -9,6 +9,7 @@ Status: fixed
 ## Fix
 
 The list is read once, for its lines and its comments. Any blanks may part a comment's words, and a word that can't be read is an error that names it.
+The first version of this refused a list whose lines end in a bare carriage return, since it took the whole file for one comment.
 
 ## Tests
 

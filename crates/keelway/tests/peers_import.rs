@@ -357,8 +357,10 @@ fn an_imports_comments_are_read_or_refused_and_never_overlooked() {
     let corrected = Ok(format!("{} unknown 5 6@864000\n", key(1)));
     let update = || import(&folder, &stakes, "--update list --from-slot 864000");
 
-    std::fs::write(&path, list.replace(' ', "\u{a0}")).unwrap();
-    assert_eq!(update(), corrected);
+    for saved in [list.replace(' ', "\u{a0}"), list.replace('\n', "\r")] {
+        std::fs::write(&path, saved).unwrap();
+        assert_eq!(update(), corrected);
+    }
     std::fs::write(&path, list.replace(": 864001", ": 864,001")).unwrap();
     assert!(update().unwrap_err().contains("864,001"));
 

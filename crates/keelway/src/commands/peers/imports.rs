@@ -93,7 +93,8 @@ fn words_after<T, All: FromIterator<T>>(
     list: &str,
     parse: impl Fn(&str) -> Option<T>,
 ) -> anyhow::Result<All> {
-    let lines = list.lines().map(|line| Vec::from_iter(line.split_whitespace()).join(" "));
+    let lines =
+        list.split(['\n', '\r']).map(|line| Vec::from_iter(line.split_whitespace()).join(" "));
     let ends = Vec::from_iter(lines.filter_map(|it| Some(it.split_once(comment)?.1.to_owned())));
     let words = ends.iter().flat_map(|end| end.split('#').take(1)).flat_map(str::split_whitespace);
     let bad =

@@ -163,7 +163,8 @@ fn status_shows_that_the_validator_has_died() {
 }
 
 /// Starts a node, sends it one block of this chain version this far from its tip, and gives the
-/// names of the findings once it has counted that. A sound schedule is left out.
+/// names of the findings once it has counted that. A sound schedule is left out, and so is a true
+/// `slow_disk`, which other programs can cause.
 fn findings_after(end_slot: u64, block: Option<(u16, u64)>) -> Vec<String> {
     let folder = set_up(end_slot);
     assert_eq!(status(&folder)["findings"][0]["name"], "node");
@@ -186,7 +187,11 @@ fn findings_after(end_slot: u64, block: Option<(u16, u64)>) -> Vec<String> {
     }
     let findings = answer["findings"].as_array().unwrap().iter();
     let telling = findings.filter(|one| one["name"] != "schedule" || one["level"] != "ok");
-    telling.map(|one| one["name"].as_str().unwrap().into()).collect()
+    let names = telling.map(|one| one["name"].as_str().unwrap().to_owned());
+    let (of_disk, others): (Vec<_>, _) = names.partition(|name| name == "slow_disk");
+    let is_disk_slow = answer["sync_latency"]["recent_p99_us"].as_u64() > Some(50_000);
+    assert_eq!(of_disk.len(), usize::from(is_disk_slow), "{answer}");
+    others
 }
 
 #[test]

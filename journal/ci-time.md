@@ -1,0 +1,68 @@
+# How long the tests and the checks take
+
+## The problem
+
+In 0.6.0, `cargo test --workspace` took about 15 minutes on 32 cores, and `.ci/run` took 2,124 s from a fresh clone. Both left most cores idle.
+That is too long to run before each merge.
+
+## Where the time went
+
+These figures are from a Xeon at 2.1 GHz with 32 cores, while other builds kept its load average between 70 and 350. A run got four to seven cores.
+So the CPU times carry over to a quiet machine, and the wall times are upper bounds.
+
+| Part | CPU, s | Wall, s |
+| --- | --- | --- |
+| Building the workspace's crates and tests, with their dependencies already built | 2,026 | 405 |
+| Running 93 test programs, summed as `cargo test` would run them | 965 | 1,038 |
+
+The tests' CPU time would fill 32 cores for only 30 s. But `cargo test` runs one program at a time, and each lasts as long as its slowest test.
+
+| Program | CPU, s | Wall, s | Its slowest test |
+| --- | --- | --- | --- |
+| The simulator's `repair` | 133 | 140 | computes on one thread, for several seeds in turn |
+| The simulator's `seeds` | 162 | 109 | computes on all cores |
+| `log` | 60 | 85 | makes 3,000 segments on one thread |
+| `claims` | 31 | 84 | watches a real node for 82 s |
+| The simulator's `search` | 129 | 80 | computes on one thread |
+
+## The tests
+
+| Option | Result |
+| --- | --- |
+| Split the tests that loop over seeds | Not built. The programs that were on a CPU for under half of their time add up to 251 s by themselves. With the build, that is already about 6 minutes |
+| Shorten the waits | Rejected. They are the node's own timers, so the tests would check less |
+| Merge each crate's test programs | Not built. The crates would still run in turn, and some tests rely on a process id that no other file shares |
+| `cargo nextest run --workspace` | **Chosen.** 1,340 tests passed in 148 s on 6.8 cores, with 32 at a time. No test had to change |
+
+Its floor is the test of 82 s. With the long tests started first, splitting them would gain little on a quiet machine, so none was split.
+The gain of starting them first was not measured by itself.
+
+nextest has three costs. Users must install it, though `cargo test` still works. It leaves out the examples in doc comments, which take 12 s in a second command.
+And it hides the line by which a test says that it can't run on this machine, so `.ci/run` reads those lines from nextest's report.
+
+### One test assumed a fast disk
+
+`status_shows_a_wrong_chain_version` failed once, at a load of over 200. It expected one finding, and the status also had `slow_disk`.
+Five tests share that comparison. It now requires `slow_disk` exactly when the same status shows syncs of over 50 ms, and compares the other findings as before.
+
+## The checks
+
+`.ci/run` now has stages, and the checks of one stage run side by side. All builds and linters are in the first, so that one build's chain of crates
+does not leave the other cores idle. A check that starts real nodes has a stage to itself.
+
+| Change | What it saves |
+| --- | --- |
+| The builds of the tests, the release and the audit run side by side, with the linters and the search | They took turns. Clippy, the docs and the tests' build still do, as they share cargo's lock |
+| The node and the simulator are one release build | A second build's serial start and end. `cargo tree` shows the same features either way, and the package's build then compiles nothing |
+| `cpu_paths` picks its tests from the workspace's build | A build of three crates by themselves, with other features. One is `keelway-signature`, the slowest library to compile |
+
+The simulator could have run at idle priority beside all the checks of real nodes. It still shares caches and memory with them, so it stays beside the last check only.
+
+`.ci/run quick` passed in 5,649 core-seconds, with no release build to start from. That took 1,363 s on the 4.1 cores that it got, and would fill 32 cores for 177 s.
+
+| Part of that run | Wall, s |
+| --- | --- |
+| Both builds, clippy and the format | 737 |
+| The tests | 359 |
+| Conformance, on three CPU paths with three seeds | 10 |
+| 1,000 seeds | 254 |

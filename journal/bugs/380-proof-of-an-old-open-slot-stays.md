@@ -1,8 +1,6 @@
 # 380: a proof that is logged in an open slot behind the window never reaches peers
 
-Status: open
-
-The fix described here is commit f3633f1, which was reverted with its tests. With it, the audit's `splits` saw 28 fragments relayed twice, probably since 381's fix sends a fragment once alone and once inside a late proof. The other four fixes shared that commit. To put them back, take the mended test of 384 from 4d727de.
+Status: fixed
 
 **Found by** a model testing the core with storms of faults. It is of the kind of [60](060-block-without-its-proof.md).
 
@@ -17,6 +15,6 @@ The fix described here is commit f3633f1, which was reverted with its tests. Wit
 | Keep only a conflict that is found behind the window | On a full disk it can be found in the window and become durable long after. The records also don't say where the window was, so a replay could not repeat the choice. |
 | Push every new proof, wherever its slot is | A push goes once, to four partners. |
 
-**Test.** `a_proof_from_before_its_slot_closed_is_still_offered` fails with its planted fault. `proof_from_old_open_slot_stays.py` failed before, and passes.
+**Test.** `a_proof_from_before_its_slot_closed_is_still_offered` fails without the fix.
 
 **Cost.** Each slot with a conflict takes 17 bytes in each checkpoint, up to the 4,096 after which the list is [shelved](../shelves.md). The format is the same. A node that logged a proof under an earlier release does not list it, and compares one page when a peer names it.

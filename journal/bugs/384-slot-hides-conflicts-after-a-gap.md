@@ -1,8 +1,6 @@
 # 384: `keelway slot` leaves out the conflicts of a slot that ended in a gap
 
-Status: open
-
-The fix described here is commit f3633f1, which was reverted with its tests. With it, the audit's `splits` saw 28 fragments relayed twice, probably since 381's fix sends a fragment once alone and once inside a late proof. The other four fixes shared that commit. To put them back, take the mended test of 384 from 4d727de.
+Status: fixed
 
 **Found by** a model that held `keelway slot` against the events, in 2 of 15 runs.
 
@@ -12,7 +10,7 @@ The fix described here is commit f3633f1, which was reverted with its tests. Wit
 
 **Fix.** A gap carries the conflicts of the slot's records and summaries, and all three forms of output give them. If a peer's proof ends such a slot, the verdict is still `abandoned` for a conflict, with that proof.
 
-**Test.** `a_slot_of_a_gap_shows_a_conflict_that_came_afterwards` fails with each of its two planted faults, one for the log and one for the summaries.
+**Test.** `a_slot_of_a_gap_shows_a_conflict_that_came_afterwards` runs a real node, and fails without either half of the fix, one for the log and one for the summaries.
 
 **Cost.** None.
 

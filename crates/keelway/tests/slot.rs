@@ -68,6 +68,53 @@ async fn a_slot_of_a_gap_is_not_open_because_a_set_of_it_came() {
 }
 
 #[tokio::test]
+async fn a_slot_of_a_gap_shows_a_conflict_that_came_afterwards() {
+    let folder = tempfile::tempdir().unwrap();
+    let node = start(&folder, 7, 2, 16);
+    _ = node.set_root(Some(99));
+    node.set_tip(Some(103));
+    lead(&node, 101, 4).await;
+    wait_for(&node, |event| matches!(event, Kind::Gap(_))).await;
+    lead(&node, 100, 1).await;
+    let plan = BlockPlan { chain_version: 7, slot: 100, parent_offset: 1, parent_id: [9; 32] };
+    let mut rival =
+        BlockEncoder::new(plan).finish(&leader(), Shape::STANDARD, &[8]).next().unwrap();
+    _ = node.submit_fragments(vec![rival.fragments.remove(0).into()]).await;
+    wait_for(&node, |event| matches!(event, Kind::Conflict(_))).await;
+    let check = |source: &str| {
+        assert_eq!(verdict(&folder, 100), "gap");
+        for form in [&[][..], &["--json"], &["--proof=equivocation"]] {
+            let output = run(folder.path(), &[&["slot", "100", "--data-dir=."], form].concat());
+            assert!(
+                String::from_utf8(output.stdout).unwrap().contains("equivocation"),
+                "{form:?} from the {source}"
+            );
+        }
+    };
+    node.stop().unwrap();
+    check("log");
+    // The slot has closed by the time of a later gap, and the stop saves its summary before any trim.
+    let node = start(&folder, 7, 2, 16);
+    _ = node.set_root(None);
+    node.set_tip(Some(110));
+    lead(&node, 108, 4).await;
+    wait_for(&node, |event| matches!(event, Kind::Gap(gap) if gap.last_slot == 107)).await;
+    node.stop().unwrap();
+    // These blocks wrap the log, which leaves only the slot's summary.
+    let node = start(&folder, 7, 2, 16);
+    for slot in 110..130 {
+        node.set_tip(Some(slot));
+        let (leader, plan) = (leader(), BlockPlan { slot, ..plan });
+        let sets = BlockEncoder::new(plan).finish(&leader, Shape::STANDARD, &[7; 1 << 20]);
+        let fragments = sets.flat_map(|set| set.fragments).map(Into::into).collect();
+        node.submit_fragments(fragments).await.unwrap();
+        node.flush().await.unwrap();
+    }
+    node.stop().unwrap();
+    check("summary");
+}
+
+#[tokio::test]
 async fn a_delivered_block_is_never_called_open() {
     let folder = tempfile::tempdir().unwrap();
     let node = start(&folder, 7, 150, 16);

@@ -57,6 +57,7 @@ mod core;
 mod crew;
 mod data_folder;
 mod error;
+mod evidence;
 mod fetch;
 mod footprint;
 mod forecast;

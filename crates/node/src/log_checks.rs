@@ -1,12 +1,10 @@
 //! What the checks against the log have in common. Strangers and lying leaders decide how many there
 //! are, so they take a small share of one thread of the pool.
 
-use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use keelway_fragment::Fragment;
+use keelway_fragment::{Fragment, WholeSet};
 use keelway_pool::Task;
-use keelway_stream::archive::ArchivedSet;
 use keelway_types::{CheckedProof, Claim, ConflictKind};
 
 use crate::core::Core;
@@ -42,20 +40,12 @@ impl<C: Checker> Paced<C> {
     }
 }
 
-/// Has the proof that a fragment makes with a logged set reported, unless the log has its like
-/// already. Returns whether there is a new one.
-pub fn report_conflict(core: &Arc<Core>, fragment: Fragment<'_>, other: ArchivedSet) -> bool {
-    let Some(proof) = new_proof(core, fragment, other) else { return false };
-    core.on_ledger(move |core, ledger| ledger.log_rival(&proof, core.now()));
-    true
-}
-
-fn new_proof(core: &Core, fragment: Fragment<'_>, other: ArchivedSet) -> Option<CheckedProof> {
+/// The proof that a fragment makes with a logged set, unless the log has its like already.
+pub fn new_proof(core: &Core, fragment: Fragment<'_>, logged: &WholeSet) -> Option<CheckedProof> {
     let (archive, schedule) = (&core.archive, core.schedule());
     let (key, chain_version) = (fragment.key(), core.settings.chain_version);
-    let logged = archive.read_sets(vec![other]).next()?.ok()?;
     (*logged.root() != fragment.root()).then_some(())?;
-    let fragments = [Claim::witnesses_of(&logged), vec![fragment.to_buf()]].concat();
+    let fragments = [Claim::witnesses_of(logged), vec![fragment.to_buf()]].concat();
     let shown =
         |&kind| CheckedProof::check(kind, key.slot, &fragments, &schedule, chain_version).ok();
     let proof = ConflictKind::ALL.iter().find_map(shown)?;

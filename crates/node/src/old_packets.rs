@@ -8,10 +8,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use keelway_fragment::{Authentic, Fragment, Root};
+use keelway_relay::Relay;
 use parking_lot::Mutex;
 
 use crate::core::Core;
-use crate::log_checks::{Checker, Paced, report_conflict};
+use crate::evidence::Evidence;
+use crate::log_checks::{Checker, Paced, new_proof};
 
 const MOST_WAITING: usize = 64;
 
@@ -25,18 +27,19 @@ pub struct OldPackets {
 
 struct PacketChecker {
     core: Arc<Core>,
+    relay: Relay,
     waiting: Waiting,
-    /// The sets of the last authentic ones that showed nothing new.
+    /// The last logged sets that packets were of. Of any other set, each packet may show more than the last.
     recent: VecDeque<Root>,
     /// Each packet that waits for the ledger holds a clone, so that a stalled log keeps few.
     with_ledger: Arc<()>,
 }
 
 impl OldPackets {
-    pub fn new(core: Arc<Core>) -> Self {
+    pub fn new(core: Arc<Core>, relay: Relay) -> Self {
         let waiting = Waiting::default();
         let (recent, with_ledger) = Default::default();
-        let checker = PacketChecker { core, waiting: waiting.clone(), recent, with_ledger };
+        let checker = PacketChecker { core, relay, waiting: waiting.clone(), recent, with_ledger };
         Self { waiting, task: Paced::new(checker) }
     }
 
@@ -69,20 +72,33 @@ impl PacketChecker {
             self.core.tip.lock().note_old_fragment(slot, &schedule, self.core.now());
         }
         (!self.recent.contains(&root)).then_some(())?;
+        let evidence = || Evidence::new(&self.core, &self.relay, &[fragment.to_buf()]);
         if Arc::strong_count(&self.with_ledger) <= MOST_WAITING {
-            let (copy, place) = (fragment.to_buf(), self.with_ledger.clone());
-            self.core.on_ledger(move |core, ledger| {
-                ledger.hold_against_slot(copy, core.now());
+            let (evidence, copy, place) = (evidence(), fragment.to_buf(), self.with_ledger.clone());
+            self.core.on_ledger(move |_, ledger| {
+                evidence.log_with(ledger, |it, now| it.hold_against_slot(copy, now));
                 drop(place);
             });
         }
-        // A block's sets tile its slot, so any other set breaks a rule with the last one that starts no later.
+        // A slot may have holes, so both neighbours count, and the last set, which may end the block.
         let sets = self.core.archive.sets(slot).ok()?;
-        let other = sets.iter().rfind(|set| set.start() <= fragment.key().index).or(sets.first());
-        // A repeat is looked at again while a set or a proof may still be on its way to the log.
-        if !report_conflict(&self.core, fragment, *other?) {
-            self.recent.push_front(root);
-            self.recent.truncate(MOST_WAITING);
+        let after = sets.partition_point(|set| set.start() <= fragment.key().index);
+        let mut places = vec![after.saturating_sub(1), after, sets.len().saturating_sub(1)];
+        places.dedup();
+        for &set in places.into_iter().filter_map(|place| sets.get(place)) {
+            let Some(Ok(logged)) = self.core.archive.read_sets(vec![set]).next() else { continue };
+            if *logged.root() == root {
+                self.recent.push_front(root);
+                self.recent.truncate(MOST_WAITING);
+                break;
+            }
+            if let Some(proof) = new_proof(&self.core, fragment, &logged) {
+                let evidence = evidence();
+                self.core.on_ledger(move |_, ledger| {
+                    evidence.log_with(ledger, |it, now| it.log_rival(&proof, now))
+                });
+                break;
+            }
         }
         Some(())
     }

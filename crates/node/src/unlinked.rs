@@ -15,7 +15,7 @@ use keelway_types::{Claim, SlotSet};
 use parking_lot::Mutex;
 
 use crate::core::Core;
-use crate::log_checks::{Checker, Paced, report_conflict};
+use crate::log_checks::{Checker, Paced, new_proof};
 
 /// How often to look whether the records that a check needs have become durable.
 const DURABLE_POLL: Duration = Duration::from_millis(50);
@@ -98,7 +98,10 @@ impl LinkChecker {
         let claim = Claim::of_fragment(fragment, fragment.root());
         let parent = claim.parent_slot()?;
         (self.undisputed_id(parent)? != claim.chained_root).then_some(())?;
-        report_conflict(&self.core, fragment, self.core.archive.sets(parent).ok()?.pop()?);
+        let archive = &self.core.archive;
+        let last = archive.read_sets(vec![archive.sets(parent).ok()?.pop()?]).next()?.ok()?;
+        let proof = new_proof(&self.core, fragment, &last)?;
+        self.core.on_ledger(move |core, ledger| ledger.log_rival(&proof, core.now()));
         Some(())
     }
 

@@ -9,7 +9,7 @@
 //! and the newest with the peers that were silent while the node caught up. That is done again once a
 //! wrong clock has come back, or a missing schedule has come.
 //!
-//! A node that finds a conflict this way names it in its answers to polls, so the proof spreads.
+//! A node names the conflicts of old slots in its answers to polls, so each proof spreads.
 
 use std::collections::BTreeMap;
 use std::ops::Range;

@@ -20,6 +20,8 @@ use keelway_peers::{Answer, Holding, MAX_POLL_SLOTS, Proof};
 
 /// A shelf is read from the disk once for so many answers to polls.
 const DRAWS_PER_SHELF: usize = 256;
+/// One outage can leave a node with several proofs that no peer has.
+const NEWEST_PROOFS: u64 = 16;
 
 /// A node's log as a [`Store`].
 pub struct LocalLog {
@@ -160,11 +162,16 @@ impl Store for LocalLog {
     }
 
     fn late_proof(&self, draw: u64) -> Option<(u64, ConflictKind)> {
-        // Half of the draws give the newest, which the fewest peers have.
+        // Half of the draws go to the newest ones, which the fewest peers have.
         let (proofs, mut shelved) = (self.late_proofs.lock(), self.shelved_proofs.lock());
         shelved.draws_left = shelved.draws_left.saturating_sub(1);
         let count = proofs.len() + shelved.proofs.len();
-        let age = (draw % 2 * (draw / 2)).checked_rem(count as u64)?;
+        let age = match draw % 4 {
+            0 => 0,
+            2 => draw / 4 % NEWEST_PROOFS,
+            _ => draw / 2,
+        };
+        let age = age.checked_rem(count as u64)?;
         shelved.proofs.iter().chain(proofs.iter()).nth_back(age as usize).copied()
     }
 

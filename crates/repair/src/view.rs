@@ -43,7 +43,7 @@ pub struct View {
     pub lacking: Lacking,
     /// The slots and ids of logged blocks of which a child names another version.
     pub disputed_parents: BTreeMap<u64, Root>,
-    /// The slots behind the window whose proofs were logged too late for polls of them, in log order.
+    /// The proofs of the slots behind the window, which polls no longer cover, in log order.
     pub late_proofs: Vec<(u64, ConflictKind)>,
     /// What this run has logged of slots behind the regular window.
     pub filled_bytes: u64,

@@ -8,9 +8,10 @@ use keelway_intake::{Load, Origin, Packet};
 use keelway_ledger::{Checkpoint, Ledger, LedgerSettings, Pipeline, PipelineSettings};
 use keelway_log::{Options, SimDisk};
 use keelway_peers::Answer;
+use keelway_repair::View;
 use keelway_repair::local::LocalLog;
 use keelway_repair::serve::Store;
-use keelway_sequencer::FarLink;
+use keelway_sequencer::{FarLink, SlotStatus};
 use keelway_signature::Verifier;
 use keelway_stream::archive::{Archive, SlotSummary};
 use keelway_types::{CheckedProof, ConflictKind, MemoryLimits, Now, Window};
@@ -130,4 +131,29 @@ fn every_late_proof_of_the_log_is_served_and_offered() {
         let offered = BTreeSet::from_iter((0..10_000).filter_map(|draw| log.late_proof(draw)));
         assert!(offered.contains(&(SLOTS.start, kind)));
     }
+}
+
+/// Peers may have stopped polling the slot before the proof was durable, or even before it was found.
+#[test]
+fn a_proof_from_before_its_slot_closed_is_still_offered() {
+    let mut rig = Rig::new();
+    let (log, slot) = (LocalLog::new(rig.archive()), SLOTS.start);
+    let (now, origin) = (Now::default(), Origin::Repair);
+    for version in [0, 1] {
+        let bytes = &rig.fragment(slot, version);
+        rig.pipeline.ingest(
+            &[Packet { bytes, origin, received_unix: now.unix }],
+            now,
+            Load::Normal,
+        );
+        rig.commit(&log);
+    }
+    let first = slot + 50;
+    let window = Window { first, expire_below: first, held_below: first, ..Window::EVERYTHING };
+    rig.pipeline.books.tick(window, now);
+    rig.commit(&log);
+    let sequencer = rig.pipeline.books.sequencer();
+    assert_eq!(sequencer.status(slot), SlotStatus::Closed);
+    log.complete(&mut View::of(sequencer, window, &rig.schedule, 1 << 30));
+    assert_eq!(log.late_proof(0), Some((slot, ConflictKind::Equivocation)));
 }

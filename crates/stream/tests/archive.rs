@@ -270,7 +270,7 @@ fn summaries_go_on_across_restarts_within_their_limit() {
     node.pipeline.books.tick(Window::around(700), Now::default());
     node.send(&[]);
     drop(node.summary_writer(data_dir.path(), 64 << 10));
-    assert_eq!(recall(data_dir.path(), 300).unwrap(), Some(Remembered::Gap(176..500)));
+    assert_eq!(recall(data_dir.path(), 300).unwrap(), Some(Remembered::Gap(176..500, Vec::new())));
 }
 
 #[test]

@@ -65,6 +65,8 @@ impl Report {
 pub enum Command {
     /// The set before this one has parity indices up to `first_parity`.
     ParityHint { key: SetKey, first_parity: u32 },
+    /// The slot is about to close, and still wants a block. It has logged the sets with these parity and data indices.
+    AwaitLate { slot: u64, logged: Vec<[std::ops::Range<u32>; 2]> },
     /// Forget this slot, and take no more packets for it.
     Close { slot: u64 },
     /// The slot's reports have given events that cost a consumer as much as this many bytes.

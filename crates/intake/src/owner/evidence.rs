@@ -19,11 +19,12 @@ pub(super) enum Evidence {
 }
 
 impl Owner {
-    /// The fragment must not have been passed on before.
+    /// No worker must have passed the fragment on before.
     pub(super) fn forward_evidence(&mut self, fragment: Fragment<'_>, evidence: Evidence) {
         let (key, position) = (fragment.key(), fragment.position());
         let kind = 2 * evidence as u8 + u8::from(fragment.is_data());
         if self.relay_filter.as_ref().is_some_and(|wanted| wanted(key, position))
+            && !self.late_marks.has_set_of(fragment)
             && let Some(slot) = self.sets.slots.get_mut(&key.slot)
             && slot.mark_evidence(kind)
         {

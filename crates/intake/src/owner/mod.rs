@@ -108,7 +108,7 @@ pub struct Owner {
     /// What the sets' pages held then, idle cells included.
     measured_bytes: usize,
     closed: SlotSet,
-    closed_marks: late::ClosedMarks,
+    late_marks: late::LateMarks,
     pub(crate) sets: Sets,
     /// Under the same lock as the sets, so that no packet stays here once its set is open.
     pub(crate) unverified: Unverified,
@@ -174,6 +174,7 @@ impl Owner {
     pub fn command(&mut self, command: Command) {
         match command {
             Command::ParityHint { key, first_parity } => self.hint_parity(key, first_parity),
+            Command::AwaitLate { slot, logged } => self.await_late(slot, &logged),
             Command::Close { slot } => {
                 self.closed.insert(slot);
                 self.keep_marks_of(slot);

@@ -145,7 +145,7 @@ impl<'a> Batch<'a> {
     }
 }
 
-const MOST_KEPT_TOO_OLD: usize = 16;
+const MOST_KEPT_TOO_OLD: usize = 32;
 
 impl Worker {
     /// The examples that it notes let the status tell a wrong setting or clock from an idle chain.
@@ -167,10 +167,24 @@ impl Worker {
         if slot > self.window.last {
             return Err(Outcome::TooNew);
         }
-        let is_other_set = |last: &Vec<u8>| !last.starts_with(fragment.signature());
-        if self.too_old.len() < MOST_KEPT_TOO_OLD && self.too_old.last().is_none_or(is_other_set) {
+        self.keep_too_old(fragment);
+        Err(Outcome::TooOld)
+    }
+
+    /// Of a set's packets in a row, the highest data fragment and any parity fragment show all that it claims.
+    fn keep_too_old(&mut self, fragment: Fragment<'_>) {
+        let last_two = self.too_old.iter_mut().rev().take(2);
+        for kept in last_two.filter(|it| it.starts_with(fragment.signature())) {
+            let alike = Fragment::parse(kept, self.chain_version).ok();
+            if let Some(alike) = alike.filter(|it| it.is_data() == fragment.is_data()) {
+                if alike.is_data() && alike.position() < fragment.position() {
+                    fragment.bytes().clone_into(kept);
+                }
+                return;
+            }
+        }
+        if self.too_old.len() < MOST_KEPT_TOO_OLD {
             self.too_old.push(fragment.bytes().to_vec());
         }
-        Err(Outcome::TooOld)
     }
 }

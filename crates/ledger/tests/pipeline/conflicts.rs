@@ -2,7 +2,7 @@
 
 use keelway_fragment::{Keypair, Shape, Stage, encode_set_with, offset};
 use keelway_intake::Outcome;
-use keelway_types::ConflictKind;
+use keelway_types::{ConflictKind, Window};
 use rand::seq::SliceRandom;
 
 use crate::rig::*;
@@ -276,4 +276,13 @@ fn an_incomplete_sets_conflict_is_not_logged_again_after_a_restart() {
     rig.crash_and_start();
     rig.send(&versions);
     assert_eq!(rig.story(9), "cA");
+}
+
+#[test]
+fn a_batch_keeps_the_packets_that_show_most_of_an_old_set() {
+    let window = Window { first: 50, ..Window::EVERYTHING };
+    let (mut rig, sets) = (Rig::with(Setup { window, ..Setup::default() }), block(9, &[SMALL; 2]));
+    rig.send(&everything(&sets));
+    let telling = sets.iter().flat_map(|set| [set.data().last().unwrap(), &set.parity()[0]]);
+    assert!(rig.pipeline.worker.too_old.iter().eq(telling));
 }

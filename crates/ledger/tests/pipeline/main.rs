@@ -4,6 +4,7 @@ mod conflicts;
 mod copies;
 mod data_alone;
 mod forgers;
+mod late_marks;
 mod memory;
 mod missed;
 mod old_holes;

@@ -24,6 +24,7 @@ use tokio::sync::{Mutex, RwLock, Semaphore, watch};
 use super::relay_wait::RelayWait;
 use crate::Settings;
 use crate::core::Core;
+use crate::evidence::Evidence;
 
 /// A ledger that takes this long to answer has a slow or full disk.
 const CONGESTED_WAIT: Duration = Duration::from_millis(500);
@@ -110,8 +111,8 @@ impl PeerHost {
     }
 
     /// Hands a late block's sets straight to the relay, since the workers may refuse their slot. Those
-    /// that were `logged` before have been passed on.
-    async fn forward_late(&self, parts: &[LatePart], logged: &[ArchivedSet]) {
+    /// that were `logged` before have been passed on. Returns false if a stop has cut it short.
+    async fn forward_late(&self, parts: &[LatePart], logged: &[ArchivedSet]) -> bool {
         let is_logged = |set: &SignedSet| {
             let place = logged.binary_search_by_key(&set.key().index, |it| it.start());
             place.is_ok_and(|place| logged[place].may_have_root(set.root()))
@@ -126,9 +127,16 @@ impl PeerHost {
             let encode = move || Vec::from_iter(sets.iter().flat_map(|set| set.fragments()));
             let fragments = run(Queue::Host, encode).await;
             self.wait_for_relay().await;
-            let unsent = leader.map(|it| self.core.shared.owner().relay_late(&fragments, &it));
+            let mut owner = self.core.shared.owner();
+            // A stop may have stored the marks already.
+            if self.core.is_stopping() {
+                return false;
+            }
+            let unsent = leader.map(|it| owner.relay_late(&fragments, &it));
+            drop(owner);
             self.relay.pass_on(&mut unsent.unwrap_or_default());
         }
+        true
     }
 
     async fn wait_for_relay(&self) {
@@ -164,11 +172,14 @@ impl PeerHost {
             let (step, unread) = run(Queue::Host, read).await;
             let ((parts, is_last), core) = (step?, self.core.clone());
             let is_taken = if has_ended {
-                if let Some(logged) = &logged {
-                    self.forward_late(&parts, logged).await;
+                if let Some(logged) = &logged
+                    && !self.forward_late(&parts, logged).await
+                {
+                    return Ok(false);
                 }
+                let relay = self.relay.clone();
                 let log = move |ledger: &mut Ledger| {
-                    parts.into_iter().all(|it| ledger.log_late(it, core.now()))
+                    parts.into_iter().all(|it| log_late(&core, &relay, ledger, it))
                 };
                 self.core.with_ledger(log).await == Some(true)
             } else {
@@ -205,6 +216,14 @@ fn next_step(
         parts.push(part);
     }
     Ok((parts, false))
+}
+
+fn log_late(core: &Arc<Core>, relay: &Relay, ledger: &mut Ledger, part: LatePart) -> bool {
+    match &part {
+        LatePart::Set { .. } => ledger.log_late(part, core.now()),
+        LatePart::Conflict(proof) => Evidence::new(core, relay, proof.fragments())
+            .log_with(ledger, |it, now| it.log_late(part, now)),
+    }
 }
 
 impl Host for PeerHost {
@@ -297,12 +316,16 @@ impl Host for PeerHost {
     }
 
     fn log_late_proof(&self, proof: CheckedProof) {
+        let (core, relay) = (self.core.clone(), self.relay.clone());
         self.core
-            .on_ledger(|core, ledger| _ = ledger.log_late(LatePart::Conflict(proof), core.now()));
+            .on_ledger(move |_, ledger| log_late(&core, &relay, ledger, LatePart::Conflict(proof)));
     }
 
     fn log_rival(&self, proof: CheckedProof) {
-        self.core.on_ledger(move |core, ledger| ledger.log_rival(&proof, core.now()));
+        let evidence = Evidence::new(&self.core, &self.relay, proof.fragments());
+        self.core.on_ledger(move |_, ledger| {
+            evidence.log_with(ledger, |it, now| it.log_rival(&proof, now))
+        });
     }
 
     fn commits(&self) -> watch::Receiver<()> {

@@ -3,7 +3,7 @@
 use keelway_node::proto::Kind;
 use keelway_node::{HistoryItem, Settings};
 
-use crate::rig::{Block, Rig, TIP, events_until, until};
+use crate::rig::{Block, PATIENCE, Rig, TIP, events_until, until};
 
 /// With a short window, the slot is closed by the time that the other side is back. That side has
 /// another version, or the same one and a proof.
@@ -78,6 +78,34 @@ async fn a_proof_that_one_node_finds_behind_the_window_reaches_the_others() {
     start(&mut rig, 2, settings);
     events_until(&rig.nodes[&0], is_proof).await;
     events_until(&rig.nodes[&1], is_proof).await;
+}
+
+/// Node 0 compares its old block with node 1's, or has no block and gets node 1's proof.
+#[tokio::test]
+async fn a_proof_from_behind_the_window_is_forwarded_without_the_logged_version() {
+    for has_block in [true, false] {
+        let (mut rig, [one, other]) = (Rig::new(2), [0, 1].map(|it| Block::new(TIP, 2, it)));
+        let (sink, mut buffer) = (rig.socket(), [0; 1500]);
+        sink.set_read_timeout(Some(PATIENCE)).unwrap();
+        rig.settings.window_behind = 1;
+        let earlier = Block::new(TIP - 1, 1, 0);
+        rig.preload(0, &[if has_block { &one } else { &earlier }]).await;
+        rig.preload(1, &[&one, &other][usize::from(has_block)..]).await;
+        let forward_to = vec![sink.local_addr().unwrap()];
+        let forwards = Settings { forward_to, ..rig.settings.clone() };
+        for (node, settings) in [(1, rig.settings.clone()), (0, forwards)] {
+            rig.nodes.insert(node, rig.try_start(node, settings).unwrap());
+            rig.nodes[&node].set_tip(Some(TIP + 500));
+        }
+        let mut versions = Vec::from_iter((0..2 - usize::from(has_block)).map(|_| {
+            let length = sink.recv(&mut buffer).expect("the evidence");
+            let has_it =
+                |block: &&Block| block.fragments().iter().any(|it| *it == buffer[..length]);
+            [&one, &other].iter().position(has_it).unwrap()
+        }));
+        versions.sort_unstable();
+        assert_eq!(versions, [0, 1][usize::from(has_block)..]);
+    }
 }
 
 #[tokio::test]

@@ -404,6 +404,38 @@ async fn a_second_version_that_comes_once_after_the_window_is_held_against_an_un
     }
 }
 
+/// The slot lacks its first set. The first packets of the rival fit into that hole.
+#[tokio::test]
+async fn a_later_packet_of_an_old_rival_set_is_judged_and_forwarded() {
+    let plan = BlockPlan { chain_version: CHAIN, slot: TIP, parent_offset: 1, parent_id: [9; 32] };
+    for burst in [1, 12] {
+        let (mut rig, sink) = (Rig::new(1), std::net::UdpSocket::bind("127.0.0.1:0").unwrap());
+        sink.set_read_timeout(Some(PATIENCE)).unwrap();
+        write_schedule(&rig, 0, None);
+        rig.settings.window_behind = 400;
+        rig.settings.forward_to = vec![sink.local_addr().unwrap()];
+        let encode = |shape: Shape, bytes| {
+            Vec::from_iter(BlockEncoder::new(plan).finish(&rig.leader, shape, &vec![1; bytes]))
+        };
+        let small = Shape { k: 4, m: 4 };
+        let (own, rival) =
+            (encode(small, 3 * small.capacity(false)), encode(Shape { k: 12, m: 12 }, 20_000));
+        let node = start(&rig);
+        rig.send(&node, &own[1].fragments);
+        own[1].fragments.iter().for_each(|_| _ = sink.recv(&mut [0; 1500]).unwrap());
+        node.flush().await.unwrap();
+        node.set_tip(Some(TIP + 500));
+        for packets in rival[0].fragments[..12].chunks(burst) {
+            rig.send(&node, packets);
+        }
+        let events = events_until(&node, |it| matches!(it, Kind::Conflict(_))).await;
+        assert!(events.iter().any(|it| matches!(it, Kind::Conflict(it) if it.kind == "overlap")));
+        let mut buffer = [0; 1500];
+        let length = sink.recv(&mut buffer).expect("the evidence");
+        assert!(rival[0].fragments[4..12].iter().any(|it| *it == buffer[..length]));
+    }
+}
+
 #[tokio::test]
 async fn a_child_is_held_against_a_parent_that_only_the_log_still_knows() {
     let mut rig = Rig::new(1);

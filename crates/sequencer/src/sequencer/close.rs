@@ -8,6 +8,7 @@ use keelway_fragment::SetKey;
 use keelway_types::{AbandonReason, Command, DropReason, Now, Record, Tag};
 
 use super::deliver::EVENTS_PER_TURN;
+use super::row::Logged;
 use super::{Sequencer, Store, Turn};
 
 /// For each closing slot. It takes about 0.2 ms, and is faster than leaders can open sets.
@@ -34,8 +35,18 @@ impl Sequencer {
         self.closing.insert(slot, Drops::new());
         self.log_drops(slot, if self.pace.is_some() { EVENTS_PER_TURN } else { usize::MAX }, turn);
         self.abandon(slot, if_open, turn);
+        self.await_late(slot);
         self.go_on_closing(slot, 0, turn);
         self.commands.extend(self.closing.contains_key(&slot).then_some(Command::Close { slot }));
+    }
+
+    fn await_late(&mut self, slot: u64) {
+        if let Some(state) = self.slots.get(&slot).filter(|_| self.late.wanted.contains(slot)) {
+            let whole = state.rows.from(0).filter(|(_, row)| row.logged == Logged::Whole);
+            let claims = whole.filter_map(|(index, _)| state.claim(index));
+            let logged = claims.filter_map(|it| Some([it.parity()?, it.key.index..it.end()]));
+            self.commands.push(Command::AwaitLate { slot, logged: logged.collect() });
+        }
     }
 
     /// Like [`Sequencer::close`], for a slot whose memory or segment is needed at once.

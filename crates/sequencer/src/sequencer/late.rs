@@ -107,8 +107,8 @@ pub struct LateBlocks {
     /// The links to such parents, but for those on shelves.
     pub far_links: FarLinks,
     /// Each slot's first conflict of each kind that no `Closed` has followed. A search for a slot's
-    /// records ends at its `Closed`, so later ones are found here. Empty if the checkpoint ends before
-    /// this field.
+    /// records ends at its `Closed`, so later ones are found here. The first that abandons a slot always
+    /// stays, since nothing tells whether peers have heard of it. Empty if the checkpoint ends before this field.
     #[borsh(deserialize_with = "super::restore::read_if_present")]
     pub(super) conflicts: BTreeMap<(u64, ConflictKind), Position>,
     /// Each slot's latest [`Record::NewLeader`]. Empty if the checkpoint ends before this field.
@@ -175,8 +175,14 @@ impl LateBlocks {
                 conflicts.entry((slot, kind)).or_insert(position);
             }
             Record::Closed { slot } => {
+                let abandoning = ConflictKind::ALL.iter().filter(|kind| kind.abandons());
+                let kept =
+                    abandoning.filter_map(|&kind| conflicts.get(&(slot, kind))).min().copied();
                 for &kind in ConflictKind::ALL {
-                    if conflicts.get(&(slot, kind)).is_some_and(|at| *at < position) {
+                    if conflicts
+                        .get(&(slot, kind))
+                        .is_some_and(|&at| at < position && Some(at) != kept)
+                    {
                         conflicts.remove(&(slot, kind));
                     }
                 }
@@ -190,7 +196,8 @@ impl LateBlocks {
         &self.wanted
     }
 
-    /// The slot and kind of each conflict that no `Closed` has followed, and where it is logged.
+    /// The slot and kind of each conflict that no `Closed` has followed or that was the first to abandon its
+    /// slot, and where it is logged.
     pub fn conflicts(&self) -> impl Iterator<Item = ((u64, ConflictKind), Position)> {
         self.conflicts.iter().map(|(&conflict, &position)| (conflict, position))
     }
@@ -200,7 +207,7 @@ impl LateBlocks {
         self.links.firsts.values().copied()
     }
 
-    /// The records of a slot's conflicts that were found after it had closed, or while it is not closed.
+    /// Those of one slot.
     pub fn conflicts_of(&self, slot: u64) -> impl Iterator<Item = (ConflictKind, Position)> {
         let kinds = ConflictKind::ALL.iter();
         kinds.filter_map(move |&kind| Some((kind, *self.conflicts.get(&(slot, kind))?)))

@@ -92,6 +92,8 @@ pub struct SequencerCounters {
     pub abandoned: u64,
     /// Conflicts found, those that were only counted included.
     pub conflicts: u64,
+    /// Conflicts logged with a proof, of the kinds that abandon a slot.
+    pub proofs: u64,
     /// Incomplete sets let go.
     pub drops: u64,
     /// About what the log has taken of slots behind the regular window.
@@ -457,6 +459,9 @@ impl Sequencer {
         {
             self.commands.push(Command::Charge { slot, bytes: self.notice_cost() });
         }
+        self.counters.proofs += u64::from(
+            matches!(event, Event::Conflict { kind, .. } if kind.abandons()) && !blob.is_empty(),
+        );
         if let Event::Range { slot, start, .. } = event {
             keelway_stamps::sequenced(slot, start);
         }

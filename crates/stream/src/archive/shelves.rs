@@ -60,7 +60,7 @@ impl Archive {
         Ok(stored.conflicts().filter(|(_, at)| *at >= oldest).map(|(key, _)| key).collect())
     }
 
-    /// The conflicts of these slots that no `Closed` has followed, oldest first.
+    /// The [`LateBlocks::conflicts`] of these slots, oldest first.
     pub(super) fn late_conflicts(
         &self,
         slots: &BTreeSet<u64>,

@@ -18,7 +18,7 @@ use keelway_pool::Task;
 use keelway_types::{Event, Record, SlotSet};
 
 use super::late::LateRecords;
-use super::summary::{Draft, SlotSummary};
+use super::summary::{ConflictSummary, Draft, SlotSummary};
 use super::unless_overtaken;
 use crate::walk::{replay_start, walk};
 
@@ -73,8 +73,34 @@ enum Key {
 pub enum Remembered {
     /// The node logged something of it.
     Summary(Box<SlotSummary>),
-    /// It is among these slots, which left the window while the node was down or cut off.
-    Gap(Range<u64>),
+    /// It is among these slots, which left the window while the node was down or cut off. Fragments that
+    /// came afterwards have shown these conflicts.
+    Gap(Range<u64>, Vec<ConflictSummary>),
+}
+
+impl Remembered {
+    /// The first conflict of each kind.
+    pub fn conflicts(&self) -> &[ConflictSummary] {
+        match self {
+            Self::Summary(summary) => &summary.conflicts,
+            Self::Gap(_, conflicts) => conflicts,
+        }
+    }
+
+    /// Takes those whose kind is new, and the proofs that it lacks.
+    pub fn add_conflicts(&mut self, more: impl IntoIterator<Item = ConflictSummary>) {
+        let conflicts = match self {
+            Self::Summary(summary) => &mut summary.conflicts,
+            Self::Gap(_, conflicts) => conflicts,
+        };
+        for conflict in more {
+            match conflicts.iter_mut().find(|it| it.kind == conflict.kind) {
+                Some(known) if known.proof.is_empty() => known.proof = conflict.proof,
+                Some(_) => {}
+                None => conflicts.push(conflict),
+            }
+        }
+    }
 }
 
 /// Looks a slot up in a data folder's summaries. A node may be running there.
@@ -87,26 +113,28 @@ pub fn recall(data_dir: &Path, slot: u64) -> Result<Option<Remembered>, LedgerEr
     let read = |position| {
         SlotSummary::try_from_slice(&store.blob(position)?).map_err(|_| store.damaged(position))
     };
-    let mut later = Vec::new();
+    let (mut unended, mut later) = (Vec::new(), Vec::new());
     let mut found = find_last(&store, |position, key| match key {
         // A closed slot without an ending of its own was in a gap, or its ending was trimmed unread.
         Key::Slot(of) if of == slot => {
-            let summary = read(position)?;
+            let mut summary = read(position)?;
+            if summary.ending.is_none() {
+                unended.append(&mut summary.conflicts);
+            }
             Ok(summary.ending.is_some().then(|| Remembered::Summary(summary.into())))
         }
         Key::LaterConflict(of) if of == slot => {
             later.extend(read(position)?.conflicts);
             Ok(None)
         }
-        Key::Gap(slots) if slots.contains(&slot) => Ok(Some(Remembered::Gap(slots))),
+        Key::Gap(slots) if slots.contains(&slot) => Ok(Some(Remembered::Gap(slots, Vec::new()))),
         _ => Ok(None),
     })?;
-    if let Some(Remembered::Summary(summary)) = &mut found {
-        for conflict in later {
-            if summary.conflicts.iter().all(|it| it.kind != conflict.kind) {
-                summary.conflicts.push(conflict);
-            }
+    if let Some(found) = &mut found {
+        if matches!(found, Remembered::Gap(..)) {
+            found.add_conflicts(unended);
         }
+        found.add_conflicts(later);
     }
     Ok(found)
 }

@@ -9,7 +9,10 @@ use super::{Finding, Report};
 pub fn report(report: &Report) -> Value {
     let mut object = match &report.finding {
         Finding::Remembered(Remembered::Summary(summary)) => fields_of(summary),
-        Finding::Remembered(Remembered::Gap(slots)) => json!({"verdict": "gap", "gap": slots}),
+        Finding::Remembered(Remembered::Gap(slots, conflicts)) => {
+            let conflicts = Vec::from_iter(conflicts.iter().map(|it| conflict(report.slot, it)));
+            json!({"verdict": "gap", "gap": slots, "conflicts": conflicts})
+        }
         Finding::Forgotten => json!({"verdict": "forgotten"}),
         Finding::Unseen => json!({"verdict": "unseen"}),
     };

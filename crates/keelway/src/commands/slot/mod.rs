@@ -10,7 +10,9 @@ use anyhow::{Context, anyhow};
 use keelway_fragment::PublicKey;
 use keelway_ledger::{Checkpoint, LOG_FOLDER, LedgerError};
 use keelway_log::{LogError, LogReader};
-use keelway_stream::archive::{Archive, Ending, Remembered, SUMMARY_FOLDER, SlotSummary, recall};
+use keelway_stream::archive::{
+    Archive, ConflictSummary, Ending, Remembered, SUMMARY_FOLDER, SlotSummary, recall,
+};
 use keelway_types::ConflictKind;
 
 use super::log::FolderArgs;
@@ -48,6 +50,13 @@ enum Finding {
 }
 
 impl Report {
+    fn conflicts(&self) -> &[ConflictSummary] {
+        match &self.finding {
+            Finding::Remembered(known) => known.conflicts(),
+            _ => &[],
+        }
+    }
+
     fn summary(&self) -> Option<&SlotSummary> {
         match &self.finding {
             Finding::Remembered(Remembered::Summary(summary)) => Some(summary),
@@ -87,7 +96,7 @@ pub fn run(Args { slot, folder, json, proof }: Args) -> anyhow::Result<ExitCode>
     }
 
     let output = if let Some(kind) = proof {
-        let mut conflicts = report.summary().into_iter().flat_map(|summary| &summary.conflicts);
+        let mut conflicts = report.conflicts().iter();
         let conflict =
             conflicts.find(|conflict| conflict.kind == kind && !conflict.proof.is_empty());
         let conflict =
@@ -113,7 +122,7 @@ fn find(log: &LogReader, slot: u64, stored: Option<Remembered>) -> Result<Findin
     let newest = log.segments().next_back().map(|segment| Checkpoint::read(log, segment));
     let newest = newest.transpose()?.map(|checkpoint| checkpoint.sequencer).unwrap_or_default();
     let gap = newest.missed.gaps.runs().find(|run| run.contains(&slot));
-    let gap = gap.map(|run| Remembered::Gap(*run.start()..run.end().saturating_add(1)));
+    let gap = gap.map(|run| Remembered::Gap(*run.start()..run.end().saturating_add(1), Vec::new()));
     let has_ended =
         |known: &Remembered| !matches!(known, Remembered::Summary(it) if it.ending.is_none());
     let was_seen = logged.is_some() || stored.is_some() || newest.has_begun(slot);
@@ -122,7 +131,11 @@ fn find(log: &LogReader, slot: u64, stored: Option<Remembered>) -> Result<Findin
     let gap = gap.filter(|_| is_whole || !was_seen);
     let logged = logged.map(|summary| Remembered::Summary(summary.into()));
     let sources = if is_whole { [&logged, &stored, &gap] } else { [&stored, &logged, &gap] };
-    let ended = sources.into_iter().flatten().find(|known| has_ended(known)).cloned();
+    let mut ended = sources.into_iter().flatten().find(|known| has_ended(known)).cloned();
+    // The records of a gap's slot have no ending of their own.
+    if let (Some(gap @ Remembered::Gap(..)), Some(logged)) = (&mut ended, &logged) {
+        gap.add_conflicts(logged.conflicts().iter().cloned());
+    }
     // A slot whose first records are trimmed is closed, whether or not its ending is still known.
     Ok(match ended.or(logged.filter(|_| is_whole)) {
         Some(known) => Finding::Remembered(known),

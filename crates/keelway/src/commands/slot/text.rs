@@ -2,7 +2,7 @@
 
 use std::time::{Duration, UNIX_EPOCH};
 
-use keelway_stream::archive::{Ending, Remembered, SlotSummary};
+use keelway_stream::archive::{ConflictSummary, Ending, Remembered, SlotSummary};
 use keelway_types::{AbandonReason, MAX_SETS_PER_SLOT};
 
 use super::{Finding, Report};
@@ -21,6 +21,8 @@ pub fn report(report: &Report) -> String {
         rows.extend(timings(summary, report.start_unix_us));
         rows.extend(contents(summary));
         rows.extend(troubles(summary));
+    } else {
+        rows.extend(report.conflicts().iter().map(conflict));
     }
     rows.extend(
         report.child.map(|child| ("child", format!("slot {child} names it as its parent"))),
@@ -42,7 +44,7 @@ fn verdict(report: &Report) -> String {
         Finding::Forgotten => {
             "was seen here, but its records and its summary are no longer kept.".into()
         }
-        Finding::Remembered(Remembered::Gap(slots)) => format!(
+        Finding::Remembered(Remembered::Gap(slots, _)) => format!(
             "has no block: slots {} to {} ended in a gap, and no block of it has come since.",
             slots.start,
             slots.end - 1
@@ -131,6 +133,16 @@ fn contents(summary: &SlotSummary) -> Rows {
     rows
 }
 
+fn conflict(conflict: &ConflictSummary) -> (&'static str, String) {
+    let (kind, set, at) = (conflict.kind, conflict.set, moment(conflict.unix_us));
+    let proof = if conflict.proof.is_empty() {
+        "its proof is no longer kept".into()
+    } else {
+        format!("`--proof {kind}` prints its proof")
+    };
+    ("conflict", format!("{kind} at set {set}, {at}; {proof}"))
+}
+
 fn troubles(summary: &SlotSummary) -> Rows {
     let mut rows = Rows::new();
     for drop in &summary.drops {
@@ -144,15 +156,7 @@ fn troubles(summary: &SlotSummary) -> Rows {
         ));
     }
     rows.extend(unlisted(summary.drop_count, summary.drops.len()).map(|more| ("dropped", more)));
-    for conflict in &summary.conflicts {
-        let (kind, set, at) = (conflict.kind, conflict.set, moment(conflict.unix_us));
-        let proof = if conflict.proof.is_empty() {
-            "its proof is no longer kept".into()
-        } else {
-            format!("`--proof {kind}` prints its proof")
-        };
-        rows.push(("conflict", format!("{kind} at set {set}, {at}; {proof}")));
-    }
+    rows.extend(summary.conflicts.iter().map(conflict));
     if summary.restarts > 0 {
         rows.push((
             "restarts",

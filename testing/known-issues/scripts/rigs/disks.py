@@ -71,7 +71,8 @@ def give_disk(n, mib, fs="tmpfs"):
     else:
         with (n.folder / "img").open("wb") as f:
             f.truncate(mib << 20)
-        subprocess.run(["mkfs.ext4", "-q", "-m0", n.folder / "img"], check=True)
+        no_reserve = ["-m0"] if fs == "ext4" else []
+        subprocess.run([f"mkfs.{fs}", "-q", *no_reserve, n.folder / "img"], check=True)
         subprocess.run(["mount", "-o", "loop", n.folder / "img", n.disk], check=True)
     assert os.path.ismount(n.disk)
 

@@ -1,12 +1,13 @@
 """Has a release write a data folder for crates/keelway/tests/frozen.rs. In the folder above, run:
 
-    PYTHONPATH=. python3 tools/freeze_folder.py KEELWAY out=NAME.tar.xz [how=rich|plain|crowded]
+    PYTHONPATH=. python3 tools/freeze_folder.py KEELWAY out=NAME.tar.xz [how=rich|plain|crowded|forged]
 
 how=rich has every kind of event, a slot with two leaders, a takeover and trimmed segments.
 how=plain is the same without the second leader and a peer's move, which 0.5.0 gets wrong.
 how=crowded has only the last segment of a log of 110,000 blocks, whose checkpoint has a page of
-holes and points back to shelves. Beside the folder go what its consumers and `slot` printed, and
-the fragments that its last block still lacks.
+holes and points back to shelves.
+how=forged has a late block that its leader never signed, which 0.4.0 logs beside peers of 0.6.0.
+Beside the folder go what its consumers and `slot` printed, and what its last block still lacks.
 """
 
 import asyncio
@@ -17,12 +18,15 @@ import tarfile
 
 from rigs.basics import FIRST, opt, sleep, until
 from rigs.blocks import Block, Key, flat
+from rigs.builds import release
 from rigs.chains import TINY, host, send, write_schedule
 from rigs.cluster import Consumer, Node, main
 from rigs.commands import has_role, run
 from rigs.log_files import segments
+from rigs.overrides import run_as
 
 HOW = opt("how", "rich")
+RELEASE_THAT_TRUSTS = release("0.4.0") if HOW == "forged" else None
 WINDOW = 10
 LEADERS = [Key(f"leader {n}") for n in range(3)]
 # A checkpoint lists 65,536 holes and those of 65,535 slots before them. A page takes 8,192 more.
@@ -50,9 +54,6 @@ async def grow(net, nodes, tail, count, **shape):
 
 async def rich(net):
     net.flags = dict(tip="host", window_behind=WINDOW, log_limit="1MiB", owners=1)
-    # The folder remembers these addresses, and a test must find nothing there.
-    addresses = (f"127.77.60.{n}" for n in range(1, 255))
-    net.new_address = lambda: next(addresses)
     primary, peer = net.members(2)
     node = Node(net, "node", primary=primary.key.text)
     primary.flags["spares"] = node.key.text
@@ -170,6 +171,36 @@ async def crowded(net):
     return node, files | {"plain.jsonl": plain.events}
 
 
+async def forged(net):
+    """A node is down across an epoch's end, and comes back with only the new epoch's schedule."""
+    net.flags = dict(tip="host", window_behind=WINDOW, log_limit="64MiB", owners=1)
+    node, _, _, liar = nodes = net.members(4)
+    run_as(node, RELEASE_THAT_TRUSTS)
+    epoch, net.slot = FIRST + 14, FIRST
+    forged_slot = epoch - 3
+    schedule(net, FIRST, FIRST + 200, [forged_slot])
+    liar.flags["schedule"] = (net.folder / "schedule.json").rename(net.folder / "liar.json")
+    schedule(net, FIRST, FIRST + 200)
+    host(net, nodes)
+    await net.start(nodes)
+    plain, witness = Consumer(node), Consumer(nodes[1])
+    await grow(net, nodes, plain, 8)
+    await node.stop(signal.SIGTERM)
+    await grow(net, nodes[1:], witness, 2)
+    send(net, Block(Key("stranger"), await advance(net, nodes[1:]), net.head, **TINY), [liar])
+    await grow(net, nodes[1:], witness, 3)
+    node.flags["schedule"] = net.folder / "new.json"
+    write_schedule(net, node.flags["schedule"], epoch, FIRST + 200)
+    await net.start([node])
+    while not set(range(FIRST + 1, epoch)) <= set(plain.blocks):
+        await grow(net, nodes, plain, 1)
+        assert net.slot < FIRST + 100, plain.account(range(FIRST + 1, epoch))
+    files = await leave_block_open(net, node, plain)
+    last_late = [it for it in plain.events if it["event"] == "late"][-1]
+    assert last_late["slot"] != forged_slot, "no true late block follows the forgery; run it again"
+    return node, files | {"plain.jsonl": plain.events, "forged.jsonl": [plain.blocks[forged_slot]]}
+
+
 async def leave_block_open(net, node, tail):
     block = net.block(await advance(net, [node]), sets=2, k=2)
     net.send(flat(block)[:5], [node])
@@ -182,7 +213,10 @@ async def leave_block_open(net, node, tail):
 
 
 async def case(net):
-    node, files = await (crowded if HOW == "crowded" else rich)(net)
+    # The folder remembers these addresses, and a test must find nothing there.
+    addresses = (f"127.77.60.{n}" for n in range(1, 255))
+    net.new_address = lambda: next(addresses)
+    node, files = await {"crowded": crowded, "forged": forged}.get(HOW, rich)(net)
     assert not net.crashes
     with tarfile.open(opt("out", "frozen.tar.xz"), "w:xz") as archive:
         archive.add(node.data, "data")

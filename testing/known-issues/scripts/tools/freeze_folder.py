@@ -1,12 +1,12 @@
 """Has a release write a data folder for crates/keelway/tests/frozen.rs. In the folder above, run:
 
-    PYTHONPATH=. python3 tools/freeze_folder.py KEELWAY out=NAME.tar.xz [how=rich|plain|crowded|forged]
+    PYTHONPATH=. python3 tools/freeze_folder.py KEELWAY out=NAME.tar.xz [how=rich]
 
 how=rich has every kind of event, a slot with two leaders, a takeover and trimmed segments.
 how=plain is the same without the second leader and a peer's move, which 0.5.0 gets wrong.
 how=crowded has only the last segment of a log of 110,000 blocks, whose checkpoint has a page of
 holes and points back to shelves.
-how=forged has a late block that its leader never signed, which 0.4.0 logs beside peers of 0.6.0.
+how=forged has a late block that its leader never signed, which only 0.4.0 logs.
 Beside the folder go what its consumers and `slot` printed, and what its last block still lacks.
 """
 
@@ -18,19 +18,16 @@ import tarfile
 
 from rigs.basics import FIRST, opt, sleep, until
 from rigs.blocks import Block, Key, flat
-from rigs.builds import release
 from rigs.chains import TINY, host, send, write_schedule
 from rigs.cluster import Consumer, Node, main
 from rigs.commands import has_role, run
 from rigs.log_files import segments
-from rigs.overrides import run_as
 
 HOW = opt("how", "rich")
-RELEASE_THAT_TRUSTS = release("0.4.0") if HOW == "forged" else None
 WINDOW = 10
 LEADERS = [Key(f"leader {n}") for n in range(3)]
 # A checkpoint lists 65,536 holes and those of 65,535 slots before them. A page takes 8,192 more.
-HOLES_FOR_A_PAGE = 108_000
+HOLES_FOR_A_PAGE = 65_536 + 32_768 + 8_192
 
 
 def schedule(net, first, end, strangers_slots=()):
@@ -173,9 +170,8 @@ async def crowded(net):
 
 async def forged(net):
     """A node is down across an epoch's end, and comes back with only the new epoch's schedule."""
-    net.flags = dict(tip="host", window_behind=WINDOW, log_limit="64MiB", owners=1)
+    net.flags = dict(tip="host", window_behind=WINDOW, log_limit="4MiB", owners=1)
     node, _, _, liar = nodes = net.members(4)
-    run_as(node, RELEASE_THAT_TRUSTS)
     epoch, net.slot = FIRST + 14, FIRST
     forged_slot = epoch - 3
     schedule(net, FIRST, FIRST + 200, [forged_slot])
@@ -192,9 +188,10 @@ async def forged(net):
     node.flags["schedule"] = net.folder / "new.json"
     write_schedule(net, node.flags["schedule"], epoch, FIRST + 200)
     await net.start([node])
-    while not set(range(FIRST + 1, epoch)) <= set(plain.blocks):
-        await grow(net, nodes, plain, 1)
-        assert net.slot < FIRST + 100, plain.account(range(FIRST + 1, epoch))
+    # The chain stands still, so the missed slots end in a gap while polls still cover them.
+    await grow(net, nodes, plain, 1)
+    assert await until(lambda: set(range(FIRST + 1, epoch)) <= set(plain.blocks), 40)
+    await grow(net, nodes, plain, 2 * WINDOW)
     files = await leave_block_open(net, node, plain)
     last_late = [it for it in plain.events if it["event"] == "late"][-1]
     assert last_late["slot"] != forged_slot, "no true late block follows the forgery; run it again"

@@ -1,0 +1,217 @@
+//! Data folders that releases wrote still open whole, and their cursors go on exactly.
+//!
+//! `testing/known-issues/scripts/tools/freeze_folder.py` made the archives in `frozen/` with each
+//! release's own program, and says what they hold. Never make them anew.
+
+mod support;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io::{BufRead, BufReader};
+use std::path::Path;
+use std::process::{Command, Stdio};
+use std::sync::mpsc;
+
+use bytes::Bytes;
+use serde_json::Value;
+use support::member::{Node, own_address};
+use support::set_up::PATIENCE;
+use support::{Running, keelway};
+use tempfile::TempDir;
+
+struct Frozen {
+    node: Node,
+    folder: TempDir,
+    /// The slot whose block lacked its last set when the release stopped. The test has sent that.
+    last_slot: u64,
+}
+
+fn lines_of(folder: &TempDir, file: &str) -> Vec<Value> {
+    let text = std::fs::read_to_string(folder.path().join(file)).unwrap();
+    text.lines().map(|line| line.parse().unwrap()).collect()
+}
+
+fn command(folder: &TempDir, words: &str) -> Command {
+    keelway(folder.path(), words.split_whitespace().chain(["--data-dir", "data"]))
+}
+
+fn assert_undamaged(folder: &TempDir) {
+    let verified = command(folder, "log verify").output().unwrap();
+    assert!(verified.status.success(), "{verified:?}");
+}
+
+/// A later release may print further fields.
+fn assert_says(got: &Value, expected: &Value, but_for: &[&str]) {
+    for (name, value) in expected.as_object().unwrap() {
+        assert!(got[name] == *value || but_for.contains(&&**name), "{name}: {got} for {expected}");
+    }
+}
+
+fn by_slot(events: &[Value]) -> BTreeMap<Option<u64>, Vec<&Value>> {
+    let mut slots = BTreeMap::<_, Vec<_>>::new();
+    for event in events {
+        slots
+            .entry(event["slot"].as_u64().or(event["first_slot"].as_u64()))
+            .or_default()
+            .push(event);
+    }
+    slots
+}
+
+fn after(event: &Value) -> String {
+    format!("--cursor {}", event["cursor"].as_str().unwrap())
+}
+
+impl Frozen {
+    async fn open(name: &str, address: u8) -> Self {
+        let archive = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/frozen").join(name);
+        let folder = tempfile::tempdir().unwrap();
+        let unpacked = Command::new("tar").arg("-xf").arg(archive).current_dir(&folder).status();
+        assert!(unpacked.unwrap().success(), "this needs tar and xz");
+        assert_undamaged(&folder);
+
+        let (about, listen) = (&lines_of(&folder, "about.json")[0], own_address(address));
+        let mut flags = "--chain-version 4242 --window-behind 10 --log-limit 1GiB".to_owned();
+        let taken_over = about["member"].as_str();
+        if let Some(member) = taken_over {
+            std::fs::write(folder.path().join("peers.txt"), format!("{member} {listen} 1\n"))
+                .unwrap();
+            flags += &format!(" --peers peers.txt --identity identity.json --primary {member}");
+        }
+        let last_slot = about["tip"].as_u64().unwrap();
+        let node = Node::start(folder.path(), "data", listen, last_slot, &flags).await;
+        let it = Self { node, folder, last_slot };
+        if let Some(member) = taken_over {
+            assert_eq!(it.printed("status")["identity"], member);
+        }
+        let decode = |it: &Value| Bytes::from(hex::decode(it.as_str().unwrap()).unwrap());
+        let lacking = Vec::from_iter(about["lacking"].as_array().unwrap().iter().map(decode));
+        it.node.client.submit_fragments(&lacking).await.unwrap();
+        it
+    }
+
+    fn printed(&self, words: &str) -> Value {
+        let output = command(&self.folder, words).arg("--json").output().unwrap();
+        serde_json::from_slice(&output.stdout).unwrap_or_else(|_| panic!("{words}: {output:?}"))
+    }
+
+    fn events(&self, start: &str) -> impl Iterator<Item = Value> {
+        let mut tail = command(&self.folder, &format!("tail --json {start}"));
+        let mut tail = Running(tail.stdout(Stdio::piped()).spawn().unwrap());
+        let (printed, (tell, lines)) = (tail.0.stdout.take().unwrap(), mpsc::channel());
+        std::thread::spawn(move || {
+            BufReader::new(printed).lines().try_for_each(|it| tell.send(it))
+        });
+        std::iter::repeat_with(move || {
+            let _until_dropped = &tail;
+            lines.recv_timeout(PATIENCE).expect(start).unwrap().parse().unwrap()
+        })
+    }
+
+    /// The release's events from `start`, which must be `count`. The last block's end shows that
+    /// there are no more.
+    fn tail(&self, start: &str, count: usize) -> Vec<Value> {
+        let is_new = |it: &Value| {
+            it["slot"] == self.last_slot
+                && (it["event"] == "block" || it["start"].as_u64() > Some(0))
+        };
+        let (new, old): (Vec<Value>, _) = self.events(start).take(count + 2).partition(is_new);
+        assert_eq!(
+            Vec::from_iter(new.iter().map(|it| &it["event"])),
+            ["range", "block"],
+            "{start}"
+        );
+        old
+    }
+
+    fn assert_gives(&self, start: &str, expected: &[Value]) {
+        for (got, expected) in self.tail(start, expected.len()).iter().zip(expected) {
+            // `tail` hashes a whole block only if it has seen all of its ranges.
+            let is_block = expected["event"] == "block";
+            assert_says(got, expected, if is_block { &["cursor", "sha256"] } else { &["cursor"] });
+        }
+    }
+
+    fn assert_plain_cursors_resume(&self, file: &str) {
+        let events = lines_of(&self.folder, file);
+        for (at, event) in events.iter().enumerate() {
+            self.assert_gives(&after(event), &events[at + 1..]);
+        }
+    }
+
+    /// A fill fetches while it reads on, so only the order within each slot is fixed.
+    fn assert_fill_cursors_resume(&self) {
+        let events = lines_of(&self.folder, "fill.jsonl");
+        for (at, event) in events.iter().enumerate() {
+            let expected = &events[at + 1..];
+            let got = self.tail(&format!("--fill {}", after(event)), expected.len());
+            let [got, expected] = [&got, expected].map(|it| by_slot(it).into_values().flatten());
+            for (got, expected) in got.zip(expected) {
+                assert_says(got, expected, &["cursor", "sha256", "unix_us", "logged_unix_us"]);
+            }
+        }
+    }
+
+    fn assert_whole(&self) {
+        let all = lines_of(&self.folder, "oldest.jsonl");
+        self.assert_gives(&format!("--from-slot {}", all[0]["slot"]), &all);
+        self.assert_plain_cursors_resume("oldest.jsonl");
+        self.assert_plain_cursors_resume("plain.jsonl");
+        self.assert_fill_cursors_resume();
+        let events = lines_of(&self.folder, "fill.jsonl");
+        for block in events[1..].iter().filter(|it| it["event"] == "block") {
+            let fetch = format!("fetch {} {}", block["slot"], block["id"].as_str().unwrap());
+            assert_eq!(self.printed(&fetch)["sha256"], block["sha256"].as_str().unwrap());
+        }
+        // 0.5.0 called a slot open if its summary had been trimmed.
+        let summaries = lines_of(&self.folder, "slots.jsonl").into_iter();
+        for summary in summaries.filter(|it| it["verdict"] != "open") {
+            assert_says(&self.printed(&format!("slot {}", summary["slot"])), &summary, &[]);
+        }
+        let trimmed = format!("tail {}", after(&lines_of(&self.folder, "trimmed.jsonl")[0]));
+        let refusal = command(&self.folder, &trimmed).output().unwrap();
+        assert!(
+            String::from_utf8_lossy(&refusal.stderr).contains("no longer reaches back"),
+            "{refusal:?}"
+        );
+        assert_undamaged(&self.folder);
+    }
+}
+
+#[tokio::test]
+async fn a_folder_of_0_6_0_opens_whole_and_each_cursor_resumes_exactly() {
+    Frozen::open("0.6.0.tar.xz", 1).await.assert_whole();
+}
+
+#[tokio::test]
+async fn a_folder_of_0_5_0_opens_whole_and_each_cursor_resumes_exactly() {
+    Frozen::open("0.5.0.tar.xz", 2).await.assert_whole();
+}
+
+#[tokio::test]
+async fn a_checkpoint_of_0_6_0_with_shelves_and_a_page_of_holes_opens() {
+    let frozen = Frozen::open("0.6.0-crowded.tar.xz", 3).await;
+    frozen.assert_plain_cursors_resume("plain.jsonl");
+    assert_undamaged(&frozen.folder);
+}
+
+#[tokio::test]
+async fn a_forged_block_that_0_4_0_logged_reaches_no_fetch_history_or_fill() {
+    let frozen = Frozen::open("0.4.0-forged.tar.xz", 4).await;
+    let events = lines_of(&frozen.folder, "plain.jsonl");
+    let forged = &lines_of(&frozen.folder, "forged.jsonl")[0];
+    let (slot, id) = (&forged["slot"], forged["id"].as_str().unwrap());
+    for words in [format!("fetch {slot} {id}"), format!("history {slot} {slot}")] {
+        let output = command(&frozen.folder, &words).arg("--json").output().unwrap();
+        assert!(!String::from_utf8_lossy(&output.stdout).contains("sha256"), "{output:?}");
+    }
+
+    // A fill fetches late blocks in order, so the true ones after the forgery show that it is past.
+    let true_ids = events.iter().filter_map(|it| it["id"].as_str()).filter(|it| *it != id);
+    let mut awaited = BTreeSet::from_iter(true_ids);
+    let mut fill = frozen.events("--fill");
+    while !awaited.is_empty() {
+        let event = fill.next().unwrap();
+        assert!(event["slot"] != *slot || event["bytes"].is_null(), "{event}");
+        awaited.retain(|it| event["event"] != "block" || event["id"] != **it);
+    }
+}

@@ -32,7 +32,9 @@ async def case(net):
     await sleep(2)
     assert await has_role(spare, "spare")
     if how == "snapshot":
-        run("btrfs", "subvolume", "snapshot", "-r", spare.disk, spare.disk / "old").check_returncode()
+        run(
+            "btrfs", "subvolume", "snapshot", "-r", spare.disk, spare.disk / "old"
+        ).check_returncode()
 
     async def keep_full():
         while not CONTROL:
@@ -42,7 +44,9 @@ async def case(net):
     filler = asyncio.ensure_future(keep_full())
     await sleep(5)
     await primary.stop()
-    code, _, said = await cli(net, "set-identity", primary.folder / "key.json", "--data-dir", spare.data)
+    code, _, said = await cli(
+        net, "set-identity", primary.folder / "key.json", "--data-dir", spare.data
+    )
     await sleep(3)
     await spare.stop()
     filler.cancel()

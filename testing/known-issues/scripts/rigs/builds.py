@@ -1,6 +1,6 @@
 """Builds older releases, and the Rust programs that some scripts run.
 
-Call these before `main`, since cargo may need the network.
+Call these before `main`, since cargo may need the network. Run as a module, it builds them all.
 """
 
 import fcntl
@@ -51,3 +51,11 @@ def program(source):
 def release(version):
     """The path of an older `keelway`."""
     return subprocess.check_output([CHECKOUT / "testing/build-release", version], text=True).strip()
+
+
+if __name__ == "__main__":
+    sources = [
+        *Path(__file__).parents[1].glob("*.rs"),
+        CHECKOUT / "crates/keelway/examples/lead.rs",
+    ]
+    print(*map(release, [LAST_RELEASE, "0.3.0"]), *map(program, sources), sep="\n")

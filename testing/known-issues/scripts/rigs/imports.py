@@ -1,6 +1,7 @@
 """Runs `keelway peers import --update` on lists whose keys are written as A, OLD and NEW."""
 
 import json
+import re
 import subprocess
 import sys
 import tempfile
@@ -25,12 +26,12 @@ def update(peers, slot, stakes, hosts):
         {"identityPubkey": KEYS[k], "ipAddress": f"127.0.0.{host}", "gossipPort": 8001}
         for k, host in hosts.items()
     ]
-    lines = (" ".join(KEYS.get(word, word) for word in it.split()) for it in peers.splitlines())
+    peers = re.sub(r"\w+", lambda word: KEYS.get(word[0], word[0]), peers)
     with tempfile.TemporaryDirectory() as folder:
         v, g, p = (Path(folder) / it for it in ("validators.json", "gossip.json", "peers.txt"))
         v.write_text(json.dumps({"validators": validators}))
         g.write_text(json.dumps(gossip))
-        p.write_text("\n".join(lines) + "\n")
+        p.write_text(peers.rstrip("\n") + "\n")
         done = subprocess.run(
             [sys.argv[1], "peers", "import", v, g, "--update", p, "--from-slot", str(slot)],
             capture_output=True,

@@ -166,10 +166,10 @@ fn wrong_tip(
             format!("{seen}, but the clock says {off}"),
             match interval.is_clock_synchronised {
                 true => {
-                    "the clock is synchronised, so correct genesis-unix-ms; a chain whose slots drift from the clock needs tip = \"host\""
+                    "the clock is synchronised, so correct slot-ms or genesis-unix-ms; a chain whose slots drift from the clock needs tip = \"host\""
                 }
                 false => {
-                    "set the clock (sudo timedatectl set-ntp true), or correct genesis-unix-ms; a chain whose slots drift from the clock needs tip = \"host\""
+                    "set the clock (sudo timedatectl set-ntp true), or correct slot-ms or genesis-unix-ms; a chain whose slots drift from the clock needs tip = \"host\""
                 }
             },
         ),

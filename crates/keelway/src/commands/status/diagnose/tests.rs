@@ -94,6 +94,16 @@ fn a_wrong_clock_shows_even_while_blocks_complete() {
 }
 
 #[test]
+fn the_fix_for_a_wrong_clock_names_each_setting_that_moves_its_tip() {
+    for is_clock_synchronised in [false, true] {
+        let refusing = interval(&[(Outcome::TooNew, 500)], |_| {});
+        let found = findings(&Interval { is_clock_synchronised, ..refusing });
+        let said = found.iter().find(|it| it.name == "wrong_clock").unwrap().to_string();
+        assert!(said.contains("genesis-unix-ms") && said.contains("slot-ms"), "{said}");
+    }
+}
+
+#[test]
 fn a_flood_beside_honest_traffic_blames_no_setting() {
     for kind in [Outcome::WrongChainVersion, Outcome::TooOld, Outcome::BadSignature] {
         assert_eq!(names(&[HONEST, (kind, 90_000)], block_of(TIP - 1)), ["receiving"]);

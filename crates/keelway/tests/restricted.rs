@@ -104,3 +104,16 @@ fn a_start_that_fails_exits_though_standard_error_is_full() {
         keelway(folder.path(), [&["run", "--schedule=nowhere"], &CONFIG[..]].concat());
     assert_eq!(Running(command.stderr(pipe).spawn().unwrap()).exit_code(), Some(2));
 }
+
+#[test]
+fn doctor_names_a_pace_file_that_the_node_could_not_update() {
+    obey_modes();
+    let folder = set_up(50_000);
+    let file = folder.path().join("my node/data/host-pace");
+    fs::create_dir_all(file.parent().unwrap()).unwrap();
+    fs::write(&file, "300\n").unwrap();
+    fs::set_permissions(&file, Permissions::from_mode(0o400)).unwrap();
+    let doctor = run(folder.path(), &[&["doctor"], &CONFIG[..]].concat());
+    let said = String::from_utf8(doctor.stdout).unwrap();
+    assert!(said.contains("may not write my node/data/host-pace"), "{said}");
+}

@@ -12,7 +12,8 @@ use crate::commands::findings::Finding;
 use crate::commands::quoted;
 
 /// The data folder itself, and the node's files at its top.
-const AT_THE_TOP: [&str; 6] = ["", "takeover", "addresses", "relayed", "unread", "reserve"];
+const AT_THE_TOP: [&str; 7] =
+    ["", "takeover", "addresses", "relayed", "host-pace", "unread", "reserve"];
 
 pub fn check(data_dir: &Path) -> Finding {
     match check_files(data_dir) {

@@ -37,4 +37,5 @@ The first version always left 1/8 of a small log, so that fewer fetches would tr
 
 **Tests.** `a_full_log_and_its_temporary_files_keep_within_the_limit_together` failed while the files were not counted. `a_small_temporary_file_trims_nothing_and_a_huge_one_only_half_of_the_log` bounds the cost.
 
-**Script.** `fetches_pass_log_limit.py` passed in all 4 runs that gave a verdict. In 7 more a fetch failed. Where the error was printed, the starved peer had no such block, as also happens without the fix.
+**Script.** `fetches_pass_log_limit.py` passed in all 4 runs that gave a verdict. In 7 more a fetch failed. Its window is three slots, and on busy cores the sender falls further behind than that, so no node gets the block. With a lag of 4 s, both nodes of 0.6.0 lacked 16 of 20 blocks.
+A variant whose hosts set the tip, and wait for each block, passed 3 of 3 runs with a peak of 393 MiB. Version 0.6.0 reached 450. In that variant one history trimmed 49 MiB of the 400, and a cursor in the oldest block became `too_old`.

@@ -115,3 +115,22 @@ At 8faadc0, 233 of 245 faults were caught, in about 70 minutes of eight-core mac
 
 The seven faults that were added after 8faadc0 were tried at c028831 or 99bbbe8. `a-late-schedule-skips-the-comparison` was missed: in its seed, a later jump of the clock now starts the same comparison. It has a test of its own.
 That one and the heartbeat's were planted by hand after their last mend. The other 233 were not run again.
+
+## Version 0.7.0: only the faults that guard a promise
+
+The list had grown to 413 faults in one file, which changed in 62 of 263 commits. Most pinned the text of one mechanism, so any redesign broke them, and the list was too slow to run whole.
+It now has 63, in one file for each of 16 crates. Each breaks a promise, and 24 of them must also fail the simulator's seeds, which outlast a redesign.
+No test was removed. The faults that older entries of this journal name are in `testing/planted/faults.toml` at 5aab8417.
+
+The first runs showed that four of the 63 had decayed, though `run.py --check` passed:
+
+| Fault | What was wrong | The mend |
+| --- | --- | --- |
+| `fork-hides-a-consumers-hole` | Its edit called a function that was gone | Rewritten |
+| `a-client-stays-with-a-node-that-hangs` | Missed. The client's search for a better node is a second defence | It takes out both |
+| `a-false-list-covers-its-slots` | Missed. By reading, History's last round still finds the block, but out of order | It names the test of that order |
+| `a-job-is-answered-before-its-state-is-durable` | Missed. By reading, its test sees it only if commits happen to overlap when the disk hangs | Replaced by `an-unstored-root-gets-ok`. That defence still lacks a test that always sees it |
+
+One more attempt gave no verdict: on four crowded cores at low priority, the unplanted seeds ran into the runner's limit of five minutes.
+
+At 59a9f920, `testing/planted/run.py` printed **63 of 63 caught**, after its 61 tests had passed with nothing planted. It took 8,013 core-seconds, in 19 minutes.

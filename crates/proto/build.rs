@@ -18,6 +18,7 @@ fn main() -> Result<(), Box<dyn Error>> {
         "NodeStatus",
         "Window",
         "ScheduleStatus",
+        "EpochStatus",
         "LogStatus",
         "PeerStatus",
         "MemberStatus",

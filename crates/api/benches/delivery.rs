@@ -82,6 +82,10 @@ impl Backend for NoHost {
         Err(Refusal::Stopping)
     }
 
+    async fn set_epoch(&self, _: proto::SetEpochRequest) -> Result<proto::ScheduleStatus, Refusal> {
+        Err(Refusal::Stopping)
+    }
+
     async fn reload(&self) -> Result<proto::ReloadReply, Refusal> {
         Err(Refusal::Stopping)
     }

@@ -85,6 +85,12 @@ pub trait Backend: Send + Sync + 'static {
         slot: Option<u64>,
     ) -> impl Future<Output = Result<proto::Window, Refusal>> + Send;
 
+    /// Takes an epoch's leaders and stakes, and waits until they are durable.
+    fn set_epoch(
+        &self,
+        epoch: proto::SetEpochRequest,
+    ) -> impl Future<Output = Result<proto::ScheduleStatus, Refusal>> + Send;
+
     /// Reads the schedule and peer files again. A bad file is [`Refusal::Invalid`] and changes nothing.
     fn reload(&self) -> impl Future<Output = Result<proto::ReloadReply, Refusal>> + Send;
 

@@ -2,7 +2,7 @@
 //! is taken, so no mix of connections and calls can pass the API's part of the node's limit.
 
 use bytes::Buf;
-use keelway_proto::{MOST_FRAGMENTS, Refusal};
+use keelway_proto::{MOST_FRAGMENTS, MOST_VALIDATORS, Refusal};
 use prost::encoding::{DecodeContext, decode_key, skip_field};
 
 use crate::MOST_CALLS;
@@ -32,6 +32,7 @@ const CURSOR_GROWTH: usize = 8;
 const FETCH_BYTES: usize = 2 << 20;
 const HISTORY_BYTES: usize = 5 << 20;
 const LISTED_FRAGMENT_BYTES: usize = 128;
+const VALIDATOR_BYTES: usize = 128;
 
 /// How many calls may be open at once. Fewer make each connection cheaper.
 pub(crate) fn most_calls(memory_bytes: usize) -> usize {
@@ -58,18 +59,33 @@ pub(crate) fn method_bytes(method: &str, message: &[u8]) -> Result<usize, Refusa
         "History" => HISTORY_BYTES + CURSOR_GROWTH * message.len(),
         "ServerReflectionInfo" => 2 * STREAM_BUFFER_BYTES,
         "SubmitFragments" => count_fragments(message)? * LISTED_FRAGMENT_BYTES,
+        // A leader's index can be one byte on the wire.
+        "SetEpoch" => {
+            count_validators(message)? * VALIDATOR_BYTES + size_of::<u32>() * message.len()
+        }
         _ => 0,
     })
 }
 
 /// Before decoding, which would turn each two bytes of empty fragments into 32.
-fn count_fragments(mut message: &[u8]) -> Result<usize, Refusal> {
-    let mut skip = || {
+fn count_fragments(message: &[u8]) -> Result<usize, Refusal> {
+    count_up_to(MOST_FRAGMENTS, "fragments", tags(message))
+}
+
+fn count_validators(message: &[u8]) -> Result<usize, Refusal> {
+    const VALIDATORS_TAG: u32 = 2;
+    count_up_to(MOST_VALIDATORS, "validators", tags(message).filter(|&tag| tag == VALIDATORS_TAG))
+}
+
+fn count_up_to(most: usize, what: &str, fields: impl Iterator) -> Result<usize, Refusal> {
+    let count = Some(fields.take(most + 1).count()).filter(|&count| count <= most);
+    count.ok_or_else(|| Refusal::Invalid(format!("a request holds at most {most} {what}")))
+}
+
+/// The tag of each field in a message.
+fn tags(mut message: &[u8]) -> impl Iterator<Item = u32> {
+    std::iter::from_fn(move || {
         let (tag, kind) = message.has_remaining().then(|| decode_key(&mut message))?.ok()?;
-        skip_field(kind, tag, &mut message, DecodeContext::default()).ok()
-    };
-    match std::iter::from_fn(&mut skip).take(MOST_FRAGMENTS + 1).count() {
-        count @ ..=MOST_FRAGMENTS => Ok(count),
-        _ => Err(Refusal::Invalid(format!("a request holds at most {MOST_FRAGMENTS} fragments"))),
-    }
+        skip_field(kind, tag, &mut message, DecodeContext::default()).ok().map(|()| tag)
+    })
 }

@@ -10,9 +10,10 @@ use futures_util::{
 use keelway_pool::Queue;
 use keelway_proto::{
     BlockPart, EventBatch, FetchBlockRequest, HEARTBEAT_HEADER, HistoryItem, HistoryPart,
-    HistoryRequest, MemberStatus, NodeStatus, Refusal, ReloadReply, ReloadRequest,
-    SetIdentityRequest, SetRootRequest, SetTipRequest, StatusRequest, SubmitFragmentsReply,
-    SubmitFragmentsRequest, SubscribeRequest, Window, history_part, keelway_server::Keelway,
+    HistoryRequest, MemberStatus, NodeStatus, Refusal, ReloadReply, ReloadRequest, ScheduleStatus,
+    SetEpochRequest, SetIdentityRequest, SetRootRequest, SetTipRequest, StatusRequest,
+    SubmitFragmentsReply, SubmitFragmentsRequest, SubscribeRequest, Window, history_part,
+    keelway_server::Keelway,
 };
 use tonic::{Request, Response, Status};
 
@@ -107,6 +108,10 @@ impl<B: Backend> Keelway for Service<B> {
 
     async fn set_root(&self, request: Request<SetRootRequest>) -> Reply<Window> {
         Ok(Response::new(self.backend.set_root(request.into_inner().slot).await?))
+    }
+
+    async fn set_epoch(&self, request: Request<SetEpochRequest>) -> Reply<ScheduleStatus> {
+        Ok(Response::new(self.backend.set_epoch(request.into_inner()).await?))
     }
 
     async fn reload(&self, _: Request<ReloadRequest>) -> Reply<ReloadReply> {

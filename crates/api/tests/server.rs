@@ -108,6 +108,10 @@ impl Backend for FakeHost {
         Err(Refusal::Stopping)
     }
 
+    async fn set_epoch(&self, _: proto::SetEpochRequest) -> Result<proto::ScheduleStatus, Refusal> {
+        Err(Refusal::Stopping)
+    }
+
     async fn reload(&self) -> Result<proto::ReloadReply, Refusal> {
         Err(Refusal::Invalid("épocha.json: not a schedule".into()))
     }

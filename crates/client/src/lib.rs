@@ -200,6 +200,15 @@ impl Client {
         Ok(self.connect().await?.set_root(proto::SetRootRequest { slot }).await?.into_inner())
     }
 
+    /// Gives the node an epoch's leaders and stakes, and answers once they are durable. One that is bad or
+    /// contradicts an earlier call changes nothing. The same one may be given again, as after any failure.
+    pub async fn set_epoch(
+        &self,
+        epoch: proto::SetEpochRequest,
+    ) -> Result<proto::ScheduleStatus, Error> {
+        Ok(self.connect().await?.set_epoch(epoch).await?.into_inner())
+    }
+
     /// Makes the node read its config, schedule and peer files again.
     pub async fn reload(&self) -> Result<proto::ReloadReply, Error> {
         Ok(self.connect().await?.reload(proto::ReloadRequest {}).await?.into_inner())

@@ -18,6 +18,7 @@ use tokio::sync::{SetOnce, mpsc, oneshot, watch};
 
 use crate::crew::Crew;
 use crate::data_folder::DataFolder;
+use crate::epochs::{EpochWriter, Layers};
 use crate::intake::Intake;
 use crate::ledger_thread::Job;
 use crate::monitor::History;
@@ -45,6 +46,9 @@ pub struct Core {
     /// The host's pace as its file has it. Only those who write that file wait for this lock.
     pub stored_pace: Mutex<Option<SlotLength>>,
     pub schedule: Arc<Mutex<Arc<Schedule>>>,
+    /// Taken before `schedule` and `tip`, whose leaders and slot lengths are made from it.
+    pub layers: Mutex<Layers>,
+    pub epoch_writer: EpochWriter,
     /// Held while the next schedule is worked out, so that two changes can't undo each other.
     pub schedule_files: Mutex<ScheduleFiles>,
     /// Set once the files that the start left are read, or the node stops.

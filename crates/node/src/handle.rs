@@ -154,6 +154,13 @@ impl Backend for ApiBackend {
         Ok(status)
     }
 
+    async fn set_epoch(
+        &self,
+        epoch: proto::SetEpochRequest,
+    ) -> Result<proto::ScheduleStatus, Refusal> {
+        self.0.add_epoch_async(keelway_epochs::Source::Host, epoch).await
+    }
+
     async fn reload(&self) -> Result<proto::ReloadReply, Refusal> {
         let reloaded = self.0.begin_reload().await.map_err(|_| Refusal::Stopping)?;
         reloaded.map_err(Refusal::Invalid)

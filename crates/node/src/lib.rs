@@ -56,6 +56,7 @@ mod cluster;
 mod core;
 mod crew;
 mod data_folder;
+mod epochs;
 mod error;
 mod evidence;
 mod fetch;

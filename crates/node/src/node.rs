@@ -25,6 +25,7 @@ use crate::cluster::{Cluster, listen_on};
 use crate::core::{Clock, Core, Readiness};
 use crate::crew::Crew;
 use crate::data_folder::{self, DataFolder};
+use crate::epochs::Layers;
 use crate::handle::ApiBackend;
 use crate::intake::Intake;
 use crate::ledger_thread::LedgerThread;
@@ -339,7 +340,10 @@ fn open(
     identity: Option<PublicKey>,
     host: Host,
 ) -> Result<(Arc<Core>, Ledger), NodeError> {
-    let (schedule, schedule_files) = schedules::start(host.schedule, &settings)?;
+    let stored = Layers::stored(&settings);
+    let (filed, schedule_files) = schedules::start(host.schedule, &settings, stored.timing())?;
+    let layers = Layers { filed, ..stored };
+    let schedule = layers.schedule();
     let folder = DataFolder::open(&settings.data_dir).map_err(LedgerError::from)?;
     let disk = match host.disk {
         Some(disk) => disk,
@@ -362,7 +366,7 @@ fn open(
     let now = clock.now();
     let stored_pace = slot_timing::stored_pace(&*folder.disk);
     let mut tracker = WindowTracker::new(settings.window(), settings.first_tip(), now)
-        .with_timing(settings.slot_timing())
+        .with_timing(layers.timing())
         .with_host_pace(stored_pace)
         .with_peers(settings.peers.is_some());
     let log_limit = limit - summary_limit_bytes(limit);
@@ -393,6 +397,8 @@ fn open(
         tip: Mutex::new(tracker),
         stored_pace: Mutex::new(stored_pace),
         schedule,
+        layers: Mutex::new(layers),
+        epoch_writer: Default::default(),
         schedule_files: Mutex::new(schedule_files),
         has_read_schedules: Default::default(),
         port,

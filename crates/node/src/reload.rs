@@ -183,7 +183,8 @@ impl NodeHandle {
         });
         let schedule = schedule.inspect_err(|error| reloads.note_refusal(error, false))?;
         let peers = self.cluster.reload(new).inspect_err(note_bad_file)?;
-        (*self.core.schedule.lock(), *files) = (Arc::new(schedule), new_files);
+        self.core.set_filed_schedule(schedule);
+        *files = new_files;
         reloads.note_refusal("", false);
 
         // Only a start joins or leaves a cluster.

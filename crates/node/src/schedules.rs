@@ -9,11 +9,11 @@ use std::io;
 use std::ops::RangeInclusive;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use keelway_fragment::{Schedule, ScheduleError};
 use keelway_sequencer::WindowTracker;
+use keelway_types::SlotTiming;
 
 use crate::core::{Clock, Core};
 use crate::settings::TipSource;
@@ -40,12 +40,13 @@ pub fn load_schedule(paths: &[PathBuf]) -> Result<Schedule, ScheduleError> {
 pub(crate) fn start(
     hosts: Option<Schedule>,
     settings: &Settings,
+    timing: SlotTiming,
 ) -> Result<(Schedule, ScheduleFiles), ScheduleError> {
     let now = Clock::start().now();
     let last_slot = match settings.tip {
         TipSource::Clock => {
             let tracker = WindowTracker::new(settings.window(), settings.clock_tip(), now);
-            tracker.with_timing(settings.slot_timing()).window(now).last
+            tracker.with_timing(timing).window(now).last
         }
         // The host has not spoken yet. A chain publishes no more than the next epoch's schedule.
         TipSource::Host => u64::MAX,
@@ -135,7 +136,7 @@ impl ScheduleFiles {
 
     /// Keeps the running schedule's leaders for this many `expired` slots.
     fn with(&self, core: &Core, more: &Schedule, expired: u64) -> Result<Schedule, ScheduleError> {
-        let (running, window) = (core.schedule(), core.window());
+        let (running, window) = (core.filed_schedule(), core.window());
         let unexpired = window.first.min(window.expire_below);
         running.since(unexpired).merged(more)?;
         let recent = running.since(unexpired.saturating_sub(expired));
@@ -144,7 +145,8 @@ impl ScheduleFiles {
 
     /// The first and last of the node's slots, from the tip on, that a start with these files would lack.
     pub fn lacked_of(&self, core: &Core) -> Option<RangeInclusive<u64>> {
-        let at_start = self.from_host.corrected_by(&self.from_files);
+        let filed = self.from_host.corrected_by(&self.from_files);
+        let at_start = core.epochs().leaders().corrected_by(&filed);
         let coming = core.schedule().since(core.window().tip);
         let mut lacked = coming.iter().map(|it| it.0).filter(|it| at_start.leader(*it).is_none());
         let first = lacked.next()?;
@@ -198,7 +200,7 @@ impl NodeHandle {
         let mut files = self.core.schedule_files.lock();
         let slots_kept = self.core.window().slot_length.scale(SLOTS_KEPT);
         let schedule = files.with(&self.core, more, slots_kept)?;
-        *self.core.schedule.lock() = Arc::new(schedule);
+        self.core.set_filed_schedule(schedule);
         let mut kept = files.from_host.corrected_by(more);
         while kept.bytes() > MOST_HOST_BYTES
             && let Some(next) =
@@ -216,8 +218,8 @@ impl NodeHandle {
         while !core.is_stopping() {
             let mut files = core.schedule_files.lock();
             let Some(Unread { path, .. }) = files.take_nearest(core.window().last) else { break };
-            match files.add(&core.schedule(), &path, &ScheduleFiles::default()) {
-                Ok(schedule) => *core.schedule.lock() = Arc::new(schedule),
+            match files.add(&core.filed_schedule(), &path, &ScheduleFiles::default()) {
+                Ok(schedule) => core.set_filed_schedule(schedule),
                 // An old file may be deleted at any time.
                 Err(_) if !path.exists() => {}
                 Err(error) => {
@@ -234,7 +236,7 @@ impl NodeHandle {
 impl Core {
     /// Waits while a file that is still to be read could name the leader of `slot`, or of any slot.
     pub async fn wait_for_schedule(&self, slot: Option<u64>) {
-        if slot.is_none_or(|slot| self.schedule().leader(slot).is_none()) {
+        if slot.is_none_or(|slot| self.layers.lock().filed.leader(slot).is_none()) {
             self.has_read_schedules.wait().await;
         }
     }

@@ -11,9 +11,11 @@ use keelway_api::Refusal;
 use keelway_log::{BLOCK_BYTES, Blocks, Disk};
 use keelway_pool::Queue;
 use keelway_types::{SlotLength, SlotTiming};
+use parking_lot::MutexGuard;
 
 use crate::NodeHandle;
 use crate::core::Core;
+use crate::epochs::Layers;
 
 const FILE_NAME: &str = "host-pace";
 const STORE_EVERY: Duration = Duration::from_millis(500);
@@ -25,6 +27,14 @@ impl NodeHandle {
     ///
     /// While the clock moves the tip, it refuses lengths by which the current slot started at another time.
     pub fn set_slot_timing(&self, timing: SlotTiming) -> Result<(), Refusal> {
+        let mut layers = self.core.layers.lock();
+        self.check_timing(&layers.epochs.timing(&timing))?;
+        layers.set_timing = timing;
+        self.apply_timing(layers);
+        Ok(())
+    }
+
+    pub(crate) fn check_timing(&self, timing: &SlotTiming) -> Result<(), Refusal> {
         let mut tracker = self.core.tip.lock();
         let tip = tracker.window(self.core.now()).tip;
         let is_on_clock = tracker.is_tip_known() && tracker.host().tip.is_none();
@@ -33,12 +43,16 @@ impl NodeHandle {
                 "a slot before the tip, {tip}, would change its length, so the clock's tip would jump"
             )));
         }
+        Ok(())
+    }
+
+    pub(crate) fn apply_timing(&self, layers: MutexGuard<Layers>) {
+        let (timing, mut tracker) = (layers.timing(), self.core.tip.lock());
         if *tracker.timing() != timing {
             tracker.set_timing(timing);
-            drop(tracker);
+            drop((tracker, layers));
             self.cluster.set_routes();
         }
-        Ok(())
     }
 }
 

@@ -12,7 +12,7 @@ use crate::NodeHandle;
 use crate::monitor::status;
 
 /// Longer than it takes for a write to count as hung, so that the refusal can name the disk.
-const STORE_WAIT: Duration = Duration::from_secs(3);
+pub const STORE_WAIT: Duration = Duration::from_secs(3);
 
 impl NodeHandle {
     /// Sets the window's tip. `None` hands it back to the clock. It never waits for the disk, so a

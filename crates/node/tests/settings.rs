@@ -60,7 +60,7 @@ fn mistakes_name_the_file_and_the_cause() {
         let error = load(format!("{REQUIRED}{line}"), &[]).unwrap_err();
         assert!(error.contains("node.toml") && error.contains(cause), "{error}");
     }
-    assert!(load("", &[]).unwrap_err().contains("node.toml: `schedule` is not set"));
+    assert!(load("", &[]).unwrap_err().contains("node.toml: `chain-version` is not set"));
     assert!(load(REQUIRED, &["--owners", "0"]).unwrap_err().starts_with("`owners`"));
     assert!(load(REQUIRED, &["--owners", "0"]).unwrap_err().contains("from 1 to"));
     assert!(load(REQUIRED, &["--memory-limit", "64MiB"]).unwrap_err().contains("at least"));

@@ -3,6 +3,7 @@
 //! [`Event`] is the one form of an event outside the log: subscriptions make it, the server sends it,
 //! clients get it and [`Printer`] prints it.
 
+mod epoch;
 mod print;
 mod refusal;
 #[doc(hidden)]
@@ -17,6 +18,7 @@ mod generated {
 }
 
 use bytes::{BufMut, Bytes, BytesMut};
+pub use epoch::{MOST_EPOCH_SLOTS, MOST_VALIDATORS};
 pub use event::Kind;
 pub use generated::*;
 pub use print::{Printer, Style};

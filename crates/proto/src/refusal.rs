@@ -47,7 +47,7 @@ pub enum Refusal {
     #[error("{0}")]
     Invalid(String),
     /// The change is in force, but the disk has not taken it, so a restart may undo it. The node
-    /// goes on trying to store it.
+    /// goes on trying to store it. An epoch is in force only once it is stored, so give that again.
     #[error("{0}")]
     NotStored(String),
     /// The node has not taken all of the call's fragments, but may have taken and relayed some.

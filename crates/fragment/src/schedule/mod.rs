@@ -102,6 +102,15 @@ impl Schedule {
         builder.finish().0
     }
 
+    /// Consecutive slots from `first_slot` on, each with its leader's index in `keys`.
+    /// `None` if there is no slot, or if an index or a slot is out of range.
+    pub fn from_indices(first_slot: u64, keys: Vec<PublicKey>, leaders: &[u32]) -> Option<Self> {
+        let highest = leaders.iter().copied().max()?;
+        let last_slot = first_slot.checked_add(leaders.len() as u64 - 1)?;
+        let table = ((highest as usize) < keys.len()).then(|| Table::new(keys, leaders))?.into();
+        Some(Self { spans: vec![Span { first_slot, last_slot, table, first_entry: 0 }] })
+    }
+
     /// The leader of `slot`, if it is scheduled.
     #[inline]
     pub fn leader(&self, slot: u64) -> Option<&PublicKey> {

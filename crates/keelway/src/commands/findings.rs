@@ -11,6 +11,10 @@ use super::units::span;
 
 pub const SCHEDULE_FIX: &str = "run `solana leader-schedule --epoch EPOCH --output json | keelway \
     schedule save EPOCH.json` in the folder that the schedule setting names, and then `keelway reload`";
+pub const NO_SCHEDULE_FIX: &str =
+    "set `rpc` or `schedule`, or have the host validator call SetEpoch";
+pub const EPOCH_FIX: &str =
+    "have the host or the RPC give that epoch again, or delete the file and restart";
 /// As in the alert rules.
 const LITTLE_TIME_LEFT: Duration = Duration::from_secs(2 * 3600);
 
@@ -67,6 +71,9 @@ impl fmt::Display for Finding {
 /// Whether the schedule covers the slot `tip`, and for how long.
 pub fn schedule(schedule: &ScheduleStatus, tip: u64, timing: &SlotTiming) -> Finding {
     let ScheduleStatus { first_slot, last_slot, slots_left } = *schedule;
+    if (last_slot, slots_left) == (0, 0) {
+        return Finding::fail("schedule", "the node knows no leader", NO_SCHEDULE_FIX);
+    }
     let time_left = timing.time_between(tip, tip.saturating_add(slots_left));
     let lasts = format!("{slots_left} slots left, or {}", span(time_left));
     let lacks = match slots_left {
@@ -84,6 +91,10 @@ pub fn schedule(schedule: &ScheduleStatus, tip: u64, timing: &SlotTiming) -> Fin
         "{SCHEDULE_FIX}; if the chain is not at slot {tip}, check the clock and genesis-unix-ms"
     );
     Finding::fail("schedule", format!("{lacks} the tip, slot {tip}"), fix)
+}
+
+pub fn bad_epoch(fault: &String) -> Finding {
+    Finding::warn("bad_epoch", fault, EPOCH_FIX)
 }
 
 /// Duty passes a member's upload only when all uploads together are too small.

@@ -50,7 +50,7 @@ pub fn run(Args { folder, settings }: Args) -> anyhow::Result<ExitCode> {
         let room = room_bytes(&data_dir).with_context(|| format!("folder {}", data_dir.display()));
         settings.log_limit = log_limit_for(room?);
     }
-    missing.retain(|name| !["schedule", "data-dir"].contains(name));
+    missing.retain(|name| *name != "data-dir");
     let identity = folder.join(settings.identity.get_or_insert_with(|| "identity.json".into()));
     settings.validate()?;
 

@@ -21,6 +21,8 @@ pub fn of(core: &Core) -> NodeStatus {
     let lacks_room = core.reader.room().is_lacking();
     let window = window(core);
     let timing = core.tip.lock().paced_timing();
+    let epochs = core.epochs();
+    let current_epochs = epochs.iter().filter(|epoch| *epoch.slots.end() >= window.first);
     NodeStatus {
         version: env!("CARGO_PKG_VERSION").into(),
         ready: readiness.is_ok(),
@@ -40,6 +42,8 @@ pub fn of(core: &Core) -> NodeStatus {
             .collect(),
         chain: Some(super::chain::status(core, window.root, &timing)),
         schedule: Some(schedule(core)),
+        epochs: current_epochs.map(|epoch| epoch.status()).collect(),
+        epoch_faults: epochs.faults().cloned().collect(),
         outcomes: owned(counters.outcomes().map(|(outcome, count)| (outcome.name(), count))),
         packets_aside,
         recoveries: counters.recoveries,

@@ -11,7 +11,7 @@ use serde::{Deserialize, Deserializer};
 
 use super::{Settings, SettingsError};
 
-const REQUIRED: [&str; 4] = ["schedule", "chain-version", "genesis-unix-ms", "data-dir"];
+const REQUIRED: [&str; 3] = ["chain-version", "genesis-unix-ms", "data-dir"];
 
 /// `--config FILE` and one flag for each setting. Flatten it into a `clap` command.
 #[derive(Clone, Debug)]
@@ -26,6 +26,12 @@ impl SettingsArgs {
     /// Defaults, then the file, then the flags, checked to be enough to run a node.
     pub fn load(&self) -> Result<Settings, SettingsError> {
         let checked = match self.load_partial()? {
+            // A template that has found no file writes an empty list.
+            (settings, _) if settings.schedule.is_empty() && self.is_given("schedule") => {
+                let cause =
+                    "names no file; leave it out if the node gets its epochs in another way";
+                Err(SettingsError::Invalid { name: "schedule", cause: cause.into() })
+            }
             (settings, missing) if missing.is_empty() => settings.validate().map(|()| settings),
             (_, missing) => Err(SettingsError::Missing(missing[0])),
         };
@@ -52,10 +58,7 @@ impl SettingsArgs {
         settings
             .update_from_arg_matches(&self.0)
             .map_err(|error| SettingsError::Invalid { name: "flags", cause: error.to_string() })?;
-        let given = |name: &str| match name {
-            "schedule" => !settings.schedule.is_empty(),
-            _ => in_file.contains_key(name) || self.has_flag(name),
-        };
+        let given = |name: &str| in_file.contains_key(name) || self.has_flag(name);
         let missing = REQUIRED.into_iter().filter(|name| !given(name)).collect();
         let settings =
             settings.scaled_unless(|name| in_file.contains_key(name) || self.has_flag(name));

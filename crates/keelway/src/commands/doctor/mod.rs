@@ -15,9 +15,10 @@ pub use machine::clock_error_bound;
 use std::io::{self, Write};
 use std::process::ExitCode;
 
+use keelway_epochs::Epochs;
 use keelway_node::SettingsArgs;
 
-use super::findings::Finding;
+use super::findings::{self, Finding};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -42,9 +43,14 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
 
     report(setup::config(&args.settings, &missing))?;
     report(setup::limits(&settings))?;
-    if given("schedule") && given("genesis-unix-ms") {
-        report(setup::schedule(&settings))?;
+    let epochs = match given("data-dir") {
+        true => Epochs::in_data_dir(&settings.data_dir, settings.chain_version),
+        false => Epochs::default(),
+    };
+    if given("genesis-unix-ms") {
+        report(setup::schedule(&settings, &epochs))?;
     }
+    epochs.faults().map(findings::bad_epoch).try_for_each(&mut report)?;
     setup::identity_and_peers(&settings).into_iter().try_for_each(&mut report)?;
     service::check(args.settings.config(), &settings).into_iter().try_for_each(&mut report)?;
     duty::check(&settings).into_iter().try_for_each(&mut report)?;

@@ -9,6 +9,7 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use keelway_client::Client;
 use keelway_client::proto::ScheduleStatus;
+use keelway_epochs::Epochs;
 use keelway_node::{
     NodeError, NodeStatus, Settings, SettingsArgs, load_schedule, settings::TipSource,
 };
@@ -51,13 +52,13 @@ pub fn limits(settings: &Settings) -> Finding {
     }
 }
 
-pub fn schedule(settings: &Settings) -> Finding {
+pub fn schedule(settings: &Settings, epochs: &Epochs) -> Finding {
     let schedule = match load_schedule(&settings.schedule) {
-        Ok(schedule) => schedule,
+        Ok(filed) => epochs.leaders().corrected_by(&filed),
         Err(error) => return Finding::fail("schedule", error, findings::SCHEDULE_FIX),
     };
     let (Some(first_slot), Some(last_slot)) = (schedule.first_slot(), schedule.last_slot()) else {
-        return Finding::fail("schedule", "it names no leader", findings::SCHEDULE_FIX);
+        return Finding::warn("schedule", "no leader is known yet", findings::NO_SCHEDULE_FIX);
     };
     if settings.tip == TipSource::Host {
         return Finding::ok("schedule", format!("slots {first_slot} to {last_slot}"));
@@ -68,13 +69,10 @@ pub fn schedule(settings: &Settings) -> Finding {
         let fix = "unless the chain is yet to start, correct genesis-unix-ms or the clock";
         return Finding::warn("schedule", detail, fix);
     }
-    let tip = settings.slot_at(now);
+    let timing = epochs.timing(&settings.slot_timing());
+    let tip = timing.slot_at(now - Duration::from_millis(settings.genesis_unix_ms));
     let slots_left = schedule.slots_left(tip);
-    findings::schedule(
-        &ScheduleStatus { first_slot, last_slot, slots_left },
-        tip,
-        &settings.slot_timing(),
-    )
+    findings::schedule(&ScheduleStatus { first_slot, last_slot, slots_left }, tip, &timing)
 }
 
 pub fn identity_and_peers(settings: &Settings) -> Vec<Finding> {

@@ -1,8 +1,10 @@
 //! The flags that name a data folder, for the commands that read one without asking its node.
 
+use std::cell::OnceCell;
 use std::path::PathBuf;
 use std::sync::Arc;
 
+use keelway_epochs::Epochs;
 use keelway_fragment::Schedule;
 use keelway_ledger::LOG_FOLDER;
 use keelway_log::{LogError, LogReader, RealDisk};
@@ -28,6 +30,7 @@ pub struct Folder {
     genesis_unix_ms: Option<u64>,
     timing: SlotTiming,
     schedule_files: Vec<PathBuf>,
+    epochs: OnceCell<Epochs>,
 }
 
 impl FolderArgs {
@@ -44,6 +47,7 @@ impl FolderArgs {
             data_dir,
             genesis_unix_ms: Some(settings.genesis_unix_ms).filter(|&genesis| genesis > 0),
             timing,
+            epochs: OnceCell::new(),
             schedule_files: if self.schedule.is_empty() {
                 settings.schedule
             } else {
@@ -57,12 +61,20 @@ impl Folder {
     /// When `slot` begins by the config's genesis and slot lengths.
     pub fn start_unix_us(&self, slot: u64) -> Option<u64> {
         let genesis_us = u128::from(self.genesis_unix_ms?) * 1000;
-        (genesis_us + self.timing.start_of(slot).as_micros()).try_into().ok()
+        (genesis_us + self.epochs().timing(&self.timing).start_of(slot).as_micros()).try_into().ok()
     }
 
-    /// Empty if no file was named.
+    /// Those that the node has stored for its log's chain.
+    pub fn epochs(&self) -> &Epochs {
+        self.epochs.get_or_init(|| {
+            let version = self.read(LOG_FOLDER).map(|log| log.chain_version());
+            version.map(|it| Epochs::in_data_dir(&self.data_dir, it)).unwrap_or_default()
+        })
+    }
+
+    /// The leaders of the named files and the stored epochs.
     pub fn schedule(&self) -> anyhow::Result<Schedule> {
-        Ok(load_schedule(&self.schedule_files)?)
+        Ok(self.epochs().leaders().corrected_by(&load_schedule(&self.schedule_files)?))
     }
 
     pub fn read(&self, subfolder: &str) -> Result<LogReader, LogError> {

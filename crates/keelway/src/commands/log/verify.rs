@@ -11,6 +11,7 @@ use keelway_log::{LogError, LogReader, RealDisk};
 use keelway_stream::archive::{Audit, SUMMARY_FOLDER, audit_checksums, audit_segment};
 
 use super::folder::Folder;
+use crate::commands::findings::EPOCH_FIX;
 use crate::commands::{units, verdict};
 
 /// Each holds a segment of up to 32 MiB.
@@ -59,9 +60,11 @@ pub fn run(folder: &Folder) -> anyhow::Result<ExitCode> {
     // A corrected leader leaves some such sets. If there are no others, the schedule is more likely wrong.
     let fits_schedule = by_other_keys == 0 || sets > 0;
     let takeover = keelway_node::takeover_fault(&RealDisk::open_read_only(&folder.data_dir)?);
-    takeover.iter().try_for_each(|fault| writeln!(out, "{fault}"))?;
+    let epochs = folder.epochs().faults().map(|fault| format!("{fault}; {EPOCH_FIX}"));
+    let other_faults = Vec::from_iter(takeover.map(|it| it.to_string()).into_iter().chain(epochs));
+    other_faults.iter().try_for_each(|fault| writeln!(out, "{fault}"))?;
     match faults.len() {
-        0 if takeover.is_some() => writeln!(out, "The log itself is sound.")?,
+        0 if !other_faults.is_empty() => writeln!(out, "The log itself is sound.")?,
         0 if !fits_schedule => writeln!(
             out,
             "No damage found, but no set fits the schedule. Check that it is the right one."
@@ -76,7 +79,7 @@ pub fn run(folder: &Folder) -> anyhow::Result<ExitCode> {
             "Faults found: {count}. To start again with an empty log, run `keelway log reset`."
         )?,
     }
-    Ok(verdict(faults.is_empty() && takeover.is_none() && fits_schedule))
+    Ok(verdict(faults.is_empty() && other_faults.is_empty() && fits_schedule))
 }
 
 /// Checks all segments, several at a time.

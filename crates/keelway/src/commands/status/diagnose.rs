@@ -42,6 +42,7 @@ pub fn findings(interval: &Interval) -> Vec<Finding> {
         repairs(interval),
         super::duty::finding(interval),
         reload_refused(status),
+        status.epoch_faults.first().map(findings::bad_epoch),
         other_stakes(status),
         stands_in(status),
         spare_unreached(status),

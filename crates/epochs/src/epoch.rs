@@ -1,0 +1,126 @@
+//! One epoch that has been checked.
+
+use std::collections::HashSet;
+use std::hash::Hasher;
+use std::io;
+use std::ops::RangeInclusive;
+
+use keelway_fragment::{PublicKey, Schedule};
+use keelway_log::Disk;
+use keelway_proto::{EpochStatus, MOST_EPOCH_SLOTS, MOST_VALIDATORS, SetEpochRequest, Validator};
+use keelway_types::{SlotChange, SlotLength};
+use prost::Message;
+use twox_hash::XxHash3_64;
+
+use crate::file::{self, Content};
+
+/// Who gave an epoch. The greater wins.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Source {
+    /// A Solana RPC.
+    Rpc {
+        /// The hash of its chain's genesis.
+        genesis: [u8; 32],
+    },
+    /// The host, by `SetEpoch`.
+    Host,
+}
+
+impl Source {
+    pub(crate) fn name(self) -> &'static str {
+        if self == Self::Host { "host" } else { "rpc" }
+    }
+}
+
+/// What a node keeps in memory of one epoch.
+#[derive(Clone, Debug)]
+pub struct Epoch {
+    /// Who gave it.
+    pub source: Source,
+    /// Its slots.
+    pub slots: RangeInclusive<u64>,
+    /// The sum of its stakes.
+    pub total_stake: u64,
+    pub(crate) leaders: Schedule,
+    staked_validators: u32,
+    /// The same for the same stakes in any order.
+    pub(crate) stakes_digest: u64,
+    pub(crate) change: Option<SlotChange>,
+    pub(crate) inherited_changes: Vec<SlotChange>,
+    pub(crate) file_bytes: usize,
+}
+
+impl Epoch {
+    pub(crate) fn check(content: &Content) -> Result<Self, String> {
+        let SetEpochRequest { first_slot, ref validators, ref leaders, slot_ms } = content.request;
+        let count = leaders.len();
+        if !(1..=MOST_EPOCH_SLOTS).contains(&count) {
+            return Err(format!("an epoch has from 1 to {MOST_EPOCH_SLOTS} slots, not {count}"));
+        }
+        let end = first_slot.checked_add(count as u64).ok_or("its slots don't fit 64 bits")?;
+        let keys = identities(validators)?;
+        let stakes = keys.iter().zip(validators).map(|(key, it)| (*key, it.stake));
+        let mut stakes = Vec::from_iter(stakes.filter(|(_, stake)| *stake > 0));
+        stakes.sort_unstable();
+        let total_stake = stakes.iter().try_fold(0u64, |sum, (_, stake)| sum.checked_add(*stake));
+        let mut digest = XxHash3_64::new();
+        for (key, stake) in &stakes {
+            digest.write(&key.0);
+            digest.write(&stake.to_le_bytes());
+        }
+        let change = |from_slot, ms| match SlotLength::from_ms(ms) {
+            Ok(length) => Ok(SlotChange { from_slot, length }),
+            Err(error) => Err(format!("`slot_ms` {error}")),
+        };
+        let inherited = content.inherited_slot_ms.iter().map(|(&slot, &ms)| change(slot, ms));
+        Ok(Self {
+            source: match content.rpc_genesis.as_deref() {
+                Some(hash) => Source::Rpc { genesis: hash.try_into().or(Err("a bad genesis"))? },
+                None => Source::Host,
+            },
+            slots: first_slot..=end - 1,
+            total_stake: total_stake.ok_or("the sum of its stakes does not fit 64 bits")?,
+            leaders: Schedule::from_indices(first_slot, keys, leaders)
+                .ok_or("`leaders` has an index that is past the end of `validators`")?,
+            staked_validators: stakes.len() as u32,
+            stakes_digest: digest.finish(),
+            change: slot_ms.map(|ms| change(first_slot, ms)).transpose()?,
+            inherited_changes: inherited.collect::<Result<_, _>>()?,
+            file_bytes: content.encoded_len(),
+        })
+    }
+
+    /// Reads all of it from its file, with the stakes.
+    pub fn read(&self, disk: &dyn Disk) -> io::Result<SetEpochRequest> {
+        Ok(file::read(disk, &self.file_name())?.request)
+    }
+
+    /// In the API's terms.
+    pub fn status(&self) -> EpochStatus {
+        EpochStatus {
+            first_slot: *self.slots.start(),
+            last_slot: *self.slots.end(),
+            source: self.source.name().into(),
+            staked_validators: self.staked_validators,
+            total_stake: self.total_stake,
+            stakes_fingerprint: format!("{:016x}", self.stakes_digest),
+        }
+    }
+
+    pub(crate) fn file_name(&self) -> String {
+        format!("{}.{}", self.slots.start(), self.source.name())
+    }
+}
+
+fn identities(validators: &[Validator]) -> Result<Vec<PublicKey>, String> {
+    if validators.len() > MOST_VALIDATORS {
+        return Err(format!("an epoch has at most {MOST_VALIDATORS} validators"));
+    }
+    let mut seen = HashSet::new();
+    let check = |Validator { identity, .. }: &Validator| {
+        let key = identity[..].try_into().map(PublicKey);
+        let key = key.map_err(|_| format!("an identity is 32 bytes, not {}", identity.len()))?;
+        seen.insert(key).then_some(key).ok_or_else(|| format!("`validators` has {key} twice"))
+    };
+    validators.iter().map(check).collect()
+}

@@ -1,0 +1,54 @@
+//! An epoch's file: a checksum, a length, that many bytes of protobuf, and zeros up to a whole block.
+
+use std::collections::BTreeMap;
+use std::io;
+
+use keelway_log::{BLOCK_BYTES, Blocks, Disk};
+use keelway_proto::SetEpochRequest;
+use prost::Message;
+use twox_hash::XxHash3_64;
+
+/// Its name until it is whole and durable.
+const UNFINISHED: &str = "unfinished";
+/// More than the largest valid epoch takes.
+const MOST_BYTES: usize = 8 << 20;
+
+#[derive(Message)]
+pub struct Content {
+    #[prost(uint32, tag = 1)]
+    pub chain_version: u32,
+    /// Unset if the host gave the epoch.
+    #[prost(bytes = "vec", optional, tag = 2)]
+    pub rpc_genesis: Option<Vec<u8>>,
+    #[prost(message, required, tag = 3)]
+    pub request: SetEpochRequest,
+    /// The changes of slot length that deleted epochs made, by slot. The clock's tip rests on all of them.
+    #[prost(btree_map = "uint64, uint64", tag = 4)]
+    pub inherited_slot_ms: BTreeMap<u64, u64>,
+}
+
+pub fn write(disk: &dyn Disk, name: &str, content: &Content) -> io::Result<()> {
+    let body = content.encode_to_vec();
+    let head = [XxHash3_64::oneshot(&body), body.len() as u64].map(u64::to_le_bytes);
+    let mut bytes = [head.as_flattened(), &body].concat();
+    bytes.resize(bytes.len().next_multiple_of(BLOCK_BYTES), 0);
+    let file = disk.open_or_create(UNFINISHED)?;
+    file.truncate(0)
+        .and_then(|()| file.write_durably(0, &Blocks::holding(&bytes)))
+        .and_then(|()| disk.rename(UNFINISHED, name))
+        .inspect_err(|_| _ = disk.remove(UNFINISHED))?;
+    disk.sync_folder()
+}
+
+pub fn read(disk: &dyn Disk, name: &str) -> io::Result<Content> {
+    let file = disk.open(name)?;
+    let size = (file.size()? as usize).min(MOST_BYTES);
+    let bytes = file.read(0, size.next_multiple_of(BLOCK_BYTES))?;
+    let sound_body = || {
+        let (checksum, rest) = bytes.split_first_chunk()?;
+        let (length, rest) = rest.split_first_chunk()?;
+        let body = rest.get(..u64::from_le_bytes(*length) as usize)?;
+        (XxHash3_64::oneshot(body) == u64::from_le_bytes(*checksum)).then_some(body)
+    };
+    Ok(Content::decode(sound_body().ok_or_else(|| io::Error::other("its checksum is wrong"))?)?)
+}

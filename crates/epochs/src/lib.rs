@@ -1,0 +1,15 @@
+//! The epochs that a node gets from its host or from an RPC: leaders, stakes and slot lengths.
+//!
+//! Each is one file in the data folder's `epochs/`. [`Epochs`] is what those files hold, as a value.
+//! [`Epochs::plan`] checks a new epoch against it, and [`Addition::store`] makes that epoch durable.
+//! Stakes are needed once in an epoch, so they stay on the disk until [`Epoch::read`].
+
+mod epoch;
+mod file;
+mod store;
+
+pub use epoch::{Epoch, Source};
+pub use store::{Addition, Epochs, MOST_EPOCHS};
+
+/// The epochs' folder within a data folder.
+pub const EPOCH_FOLDER: &str = "epochs";

@@ -1,0 +1,223 @@
+//! All stored epochs, and the rules by which one is added and old ones go.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::path::Path;
+
+use keelway_fragment::Schedule;
+use keelway_log::{Disk, LogError, RealDisk};
+use keelway_proto::SetEpochRequest;
+use keelway_types::{SlotChange, SlotTiming};
+
+use crate::file::{self, Content};
+use crate::{EPOCH_FOLDER, Epoch, Source};
+
+/// How many epochs are kept, if they are small.
+pub const MOST_EPOCHS: usize = 256;
+/// The leaders of about 30 of Solana's epochs.
+const MOST_MEMORY_BYTES: usize = 8 << 20;
+const MOST_DISK_BYTES: usize = 32 << 20;
+
+/// The epochs that a folder holds for one chain. Clones share their leaders.
+#[derive(Clone, Debug, Default)]
+pub struct Epochs {
+    chain_version: u16,
+    /// By source and then by slot, so that a later one wins. Those of one source don't overlap.
+    epochs: Vec<Epoch>,
+    /// What is wrong with each file that can't be used, by its name.
+    faults: BTreeMap<String, String>,
+    /// Files that go when the next epoch is stored.
+    of_other_chains: Vec<String>,
+}
+
+/// An epoch that may be added.
+pub struct Addition {
+    /// What is in force once it is stored.
+    pub after: Epochs,
+    name: String,
+    content: Content,
+    obsolete_files: Vec<String>,
+}
+
+impl Epochs {
+    /// Reads a data folder's epochs. A node may be running in it.
+    pub fn in_data_dir(data_dir: &Path, chain_version: u16) -> Self {
+        let none = Self { chain_version, ..Self::default() };
+        match RealDisk::open_read_only(data_dir.join(EPOCH_FOLDER)) {
+            Ok(disk) => Self::load(&disk.buffered(), chain_version),
+            Err(LogError::NoLog { .. }) => none,
+            Err(error) => Self { faults: [(String::new(), error.to_string())].into(), ..none },
+        }
+    }
+
+    /// Reads the epochs' own folder. A bad file is left out, since its source can give it again.
+    pub fn load(disk: &dyn Disk, chain_version: u16) -> Self {
+        let (mut all, mut names) = (Self { chain_version, ..Self::default() }, Vec::new());
+        let fault = |name: &str, error: io::Error| {
+            (name.to_owned(), format!("{}: {error}", disk.folder().join(name).display()))
+        };
+        let listed = disk.list(&mut |name| {
+            names.extend(
+                (name.ends_with(".host") || name.ends_with(".rpc")).then(|| name.to_owned()),
+            )
+        });
+        all.faults.extend(listed.err().map(|error| fault("", error)));
+        for name in names {
+            // A running node may have deleted the file since it was listed.
+            let error = all.load_file(disk, &name).err();
+            let error = error.filter(|error| error.kind() != io::ErrorKind::NotFound);
+            all.faults.extend(error.map(|error| fault(&name, error)));
+        }
+        all
+    }
+
+    fn load_file(&mut self, disk: &dyn Disk, name: &str) -> io::Result<()> {
+        let content = file::read(disk, name)?;
+        if content.chain_version != u32::from(self.chain_version) {
+            self.of_other_chains.push(name.into());
+            return Ok(());
+        }
+        let epoch = Epoch::check(&content).map_err(io::Error::other)?;
+        if epoch.file_name() != name {
+            return Err(io::Error::other(format!("its name should be {}", epoch.file_name())));
+        }
+        self.insert(epoch);
+        Ok(())
+    }
+
+    fn insert(&mut self, epoch: Epoch) {
+        self.epochs.push(epoch);
+        self.epochs.sort_by_key(|epoch| (epoch.source, *epoch.slots.start()));
+    }
+
+    /// The RPC's epochs and then the host's, each in the order of their slots.
+    pub fn iter(&self) -> impl Iterator<Item = &Epoch> {
+        self.epochs.iter()
+    }
+
+    /// The epoch that counts for `slot`.
+    pub fn at(&self, slot: u64) -> Option<&Epoch> {
+        self.epochs.iter().rfind(|epoch| epoch.slots.contains(&slot))
+    }
+
+    /// Names each file that was left out, with the cause.
+    pub fn faults(&self) -> impl Iterator<Item = &String> {
+        self.faults.values()
+    }
+
+    /// The leaders of all epochs.
+    pub fn leaders(&self) -> Schedule {
+        self.iter().fold(Schedule::default(), |all, epoch| all.corrected_by(&epoch.leaders))
+    }
+
+    /// The settings' slot lengths with the epochs' changes. Where both change the length at one slot,
+    /// the settings win.
+    pub fn timing(&self, settings: &SlotTiming) -> SlotTiming {
+        let (initial, later) = settings.changes().split_at(1);
+        let own = self.iter().flat_map(|epoch| epoch.inherited_changes.iter().chain(&epoch.change));
+        let changes = initial.iter().chain(own).chain(later);
+        let by_slot = BTreeMap::from_iter(changes.map(|change| (change.from_slot, *change)));
+        SlotTiming::new(by_slot.into_values()).expect("a map has each slot once")
+    }
+
+    /// Checks a new epoch, and gives `None` if it is stored already. To make room, it picks the
+    /// oldest epochs that end before the slot `needed_from`.
+    pub fn plan(
+        &self,
+        source: Source,
+        request: SetEpochRequest,
+        needed_from: u64,
+        settings: &SlotTiming,
+    ) -> Result<Option<Addition>, String> {
+        let mut content = Content {
+            chain_version: self.chain_version.into(),
+            rpc_genesis: if let Source::Rpc { genesis } = source {
+                Some(genesis.into())
+            } else {
+                None
+            },
+            request,
+            inherited_slot_ms: BTreeMap::new(),
+        };
+        let mut new = Epoch::check(&content)?;
+        if self.has_already(&new)? {
+            return Ok(None);
+        }
+        let (mut after, name) = (self.clone(), new.file_name());
+        after.epochs.retain(|epoch| epoch.file_name() != name);
+        after.faults.remove(&name);
+        let deleted = after.make_room(&new, needed_from)?;
+
+        // A host may state the same length in every epoch. Only real changes are handed on.
+        let timing = self.timing(settings);
+        let changes = deleted.iter().filter_map(|epoch| epoch.change);
+        let changes = changes.filter(|change| timing.changes().contains(change));
+        let inherited = self.iter().flat_map(|epoch| epoch.inherited_changes.iter().copied());
+        let by_slot = BTreeMap::from_iter(inherited.chain(changes).map(|it| (it.from_slot, it)));
+        new.inherited_changes = by_slot.into_values().collect();
+        let in_ms = |change: &SlotChange| (change.from_slot, change.length.ms());
+        content.inherited_slot_ms = new.inherited_changes.iter().map(in_ms).collect();
+
+        let mut obsolete_files = std::mem::take(&mut after.of_other_chains);
+        obsolete_files.retain(|other| *other != name);
+        obsolete_files.extend(deleted.iter().map(Epoch::file_name));
+        after.insert(new);
+        Ok(Some(Addition { after, name, content, obsolete_files }))
+    }
+
+    /// Fails if `new` contradicts what its source gave earlier.
+    fn has_already(&self, new: &Epoch) -> Result<bool, String> {
+        let overlaps = |old: &&Epoch| {
+            old.source.name() == new.source.name()
+                && old.slots.start() <= new.slots.end()
+                && new.slots.start() <= old.slots.end()
+        };
+        let Some(old) = self.iter().find(overlaps) else { return Ok(false) };
+        let difference = if old.slots != new.slots {
+            "other bounds".into()
+        } else if let Some(slot) = old.leaders.last_change_in(&new.leaders) {
+            format!("another leader for slot {slot}")
+        } else if old.change != new.change {
+            "another `slot_ms`".into()
+        } else if old.stakes_digest == new.stakes_digest {
+            return Ok(true);
+        } else if new.source == Source::Host {
+            "other stakes".into()
+        } else {
+            // An RPC may give the exact stakes later than the leaders.
+            return Ok(false);
+        };
+        let (first, last) = old.slots.clone().into_inner();
+        Err(format!("the stored epoch of slots {first} to {last} has {difference}"))
+    }
+
+    /// Takes out epochs until `new` fits, and returns them.
+    fn make_room(&mut self, new: &Epoch, needed_from: u64) -> Result<Vec<Epoch>, String> {
+        let mut deleted = Vec::new();
+        while !self.has_room_for(new) {
+            let ends = self.iter().map(|epoch| *epoch.slots.end()).zip(0..);
+            let oldest = ends.min().filter(|(end, _)| *end < needed_from.min(*new.slots.start()));
+            let (_, place) = oldest
+                .ok_or("the node keeps no more epochs until the oldest has left its window")?;
+            deleted.push(self.epochs.remove(place));
+        }
+        Ok(deleted)
+    }
+
+    fn has_room_for(&self, new: &Epoch) -> bool {
+        let sum = |size: fn(&Epoch) -> usize| self.iter().chain([new]).map(size).sum::<usize>();
+        self.epochs.len() < MOST_EPOCHS
+            && sum(|epoch| epoch.leaders.bytes()) <= MOST_MEMORY_BYTES
+            && sum(|epoch| epoch.file_bytes) <= MOST_DISK_BYTES
+    }
+}
+
+impl Addition {
+    /// Makes the epoch durable in the epochs' folder. A crash leaves all of it or nothing.
+    pub fn store(&self, disk: &dyn Disk) -> io::Result<()> {
+        file::write(disk, &self.name, &self.content)?;
+        // A file that stays is read by the next start, and goes with the first epoch after that.
+        self.obsolete_files.iter().for_each(|name| _ = disk.remove(name));
+        Ok(())
+    }
+}

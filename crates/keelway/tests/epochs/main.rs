@@ -1,0 +1,6 @@
+//! Node processes that have no schedule file, and get their epochs from a host or an RPC.
+
+mod rig;
+mod set_epoch;
+#[path = "../support/mod.rs"]
+mod support;

@@ -1,0 +1,157 @@
+//! Epochs from the host or an RPC, and how they rank below the node's files and settings.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use keelway_api::Refusal;
+use keelway_api::proto::{ScheduleStatus, SetEpochRequest};
+use keelway_epochs::{EPOCH_FOLDER, Epochs, Source};
+use keelway_fragment::Schedule;
+use keelway_log::{LogError, RealDisk, WriteError};
+use keelway_pool::Queue;
+use keelway_types::SlotTiming;
+use parking_lot::Mutex;
+use tokio::sync::Semaphore;
+
+use crate::core::Core;
+use crate::monitor::status;
+use crate::tip_and_root::STORE_WAIT;
+use crate::{NodeHandle, Settings};
+
+/// How long a write to a full disk waits for the log to make room.
+const ROOM_WAIT: Duration = Duration::from_secs(1);
+
+/// What the node's schedule and slot lengths are made of.
+#[derive(Clone)]
+pub struct Layers {
+    /// From schedule files and `add_schedule`. They win over the epochs' leaders.
+    pub filed: Schedule,
+    /// From the settings.
+    pub set_timing: SlotTiming,
+    pub epochs: Arc<Epochs>,
+}
+
+impl Layers {
+    /// With no file read yet.
+    pub fn stored(settings: &Settings) -> Self {
+        let epochs = Arc::new(Epochs::in_data_dir(&settings.data_dir, settings.chain_version));
+        epochs.faults().for_each(|fault| tracing::error!(fault, "a stored epoch is left out"));
+        Self { filed: Schedule::default(), set_timing: settings.slot_timing(), epochs }
+    }
+
+    pub fn schedule(&self) -> Schedule {
+        self.epochs.leaders().corrected_by(&self.filed)
+    }
+
+    pub fn timing(&self) -> SlotTiming {
+        self.epochs.timing(&self.set_timing)
+    }
+}
+
+pub struct EpochWriter {
+    /// Made for the first epoch. It is held from an epoch's check until that epoch is in force.
+    folder: Mutex<Option<RealDisk>>,
+    /// Lets one job into the pool, so that a disk that hangs gathers no queue of epochs.
+    turn: Arc<Semaphore>,
+}
+
+impl Default for EpochWriter {
+    fn default() -> Self {
+        Self { folder: Mutex::default(), turn: Arc::new(Semaphore::new(1)) }
+    }
+}
+
+impl Core {
+    pub fn epochs(&self) -> Arc<Epochs> {
+        self.layers.lock().epochs.clone()
+    }
+
+    pub fn filed_schedule(&self) -> Schedule {
+        self.layers.lock().filed.clone()
+    }
+
+    pub fn set_filed_schedule(&self, filed: Schedule) {
+        let mut layers = self.layers.lock();
+        layers.filed = filed;
+        let schedule = Arc::new(layers.schedule());
+        *self.schedule.lock() = schedule;
+    }
+}
+
+impl NodeHandle {
+    /// Gives the node an epoch's leaders and stakes, and blocks until they are durable and in force.
+    ///
+    /// An epoch that is bad or contradicts an earlier call changes nothing, and nor does the same one
+    /// again. Schedule files win over it, and it wins over the RPC. On a full disk it fails with
+    /// [`Refusal::NotStored`], and must be given again.
+    pub fn set_epoch(&self, epoch: SetEpochRequest) -> Result<ScheduleStatus, Refusal> {
+        self.add_epoch(Source::Host, epoch)
+    }
+
+    /// Reads the stored epoch that counts for `slot`, with its stakes. It waits for the disk.
+    /// The relay goes by the peer list's stakes, and not by these.
+    pub fn epoch_at(&self, slot: u64) -> io::Result<Option<SetEpochRequest>> {
+        let epochs = self.core.epochs();
+        let Some(epoch) = epochs.at(slot) else { return Ok(None) };
+        let mut folder = self.core.epoch_writer.folder.lock();
+        self.in_epoch_folder(&mut folder, |disk| epoch.read(disk)).map(Some)
+    }
+
+    /// For a thread that serves others meanwhile.
+    pub(crate) async fn add_epoch_async(
+        &self,
+        source: Source,
+        epoch: SetEpochRequest,
+    ) -> Result<ScheduleStatus, Refusal> {
+        let added = async {
+            let turn = self.core.epoch_writer.turn.clone().acquire_owned().await;
+            let node = self.clone();
+            keelway_pool::run(Queue::Host, move || (node.add_epoch(source, epoch), turn).0).await
+        };
+        let slow = "the epoch is not stored yet, since the disk is slow; give it again";
+        let added = tokio::time::timeout(STORE_WAIT, added).await;
+        added.unwrap_or_else(|_| Err(Refusal::NotStored(slow.into())))
+    }
+
+    fn add_epoch(&self, source: Source, epoch: SetEpochRequest) -> Result<ScheduleStatus, Refusal> {
+        let (core, first_slot) = (&self.core, epoch.first_slot);
+        let mut folder = core.epoch_writer.folder.lock();
+        if core.is_stopping() {
+            return Err(Refusal::Stopping);
+        }
+        let Layers { epochs, set_timing, .. } = core.layers.lock().clone();
+        let planned = epochs.plan(source, epoch, core.window().first, &set_timing);
+        let refuse = |why| Refusal::Invalid(format!("the epoch at slot {first_slot}: {why}"));
+        let Some(addition) = planned.map_err(refuse)? else { return Ok(status::schedule(core)) };
+        self.check_timing(&addition.after.timing(&set_timing))?;
+
+        let store = || self.in_epoch_folder(&mut folder, |disk| addition.store(disk));
+        core.reader.room().write(ROOM_WAIT, store).map_err(|error| {
+            let why = if error.is_full() { "the disk is full".into() } else { error.to_string() };
+            Refusal::NotStored(format!("the epoch is neither stored nor in force: {why}"))
+        })?;
+
+        let mut layers = core.layers.lock();
+        layers.epochs = Arc::new(addition.after);
+        let schedule = Arc::new(layers.schedule());
+        *core.schedule.lock() = schedule;
+        self.apply_timing(layers);
+        tracing::info!(first_slot, from_host = source == Source::Host, "stored an epoch");
+        Ok(status::schedule(core))
+    }
+
+    /// After a failure the folder is opened anew, since it may have been deleted.
+    fn in_epoch_folder<T>(
+        &self,
+        folder: &mut Option<RealDisk>,
+        work: impl FnOnce(&RealDisk) -> io::Result<T>,
+    ) -> io::Result<T> {
+        let disk = folder.take().map_or_else(|| self.core.folder.disk.subfolder(EPOCH_FOLDER), Ok);
+        let disk = disk.map_err(|error| match error {
+            LogError::Full { .. } => io::ErrorKind::StorageFull.into(),
+            other => io::Error::other(other),
+        })?;
+        work(&disk).inspect(|_| *folder = Some(disk))
+    }
+}

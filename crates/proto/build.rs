@@ -19,6 +19,7 @@ fn main() -> Result<(), Box<dyn Error>> {
         "Window",
         "ScheduleStatus",
         "EpochStatus",
+        "RpcStatus",
         "LogStatus",
         "PeerStatus",
         "MemberStatus",

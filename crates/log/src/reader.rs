@@ -98,6 +98,11 @@ impl LogReader {
         Ok(Self::new(folder, AMPLE_CACHE_BYTES, Access::Read, found.oldest, newest))
     }
 
+    /// The chain version of the log on `disk`. It reads no segment.
+    pub fn chain_version_on(disk: Arc<dyn Disk>) -> Result<u16, LogError> {
+        Ok(Folder::open(disk)?.chain_version)
+    }
+
     pub(crate) fn new(
         folder: Folder,
         cache_bytes: usize,

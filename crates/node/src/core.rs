@@ -23,6 +23,7 @@ use crate::intake::Intake;
 use crate::ledger_thread::Job;
 use crate::monitor::History;
 use crate::room::Room;
+use crate::rpc::Rpcs;
 use crate::runs::runs;
 use crate::schedules::ScheduleFiles;
 use crate::udp::Port;
@@ -49,6 +50,7 @@ pub struct Core {
     /// Taken before `schedule` and `tip`, whose leaders and slot lengths are made from it.
     pub layers: Mutex<Layers>,
     pub epoch_writer: EpochWriter,
+    pub rpcs: Rpcs,
     /// Held while the next schedule is worked out, so that two changes can't undo each other.
     pub schedule_files: Mutex<ScheduleFiles>,
     /// Set once the files that the start left are read, or the node stops.

@@ -22,6 +22,9 @@ pub enum NodeError {
     /// A schedule file can't be used.
     #[error(transparent)]
     Schedule(#[from] ScheduleError),
+    /// A node that has no log yet needs one answer from an RPC, so a later start may work. Holds the causes.
+    #[error("no RPC has given the chain version: {0}")]
+    NoChainVersion(String),
     /// The identity file can't be used.
     #[error(transparent)]
     Identity(#[from] KeypairError),

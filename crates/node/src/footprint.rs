@@ -26,12 +26,15 @@ impl Footprint {
     pub fn of(settings: &Settings) -> io::Result<Self> {
         let peer_threads = usize::from(settings.peers.is_some() && !is_small(settings));
         let ledger_threads = 1;
+        // One asks, and each RPC may need another to resolve its name.
+        let rpc_threads = settings.rpc.len() + usize::from(!settings.rpc.is_empty());
         Ok(Self {
             threads: settings.owner_count()
                 + pool_threads(settings)
                 + relay_threads(settings)
                 + peer_threads
                 + api_threads(settings)
+                + rpc_threads
                 + ledger_threads,
             socket_buffer_bytes: Port::most_buffered_bytes(socket_groups(settings))?,
         })

@@ -73,6 +73,7 @@ mod old_packets;
 mod relay_marks;
 mod reload;
 mod room;
+mod rpc;
 mod runs;
 mod schedules;
 pub mod settings;
@@ -95,11 +96,13 @@ pub use keelway_api::{
     Subscriber, proto,
 };
 pub use keelway_fragment::{Keypair, PublicKey, Schedule, Signer};
+pub use keelway_rpc::RpcUrl;
 pub use keelway_types::{SlotChange, SlotLength, SlotTiming};
 pub use monitor::status::paced_timing;
 pub use monitor::{LOST_LOG_LINES, WAIT_PAST_SLOT};
 pub use node::{Host, Node};
 pub use reload::{SettingsSource, StartCheck};
+pub use rpc::logged_chain_version;
 pub use schedules::load_schedule;
 pub use settings::{CoreList, Settings, SettingsArgs, SettingsError};
 pub use udp::SOCKET_BUFFER_BYTES;

@@ -37,7 +37,7 @@ use crate::udp::{Batch, Port};
 use crate::wake::Channel;
 use crate::worker_thread::WorkerThread;
 use crate::{
-    NodeError, NodeHandle, Settings, footprint, relay_marks, schedules, slot_timing, unread,
+    NodeError, NodeHandle, Settings, footprint, relay_marks, rpc, schedules, slot_timing, unread,
 };
 
 /// Room for the signature tables of the host's own key and the base point.
@@ -78,7 +78,7 @@ impl Node {
 
     /// Like [`start`](Self::start), with the host's own signer, schedule or disk.
     pub fn start_with(settings: Settings, host: Host) -> Result<Self, NodeError> {
-        let settings = settings.scaled_to_slots();
+        let mut settings = settings.scaled_to_slots();
         settings.validate()?;
         settings.check_machine()?;
         let plan = MemoryPlan::new(&settings)?;
@@ -89,6 +89,7 @@ impl Node {
             (None, Some(path)) => Some(Arc::new(Keypair::read(path)?) as Arc<dyn Signer>),
             (signer, _) => signer.clone(),
         };
+        settings.chain_version = rpc::chain_version(&settings, host.disk.clone())?;
         let metrics = settings.metrics.map(|address| listen_on("metrics", address)).transpose()?;
         let identity = signer.as_ref().map(|signer| signer.public());
         let identity_source = host.settings.clone().filter(|_| host.signer.is_none());
@@ -114,6 +115,10 @@ impl Node {
         node.start_ledger(ledger)?;
         node.start_workers(plan, workers)?;
         node.start_schedule_reader()?;
+        if !node.core.settings.rpc.is_empty() {
+            let handle = node.handle();
+            node.spawn("kw-rpc".into(), move || rpc::follow(&handle))?;
+        }
         let api_threads = node.start_api_threads()?;
         let services = serve(node.handle(), server, api_threads, metrics, plan);
         match serve_peers {
@@ -398,6 +403,7 @@ fn open(
         stored_pace: Mutex::new(stored_pace),
         schedule,
         layers: Mutex::new(layers),
+        rpcs: rpc::Rpcs::new(&settings.rpc),
         epoch_writer: Default::default(),
         schedule_files: Mutex::new(schedule_files),
         has_read_schedules: Default::default(),

@@ -228,7 +228,10 @@ impl NodeHandle {
     fn read_files(&self, known: &ScheduleFiles) -> Result<(Settings, ScheduleFiles), NodeError> {
         let source = self.reloads.source.as_ref();
         let settings = source.map_or_else(|| Ok(self.core.settings.clone()), |read| read())?;
-        let settings = settings.scaled_to_slots();
+        let mut settings = settings.scaled_to_slots();
+        if settings.leaves_version_to_rpc() {
+            settings.chain_version = self.core.settings.chain_version;
+        }
         // A member's list is read when it is applied.
         if let Some(path) = settings.peers.as_ref().filter(|_| self.core.settings.peers.is_none()) {
             PeerList::from_file(path)?;

@@ -44,12 +44,12 @@ pub(crate) fn start(
 ) -> Result<(Schedule, ScheduleFiles), ScheduleError> {
     let now = Clock::start().now();
     let last_slot = match settings.tip {
-        TipSource::Clock => {
+        TipSource::Clock if settings.rpc.is_empty() => {
             let tracker = WindowTracker::new(settings.window(), settings.clock_tip(), now);
             tracker.with_timing(timing).window(now).last
         }
-        // The host has not spoken yet. A chain publishes no more than the next epoch's schedule.
-        TipSource::Host => u64::MAX,
+        // The host or RPC has not spoken yet. A chain publishes no more than the next epoch's schedule.
+        _ => u64::MAX,
     };
     ScheduleFiles::start(hosts.unwrap_or_default(), &settings.schedule, last_slot)
 }

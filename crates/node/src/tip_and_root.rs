@@ -15,9 +15,13 @@ use crate::monitor::status;
 pub const STORE_WAIT: Duration = Duration::from_secs(3);
 
 impl NodeHandle {
-    /// Sets the window's tip. `None` hands it back to the clock. It never waits for the disk, so a
-    /// crash may leave an earlier tip.
+    /// Sets the window's tip. `None` hands it back to the clock or the RPC. It never waits for the disk,
+    /// so a crash may leave an earlier tip.
     pub fn set_tip(&self, slot: Option<u64>) -> proto::Window {
+        if slot.is_none() && !self.core.settings.rpc.is_empty() {
+            // Such a node has no clock to go by.
+            return status::window(&self.core);
+        }
         let source = slot.map_or(self.core.settings.clock_tip(), |tip| TipSource::Host { tip });
         let mut tip = self.core.tip.lock();
         let before = tip.host();

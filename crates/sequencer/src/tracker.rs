@@ -1,5 +1,7 @@
 //! Works out the window from the clock, the host's tip and what leaders have signed.
 
+mod rpc_tip;
+
 use std::time::Duration;
 
 use keelway_fragment::Schedule;
@@ -46,6 +48,8 @@ pub struct WindowTracker {
     /// See [`Self::follow`].
     chain_reached: u64,
     chain_tip: u64,
+    /// The monotonic time at which a new signature last raised that.
+    chain_tip_rose: Option<Duration>,
     /// The end of the newest window's length in which most slots were seen. A third of the leaders
     /// can't put it a window ahead of the chain. It is 0 until there is such a stretch.
     most_leaders_reached: u64,
@@ -87,6 +91,7 @@ impl WindowTracker {
             tip_logged_unix: None,
             chain_reached: 0,
             chain_tip: 0,
+            chain_tip_rose: None,
             most_leaders_reached: 0,
             chain_pace: None,
             proven_pace: None,
@@ -201,7 +206,8 @@ impl WindowTracker {
     /// The first call restores the host's tip and root. Each call works out which slot the chain has
     /// surely reached: two leaders have signed that far, or one that leads most slots.
     pub fn follow(&mut self, sequencer: &Sequencer, schedule: &Schedule, now: Now) {
-        if !std::mem::replace(&mut self.is_restored, true) {
+        let is_first_call = !std::mem::replace(&mut self.is_restored, true);
+        if is_first_call {
             let (HostSlots { tip, root }, logged_unix) = sequencer.logged_host();
             self.root = root;
             if let Some(tip) = tip {
@@ -245,7 +251,10 @@ impl WindowTracker {
             self.chain_pace = Some((self.chain_reached, now.monotonic));
         }
         let near = signed().find(|&(slot, _)| slot <= self.chain_reached + LEADER_RUN_SLOTS);
-        self.chain_tip = near.map_or(0, |(slot, _)| slot);
+        let chain_tip = near.map_or(0, |(slot, _)| slot);
+        if std::mem::replace(&mut self.chain_tip, chain_tip) < chain_tip && !is_first_call {
+            self.chain_tip_rose = Some(now.monotonic);
+        }
         self.confirm_clock(reached.map(|(slot, _)| slot), now);
     }
 

@@ -88,7 +88,7 @@ pub fn schedule(schedule: &ScheduleStatus, tip: u64, timing: &SlotTiming) -> Fin
         0 => format!("spans slots {first_slot} to {last_slot}, but lacks"),
     };
     let fix = format!(
-        "{SCHEDULE_FIX}; if the chain is not at slot {tip}, check the clock and genesis-unix-ms"
+        "{SCHEDULE_FIX}; if the chain is not at slot {tip}, check the clock, slot-ms and genesis-unix-ms"
     );
     Finding::fail("schedule", format!("{lacks} the tip, slot {tip}"), fix)
 }

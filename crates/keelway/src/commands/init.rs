@@ -38,7 +38,7 @@ pub fn run(Args { folder, settings }: Args) -> anyhow::Result<ExitCode> {
     make_paths_absolute(&mut settings)?;
     // The paths chosen here are relative to the config, so the folder can be moved.
     let mut new_folders = vec![folder.clone()];
-    if settings.schedule.is_empty() {
+    if settings.schedule.is_empty() && settings.rpc.is_empty() {
         settings.schedule.push("schedules".into());
         new_folders.push(folder.join("schedules"));
     }
@@ -65,7 +65,9 @@ pub fn run(Args { folder, settings }: Args) -> anyhow::Result<ExitCode> {
         Keypair::generate().write_new(&identity)?;
     }
     let public = Keypair::read(&identity)?.public();
-    write_new(&folder, &config, &settings.to_commented_toml(&missing))
+    // An RPC's URL may hold a secret.
+    let mode = if settings.rpc.is_empty() { 0o666 } else { 0o600 };
+    write_new(&folder, &config, &settings.to_commented_toml(&missing), mode)
         .with_context(|| format!("config {}", config.display()))?;
 
     let mut out = io::stdout().lock();
@@ -76,7 +78,7 @@ pub fn run(Args { folder, settings }: Args) -> anyhow::Result<ExitCode> {
     if !missing.is_empty() {
         writeln!(out, "  set {} in the config", missing.join(" and "))?;
     }
-    if settings.schedule[0].is_relative() {
+    if settings.schedule.first().is_some_and(|path| path.is_relative()) {
         let schedules = quoted(&folder.join("schedules/EPOCH.json"));
         writeln!(
             out,
@@ -105,8 +107,8 @@ fn make_paths_absolute(settings: &mut Settings) -> anyhow::Result<()> {
 }
 
 /// All or nothing, so that a failed run can be repeated.
-fn write_new(folder: &Path, path: &Path, text: &str) -> io::Result<()> {
-    let permissions = fs::Permissions::from_mode(0o666);
+fn write_new(folder: &Path, path: &Path, text: &str, mode: u32) -> io::Result<()> {
+    let permissions = fs::Permissions::from_mode(mode);
     let mut file = tempfile::Builder::new().permissions(permissions).tempfile_in(folder)?;
     file.write_all(text.as_bytes())?;
     file.as_file().sync_all()?;

@@ -13,7 +13,7 @@ use std::process::ExitCode;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use keelway_node::{Host, Node, NodeHandle, SettingsArgs};
+use keelway_node::{Host, Node, NodeError, NodeHandle, SettingsArgs};
 use sd_notify::NotifyState;
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use signal_hook::iterator::backend::SignalDelivery;
@@ -26,6 +26,9 @@ const PATIENCE: Duration = Duration::from_millis(250);
 
 /// How long a start waits for an address or a port. Then it exits with code 1, and a service manager tries again.
 const ADDRESS_WAIT: Duration = Duration::from_secs(30);
+
+/// A first start asks its RPCs again after this many times [`PATIENCE`].
+const RPC_PAUSES: usize = 4;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -91,7 +94,7 @@ fn run_node(source: SettingsArgs, stderr: &Stderr) -> anyhow::Result<ExitCode> {
         })),
         ..Host::default()
     };
-    let mut has_warned = false;
+    let (mut has_warned, mut rpc_trouble) = (false, None);
     let node = loop {
         match Node::start_with(settings.clone(), host.clone()) {
             Err(error) if error.is_disk_full() => {
@@ -99,6 +102,15 @@ fn run_node(source: SettingsArgs, stderr: &Stderr) -> anyhow::Result<ExitCode> {
                     tracing::error!("the start waits for room: {error}");
                 }
                 if pause_is_ended_by_stop() {
+                    return Ok(ExitCode::SUCCESS);
+                }
+            }
+            Err(error @ NodeError::NoChainVersion(_)) => {
+                let why = error.to_string();
+                if rpc_trouble.replace(why.clone()).as_ref() != Some(&why) {
+                    tracing::warn!("the first start waits, since {why}");
+                }
+                if (0..RPC_PAUSES).any(|_| pause_is_ended_by_stop()) {
                     return Ok(ExitCode::SUCCESS);
                 }
             }

@@ -1,6 +1,8 @@
 //! Node processes that have no schedule file, and get their epochs from a host or an RPC.
 
+mod mock_rpc;
 mod rig;
+mod rpc;
 mod set_epoch;
 #[path = "../support/mod.rs"]
 mod support;

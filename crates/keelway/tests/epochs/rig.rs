@@ -5,7 +5,7 @@ use std::net::UdpSocket;
 use std::time::{Duration, Instant};
 
 use keelway_client::{Client, Events, Kind, NodeStatus, Start};
-use keelway_fragment::{BlockEncoder, BlockPlan, Keypair, Shape};
+use keelway_fragment::{BlockEncoder, BlockPlan, Keypair, Root, Shape};
 use tempfile::TempDir;
 
 use crate::support::set_up::PATIENCE;
@@ -22,6 +22,8 @@ pub struct Rig {
     pub folder: TempDir,
     pub client: Client,
     events: Events,
+    /// The slot and id of the last block that the consumer got.
+    parent: (u64, Root),
     flags: Vec<String>,
 }
 
@@ -32,7 +34,7 @@ impl Rig {
         let usual = ["--data-dir=data", "--listen=127.0.0.1:0", "--log-limit=64MiB", "--owners=1"];
         let flags = flags.iter().chain(&usual).map(|flag| flag.to_string()).collect();
         let events = client.subscribe(Start::Oldest);
-        let mut rig = Self { process: None, folder, client, events, flags };
+        let mut rig = Self { process: None, folder, client, events, parent: (0, [0; 32]), flags };
         rig.restart();
         rig
     }
@@ -41,11 +43,18 @@ impl Rig {
         self.process = None;
     }
 
+    pub fn stop(&mut self) -> Option<i32> {
+        let mut process = self.process.take().unwrap();
+        process.signal(rustix::process::Signal::TERM);
+        process.exit_code()
+    }
+
     pub fn restart(&mut self) {
         self.kill();
         let log = File::options().create(true).append(true).open(self.folder.path().join("log"));
         let mut command = keelway(self.folder.path(), ["run", "--log-level=trace"]);
         command.args(&self.flags).stderr(log.unwrap());
+        command.env("SSL_CERT_FILE", "roots.pem").env_remove("SSL_CERT_DIR");
         self.process = Some(Running(command.spawn().unwrap()));
     }
 
@@ -82,7 +91,8 @@ impl Rig {
     /// Sends a block whose bytes are its leader's key.
     pub async fn send(&self, leader: &Keypair, slot: u64) {
         let node = self.until(|_| true).await.listen;
-        let plan = BlockPlan { chain_version: CHAIN, slot, parent_offset: 1, parent_id: [0; 32] };
+        let parent_id = if self.parent.0 + 1 == slot { self.parent.1 } else { [0; 32] };
+        let plan = BlockPlan { chain_version: CHAIN, slot, parent_offset: 1, parent_id };
         let bytes = leader.public().0;
         let sets = BlockEncoder::new(plan).finish(leader, Shape { k: 1, m: 1 }, &bytes);
         let socket = UdpSocket::bind("127.0.0.1:0").unwrap();
@@ -102,6 +112,7 @@ impl Rig {
             match event.unwrap().kind.unwrap() {
                 Kind::Range(range) => bytes.extend(range.data),
                 Kind::Block(block) => {
+                    self.parent = (block.slot, block.id[..].try_into().unwrap());
                     return assert_eq!((block.slot, &bytes[..]), (slot, &leader.public().0[..]));
                 }
                 Kind::Restart(_) | Kind::Gap(_) => {}

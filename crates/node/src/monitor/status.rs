@@ -43,6 +43,8 @@ pub fn of(core: &Core) -> NodeStatus {
         chain: Some(super::chain::status(core, window.root, &timing)),
         schedule: Some(schedule(core)),
         epochs: current_epochs.map(|epoch| epoch.status()).collect(),
+        rpcs: core.rpcs.statuses.lock().clone(),
+        tip_from_rpc: core.settings.takes_tip_from_rpc(),
         epoch_faults: epochs.faults().cloned().collect(),
         outcomes: owned(counters.outcomes().map(|(outcome, count)| (outcome.name(), count))),
         packets_aside,

@@ -21,6 +21,8 @@ const ECHO_BYTES: usize = 20_000_000;
 const REPAIR_BYTES: usize = 36_000_000;
 /// Four late blocks that are being fetched to the disk, and the sets of one commit.
 const LATE_BYTES: usize = 6_000_000;
+/// One RPC's largest reply, and what is parsed from a real one.
+const RPC_BYTES: usize = 12 * MIB;
 /// A table for the leader of each slot, and for the base point its share of 240 KiB.
 const SLOT_TABLE_BYTES: usize = 56 << 10;
 /// Rows that full load can add from one tick to the next.
@@ -77,6 +79,7 @@ fn least_bytes(settings: &Settings, owners: usize) -> usize {
         + ARCHIVE_BYTES
         + owners * OWNER_BYTES
         + tables
+        + settings.rpc.len() * RPC_BYTES
         + cluster
         + parts
 }

@@ -16,6 +16,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use keelway_fragment::PublicKey;
+use keelway_rpc::RpcUrl;
 use keelway_types::{self as reassembly, SlotChange, SlotTiming};
 use serde::{Deserialize, Serialize};
 
@@ -26,12 +27,13 @@ pub use slots::Scaled;
 pub use sources::SettingsArgs;
 
 const MAX_OWNERS: usize = 256;
+const MOST_RPCS: usize = 8;
 const MIN_LOG_LIMIT: Size = Size::mib(1);
 /// 64 kbit/s, the slowest link on which peers are promised every block.
 const MIN_SERVE_RATE: Size = Size(8000);
 
 /// How a node runs. Start from [`Settings::default`], and give at least `data_dir`,
-/// `chain_version` and `genesis_unix_ms`.
+/// and either `rpc` or both `chain_version` and `genesis_unix_ms`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, clap::Args)]
 #[serde(default, deny_unknown_fields, rename_all = "kebab-case")]
 #[command(about = None, long_about = None)]
@@ -39,6 +41,10 @@ pub struct Settings {
     /// UDP address for fragments; `[::]:PORT` takes both IPv6 and IPv4
     #[arg(long, value_name = "ADDR")]
     pub listen: SocketAddr,
+    /// Solana RPCs that give the chain version, tip, leaders and stakes, so that only slot-ms is needed besides
+    #[arg(long, value_name = "URL")]
+    #[serde(deserialize_with = "sources::one_or_many")]
+    pub rpc: Vec<RpcUrl>,
     /// Leader schedule files, or folders of *.json files; read again on reload
     #[arg(long, value_name = "PATH")]
     #[serde(deserialize_with = "sources::one_or_many")]
@@ -77,7 +83,7 @@ pub struct Settings {
     /// Slots ahead of the tip that are already accepted; the default is 6.4 s at any slot length
     #[arg(long, value_name = "SLOTS")]
     pub window_ahead: u32,
-    /// What moves the tip: clock, or host (the validator sets it)
+    /// What moves the tip: clock (or the RPC, if there is one), or host (the validator sets it)
     #[arg(long, value_name = "SOURCE")]
     pub tip: TipSource,
     /// This node's Solana keypair file; needed with a peer list
@@ -120,7 +126,7 @@ pub struct Settings {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
 #[serde(rename_all = "kebab-case")]
 pub enum TipSource {
-    /// The wall clock: slots of `slot-ms` from genesis.
+    /// The wall clock: slots of `slot-ms` from genesis. If `rpc` is set, the RPC takes its place.
     Clock,
     /// The host validator, through the library or the API. Until it does, the tip is slot 0.
     Host,
@@ -154,6 +160,7 @@ impl Default for Settings {
     fn default() -> Self {
         Self {
             listen: (Ipv4Addr::UNSPECIFIED, 8002).into(),
+            rpc: Vec::new(),
             schedule: Vec::new(),
             chain_version: 0,
             genesis_unix_ms: 0,
@@ -197,14 +204,23 @@ impl Settings {
         self.owners.or_else(most_that_fit).unwrap_or(1)
     }
 
+    pub(crate) fn takes_tip_from_rpc(&self) -> bool {
+        !self.rpc.is_empty() && self.tip != TipSource::Host
+    }
+
+    /// No Solana chain has the version 0, which is the setting's default.
+    pub(crate) fn leaves_version_to_rpc(&self) -> bool {
+        !self.rpc.is_empty() && self.chain_version == 0
+    }
+
     pub(crate) fn clock_tip(&self) -> reassembly::TipSource {
         reassembly::TipSource::Clock { genesis_unix: Duration::from_millis(self.genesis_unix_ms) }
     }
 
     pub(crate) fn first_tip(&self) -> reassembly::TipSource {
         match self.tip {
-            TipSource::Clock => self.clock_tip(),
-            TipSource::Host => reassembly::TipSource::AwaitingHost,
+            TipSource::Clock if self.rpc.is_empty() => self.clock_tip(),
+            _ => reassembly::TipSource::AwaitingHost,
         }
     }
 
@@ -216,6 +232,12 @@ impl Settings {
         }
         if let Err(error) = SlotTiming::new(self.slot_ms.iter().copied()) {
             return invalid("slot-ms", error.to_string());
+        }
+        if let Some(place) = self.rpc.iter().position(|url| !url.is_valid()) {
+            return invalid("rpc", format!("number {} is not an http or https URL", place + 1));
+        }
+        if self.rpc.len() > MOST_RPCS {
+            return invalid("rpc", format!("may name at most {MOST_RPCS} URLs"));
         }
         if !(1..=MAX_OWNERS).contains(&self.owner_count()) {
             return invalid("owners", format!("must be from 1 to {MAX_OWNERS}"));

@@ -12,6 +12,7 @@ use serde::{Deserialize, Deserializer};
 use super::{Settings, SettingsError};
 
 const REQUIRED: [&str; 3] = ["chain-version", "genesis-unix-ms", "data-dir"];
+const REQUIRED_WITH_RPC: [&str; 1] = ["data-dir"];
 
 /// `--config FILE` and one flag for each setting. Flatten it into a `clap` command.
 #[derive(Clone, Debug)]
@@ -59,7 +60,7 @@ impl SettingsArgs {
             .update_from_arg_matches(&self.0)
             .map_err(|error| SettingsError::Invalid { name: "flags", cause: error.to_string() })?;
         let given = |name: &str| in_file.contains_key(name) || self.has_flag(name);
-        let missing = REQUIRED.into_iter().filter(|name| !given(name)).collect();
+        let missing = settings.required().iter().copied().filter(|name| !given(name)).collect();
         let settings =
             settings.scaled_unless(|name| in_file.contains_key(name) || self.has_flag(name));
         Ok((settings, missing))
@@ -130,7 +131,7 @@ impl Settings {
             String::from("# Keelway node. Flags of the same names override this file.\n");
         for flag in flags().get_arguments() {
             let name = name_of(flag);
-            let required = REQUIRED.contains(&name);
+            let required = self.required().contains(&name);
             let chosen =
                 |value| required || self.is_pinned(name) || Some(value) != defaults.get(name);
             let line = match values.get(name).filter(|_| !missing.contains(&name)) {
@@ -142,6 +143,10 @@ impl Settings {
             let _ = write!(text, "\n# {}{required}\n{line}\n", help_of(flag));
         }
         text
+    }
+
+    fn required(&self) -> &'static [&'static str] {
+        if self.rpc.is_empty() { &REQUIRED } else { &REQUIRED_WITH_RPC }
     }
 
     /// The names of the settings that `other` has differently.

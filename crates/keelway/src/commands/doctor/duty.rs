@@ -22,6 +22,7 @@ pub fn check(settings: &Settings) -> Option<Finding> {
     list.index_of(&identity)?;
     let slot = match settings.tip {
         TipSource::Host => u64::MAX,
+        _ if !settings.rpc.is_empty() => u64::MAX,
         _ => settings.slot_at(SystemTime::now().duration_since(UNIX_EPOCH).ok()?),
     };
     let routes =

@@ -16,7 +16,7 @@ use std::io::{self, Write};
 use std::process::ExitCode;
 
 use keelway_epochs::Epochs;
-use keelway_node::SettingsArgs;
+use keelway_node::{SettingsArgs, logged_chain_version};
 
 use super::findings::{self, Finding};
 
@@ -43,10 +43,9 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
 
     report(setup::config(&args.settings, &missing))?;
     report(setup::limits(&settings))?;
-    let epochs = match given("data-dir") {
-        true => Epochs::in_data_dir(&settings.data_dir, settings.chain_version),
-        false => Epochs::default(),
-    };
+    let version =
+        logged_chain_version(&settings).filter(|_| given("chain-version") && given("data-dir"));
+    let epochs = version.map(|it| Epochs::in_data_dir(&settings.data_dir, it)).unwrap_or_default();
     if given("genesis-unix-ms") {
         report(setup::schedule(&settings, &epochs))?;
     }
@@ -63,7 +62,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     report(machine::cpu())?;
     if given("data-dir") {
         report(owner::check(&settings.data_dir))?;
-        report(disk::log(&settings, given("chain-version").then_some(settings.chain_version)))?;
+        report(disk::log(&settings, version))?;
         report(disk::room(&settings))?;
         report(disk::sync_latency(&settings))?;
     }

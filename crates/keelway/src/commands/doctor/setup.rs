@@ -58,9 +58,15 @@ pub fn schedule(settings: &Settings, epochs: &Epochs) -> Finding {
         Err(error) => return Finding::fail("schedule", error, findings::SCHEDULE_FIX),
     };
     let (Some(first_slot), Some(last_slot)) = (schedule.first_slot(), schedule.last_slot()) else {
+        if !settings.rpc.is_empty() {
+            return Finding::ok(
+                "schedule",
+                "the node will ask the RPC; `keelway status` shows how that goes",
+            );
+        }
         return Finding::warn("schedule", "no leader is known yet", findings::NO_SCHEDULE_FIX);
     };
-    if settings.tip == TipSource::Host {
+    if settings.tip == TipSource::Host || !settings.rpc.is_empty() {
         return Finding::ok("schedule", format!("slots {first_slot} to {last_slot}"));
     }
     let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();

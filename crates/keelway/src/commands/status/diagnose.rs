@@ -15,15 +15,35 @@ const CONSUMER_LAG: Duration = Duration::from_secs(5);
 const PEERS_NAMED: usize = 3;
 
 pub fn findings(interval: &Interval) -> Vec<Finding> {
+    let mut all = of_the_node(interval);
+    all.extend(super::rpc::findings(&interval.after));
+    all
+}
+
+fn of_the_node(interval: &Interval) -> Vec<Finding> {
     let status = &interval.after;
     let tip = status.window.unwrap_or_default().tip;
+    if tip == 0 && status.tip_from_rpc {
+        return vec![Finding::fail(
+            "no_tip",
+            "no RPC has given a tip, so no slot is taken",
+            "mend an RPC",
+        )];
+    }
     if tip == 0 && status.window.unwrap_or_default().tip_from_host {
         // All else that looks wrong follows from this.
         let fix = "have the host validator set the tip, or set tip = \"clock\"";
         return vec![Finding::fail("no_tip", "the host has set no tip, so no slot is taken", fix)];
     }
-    let schedule =
+    let mut schedule =
         findings::schedule(&status.schedule.unwrap_or_default(), tip, &paced_timing(status));
+    if !status.rpcs.is_empty() {
+        schedule.fix = schedule
+            .fix
+            .and(Some("have an RPC that works; the node asks it for each epoch".into()));
+    } else if !status.epochs.is_empty() {
+        schedule.fix = schedule.fix.and(Some("have the host validator call SetEpoch".into()));
+    }
     if let Some(stall) = stall(status) {
         // No block completes and packets are turned away, whatever the network does.
         return vec![schedule, stall];

@@ -7,6 +7,7 @@ mod diagnose;
 mod duty;
 mod interval;
 mod machine;
+mod rpc;
 mod traffic;
 mod validator;
 mod view;

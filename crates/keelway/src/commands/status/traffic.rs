@@ -150,6 +150,10 @@ fn wrong_tip(
     let way = if tip > slot { "ahead" } else { "behind" };
     let distance = paced_timing(&interval.after).time_between(tip.min(slot), tip.max(slot));
     let off = format!("slot {tip}, which is {} {way}", span(distance));
+    if interval.after.tip_from_rpc {
+        let detail = format!("{seen}, but by the RPC the node is at {off}");
+        return finding("wrong_tip", detail, "set `rpc` to one that keeps up with the chain");
+    }
     let window = interval.after.window.unwrap_or_default();
     let source = match window.host_silent_ms {
         Some(_) => "without word from the host the node is at",

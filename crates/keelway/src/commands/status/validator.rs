@@ -45,11 +45,12 @@ fn missing_ancestor(status: &NodeStatus) -> Option<Finding> {
     Some(level("missing_ancestor", detail, format!("{fix}; `keelway slot {slot}` says what came")))
 }
 
+/// An RPC that is silent has a finding of its own.
 fn silent_host(status: &NodeStatus) -> Option<Finding> {
     let silence = span(Duration::from_millis(status.window?.host_silent_ms?));
     let detail = format!("the validator has not set the tip for {silence}");
     let fix = "check that the validator runs and is not stuck; the node goes on taking blocks";
-    Some(Finding::warn("silent_host", detail, fix))
+    (!status.tip_from_rpc).then(|| Finding::warn("silent_host", detail, fix))
 }
 
 fn slow_disk(status: &NodeStatus) -> Option<Finding> {

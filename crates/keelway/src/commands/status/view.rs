@@ -50,7 +50,13 @@ fn figures(interval: &Interval) -> Vec<String> {
         row("stakes", format!("fingerprint {fingerprint}; members that have moved: {moved}"));
     }
     let (first, tip, last) = (window.first, window.tip, window.last);
-    let source = if window.tip_from_host { "host" } else { "clock" };
+    let source = if status.tip_from_rpc {
+        "RPC"
+    } else if window.tip_from_host {
+        "host"
+    } else {
+        "clock"
+    };
     let slots = match (window.slot_ms, window.pace_ms) {
         (set, real) if set != real => format!("slots take {real} ms, but slot-ms is {set}"),
         _ => format!("slots of {} ms", pace(status).ms()),
@@ -61,6 +67,7 @@ fn figures(interval: &Interval) -> Vec<String> {
             "version {chain_version}, slot {tip} by the {source}, window {first} to {last}; {slots}"
         ),
     );
+    status.rpcs.iter().for_each(|rpc| row("rpc", super::rpc::row(rpc)));
 
     let newest = status.last_block_slot.zip(age(status, status.last_block_unix_ms));
     let newest = newest.map(|(slot, age)| format!(", up to slot {slot}, last {} ago", span(age)));

@@ -1,0 +1,162 @@
+//! A Solana RPC on loopback. Its chain warms up in epochs of 32, 64 and 128 slots, and then has 256 in each.
+
+use std::collections::BTreeMap;
+use std::io::{self, BufRead, BufReader, Read, Write};
+use std::net::{SocketAddr, TcpListener};
+use std::ops::Range;
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use keelway_fragment::{Keypair, PublicKey};
+use rustls::{ServerConfig, ServerConnection, StreamOwned};
+use serde_json::{Value, json};
+
+use crate::rig::{CHAIN, key};
+
+pub const SECRET: &str = "hunter2";
+pub const TOTAL_STAKE: u64 = 6_000_000;
+
+/// Three leaders take turns of four slots.
+pub fn leader_of(slot: u64) -> Keypair {
+    key(1 + slot / 4 % 3)
+}
+
+fn epoch_of(slot: u64) -> Range<u64> {
+    match slot {
+        0..32 => 0..32,
+        32..96 => 32..96,
+        96..224 => 96..224,
+        _ => slot - (slot - 224) % 256..(slot - (slot - 224) % 256).saturating_add(256),
+    }
+}
+
+#[derive(Clone)]
+pub enum Fault {
+    HangUp,
+    Silence,
+    Reply(u16, String),
+}
+
+pub struct State {
+    pub slot: u64,
+    /// The answer to one `getSlot`.
+    pub stray_slot: Option<u64>,
+    pub version: u16,
+    pub genesis: u8,
+    pub has_exact_stakes: bool,
+    /// For each method whose name starts like this.
+    pub fault: Option<(&'static str, Fault)>,
+    pub polls: usize,
+}
+
+pub struct MockRpc {
+    pub address: SocketAddr,
+    state: Arc<Mutex<State>>,
+}
+
+impl MockRpc {
+    pub fn at(slot: u64) -> Self {
+        Self::start(slot, None)
+    }
+
+    pub fn start(slot: u64, tls: Option<Arc<ServerConfig>>) -> Self {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let state = State {
+            slot,
+            stray_slot: None,
+            version: CHAIN,
+            genesis: 1,
+            has_exact_stakes: true,
+            fault: None,
+            polls: 0,
+        };
+        let mock = Self { address: listener.local_addr().unwrap(), state: Arc::new(state.into()) };
+        let state = mock.state.clone();
+        std::thread::spawn(move || {
+            for stream in listener.incoming().flatten() {
+                let (state, tls) = (state.clone(), tls.clone());
+                std::thread::spawn(move || {
+                    match tls.map(|tls| ServerConnection::new(tls).unwrap()) {
+                        Some(tls) => serve(StreamOwned::new(tls, stream), &state),
+                        None => serve(stream, &state),
+                    }
+                });
+            }
+        });
+        mock
+    }
+
+    pub fn flag(&self) -> String {
+        format!("--rpc=http://me:{SECRET}@{}/{SECRET}?key={SECRET}", self.address)
+    }
+
+    pub fn state(&self) -> MutexGuard<'_, State> {
+        self.state.lock().unwrap()
+    }
+}
+
+fn serve(stream: impl Read + Write, state: &Mutex<State>) -> io::Result<()> {
+    let mut stream = BufReader::new(stream);
+    loop {
+        let lines = stream.by_ref().lines().map_while(Result::ok);
+        let head = Vec::from_iter(lines.take_while(|line| !line.is_empty()));
+        let length = head.iter().find_map(|line| line.strip_prefix("content-length: "));
+        let mut request = vec![0; length.ok_or(io::ErrorKind::UnexpectedEof)?.parse().unwrap()];
+        stream.read_exact(&mut request)?;
+        assert_eq!(head[0], format!("POST /{SECRET}?key={SECRET} HTTP/1.1"));
+        assert!(head.contains(&"content-type: application/json".into()));
+        let answer = state.lock().unwrap().answer(&serde_json::from_slice(&request)?);
+        let (status, body) = match answer {
+            Ok(reply) => (200, reply.to_string()),
+            Err(Fault::Reply(status, body)) => (status, body),
+            Err(Fault::HangUp) => return Ok(()),
+            Err(Fault::Silence) => continue,
+        };
+        let reply =
+            format!("HTTP/1.1 {status} {SECRET}\r\ncontent-length: {}\r\n\r\n{body}", body.len());
+        stream.get_mut().write_all(reply.as_bytes())?;
+    }
+}
+
+impl State {
+    fn answer(&mut self, request: &Value) -> Result<Value, Fault> {
+        let (method, first) = (request["method"].as_str().unwrap(), &request["params"][0]);
+        if let Some((_, fault)) = self.fault.as_ref().filter(|(name, _)| method.starts_with(name)) {
+            return Err(fault.clone());
+        }
+        let known_epoch =
+            first.as_u64().map(epoch_of).filter(|it| it.start <= epoch_of(self.slot).end);
+        let result = match method {
+            "getHealth" => json!("ok"),
+            "getGenesisHash" => json!(PublicKey([self.genesis; 32])),
+            "getIdentity" => json!({ "identity": key(9).public() }),
+            "getClusterNodes" => json!([
+                { "pubkey": key(8).public(), "shredVersion": 1, "tvu": null },
+                { "pubkey": key(9).public(), "shredVersion": self.version },
+            ]),
+            "getEpochSchedule" => json!({
+                "slotsPerEpoch": 256, "leaderScheduleSlotOffset": 256, "warmup": true,
+                "firstNormalEpoch": 3, "firstNormalSlot": 224,
+            }),
+            "getSlot" => {
+                assert_eq!(first["commitment"], "processed");
+                self.polls += 1;
+                json!(self.stray_slot.take().unwrap_or(self.slot))
+            }
+            "getLeaderSchedule" => json!(known_epoch.map(|slots| {
+                let mut offsets = BTreeMap::<_, Vec<_>>::new();
+                for (offset, slot) in slots.enumerate() {
+                    offsets.entry(leader_of(slot).public()).or_default().push(offset);
+                }
+                offsets
+            })),
+            "getVatActiveSetRankMap" if self.has_exact_stakes => {
+                let rank = |it| json!({ "rank": 3 - it, "nodePubkey": key(it).public(), "stake": it * 1_000_000 });
+                let ranks =
+                    json!({ "totalStake": TOTAL_STAKE, "validators": ([3, 2, 1].map(rank)) });
+                json!({ "context": { "slot": self.slot }, "value": known_epoch.map(|_| ranks) })
+            }
+            _ => return Ok(json!({ "error": { "code": -32601, "message": "Method not found" } })),
+        };
+        Ok(json!({ "jsonrpc": "2.0", "result": result, "id": request["id"] }))
+    }
+}

@@ -1,0 +1,298 @@
+//! `keelway run --rpc`.
+
+use std::sync::Arc;
+
+use keelway_client::proto::SetEpochRequest;
+use keelway_client::{Kind, NodeStatus, Start};
+use serde_json::json;
+
+use crate::mock_rpc::{Fault, MockRpc, SECRET, TOTAL_STAKE, leader_of};
+use crate::rig::{CHAIN, Rig, key};
+use crate::support::{member::until, set_up::run};
+
+fn start(rpcs: &[&MockRpc]) -> Rig {
+    let flags = Vec::from_iter(rpcs.iter().map(|rpc| rpc.flag()));
+    Rig::start(&Vec::from_iter(flags.iter().map(String::as_str).chain(["--slot-ms=200"])))
+}
+
+fn tip(status: &NodeStatus) -> u64 {
+    status.window.unwrap().tip
+}
+
+fn last_slot(status: &NodeStatus) -> u64 {
+    status.schedule.unwrap().last_slot
+}
+
+/// Waits until the node has acted on what the RPC says now.
+async fn until_polled(rpc: &MockRpc) {
+    let before = rpc.state().polls;
+    until(async || rpc.state().polls >= before + 3).await;
+}
+
+fn assert_no_secret(rig: &Rig) {
+    let outputs = ["status", "status --json", "doctor", "reload"].map(|it| rig.output_of(it));
+    for text in outputs.into_iter().chain([rig.log()]) {
+        assert!(!text.is_empty() && !text.contains(SECRET), "{text}");
+    }
+}
+
+#[tokio::test]
+async fn a_lone_node_follows_its_rpc_through_the_warm_up_and_restarts_without_it() {
+    let rpc = MockRpc::at(5);
+    rpc.state().fault = Some(("", Fault::HangUp));
+    let mut rig = start(&[&rpc]);
+    until(async || rig.log().contains("the first start waits")).await;
+    rpc.state().fault = None;
+    for (boundary, end) in [(32, 96), (96, 224), (224, 480), (480, 736)] {
+        rpc.state().slot = boundary - 1;
+        let is_exact = |it: &NodeStatus| it.epochs.last().unwrap().total_stake == TOTAL_STAKE;
+        rig.until(|it| (tip(it), last_slot(it)) == (boundary - 1, end - 1) && is_exact(it)).await;
+        for slot in [boundary - 1, boundary] {
+            rig.send(&leader_of(slot + 4), slot).await;
+            rig.deliver(&leader_of(slot), slot).await;
+        }
+    }
+    assert!(rig.client.reload().await.unwrap().need_restart.is_empty());
+    assert!(rig.client.set_tip(None).await.unwrap().tip <= 480);
+    assert!(rig.output_of("status").contains("by the RPC"));
+
+    rpc.state().fault = Some(("", Fault::Silence));
+    rig.restart();
+    let status = rig.until(|it| it.ready && it.window.unwrap().last >= 530).await;
+    assert_eq!(status.chain_version, u32::from(CHAIN));
+    rig.deliver(&leader_of(530), 530).await;
+    assert_no_secret(&rig);
+    assert_eq!(rig.stop(), Some(0));
+    assert!(rig.output_of("log verify").contains("Signatures are good on 9 sets"));
+}
+
+/// While the fault lasts, the RPC is in an epoch that the node has not stored.
+async fn assert_each_changes_nothing(faults: &[(&'static str, Fault, &str)]) {
+    let rpc = MockRpc::at(10);
+    let mut rig = start(&[&rpc]);
+    let is_exact = |it: &NodeStatus| it.epochs.iter().all(|epoch| epoch.total_stake == TOTAL_STAKE);
+    let before = rig.until(|it| (tip(it), last_slot(it)) == (10, 95) && is_exact(it)).await;
+    for ((method, fault, shown), slot) in faults.iter().zip(11..) {
+        {
+            let mut state = rpc.state();
+            state.fault = Some((method, fault.clone()));
+            // A poll that is under way may be past that call.
+            state.slot = if *method == "getHealth" { 10 } else { 1000 };
+        }
+        let status = rig.until(|it| it.rpcs[0].trouble.contains(shown)).await;
+        assert!(tip(&status) < slot && status.epochs == before.epochs, "{shown}: {status:?}");
+        rig.deliver(&leader_of(slot), slot).await;
+    }
+    assert!(rig.output_of("status").contains(&format!("WARN  rpc: http://{}: ", rpc.address)));
+    assert_no_secret(&rig);
+    rpc.state().fault = None;
+    rig.until(|it| tip(it) == 1000 && it.rpcs[0].trouble.is_empty()).await;
+    rig.deliver(&leader_of(1000), 1000).await;
+}
+
+fn reply(body: impl ToString) -> Fault {
+    Fault::Reply(200, body.to_string())
+}
+
+#[tokio::test]
+async fn an_rpc_that_is_down_or_erring_changes_nothing_and_shows() {
+    let error = |code: i64| reply(json!({ "error": { "code": code, "message": SECRET } }));
+    assert_each_changes_nothing(&[
+        ("", Fault::HangUp, "no connection"),
+        ("", Fault::Reply(429, SECRET.into()), "HTTP status 429"),
+        ("", error(-32603), "error -32603"),
+        ("getHealth", error(-32005), "behind its cluster"),
+        ("getSlot", Fault::Silence, "no whole reply within 5s"),
+    ])
+    .await;
+}
+
+#[tokio::test]
+async fn a_bad_reply_changes_nothing_and_shows() {
+    let result = |value| reply(json!({ "result": value }));
+    assert_each_changes_nothing(&[
+        ("getSlot", result(json!(SECRET)), "getSlot: the reply is malformed"),
+        ("getSlot", result(json!(u64::MAX)), "is in no epoch"),
+        ("getLeaderSchedule", result(json!(null)), "the result is null"),
+        ("getLeaderSchedule", reply(format!("<html>{SECRET}")), "not JSON"),
+        ("getLeaderSchedule", result(json!({ key(1).public().to_string(): [0, 1] })), "one leader"),
+        ("getLeaderSchedule", reply(" ".repeat(9 << 20)), "over 8388608 bytes"),
+        ("getGenesisHash", result(json!(key(7).public())), "another chain"),
+    ])
+    .await;
+}
+
+#[tokio::test]
+async fn another_chain_is_refused_also_after_a_restart_until_the_log_is_reset() {
+    let rpc = MockRpc::at(10);
+    let mut rig = start(&[&rpc]);
+    rig.until(|it| (tip(it), last_slot(it)) == (10, 95)).await;
+    rig.deliver(&leader_of(10), 10).await;
+    for (genesis, version, shown) in [(2, CHAIN, "with genesis"), (1, 77, "with version 77")] {
+        rig.kill();
+        rpc.state().slot = 1000;
+        rpc.state().genesis = genesis;
+        rpc.state().version = version;
+        rig.restart();
+        let status = rig.until(|it| it.rpcs[0].trouble.contains(shown)).await;
+        assert_eq!((tip(&status), last_slot(&status)), (10, 95));
+    }
+    rig.kill();
+    rig.output_of("log reset");
+    rig.restart();
+    let status = rig.until(|it| tip(it) == 1000).await;
+    assert!(status.chain_version == 77 && status.schedule.unwrap().first_slot > 95);
+}
+
+#[tokio::test]
+async fn an_rpc_that_falls_ever_further_behind_costs_no_block() {
+    let rpc = MockRpc::at(230);
+    let mut rig = start(&[&rpc]);
+    for slot in 230..300 {
+        // The chain runs as fast as the window lets it, and the RPC makes one slot in each poll.
+        rig.until(|it| {
+            let mut rpc = rpc.state();
+            rpc.slot = 230 + rpc.polls as u64;
+            it.window.unwrap().last >= slot
+        })
+        .await;
+        rig.deliver(&leader_of(slot), slot).await;
+    }
+    let status = rig.until(|it| it.rpcs[0].trouble.contains("behind")).await;
+    assert!(status.rpcs[0].slot.unwrap() + 32 < 299, "the window waited for the RPC");
+}
+
+#[tokio::test]
+async fn an_rpc_that_comes_back_behind_does_not_pull_the_window_back() {
+    let rpc = MockRpc::at(230);
+    let mut rig = start(&[&rpc]);
+    rig.until(|it| tip(it) == 230).await;
+    rpc.state().fault = Some(("", Fault::HangUp));
+    rig.until(|it| it.window.unwrap().last >= 285).await;
+    rpc.state().slot = 232;
+    rpc.state().fault = None;
+    let status = rig.until(|it| tip(it) == 232).await;
+    assert!(status.window.unwrap().last >= 280);
+    rig.deliver(&leader_of(280), 280).await;
+}
+
+#[tokio::test]
+async fn after_a_halt_new_blocks_bear_the_rpc_out() {
+    let rpc = MockRpc::at(230);
+    let mut rig = start(&[&rpc]);
+    rig.until(|it| it.rpcs[0].trouble.contains("unless the chain has halted")).await;
+    // Slower than the slot length, so the RPC never makes up for the halt.
+    for slot in 231..280 {
+        rig.deliver(&leader_of(slot), slot).await;
+        rpc.state().slot = slot;
+        let status = rig.until(|it| it.rpcs[0].slot == Some(slot)).await;
+        if status.rpcs[0].trouble.is_empty() {
+            return;
+        }
+    }
+    panic!("the RPC still counts as behind");
+}
+
+#[tokio::test]
+async fn one_good_rpc_is_enough_and_a_stray_slot_moves_nothing() {
+    let [down, good, behind, foreign] = [300, 300, 40, 5000].map(MockRpc::at);
+    down.state().fault = Some(("", Fault::HangUp));
+    foreign.state().version = 77;
+    let mut rig = start(&[&down, &good, &behind, &foreign]);
+    rig.until(|it| tip(it) == 300).await;
+    down.state().fault = Some(("", Fault::Silence));
+    good.state().stray_slot = Some(470);
+    until_polled(&good).await;
+    good.state().slot = 305;
+    let is_shown = |it: &NodeStatus| {
+        it.rpcs[2].trouble.contains("behind") && it.rpcs[3].trouble.contains("chain")
+    };
+    rig.until(|it| tip(it) == 305 && is_shown(it)).await;
+    rig.deliver(&leader_of(305), 305).await;
+}
+
+#[tokio::test]
+async fn the_next_epoch_and_exact_stakes_are_asked_for_until_they_come() {
+    let rpc = MockRpc::at(200);
+    rpc.state().has_exact_stakes = false;
+    let rig = start(&[&rpc]);
+    let status = rig.until(|it| last_slot(it) == 479).await;
+    assert_eq!(status.epochs.last().unwrap().total_stake, 256);
+
+    rpc.state().fault = Some(("getLeaderSchedule", reply(json!({ "result": null }))));
+    rpc.state().slot = 400;
+    rig.until(|it| tip(it) == 400 && it.rpcs[0].trouble.contains("for the next epoch")).await;
+    rpc.state().fault = None;
+    rpc.state().has_exact_stakes = true;
+    let are_exact =
+        |it: &NodeStatus| it.epochs.iter().all(|epoch| epoch.total_stake == TOTAL_STAKE);
+    rig.until(|it| last_slot(it) == 735 && are_exact(it)).await;
+}
+
+#[tokio::test]
+async fn set_epoch_wins_over_the_rpc_whichever_came_first() {
+    let rpc = MockRpc::at(10);
+    let mut rig = start(&[&rpc]);
+    rig.until(|it| tip(it) == 10).await;
+    let hosts = SetEpochRequest::new(0, [key(7).public().0; 100], []);
+    rig.client.set_epoch(hosts).await.unwrap();
+    for (slot, right, wrong) in
+        [(10, key(7), leader_of(10)), (99, key(7), leader_of(99)), (100, leader_of(100), key(7))]
+    {
+        rpc.state().slot = slot;
+        rig.until(|it| tip(it) == slot).await;
+        rig.send(&wrong, slot).await;
+        rig.deliver(&right, slot).await;
+        rig.restart();
+    }
+}
+
+#[tokio::test]
+async fn https_takes_only_a_certificate_that_the_system_trusts() {
+    let made = rcgen::generate_simple_self_signed(["localhost".into()]).unwrap();
+    let secret = made.signing_key.serialize_der().try_into().unwrap();
+    #[allow(deprecated, reason = "the program has only one provider")]
+    let tls = rustls::ServerConfig::builder().with_no_client_auth();
+    let tls = tls.with_single_cert(vec![made.cert.der().clone()], secret).unwrap();
+    let rpc = MockRpc::start(10, Some(Arc::new(tls)));
+    let mut rig =
+        Rig::start(&[&rpc.flag().replace("http", "https").replace("127.0.0.1", "localhost")]);
+    until(async || rig.log().contains("invalid peer certificate")).await;
+    std::fs::write(rig.folder.path().join("roots.pem"), made.cert.pem()).unwrap();
+    rig.until(|it| tip(it) == 10).await;
+    rig.deliver(&leader_of(10), 10).await;
+    assert_no_secret(&rig);
+}
+
+#[test]
+fn init_takes_an_rpc_and_a_bad_url_is_refused_without_being_quoted() {
+    let folder = tempfile::tempdir().unwrap();
+    let said = |words: &[&str], code| {
+        let output = run(folder.path(), words);
+        let text = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
+        assert!(output.status.code() == Some(code) && !text.contains(SECRET), "{text}");
+        text
+    };
+    said(&["init", &format!("--rpc=http://127.0.0.1/{SECRET}")], 0);
+    let config = folder.path().join("keelway.toml");
+    let settings = keelway_node::Settings::from_file(&config).unwrap();
+    assert!(settings.rpc.len() == 1 && settings.schedule.is_empty());
+
+    let bad = format!("htps://127.0.0.1/{SECRET}");
+    assert!(said(&["run", "--data-dir=data", "--rpc", &bad], 2).contains("`rpc` number 1"));
+    for line in [format!("rpc = '{bad}'"), format!("rpc = {bad}"), format!("rpc = [['{bad}']]")] {
+        std::fs::write(&config, format!("data-dir = 'data'\n{line}")).unwrap();
+        assert!(said(&["run", "--config=keelway.toml"], 2).contains("`rpc`"));
+    }
+}
+
+#[tokio::test]
+async fn a_block_by_a_leader_that_set_epoch_replaces_is_no_longer_given() {
+    let rpc = MockRpc::at(10);
+    let mut rig = start(&[&rpc]);
+    rig.until(|it| tip(it) == 10).await;
+    rig.deliver(&leader_of(10), 10).await;
+    rig.client.set_epoch(SetEpochRequest::new(0, [key(7).public().0; 32], [])).await.unwrap();
+    let first = rig.client.subscribe(Start::Oldest).next().await.unwrap().kind.unwrap();
+    assert!(matches!(&first, Kind::Abandoned(it) if it.reason == "diverged"), "{first:?}");
+}

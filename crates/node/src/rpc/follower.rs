@@ -1,0 +1,249 @@
+//! Follows one RPC: checks its chain, stores the epochs around its slot, and offers that slot as the tip.
+
+use std::ops::Range;
+use std::time::{Duration, Instant};
+
+use keelway_api::Refusal;
+use keelway_api::proto::SetEpochRequest;
+use keelway_epochs::{Epoch, Source};
+use keelway_fragment::PublicKey;
+use keelway_rpc::{Chain, Fault, Rpc};
+
+use crate::NodeHandle;
+
+/// Well within the 3.2 s after which the default window counts its tip as silent.
+const POLL_EVERY: Duration = Duration::from_millis(400);
+const PAUSE_AFTER_FAILURE: Duration = Duration::from_secs(1);
+/// The chain version takes megabytes to ask for. It changes only when the cluster restarts.
+const CHECK_VERSION_EVERY: Duration = Duration::from_secs(600);
+/// The same for an RPC that has trouble.
+const RECHECK_VERSION_AFTER: Duration = Duration::from_secs(30);
+/// The wait between tries for what the tip does not need doubles up to this.
+const LONGEST_RETRY: Duration = Duration::from_secs(60);
+/// An RPC knows the next epoch once it has rooted a slot of this one, which takes about 32 slots.
+const NEXT_EPOCH_DUE_SLOTS: u64 = 150;
+
+#[derive(Clone, Debug, thiserror::Error)]
+enum Trouble {
+    #[error(transparent)]
+    Call(#[from] keelway_rpc::Error),
+    #[error(transparent)]
+    NotTaken(#[from] Refusal),
+    #[error("it is on another chain, with version {0} in place of {1}")]
+    OtherVersion(u16, u16),
+    #[error("it is on another chain, with genesis {}", PublicKey(*.0))]
+    OtherGenesis([u8; 32]),
+    #[error("by its epoch schedule, slot {0} is in no epoch that a node can hold")]
+    NoEpoch(u64),
+    #[error("it is behind at slot {0}; unless the chain has halted, that is near slot {1}")]
+    Behind(u64, u64),
+    #[error("for the next epoch, {0}")]
+    NextEpoch(Box<Self>),
+}
+
+impl Trouble {
+    fn is(&self, fault: &Fault) -> bool {
+        matches!(self, Self::Call(error) if error.fault == *fault)
+    }
+}
+
+pub struct Follower<'a> {
+    node: &'a NodeHandle,
+    index: usize,
+    rpc: Rpc,
+    /// What it last said of its chain, and when.
+    chain: Option<(Chain, Instant)>,
+    /// Whether the last poll gave no slot, or one that is behind.
+    is_doubted: bool,
+    has_trouble: bool,
+    neighbours: Option<Retry>,
+}
+
+/// When to ask again for what the epoch that begins at `first_slot` still lacks around it.
+struct Retry {
+    first_slot: u64,
+    tried: Instant,
+    wait: Duration,
+    outcome: Result<(), Trouble>,
+}
+
+impl<'a> Follower<'a> {
+    pub fn new(node: &'a NodeHandle, index: usize, rpc: Rpc) -> Self {
+        Self {
+            node,
+            index,
+            rpc,
+            chain: None,
+            is_doubted: true,
+            has_trouble: false,
+            neighbours: None,
+        }
+    }
+
+    pub async fn run(mut self) {
+        loop {
+            let (troubles, pause) = match self.poll().await {
+                Ok(lesser_troubles) => (lesser_troubles, POLL_EVERY),
+                Err(trouble) => (vec![trouble], PAUSE_AFTER_FAILURE),
+            };
+            self.is_doubted = !matches!(troubles[..], [] | [Trouble::NextEpoch(_)]);
+            self.report(Vec::from_iter(troubles.iter().map(Trouble::to_string)).join("; "));
+            tokio::time::sleep(pause).await;
+        }
+    }
+
+    /// Fails if it has no slot to offer. Otherwise it gives any other trouble.
+    async fn poll(&mut self) -> Result<Vec<Trouble>, Trouble> {
+        if self.is_doubted {
+            self.rpc.check_health().await?;
+        }
+        let slot = self.rpc.slot().await?;
+        let chain = self.checked_chain().await?;
+        let core = &self.node.core;
+        core.rpcs.statuses.lock()[self.index].slot = Some(slot);
+        let epoch = chain.epochs.epoch_of(slot).ok_or(Trouble::NoEpoch(slot))?;
+        let window = core.window();
+        if epoch.end <= window.first {
+            return Err(Trouble::Behind(slot, window.tip));
+        }
+        // The leaders come first. A tip without them would give up blocks that the node can't check.
+        self.get_epoch(&chain, &epoch).await?;
+        // The tip never goes back, so one wrong reply must not move it past the window.
+        let slot = if slot > window.last { self.confirmed(slot).await? } else { slot };
+        let lag = self.offer_tip(slot);
+        let lack = self.get_neighbours_if_due(&chain, &epoch, slot).await.err();
+        Ok(lag.into_iter().chain(lack).collect())
+    }
+
+    /// The genesis is asked for after each reply that the node would act on, since one URL can lead to many servers.
+    async fn checked_chain(&mut self) -> Result<Chain, Trouble> {
+        let (core, genesis) = (&self.node.core, self.rpc.genesis().await?);
+        let lasts = if self.is_doubted { RECHECK_VERSION_AFTER } else { CHECK_VERSION_EVERY };
+        let chain = match self.chain {
+            Some((chain, at)) if chain.genesis == genesis && at.elapsed() < lasts => chain,
+            _ => self.chain.insert((self.rpc.chain().await?, Instant::now())).0,
+        };
+        if chain.version != core.settings.chain_version {
+            return Err(Trouble::OtherVersion(chain.version, core.settings.chain_version));
+        }
+        let stored = core.epochs().iter().find_map(|epoch| match epoch.source {
+            Source::Rpc { genesis } => Some(genesis),
+            Source::Host => None,
+        });
+        let own = *core.rpcs.genesis.get_or_init(|| stored.unwrap_or(chain.genesis));
+        match [genesis, chain.genesis].into_iter().find(|&other| other != own) {
+            Some(other) => Err(Trouble::OtherGenesis(other)),
+            None => Ok(chain),
+        }
+    }
+
+    async fn confirmed(&mut self, slot: u64) -> Result<u64, Trouble> {
+        let again = self.rpc.slot().await?;
+        self.check_chain_anew().await.map(|()| slot.min(again))
+    }
+
+    async fn check_chain_anew(&mut self) -> Result<(), Trouble> {
+        self.chain = None;
+        self.checked_chain().await.map(drop)
+    }
+
+    fn offer_tip(&self, slot: u64) -> Option<Trouble> {
+        let core = Some(&self.node.core).filter(|core| core.settings.takes_tip_from_rpc())?;
+        let mut tracker = core.tip.lock();
+        let (before, chain_at) = (tracker.host(), tracker.offer_tip(slot, core.now()));
+        let has_moved = tracker.host() != before;
+        drop(tracker);
+        if has_moved {
+            core.tick_soon();
+        }
+        Some(Trouble::Behind(slot, chain_at?))
+    }
+
+    async fn get_neighbours_if_due(
+        &mut self,
+        chain: &Chain,
+        epoch: &Range<u64>,
+        slot: u64,
+    ) -> Result<(), Trouble> {
+        let last = self.neighbours.as_ref().filter(|last| last.first_slot == epoch.start);
+        // Tries come closer together again as the epoch runs out.
+        let time_left = self.node.core.window().pace.time_of(epoch.end - slot);
+        if let Some(last) = last.filter(|last| last.tried.elapsed() < last.wait.min(time_left / 4))
+        {
+            return last.outcome.clone();
+        }
+        let wait = last.map_or(POLL_EVERY, |last| LONGEST_RETRY.min(2 * last.wait));
+        let outcome = match self.get_neighbours(chain, epoch).await {
+            Err(it)
+                if it.is(&Fault::Null)
+                    && slot.saturating_sub(epoch.start) < NEXT_EPOCH_DUE_SLOTS =>
+            {
+                Ok(())
+            }
+            outcome => outcome.map_err(|trouble| Trouble::NextEpoch(trouble.into())),
+        };
+        let retry = Retry { first_slot: epoch.start, tried: Instant::now(), wait, outcome };
+        self.neighbours.insert(retry).outcome.clone()
+    }
+
+    /// Fails if the next epoch is lacking. The node can do without the last one, and without exact stakes.
+    async fn get_neighbours(&mut self, chain: &Chain, epoch: &Range<u64>) -> Result<(), Trouble> {
+        let next = chain.epochs.epoch_of(epoch.end).ok_or(Trouble::NoEpoch(epoch.end))?;
+        let outcome = self.get_epoch(chain, &next).await;
+        let last = epoch.start.checked_sub(1).and_then(|slot| chain.epochs.epoch_of(slot));
+        if let Some(last) = &last {
+            _ = self.get_epoch(chain, last).await;
+        }
+        for slots in [epoch, &next].into_iter().chain(&last) {
+            if let Err(trouble) = self.get_exact_stakes(chain, slots).await {
+                tracing::debug!(first_slot = slots.start, %trouble, "slot counts stand for stakes");
+            }
+        }
+        outcome
+    }
+
+    fn stored(&self, slots: &Range<u64>) -> Option<Epoch> {
+        let is_it =
+            |it: &&Epoch| it.source != Source::Host && it.slots == (slots.start..=slots.end - 1);
+        self.node.core.epochs().iter().find(is_it).cloned()
+    }
+
+    async fn get_epoch(&mut self, chain: &Chain, slots: &Range<u64>) -> Result<(), Trouble> {
+        if self.stored(slots).is_some() {
+            return Ok(());
+        }
+        let epoch = self.rpc.leaders(slots).await?;
+        self.store(chain, epoch).await
+    }
+
+    /// Replaces the counts of slots that stand for a stored epoch's stakes.
+    async fn get_exact_stakes(&mut self, chain: &Chain, slots: &Range<u64>) -> Result<(), Trouble> {
+        if self.stored(slots).is_none_or(|epoch| epoch.total_stake != slots.end - slots.start) {
+            return Ok(());
+        }
+        let stakes = self.rpc.stakes(slots.start).await?;
+        let SetEpochRequest { validators, leaders, .. } = self.rpc.leaders(slots).await?;
+        let leaders =
+            leaders.iter().filter_map(|&it| validators[it as usize].identity.first_chunk());
+        self.store(chain, SetEpochRequest::new(slots.start, leaders.copied(), stakes)).await
+    }
+
+    async fn store(&mut self, chain: &Chain, epoch: SetEpochRequest) -> Result<(), Trouble> {
+        self.check_chain_anew().await?;
+        self.node.add_epoch_async(Source::Rpc { genesis: chain.genesis }, epoch).await?;
+        Ok(())
+    }
+
+    /// Logs only when trouble begins or ends, since its text may change with each poll.
+    fn report(&mut self, trouble: String) {
+        let core = &self.node.core;
+        let url = &core.settings.rpc[self.index];
+        let had_trouble = std::mem::replace(&mut self.has_trouble, !trouble.is_empty());
+        match (had_trouble, self.has_trouble) {
+            (false, true) => tracing::warn!(%url, trouble, "an RPC has trouble"),
+            (true, false) => tracing::info!(%url, "an RPC works again"),
+            _ => {}
+        }
+        core.rpcs.statuses.lock()[self.index].trouble = trouble;
+    }
+}

@@ -1,0 +1,72 @@
+//! Gets the chain version, tip and epochs from Solana RPCs.
+//!
+//! Each RPC is followed by itself, so one that hangs holds up no other. The highest slot moves the tip,
+//! and an epoch comes from whichever gives it first.
+
+mod follower;
+mod version;
+
+use std::sync::OnceLock;
+use std::time::Duration;
+
+use futures_util::future::join_all;
+use keelway_api::proto::RpcStatus;
+use keelway_rpc::{Rpc, RpcUrl};
+use parking_lot::Mutex;
+
+use self::follower::Follower;
+pub use self::version::{chain_version, logged_chain_version};
+use crate::{NodeError, NodeHandle};
+
+const STOP_POLL: Duration = Duration::from_millis(50);
+
+/// What the followers of a node's RPCs share.
+pub struct Rpcs {
+    /// In the order of the setting.
+    pub statuses: Mutex<Vec<RpcStatus>>,
+    /// That of the first RPC with the right chain version, for a node that has stored no epoch from one.
+    genesis: OnceLock<[u8; 32]>,
+}
+
+impl Rpcs {
+    pub fn new(urls: &[RpcUrl]) -> Self {
+        let unheard = |url: &RpcUrl| RpcStatus {
+            url: url.to_string(),
+            trouble: "it has not answered yet".into(),
+            ..RpcStatus::default()
+        };
+        Self { statuses: Mutex::new(urls.iter().map(unheard).collect()), genesis: OnceLock::new() }
+    }
+}
+
+/// Follows every RPC until the node stops.
+pub fn follow(node: &NodeHandle) -> Result<(), NodeError> {
+    let urls = &node.core.settings.rpc;
+    let followers =
+        clients(urls).enumerate().map(|(index, rpc)| Follower::new(node, index, rpc).run());
+    let stop = async {
+        while !node.is_stopping() {
+            tokio::time::sleep(STOP_POLL).await;
+        }
+    };
+    block_on(urls, async {
+        tokio::select! {
+            _ = join_all(followers) => {}
+            () = stop => {}
+        }
+    })
+}
+
+fn clients(urls: &[RpcUrl]) -> impl Iterator<Item = Rpc> {
+    urls.iter().map(|url| Rpc::new(url).expect("the settings are validated"))
+}
+
+/// Names are resolved on further threads. One that hangs is not waited for.
+fn block_on<T>(urls: &[RpcUrl], work: impl Future<Output = T>) -> Result<T, NodeError> {
+    let mut builder = tokio::runtime::Builder::new_current_thread();
+    let runtime =
+        builder.enable_all().thread_name("kw-dns").max_blocking_threads(urls.len()).build()?;
+    let output = runtime.block_on(work);
+    runtime.shutdown_background();
+    Ok(output)
+}

@@ -1,0 +1,56 @@
+//! Finds the chain version for a start whose settings leave it to the RPC.
+
+use std::sync::Arc;
+
+use futures_util::{StreamExt, stream::FuturesOrdered};
+use keelway_ledger::{LOG_FOLDER, LedgerError};
+use keelway_log::{Disk, LogError, LogReader, RealDisk};
+use keelway_rpc::RpcUrl;
+
+use crate::{NodeError, Settings};
+
+/// The chain version that a start would take without asking an RPC: the setting, or else the log's.
+pub fn logged_chain_version(settings: &Settings) -> Option<u16> {
+    known(settings, None).ok()
+}
+
+fn known(settings: &Settings, hosts_disk: Option<Arc<dyn Disk>>) -> Result<u16, LogError> {
+    if !settings.leaves_version_to_rpc() {
+        return Ok(settings.chain_version);
+    }
+    LogReader::chain_version_on(match hosts_disk {
+        Some(disk) => disk,
+        None => Arc::new(RealDisk::open_read_only(settings.data_dir.join(LOG_FOLDER))?),
+    })
+}
+
+/// Only a node that has no log yet asks.
+pub fn chain_version(
+    settings: &Settings,
+    hosts_disk: Option<Arc<dyn Disk>>,
+) -> Result<u16, NodeError> {
+    match known(settings, hosts_disk) {
+        Err(LogError::NoLog { .. }) => {}
+        known => return Ok(known.map_err(LedgerError::from)?),
+    }
+    // On another thread, since the caller's may be running a runtime already.
+    std::thread::scope(|scope| {
+        let thread = std::thread::Builder::new().name("kw-rpc".into());
+        let asking =
+            thread.spawn_scoped(scope, || super::block_on(&settings.rpc, ask(&settings.rpc))?);
+        asking.map_err(NodeError::Thread)?.join().unwrap_or(Err(NodeError::Panic("kw-rpc".into())))
+    })
+}
+
+/// All are asked at once. Of those that answer, the first in the setting counts.
+async fn ask(urls: &[RpcUrl]) -> Result<u16, NodeError> {
+    let calls = super::clients(urls).map(async |rpc| rpc.chain().await);
+    let (mut answers, mut failures) = (FuturesOrdered::from_iter(calls), Vec::new());
+    while let Some(answer) = answers.next().await {
+        match answer {
+            Ok(chain) => return Ok(chain.version),
+            Err(error) => failures.push(format!("{}: {error}", urls[failures.len()])),
+        }
+    }
+    Err(NodeError::NoChainVersion(failures.join("; ")))
+}

@@ -1,0 +1,205 @@
+//! Reads and checks the RPC's replies. Nothing here does I/O.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use keelway_proto::{MOST_EPOCH_SLOTS, MOST_VALIDATORS, SetEpochRequest, Validator};
+use keelway_signature::PublicKey;
+use serde::Deserialize;
+use serde::de::DeserializeOwned;
+
+use crate::Fault::{self, Malformed};
+
+const METHOD_NOT_FOUND: i64 = -32601;
+const NODE_UNHEALTHY: i64 = -32005;
+/// The length of a chain's first warm-up epoch. Each further one is twice as long as the last.
+const FIRST_WARM_UP_SLOTS: u64 = 32;
+
+/// The `result` of a reply.
+pub fn result<T: DeserializeOwned>(body: &[u8]) -> Result<T, Fault> {
+    #[derive(Deserialize)]
+    struct Reply<T> {
+        result: Option<T>,
+        error: Option<Refusal>,
+    }
+    #[derive(Deserialize)]
+    struct Refusal {
+        code: i64,
+    }
+    let reply: Reply<T> = serde_json::from_slice(body).map_err(|error| {
+        Malformed(if error.is_data() { "it has another form" } else { "it is not JSON" })
+    })?;
+    match reply.error.map(|error| error.code) {
+        Some(METHOD_NOT_FOUND) => Err(Fault::NoMethod),
+        Some(NODE_UNHEALTHY) => Err(Fault::Unhealthy),
+        Some(code) => Err(Fault::Code(code)),
+        None => reply.result.ok_or(Fault::Null),
+    }
+}
+
+/// The result of `getEpochSchedule`.
+#[derive(Clone, Copy, Debug, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub struct EpochSchedule {
+    slots_per_epoch: u64,
+    first_normal_slot: u64,
+}
+
+impl EpochSchedule {
+    /// The slots of the epoch that has `slot`. `None` if no node could hold that epoch.
+    pub fn epoch_of(self, slot: u64) -> Option<Range<u64>> {
+        let (first, slots) = match slot.checked_sub(self.first_normal_slot) {
+            Some(since) => (slot - since.checked_rem(self.slots_per_epoch)?, self.slots_per_epoch),
+            None => {
+                let slots = 1 << slot.checked_add(FIRST_WARM_UP_SLOTS)?.ilog2();
+                (slots - FIRST_WARM_UP_SLOTS, slots)
+            }
+        };
+        (slots <= MOST_EPOCH_SLOTS as u64).then_some(first..first.checked_add(slots)?)
+    }
+}
+
+/// The result of `getClusterNodes`.
+#[derive(Deserialize)]
+pub struct ClusterNodes(Vec<ClusterNode>);
+
+#[derive(Deserialize)]
+#[serde(rename_all = "camelCase")]
+struct ClusterNode {
+    pubkey: PublicKey,
+    shred_version: Option<u16>,
+}
+
+impl ClusterNodes {
+    /// The shred version of the node that answered, or else that of most nodes. Behind a load balancer,
+    /// the list may lack `answerer`.
+    pub fn chain_version(&self, answerer: Option<PublicKey>) -> Result<u16, Fault> {
+        let stated = |node: &ClusterNode| node.shred_version.filter(|&version| version != 0);
+        let own = self.0.iter().find(|node| Some(node.pubkey) == answerer).and_then(stated);
+        let mut versions = Vec::from_iter(self.0.iter().filter_map(stated));
+        versions.sort_unstable();
+        let most = versions.chunk_by(u16::eq).find(|same| 2 * same.len() > versions.len());
+        own.or(most.map(|same| same[0])).ok_or(Malformed("no shred version has a majority"))
+    }
+}
+
+/// The result of `getLeaderSchedule`: each leader's slots, counted from the epoch's first.
+#[derive(Deserialize)]
+pub struct LeaderSchedule(BTreeMap<PublicKey, Vec<u32>>);
+
+impl LeaderSchedule {
+    /// The epoch of these slots. Each leader's count of slots stands for its stake, since the chain draws
+    /// leaders by stake.
+    pub fn into_epoch(self, slots: &Range<u64>) -> Result<SetEpochRequest, Fault> {
+        const UNSET: u32 = u32::MAX;
+        let misfit = Malformed("it does not give each of the epoch's slots one leader");
+        let count: usize = self.0.values().map(Vec::len).sum();
+        if count as u64 != slots.end - slots.start {
+            return Err(misfit);
+        }
+        let (mut leaders, mut validators) = (vec![UNSET; count], Vec::new());
+        for (identity, offsets) in self.0 {
+            for &offset in &offsets {
+                let Some(leader @ &mut UNSET) = leaders.get_mut(offset as usize) else {
+                    return Err(misfit);
+                };
+                *leader = validators.len() as u32;
+            }
+            let (identity, stake) = (identity.0.to_vec().into(), offsets.len() as u64);
+            validators.push(Validator { identity, stake });
+        }
+        Ok(SetEpochRequest { first_slot: slots.start, validators, leaders, slot_ms: None })
+    }
+}
+
+/// The result of `getVatActiveSetRankMap`: the stakes that the chain has fixed for one epoch.
+#[derive(Deserialize)]
+pub struct RankMap {
+    value: Option<Ranks>,
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "camelCase")]
+struct Ranks {
+    total_stake: u64,
+    validators: Vec<Rank>,
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "camelCase")]
+struct Rank {
+    node_pubkey: PublicKey,
+    stake: u64,
+}
+
+impl RankMap {
+    /// Pairs of identity and stake.
+    pub fn into_stakes(self) -> Result<Vec<([u8; 32], u64)>, Fault> {
+        let Ranks { total_stake, validators } = self.value.ok_or(Fault::Null)?;
+        let sum: u128 = validators.iter().map(|rank| u128::from(rank.stake)).sum();
+        if sum != total_stake.into() || sum == 0 {
+            return Err(Malformed("its stakes don't add up"));
+        }
+        if validators.len() > MOST_VALIDATORS {
+            return Err(Malformed("it has too many validators"));
+        }
+        Ok(validators.iter().map(|rank| (rank.node_pubkey.0, rank.stake)).collect())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::{Value, json};
+
+    use super::*;
+
+    fn parse<T: DeserializeOwned>(value: Value) -> T {
+        result(json!({ "result": value }).to_string().as_bytes()).unwrap()
+    }
+
+    fn key(byte: u8) -> String {
+        PublicKey([byte; 32]).to_string()
+    }
+
+    #[test]
+    fn epochs_double_during_the_warm_up_and_then_keep_their_length() {
+        let schedule = |slots_per_epoch, first_normal_slot| EpochSchedule {
+            slots_per_epoch,
+            first_normal_slot,
+        };
+        let mut first = 0;
+        for slots in (0..14).map(|epoch| 32 << epoch).chain([432_000; 3]) {
+            for slot in [first, first + slots - 1] {
+                assert_eq!(schedule(432_000, 524_256).epoch_of(slot), Some(first..first + slots));
+            }
+            first += slots;
+        }
+        assert_eq!(schedule(432_000, 0).epoch_of(432_001), Some(432_000..864_000));
+        for (slots, first_normal) in [(0, 0), (1 << 40, 0), (32, 0), (32, u64::MAX)] {
+            assert_eq!(schedule(slots, first_normal).epoch_of(u64::MAX - 1), None);
+        }
+    }
+
+    #[test]
+    fn a_schedule_must_give_each_slot_exactly_one_leader() {
+        let leaders = |first: &[u32], second: &[u32]| {
+            let schedule: LeaderSchedule = parse(json!({ key(1): first, key(2): second }));
+            schedule.into_epoch(&(64..67)).ok().map(|epoch| epoch.leaders)
+        };
+        assert_eq!(leaders(&[2, 0], &[1]), Some(vec![0, 1, 0]));
+        for second in [&[][..], &[0], &[3], &[1, 3]] {
+            assert_eq!(leaders(&[2, 0], second), None);
+        }
+    }
+
+    #[test]
+    fn the_chain_version_is_the_answerers_or_else_the_majoritys() {
+        let version = |versions: &[u16], answerer| {
+            let node = |(version, byte)| json!({ "pubkey": key(byte), "shredVersion": version });
+            let nodes: ClusterNodes = parse(versions.iter().zip(0..).map(node).collect());
+            nodes.chain_version(Some(PublicKey([answerer; 32]))).ok()
+        };
+        assert_eq!([version(&[5, 7, 7], 0), version(&[0, 0, 5, 7, 7], 9)], [Some(5), Some(7)]);
+        assert_eq!([version(&[5, 7], 9), version(&[0], 0)], [None, None]);
+    }
+}

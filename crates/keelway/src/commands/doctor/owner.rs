@@ -3,6 +3,7 @@
 use std::io::ErrorKind;
 use std::path::Path;
 
+use keelway_epochs::EPOCH_FOLDER;
 use keelway_ledger::LOG_FOLDER;
 use keelway_log::{Disk, LogError, RealDisk, check_writable_log};
 use keelway_stream::archive::SUMMARY_FOLDER;
@@ -12,8 +13,8 @@ use crate::commands::findings::Finding;
 use crate::commands::quoted;
 
 /// The data folder itself, and the node's files at its top.
-const AT_THE_TOP: [&str; 7] =
-    ["", "takeover", "addresses", "relayed", "host-pace", "unread", "reserve"];
+const AT_THE_TOP: [&str; 8] =
+    ["", "takeover", "addresses", "relayed", "host-pace", "unread", "reserve", EPOCH_FOLDER];
 
 pub fn check(data_dir: &Path) -> Finding {
     match check_files(data_dir) {

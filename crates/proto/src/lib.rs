@@ -4,6 +4,7 @@
 //! clients get it and [`Printer`] prints it.
 
 mod epoch;
+mod inventory;
 mod print;
 mod refusal;
 #[doc(hidden)]
@@ -20,8 +21,10 @@ mod generated {
 use bytes::{BufMut, Bytes, BytesMut};
 pub use epoch::{MOST_EPOCH_SLOTS, MOST_VALIDATORS};
 pub use event::Kind;
+pub use follow_event::Kind as FollowKind;
 pub use generated::*;
-pub use print::{Printer, Style};
+pub use inventory::{Begun, BlockName, Inventory, MOST_ENTRIES};
+pub use print::{FollowPrinter, Printer, Style};
 pub use refusal::Refusal;
 pub use socket::{SOCKET_NAME, with_short_path};
 

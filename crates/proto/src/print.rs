@@ -14,6 +14,10 @@ use sha2::{Digest, Sha256};
 
 use crate::{Event, Kind, Range};
 
+mod follow;
+
+pub use follow::FollowPrinter;
+
 /// Hashing this takes a few times as long as starting a thread.
 const LEAST_BYTES_FOR_A_THREAD: usize = 384 << 10;
 
@@ -32,13 +36,16 @@ pub enum Style {
 pub struct Printer {
     style: Style,
     prints_times: bool,
+    /// A follower's events have no number.
+    prints_seq: bool,
     /// For each open slot seen from index 0: the next index, and the hash so far.
     open_slots: HashMap<u64, (u32, Sha256)>,
 }
 
 #[derive(Serialize)]
 struct Line<'a> {
-    seq: u64,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    seq: Option<u64>,
     #[serde(flatten)]
     fields: Fields<'a>,
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -123,7 +130,7 @@ enum Fields<'a> {
 impl Printer {
     /// A printer that has seen nothing.
     pub fn new(style: Style) -> Self {
-        Self { style, prints_times: false, open_slots: HashMap::new() }
+        Self { style, prints_times: false, prints_seq: true, open_slots: HashMap::new() }
     }
 
     /// Adds `unix_us`, and a range's `ready_unix_us`, to the JSON of events that have them.
@@ -165,12 +172,14 @@ impl Printer {
     ) -> io::Result<()> {
         let Some(kind) = &event.kind else { return Ok(()) };
         match self.style {
+            Style::Human if !self.prints_seq => writeln!(out, "{kind}"),
             Style::Human => writeln!(out, "{:>8}  {kind}", event.seq),
             Style::Json => {
                 let ready = if let Kind::Range(range) = kind { range.ready_unix_us } else { 0 };
                 let [unix_us, ready_unix_us] = [event.unix_us, ready]
                     .map(|time| (self.prints_times && time > 0).then_some(time));
-                let (seq, fields, cursor) = (event.seq, self.fields(kind, hash), &event.cursor[..]);
+                let seq = self.prints_seq.then_some(event.seq);
+                let (fields, cursor) = (self.fields(kind, hash), &event.cursor[..]);
                 let line = Line { seq, fields, unix_us, ready_unix_us, cursor };
                 serde_json::to_writer(&mut *out, &line)?;
                 writeln!(out)

@@ -1,11 +1,12 @@
 //! Reading a node's log: subscriptions, cursors and look-ups by slot.
 //!
 //! A [`Subscription`] turns the log's records into one consumer's events. All of its state is in the
-//! [`Cursor`] that comes with each event. It uses no socket, thread or clock.
+//! [`Cursor`] that comes with each event. It uses no socket, thread or clock. [`follow`] is the stream without a cursor.
 
 pub mod archive;
 mod cursor;
 mod fault;
+pub mod follow;
 mod head;
 mod lookahead;
 mod recheck;

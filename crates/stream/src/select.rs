@@ -22,9 +22,9 @@ use crate::{
 };
 
 /// The new log has another version of the slot, or the slot's sets are not by its leader.
-const DIVERGED: &str = "diverged";
+pub(crate) const DIVERGED: &str = "diverged";
 /// The new log can't supply the rest of the slot.
-const LOST: &str = "lost";
+pub(crate) const LOST: &str = "lost";
 
 /// An event with what the log knows about it.
 pub(crate) struct Logged {

@@ -25,7 +25,7 @@ use crate::{
 
 /// A batch ends with the event that takes it past this. Sending one holds up other consumers, and
 /// gRPC keeps a few for each consumer that stalls.
-const BATCH_BYTES: usize = 96 << 10;
+pub(crate) const BATCH_BYTES: usize = 96 << 10;
 /// Bounds a poll that skips what it reads.
 const LISTINGS_PER_POLL: usize = 4;
 /// Each can take a search of the log, during which live events wait.
@@ -33,12 +33,12 @@ const RECHECKS_PER_POLL: usize = 4;
 
 /// What a poll of memory alone found.
 #[derive(Debug)]
-pub enum Polled {
+pub enum Polled<B = EventBatch> {
     /// The next events.
-    Batch(EventBatch),
+    Batch(B),
     /// Nothing more until the next commit.
     CaughtUp,
-    /// Only [`Subscription::poll`] can go on.
+    /// Only a poll that may wait for the disk can go on.
     NeedsDisk,
 }
 

@@ -1,0 +1,207 @@
+//! What a follower has. The consumer and the node each keep one and note the same events in it, so
+//! the consumer's copy is all that another call needs.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bytes::Bytes;
+
+use crate::{BegunVersion, Block, Conflict, FollowKind, FollowRequest, Refusal};
+
+/// The most entries in a [`FollowRequest`]. A node also ends a call whose inventory outgrows this.
+pub const MOST_ENTRIES: usize = 32_768;
+/// Longer than the name of any kind of conflict.
+const LONGEST_KIND_BYTES: usize = 32;
+
+/// A block's slot and id.
+pub type BlockName = (u64, [u8; 32]);
+
+/// How far a follower has got in one version of a slot.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Begun {
+    /// The `end` of its last range.
+    pub next_index: u32,
+    /// The `root` of its last range.
+    pub last_root: [u8; 32],
+}
+
+/// The blocks, begun versions and conflicts that a follower has, from its lowest slot on.
+///
+/// The default has nothing, and starts at the present.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Inventory {
+    lowest_slot: Option<u64>,
+    /// Each with its parent.
+    blocks: BTreeMap<BlockName, BlockName>,
+    begun: BTreeMap<u64, Begun>,
+    /// By slot and kind.
+    conflicts: BTreeSet<(u64, String)>,
+}
+
+impl Inventory {
+    /// It has nothing, and wants this slot and all higher ones.
+    pub fn from_slot(slot: u64) -> Self {
+        Self { lowest_slot: Some(slot), ..Self::default() }
+    }
+
+    /// `None` until a node has said which slot is the present one.
+    pub fn lowest_slot(&self) -> Option<u64> {
+        self.lowest_slot
+    }
+
+    /// Whether this slot is at or above the lowest.
+    pub fn wants(&self, slot: u64) -> bool {
+        Some(slot) >= self.lowest_slot
+    }
+
+    /// Raises the lowest slot. It never goes down.
+    pub fn forget_below(&mut self, slot: u64) {
+        if Some(slot) > self.lowest_slot {
+            self.lowest_slot = Some(slot);
+            self.blocks = self.blocks.split_off(&(slot, [0; 32]));
+            self.begun = self.begun.split_off(&slot);
+            self.conflicts = self.conflicts.split_off(&(slot, String::new()));
+        }
+    }
+
+    /// Takes in an event, unless it is below the lowest slot. It fails if a root is not 32 bytes.
+    pub fn note(&mut self, event: &FollowKind) -> Result<(), Refusal> {
+        match event {
+            _ if event.slot().is_some_and(|slot| !self.wants(slot)) => {}
+            FollowKind::Range(range) => {
+                let begun = Begun { next_index: range.end, last_root: root(&range.root)? };
+                self.begun.insert(range.slot, begun);
+            }
+            FollowKind::Block(block) => {
+                let parent = (block.parent_slot, root(&block.parent_id)?);
+                self.blocks.insert((block.slot, root(&block.id)?), parent);
+                self.begun.remove(&block.slot);
+            }
+            FollowKind::Abandoned(abandoned) => _ = self.begun.remove(&abandoned.slot),
+            FollowKind::Conflict(it) => _ = self.conflicts.insert((it.slot, it.kind.clone())),
+            _ => {}
+        }
+        Ok(())
+    }
+
+    /// How many entries its request has.
+    pub fn entries(&self) -> usize {
+        self.blocks.len() + self.begun.len() + self.conflicts.len()
+    }
+
+    /// The slot that has about half of the entries below it.
+    pub fn middle_slot(&self) -> Option<u64> {
+        let mut slots = Vec::from_iter(self.blocks.keys().map(|block| block.0));
+        slots.extend(self.begun.keys().chain(self.conflicts.iter().map(|conflict| &conflict.0)));
+        slots.sort_unstable();
+        slots.get(slots.len() / 2).copied()
+    }
+
+    /// Each whole block with its parent, oldest first.
+    pub fn blocks(&self) -> impl Iterator<Item = (BlockName, BlockName)> {
+        self.blocks.iter().map(|(&block, &parent)| (block, parent))
+    }
+
+    /// Whether it has this block whole.
+    pub fn has_block(&self, block: BlockName) -> bool {
+        self.blocks.contains_key(&block)
+    }
+
+    /// Whether it has any whole block of this slot.
+    pub fn has_block_in(&self, slot: u64) -> bool {
+        self.blocks.range((slot, [0; 32])..=(slot, [u8::MAX; 32])).next().is_some()
+    }
+
+    /// The slot's version that is under way.
+    pub fn begun(&self, slot: u64) -> Option<Begun> {
+        self.begun.get(&slot).copied()
+    }
+
+    /// Whether it has had this kind of conflict in this slot.
+    pub fn has_conflict(&self, slot: u64, kind: &str) -> bool {
+        self.conflicts.contains(&(slot, kind.into()))
+    }
+
+    /// The refusal for more than [`MOST_ENTRIES`].
+    pub fn too_long() -> Refusal {
+        Refusal::Invalid(format!(
+            "a follower may have at most {MOST_ENTRIES} blocks, begun versions and conflicts; \
+             call again with a higher `from_slot`"
+        ))
+    }
+}
+
+fn root(bytes: &[u8]) -> Result<[u8; 32], Refusal> {
+    let wrong = |_| Refusal::Invalid(format!("an id or root is 32 bytes, not {}", bytes.len()));
+    bytes.try_into().map_err(wrong)
+}
+
+impl TryFrom<FollowRequest> for Inventory {
+    type Error = Refusal;
+
+    fn try_from(request: FollowRequest) -> Result<Self, Refusal> {
+        let FollowRequest { from_slot, blocks, begun, conflicts } = request;
+        if blocks.len() + begun.len() + conflicts.len() > MOST_ENTRIES {
+            return Err(Self::too_long());
+        }
+        let invalid = |slot, what| Err(Refusal::Invalid(format!("slot {slot} is listed {what}")));
+        let mut has = Self { lowest_slot: from_slot, ..Self::default() };
+        for block in blocks {
+            has.note(&FollowKind::Block(block))?;
+        }
+        for conflict in conflicts {
+            if conflict.kind.len() > LONGEST_KIND_BYTES {
+                return invalid(conflict.slot, "with a kind of conflict that is too long");
+            }
+            has.note(&FollowKind::Conflict(conflict))?;
+        }
+        for BegunVersion { slot, next_index, last_root } in begun {
+            let begun = Begun { next_index, last_root: root(&last_root)? };
+            if next_index == 0 {
+                return invalid(slot, "as begun, but its next index is 0");
+            } else if has.wants(slot) && has.begun.insert(slot, begun).is_some() {
+                return invalid(slot, "with two begun versions");
+            }
+        }
+        Ok(has)
+    }
+}
+
+impl From<&Inventory> for FollowRequest {
+    fn from(has: &Inventory) -> Self {
+        let copy = |root: [u8; 32]| Bytes::copy_from_slice(&root);
+        let blocks = has.blocks().map(|((slot, id), (parent_slot, parent_id))| Block {
+            slot,
+            id: copy(id),
+            parent_slot,
+            parent_id: copy(parent_id),
+            bytes: 0,
+        });
+        let begun = has.begun.iter().map(|(&slot, at)| BegunVersion {
+            slot,
+            next_index: at.next_index,
+            last_root: copy(at.last_root),
+        });
+        let conflict = |(slot, kind)| Conflict { slot, kind, ..Conflict::default() };
+        Self {
+            from_slot: has.lowest_slot,
+            blocks: blocks.collect(),
+            begun: begun.collect(),
+            conflicts: has.conflicts.iter().cloned().map(conflict).collect(),
+        }
+    }
+}
+
+impl FollowKind {
+    /// The slot that this event is about, if it is about one.
+    pub fn slot(&self) -> Option<u64> {
+        match self {
+            Self::Range(it) => Some(it.slot),
+            Self::Block(it) => Some(it.slot),
+            Self::Abandoned(it) => Some(it.slot),
+            Self::Conflict(it) => Some(it.slot),
+            Self::Missing(it) => Some(it.slot),
+            Self::Drop(it) => Some(it.slot),
+            Self::Overload(_) | Self::Restart(_) => None,
+        }
+    }
+}

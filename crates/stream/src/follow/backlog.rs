@@ -1,0 +1,220 @@
+//! The slots in which the node may have more than the follower, and the versions being given of them.
+//!
+//! It remembers only which slots to look at, and never why. A look-up compares the archive with the
+//! inventory, so one rule serves for a new call, a slow consumer, a late block and a change of version.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use keelway_fragment::Fragment;
+use keelway_proto::{Conflict, Refusal};
+use keelway_types::{AbandonReason, SlotSet};
+
+use super::gate::{Gate, root_of};
+use super::version::{Ancestor, Version, tolerate_loss};
+use crate::archive::{Archive, Ending, Holdings, Proof};
+use crate::fault::Fault;
+
+/// These bound the reads in one poll, during which new ranges wait.
+const SETS_PER_POLL: usize = 64;
+const LOOK_UPS_PER_POLL: usize = 4;
+/// Beyond this, runs of slots are joined. That costs only look-ups.
+const MOST_RUNS: usize = 1024;
+
+/// The kinds of work. They take turns, a batch each, and each gives one version at a time.
+#[derive(Clone, Copy)]
+enum Source {
+    /// Slots with a new event that could not be passed on as it was.
+    Current,
+    /// The other slots of the log, oldest first.
+    Old,
+    /// Ancestors that the log can't take.
+    Fetched,
+}
+
+const SOURCES: [Source; 3] = [Source::Current, Source::Old, Source::Fetched];
+
+pub(super) struct Backlog {
+    archive: Archive,
+    current: SlotSet,
+    old: SlotSet,
+    /// The log's slots from this one on have yet to be added to `old`.
+    unlisted_from: Option<u64>,
+    fetched: Vec<Ancestor>,
+    /// For each source. No two are of the same slot.
+    giving: [Option<Version>; SOURCES.len()],
+    turn: usize,
+    /// A look-up can see a slot abandoned before the reader of new records comes to its ranges.
+    abandoned: SlotSet,
+}
+
+impl Backlog {
+    pub fn new(archive: Archive, lowest_slot: u64) -> Self {
+        let (current, old, fetched, giving, abandoned) = Default::default();
+        let unlisted_from = Some(lowest_slot);
+        Self { archive, current, old, unlisted_from, fetched, giving, turn: 0, abandoned }
+    }
+
+    pub fn add_current(&mut self, slot: u64) {
+        self.current.insert(slot);
+    }
+
+    pub fn add_old(&mut self, slot: u64) {
+        self.old.insert(slot);
+    }
+
+    pub fn add_all_from(&mut self, slot: u64) {
+        (self.unlisted_from, self.old) = (Some(slot), SlotSet::default());
+    }
+
+    pub fn add_ancestor(&mut self, ancestor: Ancestor) {
+        self.fetched.push(ancestor);
+    }
+
+    /// Whether it may yet give something of this slot from the log.
+    pub fn has(&self, slot: u64) -> bool {
+        self.unlisted_from.is_some_and(|from| slot >= from)
+            || self.current.contains(slot)
+            || self.old.contains(slot)
+            || self.is_giving(slot)
+    }
+
+    /// Whether nobody else may give anything of this slot now.
+    pub fn bars(&self, slot: u64) -> bool {
+        self.is_giving(slot) || self.abandoned.contains(slot)
+    }
+
+    fn is_giving(&self, slot: u64) -> bool {
+        self.giving.iter().flatten().any(|version| version.slot == slot)
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.unlisted_from.is_none()
+            && self.current.is_empty()
+            && self.old.is_empty()
+            && self.fetched.is_empty()
+            && self.giving.iter().all(Option::is_none)
+    }
+
+    /// Gives up to one batch, from the next source that has any. It waits for the disk.
+    pub fn work(&mut self, gate: &mut Gate, now: Duration) -> Result<(), Fault> {
+        for slots in [&mut self.current, &mut self.old, &mut self.abandoned] {
+            slots.fill_narrowest_holes(MOST_RUNS);
+        }
+        for _ in SOURCES {
+            self.turn = (self.turn + 1) % SOURCES.len();
+            self.work_on(SOURCES[self.turn], gate, now)?;
+            if gate.has_events() {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    fn work_on(&mut self, source: Source, gate: &mut Gate, now: Duration) -> Result<(), Fault> {
+        let (mut sets, mut look_ups) = (0, 0);
+        while !gate.is_full() && sets < SETS_PER_POLL && look_ups < LOOK_UPS_PER_POLL {
+            let Some(version) = &mut self.giving[source as usize] else {
+                let next = self.next_version(source, gate);
+                self.giving[source as usize] = next.or_else(|it| tolerate_loss(it).map(|()| None))?;
+                look_ups += 1;
+                continue;
+            };
+            sets += 1;
+            if !version.advance(gate, now)? {
+                if let (Source::Fetched, Some(block)) = (source, version.name())
+                    && !gate.has().has_block(block)
+                {
+                    gate.searches.note_failed(block, now);
+                }
+                self.giving[source as usize] = None;
+            }
+        }
+        Ok(())
+    }
+
+    fn next_version(&mut self, source: Source, gate: &mut Gate) -> Result<Option<Version>, Fault> {
+        let slots = match source {
+            Source::Fetched => {
+                let free = self.fetched.iter().position(|it| !self.is_giving(it.block.slot));
+                let ancestor = (free.map(|at| self.fetched.remove(at)))
+                    .filter(|it| gate.lacks_version(it.block.slot, Some(root_of(&it.block.id))));
+                return Ok(ancestor.map(|ancestor| Version::fetched(gate, ancestor)));
+            }
+            Source::Current => &self.current,
+            Source::Old => match self.unlisted_from {
+                Some(from) if self.old.first().is_none_or(|first| first >= from) => {
+                    return self.list_from(from).map(|()| None);
+                }
+                _ => &self.old,
+            },
+        };
+        let Some(slot) = slots.runs().flatten().find(|&slot| !self.is_giving(slot)) else {
+            return Ok(None);
+        };
+        self.current.remove_slots(slot..=slot);
+        self.old.remove_slots(slot..=slot);
+        self.look_up(slot, gate)
+    }
+
+    /// If not even the slots can be listed, the call ends, since any number of blocks would be left out.
+    fn list_from(&mut self, from: u64) -> Result<(), Fault> {
+        let unlisted = from..u64::MAX;
+        let held = self.archive.held_among(std::slice::from_ref(&unlisted)).map_err(|error| {
+            Fault::Refused(Refusal::Busy(format!("the log's slots can't be listed now: {error}")))
+        })?;
+        held.slots.keys().chain(&held.damaged).for_each(|&slot| self.old.insert(slot));
+        self.unlisted_from = (held.next < u64::MAX).then_some(held.next);
+        Ok(())
+    }
+
+    fn holdings(&self, slot: u64) -> Result<Holdings, Fault> {
+        let mut held = self.archive.held_in(slot..slot.saturating_add(1))?;
+        Ok(held.slots.remove(&slot).unwrap_or_default())
+    }
+
+    /// Tells the consumer how the slot stands in the log, and returns the version that it lacks.
+    fn look_up(&mut self, slot: u64, gate: &mut Gate) -> Result<Option<Version>, Fault> {
+        let held = self.holdings(slot)?;
+        if held.proof_kinds.iter().any(|kind| !gate.has().has_conflict(slot, kind.name())) {
+            self.offer_conflicts(slot, gate).or_else(tolerate_loss)?;
+        }
+        let is_conflicted = held.proof_kinds.iter().any(|kind| kind.abandons());
+        let id = match held.ending {
+            Some(Ending::Complete { id }) => Some(id),
+            _ if is_conflicted => return Ok(self.abandon(slot, AbandonReason::Conflict, gate)),
+            // The consumer keeps what it has begun, since the block may come late.
+            Some(Ending::Abandoned(AbandonReason::Expired)) => return Ok(None),
+            Some(Ending::Abandoned(reason)) => return Ok(self.abandon(slot, reason, gate)),
+            None => None,
+        };
+        if !gate.lacks_version(slot, id) {
+            return Ok(None);
+        }
+        let sets = self.archive.sets(slot)?;
+        // If the slot has ended meanwhile, the last of these sets may be one that broke a rule.
+        if id.is_none() && self.holdings(slot)?.ending.is_some() {
+            self.add_current(slot);
+            return Ok(None);
+        }
+        Version::logged(&self.archive, gate, slot, &held, sets)
+    }
+
+    fn abandon(&mut self, slot: u64, reason: AbandonReason, gate: &mut Gate) -> Option<Version> {
+        self.abandoned.insert(slot);
+        gate.abandon(slot, reason.into());
+        None
+    }
+
+    fn offer_conflicts(&self, slot: u64, gate: &mut Gate) -> Result<(), Fault> {
+        let chain_version = self.archive.reader().chain_version();
+        for Proof { kind, fragments } in self.archive.proofs(slot)? {
+            let parsed = fragments.iter().filter_map(|it| Fragment::parse(it, chain_version).ok());
+            let key = parsed.map(|it| it.key()).filter(|key| key.slot == slot).max();
+            let (set, kind) = (key.map_or(0, |key| key.index), kind.to_string());
+            let proof = fragments.into_iter().map(Bytes::from).collect();
+            gate.offer_conflict(Conflict { slot, set, kind, proof, maybe_had: false });
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,244 @@
+//! Reads the log's newest records for one follower, and leaves to its [`Backlog`] what they can't give.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use keelway_fragment::WholeSet;
+use keelway_ledger::decode_record;
+use keelway_log::{LogReader, Position};
+use keelway_proto::{
+    self as proto, BlockName, FollowBatch, FollowKind, Inventory, MOST_ENTRIES, Range, Refusal,
+};
+use keelway_types::{Event, Record, decode_fragments};
+
+use super::backlog::Backlog;
+use super::gate::{Fit, Gate};
+use super::version::{Ancestor, range_of, tolerate_loss};
+use crate::Polled;
+use crate::archive::Archive;
+use crate::fault::Fault;
+use crate::select::bytes_of;
+
+const RECORDS_PER_LISTING: usize = 32;
+/// Bounds a poll that skips what it reads.
+const LISTINGS_PER_POLL: usize = 128;
+/// An entry of the inventory or a wanted ancestor, in a tree whose nodes are half full.
+const ENTRY_BYTES: usize = 256;
+
+/// One `Follow` call on one log. Its caller fetches the ancestors that it asks for.
+pub struct Following {
+    archive: Archive,
+    gate: Gate,
+    backlog: Backlog,
+    lowest_slot: u64,
+    /// The next record to read. What was logged before the call is the backlog's.
+    next: Position,
+    /// The schedule under which the backlog was begun.
+    schedule_number: u64,
+    owes_batch: bool,
+    progress: (u64, u64),
+}
+
+impl Following {
+    /// Starts at the inventory's lowest slot, or else at the `tip`. It reads nothing.
+    pub fn new(
+        archive: Archive,
+        mut has: Inventory,
+        tip: Option<u64>,
+        now: Duration,
+    ) -> Result<Self, Refusal> {
+        let no_tip = "catching up: the node has no tip yet, so it can't start at the present";
+        let lowest_slot = has.lowest_slot().or(tip).ok_or(Refusal::CatchingUp(no_tip.into()))?;
+        has.forget_below(lowest_slot);
+        let signers = archive.signers.clone();
+        Ok(Self {
+            next: archive.reader().end(),
+            schedule_number: signers.schedule_number(),
+            gate: Gate::new(has, move |slot| signers.schedule().leader(slot).copied(), now),
+            backlog: Backlog::new(archive.clone(), lowest_slot),
+            archive,
+            lowest_slot,
+            owes_batch: true,
+            progress: (u64::MAX, 0),
+        })
+    }
+
+    /// Makes the next poll give a batch, even if it has no events.
+    pub fn ask_for_batch(&mut self) {
+        self.owes_batch = true;
+    }
+
+    /// The number of the first event logged during the call that it has not read, or `u64::MAX` before
+    /// it has read any, and when the one before was logged.
+    pub fn progress(&self) -> (u64, u64) {
+        self.progress
+    }
+
+    /// The memory that grows with the inventory.
+    pub fn memory_bytes(&self) -> usize {
+        (self.gate.has().entries() + self.gate.searches.wanted()) * ENTRY_BYTES
+    }
+
+    /// An ancestor to look for now. Call [`Self::end_search`] with the outcome.
+    pub fn begin_search(&mut self, now: Duration) -> Option<BlockName> {
+        self.gate.searches.begin(|slot| self.backlog.has(slot), now)
+    }
+
+    /// False once the block has come from the log. Its search may then be dropped.
+    pub fn needs_search(&self, block: BlockName) -> bool {
+        self.gate.searches.is_running(block)
+    }
+
+    /// Takes a search's outcome. A block that the log can take must be left to the log, so
+    /// that it is durable first.
+    pub fn end_search(&mut self, block: BlockName, found: Option<Ancestor>, now: Duration) {
+        match found {
+            Some(ancestor) => {
+                self.gate.searches.note_found(block, ancestor.block.bytes, now);
+                self.backlog.add_ancestor(ancestor);
+            }
+            None => self.gate.searches.note_failed(block, now),
+        }
+    }
+
+    /// The next events, or `None` until a commit, a search's end or a later time. It may read the disk.
+    pub fn poll(&mut self, now: Duration) -> Result<Option<FollowBatch>, Refusal> {
+        let log = self.archive.reader().clone();
+        let mut read = || {
+            let is_at_end = self.read_news(&log, now)?;
+            // New ranges don't wait while the disk is read for old ones.
+            if is_at_end && !self.gate.has_events() {
+                self.backlog.work(&mut self.gate, now)?;
+            }
+            Ok(self.batch(!is_at_end || !self.backlog.is_empty()))
+        };
+        read().map_err(|fault: Fault| fault.into_refusal(&log))
+    }
+
+    /// As [`poll`](Self::poll), without ever waiting for the disk. It leaves errors to that too.
+    pub fn poll_memory(&mut self, now: Duration) -> Polled<FollowBatch> {
+        let read = self.read_news(&self.archive.reader().memory_only(), now);
+        // A consumer that is slower than the heartbeats must still get its backlog.
+        let is_idle = matches!(read, Ok(true)) && self.backlog.is_empty();
+        match is_idle || self.gate.has_events() {
+            true => self.batch(false).map_or(Polled::CaughtUp, Polled::Batch),
+            false => Polled::NeedsDisk,
+        }
+    }
+
+    fn batch(&mut self, has_more: bool) -> Option<FollowBatch> {
+        let is_due = std::mem::take(&mut self.owes_batch) || has_more || self.gate.has_events();
+        is_due.then(|| FollowBatch { events: self.gate.take_events(), from_slot: self.lowest_slot })
+    }
+
+    /// Returns whether it reached the end of the log.
+    fn read_news(&mut self, log: &LogReader, now: Duration) -> Result<bool, Fault> {
+        if self.gate.has().entries() > MOST_ENTRIES {
+            return Err(Fault::Refused(Inventory::too_long()));
+        }
+        // Another schedule may admit sets that the last one refused.
+        let schedule_number = self.archive.signers.schedule_number();
+        if std::mem::replace(&mut self.schedule_number, schedule_number) != schedule_number {
+            self.backlog.add_all_from(self.lowest_slot);
+        }
+        for _ in 0..LISTINGS_PER_POLL {
+            match self.read_listing(log, now) {
+                Ok(true) => {
+                    self.gate.tell_missing(|slot| self.backlog.has(slot), now);
+                    return Ok(true);
+                }
+                Ok(false) if self.gate.is_full() => break,
+                Ok(false) => {}
+                Err(fault) => {
+                    tolerate_loss(fault)?;
+                    self.next = log.end();
+                    self.backlog.add_all_from(self.lowest_slot);
+                }
+            }
+        }
+        Ok(false)
+    }
+
+    /// Returns whether there was nothing to read.
+    fn read_listing(&mut self, log: &LogReader, now: Duration) -> Result<bool, Fault> {
+        let page = log.entries(self.next, RECORDS_PER_LISTING)?;
+        for entry in &page.entries {
+            if let Record::Event { seq, unix_us, event } = decode_record(entry)? {
+                if event.slot().is_none_or(|slot| slot >= self.lowest_slot) {
+                    self.take(log, entry.position, event, now)?;
+                }
+                self.progress = (seq + 1, unix_us);
+            }
+            self.next = entry.position.after();
+            if self.gate.is_full() {
+                return Ok(false);
+            }
+        }
+        self.next = page.next;
+        Ok(page.entries.is_empty())
+    }
+
+    /// If it fails, it has changed nothing.
+    fn take(
+        &mut self,
+        log: &LogReader,
+        position: Position,
+        event: Event,
+        now: Duration,
+    ) -> Result<(), Fault> {
+        let Self { gate, backlog, archive: Archive { signers, .. }, .. } = self;
+        match event {
+            Event::Range { slot, .. } if !gate.lacks_version(slot, None) => {}
+            // A consumer that has fallen this far behind gets the newest ranges first.
+            Event::Range { slot, .. } if position < log.in_memory_from() => backlog.add_old(slot),
+            Event::Range { slot, start, end, root, chained_root, set, ready_unix_us, .. } => {
+                let (root, chained_root) = (bytes_of(root), bytes_of(chained_root));
+                let head = Range { slot, start, end, root, chained_root, ..Range::default() };
+                match gate.fit(&head) {
+                    Fit::Behind => {}
+                    Fit::Next if !backlog.bars(slot) => {
+                        let whole = WholeSet::from_image(log.blob(set)?).ok();
+                        let whole = whole.filter(|whole| whole.root()[..] == head.root);
+                        let whole = whole.ok_or_else(|| log.damaged(set))?;
+                        if signers.admits_set(set, &whole) {
+                            gate.offer_range(Range { ready_unix_us, ..range_of(&whole) }, None);
+                        }
+                    }
+                    _ => backlog.add_current(slot),
+                }
+            }
+            Event::Block { slot, id, parent_slot, parent_id, bytes, .. } => {
+                let (id, parent_id) = (bytes_of(id), bytes_of(parent_id));
+                let block = proto::Block { slot, id, parent_slot, parent_id, bytes };
+                if backlog.bars(slot) || !gate.offer_block(block, now) {
+                    backlog.add_old(slot);
+                }
+            }
+            Event::Late { slot, .. } => backlog.add_old(slot),
+            Event::Abandoned { slot, .. } => backlog.add_current(slot),
+            Event::Conflict { slot, kind, .. } if gate.has().has_conflict(slot, kind.name()) => {}
+            Event::Conflict { slot, set, kind } => {
+                let proof = decode_fragments(&log.blob(position)?);
+                let proof = proof.map_err(|_| log.damaged(position))?;
+                if signers.admits_fragments(position, &proof) {
+                    let (kind, proof) = (kind.to_string(), proof.into_iter().map(Bytes::from).collect());
+                    gate.offer_conflict(proto::Conflict { slot, set, kind, proof, maybe_had: false });
+                    // In a slot that has expired, no `abandoned` is logged for it.
+                    backlog.add_current(slot);
+                }
+            }
+            Event::Drop { slot, set, reason, held, k } => {
+                let (reason, held, needed) = (reason.to_string(), held.into(), k.map(u32::from));
+                let drop = proto::DroppedSet { slot, set, reason, held, needed, maybe_had: false };
+                gate.give(FollowKind::Drop(drop));
+            }
+            Event::Overload { socket_drops: lost_at_socket, turned_away } => {
+                let overload = proto::Overload { lost_at_socket, turned_away, maybe_had: false };
+                gate.give(FollowKind::Overload(overload));
+            }
+            Event::Restart => gate.give(FollowKind::Restart(proto::Restart::default())),
+            Event::Gap { .. } => {}
+        }
+        Ok(())
+    }
+}

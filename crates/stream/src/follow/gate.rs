@@ -1,0 +1,167 @@
+//! Decides what one follower is given. It judges a range by its slot, indices and roots alone, and
+//! never by its place in a log. So a source may offer anything, at any time and more than once.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use keelway_fragment::{PublicKey, Root};
+use keelway_proto::{
+    Abandoned, Begun, Block, BlockName, Conflict, FollowEvent, FollowKind, Inventory, Missing,
+    Range,
+};
+use prost::Message;
+
+use super::searches::Searches;
+use crate::select::bytes_of;
+use crate::subscription::BATCH_BYTES;
+
+/// The length of [`Abandoned::root_prefix`].
+const ROOT_PREFIX_BYTES: usize = 20;
+
+/// How a range stands to what the consumer has begun of its slot.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Fit {
+    /// It is the one that the consumer needs now.
+    Next,
+    /// The consumer is past it.
+    Behind,
+    /// The consumer lacks earlier ranges.
+    Ahead,
+    /// It belongs to another version.
+    Diverged,
+}
+
+/// One follower's state, and the events that it has yet to be sent.
+pub struct Gate {
+    has: Inventory,
+    /// For the parents that `has` lacks.
+    pub searches: Searches,
+    leader_of: Box<dyn Fn(u64) -> Option<PublicKey> + Send>,
+    events: Vec<FollowEvent>,
+    event_bytes: usize,
+}
+
+impl Gate {
+    /// For a consumer that `has` this, under a schedule that may change.
+    pub fn new(
+        has: Inventory,
+        leader_of: impl Fn(u64) -> Option<PublicKey> + Send + 'static,
+        now: Duration,
+    ) -> Self {
+        let mut searches = Searches::default();
+        for ((slot, _), parent) in has.blocks().filter(|&(it, parent)| lacks(&has, it.0, parent)) {
+            searches.want(parent, &[leader_of(slot)], now);
+        }
+        Self { has, searches, leader_of: Box::new(leader_of), events: Vec::new(), event_bytes: 0 }
+    }
+
+    /// What the consumer will have once it has had all events so far.
+    pub fn has(&self) -> &Inventory {
+        &self.has
+    }
+
+    /// Judges a range without looking at its bytes.
+    pub fn fit(&self, range: &Range) -> Fit {
+        let Some(Begun { next_index, last_root }) = self.has.begun(range.slot) else {
+            return if range.start == 0 { Fit::Next } else { Fit::Ahead };
+        };
+        if range.start > next_index {
+            Fit::Ahead
+        } else if range.start == next_index && *range.chained_root == last_root {
+            Fit::Next
+        } else if range.end < next_index || range.end == next_index && *range.root == last_root {
+            Fit::Behind
+        } else {
+            Fit::Diverged
+        }
+    }
+
+    /// Whether a version may be given. `id` is `None` if the version is not whole yet. It may then
+    /// turn out to be a block that the consumer has, so it must be the slot's first.
+    pub fn lacks_version(&self, slot: u64, id: Option<Root>) -> bool {
+        self.has.wants(slot)
+            && !id.map_or_else(|| self.has.has_block_in(slot), |id| self.has.has_block((slot, id)))
+    }
+
+    /// Gives a range of the version with this `id`, if it is the next one. It need not be durable.
+    pub fn offer_range(&mut self, range: Range, id: Option<Root>) {
+        if self.lacks_version(range.slot, id) && self.fit(&range) == Fit::Next {
+            self.give(FollowKind::Range(range));
+        }
+    }
+
+    /// Gives a durable block's event, if all its ranges have been given. Returns whether the
+    /// consumer needs no more of this block.
+    pub fn offer_block(&mut self, block: Block, now: Duration) -> bool {
+        let (slot, id) = (block.slot, root_of(&block.id));
+        if !self.lacks_version(slot, Some(id)) {
+            return true;
+        } else if self.has.begun(slot).is_none_or(|begun| begun.last_root != id) {
+            return false;
+        }
+        let parent = (block.parent_slot, root_of(&block.parent_id));
+        self.give(FollowKind::Block(block));
+        // A search stays on the account of those who began it, however far back it leads.
+        let leaders = self.searches.end((slot, id)).unwrap_or_else(|| vec![(self.leader_of)(slot)]);
+        if lacks(&self.has, slot, parent) {
+            self.searches.want(parent, &leaders, now);
+        }
+        true
+    }
+
+    /// Has the consumer discard what it has begun of this slot, if anything.
+    pub fn abandon(&mut self, slot: u64, reason: &str) {
+        if let Some(Begun { next_index: end, last_root }) = self.has.begun(slot) {
+            let root_prefix = Bytes::copy_from_slice(&last_root[..ROOT_PREFIX_BYTES]);
+            let reason = reason.into();
+            self.give(FollowKind::Abandoned(Abandoned { slot, reason, end, root_prefix }));
+        }
+    }
+
+    /// Gives the first proof of each kind in a slot. A liar could fill the inventory with the others.
+    pub fn offer_conflict(&mut self, conflict: Conflict) {
+        if !conflict.proof.is_empty() && !self.has.has_conflict(conflict.slot, &conflict.kind) {
+            self.give(FollowKind::Conflict(conflict));
+        }
+    }
+
+    /// Names the ancestors that are overdue, but for slots in which one `may_be_here` already.
+    pub fn tell_missing(&mut self, may_be_here: impl Fn(u64) -> bool, now: Duration) {
+        for (slot, id) in self.searches.take_overdue(may_be_here, now) {
+            let unscheduled = (self.leader_of)(slot).is_none();
+            self.give(FollowKind::Missing(Missing { slot, id: bytes_of(id), unscheduled }));
+        }
+    }
+
+    pub(super) fn give(&mut self, kind: FollowKind) {
+        if kind.slot().is_none_or(|slot| self.has.wants(slot)) {
+            self.has.note(&kind).expect("the node's own roots are whole");
+            let event = FollowEvent { kind: Some(kind) };
+            self.event_bytes += event.encoded_len();
+            self.events.push(event);
+        }
+    }
+
+    pub(super) fn has_events(&self) -> bool {
+        !self.events.is_empty()
+    }
+
+    pub(super) fn is_full(&self) -> bool {
+        self.event_bytes >= BATCH_BYTES
+    }
+
+    /// The events since the last call.
+    pub fn take_events(&mut self) -> Vec<FollowEvent> {
+        self.event_bytes = 0;
+        std::mem::take(&mut self.events)
+    }
+}
+
+/// Whether the consumer is owed this parent of a block in `slot`. An id of zeros names no block.
+fn lacks(has: &Inventory, slot: u64, parent: BlockName) -> bool {
+    parent.0 < slot && parent.1 != Root::default() && has.wants(parent.0) && !has.has_block(parent)
+}
+
+pub(super) fn root_of(bytes: &[u8]) -> Root {
+    bytes.try_into().expect("the node's own roots are whole")
+}

@@ -1,0 +1,121 @@
+//! Which missing ancestor to look for next.
+//!
+//! A lying leader can name parents that don't exist, or a long chain of its own blocks. So each search
+//! is charged to the leader whose block began it. A leader has one search at a time and a bounded
+//! rate, and the leader that has waited longest goes first.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use keelway_fragment::PublicKey;
+use keelway_proto::BlockName;
+use keelway_types::LeakyBucket;
+
+/// The consumer is told of an ancestor that has been wanted for this long.
+pub const MISSING_AFTER: Duration = Duration::from_secs(2);
+/// How many searches one follower has at once. One lasts until its block has been given.
+pub const MOST_SEARCHES: usize = 4;
+/// The pause before a block is looked for again. It doubles with each failure.
+const FIRST_PAUSE: Duration = Duration::from_millis(100);
+const LONGEST_PAUSE: Duration = Duration::from_secs(4);
+/// These bound a leader to 10 vain searches a second, or 1,000 blocks, or 500 MB.
+const FAILURE_COST: Duration = Duration::from_millis(100);
+const BLOCK_COST: Duration = Duration::from_millis(1);
+const NANOS_PER_BYTE: u64 = 2;
+const BURST: Duration = Duration::from_millis(500);
+/// Keeps a batch of `missing` events small.
+const MOST_TOLD_AT_ONCE: usize = 1024;
+
+/// Blocks of unscheduled slots share the account `None`.
+type Leader = Option<PublicKey>;
+
+/// The ancestors that one follower lacks. There is at most one for each block that it has.
+#[derive(Default)]
+pub struct Searches {
+    wanted: BTreeMap<BlockName, Wanted>,
+    running: BTreeMap<BlockName, Leader>,
+    accounts: BTreeMap<Leader, LeakyBucket>,
+}
+
+struct Wanted {
+    /// Any of them may spend its turn on it. So a liar can't delay a block by naming it first.
+    leaders: Vec<Leader>,
+    /// `None` once the consumer has been told.
+    missing_at: Option<Duration>,
+    due: Duration,
+    pause: Duration,
+}
+
+impl Searches {
+    /// How many blocks are wanted.
+    pub fn wanted(&self) -> usize {
+        self.wanted.len()
+    }
+
+    pub(super) fn want(&mut self, block: BlockName, leaders: &[Leader], now: Duration) {
+        let missing_at = Some(now + MISSING_AFTER);
+        let new = Wanted { leaders: Vec::new(), missing_at, due: now, pause: FIRST_PAUSE };
+        let wanted = self.wanted.entry(block).or_insert(new);
+        wanted.leaders = [&wanted.leaders, leaders].concat();
+        wanted.leaders.sort_unstable();
+        wanted.leaders.dedup();
+    }
+
+    /// The consumer has the block now. Returns who wanted it.
+    pub(super) fn end(&mut self, block: BlockName) -> Option<Vec<Leader>> {
+        self.running.remove(&block);
+        Some(self.wanted.remove(&block)?.leaders)
+    }
+
+    /// Whether a search that has begun is still of use.
+    pub fn is_running(&self, block: BlockName) -> bool {
+        self.running.contains_key(&block)
+    }
+
+    /// Begins the search whose turn it is, but none in a slot where the block `may_be_here` already.
+    pub fn begin(&mut self, may_be_here: impl Fn(u64) -> bool, now: Duration) -> Option<BlockName> {
+        (self.running.len() < MOST_SEARCHES).then_some(())?;
+        let account = |leader| self.accounts.get(leader).copied().unwrap_or_default();
+        let (.., block, leader) = (self.wanted.iter())
+            .filter(|&(&block, it)| it.due <= now && !self.is_running(block) && !may_be_here(block.0))
+            .flat_map(|(&block, it)| it.leaders.iter().map(move |by| (account(by), it.due, block, *by)))
+            .filter(|(account, .., leader)| {
+                account.debt(now) <= BURST && self.running.values().all(|busy| busy != leader)
+            })
+            .min()?;
+        self.running.insert(block, leader);
+        Some(block)
+    }
+
+    /// The search has found a block of this size.
+    pub fn note_found(&mut self, block: BlockName, bytes: u64, now: Duration) {
+        self.charge(block, BLOCK_COST + Duration::from_nanos(bytes * NANOS_PER_BYTE), now);
+    }
+
+    /// The search has ended without giving the block, and will begin again.
+    pub fn note_failed(&mut self, block: BlockName, now: Duration) {
+        self.charge(block, FAILURE_COST, now);
+        if let Some(wanted) = self.running.remove(&block).and(self.wanted.get_mut(&block)) {
+            wanted.due = now + wanted.pause;
+            wanted.pause = (2 * wanted.pause).min(LONGEST_PAUSE);
+        }
+    }
+
+    fn charge(&mut self, block: BlockName, cost: Duration, now: Duration) {
+        if let Some(&leader) = self.running.get(&block) {
+            self.accounts.entry(leader).or_default().charge(cost, now);
+        }
+    }
+
+    /// Each block is returned only once.
+    pub(super) fn take_overdue(
+        &mut self,
+        may_be_here: impl Fn(u64) -> bool,
+        now: Duration,
+    ) -> Vec<BlockName> {
+        let overdue = self.wanted.iter_mut().filter_map(|(&block, wanted)| {
+            wanted.missing_at.take_if(|at| *at <= now && !may_be_here(block.0)).map(|_| block)
+        });
+        overdue.take(MOST_TOLD_AT_ONCE).collect()
+    }
+}

@@ -1,0 +1,184 @@
+//! One version of a slot on its way to a follower, from the archive or from a fetch.
+
+use std::time::Duration;
+
+use bytes::{Bytes, BytesMut};
+use keelway_fragment::{Root, WholeSet};
+use keelway_proto::{Begun, Block, BlockName, Range, Refusal, SetEnd};
+
+use super::gate::{Gate, root_of};
+use crate::archive::{Archive, ArchivedSet, Ending, Holdings};
+use crate::fault::Fault;
+use crate::select::{DIVERGED, LOST, bytes_of};
+
+/// A fetched block that has been checked whole, and whose bytes are yet to be read.
+pub struct Ancestor {
+    /// Its slot, id, parent and size.
+    pub block: Block,
+    /// Offsets in the block at which a batch ends.
+    pub batch_ends: Vec<u32>,
+    /// Its sets, in order.
+    pub sets: Vec<SetEnd>,
+    /// Its bytes, in order. Taking a piece may wait for the disk.
+    pub pieces: Box<dyn Iterator<Item = Result<Bytes, Refusal>> + Send>,
+}
+
+pub(super) struct Version {
+    pub slot: u64,
+    /// They may start with some that the consumer has.
+    ranges: Box<dyn Iterator<Item = Result<Range, Fault>> + Send>,
+    /// `None` if the slot is still open.
+    block: Option<Block>,
+    /// The block's size is added up from `ranges`, which then start at index 0.
+    counts_bytes: bool,
+}
+
+impl Version {
+    /// The version that these logged `sets` begin. It has the consumer discard any other that it has begun.
+    /// `None` if there is nothing to give: the log lacks the start, or has not got as far as the consumer.
+    pub fn logged(
+        archive: &Archive,
+        gate: &mut Gate,
+        slot: u64,
+        held: &Holdings,
+        mut sets: Vec<ArchivedSet>,
+    ) -> Result<Option<Self>, Fault> {
+        // Keeps the sets that tile the slot from index 0. A liar's others can be logged after its block.
+        let (logged, mut end) = (sets.len(), 0);
+        sets.retain(|set| {
+            let is_next = set.start() == end && Some(end) != held.end;
+            end = if is_next { set.end() } else { end };
+            is_next
+        });
+        let mut block = block_of(slot, held);
+        let begun = gate.has().begun(slot);
+        let has_news = match block {
+            Some(_) => Some(end) == held.end,
+            None => end >= begun.map_or(1, |begun| begun.next_index),
+        };
+        if !has_news {
+            return Ok(None);
+        }
+        let had = begun.map_or(Ok(0), |begun| count_had(archive, &sets, begun))?;
+        if had == 0 {
+            gate.abandon(slot, DIVERGED);
+        }
+        let counts_bytes = block.is_some() && sets.len() < logged;
+        match &mut block {
+            Some(block) if counts_bytes => block.bytes = 0,
+            _ => _ = sets.drain(..had),
+        }
+        let ranges = Box::new(archive.read_sets(sets).map(|set| Ok(range_of(&set?))));
+        Ok(Some(Self { slot, ranges, block, counts_bytes }))
+    }
+
+    /// It has the consumer discard any other version that it has begun.
+    pub fn fetched(gate: &mut Gate, ancestor: Ancestor) -> Self {
+        let Ancestor { block, batch_ends, sets, mut pieces } = ancestor;
+        let Block { slot, parent_slot, .. } = block;
+        let goes_on = |at: Begun| {
+            sets.iter().any(|set| set.end == at.next_index && *set.root == at.last_root)
+        };
+        if !gate.has().begun(slot).is_some_and(goes_on) {
+            gate.abandon(slot, DIVERGED);
+        }
+        let (mut start, mut chained_root) = (0, block.parent_id.clone());
+        let (mut offset, mut read, mut batch_ends) = (0, BytesMut::new(), batch_ends.into_iter());
+        let ranges = sets.into_iter().map(move |SetEnd { end, root, bytes, batches }| {
+            while read.len() < bytes as usize {
+                let cut_short = || Err(Refusal::Busy("a fetched block was cut short".into()));
+                let piece = pieces.next().unwrap_or_else(cut_short);
+                read.extend_from_slice(&piece.map_err(Fault::Refused)?);
+            }
+            let batch_ends = batch_ends.by_ref().take(batches as usize);
+            let batch_ends = batch_ends.map(|end| end - offset).collect();
+            offset += bytes;
+            Ok(Range {
+                slot,
+                start: std::mem::replace(&mut start, end),
+                end,
+                chained_root: std::mem::replace(&mut chained_root, root.clone()),
+                root,
+                parent_slot,
+                batch_ends,
+                ready_unix_us: 0,
+                data: read.split_to(bytes as usize).freeze(),
+            })
+        });
+        Self { slot, ranges: Box::new(ranges), block: Some(block), counts_bytes: false }
+    }
+
+    pub fn name(&self) -> Option<BlockName> {
+        self.id().map(|id| (self.slot, id))
+    }
+
+    fn id(&self) -> Option<Root> {
+        self.block.as_ref().map(|block| root_of(&block.id))
+    }
+
+    /// Offers the next range, or else the block. Returns whether there is more. It may wait for the disk.
+    pub fn advance(&mut self, gate: &mut Gate, now: Duration) -> Result<bool, Fault> {
+        match self.ranges.next() {
+            Some(Ok(range)) => {
+                if let Some(block) = self.block.as_mut().filter(|_| self.counts_bytes) {
+                    block.bytes += range.data.len() as u64;
+                }
+                gate.offer_range(range, self.id());
+                return Ok(true);
+            }
+            Some(Err(fault)) => {
+                tolerate_loss(fault)?;
+                gate.abandon(self.slot, LOST);
+            }
+            // The archive leaves out sets that are not by the slot's present leader.
+            None if self.block.clone().is_some_and(|block| !gate.offer_block(block, now)) => {
+                gate.abandon(self.slot, DIVERGED);
+            }
+            None => {}
+        }
+        Ok(false)
+    }
+}
+
+/// A follower goes on past what is trimmed or damaged, since peers can supply any ancestor among it.
+pub(super) fn tolerate_loss(fault: Fault) -> Result<(), Fault> {
+    match fault {
+        Fault::Overtaken | Fault::Trimmed { .. } => {}
+        Fault::Refused(Refusal::DamagedLog(error)) => {
+            tracing::warn!(%error, "a follower goes on past damage");
+        }
+        fault => return Err(fault),
+    }
+    Ok(())
+}
+
+fn block_of(slot: u64, held: &Holdings) -> Option<Block> {
+    let Some(Ending::Complete { id }) = held.ending else { return None };
+    let (parent_slot, parent_id) = held.parent_of(id)?;
+    let (id, parent_id) = (bytes_of(id), bytes_of(parent_id));
+    Some(Block { slot, id, parent_slot, parent_id, bytes: held.bytes })
+}
+
+/// How many of these sets the consumer has. None if it has begun another version.
+fn count_had(archive: &Archive, sets: &[ArchivedSet], begun: Begun) -> Result<usize, Fault> {
+    let Some(last) = sets.iter().position(|set| set.end() == begun.next_index) else {
+        return Ok(0);
+    };
+    let set = archive.read_sets(vec![sets[last]]).next().transpose()?;
+    Ok(if set.is_some_and(|set| *set.root() == begun.last_root) { last + 1 } else { 0 })
+}
+
+pub(super) fn range_of(set: &WholeSet) -> Range {
+    let slot = set.key().slot;
+    Range {
+        slot,
+        start: set.key().index,
+        end: set.end(),
+        root: bytes_of(*set.root()),
+        chained_root: bytes_of(*set.chained_root()),
+        parent_slot: slot.saturating_sub(set.parent_offset().into()),
+        batch_ends: set.batch_ends(),
+        ready_unix_us: 0,
+        data: set.payload(),
+    }
+}

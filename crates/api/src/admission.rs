@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::{Buf, Bytes, BytesMut};
 use futures_util::future::BoxFuture;
-use http_body_util::{BodyExt, Full, Limited, StreamBody};
+use http_body_util::{BodyExt, Full, Limited};
 use hyper::{Request, Response};
 use keelway_proto::{LARGEST_MESSAGE_BYTES, PREFIX_BYTES, Refusal, keelway_server};
 use tonic::body::Body;
@@ -17,11 +17,11 @@ use tower::ServiceExt;
 use crate::client::Caller;
 use crate::connection::holding;
 use crate::fetches::Fetches;
+use crate::frames::Opened;
 use crate::memory::{BULK_BYTE, CALL, method_bytes};
 use crate::quota::{Permit, Quota};
 use crate::request_body::RequestBody;
 use crate::seats::OpenCall;
-use crate::subscriber::Opened;
 
 /// How many calls may be open at once, streams included. A small memory limit allows fewer.
 pub const MOST_CALLS: usize = 256;
@@ -78,6 +78,7 @@ impl Admission {
         let mut bytes = self.request_bytes.take(&client, 0)?;
         let (mut head, body) = request.into_parts();
         head.extensions.insert(caller);
+        head.extensions.insert(self.method_bytes.clone());
         let (service, method) = head.uri.path().rsplit_once('/').unwrap_or_default();
         let (body, more_bytes) = if service.get(1..) == Some(keelway_server::SERVICE_NAME) {
             let read = tokio::time::timeout(REQUEST_TIME, read_whole(body, &mut bytes)).await;
@@ -99,9 +100,9 @@ impl Admission {
         {
             return Err(Refusal::Invalid(status.message().into()));
         }
-        let subscriber = response.extensions_mut().remove::<Opened>().and_then(Opened::take);
+        let batches = response.extensions_mut().remove::<Opened>().and_then(Opened::take);
         Ok(response.map(|body| {
-            let body = subscriber.map_or(body, |it| Body::new(StreamBody::new(it.into_frames())));
+            let body = batches.unwrap_or(body);
             // An answer takes memory until it is written, though its call may have ended.
             let body =
                 body.map_frame(move |frame| frame.map_data(|it| holding(it, permits.clone())));

@@ -1,19 +1,23 @@
 //! What a node tells its consumers' subscriptions, and who may open one.
 
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use keelway_log::{LogReader, Position};
 use keelway_pool::Queue;
-use keelway_proto::{ConsumerStatus, Refusal, Start, SubscribeRequest};
+use keelway_proto::{ConsumerStatus, Inventory, Refusal, Start, SubscribeRequest};
 use keelway_stream::archive::Archive;
+use keelway_stream::follow::Following;
 use keelway_stream::{IfTooOld, Present, Subscription, place_of_cursor};
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, watch};
 
 use crate::client::Caller;
+use crate::follower::SearchTasks;
 use crate::progress::Consumers;
+use crate::quota::Quota;
 use crate::tasks::wake_here;
-use crate::{Latencies, Subscriber};
+use crate::{FindAncestor, Follower, Latencies, Subscriber};
 
 /// Bounds the work of opening one subscription.
 const MOST_FILLED: usize = 1024;
@@ -161,6 +165,27 @@ impl Feed {
     /// From a range's being recoverable until it is written, for each subscriber that has caught up.
     pub fn delivery_latency(&self) -> Arc<Latencies> {
         self.consumers.latency.clone()
+    }
+
+    /// Opens a `Follow` call for the host, whose memory is outside the API's limit.
+    pub fn follow(&self, has: Inventory, find: FindAncestor) -> Result<Follower, Refusal> {
+        let (caller, memory) = (Caller::host(), Quota::new("bytes", usize::MAX));
+        let searches = SearchTasks::new(find, memory, caller.client.clone());
+        self.follow_as(caller, has, searches)
+    }
+
+    pub(crate) fn follow_as(
+        &self,
+        caller: Caller,
+        has: Inventory,
+        searches: SearchTasks,
+    ) -> Result<Follower, Refusal> {
+        self.check_serving()?;
+        let consumer = self.consumers.admit(caller)?;
+        let tip = self.present.get().and_then(|present| present().tip);
+        let following = Following::new(self.archive.clone(), has, tip, Duration::ZERO)?;
+        let (commits, serving) = (self.ended_below.subscribe(), self.serving.subscribe());
+        Follower::new(following, searches, commits, serving, consumer)
     }
 
     /// Opens a subscription. Any async runtime can drive it.

@@ -8,6 +8,8 @@ mod client;
 mod connection;
 mod feed;
 mod fetches;
+mod follower;
+mod frames;
 mod latency;
 mod memory;
 mod progress;
@@ -23,6 +25,7 @@ mod threads;
 pub use admission::MOST_CALLS;
 use bytes::Bytes;
 pub use feed::Feed;
+pub use follower::{FindAncestor, Follower};
 use futures_util::stream::BoxStream;
 pub use keelway_proto::{self as proto, FetchedBlock, HistoryItem, NodeStatus, Refusal, Start};
 pub use latency::Latencies;
@@ -66,6 +69,19 @@ pub trait Backend: Send + Sync + 'static {
         slot: u64,
         id: [u8; 32],
     ) -> impl Future<Output = Result<WaitingBlock, Refusal>> + Send;
+
+    /// Refuses a follower while the node is catching up, though the [`Feed`] may serve subscribers already.
+    fn check_caught_up(&self) -> Result<(), Refusal> {
+        Ok(())
+    }
+
+    /// See [`FindAncestor`]. The default suits a backend that logs nothing it fetches.
+    fn find_ancestor(
+        &self,
+        (slot, id): proto::BlockName,
+    ) -> impl Future<Output = Option<WaitingBlock>> + Send {
+        async move { self.fetch_block(slot, id).await.ok() }
+    }
 
     /// Starts on the blocks of these slots. Not called while the node is catching up.
     fn history(&self, request: proto::HistoryRequest) -> Result<WaitingHistory, Refusal>;

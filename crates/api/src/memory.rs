@@ -2,7 +2,7 @@
 //! is taken, so no mix of connections and calls can pass the API's part of the node's limit.
 
 use bytes::Buf;
-use keelway_proto::{MOST_FRAGMENTS, MOST_VALIDATORS, Refusal};
+use keelway_proto::{MOST_ENTRIES, MOST_FRAGMENTS, MOST_VALIDATORS, Refusal};
 use prost::encoding::{DecodeContext, decode_key, skip_field};
 
 use crate::MOST_CALLS;
@@ -29,10 +29,12 @@ const REFUSAL_BYTES: usize = 1536;
 const SUBSCRIPTION_BYTES: usize = 512 << 10;
 /// A cursor is kept decoded, and comes with each event. This is for each of its bytes.
 const CURSOR_GROWTH: usize = 8;
-const FETCH_BYTES: usize = 2 << 20;
+pub(crate) const FETCH_BYTES: usize = 2 << 20;
 const HISTORY_BYTES: usize = 5 << 20;
 const LISTED_FRAGMENT_BYTES: usize = 128;
 const VALIDATOR_BYTES: usize = 128;
+/// An entry of a `Follow` request once it is decoded. The call itself pays for what it keeps of it.
+const LISTED_ENTRY_BYTES: usize = 96;
 
 /// How many calls may be open at once. Fewer make each connection cheaper.
 pub(crate) fn most_calls(memory_bytes: usize) -> usize {
@@ -55,6 +57,7 @@ pub(crate) fn connection(most_calls: usize) -> Weight {
 pub(crate) fn method_bytes(method: &str, message: &[u8]) -> Result<usize, Refusal> {
     Ok(match method {
         "Subscribe" => SUBSCRIPTION_BYTES + CURSOR_GROWTH * message.len(),
+        "Follow" => SUBSCRIPTION_BYTES + count_entries(message)? * LISTED_ENTRY_BYTES,
         "FetchBlock" => FETCH_BYTES,
         "History" => HISTORY_BYTES + CURSOR_GROWTH * message.len(),
         "ServerReflectionInfo" => 2 * STREAM_BUFFER_BYTES,
@@ -75,6 +78,11 @@ fn count_fragments(message: &[u8]) -> Result<usize, Refusal> {
 fn count_validators(message: &[u8]) -> Result<usize, Refusal> {
     const VALIDATORS_TAG: u32 = 2;
     count_up_to(MOST_VALIDATORS, "validators", tags(message).filter(|&tag| tag == VALIDATORS_TAG))
+}
+
+fn count_entries(message: &[u8]) -> Result<usize, Refusal> {
+    const FROM_SLOT_TAG: u32 = 1;
+    count_up_to(MOST_ENTRIES, "entries", tags(message).filter(|&tag| tag != FROM_SLOT_TAG))
 }
 
 fn count_up_to(most: usize, what: &str, fields: impl Iterator) -> Result<usize, Refusal> {

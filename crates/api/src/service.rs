@@ -4,21 +4,23 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures_util::{
-    Stream, StreamExt, TryStreamExt,
+    FutureExt, Stream, StreamExt, TryStreamExt,
     stream::{self, BoxStream},
 };
 use keelway_pool::Queue;
 use keelway_proto::{
-    BlockPart, EventBatch, FetchBlockRequest, HEARTBEAT_HEADER, HistoryItem, HistoryPart,
-    HistoryRequest, MemberStatus, NodeStatus, Refusal, ReloadReply, ReloadRequest, ScheduleStatus,
-    SetEpochRequest, SetIdentityRequest, SetRootRequest, SetTipRequest, StatusRequest,
-    SubmitFragmentsReply, SubmitFragmentsRequest, SubscribeRequest, Window, history_part,
-    keelway_server::Keelway,
+    BlockPart, EventBatch, FetchBlockRequest, FollowBatch, FollowRequest, HEARTBEAT_HEADER,
+    HistoryItem, HistoryPart, HistoryRequest, Inventory, MemberStatus, NodeStatus, Refusal,
+    ReloadReply, ReloadRequest, ScheduleStatus, SetEpochRequest, SetIdentityRequest,
+    SetRootRequest, SetTipRequest, StatusRequest, SubmitFragmentsReply, SubmitFragmentsRequest,
+    SubscribeRequest, Window, history_part, keelway_server::Keelway,
 };
 use tonic::{Request, Response, Status};
 
 use crate::client::Caller;
-use crate::subscriber::Opened;
+use crate::follower::SearchTasks;
+use crate::frames::Opened;
+use crate::quota::Quota;
 use crate::{Backend, Feed, WaitingBlock};
 
 const LARGEST_PART_BYTES: usize = 1 << 20;
@@ -49,9 +51,26 @@ impl<B> Service<B> {
 
 #[tonic::async_trait]
 impl<B: Backend> Keelway for Service<B> {
+    type FollowStream = BoxStream<'static, Result<FollowBatch, Status>>;
     type SubscribeStream = BoxStream<'static, Result<EventBatch, Status>>;
     type FetchBlockStream = BoxStream<'static, Result<BlockPart, Status>>;
     type HistoryStream = BoxStream<'static, Result<HistoryPart, Status>>;
+
+    async fn follow(&self, request: Request<FollowRequest>) -> Reply<Self::FollowStream> {
+        self.backend.check_caught_up()?;
+        let (caller, backend) = (caller(&request), self.backend.clone());
+        let memory = request.extensions().get::<Arc<Quota>>().expect("admission adds it").clone();
+        let find = move |block| {
+            let backend = backend.clone();
+            async move { backend.find_ancestor(block).await }.boxed()
+        };
+        let searches = SearchTasks::new(Box::new(find), memory, caller.client.clone());
+        let has = Inventory::try_from(request.into_inner())?;
+        let mut response = Response::new(stream::empty().boxed());
+        response.extensions_mut().insert(Opened::new(self.feed.follow_as(caller, has, searches)?));
+        response.metadata_mut().insert(HEARTBEAT_HEADER, HEARTBEAT_MS.into());
+        Ok(response)
+    }
 
     async fn subscribe(&self, request: Request<SubscribeRequest>) -> Reply<Self::SubscribeStream> {
         let heartbeats = request.get_ref().heartbeats;

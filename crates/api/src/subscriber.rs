@@ -6,18 +6,14 @@
 
 use std::sync::Arc;
 
-use bytes::{Bytes, BytesMut};
-use futures_util::{FutureExt, Stream, future::BoxFuture, stream};
-use hyper::{HeaderMap, body::Frame};
+use futures_util::{FutureExt, future::BoxFuture};
 use keelway_pool::Queue;
-use keelway_proto::{Event, EventBatch, Kind, Refusal, encode_message};
+use keelway_proto::{Event, EventBatch, Kind, Refusal};
 use keelway_stream::{Polled, Subscription};
-use parking_lot::Mutex;
-use tokio::sync::{Semaphore, watch};
-use tonic::Status;
+use tokio::sync::watch;
 
-use crate::connection::holding;
 use crate::feed::EndedBelow;
+use crate::frames::Batches;
 use crate::progress::{Consumer, Receipt};
 
 type Read = Result<Option<EventBatch>, Refusal>;
@@ -44,20 +40,6 @@ enum Reader {
     Gone,
 }
 
-/// Takes a subscriber past the gRPC library, whose encoder reads ahead and does not say when a batch is written.
-#[derive(Clone)]
-pub(crate) struct Opened(Arc<Mutex<Option<Subscriber>>>);
-
-impl Opened {
-    pub fn new(subscriber: Subscriber) -> Self {
-        Self(Arc::new(Mutex::new(Some(subscriber))))
-    }
-
-    pub fn take(self) -> Option<Subscriber> {
-        self.0.lock().take()
-    }
-}
-
 impl Subscriber {
     pub(crate) fn new(
         subscription: Subscription,
@@ -74,46 +56,6 @@ impl Subscriber {
     /// Waits for the next events. The first batch comes at once. Dropping a pending call loses no event.
     pub async fn next_batch(&mut self) -> Result<EventBatch, Refusal> {
         Ok(self.next_with_receipt().await?.0)
-    }
-
-    /// The body of a gRPC answer. Each batch is read only once the one before has been written,
-    /// so one buffer serves for all, and a stalled consumer holds nothing else.
-    pub(crate) fn into_frames(self) -> impl Stream<Item = Result<Frame<Bytes>, Status>> {
-        let state = (self, BytesMut::new(), Arc::new(Semaphore::new(1)));
-        stream::try_unfold(Some(state), |state| async {
-            let Some((mut subscriber, mut buffer, turns)) = state else { return Ok(None) };
-            let turn = turns.clone().acquire_owned().await;
-            Ok(Some(match subscriber.next_with_receipt().await {
-                Ok((batch, mut receipt)) => {
-                    let message = encode_message(&batch, &mut buffer);
-                    receipt.bytes = message.len();
-                    (
-                        Frame::data(holding(message, (receipt, turn))),
-                        Some((subscriber, buffer, turns)),
-                    )
-                }
-                Err(refusal) => {
-                    let mut trailers = HeaderMap::new();
-                    Status::from(refusal).add_header(&mut trailers)?;
-                    (Frame::trailers(trailers), None)
-                }
-            }))
-        })
-    }
-
-    async fn next_with_receipt(&mut self) -> Result<(EventBatch, Receipt), Refusal> {
-        let (batch, progress) = self.read().await?;
-        for event in &batch.events {
-            if let Some(Kind::Range(range)) = &event.kind {
-                keelway_stamps::handed(range.slot, range.start);
-            }
-        }
-        let ready = |event: &Event| match &event.kind {
-            Some(Kind::Range(range)) if self.has_caught_up => Some(range.ready_unix_us),
-            _ => None,
-        };
-        let ready_unix_us = batch.events.iter().filter_map(ready).collect();
-        Ok((batch, Receipt { consumer: self.consumer.clone(), progress, bytes: 0, ready_unix_us }))
     }
 
     async fn read(&mut self) -> Result<(EventBatch, (u64, u64)), Refusal> {
@@ -161,5 +103,24 @@ impl Subscriber {
                 .boxed(),
             );
         }
+    }
+}
+
+impl Batches for Subscriber {
+    type Batch = EventBatch;
+
+    async fn next_with_receipt(&mut self) -> Result<(EventBatch, Receipt), Refusal> {
+        let (batch, progress) = self.read().await?;
+        for event in &batch.events {
+            if let Some(Kind::Range(range)) = &event.kind {
+                keelway_stamps::handed(range.slot, range.start);
+            }
+        }
+        let ready = |event: &Event| match &event.kind {
+            Some(Kind::Range(range)) if self.has_caught_up => Some(range.ready_unix_us),
+            _ => None,
+        };
+        let ready_unix_us = batch.events.iter().filter_map(ready).collect();
+        Ok((batch, Receipt { consumer: self.consumer.clone(), progress, bytes: 0, ready_unix_us }))
     }
 }

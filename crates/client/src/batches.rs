@@ -1,4 +1,4 @@
-//! One `Subscribe` call, on a connection that the caller's own task reads.
+//! One `Subscribe` or `Follow` call, on a connection that the caller's own task reads.
 //!
 //! A stock gRPC client reads the socket in a task of its own, and copies each message once more.
 //! Here a range's bytes stay in the buffer that the kernel wrote them to. Nothing is read ahead
@@ -13,10 +13,7 @@ use std::task::{Context, Poll, Waker, ready};
 
 use bytes::{Buf, Bytes, BytesMut};
 use futures_util::FutureExt;
-use keelway_proto::{
-    EventBatch, HEARTBEAT_HEADER, LARGEST_MESSAGE_BYTES, PREFIX_BYTES, SubscribeRequest,
-    encode_message,
-};
+use keelway_proto::{HEARTBEAT_HEADER, LARGEST_MESSAGE_BYTES, PREFIX_BYTES, Refusal};
 use prost::Message;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::UnixStream;
@@ -35,7 +32,7 @@ pub(crate) struct Batches {
 }
 
 impl Batches {
-    pub async fn open(stream: UnixStream, request: SubscribeRequest) -> Result<Self, Error> {
+    pub async fn open(stream: UnixStream, method: &str, request: Bytes) -> Result<Self, Error> {
         let has_read = Arc::new(AtomicBool::new(false));
         let (mut calls, http2) = h2::client::Builder::new()
             .initial_window_size(RECEIVE_WINDOW_BYTES)
@@ -44,15 +41,14 @@ impl Batches {
             .handshake(Socket { stream, has_read: has_read.clone() })
             .await
             .map_err(disconnected)?;
-        let mut head = Request::post("http://localhost/keelway.v1.Keelway/Subscribe")
+        let mut head = Request::post(format!("http://localhost/keelway.v1.Keelway/{method}"))
             .header(header::CONTENT_TYPE, "application/grpc")
             .header(header::TE, "trailers")
             .body(())
             .map_err(disconnected)?;
         head.headers_mut().extend(user_agent().map(|name| (header::USER_AGENT, name)));
-        let message = encode_message(&request, &mut BytesMut::new());
         let (mut response, mut sending) = calls.send_request(head, false).map_err(disconnected)?;
-        sending.send_data(message, true).map_err(disconnected)?;
+        sending.send_data(request, true).map_err(disconnected)?;
 
         let mut connection = Connection { http2: Some(http2), has_read };
         let response = connection.read_until(|cx| response.poll_unpin(cx)).await;
@@ -66,11 +62,11 @@ impl Batches {
         }
     }
 
-    pub async fn next(&mut self) -> Result<EventBatch, Error> {
+    pub async fn next<B: Message + Default>(&mut self) -> Result<B, Error> {
         let Self { connection, body, messages, .. } = self;
         loop {
             if let Some(message) = messages.next()? {
-                return EventBatch::decode(message).map_err(disconnected);
+                return B::decode(message).map_err(disconnected);
             }
             let Some(frame) = connection.read_until(|cx| body.poll_data(cx)).await else {
                 let trailers = connection.read_until(|cx| body.poll_trailers(cx)).await;
@@ -84,7 +80,14 @@ impl Batches {
 }
 
 fn error_in(headers: &HeaderMap) -> Option<Error> {
-    Status::from_header_map(headers).filter(|status| status.code() != Code::Ok).map(Error::from)
+    let status = Status::from_header_map(headers)?;
+    match status.code() {
+        Code::Ok => None,
+        Code::Unimplemented => {
+            Some(Refusal::Invalid("the node's version lacks this call; upgrade it".into()).into())
+        }
+        _ => Some(status.into()),
+    }
 }
 
 fn disconnected(cause: impl ToString) -> Error {

@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use keelway_proto::{Event, EventBatch, Start};
 
 use crate::fill::{Fill, calls::Calls};
-use crate::node_stream::NodeStream;
+use crate::node_stream::{NodeStream, Subscribing};
 use crate::{Client, Error};
 
 /// A node's events, each exactly once.
@@ -14,7 +14,7 @@ use crate::{Client, Error};
 /// it was. An error is one that waiting can't cure, such as a cursor that is too old for every node.
 /// Dropping a pending call loses no event.
 pub struct Events {
-    stream: NodeStream,
+    stream: NodeStream<Subscribing>,
     /// What [`Self::next`] has yet to give of a batch, and that batch's cursor.
     received: (VecDeque<Event>, String),
     has_begun: bool,
@@ -23,7 +23,7 @@ pub struct Events {
 
 impl Events {
     pub(crate) fn new(client: Client, resume: Start) -> Self {
-        let stream = NodeStream::new(client, resume);
+        let stream = NodeStream::new(client, Subscribing { resume, ..Subscribing::default() });
         Self { stream, received: Default::default(), has_begun: false, fill: None }
     }
 
@@ -36,7 +36,7 @@ impl Events {
     ///
     /// Only this client can resume from the cursors that it then gives.
     pub fn fill_gaps(mut self) -> Self {
-        (self.stream.fills_gaps, self.has_begun) = (true, self.fill.is_some());
+        (self.stream.call.fills_gaps, self.has_begun) = (true, self.fill.is_some());
         self.fill.iter_mut().for_each(|calls| calls.fill.takes_no_more = false);
         self
     }
@@ -78,7 +78,8 @@ impl Events {
                 return Ok(batch);
             }
             if let Some(filled) = calls.report() {
-                self.stream.report(filled);
+                self.stream.call.filled = filled;
+                self.stream.call_again();
             }
             let wants_batch = calls.fill.wants_batch();
             tokio::select! {
@@ -93,7 +94,8 @@ impl Events {
 
     /// A fill's cursor needs a fill, also for a consumer that has stopped asking for one.
     fn begin(&mut self) -> Result<(), Error> {
-        let NodeStream { client, resume, fills_gaps, .. } = &mut self.stream;
+        let NodeStream { client, call: Subscribing { resume, fills_gaps, .. }, .. } =
+            &mut self.stream;
         let (mut fill, start) = Fill::new(resume.clone())?;
         if *fills_gaps || start != *resume {
             fill.takes_no_more = !*fills_gaps;

@@ -14,12 +14,15 @@
 //! # }
 //! ```
 //!
-//! [`Events`] waits for a node that is down or catching up. Every other call makes one try.
+//! A validator that only wants the chain calls [`Client::follow`] instead.
+//!
+//! [`Follower`] and [`Events`] wait for a node that is down or catching up. Every other call makes one try.
 
 mod batches;
 mod events;
 mod failover;
 pub mod fill;
+mod follower;
 mod history;
 mod node_stream;
 
@@ -31,12 +34,13 @@ use std::{
 
 use bytes::Bytes;
 pub use events::Events;
+pub use follower::Follower;
 pub use history::History;
 use history::{Assembly, cut_short};
 use hyper_util::rt::TokioIo;
 pub use keelway_proto::{
-    self as proto, Event, EventBatch, FetchedBlock, HistoryItem, Kind, NodeStatus, Printer,
-    Refusal, Start, Style,
+    self as proto, Event, EventBatch, FetchedBlock, FollowBatch, FollowKind, HistoryItem,
+    Inventory, Kind, NodeStatus, Printer, Refusal, Start, Style,
 };
 use proto::keelway_client::KeelwayClient;
 use socket2::{Domain, SockAddr, Socket, Type};

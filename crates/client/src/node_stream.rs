@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
+use bytes::{Bytes, BytesMut};
 use futures_util::FutureExt;
 use futures_util::future::{BoxFuture, OptionFuture, Shared};
-use keelway_proto::{EventBatch, FilledBlock, Start, SubscribeRequest};
+use keelway_proto::{EventBatch, FilledBlock, Start, SubscribeRequest, encode_message};
 use tokio::time::{Instant, timeout_at};
 
 use crate::batches::Batches;
@@ -18,15 +19,58 @@ const SLOWEST_RETRY: Duration = Duration::from_millis(100);
 const FIRST_PATIENCE: Duration = Duration::from_secs(2);
 const MOST_PATIENCE: Duration = Duration::from_secs(64);
 
-pub(crate) struct NodeStream {
-    /// Its first node is the one in use.
-    pub client: Client,
+/// A streaming call that can go on from its last batch, on any node.
+pub(crate) trait Call {
+    type Batch: prost::Message + Default;
+    const METHOD: &str;
+
+    /// The encoded request for the next connection.
+    fn request(&self) -> Bytes;
+    fn has_events(batch: &Self::Batch) -> bool;
+    /// Moves past a batch. Returns false if it was only a heartbeat.
+    fn take(&mut self, batch: &mut Self::Batch) -> Result<bool, Error>;
+}
+
+#[derive(Default)]
+pub(crate) struct Subscribing {
     /// Where the next connection starts: after the last batch received.
     pub resume: Start,
     pub fills_gaps: bool,
-    pub on_wait: Box<dyn FnMut(&Error) + Send>,
     /// What the next connection tells the node.
-    filled: Vec<FilledBlock>,
+    pub filled: Vec<FilledBlock>,
+}
+
+impl Call for Subscribing {
+    type Batch = EventBatch;
+    const METHOD: &str = "Subscribe";
+
+    fn request(&self) -> Bytes {
+        let request = SubscribeRequest {
+            gap_if_too_old: self.fills_gaps,
+            fills_gaps: self.fills_gaps,
+            filled: self.filled.clone(),
+            heartbeats: true,
+            ..self.resume.clone().into()
+        };
+        encode_message(&request, &mut BytesMut::new())
+    }
+
+    fn has_events(batch: &EventBatch) -> bool {
+        !batch.events.is_empty()
+    }
+
+    fn take(&mut self, batch: &mut EventBatch) -> Result<bool, Error> {
+        let before = std::mem::replace(&mut self.resume, Start::Cursor(batch.cursor.clone()));
+        self.filled.clear();
+        Ok(!batch.events.is_empty() || before != self.resume)
+    }
+}
+
+pub(crate) struct NodeStream<C> {
+    /// Its first node is the one in use.
+    pub client: Client,
+    pub call: C,
+    pub on_wait: Box<dyn FnMut(&Error) + Send>,
     /// Kept here, since a fill's work may interrupt the wait for it.
     opening: Option<BoxFuture<'static, Result<Batches, Error>>>,
     batches: Option<Batches>,
@@ -49,17 +93,14 @@ struct Trouble {
     reported: Vec<String>,
 }
 
-impl NodeStream {
-    pub fn new(client: Client, resume: Start) -> Self {
+impl<C: Call> NodeStream<C> {
+    pub fn new(client: Client, call: C) -> Self {
         let on_wait = Box::new(|error: &Error| tracing::info!(%error, "waiting for the node"));
-        let (fills_gaps, filled, opening, batches, is_new_connection, silent_at, trouble) =
-            Default::default();
+        let (opening, batches, is_new_connection, silent_at, trouble) = Default::default();
         Self {
             client,
-            resume,
-            fills_gaps,
+            call,
             on_wait,
-            filled,
             opening,
             batches,
             is_new_connection,
@@ -69,13 +110,12 @@ impl NodeStream {
         }
     }
 
-    /// Subscribes again, to tell the node of these blocks.
-    pub fn report(&mut self, filled: Vec<FilledBlock>) {
-        (self.filled, self.opening, self.batches) = (filled, None, None);
-        self.silent_at = None;
+    /// Hangs up, so that the node gets a new request.
+    pub fn call_again(&mut self) {
+        (self.opening, self.batches, self.silent_at) = (None, None, None);
     }
 
-    pub async fn next(&mut self) -> Result<EventBatch, Error> {
+    pub async fn next(&mut self) -> Result<C::Batch, Error> {
         loop {
             if self.better_node.is_none() && !self.client.fallbacks.is_empty() {
                 self.better_node = Some(better_node(self.client.clone()).boxed().shared());
@@ -93,18 +133,13 @@ impl NodeStream {
                 }
             };
             match received {
-                Some(Ok(batch)) => {
-                    self.better_node.take_if(|_| !batch.events.is_empty());
-                    let resume = Start::Cursor(batch.cursor.clone());
+                Some(Ok(mut batch)) => {
+                    self.better_node.take_if(|_| C::has_events(&batch));
                     let is_first = std::mem::take(&mut self.is_new_connection);
-                    let is_heartbeat =
-                        !is_first && batch.events.is_empty() && resume == self.resume;
                     // A node may send a first batch each time, and then refuse, as one with a damaged log does.
-                    let refusals = if batch.events.is_empty() { self.trouble.refusals } else { 0 };
-                    (self.resume, self.trouble) =
-                        (resume, Trouble { refusals, ..Trouble::default() });
-                    self.filled.clear();
-                    if !is_heartbeat {
+                    let refusals = if C::has_events(&batch) { 0 } else { self.trouble.refusals };
+                    self.trouble = Trouble { refusals, ..Trouble::default() };
+                    if self.call.take(&mut batch)? || is_first {
                         return Ok(batch);
                     }
                 }
@@ -147,7 +182,7 @@ impl NodeStream {
     }
 
     /// `None` if the node has been silent for too long.
-    async fn receive_in_time(&mut self) -> Option<Result<EventBatch, Error>> {
+    async fn receive_in_time(&mut self) -> Option<Result<C::Batch, Error>> {
         let rounds = self.trouble.silences / (1 + self.client.fallbacks.len() as u32);
         let patience =
             FIRST_PATIENCE.saturating_mul(2u32.saturating_pow(rounds)).min(MOST_PATIENCE);
@@ -160,19 +195,13 @@ impl NodeStream {
         received
     }
 
-    async fn receive(&mut self) -> Result<EventBatch, Error> {
+    async fn receive(&mut self) -> Result<C::Batch, Error> {
         let batches = match &mut self.batches {
             Some(batches) => batches,
             none => {
                 let opening = self.opening.get_or_insert_with(|| {
-                    let request = SubscribeRequest {
-                        gap_if_too_old: self.fills_gaps,
-                        fills_gaps: self.fills_gaps,
-                        filled: self.filled.clone(),
-                        heartbeats: true,
-                        ..self.resume.clone().into()
-                    };
-                    open(self.client.clone(), request, self.trouble.pause).boxed()
+                    open(self.client.clone(), C::METHOD, self.call.request(), self.trouble.pause)
+                        .boxed()
                 });
                 let opened = opening.await;
                 (self.opening, self.is_new_connection) = (None, true);
@@ -185,13 +214,14 @@ impl NodeStream {
 
 async fn open(
     client: Client,
-    request: SubscribeRequest,
+    method: &str,
+    request: Bytes,
     pause: Duration,
 ) -> Result<Batches, Error> {
     if !pause.is_zero() {
         tokio::time::sleep(pause).await;
     }
-    Batches::open(client.open_socket()?, request).await
+    Batches::open(client.open_socket()?, method, request).await
 }
 
 #[cfg(test)]
@@ -205,12 +235,12 @@ mod tests {
         let folder = tempfile::tempdir().unwrap();
         let socket = folder.path().join("slow.sock");
         let _has_yet_to_answer = std::os::unix::net::UnixListener::bind(&socket).unwrap();
-        let mut stream = NodeStream::new(Client::new(socket), Start::Oldest);
+        let mut stream = NodeStream::new(Client::new(socket), Subscribing::default());
         stream.on_wait = Box::new(|error| panic!("{error}"));
         for _ in 0..2 {
             assert!(timeout(FIRST_PATIENCE / 2, stream.next()).await.is_err());
             sleep(FIRST_PATIENCE).await;
-            stream.report(Vec::new());
+            stream.call_again();
         }
     }
 }

@@ -124,6 +124,14 @@ impl Backend for ApiBackend {
         fetch::find(&self.0, slot, id).await
     }
 
+    fn check_caught_up(&self) -> Result<(), Refusal> {
+        crate::follow::check_caught_up(&self.0)
+    }
+
+    async fn find_ancestor(&self, block: proto::BlockName) -> Option<WaitingBlock> {
+        crate::follow::find_ancestor(self.0.clone(), block).await
+    }
+
     fn history(&self, request: proto::HistoryRequest) -> Result<WaitingHistory, Refusal> {
         let next =
             async |mut history: History| Ok(history.next_waiting().await?.zip(Some(history)));

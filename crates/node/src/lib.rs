@@ -60,6 +60,7 @@ mod epochs;
 mod error;
 mod evidence;
 mod fetch;
+mod follow;
 mod footprint;
 mod forecast;
 mod handle;
@@ -92,7 +93,7 @@ pub use footprint::Footprint;
 pub use handle::NodeHandle;
 pub use history::History;
 pub use keelway_api::{
-    FetchedBlock, HistoryItem, MOST_FILES as MOST_API_FILES, NodeStatus, Refusal, Start,
+    FetchedBlock, Follower, HistoryItem, MOST_FILES as MOST_API_FILES, NodeStatus, Refusal, Start,
     Subscriber, proto,
 };
 pub use keelway_fragment::{Keypair, PublicKey, Schedule, Signer};

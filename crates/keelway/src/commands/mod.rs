@@ -12,6 +12,7 @@ mod control;
 mod doctor;
 mod fetch;
 mod findings;
+mod follow;
 mod history;
 mod init;
 mod log;
@@ -48,6 +49,8 @@ pub enum Command {
     Schedule(schedule::Args),
     /// Make a peer list
     Peers(peers::Args),
+    /// Print every block from a slot on, and their ancestors, as a validator gets them
+    Follow(follow::Args),
     /// Print a running node's events as they come
     Tail(tail::Args),
     /// Get a block by slot and id, from the log or from peers
@@ -81,6 +84,7 @@ impl Command {
             Self::SetIdentity(args) => control::set_identity(args),
             Self::Schedule(args) => schedule::run(args),
             Self::Peers(args) => peers::run(args),
+            Self::Follow(args) => follow::run(args),
             Self::Tail(args) => tail::run(args),
             Self::Fetch(args) => fetch::run(args),
             Self::History(args) => history::run(args),

@@ -159,6 +159,13 @@ impl Cluster {
         member.run(|service| service.fetch(draft, plan)).await.unwrap_or_default()
     }
 
+    /// Logs a whole draft, as repair does with a block that it has fetched.
+    pub async fn log_fetched(&self, draft: Arc<Draft>) {
+        if let Some(member) = &self.member {
+            member.run(|service| service.log_fetched(draft)).await;
+        }
+    }
+
     /// Begins a draft for a caller, if there is room for one more.
     pub fn fetch_ahead(&self, block: BlockName, leader: PublicKey, plan: Plan) -> Option<Ahead> {
         let (member, drafts) = (self.member.as_ref()?, crate::fetch::drafts(&self.core));

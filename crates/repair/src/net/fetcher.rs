@@ -118,6 +118,11 @@ impl<H: Host> Route for NetRoute<'_, H> {
 }
 
 impl<H: Host> Service<H> {
+    /// See [`Host::log_late`].
+    pub async fn log_fetched(self: Arc<Self>, draft: Arc<Draft>) -> bool {
+        self.parts.host.log_late(draft).await
+    }
+
     /// Adds to `draft` what peers have, until it wants no more or none gives any.
     pub async fn fetch(self: Arc<Self>, draft: Arc<Draft>, plan: Plan) -> Report {
         let is_search = plan.scope == Scope::Everyone;

@@ -157,6 +157,12 @@ impl Sequencer {
         }
     }
 
+    /// Whether the log would take a whole block of this slot now, as sets in the window or as a late block.
+    pub fn takes_block(&self, slot: u64, window: Window) -> bool {
+        let lacking = self.lacking(window);
+        lacking.has_ended(slot) || lacking.contains(slot) && slot >= window.first
+    }
+
     /// Whether the log accounts for this slot, and has no block of it.
     pub fn lacks_block(&self, slot: u64) -> bool {
         let is_accounted = self.missed.floor.is_some_and(|it| slot >= it.max(self.begins_at));

@@ -116,7 +116,8 @@ impl Backlog {
         while !gate.is_full() && sets < SETS_PER_POLL && look_ups < LOOK_UPS_PER_POLL {
             let Some(version) = &mut self.giving[source as usize] else {
                 let next = self.next_version(source, gate);
-                self.giving[source as usize] = next.or_else(|it| tolerate_loss(it).map(|()| None))?;
+                self.giving[source as usize] =
+                    next.or_else(|it| tolerate_loss(it).map(|()| None))?;
                 look_ups += 1;
                 continue;
             };

@@ -23,7 +23,7 @@ const RECORDS_PER_LISTING: usize = 32;
 /// Bounds a poll that skips what it reads.
 const LISTINGS_PER_POLL: usize = 128;
 /// An entry of the inventory or a wanted ancestor, in a tree whose nodes are half full.
-const ENTRY_BYTES: usize = 256;
+const ENTRY_BYTES: usize = 192;
 
 /// One `Follow` call on one log. Its caller fetches the ancestors that it asks for.
 pub struct Following {
@@ -77,6 +77,11 @@ impl Following {
     /// The memory that grows with the inventory.
     pub fn memory_bytes(&self) -> usize {
         (self.gate.has().entries() + self.gate.searches.wanted()) * ENTRY_BYTES
+    }
+
+    /// While it does, poll it at least every [`SCAN_PERIOD`](super::SCAN_PERIOD).
+    pub fn lacks_ancestors(&self) -> bool {
+        self.gate.searches.wanted() > 0
     }
 
     /// An ancestor to look for now. Call [`Self::end_search`] with the outcome.
@@ -221,8 +226,15 @@ impl Following {
                 let proof = decode_fragments(&log.blob(position)?);
                 let proof = proof.map_err(|_| log.damaged(position))?;
                 if signers.admits_fragments(position, &proof) {
-                    let (kind, proof) = (kind.to_string(), proof.into_iter().map(Bytes::from).collect());
-                    gate.offer_conflict(proto::Conflict { slot, set, kind, proof, maybe_had: false });
+                    let (kind, proof) =
+                        (kind.to_string(), proof.into_iter().map(Bytes::from).collect());
+                    gate.offer_conflict(proto::Conflict {
+                        slot,
+                        set,
+                        kind,
+                        proof,
+                        maybe_had: false,
+                    });
                     // In a slot that has expired, no `abandoned` is logged for it.
                     backlog.add_current(slot);
                 }

@@ -15,5 +15,5 @@ mod version;
 
 pub use following::Following;
 pub use gate::{Fit, Gate};
-pub use searches::{MISSING_AFTER, MOST_SEARCHES, Searches};
+pub use searches::{MISSING_AFTER, MOST_SEARCHES, SCAN_PERIOD, Searches};
 pub use version::Ancestor;

@@ -15,6 +15,8 @@ use keelway_types::LeakyBucket;
 pub const MISSING_AFTER: Duration = Duration::from_secs(2);
 /// How many searches one follower has at once. One lasts until its block has been given.
 pub const MOST_SEARCHES: usize = 4;
+/// A follower is polled at each commit, but goes through its wanted blocks in vain only this often.
+pub const SCAN_PERIOD: Duration = Duration::from_millis(50);
 /// The pause before a block is looked for again. It doubles with each failure.
 const FIRST_PAUSE: Duration = Duration::from_millis(100);
 const LONGEST_PAUSE: Duration = Duration::from_secs(4);
@@ -35,6 +37,8 @@ pub struct Searches {
     wanted: BTreeMap<BlockName, Wanted>,
     running: BTreeMap<BlockName, Leader>,
     accounts: BTreeMap<Leader, LeakyBucket>,
+    next_scan_to_begin: Duration,
+    next_scan_to_tell: Duration,
 }
 
 struct Wanted {
@@ -59,6 +63,7 @@ impl Searches {
         wanted.leaders = [&wanted.leaders, leaders].concat();
         wanted.leaders.sort_unstable();
         wanted.leaders.dedup();
+        self.next_scan_to_begin = now;
     }
 
     /// The consumer has the block now. Returns who wanted it.
@@ -74,16 +79,22 @@ impl Searches {
 
     /// Begins the search whose turn it is, but none in a slot where the block `may_be_here` already.
     pub fn begin(&mut self, may_be_here: impl Fn(u64) -> bool, now: Duration) -> Option<BlockName> {
-        (self.running.len() < MOST_SEARCHES).then_some(())?;
+        (self.running.len() < MOST_SEARCHES && now >= self.next_scan_to_begin).then_some(())?;
+        self.next_scan_to_begin = now + SCAN_PERIOD;
         let account = |leader| self.accounts.get(leader).copied().unwrap_or_default();
         let (.., block, leader) = (self.wanted.iter())
-            .filter(|&(&block, it)| it.due <= now && !self.is_running(block) && !may_be_here(block.0))
-            .flat_map(|(&block, it)| it.leaders.iter().map(move |by| (account(by), it.due, block, *by)))
+            .filter(|&(&block, it)| {
+                it.due <= now && !self.is_running(block) && !may_be_here(block.0)
+            })
+            .flat_map(|(&block, it)| {
+                it.leaders.iter().map(move |by| (account(by), it.due, block, *by))
+            })
             .filter(|(account, .., leader)| {
                 account.debt(now) <= BURST && self.running.values().all(|busy| busy != leader)
             })
             .min()?;
         self.running.insert(block, leader);
+        self.next_scan_to_begin = now;
         Some(block)
     }
 
@@ -113,6 +124,10 @@ impl Searches {
         may_be_here: impl Fn(u64) -> bool,
         now: Duration,
     ) -> Vec<BlockName> {
+        if now < self.next_scan_to_tell {
+            return Vec::new();
+        }
+        self.next_scan_to_tell = now + SCAN_PERIOD;
         let overdue = self.wanted.iter_mut().filter_map(|(&block, wanted)| {
             wanted.missing_at.take_if(|at| *at <= now && !may_be_here(block.0)).map(|_| block)
         });

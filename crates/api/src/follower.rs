@@ -1,0 +1,183 @@
+//! A `Follow` call as a future. As with a [`Subscriber`](crate::Subscriber), new ranges come from the
+//! log's memory on the task that asked, and a thread of the pool reads the rest. Each search for an
+//! ancestor is a task of its own.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use futures_util::{FutureExt, future::BoxFuture};
+use keelway_pool::Queue;
+use keelway_proto::{BlockName, FollowBatch, FollowKind, Refusal};
+use keelway_stream::Polled;
+use keelway_stream::follow::{Ancestor, Following, SCAN_PERIOD};
+use tokio::sync::watch;
+use tokio::task::{AbortHandle, JoinError, JoinSet};
+
+use crate::WaitingBlock;
+use crate::client::Client;
+use crate::feed::EndedBelow;
+use crate::frames::Batches;
+use crate::memory::FETCH_BYTES;
+use crate::progress::{Consumer, Receipt};
+use crate::quota::{Permit, Quota};
+
+type Read = Result<Option<FollowBatch>, Refusal>;
+type Outcome = (BlockName, Option<Ancestor>);
+
+/// Looks once for a follower's ancestor. It gives `None` if it finds none, or if the log will give the block.
+pub type FindAncestor = Box<dyn Fn(BlockName) -> BoxFuture<'static, Option<WaitingBlock>> + Send>;
+
+/// One consumer's `Follow` call.
+pub struct Follower {
+    /// `None` while `thread` has it.
+    following: Option<Box<Following>>,
+    thread: Option<BoxFuture<'static, (Box<Following>, Read)>>,
+    searches: SearchTasks,
+    /// The zero of `following`'s clock.
+    began: Instant,
+    commits: watch::Receiver<EndedBelow>,
+    serving: watch::Receiver<Result<(), Refusal>>,
+    consumer: Arc<Consumer>,
+    inventory_memory: Permit,
+    /// The last heartbeat that it was given.
+    heartbeat: u64,
+}
+
+/// Dropping it ends them all.
+pub(crate) struct SearchTasks {
+    find: FindAncestor,
+    memory: Arc<Quota>,
+    client: Client,
+    tasks: JoinSet<Outcome>,
+    running: BTreeMap<BlockName, AbortHandle>,
+}
+
+impl SearchTasks {
+    pub fn new(find: FindAncestor, memory: Arc<Quota>, client: Client) -> Self {
+        Self { find, memory, client, tasks: JoinSet::new(), running: BTreeMap::new() }
+    }
+
+    fn keep_up_with(&mut self, following: &mut Following, now: Duration) {
+        while let Some(outcome) = self.tasks.try_join_next() {
+            Self::report(outcome, following, now);
+        }
+        let needless = self.running.extract_if(.., |&block, _| !following.needs_search(block));
+        needless.for_each(|(_, task)| task.abort());
+        while let Some(block) = following.begin_search(now) {
+            let Ok(memory) = self.memory.take(&self.client, FETCH_BYTES) else {
+                following.end_search(block, None, now);
+                continue;
+            };
+            let search =
+                (self.find)(block).map(move |it| (block, it.map(|it| holding(it, memory))));
+            self.running.insert(block, self.tasks.spawn(search));
+        }
+    }
+
+    fn report(outcome: Result<Outcome, JoinError>, following: &mut Following, now: Duration) {
+        match outcome.map_err(JoinError::try_into_panic) {
+            Ok((block, found)) => following.end_search(block, found, now),
+            Err(Ok(panic)) => std::panic::resume_unwind(panic),
+            Err(Err(_aborted)) => {}
+        }
+    }
+}
+
+fn holding(found: WaitingBlock, memory: Permit) -> Ancestor {
+    let WaitingBlock { block, batch_ends, sets, pieces, .. } = found;
+    let pieces = Box::new(pieces.inspect(move |_| {
+        let _held_while_the_pieces_are = &memory;
+    }));
+    Ancestor { block, batch_ends, sets, pieces }
+}
+
+impl Follower {
+    pub(crate) fn new(
+        following: Following,
+        searches: SearchTasks,
+        commits: watch::Receiver<EndedBelow>,
+        serving: watch::Receiver<Result<(), Refusal>>,
+        consumer: Arc<Consumer>,
+    ) -> Result<Self, Refusal> {
+        let heartbeat = commits.borrow().heartbeat;
+        Ok(Self {
+            inventory_memory: searches.memory.take(&searches.client, following.memory_bytes())?,
+            following: Some(Box::new(following)),
+            thread: None,
+            searches,
+            began: Instant::now(),
+            commits,
+            serving,
+            consumer,
+            heartbeat,
+        })
+    }
+
+    /// Waits for the next events or heartbeat, on a tokio runtime with time. The first batch comes
+    /// at once. Dropping a pending call loses no event.
+    pub async fn next_batch(&mut self) -> Result<FollowBatch, Refusal> {
+        Ok(self.next_with_receipt().await?.0)
+    }
+
+    async fn read(&mut self) -> Result<(FollowBatch, (u64, u64)), Refusal> {
+        loop {
+            if let Some(thread) = &mut self.thread {
+                let (following, polled) = thread.await;
+                let progress = following.progress();
+                (self.following, self.thread) = (Some(following), None);
+                if let Some(batch) = polled? {
+                    return Ok((batch, progress));
+                }
+            }
+            let (following, now) =
+                (self.following.as_mut().ok_or(Refusal::Stopping)?, self.began.elapsed());
+            self.inventory_memory.grow_to(following.memory_bytes())?;
+            // Both are read before the log is, so that no commit can slip in unnoticed.
+            let heartbeat = self.commits.borrow_and_update().heartbeat;
+            let is_stopping = *self.serving.borrow() == Err(Refusal::Stopping);
+            if std::mem::replace(&mut self.heartbeat, heartbeat) != heartbeat {
+                following.ask_for_batch();
+            }
+            self.searches.keep_up_with(following, now);
+            match following.poll_memory(now) {
+                Polled::Batch(batch) => return Ok((batch, following.progress())),
+                Polled::NeedsDisk => self.start_thread(),
+                Polled::CaughtUp if is_stopping => return Err(Refusal::Stopping),
+                Polled::CaughtUp => tokio::select! {
+                    changed = self.commits.changed() => changed.map_err(|_| Refusal::Stopping)?,
+                    Some(outcome) = self.searches.tasks.join_next() => {
+                        SearchTasks::report(outcome, following, self.began.elapsed());
+                    }
+                    () = async { tokio::time::sleep(SCAN_PERIOD).await }, if following.lacks_ancestors() => {}
+                },
+            }
+        }
+    }
+
+    fn start_thread(&mut self) {
+        let began = self.began;
+        self.thread = self.following.take().map(|mut following| {
+            let poll = move || {
+                let polled = following.poll(began.elapsed());
+                (following, polled)
+            };
+            keelway_pool::run(Queue::Subscribers, poll).boxed()
+        });
+    }
+}
+
+impl Batches for Follower {
+    type Batch = FollowBatch;
+
+    async fn next_with_receipt(&mut self) -> Result<(FollowBatch, Receipt), Refusal> {
+        let ((batch, progress), mut ready_unix_us) = (self.read().await?, Vec::new());
+        for event in &batch.events {
+            if let Some(FollowKind::Range(range)) = &event.kind {
+                keelway_stamps::handed(range.slot, range.start);
+                ready_unix_us.extend((range.ready_unix_us > 0).then_some(range.ready_unix_us));
+            }
+        }
+        Ok((batch, Receipt { consumer: self.consumer.clone(), progress, bytes: 0, ready_unix_us }))
+    }
+}

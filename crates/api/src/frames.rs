@@ -1,0 +1,58 @@
+//! Writes a consumer's batches as the body of a gRPC answer. They go past the gRPC library, whose
+//! encoder reads ahead and does not say when a batch is written.
+
+use std::sync::Arc;
+
+use bytes::BytesMut;
+use futures_util::stream;
+use http_body_util::StreamBody;
+use hyper::{HeaderMap, body::Frame};
+use keelway_proto::{Refusal, encode_message};
+use parking_lot::Mutex;
+use tokio::sync::Semaphore;
+use tonic::{Status, body::Body};
+
+use crate::connection::holding;
+use crate::progress::Receipt;
+
+/// A subscriber or a follower.
+pub(crate) trait Batches: Send + 'static {
+    type Batch: prost::Message;
+
+    fn next_with_receipt(
+        &mut self,
+    ) -> impl Future<Output = Result<(Self::Batch, Receipt), Refusal>> + Send;
+}
+
+/// Carries the body in the extensions of the library's answer.
+#[derive(Clone)]
+pub(crate) struct Opened(Arc<Mutex<Option<Body>>>);
+
+impl Opened {
+    /// Each batch is read only once the one before has been written, so one buffer serves for
+    /// all, and a stalled consumer holds nothing else.
+    pub fn new(batches: impl Batches) -> Self {
+        let state = (batches, BytesMut::new(), Arc::new(Semaphore::new(1)));
+        let frames = stream::try_unfold(Some(state), |state| async {
+            let Some((mut batches, mut buffer, turns)) = state else { return Ok(None) };
+            let turn = turns.clone().acquire_owned().await;
+            Ok::<_, Status>(Some(match batches.next_with_receipt().await {
+                Ok((batch, mut receipt)) => {
+                    let message = encode_message(&batch, &mut buffer);
+                    receipt.bytes = message.len();
+                    (Frame::data(holding(message, (receipt, turn))), Some((batches, buffer, turns)))
+                }
+                Err(refusal) => {
+                    let mut trailers = HeaderMap::new();
+                    Status::from(refusal).add_header(&mut trailers)?;
+                    (Frame::trailers(trailers), None)
+                }
+            }))
+        });
+        Self(Arc::new(Mutex::new(Some(Body::new(StreamBody::new(frames))))))
+    }
+
+    pub fn take(self) -> Option<Body> {
+        self.0.lock().take()
+    }
+}

@@ -1,0 +1,107 @@
+//! A `Follow` call that outlives connections. All that it keeps is the list of what it has given.
+
+use bytes::{Bytes, BytesMut};
+use keelway_proto::{FollowBatch, FollowRequest, Inventory, MOST_ENTRIES, encode_message};
+
+use crate::node_stream::{Call, NodeStream};
+use crate::{Client, Error};
+
+/// A new call ends the node's searches for ancestors, so one is made only to drop this many entries.
+const MOST_FORGOTTEN: usize = 256;
+
+/// Every block from a slot on, and their ancestors, each exactly once.
+///
+/// It waits for a node that is down, busy or catching up, or [fails over](Client::or), and goes on where
+/// it was. An error is one that waiting can't cure. Dropping a pending call loses no event.
+pub struct Follower {
+    stream: NodeStream<Following>,
+}
+
+struct Following {
+    has: Inventory,
+    /// The entries that the node still keeps for this call, though they are below the lowest slot.
+    forgotten: usize,
+    /// The node has sent something below the lowest slot, and may be fetching more of it.
+    is_outdated: bool,
+}
+
+impl Client {
+    /// Follows the chain for a consumer that already `has` this.
+    ///
+    /// ```no_run
+    /// use keelway_client::{Client, FollowKind, Inventory};
+    ///
+    /// # async fn validate() -> Result<(), keelway_client::Error> {
+    /// let mut chain = Client::for_data_dir("/var/lib/keelway").follow(Inventory::from_slot(1000));
+    /// loop {
+    ///     for event in chain.next_batch().await?.events {
+    ///         if let Some(FollowKind::Block(block)) = event.kind {
+    ///             chain.forget_below(block.slot.saturating_sub(150));
+    ///         }
+    ///     }
+    /// }
+    /// # }
+    /// ```
+    pub fn follow(&self, has: Inventory) -> Follower {
+        let call = Following { has, forgotten: 0, is_outdated: false };
+        Follower { stream: NodeStream::new(self.clone(), call) }
+    }
+}
+
+impl Follower {
+    /// Calls `report` when a wait for the node starts, or its cause changes.
+    pub fn on_wait(mut self, report: impl FnMut(&Error) + Send + 'static) -> Self {
+        self.stream.on_wait = Box::new(report);
+        self
+    }
+
+    /// What the consumer has after the last batch. A later [`Client::follow`] goes on from it.
+    pub fn inventory(&self) -> &Inventory {
+        &self.stream.call.has
+    }
+
+    /// Raises the lowest slot. Call it as your root moves, or the follower fails once it has
+    /// [`MOST_ENTRIES`]. No later batch has an event of a lower slot.
+    pub fn forget_below(&mut self, slot: u64) {
+        let Following { has, forgotten, .. } = &mut self.stream.call;
+        let before = has.entries();
+        has.forget_below(slot);
+        *forgotten += before - has.entries();
+    }
+
+    /// The next events. The first batch of a connection may be empty.
+    pub async fn next_batch(&mut self) -> Result<FollowBatch, Error> {
+        let Following { has, forgotten, is_outdated } = &mut self.stream.call;
+        let room = MOST_ENTRIES.saturating_sub(has.entries());
+        if *is_outdated || *forgotten > room.min(MOST_FORGOTTEN) {
+            (*forgotten, *is_outdated) = (0, false);
+            self.stream.call_again();
+        }
+        self.stream.next().await
+    }
+}
+
+impl Call for Following {
+    type Batch = FollowBatch;
+    const METHOD: &str = "Follow";
+
+    fn request(&self) -> Bytes {
+        encode_message(&FollowRequest::from(&self.has), &mut BytesMut::new())
+    }
+
+    fn has_events(batch: &FollowBatch) -> bool {
+        !batch.events.is_empty()
+    }
+
+    fn take(&mut self, batch: &mut FollowBatch) -> Result<bool, Error> {
+        self.has.forget_below(batch.from_slot);
+        batch.from_slot = self.has.lowest_slot().unwrap_or_default();
+        let sent = batch.events.len();
+        batch.events.retain(|event| {
+            event.kind.as_ref().and_then(|kind| kind.slot()).is_none_or(|it| self.has.wants(it))
+        });
+        self.is_outdated |= batch.events.len() < sent;
+        batch.events.iter().flat_map(|event| &event.kind).try_for_each(|it| self.has.note(it))?;
+        Ok(sent > 0)
+    }
+}

@@ -1,0 +1,55 @@
+//! `Follow` on a running node, and how it gets the ancestors that a follower lacks.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::FutureExt;
+use keelway_api::proto::{BlockName, Inventory};
+use keelway_api::{Follower, Refusal, WaitingBlock};
+use keelway_pool::{Queue, run};
+use keelway_transfer::{Limit, Plan, Report, Scope};
+
+use crate::{NodeHandle, fetch};
+
+/// Repair usually has the block by then, and needs only the sets that the log lacks.
+const HEAD_START_OF_REPAIR: Duration = Duration::from_millis(250);
+const PLAN: Plan = Plan { scope: Scope::Everyone, limit: Limit::Needed };
+
+impl NodeHandle {
+    /// Gives every block from the inventory's lowest slot on, and their ancestors, but for what it lists.
+    /// [Note](Inventory::note) each event in a copy, and call again with that to resume or to raise the lowest slot.
+    pub fn follow(&self, has: Inventory) -> Result<Follower, Refusal> {
+        check_caught_up(self)?;
+        let node = self.clone();
+        self.core
+            .feed
+            .follow(has, Box::new(move |block| find_ancestor(node.clone(), block).boxed()))
+    }
+}
+
+pub fn check_caught_up(node: &NodeHandle) -> Result<(), Refusal> {
+    node.core.readiness.lock().may_serve().map_err(Refusal::CatchingUp)
+}
+
+/// Returns the block only if the log can't take it. Otherwise it has the block logged, so that
+/// the follower gets it from there once it is durable.
+pub async fn find_ancestor(node: NodeHandle, (slot, id): BlockName) -> Option<WaitingBlock> {
+    if !can_log(&node, slot).await? {
+        let found = fetch::find_within(&node, slot, id, PLAN, None, &mut Report::default()).await;
+        return found.inspect_err(|why| tracing::debug!(%why, "a follower lacks an ancestor")).ok();
+    }
+    tokio::time::sleep(HEAD_START_OF_REPAIR).await;
+    let (leader, drafts) = (*node.core.schedule().leader(slot)?, fetch::drafts(&node.core));
+    let draft = run(Queue::Host, move || Arc::new(drafts.for_log((slot, id), leader))).await;
+    node.cluster.fetch(draft.clone(), PLAN).await;
+    if draft.wanted().is_none() {
+        node.cluster.log_fetched(draft).await;
+    }
+    None
+}
+
+/// It answers once all that it saw is durable, or with `None` if the node stops first.
+async fn can_log(node: &NodeHandle, slot: u64) -> Option<bool> {
+    let window = node.core.window();
+    node.core.with_ledger(move |ledger| ledger.sequencer().takes_block(slot, window)).await
+}

@@ -18,6 +18,7 @@ mod expiry;
 mod faults;
 mod fetch;
 mod filler;
+mod follower;
 mod history;
 mod holders;
 mod host;

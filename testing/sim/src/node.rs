@@ -26,6 +26,7 @@ use crate::epochs::Loaded;
 use crate::expiry::Expiry;
 use crate::faults::Ailments;
 use crate::fetch::Fetcher;
+use crate::follower::Follower;
 use crate::history::History;
 use crate::member::Member;
 use crate::network::Delivery;
@@ -49,6 +50,7 @@ pub(crate) struct Node {
     pub crowding: Crowding,
     /// All but the first may stall.
     pub consumers: Vec<Consumer>,
+    pub followers: Vec<Follower>,
     pub run: Option<Run>,
     /// While it runs: what its API fetches with, and the validator's calls.
     pub api: Option<(Fetcher, Requests)>,
@@ -78,6 +80,7 @@ impl Node {
             ailments: Ailments::default(),
             crowding: Crowding::default(),
             consumers: [(); 2].map(|()| Consumer::new(Start::Oldest, lineage)).into(),
+            followers: Vec::new(),
             run: None,
             api: None,
             first_logged_in: None,
@@ -303,6 +306,7 @@ impl Node {
         self.api = None;
         self.ailments.down_until = until;
         self.consumers.iter_mut().for_each(Consumer::disconnect);
+        self.followers.iter_mut().for_each(Follower::disconnect);
     }
 
     pub fn clock(&self, at: &Moment<'_>) -> Now {

@@ -16,6 +16,7 @@ use rand_chacha::ChaCha8Rng;
 use crate::conduct::Conduct;
 use crate::consumer::Consumer;
 use crate::faults::Fault;
+use crate::follower::{self, Follower};
 use crate::network::{Network, address};
 use crate::node::Node;
 use crate::owed::{check_none_lost, check_ranges, kept_by_any};
@@ -87,6 +88,7 @@ pub(crate) fn run(scenario: &Scenario) -> Result<Tally> {
     for node in nodes.iter_mut().filter(|_| at.rng.random()) {
         node.consumers.push(Consumer::filling(Start::Oldest, node.history.lineage));
     }
+    nodes.iter_mut().for_each(|node| node.followers.push(Follower::new(scenario, node.index)));
     let slots = scenario.chain.slots.clone();
     let (mut probe, mut is_held_up) = (None, scenario.waits_for_hostile_peers());
     let after_last_block = |time| scenario.timing.slot_after(slots.end, time);
@@ -197,6 +199,7 @@ pub(crate) fn run(scenario: &Scenario) -> Result<Tally> {
         check_ranges(node, &nodes, is_held_up, at)
             .with_context(|| format!("node {}", node.index))?;
     }
+    follower::check_all_given(&mut nodes, at)?;
     for node in &mut nodes {
         // A newcomer must read the same events from the disk as were served live.
         node.cut_power(at.now);
@@ -214,6 +217,7 @@ pub(crate) fn step(nodes: &mut [Node], at: &mut Moment<'_>, length: Duration) ->
             run.check_invariants();
         }
     }
+    follower::step(nodes, at)?;
     crate::holders::update(nodes, at);
     at.now += length;
     Ok(())

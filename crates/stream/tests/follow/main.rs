@@ -1,0 +1,7 @@
+//! `Follow`: its state machine alone, and on the logs of nodes that fail.
+
+mod consumer;
+mod gate;
+mod logs;
+#[path = "../subscription/rig.rs"]
+mod rig;

@@ -1,0 +1,309 @@
+//! Consumers of `Follow`, which keep their lists through everything and check what they are given.
+//!
+//! They change nothing in a run: they have random draws of their own, and send no message. An ancestor
+//! is read straight from the log of a node that can be reached. One that the follower's own log can take
+//! is left to repair.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use keelway_fragment::Root;
+use keelway_sequencer::SlotStatus;
+use keelway_stream::Refusal;
+use keelway_stream::archive::Archive;
+use keelway_stream::follow::{Ancestor, Following};
+use keelway_stream::proto::{
+    Block, BlockName, FetchedBlock, FollowKind, FollowRequest, Inventory, Range,
+};
+use keelway_transfer::draft::{Drafts, Found};
+use rand::Rng;
+use rand_chacha::ChaCha8Rng;
+
+use crate::node::Node;
+use crate::scenario::CHAIN_VERSION;
+use crate::world::Moment;
+use crate::{Conduct, Scenario};
+
+/// In one step of this many, a follower hangs up, stalls, moves to another node or raises its lowest slot.
+const STEPS_PER_WHIM: u32 = 25;
+const LONGEST_STALL_MS: u64 = 6000;
+/// Longer than any pause between two searches.
+const LONG_WAIT: Duration = Duration::from_secs(10);
+
+pub(crate) struct Follower {
+    rng: ChaCha8Rng,
+    /// What it tells a node. The checks rest on the fields below instead.
+    list: Inventory,
+    call: Option<Following>,
+    stalled_until: Duration,
+    /// Each with its parent.
+    blocks: BTreeMap<BlockName, BlockName>,
+    begun: BTreeMap<u64, Vec<Range>>,
+    conflicts: BTreeSet<(u64, String)>,
+    /// The ancestors that this call has got past its log, and those that it has named as missing.
+    fetched: BTreeSet<BlockName>,
+    missing: BTreeSet<BlockName>,
+}
+
+/// Lets each node's followers read a little.
+pub(crate) fn step(nodes: &mut [Node], at: &mut Moment<'_>) -> Result<()> {
+    for here in 0..nodes.len() {
+        for mut follower in std::mem::take(&mut nodes[here].followers) {
+            if at.now >= follower.stalled_until && serves(&nodes[here], at) {
+                let polls = follower.rng.random_range(1..8);
+                (follower.read(&nodes[here], nodes, polls, at.now, at)).with_context(|| {
+                    format!("a follower of node {} at {:?}", nodes[here].index, at.now)
+                })?;
+            }
+            let next = follower.act_on_whim(nodes.len(), at).unwrap_or(here);
+            nodes[next].followers.push(follower);
+        }
+    }
+    Ok(())
+}
+
+/// Lets each follower read until nothing more comes. It must then have all that it is owed.
+pub(crate) fn check_all_given(nodes: &mut [Node], at: &mut Moment<'_>) -> Result<()> {
+    for here in 0..nodes.len() {
+        for mut follower in std::mem::take(&mut nodes[here].followers) {
+            let (node, mut now, mut quiet_rounds) = (&nodes[here], at.now, 0);
+            // All searches are on one account, and each must have had its turn.
+            while quiet_rounds <= 2 + follower.lacked_parents().count() {
+                now += LONG_WAIT;
+                let has_news = follower.read(node, nodes, 1, now, at)?;
+                quiet_rounds = if has_news { 0 } else { quiet_rounds + 1 };
+            }
+            (follower.check_has_all(node, nodes, at))
+                .with_context(|| format!("a follower of node {} at the end", node.index))?;
+        }
+    }
+    Ok(())
+}
+
+fn serves(node: &Node, at: &Moment<'_>) -> bool {
+    node.is_ready() && node.is_awake(at.now) && !node.disk.has_crashed()
+}
+
+/// A new one each time, since filling the node's own caches could change its run.
+fn archive_of(node: &Node) -> Option<Archive> {
+    Some(Archive::new(node.run.as_ref()?.pipeline.books.log().reader()))
+}
+
+fn takes_block(node: &Node, slot: u64) -> bool {
+    (node.run.as_ref()).is_some_and(|it| it.pipeline.books.sequencer().takes_block(slot, it.window))
+}
+
+fn find((slot, id): BlockName, node: &Node, nodes: &[Node], at: &Moment<'_>) -> Option<Ancestor> {
+    let gives = |peer: &&Node| {
+        let is_reached = at.scenario.conduct[peer.index] == Conduct::Honest
+            && at.network.is_clear(node.index, peer.index, at.now);
+        serves(peer, at) && peer.history.has_logged(&id) && (peer.index == node.index || is_reached)
+    };
+    let read = |archive| Drafts { archive, chain_version: CHAIN_VERSION }.read_log((slot, id)).ok();
+    let Found { parent_slot, parent_id, bytes, batch_ends, sets, parts } =
+        nodes.iter().filter(gives).filter_map(archive_of).find_map(read)?;
+    let (id, parent_id) = (id.to_vec().into(), parent_id.to_vec().into());
+    let block = Block { slot, id, parent_slot, parent_id, bytes: bytes.into() };
+    let pieces = Box::new(parts.collect::<Result<Vec<_>, _>>().ok()?.into_iter().map(Ok));
+    Some(Ancestor { block, batch_ends, sets, pieces })
+}
+
+impl Follower {
+    pub fn new(scenario: &Scenario, number: usize) -> Self {
+        let (mut rng, slots) =
+            (scenario.seed.rng("follower", number as u64), &scenario.chain.slots);
+        let first_call_in = rng.random_range(slots.start - 2..slots.end);
+        let (list, stalled_until) = match rng.random_range(0..4) {
+            0 => (Inventory::default(), scenario.start_of(first_call_in)),
+            1 => (Inventory::from_slot(0), scenario.start_of(first_call_in)),
+            _ => (Inventory::from_slot(slots.start + rng.random_range(0..3)), Duration::ZERO),
+        };
+        let (call, blocks, begun, conflicts, fetched, missing) = Default::default();
+        Self { rng, list, call, stalled_until, blocks, begun, conflicts, fetched, missing }
+    }
+
+    pub fn disconnect(&mut self) {
+        (self.call, self.fetched, self.missing) = Default::default();
+    }
+
+    /// Returns the node that it moves to, if it does.
+    fn act_on_whim(&mut self, nodes: usize, at: &mut Moment<'_>) -> Option<usize> {
+        let tip = at.scenario.tip(at.now);
+        (tip <= at.scenario.chain.slots.end && self.rng.random_ratio(1, STEPS_PER_WHIM))
+            .then_some(())?;
+        let whim = self.rng.random_range(0..8);
+        if whim == 0 {
+            let stall = Duration::from_millis(self.rng.random_range(0..LONGEST_STALL_MS));
+            self.stalled_until = self.stalled_until.max(at.now + stall);
+            return None;
+        }
+        self.disconnect();
+        if let (1, Some(lowest)) = (whim, self.list.lowest_slot()) {
+            self.list.forget_below(tip.min(lowest + 1));
+        }
+        (whim >= 4).then(|| self.rng.random_range(0..nodes))
+    }
+
+    /// Returns whether it got a batch.
+    fn read(
+        &mut self,
+        node: &Node,
+        nodes: &[Node],
+        polls: usize,
+        now: Duration,
+        at: &mut Moment<'_>,
+    ) -> Result<bool> {
+        let mut call = match self.call.take() {
+            Some(call) => call,
+            None => {
+                let has = Inventory::try_from(FollowRequest::from(&self.list))?;
+                let archive = archive_of(node).context("the node is down")?;
+                Following::new(archive, has, Some(at.scenario.tip(at.now)), now)?
+            }
+        };
+        let mut has_news = false;
+        for _ in 0..polls {
+            while let Some(block) = call.begin_search(now) {
+                call.end_search(block, self.search(block, node, nodes, at)?, now);
+            }
+            let batch = match call.poll(now) {
+                Ok(Some(batch)) => batch,
+                Ok(None) => break,
+                Err(Refusal::Busy(_)) if node.history.has_rotted => {
+                    self.disconnect();
+                    return Ok(has_news);
+                }
+                Err(refusal) => bail!("refused: {refusal}"),
+            };
+            has_news = true;
+            self.list.forget_below(batch.from_slot);
+            let hangs_up_at = self.rng.random_range(0..20 * batch.events.len().max(1));
+            for (nth, event) in batch.events.into_iter().enumerate() {
+                if nth == hangs_up_at {
+                    self.disconnect();
+                    return Ok(true);
+                }
+                let kind = event.kind.context("no kind")?;
+                let slot = kind.slot();
+                self.take(kind, node, at).with_context(|| format!("slot {slot:?}"))?;
+            }
+        }
+        self.call = Some(call);
+        Ok(has_news)
+    }
+
+    fn search(
+        &mut self,
+        block: BlockName,
+        node: &Node,
+        nodes: &[Node],
+        at: &Moment<'_>,
+    ) -> Result<Option<Ancestor>> {
+        ensure!(self.list.wants(block.0), "a search below the lowest slot");
+        if takes_block(node, block.0) {
+            return Ok(None);
+        }
+        let Some(found) = find(block, node, nodes, at) else { return Ok(None) };
+        let window = node.run.as_ref().context("the node is down")?.window;
+        let is_open = node.status(block.0) == Some(SlotStatus::Open);
+        ensure!(
+            !(is_open && (window.first..=window.last).contains(&block.0)),
+            "slot {} is open in the log, so its block would come before its sync",
+            block.0
+        );
+        self.fetched.insert(block);
+        Ok(Some(found))
+    }
+
+    fn take(&mut self, kind: FollowKind, node: &Node, at: &mut Moment<'_>) -> Result<()> {
+        ensure!(kind.slot().is_none_or(|slot| self.list.wants(slot)), "below the lowest slot");
+        self.list.note(&kind)?;
+        match kind {
+            FollowKind::Range(range) => {
+                let signed = at.truth.blocks.get(&range.slot).context("nobody led it")?;
+                ensure!(signed.sets.iter().any(|set| set.root == *range.root), "a false root");
+                let name = (range.slot, range.root[..].try_into()?);
+                ensure!(!self.blocks.contains_key(&name), "a block's ranges were repeated");
+                let begun = self.begun.entry(range.slot).or_default();
+                let next = begun.last().map_or(0, |last| last.end);
+                ensure!(range.start == next, "a repeat or a hole: {} for {next}", range.start);
+                let joins = |last: &Range| {
+                    (&last.root, last.parent_slot) == (&range.chained_root, range.parent_slot)
+                };
+                ensure!(begun.last().is_none_or(joins), "two versions were spliced");
+                begun.push(range);
+            }
+            FollowKind::Block(block) => self.take_block(block, node, at)?,
+            FollowKind::Abandoned(abandoned) => {
+                self.begun.remove(&abandoned.slot).context("nothing was begun")?;
+                let is_lost = abandoned.reason == "lost";
+                let can_lose = node.history.has_rotted || node.segments().start > 0;
+                let is_honest = at.scenario.chain.is_honest(abandoned.slot);
+                ensure!(if is_lost { can_lose } else { !is_honest }, "no cause for {abandoned:?}");
+                at.tally.note(format_args!("follower's slot abandoned: {}", abandoned.reason));
+            }
+            FollowKind::Conflict(conflict) => {
+                at.truth.check_proof(&conflict, true)?;
+                ensure!(self.conflicts.insert((conflict.slot, conflict.kind)), "a conflict again");
+            }
+            FollowKind::Missing(missing) => {
+                let name = (missing.slot, missing.id[..].try_into()?);
+                ensure!(self.lacked_parents().any(|it| it == name), "it is not missing");
+                ensure!(self.missing.insert(name), "`missing` came twice in one call");
+                at.tally.note("follower told of a missing ancestor");
+            }
+            FollowKind::Drop(_) | FollowKind::Overload(_) | FollowKind::Restart(_) => {}
+        }
+        Ok(())
+    }
+
+    fn take_block(&mut self, block: Block, node: &Node, at: &mut Moment<'_>) -> Result<()> {
+        let name @ (slot, id) = (block.slot, block.id[..].try_into()?);
+        let parent = (block.parent_slot, block.parent_id[..].try_into()?);
+        if self.blocks.keys().any(|other| other.0 == slot) {
+            at.tally.note("follower got a second block of a slot");
+        }
+        ensure!(self.blocks.insert(name, parent).is_none(), "a block was repeated");
+        let (mut whole, mut bytes) = (FetchedBlock { block, ..FetchedBlock::default() }, 0);
+        for range in self.begun.remove(&slot).context("a block without ranges")? {
+            whole.batch_ends.extend(range.batch_ends.iter().map(|end| bytes + end));
+            bytes += range.data.len() as u32;
+            whole.pieces.push(range.data);
+        }
+        at.truth.check_block(&whole)?;
+        let is_durable = node.history.block_id(slot) == Some(id) || node.history.has_rotted;
+        ensure!(is_durable || self.fetched.contains(&name), "a block came before its sync");
+        at.tally.note(match self.fetched.contains(&name) {
+            true => "follower got a fetched ancestor",
+            false => "follower got a logged block",
+        });
+        Ok(())
+    }
+
+    fn lacked_parents(&self) -> impl Iterator<Item = BlockName> {
+        let is_owed = |(slot, id): &BlockName| self.list.wants(*slot) && *id != Root::default();
+        self.blocks.values().copied().filter(is_owed).filter(|it| !self.blocks.contains_key(it))
+    }
+
+    fn check_has_all(&self, node: &Node, nodes: &[Node], at: &mut Moment<'_>) -> Result<()> {
+        for (&slot, signed) in at.truth.blocks.iter().filter(|(slot, _)| self.list.wants(**slot)) {
+            let is_kept = |&id: &Root| node.history.keeps_version(signed, id, &node.segments());
+            if let Some(id) = node.history.block_id(slot).filter(is_kept) {
+                ensure!(self.blocks.contains_key(&(slot, id)), "it lacks logged block {slot}");
+            }
+            if node.history.has_conflict(slot) && node.keeps_all_of(slot) {
+                let has_one = self.conflicts.iter().any(|conflict| conflict.0 == slot);
+                ensure!(has_one, "it lacks the conflict of slot {slot}");
+            }
+        }
+        for parent @ (slot, _) in self.lacked_parents() {
+            if find(parent, node, nodes, at).is_some() {
+                ensure!(takes_block(node, slot), "it lacks an ancestor in slot {slot}");
+                at.tally.note("follower's ancestor that only a search would have had logged");
+            }
+            ensure!(self.missing.contains(&parent), "no `missing` came for slot {slot}");
+        }
+        Ok(())
+    }
+}

@@ -16,6 +16,7 @@ use keelway_stream::follow::{Ancestor, Following};
 use keelway_stream::proto::{
     Block, BlockName, FetchedBlock, FollowKind, FollowRequest, Inventory, Range,
 };
+use keelway_testnet::traffic::Lie;
 use keelway_transfer::draft::{Drafts, Found};
 use rand::Rng;
 use rand_chacha::ChaCha8Rng;
@@ -37,6 +38,8 @@ pub(crate) struct Follower {
     list: Inventory,
     call: Option<Following>,
     stalled_until: Duration,
+    /// It has hung up in the middle of a block that has two versions, to try the other side.
+    is_leaving: bool,
     /// Each with its parent.
     blocks: BTreeMap<BlockName, BlockName>,
     begun: BTreeMap<u64, Vec<Range>>,
@@ -119,8 +122,19 @@ impl Follower {
             1 => (Inventory::from_slot(0), scenario.start_of(first_call_in)),
             _ => (Inventory::from_slot(slots.start + rng.random_range(0..3)), Duration::ZERO),
         };
-        let (call, blocks, begun, conflicts, fetched, missing) = Default::default();
-        Self { rng, list, call, stalled_until, blocks, begun, conflicts, fetched, missing }
+        let (call, is_leaving, blocks, begun, conflicts, fetched, missing) = Default::default();
+        Self {
+            rng,
+            list,
+            call,
+            stalled_until,
+            is_leaving,
+            blocks,
+            begun,
+            conflicts,
+            fetched,
+            missing,
+        }
     }
 
     pub fn disconnect(&mut self) {
@@ -129,6 +143,9 @@ impl Follower {
 
     /// Returns the node that it moves to, if it does.
     fn act_on_whim(&mut self, nodes: usize, at: &mut Moment<'_>) -> Option<usize> {
+        if std::mem::take(&mut self.is_leaving) {
+            return Some(self.rng.random_range(0..nodes));
+        }
         let tip = at.scenario.tip(at.now);
         (tip <= at.scenario.chain.slots.end && self.rng.random_ratio(1, STEPS_PER_WHIM))
             .then_some(())?;
@@ -185,8 +202,14 @@ impl Follower {
                     return Ok(true);
                 }
                 let kind = event.kind.context("no kind")?;
-                let slot = kind.slot();
+                let (slot, is_range) = (kind.slot(), matches!(kind, FollowKind::Range(_)));
                 self.take(kind, node, at).with_context(|| format!("slot {slot:?}"))?;
+                let is_lie = slot.and_then(|slot| at.scenario.chain.lie(slot)) == Some(Lie::Split);
+                if is_range && is_lie && self.rng.random() {
+                    self.disconnect();
+                    self.is_leaving = true;
+                    return Ok(true);
+                }
             }
         }
         self.call = Some(call);

@@ -3,6 +3,7 @@
 #![allow(clippy::single_range_in_vec_init, reason = "requests and answers hold lists of ranges")]
 
 mod edges;
+mod follow;
 mod history;
 mod images;
 mod late;

@@ -4,7 +4,7 @@
 
 use std::collections::BTreeMap;
 
-use keelway_proto::{BlockName, FollowEvent, FollowKind, Inventory, Range};
+use super::proto::{BlockName, FollowEvent, FollowKind, Inventory, Range};
 
 #[derive(Default)]
 pub struct Consumer {

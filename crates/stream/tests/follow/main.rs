@@ -5,3 +5,5 @@ mod gate;
 mod logs;
 #[path = "../subscription/rig.rs"]
 mod rig;
+
+use keelway_stream::proto;

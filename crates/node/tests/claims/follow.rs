@@ -1,0 +1,97 @@
+//! An embedded follower gets ancestors from a peer that offers none of them, so repair is no help.
+
+#[path = "../../../stream/tests/follow/consumer.rs"]
+mod consumer;
+
+use keelway_node::{Follower, Schedule, proto};
+use keelway_peers::Request;
+use proto::{Inventory, Kind};
+
+use self::consumer::Consumer;
+use crate::mock::{NOW, SMALL, Served, Subject, leader, mock, schedule, serve};
+use crate::rig::{Rig, key};
+use crate::support::{PATIENCE, events_until};
+
+async fn serve_only_by_id(rig: &Rig, blocks: Vec<Served>) {
+    let script = move |request: &Request| match request {
+        Request::Chain { .. } => (NOW, serve(&blocks, request, 8)),
+        _ => (NOW, serve(&[], request, 8)),
+    };
+    mock(rig, 1, script).await;
+}
+
+async fn read_until(follower: &mut Follower, consumer: &mut Consumer, verdict: &str) {
+    let reading = async {
+        while !consumer.verdicts.iter().any(|it| it == verdict) {
+            consumer.take(follower.next_batch().await.unwrap().events);
+        }
+    };
+    let read = tokio::time::timeout(PATIENCE, reading).await;
+    assert!(read.is_ok(), "no `{verdict}` among {:?}", consumer.verdicts);
+}
+
+#[tokio::test]
+async fn an_ancestor_that_the_log_can_take_is_logged_before_its_block_comes() {
+    let (rig, parent) = (Rig::new(2), Served::honest(999, [0; 32], 5, b"parent"));
+    let subject = Subject::start(&rig, schedule(0..2000), 150, 1000);
+    assert!(
+        subject.node.follow(Inventory::from_slot(0)).is_err_and(|it| it.name() == "catching_up")
+    );
+    serve_only_by_id(&rig, vec![parent.clone()]).await;
+    subject.ready().await;
+    let mut consumer = Consumer::from_slot(900);
+    let mut follower = subject.node.follow(consumer.list.clone()).unwrap();
+    let child = Served::honest(1000, parent.id, 1, b"child");
+    subject
+        .node
+        .submit_fragments([&parent.fragments[..8], &child.fragments].concat())
+        .await
+        .unwrap();
+    read_until(&mut follower, &mut consumer, "block 999").await;
+    drop(follower);
+    events_until(&subject.node, |it| matches!(it, Kind::Block(it) if it.slot == 999)).await;
+}
+
+#[tokio::test]
+async fn an_ancestor_in_a_gap_is_logged_as_late() {
+    let (rig, parent) = (Rig::new(2), Served::honest(950, [0; 32], 5, b"parent"));
+    serve_only_by_id(&rig, vec![parent.clone()]).await;
+    let subject = Subject::owing(&rig, schedule(0..3000));
+    crate::mock::within(60, || subject.has_gap(950)).await.expect("a gap");
+    // Only the consumer knows of this fork.
+    let (id, parent_id) = (vec![1; 32].into(), parent.id.to_vec().into());
+    let listed = proto::Block { slot: 951, id, parent_slot: 950, parent_id, bytes: 0 };
+    let mut consumer = Consumer::from_slot(900);
+    consumer.list.note(&proto::FollowKind::Block(listed)).unwrap();
+    consumer.blocks.insert((951, [1; 32]), ((950, parent.id), Vec::new()));
+    let mut follower = subject.node.follow(consumer.list.clone()).unwrap();
+    read_until(&mut follower, &mut consumer, "block 950").await;
+    drop(follower);
+    events_until(&subject.node, |it| matches!(it, Kind::Late(it) if it.slot == 950)).await;
+}
+
+#[tokio::test]
+async fn another_version_and_older_ancestors_come_beside_a_liars_false_links() {
+    let (rig, mut chain) = (Rig::new(2), Served::chain(960..999));
+    let [named, logged] = [b"named", b"other"].map(|it| Served::honest(999, chain[38].id, 3, it));
+    let child = Served::honest(1000, named.id, 1, b"child");
+    chain.push(named);
+    serve_only_by_id(&rig, chain.clone()).await;
+    let signer = |slot| if slot > 1000 { key(51) } else { leader() };
+    let leaders = Schedule::from_leaders((900..1020).map(|slot| (slot, signer(slot).public())));
+    let subject = Subject::start(&rig, leaders, 5, 1000);
+    subject.ready().await;
+    let mut consumer = Consumer::from_slot(970);
+    let mut follower = subject.node.follow(consumer.list.clone()).unwrap();
+    let lie = |slot| Served::build(&key(51), (slot, 30, [7; 32]), (1, SMALL, b"lie"), |_, _| {});
+    for block in (1001..1009).map(lie).chain([logged, child]) {
+        subject.node.submit_fragments(block.fragments).await.unwrap();
+        read_until(&mut follower, &mut consumer, &format!("block {}", block.slot)).await;
+    }
+    for verdict in ["block 970", "missing 971", "missing 978"] {
+        read_until(&mut follower, &mut consumer, verdict).await;
+    }
+    for block in &chain {
+        assert_eq!(consumer.blocks.contains_key(&(block.slot, block.id)), block.slot >= 970);
+    }
+}

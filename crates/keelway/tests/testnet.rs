@@ -131,3 +131,11 @@ fn a_bad_node_flag_is_bad_usage_and_names_the_flag() {
     assert!(String::from_utf8_lossy(&output.stderr).contains("owners"), "{output:?}");
     assert_nothing_is_left(dir.path());
 }
+
+#[test]
+fn followers_get_every_block_once_beside_lies_and_through_faults() {
+    let faults = "--faults kill,wipe --fault-seconds 1 --fault-gap 1";
+    let summary =
+        run(&format!("--nodes 4 --seconds 6 --lie-every 2 --attack followers {faults}"), 0);
+    assert!(summary["faults"].as_u64() >= Some(2), "{summary}");
+}

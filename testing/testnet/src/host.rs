@@ -14,6 +14,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use tokio::task::JoinSet;
 use tokio_util::sync::CancellationToken;
 
+use crate::check::follower::Follower;
 use crate::check::judge::{Files, judge};
 use crate::check::{Note, consumer, fetch, receiver};
 use crate::clock::{Clock, micros};
@@ -232,6 +233,16 @@ impl Host<'_> {
                 tokio::spawn(consumer::fall_behind(run.clone(), stalls));
             }
         }
+        let followed = watched.iter().filter(|_| plan.followers);
+        let followers = Vec::from_iter(followed.map(|&node| Follower::start(run.clone(), node)));
+        let first_lacked = || {
+            followers.iter().find_map(|it| {
+                Some((
+                    it.node,
+                    self.tally.lock().honest_blocks(it.node).find(|&slot| it.lacks(slot))?,
+                ))
+            })
+        };
 
         self.step_until(group.as_mut(), || {
             run.clock.now() > plan.end() && senders.iter().all(|sender| sender.is_finished())
@@ -244,6 +255,13 @@ impl Host<'_> {
         self.step_until(group.as_mut(), || {
             run.clock.now() > deadline || (plan.is_local() && self.tally.lock().is_settled())
         })?;
+        let deadline_of_followers = run.clock.now() + plan.settle;
+        self.step_until(group.as_mut(), || {
+            run.clock.now() > deadline_of_followers || first_lacked().is_none()
+        })?;
+        if let Some((node, slot)) = first_lacked().filter(|_| !run.stop.is_cancelled()) {
+            run.violation(node, format!("follower: block {slot} never came"));
+        }
         let last_calls = tokio::spawn(last_calls(run.clone(), watched.clone()));
         self.step_until(group.as_mut(), || last_calls.is_finished())?;
         if !plan.is_local() && group.is_some() {

@@ -2,6 +2,7 @@
 
 pub(crate) mod consumer;
 pub(crate) mod fetch;
+pub(crate) mod follower;
 pub(crate) mod judge;
 pub(crate) mod receiver;
 mod rules;

@@ -117,6 +117,7 @@ pub(super) fn noise(options: &Options, nodes_per_host: usize) -> Noise {
             Attack::Siblings => siblings = 500_000.0 * scale * options.noise,
             Attack::StalledConsumer
             | Attack::BacklogReader
+            | Attack::Followers
             | Attack::LateSet
             | Attack::LateBlocks
             | Attack::Scatter

@@ -94,6 +94,9 @@ pub struct Plan {
     pub stalled_consumer: bool,
     /// Whether node 0 has a consumer that starts late.
     pub backlog_reader: bool,
+    /// Whether each node also has a consumer of `Follow`.
+    #[serde(default)]
+    pub followers: bool,
     /// Whether another writer keeps the disk busy.
     pub busy_disk: bool,
     /// Threads that keep the nodes' cores busy.
@@ -191,6 +194,7 @@ impl Plan {
             loss_percent: options.loss,
             stalled_consumer: options.attack.contains(&Attack::StalledConsumer),
             backlog_reader: options.attack.contains(&Attack::BacklogReader),
+            followers: options.attack.contains(&Attack::Followers),
             busy_disk: options.attack.contains(&Attack::BusyDisk),
             spinners: options.spinners,
             node_args: options.node_arg.clone(),

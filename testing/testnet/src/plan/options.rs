@@ -61,6 +61,8 @@ pub enum Attack {
     StalledConsumer,
     /// A second consumer of node 0 reads the whole log, starting halfway through the run
     BacklogReader,
+    /// Each node also has a consumer of `Follow`
+    Followers,
     /// The first set of each block comes half a slot late, and releases half a block of waiting sets
     LateSet,
     /// Every honest block comes 2 s after its slot, as it does at a node whose clock is fast

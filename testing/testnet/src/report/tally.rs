@@ -345,6 +345,11 @@ impl Tally {
             })
     }
 
+    /// The honest slots whose blocks this node's consumer has.
+    pub(crate) fn honest_blocks(&self, node: usize) -> impl Iterator<Item = u64> {
+        self.nodes[node].blocks.keys().copied().filter(|&slot| self.plan.chain.is_honest(slot))
+    }
+
     pub(super) fn backlogs_owed(&self) -> usize {
         usize::from(self.plan.stalled_consumer) + usize::from(self.plan.backlog_reader)
     }

@@ -8,7 +8,7 @@ use keelway_peers::Request;
 use proto::{Inventory, Kind};
 
 use self::consumer::Consumer;
-use crate::mock::{NOW, SMALL, Served, Subject, leader, mock, schedule, serve};
+use crate::mock::{NOW, SMALL, Served, Subject, leader, mock, schedule, serve, within};
 use crate::rig::{Rig, key};
 use crate::support::{PATIENCE, events_until};
 
@@ -57,7 +57,7 @@ async fn an_ancestor_in_a_gap_is_logged_as_late() {
     let (rig, parent) = (Rig::new(2), Served::honest(950, [0; 32], 5, b"parent"));
     serve_only_by_id(&rig, vec![parent.clone()]).await;
     let subject = Subject::owing(&rig, schedule(0..3000));
-    crate::mock::within(60, || subject.has_gap(950)).await.expect("a gap");
+    within(60, || subject.has_gap(950)).await.expect("a gap");
     // Only the consumer knows of this fork.
     let (id, parent_id) = (vec![1; 32].into(), parent.id.to_vec().into());
     let listed = proto::Block { slot: 951, id, parent_slot: 950, parent_id, bytes: 0 };
@@ -67,7 +67,7 @@ async fn an_ancestor_in_a_gap_is_logged_as_late() {
     let mut follower = subject.node.follow(consumer.list.clone()).unwrap();
     read_until(&mut follower, &mut consumer, "block 950").await;
     drop(follower);
-    events_until(&subject.node, |it| matches!(it, Kind::Late(it) if it.slot == 950)).await;
+    within(60, || subject.late_slots().contains(&950)).await.expect("it was not logged");
 }
 
 #[tokio::test]

@@ -3,6 +3,9 @@ Another program fills the disk again and again. In each stall, a consumer that h
 connected all along must have every event that a new subscription is given. About one stall in
 seventeen shows the fault, so a run can miss it. Control: fast writes.
 
+It also exits 1 if the node neither delivers nor reports a stall, or stays stalled once there is
+room. A log at its floor may reuse its files and never stall, and the run then starts a new one.
+
 Options: seconds=130
 """
 
@@ -10,11 +13,44 @@ import asyncio
 import subprocess
 
 from rigs.api import Stock
-from rigs.basics import now, opt, sleep
+from rigs.basics import CONTROL, now, opt, sleep, until
 from rigs.big_blocks import Big
 from rigs.blocks import Key
 from rigs.cluster import Node, main
 from rigs.disks import free_disk, give_disk, stall
+
+SECONDS = opt("seconds", 130)
+
+
+async def start(net, node):
+    await net.start([node])
+    if not CONTROL:
+        calls = "pwrite64,pwritev,pwritev2"
+        slow = ["-e", f"trace={calls}", "-e", f"inject={calls}:delay_enter={opt('ms', 30)}ms"]
+        strace = ["strace", "-f", "-qq", "-o", "/dev/null", "-p", str(node.process.pid)]
+        subprocess.Popen([*strace, *slow], stderr=subprocess.DEVNULL)
+    return Stock(node, "live")
+
+
+async def delivers(consumer, seconds):
+    count = len(consumer.slots("block"))
+    return await until(lambda: len(consumer.slots("block")) > count, seconds)
+
+
+async def keep_full(node, consumer):
+    """Says whether the node "stalls", "delivers" all the same, or does "neither"."""
+    filling, deadline = asyncio.ensure_future(stall(node)), now() + 40
+    try:
+        await asyncio.wait([filling], timeout=15)
+        while not filling.done():
+            if now() > deadline:
+                return "neither"
+            if await delivers(consumer, 1) and not filling.done():
+                return "delivers"
+        filling.result()
+        return "stalls"
+    finally:
+        filling.cancel()
 
 
 async def case(net):
@@ -22,32 +58,13 @@ async def case(net):
     net.schedule(lambda slot: key)
     node = Node(net, "n0", log_limit="1GiB")
     give_disk(node, 1400)
-    await net.start([node])
-    old = Stock(node, "live")
+    old = await start(net, node)
     held = []
-    calls = "pwrite64,pwritev,pwritev2"
-    if not opt("control", 0):
-        subprocess.Popen(
-            [
-                "strace",
-                "-f",
-                "-qq",
-                "-o",
-                "/dev/null",
-                "-p",
-                str(node.process.pid),
-                "-e",
-                f"trace={calls}",
-                "-e",
-                f"inject={calls}:delay_enter={opt('ms', 30)}ms",
-            ],
-            stderr=subprocess.DEVNULL,
-        )
 
     async def load():
         slot, parent = net.tip(), None
         while True:
-            slot += 1
+            slot = max(slot + 1, net.tip())
             parent = Big(key, slot, parent, 80)
             await net.at(slot)
             for one in parent.sets:
@@ -56,14 +73,22 @@ async def case(net):
             parent.forget()
 
     _task = asyncio.ensure_future(load())
-    end = now() + opt("seconds", 130)
+    end = now() + SECONDS
     while now() < end and not any(held):
-        await sleep(1.5)
-        try:
-            await asyncio.wait_for(stall(node), 10)
-        except TimeoutError:
-            # A log that can reuse its own files needs no room, and does not stall.
+        has_resumed, _ = await asyncio.gather(delivers(old, 40), sleep(1.5))
+        if not has_resumed:
+            net.say("no block for 40 s, though the disk has room")
+            return True
+        outcome = await keep_full(node, old)
+        if outcome == "neither":
+            net.say("the disk is full, and the node neither delivers nor reports a stall")
+            return True
+        if outcome == "delivers":
+            old.close()
+            await node.stop()
             free_disk(node)
+            node.wipe()
+            old = await start(net, node)
             continue
         await sleep(0.6)
         had = old.events[-1]["seq"]
@@ -75,7 +100,7 @@ async def case(net):
         held.append(len(new.events) * (old.events[-1]["seq"] == had))
         free_disk(node)
     net.say("durable events that the connected consumer lacked in each stall, for 5 s:", held)
-    assert any(held) or len(held) >= 5, "too few stalls"
+    assert any(held) or len(held) >= SECONDS // 20, "too few stalls"
     return any(held)
 
 

@@ -25,5 +25,5 @@ A clean stop stores the marks. The new fields follow those that 0.6.0 wrote, so 
 
 ## Limits
 
-- The workers know roots only by tags, whose key lasts for one run. So after a restart, a slot that had closed with collected sets forwards a proof's fragment only if its index is new. That can hold back a rival, and repeats nothing.
+- The workers know roots only by tags, whose key lasts for one run. After a restart they are read from the log ([bug 640](bugs/640-restart-holds-back-late-proof.md)). If it has trimmed every version in a proof, a fragment goes only if its index is new. That can hold back a rival, and repeats nothing.
 - Past 1 MiB the lowest slots' marks go, and a crash loses all. Only the log's whole sets then count as forwarded.

@@ -3,11 +3,11 @@
 
 use std::sync::Arc;
 
-use keelway_fragment::{Fragment, FragmentBuf};
+use keelway_fragment::{Fragment, FragmentBuf, PublicKey};
 use keelway_ledger::Ledger;
 use keelway_pool::Queue;
 use keelway_relay::Relay;
-use keelway_types::Now;
+use keelway_types::{Now, Tag};
 
 use crate::core::Core;
 
@@ -33,6 +33,17 @@ impl Evidence {
         outcome
     }
 
+    /// If the log has trimmed every version, nothing says which of them was passed on.
+    fn restore_roots(&self, fragments: &[FragmentBuf], leader: &PublicKey) -> Option<()> {
+        let slot = fragments[0].view().slot();
+        self.core.shared.owner().lacks_roots_of(slot).then_some(())?;
+        let roots = self.core.archive.check_late(slot).ok()?.roots();
+        // A lone fragment is evidence only because it contradicts the log.
+        let has_a_version = fragments.len() == 1
+            || fragments.iter().any(|it| roots.contains(&Tag::of(&it.view().root())));
+        has_a_version.then(|| self.core.shared.owner().restore_roots(slot, leader, roots))
+    }
+
     /// The log knows the whole sets that have been passed on, and the owner knows the rest.
     fn pass_on(self) {
         let (archive, schedule) = (&self.core.archive, self.core.schedule());
@@ -49,6 +60,7 @@ impl Evidence {
             };
             let unlogged =
                 Vec::from_iter(fragments.iter().filter(|it| !is_logged(it.view())).cloned());
+            self.restore_roots(fragments, leader);
             let mut owner = self.core.shared.owner();
             // A stop may have stored the marks already.
             if !self.core.is_stopping() {

@@ -4,15 +4,18 @@ Exit 1 if that address gets a fragment twice, or as follows.
 how=proof: a peer that was cut off has another version, and none of it is forwarded.
 how=unfinished: the same, but the member has only a few fragments of its own version, and the peer
 has both. The proof holds a fragment that the member has already forwarded.
+how=restart: as in how=proof, but the member's version is longer and lacks its end. The member
+restarts once the slot has closed.
 how=trimmed: the member has one set, which its log trims, and the whole block is not forwarded
 when it comes late.
 how=rival: the member lacks the first set. A larger one comes in order, and gives no `conflict`.
 
-Options: how=proof|unfinished|trimmed|rival
+Options: how=proof|unfinished|restart|trimmed|rival
 """
 
 import asyncio
 import collections
+import signal
 import socket
 import threading
 
@@ -51,12 +54,13 @@ async def case(net):
 
     def split():
         other = Block(net.leader[slot], slot, net.head, k=12 if how == "rival" else 4)
-        own = net.block(slot, k=4)
+        own = net.block(slot, k=4, sets=4 if how == "restart" else 3)
         versions.extend([own, other])
         net.cut([holder], [node, third])
         of_node, of_holder = {
             "proof": (whole(own), whole(other)),
             "unfinished": (whole(own)[:2], whole(own)[:1] + whole(other)[:1]),
+            "restart": (whole(own)[: len(whole(other))], whole(other)),
             "trimmed": (own.sets[1].fragments, whole(own)),
             "rival": (own.sets[1].fragments, []),
         }[how]
@@ -80,6 +84,9 @@ async def case(net):
     leading = asyncio.ensure_future(chain())
     await net.at(slot + (45 if how == "trimmed" else 30))
     own, other = versions
+    if how == "restart":
+        await node.stop(signal.SIGTERM)
+        await node.start()
     net.heal()
     if how == "rival":
         net.send(other.sets[0].fragments, [node])

@@ -133,6 +133,16 @@ impl Owner {
         }
     }
 
+    /// Whether a restart has cost the slot's marks their roots, which tell one version from another.
+    pub fn lacks_roots_of(&self, number: u64) -> bool {
+        self.late_marks.slots.get(&number).is_some_and(|it| it.collected.is_none())
+    }
+
+    /// Gives such marks the roots that the log has of their slot.
+    pub fn restore_roots(&mut self, number: u64, leader: &PublicKey, roots: Vec<Tag>) {
+        self.late_marks.change(number, *leader, |marks| _ = marks.collected.get_or_insert(roots));
+    }
+
     /// Of the fragments of one slot's whole late sets, those that have not been passed on. `leader` signed them.
     pub fn relay_late(&mut self, fragments: &[FragmentBuf], leader: &PublicKey) -> Vec<Relayed> {
         let mut unsent = Vec::new();

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use keelway_api::{Latencies, proto::LogStatus};
-use keelway_ledger::{Ledger, Logged};
+use keelway_ledger::{Checkpoint, Ledger, Logged};
 use keelway_types::{AbandonReason, ConflictKind, DropReason, Event, Now, Record, VariantArray};
 use parking_lot::Mutex;
 
@@ -35,11 +35,14 @@ pub struct History {
 impl History {
     pub fn new(limit_bytes: u64, ledger: &Ledger) -> Self {
         let (bytes, next_seq) = (ledger.log().taken_bytes(), ledger.sequencer().next_seq());
+        let reader = ledger.log().reader();
+        let oldest = Checkpoint::read(&reader, reader.segments().start);
+        let oldest_seq = oldest.map_or(1, |it| it.sequencer.next_seq);
         Self {
             abandoned: zeros(AbandonReason::VARIANTS),
             conflicts: zeros(ConflictKind::VARIANTS),
             drops: zeros(DropReason::VARIANTS),
-            log: LogStatus { limit_bytes, bytes, next_seq, ..LogStatus::default() },
+            log: LogStatus { limit_bytes, bytes, oldest_seq, next_seq, ..LogStatus::default() },
             ..Self::default()
         }
     }

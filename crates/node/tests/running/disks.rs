@@ -151,6 +151,24 @@ async fn the_status_of_a_full_log_follows_each_trim() {
 }
 
 #[tokio::test]
+async fn the_first_status_of_a_run_names_the_oldest_event() {
+    let (mut rig, _disk) = rig_with_disk();
+    rig.settings.log_limit = Size::mib(2);
+    let mut oldest = 1;
+    for first in (TIP - 100..TIP).step_by(20) {
+        let node = rig.start();
+        let at_start = wait_for(&node, |_| true).log.unwrap().oldest_seq;
+        assert!(at_start >= oldest, "{at_start} after {oldest}");
+        for slot in first..first + 20 {
+            node.submit_fragments(rig.block(slot, 2).fragments()).await.unwrap();
+            let status = wait_for(&node, |status| status.last_block_slot == Some(slot));
+            oldest = status.log.unwrap().oldest_seq;
+        }
+    }
+    assert!(oldest > 1);
+}
+
+#[tokio::test]
 async fn no_commit_takes_a_full_log_past_its_limit() {
     let (mut rig, disk) = rig_with_disk();
     rig.settings.log_limit = Size::mib(2);

@@ -42,6 +42,9 @@ window. One that lags but moves keeps the tip fresh, and the window ends 6.4 s a
 2. After a silence, a slot raises the tip but keeps the time that it has not made up for. New signatures around it clear that time, so a
    halt or a slow chain leaves no lasting debt.
 
+With both rules taken out, `an_rpc_that_falls_ever_further_behind_costs_no_block` and
+`an_rpc_that_comes_back_behind_does_not_pull_the_window_back` fail.
+
 A first start has nothing to compare with. It relies on `getHealth`, so an RPC that lags but calls itself healthy still misleads it.
 Starting with a stretched window would cover that, but every node without traffic would then call its RPC behind.
 
@@ -55,6 +58,18 @@ The tip never goes back, so a slot past the window is asked for twice, and count
   stop. Roots are the system's.
 - Filtering a secret out of a server's text would miss its encodings. So no such text is printed, not even by way of serde's errors,
   which quote values.
+
+## Costs
+
+Measured on a development build and three cores of a busy machine, with a mock whose epochs have 432,000 slots and 5,000 validators.
+
+| What | Figure |
+| --- | --- |
+| a start with 3 stored epochs, median of five | 39 ms |
+| a start with the full store of 25 | 157 ms |
+| the idle node's peak memory after 30 epochs | 74 MB |
+
+If those 5 ms for each epoch come to matter, old epochs could be read after the start, as old schedule files are.
 
 ## Wrong guesses
 

@@ -186,7 +186,10 @@ impl Follower {
             }
             let batch = match call.poll(now) {
                 Ok(Some(batch)) => batch,
-                Ok(None) => break,
+                Ok(None) => {
+                    self.check_has_logged_blocks(node, at)?;
+                    break;
+                }
                 Err(Refusal::Busy(_)) if node.history.has_rotted => {
                     self.disconnect();
                     return Ok(has_news);
@@ -309,12 +312,20 @@ impl Follower {
         self.blocks.values().copied().filter(is_owed).filter(|it| !self.blocks.contains_key(it))
     }
 
-    fn check_has_all(&self, node: &Node, nodes: &[Node], at: &mut Moment<'_>) -> Result<()> {
+    /// It holds whenever a call has nothing to give. A later call or search would hide a miss.
+    fn check_has_logged_blocks(&self, node: &Node, at: &Moment<'_>) -> Result<()> {
         for (&slot, signed) in at.truth.blocks.iter().filter(|(slot, _)| self.list.wants(**slot)) {
-            let is_kept = |&id: &Root| node.history.keeps_version(signed, id, &node.segments());
-            if let Some(id) = node.history.block_id(slot).filter(is_kept) {
-                ensure!(self.blocks.contains_key(&(slot, id)), "it lacks logged block {slot}");
-            }
+            let is_lacking = node.history.block_id(slot).is_some_and(|id| {
+                !self.blocks.contains_key(&(slot, id))
+                    && node.history.keeps_version(signed, id, &node.segments())
+            });
+            ensure!(!is_lacking, "it lacks logged block {slot}");
+        }
+        Ok(())
+    }
+
+    fn check_has_all(&self, node: &Node, nodes: &[Node], at: &mut Moment<'_>) -> Result<()> {
+        for &slot in at.truth.blocks.keys().filter(|slot| self.list.wants(**slot)) {
             if node.history.has_conflict(slot) && node.keeps_all_of(slot) {
                 let has_one = self.conflicts.iter().any(|conflict| conflict.0 == slot);
                 ensure!(has_one, "it lacks the conflict of slot {slot}");

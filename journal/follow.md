@@ -37,9 +37,12 @@ Each fault was planted by hand and removed again.
 | An open version is given beside a whole block (a repeat) | 2 | 5 |
 | Listed blocks' parents are not wanted | 7 | 20 |
 | Given blocks' parents are not wanted | 3 | 10 |
-| A `late` record is ignored | 1 | 0, and 0 of 150 more |
+| A `late` record is ignored | 1 | 1 |
 | A leader may have several searches | 3 | not run |
 | An ancestor goes past a log that could take it (a `block` before its sync) | 0; the node's tests catch it | 3 |
+
+The splice also fails the test on node processes. A node that ignores the list fails the Python check and `keelway testnet --attack followers`.
+At first 174 seeds missed the ignored `late`, because a later call or search brought the block before the check at the end. The simulator now checks whenever a call is idle.
 
 The simulator's followers send no message, and read ancestors straight from reachable nodes' logs. Over 200 seeds every other count was the same with and without them, and they added 14% of CPU time.
 So fetching over the network and into the log is tested only on running nodes.

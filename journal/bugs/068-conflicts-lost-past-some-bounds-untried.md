@@ -29,7 +29,7 @@ An index of all roots was not built, since it would add a third to the memory of
 The test is `a_second_version_that_comes_once_after_the_window_is_held_against_an_unfinished_slot`.
 A packet is also no longer remembered as harmless if the log had no set to compare, which made another test hang now and then.
 
-**Not fixed.** Sets that are dropped again and again keep only 16 further remnants in a slot. That is [bug 340](340-evidence-of-sets-dropped-twice-is-forgotten.md).
+**Fixed later.** Sets that were dropped again and again kept only 16 further remnants in a slot. That is [bug 340](340-evidence-of-sets-dropped-twice-is-forgotten.md).
 
 **What is left.** A check that waits for the pool is lost at a stop, unless the start reads its parent's record again. It reads the newest segment and those of the window.
 

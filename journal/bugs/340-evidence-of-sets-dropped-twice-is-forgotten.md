@@ -1,6 +1,6 @@
 # 340: what a set shows after its first drop can be forgotten
 
-Status: open
+Status: fixed
 
 It is what is left of [bug 68](068-conflicts-lost-past-some-bounds-untried.md), and 0.5.0 has it too. A model that compared the manual with the promises found it.
 
@@ -8,17 +8,26 @@ It is what is left of [bug 68](068-conflicts-lost-past-some-bounds-untried.md), 
 
 **How it shows.** No `conflict` comes, unless that fragment comes again. The two sets can't both be delivered, because completing the first brings its facts back.
 
-**Cause.** A dropped set's evidence moves to the log. Each set's first remnant is always logged, but a slot logs only 16 further ones.
+**Cause.** A dropped set's evidence moves to the log. Each set's first remnant was always logged, with up to two fragments, but a slot logged only 16 further ones.
 
-**Why it is not fixed.** A proof needs the fragment itself, and a leader can make each data index the news of one drop, by sending a set's fragments in order.
+**Fix.** Every drop that brings news logs a remnant, which is one fragment and replaces the set's last. Two facts make that fit:
 
-| Where the fragments could be kept | Why not |
+- The network's packets open a slot's sets at most 32,768 times. One fragment for each opening is as much as two for each of 16,384 sets.
+- A parity fragment shows a set's root, chained root and all its indices. Data beside it adds only the parent offset and the end marker, and one witness of each serves the slot. So only those two sets, set 0 and a slot's first 256 logged fragments keep both.
+
+| Other option | Why not |
 | --- | --- |
-| In the log | 65,536 data fragments and 16,384 of parity take 98 MB, where remnants now take 40. The worst slot [already logs 183 MB](090-slot-logs-over-200-mb-untried.md), and none may pass 200. |
-| In memory | The newest fragment of each set is 25 MB a slot, and liars lead 55 slots of a window. The set was dropped because memory had run out. |
+| Both fragments at each drop | 84 MB where remnants took 42. The worst slot [already logs 183 MB](090-slot-logs-over-200-mb-untried.md), and none may pass 200. |
+| The newest fragment of each set in memory | 25 MB a slot, and liars lead 55 slots of a window. The set was dropped because memory had run out. |
+| A scratch file for each such slot | 40 MB a slot that `log-limit` would have to cover, and a second store to make safe against crashes. |
 
-Neither was built. Both only move the bound.
+None of those was built. This file once ruled out the log, at 98 MB. That guess gave each data index a drop, and overlooked the limit on openings.
 
-**Proposed fix.** A scratch file for each such slot, with one place for each set that is overwritten. That is 40 MB a slot outside the log, which `log-limit` would have to cover.
+**What is left.**
+- Repair and a replay can open sets past that limit. From 33,280 logged fragments on, only a set's first drop is logged. By then the node opens no set for a packet from the network either.
+- After 2,048 more, the slot expires and is closed, and its block comes whole from a peer. So remnants take at most 48 MB. Without this rule a leader and a lying peer could bring the slot to about 200 MB, by arithmetic.
+- A set that kept only its parity may turn out to have two parent offsets. That is then reported as `parent`, and as `bad_set` once both fragments are held.
 
-**Test.** CI runs `evidence_dropped_twice.py` and expects it to fail.
+**Tests.** `what_many_sets_show_between_their_drops_proves_a_later_conflict`, `a_drop_logs_a_fragment_only_if_that_shows_more_of_its_set` and `evidence_is_kept_for_as_long_as_the_network_can_open_sets` fail with the old limit. `a_slots_remnants_stay_within_their_part_of_the_log` checks the new one. `evidence_dropped_twice.py` passes.
+
+**Cost.** A slot of few sets can now log as many remnants as one of 16,384 could. The records and the memory are the same. The slot of `slot_logs_over_200_mb.py` now takes 164 MB, not 183.

@@ -11,6 +11,7 @@ mod old_holes;
 mod overlap;
 mod pace;
 mod pool;
+mod remnants;
 mod restart;
 mod rig;
 mod room;

@@ -5,8 +5,8 @@ use keelway_intake::{Load, Origin, Outcome, Packet};
 use keelway_ledger::{Pipeline, Unlogged};
 use keelway_sequencer::SlotStatus;
 use keelway_types::{
-    ConflictKind, DropReason, Event, MAX_SETS_PER_SLOT, MOST_ROWS_PER_SLOT, MemoryLimits, Now,
-    ROW_BYTES, Record, Window,
+    ConflictKind, Event, MAX_SETS_PER_SLOT, MOST_ROWS_PER_SLOT, MemoryLimits, Now, ROW_BYTES,
+    Record, Window,
 };
 
 use crate::rig::*;
@@ -102,23 +102,6 @@ fn overlapping_sets_log_little_more_than_the_largest_block() {
     rig.send(&rival(1_499).fragments);
     rig.send(&rival(5).fragments);
     assert_eq!(rig.proven_conflicts(), [ConflictKind::Overlap, ConflictKind::Equivocation]);
-}
-
-#[test]
-fn a_set_that_is_dropped_again_and_again_logs_few_fragments_and_conflicts_keep_their_proofs() {
-    let mut rig = Rig::with(setup(usize::MAX / 2));
-    let sets = block(TIP, &[EVEN; 3]);
-    for fragment in sets[0].data()[..20].iter().chain(&sets[0].parity()[..1]) {
-        rig.send(std::slice::from_ref(fragment));
-        rig.pipeline.shut_down(rig.now);
-        rig.commit();
-    }
-    assert_eq!(rig.drops(DropReason::Shutdown).len(), 21);
-    assert!(logged_bytes(&rig, |record| matches!(record, Record::Remnant { .. })) < 17 * 1_300);
-    rig.send(&sets[2].edited(|plan| plan.coding.first_parity = 1).parity()[..1]);
-    assert_eq!(rig.proven_conflicts(), []);
-    rig.send(&sets[0].parity()[..1]);
-    assert_eq!(rig.proven_conflicts(), [ConflictKind::ParityOverlap]);
 }
 
 #[test]

@@ -183,10 +183,10 @@ impl Sequencer {
         if row.logged == Logged::Whole {
             return self.read_witnesses(row.position, true, store);
         }
-        let later = slot.later_remnants.iter().filter(|(index, _)| *index == key.index);
+        let others = slot.other_remnants.iter().filter(|(index, _)| *index == key.index);
         let held = slot.collecting.get(&key.index).map_or(&[][..], |set| &set.facts.witnesses);
         ((row.logged == Logged::Remnant).then_some(row.position).into_iter())
-            .chain(later.map(|&(_, position)| position))
+            .chain(others.map(|&(_, position)| position))
             .flat_map(|position| self.read_witnesses(position, false, store))
             .chain(held.iter().cloned())
             .collect()

@@ -19,6 +19,7 @@ mod links;
 mod missed;
 mod needs;
 mod old_holes;
+mod remnants;
 mod restore;
 mod retire;
 mod room;
@@ -38,7 +39,7 @@ use keelway_log::Position;
 use keelway_types::{
     AbandonReason, Claim, Command, ConflictKind, DropReason, Event, FairQueue, KnownSet, LoggedSet,
     MAX_SETS_PER_SLOT, MemoryLimits, Now, Pace, Record, Report, SetTable, SlotSet, Tag, Window,
-    Witnessed, encode_fragments,
+    Witnessed,
 };
 
 use self::late::Arriving;
@@ -191,6 +192,7 @@ impl Sequencer {
                 Report::Dropped { key, held, reason } => {
                     self.report_drop(key, held.len() as u8, reason, turn);
                     self.let_go(key, false, turn);
+                    self.limit_remnants(key.slot, turn);
                 }
             }
         }
@@ -396,37 +398,6 @@ impl Sequencer {
         if let Some(set) = slot.and_then(|slot| slot.collecting.get_mut(&key.index)) {
             set.held = held;
         }
-    }
-
-    /// Ends an incomplete set's collection, and moves its evidence to the log. If it was dropped
-    /// before and its slot may log no more of that, it keeps only what the log shows.
-    fn let_go(&mut self, key: SetKey, failed: bool, turn: &mut Turn<'_>) {
-        let Some(slot) = self.slots.get_mut(&key.slot) else { return };
-        let Some(Partial { facts, remnant, .. }) = slot.collecting.remove(&key.index) else {
-            return;
-        };
-        let Witnessed { claim, witnesses } = facts;
-        let has_news = slot.claim(key.index) != remnant;
-        let Some(remnant) = remnant.filter(|_| !has_news || !slot.may_log_later_remnant()) else {
-            self.append(Record::Remnant { claim, failed }, encode_fragments(&witnesses), turn);
-            return;
-        };
-        slot.narrow_to(&remnant);
-        self.limit_roots(&claim);
-        if failed {
-            self.append(Record::Remnant { claim: claim.bare(), failed }, Bytes::new(), turn);
-        }
-    }
-
-    /// Logs the evidence of one of a slot's incomplete sets, which goes on being collected.
-    fn log_one_claim(&mut self, slot: u64, turn: &mut Turn<'_>) {
-        let first = self.slots.get_mut(&slot).and_then(|it| it.collecting.values_mut().next());
-        let Some(Partial { facts: Witnessed { claim, witnesses }, remnant, .. }) = first else {
-            return;
-        };
-        *remnant = Some(claim.tagged());
-        let (claim, blob) = (*claim, encode_fragments(witnesses));
-        self.append(Record::Remnant { claim, failed: false }, blob, turn);
     }
 
     fn report_drop(&mut self, key: SetKey, held: u8, reason: DropReason, turn: &mut Turn<'_>) {

@@ -15,10 +15,6 @@ const MOST_LOGGED_FRAGMENTS: u32 = 80_000;
 /// A set counts as this many more, for its record's head and the padding of its commit.
 const SET_OVERHEAD_FRAGMENTS: u32 = 4;
 
-/// How often in a slot a set that is dropped again may log what is new of it. A proof may
-/// read them all.
-const MOST_LATER_REMNANTS: usize = 16;
-
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub(super) enum Ending {
     #[default]
@@ -64,13 +60,15 @@ pub(super) struct Slot {
     pub conflicts: Vec<ConflictKind>,
     /// The indices of the sets whose conflict an earlier run logged before anything else of them.
     conflicted: FixedBitSet,
-    /// How many `drop` events and remnants it has in the log.
+    /// How many `drop` events it has in the log, and how many sets with a remnant.
     pub drops: usize,
     pub remnants: usize,
     /// The lowest set that waits for a sweep of roots.
     pub unswept_from: Option<u32>,
-    /// The remnants that are not their set's first, with their set indices.
-    pub later_remnants: Vec<(u32, Position)>,
+    /// How many fragments its remnants hold.
+    pub remnant_fragments: usize,
+    /// The remnants that show something that the one in their set's row does not, with their set indices.
+    pub other_remnants: Vec<(u32, Position)>,
     logged_fragments: u32,
     /// The lowest set with an end marker.
     end_set: Option<u32>,
@@ -200,8 +198,14 @@ impl Slot {
             || !self.conflicts.iter().any(|kind| kind.abandons())
     }
 
-    pub fn may_log_later_remnant(&self) -> bool {
-        self.later_remnants.len() < MOST_LATER_REMNANTS
+    /// Whether a set's data shows a parent offset or an end marker that no other set stands for. Once
+    /// a conflict has abandoned the slot, any number of sets may, and only one is counted.
+    pub fn is_sole_witness(&self, index: u32) -> bool {
+        let differs =
+            |it: TaggedClaim| it.parent_offset.is_some() && it.parent_slot() != self.parent_slot();
+        self.parent_set == Some(index)
+            || (!self.conflicts.iter().any(|kind| kind.abandons())
+                && self.claim(index).is_some_and(|it| it.ends_block || differs(it)))
     }
 
     /// Whether its fragments can still give a `block` or a `late`.
@@ -292,22 +296,13 @@ impl Slot {
                     self.undelivered.insert(claim.key.index, set);
                 }
             }
-            Record::Remnant { claim, .. }
-                if self
-                    .rows
-                    .get(claim.key.index)
-                    .is_none_or(|row| row.logged == Logged::Nothing) =>
-            {
-                let row = self.file(&claim.tagged());
-                (row.logged, row.position) = (Logged::Remnant, position);
-                self.remnants += 1;
-                if claim.key.index == 0 {
+            Record::Remnant { claim, .. } => {
+                if claim.key.index == 0
+                    && self.rows.get(0).is_none_or(|row| row.logged == Logged::Nothing)
+                {
                     self.parent_id = claim.chained_root;
                 }
-            }
-            Record::Remnant { claim, .. } if self.may_log_later_remnant() => {
-                self.file(&claim.tagged());
-                self.later_remnants.push((claim.key.index, position));
+                self.note_remnant(&claim.tagged(), position);
             }
             Record::Event { event, .. } => self.note_event(event),
             Record::NewLeader { .. } => self.end(Ending::Expired),

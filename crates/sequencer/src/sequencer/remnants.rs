@@ -1,0 +1,112 @@
+//! The evidence that a dropped set leaves in the log, for a conflict that shows only later.
+//!
+//! Each drop that brings news logs a remnant, which is usually one fragment and replaces the set's last.
+//! Any parity fragment shows all of a set's indices, and without one the highest data fragment shows
+//! the most. Only [a few sets](Slot::keeps_data) need both.
+
+use bytes::Bytes;
+use keelway_fragment::SetKey;
+use keelway_log::Position;
+use keelway_types::{AbandonReason, MAX_SETS_PER_SLOT, Record, Witnessed, encode_fragments};
+
+use super::row::{Logged, TaggedClaim};
+use super::slot::{Partial, Slot};
+use super::{Sequencer, Turn};
+
+/// Until a slot's remnants hold this many fragments, they leave out nothing.
+const FEW_FRAGMENTS: usize = 256;
+/// One for each time that the network's packets can open a set of one slot, and room for the few
+/// remnants with two. Past it, only a set's first drop is logged.
+const MANY_FRAGMENTS: usize = 2 * MAX_SETS_PER_SLOT + 2 * FEW_FRAGMENTS;
+/// That and the first drops of the longest block in 32:32 sets: 48 MB of a slot's 200.
+const MOST_FRAGMENTS: usize = MANY_FRAGMENTS + 2048;
+
+impl Sequencer {
+    /// Ends an incomplete set's collection, and moves its evidence to the log. If it was dropped
+    /// before and its slot may log no more of that, it keeps only what the log shows.
+    pub(super) fn let_go(&mut self, key: SetKey, failed: bool, turn: &mut Turn<'_>) {
+        let Some(slot) = self.slots.get_mut(&key.slot) else { return };
+        let Some(Partial { facts, remnant, .. }) = slot.collecting.remove(&key.index) else {
+            return;
+        };
+        let Witnessed { mut claim, mut witnesses } = facts;
+        let known = slot.claim(key.index);
+        let parity_is_enough =
+            known.is_some_and(|it| it.coding.is_some()) && !slot.keeps_data(key.index);
+        if parity_is_enough && claim.coding.is_some() {
+            witnesses.retain(|it| !it.view().is_data());
+            (claim.parent_offset, claim.ends_block) = (None, false);
+        }
+        let stays = |logged: &TaggedClaim| {
+            known == Some(*logged)
+                || (parity_is_enough && logged.coding.is_some())
+                || slot.remnant_fragments >= MANY_FRAGMENTS
+        };
+        let Some(remnant) = remnant.filter(stays) else {
+            self.append(Record::Remnant { claim, failed }, encode_fragments(&witnesses), turn);
+            return;
+        };
+        slot.narrow_to(&remnant);
+        self.limit_roots(&claim);
+        if failed {
+            self.append(Record::Remnant { claim: claim.bare(), failed }, Bytes::new(), turn);
+        }
+    }
+
+    /// Logs the evidence of one of a slot's incomplete sets, which goes on being collected.
+    pub(super) fn log_one_claim(&mut self, slot: u64, turn: &mut Turn<'_>) {
+        let first = self.slots.get_mut(&slot).and_then(|it| it.collecting.values_mut().next());
+        let Some(Partial { facts: Witnessed { claim, witnesses }, remnant, .. }) = first else {
+            return;
+        };
+        *remnant = Some(claim.tagged());
+        let (claim, blob) = (*claim, encode_fragments(witnesses));
+        self.append(Record::Remnant { claim, failed: false }, blob, turn);
+    }
+
+    /// Closes a slot whose remnants have used up their part of the log. Its block can still come whole.
+    pub(super) fn limit_remnants(&mut self, slot: u64, turn: &mut Turn<'_>) {
+        if self.slots.get(&slot).is_some_and(|it| it.remnant_fragments > MOST_FRAGMENTS) {
+            self.settle(turn.now, turn.store);
+            self.close(slot, AbandonReason::Expired, turn);
+        }
+    }
+}
+
+impl Slot {
+    /// Whether a set's evidence needs a data fragment even beside a parity fragment. Data adds the
+    /// parent offset and the end marker, and one witness of each serves the whole slot. The first
+    /// set's also ties the slot to its parent.
+    fn keeps_data(&self, index: u32) -> bool {
+        self.remnant_fragments < FEW_FRAGMENTS || index == 0 || self.is_sole_witness(index)
+    }
+
+    /// Takes on a [`Record::Remnant`].
+    pub(super) fn note_remnant(&mut self, claim: &TaggedClaim, position: Position) {
+        let (index, has_data) = (claim.key.index, claim.parent_offset.is_some());
+        let known = self.file(claim).claim(claim.key);
+        let replaces = known == *claim || (known.coding == claim.coding && !self.keeps_data(index));
+        let fragments = usize::from(has_data) + usize::from(claim.coding.is_some());
+        self.remnant_fragments += fragments;
+        let row = self.rows.get_mut(index).expect("it was just filed");
+        match row.logged {
+            Logged::Nothing => {
+                (row.logged, row.position) = (Logged::Remnant, position);
+                self.remnants += 1;
+                self.narrow_to(claim);
+            }
+            Logged::Remnant if fragments == 0 => {}
+            Logged::Remnant if replaces => {
+                row.position = position;
+                self.narrow_to(claim);
+            }
+            // The row names the remnant with data, since the link to the parent needs that one.
+            Logged::Remnant if has_data => {
+                self.other_remnants.push((index, row.position));
+                row.position = position;
+            }
+            Logged::Remnant => self.other_remnants.push((index, position)),
+            Logged::Whole | Logged::Refused => {}
+        }
+    }
+}

@@ -64,6 +64,7 @@ fn time_receiving(name: &str, pick_shape: PickShape, arrival: Arrival) {
     let check = |packet| Authentic::check(parse(packet), &leader.public()).unwrap();
     let firsts: Vec<_> = sets.iter().map(|(packets, _)| check(&packets[0])).collect();
     let (mut fragments, mut hashed, mut workspace) = (Vec::new(), Vec::new(), Workspace::default());
+    let mut rooted = Vec::new();
     let steps = median(|| {
         let (mut steps, mut last) = ([Duration::ZERO; 3], Instant::now());
         let mut lap =
@@ -75,9 +76,10 @@ fn time_receiving(name: &str, pick_shape: PickShape, arrival: Arrival) {
             fragments.extend(packets.iter().map(|packet| parse(packet)));
             hash_leaves(&fragments, &mut hashed);
             lap(0);
-            black_box(hashed[0].climb());
+            rooted.clear();
+            climb_related(&hashed, &mut rooted);
             let mut set = PartialSet::new(*first);
-            assert!(hashed[1..].iter().all(|fragment| set.offer(*fragment) == Offer::Added));
+            assert!(Copied::each(rooted[1..].iter()).all(|copy| set.offer(copy) == Offer::Added));
             lap(1);
             black_box(finish(&set, *first_parity, &mut workspace).unwrap());
             drop(set);

@@ -5,6 +5,7 @@ use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use crate::cell::Cell;
 use crate::merkle::{MAX_HEIGHT, NODE_BYTES, Node};
 use crate::pages::Buffer;
 use crate::{Coding, MAX_SHARDS, Root, Shape, Signature};
@@ -388,7 +389,7 @@ impl<'a> Fragment<'a> {
 
     /// An owned copy.
     pub fn to_buf(self) -> FragmentBuf {
-        FragmentBuf { bytes: Buffer::holding(&[self.bytes]), place: self.place }
+        FragmentBuf::new(self, Node::default(), Buffer::for_fragment())
     }
 
     /// What follows a data fragment's block bytes. It is signed, and need not be zero.
@@ -425,30 +426,40 @@ impl fmt::Debug for Fragment<'_> {
     }
 }
 
-/// An owned [`Fragment`].
-#[derive(Clone, PartialEq, Eq)]
+/// An owned [`Fragment`]. A clone shares its memory.
+#[derive(Clone)]
 pub struct FragmentBuf {
-    bytes: Buffer,
-    place: Place,
+    pub(crate) cell: Cell,
+    pub(crate) place: Place,
 }
 
 impl FragmentBuf {
-    /// Takes bytes that this crate built from a consistent set.
-    pub(crate) fn from_parts(bytes: Vec<u8>, place: Place) -> Self {
-        Self { bytes: Buffer::holding(&[&bytes]), place }
+    /// Only a [`PartialSet`](crate::PartialSet) reads the `leaf`, and only of the copies made for it.
+    #[inline]
+    pub(crate) fn new(fragment: Fragment<'_>, leaf: Node, buffer: Buffer) -> Self {
+        Self { cell: Cell::new(buffer, fragment.bytes, leaf), place: fragment.place }
     }
 
     /// The fragment.
+    #[inline]
     pub fn view(&self) -> Fragment<'_> {
-        self.place.view(&self.bytes)
+        self.place.view(self.cell.bytes())
     }
 }
 
 impl AsRef<[u8]> for FragmentBuf {
     fn as_ref(&self) -> &[u8] {
-        &self.bytes
+        self.view().bytes
     }
 }
+
+impl PartialEq for FragmentBuf {
+    fn eq(&self, other: &Self) -> bool {
+        self.as_ref() == other.as_ref()
+    }
+}
+
+impl Eq for FragmentBuf {}
 
 impl fmt::Debug for FragmentBuf {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {

@@ -5,6 +5,7 @@
 //! [`PartialSet`], which recovers to a [`SignedSet`] or to a proof that the leader lied.
 //! [`encode_set`] and [`BlockEncoder`] go the other way. Nothing here does I/O but the [`Schedule`] file.
 
+mod cell;
 mod encoder;
 mod format;
 mod merkle;
@@ -28,13 +29,15 @@ pub use format::{
 };
 pub use keelway_signature::{Keypair, PublicKey, Signature, Signer, Verifier};
 pub use merkle::Root;
-pub use pages::{Buffer, CELL_BYTES, idle_fragment_bytes, reserve_pages, spare_page_bytes};
-pub use partial::{Copied, Offer, PartialSet};
+pub use pages::{
+    Buffer, CELL_BYTES, FRAGMENT_CELL_BYTES, idle_fragment_bytes, reserve_pages, spare_page_bytes,
+};
+pub use partial::{AuthenticCopy, Copied, Offer, PartialSet};
 pub use positions::Positions;
 pub use recovery::Workspace;
 pub use rules::shows_bad_set;
 pub use schedule::{Schedule, ScheduleError};
 pub use shape::{Coding, MAX_POSITIONS, MAX_SHARDS, Shape, candidate_shapes};
 pub use signed::{SignedChecksum, SignedSet};
-pub use verify::{Authentic, Hashed, Rooted, authenticate, climb, hash_leaves};
+pub use verify::{Authentic, Hashed, Rooted, authenticate, climb, climb_related, hash_leaves};
 pub use whole::{BadImage, WholeSet};

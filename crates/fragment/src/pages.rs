@@ -4,27 +4,31 @@
 //! the node can use it. Pages come straight from the system instead, and all but a few go back as
 //! soon as they are empty. So sets can borrow whatever memory is free, and really give it back.
 //!
-//! While a page is in use, it is cut into [`Buffer`]s of one size. Each is a whole number of
-//! sectors at a sector's address, so a socket can be read into it and a disk written from it.
+//! While a page is in use, it is cut into [`Buffer`]s of one size. Unless it is for a fragment, each is a
+//! whole number of sectors at a sector's address, so a socket can be read into it and a disk written from it.
 //!
 //! One fragment keeps a whole page. So fragments share no page with anything else, and dropping
 //! incomplete sets always brings their [idle cells](idle_fragment_bytes) back.
 
 use std::alloc::{Layout, handle_alloc_error};
 use std::collections::BTreeSet;
+use std::mem::ManuallyDrop;
 use std::ops::Deref;
 use std::ptr::NonNull;
 use std::{io, slice};
 
+use arrayvec::ArrayVec;
 use bytes::Bytes;
 use memmap2::{MmapMut, MmapOptions, MmapRaw};
 use parking_lot::Mutex;
 use slab::Slab;
 
-/// Three sectors, which hold one fragment and its path. Buffers are multiples of this.
+/// Three sectors. Buffers are multiples of this.
 pub const CELL_BYTES: usize = 1536;
-const PAGE_CELLS: usize = u128::BITS as usize;
-const PAGE_BYTES: usize = PAGE_CELLS * CELL_BYTES;
+/// The memory that one fragment takes, however many share it.
+pub const FRAGMENT_CELL_BYTES: usize = 1280;
+const PAGE_BYTES: usize = 128 * CELL_BYTES;
+const FRAGMENTS_PER_PAGE: usize = PAGE_BYTES / FRAGMENT_CELL_BYTES;
 /// About 4 MiB, which is more than steady full load's use goes up and down by.
 const MOST_SPARE_PAGES: usize = 21;
 
@@ -32,18 +36,25 @@ static PAGES: Mutex<Pages> = Mutex::new(Pages::new());
 
 struct Page {
     memory: MmapRaw,
-    /// A bit for each of its buffers that is taken.
-    taken: u128,
+    /// The numbers of its buffers that are not taken.
+    free: ArrayVec<u8, FRAGMENTS_PER_PAGE>,
 }
 
-/// What a page is cut into.
+/// What a page is cut into: buffers of so many bytes.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-struct Cut {
-    cells: u8,
-    is_for_fragments: bool,
-}
+struct Cut(u32);
 
-const FRAGMENTS: Cut = Cut { cells: 1, is_for_fragments: true };
+const FRAGMENTS: Cut = Cut(FRAGMENT_CELL_BYTES as u32);
+
+impl Cut {
+    fn of_cells(cells: usize) -> Self {
+        Self((cells * CELL_BYTES) as u32)
+    }
+
+    fn per_page(self) -> usize {
+        PAGE_BYTES / self.0 as usize
+    }
+}
 
 /// A buffer's place: its kind, its page, and its number there.
 #[derive(Clone, Copy)]
@@ -72,42 +83,38 @@ impl Pages {
         let page = match self.with_room.range((cut, 0)..).next() {
             Some(&(other, page)) if other == cut => page,
             _ => {
-                let page = self.in_use.insert(Page { memory: self.spare.pop()?, taken: 0 }) as u32;
+                let (memory, free) = (self.spare.pop()?, (0..cut.per_page() as u8).rev().collect());
+                let page = self.in_use.insert(Page { memory, free }) as u32;
                 self.with_room.insert((cut, page));
-                self.idle_cells += PAGE_CELLS * usize::from(cut.is_for_fragments);
+                self.idle_cells += FRAGMENTS_PER_PAGE * usize::from(cut == FRAGMENTS);
                 page
             }
         };
-        self.idle_cells -= usize::from(cut.is_for_fragments);
-        let Page { memory, taken } = &mut self.in_use[page as usize];
-        let number = taken.trailing_ones() as u8;
-        *taken |= 1 << number;
-        if is_full(*taken, cut.cells) {
+        self.idle_cells -= usize::from(cut == FRAGMENTS);
+        let Page { memory, free } = &mut self.in_use[page as usize];
+        let number = free.pop().expect("the page has room");
+        if free.is_empty() {
             self.with_room.remove(&(cut, page));
         }
-        let offset = usize::from(number) * usize::from(cut.cells) * CELL_BYTES;
+        let offset = usize::from(number) * cut.0 as usize;
         Some((Place { cut, page, number }, memory.as_mut_ptr().wrapping_add(offset)))
     }
 
     /// Returns a page that should go back to the system.
     fn give_back(&mut self, Place { cut, page, number }: Place) -> Option<MmapRaw> {
-        let taken = &mut self.in_use[page as usize].taken;
-        if is_full(*taken, cut.cells) {
+        let free = &mut self.in_use[page as usize].free;
+        if free.is_empty() {
             self.with_room.insert((cut, page));
         }
-        self.idle_cells += usize::from(cut.is_for_fragments);
-        *taken &= !(1 << number);
-        if *taken == 0 {
+        self.idle_cells += usize::from(cut == FRAGMENTS);
+        free.push(number);
+        if free.len() == cut.per_page() {
             self.with_room.remove(&(cut, page));
-            self.idle_cells -= PAGE_CELLS * usize::from(cut.is_for_fragments);
+            self.idle_cells -= FRAGMENTS_PER_PAGE * usize::from(cut == FRAGMENTS);
             self.spare.push(self.in_use.remove(page as usize).memory);
         }
         if self.spare.len() > MOST_SPARE_PAGES { self.spare.pop() } else { None }
     }
-}
-
-fn is_full(taken: u128, cells: u8) -> bool {
-    (taken.count_ones() as usize + 1) * usize::from(cells) > PAGE_CELLS
 }
 
 fn map_page(options: &mut MmapOptions) -> MmapMut {
@@ -122,7 +129,7 @@ pub fn spare_page_bytes() -> usize {
 
 /// What the pages of fragments hold beyond those fragments. Only other fragments can use it.
 pub fn idle_fragment_bytes() -> usize {
-    PAGES.lock().idle_cells * CELL_BYTES
+    PAGES.lock().idle_cells * FRAGMENT_CELL_BYTES
 }
 
 /// Makes spare pages ready, so that nobody waits for the system later, while holding a lock.
@@ -144,39 +151,68 @@ impl Buffer {
     /// An empty buffer. The capacity may be a page at most, which is over twice the largest set.
     pub fn with_capacity(bytes: usize) -> Self {
         assert!(bytes <= PAGE_BYTES);
-        let cells = bytes.div_ceil(CELL_BYTES).max(1) as u8;
-        Self::empty(Cut { cells, is_for_fragments: false })
+        Self::empty(Cut::of_cells(bytes.div_ceil(CELL_BYTES).max(1)))
+    }
+
+    pub(crate) fn for_fragment() -> Self {
+        Self::empty(FRAGMENTS)
+    }
+
+    /// So many of those, with one turn at the pages' lock unless it needs more pages.
+    pub(crate) fn for_fragments(count: usize) -> Vec<Self> {
+        let mut buffers = Vec::with_capacity(count);
+        while buffers.len() < count {
+            let (mut pages, lacking) = (PAGES.lock(), count - buffers.len());
+            buffers.extend((0..lacking).map_while(|_| pages.take(FRAGMENTS)).map(Self::at));
+            drop(pages);
+            if buffers.len() < count {
+                reserve_pages(PAGE_BYTES);
+            }
+        }
+        buffers
+    }
+
+    /// Drops the buffers with one turn at the pages' lock.
+    pub(crate) fn drop_all(buffers: impl ExactSizeIterator<Item = Self>) {
+        if buffers.len() > 0 {
+            let mut pages = PAGES.lock();
+            let excess = buffers.filter_map(|it| pages.give_back(ManuallyDrop::new(it).place));
+            let excess = Vec::from_iter(excess);
+            // Other threads don't wait for the system calls.
+            drop(pages);
+            drop(excess);
+        }
     }
 
     fn empty(cut: Cut) -> Self {
         let taken = PAGES.lock().take(cut);
-        let (place, start) = taken.unwrap_or_else(|| {
+        Self::at(taken.unwrap_or_else(|| {
             // Other threads don't wait for the system call.
             let (page, mut pages) = (map_page(&mut MmapOptions::new()), PAGES.lock());
             pages.spare.push(page.into());
             pages.take(cut).expect("there is a spare page")
-        });
+        }))
+    }
+
+    fn at((place, start): (Place, *mut u8)) -> Self {
         Self { start: NonNull::new(start).expect("it is in a mapping"), len: 0, place }
     }
 
-    /// A buffer that holds a copy of these parts, one after another. If they fit in a cell, they
-    /// count as a fragment.
-    pub fn holding(parts: &[&[u8]]) -> Self {
-        let mut buffer = match parts.iter().map(|part| part.len()).sum() {
-            ..=CELL_BYTES => Self::empty(FRAGMENTS),
-            bytes => Self::with_capacity(bytes),
-        };
-        parts.iter().for_each(|part| buffer.extend_from_slice(part));
-        buffer
+    /// It may be written through, up to the capacity.
+    pub(crate) fn start(&mut self) -> NonNull<u8> {
+        self.start
+    }
+
+    pub(crate) fn capacity(&self) -> usize {
+        self.place.cut.0 as usize
     }
 
     /// Panics past the capacity.
     #[inline]
     #[expect(unsafe_code, reason = "a mapping can't be split into owned parts otherwise")]
     pub fn extend_from_slice(&mut self, bytes: &[u8]) {
-        let capacity = usize::from(self.place.cut.cells) * CELL_BYTES;
         // SAFETY: these cells are initialised, are this buffer's alone, and stay mapped until it is dropped.
-        let cells = unsafe { slice::from_raw_parts_mut(self.start.as_ptr(), capacity) };
+        let cells = unsafe { slice::from_raw_parts_mut(self.start.as_ptr(), self.capacity()) };
         cells[self.len as usize..][..bytes.len()].copy_from_slice(bytes);
         self.len += bytes.len() as u32;
     }
@@ -207,20 +243,6 @@ impl Drop for Buffer {
         drop(excess);
     }
 }
-
-impl Clone for Buffer {
-    fn clone(&self) -> Self {
-        Self::holding(&[self])
-    }
-}
-
-impl PartialEq for Buffer {
-    fn eq(&self, other: &Self) -> bool {
-        **self == **other
-    }
-}
-
-impl Eq for Buffer {}
 
 impl AsRef<[u8]> for Buffer {
     fn as_ref(&self) -> &[u8] {
@@ -257,7 +279,8 @@ mod tests {
         let (mut rng, mut held) = (rand_chacha::ChaCha8Rng::seed_from_u64(1), Vec::new());
         for fill in (0..=u8::MAX).cycle().take(10_000) {
             let len = rng.random_range(0..=PAGE_BYTES) >> rng.random_range(0..12);
-            let buffer = Buffer::holding(&[&vec![fill; len]]);
+            let mut buffer = Buffer::with_capacity(len);
+            buffer.extend_from_slice(&vec![fill; len]);
             assert!(buffer.as_ptr().addr().is_multiple_of(512));
             held.push((buffer, fill, len));
             if held.len() > 500 {
@@ -272,10 +295,10 @@ mod tests {
         let mut pages = Pages::new();
         pages.spare.extend((0..100).map(|_| map_page(&mut MmapOptions::new()).into()));
         let fragments: Vec<_> = std::iter::from_fn(|| pages.take(FRAGMENTS)).collect();
-        assert_eq!(fragments.len(), 100 * PAGE_CELLS);
+        assert_eq!(fragments.len(), 100 * FRAGMENTS_PER_PAGE);
         fragments.into_iter().for_each(|(place, _)| drop(pages.give_back(place)));
         assert_eq!((pages.in_use.len(), pages.spare.len()), (0, MOST_SPARE_PAGES));
-        let sets = Cut { cells: 21, is_for_fragments: false };
+        let sets = Cut::of_cells(21);
         assert_eq!(std::iter::from_fn(|| pages.take(sets)).count(), MOST_SPARE_PAGES * 6);
     }
 
@@ -285,14 +308,14 @@ mod tests {
         pages.spare.extend((0..11).map(|_| map_page(&mut MmapOptions::new()).into()));
         let mut pins = Vec::new();
         for _ in 0..10 {
-            pins.extend(std::iter::from_fn(|| pages.take(FRAGMENTS)).take(PAGE_CELLS));
+            pins.extend(std::iter::from_fn(|| pages.take(FRAGMENTS)).take(FRAGMENTS_PER_PAGE));
         }
         assert_eq!(pages.idle_cells, 0);
         for (place, _) in pins.extract_if(.., |(place, _)| place.number > 0) {
             pages.give_back(place);
         }
-        assert_eq!(pages.idle_cells, 10 * (PAGE_CELLS - 1));
-        pages.take(Cut { cells: 1, is_for_fragments: false });
+        assert_eq!(pages.idle_cells, 10 * (FRAGMENTS_PER_PAGE - 1));
+        pages.take(Cut::of_cells(1));
         pins.into_iter().for_each(|(place, _)| drop(pages.give_back(place)));
         assert_eq!((pages.idle_cells, pages.in_use.len(), pages.spare.len()), (0, 1, 10));
     }

@@ -1,18 +1,21 @@
 //! The fragments of one set that have come so far.
 //!
-//! Every held fragment is authentic as it stands, and no two contradict each other. Each keeps its
-//! path to the root, so a newcomer is hashed only up to where it meets a held one: no node is hashed twice.
+//! Every held fragment is authentic as it stands, and no two contradict each other. A fragment is hashed
+//! and copied before it is offered, and taking it reads no other. So a set can be kept behind a lock
+//! that many threads need.
 
-use keelway_kernels::sha256::Digest;
+use arrayvec::ArrayVec;
+use keelway_kernels::prefetch_value;
 
-use crate::format::Place;
-use crate::merkle::{self, Path};
-use crate::pages::{Buffer, CELL_BYTES};
-use crate::rules::Header;
+use crate::pages::{Buffer, FRAGMENT_CELL_BYTES};
+use crate::rules::{Common, Header};
 use crate::{
-    Authentic, Coding, Fragment, FragmentBuf, Hashed, MAX_POSITIONS, PARITY_BYTES, Positions, Root,
-    Rooted, SetKey, Signature,
+    Authentic, Coding, Fragment, FragmentBuf, MAX_POSITIONS, MAX_SHARDS, Positions, Root, Rooted,
+    SetKey, Signature, prefetch_header,
 };
+
+/// A new set has room for so many fragments, so that one with few takes little more than they do.
+const FIRST_ROOM: usize = 4;
 
 /// What became of a fragment that was put to a [`PartialSet`]. Only `Added` changes the set.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -28,106 +31,104 @@ pub enum Offer {
     Inconsistent(Vec<FragmentBuf>),
 }
 
-/// A fragment's wire bytes and then its path, in one cell.
-#[derive(Clone)]
-struct Held {
-    place: Place,
-    cell: Buffer,
+/// A fragment with the root that its own proof leads to, copied as a set would keep it.
+pub struct Copied {
+    root: Root,
+    common: Common,
+    header: Header,
+    fragment: FragmentBuf,
 }
 
-const _: () = assert!(PARITY_BYTES + size_of::<Path>() <= CELL_BYTES);
+impl Copied {
+    /// Copies the fragment.
+    pub fn new(rooted: &Rooted<'_>) -> Self {
+        Self::in_buffer(rooted, Buffer::for_fragment())
+    }
 
-impl Held {
-    fn new(fragment: Fragment<'_>, path: &Path) -> Self {
-        let cell = Buffer::holding(&[fragment.bytes(), path.as_flattened()]);
-        Self { place: fragment.place, cell }
+    /// Copies each fragment, for less than it takes one by one.
+    pub fn each<'a>(
+        rooted: impl ExactSizeIterator<Item = &'a Rooted<'a>>,
+    ) -> impl Iterator<Item = Self> {
+        let buffers = Buffer::for_fragments(rooted.len());
+        rooted.zip(buffers).map(|(rooted, buffer)| Self::in_buffer(rooted, buffer))
     }
 
     #[inline]
-    fn view(&self) -> (Fragment<'_>, &Path) {
-        let (bytes, path) = self.cell.split_at(self.cell.len() - size_of::<Path>());
-        (self.place.view(bytes), path.as_chunks().0.try_into().expect("it has a path's length"))
+    fn in_buffer(&Rooted { fragment, ref path, root }: &Rooted<'_>, buffer: Buffer) -> Self {
+        let (common, header) = (Common::of(fragment), Header::of(fragment));
+        Self { root, common, header, fragment: FragmentBuf::new(fragment, path[0], buffer) }
     }
 }
 
-/// A fragment with the root that its own proof leads to, and the copy of it that a set would keep.
-pub struct Copied<'a> {
-    fragment: Fragment<'a>,
-    root: Root,
-    held: Held,
-}
+/// An authentic fragment, copied as a set would keep it.
+pub struct AuthenticCopy(Copied);
 
-impl<'a> Copied<'a> {
-    /// Copies the fragment.
-    pub fn new(&Rooted { fragment, ref path, root }: &Rooted<'a>) -> Self {
-        Self { fragment, root, held: Held::new(fragment, path) }
+impl From<Authentic<'_>> for AuthenticCopy {
+    fn from(authentic: Authentic<'_>) -> Self {
+        Self(Copied::new(&authentic.0))
     }
 }
 
-/// Authentic fragments of one [`SetKey`] under one root. Never empty.
+/// A held fragment's header, and its number in order of arrival.
+#[derive(Clone, Copy)]
+struct Witness {
+    header: Header,
+    number: u8,
+}
+
+/// Authentic fragments of one [`SetKey`] under one root. Never empty. A clone shares the fragments.
 #[derive(Clone)]
 pub struct PartialSet {
     root: Root,
     positions: Positions,
-    /// For each held position, its index in `held`, which is in order of arrival.
-    arrival_of: [u8; MAX_POSITIONS],
-    held: Vec<Held>,
+    /// In order of arrival.
+    pub(crate) fragments: Vec<FragmentBuf>,
     /// These are kept here so that asking about the set touches no fragment.
-    last_data: Option<Header>,
-    any_parity: Option<Header>,
+    last_data: Option<Witness>,
+    any_parity: Option<Witness>,
     /// Likewise, from the first fragment.
-    key: SetKey,
+    pub(crate) common: Common,
     signature: Signature,
 }
 
 impl PartialSet {
     /// A set that holds only `first`.
-    pub fn new(first: Authentic) -> Self {
+    pub fn new(first: impl Into<AuthenticCopy>) -> Self {
+        let Copied { root, common, header, fragment } = first.into().0;
         let mut set = Self {
-            root: *first.root(),
+            root,
             positions: Positions::default(),
-            arrival_of: [0; MAX_POSITIONS],
-            held: Vec::new(),
+            fragments: Vec::with_capacity(FIRST_ROOM),
             last_data: None,
             any_parity: None,
-            key: first.fragment().key(),
-            signature: *first.fragment().signature(),
+            common,
+            signature: *fragment.view().signature(),
         };
-        set.store(Header::of(first.fragment()), Held::new(first.fragment(), &first.0.path));
+        set.store(header, fragment);
         set
     }
 
     /// Takes a fragment that has this set's signature and whose whole proof leads to its root.
-    pub fn offer(&mut self, hashed: Hashed) -> Offer {
-        let fragment = hashed.fragment();
-        if fragment.signature() != self.signature() {
-            return Offer::NotProven;
-        }
-        match self.path_to_root(&hashed) {
-            Some(path) => self.admit(fragment, || Held::new(fragment, &path)),
-            None => Offer::NotProven,
-        }
-    }
-
-    /// The same, with the hashing and the copying done. For a new position it reads no held fragment.
-    pub fn offer_copied(&mut self, Copied { fragment, root, held }: Copied) -> Offer {
+    pub fn offer(&mut self, copied: Copied) -> Offer {
+        let (root, fragment) = (copied.root, copied.fragment.view());
         if root != self.root || fragment.signature() != self.signature() {
             return Offer::NotProven;
         }
-        self.admit(fragment, || held)
+        self.admit(copied)
     }
 
     /// Takes a fragment with this set's root, under any signature.
-    pub fn add(&mut self, authentic: Authentic) -> Offer {
-        if *authentic.root() != self.root {
+    pub fn add(&mut self, authentic: impl Into<AuthenticCopy>) -> Offer {
+        let AuthenticCopy(copied) = authentic.into();
+        if copied.root != self.root {
             return Offer::NotProven;
         }
-        self.admit(authentic.fragment(), || Held::new(authentic.fragment(), &authentic.0.path))
+        self.admit(copied)
     }
 
     /// The name of the set.
     pub fn key(&self) -> SetKey {
-        self.key
+        self.common.key
     }
 
     /// The signed root.
@@ -147,12 +148,13 @@ impl PartialSet {
 
     /// The fragment that came first.
     pub fn first(&self) -> Fragment<'_> {
-        self.held[0].view().0
+        self.fragments[0].view()
     }
 
     /// The fragment at `position`, as it came.
     pub fn get(&self, position: u8) -> Option<Fragment<'_>> {
-        self.positions.contains(position).then(|| self.at(position).0)
+        let held = if self.positions.contains(position) { &self.fragments[..] } else { &[] };
+        held.iter().find(|it| it.place.position == position).map(FragmentBuf::view)
     }
 
     /// Whether a fragment with the same signed bytes and proof is held. Signatures are not compared.
@@ -164,108 +166,111 @@ impl PartialSet {
 
     /// The shape and parity range, once a parity fragment has come.
     pub fn coding(&self) -> Option<Coding> {
-        self.any_parity.as_ref()?.coding
+        self.any_parity?.header.coding
     }
 
     /// The data fragment with the highest position. No other can carry the end marker.
     pub fn last_data(&self) -> Option<Fragment<'_>> {
-        self.last_data.as_ref().map(|it| self.at(it.position).0)
+        self.last_data.map(|it| self.fragment_of(it).view())
     }
 
     /// That fragment's position, and whether it has the end marker.
     pub fn data_end(&self) -> Option<(u8, bool)> {
-        self.last_data.as_ref().map(|it| (it.position, it.ends_block))
+        self.last_data.map(|it| (it.header.position, it.header.ends_block))
     }
 
     /// The parity fragment that came first.
     pub fn any_parity(&self) -> Option<Fragment<'_>> {
-        self.any_parity.as_ref().map(|it| self.at(it.position).0)
+        self.any_parity.map(|it| self.fragment_of(it).view())
+    }
+
+    /// Those two, as far as they are held. They show all that is known of the set.
+    pub fn witnesses(&self) -> impl Iterator<Item = &FragmentBuf> {
+        self.last_data.into_iter().chain(self.any_parity).map(|it| self.fragment_of(it))
     }
 
     /// Whether the shape is known and `k` positions are held.
     pub fn is_recoverable(&self) -> bool {
-        self.coding().is_some_and(|coding| self.held.len() >= coding.shape.k.into())
+        self.coding().is_some_and(|coding| self.fragments.len() >= coding.shape.k.into())
     }
 
     /// `n`, if the set holds exactly the data positions `0..n` and no parity.
     pub fn data_prefix(&self) -> Option<u8> {
-        let count = self.last_data.as_ref()?.position + 1;
-        (self.any_parity.is_none() && self.held.len() == usize::from(count)).then_some(count)
+        let count = self.last_data?.header.position + 1;
+        (self.any_parity.is_none() && self.fragments.len() == usize::from(count)).then_some(count)
     }
 
     /// The memory that the set has allocated, beyond its own size.
     pub fn heap_bytes(&self) -> usize {
-        self.held.len() * (CELL_BYTES + size_of::<Held>())
+        self.fragments.len() * FRAGMENT_CELL_BYTES
+            + self.fragments.capacity() * size_of::<FragmentBuf>()
     }
 
-    /// The fragment at a held position, and its path.
-    #[inline]
-    pub(crate) fn at(&self, position: u8) -> (Fragment<'_>, &Path) {
-        self.held[usize::from(self.arrival_of[usize::from(position)])].view()
+    /// Starts to load the list of fragments into the cache.
+    pub fn prefetch_list(&self) {
+        prefetch_value(&self.fragments[..]);
     }
 
-    /// The fragment's path, if every node of its own proof is right for this root.
-    fn path_to_root(&self, hashed: &Hashed) -> Option<Path> {
-        let fragment = hashed.fragment();
-        let (position, proof) = (fragment.position(), fragment.proof());
-        let (relative, relative_path) = self.at(self.positions.closest_relative(position)?);
-        if fragment.height() != relative.height() {
-            let rooted = hashed.climb();
-            return (*rooted.root() == self.root).then_some(rooted.path);
+    /// Starts to load what it takes to clone the witnesses and to read their headers. It reads the list.
+    pub fn prefetch_witnesses(&self) {
+        for witness in self.witnesses() {
+            witness.cell.prefetch_owners();
+            prefetch_header(witness.as_ref());
+            prefetch_value(witness.view().chained_root());
         }
-        let Some(fork) = (position ^ relative.position()).checked_ilog2() else {
-            return (hashed.leaf == relative_path[0] && proof == relative.proof())
-                .then_some(*relative_path);
-        };
-        // At level `fork` the two paths are siblings, and above it they are one.
-        let fork = fork as usize;
-        if proof[fork] != relative_path[fork] || proof[fork + 1..] != relative.proof()[fork + 1..] {
-            return None;
-        }
-        let mut path = *relative_path;
-        path[0] = hashed.leaf;
-        for level in 0..fork {
-            let mut parent = [Digest::default()];
-            merkle::hash_pairs(
-                &[merkle::pair(&path[level], &proof[level], position, level)],
-                &mut parent,
-            );
-            path[level + 1] = merkle::cut(&parent[0]);
-        }
-        (path[fork] == relative.proof()[fork]).then_some(path)
     }
 
-    fn admit(&mut self, fragment: Fragment, copy: impl FnOnce() -> Held) -> Offer {
-        let header = Header::of(fragment);
+    fn fragment_of(&self, witness: Witness) -> &FragmentBuf {
+        &self.fragments[usize::from(witness.number)]
+    }
+
+    fn admit(&mut self, Copied { common, header, fragment, .. }: Copied) -> Offer {
         // Held fragments agree, so one that contradicts any of them contradicts one of these two.
-        let witnesses = [&self.last_data, &self.any_parity];
-        let twin = self.get(fragment.position());
+        let witnesses = [self.last_data, self.any_parity];
+        let (twin, is_alien) = (self.get(header.position), common != self.common);
         let rival = witnesses
             .into_iter()
             .flatten()
-            .find(|witness| witness.contradicts(&header))
-            .map(|witness| self.at(witness.position).0)
+            .find(|witness| is_alien || witness.header.contradicts(&header))
+            .map(|witness| self.fragment_of(witness).view())
             // Only a collision of 20-byte nodes gives one position two contents.
-            .or_else(|| twin.filter(|twin| twin.signed_bytes() != fragment.signed_bytes()));
+            .or_else(|| twin.filter(|twin| twin.signed_bytes() != fragment.view().signed_bytes()));
         match (rival, twin) {
-            (Some(rival), _) => Offer::Inconsistent(vec![rival.to_buf(), fragment.to_buf()]),
+            (Some(rival), _) => Offer::Inconsistent(vec![rival.to_buf(), fragment]),
             (None, Some(_)) => Offer::Duplicate,
             (None, None) => {
-                self.store(header, copy());
+                self.store(header, fragment);
                 Offer::Added
             }
         }
     }
 
-    fn store(&mut self, header: Header, held: Held) {
-        self.arrival_of[usize::from(header.position)] = self.held.len() as u8;
-        self.held.push(held);
-        self.positions.insert(header.position);
+    fn store(&mut self, header: Header, fragment: FragmentBuf) {
+        let count = self.fragments.len();
+        let witness = Witness { header, number: count as u8 };
         if header.coding.is_some() {
-            self.any_parity.get_or_insert(header);
-        } else if self.last_data.as_ref().is_none_or(|last| last.position < header.position) {
-            self.last_data = Some(header);
+            self.any_parity.get_or_insert(witness);
+        } else if self.last_data.is_none_or(|last| last.header.position < header.position) {
+            self.last_data = Some(witness);
         }
+        if count == FIRST_ROOM {
+            // The list then grows only this once, unless the set has no parity yet and k is over half of its tree.
+            let half = (1 << (self.common.height - 1)).min(MAX_SHARDS);
+            let k = self.coding().map_or(half, |coding| coding.shape.k);
+            self.fragments.reserve_exact(usize::from(k).saturating_sub(count));
+        }
+        self.fragments.push(fragment);
+        self.positions.insert(header.position);
+    }
+}
+
+/// Gives the fragments back to their pages together.
+impl Drop for PartialSet {
+    fn drop(&mut self) {
+        self.fragments.iter().for_each(|it| it.cell.prefetch_owners());
+        let mut buffers = ArrayVec::<_, MAX_POSITIONS>::new();
+        buffers.extend(self.fragments.drain(..).filter_map(|it| it.cell.into_buffer()));
+        Buffer::drop_all(buffers.drain(..));
     }
 }
 

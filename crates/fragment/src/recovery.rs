@@ -3,13 +3,14 @@
 //! Every other fragment is rebuilt and hashed, even when no data is missing, and the tree of all of
 //! them must give the signed root. So the verdict does not depend on which `k` fragments came.
 
+use std::cmp::Reverse;
 use std::ops::{Deref, DerefMut, Range};
 
 use arrayvec::ArrayVec;
 use keelway_kernels::gf256;
 
-use crate::merkle::{self, Node, Tree};
-use crate::rules::contradict;
+use crate::merkle::{self, Node, Path, Tree};
+use crate::rules::{Common, contradict};
 use crate::{
     Coding, Fragment, FragmentBuf, Hashed, MAX_POSITIONS, MAX_SHARDS, PARITY_BYTES, PartialSet,
     Positions, Root, SetPlan, Signature, SignedSet, WholeSet, offset,
@@ -48,6 +49,8 @@ pub struct Workspace {
     tree: Box<Tree>,
     /// Parity shards left in `buffers` by failed tries: the set's root, and their positions, which start at `k`.
     coded: Option<(Root, Range<u8>)>,
+    /// The path of the last data fragment in those tries, after the set's root and that fragment's position.
+    last_path: Option<(Root, u8, Path)>,
     recovered: Option<Recovered>,
 }
 
@@ -63,8 +66,8 @@ struct Recovered {
 struct Sources<'a> {
     set: &'a PartialSet,
     new: &'a [Hashed<'a>],
-    /// For each position of `new`, its index there.
-    new_at: [u8; MAX_POSITIONS],
+    /// For each position, its index among the set's fragments, or else in `new`.
+    index_of: [u8; MAX_POSITIONS],
     positions: Positions,
     /// As in [`PartialSet`], whatever contradicts one of the fragments contradicts one of these two.
     last_data: Option<Fragment<'a>>,
@@ -74,7 +77,11 @@ struct Sources<'a> {
 impl<'a> Sources<'a> {
     fn held_by(set: &'a PartialSet) -> Self {
         let (positions, last_data, any_parity) = (set.held(), set.last_data(), set.any_parity());
-        Self { set, new: &[], new_at: [0; _], positions, last_data, any_parity }
+        let mut index_of = [0; _];
+        for (index, held) in set.fragments.iter().enumerate() {
+            index_of[usize::from(held.place.position)] = index as u8;
+        }
+        Self { set, new: &[], index_of, positions, last_data, any_parity }
     }
 
     /// `None` unless each of `new` has the set's signature and a position of its own, and contradicts no other.
@@ -88,7 +95,7 @@ impl<'a> Sources<'a> {
             {
                 return None;
             }
-            sources.new_at[usize::from(fragment.position())] = index as u8;
+            sources.index_of[usize::from(fragment.position())] = index as u8;
             if !fragment.is_data() {
                 sources.any_parity.get_or_insert(fragment);
             } else if sources.last_data.is_none_or(|last| last.position() < fragment.position()) {
@@ -101,12 +108,12 @@ impl<'a> Sources<'a> {
     /// The fragment at one of the positions, and its leaf.
     #[inline]
     fn at(&self, position: u8) -> (Fragment<'a>, &'a Node) {
+        let index = usize::from(self.index_of[usize::from(position)]);
         if self.set.held().contains(position) {
-            let (fragment, path) = self.set.at(position);
-            return (fragment, &path[0]);
+            let held = &self.set.fragments[index];
+            return (held.view(), held.cell.leaf());
         }
-        let hashed = &self.new[usize::from(self.new_at[usize::from(position)])];
-        (hashed.fragment(), &hashed.leaf)
+        (self.new[index].fragment(), &self.new[index].leaf)
     }
 }
 
@@ -166,6 +173,17 @@ impl Workspace {
         plan.code_parity(&mut self.buffers[..shape.total()]);
         self.hash(&plan, (0..shape.total() as u8).collect());
         self.tree.build(shape.total(), shape.height())
+    }
+
+    /// The path of `last`, which is a fragment of `set`. Tries that follow each other hash it once.
+    fn path_of(&mut self, set: &PartialSet, last: Fragment) -> Path {
+        let (root, position) = (*set.root(), last.position());
+        self.last_path.take_if(|it| (it.0, it.1) != (root, position));
+        let climb = || {
+            let leaf = *Sources::held_by(set).at(position).1;
+            (root, position, Hashed { fragment: last, leaf }.climb().path)
+        };
+        self.last_path.get_or_insert_with(climb).2
     }
 
     /// Codes and hashes the parity at `positions` from the data of `set`, reusing shards from earlier tries.
@@ -247,9 +265,8 @@ impl PartialSet {
         workspace.rebuild(&Sources { positions, ..Sources::held_by(self) }, coding).ok_or_else(
             || {
                 // Any k fail alike. These start with parity, so that whoever gets them knows the shape at once.
-                let mut proof: Vec<_> =
-                    self.held().iter().map(|position| self.at(position).0.to_buf()).collect();
-                proof.reverse();
+                let mut proof = self.fragments.clone();
+                proof.sort_by_key(|held| Reverse(held.place.position));
                 proof.truncate(k);
                 proof
             },
@@ -278,12 +295,13 @@ impl PartialSet {
         let (k, total) = (coding.shape.k, coding.shape.total());
         if !coding.is_valid()
             || self.data_prefix() != Some(k)
-            || coding.shape.height() != self.first().height()
+            || coding.shape.height() != self.common.height
         {
             return Err(0);
         }
         // A node pairs with itself exactly when the tree ends inside it, which bounds m for free.
-        let (last, path) = self.at(k - 1);
+        let last = self.last_data().expect("it holds all its data");
+        let path = workspace.path_of(self, last);
         let ends_within = |level: usize| (total - 1) >> level == usize::from(k - 1) >> level;
         if last.proof().iter().enumerate().any(|(level, sibling)| {
             (k - 1) >> level & 1 == 0 && ends_within(level) != (*sibling == path[level])
@@ -311,15 +329,8 @@ impl PartialSet {
 
     /// What rebuilt fragments share with the held ones. Data headers come out of the code, not out of this.
     fn plan(&self, coding: Coding) -> SetPlan {
-        let first = self.first();
-        SetPlan {
-            chain_version: first.chain_version(),
-            key: first.key(),
-            coding,
-            parent_offset: 0,
-            chained_root: *first.chained_root(),
-            last_flags: 0,
-            resigned: first.resigned(),
-        }
+        let Common { key, chained_root, chain_version, resigned, .. } = self.common;
+        let (parent_offset, last_flags) = (0, 0);
+        SetPlan { chain_version, key, coding, parent_offset, chained_root, last_flags, resigned }
     }
 }

@@ -3,16 +3,34 @@
 
 use crate::{Authentic, Coding, Fragment, Offer, PartialSet, Root, SetKey, Workspace};
 
-/// All that these rules read of a fragment.
+/// What all fragments of a consistent set have in common.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) struct Common {
+    pub key: SetKey,
+    pub chained_root: Root,
+    pub chain_version: u16,
+    pub height: u8,
+    pub resigned: bool,
+}
+
+impl Common {
+    #[inline]
+    pub fn of(fragment: Fragment) -> Self {
+        Self {
+            key: fragment.key(),
+            chained_root: *fragment.chained_root(),
+            chain_version: fragment.chain_version(),
+            height: fragment.height(),
+            resigned: fragment.resigned(),
+        }
+    }
+}
+
+/// All else that these rules read of a fragment.
 #[derive(Clone, Copy)]
 pub(crate) struct Header {
-    pub key: SetKey,
-    chained_root: Root,
     pub coding: Option<Coding>,
     parent_offset: Option<u16>,
-    chain_version: u16,
-    height: u8,
-    resigned: bool,
     pub position: u8,
     pub ends_block: bool,
 }
@@ -21,26 +39,17 @@ impl Header {
     #[inline]
     pub fn of(fragment: Fragment) -> Self {
         Self {
-            key: fragment.key(),
-            chained_root: *fragment.chained_root(),
             coding: fragment.coding(),
             parent_offset: fragment.parent_offset(),
-            chain_version: fragment.chain_version(),
-            height: fragment.height(),
-            resigned: fragment.resigned(),
             position: fragment.position(),
             ends_block: fragment.ends_block(),
         }
     }
 
-    /// Whether no consistent set holds both fragments.
+    /// Whether no consistent set holds both fragments, though they agree on what is [`Common`].
     #[inline]
     pub fn contradicts(&self, other: &Self) -> bool {
         let (a, b) = (self, other);
-        let shared = |it: &Self| (it.key, it.height, it.resigned, it.chain_version);
-        if shared(a) != shared(b) || a.chained_root != b.chained_root {
-            return true;
-        }
         let misplaced =
             |data: &Self, k: u8| data.position >= k || (data.ends_block && data.position != k - 1);
         let past_end = |end: &Self, other: &Self| end.ends_block && other.position > end.position;
@@ -53,9 +62,9 @@ impl Header {
     }
 }
 
-/// See [`Header::contradicts`].
+/// Whether no consistent set holds both fragments.
 pub(crate) fn contradict(a: Fragment, b: Fragment) -> bool {
-    Header::of(a).contradicts(&Header::of(b))
+    Common::of(a) != Common::of(b) || Header::of(a).contradicts(&Header::of(b))
 }
 
 /// Whether the fragments all have one root, and show that it is not the root of a consistent set.

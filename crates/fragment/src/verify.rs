@@ -4,11 +4,11 @@
 use std::iter::once;
 
 use arrayvec::ArrayVec;
-use keelway_kernels::sha256::Climb;
+use keelway_kernels::sha256::{Climb, Digest};
 use keelway_signature::Check;
 
 use crate::merkle::{self, Node, Path};
-use crate::{Fragment, PublicKey, Root, Verifier};
+use crate::{Fragment, MAX_POSITIONS, Positions, PublicKey, Root, Verifier};
 
 /// Fragments for each call of a kernel: a multiple of every lane count.
 const CHUNK: usize = 128;
@@ -16,7 +16,7 @@ const CHUNK: usize = 128;
 /// A fragment with its leaf.
 #[derive(Clone, Copy, Debug)]
 pub struct Hashed<'a> {
-    fragment: Fragment<'a>,
+    pub(crate) fragment: Fragment<'a>,
     pub(crate) leaf: Node,
 }
 
@@ -38,6 +38,35 @@ impl<'a> Hashed<'a> {
         let mut rooted = Rooted::at_leaf(self);
         merkle::climb(once(rooted.climb()));
         rooted
+    }
+
+    /// The fragment's path, if every node of its own proof is right for the root of `relative`.
+    fn path_beside(&self, relative: &Rooted<'_>) -> Option<Path> {
+        let (position, proof) = (self.fragment.position(), self.fragment.proof());
+        let (relative, relative_path) = (relative.fragment, &relative.path);
+        if self.fragment.height() != relative.height() {
+            return None;
+        }
+        let Some(fork) = (position ^ relative.position()).checked_ilog2() else {
+            return (self.leaf == relative_path[0] && proof == relative.proof())
+                .then_some(*relative_path);
+        };
+        // At level `fork` the two paths are siblings, and above it they are one.
+        let fork = fork as usize;
+        if proof[fork] != relative_path[fork] || proof[fork + 1..] != relative.proof()[fork + 1..] {
+            return None;
+        }
+        let mut path = *relative_path;
+        path[0] = self.leaf;
+        for level in 0..fork {
+            let mut parent = [Digest::default()];
+            merkle::hash_pairs(
+                &[merkle::pair(&path[level], &proof[level], position, level)],
+                &mut parent,
+            );
+            path[level + 1] = merkle::cut(&parent[0]);
+        }
+        (path[fork] == relative.proof()[fork]).then_some(path)
     }
 }
 
@@ -110,6 +139,27 @@ pub fn climb<'a>(hashed: &[Hashed<'a>], rooted: &mut Vec<Rooted<'a>>) {
     let start = rooted.len();
     rooted.extend(hashed.iter().map(Rooted::at_leaf));
     merkle::climb(rooted[start..].iter_mut().map(Rooted::climb));
+}
+
+/// [`climb`] for fragments that probably have one root. Each is hashed only up to where its path meets
+/// an earlier one's. Once one has led elsewhere, the rest are hashed whole.
+pub fn climb_related<'a>(hashed: &[Hashed<'a>], rooted: &mut Vec<Rooted<'a>>) {
+    let (start, mut positions, mut number_of) =
+        (rooted.len(), Positions::default(), [0_u16; MAX_POSITIONS]);
+    for (number, one) in (0..=u16::MAX).zip(hashed) {
+        let position = one.fragment.position();
+        rooted.push(match positions.closest_relative(position) {
+            None => one.climb(),
+            Some(closest) => {
+                let relative = &rooted[start + usize::from(number_of[usize::from(closest)])];
+                let Some(path) = one.path_beside(relative) else { break };
+                Rooted { fragment: one.fragment, path, root: relative.root }
+            }
+        });
+        positions.insert(position);
+        number_of[usize::from(position)] = number;
+    }
+    climb(&hashed[rooted.len() - start..], rooted);
 }
 
 /// Checks each fragment's signature of its root under the leader's key beside it.

@@ -209,7 +209,7 @@ impl WholeSet {
         let set = plan.complete(data, |_, _| {}, |_| self.header.signature);
         (0..)
             .zip(set.fragments)
-            .map(|(position, bytes)| FragmentBuf::from_parts(bytes, plan.place(position)))
+            .map(|(position, bytes)| plan.place(position).view(&bytes).to_buf())
             .collect()
     }
 

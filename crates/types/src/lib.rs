@@ -25,7 +25,7 @@ pub use memory::{
     INDICES_PER_ROW, MOST_DROPPED_ROOTS_PER_SLOT, MOST_ROWS_PER_SLOT, MemoryLimits, ROW_BYTES,
     SLOT_ROWS, SetMemory,
 };
-pub use message::{Command, KnownSet, Report, Witnessed};
+pub use message::{CLAIM_BYTES, Command, KnownSet, Report, Witnessed};
 pub use proof::{
     CheckedProof, ProofError, authenticate_all, decode_fragments, encode_fragments, pick_proof,
     verify_proof,

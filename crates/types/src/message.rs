@@ -2,9 +2,14 @@
 
 use std::time::Duration;
 
-use keelway_fragment::{CELL_BYTES, FragmentBuf, Positions, SetKey, SignedSet};
+use keelway_fragment::{
+    CELL_BYTES, FRAGMENT_CELL_BYTES, FragmentBuf, Positions, SetKey, SignedSet,
+};
 
 use crate::{Claim, DropReason, SetTable, SlotSet, Tag};
+
+/// What the sequencer keeps of an incomplete set, apart from its row and the witnesses' own memory.
+pub const CLAIM_BYTES: usize = 336;
 
 /// A claim with the one or two authentic fragments that show all of it.
 #[derive(Clone, Debug)]
@@ -49,11 +54,13 @@ impl Report {
     pub fn bytes(&self) -> usize {
         size_of::<Self>()
             + match self {
-                Self::Claim { facts, .. } => facts.witnesses.len() * CELL_BYTES,
-                Self::Failed { facts, proof } => (facts.witnesses.len() + proof.len()) * CELL_BYTES,
+                Self::Claim { facts, .. } => facts.witnesses.len() * FRAGMENT_CELL_BYTES,
+                Self::Failed { facts, proof } => {
+                    (facts.witnesses.len() + proof.len()) * FRAGMENT_CELL_BYTES
+                }
                 Self::Recovered { set, .. } => set.image().len().next_multiple_of(CELL_BYTES),
                 // The sequencer still holds its witnesses, and will log them.
-                Self::Dropped { .. } => 2 * CELL_BYTES,
+                Self::Dropped { held, .. } => held.len().min(2) * FRAGMENT_CELL_BYTES + CLAIM_BYTES,
                 Self::Stalled { .. } | Self::SavedUp { .. } => 0,
             }
     }

@@ -15,6 +15,10 @@ fn verdicts(packets: &[Vec<u8>], key: PublicKey) -> Vec<Option<Root>> {
     verdicts.into_iter().map(|verdict| verdict.map(|authentic| *authentic.root())).collect()
 }
 
+fn copied(packet: &[u8]) -> Copied {
+    Copied::new(&Hashed::new(parse(packet)).climb())
+}
+
 /// The packet with one bit flipped, for each of its first `len` bytes, where that leaves it well formed.
 fn flips(packet: &[u8], len: usize) -> Vec<Vec<u8>> {
     let flip = |at: usize| {
@@ -36,13 +40,14 @@ fn every_flipped_byte_is_refused_whatever_is_held() {
             assert!(verdicts(&forgeries, leader().public()).iter().all(Option::is_none));
             for held in 0..11 {
                 let mut partial = gather(&set, [held]).unwrap();
+                let relative = Hashed::new(parse(&set.fragments[usize::from(held)]));
                 for forged in &forgeries {
-                    let hashed = Hashed::new(parse(forged));
-                    assert_eq!(partial.offer(hashed), Offer::NotProven);
-                    assert_eq!(
-                        partial.offer_copied(Copied::new(&hashed.climb())),
-                        Offer::NotProven
-                    );
+                    let (hashed, mut rooted) = (Hashed::new(parse(forged)), Vec::new());
+                    climb_related(&[relative, hashed, relative], &mut rooted);
+                    let roots = [&set.root, hashed.climb().root(), &set.root].map(|it| *it);
+                    assert!(rooted.iter().map(Rooted::root).eq(&roots));
+                    assert_eq!(partial.offer(Copied::new(&rooted[1])), Offer::NotProven);
+                    assert_eq!(partial.offer(copied(forged)), Offer::NotProven);
                     assert!(!partial.holds(parse(forged)) || forged[64..] == packet[64..]);
                 }
                 assert_eq!(partial.held().len(), 1);
@@ -57,8 +62,8 @@ fn the_relay_signature_changes_no_verdict() {
     let mut relayed = set.fragments[1].clone();
     put(&mut relayed, DATA_BYTES - 64, &[0xAB; 64]);
     let mut partial = gather(&set, [3]).unwrap();
-    assert_eq!(partial.offer(Hashed::new(parse(&relayed))), Offer::Added);
-    assert_eq!(partial.offer(Hashed::new(parse(&set.fragments[1]))), Offer::Duplicate);
+    assert_eq!(partial.offer(copied(&relayed)), Offer::Added);
+    assert_eq!(partial.offer(copied(&set.fragments[1])), Offer::Duplicate);
     assert!(partial.holds(parse(&set.fragments[1])));
     assert_eq!(partial.recover(&mut Workspace::default()).unwrap().root(), &set.root);
 }

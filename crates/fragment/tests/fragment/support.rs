@@ -56,12 +56,13 @@ pub fn gather(
     let fragments: Vec<_> =
         positions.into_iter().map(|at| parse(&set.fragments[usize::from(at)])).collect();
     let mut partial = PartialSet::new(authentic(fragments[0].bytes()));
-    let mut hashed = Vec::new();
-    hash_leaves(&fragments[1..], &mut hashed);
-    for fragment in hashed {
-        let by_copy = partial.clone().offer_copied(Copied::new(&fragment.climb()));
-        let offer = partial.offer(fragment);
-        assert_eq!(by_copy, offer);
+    let (mut hashed, mut rooted) = (Vec::new(), Vec::new());
+    hash_leaves(&fragments, &mut hashed);
+    climb_related(&hashed, &mut rooted);
+    for (fragment, copied) in hashed.iter().zip(Copied::each(rooted.iter())).skip(1) {
+        let alone = partial.clone().offer(Copied::new(&fragment.climb()));
+        let offer = partial.offer(copied);
+        assert_eq!(alone, offer);
         match offer {
             Offer::Added => {}
             Offer::Inconsistent(proof) => return Err(proof),

@@ -1,11 +1,10 @@
 //! From authentic fragments to a verdict on their set.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use keelway_fragment::{
-    Authentic, Fragment, FragmentBuf, Hashed, Offer, PartialSet, Positions, SetKey, Shape,
-    SignedSet, Workspace,
+    Authentic, AuthenticCopy, Copied, Fragment, FragmentBuf, Offer, PartialSet, Positions, SetKey,
+    Shape, SignedSet, Workspace,
 };
 use keelway_types::{Claim, MAX_SETS_PER_SLOT, Pace, Report, SignatureTag, Tag, Witnessed};
 
@@ -106,22 +105,16 @@ impl Owner {
         !self.sets.has_room_for(key, origin, || self.reports.queue.packets(key.slot))
     }
 
-    /// Takes a fragment that had [`Standing::Known`].
-    pub(crate) fn take_hashed(&mut self, hashed: Hashed<'_>, receipt: Receipt) -> Outcome {
-        self.take_known(hashed.fragment(), receipt, |set| set.offer(hashed))
-    }
-
-    /// The same for any way to `offer` it to its set.
+    /// Takes a fragment that had [`Standing::Known`], with its copy.
     pub(crate) fn take_known(
         &mut self,
         fragment: Fragment<'_>,
+        copy: Copied,
         receipt: Receipt,
-        offer: impl FnOnce(&mut PartialSet) -> Offer,
     ) -> Outcome {
         match self.sets.incomplete(fragment.key()) {
             Some(set) if !set.partial.is_recoverable() => {
-                let offer = offer(Arc::make_mut(&mut set.partial));
-                set.is_forged |= matches!(offer, Offer::NotProven);
+                let offer = set.partial.offer(copy);
                 self.settle_offer(fragment, receipt, offer)
             }
             Some(_) => Outcome::Duplicate,
@@ -136,11 +129,11 @@ impl Owner {
 
     pub(crate) fn take_authentic(
         &mut self,
-        authentic: Authentic,
+        (authentic, copy): (Authentic, AuthenticCopy),
         receipt: Receipt,
         now: Duration,
     ) -> Outcome {
-        match self.offer_authentic(authentic, receipt.origin, now) {
+        match self.offer_authentic(authentic, copy, receipt.origin, now) {
             Ok(offer) => self.settle_offer(authentic.fragment(), receipt, offer),
             Err(outcome) => outcome,
         }
@@ -149,17 +142,14 @@ impl Owner {
     fn offer_authentic(
         &mut self,
         authentic: Authentic<'_>,
+        copy: AuthenticCopy,
         origin: Origin,
         now: Duration,
     ) -> Result<Offer, Outcome> {
         let (key, root) = (authentic.fragment().key(), authentic.root());
         if let Some(set) = self.sets.incomplete(key).filter(|set| set.partial.root() == root) {
             let has_enough = set.partial.is_recoverable();
-            return Ok(if has_enough {
-                Offer::Duplicate
-            } else {
-                Arc::make_mut(&mut set.partial).add(authentic)
-            });
+            return Ok(if has_enough { Offer::Duplicate } else { set.partial.add(copy) });
         }
         let is_closed = self.is_closed(key.slot);
         match self.sets.row(key) {
@@ -177,7 +167,7 @@ impl Owner {
         if self.turns_away(key, origin) || self.sets.is_incomplete(key) {
             return Err(Outcome::TurnedAway);
         }
-        self.sets.open(authentic, now);
+        self.sets.open(copy, now);
         Ok(Offer::Added)
     }
 

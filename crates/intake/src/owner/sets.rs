@@ -11,30 +11,29 @@
 
 use std::cell::Cell;
 use std::collections::BTreeMap;
-use std::sync::Arc;
 use std::time::Duration;
 
 use fixedbitset::FixedBitSet;
 use foldhash::HashMap;
-use keelway_fragment::{Authentic, CELL_BYTES, Coding, PartialSet, SetKey};
+use keelway_fragment::{AuthenticCopy, Coding, FRAGMENT_CELL_BYTES, PartialSet, SetKey};
 use keelway_kernels::prefetch_value;
 use keelway_types::{
-    Claim, KnownSet, MAX_RELAYED_PER_SLOT, MAX_SETS_PER_SLOT, Report, SetTable, SignatureTag, Tag,
-    Witnessed,
+    CLAIM_BYTES, Claim, KnownSet, MAX_RELAYED_PER_SLOT, MAX_SETS_PER_SLOT, Report, SetTable,
+    SignatureTag, Tag, Witnessed,
 };
 
 use super::host::{Brought, Submitted};
 use super::shortcut::Shortcut;
 use crate::Origin;
 
-/// Charged for each incomplete set beside its fragments: the two witnesses that the sequencer keeps
-/// (3,072), the shapes left to try (1,072), this struct with its index entries, and its root and claim.
-const INCOMPLETE_OVERHEAD_BYTES: usize = 4992;
+/// Charged for each incomplete set beside its fragments, which the sequencer's witnesses share. The last
+/// part is its entries in the table, the order of age and the timers, and the allocator's headers.
+const INCOMPLETE_OVERHEAD_BYTES: usize = size_of::<Incomplete>() + CLAIM_BYTES + 176;
 /// Full load delays packets by up to 100 ms.
 const LEAST_LIFE: Duration = Duration::from_millis(150);
 /// While memory is short, a slot opens sets only if it holds no more than this for each recent packet,
 /// or so little of the limit that a third of a window's slots can't fill the last eighth.
-const BYTES_PER_PACKET: usize = 2560;
+const BYTES_PER_PACKET: usize = 1920;
 pub(super) const FEW_ONE_IN: usize = 640;
 /// Each opening may end in a drop, which is logged. Past this, only repair opens a slot's sets.
 const MOST_OPENINGS: usize = 2 * MAX_SETS_PER_SLOT;
@@ -120,15 +119,12 @@ impl Slot {
 }
 
 pub(crate) struct Incomplete {
-    /// Shared with a worker while that searches for its shape.
-    pub partial: Arc<PartialSet>,
+    pub partial: PartialSet,
     pub repaired: u8,
     /// When the packet that counts as the set's latest was received.
     pub received_unix: Duration,
     pub last_added: Duration,
     pub touched: bool,
-    /// A packet under its signature has had a bad proof.
-    pub is_forged: bool,
     /// It was dropped before, so some of its fragments may have been passed on.
     pub is_reopened: bool,
     pub timer_armed: bool,
@@ -163,6 +159,12 @@ struct Outline {
 }
 
 impl Incomplete {
+    /// All the memory that it takes.
+    fn bytes(&self) -> usize {
+        let untried = self.untried.capacity() * size_of::<Coding>();
+        self.partial.heap_bytes() + untried + INCOMPLETE_OVERHEAD_BYTES
+    }
+
     fn outline(&self) -> Outline {
         let (has_parity, (last_data, ends_block)) =
             (self.partial.coding().is_some(), self.partial.data_end().unzip());
@@ -171,14 +173,12 @@ impl Incomplete {
 
     /// The widest data fragment and any parity fragment show all that is known of a set.
     pub fn facts(&self) -> Witnessed {
-        let fragments = self.partial.last_data().into_iter().chain(self.partial.any_parity());
-        let witnesses = fragments.map(|fragment| fragment.to_buf()).collect();
-        Witnessed { claim: self.claim(), witnesses }
+        Witnessed { claim: self.claim(), witnesses: self.partial.witnesses().cloned().collect() }
     }
 
     fn claim(&self) -> Claim {
-        (self.partial.last_data().into_iter().chain(self.partial.any_parity()))
-            .map(|fragment| Claim::of_fragment(fragment, *self.partial.root()))
+        (self.partial.witnesses())
+            .map(|witness| Claim::of_fragment(witness.view(), *self.partial.root()))
             .reduce(|data, parity| data.widened(&parity))
             .expect("a set opens with a fragment")
     }
@@ -297,12 +297,8 @@ impl Sets {
         self.incomplete.contains_key(&key)
     }
 
-    pub fn is_forged(&self, key: SetKey) -> bool {
-        self.incomplete.get(&key).is_some_and(|set| set.is_forged)
-    }
-
     pub fn partial(&self, key: SetKey) -> Option<&PartialSet> {
-        self.incomplete.get(&key).map(|set| &*set.partial)
+        self.incomplete.get(&key).map(|set| &set.partial)
     }
 
     pub fn incomplete(&mut self, key: SetKey) -> Option<&mut Incomplete> {
@@ -314,7 +310,7 @@ impl Sets {
     pub fn prefetch(&self, keys: impl Iterator<Item = SetKey> + Clone) {
         let sets = keys.filter_map(|key| self.incomplete.get(&key));
         sets.clone().for_each(|set| prefetch_value(&**set));
-        sets.for_each(|set| prefetch_value(&*set.partial));
+        sets.for_each(|set| set.partial.prefetch_list());
     }
 
     pub fn restore(&mut self, slot: u64, sets: &SetTable<KnownSet>, drops: usize) {
@@ -347,7 +343,8 @@ impl Sets {
             let share = (short / self.holders.max(1))
                 .max((short as f32 * own as f32 / all as f32) as usize);
             // Packets fade while their sets are still young, so each fragment that is held counts too.
-            let fragments = (held - slot.incomplete_sets * INCOMPLETE_OVERHEAD_BYTES) / CELL_BYTES;
+            let fragments =
+                (held - slot.incomplete_sets * INCOMPLETE_OVERHEAD_BYTES) / FRAGMENT_CELL_BYTES;
             let paid = own.max(fragments) * BYTES_PER_PACKET;
             let is_unpaid = held > paid.max(limit / FEW_ONE_IN);
             // Repair brings whole sets, unless a peer lies.
@@ -385,12 +382,13 @@ impl Sets {
     }
 
     /// Starts collecting a set that is new, or that was dropped under this same root.
-    pub fn open(&mut self, first: Authentic<'_>, now: Duration) {
-        let (key, age) = (first.fragment().key(), (now, self.opened));
+    pub fn open(&mut self, first: AuthenticCopy, now: Duration) {
+        let partial = PartialSet::new(first);
+        let (key, age) = (partial.key(), (now, self.opened));
         self.opened += 1;
         self.by_age[Keep::WhileYoung as usize].insert(age, key);
         let (root, signature) =
-            (Tag::of(first.root()), SignatureTag::from(first.fragment().signature()).tag());
+            (Tag::of(partial.root()), SignatureTag::from(partial.signature()).tag());
         let row = Row { root, signature, state: State::Unfinished, rival_reported: false };
         let slot = self.slots.entry(key.slot).or_default();
         let is_reopened = slot.rows.get(key.index).is_some();
@@ -398,12 +396,11 @@ impl Sets {
         slot.openings += 1;
         slot.recent_openings += 1;
         let set = Incomplete {
-            partial: Arc::new(PartialSet::new(first)),
+            partial,
             repaired: 0,
             received_unix: Duration::ZERO,
             last_added: Duration::ZERO,
             touched: false,
-            is_forged: false,
             is_reopened,
             timer_armed: false,
             is_slow: false,
@@ -435,7 +432,7 @@ impl Sets {
     /// Brings the accounts up to date with what an incomplete set holds.
     pub fn recharge(&mut self, key: SetKey) {
         let Some(set) = self.incomplete(key) else { return };
-        let after = set.partial.heap_bytes() + INCOMPLETE_OVERHEAD_BYTES;
+        let after = set.bytes();
         let (before, keep) = (std::mem::replace(&mut set.charged_bytes, after), set.keep);
         self.charge(key.slot, keep, before, after);
     }

@@ -5,7 +5,6 @@
 //! failed least goes first, and within it fresh sets go before long searches.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
 use std::time::Duration;
 
 use keelway_fragment::{Coding, PartialSet, SetKey, Shape, SignedSet, Workspace, candidate_shapes};
@@ -114,6 +113,7 @@ impl Owner {
             let last_found = self.searches.slots[&slot].last_found;
             let fresh = (depth == Depth::Fresh).then_some((k, last_found));
             let (set, hint) = (set.partial.clone(), set.parity_hint);
+            self.sets.recharge(key);
             self.sets.count_with_workers(slot, 1);
             return Some(Search { set, hint, untried, fresh, failed: 0, leaves: 0, found: None });
         }
@@ -148,6 +148,7 @@ impl Owner {
         {
             // Otherwise the set or its hint has changed meanwhile, and its search begins again.
             set.untried = std::mem::take(&mut search.untried);
+            self.sets.recharge(key);
             self.searches.push(key, Depth::Long);
         }
     }
@@ -155,7 +156,7 @@ impl Owner {
 
 /// One turn at one set's shape.
 pub(crate) struct Search {
-    set: Arc<PartialSet>,
+    set: PartialSet,
     hint: Option<u32>,
     untried: Vec<Coding>,
     /// In a set's first turn: its k, and the slot's last shape. The worker lists the codings from these.
@@ -216,7 +217,7 @@ fn candidates(
 #[cfg(test)]
 mod tests {
     use keelway_fragment::{
-        Authentic, BlockEncoder, BlockPlan, Fragment, Hashed, Keypair, encode_set,
+        Authentic, BlockEncoder, BlockPlan, Copied, Fragment, Hashed, Keypair, encode_set,
     };
     use keelway_types::MemoryLimits;
 
@@ -235,14 +236,15 @@ mod tests {
         let (mut owner, now) = (Owner::new(MemoryLimits::default()), Duration::from_secs(1));
         for at in 0..41 {
             let authentic = Authentic::check(fragment(at), &leader.public()).unwrap();
-            owner.take_authentic(authentic, receipt, Duration::ZERO);
+            owner.take_authentic((authentic, authentic.into()), receipt, Duration::ZERO);
         }
         [Duration::ZERO, now].into_iter().for_each(|now| owner.run_timers(now));
 
         let (workspace, mut turns) = (&mut Workspace::default(), 1);
         while let Some(mut search) = owner.next_search(now * turns) {
             search.run(workspace);
-            assert_eq!(owner.take_hashed(Hashed::new(fragment(3)), receipt), Outcome::Duplicate);
+            let copy = Copied::new(&Hashed::new(fragment(3)).climb());
+            assert_eq!(owner.take_known(fragment(3), copy, receipt), Outcome::Duplicate);
             owner.finish_search(&mut search, workspace, now * turns);
             turns += 1;
         }

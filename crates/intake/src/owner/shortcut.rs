@@ -1,12 +1,9 @@
 //! Recovering a set straight from the batch that brings it to k positions.
 //!
-//! The usual way checks each proof and copies each fragment with the owner locked. On busy cores a
-//! worker often loses its core meanwhile, and all others then wait for it. The shortcut does neither:
-//! the worker rebuilds the set without the lock, and the whole tree vouches for the new fragments.
+//! The usual way checks each proof, copies each fragment, and files it with the owner. The shortcut does
+//! none of that: the worker rebuilds the set from the batch, and the whole tree vouches for the new fragments.
 //!
 //! One forgery among them spoils the try. Each set therefore gets only one, and then goes the usual way.
-
-use std::sync::Arc;
 
 use keelway_fragment::{Fragment, PartialSet, SetKey, Shape, SignedSet, Workspace};
 
@@ -35,7 +32,7 @@ impl Owner {
         key: SetKey,
         shape: Shape,
         new: usize,
-    ) -> Option<Arc<PartialSet>> {
+    ) -> Option<PartialSet> {
         // Sets that cost more to rebuild than their packets have paid for must wait for their turn.
         let is_cheap = shape.m <= shape.k && new * LEAST_NEW_ONE_IN >= shape.k.into();
         let has_room =
@@ -88,7 +85,9 @@ impl Owner {
 mod tests {
     use std::time::Duration;
 
-    use keelway_fragment::{Authentic, BlockEncoder, BlockPlan, Hashed, Keypair, encode_set};
+    use keelway_fragment::{
+        Authentic, BlockEncoder, BlockPlan, Copied, Hashed, Keypair, encode_set,
+    };
     use keelway_types::MemoryLimits;
 
     use super::*;
@@ -105,10 +104,12 @@ mod tests {
             Receipt { origin: Origin::Repair, permit: None, received_unix: Duration::ZERO };
         let mut owner = Owner::new(MemoryLimits::default());
         let first = Authentic::check(fragment(0), &leader.public()).unwrap();
-        owner.take_authentic(first, receipt, Duration::ZERO);
+        owner.take_authentic((first, first.into()), receipt, Duration::ZERO);
 
         assert!(owner.begin_shortcut(plan.key, shape, 31).is_some());
-        (32..63).for_each(|at| _ = owner.take_hashed(Hashed::new(fragment(at)), receipt));
+        for other in (32..63).map(fragment) {
+            owner.take_known(other, Copied::new(&Hashed::new(other).climb()), receipt);
+        }
         assert!(owner.begin_shortcut(plan.key, shape, 31).is_none());
         assert!(owner.take_recoverable(Duration::ZERO).is_empty());
 

@@ -10,30 +10,34 @@ use std::time::Duration;
 
 use foldhash::HashMap;
 use keelway_fragment::{
-    Authentic, CELL_BYTES, Copied, Fragment, Hashed, PartialSet, PublicKey, Rooted, authenticate,
-    climb, hash_leaves, prefetch_header, reserve_pages,
+    Authentic, AuthenticCopy, Copied, Fragment, Hashed, PartialSet, PublicKey, Rooted,
+    authenticate, climb, climb_related, hash_leaves, prefetch_header,
 };
 
 use super::bundle::{Arrival, Batch};
 use super::plan::{Next, Part, Plan, ROUNDS};
 use super::unverified::{Shown, Waiting};
-use super::{BATCH, Load, OPENING_CELLS, Packet, Worker, reuse};
+use super::{BATCH, Load, Packet, Worker, reuse};
 use crate::Outcome;
 use crate::owner::Bunch;
 
 const HEADERS_AHEAD: usize = 10;
+/// So few packets of a set share few nodes. Their whole proofs are hashed, in vector lanes beside other sets'.
+const FEW_PACKETS: usize = 4;
 
 /// The lists that one round fills, which keep their memory for the next.
 #[derive(Default)]
 pub(super) struct Lists<'a> {
     fragments: Vec<Fragment<'a>>,
     hashed: Vec<Hashed<'a>>,
-    /// The packets whose roots are needed, each with its leaf and its root.
-    climbing: Vec<(Arrival<'a>, Next)>,
-    leaves: Vec<Hashed<'a>>,
+    /// The packets whose roots are needed, by their places in the plan, each with its root.
+    climbing: Vec<(usize, Next)>,
     rooted: Vec<Rooted<'a>>,
-    /// The packets whose roots are those of their sets.
-    copied: Vec<(Arrival<'a>, Copied<'a>)>,
+    /// The leaves of those whose whole proofs are hashed.
+    leaves: Vec<Hashed<'a>>,
+    /// Those whose roots are their sets', by their places in `climbing`, each with its copy.
+    proven: Vec<usize>,
+    copies: Vec<Copied>,
     /// The packets whose signatures are checked, each with what is checked and the verdict.
     checked: Vec<Arrival<'a>>,
     checks: Vec<(Rooted<'a>, PublicKey)>,
@@ -49,7 +53,8 @@ impl Lists<'_> {
             climbing: Vec::with_capacity(BATCH),
             leaves: Vec::with_capacity(BATCH),
             rooted: Vec::with_capacity(BATCH),
-            copied: Vec::with_capacity(BATCH),
+            proven: Vec::with_capacity(BATCH),
+            copies: Vec::with_capacity(BATCH),
             checked: Vec::with_capacity(BATCH),
             checks: Vec::with_capacity(BATCH),
             verdicts: Vec::with_capacity(BATCH),
@@ -63,7 +68,8 @@ impl Lists<'_> {
             climbing: reuse(self.climbing),
             leaves: reuse(self.leaves),
             rooted: reuse(self.rooted),
-            copied: reuse(self.copied),
+            proven: reuse(self.proven),
+            copies: reuse(self.copies),
             checked: reuse(self.checked),
             checks: reuse(self.checks),
             verdicts: reuse(self.verdicts),
@@ -119,7 +125,6 @@ impl Worker {
         now: Duration,
         may_wait: bool,
     ) {
-        reserve_pages(OPENING_CELLS * packets.len() * CELL_BYTES);
         let mut batch: Batch<'_> = std::mem::take(&mut self.batch);
         for (at, packet) in prefetching(packets).enumerate() {
             let fragment =
@@ -137,7 +142,7 @@ impl Worker {
             let mut plan = self.plan_round(&mut batch, round, load, may_wait);
             if !plan.to_hash.is_empty() {
                 let mut lists: Lists<'_> = std::mem::take(&mut self.lists);
-                self.settle_known(&mut plan, &mut lists);
+                self.find_roots(&mut plan, &mut lists);
                 self.sort_by_root(&mut plan, &mut lists, &mut batch);
                 self.check(&mut lists, &mut batch, now);
                 self.lists = lists.reuse();
@@ -148,8 +153,8 @@ impl Worker {
         self.batch = batch.reuse();
     }
 
-    /// Hashes the round's leaves, and gives known sets their fragments. The rest need their roots.
-    fn settle_known<'a>(&mut self, plan: &mut Plan<'a>, lists: &mut Lists<'a>) {
+    /// Hashes the round's leaves, tries its shortcuts, and works out the roots of the other packets.
+    fn find_roots<'a>(&mut self, plan: &mut Plan<'a>, lists: &mut Lists<'a>) {
         let Plan { to_hash, parts, .. } = plan;
         lists.fragments.extend(to_hash.iter().map(|arrival| arrival.fragment));
         hash_leaves(&lists.fragments, &mut lists.hashed);
@@ -157,20 +162,18 @@ impl Worker {
             let (arrivals, hashed) = (&to_hash[places.clone()], &lists.hashed[places.clone()]);
             !shortcut.take().is_some_and(|set| self.take_shortcut(&set, arrivals, hashed))
         });
-        let mut owner = None;
-        for Part { places, next, .. } in parts {
-            for (arrival, &hashed) in
-                to_hash[places.clone()].iter().zip(&lists.hashed[places.clone()])
-            {
-                if *next == Next::Offer {
-                    let owner = owner.get_or_insert_with(|| self.shared.owner());
-                    self.counters[owner.take_hashed(hashed, arrival.receipt())] += 1;
-                } else {
-                    lists.climbing.push((*arrival, *next));
-                    lists.leaves.push(hashed);
-                }
-            }
+        let Lists { hashed, climbing, rooted, leaves, .. } = lists;
+        let is_related =
+            |part: &&Part| matches!(part.next, Next::Compare(_)) && part.places.len() > FEW_PACKETS;
+        for Part { places, next, .. } in parts.iter().filter(is_related) {
+            climbing.extend(places.clone().map(|place| (place, *next)));
+            climb_related(&hashed[places.clone()], rooted);
         }
+        for Part { places, next, .. } in parts.iter().filter(|part| !is_related(part)) {
+            climbing.extend(places.clone().map(|place| (place, *next)));
+            leaves.extend_from_slice(&hashed[places.clone()]);
+        }
+        climb(leaves, rooted);
     }
 
     /// Tries to recover `set` with these packets. Returns whether that has settled them.
@@ -186,26 +189,26 @@ impl Worker {
         self.shared.owner().finish_shortcut(set.key(), whole, new, &mut self.workspace, count)
     }
 
-    /// Works out roots, settles the packets for which that is enough, and lists the checks to make.
+    /// Settles the packets for which their roots are enough, and lists the checks to make.
     fn sort_by_root<'a>(
         &mut self,
         plan: &mut Plan<'a>,
         lists: &mut Lists<'a>,
         batch: &mut Batch<'a>,
     ) {
-        let Lists { climbing, leaves, rooted, copied, checked, checks, .. } = lists;
-        climb(leaves, rooted);
+        let Lists { climbing, rooted, proven, copies, checked, checks, .. } = lists;
         let mut list_check = |arrival: Arrival<'a>, rooted: &Rooted<'a>, batch: &mut Batch<'a>| {
             checks.push((*rooted, batch.bundle_of(&arrival).leader()));
             checked.push(arrival);
         };
         let mut to_ask = Vec::new();
-        for (&(arrival, next), rooted) in climbing.iter().zip(&*rooted) {
+        for (at, (&(place, next), rooted)) in climbing.iter().zip(&*rooted).enumerate() {
+            let arrival = plan.to_hash[place];
             match next {
                 Next::Compare(root) if root != *rooted.root() => {
                     self.counters[Outcome::BadProof] += 1
                 }
-                Next::Compare(_) => copied.push((arrival, Copied::new(rooted))),
+                Next::Compare(_) => proven.push(at),
                 _ if batch.bundle_of(&arrival).refused == Some(*rooted.root()) => {
                     self.counters[Outcome::BadSignature] += 1;
                 }
@@ -213,12 +216,13 @@ impl Worker {
                 _ => list_check(arrival, rooted, batch),
             }
         }
-        if !copied.is_empty() {
+        if !proven.is_empty() {
+            copies.extend(Copied::each(proven.iter().map(|&at| &rooted[at])));
+            let arrivals = proven.iter().map(|&at| &plan.to_hash[climbing[at].0]);
             let mut owner = self.shared.owner();
-            owner.sets.prefetch(copied.iter().map(|(arrival, _)| arrival.fragment.key()));
-            for (arrival, copy) in copied.drain(..) {
-                let offer = |set: &mut PartialSet| set.offer_copied(copy);
-                self.counters[owner.take_known(arrival.fragment, arrival.receipt(), offer)] += 1;
+            owner.sets.prefetch(arrivals.clone().map(|arrival| arrival.fragment.key()));
+            for (arrival, copy) in arrivals.zip(copies.drain(..)) {
+                self.counters[owner.take_known(arrival.fragment, copy, arrival.receipt())] += 1;
             }
         }
         if !to_ask.is_empty() {
@@ -259,16 +263,17 @@ impl Worker {
             return;
         }
         authenticate(checks, &mut self.verifier, verdicts);
-        let mut owner = None;
+        let copies = Vec::from_iter(verdicts.iter().flatten().map(|&it| AuthenticCopy::from(it)));
+        let (mut copies, mut owner) = (copies.into_iter(), None);
         for ((verdict, arrival), (rooted, _)) in verdicts.iter().zip(&*checked).zip(&*checks) {
-            let Some(authentic) = verdict else {
+            let Some(authentic) = verdict.and_then(|it| Some((it, copies.next()?))) else {
                 self.counters[Outcome::BadSignature] += 1;
                 batch.bundle_of(arrival).refused = Some(*rooted.root());
                 continue;
             };
             let owner = owner.get_or_insert_with(|| self.shared.owner());
             let was_open = owner.is_collecting(arrival.fragment);
-            let outcome = owner.take_authentic(*authentic, arrival.receipt(), now);
+            let outcome = owner.take_authentic(authentic, arrival.receipt(), now);
             self.counters[outcome] += 1;
             if outcome == Outcome::Accepted && !was_open {
                 let id = batch.bundle_of(arrival).id;

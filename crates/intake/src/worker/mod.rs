@@ -32,9 +32,6 @@ use crate::{Counters, Outcome, Owner, Relayed};
 const BATCH: usize = 256;
 /// Searches for shapes that one step makes, in leaves: about 0.3 ms.
 const SEARCH_LEAVES_PER_STEP: u32 = 768;
-/// Pages are kept ready for so many cells for each packet from the queue. It may open a set, and the
-/// ledger may be copying the witnesses of several batches of such sets. Faults would hold the owner's lock.
-const OPENING_CELLS: usize = 16;
 /// For the sets' fragments, and as much again for unverified packets.
 const RESERVED_BYTES: usize = 2 << 20;
 /// About 50 µs.
@@ -254,7 +251,7 @@ impl Worker {
     ) {
         keelway_stamps::read();
         for batch in packets.chunks(BATCH) {
-            // For each fragment, and its copy as a witness. Page faults would hold the owner's lock.
+            // Packets are put aside with the owner locked, where a page fault would hold up all workers.
             reserve_pages(2 * batch.len() * CELL_BYTES);
             let submitted = self.expect_submitted(batch);
             self.take_batch(batch, now.monotonic, load);

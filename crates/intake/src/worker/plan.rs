@@ -1,7 +1,6 @@
 //! Choosing what one round does with each bundle. This is the look-up, for which the owner is locked.
 
 use std::ops::Range;
-use std::sync::Arc;
 
 use keelway_fragment::{Fragment, PartialSet, Positions, Root, Shape};
 
@@ -16,16 +15,10 @@ pub(super) const ROUNDS: usize = 3;
 /// A batch's checks for fragments that this node must pass on, beside those that are earned.
 const DUTY_CHECKS: usize = 4;
 
-/// So few packets of a set have their whole proofs hashed, and are copied, before the owner is locked.
-/// The set's fragments have probably left the cache, and a shorter proof would have to read them.
-const FEW_PACKETS: usize = 4;
-
 /// What follows once a packet's leaf is hashed.
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum Next {
-    /// Its set checks its proof.
-    Offer,
-    /// The same if it leads to this root. It is then hashed and copied without the lock.
+    /// It is copied for its set, if its proof leads to this root.
     Compare(Root),
     /// Its signature is checked.
     Check,
@@ -38,7 +31,7 @@ pub(super) struct Part {
     pub places: Range<usize>,
     pub next: Next,
     /// The set, if these packets seem to complete it and the owner has lent it for that.
-    pub shortcut: Option<Arc<PartialSet>>,
+    pub shortcut: Option<Box<PartialSet>>,
 }
 
 /// What one round works on.
@@ -60,7 +53,7 @@ impl Plan<'_> {
     }
 
     /// Makes a part of the packets that were added since the last one.
-    fn end_part(&mut self, next: Next, shortcut: Option<Arc<PartialSet>>) {
+    fn end_part(&mut self, next: Next, shortcut: Option<Box<PartialSet>>) {
         let places = self.parts.last().map_or(0, |last| last.places.end)..self.to_hash.len();
         if !places.is_empty() {
             self.parts.push(Part { places, next, shortcut });
@@ -122,12 +115,10 @@ impl Worker {
                 Standing::Known(set) => {
                     let (key, root, held) = (set.key(), *set.root(), set.held().len());
                     let needs = pick_for(set, batch, bundle, round, &mut plan, &mut self.counters);
-                    let is_apart = needs.count - held <= FEW_PACKETS || owner.sets.is_forged(key);
-                    let next = if is_apart { Next::Compare(root) } else { Next::Offer };
                     let shape = needs.complete_shape();
                     let lent = shape
                         .and_then(|shape| owner.begin_shortcut(key, shape, needs.count - held));
-                    plan.end_part(next, lent);
+                    plan.end_part(Next::Compare(root), lent.map(Box::new));
                     continue;
                 }
                 Standing::Unverified | Standing::MustWait
@@ -237,39 +228,4 @@ fn is_duty(owner: &Owner, arrival @ Arrival { fragment, .. }: &Arrival<'_>) -> b
     owner.relay_filter.as_ref().is_some_and(|wanted| {
         arrival.receipt().permit.is_some() || wanted(fragment.key(), fragment.position())
     })
-}
-
-#[cfg(test)]
-mod tests {
-    use std::time::Duration;
-
-    use keelway_fragment::{BlockEncoder, BlockPlan, Keypair, Schedule, Verifier, encode_set};
-    use keelway_types::{MemoryLimits, Now, Window};
-
-    use super::*;
-    use crate::{Packet, Shared};
-
-    #[test]
-    fn packets_that_come_scattered_leave_no_hashing_or_copying_for_the_lock() {
-        let leader = Keypair::from_seed([1; 32]);
-        let block = BlockPlan { chain_version: 7, slot: 9, parent_offset: 1, parent_id: [0; 32] };
-        let set = encode_set(&leader, &BlockEncoder::new(block).plan(Shape::STANDARD, 0), &[]);
-        let (origin, received_unix) = (Origin::Repair, Duration::ZERO);
-        let packets: Vec<_> =
-            set.fragments.iter().map(|bytes| Packet { bytes, origin, received_unix }).collect();
-        let shared = Shared::new(Owner::new(MemoryLimits::default()));
-        let schedule = Arc::new(Schedule::from_leaders([(9, leader.public())]));
-        let mut worker = Worker::new(shared, 7, Verifier::new(0), schedule, Window::EVERYTHING);
-        worker.step(&packets[..1], Now::default(), Load::Normal);
-
-        for (count, next) in [(1, Next::Compare(set.root)), (16, Next::Offer)] {
-            let mut batch = Batch::new();
-            for packet in &packets[1..=count] {
-                let fragment = Fragment::parse(packet.bytes, 7).unwrap();
-                batch.add((fragment, packet), &worker.hasher, || Some(leader.public()));
-            }
-            let plan = worker.plan_round(&mut batch, 1, Load::Normal, false);
-            assert!(plan.parts.iter().map(|part| part.next).eq([next]), "{count} packets");
-        }
-    }
 }

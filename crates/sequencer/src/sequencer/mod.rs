@@ -309,7 +309,7 @@ impl Sequencer {
         let is_admitted = self.admit(&facts.claim, || facts.witnesses.to_vec(), turn);
         if let Some(slot) = self.slots.get_mut(&key.slot).filter(|_| is_admitted) {
             let remnant = slot.collecting.get(&key.index).map_or(known, |set| set.remnant);
-            slot.collecting.insert(key.index, Partial { held, facts, remnant });
+            slot.collecting.insert(key.index, Box::new(Partial { held, facts, remnant }));
         }
         is_admitted
     }

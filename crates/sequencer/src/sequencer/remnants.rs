@@ -26,7 +26,8 @@ impl Sequencer {
     /// before and its slot may log no more of that, it keeps only what the log shows.
     pub(super) fn let_go(&mut self, key: SetKey, failed: bool, turn: &mut Turn<'_>) {
         let Some(slot) = self.slots.get_mut(&key.slot) else { return };
-        let Some(Partial { facts, remnant, .. }) = slot.collecting.remove(&key.index) else {
+        let Some(Partial { facts, remnant, .. }) = slot.collecting.remove(&key.index).map(|it| *it)
+        else {
             return;
         };
         let Witnessed { mut claim, mut witnesses } = facts;
@@ -56,7 +57,9 @@ impl Sequencer {
     /// Logs the evidence of one of a slot's incomplete sets, which goes on being collected.
     pub(super) fn log_one_claim(&mut self, slot: u64, turn: &mut Turn<'_>) {
         let first = self.slots.get_mut(&slot).and_then(|it| it.collecting.values_mut().next());
-        let Some(Partial { facts: Witnessed { claim, witnesses }, remnant, .. }) = first else {
+        let Some(Partial { facts: Witnessed { claim, witnesses }, remnant, .. }) =
+            first.map(|set| &mut **set)
+        else {
             return;
         };
         *remnant = Some(claim.tagged());

@@ -47,7 +47,8 @@ pub(super) struct Undelivered {
 pub(super) struct Slot {
     number: u64,
     pub rows: SetTable<Row>,
-    pub collecting: BTreeMap<u32, Partial>,
+    /// Boxed, since the tree's nodes can be half empty.
+    pub collecting: BTreeMap<u32, Box<Partial>>,
     pub undelivered: SetTable<Undelivered>,
     pub ending: Ending,
     /// The monotonic time at which this run first heard of one of its sets.

@@ -15,14 +15,15 @@ use std::cell::Cell;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use crate::LeakyBucket;
+use crate::{LeakyBucket, SlotLength};
 
 /// A slot's packets and costs count half after this long. Full load delays packets by as much.
 const HALF_LIFE: Duration = Duration::from_millis(100);
 /// Every slot counts as having this many packets more, so that a new one is cheap.
 const FREE_PACKETS: usize = 16;
-/// A slot that has lately cost less than this part of the limit has room unless all is full.
-const GUARANTEED_ONE_IN: usize = 256;
+/// A slot that has lately cost less than this part of the limit has room unless all is full. The part
+/// is smaller for short slots, since a window has more of them.
+const GUARANTEED_ONE_IN: u64 = 256;
 
 /// This part of the service is shared equally. A relay's duty leaves a fifth of its upload spare.
 const SHARED_ONE_IN: isize = 8;
@@ -64,6 +65,8 @@ impl<T> Lane<T> {
 
 /// A queue that slots share by cost, in any one unit. Each slot's items keep their order.
 pub struct FairQueue<T> {
+    /// Only [`Self::has_room`] goes by it.
+    pub slot_length: SlotLength,
     lanes: BTreeMap<u64, Lane<T>>,
     held: usize,
     items: usize,
@@ -76,6 +79,7 @@ pub struct FairQueue<T> {
 impl<T> Default for FairQueue<T> {
     fn default() -> Self {
         Self {
+            slot_length: SlotLength::default(),
             lanes: BTreeMap::new(),
             held: 0,
             items: 0,
@@ -228,8 +232,9 @@ impl<T> FairQueue<T> {
         let recent = lane.map_or(0, |lane| lane.recent_cost).max(held);
         let cost = lane.map_or(0.0, Lane::cost_per_arrival);
         let open_part = (1.0 - cost / price / 2.0).clamp(0.25, 0.875);
+        let guaranteed = limit / self.slot_length.scale(GUARANTEED_ONE_IN) as usize;
         held < limit.saturating_sub(all)
-            && (recent <= limit / GUARANTEED_ONE_IN || (all as f32) < open_part * limit as f32)
+            && (recent <= guaranteed || (all as f32) < open_part * limit as f32)
     }
 
     /// The cost of all that waits.

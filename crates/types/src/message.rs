@@ -26,9 +26,8 @@ pub struct Witnessed {
 pub enum Report {
     /// A set is new, or more is known of it. Under a second root, this is an equivocation.
     Claim { facts: Witnessed, held: Positions },
-    /// A set has gone quiet with these positions. While it is queued, this also stands in for a claim,
-    /// which the owner makes when it is taken, if the set still has this `ticket`.
-    Stalled { key: SetKey, held: Positions, ticket: u64 },
+    /// A set has gone quiet with these positions.
+    Stalled { key: SetKey, held: Positions },
     /// A set was recovered and matches its root.
     Recovered { set: SignedSet, repaired: u8, received_unix: Duration },
     /// A set is bad, as `proof` shows.

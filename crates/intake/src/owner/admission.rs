@@ -10,7 +10,7 @@ use keelway_types::MAX_RELAYED_PER_SLOT;
 use super::Owner;
 use super::aside::Bunch;
 use super::collect::PRICE;
-use super::sets::{FEW_ONE_IN, Slot};
+use super::sets::Slot;
 use crate::{Outcome, Packet};
 
 /// So many of a slot's packets may fail their check after they were put aside, and one more for each of
@@ -106,7 +106,7 @@ impl Owner {
         // What waits does not count, or a stall would make an honest slot dear as its packets fade.
         let is_dear_to_recover = self.recoverable.cost_per_arrival(slot) > PRICE as f32;
         is_within(match self.reports.queue.cost_per_arrival(slot) {
-            _ if own <= limit / FEW_ONE_IN => MOST_PART,
+            _ if own <= self.sets.few_of(limit) => MOST_PART,
             _ if is_dear_to_recover => LEAST_PART,
             cost => (USUAL_COST / cost).clamp(LEAST_PART, MOST_PART),
         })

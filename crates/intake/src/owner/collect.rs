@@ -111,11 +111,12 @@ impl Owner {
         fragment: Fragment<'_>,
         copy: Copied,
         receipt: Receipt,
+        now: Duration,
     ) -> Outcome {
         match self.sets.incomplete(fragment.key()) {
             Some(set) if !set.partial.is_recoverable() => {
                 let offer = set.partial.offer(copy);
-                self.settle_offer(fragment, receipt, offer)
+                self.settle_offer(fragment, receipt, offer, now)
             }
             Some(_) => Outcome::Duplicate,
             None => match self.sets.row(fragment.key()) {
@@ -134,7 +135,7 @@ impl Owner {
         now: Duration,
     ) -> Outcome {
         match self.offer_authentic(authentic, copy, receipt.origin, now) {
-            Ok(offer) => self.settle_offer(authentic.fragment(), receipt, offer),
+            Ok(offer) => self.settle_offer(authentic.fragment(), receipt, offer, now),
             Err(outcome) => outcome,
         }
     }
@@ -176,7 +177,8 @@ impl Owner {
         let fragment = rival.fragment();
         let claim = Claim::of_fragment(fragment, *rival.root());
         self.forward_evidence(fragment, Evidence::Rival);
-        self.claims.extend(self.sets.incomplete(claim.key).and_then(|set| set.new_claim()));
+        let kept = self.sets.incomplete(claim.key).and_then(|set| set.new_claim());
+        self.claims.extend(kept.map(Into::into));
         let facts = Witnessed { claim, witnesses: vec![fragment.to_buf()] };
         let report = Report::Claim { facts, held: Positions::default() };
         match state {
@@ -185,13 +187,20 @@ impl Owner {
         }
     }
 
-    fn settle_offer(&mut self, fragment: Fragment<'_>, receipt: Receipt, offer: Offer) -> Outcome {
+    fn settle_offer(
+        &mut self,
+        fragment: Fragment<'_>,
+        receipt: Receipt,
+        offer: Offer,
+        now: Duration,
+    ) -> Outcome {
         if receipt.origin == Origin::Host {
             self.sets.keep(fragment.key(), Keep::ForHost);
         }
         match offer {
             Offer::Added => {
-                self.note_added(fragment, receipt);
+                self.note_growth(fragment.key(), receipt.origin, now);
+                self.note_accepted(fragment.key(), [(fragment, receipt)]);
                 Outcome::Accepted
             }
             Offer::Duplicate => Outcome::Duplicate,
@@ -207,26 +216,58 @@ impl Owner {
         }
     }
 
-    pub(super) fn note_added(&mut self, fragment: Fragment<'_>, receipt: Receipt) {
-        let (key, position) = (fragment.key(), fragment.position());
+    /// Notes that a set has stored one more fragment.
+    fn note_growth(&mut self, key: SetKey, origin: Origin, now: Duration) {
         let set = self.sets.incomplete(key).expect("a fragment was added to it");
-        if !std::mem::replace(&mut set.touched, true) {
+        set.last_added = set.last_added.max(now);
+        if set.needs_timer_or_place() && !std::mem::replace(&mut set.touched, true) {
             self.touched.push(key);
         }
-        set.repaired += u8::from(receipt.origin == Origin::Repair);
-        set.received_unix = set.received_unix.max(receipt.received_unix);
-        let (is_recoverable, is_reopened) = (set.partial.is_recoverable(), set.is_reopened);
-        match self.accepted.last_mut() {
-            Some((slot, packets)) if *slot == key.slot => *packets += 1,
-            _ => self.accepted.push((key.slot, 1)),
+        let is_recoverable = set.partial.is_recoverable();
+        self.sets.recharge(key);
+        if is_recoverable {
+            self.sets.keep(key, Keep::UntilRecovered);
+            let leaves = self.queue_if_recoverable(key);
+            // The host and repair bring no more than the workers take, so they need no pace.
+            self.recoverable.credit(key.slot, if origin.is_network() { 0 } else { leaves / PRICE });
+            // The host may stop the node as soon as it has its answer.
+            self.leaves_earned += leaves * usize::from(origin == Origin::Host);
         }
+    }
+
+    /// Credits an incomplete set's slot with its new authentic fragments, and offers them to the relay.
+    pub(super) fn note_accepted<'a>(
+        &mut self,
+        key: SetKey,
+        fragments: impl IntoIterator<Item = (Fragment<'a>, Receipt)>,
+    ) {
+        let (mut count, mut repaired, mut received_unix) = (0, 0, Duration::ZERO);
+        for (fragment, receipt) in fragments {
+            count += 1;
+            repaired += u8::from(receipt.origin == Origin::Repair);
+            received_unix = received_unix.max(receipt.received_unix);
+            self.relay_arrived(fragment, receipt);
+        }
+        let set = self.sets.incomplete(key).expect("the fragments are its own");
+        set.repaired += repaired;
+        set.received_unix = set.received_unix.max(received_unix);
+        match self.accepted.last_mut() {
+            Some((slot, packets)) if *slot == key.slot => *packets += count,
+            _ => self.accepted.push((key.slot, count)),
+        }
+        self.leaves_earned += count * LEAVES_PER_FRAGMENT;
+    }
+
+    #[inline]
+    fn relay_arrived(&mut self, fragment: Fragment<'_>, receipt: Receipt) {
+        let (key, position) = (fragment.key(), fragment.position());
         if let Some(wanted) = &self.relay_filter
             && let Some(slot) = self.sets.slots.get_mut(&key.slot)
         {
             slot.packets_since_relay.update(|packets| packets + 1);
             let Receipt { origin, permit, .. } = receipt;
             if !slot.mark_relayed(fragment.is_data(), fragment.index()) {
-                if !is_reopened {
+                if self.sets.incomplete(key).is_some_and(|set| !set.is_reopened) {
                     self.forward_evidence(fragment, Evidence::Overlapping);
                 }
             } else if permit.is_some() || wanted(key, position) {
@@ -234,16 +275,6 @@ impl Owner {
                 let packets = slot.packets_since_relay.take();
                 self.relayed.push(Relayed { key, position, bytes, source, permit, packets });
             }
-        }
-        self.leaves_earned += LEAVES_PER_FRAGMENT;
-        if is_recoverable {
-            self.sets.keep(key, Keep::UntilRecovered);
-            let leaves = self.queue_if_recoverable(key);
-            // The host and repair bring no more than the workers take, so they need no pace.
-            self.recoverable
-                .credit(key.slot, if receipt.origin.is_network() { 0 } else { leaves / PRICE });
-            // The host may stop the node as soon as it has its answer.
-            self.leaves_earned += leaves * usize::from(receipt.origin == Origin::Host);
         }
     }
 

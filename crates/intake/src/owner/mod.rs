@@ -18,15 +18,15 @@ mod sets;
 mod shape_search;
 mod shortcut;
 mod taken;
+mod timers;
 mod whole;
 
-use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
 use keelway_fragment::SetKey;
 use keelway_types::{
-    Command, DropReason, FairQueue, MemoryLimits, Pace, Report, SetMemory, SlotSet,
+    Command, DropReason, FairQueue, MemoryLimits, Pace, Report, SetMemory, SlotLength, SlotSet,
 };
 
 use self::aside::Aside;
@@ -35,20 +35,12 @@ pub use self::backlog::Filling;
 use self::backlog::SocketBacklog;
 pub(crate) use self::collect::Standing;
 pub(crate) use self::host::Brought;
-use self::reports::Reports;
-use self::sets::{Incomplete, Sets};
+use self::reports::{Queued, Reports};
+use self::sets::Sets;
 use self::shape_search::SearchQueue;
+use self::timers::QuietTimers;
 use crate::worker::Unverified;
 use crate::{Counters, Origin, Outcome};
-
-/// A set that gets nothing for this long is reported as stalled.
-const QUIET: Duration = Duration::from_millis(2);
-/// The same once it has been quiet before and has grown since. With a delay of its own on each packet,
-/// every packet would otherwise cost a report. Repair waits for 20 ms before it asks.
-const QUIET_AGAIN: Duration = Duration::from_millis(16);
-/// The same if it may have all its data and no parity, and its shape is then searched for. It is a
-/// little less than the time between two reads, so that one without a packet of the set is enough.
-const QUIET_WITH_DATA_ALONE: Duration = Duration::from_micros(400);
 
 /// Packets that are put aside leave this part of the pool free for the sets of the next batches.
 const ASIDE_MARGIN_ONE_IN: usize = 16;
@@ -94,6 +86,8 @@ pub struct Relayed {
 
 /// Every set of a node. See the [crate] docs.
 #[derive(Default)]
+// Threads that wait for the lock keep taking its cache line, so no field may lie there.
+#[repr(align(128))]
 pub struct Owner {
     /// Totals since the start.
     pub counters: Counters,
@@ -113,10 +107,10 @@ pub struct Owner {
     /// Under the same lock as the sets, so that no packet stays here once its set is open.
     pub(crate) unverified: Unverified,
     pub(crate) relayed: Vec<Relayed>,
-    /// Sets that gained a fragment in this batch.
+    /// Sets that gained a fragment in this batch, and need a timer or a place among the reports.
     touched: Vec<SetKey>,
     /// This batch's reports. Verdicts come after all claims.
-    claims: Vec<Report>,
+    claims: Vec<Queued>,
     verdicts: Vec<Report>,
     reports: Reports,
     /// The slots of this batch's accepted packets, each with a count.
@@ -132,7 +126,7 @@ pub struct Owner {
     leaves_earned: usize,
     /// About what this batch's recoveries will add to the reports.
     coming_bytes: usize,
-    quiet_timers: VecDeque<(Duration, SetKey)>,
+    quiet_timers: QuietTimers,
     searches: SearchQueue,
     sockets: SocketBacklog,
     aside: Aside,
@@ -163,6 +157,11 @@ impl Owner {
     pub fn measure_due(&self) -> Option<Duration> {
         let is_in_use = self.used_bytes().max(self.measured_bytes) > self.reports.limit / 4;
         self.measured_at.filter(|_| is_in_use).map(|at| at + MEASURE_EVERY)
+    }
+
+    /// Shorter slots make a window of more slots, so each one's guaranteed share of memory is smaller.
+    pub(crate) fn set_slot_length(&mut self, length: SlotLength) {
+        (self.sets.slot_length, self.reports.queue.slot_length) = (length, length);
     }
 
     /// For a replay: when memory is short, always drop the oldest set and never refuse a new one.
@@ -200,7 +199,7 @@ impl Owner {
         // Halve each slot's past packets and past costs at the same moment, or its cost per packet would
         // seem to double.
         paced_at.inspect(|&now| self.advance(now));
-        self.reports.take(bytes, paced_at, |key, ticket| self.sets.incomplete(key)?.news(ticket))
+        self.reports.take(bytes, paced_at, &mut self.sets)
     }
 
     /// The monotonic time from which there is another report to take. It may be past.
@@ -260,7 +259,7 @@ impl Owner {
 
     /// The monotonic time by which a worker must take a step, even with no packet. It may be past.
     pub fn next_deadline(&self) -> Option<Duration> {
-        let quiet = self.quiet_timers.front().map(|&(due, _)| due);
+        let quiet = self.quiet_timers.next_due();
         let searches = self.searches.next(|slot| self.has_room(slot)).map(|(due, _)| due);
         let at_once = self.sets.forgotten.first().map(|_| Duration::ZERO);
         let recovery = self.next_recovery(0, Duration::ZERO).map(|(due, _)| due);
@@ -293,31 +292,9 @@ impl Owner {
         }
     }
 
-    /// Notes what the batch has added to sets that stay incomplete, and which others have gone quiet.
-    pub(crate) fn run_timers(&mut self, now: Duration) {
-        let due = self.quiet_timers.iter().take_while(|(due, _)| *due <= now);
-        self.sets.prefetch(self.touched.iter().chain(due.map(|(_, key)| key)).copied());
-        for key in self.touched.drain(..) {
-            let Some(set) = self.sets.incomplete(key) else { continue };
-            (set.touched, set.last_added) = (false, now);
-            if set.has_urgent_news() {
-                self.claims.extend(set.announce());
-            }
-            if !std::mem::replace(&mut set.timer_armed, true) || set.partial.data_prefix().is_some()
-            {
-                arm(&mut self.quiet_timers, quiet_at(set), key);
-            }
-            self.sets.recharge(key);
-        }
-        while let Some((_, key)) = self.quiet_timers.pop_front_if(|(due, _)| *due <= now) {
-            self.check_quiet(key, now);
-        }
-    }
-
     /// Queues the batch's reports, and drops sets if memory is short.
     pub(crate) fn finish_batch(&mut self, now: Duration) {
-        // Drop the timers of finished sets, so that they cause no wake-up.
-        while self.quiet_timers.pop_front_if(|(_, key)| !self.sets.is_incomplete(*key)).is_some() {}
+        self.quiet_timers.skip_finished(&self.sets);
         self.queue_reports();
         self.keep_within_pool(now);
         self.sets.finish_batch(now);
@@ -341,45 +318,21 @@ impl Owner {
         let Some(mut set) = self.sets.drop_oldest() else { return false };
         let (key, held) = (set.partial.key(), set.partial.held());
         let reports = set.new_claim().into_iter().chain([Report::Dropped { key, held, reason }]);
-        self.reports.push(key.slot, reports.collect());
+        self.reports.push(key.slot, reports.map(Queued::from).collect());
         self.has_urgent_report = true;
         true
-    }
-
-    fn check_quiet(&mut self, key: SetKey, now: Duration) {
-        let Some(set) = self.sets.incomplete(key).filter(|set| set.timer_armed) else { return };
-        let due = quiet_at(set);
-        set.timer_armed = due > now;
-        set.is_slow |= due <= now;
-        self.claims.extend((due <= now).then(|| set.announce()).flatten());
-        // A claim wakes the ledger only now, since most sets are recovered first and wake it anyway.
-        self.has_urgent_report |= set.has_waiting_claim();
-        match set.timer_armed {
-            true => arm(&mut self.quiet_timers, due, key),
-            false => self.begin_search(key),
-        }
     }
 
     fn queue_reports(&mut self) {
         self.coming_bytes = 0;
         self.has_urgent_report |= !self.verdicts.is_empty();
-        self.claims.append(&mut self.verdicts);
-        self.claims.sort_by_key(Report::slot);
+        self.claims.extend(self.verdicts.drain(..).map(Queued::from));
+        self.claims.sort_by_key(Queued::slot);
         let mut reports = self.claims.drain(..).peekable();
-        while let Some(slot) = reports.peek().map(Report::slot) {
+        while let Some(slot) = reports.peek().map(Queued::slot) {
             let own: Vec<_> =
                 std::iter::from_fn(|| reports.next_if(|next| next.slot() == slot)).collect();
             self.reports.push(slot, own);
         }
     }
-}
-
-fn quiet_at(set: &Incomplete) -> Duration {
-    let quiet = if set.is_slow { QUIET_AGAIN } else { QUIET };
-    set.last_added + set.partial.data_prefix().map_or(quiet, |_| QUIET_WITH_DATA_ALONE)
-}
-
-/// Keeps the timers in order.
-fn arm(timers: &mut VecDeque<(Duration, SetKey)>, due: Duration, key: SetKey) {
-    timers.insert(timers.partition_point(|&(other, _)| other <= due), (due, key));
 }

@@ -7,6 +7,8 @@ use std::time::Duration;
 use keelway_fragment::SetKey;
 use keelway_types::{FairQueue, Pace, Report};
 
+use super::sets::Sets;
+
 /// What a packet pays for, in bytes of reports. One of a 32:32 set costs about half of it.
 const PRICE: f32 = 2560.0;
 /// No set whose packets have all just come costs this much for each.
@@ -18,31 +20,70 @@ const FILING_BYTES: usize = 2048;
 /// Reports that waited for a slow commit make up for this much of it, or the disk would set the pace.
 const LONGEST_MADE_UP: Duration = Duration::from_millis(25);
 
+/// An entry of the queue.
+pub(crate) enum Queued {
+    /// A place for a set's news, which is made when its turn comes, if the set still has this `ticket`.
+    /// Every incomplete set may have one, so it must take next to no memory.
+    Place {
+        key: SetKey,
+        ticket: u64,
+    },
+    Report(Box<Report>),
+}
+
+impl From<Report> for Queued {
+    fn from(report: Report) -> Self {
+        Self::Report(Box::new(report))
+    }
+}
+
+impl Queued {
+    pub fn slot(&self) -> u64 {
+        match self {
+            Self::Place { key, .. } => key.slot,
+            Self::Report(report) => report.slot(),
+        }
+    }
+
+    fn report(&self) -> Option<&Report> {
+        if let Self::Report(report) = self { Some(report) } else { None }
+    }
+
+    fn place(&self) -> Option<SetKey> {
+        if let Self::Place { key, .. } = self { Some(*key) } else { None }
+    }
+
+    fn bytes(&self) -> usize {
+        self.report().map_or(size_of::<Self>(), Report::bytes)
+    }
+}
+
+fn reports_in(batch: &[Queued]) -> impl Iterator<Item = &Report> {
+    batch.iter().filter_map(Queued::report)
+}
+
 /// It takes time and no room, so a slot rides out a slow commit as far as the memory allows.
-fn filing_cost(batch: &[Report]) -> usize {
+fn filing_cost<'a>(batch: impl Iterator<Item = &'a Report>) -> usize {
     FILING_BYTES
-        * batch
-            .iter()
-            .filter(|it| !matches!(it, Report::Stalled { .. } | Report::SavedUp { .. }))
-            .count()
+        * batch.filter(|it| !matches!(it, Report::Stalled { .. } | Report::SavedUp { .. })).count()
 }
 
 /// The bytes of those reports that can't be put off: drops, and what shows that a leader lies.
-fn forced_bytes(batch: &[Report]) -> usize {
+fn forced_bytes(batch: &[Queued]) -> usize {
     let is_forced = |it: &&Report| {
         matches!(it, Report::Claim { .. } | Report::Failed { .. } | Report::Dropped { .. })
     };
-    batch.iter().filter(is_forced).map(Report::bytes).sum()
+    reports_in(batch).filter(is_forced).map(Report::bytes).sum()
 }
 
-fn drops_in(batch: &[Report]) -> usize {
-    batch.iter().filter(|it| matches!(it, Report::Dropped { .. })).count()
+fn drops_in(batch: &[Queued]) -> usize {
+    reports_in(batch).filter(|it| matches!(it, Report::Dropped { .. })).count()
 }
 
 #[derive(Default)]
 pub(super) struct Reports {
     /// One slot's part of one batch at a time.
-    pub queue: FairQueue<Vec<Report>>,
+    pub queue: FairQueue<Vec<Queued>>,
     /// The part of the pool that is reserved.
     pub limit: usize,
     /// What recovered sets leave unused of that, so that they push out none of the host's incomplete sets.
@@ -62,15 +103,15 @@ pub(super) struct Reports {
 }
 
 impl Reports {
-    pub fn push(&mut self, slot: u64, mut batch: Vec<Report>) {
-        self.queue.charge(slot, filing_cost(&batch));
-        let has_set = batch.iter().any(|it| matches!(it, Report::Recovered { .. }));
+    pub fn push(&mut self, slot: u64, mut batch: Vec<Queued>) {
+        self.queue.charge(slot, filing_cost(reports_in(&batch)));
+        let has_set = reports_in(&batch).any(|it| matches!(it, Report::Recovered { .. }));
         if has_set && self.queue.cost_per_arrival(slot) > SAVED_UP_PRICE {
-            batch.insert(0, Report::SavedUp { slot });
+            batch.insert(0, Report::SavedUp { slot }.into());
         }
         self.note_forced(slot, forced_bytes(&batch).cast_signed());
         self.drops += drops_in(&batch);
-        self.queue.push(slot, batch.iter().map(Report::bytes).sum(), batch);
+        self.queue.push(slot, batch.iter().map(Queued::bytes).sum(), batch);
     }
 
     /// Takes what the host's incomplete sets hold of the whole pool.
@@ -119,34 +160,35 @@ impl Reports {
             && self.queue.cost_per_packet(slot) > PRICE
     }
 
-    /// `news` gives what takes the place of a [`Report::Stalled`] with this key and ticket.
+    /// Takes batches until they reach `bytes`, and fills their places with the news of `sets`.
     pub fn take(
         &mut self,
         bytes: usize,
         paced_at: Option<Duration>,
-        mut news: impl FnMut(SetKey, u64) -> Option<Report>,
+        sets: &mut Sets,
     ) -> Vec<Vec<Report>> {
-        let (now, rest) = (paced_at.unwrap_or_default(), self.queue.cost().saturating_sub(bytes));
+        let (now, mut taken) = (paced_at.unwrap_or_default(), 0);
         self.paced_at = paced_at;
         let next = || {
-            let (_, slot) =
-                self.next().filter(|&(due, _)| due <= now && self.queue.cost() > rest)?;
+            let (_, slot) = self.next().filter(|&(due, _)| due <= now && taken < bytes)?;
             let is_paced = self.is_paced(slot);
-            let (queued_bytes, mut batch) = self.queue.pop_of(slot)?;
-            let charged = queued_bytes + filing_cost(&batch);
+            let (queued_bytes, batch) = self.queue.pop_of(slot)?;
+            let charged = queued_bytes + filing_cost(reports_in(&batch));
             self.note_forced(slot, -forced_bytes(&batch).cast_signed());
             self.drops -= drops_in(&batch);
-            batch.retain_mut(|report| match *report {
-                Report::Stalled { key, ticket, .. } => {
-                    news(key, ticket).map(|it| *report = it).is_some()
-                }
-                _ => true,
-            });
-            let cost = batch.iter().map(Report::bytes).sum::<usize>() + filing_cost(&batch);
+            sets.prefetch_news(batch.iter().filter_map(Queued::place));
+            let mut reports = Vec::with_capacity(batch.len());
+            reports.extend(batch.into_iter().filter_map(|queued| match queued {
+                Queued::Place { key, ticket } => sets.incomplete(key)?.news(ticket),
+                Queued::Report(report) => Some(*report),
+            }));
+            let report_bytes = reports.iter().map(Report::bytes).sum::<usize>();
+            taken += report_bytes.max(queued_bytes);
+            let cost = report_bytes + filing_cost(reports.iter());
             self.queue.charge(slot, cost.saturating_sub(charged));
             self.queue.note_turn(slot, cost);
             self.spend(if is_paced { cost } else { 0 });
-            Some(batch)
+            Some(reports)
         };
         let batches = std::iter::from_fn(next).filter(|batch| !batch.is_empty()).collect();
         self.waiting_since = self.waiting_since.or(paced_at).filter(|_| self.queue.items() > 0);
@@ -180,15 +222,18 @@ mod tests {
         let (mut reports, [old, dear, cheap]) =
             (Reports { limit: 1 << 20, ..Reports::default() }, [1, 2, 3]);
         for index in 0..150 {
-            let (key, held) = (SetKey { slot: old, index }, Positions::default());
-            reports.push(old, vec![Report::Dropped { key, held, reason: DropReason::Pressure }]);
+            let (key, held) = (SetKey { slot: old, index }, Positions::from_iter([0, 1]));
+            reports.push(
+                old,
+                vec![Report::Dropped { key, held, reason: DropReason::Pressure }.into()],
+            );
         }
         for (slot, packets) in [(dear, 100), (cheap, 1_000)] {
             reports.queue.credit(slot, packets);
             reports.charge(slot, 500_000);
         }
         assert_eq!([dear, cheap].map(|slot| reports.has_room_for_claims(slot)), [false, true]);
-        reports.take(usize::MAX, None, |_, _| None);
+        reports.take(usize::MAX, None, &mut Sets::default());
         assert!(reports.has_room_for_claims(dear));
     }
 }

@@ -13,28 +13,32 @@ use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use arrayvec::ArrayVec;
 use fixedbitset::FixedBitSet;
 use foldhash::HashMap;
-use keelway_fragment::{AuthenticCopy, Coding, FRAGMENT_CELL_BYTES, PartialSet, SetKey};
-use keelway_kernels::prefetch_value;
+use keelway_fragment::{AuthenticCopy, Coding, FRAGMENT_CELL_BYTES, Fragment, PartialSet, SetKey};
+use keelway_kernels::{prefetch, prefetch_value};
 use keelway_types::{
     CLAIM_BYTES, Claim, KnownSet, MAX_RELAYED_PER_SLOT, MAX_SETS_PER_SLOT, Report, SetTable,
-    SignatureTag, Tag, Witnessed,
+    SignatureTag, SlotLength, Tag, Witnessed,
 };
 
 use super::host::{Brought, Submitted};
+use super::reports::Queued;
 use super::shortcut::Shortcut;
 use crate::Origin;
 
 /// Charged for each incomplete set beside its fragments, which the sequencer's witnesses share. The last
 /// part is its entries in the table, the order of age and the timers, and the allocator's headers.
 const INCOMPLETE_OVERHEAD_BYTES: usize = size_of::<Incomplete>() + CLAIM_BYTES + 176;
-/// Full load delays packets by up to 100 ms.
+/// Full load delays packets by up to this long.
+const LONGEST_DELAY: Duration = Duration::from_millis(100);
 const LEAST_LIFE: Duration = Duration::from_millis(150);
-/// While memory is short, a slot opens sets only if it holds no more than this for each recent packet,
-/// or so little of the limit that a third of a window's slots can't fill the last eighth.
+/// In a flood of new sets, a slot opens more only if it holds no more than this for each recent packet. A
+/// set with one fragment takes more, and one with two takes less.
 const BYTES_PER_PACKET: usize = 1920;
-pub(super) const FEW_ONE_IN: usize = 640;
+/// A third of a window's slots can't fill the last eighth of the limit if each holds only this part of it.
+const FEW_ONE_IN: u64 = 640;
 /// Each opening may end in a drop, which is logged. Past this, only repair opens a slot's sets.
 const MOST_OPENINGS: usize = 2 * MAX_SETS_PER_SLOT;
 
@@ -194,8 +198,9 @@ impl Incomplete {
 
     /// A place in the queue for the set's news, unless it has one. The claim is made when its turn comes,
     /// so it takes no room while a sync is slow, and a set that is recovered by then needs none.
-    pub fn announce(&mut self) -> Option<Report> {
-        (!std::mem::replace(&mut self.is_announced, true)).then(|| self.progress())
+    pub fn announce(&mut self) -> Option<Queued> {
+        let place = Queued::Place { key: self.partial.key(), ticket: self.ticket };
+        (!std::mem::replace(&mut self.is_announced, true)).then_some(place)
     }
 
     pub fn has_waiting_claim(&self) -> bool {
@@ -212,7 +217,7 @@ impl Incomplete {
     }
 
     fn progress(&self) -> Report {
-        Report::Stalled { key: self.partial.key(), held: self.partial.held(), ticket: self.ticket }
+        Report::Stalled { key: self.partial.key(), held: self.partial.held() }
     }
 
     /// What the sequencer has not yet been told.
@@ -234,6 +239,7 @@ fn short_from(limit_bytes: usize) -> usize {
 pub(crate) struct Sets {
     pub slots: HashMap<u64, Slot>,
     pub least_life: Duration,
+    pub slot_length: SlotLength,
     incomplete: HashMap<SetKey, Box<Incomplete>>,
     /// For each [`Keep`]: its incomplete sets, oldest first, and their bytes.
     by_age: [BTreeMap<Age, SetKey>; 3],
@@ -307,10 +313,28 @@ impl Sets {
 
     /// Starts to load these sets into the cache. A batch in random order meets a cold set with each
     /// packet, and would otherwise wait for them one after another, with the owner locked.
-    pub fn prefetch(&self, keys: impl Iterator<Item = SetKey> + Clone) {
+    pub fn prefetch(&self, keys: impl Iterator<Item = SetKey>) {
+        keys.filter_map(|key| self.incomplete.get(&key)).for_each(|set| prefetch_value(&**set));
+    }
+
+    /// The same for the sets of these fragments, and for the held fragments that they may repeat.
+    pub fn prefetch_for<'a>(&self, fragments: impl Iterator<Item = Fragment<'a>>) {
+        let set_of = |it: Fragment<'_>| Some((&**self.incomplete.get(&it.key())?, it.position()));
+        let mut sets = ArrayVec::<_, FREED_PER_BATCH>::new();
+        let found = fragments.filter_map(set_of).take(sets.capacity());
+        sets.extend(found.inspect(|(set, _)| prefetch_value(*set)));
+        sets.iter().for_each(|(set, _)| set.partial.prefetch_list());
+        let twins = sets.iter().filter_map(|(set, position)| set.partial.get(*position));
+        twins.for_each(|twin| prefetch(twin.bytes()));
+    }
+
+    /// The same for all that [`Incomplete::news`] reads.
+    pub fn prefetch_news(&self, keys: impl Iterator<Item = SetKey> + Clone) {
+        self.prefetch(keys.clone());
         let sets = keys.filter_map(|key| self.incomplete.get(&key));
-        sets.clone().for_each(|set| prefetch_value(&**set));
-        sets.for_each(|set| set.partial.prefetch_list());
+        let sets = sets.filter(|set| set.has_waiting_claim());
+        sets.clone().for_each(|set| set.partial.prefetch_list());
+        sets.for_each(|set| set.partial.prefetch_witnesses());
     }
 
     pub fn restore(&mut self, slot: u64, sets: &SetTable<KnownSet>, drops: usize) {
@@ -346,7 +370,7 @@ impl Sets {
             let fragments =
                 (held - slot.incomplete_sets * INCOMPLETE_OVERHEAD_BYTES) / FRAGMENT_CELL_BYTES;
             let paid = own.max(fragments) * BYTES_PER_PACKET;
-            let is_unpaid = held > paid.max(limit / FEW_ONE_IN);
+            let is_unpaid = held > paid.max(self.few_of(limit)) && self.is_flooded(short);
             // Repair brings whole sets, unless a peer lies.
             (origin.is_network() && held >= share) || (is_unpaid && !self.is_incomplete(key))
         };
@@ -360,6 +384,20 @@ impl Sets {
             origin.is_network() && slot.openings >= MOST_OPENINGS && !self.is_incomplete(key);
         !(is_refused || is_worn)
             || slot.rows.get(key.index).is_some_and(|it| it.state != State::Unfinished)
+    }
+
+    /// The part of `limit_bytes` that any slot may hold.
+    pub fn few_of(&self, limit_bytes: usize) -> usize {
+        limit_bytes / self.slot_length.scale(FEW_ONE_IN) as usize
+    }
+
+    /// Whether sets open so fast that their first fragments alone could fill `bytes` before a late one
+    /// comes. Until then, an honest slot with one early fragment in each set is not mistaken for a liar's.
+    fn is_flooded(&self, bytes: usize) -> bool {
+        let since = (self.batch_ended.saturating_sub(LONGEST_DELAY), 0);
+        let first = self.by_age[Keep::WhileYoung as usize].range(since..).next();
+        let opened = first.map_or(0, |(&(_, before), _)| self.opened - before);
+        opened as usize * (INCOMPLETE_OVERHEAD_BYTES + FRAGMENT_CELL_BYTES) > bytes
     }
 
     fn host_may_open(&self, key: SetKey) -> bool {

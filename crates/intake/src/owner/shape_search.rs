@@ -244,7 +244,7 @@ mod tests {
         while let Some(mut search) = owner.next_search(now * turns) {
             search.run(workspace);
             let copy = Copied::new(&Hashed::new(fragment(3)).climb());
-            assert_eq!(owner.take_known(fragment(3), copy, receipt), Outcome::Duplicate);
+            assert_eq!(owner.take_known(fragment(3), copy, receipt, now), Outcome::Duplicate);
             owner.finish_search(&mut search, workspace, now * turns);
             turns += 1;
         }

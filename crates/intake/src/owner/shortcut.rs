@@ -65,15 +65,13 @@ impl Owner {
             self.leaves_earned += self.queue_if_recoverable(key);
             return false;
         };
-        for (fragment, receipt) in new {
-            // Another worker may have brought the same position meanwhile.
-            if held.contains(fragment.position()) {
-                count(Outcome::Duplicate);
-            } else {
-                self.note_added(fragment, receipt);
-                count(Outcome::Accepted);
-            }
-        }
+        // Another worker may have brought the same position meanwhile.
+        let is_new = |(fragment, _): &(Fragment<'_>, Receipt)| {
+            let is_held = held.contains(fragment.position());
+            count(if is_held { Outcome::Duplicate } else { Outcome::Accepted });
+            !is_held
+        };
+        self.note_accepted(key, new.filter(is_new));
         self.note_enough(key.slot, whole.coding().shape);
         let set = self.take_to_recover(key);
         self.finish_recovery(&set, Ok(whole), workspace);
@@ -108,7 +106,12 @@ mod tests {
 
         assert!(owner.begin_shortcut(plan.key, shape, 31).is_some());
         for other in (32..63).map(fragment) {
-            owner.take_known(other, Copied::new(&Hashed::new(other).climb()), receipt);
+            owner.take_known(
+                other,
+                Copied::new(&Hashed::new(other).climb()),
+                receipt,
+                Duration::ZERO,
+            );
         }
         assert!(owner.begin_shortcut(plan.key, shape, 31).is_none());
         assert!(owner.take_recoverable(Duration::ZERO).is_empty());

@@ -143,7 +143,7 @@ impl Worker {
             if !plan.to_hash.is_empty() {
                 let mut lists: Lists<'_> = std::mem::take(&mut self.lists);
                 self.find_roots(&mut plan, &mut lists);
-                self.sort_by_root(&mut plan, &mut lists, &mut batch);
+                self.sort_by_root(&mut plan, &mut lists, &mut batch, now);
                 self.check(&mut lists, &mut batch, now);
                 self.lists = lists.reuse();
             }
@@ -195,6 +195,7 @@ impl Worker {
         plan: &mut Plan<'a>,
         lists: &mut Lists<'a>,
         batch: &mut Batch<'a>,
+        now: Duration,
     ) {
         let Lists { climbing, rooted, proven, copies, checked, checks, .. } = lists;
         let mut list_check = |arrival: Arrival<'a>, rooted: &Rooted<'a>, batch: &mut Batch<'a>| {
@@ -222,7 +223,8 @@ impl Worker {
             let mut owner = self.shared.owner();
             owner.sets.prefetch(arrivals.clone().map(|arrival| arrival.fragment.key()));
             for (arrival, copy) in arrivals.zip(copies.drain(..)) {
-                self.counters[owner.take_known(arrival.fragment, copy, arrival.receipt())] += 1;
+                self.counters[owner.take_known(arrival.fragment, copy, arrival.receipt(), now)] +=
+                    1;
             }
         }
         if !to_ask.is_empty() {

@@ -355,6 +355,7 @@ impl Worker {
     /// Reports are queued with the counts, so whoever sees a packet counted can wait for its effects.
     fn finish_batch(&mut self, now: Duration) {
         let mut owner = self.shared.owner();
+        owner.set_slot_length(self.window.slot_length);
         owner.advance(now);
         // These are freed after the lock, since pages may go back to the system.
         let recovered = owner.take_recoverable(now);

@@ -104,7 +104,7 @@ impl Worker {
         let mut plan: Plan<'a> = std::mem::take(&mut self.plan);
         let mut owner = self.shared.owner();
         let firsts = (0..batch.bundles.len()).filter_map(|at| Some(batch.first(at)?.fragment));
-        owner.sets.prefetch(firsts.map(Fragment::key));
+        owner.sets.prefetch_for(firsts);
         for bundle in 0..batch.bundles.len() {
             let Some(first @ Arrival { fragment, packet, .. }) = batch.first(bundle) else {
                 continue;

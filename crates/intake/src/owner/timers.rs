@@ -1,0 +1,99 @@
+//! Noticing that an incomplete set has gone quiet. Repair then learns what it holds, and if it has only
+//! data, its shape is searched for.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use keelway_fragment::SetKey;
+
+use super::Owner;
+use super::sets::{Incomplete, Sets};
+
+/// A set that gets nothing for this long is reported as stalled.
+const QUIET: Duration = Duration::from_millis(2);
+/// The same once it has been quiet before and has grown since. With a delay of its own on each packet,
+/// every packet would otherwise cost a report. Repair waits for 20 ms before it asks.
+const QUIET_AGAIN: Duration = Duration::from_millis(16);
+/// The same if it may have all its data and no parity, and its shape is then searched for. It is a
+/// little less than the time between two reads, so that one without a packet of the set is enough.
+const QUIET_WITH_DATA_ALONE: Duration = Duration::from_micros(400);
+
+/// Sets by the time at which to look at them again, earliest first. The sets of one batch share their
+/// time, so thousands of timers make a short list.
+#[derive(Default)]
+pub(super) struct QuietTimers(VecDeque<(Duration, Vec<SetKey>)>);
+
+impl QuietTimers {
+    pub fn next_due(&self) -> Option<Duration> {
+        self.0.front().map(|&(due, _)| due)
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (Duration, SetKey)> {
+        self.0.iter().flat_map(|(due, keys)| keys.iter().map(|&key| (*due, key)))
+    }
+
+    /// Drops the earliest timers while their sets are finished, so that they cause no wake-up.
+    pub fn skip_finished(&mut self, sets: &Sets) {
+        while let Some((_, keys)) = self.0.front_mut() {
+            while keys.pop_if(|key| !sets.is_incomplete(*key)).is_some() {}
+            if !keys.is_empty() {
+                return;
+            }
+            self.0.pop_front();
+        }
+    }
+
+    fn arm(&mut self, due: Duration, key: SetKey) {
+        match self.0.binary_search_by_key(&due, |&(other, _)| other) {
+            Ok(place) => self.0[place].1.push(key),
+            Err(place) => self.0.insert(place, (due, vec![key])),
+        }
+    }
+}
+
+impl Owner {
+    /// Notes what the batch has added to sets that stay incomplete, and which others have gone quiet.
+    pub(crate) fn run_timers(&mut self, now: Duration) {
+        for key in self.touched.drain(..) {
+            let Some(set) = self.sets.incomplete(key) else { continue };
+            set.touched = false;
+            if set.has_urgent_news() {
+                self.claims.extend(set.announce());
+            }
+            if !std::mem::replace(&mut set.timer_armed, true) || set.partial.data_prefix().is_some()
+            {
+                self.quiet_timers.arm(quiet_at(set), key);
+            }
+        }
+        while let Some((_, keys)) = self.quiet_timers.0.pop_front_if(|(due, _)| *due <= now) {
+            self.sets.prefetch(keys.iter().copied());
+            keys.into_iter().for_each(|key| self.check_quiet(key, now));
+        }
+    }
+
+    fn check_quiet(&mut self, key: SetKey, now: Duration) {
+        let Some(set) = self.sets.incomplete(key).filter(|set| set.timer_armed) else { return };
+        let due = quiet_at(set);
+        set.timer_armed = due > now;
+        set.is_slow |= due <= now;
+        self.claims.extend((due <= now).then(|| set.announce()).flatten());
+        // A claim wakes the ledger only now, since most sets are recovered first and wake it anyway.
+        self.has_urgent_report |= set.has_waiting_claim();
+        match set.timer_armed {
+            true => self.quiet_timers.arm(due, key),
+            false => self.begin_search(key),
+        }
+    }
+}
+
+impl Incomplete {
+    /// Whether a set that has just grown needs [`Owner::run_timers`] at the end of its batch.
+    pub(super) fn needs_timer_or_place(&self) -> bool {
+        !self.timer_armed || self.has_urgent_news() || self.partial.data_prefix().is_some()
+    }
+}
+
+fn quiet_at(set: &Incomplete) -> Duration {
+    let quiet = if set.is_slow { QUIET_AGAIN } else { QUIET };
+    set.last_added + set.partial.data_prefix().map_or(quiet, |_| QUIET_WITH_DATA_ALONE)
+}

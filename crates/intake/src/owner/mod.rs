@@ -146,7 +146,10 @@ impl Owner {
     pub fn note_memory(&mut self, memory: SetMemory, now: Duration) {
         let used = self.used_bytes();
         let with_loan = memory.free_bytes.map_or(0, |free| used.saturating_add_signed(free));
-        self.pool_bytes = memory.reserved_bytes.max(with_loan);
+        // Dropping a set mostly leaves idle cells, which new fragments use without growing the process.
+        // If they did not count, each drop would shrink the pool, and so cause the next.
+        let reusable = if memory.free_bytes >= Some(0) { memory.idle_bytes } else { 0 };
+        self.pool_bytes = memory.reserved_bytes.max(with_loan + reusable);
         let by_pages = memory.reserved_bytes.saturating_sub(memory.idle_bytes).max(with_loan);
         self.sets.pinned_bytes = self.pool_bytes - by_pages;
         self.measured_bytes = used + memory.idle_bytes;
@@ -303,7 +306,9 @@ impl Owner {
     /// Drops the oldest incomplete sets until they fit in what the reports leave of the pool.
     fn keep_within_pool(&mut self, now: Duration) {
         self.sets.limit_bytes = self.pool_bytes.saturating_sub(self.report_bytes());
-        while self.sets.must_drop(now) && self.drop_oldest(DropReason::Pressure) {}
+        while self.sets.must_drop(now, self.reports.has_room_for_drops())
+            && self.drop_oldest(DropReason::Pressure)
+        {}
         self.reports.leave_for_host(self.sets.hosts_bytes(), self.pool_bytes);
         let usable = self.sets.unpinned_bytes() - self.sets.unpinned_bytes() / ASIDE_MARGIN_ONE_IN;
         self.shrink_aside_to(usable.saturating_sub(self.sets.bytes()));

@@ -135,6 +135,12 @@ impl Reports {
             || self.queue.has_room(slot, 0, self.limit, PRICE)
     }
 
+    /// Whether old sets may be dropped ahead of need. A tiny set frees hardly any memory until its drop is
+    /// logged, so all would go at once and take the honest slots' room. The dearest have none past a quarter.
+    pub fn has_room_for_drops(&self) -> bool {
+        self.drops == 0 || self.forced < self.limit / 4
+    }
+
     /// Charges a slot for what its reports turned out to cost.
     pub fn charge(&mut self, slot: u64, bytes: usize) {
         self.queue.charge(slot, bytes);

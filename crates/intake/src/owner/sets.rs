@@ -487,10 +487,11 @@ impl Sets {
         self.forgotten.truncate(self.forgotten.len().saturating_sub(FREED_PER_BATCH));
     }
 
-    /// Whether the oldest incomplete set has to go.
-    pub fn must_drop(&self, now: Duration) -> bool {
+    /// Whether the oldest incomplete set has to go. Unless the limit is passed, that is only while `may_report`.
+    pub fn must_drop(&self, now: Duration, may_report: bool) -> bool {
         let (others, unpinned) = self.others_within(self.unpinned_bytes());
-        self.bytes() > self.limit_bytes || (others > short_from(unpinned) && self.has_old_set(now))
+        let is_short = others > short_from(unpinned);
+        self.bytes() > self.limit_bytes || (is_short && may_report && self.has_old_set(now))
     }
 
     fn has_old_set(&self, now: Duration) -> bool {

@@ -53,6 +53,11 @@ impl Owner {
         self.aside.push(slot, self.reports.queue.cost_per_arrival(slot), leader, packet);
     }
 
+    /// The same for packets that are copied already.
+    pub(crate) fn put_bunch_aside(&mut self, bunch: Bunch) {
+        self.aside.push_bunch(self.reports.queue.cost_per_arrival(bunch.slot), bunch);
+    }
+
     /// Whether a slot's packets are put aside when the queue of unverified ones has no room for them:
     /// its leader is sending now, and no forger has aimed at it.
     pub(crate) fn is_likely_authentic(&self, slot: u64) -> bool {
@@ -72,8 +77,12 @@ impl Owner {
     /// Hands out the packets whose turn it is. They must not be put aside again.
     pub(crate) fn take_aside(&mut self, now: Duration) -> Option<Bunch> {
         let is_due = self.sockets.spare_time_from() <= now;
-        let slot = self.aside.next(|slot| is_due && self.has_room_for_work(slot))?;
-        self.sockets.note_spare_work(now);
+        is_due.then(|| self.take_more_aside())?.inspect(|_| self.sockets.note_spare_work(now))
+    }
+
+    /// The same for a worker whose turn has begun.
+    pub(crate) fn take_more_aside(&mut self) -> Option<Bunch> {
+        let slot = self.aside.next(|slot| self.has_room_for_work(slot))?;
         self.aside.take_turn(slot)
     }
 

@@ -15,7 +15,7 @@ use crate::{Origin, Packet};
 const BUNCH_BYTES: usize = 32 * CELL_BYTES;
 /// A fragment, and a relay's permit.
 const MOST_PACKET_BYTES: usize = PARITY_BYTES + size_of::<Signature>();
-const PACKETS_PER_BUNCH: usize = BUNCH_BYTES / MOST_PACKET_BYTES;
+pub(crate) const PACKETS_PER_BUNCH: usize = BUNCH_BYTES / MOST_PACKET_BYTES;
 /// What a bunch is charged.
 const CHARGED_BYTES: usize = BUNCH_BYTES + PACKETS_PER_BUNCH * size_of::<Entry>();
 /// This part of the turns goes to the bunch that has waited longest, so that no slot is starved.
@@ -39,6 +39,20 @@ pub(crate) struct Bunch {
 }
 
 impl Bunch {
+    pub fn new(slot: u64, leader: PublicKey) -> Self {
+        let bytes = Buffer::with_capacity(BUNCH_BYTES);
+        Self { slot, leader, bytes, entries: Vec::with_capacity(PACKETS_PER_BUNCH), number: 0 }
+    }
+
+    pub fn push(&mut self, Packet { bytes, origin, received_unix }: Packet<'_>) {
+        self.bytes.extend_from_slice(bytes);
+        self.entries.push(Entry { len: bytes.len() as u16, origin, received_unix });
+    }
+
+    fn is_full(&self) -> bool {
+        self.entries.len() == PACKETS_PER_BUNCH
+    }
+
     pub fn packets(&self) -> Vec<Packet<'_>> {
         let mut rest = &self.bytes[..];
         let packet = |&Entry { len, origin, received_unix }| {
@@ -85,21 +99,26 @@ impl Aside {
 
     /// Copies a packet of a slot whose packets have lately cost `price` each.
     pub fn push(&mut self, slot: u64, price: f32, leader: PublicKey, packet: Packet<'_>) {
+        let last = self.lanes.get(&slot).and_then(|lane| lane.bunches.back());
+        if last.is_none_or(|last| last.is_full() || last.leader != leader) {
+            self.push_bunch(price, Bunch::new(slot, leader));
+        }
         let lane = self.lanes.entry(slot).or_default();
         lane.price = lane.price.max(price);
-        let has_room =
-            |last: &Bunch| last.entries.len() < PACKETS_PER_BUNCH && last.leader == leader;
-        if !lane.bunches.back().is_some_and(has_room) {
-            let bytes = Buffer::with_capacity(BUNCH_BYTES);
-            let entries = Vec::with_capacity(PACKETS_PER_BUNCH);
-            lane.bunches.push_back(Bunch { slot, leader, bytes, entries, number: self.begun });
-            (self.begun, self.bunches) = (self.begun + 1, self.bunches + 1);
-        }
-        let Packet { bytes, origin, received_unix } = packet;
-        let bunch = lane.bunches.back_mut().expect("it has one with room");
-        bunch.bytes.extend_from_slice(bytes);
-        bunch.entries.push(Entry { len: bytes.len() as u16, origin, received_unix });
+        lane.bunches.back_mut().expect("it has one with room").push(packet);
         self.packets += 1;
+    }
+
+    /// Takes a bunch of such packets. A full one goes ahead of the one that is being filled, so that no
+    /// memory is left unused.
+    pub fn push_bunch(&mut self, price: f32, bunch: Bunch) {
+        let lane = self.lanes.entry(bunch.slot).or_default();
+        lane.price = lane.price.max(price);
+        (self.bunches, self.packets) = (self.bunches + 1, self.packets + bunch.entries.len());
+        let unfilled = lane.bunches.pop_back_if(|last| bunch.is_full() && !last.is_full());
+        lane.bunches.push_back(Bunch { number: self.begun, ..bunch });
+        lane.bunches.extend(unfilled);
+        self.begun += 1;
     }
 
     /// The slot whose turn it is, among those that `may_go`. That is usually the cheapest.

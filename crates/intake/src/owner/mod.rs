@@ -30,7 +30,7 @@ use keelway_types::{
 };
 
 use self::aside::Aside;
-pub(crate) use self::aside::Bunch;
+pub(crate) use self::aside::{Bunch, PACKETS_PER_BUNCH};
 pub use self::backlog::Filling;
 use self::backlog::SocketBacklog;
 pub(crate) use self::collect::Standing;

@@ -19,7 +19,6 @@ use super::plan::{Next, Part, Plan, ROUNDS};
 use super::unverified::{Shown, Waiting};
 use super::{BATCH, Load, Packet, Worker, reuse};
 use crate::Outcome;
-use crate::owner::Bunch;
 
 const HEADERS_AHEAD: usize = 10;
 /// So few packets of a set share few nodes. Their whole proofs are hashed, in vector lanes beside other sets'.
@@ -106,40 +105,39 @@ impl Worker {
         self.take_admitted(&packets, |at| waiting[at].leader, now, true);
     }
 
-    /// Settles packets that were put aside.
-    pub(super) fn take_bunch(&mut self, bunch: &Bunch, now: Duration) {
-        let forged =
-            |it: &Self| it.counters[Outcome::BadSignature] + it.counters[Outcome::BadProof];
-        let before = forged(self);
-        self.take_admitted(&bunch.packets(), |_| bunch.leader, now, false);
-        if let more @ 1.. = forged(self) - before {
-            self.shared.owner().note_forged_aside(bunch.slot, more);
-        }
-    }
-
-    /// These packets stay admitted, whatever this worker's window and schedule are by now.
-    fn take_admitted(
+    /// These packets stay admitted, whatever this worker's window and schedule are by now. Returns how
+    /// many of them had no open set.
+    pub(super) fn take_admitted(
         &mut self,
         packets: &[Packet<'_>],
         leader_of: impl Fn(usize) -> PublicKey,
         now: Duration,
         may_wait: bool,
-    ) {
+    ) -> usize {
         let mut batch: Batch<'_> = std::mem::take(&mut self.batch);
         for (at, packet) in prefetching(packets).enumerate() {
             let fragment =
                 Fragment::parse(packet.bytes, self.chain_version).expect("it was admitted");
             batch.add((fragment, packet), &self.hasher, || Some(leader_of(at)));
         }
-        self.run_rounds(batch, now, Load::Normal, may_wait);
+        self.run_rounds(batch, now, Load::Normal, may_wait)
     }
 
-    fn run_rounds(&mut self, mut batch: Batch<'_>, now: Duration, load: Load, may_wait: bool) {
+    fn run_rounds(
+        &mut self,
+        mut batch: Batch<'_>,
+        now: Duration,
+        load: Load,
+        may_wait: bool,
+    ) -> usize {
+        let mut unverified = 0;
         for round in 1..=ROUNDS {
             if batch.bundles.iter().all(|bundle| bundle.pending == 0) {
                 break;
             }
             let mut plan = self.plan_round(&mut batch, round, load, may_wait);
+            unverified = unverified.max(plan.unverified_packets);
+            self.put_aside(std::mem::take(&mut plan.to_put_aside));
             if !plan.to_hash.is_empty() {
                 let mut lists: Lists<'_> = std::mem::take(&mut self.lists);
                 self.find_roots(&mut plan, &mut lists);
@@ -151,6 +149,7 @@ impl Worker {
             self.plan = plan.reuse();
         }
         self.batch = batch.reuse();
+        unverified
     }
 
     /// Hashes the round's leaves, tries its shortcuts, and works out the roots of the other packets.
@@ -296,7 +295,7 @@ impl Worker {
             copies.get(at + 2).inspect(|later| later.prefetch());
             copies[at].fill(arrival.packet, arrival.fragment, batch.bundle_of(arrival).leader());
         }
-        let mut owner = self.shared.owner();
+        let (mut owner, mut overflow) = (self.shared.owner(), Vec::new());
         for (arrival, copy) in arrivals.iter().zip(self.buffers.drain(first_used..)) {
             // Another worker may have opened its set meanwhile.
             if owner.is_collecting(arrival.fragment) {
@@ -304,12 +303,18 @@ impl Worker {
             } else if let Some((slot, oldest)) =
                 owner.unverified.push(batch.bundle_of(arrival).id, arrival.fragment.slot(), copy)
             {
-                match owner.is_likely_authentic(slot) {
-                    true => owner.put_aside(oldest.packet(), slot, oldest.leader),
-                    false => self.counters[Outcome::TurnedAway] += 1,
+                if owner.is_likely_authentic(slot) {
+                    overflow.push((slot, oldest));
+                } else {
+                    self.counters[Outcome::TurnedAway] += 1;
+                    owner.unverified.recycle(oldest);
                 }
-                owner.unverified.recycle(oldest);
             }
         }
+        drop(owner);
+        self.put_aside(
+            overflow.iter().map(|(slot, it)| ((*slot, it.leader), it.packet())).collect(),
+        );
+        self.buffers.extend(overflow.into_iter().map(|(_, buffer)| buffer));
     }
 }

@@ -4,6 +4,7 @@
 //! packet under one [`Outcome`], or leaves it for any worker to check: in the queue of unverified
 //! packets, or put aside until its slot has time and room. It hashes, checks and recovers without the owner's lock, which is all that it waits for.
 
+mod aside;
 mod batch;
 mod bundle;
 mod plan;
@@ -251,7 +252,7 @@ impl Worker {
     ) {
         keelway_stamps::read();
         for batch in packets.chunks(BATCH) {
-            // Packets are put aside with the owner locked, where a page fault would hold up all workers.
+            // Pages cost less in one call than in a fault for each, and some faults would hold the owner's lock.
             reserve_pages(2 * batch.len() * CELL_BYTES);
             let submitted = self.expect_submitted(batch);
             self.take_batch(batch, now.monotonic, load);
@@ -274,12 +275,11 @@ impl Worker {
                 self.finish_batch(now.monotonic);
             }
         }
-        let bunch = self.shared.owner().take_aside(now.monotonic);
-        if let Some(bunch) = &bunch {
-            self.take_bunch(bunch, now.monotonic);
+        let took_aside = self.take_aside(now.monotonic);
+        if took_aside {
             self.settle_taken(now.monotonic, |_, _| {});
         }
-        if packets.is_empty() || bunch.is_some() {
+        if packets.is_empty() || took_aside {
             self.finish_batch(now.monotonic);
         }
     }

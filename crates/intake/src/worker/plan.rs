@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use keelway_fragment::{Fragment, PartialSet, Positions, Root, Shape};
 
+use super::aside::Deferred;
 use super::bundle::{Arrival, Batch};
 use super::unverified::Decision;
 use super::{Load, Origin, Worker, reuse};
@@ -40,16 +41,25 @@ pub(super) struct Plan<'a> {
     pub to_hash: Vec<Arrival<'a>>,
     pub parts: Vec<Part>,
     pub to_queue: Vec<Arrival<'a>>,
+    pub to_put_aside: Vec<Deferred<'a>>,
     /// The bundles that need a signature check.
     unverified: Vec<usize>,
+    /// How many packets those have.
+    pub unverified_packets: usize,
 }
 
 impl Plan<'_> {
     /// Empties it, and keeps its memory for the next round.
     pub fn reuse(self) -> Plan<'static> {
-        let Self { to_hash, parts, to_queue, unverified } = self;
+        let Self { to_hash, parts, to_queue, unverified, .. } = self;
         let (parts, unverified) = (reuse(parts), reuse(unverified));
-        Plan { to_hash: reuse(to_hash), parts, to_queue: reuse(to_queue), unverified }
+        Plan {
+            to_hash: reuse(to_hash),
+            parts,
+            to_queue: reuse(to_queue),
+            unverified,
+            ..Plan::default()
+        }
     }
 
     /// Makes a part of the packets that were added since the last one.
@@ -133,12 +143,13 @@ impl Worker {
                         || is_duty(&owner, &first) =>
                 {
                     plan.unverified.push(bundle);
+                    plan.unverified_packets += batch.bundles[bundle].pending;
                     continue;
                 }
                 Standing::Unverified | Standing::MustWait => {
-                    let leader = batch.bundles[bundle].leader();
+                    let signer = (fragment.slot(), batch.bundles[bundle].leader());
                     while let Some(Arrival { fragment, packet, .. }) = batch.take_first(bundle) {
-                        owner.put_aside(packet.without_junk(fragment), fragment.slot(), leader);
+                        plan.to_put_aside.push((signer, packet.without_junk(fragment)));
                     }
                     continue;
                 }

@@ -1,6 +1,6 @@
 //! From raw packets to authentic fragments, at the least cost that settles each one.
 //!
-//! Any number of workers can share one [`Owner`], and each may get any packet. A worker counts each
+//! Any number of workers can share one [`Owner`](crate::Owner), and each may get any packet. A worker counts each
 //! packet under one [`Outcome`], or leaves it for any worker to check: in the queue of unverified
 //! packets, or put aside until its slot has time and room. It hashes, checks and recovers without the owner's lock, which is all that it waits for.
 
@@ -8,11 +8,12 @@ mod aside;
 mod batch;
 mod bundle;
 mod plan;
+mod shared;
 mod unverified;
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
-use std::sync::{Arc, Mutex, MutexGuard, TryLockError};
+use std::sync::Arc;
 use std::time::Duration;
 
 use keelway_fragment::{
@@ -23,21 +24,17 @@ use keelway_types::{Now, Window};
 use self::batch::Lists;
 use self::bundle::Batch;
 use self::plan::Plan;
+pub use self::shared::Shared;
 pub use self::unverified::UNVERIFIED_BYTES;
 pub(crate) use self::unverified::Unverified;
 use self::unverified::{Buffers, IdHasher};
 use crate::owner::Brought;
-use crate::{Counters, Outcome, Owner, Relayed};
+use crate::{Counters, Outcome, Relayed};
 
 /// Packets worked on together: enough to fill the lanes, few enough to stay in cache.
 const BATCH: usize = 256;
 /// Searches for shapes that one step makes, in leaves: about 0.3 ms.
 const SEARCH_LEAVES_PER_STEP: u32 = 768;
-/// For the sets' fragments, and as much again for unverified packets.
-const RESERVED_BYTES: usize = 2 << 20;
-/// About 50 µs.
-const SPINS: usize = 128;
-const LOCK_NAP: Duration = Duration::from_micros(200);
 
 /// Where a packet came from. It never affects a verdict.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -104,59 +101,9 @@ pub struct Checked {
     pub accepted: usize,
 }
 
-/// What a node's workers and its ledger share.
-pub struct Shared(Mutex<Owner>);
-
-impl Shared {
-    /// Puts `owner` behind a lock.
-    pub fn new(owner: Owner) -> Arc<Self> {
-        Arc::new(Self(Mutex::new(owner)))
-    }
-
-    /// Locks the owner. Packets wait meanwhile, so do no I/O with it.
-    ///
-    /// It spins first, since sleeping and waking cost more than the lock is held for. If the holder has
-    /// lost its core, it then naps and tries again. Waiting in the kernel would form a queue in which
-    /// each thread is woken only once the one before it has had a core.
-    pub fn owner(&self) -> MutexGuard<'_, Owner> {
-        loop {
-            for _ in 0..SPINS {
-                match self.0.try_lock() {
-                    Ok(guard) => return guard,
-                    // A panic stops the node, so poisoning tells nothing new.
-                    Err(TryLockError::Poisoned(poisoned)) => return poisoned.into_inner(),
-                    Err(TryLockError::WouldBlock) => (0..16).for_each(|_| std::hint::spin_loop()),
-                }
-            }
-            std::thread::sleep(LOCK_NAP);
-        }
-    }
-
-    /// Takes the buffers that full load needs. Page faults would hold up its first packets for long
-    /// enough that they would need many more.
-    pub fn reserve_buffers(&self) {
-        self.owner().unverified.reserve(RESERVED_BYTES);
-        reserve_pages(RESERVED_BYTES);
-    }
-
-    /// See [`Owner::unverified`].
-    pub fn unverified(&self) -> usize {
-        self.owner().unverified()
-    }
-
-    /// For a clean stop, after the workers' last steps: turns away what is still unverified, and
-    /// drops every incomplete set.
-    pub fn shut_down(&self) {
-        let mut owner = self.owner();
-        let unverified = owner.unverified.clear();
-        owner.counters[Outcome::TurnedAway] += unverified as u64;
-        owner.shut_down();
-    }
-}
-
 /// What one thread needs to work on packets.
 ///
-/// Its loop is: [`Worker::step`] for each batch of packets and at [`Owner::next_deadline`], and
+/// Its loop is: [`Worker::step`] for each batch of packets and at [`Owner::next_deadline`](crate::Owner::next_deadline), and
 /// [`Worker::check_unverified`] while there is neither.
 pub struct Worker {
     /// The slots that are admitted. Keep it up to date.

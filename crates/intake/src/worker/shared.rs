@@ -1,0 +1,79 @@
+//! The owner's lock.
+
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Mutex, MutexGuard, TryLockError};
+use std::time::Duration;
+
+use keelway_fragment::reserve_pages;
+
+use crate::{Outcome, Owner};
+
+/// For the sets' fragments, and as much again for unverified packets.
+const RESERVED_BYTES: usize = 2 << 20;
+/// About 50 µs.
+const SPINS: usize = 128;
+const LOCK_NAP: Duration = Duration::from_micros(200);
+
+/// What a node's workers and its ledger share.
+pub struct Shared {
+    owner: Mutex<Owner>,
+    /// How often the lock has been taken.
+    turns: AtomicU64,
+}
+
+impl Shared {
+    /// Puts `owner` behind a lock.
+    pub fn new(owner: Owner) -> Arc<Self> {
+        Arc::new(Self { owner: Mutex::new(owner), turns: AtomicU64::new(0) })
+    }
+
+    /// Locks the owner. Packets wait meanwhile, so do no I/O with it.
+    ///
+    /// It spins first, since sleeping and waking cost more than the lock is held for. If the holder has
+    /// lost its core, it then naps and tries again. Waiting in the kernel would form a queue in which
+    /// each thread is woken only once the one before it has had a core.
+    pub fn owner(&self) -> MutexGuard<'_, Owner> {
+        let mut stuck_turn = None;
+        loop {
+            // Spinning again for the same holder would only use up the node's share of busy cores.
+            let is_stuck = stuck_turn.is_some_and(|turn| turn == self.turns.load(Relaxed));
+            for _ in 0..if is_stuck { 1 } else { SPINS } {
+                let guard = match self.owner.try_lock() {
+                    Ok(guard) => guard,
+                    // A panic stops the node, so poisoning tells nothing new.
+                    Err(TryLockError::Poisoned(poisoned)) => poisoned.into_inner(),
+                    Err(TryLockError::WouldBlock) => {
+                        (0..16).for_each(|_| std::hint::spin_loop());
+                        continue;
+                    }
+                };
+                self.turns.store(self.turns.load(Relaxed) + 1, Relaxed);
+                return guard;
+            }
+            stuck_turn = Some(self.turns.load(Relaxed));
+            std::thread::sleep(LOCK_NAP);
+        }
+    }
+
+    /// Takes the buffers that full load needs. Page faults would hold up its first packets for long
+    /// enough that they would need many more.
+    pub fn reserve_buffers(&self) {
+        self.owner().unverified.reserve(RESERVED_BYTES);
+        reserve_pages(RESERVED_BYTES);
+    }
+
+    /// See [`Owner::unverified`].
+    pub fn unverified(&self) -> usize {
+        self.owner().unverified()
+    }
+
+    /// For a clean stop, after the workers' last steps: turns away what is still unverified, and
+    /// drops every incomplete set.
+    pub fn shut_down(&self) {
+        let mut owner = self.owner();
+        let unverified = owner.unverified.clear();
+        owner.counters[Outcome::TurnedAway] += unverified as u64;
+        owner.shut_down();
+    }
+}

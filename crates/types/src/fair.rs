@@ -252,6 +252,12 @@ impl<T> FairQueue<T> {
         self.items
     }
 
+    /// Each item that waits, after its slot and its cost.
+    pub fn iter(&self) -> impl Iterator<Item = (u64, usize, &T)> {
+        (self.waiting())
+            .flat_map(|(slot, lane)| lane.items.iter().map(move |(cost, item)| (slot, *cost, item)))
+    }
+
     fn waiting(&self) -> impl Iterator<Item = (u64, &Lane<T>)> {
         let lanes = (self.items > 0).then(|| self.lanes.iter()).into_iter().flatten();
         let lanes = lanes.filter(|(_, lane)| !lane.items.is_empty());

@@ -64,17 +64,17 @@ impl Bunch {
 }
 
 #[derive(Default)]
-struct Lane {
+pub(super) struct Lane {
     /// Never empty.
-    bunches: VecDeque<Bunch>,
+    pub bunches: VecDeque<Bunch>,
     /// The most that a packet of the slot has cost the node, since its first one was put aside.
     price: f32,
 }
 
 #[derive(Default)]
 pub(super) struct Aside {
-    lanes: BTreeMap<u64, Lane>,
-    bunches: usize,
+    pub lanes: BTreeMap<u64, Lane>,
+    pub bunches: usize,
     packets: usize,
     begun: u64,
     turns: u64,

@@ -9,7 +9,8 @@ use keelway_fragment::{
 use keelway_types::{Claim, MAX_SETS_PER_SLOT, Pace, Report, SignatureTag, Tag, Witnessed};
 
 use super::evidence::Evidence;
-use super::sets::{Incomplete, Keep, State};
+use super::incomplete::{Incomplete, Keep};
+use super::sets::State;
 use super::shortcut::Shortcut;
 use super::{Owner, RelaySource, Relayed};
 use crate::worker::Receipt;

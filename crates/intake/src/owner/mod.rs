@@ -11,6 +11,8 @@ mod backlog;
 mod collect;
 mod evidence;
 mod host;
+mod incomplete;
+mod invariants;
 mod late;
 mod relay_marks;
 mod reports;

@@ -53,7 +53,7 @@ impl Queued {
         if let Self::Place { key, .. } = self { Some(*key) } else { None }
     }
 
-    fn bytes(&self) -> usize {
+    pub fn bytes(&self) -> usize {
         self.report().map_or(size_of::<Self>(), Report::bytes)
     }
 }
@@ -69,14 +69,14 @@ fn filing_cost<'a>(batch: impl Iterator<Item = &'a Report>) -> usize {
 }
 
 /// The bytes of those reports that can't be put off: drops, and what shows that a leader lies.
-fn forced_bytes(batch: &[Queued]) -> usize {
+pub(super) fn forced_bytes(batch: &[Queued]) -> usize {
     let is_forced = |it: &&Report| {
         matches!(it, Report::Claim { .. } | Report::Failed { .. } | Report::Dropped { .. })
     };
     reports_in(batch).filter(is_forced).map(Report::bytes).sum()
 }
 
-fn drops_in(batch: &[Queued]) -> usize {
+pub(super) fn drops_in(batch: &[Queued]) -> usize {
     reports_in(batch).filter(|it| matches!(it, Report::Dropped { .. })).count()
 }
 
@@ -89,11 +89,11 @@ pub(super) struct Reports {
     /// What recovered sets leave unused of that, so that they push out none of the host's incomplete sets.
     for_host: usize,
     /// See [`forced_bytes`].
-    forced: usize,
+    pub forced: usize,
     /// The same for each slot that has any.
-    forced_by: BTreeMap<u64, usize>,
+    pub forced_by: BTreeMap<u64, usize>,
     /// How many of those are drops.
-    drops: usize,
+    pub drops: usize,
     /// For the slots that cost more than their packets pay for.
     pace: Pace,
     /// When reports were last taken at that pace.

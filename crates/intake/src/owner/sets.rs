@@ -16,21 +16,16 @@ use std::time::Duration;
 use arrayvec::ArrayVec;
 use fixedbitset::FixedBitSet;
 use foldhash::HashMap;
-use keelway_fragment::{AuthenticCopy, Coding, FRAGMENT_CELL_BYTES, Fragment, PartialSet, SetKey};
+use keelway_fragment::{AuthenticCopy, FRAGMENT_CELL_BYTES, Fragment, PartialSet, SetKey};
 use keelway_kernels::{prefetch, prefetch_value};
 use keelway_types::{
-    CLAIM_BYTES, Claim, KnownSet, MAX_RELAYED_PER_SLOT, MAX_SETS_PER_SLOT, Report, SetTable,
-    SignatureTag, SlotLength, Tag, Witnessed,
+    KnownSet, MAX_RELAYED_PER_SLOT, MAX_SETS_PER_SLOT, SetTable, SignatureTag, SlotLength, Tag,
 };
 
 use super::host::{Brought, Submitted};
-use super::reports::Queued;
-use super::shortcut::Shortcut;
+use super::incomplete::{Age, INCOMPLETE_OVERHEAD_BYTES, Incomplete, Keep};
 use crate::Origin;
 
-/// Charged for each incomplete set beside its fragments, which the sequencer's witnesses share. The last
-/// part is its entries in the table, the order of age and the timers, and the allocator's headers.
-const INCOMPLETE_OVERHEAD_BYTES: usize = size_of::<Incomplete>() + CLAIM_BYTES + 176;
 /// Full load delays packets by up to this long.
 const LONGEST_DELAY: Duration = Duration::from_millis(100);
 const LEAST_LIFE: Duration = Duration::from_millis(150);
@@ -43,7 +38,7 @@ const FEW_ONE_IN: u64 = 640;
 const MOST_OPENINGS: usize = 2 * MAX_SETS_PER_SLOT;
 
 /// As many sets as a batch can open.
-const FREED_PER_BATCH: usize = 256;
+const SETS_PER_BATCH: usize = 256;
 
 /// All that is kept of a set that is finished or dropped, until its slot is closed.
 pub(crate) struct Row {
@@ -64,16 +59,6 @@ pub(crate) enum State {
     Finished,
 }
 
-/// How firmly an incomplete set is kept when memory is short.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum Keep {
-    WhileYoung,
-    /// It has k positions.
-    UntilRecovered,
-    /// No peer could give back the host's own fragments, so their set is never dropped for another's sake.
-    ForHost,
-}
-
 const _: () = assert!(SetTable::<Row>::ROW_BYTES == 16);
 
 #[derive(Default)]
@@ -89,8 +74,8 @@ pub(crate) struct Slot {
     pub packets_since_relay: Cell<usize>,
     /// How many recoveries and searches of its sets workers have taken and not yet finished.
     pub with_workers: usize,
-    incomplete_sets: usize,
-    incomplete_bytes: usize,
+    pub(super) incomplete_sets: usize,
+    pub(super) incomplete_bytes: usize,
     /// The part of those in sets that have k positions.
     pub waiting_bytes: usize,
     /// How often a set was opened, those that had been dropped included.
@@ -122,114 +107,6 @@ impl Slot {
     }
 }
 
-pub(crate) struct Incomplete {
-    pub partial: PartialSet,
-    pub repaired: u8,
-    /// When the packet that counts as the set's latest was received.
-    pub received_unix: Duration,
-    pub last_added: Duration,
-    pub touched: bool,
-    /// It was dropped before, so some of its fragments may have been passed on.
-    pub is_reopened: bool,
-    pub timer_armed: bool,
-    /// It has gone quiet before, so its fragments come far apart.
-    pub is_slow: bool,
-    pub shortcut: Shortcut,
-    pub parity_hint: Option<u32>,
-    /// Codings still to try against the root, likeliest last.
-    pub untried: Vec<Coding>,
-    reported: Option<Outline>,
-    /// Whether it has a place in the queue of reports.
-    is_announced: bool,
-    /// Names that place. It differs for each opening, and after each claim.
-    ticket: u64,
-    age: Age,
-    keep: Keep,
-    charged_bytes: usize,
-}
-
-/// When a set was opened, and how many were before it.
-type Age = (Duration, u64);
-
-/// All of a set's claim that a further fragment can change. It is known without reading any fragment,
-/// since those have left the cache if a set's packets come far apart.
-#[derive(Clone, Copy, PartialEq)]
-struct Outline {
-    has_parity: bool,
-    /// `None` without data.
-    ends_block: Option<bool>,
-    /// The highest data position, until parity gives k.
-    last_data: Option<u8>,
-}
-
-impl Incomplete {
-    /// All the memory that it takes.
-    fn bytes(&self) -> usize {
-        let untried = self.untried.capacity() * size_of::<Coding>();
-        self.partial.heap_bytes() + untried + INCOMPLETE_OVERHEAD_BYTES
-    }
-
-    fn outline(&self) -> Outline {
-        let (has_parity, (last_data, ends_block)) =
-            (self.partial.coding().is_some(), self.partial.data_end().unzip());
-        Outline { has_parity, ends_block, last_data: last_data.filter(|_| !has_parity) }
-    }
-
-    /// The widest data fragment and any parity fragment show all that is known of a set.
-    pub fn facts(&self) -> Witnessed {
-        Witnessed { claim: self.claim(), witnesses: self.partial.witnesses().cloned().collect() }
-    }
-
-    fn claim(&self) -> Claim {
-        (self.partial.witnesses())
-            .map(|witness| Claim::of_fragment(witness.view(), *self.partial.root()))
-            .reduce(|data, parity| data.widened(&parity))
-            .expect("a set opens with a fragment")
-    }
-
-    /// Whether the sequencer must hear of the set now. If it only has more data, that can wait until
-    /// it goes quiet, or a set that comes slowly would cost a claim for each fragment.
-    pub fn has_urgent_news(&self) -> bool {
-        !self.is_announced
-            && self
-                .reported
-                .is_none_or(|old| old != Outline { last_data: old.last_data, ..self.outline() })
-    }
-
-    /// A place in the queue for the set's news, unless it has one. The claim is made when its turn comes,
-    /// so it takes no room while a sync is slow, and a set that is recovered by then needs none.
-    pub fn announce(&mut self) -> Option<Queued> {
-        let place = Queued::Place { key: self.partial.key(), ticket: self.ticket };
-        (!std::mem::replace(&mut self.is_announced, true)).then_some(place)
-    }
-
-    pub fn has_waiting_claim(&self) -> bool {
-        self.is_announced && self.reported != Some(self.outline())
-    }
-
-    /// What takes the place that the set announced, unless a claim has been made since, as for a
-    /// rival or a drop. That one is further back in the queue, and a newer one must not pass it.
-    pub fn news(&mut self, ticket: u64) -> Option<Report> {
-        (ticket == self.ticket).then(|| {
-            self.is_announced = false;
-            self.new_claim().unwrap_or_else(|| self.progress())
-        })
-    }
-
-    fn progress(&self) -> Report {
-        Report::Stalled { key: self.partial.key(), held: self.partial.held() }
-    }
-
-    /// What the sequencer has not yet been told.
-    pub fn new_claim(&mut self) -> Option<Report> {
-        let outline = Some(self.outline());
-        (std::mem::replace(&mut self.reported, outline) != outline).then(|| {
-            (self.is_announced, self.ticket) = (false, self.ticket + 1);
-            Report::Claim { facts: self.facts(), held: self.partial.held() }
-        })
-    }
-}
-
 /// The rest of the limit is kept for slots that are within their share.
 fn short_from(limit_bytes: usize) -> usize {
     limit_bytes / 8 * 7
@@ -240,16 +117,16 @@ pub(crate) struct Sets {
     pub slots: HashMap<u64, Slot>,
     pub least_life: Duration,
     pub slot_length: SlotLength,
-    incomplete: HashMap<SetKey, Box<Incomplete>>,
+    pub(super) incomplete: HashMap<SetKey, Box<Incomplete>>,
     /// For each [`Keep`]: its incomplete sets, oldest first, and their bytes.
-    by_age: [BTreeMap<Age, SetKey>; 3],
-    bytes: [usize; 3],
+    pub(super) by_age: [BTreeMap<Age, SetKey>; 3],
+    pub(super) bytes: [usize; 3],
     /// The sets of closed slots. Freeing a whole slot's at once would hold up packets for 20 ms.
     #[expect(clippy::vec_box, reason = "they are large, and boxed already")]
     pub forgotten: Vec<Box<Incomplete>>,
     submitted: Submitted,
     /// How many slots have an incomplete set.
-    holders: usize,
+    pub(super) holders: usize,
     /// When the last batch ended.
     batch_ended: Duration,
     pub opened: u64,
@@ -320,7 +197,7 @@ impl Sets {
     /// The same for the sets of these fragments, and for the held fragments that they may repeat.
     pub fn prefetch_for<'a>(&self, fragments: impl Iterator<Item = Fragment<'a>>) {
         let set_of = |it: Fragment<'_>| Some((&**self.incomplete.get(&it.key())?, it.position()));
-        let mut sets = ArrayVec::<_, FREED_PER_BATCH>::new();
+        let mut sets = ArrayVec::<_, SETS_PER_BATCH>::new();
         let found = fragments.filter_map(set_of).take(sets.capacity());
         sets.extend(found.inspect(|(set, _)| prefetch_value(*set)));
         sets.iter().for_each(|(set, _)| set.partial.prefetch_list());
@@ -433,26 +310,7 @@ impl Sets {
         slot.rows.insert(key.index, row);
         slot.openings += 1;
         slot.recent_openings += 1;
-        let set = Incomplete {
-            partial,
-            repaired: 0,
-            received_unix: Duration::ZERO,
-            last_added: Duration::ZERO,
-            touched: false,
-            is_reopened,
-            timer_armed: false,
-            is_slow: false,
-            shortcut: Shortcut::Untried,
-            parity_hint: None,
-            untried: Vec::new(),
-            reported: None,
-            is_announced: false,
-            ticket: age.1 << u16::BITS,
-            age,
-            keep: Keep::WhileYoung,
-            charged_bytes: 0,
-        };
-        self.incomplete.insert(key, Box::new(set));
+        self.incomplete.insert(key, Box::new(Incomplete::new(partial, age, is_reopened)));
         self.recharge(key);
     }
 
@@ -484,7 +342,7 @@ impl Sets {
 
     pub fn finish_batch(&mut self, now: Duration) {
         self.batch_ended = now;
-        self.forgotten.truncate(self.forgotten.len().saturating_sub(FREED_PER_BATCH));
+        self.forgotten.truncate(self.forgotten.len().saturating_sub(SETS_PER_BATCH));
     }
 
     /// Whether the oldest incomplete set has to go. Unless the limit is passed, that is only while `may_report`.

@@ -7,7 +7,8 @@ use std::time::Duration;
 use keelway_fragment::SetKey;
 
 use super::Owner;
-use super::sets::{Incomplete, Sets};
+use super::incomplete::Incomplete;
+use super::sets::Sets;
 
 /// A set that gets nothing for this long is reported as stalled.
 const QUIET: Duration = Duration::from_millis(2);

@@ -16,6 +16,7 @@ mod restart;
 mod rig;
 mod room;
 mod saved_up;
+mod scattered;
 mod shares;
 mod slot_lengths;
 mod stalls;

@@ -40,7 +40,7 @@ fn the_oldest_sets_go_first_whatever_their_slots() {
     let mut rig = Rig::with(tight());
     let mut arrived = Vec::new();
     for slot in [30, 10, 20] {
-        for set in block(slot, &[EVEN; 40]).iter().rev() {
+        for set in block(slot, &[EVEN; 44]).iter().rev() {
             rig.send(&set.parity()[..31]);
             rig.pass(SLOWLY);
             arrived.push((slot, set.plan.key.index));

@@ -283,10 +283,10 @@ fn a_stall_puts_no_honest_slots_tail_aside_while_its_sets_have_room() {
     let mut rig = rig_with(4 * MIB);
     for slot in 9..13 {
         for set in block(slot, &[EVEN; 160]) {
-            measure(&rig, 56 * MIB);
+            measure(&rig, 44 * MIB);
             work(&mut rig, &set.fragments, Duration::from_micros(2_500));
             assert_eq!(rig.pipeline.shared.owner().packets_aside(), 0, "slot {slot}");
         }
     }
-    assert!(rig.pipeline.held_bytes() > 24 * MIB, "the sets must wait for recovery");
+    assert!(rig.pipeline.held_bytes() > 19 * MIB, "the sets must wait for recovery");
 }

@@ -107,8 +107,8 @@ fn sets_that_are_opened_small_and_then_filled_push_out_no_young_set() {
 #[test]
 fn slots_that_keep_memory_short_leave_the_tip_room_for_sets_that_come_slowly() {
     let mut rig = rig_with(|limits| limits.set_bytes = 14 << 20);
-    let flood: Vec<_> = (900..955).map(|slot| block(slot, &[SMALL; 60])).collect();
-    for set in 0..60 {
+    let flood: Vec<_> = (900..955).map(|slot| block(slot, &[SMALL; 180])).collect();
+    for set in 0..180 {
         let one_of_each: Vec<_> = flood.iter().map(|sets| sets[set].parity()[0].clone()).collect();
         rig.feed(&one_of_each, Load::Normal);
     }
@@ -125,7 +125,7 @@ fn slots_that_keep_memory_short_leave_the_tip_room_for_sets_that_come_slowly() {
 #[test]
 fn a_slot_whose_young_sets_wait_for_late_halves_opens_more_while_memory_is_short() {
     let mut rig = rig_with(|limits| limits.set_bytes = 14 << 20);
-    let (honest, flood) = (block(TIP, &[EVEN; 24]), block(TIP + 5, &[SMALL; 2_000]));
+    let (honest, flood) = (block(TIP, &[EVEN; 24]), block(TIP + 5, &[SMALL; 6_000]));
     rig.pass(Duration::from_millis(60));
     rig.feed(&each(&honest[..20], |set| &set.parity()[3..]), Load::Normal);
     rig.feed(&each(&flood, |set| &set.parity()[..1]), Load::Normal);

@@ -1,0 +1,123 @@
+//! Honest sets whose fragments come far apart, while the node is short of memory or of time.
+
+use std::time::Duration;
+
+use keelway_fragment::Shape;
+use keelway_intake::{Load, Outcome};
+use keelway_types::{DropReason, MemoryLimits, SetMemory};
+use rand::seq::SliceRandom;
+
+use crate::rig::*;
+
+const MIB: usize = 1 << 20;
+
+fn rig_with(set_bytes: usize) -> Rig {
+    let memory = MemoryLimits { set_bytes, ..MemoryLimits::default() };
+    Rig::with(Setup { memory, ..Setup::default() })
+}
+
+fn even(k: usize, count: usize) -> Vec<Shape> {
+    vec![Shape { k: k as u8, m: k as u8 }; count]
+}
+
+/// The worker alone, as during a sync.
+fn work<'a>(rig: &mut Rig, packets: impl IntoIterator<Item = &'a Vec<u8>>) {
+    let packets = Vec::from_iter(packets.into_iter().map(|bytes| from_network(bytes)));
+    rig.pipeline.worker.step(&packets, rig.now, Load::Normal);
+}
+
+/// A tenth of the smallest node's pool, and a tenth of the packets. Seven liars take turns of 20 ms.
+#[test]
+fn sets_of_any_size_wait_100_ms_for_their_last_fragment_beside_liars_at_the_least_memory() {
+    // The honest sets' k and number, then the liars' k and packets in each 2 ms.
+    let floods = [(4, 100, 8, 56), (4, 100, 4, 56), (3, 100, 18, 56), (2, 200, 8, 56)];
+    let lone_fragments = [(32, 40, 2, 46), (4, 100, 2, 56), (2, 200, 2, 36)];
+    for case @ (own_k, sets, k, rate) in floods.into_iter().chain(lone_fragments) {
+        let (mut rig, honest) = (rig_with(5 * MIB), block(9, &even(own_k, sets)));
+        let liars = Vec::from_iter((20..27).map(|slot| block(slot, &even(k, 40 * rate / (k - 1)))));
+        let mut lies =
+            Vec::from_iter(liars.iter().map(|sets| sets.iter().flat_map(|set| &set.parity()[1..])));
+        let begun_at =
+            |step: usize| honest.iter().take((step + 1) * sets / 200).skip(step * sets / 200);
+        for step in 0..250 {
+            work(&mut rig, lies[step / 10 % 7].by_ref().take(rate));
+            work(&mut rig, begun_at(step).flat_map(|set| &set.parity()[1..]));
+            let late = step.checked_sub(50).into_iter().flat_map(begun_at);
+            work(&mut rig, late.map(|set| &set.data()[0]));
+            rig.pipeline.tick(rig.now);
+            rig.pass(Duration::from_millis(2));
+        }
+        rig.pipeline.shared.owner().check_invariants();
+        assert!(rig.pipeline.counters()[Outcome::TurnedAway] > 0, "{case:?}: memory must be short");
+        rig.send(&[]);
+        assert_eq!(rig.story(9), "r".repeat(sets) + "B", "{case:?}");
+        rig.assert_delivered(&honest);
+    }
+}
+
+#[test]
+fn new_sets_use_the_cells_that_dropped_ones_left_unless_the_process_is_over_its_limit() {
+    for (free_bytes, has_room) in [(0, true), (-1, false)] {
+        let (mut rig, sets) = (rig_with(MIB), block(9, &[EVEN; 80]));
+        let memory =
+            SetMemory { reserved_bytes: MIB, free_bytes: Some(free_bytes), idle_bytes: 4 * MIB };
+        rig.pipeline.shared.owner().note_memory(memory, rig.now.monotonic);
+        sets.iter().for_each(|set| rig.feed(&set.parity()[1..], Load::Normal));
+        assert_eq!(rig.pipeline.counters()[Outcome::Accepted] == 80 * 31, has_room);
+        assert_eq!(rig.pipeline.held_bytes() > MIB, has_room);
+    }
+}
+
+#[test]
+fn old_tiny_sets_are_dropped_no_faster_than_the_log_takes_them_and_leave_a_block_its_room() {
+    let (mut rig, honest, lies) =
+        (rig_with(4 * MIB), block(9, &[EVEN; 10]), block(20, &[SMALL; 5_000]));
+    let measure = |rig: &Rig, free_bytes| {
+        let memory = SetMemory { reserved_bytes: 4 * MIB, free_bytes, idle_bytes: 0 };
+        rig.pipeline.shared.owner().note_memory(memory, rig.now.monotonic);
+    };
+    measure(&rig, Some(16 << 20));
+    rig.feed(&Vec::from_iter(lies.iter().map(|set| set.parity()[0].clone())), Load::Normal);
+    rig.now.monotonic += Duration::from_secs(1);
+    // The rest of the node grows, so the sets are over 7/8 of the pool, and the log is in a slow sync.
+    measure(&rig, Some(512 << 10));
+    (0..50).for_each(|_| work(&mut rig, []));
+    honest.iter().for_each(|set| work(&mut rig, &set.fragments));
+    assert_eq!(rig.pipeline.counters().recoveries, 10);
+    rig.pipeline.shared.owner().check_invariants();
+
+    rig.feed(&[b"noise".to_vec()], Load::Normal);
+    rig.assert_delivered(&honest);
+    assert!(rig.drops(DropReason::Pressure).len() > 400);
+}
+
+/// Half-size blocks at 224,000 packets a second. Each block's first packets open a set each, so its slot
+/// gives way to the one before it.
+#[test]
+fn workers_that_stay_behind_lose_no_block_whose_packets_come_in_random_order() {
+    let (mut rig, mut rng) = (rig_with(64 * MIB), rng(1));
+    let blocks = [9, 11, 13, 15, 17].map(|slot| block(slot, &even(16, 1_300)));
+    let note_wait = |rig: &Rig, ms| {
+        rig.pipeline.shared.owner().note_sockets(0.0, Duration::from_millis(ms));
+    };
+    let mut most_aside = 0;
+    note_wait(&rig, 3);
+    for sets in &blocks {
+        let mut packets = Vec::from_iter(sets.iter().flat_map(|set| &set.fragments));
+        packets.shuffle(&mut rng);
+        for batch in packets.chunks(224) {
+            note_wait(&rig, 20);
+            let batch = Vec::from_iter(batch.iter().map(|bytes| from_network(bytes)));
+            rig.pipeline.ingest(&batch, rig.now, Load::Normal);
+            rig.commit();
+            rig.now.monotonic += Duration::from_millis(1);
+            most_aside = most_aside.max(rig.pipeline.shared.owner().packets_aside());
+        }
+        rig.pipeline.shared.owner().check_invariants();
+    }
+    assert!(most_aside > 0, "the slots must give way");
+    assert_eq!(rig.pipeline.counters()[Outcome::TurnedAway], 0, "{most_aside} were put aside");
+    note_wait(&rig, 0);
+    rig.send(&[]);
+    blocks.iter().for_each(|sets| rig.assert_delivered(sets));
+}

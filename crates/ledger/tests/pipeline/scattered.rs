@@ -48,7 +48,7 @@ fn sets_of_any_size_wait_100_ms_for_their_last_fragment_beside_liars_at_the_leas
             rig.pass(Duration::from_millis(2));
         }
         rig.pipeline.shared.owner().check_invariants();
-        assert!(rig.pipeline.counters()[Outcome::TurnedAway] > 0, "{case:?}: memory must be short");
+        assert!(!rig.drops(DropReason::Pressure).is_empty(), "{case:?}: memory must be short");
         rig.send(&[]);
         assert_eq!(rig.story(9), "r".repeat(sets) + "B", "{case:?}");
         rig.assert_delivered(&honest);

@@ -9,6 +9,7 @@ mod cell;
 mod encoder;
 mod format;
 mod merkle;
+mod paged;
 mod pages;
 mod partial;
 mod positions;
@@ -29,6 +30,7 @@ pub use format::{
 };
 pub use keelway_signature::{Keypair, PublicKey, Signature, Signer, Verifier};
 pub use merkle::Root;
+pub use paged::Paged;
 pub use pages::{
     Buffer, CELL_BYTES, FRAGMENT_CELL_BYTES, idle_fragment_bytes, reserve_pages, spare_page_bytes,
 };

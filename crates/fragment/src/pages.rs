@@ -4,11 +4,13 @@
 //! the node can use it. Pages come straight from the system instead, and all but a few go back as
 //! soon as they are empty. So sets can borrow whatever memory is free, and really give it back.
 //!
-//! While a page is in use, it is cut into [`Buffer`]s of one size. Unless it is for a fragment, each is a
-//! whole number of sectors at a sector's address, so a socket can be read into it and a disk written from it.
+//! While a page is in use, it is cut into [`Buffer`]s of one size. Unless that is smaller than a
+//! [cell](CELL_BYTES), each is a whole number of sectors at a sector's address, so a socket can be read into it
+//! and a disk written from it.
 //!
 //! One fragment keeps a whole page. So fragments share no page with anything else, and dropping
-//! incomplete sets always brings their [idle cells](idle_fragment_bytes) back.
+//! incomplete sets always brings their [idle cells](idle_fragment_bytes) back. The same holds for the
+//! [small values](crate::Paged) that go with those sets.
 
 use std::alloc::{Layout, handle_alloc_error};
 use std::collections::BTreeSet;
@@ -17,7 +19,6 @@ use std::ops::Deref;
 use std::ptr::NonNull;
 use std::{io, slice};
 
-use arrayvec::ArrayVec;
 use bytes::Bytes;
 use memmap2::{MmapMut, MmapOptions, MmapRaw};
 use parking_lot::Mutex;
@@ -28,7 +29,6 @@ pub const CELL_BYTES: usize = 1536;
 /// The memory that one fragment takes, however many share it.
 pub const FRAGMENT_CELL_BYTES: usize = 1280;
 const PAGE_BYTES: usize = 128 * CELL_BYTES;
-const FRAGMENTS_PER_PAGE: usize = PAGE_BYTES / FRAGMENT_CELL_BYTES;
 /// About 4 MiB, which is more than steady full load's use goes up and down by.
 const MOST_SPARE_PAGES: usize = 21;
 
@@ -36,8 +36,10 @@ static PAGES: Mutex<Pages> = Mutex::new(Pages::new());
 
 struct Page {
     memory: MmapRaw,
-    /// The numbers of its buffers that are not taken.
-    free: ArrayVec<u8, FRAGMENTS_PER_PAGE>,
+    /// How many of its buffers are taken.
+    taken: u16,
+    /// The numbers of those that have come back. Without any, the taken ones are the first.
+    returned: Vec<u16>,
 }
 
 /// What a page is cut into: buffers of so many bytes.
@@ -51,8 +53,14 @@ impl Cut {
         Self((cells * CELL_BYTES) as u32)
     }
 
-    fn per_page(self) -> usize {
-        PAGE_BYTES / self.0 as usize
+    fn has_room_after(self, taken: u16) -> bool {
+        (usize::from(taken) + 1) * self.0 as usize <= PAGE_BYTES
+    }
+
+    /// What counts as idle of a page with so many buffers taken.
+    fn idle_bytes(self, taken: u16) -> usize {
+        let is_counted = taken > 0 && self <= FRAGMENTS;
+        usize::from(is_counted) * (PAGE_BYTES - usize::from(taken) * self.0 as usize)
     }
 }
 
@@ -61,7 +69,7 @@ impl Cut {
 struct Place {
     cut: Cut,
     page: u32,
-    number: u8,
+    number: u16,
 }
 
 struct Pages {
@@ -69,13 +77,13 @@ struct Pages {
     /// The pages that have a free buffer, by its kind. The first is filled first, so others can empty.
     with_room: BTreeSet<(Cut, u32)>,
     spare: Vec<MmapRaw>,
-    /// The free cells in pages of fragments.
-    idle_cells: usize,
+    /// What is free in the pages of fragments and of small values.
+    idle_bytes: usize,
 }
 
 impl Pages {
     const fn new() -> Self {
-        Self { in_use: Slab::new(), with_room: BTreeSet::new(), spare: Vec::new(), idle_cells: 0 }
+        Self { in_use: Slab::new(), with_room: BTreeSet::new(), spare: Vec::new(), idle_bytes: 0 }
     }
 
     /// `None` if it needs a spare page first.
@@ -83,17 +91,17 @@ impl Pages {
         let page = match self.with_room.range((cut, 0)..).next() {
             Some(&(other, page)) if other == cut => page,
             _ => {
-                let (memory, free) = (self.spare.pop()?, (0..cut.per_page() as u8).rev().collect());
-                let page = self.in_use.insert(Page { memory, free }) as u32;
+                let page = Page { memory: self.spare.pop()?, taken: 0, returned: Vec::new() };
+                let page = self.in_use.insert(page) as u32;
                 self.with_room.insert((cut, page));
-                self.idle_cells += FRAGMENTS_PER_PAGE * usize::from(cut == FRAGMENTS);
                 page
             }
         };
-        self.idle_cells -= usize::from(cut == FRAGMENTS);
-        let Page { memory, free } = &mut self.in_use[page as usize];
-        let number = free.pop().expect("the page has room");
-        if free.is_empty() {
+        let Page { memory, taken, returned } = &mut self.in_use[page as usize];
+        let number = returned.pop().unwrap_or(*taken);
+        self.idle_bytes = self.idle_bytes + cut.idle_bytes(*taken + 1) - cut.idle_bytes(*taken);
+        *taken += 1;
+        if !cut.has_room_after(*taken) {
             self.with_room.remove(&(cut, page));
         }
         let offset = usize::from(number) * cut.0 as usize;
@@ -102,15 +110,16 @@ impl Pages {
 
     /// Returns a page that should go back to the system.
     fn give_back(&mut self, Place { cut, page, number }: Place) -> Option<MmapRaw> {
-        let free = &mut self.in_use[page as usize].free;
-        if free.is_empty() {
+        let Page { taken, returned, .. } = &mut self.in_use[page as usize];
+        if !cut.has_room_after(*taken) {
             self.with_room.insert((cut, page));
         }
-        self.idle_cells += usize::from(cut == FRAGMENTS);
-        free.push(number);
-        if free.len() == cut.per_page() {
+        self.idle_bytes = self.idle_bytes + cut.idle_bytes(*taken - 1) - cut.idle_bytes(*taken);
+        *taken -= 1;
+        if *taken > 0 {
+            returned.push(number);
+        } else {
             self.with_room.remove(&(cut, page));
-            self.idle_cells -= FRAGMENTS_PER_PAGE * usize::from(cut == FRAGMENTS);
             self.spare.push(self.in_use.remove(page as usize).memory);
         }
         if self.spare.len() > MOST_SPARE_PAGES { self.spare.pop() } else { None }
@@ -127,9 +136,9 @@ pub fn spare_page_bytes() -> usize {
     PAGES.lock().spare.len() * PAGE_BYTES
 }
 
-/// What the pages of fragments hold beyond those fragments. Only other fragments can use it.
+/// What the pages of fragments and of small values hold beyond those. Only others like them can use it.
 pub fn idle_fragment_bytes() -> usize {
-    PAGES.lock().idle_cells * FRAGMENT_CELL_BYTES
+    PAGES.lock().idle_bytes
 }
 
 /// Makes spare pages ready, so that nobody waits for the system later, while holding a lock.
@@ -152,6 +161,11 @@ impl Buffer {
     pub fn with_capacity(bytes: usize) -> Self {
         assert!(bytes <= PAGE_BYTES);
         Self::empty(Cut::of_cells(bytes.div_ceil(CELL_BYTES).max(1)))
+    }
+
+    /// One of exactly this size, which is at least that of a `Buffer` and less than a fragment's.
+    pub(crate) fn small(bytes: usize) -> Self {
+        Self::empty(Cut(bytes as u32))
     }
 
     pub(crate) fn for_fragment() -> Self {
@@ -274,6 +288,8 @@ mod tests {
 
     use super::*;
 
+    const FRAGMENTS_PER_PAGE: usize = PAGE_BYTES / FRAGMENT_CELL_BYTES;
+
     #[test]
     fn buffers_of_any_size_are_aligned_and_never_meet() {
         let (mut rng, mut held) = (rand_chacha::ChaCha8Rng::seed_from_u64(1), Vec::new());
@@ -310,13 +326,13 @@ mod tests {
         for _ in 0..10 {
             pins.extend(std::iter::from_fn(|| pages.take(FRAGMENTS)).take(FRAGMENTS_PER_PAGE));
         }
-        assert_eq!(pages.idle_cells, 0);
+        assert_eq!(pages.idle_bytes, 10 * (PAGE_BYTES % FRAGMENT_CELL_BYTES));
         for (place, _) in pins.extract_if(.., |(place, _)| place.number > 0) {
             pages.give_back(place);
         }
-        assert_eq!(pages.idle_cells, 10 * (FRAGMENTS_PER_PAGE - 1));
+        assert_eq!(pages.idle_bytes, 10 * (PAGE_BYTES - FRAGMENT_CELL_BYTES));
         pages.take(Cut::of_cells(1));
         pins.into_iter().for_each(|(place, _)| drop(pages.give_back(place)));
-        assert_eq!((pages.idle_cells, pages.in_use.len(), pages.spare.len()), (0, 1, 10));
+        assert_eq!((pages.idle_bytes, pages.in_use.len(), pages.spare.len()), (0, 1, 10));
     }
 }

@@ -7,10 +7,10 @@ use std::time::Duration;
 use keelway_fragment::{Fragment, PublicKey, SetKey};
 use keelway_types::MAX_RELAYED_PER_SLOT;
 
-use super::Owner;
 use super::aside::Bunch;
 use super::collect::PRICE;
 use super::sets::Slot;
+use super::{Owner, Released};
 use crate::{Outcome, Packet};
 
 /// So many of a slot's packets may fail their check after they were put aside, and one more for each of
@@ -87,8 +87,13 @@ impl Owner {
     }
 
     /// Turns away what was put aside, until the rest takes no more than `bytes`.
-    pub(super) fn shrink_aside_to(&mut self, bytes: usize) {
-        self.counters[Outcome::TurnedAway] += self.aside.shrink_to(bytes) as u64;
+    pub(super) fn shrink_aside_to(&mut self, bytes: usize, released: &mut Released) {
+        while self.aside.bytes() > bytes
+            && let Some(bunch) = self.aside.take_last()
+        {
+            self.counters[Outcome::TurnedAway] += bunch.len() as u64;
+            released.bunches.push(bunch);
+        }
     }
 
     /// Whether a slot may add to what the node can't drop: sets with k positions, and reports.

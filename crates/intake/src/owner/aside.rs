@@ -49,6 +49,10 @@ impl Bunch {
         self.entries.push(Entry { len: bytes.len() as u16, origin, received_unix });
     }
 
+    pub fn len(&self) -> usize {
+        self.entries.len()
+    }
+
     fn is_full(&self) -> bool {
         self.entries.len() == PACKETS_PER_BUNCH
     }
@@ -138,15 +142,10 @@ impl Aside {
         self.pop(slot, VecDeque::pop_front)
     }
 
-    /// Lets go of the dearest slots' newest packets until the rest fit. Returns how many went.
-    pub fn shrink_to(&mut self, bytes: usize) -> usize {
-        let before = self.packets;
-        while self.bytes() > bytes
-            && let Some((&slot, _)) = self.lanes.iter().max_by_key(|(_, lane)| lane.price as u64)
-        {
-            self.pop(slot, VecDeque::pop_back);
-        }
-        before - self.packets
+    /// Takes out the dearest slot's newest packets.
+    pub fn take_last(&mut self) -> Option<Bunch> {
+        let (&slot, _) = self.lanes.iter().max_by_key(|(_, lane)| lane.price as u64)?;
+        self.pop(slot, VecDeque::pop_back)
     }
 
     /// Lets go of a slot's packets. Returns how many there were.

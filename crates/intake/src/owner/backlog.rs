@@ -22,6 +22,8 @@ const PACKETS_PER_SET_WHEN_HALF_FULL: f32 = 48.0;
 const GROWTH_TO_GIVE_WAY: Duration = Duration::from_millis(8);
 /// Only a slot that has opened more sets in all does so. Its first packets are spread over many sets.
 const FIRST_SETS: usize = 64;
+/// Dear slots that together open under this part of all new sets don't.
+const FEW_SETS_ONE_IN: usize = 3;
 /// Emptier sockets are no backlog.
 const LEAST_FULLNESS: f32 = 0.05;
 /// A slot may always have opened so many lately. That is about 400 a second.
@@ -74,12 +76,19 @@ impl SocketBacklog {
     }
 
     /// Finds the slots that give way: those with under half of the cheapest one's packets for each set.
+    /// None does if together they open only a small part of the sets, since the backlog is then not theirs.
     /// `recent` is as below, for each slot.
-    pub fn compare(&mut self, recent: impl Iterator<Item = (usize, usize)>, has_aside: bool) {
+    pub fn compare(
+        &mut self,
+        recent: impl Iterator<Item = (usize, usize)> + Clone,
+        has_aside: bool,
+    ) {
         if self.is_falling_behind {
-            let each = recent.map(|(sets, packets)| packets as f32 / (sets + 1) as f32);
-            self.gives_way_below =
-                each.fold(0.0, f32::max).min(PACKETS_PER_SET_WHEN_HALF_FULL) / 2.0;
+            let each = recent.clone().map(|(sets, packets)| packets as f32 / (sets + 1) as f32);
+            let least = each.fold(0.0, f32::max).min(PACKETS_PER_SET_WHEN_HALF_FULL) / 2.0;
+            let all: usize = recent.clone().map(|(sets, _)| sets).sum();
+            let dear: usize = recent.filter(|&it| is_dear(it, least)).map(|(sets, _)| sets).sum();
+            self.gives_way_below = if dear * FEW_SETS_ONE_IN < all { 0.0 } else { least };
         } else if !has_aside {
             self.gives_way_below = 0.0;
         }
@@ -93,11 +102,10 @@ impl SocketBacklog {
         recent: impl Fn() -> (usize, usize),
         has_aside: impl Fn() -> bool,
     ) -> bool {
-        let is_dear = |(sets, packets)| sets as f32 * self.gives_way_below > packets as f32;
         self.gives_way_below > 0.0
             && (self.is_falling_behind || has_aside())
             && opened() > FIRST_SETS
-            && is_dear(recent())
+            && is_dear(recent(), self.gives_way_below)
     }
 
     /// `recent` gives the sets that a slot has lately opened, and its packets.
@@ -118,6 +126,10 @@ impl SocketBacklog {
     pub fn note_spare_work(&mut self, now: Duration) {
         self.last_spare_work = now;
     }
+}
+
+fn is_dear((sets, packets): (usize, usize), packets_per_set: f32) -> bool {
+    sets as f32 * packets_per_set > packets as f32
 }
 
 fn sends_enough((sets, packets): (usize, usize), packets_per_set: f32) -> bool {

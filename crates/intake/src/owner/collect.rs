@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use keelway_fragment::{
-    Authentic, AuthenticCopy, Copied, Fragment, FragmentBuf, Offer, PartialSet, Positions, SetKey,
-    Shape, SignedSet, Workspace,
+    Authentic, AuthenticCopy, Copied, Fragment, FragmentBuf, Offer, Paged, PartialSet, Positions,
+    SetKey, Shape, SignedSet, Workspace,
 };
 use keelway_types::{Claim, MAX_SETS_PER_SLOT, Pace, Report, SignatureTag, Tag, Witnessed};
 
@@ -314,8 +314,7 @@ impl Owner {
     }
 
     /// Hands out the sets whose turn it is. Each must come back to [`Owner::finish_recovery`].
-    #[expect(clippy::vec_box, reason = "they are large, and boxed already")]
-    pub(crate) fn take_recoverable(&mut self, now: Duration) -> Vec<Box<Incomplete>> {
+    pub(crate) fn take_recoverable(&mut self, now: Duration) -> Vec<Paged<Incomplete>> {
         let mut leaves_left = LEAVES_PER_STEP + std::mem::take(&mut self.leaves_earned);
         let mut sets = Vec::new();
         while leaves_left > 0
@@ -335,7 +334,7 @@ impl Owner {
         sets
     }
 
-    pub(super) fn take_to_recover(&mut self, key: SetKey) -> Box<Incomplete> {
+    pub(super) fn take_to_recover(&mut self, key: SetKey) -> Paged<Incomplete> {
         let set = self.sets.take(key, State::Recovering).expect("it is incomplete");
         self.coming_bytes += set.partial.heap_bytes();
         self.sets.count_with_workers(key.slot, 1);

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use keelway_fragment::{Coding, PartialSet};
+use keelway_fragment::{Coding, Paged, PartialSet};
 use keelway_types::{CLAIM_BYTES, Claim, Report, Witnessed};
 
 use super::reports::Queued;
@@ -10,7 +10,7 @@ use super::shortcut::Shortcut;
 
 /// Charged for each incomplete set beside its fragments, which the sequencer's witnesses share. The last
 /// part is its entries in the table, the order of age and the timers, and the allocator's headers.
-pub(super) const INCOMPLETE_OVERHEAD_BYTES: usize = size_of::<Incomplete>() + CLAIM_BYTES + 176;
+pub(super) const INCOMPLETE_OVERHEAD_BYTES: usize = Paged::<Incomplete>::BYTES + CLAIM_BYTES + 160;
 
 /// How firmly an incomplete set is kept when memory is short.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]

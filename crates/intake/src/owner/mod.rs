@@ -26,7 +26,7 @@ mod whole;
 use std::sync::Arc;
 use std::time::Duration;
 
-use keelway_fragment::SetKey;
+use keelway_fragment::{Paged, SetKey};
 use keelway_types::{
     Command, DropReason, FairQueue, MemoryLimits, Pace, Report, SetMemory, SlotLength, SlotSet,
 };
@@ -37,6 +37,7 @@ pub use self::backlog::Filling;
 use self::backlog::SocketBacklog;
 pub(crate) use self::collect::Standing;
 pub(crate) use self::host::Brought;
+use self::incomplete::Incomplete;
 use self::reports::{Queued, Reports};
 use self::sets::Sets;
 use self::shape_search::SearchQueue;
@@ -46,6 +47,9 @@ use crate::{Counters, Origin, Outcome};
 
 /// Packets that are put aside leave this part of the pool free for the sets of the next batches.
 const ASIDE_MARGIN_ONE_IN: usize = 16;
+
+/// While the log is behind with drops, the pool may be passed by this much. The node's margin covers it.
+const MOST_OWED_BYTES: usize = 2 << 20;
 
 /// How often the node measures its memory while the sets take over a quarter of what is reserved.
 const MEASURE_EVERY: Duration = Duration::from_millis(5);
@@ -84,6 +88,13 @@ pub struct Relayed {
     pub permit: Option<keelway_fragment::Signature>,
     /// The slot's packets since its last such fragment, duplicates included. They pay for relaying it.
     pub packets: usize,
+}
+
+/// What the owner has let go of. Drop it after the lock, since pages may go back to the system.
+#[derive(Default)]
+pub(crate) struct Released {
+    sets: Vec<Paged<Incomplete>>,
+    bunches: Vec<Bunch>,
 }
 
 /// Every set of a node. See the [crate] docs.
@@ -148,10 +159,7 @@ impl Owner {
     pub fn note_memory(&mut self, memory: SetMemory, now: Duration) {
         let used = self.used_bytes();
         let with_loan = memory.free_bytes.map_or(0, |free| used.saturating_add_signed(free));
-        // Dropping a set mostly leaves idle cells, which new fragments use without growing the process.
-        // If they did not count, each drop would shrink the pool, and so cause the next.
-        let reusable = if memory.free_bytes >= Some(0) { memory.idle_bytes } else { 0 };
-        self.pool_bytes = memory.reserved_bytes.max(with_loan + reusable);
+        self.pool_bytes = memory.reserved_bytes.max(with_loan);
         let by_pages = memory.reserved_bytes.saturating_sub(memory.idle_bytes).max(with_loan);
         self.sets.pinned_bytes = self.pool_bytes - by_pages;
         self.measured_bytes = used + memory.idle_bytes;
@@ -276,8 +284,8 @@ impl Owner {
 
     /// Drops every incomplete set, for a clean stop.
     pub(crate) fn shut_down(&mut self) {
-        self.shrink_aside_to(0);
-        while self.drop_oldest(DropReason::Shutdown) {}
+        self.shrink_aside_to(0, &mut Released::default());
+        while self.drop_oldest(DropReason::Shutdown).is_some() {}
     }
 
     /// Credits each slot with the packets that this batch has accepted.
@@ -298,36 +306,49 @@ impl Owner {
     }
 
     /// Queues the batch's reports, and drops sets if memory is short.
-    pub(crate) fn finish_batch(&mut self, now: Duration) {
+    pub(crate) fn finish_batch(&mut self, now: Duration) -> Released {
         self.quiet_timers.skip_finished(&self.sets);
         self.queue_reports();
-        self.keep_within_pool(now);
-        self.sets.finish_batch(now);
+        let mut released = Released::default();
+        self.keep_within_pool(now, &mut released);
+        released.sets.extend(self.sets.take_forgotten());
+        self.sets.batch_ended = now;
+        released
     }
 
     /// Drops the oldest incomplete sets until they fit in what the reports leave of the pool.
-    fn keep_within_pool(&mut self, now: Duration) {
+    fn keep_within_pool(&mut self, now: Duration, released: &mut Released) {
         self.sets.limit_bytes = self.pool_bytes.saturating_sub(self.report_bytes());
-        while self.sets.must_drop(now, self.reports.has_room_for_drops())
-            && self.drop_oldest(DropReason::Pressure)
-        {}
+        while self.must_drop(now)
+            && let Some(set) = self.drop_oldest(DropReason::Pressure)
+        {
+            released.sets.push(set);
+        }
         self.reports.leave_for_host(self.sets.hosts_bytes(), self.pool_bytes);
         let usable = self.sets.unpinned_bytes() - self.sets.unpinned_bytes() / ASIDE_MARGIN_ONE_IN;
-        self.shrink_aside_to(usable.saturating_sub(self.sets.bytes()));
+        self.shrink_aside_to(usable.saturating_sub(self.sets.bytes()), released);
+    }
+
+    /// A tiny set frees hardly any memory until its drop is logged. If drops did not wait for the log,
+    /// each would call for the next, until no set was left and no slot had room for its reports.
+    fn must_drop(&self, now: Duration) -> bool {
+        match self.reports.bytes_behind_drops() {
+            Some(owed) => self.sets.bytes() > self.sets.limit_bytes + owed.min(MOST_OWED_BYTES),
+            None => self.sets.must_drop(now),
+        }
     }
 
     fn used_bytes(&self) -> usize {
         self.sets.bytes() + self.report_bytes() + self.aside.bytes()
     }
 
-    /// Returns false if there is no incomplete set.
-    fn drop_oldest(&mut self, reason: DropReason) -> bool {
-        let Some(mut set) = self.sets.drop_oldest() else { return false };
+    fn drop_oldest(&mut self, reason: DropReason) -> Option<Paged<Incomplete>> {
+        let mut set = self.sets.drop_oldest()?;
         let (key, held) = (set.partial.key(), set.partial.held());
         let reports = set.new_claim().into_iter().chain([Report::Dropped { key, held, reason }]);
         self.reports.push(key.slot, reports.map(Queued::from).collect());
         self.has_urgent_report = true;
-        true
+        Some(set)
     }
 
     fn queue_reports(&mut self) {

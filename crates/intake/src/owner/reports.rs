@@ -135,10 +135,10 @@ impl Reports {
             || self.queue.has_room(slot, 0, self.limit, PRICE)
     }
 
-    /// Whether old sets may be dropped ahead of need. A tiny set frees hardly any memory until its drop is
-    /// logged, so all would go at once and take the honest slots' room. The dearest have none past a quarter.
-    pub fn has_room_for_drops(&self) -> bool {
-        self.drops == 0 || self.forced < self.limit / 4
+    /// The memory that will be free once the log has caught up with the drops, if it is far behind. They
+    /// then take a quarter of the limit, so the dearest slots have no room and add no more sets.
+    pub fn bytes_behind_drops(&self) -> Option<usize> {
+        (self.drops > 0 && self.forced >= self.limit / 4).then_some(self.forced)
     }
 
     /// Charges a slot for what its reports turned out to cost.

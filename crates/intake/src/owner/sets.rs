@@ -16,7 +16,7 @@ use std::time::Duration;
 use arrayvec::ArrayVec;
 use fixedbitset::FixedBitSet;
 use foldhash::HashMap;
-use keelway_fragment::{AuthenticCopy, FRAGMENT_CELL_BYTES, Fragment, PartialSet, SetKey};
+use keelway_fragment::{AuthenticCopy, FRAGMENT_CELL_BYTES, Fragment, Paged, PartialSet, SetKey};
 use keelway_kernels::{prefetch, prefetch_value};
 use keelway_types::{
     KnownSet, MAX_RELAYED_PER_SLOT, MAX_SETS_PER_SLOT, SetTable, SignatureTag, SlotLength, Tag,
@@ -26,9 +26,10 @@ use super::host::{Brought, Submitted};
 use super::incomplete::{Age, INCOMPLETE_OVERHEAD_BYTES, Incomplete, Keep};
 use crate::Origin;
 
-/// Full load delays packets by up to this long.
-const LONGEST_DELAY: Duration = Duration::from_millis(100);
+/// Full load delays packets by up to 100 ms.
 const LEAST_LIFE: Duration = Duration::from_millis(150);
+/// Sets that would fill the memory sooner than this are a flood.
+const FLOOD_FILLS_IN: Duration = Duration::from_millis(120);
 /// In a flood of new sets, a slot opens more only if it holds no more than this for each recent packet. A
 /// set with one fragment takes more, and one with two takes less.
 const BYTES_PER_PACKET: usize = 1920;
@@ -117,18 +118,17 @@ pub(crate) struct Sets {
     pub slots: HashMap<u64, Slot>,
     pub least_life: Duration,
     pub slot_length: SlotLength,
-    pub(super) incomplete: HashMap<SetKey, Box<Incomplete>>,
+    pub(super) incomplete: HashMap<SetKey, Paged<Incomplete>>,
     /// For each [`Keep`]: its incomplete sets, oldest first, and their bytes.
     pub(super) by_age: [BTreeMap<Age, SetKey>; 3],
     pub(super) bytes: [usize; 3],
     /// The sets of closed slots. Freeing a whole slot's at once would hold up packets for 20 ms.
-    #[expect(clippy::vec_box, reason = "they are large, and boxed already")]
-    pub forgotten: Vec<Box<Incomplete>>,
+    pub forgotten: Vec<Paged<Incomplete>>,
     submitted: Submitted,
     /// How many slots have an incomplete set.
     pub(super) holders: usize,
     /// When the last batch ended.
-    batch_ended: Duration,
+    pub batch_ended: Duration,
     pub opened: u64,
     /// What the reports leave of the pool.
     pub limit_bytes: usize,
@@ -185,7 +185,7 @@ impl Sets {
     }
 
     pub fn incomplete(&mut self, key: SetKey) -> Option<&mut Incomplete> {
-        self.incomplete.get_mut(&key).map(Box::as_mut)
+        self.incomplete.get_mut(&key).map(|set| &mut **set)
     }
 
     /// Starts to load these sets into the cache. A batch in random order meets a cold set with each
@@ -271,7 +271,7 @@ impl Sets {
     /// Whether sets open so fast that their first fragments alone could fill `bytes` before a late one
     /// comes. Until then, an honest slot with one early fragment in each set is not mistaken for a liar's.
     fn is_flooded(&self, bytes: usize) -> bool {
-        let since = (self.batch_ended.saturating_sub(LONGEST_DELAY), 0);
+        let since = (self.batch_ended.saturating_sub(FLOOD_FILLS_IN), 0);
         let first = self.by_age[Keep::WhileYoung as usize].range(since..).next();
         let opened = first.map_or(0, |(&(_, before), _)| self.opened - before);
         opened as usize * (INCOMPLETE_OVERHEAD_BYTES + FRAGMENT_CELL_BYTES) > bytes
@@ -310,7 +310,7 @@ impl Sets {
         slot.rows.insert(key.index, row);
         slot.openings += 1;
         slot.recent_openings += 1;
-        self.incomplete.insert(key, Box::new(Incomplete::new(partial, age, is_reopened)));
+        self.incomplete.insert(key, Paged::new(Incomplete::new(partial, age, is_reopened)));
         self.recharge(key);
     }
 
@@ -334,22 +334,21 @@ impl Sets {
     }
 
     /// Ends a set's collection for good, and hands over what it had.
-    pub fn take(&mut self, key: SetKey, state: State) -> Option<Box<Incomplete>> {
+    pub fn take(&mut self, key: SetKey, state: State) -> Option<Paged<Incomplete>> {
         let set = self.remove(key)?;
         self.row(key).expect("an incomplete set has a row").state = state;
         Some(set)
     }
 
-    pub fn finish_batch(&mut self, now: Duration) {
-        self.batch_ended = now;
-        self.forgotten.truncate(self.forgotten.len().saturating_sub(SETS_PER_BATCH));
+    /// As many of the forgotten sets as one batch frees.
+    pub fn take_forgotten(&mut self) -> impl Iterator<Item = Paged<Incomplete>> {
+        self.forgotten.drain(self.forgotten.len().saturating_sub(SETS_PER_BATCH)..)
     }
 
-    /// Whether the oldest incomplete set has to go. Unless the limit is passed, that is only while `may_report`.
-    pub fn must_drop(&self, now: Duration, may_report: bool) -> bool {
+    /// Whether the oldest incomplete set has to go.
+    pub fn must_drop(&self, now: Duration) -> bool {
         let (others, unpinned) = self.others_within(self.unpinned_bytes());
-        let is_short = others > short_from(unpinned);
-        self.bytes() > self.limit_bytes || (is_short && may_report && self.has_old_set(now))
+        self.bytes() > self.limit_bytes || (others > short_from(unpinned) && self.has_old_set(now))
     }
 
     fn has_old_set(&self, now: Duration) -> bool {
@@ -358,7 +357,7 @@ impl Sets {
     }
 
     /// Drops the oldest incomplete set, and hands over what it had. It can still be completed.
-    pub fn drop_oldest(&mut self) -> Option<Box<Incomplete>> {
+    pub fn drop_oldest(&mut self) -> Option<Paged<Incomplete>> {
         let (_, &key) = self.next_to_drop()?;
         self.remove(key)
     }
@@ -381,7 +380,7 @@ impl Sets {
         self.by_age[first as usize..].iter().find_map(BTreeMap::first_key_value)
     }
 
-    fn remove(&mut self, key: SetKey) -> Option<Box<Incomplete>> {
+    fn remove(&mut self, key: SetKey) -> Option<Paged<Incomplete>> {
         let set = self.incomplete.remove(&key)?;
         self.by_age[set.keep as usize].remove(&set.age);
         self.charge(key.slot, set.keep, set.charged_bytes, 0);

@@ -324,9 +324,10 @@ impl Worker {
             owner = self.shared.owner();
             owner.finish_search(search, &mut self.workspace, now);
         }
-        owner.finish_batch(now);
+        let released = owner.finish_batch(now);
         owner.counters += std::mem::take(&mut self.counters);
         self.relayed.append(&mut owner.relayed);
         drop(owner);
+        drop(released);
     }
 }

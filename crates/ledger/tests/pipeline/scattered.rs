@@ -56,19 +56,6 @@ fn sets_of_any_size_wait_100_ms_for_their_last_fragment_beside_liars_at_the_leas
 }
 
 #[test]
-fn new_sets_use_the_cells_that_dropped_ones_left_unless_the_process_is_over_its_limit() {
-    for (free_bytes, has_room) in [(0, true), (-1, false)] {
-        let (mut rig, sets) = (rig_with(MIB), block(9, &[EVEN; 80]));
-        let memory =
-            SetMemory { reserved_bytes: MIB, free_bytes: Some(free_bytes), idle_bytes: 4 * MIB };
-        rig.pipeline.shared.owner().note_memory(memory, rig.now.monotonic);
-        sets.iter().for_each(|set| rig.feed(&set.parity()[1..], Load::Normal));
-        assert_eq!(rig.pipeline.counters()[Outcome::Accepted] == 80 * 31, has_room);
-        assert_eq!(rig.pipeline.held_bytes() > MIB, has_room);
-    }
-}
-
-#[test]
 fn old_tiny_sets_are_dropped_no_faster_than_the_log_takes_them_and_leave_a_block_its_room() {
     let (mut rig, honest, lies) =
         (rig_with(4 * MIB), block(9, &[EVEN; 10]), block(20, &[SMALL; 5_000]));
@@ -79,8 +66,8 @@ fn old_tiny_sets_are_dropped_no_faster_than_the_log_takes_them_and_leave_a_block
     measure(&rig, Some(16 << 20));
     rig.feed(&Vec::from_iter(lies.iter().map(|set| set.parity()[0].clone())), Load::Normal);
     rig.now.monotonic += Duration::from_secs(1);
-    // The rest of the node grows, so the sets are over 7/8 of the pool, and the log is in a slow sync.
-    measure(&rig, Some(512 << 10));
+    // The rest of the node grows, so the sets are a little over the pool, and the log is in a slow sync.
+    measure(&rig, Some(-768 << 10));
     (0..50).for_each(|_| work(&mut rig, []));
     honest.iter().for_each(|set| work(&mut rig, &set.fragments));
     assert_eq!(rig.pipeline.counters().recoveries, 10);
@@ -120,4 +107,14 @@ fn workers_that_stay_behind_lose_no_block_whose_packets_come_in_random_order() {
     note_wait(&rig, 0);
     rig.send(&[]);
     blocks.iter().for_each(|sets| rig.assert_delivered(sets));
+}
+
+#[test]
+fn a_slot_with_small_sets_does_not_give_way_to_slots_that_open_far_more() {
+    let (mut rig, honest, lies) = (Rig::new(), block(9, &even(4, 200)), block(20, &even(9, 1_000)));
+    for (step, (set, lies)) in (0..).zip(honest.iter().zip(lies.chunks(5))) {
+        rig.pipeline.shared.owner().note_sockets(0.0, Duration::from_millis(3 + step));
+        work(&mut rig, lies.iter().chain([set]).flat_map(|set| &set.parity()[1..]));
+        assert_eq!(rig.pipeline.shared.owner().packets_aside(), 0);
+    }
 }

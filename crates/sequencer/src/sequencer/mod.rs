@@ -34,7 +34,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use keelway_ancestry::Ancestry;
-use keelway_fragment::{FragmentBuf, Positions, SetKey, SignedSet};
+use keelway_fragment::{FragmentBuf, Paged, Positions, SetKey, SignedSet};
 use keelway_log::Position;
 use keelway_types::{
     AbandonReason, Claim, Command, ConflictKind, DropReason, Event, FairQueue, KnownSet, LoggedSet,
@@ -309,7 +309,7 @@ impl Sequencer {
         let is_admitted = self.admit(&facts.claim, || facts.witnesses.to_vec(), turn);
         if let Some(slot) = self.slots.get_mut(&key.slot).filter(|_| is_admitted) {
             let remnant = slot.collecting.get(&key.index).map_or(known, |set| set.remnant);
-            slot.collecting.insert(key.index, Box::new(Partial { held, facts, remnant }));
+            slot.collecting.insert(key.index, Paged::new(Partial { held, facts, remnant }));
         }
         is_admitted
     }

@@ -5,7 +5,7 @@
 //! the most. Only [a few sets](Slot::keeps_data) need both.
 
 use bytes::Bytes;
-use keelway_fragment::SetKey;
+use keelway_fragment::{Paged, SetKey};
 use keelway_log::Position;
 use keelway_types::{AbandonReason, MAX_SETS_PER_SLOT, Record, Witnessed, encode_fragments};
 
@@ -26,7 +26,8 @@ impl Sequencer {
     /// before and its slot may log no more of that, it keeps only what the log shows.
     pub(super) fn let_go(&mut self, key: SetKey, failed: bool, turn: &mut Turn<'_>) {
         let Some(slot) = self.slots.get_mut(&key.slot) else { return };
-        let Some(Partial { facts, remnant, .. }) = slot.collecting.remove(&key.index).map(|it| *it)
+        let Some(Partial { facts, remnant, .. }) =
+            slot.collecting.remove(&key.index).map(Paged::into_inner)
         else {
             return;
         };

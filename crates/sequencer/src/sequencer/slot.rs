@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use fixedbitset::FixedBitSet;
-use keelway_fragment::{Positions, Root, SetKey, WholeSet};
+use keelway_fragment::{Paged, Positions, Root, SetKey, WholeSet};
 use keelway_log::Position;
 use keelway_types::{AbandonReason, ConflictKind, Event, LoggedSet, Record, SetTable, Witnessed};
 
@@ -47,8 +47,7 @@ pub(super) struct Undelivered {
 pub(super) struct Slot {
     number: u64,
     pub rows: SetTable<Row>,
-    /// Boxed, since the tree's nodes can be half empty.
-    pub collecting: BTreeMap<u32, Box<Partial>>,
+    pub collecting: BTreeMap<u32, Paged<Partial>>,
     pub undelivered: SetTable<Undelivered>,
     pub ending: Ending,
     /// The monotonic time at which this run first heard of one of its sets.

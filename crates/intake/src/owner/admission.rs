@@ -28,7 +28,8 @@ impl Owner {
         let opened = || self.sets.slots.get(&slot).map_or(0, |it| it.rows.len());
         let has_time = self.sockets.has_room(|| self.recent(slot))
             && !self.sockets.gives_way(opened, || self.recent(slot), || self.aside.has(slot));
-        !(has_time || self.sets.is_incomplete(key)) || !self.has_room_for_work(slot)
+        let is_light = || self.sockets.is_light(self.sent(slot));
+        !(has_time || self.sets.is_incomplete(key) || is_light()) || !self.has_room_for_work(slot)
     }
 
     /// Takes how full a batch has left the sockets, from 0 to 1, and how long it had waited there.
@@ -37,6 +38,14 @@ impl Owner {
         let recent = (self.sets.slots.iter())
             .map(|(&slot, it)| (it.recent_openings, self.reports.queue.arrivals(slot)));
         self.sockets.compare(recent, self.aside.packets() > 0);
+        let queue = &self.reports.queue;
+        let sent = self.sets.slots.iter().map(|(&slot, it)| it.sent(queue.arrivals(slot)));
+        self.sockets.find_light(sent);
+    }
+
+    /// Notes packets of a slot that were put aside or turned away.
+    pub(crate) fn note_refused(&mut self, slot: u64, packets: usize) {
+        self.sets.slots.entry(slot).and_modify(|it| it.recent_refused += packets);
     }
 
     /// Whether late workers put this fragment aside if it comes alone. Its set has never been seen, and
@@ -124,6 +133,10 @@ impl Owner {
             _ if is_dear_to_recover => LEAST_PART,
             cost => (USUAL_COST / cost).clamp(LEAST_PART, MOST_PART),
         })
+    }
+
+    fn sent(&self, slot: u64) -> (usize, usize) {
+        self.sets.slots.get(&slot).map_or((0, 0), |it| it.sent(self.reports.queue.arrivals(slot)))
     }
 
     /// The sets that a slot has lately opened, and its packets.

@@ -7,6 +7,9 @@
 //! Their packets are [put aside](super::aside). That delays a block, so it waits for a real backlog.
 //! Lone parity is usually spare, and is put aside much sooner. So are the sets of a slot that is far
 //! dearer than another, since that one would otherwise wait in the sockets behind them.
+//!
+//! An honest slot with small sets looks as dear as a liar's. So, as in the other queues, an eighth of the
+//! work goes to the slots that ask for the least, however dear they are.
 
 use std::time::Duration;
 
@@ -22,12 +25,14 @@ const PACKETS_PER_SET_WHEN_HALF_FULL: f32 = 48.0;
 const GROWTH_TO_GIVE_WAY: Duration = Duration::from_millis(8);
 /// Only a slot that has opened more sets in all does so. Its first packets are spread over many sets.
 const FIRST_SETS: usize = 64;
-/// Dear slots that together open under this part of all new sets don't.
-const FEW_SETS_ONE_IN: usize = 3;
 /// Emptier sockets are no backlog.
 const LEAST_FULLNESS: f32 = 0.05;
 /// A slot may always have opened so many lately. That is about 400 a second.
 const FREE_SETS: usize = 64;
+/// The slots with the fewest packets are *light*, as long as they have only this part of all packets.
+const LIGHT_ONE_IN: usize = 8;
+/// Together they may have opened so many sets lately. That is about 10,000 a second.
+const LIGHT_SETS: usize = 1536;
 /// Workers that keep up read a packet within a quarter of this.
 const LATE: Duration = Duration::from_millis(2);
 /// A slot with fewer packets for each set sends hardly any set a second one.
@@ -60,6 +65,9 @@ pub(super) struct SocketBacklog {
     is_falling_behind: bool,
     /// Slots with fewer packets for each set give way.
     gives_way_below: f32,
+    /// Slots that were sent fewer packets than this are light, and each may have opened so many sets.
+    light_below: usize,
+    sets_if_light: usize,
     is_late: bool,
     last_spare_work: Duration,
 }
@@ -76,22 +84,38 @@ impl SocketBacklog {
     }
 
     /// Finds the slots that give way: those with under half of the cheapest one's packets for each set.
-    /// None does if together they open only a small part of the sets, since the backlog is then not theirs.
     /// `recent` is as below, for each slot.
-    pub fn compare(
-        &mut self,
-        recent: impl Iterator<Item = (usize, usize)> + Clone,
-        has_aside: bool,
-    ) {
+    pub fn compare(&mut self, recent: impl Iterator<Item = (usize, usize)>, has_aside: bool) {
         if self.is_falling_behind {
-            let each = recent.clone().map(|(sets, packets)| packets as f32 / (sets + 1) as f32);
-            let least = each.fold(0.0, f32::max).min(PACKETS_PER_SET_WHEN_HALF_FULL) / 2.0;
-            let all: usize = recent.clone().map(|(sets, _)| sets).sum();
-            let dear: usize = recent.filter(|&it| is_dear(it, least)).map(|(sets, _)| sets).sum();
-            self.gives_way_below = if dear * FEW_SETS_ONE_IN < all { 0.0 } else { least };
+            let each = recent.map(|(sets, packets)| packets as f32 / (sets + 1) as f32);
+            self.gives_way_below =
+                each.fold(0.0, f32::max).min(PACKETS_PER_SET_WHEN_HALF_FULL) / 2.0;
         } else if !has_aside {
             self.gives_way_below = 0.0;
         }
+    }
+
+    /// Finds the light slots. For each slot, `sent` has the sets that it has lately opened, and all its
+    /// packets, whether they were taken or not.
+    pub fn find_light(&mut self, sent: impl Iterator<Item = (usize, usize)>) {
+        if self.least_packets_per_set <= 1.0 && self.gives_way_below == 0.0 {
+            return;
+        }
+        let mut sent = Vec::from_iter(sent.filter(|&(_, packets)| packets > 0));
+        sent.sort_unstable_by_key(|&(_, packets)| packets);
+        let (all, mut so_far) = (sent.iter().map(|(_, packets)| packets).sum::<usize>(), 0);
+        let first_heavy = sent.iter().map(|&(_, packets)| packets).find(|packets| {
+            so_far += packets;
+            so_far * LIGHT_ONE_IN > all
+        });
+        self.light_below = first_heavy.unwrap_or(0);
+        sent.retain(|&(sets, packets)| packets < self.light_below && sets > FREE_SETS);
+        self.sets_if_light = LIGHT_SETS / sent.len().max(1);
+    }
+
+    /// Whether a slot opens sets whatever they cost. `sent` is as above.
+    pub fn is_light(&self, (sets, packets): (usize, usize)) -> bool {
+        packets < self.light_below && sets < self.sets_if_light
     }
 
     /// Whether a slot that has `opened` so many sets leaves its new ones to spare time. It goes on doing
@@ -102,10 +126,11 @@ impl SocketBacklog {
         recent: impl Fn() -> (usize, usize),
         has_aside: impl Fn() -> bool,
     ) -> bool {
+        let is_dear = |(sets, packets)| sets as f32 * self.gives_way_below > packets as f32;
         self.gives_way_below > 0.0
             && (self.is_falling_behind || has_aside())
             && opened() > FIRST_SETS
-            && is_dear(recent(), self.gives_way_below)
+            && is_dear(recent())
     }
 
     /// `recent` gives the sets that a slot has lately opened, and its packets.
@@ -126,10 +151,6 @@ impl SocketBacklog {
     pub fn note_spare_work(&mut self, now: Duration) {
         self.last_spare_work = now;
     }
-}
-
-fn is_dear((sets, packets): (usize, usize), packets_per_set: f32) -> bool {
-    sets as f32 * packets_per_set > packets as f32
 }
 
 fn sends_enough((sets, packets): (usize, usize), packets_per_set: f32) -> bool {

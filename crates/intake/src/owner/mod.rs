@@ -294,6 +294,7 @@ impl Owner {
         if let halvings @ 1.. = self.recoverable.advance(now) {
             for slot in self.sets.slots.values_mut() {
                 slot.recent_openings >>= halvings;
+                slot.recent_refused >>= halvings;
                 // Old packets fade here too, or a leader could save them up to pay for a burst at the
                 // relay.
                 *slot.packets_since_relay.get_mut() >>= halvings;

@@ -83,11 +83,18 @@ pub(crate) struct Slot {
     openings: usize,
     /// The same, but they fade as a [`FairQueue`](keelway_types::FairQueue)'s packets do.
     pub recent_openings: usize,
+    /// Its packets that were put aside or turned away, which fade too.
+    pub recent_refused: usize,
     /// How many of its packets that were put aside have failed their check.
     pub forged_aside: u64,
 }
 
 impl Slot {
+    /// The sets that it has lately opened, and its packets: those that were `taken`, and all others.
+    pub fn sent(&self, taken: usize) -> (usize, usize) {
+        (self.recent_openings, taken + self.recent_refused)
+    }
+
     /// Says whether the index is new. Overlapping sets share their bits, which bounds a slot's relaying.
     pub fn mark_relayed(&mut self, is_data: bool, index: u32) -> bool {
         let relayed = &mut self.relayed[usize::from(is_data)];

@@ -147,6 +147,7 @@ impl Worker {
                     continue;
                 }
                 Standing::Unverified | Standing::MustWait => {
+                    owner.note_refused(fragment.slot(), batch.bundles[bundle].pending);
                     let signer = (fragment.slot(), batch.bundles[bundle].leader());
                     while let Some(Arrival { fragment, packet, .. }) = batch.take_first(bundle) {
                         plan.to_put_aside.push((signer, packet.without_junk(fragment)));
@@ -156,8 +157,10 @@ impl Worker {
             };
             let packets = std::mem::take(&mut batch.bundles[bundle].pending);
             self.counters[outcome] += packets as u64;
-            if outcome == Outcome::Duplicate {
-                owner.note_duplicates(fragment.slot(), packets);
+            match outcome {
+                Outcome::Duplicate => owner.note_duplicates(fragment.slot(), packets),
+                Outcome::TurnedAway => owner.note_refused(fragment.slot(), packets),
+                _ => {}
             }
         }
         plan_checks(&mut owner, batch, &mut plan, round, load);

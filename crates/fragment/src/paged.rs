@@ -8,22 +8,25 @@ use std::mem::ManuallyDrop;
 use std::ops::{Deref, DerefMut};
 use std::ptr::NonNull;
 
-use crate::pages::{Buffer, FRAGMENT_CELL_BYTES};
+use crate::pages::{Buffer, FRAGMENT_CELL_BYTES, LEAST_BUFFER_BYTES};
 
 /// Owns a value, which must be smaller than a fragment. The buffer that it lies in follows it.
 pub struct Paged<T>(NonNull<(T, Buffer)>);
 
 impl<T> Paged<T> {
     /// The memory that one takes.
-    pub const BYTES: usize = size_of::<(T, Buffer)>();
+    pub const BYTES: usize = match size_of::<(T, Buffer)>() {
+        ..LEAST_BUFFER_BYTES => LEAST_BUFFER_BYTES,
+        bytes => bytes,
+    };
 
     /// Moves the value into a page.
     pub fn new(value: T) -> Self {
         const { assert!(Self::BYTES < FRAGMENT_CELL_BYTES) };
         let mut buffer = Buffer::small(Self::BYTES);
         let place = buffer.start().cast();
-        // SAFETY: nothing else points into the buffer. It is as large as the pair, and starts at a multiple
-        // of that size in a mapping, so it is aligned.
+        // SAFETY: nothing else points into the buffer. It has room for the pair, and lies in a mapping at a
+        // multiple of its own size, which the pair's alignment divides.
         unsafe { place.write((value, buffer)) };
         Self(place)
     }

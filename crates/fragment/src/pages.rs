@@ -28,6 +28,7 @@ use slab::Slab;
 pub const CELL_BYTES: usize = 1536;
 /// The memory that one fragment takes, however many share it.
 pub const FRAGMENT_CELL_BYTES: usize = 1280;
+pub(crate) const LEAST_BUFFER_BYTES: usize = 256;
 const PAGE_BYTES: usize = 128 * CELL_BYTES;
 /// About 4 MiB, which is more than steady full load's use goes up and down by.
 const MOST_SPARE_PAGES: usize = 21;
@@ -38,8 +39,8 @@ struct Page {
     memory: MmapRaw,
     /// How many of its buffers are taken.
     taken: u16,
-    /// The numbers of those that have come back. Without any, the taken ones are the first.
-    returned: Vec<u16>,
+    /// A bit for each of those.
+    bits: [u64; PAGE_BYTES / LEAST_BUFFER_BYTES / 64],
 }
 
 /// What a page is cut into: buffers of so many bytes.
@@ -91,14 +92,16 @@ impl Pages {
         let page = match self.with_room.range((cut, 0)..).next() {
             Some(&(other, page)) if other == cut => page,
             _ => {
-                let page = Page { memory: self.spare.pop()?, taken: 0, returned: Vec::new() };
+                let page = Page { memory: self.spare.pop()?, taken: 0, bits: [0; _] };
                 let page = self.in_use.insert(page) as u32;
                 self.with_room.insert((cut, page));
                 page
             }
         };
-        let Page { memory, taken, returned } = &mut self.in_use[page as usize];
-        let number = returned.pop().unwrap_or(*taken);
+        let Page { memory, taken, bits } = &mut self.in_use[page as usize];
+        let (at, word) = (0..).zip(bits).find(|(_, word)| **word != u64::MAX).expect("it has room");
+        let number = 64 * at + word.trailing_ones() as u16;
+        *word |= 1 << (number % 64);
         self.idle_bytes = self.idle_bytes + cut.idle_bytes(*taken + 1) - cut.idle_bytes(*taken);
         *taken += 1;
         if !cut.has_room_after(*taken) {
@@ -110,15 +113,14 @@ impl Pages {
 
     /// Returns a page that should go back to the system.
     fn give_back(&mut self, Place { cut, page, number }: Place) -> Option<MmapRaw> {
-        let Page { taken, returned, .. } = &mut self.in_use[page as usize];
+        let Page { taken, bits, .. } = &mut self.in_use[page as usize];
         if !cut.has_room_after(*taken) {
             self.with_room.insert((cut, page));
         }
         self.idle_bytes = self.idle_bytes + cut.idle_bytes(*taken - 1) - cut.idle_bytes(*taken);
         *taken -= 1;
-        if *taken > 0 {
-            returned.push(number);
-        } else {
+        bits[usize::from(number / 64)] &= !(1 << (number % 64));
+        if *taken == 0 {
             self.with_room.remove(&(cut, page));
             self.spare.push(self.in_use.remove(page as usize).memory);
         }
@@ -163,7 +165,7 @@ impl Buffer {
         Self::empty(Cut::of_cells(bytes.div_ceil(CELL_BYTES).max(1)))
     }
 
-    /// One of exactly this size, which is at least that of a `Buffer` and less than a fragment's.
+    /// One of exactly this size, from [`LEAST_BUFFER_BYTES`] up to a fragment's.
     pub(crate) fn small(bytes: usize) -> Self {
         Self::empty(Cut(bytes as u32))
     }

@@ -28,8 +28,8 @@ impl Owner {
         let opened = || self.sets.slots.get(&slot).map_or(0, |it| it.rows.len());
         let has_time = self.sockets.has_room(|| self.recent(slot))
             && !self.sockets.gives_way(opened, || self.recent(slot), || self.aside.has(slot));
-        let is_light = || self.sockets.is_light(self.sent(slot));
-        !(has_time || self.sets.is_incomplete(key) || is_light()) || !self.has_room_for_work(slot)
+        let is_in_time = has_time || self.sets.is_incomplete(key) || self.is_light(slot);
+        !is_in_time || !self.has_room_for_work(slot)
     }
 
     /// Takes how full a batch has left the sockets, from 0 to 1, and how long it had waited there.
@@ -38,9 +38,12 @@ impl Owner {
         let recent = (self.sets.slots.iter())
             .map(|(&slot, it)| (it.recent_openings, self.reports.queue.arrivals(slot)));
         self.sockets.compare(recent, self.aside.packets() > 0);
-        let queue = &self.reports.queue;
-        let sent = self.sets.slots.iter().map(|(&slot, it)| it.sent(queue.arrivals(slot)));
-        self.sockets.find_light(sent);
+        // No slot needs to be light while none has to wait.
+        let is_short =
+            self.sockets.is_short_of_time() || self.reports.drops + self.aside.packets() > 0;
+        let slots = is_short.then_some(&self.sets.slots).into_iter().flatten();
+        self.sockets
+            .find_light(slots.map(|(&slot, it)| it.sent(self.reports.queue.arrivals(slot))));
     }
 
     /// Notes packets of a slot that were put aside or turned away.
@@ -110,7 +113,9 @@ impl Owner {
         // Only a slot that breaks a rule has more leaves than indices.
         let is_far_behind =
             self.recoverable.cost_of(slot) > MAX_RELAYED_PER_SLOT && self.is_paced(slot);
-        !is_far_behind && self.reports.has_room_for_claims(slot) && self.has_room_to_wait(slot)
+        let has_room_for_claims = self.reports.has_room_for_claims(slot)
+            || (self.report_bytes() < self.reports.limit / 2 && self.is_light(slot));
+        !is_far_behind && has_room_for_claims && self.has_room_to_wait(slot)
     }
 
     /// Whether more of a slot's sets may reach k positions, and wait to be recovered. The dearer its
@@ -135,8 +140,9 @@ impl Owner {
         })
     }
 
-    fn sent(&self, slot: u64) -> (usize, usize) {
-        self.sets.slots.get(&slot).map_or((0, 0), |it| it.sent(self.reports.queue.arrivals(slot)))
+    fn is_light(&self, slot: u64) -> bool {
+        let sent = self.sets.slots.get(&slot).map(|it| it.sent(self.reports.queue.arrivals(slot)));
+        sent.is_some_and(|sent| self.sockets.is_light(sent))
     }
 
     /// The sets that a slot has lately opened, and its packets.

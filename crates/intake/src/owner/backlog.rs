@@ -98,9 +98,6 @@ impl SocketBacklog {
     /// Finds the light slots. For each slot, `sent` has the sets that it has lately opened, and all its
     /// packets, whether they were taken or not.
     pub fn find_light(&mut self, sent: impl Iterator<Item = (usize, usize)>) {
-        if self.least_packets_per_set <= 1.0 && self.gives_way_below == 0.0 {
-            return;
-        }
         let mut sent = Vec::from_iter(sent.filter(|&(_, packets)| packets > 0));
         sent.sort_unstable_by_key(|&(_, packets)| packets);
         let (all, mut so_far) = (sent.iter().map(|(_, packets)| packets).sum::<usize>(), 0);
@@ -111,6 +108,11 @@ impl SocketBacklog {
         self.light_below = first_heavy.unwrap_or(0);
         sent.retain(|&(sets, packets)| packets < self.light_below && sets > FREE_SETS);
         self.sets_if_light = LIGHT_SETS / sent.len().max(1);
+    }
+
+    /// Whether any slot's new sets may have to wait for time.
+    pub fn is_short_of_time(&self) -> bool {
+        self.least_packets_per_set > 1.0 || self.gives_way_below > 0.0
     }
 
     /// Whether a slot opens sets whatever they cost. `sent` is as above.

@@ -28,7 +28,7 @@ use crate::Origin;
 
 /// Full load delays packets by up to 100 ms.
 const LEAST_LIFE: Duration = Duration::from_millis(150);
-/// Sets that would fill the memory sooner than this are a flood.
+/// New sets that would fill most of the memory sooner than this are a flood.
 const FLOOD_FILLS_IN: Duration = Duration::from_millis(120);
 /// In a flood of new sets, a slot opens more only if it holds no more than this for each recent packet. A
 /// set with one fragment takes more, and one with two takes less.
@@ -254,7 +254,7 @@ impl Sets {
             let fragments =
                 (held - slot.incomplete_sets * INCOMPLETE_OVERHEAD_BYTES) / FRAGMENT_CELL_BYTES;
             let paid = own.max(fragments) * BYTES_PER_PACKET;
-            let is_unpaid = held > paid.max(self.few_of(limit)) && self.is_flooded(short);
+            let is_unpaid = held > paid.max(self.few_of(limit)) && self.is_flooded(limit / 3 * 2);
             // Repair brings whole sets, unless a peer lies.
             (origin.is_network() && held >= share) || (is_unpaid && !self.is_incomplete(key))
         };

@@ -135,9 +135,10 @@ impl Reports {
             || self.queue.has_room(slot, 0, self.limit, PRICE)
     }
 
-    /// Whether drops take a quarter of the limit, so that the dearest slots have no room for more sets.
-    pub fn is_behind_with_drops(&self) -> bool {
-        self.drops > 0 && self.forced >= self.limit / 4
+    /// The memory that will be free once the log has caught up with the drops, if it is far behind. They
+    /// then take an eighth of the limit, which is half of the room that the dearest slots have.
+    pub fn bytes_behind_drops(&self) -> Option<usize> {
+        (self.drops > 0 && self.forced >= self.limit / 8).then_some(self.forced)
     }
 
     /// Charges a slot for what its reports turned out to cost.

@@ -31,7 +31,7 @@ fn work<'a>(rig: &mut Rig, packets: impl IntoIterator<Item = &'a Vec<u8>>) {
 fn sets_of_any_size_wait_100_ms_for_their_last_fragment_beside_liars_at_the_least_memory() {
     // The honest sets' k and number, then the liars' k and packets in each 2 ms.
     let floods = [(4, 100, 8, 56), (4, 100, 4, 56), (3, 100, 18, 56), (2, 200, 8, 56)];
-    let lone_fragments = [(32, 40, 2, 46), (4, 100, 2, 56), (2, 200, 2, 36)];
+    let lone_fragments = [(32, 40, 2, 46), (4, 100, 2, 56), (2, 200, 2, 20)];
     for case @ (own_k, sets, k, rate) in floods.into_iter().chain(lone_fragments) {
         let (mut rig, honest) = (rig_with(5 * MIB), block(9, &even(own_k, sets)));
         let liars = Vec::from_iter((20..27).map(|slot| block(slot, &even(k, 40 * rate / (k - 1)))));

@@ -16,6 +16,8 @@ use crate::{Outcome, Packet};
 /// So many of a slot's packets may fail their check after they were put aside, and one more for each of
 /// its sets. Full load's forgeries, spread over the window, give a slot 300 a second.
 const FEW_FORGED: u64 = 256;
+/// The log keeps up with drops if full load leaves one set unfinished for so many packets.
+const PACKETS_PER_DROP: usize = 8;
 /// The parts of the sets' memory up to which the dearest and the cheapest slots may add waiting sets.
 const LEAST_PART: f32 = 0.125;
 const MOST_PART: f32 = 0.875;
@@ -28,8 +30,17 @@ impl Owner {
         let opened = || self.sets.slots.get(&slot).map_or(0, |it| it.rows.len());
         let has_time = self.sockets.has_room(|| self.recent(slot))
             && !self.sockets.gives_way(opened, || self.recent(slot), || self.aside.has(slot));
-        let is_in_time = has_time || self.sets.is_incomplete(key) || self.is_light(slot);
-        !is_in_time || !self.has_room_for_work(slot)
+        let may_open = (has_time && !self.outruns_drops(slot)) || self.is_light(slot);
+        !(may_open || self.sets.is_incomplete(key)) || !self.has_room_for_work(slot)
+    }
+
+    /// Whether the log holds up drops, and this slot is one of those that leave many sets to drop.
+    fn outruns_drops(&self, slot: u64) -> bool {
+        self.reports.holds_up_drops
+            && self.sets.slots.get(&slot).is_some_and(|it| {
+                it.incomplete_bytes - it.waiting_bytes > self.sets.few_of(self.sets.limit_bytes)
+                    && it.incomplete_sets * PACKETS_PER_DROP > self.reports.queue.arrivals(slot)
+            })
     }
 
     /// Takes how full a batch has left the sockets, from 0 to 1, and how long it had waited there.

@@ -4,11 +4,11 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use keelway_types::{SignatureTag, Tag};
 
+use super::Owner;
 use super::incomplete::Keep;
 use super::reports::{Queued, drops_in, forced_bytes};
 use super::sets::State;
 use super::shortcut::Shortcut;
-use super::{MOST_OWED_BYTES, Owner};
 
 impl Owner {
     /// For tests: works out every account and index anew, and panics if the owner's own differ.
@@ -56,7 +56,7 @@ impl Owner {
             let own = [slot.incomplete_sets, slot.incomplete_bytes, slot.waiting_bytes];
             assert_eq!(own, by_slot.remove(number).unwrap_or_default(), "slot {number}");
         }
-        assert!(sets.bytes() <= sets.limit_bytes + MOST_OWED_BYTES, "the sets are over the pool");
+        assert!(sets.bytes() <= self.lagging_pool_bytes, "the sets are over the pool");
     }
 
     /// Each set that waits for something is in the queue that will bring it.

@@ -48,8 +48,8 @@ use crate::{Counters, Origin, Outcome};
 /// Packets that are put aside leave this part of the pool free for the sets of the next batches.
 const ASIDE_MARGIN_ONE_IN: usize = 16;
 
-/// While the log is behind with drops, the sets may pass the pool by this much. The node's margin covers it.
-const MOST_OWED_BYTES: usize = 2 << 20;
+/// While a pool that has shrunk waits for the log, young sets may still grow by this much.
+const SLACK_BYTES: usize = 2 << 20;
 
 /// How often the node measures its memory while the sets take over a quarter of what is reserved.
 const MEASURE_EVERY: Duration = Duration::from_millis(5);
@@ -110,6 +110,8 @@ pub struct Owner {
     pub has_urgent_report: bool,
     /// The one pool, for incomplete sets and reports together.
     pool_bytes: usize,
+    /// At least that. When the pool shrinks, this follows only as fast as its use does.
+    lagging_pool_bytes: usize,
     /// `None` if nobody measures the memory.
     measured_at: Option<Duration>,
     /// What the sets' pages held then, idle cells included.
@@ -151,7 +153,7 @@ impl Owner {
         let MemoryLimits { set_bytes, .. } = limits;
         let mut owner =
             Self { pool_bytes: set_bytes, sets: Sets::new(set_bytes), ..Self::default() };
-        owner.reports.limit = set_bytes;
+        (owner.reports.limit, owner.lagging_pool_bytes) = (set_bytes, set_bytes);
         owner
     }
 
@@ -160,6 +162,8 @@ impl Owner {
         let used = self.used_bytes();
         let with_loan = memory.free_bytes.map_or(0, |free| used.saturating_add_signed(free));
         self.pool_bytes = memory.reserved_bytes.max(with_loan);
+        self.lagging_pool_bytes =
+            self.lagging_pool_bytes.min(used + SLACK_BYTES).max(self.pool_bytes);
         let by_pages = memory.reserved_bytes.saturating_sub(memory.idle_bytes).max(with_loan);
         self.sets.pinned_bytes = self.pool_bytes - by_pages;
         self.measured_bytes = used + memory.idle_bytes;
@@ -325,18 +329,22 @@ impl Owner {
         {
             released.sets.push(set);
         }
-        self.sets.drops_wait = self.sets.must_drop(now);
         self.reports.leave_for_host(self.sets.hosts_bytes(), self.pool_bytes);
         let usable = self.sets.unpinned_bytes() - self.sets.unpinned_bytes() / ASIDE_MARGIN_ONE_IN;
+        self.reports.holds_up_drops =
+            self.reports.is_behind_with_drops() && self.sets.bytes() > usable;
         self.shrink_aside_to(usable.saturating_sub(self.sets.bytes()), released);
     }
 
     /// A dropped set's witnesses keep their pages until the drop is logged. So if drops did not wait for the
     /// log, each would call for the next, until no set was left and no slot had room for its reports.
     fn must_drop(&self, now: Duration) -> bool {
-        match self.reports.bytes_behind_drops() {
-            Some(owed) => self.sets.bytes() > self.sets.limit_bytes + owed.min(MOST_OWED_BYTES),
-            None => self.sets.must_drop(now),
+        match self.reports.is_behind_with_drops() {
+            true => {
+                self.sets.bytes()
+                    > self.sets.limit_bytes + self.lagging_pool_bytes - self.pool_bytes
+            }
+            false => self.sets.must_drop(now),
         }
     }
 

@@ -94,6 +94,8 @@ pub(super) struct Reports {
     pub forced_by: BTreeMap<u64, usize>,
     /// How many of those are drops.
     pub drops: usize,
+    /// The sets have nearly filled the pool, because their drops wait for the log.
+    pub holds_up_drops: bool,
     /// For the slots that cost more than their packets pay for.
     pace: Pace,
     /// When reports were last taken at that pace.
@@ -135,10 +137,9 @@ impl Reports {
             || self.queue.has_room(slot, 0, self.limit, PRICE)
     }
 
-    /// The memory that will be free once the log has caught up with the drops, if it is far behind. They
-    /// then take an eighth of the limit, which is half of the room that the dearest slots have.
-    pub fn bytes_behind_drops(&self) -> Option<usize> {
-        (self.drops > 0 && self.forced >= self.limit / 8).then_some(self.forced)
+    /// Whether drops take a quarter of the limit, so that the dearest slots have no room for more sets.
+    pub fn is_behind_with_drops(&self) -> bool {
+        self.drops > 0 && self.forced >= self.limit / 4
     }
 
     /// Charges a slot for what its reports turned out to cost.
@@ -162,6 +163,7 @@ impl Reports {
     /// Drops enter the queue whether or not there is room. Waiting must not let them fill it.
     fn is_paced(&self, slot: u64) -> bool {
         self.paced_at.is_some()
+            && !self.holds_up_drops
             && self.queue.cost() < self.limit / 2
             && self.queue.cost_per_packet(slot) > PRICE
     }

@@ -136,8 +136,6 @@ pub(crate) struct Sets {
     pub(super) holders: usize,
     /// When the last batch ended.
     pub batch_ended: Duration,
-    /// That batch left sets that should go, because the log is behind with drops.
-    pub drops_wait: bool,
     pub opened: u64,
     /// What the reports leave of the pool.
     pub limit_bytes: usize,
@@ -261,7 +259,7 @@ impl Sets {
             (origin.is_network() && held >= share) || (is_unpaid && !self.is_incomplete(key))
         };
         // Otherwise the end of this batch makes room, by dropping sets that are old.
-        let is_short = others > short && (self.drops_wait || !self.has_old_set(self.batch_ended));
+        let is_short = others > short && !self.has_old_set(self.batch_ended);
         let is_refused = match origin {
             Origin::Host => !self.is_incomplete(key) && !self.host_may_open(key),
             Origin::Network(_) | Origin::Repair => is_short && is_over_share(),

@@ -30,7 +30,7 @@ use std::time::Duration;
 
 pub use slot_set::SlotSet;
 use versions::Versions;
-pub use versions::{Block, IdPrefix, Wanted};
+pub use versions::{Block, IdPrefix, NO_ID, Wanted};
 
 /// The search for a missing block's ancestors stops at this many known slots in a row. No one leader
 /// can sign that many. If a fork hides an ancestor under them, the missing block itself is still named.

@@ -5,6 +5,10 @@ use std::collections::BTreeMap;
 /// The first half of a block's id. A leader can't find two versions that share it.
 pub type IdPrefix = [u8; 16];
 
+/// The parent's id in a chain's first block. Any leader may sign it, so it means "no parent" only
+/// while no older block is known. Otherwise the parent's slot still counts.
+pub const NO_ID: [u8; 32] = [0; 32];
+
 /// A block, by its slot and perhaps its id.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Block {
@@ -25,9 +29,9 @@ impl Block {
         Self { slot, id: None }
     }
 
-    /// The parent that a block names. `None` for the first block of a chain, which names an id of zeros.
-    pub fn parent(slot: u64, id: &[u8; 32]) -> Option<Self> {
-        (*id != [0; 32]).then(|| Self::new(slot, id))
+    /// The parent that a block names. Any version will do for [`NO_ID`].
+    pub fn parent(slot: u64, id: &[u8; 32]) -> Self {
+        if *id == NO_ID { Self::in_slot(slot) } else { Self::new(slot, id) }
     }
 }
 

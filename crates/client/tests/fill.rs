@@ -787,3 +787,13 @@ fn a_running_fill_asks_on_for_a_fork_that_nothing_names_under_many_skipped_slots
     parents.insert(21, 19);
     assert_eq!(lacking_after_return(&parents, &[20], false), [0; 0]);
 }
+
+#[test]
+fn the_node_is_told_of_a_filled_blocks_parent_that_is_named_by_zeros() {
+    let (mut fill, _) = Fill::new(Start::Oldest).unwrap();
+    pass(&mut fill, [gap(7, 7)]);
+    let mut fetched = block(7, 5);
+    fetched.block.parent_id = vec![0; 32].into();
+    fill.on_history(Ok(Some(HistoryItem::Block(fetched))), TICK);
+    assert_eq!(fill.report(TICK).unwrap()[0].parent_slot, Some(5));
+}

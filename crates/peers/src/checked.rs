@@ -94,6 +94,8 @@ pub struct Page {
     pub held: Offers,
     /// Where to ask on from, or `u64::MAX` if all is told. It lies past the first slot asked about.
     pub listed_below: u64,
+    /// The peer says that its log has trimmed no slot from this one on.
+    pub reaches_from: u64,
 }
 
 /// Packets of which none names a set that was not asked for. The workers check their signatures.
@@ -165,13 +167,13 @@ fn check(request: &Request, answer: Answer, leaders: &impl Leaders) -> Option<Ch
 impl Page {
     /// The page in the answer to a [`Request::Blocks`] for the `asked` slots, if it leads on.
     pub fn check(asked: &[Range<u64>], answer: Answer) -> Option<Self> {
-        let Answer::Blocks { held, listed_below, .. } = answer else { return None };
+        let Answer::Blocks { held, listed_below, reaches_from } = answer else { return None };
         let is_asked = |slot: &u64| {
             let run = asked.get(asked.partition_point(|run| run.end <= *slot));
             *slot < listed_below && run.is_some_and(|run| run.contains(slot))
         };
         let held = Offers(held.into_iter().filter(|(slot, _)| is_asked(slot)).collect());
-        (listed_below > asked.first()?.start).then_some(Self { held, listed_below })
+        (listed_below > asked.first()?.start).then_some(Self { held, listed_below, reaches_from })
     }
 }
 

@@ -201,8 +201,7 @@ impl Store for LocalLog {
             held.ranges.truncate(held.id.is_some().into());
             (held.id.is_some() || held.is_conflicted()).then_some((slot, held))
         });
-        let oldest = || self.read(self.archive.oldest_slot()).flatten().unwrap_or(u64::MAX);
-        let reaches_from = if self.archive.is_trimmed() { oldest() } else { 0 };
+        let reaches_from = self.archive.trimmed_below();
         Answer::Blocks { held: ended.collect(), listed_below: page.next, reaches_from }
     }
 

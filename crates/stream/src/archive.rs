@@ -301,6 +301,11 @@ impl Archive {
         self.reader.segments().start > 0
     }
 
+    /// The oldest slot of a log that is trimmed, or `u64::MAX` if none can be found. 0 for any other log.
+    pub fn trimmed_below(&self) -> u64 {
+        if self.is_trimmed() { self.oldest_slot().ok().flatten().unwrap_or(u64::MAX) } else { 0 }
+    }
+
     /// A slot's logged sets, in index order, whether or not they were delivered.
     pub fn sets(&self, slot: u64) -> Result<Vec<ArchivedSet>, LedgerError> {
         self.sets_in(slot, 0..u32::MAX)

@@ -9,6 +9,7 @@
 use std::ops::RangeInclusive;
 
 use bytes::Bytes;
+use keelway_ancestry::NO_ID;
 use keelway_ancestry::SlotSet;
 use keelway_fragment::{Root, SetKey, WholeSet};
 use keelway_ledger::Signers;
@@ -152,7 +153,8 @@ fn note_links(cursor: &mut Cursor, kind: &Kind) {
         Kind::Late(late) if late.maybe_had => cursor.note_ended([late.slot..=late.slot]),
         Kind::Block(proto::Block { slot, parent_slot, parent_id, .. })
         | Kind::Late(proto::Late { slot, parent_slot, parent_id, .. }) => {
-            cursor.note_block(*slot, (**parent_id != Root::default()).then_some(*parent_slot));
+            let has_parent = **parent_id != NO_ID || cursor.knows_block_below(*slot);
+            cursor.note_block(*slot, has_parent.then_some(*parent_slot));
         }
         Kind::Abandoned(proto::Abandoned { slot, reason, .. }) => {
             let may_come_late =

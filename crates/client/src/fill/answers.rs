@@ -183,11 +183,12 @@ impl Fill {
             return false;
         };
         wanted.note_missing_parent(slot);
-        let has_room = fetches.len() < MOST_FETCHES;
-        if has_room {
+        let has_id = block.parent_id.iter().any(|byte| *byte != 0);
+        let can_fetch = has_id && fetches.len() < MOST_FETCHES;
+        if can_fetch {
             fetches.push_front(Fetch::new(slot, block.parent_id.to_vec(), None));
         }
-        has_room
+        can_fetch
     }
 
     /// The index that the consumer is at in this block. `None` if it has begun another version.
@@ -273,9 +274,9 @@ impl Fill {
     }
 }
 
-/// A block whose parent's id is all zeros has no parent.
+/// The slot that the block names, even by an id of zeros. Only a block of slot 0 names none.
 fn parent_of(block: &Block) -> Option<u64> {
-    block.parent_id.iter().any(|byte| *byte != 0).then_some(block.parent_slot)
+    (block.parent_slot < block.slot).then_some(block.parent_slot)
 }
 
 /// The `range` events that the stream would have had.

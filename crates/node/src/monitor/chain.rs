@@ -168,7 +168,7 @@ pub async fn recall(core: &Core) -> Option<()> {
 }
 
 /// A block and its parent.
-type Link = (Block, Option<Block>);
+type Link = (Block, Block);
 
 /// The first blocks of these slots with their parents, and where to ask on from.
 fn links_in(archive: &Archive, slots: Range<u64>) -> Option<(Vec<Link>, u64)> {

@@ -13,45 +13,58 @@ pub const MOST_BLOCKS: usize = 4096;
 const NEWEST_BLOCKS: usize = 16;
 const LEAST_DESCENDANTS: usize = 3;
 
-/// The logged blocks, by slot.
 #[derive(Default)]
-pub struct Descent(BTreeMap<u64, Logged>);
+pub struct Descent {
+    /// The newest logged blocks, by slot.
+    blocks: BTreeMap<u64, Logged>,
+    /// The lowest slot that was ever among them.
+    lowest_slot: Option<u64>,
+}
 
 struct Logged {
     block: Block,
-    /// The nearest ancestor that is not known to be logged. `None` if all are, back to the chain's first.
+    /// The nearest ancestor that is not known to be logged. `None` if all are, back to slot 0.
     end: Option<Block>,
 }
 
 impl Descent {
     /// Blocks may come in any order.
-    pub fn note_block(&mut self, block: Block, parent: Option<Block>) {
-        if parent.is_some_and(|parent| parent.slot >= block.slot) {
-            return;
-        }
-        let end = parent.and_then(|parent| match self.0.get(&parent.slot) {
-            Some(logged) if logged.block == parent => logged.end,
+    pub fn note_block(&mut self, block: Block, parent: Block) {
+        self.lowest_slot = Some(self.lowest_slot.map_or(block.slot, |it| it.min(block.slot)));
+        let parent = Some(parent).filter(|parent| parent.slot < block.slot);
+        let end = parent.and_then(|parent| match self.blocks.get(&parent.slot) {
+            Some(logged) if names(parent, logged.block) => logged.end,
             _ => Some(parent),
         });
-        let descendants = self.0.range_mut(block.slot..).filter(|(_, it)| it.end == Some(block));
+        let descendants = self
+            .blocks
+            .range_mut(block.slot..)
+            .filter(|(_, it)| it.end.is_some_and(|end| names(end, block)));
         descendants.for_each(|(_, it)| it.end = end);
-        self.0.insert(block.slot, Logged { block, end });
-        if self.0.len() > MOST_BLOCKS {
-            self.0.pop_first();
+        self.blocks.insert(block.slot, Logged { block, end });
+        if self.blocks.len() > MOST_BLOCKS {
+            self.blocks.pop_first();
         }
     }
 
     /// The ancestor at which most of the newest blocks' known descent ends.
     pub fn common_end(&self) -> Option<Block> {
-        let ends = self.0.values().rev().take(NEWEST_BLOCKS).map(|it| it.end);
+        // The lowest block starts the chain if it names its parent by zeros.
+        let exists = |end: &Block| end.id.is_some() || self.lowest_slot <= Some(end.slot);
+        let ends = self.blocks.values().rev().take(NEWEST_BLOCKS).map(|it| it.end.filter(exists));
         let needed = (ends.len() / 2 + 1).max(LEAST_DESCENDANTS);
         ends.clone().find(|&end| ends.clone().filter(|&it| it == end).count() >= needed)?
     }
 
     /// Whether the log has another version of this block.
     pub fn has_rival_of(&self, block: Block) -> bool {
-        self.0.get(&block.slot).is_some_and(|logged| logged.block != block)
+        self.blocks.get(&block.slot).is_some_and(|logged| !names(block, logged.block))
     }
+}
+
+/// Whether a link to `parent` leads to this block.
+fn names(parent: Block, block: Block) -> bool {
+    parent == block || parent == Block::in_slot(block.slot)
 }
 
 #[cfg(test)]
@@ -66,7 +79,7 @@ mod tests {
     fn a_hole_counts_once_most_blocks_descend_from_it_and_until_it_is_filled() {
         let mut descent = Descent::default();
         let mut end_after = |links: &mut dyn Iterator<Item = (u64, u64)>| {
-            links.for_each(|(slot, parent)| descent.note_block(block(slot), Some(block(parent))));
+            links.for_each(|(slot, parent)| descent.note_block(block(slot), block(parent)));
             descent.common_end().map(|it| it.slot)
         };
         let run = |slots: std::ops::Range<u64>| slots.map(|slot| (slot, slot - 1));

@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use keelway_fragment::{BlockEncoder, BlockPlan, EncodedSet, Shape};
 use keelway_node::proto::ChainStatus;
-use keelway_node::{Node, NodeStatus};
+use keelway_node::{HistoryItem, Node, NodeStatus};
 
 use crate::rig::{CHAIN, Rig, TIP, wait_for};
 use crate::support::StoreRoot;
@@ -144,6 +144,38 @@ async fn the_slot_under_a_chains_first_block_is_no_ancestor_even_if_it_was_aband
         lead(&node, block).await;
     }
     assert_eq!(chain(&wait_for(&node, |it| it.blocks == 7)).missing_ancestor, None);
+}
+
+#[tokio::test]
+async fn a_parent_that_is_named_by_zeros_in_mid_chain_is_missing_until_it_comes() {
+    let (rig, missing) = (Rig::new(1), TIP - 20);
+    let (node, older) = (rig.start(), blocks_on(&rig, missing - 1..missing + 1, [0; 32]));
+    lead(&node, &older[&(missing - 1)]).await;
+    for block in blocks_on(&rig, missing + 1..TIP, [0; 32]).values() {
+        lead(&node, block).await;
+    }
+    wait_for(&node, |it| chain(it).missing_ancestor == Some(missing));
+    lead(&node, &older[&missing]).await;
+    wait_for(&node, |it| chain(it).missing_ancestor.is_none());
+}
+
+#[tokio::test]
+async fn history_names_a_far_parent_that_is_named_by_zeros() {
+    let (rig, missing) = (Rig::new(1), TIP - 140);
+    let node = rig.start();
+    let child = |slot, parent_slot, parent_id| {
+        let parent_offset = (slot - parent_slot) as u16;
+        let plan = BlockPlan { chain_version: CHAIN, slot, parent_offset, parent_id };
+        BlockEncoder::new(plan).finish(&rig.leader, Shape::STANDARD, &[1; 100]).next().unwrap()
+    };
+    let first = block_on(&rig, missing - 1, [0; 32]);
+    let fork = child(missing + 1, missing - 1, first.root);
+    let rest = blocks_on(&rig, missing + 2..TIP - 1, fork.root).into_values();
+    for block in [first, fork].into_iter().chain(rest).chain([child(TIP - 1, missing, [0; 32])]) {
+        lead(&node, &block).await;
+    }
+    let item = node.history(missing, missing).unwrap().next().await.unwrap();
+    assert!(matches!(item, Some(HistoryItem::Gap(gap)) if gap.first_slot == missing));
 }
 
 #[tokio::test]

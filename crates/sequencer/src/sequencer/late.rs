@@ -129,9 +129,11 @@ impl LateBlocks {
             && let Event::Block { slot, id, parent_slot, parent_id, .. }
             | Event::Late { slot, id, parent_slot, parent_id } = event
             && slot.saturating_sub(parent_slot) > ANCHOR_SLOTS
-            && parent_id != Root::default()
         {
-            self.far_parents.insert(parent_slot);
+            // A parent that is named by zeros may not exist, which History can judge only from the link.
+            if parent_id != keelway_ancestry::NO_ID {
+                self.far_parents.insert(parent_slot);
+            }
             let oldest = self.far_parents.start_of_newest_runs(MOST_FAR_PARENTS);
             self.far_parents.remove_run(0..oldest);
             self.far_links

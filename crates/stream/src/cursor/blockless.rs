@@ -46,6 +46,12 @@ impl Cursor {
         }
     }
 
+    /// Whether a lower slot is known to have been led: it has ended, and not in a gap or an expiry.
+    pub(crate) fn knows_block_below(&self, slot: u64) -> bool {
+        let mut ended = self.ancestry.ended().within(0..slot);
+        ended.any(|run| self.blockless.slots.gaps(&(run.start..=run.end - 1)).next().is_some())
+    }
+
     /// Whether the consumer may have had a gap for this hole.
     pub(crate) fn may_have_had_gap(&self, slot: u64) -> bool {
         slot < self.blockless.unlisted_below

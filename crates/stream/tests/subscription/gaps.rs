@@ -357,3 +357,13 @@ fn subscribing_again_does_not_put_that_gap_off_while_the_tip_stands_still() {
     }
     assert_eq!(consumer.gaps, [5..=6]);
 }
+
+#[test]
+fn a_parent_that_is_named_by_zeros_in_mid_chain_is_owed_after_a_wipe() {
+    let mut chain = Chain::of(1..40);
+    chain.0.insert(11, child_of((10, [0; 32]), 11, &[(1, 0); 2]));
+    let (mut node, mut consumer) = with_slots(&chain, &[1..=9, 11..=11]);
+    chain.after_a_wipe(&mut node, 12..=15);
+    step_through(&mut consumer, &node);
+    assert_eq!(consumer.gaps, [10..=10]);
+}

@@ -37,9 +37,7 @@ impl FarLinks {
 
 /// Whether a child past the range names a parent from the range's start to `end`.
 pub(super) fn is_of_use(link: &FarLink, range: &Range<u64>, end: u64) -> bool {
-    (range.start..end).contains(&link.parent.0)
-        && link.child.0 >= range.end
-        && link.parent.1 != [0; 32]
+    (range.start..end).contains(&link.parent.0) && link.child.0 >= range.end
 }
 
 impl<S: Sources> History<S> {
@@ -70,7 +68,11 @@ impl<S: Sources> History<S> {
             }
             let holders = Vec::from_iter(holders);
             match self.transfer(link.child, &holders, Limit::Listed).await? {
-                (Some((_, parent)), ..) if parent == link.parent => return Ok(Some(parent)),
+                (Some((_, parent)), ..) if parent == link.parent => {
+                    if !self.starts_chain(link.child.0, parent).await? {
+                        return Ok(Some(parent));
+                    }
+                }
                 // The block names another parent, so these holders lied. Drop their other links, since
                 // checking each would cost a whole block.
                 (Some(_), ..) => {
@@ -137,7 +139,7 @@ impl<S: Sources> History<S> {
 
     /// A silent peer is waited for only if the range has an empty slot. In a large cluster, others stand
     /// in for those that are no longer followed.
-    fn far_listers(&self) -> Vec<usize> {
+    pub(super) fn far_listers(&self) -> Vec<usize> {
         let (search, now) = (&self.search, self.store.now());
         let has_hole = self.holes(self.slots.clone()).next().is_some();
         let mut listers =

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
-use keelway_ancestry::{ANCHOR_SLOTS, Ancestry, Block, SlotSet};
+use keelway_ancestry::{ANCHOR_SLOTS, Ancestry, Block, NO_ID, SlotSet};
 use keelway_fragment::Root;
 
 use super::far::FarLinks;
@@ -147,12 +147,12 @@ impl<S: Sources> History<S> {
             }
             return Ok(());
         };
-        let names_a_parent = (self.slots.start..name.0).contains(&parent.0) && parent.1 != [0; 32];
+        let names_a_parent = (self.slots.start..name.0).contains(&parent.0)
+            && !self.starts_chain(name.0, parent).await?;
         if names_a_parent && parent.0 < self.ancestry.floor() {
             // The call has forgotten whether it gave that block. To give it now could repeat it for ever.
             self.check_contact(parent.0).await?;
-            self.steps
-                .push_back(Step::Missing { slots: parent.0..parent.0 + 1, id: Some(parent.1) });
+            self.steps.push_back(missing(parent.0..parent.0 + 1, Some(parent.1)));
         } else if names_a_parent && !self.is_told(parent) {
             self.wanted.insert(name, wanted);
             self.waiting = Some((name, (block, parent)));
@@ -175,7 +175,7 @@ impl<S: Sources> History<S> {
     async fn want_parent(&mut self, parent: BlockName) -> Result<(), S::Error> {
         // A walk back by id from far past the range would fetch much, and give nothing.
         let is_far = parent.0 >= self.slots.end.saturating_add(ANCHOR_SLOTS);
-        if is_far || self.wanted.len() >= MOST_WANTED {
+        if is_far || parent.1 == NO_ID || self.wanted.len() >= MOST_WANTED {
             return self.name_gap(parent.0, Some(parent.1)).await;
         }
         self.wanted.entry(parent).or_default().is_parent = true;
@@ -221,7 +221,7 @@ impl<S: Sources> History<S> {
     /// Gives a gap for those of these slots that are in the range.
     pub(super) fn name_slots(&mut self, hole: Range<u64>, id: Option<Root>) {
         let slots = hole.start..hole.end.min(self.slots.end);
-        self.steps.extend((!slots.is_empty()).then_some(Step::Missing { slots, id }));
+        self.steps.extend((!slots.is_empty()).then_some(missing(slots, id)));
         self.ancestry.note_ended(hole.start..=hole.end - 1);
     }
 
@@ -251,8 +251,17 @@ impl<S: Sources> History<S> {
         self.witnesses.contains(slot)
     }
 
+    pub(super) fn has_block_below(&self, slot: u64) -> bool {
+        self.witnesses.first().is_some_and(|first| first < slot)
+    }
+
     /// Whether the block was dealt with or named as missing.
     pub(super) fn is_told(&self, name: BlockName) -> bool {
         self.ancestry.has(Block::new(name.0, &name.1))
+            || (name.1 == NO_ID && self.has_block_of(name.0))
     }
+}
+
+fn missing<B>(slots: Range<u64>, id: Option<Root>) -> Step<B> {
+    Step::Missing { slots, id: id.filter(|id| *id != NO_ID) }
 }

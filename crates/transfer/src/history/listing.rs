@@ -20,6 +20,8 @@ pub struct Listing {
     pub damaged: BTreeSet<u64>,
     /// Where to ask on from.
     pub next: u64,
+    /// Its oldest slot, if it has trimmed its log, and otherwise 0.
+    pub trimmed_below: u64,
 }
 
 impl Listing {
@@ -27,7 +29,8 @@ impl Listing {
     /// only the slots that it touches. It waits for the disk.
     pub fn of_log(archive: &Archive, slots: Range<u64>) -> Result<Self, LedgerError> {
         let held = archive.held_among(std::slice::from_ref(&slots))?;
-        Ok(Held { next: held.next.min(slots.end), ..held }.into())
+        let (next, trimmed_below) = (held.next.min(slots.end), archive.trimmed_below());
+        Ok(Self { next, trimmed_below, ..held.into() })
     }
 }
 
@@ -38,12 +41,12 @@ impl From<Held> for Listing {
         });
         let proofs = proofs.collect();
         let whole = slots.into_iter().filter_map(|(slot, held)| Some((slot, held.whole_id()?)));
-        Self { blocks: whole.collect(), proofs, damaged, next }
+        Self { blocks: whole.collect(), proofs, damaged, next, trimmed_below: 0 }
     }
 }
 
 impl From<Page> for Listing {
-    fn from(Page { held, listed_below, .. }: Page) -> Self {
+    fn from(Page { held, listed_below, reaches_from, .. }: Page) -> Self {
         let proofs = held.iter().filter(|(_, held)| held.is_conflicted());
         let proofs = proofs
             .map(|(&slot, held)| {
@@ -51,6 +54,12 @@ impl From<Page> for Listing {
             })
             .collect();
         let blocks = held.into_iter().filter_map(|(slot, held)| Some((slot, held.id?)));
-        Self { blocks: blocks.collect(), proofs, damaged: BTreeSet::new(), next: listed_below }
+        Self {
+            blocks: blocks.collect(),
+            proofs,
+            damaged: BTreeSet::new(),
+            next: listed_below,
+            trimmed_below: reaches_from,
+        }
     }
 }

@@ -11,6 +11,7 @@
 
 mod again;
 mod far;
+mod first_block;
 mod holes;
 mod last_round;
 mod listing;

@@ -37,6 +37,10 @@ impl Witnesses {
         self.0.contains_key(&slot)
     }
 
+    pub fn first(&self) -> Option<u64> {
+        self.0.keys().next().copied()
+    }
+
     pub fn last(&self) -> Option<u64> {
         self.0.keys().next_back().copied()
     }

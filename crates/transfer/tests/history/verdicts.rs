@@ -361,3 +361,25 @@ async fn listers_that_stall_in_turn_get_the_long_wait_only_once() {
     assert_eq!(cluster.history(1..50).await, given(&log, 1..50));
     assert_eq!(cluster.seconds.load(Relaxed), 80 + 6 * 20);
 }
+
+#[tokio::test]
+async fn zeros_mean_no_parent_only_in_the_oldest_block_that_any_source_has() {
+    let mut whole = chain(5..100);
+    whole.extend([5, 20].map(|slot| (name(slot, 0), (slot - 1, [0; 32]))));
+    assert_eq!(Cluster::new(whole.clone(), []).history(1..30).await, given(&whole, 1..30));
+
+    let cluster = Cluster::new(part(&whole, 20..100), [Peer::Holds(part(&whole, 5..19))]);
+    for slots in [5..30, 19..30, 19..20] {
+        let mut expected = given(&whole, slots.start..19);
+        expected.push(missing(19..20, None));
+        expected.extend(given(&whole, 20..slots.end));
+        assert_eq!(cluster.history(slots).await, expected);
+    }
+}
+
+#[tokio::test]
+async fn a_far_parent_that_a_peers_block_names_by_zeros_is_a_gap() {
+    let child = Blocks::from([(name(190, 1), (12, [0; 32]))]);
+    let cluster = Cluster::new(chain((1..10).chain(13..200)), [Peer::Holds(child)]);
+    assert_eq!(cluster.history(10..13).await, [missing(10..13, None)]);
+}

@@ -37,7 +37,7 @@ impl Events {
     /// Only this client can resume from the cursors that it then gives.
     pub fn fill_gaps(mut self) -> Self {
         (self.stream.call.fills_gaps, self.has_begun) = (true, self.fill.is_some());
-        self.fill.iter_mut().for_each(|calls| calls.fill.takes_no_more = false);
+        self.fill.iter_mut().for_each(|calls| calls.fill.switch_on());
         self
     }
 
@@ -96,9 +96,11 @@ impl Events {
     fn begin(&mut self) -> Result<(), Error> {
         let NodeStream { client, call: Subscribing { resume, fills_gaps, .. }, .. } =
             &mut self.stream;
-        let (mut fill, start) = Fill::new(resume.clone())?;
+        let (mut fill, start) = Fill::switched_off(resume.clone())?;
+        if *fills_gaps {
+            fill.switch_on();
+        }
         if *fills_gaps || start != *resume {
-            fill.takes_no_more = !*fills_gaps;
             (self.fill, *resume) = (Some(Calls::new(fill, client.clone())), start);
         }
         self.has_begun = true;

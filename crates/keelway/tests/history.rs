@@ -276,6 +276,41 @@ async fn a_client_that_fills_gaps_gets_the_events_of_the_old_log_from_any_cursor
 }
 
 #[tokio::test]
+async fn a_fill_that_is_switched_on_after_a_gap_fills_it_once() {
+    let chain = Chain::signed_by(&leader(), 1..=4);
+    let pair = pair(41, &leader(), async |old: &Client| chain.lead(old, 1..=4).await, "").await;
+    let client = &pair.new.client;
+    let blocks_of = async |events: Events| {
+        let events = events_through(&mut events.fill_gaps(), 4).await.into_iter();
+        let blocks = events.filter(|event| matches!(event.kind, Some(Kind::Block(_))));
+        BTreeMap::from_iter(blocks.map(|event| (event.kind.unwrap().slot().unwrap(), event.cursor)))
+    };
+    // The cursor has an open slot and a conflict, since those lie before its gaps.
+    let rivals = [1, 2].map(|parent| Chain::signed_by(&leader(), [parent, TIP - 1, TIP]));
+    submit(client, &rivals[0].0[&TIP].1[..1]).await;
+    for rival in &rivals {
+        submit(client, &rival.0[&(TIP - 1)].1[..1]).await;
+    }
+    let (mut plain, mut cursor) = (client.subscribe(Start::Slot(1)), String::new());
+    let mut has_had = [false; 3];
+    while has_had != [true; 3] {
+        let event = next(&mut plain).await;
+        match event.kind.unwrap() {
+            Kind::Gap(gap) => has_had[0] |= gap.first_slot == 1,
+            Kind::Range(range) => has_had[1] |= range.slot == TIP,
+            Kind::Conflict(_) => has_had[2] = true,
+            _ => {}
+        }
+        cursor = event.cursor;
+    }
+
+    assert!(blocks_of(plain).await.into_keys().eq(1..=4));
+    let filled = blocks_of(client.subscribe(Start::Cursor(cursor))).await;
+    let resumed = blocks_of(client.subscribe(Start::Cursor(filled[&2].clone()))).await;
+    assert!(filled.into_keys().eq(1..=4) && resumed.into_keys().eq(3..=4));
+}
+
+#[tokio::test]
 async fn a_live_fill_that_fails_over_gets_the_parent_that_lies_between_its_open_slots() {
     let chain = Chain::signed_by(&leader(), 1..=4);
     let pair = pair(11, &leader(), async |old: &Client| chain.lead(old, 1..=4).await, "").await;

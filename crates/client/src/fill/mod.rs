@@ -19,6 +19,7 @@
 mod answers;
 pub(crate) mod calls;
 mod conflicts;
+mod earlier_gaps;
 mod progress;
 mod wanted;
 
@@ -69,7 +70,7 @@ pub struct Fill {
     /// What the next poll returns.
     ready: Option<EventBatch>,
     /// It only finishes what its cursor had begun.
-    pub(crate) takes_no_more: bool,
+    takes_no_more: bool,
     /// The History call that is running.
     search: Option<Search>,
     turns: Turns,
@@ -95,11 +96,25 @@ pub struct Fill {
 impl Fill {
     /// Also returns where to subscribe from, with `gap_if_too_old`.
     pub fn new(start: Start) -> Result<(Self, Start), Refusal> {
-        let Start::Cursor(cursor) = &start else { return Ok((Self::default(), start)) };
+        let (mut fill, start) = Self::switched_off(start)?;
+        fill.switch_on();
+        Ok((fill, start))
+    }
+
+    /// As [`Self::new`], for a fill that only finishes what its cursor had begun.
+    pub(crate) fn switched_off(start: Start) -> Result<(Self, Start), Refusal> {
+        let fill = Self { takes_no_more: true, ..Self::default() };
+        let Start::Cursor(cursor) = &start else { return Ok((fill, start)) };
         let (progress, node_cursor) = Progress::from_cursor(cursor)?;
         let named = progress.wanted.missing.clone();
-        let fill = Self { progress, named, node_cursor: node_cursor.into(), ..Self::default() };
+        let fill = Self { progress, named, node_cursor: node_cursor.into(), ..fill };
         Ok((fill, Start::Cursor(node_cursor.into())))
+    }
+
+    /// Has it fill coming gaps, and those that the consumer got while it was off.
+    pub(crate) fn switch_on(&mut self) {
+        self.takes_no_more = false;
+        self.progress.want_earlier_gaps(&self.node_cursor);
     }
 
     /// Whether it has dealt with all of the node's last batch.

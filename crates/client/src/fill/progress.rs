@@ -10,7 +10,8 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::conflicts::GivenConflicts;
-use super::wanted::Wanted;
+use super::earlier_gaps;
+use super::wanted::{Prospect, Wanted, within};
 
 const PREFIX: &str = "f3.";
 const PREFIX_OF_0_4: &str = "f2.";
@@ -76,7 +77,7 @@ impl Progress {
 
     /// Splits a cursor into the fill's part and the node's.
     pub fn from_cursor(cursor: &str) -> Result<(Self, &str), Refusal> {
-        let text = cursor.trim_matches(|c: char| c.is_whitespace() || c == '\u{feff}');
+        let text = trimmed(cursor);
         let parts = match text.split_at_checked(PREFIX.len()) {
             Some((PREFIX, rest)) => checked(rest).and_then(Self::parse),
             Some((PREFIX_OF_0_4, rest)) => checked(rest).and_then(Self::parse_0_4),
@@ -87,6 +88,14 @@ impl Progress {
             }
         };
         parts.ok_or_else(|| Refusal::BadCursor("bad cursor: it was cut short or changed".into()))
+    }
+
+    /// Wants the slots that the node's cursor has without a block, unless a fill may have given one.
+    pub fn want_earlier_gaps(&mut self, node_cursor: &str) {
+        let gaps = earlier_gaps::in_cursor(trimmed(node_cursor)).unwrap_or_default();
+        for run in within(&gaps, self.doubted_below..=u64::MAX) {
+            self.given.gaps(&run).for_each(|run| self.wanted.insert(run, Prospect::Unasked));
+        }
     }
 
     /// For a cursor with no record of what a fill gave. Any slot that it has ended may have been filled.
@@ -145,6 +154,10 @@ impl Progress {
         }
         Some((progress, node_cursor))
     }
+}
+
+fn trimmed(cursor: &str) -> &str {
+    cursor.trim_matches(|c: char| c.is_whitespace() || c == '\u{feff}')
 }
 
 /// Also returns the fill's bytes that follow the value, and the node's cursor.

@@ -2,6 +2,7 @@
 //!
 //! Each release has added a part at the end, and reads past the parts that it does not know. So a
 //! consumer can move between the nodes of a cluster while they are being upgraded.
+//! The client's fill reads the text too, as far as the slots that ended without a block.
 
 use std::{fmt, ops::RangeInclusive, str::FromStr, time::Duration};
 

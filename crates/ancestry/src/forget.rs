@@ -117,10 +117,8 @@ impl Ancestry {
         }
         plain.truncate((plain.len() + 1).saturating_sub(most));
         spared.truncate(spared.len().saturating_sub(most));
-        for hole in plain.into_iter().chain(spared) {
-            self.distrust_below(hole.end);
-            self.ended.insert_run(hole);
-        }
+        plain.iter().chain(&spared).for_each(|hole| self.distrust_below(hole.end));
+        self.ended.insert_runs(plain.into_iter().chain(spared));
     }
 
     /// The last slot of a run has really ended, since holes are filled only between two runs.

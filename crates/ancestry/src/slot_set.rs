@@ -54,6 +54,14 @@ impl SlotSet {
         }
     }
 
+    /// Adds runs in any order, in one pass. Added singly, each would move all the runs above it.
+    pub fn insert_runs(&mut self, runs: impl IntoIterator<Item = Range<u64>>) {
+        let added = Self::from_runs(runs.into_iter().sorted_by_key(|run| run.start));
+        if !added.is_empty() {
+            *self = self.union(&added);
+        }
+    }
+
     /// Adds the slots from a first to a last.
     pub fn insert_slots(&mut self, slots: RangeInclusive<u64>) {
         if !slots.is_empty() {
@@ -103,11 +111,9 @@ impl SlotSet {
         let end = slot.min(self.exact_from());
         let holes = self.holes(self.first().unwrap_or(0)..end).filter(|hole| hole.end < slot);
         let narrowest = holes.k_smallest_by_key(excess, |hole| hole.end - hole.start);
-        let filled = Self::from_runs(narrowest.sorted_by_key(|hole| hole.start));
-        if !filled.is_empty() {
-            *self = self.union(&filled);
-        }
-        !filled.is_empty()
+        let fills_any = narrowest.len() > 0;
+        self.insert_runs(narrowest);
+        fills_any
     }
 
     /// [`Self::fill_holes_below`] has filled no hole from this slot on.
@@ -120,7 +126,7 @@ impl SlotSet {
         let holes = self.holes(self.first().unwrap_or(0)..self.last().unwrap_or(0));
         let excess = self.0.len().saturating_sub(most);
         let narrowest = holes.k_smallest_by_key(excess, |hole| hole.end - hole.start);
-        narrowest.for_each(|hole| self.insert_run(hole));
+        self.insert_runs(narrowest);
     }
 
     /// Where the highest `count` runs start, or 0 if the set has no more than that.

@@ -101,3 +101,19 @@ fn retiring_many_slots_at_once_takes_a_few_visits_for_each() {
     let (ids, parents) = (chain.blocks().count(), chain.parents().len());
     assert!(ids < 400 && parents < 1200, "{ids} ids and {parents} parents are kept");
 }
+
+/// A live start does this with all of the log's holes. One by one, these would take many minutes.
+#[test]
+fn millions_of_holes_are_forgotten_in_one_pass() {
+    const END: u64 = 8_000_000;
+    let mut chain = Ancestry::from_floor(0);
+    (0..END).step_by(2).for_each(|slot| chain.note_ended(slot..=slot));
+    let mut slots = chain.ended().clone();
+    chain.limit_runs(2);
+    assert!(chain.ended().runs().eq([0..=END - 4, END - 2..=END - 2]));
+    assert_eq!(chain.forgotten_below(), END - 4);
+
+    slots.insert(END + 9);
+    slots.fill_narrowest_holes(2);
+    assert!(slots.runs().eq([0..=END - 2, END + 9..=END + 9]));
+}

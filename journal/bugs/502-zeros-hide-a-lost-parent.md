@@ -23,6 +23,8 @@ Status: fixed
 | Zeros are an id like any other | Each chain would begin with a missing ancestor, which was [bug 372](372-false-missing-ancestor-under-first-block.md) |
 | History goes by the blocks of its own range | A range that starts at the lost parent has no older block |
 
+**A slip on the way.** The first version named the parent's slot again though it had just ended in a gap. `a_leaders_trickled_versions_do_not_hold_up_history` caught that.
+
 **Tests.** These failed without the fix: `zeros_mean_no_parent_only_in_the_oldest_block_that_any_source_has`, `a_far_parent_that_a_peers_block_names_by_zeros_is_a_gap`, `history_names_a_far_parent_that_is_named_by_zeros`,
 `a_parent_that_is_named_by_zeros_in_mid_chain_is_missing_until_it_comes`, `a_parent_that_is_named_by_zeros_in_mid_chain_is_owed_after_a_wipe` and `the_node_is_told_of_a_filled_blocks_parent_that_is_named_by_zeros`.
 

@@ -205,7 +205,9 @@ impl<S: Sources> History<S> {
     /// Names a parent that can't be had, and the holes in which its own ancestors may lie.
     async fn name_gap(&mut self, slot: u64, id: Option<Root>) -> Result<(), S::Error> {
         let anchor = self.witnesses.anchor_under(slot);
-        let mut holes = SlotSet::from_iter([slot]);
+        // A second gap for a slot is news only if it has another id.
+        let is_news = id != Some(NO_ID) || !self.ancestry.ended().contains(slot);
+        let mut holes = SlotSet::from_iter(is_news.then_some(slot));
         self.holes(anchor.unwrap_or(0)..slot).for_each(|hole| holes.insert_run(hole));
         if let Some(lowest) = holes.first().filter(|&lowest| lowest < self.slots.end) {
             self.check_contact(lowest).await?;

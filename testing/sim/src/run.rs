@@ -122,6 +122,7 @@ impl Run {
 
     pub fn check_invariants(&self) {
         self.pipeline.books.sequencer().check_invariants();
+        self.pipeline.shared.owner().check_invariants();
     }
 
     /// Whether its host speaks or its clock is right. A restored tip needs a clock that was never wrong.

@@ -22,7 +22,7 @@ use crate::select::bytes_of;
 const RECORDS_PER_LISTING: usize = 32;
 /// Bounds a poll that skips what it reads.
 const LISTINGS_PER_POLL: usize = 128;
-/// An entry of the inventory or a wanted ancestor, in a tree whose nodes are half full.
+/// An entry in a tree whose nodes are half full. A wanted ancestor has a second one in its leader's queue.
 const ENTRY_BYTES: usize = 192;
 
 /// One `Follow` call on one log. Its caller fetches the ancestors that it asks for.
@@ -76,7 +76,7 @@ impl Following {
 
     /// The memory that grows with the inventory.
     pub fn memory_bytes(&self) -> usize {
-        (self.gate.has().entries() + self.gate.searches.wanted()) * ENTRY_BYTES
+        (self.gate.has().entries() + 2 * self.gate.searches.wanted()) * ENTRY_BYTES
     }
 
     /// While it does, poll it at least every [`SCAN_PERIOD`](super::SCAN_PERIOD).

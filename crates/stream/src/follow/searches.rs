@@ -4,7 +4,7 @@
 //! is charged to the leader whose block began it. A leader has one search at a time and a bounded
 //! rate, and the leader that has waited longest goes first.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use keelway_fragment::PublicKey;
@@ -37,8 +37,32 @@ pub struct Searches {
     wanted: BTreeMap<BlockName, Wanted>,
     running: BTreeMap<BlockName, Leader>,
     accounts: BTreeMap<Leader, LeakyBucket>,
+    /// Each leader's wanted blocks by when they are due, so that a turn need not go through them all.
+    queues: Queues,
     next_scan_to_begin: Duration,
     next_scan_to_tell: Duration,
+}
+
+#[derive(Default)]
+struct Queues(BTreeMap<Leader, BTreeSet<(Duration, BlockName)>>);
+
+impl Queues {
+    fn insert(&mut self, block: BlockName, wanted: &Wanted) {
+        for &leader in &wanted.leaders {
+            self.0.entry(leader).or_default().insert((wanted.due, block));
+        }
+    }
+
+    fn remove(&mut self, block: BlockName, wanted: &Wanted) {
+        for leader in &wanted.leaders {
+            if let Some(queue) = self.0.get_mut(leader)
+                && queue.remove(&(wanted.due, block))
+                && queue.is_empty()
+            {
+                self.0.remove(leader);
+            }
+        }
+    }
 }
 
 struct Wanted {
@@ -63,13 +87,16 @@ impl Searches {
         wanted.leaders = [&wanted.leaders, leaders].concat();
         wanted.leaders.sort_unstable();
         wanted.leaders.dedup();
+        self.queues.insert(block, wanted);
         self.next_scan_to_begin = now;
     }
 
     /// The consumer has the block now. Returns who wanted it.
     pub(super) fn end(&mut self, block: BlockName) -> Option<Vec<Leader>> {
         self.running.remove(&block);
-        Some(self.wanted.remove(&block)?.leaders)
+        let wanted = self.wanted.remove(&block)?;
+        self.queues.remove(block, &wanted);
+        Some(wanted.leaders)
     }
 
     /// Whether a search that has begun is still of use.
@@ -82,15 +109,15 @@ impl Searches {
         (self.running.len() < MOST_SEARCHES && now >= self.next_scan_to_begin).then_some(())?;
         self.next_scan_to_begin = now + SCAN_PERIOD;
         let account = |leader| self.accounts.get(leader).copied().unwrap_or_default();
-        let (.., block, leader) = (self.wanted.iter())
-            .filter(|&(&block, it)| {
-                it.due <= now && !self.is_running(block) && !may_be_here(block.0)
-            })
-            .flat_map(|(&block, it)| {
-                it.leaders.iter().map(move |by| (account(by), it.due, block, *by))
-            })
+        let (.., block, leader) = (self.queues.0.iter())
+            .map(|(leader, queue)| (account(leader), queue, *leader))
             .filter(|(account, .., leader)| {
                 account.debt(now) <= BURST && self.running.values().all(|busy| busy != leader)
+            })
+            .filter_map(|(account, queue, leader)| {
+                let &(due, block) = (queue.iter().take_while(|(due, _)| *due <= now))
+                    .find(|&&(_, block)| !self.is_running(block) && !may_be_here(block.0))?;
+                Some((account, due, block, leader))
             })
             .min()?;
         self.running.insert(block, leader);
@@ -107,8 +134,10 @@ impl Searches {
     pub fn note_failed(&mut self, block: BlockName, now: Duration) {
         self.charge(block, FAILURE_COST, now);
         if let Some(wanted) = self.running.remove(&block).and(self.wanted.get_mut(&block)) {
+            self.queues.remove(block, wanted);
             wanted.due = now + wanted.pause;
             wanted.pause = (2 * wanted.pause).min(LONGEST_PAUSE);
+            self.queues.insert(block, wanted);
         }
     }
 

@@ -150,6 +150,18 @@ fn one_leaders_vain_searches_have_a_bounded_rate() {
 }
 
 #[test]
+fn a_turn_looks_at_one_block_of_each_leader_however_many_are_wanted() {
+    let mut gate = gate_for(&orphans((100..700).map(|slot| (slot, slot - 1))));
+    let looks = std::cell::Cell::new(0);
+    let may_be_here = |_| {
+        looks.set(looks.get() + 1);
+        false
+    };
+    assert_eq!(gate.searches.begin(may_be_here, START), Some((99, [2; 32])));
+    assert_eq!(looks.get(), 6);
+}
+
+#[test]
 fn a_missing_ancestor_is_named_once_after_two_seconds_and_says_if_it_is_unscheduled() {
     let mut gate = gate_for(&orphans([(5, 4), (5000, 4000)]));
     let told = [MISSING_AFTER - SCAN_PERIOD, MISSING_AFTER, 9 * MISSING_AFTER].map(|now| {

@@ -212,6 +212,40 @@ async fn one_good_rpc_is_enough_and_a_stray_slot_moves_nothing() {
 }
 
 #[tokio::test]
+async fn an_rpc_that_is_far_ahead_for_a_while_costs_no_block() {
+    let rpc = MockRpc::at(230);
+    let mut rig = start(&[&rpc]);
+    rig.until(|it| tip(it) == 230).await;
+    for slot in 230..234 {
+        rig.deliver(&leader_of(slot), slot).await;
+    }
+    until_polled(&rpc).await;
+    rpc.state().slot = 700;
+    let status = rig.until(|it| tip(it) == 700 || it.rpcs[0].trouble.contains("far ahead")).await;
+    assert!(tip(&status) < 234, "{:?}", status.window);
+    rig.deliver(&leader_of(234), 234).await;
+    rpc.state().slot = 235;
+    rig.until(|it| tip(it) == 235).await;
+    rig.deliver(&leader_of(235), 235).await;
+}
+
+#[tokio::test]
+async fn old_blocks_that_keep_coming_hold_the_tip_back_for_only_one_window() {
+    let rpc = MockRpc::at(230);
+    let rig = Rig::start(&[&rpc.flag(), "--slot-ms=200", "--window-behind=10"]);
+    rig.until(|it| tip(it) == 230).await;
+    for slot in 230..400 {
+        rig.send(&leader_of(slot), slot).await;
+        rpc.state().slot = if slot < 234 { slot } else { 700 };
+        let polls = rpc.state().polls;
+        if tip(&rig.until(|_| rpc.state().polls > polls).await) == 700 {
+            return;
+        }
+    }
+    panic!("the tip never followed the RPC");
+}
+
+#[tokio::test]
 async fn the_next_epoch_and_exact_stakes_are_asked_for_until_they_come() {
     let rpc = MockRpc::at(200);
     rpc.state().has_exact_stakes = false;

@@ -37,6 +37,8 @@ enum Trouble {
     NoEpoch(u64),
     #[error("it is behind at slot {0}; unless the chain has halted, that is near slot {1}")]
     Behind(u64, u64),
+    #[error("it is far ahead at slot {0}, while leaders are signing slot {1}")]
+    Ahead(u64, u64),
     #[error("for the next epoch, {0}")]
     NextEpoch(Box<Self>),
 }
@@ -56,6 +58,8 @@ pub struct Follower<'a> {
     /// Whether the last poll gave no slot, or one that is behind.
     is_doubted: bool,
     has_trouble: bool,
+    /// Since when all its slots have been far ahead of those that leaders are signing.
+    ahead_since: Option<Instant>,
     neighbours: Option<Retry>,
 }
 
@@ -76,6 +80,7 @@ impl<'a> Follower<'a> {
             chain: None,
             is_doubted: true,
             has_trouble: false,
+            ahead_since: None,
             neighbours: None,
         }
     }
@@ -110,6 +115,7 @@ impl<'a> Follower<'a> {
         self.get_epoch(&chain, &epoch).await?;
         // The tip never goes back, so one wrong reply must not move it past the window.
         let slot = if slot > window.last { self.confirmed(slot).await? } else { slot };
+        self.check_not_ahead(slot)?;
         let lag = self.offer_tip(slot);
         let lack = self.get_neighbours_if_due(&chain, &epoch, slot).await.err();
         Ok(lag.into_iter().chain(lack).collect())
@@ -145,6 +151,20 @@ impl<'a> Follower<'a> {
     async fn check_chain_anew(&mut self) -> Result<(), Trouble> {
         self.chain = None;
         self.checked_chain().await.map(drop)
+    }
+
+    /// Signatures outweigh the RPC, but only for one window's time. They too can mislead, if the node
+    /// is behind and old blocks are being repaired or sent again.
+    fn check_not_ahead(&mut self, slot: u64) -> Result<(), Trouble> {
+        let core = &self.node.core;
+        let live = core.tip.lock().live_slot_shut_out_by(slot, core.now());
+        self.ahead_since = live.map(|_| self.ahead_since.unwrap_or_else(Instant::now));
+        match live.zip(self.ahead_since) {
+            Some((live, since)) if since.elapsed() < core.window().patience => {
+                Err(Trouble::Ahead(slot, live))
+            }
+            _ => Ok(()),
+        }
     }
 
     fn offer_tip(&self, slot: u64) -> Option<Trouble> {

@@ -8,6 +8,14 @@ use super::WindowTracker;
 const LEAST_TOLERANCE_SLOTS: u64 = 4;
 
 impl WindowTracker {
+    /// The slot that leaders are signing now, if a jump past the window to `tip` would leave it behind.
+    pub fn live_slot_shut_out_by(&mut self, tip: u64, now: Now) -> Option<u64> {
+        let live = self.chain_tip;
+        let lately = self.timing.length_at(live).time_of(self.ahead_of(live));
+        let is_live = now.monotonic.saturating_sub(self.chain_tip_rose?) <= lately;
+        (is_live && tip > self.window(now).last && self.tail_of(tip) >= live).then_some(live)
+    }
+
     /// Raises the tip to an RPC's `slot` if that can't shut out the chain's newest blocks.
     /// If the RPC is behind, or may be, it gives the slot at which the chain is thought to be.
     pub fn offer_tip(&mut self, slot: u64, now: Now) -> Option<u64> {

@@ -13,4 +13,4 @@ Lying leaders can fill the list of a follower that seldom forgets in the same wa
 
 **Test.** `a_turn_looks_at_one_block_of_each_leader_however_many_are_wanted` failed without the fix.
 
-**Cost.** About 100 bytes for each wanted block, which the API's memory now counts.
+**Result.** The first 3 s of that call took 1.1 s of CPU in place of 2.6 s. Each wanted block has a second entry, which the API's memory counts.

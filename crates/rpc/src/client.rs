@@ -43,6 +43,7 @@ pub struct Chain {
 }
 
 /// A client of one RPC. Its calls need a tokio runtime with I/O and time.
+#[derive(Clone)]
 pub struct Rpc {
     http: Client<HttpsConnector<HttpConnector>, Full<Bytes>>,
     target: Target,

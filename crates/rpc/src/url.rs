@@ -17,6 +17,7 @@ use serde::{Deserialize, Serialize};
 pub struct RpcUrl(String);
 
 /// Where requests go.
+#[derive(Clone)]
 pub(crate) struct Target {
     /// Without the user and password, which the HTTP library would log.
     pub uri: Uri,

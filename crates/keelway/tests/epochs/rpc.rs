@@ -246,6 +246,17 @@ async fn old_blocks_that_keep_coming_hold_the_tip_back_for_only_one_window() {
 }
 
 #[tokio::test]
+async fn the_tip_moves_while_a_call_for_stakes_hangs() {
+    let rpc = MockRpc::at(230);
+    rpc.state().fault = Some(("getVatActiveSetRankMap", Fault::Silence));
+    let rig = start(&[&rpc]);
+    for slot in 230..235 {
+        rpc.state().slot = slot;
+        rig.until(|it| tip(it) == slot).await;
+    }
+}
+
+#[tokio::test]
 async fn the_next_epoch_and_exact_stakes_are_asked_for_until_they_come() {
     let rpc = MockRpc::at(200);
     rpc.state().has_exact_stakes = false;

@@ -1,5 +1,6 @@
 //! Follows one RPC: checks its chain, stores the epochs around its slot, and offers that slot as the tip.
 
+use std::cell::RefCell;
 use std::ops::Range;
 use std::time::{Duration, Instant};
 
@@ -8,6 +9,7 @@ use keelway_api::proto::SetEpochRequest;
 use keelway_epochs::{Epoch, Source};
 use keelway_fragment::PublicKey;
 use keelway_rpc::{Chain, Fault, Rpc};
+use tokio::sync::watch;
 
 use crate::NodeHandle;
 
@@ -63,6 +65,14 @@ pub struct Follower<'a> {
     neighbours: Option<Retry>,
 }
 
+/// Where the RPC was at its last poll.
+#[derive(Clone)]
+struct Present {
+    chain: Chain,
+    epoch: Range<u64>,
+    slot: u64,
+}
+
 /// When to ask again for what the epoch that begins at `first_slot` still lacks around it.
 struct Retry {
     first_slot: u64,
@@ -85,10 +95,37 @@ impl<'a> Follower<'a> {
         }
     }
 
-    pub async fn run(mut self) {
+    /// Other epochs take large and slow calls. A twin makes those, so that the tip never waits for them.
+    pub async fn run(self) {
+        let twin = Self::new(self.node, self.index, self.rpc.clone());
+        let (present, lack) = (watch::Sender::new(None), RefCell::new(None));
+        tokio::join!(
+            twin.keep_neighbours(present.subscribe(), &lack),
+            self.keep_tip(&present, &lack)
+        );
+    }
+
+    async fn keep_neighbours(
+        mut self,
+        mut present: watch::Receiver<Option<Present>>,
+        lack: &RefCell<Option<Trouble>>,
+    ) {
+        while present.changed().await.is_ok() {
+            let Some(Present { chain, epoch, slot }) = present.borrow_and_update().clone() else {
+                continue;
+            };
+            lack.replace(self.get_neighbours_if_due(&chain, &epoch, slot).await.err());
+        }
+    }
+
+    async fn keep_tip(
+        mut self,
+        present: &watch::Sender<Option<Present>>,
+        lack: &RefCell<Option<Trouble>>,
+    ) {
         loop {
-            let (troubles, pause) = match self.poll().await {
-                Ok(lesser_troubles) => (lesser_troubles, POLL_EVERY),
+            let (troubles, pause) = match self.poll(present).await {
+                Ok(lag) => (lag.into_iter().chain(lack.borrow().clone()).collect(), POLL_EVERY),
                 Err(trouble) => (vec![trouble], PAUSE_AFTER_FAILURE),
             };
             self.is_doubted = !matches!(troubles[..], [] | [Trouble::NextEpoch(_)]);
@@ -97,8 +134,11 @@ impl<'a> Follower<'a> {
         }
     }
 
-    /// Fails if it has no slot to offer. Otherwise it gives any other trouble.
-    async fn poll(&mut self) -> Result<Vec<Trouble>, Trouble> {
+    /// Fails if it has no slot to offer. Otherwise it says if that slot is behind.
+    async fn poll(
+        &mut self,
+        present: &watch::Sender<Option<Present>>,
+    ) -> Result<Option<Trouble>, Trouble> {
         if self.is_doubted {
             self.rpc.check_health().await?;
         }
@@ -116,9 +156,8 @@ impl<'a> Follower<'a> {
         // The tip never goes back, so one wrong reply must not move it past the window.
         let slot = if slot > window.last { self.confirmed(slot).await? } else { slot };
         self.check_not_ahead(slot)?;
-        let lag = self.offer_tip(slot);
-        let lack = self.get_neighbours_if_due(&chain, &epoch, slot).await.err();
-        Ok(lag.into_iter().chain(lack).collect())
+        present.send_replace(Some(Present { chain, epoch, slot }));
+        Ok(self.offer_tip(slot))
     }
 
     /// The genesis is asked for after each reply that the node would act on, since one URL can lead to many servers.

@@ -1,6 +1,6 @@
 # 244: blocks whose packets come in random order are lost on slow cores
 
-Status: open
+Status: fixed
 
 Found by a model testing a lone node under load. It is what is left of bug 81.
 
@@ -8,7 +8,7 @@ Found by a model testing a lone node under load. It is what is left of bug 81.
 
 **How it showed.** 10 to 13 blocks of 16 were lost, with `overload`, while a third of the CPU was idle. Version 0.5.0 lost more.
 
-**Cause.** The owner's one lock. Each packet is its batch's only one of its set, so its proof is checked and it is copied under the lock, against fragments that have left the cache.
+**First guess at the cause.** The owner's one lock. Each packet is its batch's only one of its set, so its proof is checked and it is copied under the lock, against fragments that have left the cache.
 Once the workers fall behind for longer than the memory lasts, the packets that they turn away are spread over all of a block's sets.
 
 **What was mended.** A set's key, signature and news are now known without reading a fragment, and recovered sets are freed after the lock. Runs in turn:
@@ -42,7 +42,7 @@ p99 was 70 to 188 ms without it and 61 to 362 ms with it, on the same CPU time. 
 
 **Cost.** Such packets have five or six nodes hashed where one or two would do. An incomplete set is about 110 bytes larger.
 
-**What is left.** Beside four busy programs the node got two cores, and needed about as much for this input. The same packets in order take 1.3, and lose no block.
+**What that left.** Beside four busy programs the node got two cores, and needed about as much for this input. The same packets in order take 1.3, and lose no block.
 Workers that had lost their cores held the lock for a further 1.4 s. What remains under it is spread over look-ups, timers and claims, none above a third.
 
 The second cause turned out small. Packets are turned away from one slot at a time. A block has 90,000 packets, and 95,000, 116,000, 331,000 and 441,000 turned away cost 1, 2, 6 and 6 blocks.
@@ -51,7 +51,9 @@ The second cause turned out small. Packets are turned away from one slot at a ti
 In four runs in turn beside four busy programs, the node got 5, 5, 12 and 12 blocks without that, and 4, 12, 7 and 12 with it. The machine's other cores were all busy.
 That shows no gain, and a liar could leave a bunch nearly empty in each run. The commit is "Try keeping the packets that are put aside by runs of indices", and the next one takes it out.
 
-**Proposed fix.** Divide the lock by set, or sort a backlog fully, so that each set is recovered from one batch. Neither was tried.
+**The real cause.** The lock only started it. A slot's first packets open a set each, so it looked dear and was put aside. Late workers then took 19,000 of those packets a second, even once their sets were open, and the next slot's sets waited behind them.
 
-**Tests.** `packets_that_come_scattered_leave_no_hashing_or_copying_for_the_lock` fails without the second mending. `every_flipped_byte_is_refused_whatever_is_held` and the tests of bad sets cover the new way in too.
-CI runs `shuffled_blocks_lost.py spin=4` and expects it to fail, though an idle machine may not show it.
+**Fix.** Only packets whose sets are not open count against that pace. Whole bunches are copied outside the lock, all proofs are checked outside it, and waiters stop spinning for a holder that has lost its core.
+Beside eight busy programs the node now gets 12, 12 and 12 blocks, and 0.6.0 got 1, 5 and 6. [small-incomplete-sets.md](../small-incomplete-sets.md) has the figures, and [bug 540](540-dear-honest-sets-past-the-cpu.md) what is left.
+
+**Tests.** `workers_that_stay_behind_lose_no_block_whose_packets_come_in_random_order` fails without the fix. On real processes it is `shuffled_blocks_lost.py spin=4`. With `spin=8` it shows the bug far more often.

@@ -1,6 +1,6 @@
 # 271: at the least memory, liars crowd out honest small sets that are late
 
-Status: open
+Status: fixed
 
 Found by a model testing the fix of [bug 270](270-young-sets-look-unpaid.md).
 
@@ -27,7 +27,9 @@ The commit is "Try lean sets, which the sequencer hears of only once they are ol
 
 The last row is worse than the bug. Probably the liars' lean sets counted as paid for, so they were no longer held back, and pushed out the usual honest sets. A slot that closed also gave no `drop` for its lean sets.
 
-**Proposed fix.** While memory is short, keep new small sets as packets, and open each only once it has k positions. Packets that are put aside are unchecked and in order of arrival, so that needs a new store.
-The liars' sets must also leave it room, which they now do not.
+**Fix.** The sequencer's witnesses share the set's fragments, so a set of three takes 1.6 kB for each, and the node can keep all of both. That alone made the last row worse, as lean sets had: liars then open sets faster than the log takes their drops.
+So drops wait for the log, and slots that outrun it open no more. The node's one worker is also short of time here, so the slots with the fewest packets no longer give way.
+No row of the table loses a block now, in three runs each. [small-incomplete-sets.md](../small-incomplete-sets.md) has the figures and four more failed tries, and [bug 540](540-dear-honest-sets-past-the-cpu.md) what is left.
 
-**Test.** `late_sets_at_least_memory.py own_k=4 sets=1000`, in testing/known-issues/scripts. CI runs it and expects it to fail.
+**Tests.** These fail without the fix: `sets_of_any_size_wait_100_ms_for_their_last_fragment_beside_liars_at_the_least_memory`, `old_tiny_sets_are_dropped_no_faster_than_the_log_takes_them_and_leave_a_block_its_room`
+and `a_slot_with_small_sets_does_not_give_way_to_slots_that_open_far_more`. On real processes it is `late_sets_at_least_memory.py own_k=4 sets=1000`.

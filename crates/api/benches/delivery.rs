@@ -62,11 +62,20 @@ impl Backend for NoHost {
     fn is_ready(&self) -> bool {
         true
     }
-    fn history(&self, _: proto::HistoryRequest) -> Result<keelway_api::WaitingHistory, Refusal> {
+    fn history(
+        &self,
+        _: proto::HistoryRequest,
+        _: keelway_api::Turn,
+    ) -> Result<keelway_api::WaitingHistory, Refusal> {
         Err(Refusal::Stopping)
     }
 
-    async fn fetch_block(&self, _: u64, _: [u8; 32]) -> Result<WaitingBlock, Refusal> {
+    async fn fetch_block(
+        &self,
+        _: u64,
+        _: [u8; 32],
+        _: keelway_api::Turn,
+    ) -> Result<WaitingBlock, Refusal> {
         Err(Refusal::Stopping)
     }
     async fn submit_fragments(&self, _: Vec<Bytes>) -> Result<(), Refusal> {

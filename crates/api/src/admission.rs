@@ -38,7 +38,7 @@ pub(crate) struct Admission {
     method_bytes: Arc<Quota>,
     calls: Arc<Quota>,
     request_bytes: Arc<Quota>,
-    fetches: Fetches,
+    fetches: Arc<Fetches>,
 }
 
 impl Admission {
@@ -91,7 +91,13 @@ impl Admission {
         };
         let is_fetch = matches!(method, "FetchBlock" | "History");
         let turn = if is_fetch { Some(self.fetches.take_turn(&client).await?) } else { None };
-        let memory = self.fetches.take(&self.method_bytes, &client, more_bytes?).await?;
+        let memory = match &turn {
+            Some(turn) => {
+                head.extensions.insert(turn.clone());
+                self.fetches.take_for_turn(&self.method_bytes, &client, more_bytes?).await?
+            }
+            None => self.fetches.take(&self.method_bytes, &client, more_bytes?).await?,
+        };
         let permits = Arc::new([call, memory]);
         let Ok(mut response) = self.routes.clone().oneshot(Request::from_parts(head, body)).await;
         // The library's own refusals, such as of a message that it can't decode. No retry cures them.

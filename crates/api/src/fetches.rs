@@ -1,7 +1,7 @@
 //! The turns of fetches and histories. One that its caller has stopped reading keeps its turn and its
 //! memory only until another process needs them.
 
-use std::pin::Pin;
+use std::pin::{Pin, pin};
 use std::sync::{Arc, Weak};
 use std::task::{Context, Poll};
 use std::time::Duration;
@@ -19,9 +19,12 @@ use tonic::body::Body;
 use crate::client::Client;
 use crate::quota::{Permit, Quota};
 use crate::seats::OpenCall;
+use crate::turn::Turn;
 
 /// Each fetch or history holds a block on the disk, and a few parts in memory, until its caller has read it.
 const MOST_FETCHES: usize = 5;
+/// Blocks of this many bytes in all may be on the disk without a turn, so that their calls can lend theirs.
+pub(crate) const SPARE_BYTES: u32 = 256 << 20;
 /// Those that wait for a turn count too.
 const MOST_OF_ONE_CLIENT: usize = 4;
 /// A call waits this long for a turn. Without a queue, callers that call again at once would keep them all.
@@ -31,15 +34,22 @@ const STUCK_AFTER: Duration = Duration::from_secs(3);
 /// The memory of a call that has made way is free once its connection has closed.
 const CLOSING_TIME: Duration = Duration::from_millis(50);
 
+/// The server holds one reference to it, and each [`Turn`] another.
 pub(crate) struct Fetches {
     shares: Arc<Quota>,
     /// It serves its waiters in order.
     turns: Arc<Semaphore>,
+    spare_bytes: Arc<Semaphore>,
     /// Each is `None` once it has made way.
     open: Mutex<Vec<Weak<Mutex<Option<Fetch>>>>>,
 }
 
-pub(crate) type Turn = (Permit, OwnedSemaphorePermit);
+/// What a stuck call is ended for.
+#[derive(Clone, Copy, PartialEq)]
+enum Need {
+    Turn,
+    Memory,
+}
 
 struct Fetch {
     client: Client,
@@ -47,24 +57,63 @@ struct Fetch {
     /// `None` while the connection waits for the next part.
     unread_since: Option<Instant>,
     call: OpenCall,
-    _turn: Turn,
+    turn: Turn,
 }
 
 impl Fetches {
-    pub fn new() -> Self {
+    pub fn new() -> Arc<Self> {
         let shares = Quota::for_each_client("fetches and histories", MOST_OF_ONE_CLIENT);
-        Self { shares, turns: Arc::new(Semaphore::new(MOST_FETCHES)), open: Mutex::default() }
+        Arc::new(Self {
+            shares,
+            turns: Arc::new(Semaphore::new(MOST_FETCHES)),
+            spare_bytes: Arc::new(Semaphore::new(SPARE_BYTES as usize)),
+            open: Mutex::default(),
+        })
     }
 
-    pub async fn take_turn(&self, client: &Client) -> Result<Turn, Refusal> {
+    pub async fn take_turn(self: &Arc<Self>, client: &Client) -> Result<Turn, Refusal> {
         let share = self.shares.take(client, 1)?;
-        if self.turns.available_permits() == 0 && self.end_stuck(client) {
+        if self.turns.available_permits() == 0 && self.end_stuck(client, Need::Turn) {
             sleep(CLOSING_TIME).await;
         }
         let turn = timeout(QUEUE_TIME, self.turns.clone().acquire_owned()).await;
         let why =
             format!("the node's clients may hold at most {MOST_FETCHES} fetches and histories");
-        Ok((share, turn.ok().and_then(Result::ok).ok_or(Refusal::Busy(why))?))
+        let permit = turn.ok().and_then(Result::ok).ok_or(Refusal::Busy(why))?;
+        Ok(Turn::new(self.clone(), client.clone(), share, permit))
+    }
+
+    /// For a call that has lent its turn. It is under way, so it is not refused.
+    pub async fn wait_for_turn(&self, client: &Client) -> OwnedSemaphorePermit {
+        let mut turn = pin!(self.turns.clone().acquire_owned());
+        loop {
+            match timeout(QUEUE_TIME, &mut turn).await {
+                Ok(permit) => return permit.expect("the semaphore is never closed"),
+                Err(_) => _ = self.end_stuck(client, Need::Turn),
+            }
+        }
+    }
+
+    pub fn take_free_turn(&self) -> Option<OwnedSemaphorePermit> {
+        self.turns.clone().try_acquire_owned().ok()
+    }
+
+    pub fn take_spare(&self, bytes: u32) -> Option<OwnedSemaphorePermit> {
+        self.spare_bytes.clone().try_acquire_many_owned(bytes).ok()
+    }
+
+    /// As [`Self::take`], for a call that has a turn. One that got in on a lent turn must leave twice
+    /// its memory free. Otherwise waiting histories could use it up, and shut out every other call.
+    pub async fn take_for_turn(
+        self: &Arc<Self>,
+        quota: &Arc<Quota>,
+        client: &Client,
+        amount: usize,
+    ) -> Result<Permit, Refusal> {
+        let calls = Arc::strong_count(self) - 1;
+        let kept_free = if calls > MOST_FETCHES { 2 * amount } else { 0 };
+        let _kept_free = self.take(quota, client, kept_free).await?;
+        self.take(quota, client, amount).await
     }
 
     /// Takes of `quota`. While other clients have used it up, their stuck calls are ended one by one.
@@ -76,7 +125,10 @@ impl Fetches {
     ) -> Result<Permit, Refusal> {
         loop {
             match quota.take(client, amount) {
-                Err(_) if quota.is_within_share(client, amount) && self.end_stuck(client) => {
+                Err(_)
+                    if quota.is_within_share(client, amount)
+                        && self.end_stuck(client, Need::Memory) =>
+                {
                     sleep(CLOSING_TIME).await;
                 }
                 taken => return taken,
@@ -86,7 +138,7 @@ impl Fetches {
 
     /// Holds `turn` for as long as `parts` are being read.
     pub fn watch(&self, client: Client, call: OpenCall, turn: Turn, parts: Body) -> Body {
-        let fetch = Fetch { client, parts, unread_since: None, call, _turn: turn };
+        let fetch = Fetch { client, parts, unread_since: None, call, turn };
         let (fetch, mut open) = (Arc::new(Mutex::new(Some(fetch))), self.open.lock());
         open.retain(|it| it.strong_count() > 0);
         open.push(Arc::downgrade(&fetch));
@@ -94,9 +146,11 @@ impl Fetches {
     }
 
     /// Ends the call that has been stuck longest, unless it is this client's. Returns whether there was one.
-    fn end_stuck(&self, client: &Client) -> bool {
+    fn end_stuck(&self, client: &Client, need: Need) -> bool {
+        let is_of_use =
+            |it: &Fetch| it.client != *client && (need == Need::Memory || !it.turn.is_lent());
         let stuck_since = |it: &Fetch| {
-            it.unread_since.filter(|since| it.client != *client && since.elapsed() >= STUCK_AFTER)
+            it.unread_since.filter(|since| is_of_use(it) && since.elapsed() >= STUCK_AFTER)
         };
         let open = Vec::from_iter(self.open.lock().iter().filter_map(Weak::upgrade));
         let stuck = open.iter().filter_map(|it| Some((stuck_since(it.try_lock()?.as_ref()?)?, it)));

@@ -21,6 +21,7 @@ mod service;
 mod subscriber;
 mod tasks;
 mod threads;
+mod turn;
 
 pub use admission::MOST_CALLS;
 use bytes::Bytes;
@@ -34,6 +35,7 @@ pub use progress::MOST_SUBSCRIBERS;
 pub use server::{MOST_CONNECTIONS, Server};
 pub use subscriber::Subscriber;
 pub use threads::Threads;
+pub use turn::{BlockRoom, Turn};
 
 /// The most file descriptors that the server takes.
 pub const MOST_FILES: usize = MOST_CONNECTIONS + seats::MOST_REFUSED_CONNECTIONS + 4;
@@ -68,6 +70,7 @@ pub trait Backend: Send + Sync + 'static {
         &self,
         slot: u64,
         id: [u8; 32],
+        turn: Turn,
     ) -> impl Future<Output = Result<WaitingBlock, Refusal>> + Send;
 
     /// Refuses a follower while the node is catching up, though the [`Feed`] may serve subscribers already.
@@ -80,11 +83,15 @@ pub trait Backend: Send + Sync + 'static {
         &self,
         (slot, id): proto::BlockName,
     ) -> impl Future<Output = Option<WaitingBlock>> + Send {
-        async move { self.fetch_block(slot, id).await.ok() }
+        async move { self.fetch_block(slot, id, Turn::default()).await.ok() }
     }
 
     /// Starts on the blocks of these slots. Not called while the node is catching up.
-    fn history(&self, request: proto::HistoryRequest) -> Result<WaitingHistory, Refusal>;
+    fn history(
+        &self,
+        request: proto::HistoryRequest,
+        turn: Turn,
+    ) -> Result<WaitingHistory, Refusal>;
 
     /// Takes the host's own fragments, waiting for room if need be.
     fn submit_fragments(

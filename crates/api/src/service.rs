@@ -21,7 +21,7 @@ use crate::client::Caller;
 use crate::follower::SearchTasks;
 use crate::frames::Opened;
 use crate::quota::Quota;
-use crate::{Backend, Feed, WaitingBlock};
+use crate::{Backend, Feed, Turn, WaitingBlock, WaitingHistory};
 
 const LARGEST_PART_BYTES: usize = 1 << 20;
 /// The longest time between two of a node's calls of [`Feed::heartbeat`].
@@ -94,11 +94,13 @@ impl<B: Backend> Keelway for Service<B> {
         &self,
         request: Request<FetchBlockRequest>,
     ) -> Reply<Self::FetchBlockStream> {
+        let turn = turn(&request);
         let FetchBlockRequest { slot, id } = request.into_inner();
         let id = id[..]
             .try_into()
             .map_err(|_| Refusal::Invalid(format!("an id is 32 bytes, not {}", id.len())))?;
-        self.fetching(async { Ok(into_parts(self.backend.fetch_block(slot, id).await?)) }).await
+        let search = async { self.backend.fetch_block(slot, id, turn.clone()).await };
+        self.fetching(async { Ok(into_parts(turn.lend_during(search).await?)) }).await
     }
 
     async fn history(&self, request: Request<HistoryRequest>) -> Reply<Self::HistoryStream> {
@@ -106,8 +108,13 @@ impl<B: Backend> Keelway for Service<B> {
             HistoryItem::Block(block) => into_parts(block).map_ok(history_part::Kind::Part).boxed(),
             HistoryItem::Gap(gap) => stream::iter([Ok(history_part::Kind::Gap(gap))]).boxed(),
         };
+        let next = async |(mut items, turn): (WaitingHistory, Turn)| {
+            Some((turn.lend_during(items.next()).await?, (items, turn)))
+        };
         let parts = async {
-            let kinds = self.backend.history(request.into_inner())?.map_ok(kinds).try_flatten();
+            let turn = turn(&request);
+            let items = self.backend.history(request.into_inner(), turn.clone())?;
+            let kinds = stream::unfold((items, turn), next).map_ok(kinds).try_flatten();
             Ok(kinds.map_ok(|kind| HistoryPart { kind: Some(kind) }))
         };
         self.fetching(parts).await
@@ -147,6 +154,10 @@ impl<B: Backend> Keelway for Service<B> {
 
 fn caller<T>(request: &Request<T>) -> Caller {
     request.extensions().get::<Caller>().expect("admission adds it").clone()
+}
+
+fn turn<T>(request: &Request<T>) -> Turn {
+    request.extensions().get::<Turn>().expect("admission adds it").clone()
 }
 
 /// A piece is read only when the connection has room for it.

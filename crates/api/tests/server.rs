@@ -68,11 +68,20 @@ impl Backend for FakeHost {
         !*self.is_cut_off.lock().unwrap()
     }
 
-    fn history(&self, _: proto::HistoryRequest) -> Result<keelway_api::WaitingHistory, Refusal> {
+    fn history(
+        &self,
+        _: proto::HistoryRequest,
+        _: keelway_api::Turn,
+    ) -> Result<keelway_api::WaitingHistory, Refusal> {
         Err(Refusal::Stopping)
     }
 
-    async fn fetch_block(&self, slot: u64, _: [u8; 32]) -> Result<WaitingBlock, Refusal> {
+    async fn fetch_block(
+        &self,
+        slot: u64,
+        _: [u8; 32],
+        _: keelway_api::Turn,
+    ) -> Result<WaitingBlock, Refusal> {
         let failure = match slot {
             BIG_SLOT => None,
             UNREADABLE_SLOT => Some(Err(Refusal::Busy("can't read it back".into()))),

@@ -3,7 +3,7 @@
 use std::iter::once;
 use std::sync::Arc;
 
-use keelway_api::{FetchedBlock, Refusal, WaitingBlock, proto};
+use keelway_api::{BlockRoom, FetchedBlock, Refusal, Turn, WaitingBlock, proto};
 use keelway_fragment::Root;
 use keelway_ledger::LedgerError;
 use keelway_pool::{Queue, run};
@@ -22,11 +22,16 @@ pub fn drafts(core: &Core) -> Drafts {
 }
 
 /// Finds and checks the whole block. Its bytes stay on the disk until they are read.
-pub async fn find(node: &NodeHandle, slot: u64, id: Root) -> Result<WaitingBlock, Refusal> {
+pub async fn find(
+    node: &NodeHandle,
+    slot: u64,
+    id: Root,
+    turn: &Turn,
+) -> Result<WaitingBlock, Refusal> {
     node.core.readiness.lock().may_serve().map_err(Refusal::CatchingUp)?;
     let plan = Plan { scope: Scope::Everyone, limit: Limit::Needed };
     let mut report = Report::default();
-    match find_within(node, slot, id, plan, None, &mut report).await {
+    match find_within(node, slot, id, plan, None, turn, &mut report).await {
         Err(Refusal::NotFound(_)) if is_cut_off(node, slot, &report).await? => Err(cut_off()),
         found => found,
     }
@@ -81,12 +86,14 @@ pub async fn find_within(
     id: Root,
     plan: Plan,
     begun: Option<Arc<Draft>>,
+    turn: &Turn,
     report: &mut Report,
 ) -> Result<WaitingBlock, Refusal> {
     let core = &node.core;
     let drafts = drafts(core);
     core.wait_for_schedule(Some(slot)).await;
     let leader = core.schedule().leader(slot).copied();
+    let mut room = turn.room().await;
     let found = match leader.filter(|_| plan.scope != Scope::Holders(Vec::new())) {
         Some(leader) => {
             let draft = match begun {
@@ -96,7 +103,7 @@ pub async fn find_within(
                 }
             };
             if draft.wanted().is_some() {
-                *report = node.cluster.fetch(draft.clone(), plan).await;
+                *report = ask_peers(node, &draft, plan, turn, &mut room).await;
             }
             run(Queue::Host, move || draft.finish()).await
         }
@@ -125,8 +132,33 @@ pub async fn find_within(
     let block = proto::Block { slot, id, parent_slot, parent_id, bytes: bytes.into() };
     let lost =
         move |error| Refusal::Busy(format!("can't read a fetched block back in {folder}: {error}"));
-    let pieces = Box::new(parts.map(move |part| part.map_err(&lost)));
+    if !room.try_fit(bytes) {
+        room = turn.room().await;
+    }
+    let pieces = Box::new(parts.map(move |part| {
+        let _held_while_the_block_is = &room;
+        part.map_err(&lost)
+    }));
     Ok(WaitingBlock { block, batch_ends, sets, conflict: None, pieces })
+}
+
+/// Adds what peers have to `draft`, and pays for its `room` as it grows.
+async fn ask_peers(
+    node: &NodeHandle,
+    draft: &Arc<Draft>,
+    plan: Plan,
+    turn: &Turn,
+    room: &mut BlockRoom,
+) -> Report {
+    let mut bytes = draft.watch_bytes();
+    tokio::select! {
+        biased;
+        report = node.cluster.fetch(draft.clone(), plan.clone()) => return report,
+        _ = bytes.wait_for(|&bytes| !room.try_fit(bytes) && draft.wanted().is_some()) => {}
+    }
+    // The transfer begins anew, from where the draft is, so that the wait counts against no peer.
+    *room = turn.room().await;
+    node.cluster.fetch(draft.clone(), plan).await
 }
 
 /// Reads all of the block into memory, which is then the host's.

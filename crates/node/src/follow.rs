@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures_util::FutureExt;
 use keelway_api::proto::{BlockName, Inventory};
-use keelway_api::{Follower, Refusal, WaitingBlock};
+use keelway_api::{Follower, Refusal, Turn, WaitingBlock};
 use keelway_pool::{Queue, run};
 use keelway_transfer::{Limit, Plan, Report, Scope};
 
@@ -35,7 +35,8 @@ pub fn check_caught_up(node: &NodeHandle) -> Result<(), Refusal> {
 /// the follower gets it from there once it is durable.
 pub async fn find_ancestor(node: NodeHandle, (slot, id): BlockName) -> Option<WaitingBlock> {
     if !can_log(&node, slot).await? {
-        let found = fetch::find_within(&node, slot, id, PLAN, None, &mut Report::default()).await;
+        let (turn, mut report) = (Turn::default(), Report::default());
+        let found = fetch::find_within(&node, slot, id, PLAN, None, &turn, &mut report).await;
         return found.inspect_err(|why| tracing::debug!(%why, "a follower lacks an ancestor")).ok();
     }
     tokio::time::sleep(HEAD_START_OF_REPAIR).await;

@@ -5,7 +5,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use keelway_api::{
-    Backend, FetchedBlock, NodeStatus, Refusal, Subscriber, WaitingBlock, WaitingHistory, proto,
+    Backend, FetchedBlock, NodeStatus, Refusal, Subscriber, Turn, WaitingBlock, WaitingHistory,
+    proto,
 };
 use keelway_fragment::{Keypair, Root, Signer, Verifier};
 
@@ -46,7 +47,7 @@ impl NodeHandle {
     ///
     /// The block that it returns is the host's memory, outside the node's limit.
     pub async fn fetch_block(&self, slot: u64, id: Root) -> Result<FetchedBlock, Refusal> {
-        fetch::load(fetch::find(self, slot, id).await?).await
+        fetch::load(fetch::find(self, slot, id, &Turn::default()).await?).await
     }
 
     /// Gets the whole blocks of these slots, oldest first, from the log and from whichever peers reach
@@ -55,6 +56,7 @@ impl NodeHandle {
         History::new(
             self.clone(),
             proto::HistoryRequest { first_slot, last_slot, ..Default::default() },
+            Turn::default(),
         )
     }
 
@@ -120,8 +122,8 @@ impl Backend for ApiBackend {
         self.0.readiness().is_ok()
     }
 
-    async fn fetch_block(&self, slot: u64, id: Root) -> Result<WaitingBlock, Refusal> {
-        fetch::find(&self.0, slot, id).await
+    async fn fetch_block(&self, slot: u64, id: Root, turn: Turn) -> Result<WaitingBlock, Refusal> {
+        fetch::find(&self.0, slot, id, &turn).await
     }
 
     fn check_caught_up(&self) -> Result<(), Refusal> {
@@ -132,10 +134,17 @@ impl Backend for ApiBackend {
         crate::follow::find_ancestor(self.0.clone(), block).await
     }
 
-    fn history(&self, request: proto::HistoryRequest) -> Result<WaitingHistory, Refusal> {
+    fn history(
+        &self,
+        request: proto::HistoryRequest,
+        turn: Turn,
+    ) -> Result<WaitingHistory, Refusal> {
         let next =
             async |mut history: History| Ok(history.next_waiting().await?.zip(Some(history)));
-        Ok(Box::pin(futures_util::stream::try_unfold(History::new(self.0.clone(), request)?, next)))
+        Ok(Box::pin(futures_util::stream::try_unfold(
+            History::new(self.0.clone(), request, turn)?,
+            next,
+        )))
     }
 
     async fn submit_fragments(&self, fragments: Vec<Bytes>) -> Result<(), Refusal> {

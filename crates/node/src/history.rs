@@ -8,7 +8,7 @@ use std::ops::{Range, RangeInclusive};
 use std::time::Duration;
 
 use keelway_api::proto::MOST_RUNS_AGAIN;
-use keelway_api::{HistoryItem, Refusal, WaitingBlock, proto};
+use keelway_api::{HistoryItem, Refusal, Turn, WaitingBlock, proto};
 use keelway_fragment::{PublicKey, Root};
 use keelway_pool::Queue;
 use keelway_sequencer::FarLink;
@@ -33,7 +33,11 @@ pub struct History {
 }
 
 impl History {
-    pub(crate) fn new(node: NodeHandle, request: proto::HistoryRequest) -> Result<Self, Refusal> {
+    pub(crate) fn new(
+        node: NodeHandle,
+        request: proto::HistoryRequest,
+        turn: Turn,
+    ) -> Result<Self, Refusal> {
         let proto::HistoryRequest { first_slot, last_slot, again, skip_last_round, cursor } =
             request;
         if !cursor.is_empty() {
@@ -48,8 +52,12 @@ impl History {
             runs.insert_run(checked(run.first_slot, run.last_slot)?);
         }
         node.core.readiness.lock().may_serve().map_err(Refusal::CatchingUp)?;
-        let store =
-            LogAndPeers { node: node.clone(), ahead: Mutex::default(), proofs: Proofs::default() };
+        let store = LogAndPeers {
+            node: node.clone(),
+            turn,
+            ahead: Mutex::default(),
+            proofs: Proofs::default(),
+        };
         let steps = match again.is_empty() {
             true if skip_last_round => history::History::new(store, slots).without_last_round(),
             true => history::History::new(store, slots),
@@ -129,6 +137,7 @@ fn checked(first_slot: u64, last_slot: u64) -> Result<Range<u64>, Refusal> {
 
 struct LogAndPeers {
     node: NodeHandle,
+    turn: Turn,
     ahead: Mutex<BTreeMap<BlockName, Ahead>>,
     proofs: Proofs,
 }
@@ -251,7 +260,7 @@ impl Sources for LogAndPeers {
             Some((_, ahead)) => ahead.into_draft().await,
             None => None,
         };
-        match fetch::find_within(&self.node, slot, id, plan, begun, report).await {
+        match fetch::find_within(&self.node, slot, id, plan, begun, &self.turn, report).await {
             Ok(mut waiting) => {
                 waiting.conflict = self.proofs.fetch(&self.node, slot).await;
                 let parent_id = Root::try_from(&waiting.block.parent_id[..]).unwrap_or_default();

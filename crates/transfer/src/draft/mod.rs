@@ -12,6 +12,7 @@ use keelway_sequencer::LatePart;
 use keelway_stream::archive::Archive;
 use keelway_stream::proto::SetEnd;
 use parking_lot::Mutex;
+use tokio::sync::watch;
 
 pub use self::spool::Spool;
 use crate::Gain;
@@ -27,6 +28,7 @@ pub struct Draft {
     /// Locked while the disk is waited for. `None` once it is finished.
     work: Mutex<Option<Work>>,
     wanted: Mutex<Option<Root>>,
+    bytes: watch::Sender<u32>,
 }
 
 struct Work {
@@ -105,7 +107,8 @@ impl Drafts {
 
     fn draft(&self, slot: u64, leader: PublicKey, work: Work) -> Draft {
         let (archive, wanted) = (self.archive.clone(), Mutex::new(work.wanted()));
-        Draft { slot, leader, archive, work: Mutex::new(Some(work)), wanted }
+        let bytes = watch::Sender::new(work.bytes);
+        Draft { slot, leader, archive, work: Mutex::new(Some(work)), wanted, bytes }
     }
 
     fn work(&self, (slot, id): BlockName, to_log: Option<ToLog>) -> Work {
@@ -177,12 +180,18 @@ impl Draft {
         gain.proven = if work.check.is_broken() { gain.added } else { all };
         work.log_error = work.add_from_log(&self.archive, self.slot).err();
         *self.wanted.lock() = work.wanted();
+        self.bytes.send_replace(work.bytes);
         gain
     }
 
     /// How many sets it has, and the bytes that it keeps of them. It may wait for the disk.
     pub fn size(&self) -> (usize, u64) {
         self.work.lock().as_ref().map_or((0, 0), |work| (work.sets.len(), work.bytes.into()))
+    }
+
+    /// Follows the bytes that it keeps, without waiting for the disk.
+    pub fn watch_bytes(&self) -> watch::Receiver<u32> {
+        self.bytes.subscribe()
     }
 
     /// The block's slot.

@@ -1,14 +1,17 @@
 """One of four members has just started, and has no tip. A block is lost for good, and five fills of
 another member go on asking for it. Control: the first member is down.
+With `large=1` the lost block's child, which each History call keeps meanwhile, is on the disk.
 
 Exit 1 if `keelway fetch` of a block in that member's own log gets `busy`.
 """
 
 import asyncio
 
-from rigs.basics import CONTROL, now, sleep, until
+from rigs.basics import CONTROL, now, opt, sleep, until
 from rigs.chains import leaders, send
 from rigs.cluster import Consumer, main
+
+LARGE = opt("large", 0)
 
 
 async def case(net):
@@ -23,7 +26,8 @@ async def case(net):
     async def chain():
         for slot in range(first, first + 200):
             await net.at(slot)
-            send(net, net.block(slot, sets=1, k=4), [] if slot == first + 3 else nodes)
+            sets, k = (8, 32) if LARGE and slot == first + 4 else (1, 4)
+            send(net, net.block(slot, sets=sets, k=k), [] if slot == first + 3 else nodes)
 
     net.chain = asyncio.ensure_future(chain())
     fills = [Consumer(node, "--from-slot", first, fill=True, name=f"f{i}") for i in range(5)]

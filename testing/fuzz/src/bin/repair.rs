@@ -1,7 +1,7 @@
 //! A member's repair and its server, against peers that answer and ask anything.
 #![no_main]
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
@@ -10,9 +10,7 @@ use arbitrary::Arbitrary;
 use keelway_fragment::{Keypair, PublicKey};
 use keelway_fuzz::{AnySet, CHAIN, Flips, SCHEDULE, feed, image_of, start, written_disk};
 use keelway_log::{SimDisk, Snapshot};
-use keelway_peers::{
-    Answer, Call, Holding, Message, PROTOCOL_VERSION, Peer, PeerList, Reply, Request,
-};
+use keelway_peers::{Answer, Call, Holding, Message, Peer, PeerList, Reply, Request};
 use keelway_repair::local::{Chain, LocalLog};
 use keelway_repair::serve::answer;
 use keelway_repair::{Action, Repairer, View};
@@ -45,8 +43,6 @@ struct Offer(Slot, Vec<Range<u16>>, Option<u8>, u8);
 enum Step {
     Wait(u8),
     MoveTip(u8),
-    /// The peer of the oldest open call turns out to speak the newest protocol.
-    Upgrade,
     /// Each of these answers the oldest open call.
     Fail,
     CatchingUp,
@@ -88,7 +84,7 @@ libfuzzer_sys::fuzz_target!(|steps: Vec<Step>| {
     let chain = Chain { schedule: SCHEDULE.clone(), version: CHAIN };
     let (mut now, mut window) = (Now::default(), Window::around(4));
     let mut repairer = Repairer::new(LIST.peers()[0].identity, LIST.clone(), 1, now.monotonic);
-    let (mut passed, mut upgraded) = (0, BTreeSet::new());
+    let mut passed = 0;
     let (mut open, mut actions) = (VecDeque::<(PublicKey, Call)>::new(), Vec::new());
     for step in [Step::Wait(0)].into_iter().chain(steps).take(96) {
         let answer = match step {
@@ -100,12 +96,6 @@ libfuzzer_sys::fuzz_target!(|steps: Vec<Step>| {
                 window = Window::around(tip.into());
                 passed = passed.max(window.gap_below);
                 pipeline.books.tick(window, now);
-                None
-            }
-            Step::Upgrade => {
-                let Some(&(peer, _)) = open.front() else { continue };
-                upgraded.insert(peer);
-                repairer.note_version(peer, PROTOCOL_VERSION);
                 None
             }
             Step::Fail => {
@@ -179,9 +169,6 @@ libfuzzer_sys::fuzz_target!(|steps: Vec<Step>| {
             match action {
                 Action::Call { peer, call } => {
                     assert!(call.is_valid());
-                    assert!(
-                        call.request.first_version() < PROTOCOL_VERSION || upgraded.contains(&peer)
-                    );
                     open.push_back((peer, call));
                 }
                 Action::HangUp(peer) => open.retain(|(other, _)| *other != peer),

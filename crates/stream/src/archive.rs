@@ -296,6 +296,15 @@ impl Archive {
         Ok(begun.unwrap_or_default())
     }
 
+    /// Whether the slot has begun and not ended. Its [`Holdings`] alone can't tell, since a trim may take a
+    /// slot's ending and leave sets that were logged after it.
+    pub(crate) fn is_open(&self, slot: u64) -> Result<bool, LedgerError> {
+        let held = self.held_in(slot..slot.saturating_add(1))?;
+        let oldest = self.oldest();
+        Ok(held.slots.get(&slot).is_some_and(|it| it.ending.is_none())
+            && self.with_slots(|slots| slots.is_unclosed_since(slot, oldest)) == Some(true))
+    }
+
     /// Whether the log has lost its first segment.
     pub fn is_trimmed(&self) -> bool {
         self.reader.segments().start > 0

@@ -56,6 +56,11 @@ impl Slots {
         self.unclosed.by_slot().get(&slot).or_else(|| self.cached.get(&slot))
     }
 
+    /// Whether the slot is not closed, and has no record before `oldest`.
+    pub fn is_unclosed_since(&self, slot: u64, oldest: Position) -> bool {
+        self.unclosed.by_slot().get(&slot).is_some_and(|index| index.first >= oldest)
+    }
+
     pub fn bytes(&self) -> usize {
         self.unclosed.bytes() + self.cached_bytes
     }

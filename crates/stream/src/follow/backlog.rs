@@ -187,6 +187,7 @@ impl Backlog {
             // The consumer keeps what it has begun, since the block may come late.
             Some(Ending::Abandoned(AbandonReason::Expired)) => return Ok(None),
             Some(Ending::Abandoned(reason)) => return Ok(self.abandon(slot, reason, gate)),
+            None if !self.archive.is_open(slot)? => return Ok(None),
             None => None,
         };
         if !gate.lacks_version(slot, id) {
@@ -194,7 +195,7 @@ impl Backlog {
         }
         let sets = self.archive.sets(slot)?;
         // If the slot has ended meanwhile, the last of these sets may be one that broke a rule.
-        if id.is_none() && self.holdings(slot)?.ending.is_some() {
+        if id.is_none() && !self.archive.is_open(slot)? {
             self.add_current(slot);
             return Ok(None);
         }

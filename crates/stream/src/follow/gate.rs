@@ -4,6 +4,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use keelway_ancestry::NO_ID;
 use keelway_fragment::{PublicKey, Root};
 use keelway_proto::{
     Abandoned, Begun, Block, BlockName, Conflict, FollowEvent, FollowKind, Inventory, Missing,
@@ -103,6 +104,7 @@ impl Gate {
         self.give(FollowKind::Block(block));
         // A search stays on the account of those who began it, however far back it leads.
         let leaders = self.searches.end((slot, id)).unwrap_or_else(|| vec![(self.leader_of)(slot)]);
+        self.searches.end((slot, NO_ID));
         if lacks(&self.has, slot, parent) {
             self.searches.want(parent, &leaders, now);
         }
@@ -127,7 +129,10 @@ impl Gate {
 
     /// Names the ancestors that are overdue, but for slots in which one `may_be_here` already.
     pub fn tell_missing(&mut self, may_be_here: impl Fn(u64) -> bool, now: Duration) {
-        for (slot, id) in self.searches.take_overdue(may_be_here, now) {
+        let oldest_slot = self.has.blocks().next().map_or(u64::MAX, |(block, _)| block.0);
+        // Below the oldest block, zeros may mean that the chain starts there.
+        let must_wait = |(slot, id)| id == NO_ID && slot < oldest_slot || may_be_here(slot);
+        for (slot, id) in self.searches.take_overdue(must_wait, now) {
             let unscheduled = (self.leader_of)(slot).is_none();
             self.give(FollowKind::Missing(Missing { slot, id: bytes_of(id), unscheduled }));
         }
@@ -157,9 +162,10 @@ impl Gate {
     }
 }
 
-/// Whether the consumer is owed this parent of a block in `slot`. An id of zeros names no block.
+/// Whether the consumer is owed this parent of a block in `slot`. For an id of zeros, any version will do.
 fn lacks(has: &Inventory, slot: u64, parent: BlockName) -> bool {
-    parent.0 < slot && parent.1 != Root::default() && has.wants(parent.0) && !has.has_block(parent)
+    let has_it = if parent.1 == NO_ID { has.has_block_in(parent.0) } else { has.has_block(parent) };
+    parent.0 < slot && has.wants(parent.0) && !has_it
 }
 
 pub(super) fn root_of(bytes: &[u8]) -> Root {

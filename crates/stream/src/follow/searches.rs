@@ -7,6 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use keelway_ancestry::NO_ID;
 use keelway_fragment::PublicKey;
 use keelway_proto::BlockName;
 use keelway_types::LeakyBucket;
@@ -81,6 +82,8 @@ impl Searches {
     }
 
     pub(super) fn want(&mut self, block: BlockName, leaders: &[Leader], now: Duration) {
+        // Without an id there is nothing to look for, so it joins no queue.
+        let leaders = if block.1 == NO_ID { &[] } else { leaders };
         let missing_at = Some(now + MISSING_AFTER);
         let new = Wanted { leaders: Vec::new(), missing_at, due: now, pause: FIRST_PAUSE };
         let wanted = self.wanted.entry(block).or_insert(new);
@@ -150,7 +153,7 @@ impl Searches {
     /// Each block is returned only once.
     pub(super) fn take_overdue(
         &mut self,
-        may_be_here: impl Fn(u64) -> bool,
+        must_wait: impl Fn(BlockName) -> bool,
         now: Duration,
     ) -> Vec<BlockName> {
         if now < self.next_scan_to_tell {
@@ -158,7 +161,7 @@ impl Searches {
         }
         self.next_scan_to_tell = now + SCAN_PERIOD;
         let overdue = self.wanted.iter_mut().filter_map(|(&block, wanted)| {
-            wanted.missing_at.take_if(|at| *at <= now && !may_be_here(block.0)).map(|_| block)
+            wanted.missing_at.take_if(|at| *at <= now && !must_wait(block)).map(|_| block)
         });
         overdue.take(MOST_TOLD_AT_ONCE).collect()
     }

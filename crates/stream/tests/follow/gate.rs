@@ -175,6 +175,30 @@ fn a_missing_ancestor_is_named_once_after_two_seconds_and_says_if_it_is_unschedu
 }
 
 #[test]
+fn a_parent_that_is_named_by_zeros_is_missing_only_in_an_empty_slot_in_mid_chain() {
+    let by_zeros = |slot| block((slot, [1; 32]), (slot - 1, [0; 32]));
+    let give = |gate: &mut Gate, slot| {
+        let block = by_zeros(slot);
+        gate.offer_range(Range { slot, end: 1, root: block.id.clone(), ..Range::default() }, None);
+        assert!(gate.offer_block(block, START));
+    };
+    let missing = |gate: &mut Gate, now| {
+        gate.tell_missing(|_| false, now);
+        assert_eq!(gate.searches.begin(|_| false, now), None, "zeros can't be fetched");
+        Vec::from_iter(gate.take_events().into_iter().filter_map(|event| match event.kind? {
+            FollowKind::Missing(missing) => Some(missing.slot),
+            _ => None,
+        }))
+    };
+    let mut gate = gate_for(&Inventory::from_slot(0));
+    [31, 30, 20].into_iter().for_each(|slot| give(&mut gate, slot));
+    assert_eq!(missing(&mut gate, MISSING_AFTER), [29]);
+    give(&mut gate, 10);
+    assert_eq!(missing(&mut gate, 2 * MISSING_AFTER), [19]);
+    assert_eq!(missing(&mut gate_for(gate.has()), MISSING_AFTER), [19, 29]);
+}
+
+#[test]
 fn the_longest_list_fits_one_message_and_a_bad_one_is_refused() {
     let slots = u64::MAX - MOST_ENTRIES as u64..u64::MAX;
     let longest = FollowRequest::from(&orphans(slots.map(|slot| (slot, slot - 1))));

@@ -243,10 +243,13 @@ impl Feed {
         self.refused.0.lock().take()
     }
 
-    /// A consumer that is passed over here calls again.
+    /// Each caller waits for its turn. Consumers retry in step, so the same one could be passed over each time.
     async fn note_refused(&self, cursor: String) {
         let (log, (oldest, turn)) = (self.log.clone(), &*self.refused);
-        let Some(_turn) = turn.try_acquire().ok().filter(|_| log.stall().is_none()) else { return };
+        if log.stall().is_some() {
+            return;
+        }
+        let _turn = turn.acquire().await;
         let place = keelway_pool::run(Queue::Host, move || place_of_cursor(&log, &cursor)).await;
         let mut oldest = oldest.lock();
         *oldest = oldest.iter().copied().chain(place).min();

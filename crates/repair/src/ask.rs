@@ -77,8 +77,8 @@ impl Repairer {
                 for &slot in lane {
                     let is_full =
                         |p: &Partner| p.offers.is_empty() || p.room(Need::Images).is_none();
-                    let open = self.open_requests().map(|open| open.indices() as usize);
-                    if self.partners.iter().all(is_full) || self.budget.is_paused(open, view, now) {
+                    if self.partners.iter().all(is_full) || self.is_paused(costs[&slot], view, now)
+                    {
                         break;
                     }
                     if slot >= window_from || self.may_fill(slot, window_from, view, now) {
@@ -87,6 +87,12 @@ impl Repairer {
                 }
             }
         }
+    }
+
+    /// Whether a fetch of so many indices waits for consumers. What is on its way counts as logged.
+    pub(super) fn is_paused(&self, indices: usize, view: &View, now: Duration) -> bool {
+        let open = self.open_requests().map(|open| open.indices() as usize);
+        self.budget.is_paused(indices, open.chain([self.late.open_indices()]), view, now)
     }
 
     /// Whether the log has room for a slot behind the window. One that is begun is finished.

@@ -4,6 +4,9 @@
 //! peer's word, and decides about that offer alone. Live blocks can't be held back, so a node that
 //! is still catching up lets consumers in before its log wraps. A spent budget is renewed once the
 //! window has moved on, if consumers have read what it brought.
+//!
+//! A node that has just started doesn't know how far behind its consumers are. Until they have had
+//! time to call, it adds little to a log that is mostly full.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -24,6 +27,9 @@ const MOST_TAIL_DOUBT: u64 = 16;
 const QUARTERS_UNREAD: u64 = 5;
 /// With that much unread, fetching waits until consumers have had this long to connect.
 const CONSUMERS_HEAD_START: Duration = Duration::from_secs(1);
+/// For that long after a start, a log that is mostly full grows by only this part of an outage's
+/// half. That is 256 MiB by default, so a usual start does not wait.
+const FIRST_GROWTH_ONE_IN: u64 = 32;
 
 #[derive(Debug)]
 struct Outage {
@@ -64,9 +70,15 @@ pub(super) struct FillBudget {
     spent_at_tip: Option<u64>,
     /// Since when consumers may read.
     pub serving_since: Option<Duration>,
+    /// By then, each consumer that was waiting for the node to start has called.
+    first_calls_by: Duration,
 }
 
 impl FillBudget {
+    pub fn new(started_at: Duration) -> Self {
+        Self { first_calls_by: started_at + CONSUMERS_HEAD_START, ..Self::default() }
+    }
+
     /// Judges an offer of so many data indices, while requests for `open_indices` of other old slots
     /// are open. Once the outage has no room for a usual block, its rest is left to History.
     pub fn admit(
@@ -194,24 +206,42 @@ impl FillBudget {
 
     /// Lets consumers in if the node has caught up, or if they must not wait for that.
     pub fn judge_serving(&mut self, has_caught_up: bool, view: &View, now: Duration) {
-        if has_caught_up || is_wrapping(view, 0) {
+        if has_caught_up || view.logged_bytes.is_some_and(|unread| is_wrapping(unread, view)) {
             self.serving_since.get_or_insert(now);
         }
     }
 
     /// When consumers have had the time to connect.
-    pub fn head_start_ends(&self) -> Option<Duration> {
+    fn head_start_ends(&self) -> Option<Duration> {
         self.serving_since.map(|since| since + CONSUMERS_HEAD_START)
     }
 
-    /// Whether all but live slots wait, so that consumers are ahead of the trim.
+    /// The times at which a pause may end.
+    pub fn pause_ends(&self, view: &View) -> impl Iterator<Item = Duration> {
+        let first_calls_by = view.kept_and_grown_bytes.map(|_| self.first_calls_by);
+        first_calls_by.into_iter().chain(self.head_start_ends())
+    }
+
+    /// Whether a slot that is not live and lacks so many indices waits, so that consumers are ahead
+    /// of the trim.
     pub fn is_paused(
         &self,
+        indices: usize,
         open_indices: impl Iterator<Item = usize>,
         view: &View,
         now: Duration,
     ) -> bool {
-        self.head_start_ends().is_none_or(|end| now < end) && is_wrapping(view, open_indices.sum())
+        if self.head_start_ends().is_some_and(|end| now >= end) {
+            return false;
+        }
+        let [own, open] = [indices, open_indices.sum()].map(bytes_of);
+        let outruns_first_calls = view.kept_and_grown_bytes.is_some_and(|(kept, grown)| {
+            let growth = grown + open + own;
+            growth > view.fill_limit_bytes / FIRST_GROWTH_ONE_IN && is_wrapping(kept + growth, view)
+        });
+        // Its own size is left out here, or the log would never reach the mark that lets consumers in.
+        let is_due = view.logged_bytes.is_some_and(|unread| is_wrapping(unread + open, view));
+        is_due || (outruns_first_calls && now < self.first_calls_by)
     }
 
     /// The fill is still at work on `slot`, however long that takes.
@@ -234,10 +264,9 @@ fn bytes_of(indices: usize) -> u64 {
     indices as u64 * BYTES_PER_INDEX
 }
 
-/// Whether the log will soon trim what consumers could not read, once so many indices more have come.
-fn is_wrapping(view: &View, indices: usize) -> bool {
-    let unread = view.logged_bytes.map(|logged| logged + bytes_of(indices));
-    unread.is_some_and(|unread| unread / QUARTERS_UNREAD > view.fill_limit_bytes / 4)
+/// Whether the log will soon trim what consumers could not read.
+fn is_wrapping(unread_bytes: u64, view: &View) -> bool {
+    unread_bytes / QUARTERS_UNREAD > view.fill_limit_bytes / 4
 }
 
 #[cfg(test)]

@@ -90,6 +90,11 @@ pub(super) struct LateFetches {
 }
 
 impl LateFetches {
+    /// About how many data indices are being fetched, if each block is small.
+    pub fn open_indices(&self) -> usize {
+        self.running.len() * SMALL_INDICES
+    }
+
     /// When a step may start another fetch beside the running ones.
     pub fn next_start(&self) -> Option<Duration> {
         self.placed().last().map(|(_, began)| *began + self.head_start)
@@ -210,7 +215,7 @@ impl Repairer {
         out.extend(unwanted.map(|(block, _)| Action::CancelLate(block.number)));
         self.late.running.iter().for_each(|(it, _)| self.budget.note_fetching(it.slot, now));
         self.fetch_from_slow_holders(view, leaders, now, out);
-        if view.congested || self.budget.is_paused(std::iter::empty(), view, now) {
+        if view.congested || self.is_paused(0, view, now) {
             return;
         }
         // Older blocks must take neither the holders nor the link from those that readiness waits for.
@@ -219,7 +224,7 @@ impl Repairer {
         while !view.is_memory_short
             && let Some((block, indices)) =
                 self.late.choose_extra(first_slot, &self.partners, leaders)
-            && let open = self.late.running.len() * SMALL_INDICES
+            && let open = self.late.open_indices()
             && self.admit_late(&block, (indices, open), view, now) == Admission::Now
         {
             self.late.start(block, now, out);
@@ -240,6 +245,9 @@ impl Repairer {
         view: &View,
         now: Duration,
     ) -> Admission {
+        if self.is_paused(indices, view, now) {
+            return Admission::Later;
+        }
         if self.is_owed(slot) {
             return Admission::Now;
         }

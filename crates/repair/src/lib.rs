@@ -183,7 +183,7 @@ impl Repairer {
             comparisons: Comparisons::default(),
             pace: Pace::new(now),
             late: LateFetches::default(),
-            budget: FillBudget::default(),
+            budget: FillBudget::new(now),
             known_proofs: None,
             counters: RepairCounters::default(),
             records: PeerRecords::default(),
@@ -434,7 +434,7 @@ impl Repairer {
             self.contact.cut_off_at(),
         ];
         let deadlines = nudges.chain(stalls).chain(answers).chain(reservations);
-        let deadlines = deadlines.chain(self.budget.head_start_ends());
+        let deadlines = deadlines.chain(self.budget.pause_ends(view));
         deadlines.chain(recheck).chain(timers).filter(|&at| at > now).fold(next_poll, Duration::min)
     }
 

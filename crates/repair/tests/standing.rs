@@ -496,6 +496,33 @@ fn a_node_lets_consumers_in_before_its_log_wraps_and_is_ready_no_sooner() {
 }
 
 #[test]
+fn a_start_adds_little_to_a_full_log_until_consumers_have_had_time_to_call() {
+    const BLOCK_BYTES: u64 = 32_000;
+    // The log's limit and content in blocks, what peers hold, and how many blocks may come at once.
+    for (limit, kept, held, at_once) in [
+        (32, 30, TIP - 10..TIP, 0),
+        // The node is ready at once, and so refuses nobody.
+        (32, 30, TIP - 20..TIP - 10, 0),
+        (32, 4, TIP - 10..TIP, 10),
+        (1000, 900, TIP - 10..TIP, 10),
+    ] {
+        let mut node = Node::new(0, 2, 0, held.start);
+        node.view.fill_limit_bytes = limit * BLOCK_BYTES / 2;
+        for (seconds, blocks) in [(1, at_once), (3, 10)] {
+            while node.now < Duration::from_secs(seconds) {
+                let grown = node.asked.len() as u64 * BLOCK_BYTES;
+                node.view.logged_bytes = Some(grown);
+                node.view.kept_and_grown_bytes = Some((kept * BLOCK_BYTES, grown));
+                node.step(|_, request| serve(held.clone(), 32, request));
+            }
+            assert_eq!(node.asked.len(), blocks, "{kept} of {limit}, {held:?}, {seconds} s");
+            let has_window = blocks == 10 || held.end < TIP;
+            assert_eq!([node.is_ready(), node.repairer.serves_consumers()], [has_window; 2]);
+        }
+    }
+}
+
+#[test]
 fn a_false_size_costs_an_outage_none_of_its_blocks() {
     let mut node = Node::new(0, 4, 0, 900).caught_up();
     node.view.fill_limit_bytes = 60 * 32_000;

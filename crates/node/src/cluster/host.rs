@@ -44,6 +44,8 @@ pub struct PeerHost {
     /// Many answers that are forwarded at once would overflow the relay's queue.
     forward_turns: Semaphore,
     relay_wait: RelayWait,
+    /// The log's oldest segment and its end, as of the start.
+    log_at_start: (u64, Position),
     /// The oldest place that consumers have been kept from reading.
     unread_from: parking_lot::Mutex<Position>,
     /// The ledger takes one late block at a time. Small ones go in one step, and so share a turn.
@@ -63,6 +65,7 @@ impl PeerHost {
             relay,
             forward_turns: Semaphore::new(FORWARD_TURNS),
             relay_wait: RelayWait::default(),
+            log_at_start: (core.reader.segments().start, core.reader.end()),
             unread_from: core.reader.end().into(),
             late_turn: RwLock::default(),
             slot_turns: std::array::from_fn(|_| Mutex::default()),
@@ -89,13 +92,27 @@ impl PeerHost {
         Options::new(chain_version, log_limit.0).segment_bytes
     }
 
+    /// About how much was ever logged before this position.
+    fn bytes_before(&self, at: Position) -> u64 {
+        at.segment() * self.segment_bytes() + u64::from(at.offset())
+    }
+
+    fn grown_since(&self, at: Position) -> u64 {
+        self.bytes_before(self.core.reader.end()).saturating_sub(self.bytes_before(at))
+    }
+
+    fn kept_and_grown_bytes(&self) -> (u64, u64) {
+        let (oldest, end) = self.log_at_start;
+        let kept = self.bytes_before(end).saturating_sub(oldest * self.segment_bytes());
+        (kept, self.grown_since(end))
+    }
+
     /// About how much the log has grown since consumers were last able to read it.
     fn logged_bytes(&self) -> u64 {
-        let place = |at: Position| at.segment() * self.segment_bytes() + u64::from(at.offset());
         let mut from = self.unread_from.lock();
         let places = [self.core.unread.from(), self.core.feed.take_refused_place()];
         *from = places.into_iter().flatten().fold(*from, Position::min);
-        place(self.core.reader.end()).saturating_sub(place(*from))
+        self.grown_since(*from)
     }
 
     /// Feeds whole sets of an open slot as fragments, so that the workers pass them on.
@@ -257,6 +274,7 @@ impl Host for PeerHost {
         view.congested = asked_at.elapsed() > CONGESTED_WAIT;
         view.root = self.core.tip.lock().host().root;
         view.logged_bytes = Some(self.logged_bytes());
+        view.kept_and_grown_bytes = Some(self.kept_and_grown_bytes());
         view.consumers_keep_up = self.consumers_keep_up();
         view.is_memory_short = !self.core.can_lend_to_transfers();
         view.full_slots = {

@@ -483,3 +483,26 @@ async fn what_a_refused_consumer_had_left_unread_counts_too() {
     _ = rig.nodes[&0].subscribe(behind).await;
     until_consumers_are_let_in(&rig).await;
 }
+
+#[tokio::test]
+async fn a_refused_consumer_counts_though_others_call_at_the_same_moment() {
+    let mut rig = Rig::new(2);
+    rig.settings.log_limit = Size::mib(8);
+    let blocks = chain(TIP - 23..=TIP, 8);
+    let alone = rig.try_start(0, Settings { peers: None, ..rig.settings.clone() }).unwrap();
+    alone.set_tip(Some(TIP));
+    let mut subscriber = alone.subscribe(Start::Oldest).await.unwrap();
+    let behind = subscriber.next_batch().await.unwrap().cursor;
+    for block in &blocks {
+        alone.submit_fragments(block.fragments()).await.unwrap();
+    }
+    subscriber = alone.subscribe(Start::Live).await.unwrap();
+    let ahead = subscriber.next_batch().await.unwrap().cursor;
+    drop(subscriber);
+    alone.stop().unwrap();
+    rig.start(0);
+    let call = |cursor: &String| rig.nodes[&0].subscribe(Start::Cursor(cursor.clone()));
+    assert!(call(&ahead).await.is_err());
+    _ = tokio::join!(call(&ahead), call(&ahead), call(&behind));
+    until_consumers_are_let_in(&rig).await;
+}

@@ -62,6 +62,22 @@ Quiet machine, three runs of each in turn. The new build also has the release's 
 
 Full load gained nothing. At the least memory the process peaked at 98 MiB of 108, against 95. [Bug 540](bugs/540-dear-honest-sets-past-the-cpu.md) is what still loses blocks.
 
+## Each rule by itself
+
+The same build on the quiet machine, with one rule switched off. The host disturbed these three runs more than those above.
+
+| Switched off | Input | With the rule | Without |
+| --- | --- | --- | --- |
+| A turn goes on while the sets are open | `spin=8`, blocks of 12 | 12, 12, 12 | 2, 11, 5 |
+| Waiters don't spin again for the same holder | `spin=8`, p99 in ms. All blocks came | 921, 4,153, 636 | **241, 301, 355** |
+| Light slots | 4:4 beside 4:4, blocks lost | 0, 0, 0 | 1, 3, 2 |
+| Drops wait for the log | the same | 0, 0, 0 | 1, 1, 0 |
+| | 32:32 beside lone fragments | 0, 0, 0 in the runs above | 1, 1, 1 |
+
+So the change to spinning was a wrong guess, and we took it out again. Its commit is "Stop spinning for a lock whose holder has lost its core".
+
+Six more runs of 1,200 sets beside lone fragments lost 4, 1, 3, 0, 3 and 0 blocks. Version 0.6.0 was not run beside those, but **this is probably a regression**.
+
 ## Tests that changed
 
 Each of these first fills a pool with sets, and checks that it did. Smaller sets no longer filled it, so each failed on that check.

@@ -53,7 +53,7 @@ That shows no gain, and a liar could leave a bunch nearly empty in each run. The
 
 **The real cause.** The lock only started it. A slot's first packets open a set each, so it looked dear and was put aside. Late workers then took 19,000 of those packets a second, even once their sets were open, and the next slot's sets waited behind them.
 
-**Fix.** Only packets whose sets are not open count against that pace. Whole bunches are copied outside the lock, all proofs are checked outside it, and waiters stop spinning for a holder that has lost its core.
+**Fix.** Only packets whose sets are not open count against that pace. Whole bunches are copied outside the lock, and all proofs are checked outside it.
 Beside eight busy programs the node now gets 12, 12 and 12 blocks, and 0.6.0 got 1, 5 and 6. [small-incomplete-sets.md](../small-incomplete-sets.md) has the figures, and [bug 540](540-dear-honest-sets-past-the-cpu.md) what is left.
 
 **Tests.** `workers_that_stay_behind_lose_no_block_whose_packets_come_in_random_order` fails without the fix. On real processes it is `shuffled_blocks_lost.py spin=4`. With `spin=8` it shows the bug far more often.

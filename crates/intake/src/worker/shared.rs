@@ -1,7 +1,5 @@
 //! The owner's lock.
 
-use std::sync::atomic::AtomicU64;
-use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex, MutexGuard, TryLockError};
 use std::time::Duration;
 
@@ -16,16 +14,12 @@ const SPINS: usize = 128;
 const LOCK_NAP: Duration = Duration::from_micros(200);
 
 /// What a node's workers and its ledger share.
-pub struct Shared {
-    owner: Mutex<Owner>,
-    /// How often the lock has been taken.
-    turns: AtomicU64,
-}
+pub struct Shared(Mutex<Owner>);
 
 impl Shared {
     /// Puts `owner` behind a lock.
     pub fn new(owner: Owner) -> Arc<Self> {
-        Arc::new(Self { owner: Mutex::new(owner), turns: AtomicU64::new(0) })
+        Arc::new(Self(Mutex::new(owner)))
     }
 
     /// Locks the owner. Packets wait meanwhile, so do no I/O with it.
@@ -34,24 +28,15 @@ impl Shared {
     /// lost its core, it then naps and tries again. Waiting in the kernel would form a queue in which
     /// each thread is woken only once the one before it has had a core.
     pub fn owner(&self) -> MutexGuard<'_, Owner> {
-        let mut stuck_turn = None;
         loop {
-            // Spinning again for the same holder would only use up the node's share of busy cores.
-            let is_stuck = stuck_turn.is_some_and(|turn| turn == self.turns.load(Relaxed));
-            for _ in 0..if is_stuck { 1 } else { SPINS } {
-                let guard = match self.owner.try_lock() {
-                    Ok(guard) => guard,
+            for _ in 0..SPINS {
+                match self.0.try_lock() {
+                    Ok(guard) => return guard,
                     // A panic stops the node, so poisoning tells nothing new.
-                    Err(TryLockError::Poisoned(poisoned)) => poisoned.into_inner(),
-                    Err(TryLockError::WouldBlock) => {
-                        (0..16).for_each(|_| std::hint::spin_loop());
-                        continue;
-                    }
-                };
-                self.turns.store(self.turns.load(Relaxed) + 1, Relaxed);
-                return guard;
+                    Err(TryLockError::Poisoned(poisoned)) => return poisoned.into_inner(),
+                    Err(TryLockError::WouldBlock) => (0..16).for_each(|_| std::hint::spin_loop()),
+                }
             }
-            stuck_turn = Some(self.turns.load(Relaxed));
             std::thread::sleep(LOCK_NAP);
         }
     }

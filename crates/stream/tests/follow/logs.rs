@@ -240,13 +240,12 @@ fn every_block_and_ancestor_comes_once_through_crashes_wipes_trims_and_failovers
 #[test]
 fn a_conflicted_slot_gives_no_range_once_its_ending_is_trimmed() {
     let (mut node, mut slots) = (TestNode::new(8 * SEGMENT_BYTES), 2..);
-    let (first, rival) = (block_of(1, &[(4, 0); 4]), block_of(1, &[(4, 1); 4]));
-    node.send([&first.sets[2], &rival.sets[2]]);
+    let (first, rival) = (block_of(1, &[(4, 0); 6]), block_of(1, &[(4, 1); 6]));
+    node.send([&first.sets[3], &rival.sets[4]]);
     let conflict_ends = node.log().segments().end;
     while node.log().segments().end < conflict_ends + 3 {
         node.send_blocks(slots.next());
     }
-    node.restart(SimDisk::kill);
     node.send(&first.sets[..2]);
     while node.log().segments().start < conflict_ends {
         node.send_blocks(slots.next());

@@ -247,7 +247,7 @@ fn a_conflicted_slot_gives_no_range_once_its_ending_is_trimmed() {
         node.send_blocks(slots.next());
     }
     node.send(&first.sets[..2]);
-    while node.log().segments().start < conflict_ends {
+    while !Archive::new(node.log()).proofs(1).unwrap().is_empty() {
         node.send_blocks(slots.next());
     }
     assert_eq!(Archive::new(node.log()).sets(1).unwrap().len(), 2);

@@ -128,7 +128,9 @@ impl Archive {
             };
             let (Some(from), Some(Ok(page))) = (next, &page) else {
                 let snapshot = Checkpoint::read(reader, newest)?.sequencer;
-                let fresh = Slots::new(replay_start(reader, newest, &snapshot), snapshot);
+                let mut fresh = Slots::new(replay_start(reader, newest, &snapshot), snapshot);
+                // The checkpoint may name proofs that have been trimmed since.
+                fresh.late.forget_before(0, reader.segments().start);
                 // Damage is left behind like a trim, unless a slot that is not closed began before it.
                 if let Some(Err(damage)) = page.filter(|_| Some(fresh.next) <= next) {
                     return Err(damage);

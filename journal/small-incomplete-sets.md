@@ -76,7 +76,7 @@ The same build on the quiet machine, with one rule switched off. The host distur
 
 So the change to spinning was a wrong guess, and we took it out again. Its commit is "Stop spinning for a lock whose holder has lost its core".
 
-Six more runs of 1,200 sets beside lone fragments lost 4, 1, 3, 0, 3 and 0 blocks. Version 0.6.0 was not run beside those, but **this is probably a regression**.
+Six more runs of 1,200 sets beside lone fragments lost 4, 1, 3, 0, 3 and 0 blocks. On an undisturbed machine, in turn, 1 run of 12 lost blocks, and none of 12 on 0.6.0. So **this is probably a regression**.
 
 ## Tests that changed
 

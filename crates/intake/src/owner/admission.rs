@@ -59,7 +59,10 @@ impl Owner {
 
     /// Notes packets of a slot that were put aside or turned away.
     pub(crate) fn note_refused(&mut self, slot: u64, packets: usize) {
-        self.sets.slots.entry(slot).and_modify(|it| it.recent_refused += packets);
+        if let Some(state) = self.sets.slots.get_mut(&slot) {
+            state.recent_refused += packets;
+            self.sets.fading.insert(slot);
+        }
     }
 
     /// Whether late workers put this fragment aside if it comes alone. Its set has never been seen, and

@@ -296,12 +296,12 @@ impl Owner {
     pub(crate) fn advance(&mut self, now: Duration) {
         self.reports.queue.advance(now);
         if let halvings @ 1.. = self.recoverable.advance(now) {
-            for slot in self.sets.slots.values_mut() {
-                slot.recent_openings >>= halvings;
-                slot.recent_refused >>= halvings;
-                // Old packets fade here too, or a leader could save them up to pay for a burst at the
-                // relay.
-                *slot.packets_since_relay.get_mut() >>= halvings;
+            self.sets.fade(halvings);
+            // Old packets fade here too, or a leader could save them up to pay for a burst at the relay.
+            if self.relay_filter.is_some() {
+                for slot in self.sets.slots.values_mut() {
+                    *slot.packets_since_relay.get_mut() >>= halvings;
+                }
             }
         }
         for (slot, packets) in self.accepted.drain(..) {

@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use arrayvec::ArrayVec;
 use fixedbitset::FixedBitSet;
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use keelway_fragment::{AuthenticCopy, FRAGMENT_CELL_BYTES, Fragment, Paged, PartialSet, SetKey};
 use keelway_kernels::{prefetch, prefetch_value};
 use keelway_types::{
@@ -123,6 +123,8 @@ fn short_from(limit_bytes: usize) -> usize {
 #[derive(Default)]
 pub(crate) struct Sets {
     pub slots: HashMap<u64, Slot>,
+    /// The slots with recent openings or refusals. A replay keeps all slots, too many to go through.
+    pub(super) fading: HashSet<u64>,
     pub least_life: Duration,
     pub slot_length: SlotLength,
     pub(super) incomplete: HashMap<SetKey, Paged<Incomplete>>,
@@ -303,6 +305,16 @@ impl Sets {
         self.submitted.note(key, is_unfinished);
     }
 
+    /// Halves each slot's recent openings and refusals so many times.
+    pub(super) fn fade(&mut self, halvings: u32) {
+        self.fading.retain(|slot| {
+            let Some(slot) = self.slots.get_mut(slot) else { return false };
+            slot.recent_openings >>= halvings;
+            slot.recent_refused >>= halvings;
+            slot.recent_openings + slot.recent_refused > 0
+        });
+    }
+
     /// Starts collecting a set that is new, or that was dropped under this same root.
     pub fn open(&mut self, first: AuthenticCopy, now: Duration) {
         let partial = PartialSet::new(first);
@@ -317,6 +329,7 @@ impl Sets {
         slot.rows.insert(key.index, row);
         slot.openings += 1;
         slot.recent_openings += 1;
+        self.fading.extend((slot.recent_openings == 1).then_some(key.slot));
         self.incomplete.insert(key, Paged::new(Incomplete::new(partial, age, is_reopened)));
         self.recharge(key);
     }

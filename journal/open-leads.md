@@ -39,3 +39,15 @@ Models saw these on later builds, up to ae3b22f.
 - One of three runs of `churn:11` had a p99 of 56 ms. [The costs](cost-of-the-fixes.md#at-b74d875) have the runs.
 - Only a spare holds a version of a block that no child names. Its member's History gives it, but a peer's does not, since a member asks its spares only about empty slots for peers (one run; left of bug 390).
 - `tail` got a `gap`, switched the fill on 6 s later, and never got that block, which a member kept (one run of two). The manual does not say whether earlier gaps are filled.
+
+## After the slot length, `Follow` and the RPC
+
+Models that tested or wrote these parts named the following. None has a script.
+
+- The stream gave `late` for a block that was partly trimmed, in 4 of 99 recorded runs. History rightly called it a gap.
+- The fill's budget ignores the room that the log lends to fetches, so a log under about 1 GiB might wrap while catching up.
+- A reload to shorter slots enlarges the window on the old plan of memory.
+- A wrong leader schedule from an RPC stays in force until its file is deleted, or a file or `SetEpoch` overrides it.
+- Leaders who sign early make `status` call a sound RPC behind.
+- Attack 12.29 of the search delays the relay by 477 ms, before the smaller sets and after.
+- No test always sees a job that is answered before its state is durable.

@@ -66,3 +66,13 @@ The simulator could have run at idle priority beside all the checks of real node
 | The tests | 359 |
 | Conformance, on three CPU paths with three seeds | 10 |
 | 1,000 seeds | 254 |
+
+## The scripts of fixed bugs stay out of the plain run
+
+They took 138 s for 154 scripts, so time is not the reason. Several judge a load by the clock, and the script of bug 92 failed 3 of 6 runs on a busy machine, as did its control in 1 of 4.
+
+| Option | Verdict |
+| --- | --- |
+| Run them in every `.ci/run` | Rejected. A shared machine would fail sound commits, and people would learn to run it again |
+| Loosen their limits | Rejected. They would no longer show their bugs |
+| `.ci/run fixed_bugs`, on a quiet machine before each submission | **Chosen.** The price is that someone must remember it. |

@@ -225,7 +225,7 @@ impl Host<'_> {
         for _ in 1..plan.consumers {
             consumers.spawn_on(receiver::follow(run.clone()), receivers);
         }
-        if plan.speed.is_some() {
+        if plan.sets_tip() {
             consumers.spawn(set_tips(run.clone()));
         }
         for (is_wanted, stalls) in [(plan.stalled_consumer, true), (plan.backlog_reader, false)] {
@@ -356,7 +356,7 @@ impl Host<'_> {
     }
 }
 
-/// Moves a lone node's tip as its host would, since slots are shorter than its clock makes them.
+/// Moves a lone node's tip as its host would.
 async fn set_tips(run: Arc<Run>) {
     for slot in run.plan.chain.slots.start.. {
         let begun = run.clock.wait_until(run.plan.slot_start(slot));

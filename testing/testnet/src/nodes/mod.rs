@@ -25,7 +25,7 @@ use crate::launcher::Launch;
 use crate::plan::{Fault, FaultKind};
 use crate::record::{Record, Status};
 use crate::run::Run;
-use crate::traffic::FULL_SLOT;
+use crate::traffic::{FULL_SLOT, WINDOW_AHEAD, WINDOW_BEHIND};
 
 const SCHEDULE_FILE: &str = "schedule.json";
 const PEERS_FILE: &str = "peers.txt";
@@ -279,8 +279,11 @@ fn write_shared_files(run: &Run) -> anyhow::Result<()> {
         chain.chain_version,
         plan.genesis_unix_ms()
     );
-    // Version 0.6.0, which `--upgrade-from` may name, does not know this setting.
-    if chain.slot_time != FULL_SLOT {
+    if plan.lacks_slot_length {
+        let [behind, ahead] = [WINDOW_BEHIND, WINDOW_AHEAD].map(|time| chain.slots_in(time));
+        config += &format!("window-behind = {behind}\nwindow-ahead = {ahead}\n");
+    } else if chain.slot_time != FULL_SLOT {
+        // Only then, since `--upgrade-from` may name a release that does not know this setting.
         config += &format!("slot-ms = {}\n", chain.slot_time.as_millis());
     }
     if plan.nodes > 1 && !chain.lies.iter().any(|lie| lie.is_flood()) {

@@ -43,7 +43,7 @@ pub(super) fn traffic(options: &Options, is_cluster: bool) -> anyhow::Result<(Ch
     let usual_bytes = match options.load {
         Load::Light if options.nodes > 100 => 30_000,
         Load::Light => 200_000,
-        Load::Full => FULL_BLOCK_BYTES,
+        Load::Full | Load::Peak => FULL_BLOCK_BYTES,
         Load::Burst => BURST_BYTES,
     };
     let largest =
@@ -51,7 +51,7 @@ pub(super) fn traffic(options: &Options, is_cluster: bool) -> anyhow::Result<(Ch
     let unscaled = options.block_bytes.map_or(usual_bytes, |size| size.0 as usize);
     ensure!(unscaled <= largest, "--block-bytes can be at most {largest}");
     let wanted = unscaled as f64 * options.scale;
-    let mut weather = Weather::FULL;
+    let mut weather = if options.load == Load::Peak { Weather::PEAK } else { Weather::FULL };
     weather.packets_per_fragment *= (wanted / largest as f64).max(1.0);
     if is_cluster || options.load == Load::Burst || options.shapes.is_data_only() {
         weather = Weather::CALM;
@@ -98,7 +98,9 @@ pub(super) fn noise(options: &Options, nodes_per_host: usize) -> Noise {
     let light = options.scale * (10.0 / nodes_per_host as f64).min(1.0);
     let mut rates = match options.load {
         Load::Light => [200.0, 0.0, 50.0, 50.0, 50.0].map(|rate| rate * light),
-        Load::Full => [f64::from(FULL_BOGUS_PER_S) * options.scale, 0.0, 0.0, 0.0, 0.0],
+        Load::Full | Load::Peak => {
+            [f64::from(FULL_BOGUS_PER_S) * options.scale, 0.0, 0.0, 0.0, 0.0]
+        }
         Load::Burst => [0.0; 5],
     };
     let [bogus, one_set, tampered, replays, _] = &mut rates;

@@ -23,12 +23,16 @@ pub use crate::member::Member;
 use crate::clock::micros;
 use crate::host::own_cores;
 use crate::member::MEMBERS;
-use crate::traffic::{Chain, Floods, Lie, MEAN_STAKE, Weather, stakes};
+use crate::traffic::{Chain, FULL_SLOT, Floods, Lie, MEAN_STAKE, Weather, stakes};
 
 /// Far enough from slot 0 for a whole window of bogus keys.
 const FIRST_SLOT: u64 = 1000;
 /// A node leads no slot that starts this near to one of its faults.
 const LEADER_MARGIN: Duration = Duration::from_millis(800);
+/// Peak load is meant for a node with this many cores.
+const PEAK_NODE_CORES: usize = 8;
+/// Five more for the senders, and one for the consumer.
+const PEAK_MACHINE_CORES: usize = 14;
 
 /// The machines of a test.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -74,6 +78,9 @@ pub struct Plan {
     /// How many times as fast as usual the slots go by, if the testnet sets the tip.
     #[serde(default)]
     pub speed: Option<f64>,
+    /// Whether a lone node's release knows only 400 ms slots, so that the testnet sets its tip and its window.
+    #[serde(default)]
+    pub lacks_slot_length: bool,
     /// The time over which a block is sent.
     pub block_span: Duration,
     /// Whether the first set of each block is sent half a slot late.
@@ -151,7 +158,12 @@ impl Plan {
             Machines::Loopback(_) => 1,
             Machines::Hosts(hosts) => hosts.len().max(1),
         };
-        let node_cores = options.node_cores.map(usize::from);
+        let is_set_apart = options.load == Load::Peak
+            && nodes == 1
+            && options.pin.is_empty()
+            && own_cores()?.len() >= PEAK_MACHINE_CORES;
+        let node_cores =
+            options.node_cores.map(usize::from).or(is_set_apart.then_some(PEAK_NODE_CORES));
         let cores_needed = node_cores.unwrap_or(0) * honest.div_ceil(hosts);
         let pin = match machines {
             _ if !options.pin.is_empty() => options.pin.clone(),
@@ -185,6 +197,7 @@ impl Plan {
                 slot_time
             },
             speed: options.speed,
+            lacks_slot_length: false,
             late_set: options.attack.contains(&Attack::LateSet),
             block_delay: Duration::from_secs(2)
                 * options.attack.contains(&Attack::LateBlocks).into(),
@@ -200,7 +213,7 @@ impl Plan {
             node_args: options.node_arg.clone(),
             upgrade_from: options.upgrade_from.clone(),
             pin,
-            consumer_cores: options.consumer_cores.into(),
+            consumer_cores: options.consumer_cores.unwrap_or(is_set_apart.into()).into(),
             consumers: options.consumers,
             node_cores,
             metrics_port: options.metrics_port,
@@ -416,8 +429,13 @@ impl Plan {
 
     /// When slot 0 started.
     pub fn genesis_unix_ms(&self) -> u64 {
-        self.start_unix_ms
-            .saturating_sub(self.chain.slots.start * self.chain.slot_time.as_millis() as u64)
+        let slot_time = if self.lacks_slot_length { FULL_SLOT } else { self.chain.slot_time };
+        self.start_unix_ms.saturating_sub(self.chain.slots.start * slot_time.as_millis() as u64)
+    }
+
+    /// Whether slots are shorter or longer than the lone node's clock makes them.
+    pub fn sets_tip(&self) -> bool {
+        self.speed.is_some() || self.lacks_slot_length
     }
 
     /// How long a slot lasts.

@@ -18,6 +18,8 @@ pub enum Load {
     Light,
     /// 40 MB blocks and 50,000 bogus keys a second: 300,000 packets a second
     Full,
+    /// 40 MB blocks in 200 ms slots, heard 2.4 times, and 50,000 bogus keys a second: a million packets a second
+    Peak,
     /// Five idle seconds, then 500,000 packets a second for 40 ms
     Burst,
 }
@@ -93,8 +95,8 @@ pub struct Options {
     #[arg(long, default_value_t = 1, value_name = "X")]
     pub seed: u64,
 
-    /// Length of a slot; each slot has the load's whole block
-    #[arg(long, default_value_t = 400, value_name = "MS", value_parser = value_parser!(u16).range(100..=2000), help_heading = "Traffic")]
+    /// Length of a slot; each slot has the load's whole block [default: 200 at peak load]
+    #[arg(long, default_value_t = 400, default_value_if("load", "peak", "200"), value_name = "MS", value_parser = value_parser!(u16).range(100..=2000), help_heading = "Traffic")]
     pub slot_ms: u16,
     /// Multiplies the load; past 63 MB a block, the rest is duplicates
     #[arg(long, default_value_t = 1.0, value_name = "X", value_parser = factor, help_heading = "Traffic")]
@@ -176,12 +178,12 @@ pub struct Options {
     /// Run nodes only on these cores, and the testnet only on the others
     #[arg(long, value_name = "CORES", value_delimiter = ',', help_heading = "Nodes")]
     pub pin: Vec<usize>,
-    /// Give each node this many cores of its own, from --pin or else the lowest that the testnet may use
+    /// Give each node this many cores of its own, from --pin or else the lowest that the testnet may use [default: 8 for a lone node at peak load, on 14 cores or more]
     #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(1..), help_heading = "Nodes")]
     pub node_cores: Option<u16>,
-    /// Give the consumers this many cores of their own, away from the nodes, senders and checks
-    #[arg(long, default_value_t = 0, value_name = "N", help_heading = "Nodes")]
-    pub consumer_cores: u8,
+    /// Give the consumers this many cores of their own, away from the nodes, senders and checks [default: 1 with those 8, else 0]
+    #[arg(long, value_name = "N", help_heading = "Nodes")]
+    pub consumer_cores: Option<u8>,
     /// Live consumers of a lone node; all are timed, and the first is checked
     #[arg(long, default_value_t = 1, value_name = "N", value_parser = value_parser!(u8).range(1..), help_heading = "Nodes")]
     pub consumers: u8,
@@ -194,7 +196,7 @@ pub struct Options {
     /// The upload in each running node's line of the peer list, such as 100Gbit
     #[arg(long, value_name = "RATE", help_heading = "Nodes")]
     pub upload: Option<String>,
-    /// Run one node at full load as one of 2,500 members, with this many times the mean stake; needs nft
+    /// Run one node, by default at full load, as one of 2,500 members, with this many times the mean stake; needs nft
     #[arg(long, value_name = "X", value_parser = member_stake, conflicts_with_all = ["feed", "faults"], help_heading = "Nodes")]
     pub member: Option<f64>,
     /// The kernel cuts the member's batches into datagrams, as for a device without segmentation offload

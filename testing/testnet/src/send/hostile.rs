@@ -13,11 +13,8 @@ use super::udp::{BATCH, Sender};
 use super::{LONGEST_LAG, Lag, threads_for};
 use crate::plan::Noise;
 use crate::run::Run;
-use crate::traffic::{FULL_SLOT, Forger, SetIndices};
+use crate::traffic::{FULL_SLOT, Forger, SetIndices, WINDOW_AHEAD, WINDOW_BEHIND};
 
-/// A node's default window.
-const BEHIND: Duration = Duration::from_secs(60);
-const AHEAD: Duration = Duration::from_millis(6400);
 /// Replays reach back past the window.
 const OLDEST_REPLAY: Duration = Duration::from_secs(80);
 const PATH_ROUND: Duration = Duration::from_secs(20);
@@ -51,7 +48,7 @@ pub(crate) fn start(run: &Arc<Run>) -> std::io::Result<Vec<JoinHandle<()>>> {
         (Kind::Siblings, siblings / f64::from(siblings_per_root.max(1))),
     ];
     let total = (bogus + one_set + tampered + replays + garbage + siblings) * victims as f64;
-    let lanes = threads_for(total) as u32;
+    let lanes = threads_for(plan, total) as u32;
     let start_lane = |lane| {
         let (mut sender, targets) = (Sender::open(plan.is_local())?, targets.clone());
         run.spawn("hostile", move |run| {
@@ -146,7 +143,7 @@ impl Source<'_> {
         let slots = match self.run.plan.noise.aimed_at_tip {
             true => tip..=tip,
             // The oldest slot is about to leave the window.
-            false => tip + 1 - chain.slots_in(BEHIND)..=tip + chain.slots_in(AHEAD),
+            false => tip + 1 - chain.slots_in(WINDOW_BEHIND)..=tip + chain.slots_in(WINDOW_AHEAD),
         };
         self.forger.fresh_key(slots, SetIndices::Unused)
     }

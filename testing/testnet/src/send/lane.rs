@@ -99,7 +99,11 @@ fn send_due(run: &Run, sender: &mut Sender, job: &mut Job, now: Duration) {
         let Some(&packet) = job.packets.front().filter(|_| job.due() <= now) else { break };
         job.packets.pop_front();
         if packet.completes {
-            // Stamped before the system call, so that time spent sending counts against the node.
+            // Stamped before its system call, so that the time to send it counts against the node.
+            // It goes first in that call, so that the time to send other packets does not.
+            if !run.plan.batches {
+                sender.flush();
+            }
             sending.known.note_ready(packet.set.into(), run.clock.now_us());
             if block.plan.lie.is_none() {
                 keelway_stamps::sent(

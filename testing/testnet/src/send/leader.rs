@@ -32,7 +32,7 @@ struct Leader {
 /// Starts the threads. A process that does not lead still signs, to know the roots and to have
 /// fragments to forge from.
 pub(crate) fn start(run: &Arc<Run>, leads: Option<Handle>) -> std::io::Result<Vec<JoinHandle<()>>> {
-    if run.plan.speed.is_some() {
+    if run.plan.slot_time() < FULL_SLOT {
         grow_heaps_in_large_steps();
     }
     let (mut threads, mut lanes) = (Vec::new(), Vec::new());
@@ -88,11 +88,11 @@ fn lanes_needed(plan: &Plan) -> usize {
     };
     let packets = plan.chain.block_bytes as f64 / BYTES_PER_FRAGMENT * copies;
     let flood_lanes = if has_floods(plan) {
-        threads_for(FLOOD_PACKETS_PER_S * plan.chain.floods.scale)
+        threads_for(plan, FLOOD_PACKETS_PER_S * plan.chain.floods.scale)
     } else {
         0
     };
-    threads_for(packets / plan.block_span.as_secs_f64()).max(1) + flood_lanes
+    threads_for(plan, packets / plan.block_span.as_secs_f64()).max(1) + flood_lanes
 }
 
 fn has_floods(plan: &Plan) -> bool {

@@ -9,6 +9,7 @@ mod udp;
 use std::time::Duration;
 
 use crate::clock::micros;
+use crate::plan::Plan;
 use crate::record::Record;
 use crate::run::Run;
 
@@ -17,9 +18,11 @@ const PACKETS_PER_S_PER_THREAD: f64 = 90_000.0;
 /// A sender that is further behind was frozen, or can't keep up. It skips what it missed.
 const LONGEST_LAG: Duration = Duration::from_secs(2);
 
-/// How many threads it takes to send at this rate, within half of the cores.
-fn threads_for(packets_per_s: f64) -> usize {
-    let most = std::thread::available_parallelism().map_or(1, |cores| cores.get().div_ceil(2));
+/// How many threads it takes to send at this rate. They leave half of the cores to nodes that have none of
+/// their own, and otherwise one to the signers and the checks.
+fn threads_for(plan: &Plan, packets_per_s: f64) -> usize {
+    let cores = std::thread::available_parallelism().map_or(1, usize::from);
+    let most = cores.div_ceil(2).max(if plan.pin.is_empty() { 0 } else { cores - 1 });
     most.min((packets_per_s / PACKETS_PER_S_PER_THREAD).ceil() as usize)
 }
 

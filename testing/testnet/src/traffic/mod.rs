@@ -32,6 +32,10 @@ pub use weather::{Packet, Timeline, Weather};
 
 /// The length of a slot at full load.
 pub const FULL_SLOT: Duration = Duration::from_millis(400);
+/// How far a node's default window reaches behind its tip.
+pub const WINDOW_BEHIND: Duration = Duration::from_secs(60);
+/// How far it reaches ahead.
+pub const WINDOW_AHEAD: Duration = Duration::from_millis(6400);
 /// The size of a block at full load.
 pub const FULL_BLOCK_BYTES: usize = 40_000_000;
 /// Bogus set keys a second at full load.

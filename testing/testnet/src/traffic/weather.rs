@@ -21,6 +21,9 @@ pub struct Weather {
     pub loss: f64,
     /// Duplicates are added until there are this many packets for each fragment signed.
     pub packets_per_fragment: f64,
+    /// Whether all sets get as many duplicates, as from whole feeds. Otherwise a few get most of them.
+    #[serde(default)]
+    pub even_duplicates: bool,
     /// The share of packets delayed.
     pub delayed: f64,
     /// Delays are uniform up to this.
@@ -116,12 +119,31 @@ pub(crate) fn run_of(set: &SetSpec) -> u32 {
 
 impl Weather {
     /// Every fragment once, in order.
-    pub const CALM: Self =
-        Self { loss: 0.0, packets_per_fragment: 0.0, delayed: 0.0, longest_delay_us: 0 };
+    pub const CALM: Self = Self {
+        loss: 0.0,
+        packets_per_fragment: 0.0,
+        even_duplicates: false,
+        delayed: 0.0,
+        longest_delay_us: 0,
+    };
 
     /// Makes just over 250,000 packets a second of a 40 MB block's 207,840 fragments.
-    pub const FULL: Self =
-        Self { loss: 0.1, packets_per_fragment: 1.204, delayed: 0.05, longest_delay_us: 100_000 };
+    pub const FULL: Self = Self {
+        loss: 0.1,
+        packets_per_fragment: 1.204,
+        even_duplicates: false,
+        delayed: 0.05,
+        longest_delay_us: 100_000,
+    };
+
+    /// Several feeds: a fragment that is not lost is heard 2.4 times on average.
+    pub const PEAK: Self = Self {
+        loss: 0.03,
+        packets_per_fragment: 0.97 * 2.4,
+        even_duplicates: true,
+        delayed: 1.0 / 3.0,
+        longest_delay_us: 50_000,
+    };
 
     /// Gives every packet a delay of its own, up to `longest`.
     pub fn with_jitter(self, longest: Duration) -> Self {
@@ -158,7 +180,9 @@ impl Weather {
         }
 
         // A fourth power gives the busiest tenth of the sets about 40% of the duplicates.
-        let weights = originals.iter().map(|set| set.len() as f64 * rng.random::<f64>().powi(4));
+        let power = if self.even_duplicates { 0 } else { 4 };
+        let weights =
+            originals.iter().map(|set| set.len() as f64 * rng.random::<f64>().powi(power));
         if let Ok(sets) = WeightedIndex::new(weights) {
             while (packets.len() as f64) < self.packets_per_fragment * fragments as f64 {
                 let set = originals[sets.sample(rng)].clone();

@@ -4,8 +4,9 @@ use std::sync::{Arc, Mutex, MutexGuard, TryLockError};
 use std::time::Duration;
 
 use keelway_fragment::reserve_pages;
+use keelway_types::{Command, Report};
 
-use crate::{Outcome, Owner};
+use crate::{Counters, Outcome, Owner};
 
 /// For the sets' fragments, and as much again for unverified packets.
 const RESERVED_BYTES: usize = 2 << 20;
@@ -46,6 +47,36 @@ impl Shared {
     pub fn reserve_buffers(&self) {
         self.owner().unverified.reserve(RESERVED_BYTES);
         reserve_pages(RESERVED_BYTES);
+    }
+
+    /// The reports whose turn it is, until they reach `bytes`, in batches, and when the next is due. Each
+    /// batch is about one slot, and must be judged together. Given the time, those that no packets paid
+    /// for are paced. Only one thread at a time may take reports and apply them.
+    pub fn take_reports(
+        &self,
+        bytes: usize,
+        paced_at: Option<Duration>,
+    ) -> (Vec<Vec<Report>>, Option<Duration>) {
+        let mut owner = self.owner();
+        (owner.take_reports(bytes, paced_at), owner.reports_due())
+    }
+
+    /// Takes the sequencer's word.
+    pub fn command(&self, commands: Vec<Command>) {
+        if !commands.is_empty() {
+            let mut owner = self.owner();
+            commands.into_iter().for_each(|command| owner.command(command));
+        }
+    }
+
+    /// See [`Owner::slots_with_work`].
+    pub fn slots_with_work(&self) -> Vec<u64> {
+        self.owner().slots_with_work()
+    }
+
+    /// Totals since the start.
+    pub fn counters(&self) -> Counters {
+        self.owner().counters
     }
 
     /// See [`Owner::unverified`].

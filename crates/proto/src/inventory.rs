@@ -30,6 +30,7 @@ pub struct Begun {
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Inventory {
     lowest_slot: Option<u64>,
+    is_early: bool,
     /// Each with its parent.
     blocks: BTreeMap<BlockName, BlockName>,
     begun: BTreeMap<u64, Begun>,
@@ -41,6 +42,16 @@ impl Inventory {
     /// It has nothing, and wants this slot and all higher ones.
     pub fn from_slot(slot: u64) -> Self {
         Self { lowest_slot: Some(slot), ..Self::default() }
+    }
+
+    /// Asks for new ranges before they are durable. Replay them, but save and vote on nothing until their `block`.
+    pub fn early(self, is_early: bool) -> Self {
+        Self { is_early, ..self }
+    }
+
+    /// Whether it asks for [early](Self::early) ranges.
+    pub fn is_early(&self) -> bool {
+        self.is_early
     }
 
     /// `None` until a node has said which slot is the present one.
@@ -139,12 +150,12 @@ impl TryFrom<FollowRequest> for Inventory {
     type Error = Refusal;
 
     fn try_from(request: FollowRequest) -> Result<Self, Refusal> {
-        let FollowRequest { from_slot, blocks, begun, conflicts } = request;
+        let FollowRequest { from_slot, blocks, begun, conflicts, early } = request;
         if blocks.len() + begun.len() + conflicts.len() > MOST_ENTRIES {
             return Err(Self::too_long());
         }
         let invalid = |slot, what| Err(Refusal::Invalid(format!("slot {slot} is listed {what}")));
-        let mut has = Self { lowest_slot: from_slot, ..Self::default() };
+        let mut has = Self { lowest_slot: from_slot, is_early: early, ..Self::default() };
         for block in blocks {
             has.note(&FollowKind::Block(block))?;
         }
@@ -187,6 +198,7 @@ impl From<&Inventory> for FollowRequest {
             blocks: blocks.collect(),
             begun: begun.collect(),
             conflicts: has.conflicts.iter().cloned().map(conflict).collect(),
+            early: has.is_early,
         }
     }
 }

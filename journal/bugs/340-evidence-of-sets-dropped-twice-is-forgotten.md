@@ -23,11 +23,19 @@ It is what is left of [bug 68](068-conflicts-lost-past-some-bounds-untried.md), 
 
 None of those was built. This file once ruled out the log, at 98 MB. That guess gave each data index a drop, and overlooked the limit on openings.
 
+**The first fix left a part.** Repair and a replay can open sets past the network's limit. From 33,280 logged fragments on, only a set's first drop was logged, and after 2,048 more the slot was closed, which forgot all of its evidence.
+
+Now every drop with news is logged, and the bound is on what the node takes instead. At 33,792 fragments the slot is *worn*: it expires but stays tracked, and repair asks only for its whole block, which is held against all the evidence.
+Answers may still be on their way, so the owner also opens no set for repair that could take the slot past 34,816 such drops. Remnants take at most 48 MB, as before. A replay has no such limit, and logs them all.
+
+| Other option | Why not |
+| --- | --- |
+| Log all that a slot can show | That is 81,920 fragments, or 111 MB. With 77 MB of sets and their padding, the slot passes 200 MB. By arithmetic. |
+| Count every drop against repair | Built first. Repeats that show nothing new then shut out a slot's fresh sets, which `the_first_drop_of_a_set_is_reported_however_many_its_slot_has_had` caught. So the sequencer gives such drops back to the owner. |
+
 **What is left.**
-- Repair and a replay can open sets past that limit. From 33,280 logged fragments on, only a set's first drop is logged. By then the node opens no set for a packet from the network either.
-- After 2,048 more, the slot expires and is closed, and its block comes whole from a peer. So remnants take at most 48 MB. Without this rule a leader and a lying peer could bring the slot to about 200 MB, by arithmetic.
 - A set that kept only its parity may turn out to have two parent offsets. That is then reported as `parent`, and as `bad_set` once both fragments are held.
 
-**Tests.** `what_many_sets_show_between_their_drops_proves_a_later_conflict`, `a_drop_logs_a_fragment_only_if_that_shows_more_of_its_set` and `evidence_is_kept_for_as_long_as_the_network_can_open_sets` fail with the old limit. `a_slots_remnants_stay_within_their_part_of_the_log` checks the new one. `evidence_dropped_twice.py` passes.
+**Tests.** `what_many_sets_show_between_their_drops_proves_a_later_conflict`, `a_drop_logs_a_fragment_only_if_that_shows_more_of_its_set` and `evidence_is_kept_for_as_long_as_the_network_can_open_sets` fail with the old limit. `a_slots_remnants_stay_within_their_part_of_the_log` checks the new one, in stored bytes and over restarts. `the_last_fragment_that_a_worn_slot_took_still_proves_a_conflict` fails with the first fix. `evidence_dropped_twice.py` passes.
 
 **Cost.** A slot of few sets can now log as many remnants as one of 16,384 could. The records and the memory are the same. The slot of `slot_logs_over_200_mb.py` now takes 164 MB, not 183.

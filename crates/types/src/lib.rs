@@ -20,7 +20,9 @@ pub use claim::{Claim, SignatureTag};
 pub use conflict::ConflictKind;
 pub use fair::{FairQueue, Pace};
 pub use keelway_ancestry::{ANCHOR_SLOTS, Block, SlotSet};
-pub use limits::{MAX_LOG_BYTES_PER_SLOT, MAX_RELAYED_PER_SLOT, MAX_SETS_PER_SLOT};
+pub use limits::{
+    MAX_LOG_BYTES_PER_SLOT, MAX_RELAYED_PER_SLOT, MAX_SETS_PER_SLOT, MOST_REMNANTS_PER_SLOT,
+};
 pub use memory::{
     INDICES_PER_ROW, MOST_DROPPED_ROOTS_PER_SLOT, MOST_ROWS_PER_SLOT, MemoryLimits, ROW_BYTES,
     SLOT_ROWS, SetMemory,

@@ -81,8 +81,11 @@ pub enum Command {
     RestoreClosed(SlotSet),
     /// At a start: what earlier runs relayed of this slot was not its present leader's.
     Forget { slot: u64 },
-    /// At a start: the sets that earlier runs finished or dropped, and how many `drop` events they logged.
-    RestoreSets { slot: u64, sets: SetTable<KnownSet>, drops: usize },
+    /// At a start: the sets that earlier runs finished or dropped, and how many `drop` events and
+    /// fragments of evidence they logged.
+    RestoreSets { slot: u64, sets: SetTable<KnownSet>, drops: usize, remnants: usize },
+    /// One of the slot's drops has logged no evidence, since the log already had it.
+    NoRemnant { slot: u64 },
 }
 
 /// What the owner must know of a set that it is not collecting.

@@ -206,7 +206,13 @@ impl Owner {
                 self.closed = slots;
             }
             Command::Forget { slot } => self.sets.forget_slot(slot),
-            Command::RestoreSets { slot, sets, drops } => self.sets.restore(slot, &sets, drops),
+            Command::RestoreSets { slot, sets, drops, remnants } => {
+                self.sets.restore(slot, &sets, drops, remnants);
+            }
+            Command::NoRemnant { slot } => {
+                let state = self.sets.slots.get_mut(&slot);
+                state.into_iter().for_each(|it| it.remnants = it.remnants.saturating_sub(1));
+            }
         }
     }
 

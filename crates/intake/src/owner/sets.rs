@@ -19,7 +19,8 @@ use foldhash::{HashMap, HashSet};
 use keelway_fragment::{AuthenticCopy, FRAGMENT_CELL_BYTES, Fragment, Paged, PartialSet, SetKey};
 use keelway_kernels::{prefetch, prefetch_value};
 use keelway_types::{
-    KnownSet, MAX_RELAYED_PER_SLOT, MAX_SETS_PER_SLOT, SetTable, SignatureTag, SlotLength, Tag,
+    KnownSet, MAX_RELAYED_PER_SLOT, MAX_SETS_PER_SLOT, MOST_REMNANTS_PER_SLOT, SetTable,
+    SignatureTag, SlotLength, Tag,
 };
 
 use super::host::{Brought, Submitted};
@@ -81,6 +82,8 @@ pub(crate) struct Slot {
     pub waiting_bytes: usize,
     /// How often a set was opened, those that had been dropped included.
     openings: usize,
+    /// How many of those ended in a drop that has logged evidence, or may yet.
+    pub(super) remnants: usize,
     /// The same, but they fade as a [`FairQueue`](keelway_types::FairQueue)'s packets do.
     pub recent_openings: usize,
     /// Its packets that were put aside or turned away, which fade too.
@@ -223,10 +226,10 @@ impl Sets {
         sets.for_each(|set| set.partial.prefetch_witnesses());
     }
 
-    pub fn restore(&mut self, slot: u64, sets: &SetTable<KnownSet>, drops: usize) {
-        let Slot { rows, openings, .. } = self.slots.entry(slot).or_default();
+    pub fn restore(&mut self, slot: u64, sets: &SetTable<KnownSet>, drops: usize, remnants: usize) {
+        let Slot { rows, openings, remnants: logged, .. } = self.slots.entry(slot).or_default();
         // The limit on a slot's `drop` events spans restarts, so the one on its openings must too.
-        *openings = drops;
+        (*openings, *logged) = (drops, remnants);
         for (index, &KnownSet { root, signature, finished }) in sets.from(0) {
             let state = if finished { State::Finished } else { State::Unfinished };
             rows.insert(index, Row { root, signature, state, rival_reported: false });
@@ -266,8 +269,11 @@ impl Sets {
             Origin::Host => !self.is_incomplete(key) && !self.host_may_open(key),
             Origin::Network(_) | Origin::Repair => is_short && is_over_share(),
         };
-        let is_worn =
-            origin.is_network() && slot.openings >= MOST_OPENINGS && !self.is_incomplete(key);
+        let is_worn = match origin {
+            Origin::Network(_) => slot.openings >= MOST_OPENINGS,
+            Origin::Repair => slot.remnants + slot.incomplete_sets >= MOST_REMNANTS_PER_SLOT,
+            Origin::Host => false,
+        } && !self.is_incomplete(key);
         !(is_refused || is_worn)
             || slot.rows.get(key.index).is_some_and(|it| it.state != State::Unfinished)
     }
@@ -379,6 +385,7 @@ impl Sets {
     /// Drops the oldest incomplete set, and hands over what it had. It can still be completed.
     pub fn drop_oldest(&mut self) -> Option<Paged<Incomplete>> {
         let (_, &key) = self.next_to_drop()?;
+        self.slots.entry(key.slot).or_default().remnants += 1;
         self.remove(key)
     }
 

@@ -192,7 +192,7 @@ impl Sequencer {
                 Report::Dropped { key, held, reason } => {
                     self.report_drop(key, held.len() as u8, reason, turn);
                     self.let_go(key, false, turn);
-                    self.limit_remnants(key.slot, turn);
+                    self.expire_if_worn(key.slot, turn);
                 }
             }
         }

@@ -114,7 +114,7 @@ impl Sequencer {
         // In the regular window, repair goes on with an expired slot as with an open one.
         let mut gaps = self.missed.gaps.clone();
         for (&slot, state) in &self.slots {
-            if state.ending == Ending::Expired && window.is_regular(slot) {
+            if state.ending == Ending::Expired && window.is_regular(slot) && !state.is_worn() {
                 [&mut ended, &mut gaps].into_iter().for_each(|it| it.remove_run(slot..slot + 1));
             }
         }

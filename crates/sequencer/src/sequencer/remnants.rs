@@ -3,27 +3,30 @@
 //! Each drop that brings news logs a remnant, which is usually one fragment and replaces the set's last.
 //! Any parity fragment shows all of a set's indices, and without one the highest data fragment shows
 //! the most. Only [a few sets](Slot::keeps_data) need both.
+//!
+//! No evidence is ever let go while its slot is tracked. The log stays bounded because the owner stops
+//! opening the sets of a slot that has had too many drops, and repair then gets its block whole.
 
 use bytes::Bytes;
 use keelway_fragment::{Paged, SetKey};
 use keelway_log::Position;
-use keelway_types::{AbandonReason, MAX_SETS_PER_SLOT, Record, Witnessed, encode_fragments};
+use keelway_types::{
+    AbandonReason, Command, MOST_REMNANTS_PER_SLOT, Record, Witnessed, encode_fragments,
+};
 
 use super::row::{Logged, TaggedClaim};
-use super::slot::{Partial, Slot};
+use super::slot::{Ending, Partial, Slot};
 use super::{Sequencer, Turn};
 
 /// Until a slot's remnants hold this many fragments, they leave out nothing.
 const FEW_FRAGMENTS: usize = 256;
-/// One for each time that the network's packets can open a set of one slot, and room for the few
-/// remnants with two. Past it, only a set's first drop is logged.
-const MANY_FRAGMENTS: usize = 2 * MAX_SETS_PER_SLOT + 2 * FEW_FRAGMENTS;
-/// That and the first drops of the longest block in 32:32 sets: 48 MB of a slot's 200.
-const MOST_FRAGMENTS: usize = MANY_FRAGMENTS + 2048;
+/// More than the network's packets can cause. It is below the owner's limit on repair, or repair
+/// would go on asking for fragments that the owner turns away.
+const FRAGMENTS_UNTIL_WORN: usize = MOST_REMNANTS_PER_SLOT - 1024;
 
 impl Sequencer {
-    /// Ends an incomplete set's collection, and moves its evidence to the log. If it was dropped
-    /// before and its slot may log no more of that, it keeps only what the log shows.
+    /// Ends an incomplete set's collection, and moves its evidence to the log. If the log
+    /// already shows all that matters of it, it keeps only that.
     pub(super) fn let_go(&mut self, key: SetKey, failed: bool, turn: &mut Turn<'_>) {
         let Some(slot) = self.slots.get_mut(&key.slot) else { return };
         let Some(Partial { facts, remnant, .. }) =
@@ -40,9 +43,7 @@ impl Sequencer {
             (claim.parent_offset, claim.ends_block) = (None, false);
         }
         let stays = |logged: &TaggedClaim| {
-            known == Some(*logged)
-                || (parity_is_enough && logged.coding.is_some())
-                || slot.remnant_fragments >= MANY_FRAGMENTS
+            known == Some(*logged) || (parity_is_enough && logged.coding.is_some())
         };
         let Some(remnant) = remnant.filter(stays) else {
             self.append(Record::Remnant { claim, failed }, encode_fragments(&witnesses), turn);
@@ -52,6 +53,8 @@ impl Sequencer {
         self.limit_roots(&claim);
         if failed {
             self.append(Record::Remnant { claim: claim.bare(), failed }, Bytes::new(), turn);
+        } else {
+            self.commands.push(Command::NoRemnant { slot: key.slot });
         }
     }
 
@@ -68,16 +71,22 @@ impl Sequencer {
         self.append(Record::Remnant { claim, failed: false }, blob, turn);
     }
 
-    /// Closes a slot whose remnants have used up their part of the log. Its block can still come whole.
-    pub(super) fn limit_remnants(&mut self, slot: u64, turn: &mut Turn<'_>) {
-        if self.slots.get(&slot).is_some_and(|it| it.remnant_fragments > MOST_FRAGMENTS) {
+    /// A worn slot expires, but keeps its evidence for the block that comes whole.
+    pub(super) fn expire_if_worn(&mut self, slot: u64, turn: &mut Turn<'_>) {
+        let Some(state) = self.slots.get(&slot) else { return };
+        if state.is_worn() && state.ending == Ending::Open {
             self.settle(turn.now, turn.store);
-            self.close(slot, AbandonReason::Expired, turn);
+            self.abandon(slot, AbandonReason::Expired, turn);
         }
     }
 }
 
 impl Slot {
+    /// Whether its sets were dropped so often that repair must get its block whole.
+    pub(super) fn is_worn(&self) -> bool {
+        self.remnant_fragments > FRAGMENTS_UNTIL_WORN
+    }
+
     /// Whether a set's evidence needs a data fragment even beside a parity fragment. Data adds the
     /// parent offset and the end marker, and one witness of each serves the whole slot. The first
     /// set's also ties the slot to its parent.

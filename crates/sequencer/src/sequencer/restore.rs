@@ -197,6 +197,7 @@ impl Sequencer {
                 slot,
                 sets,
                 drops: state.drops,
+                remnants: state.remnant_fragments,
             }));
             // The sets of a parked slot were logged unchecked.
             if self.parked.contains(&slot) {

@@ -24,4 +24,9 @@ Receipts were also ignored in a log of any format but the newest, so the next ne
 
 **Script.** `receipts_and_inodes.py` passes with `how=moved` and `how=layer`.
 
-**What is left.** Two pairs of cases leave the same bytes. A copy that has lost every head of its last commit reads as an older backup, and so as rolled back. A backup of a running node that has half of the very last commit in its receipts reads as damaged.
+**What that left.** A copy that had lost every head of its last commit read as an older backup, and so as rolled back. A small commit is one block, so one lost block was enough. And a backup of a running node that had half of the very last commit in its receipts read as damaged.
+
+**The second fix.** No rule can tell those pairs apart, since they leave the same bytes. They arise because a backup can read `receipts` after the segment. So format 4 keeps each commit's *witness* in the segment's own file, in a ring before the commits. A copy reads a file from its start, so its witnesses are never newer than its commits, and they hold in every copy without an inode.
+The ring is the blob of a record in the segment's first commit, so no offset moves, and the smallest segment gives it 8 KiB. [One sync](../one-sync.md) has the design.
+
+`in_a_copy_damage_to_the_last_commit_is_named_and_not_erased` now also loses the whole commit, and failed before this fix. `a_backup_of_a_running_log_opens_wherever_it_ends` guards bug 203. The last commits that 0.6.0 wrote are still judged by their receipts, as above, because nothing else was stored.

@@ -8,9 +8,9 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 
 use crate::folder::SegmentFile;
-use crate::format::{COMMIT_HEAD_BYTES, RECORD_HEAD_BYTES};
+use crate::format::{COMMIT_HEAD_BYTES, RECORD_HEAD_BYTES, RING_HEAD_BYTES};
 use crate::index::Index;
-use crate::receipts::Receipt;
+use crate::witness::RingShape;
 use crate::{BLOCK_BYTES, Blocks, LogError, Position};
 
 /// The lists of a larger commit are not kept for the next.
@@ -22,6 +22,8 @@ pub struct Records {
     pub start: Position,
     /// The records' bytes, heads included.
     pub bytes: usize,
+    /// The ring of witnesses that follows them, if this commit brings one.
+    pub ring: Option<RingShape>,
     records: Vec<(Position, Range<usize>, Bytes)>,
     metas: Vec<u8>,
 }
@@ -33,7 +35,7 @@ impl Records {
 
     /// Forgets the records, and keeps their lists' memory.
     pub fn restart_at(&mut self, start: Position) {
-        (self.start, self.bytes) = (start, 0);
+        (self.start, self.bytes, self.ring) = (start, 0, None);
         self.records.clear();
         self.metas.clear();
     }
@@ -43,13 +45,25 @@ impl Records {
     }
 
     pub fn push(&mut self, meta: &[u8], blob: Bytes) -> Position {
-        let offset = self.start.offset() as usize + COMMIT_HEAD_BYTES + self.bytes;
+        let position = self.next_position();
         self.bytes += RECORD_HEAD_BYTES + meta.len() + blob.len();
         assert!(self.bytes < 2 << 30, "a commit holds less than 2 GiB");
-        let position = Position::new(self.start.segment(), offset as u32);
         self.records.push((position, self.metas.len()..self.metas.len() + meta.len(), blob));
         self.metas.extend_from_slice(meta);
         position
+    }
+
+    pub fn next_position(&self) -> Position {
+        let offset = self.start.offset() as usize + COMMIT_HEAD_BYTES + self.bytes;
+        Position::new(self.start.segment(), offset as u32)
+    }
+
+    /// The commit's length, as its head states it.
+    pub fn len(&self) -> usize {
+        let len = COMMIT_HEAD_BYTES + self.bytes;
+        self.ring.map_or(len, |ring| {
+            (len + RING_HEAD_BYTES).next_multiple_of(BLOCK_BYTES) + ring.bytes()
+        })
     }
 
     pub fn iter(&self) -> impl Iterator<Item = (Position, &[u8], &Bytes)> {
@@ -65,7 +79,7 @@ impl Records {
 
     /// Where the next commit of the segment starts.
     pub fn end(&self) -> Position {
-        let len = (COMMIT_HEAD_BYTES + self.bytes).next_multiple_of(BLOCK_BYTES);
+        let len = self.len().next_multiple_of(BLOCK_BYTES);
         Position::new(self.start.segment(), self.start.offset() + len as u32)
     }
 
@@ -84,18 +98,19 @@ struct Write {
     file: SegmentFile,
     offset: u32,
     blocks: Blocks,
-    receipt: Option<Receipt>,
+    /// With its offset.
+    witness: Option<(u32, Blocks)>,
     /// When it ended, by the disk's clock.
     outcome: Option<Result<Duration, LogError>>,
 }
 
 impl Write {
     fn run(&mut self) -> &Result<Duration, LogError> {
-        let Self { file, offset, blocks, receipt, outcome } = self;
+        let Self { file, offset, blocks, witness, outcome } = self;
         outcome.get_or_insert_with(|| {
             file.folder.priority.commit(|| {
                 file.write_durably(*offset, blocks)?;
-                receipt.as_ref().map_or(Ok(()), |receipt| receipt.write(file))
+                witness.as_ref().map_or(Ok(()), |(at, witness)| file.write_durably(*at, witness))
             })?;
             Ok(file.folder.disk.now())
         })
@@ -107,9 +122,9 @@ impl CommitWrite {
         file: SegmentFile,
         offset: u32,
         blocks: Blocks,
-        receipt: Option<Receipt>,
+        witness: Option<(u32, Blocks)>,
     ) -> Self {
-        Self(Arc::new(Mutex::new(Write { file, offset, blocks, receipt, outcome: None })))
+        Self(Arc::new(Mutex::new(Write { file, offset, blocks, witness, outcome: None })))
     }
 
     /// Returns once the write has ended, and carries it out unless another thread has.

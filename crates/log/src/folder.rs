@@ -9,6 +9,7 @@ use bytes::Bytes;
 use rustix::io::Errno;
 
 use crate::format::{CommitHead, Extent, FORMAT_VERSION, Identity, MAGIC, SUM_BYTES, Secret, put};
+use crate::mends::Mends;
 use crate::priority::Priority;
 use crate::{BLOCK_BYTES, Blocks, Disk, DiskFile, LogError, Position, Room, receipts};
 
@@ -97,6 +98,7 @@ pub struct Folder {
     pub secret: Secret,
     pub priority: Arc<Priority>,
     pub room: Room,
+    pub mends: Arc<Mends>,
     /// Whether `identity` is yet to be written in this version's format. No commit may come before it.
     pub lacks_identity: bool,
     /// Whether the log was opened in a format that has no receipts.
@@ -105,8 +107,17 @@ pub struct Folder {
 
 impl Folder {
     fn new(disk: Arc<dyn Disk>, chain_version: u16, secret: Secret) -> Self {
-        let (priority, room, lacks_identity, predates_receipts) = Default::default();
-        Self { disk, chain_version, secret, priority, room, lacks_identity, predates_receipts }
+        let (priority, room, mends, lacks_identity, predates_receipts) = Default::default();
+        Self {
+            disk,
+            chain_version,
+            secret,
+            priority,
+            room,
+            mends,
+            lacks_identity,
+            predates_receipts,
+        }
     }
 
     pub fn open(disk: Arc<dyn Disk>) -> Result<Self, LogError> {
@@ -313,7 +324,7 @@ impl SegmentFile {
             outcome => outcome,
         };
         priority.note_read(len, disk.now().saturating_sub(began));
-        self.named("read", outcome)
+        Ok(self.folder.mends.apply(self.at(offset), self.named("read", outcome)?))
     }
 
     fn read_each_block(

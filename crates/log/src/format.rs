@@ -3,27 +3,30 @@
 //! ```text
 //! segment = commit+ index?                 each starts on a block, and is padded with zeros
 //! commit  = commit head, record*           a segment's first record is its checkpoint
-//! record  = record head, meta, blob
+//! record  = record head, meta, blob        one blob is the ring of witnesses
 //! ```
 //!
 //! Every checksum is seeded with the log's secret and the position of what it covers. So neither
 //! a reused file's old contents nor bytes that someone chose for a blob can pass as a head.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use bytes::Bytes;
 use twox_hash::XxHash3_64;
 
+use crate::commit::Records;
+use crate::witness::RingShape;
 use crate::{Blocks, Position};
 
 /// The longest meta that a record can have.
 pub const MAX_META_BYTES: usize = u8::MAX as usize;
 
 /// It covers the caller's records too. Every earlier version is read as it is, and raised by the first commit.
-pub const FORMAT_VERSION: u16 = 3;
+pub const FORMAT_VERSION: u16 = 4;
 pub const MAGIC: [u8; 8] = *b"KEELWLOG";
 pub const SUM_BYTES: usize = 8;
 pub const COMMIT_HEAD_BYTES: usize = SUM_BYTES + 28;
 pub const RECORD_HEAD_BYTES: usize = SUM_BYTES + 13;
+/// The head and meta of the record that holds a ring.
+pub const RING_HEAD_BYTES: usize = RECORD_HEAD_BYTES + size_of::<RingShape>();
 /// A checkpoint's meta, if the segment before it may not have been durable when it was written.
 pub const FOLLOWS_UNSYNCED: &[u8] = &[1];
 
@@ -99,19 +102,39 @@ struct RecordFields {
     meta_len: u8,
 }
 
+/// What a record is. Its head's checksum is stored XOR this number.
+#[derive(Clone, Copy, PartialEq)]
+#[repr(u64)]
+pub enum RecordKind {
+    Plain = 0,
+    /// Its blob is padding and then a [ring](crate::witness::Ring), and has no checksum.
+    Ring = 0x5555_5555_5555_5555,
+}
+
+impl RecordKind {
+    /// Turns the head of a plain record into one of this kind.
+    pub fn mark(self, head: &mut [u8]) {
+        head.iter_mut().zip((self as u64).to_le_bytes()).for_each(|(byte, mask)| *byte ^= mask);
+    }
+}
+
 /// A record's head and meta, checked.
 pub struct RecordHead<'a> {
     fields: RecordFields,
-    pub sum: &'a [u8],
+    pub kind: RecordKind,
+    pub sum: u64,
     pub meta: &'a [u8],
 }
 
 impl<'a> RecordHead<'a> {
     pub fn parse(secret: Secret, position: Position, bytes: &'a [u8]) -> Option<Self> {
-        let fields = RecordFields::try_from_slice(bytes.get(SUM_BYTES..RECORD_HEAD_BYTES)?).ok()?;
+        let (stored, fields): (u64, RecordFields) =
+            borsh::from_slice(bytes.get(..RECORD_HEAD_BYTES)?).ok()?;
         let frame = bytes.get(..RECORD_HEAD_BYTES + usize::from(fields.meta_len))?;
-        secret.unseal(position, frame)?;
-        Some(Self { fields, sum: &frame[..SUM_BYTES], meta: &frame[RECORD_HEAD_BYTES..] })
+        let sum = secret.sum(position, &frame[SUM_BYTES..]);
+        let kinds = [RecordKind::Plain, RecordKind::Ring];
+        let kind = kinds.into_iter().find(|&kind| stored ^ sum == kind as u64)?;
+        Some(Self { fields, kind, sum, meta: &frame[RECORD_HEAD_BYTES..] })
     }
 
     /// Where the blob lies, from the start of the record. The record ends with it.
@@ -125,35 +148,33 @@ impl<'a> RecordHead<'a> {
     }
 }
 
-/// Lays out one commit in `out`. `records` gives each record's position, meta and blob.
-pub fn encode_commit<'a>(
-    secret: Secret,
-    position: Position,
-    len: u32,
-    previous: Extent,
-    records: impl Iterator<Item = (Position, &'a [u8], &'a Bytes)>,
-    out: &mut Blocks,
-) {
-    out.reuse_for(len as usize);
-    out[len as usize..].fill(0);
-    let mut sums = Vec::with_capacity(records.size_hint().0 * SUM_BYTES);
-    for (at, meta, blob) in records {
-        let record = &mut out[(at.offset() - position.offset()) as usize..];
-        let (frame, rest) = record.split_at_mut(RECORD_HEAD_BYTES + meta.len());
-        rest[..blob.len()].copy_from_slice(blob);
-        let fields = RecordFields {
-            blob_sum: secret.sum(at, blob),
-            blob_len: blob.len() as u32,
-            meta_len: meta.len() as u8,
-        };
+/// Lays out one commit in `out`, with zeros for a ring.
+pub fn encode_commit(secret: Secret, records: &Records, previous: Extent, out: &mut Blocks) {
+    let (position, len) = (records.start, records.len());
+    out.reuse_for(len);
+    out[COMMIT_HEAD_BYTES + records.bytes..].fill(0);
+    let mut sums = Vec::with_capacity((records.iter().size_hint().0 + 1) * SUM_BYTES);
+    let mut put_head = |record: &mut [u8], at, meta: &[u8], blob_sum, blob_len: usize| {
+        let frame = &mut record[..RECORD_HEAD_BYTES + meta.len()];
+        let fields =
+            RecordFields { blob_sum, blob_len: blob_len as u32, meta_len: meta.len() as u8 };
         put(&fields, &mut frame[SUM_BYTES..]);
         frame[RECORD_HEAD_BYTES..].copy_from_slice(meta);
         sums.extend(secret.seal(at, frame).to_le_bytes());
+    };
+    for (at, meta, blob) in records.iter() {
+        let record = &mut out[(at.offset() - position.offset()) as usize..];
+        record[RECORD_HEAD_BYTES + meta.len()..][..blob.len()].copy_from_slice(blob);
+        put_head(record, at, meta, secret.sum(at, blob), blob.len());
     }
-    put(
-        &CommitHead { secret, len, previous, records_sum: secret.sum(position, &sums) },
-        &mut out[SUM_BYTES..],
-    );
+    if let Some(shape) = records.ring {
+        let record = &mut out[COMMIT_HEAD_BYTES + records.bytes..];
+        let meta = borsh::to_vec(&shape).expect("memory takes any write");
+        put_head(record, records.next_position(), &meta, 0, record.len() - RING_HEAD_BYTES);
+        RecordKind::Ring.mark(record);
+    }
+    let (len, records_sum) = (len as u32, secret.sum(position, &sums));
+    put(&CommitHead { secret, len, previous, records_sum }, &mut out[SUM_BYTES..]);
     secret.seal(position, &mut out[..COMMIT_HEAD_BYTES]);
 }
 

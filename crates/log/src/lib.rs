@@ -31,6 +31,7 @@ mod folder;
 mod format;
 mod index;
 mod keeper;
+mod mends;
 mod options;
 mod position;
 mod priority;
@@ -43,6 +44,7 @@ mod scan;
 mod sealed_sizes;
 mod stall;
 mod temporary;
+mod witness;
 mod writer;
 
 pub use cache::BLOB_CELL_BYTES;

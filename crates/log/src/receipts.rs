@@ -1,27 +1,21 @@
-//! Receipts: a second durable write after each commit, which says that the first has ended.
+//! The file `receipts` of format 3, which had the job of [witnesses](crate::witness). It is only read,
+//! and is removed once a commit of this format is durable.
 //!
-//! A crash during a commit and damage just after it leave the same bytes. Readers see a commit only
-//! once its receipt is durable, so one that has none can be discarded, and one that has can't be torn.
-//!
-//! The file is a ring of blocks, each with one commit's start and end. A receipt is overwritten only
-//! after a later commit has said that its commit is durable, and has been shown itself.
-//!
-//! A receipt always holds for the file that its commit went to. It holds for a copy of that file too,
-//! unless the copy is older than the receipts, as in a backup of a running node.
+//! It is a ring of blocks, each with the start and end of a commit that was durable. A receipt always holds
+//! for the file that its commit went to. It holds for a copy of that file too, unless the copy is older than
+//! the receipts, as in a backup of a running node.
 
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 
 use crate::folder::{Folder, SegmentFile};
-use crate::format::{SUM_BYTES, put};
+use crate::format::SUM_BYTES;
 use crate::{BLOCK_BYTES, Blocks, DiskFile, LogError, Position, WriteError};
 
 pub const NAME: &str = "receipts";
-/// The ring is sized for this many commits in flight.
-pub const MOST_IN_FLIGHT: usize = 6;
-const RING_BLOCKS: usize = 2 * MOST_IN_FLIGHT;
-pub const FILE_BYTES: usize = RING_BLOCKS * BLOCK_BYTES;
+const RING_BLOCKS: usize = 12;
+const FILE_BYTES: usize = RING_BLOCKS * BLOCK_BYTES;
 const FRAME_BYTES: usize = SUM_BYTES + 2 * size_of::<Position>() + size_of::<u64>();
 
 /// Where a commit starts and ends, and the [id](DiskFile::id) of the file that it went to.
@@ -54,6 +48,10 @@ impl Stored {
         Ok(Self { file: Some(file), blocks })
     }
 
+    pub fn has_file(&self) -> bool {
+        self.file.is_some()
+    }
+
     /// The segment's commits that have a receipt. Beside a log of a format that has none, the receipts
     /// were left over when a backup was put back.
     pub fn commits_in(&self, file: &SegmentFile) -> impl Iterator<Item = &CommitAndFileId> {
@@ -79,53 +77,9 @@ impl Stored {
     }
 }
 
-/// The file, open for writing.
-pub struct Ring {
-    file: Arc<dyn DiskFile>,
-    next: usize,
-}
-
-impl Ring {
-    /// Makes the file at its full size if need be, so that no receipt needs new room.
-    pub fn open(folder: &Folder) -> Result<Self, LogError> {
-        let open = || {
-            let file = folder.disk.open_for_overwriting(NAME)?;
-            let made = file.size()? as usize / BLOCK_BYTES;
-            if made < RING_BLOCKS {
-                let rest = Blocks::zeroed((RING_BLOCKS - made) * BLOCK_BYTES);
-                file.write_durably(offset_of(made), &rest)?;
-            }
-            Ok(Self { file, next: 0 })
-        };
-        let ring = open().map_err(|cause| failed(folder, "write", cause))?;
-        folder.sync()?;
-        Ok(ring)
-    }
-
-    /// The receipt of the next commit.
-    pub fn receipt_for(&mut self, commit: Range<Position>) -> Receipt {
-        let offset = offset_of(self.next);
-        self.next = (self.next + 1) % RING_BLOCKS;
-        Receipt { file: self.file.clone(), offset, commit }
-    }
-}
-
-/// A receipt that is yet to be written.
-pub struct Receipt {
-    file: Arc<dyn DiskFile>,
-    offset: u64,
-    commit: Range<Position>,
-}
-
-impl Receipt {
-    /// Call it once the commit is durable in `segment`.
-    pub fn write(&self, segment: &SegmentFile) -> Result<(), LogError> {
-        let (folder, mut block) = (&segment.folder, Blocks::zeroed(BLOCK_BYTES));
-        put(&(self.commit.start, self.commit.end, segment.id()), &mut block[SUM_BYTES..]);
-        folder.secret.seal(Position::default(), &mut block[..FRAME_BYTES]);
-        let written = self.file.write_durably(self.offset, &block);
-        written.map_err(|cause| failed(folder, "write and sync", cause))
-    }
+/// Removes the file, if there is one. If it stays, it only names commits that are durable.
+pub fn remove(folder: &Folder) {
+    _ = folder.disk.remove(NAME);
 }
 
 fn offset_of(place: usize) -> u64 {

@@ -5,6 +5,7 @@ use crate::folder::{Folder, SegmentFile, list_segments};
 use crate::format::Extent;
 use crate::index::Index;
 use crate::scan::{Scan, stored_index};
+use crate::witness::Ring;
 use crate::{BLOCK_BYTES, Blocks, LogError, Position, receipts};
 
 #[derive(Clone, Copy, PartialEq)]
@@ -19,12 +20,14 @@ pub struct Found {
     pub newest: Option<Newest>,
     /// The next segment's file, if it is there.
     pub spare: Option<SegmentFile>,
+    pub has_receipts: bool,
 }
 
 pub struct Newest {
     pub file: SegmentFile,
     pub end: u32,
     pub index: Index,
+    pub ring: Option<Ring>,
 }
 
 pub fn recover(folder: &Folder, access: Access) -> Result<Found, LogError> {
@@ -33,6 +36,7 @@ pub fn recover(folder: &Folder, access: Access) -> Result<Found, LogError> {
     let mut listed = list_segments(&*folder.disk)?;
     let mut unstarted = Vec::new();
     let (mut newest, mut torn) = (None, Vec::new());
+    let (mut stale, mut mends) = (Vec::new(), Vec::new());
     let open = |segment: u32| {
         let file = folder.segment(segment.into())?;
         // A killed process leaves writes that can be read, and that a power cut would still take.
@@ -53,10 +57,17 @@ pub fn recover(folder: &Folder, access: Access) -> Result<Found, LogError> {
         {
             scan.discard()?;
         }
+        for offset in scan.stale_witnesses() {
+            match offset < scan.end {
+                true => mends.push((file.at(offset), vec![0; BLOCK_BYTES].into())),
+                false => stale.push((file.clone(), offset)),
+            }
+        }
+        let ring = scan.ring();
         let Scan { end, index, torn_heads, .. } = scan;
         torn.extend(torn_heads.into_iter().rev().map(|offset| (file.clone(), offset)));
         if end > 0 {
-            newest = Some(Newest { file, end, index });
+            newest = Some(Newest { file, end, index, ring });
             break;
         }
         unstarted.push(file);
@@ -89,7 +100,7 @@ pub fn recover(folder: &Folder, access: Access) -> Result<Found, LogError> {
     // The index of segment N - 1 is also written only once N is durable, so an N that seems unused was
     // overwritten. If N's file is gone or cut short, the log has only been rolled back.
     let has_index = match &newest {
-        Some(Newest { file, end, index }) => {
+        Some(Newest { file, end, index, .. }) => {
             stored_index(file, Extent { end: *end, index_bytes: index.stored_bytes() as u32 })?
                 .is_some()
         }
@@ -111,16 +122,18 @@ pub fn recover(folder: &Folder, access: Access) -> Result<Found, LogError> {
             folder.remove(file.segment)?;
             folder.sync()?;
         }
-        // These go first, or a crash in between would leave an erased commit with its receipt.
+        // These go first, or a crash in between would leave an erased commit with its witness.
         let end = newest.as_ref().map_or(Position::default(), |newest| newest.file.at(newest.end));
         receipts.erase_from(folder, end)?;
+        stale.iter().try_for_each(|(file, offset)| erase_block(file, *offset))?;
         // After a rollback, that index would make the next unused file pass for an overwritten one.
         if let Some(Newest { file, end, .. }) = newest.as_ref().filter(|_| has_index) {
             erase_block(file, *end)?;
         }
         torn.iter().try_for_each(|(file, offset)| erase_torn_commit(file, *offset))?;
     }
-    Ok(Found { oldest, newest, spare })
+    folder.mends.add(mends);
+    Ok(Found { oldest, newest, spare, has_receipts: receipts.has_file() })
 }
 
 /// Without its head, no later write that is torn in turn can make a torn commit whole, and no
@@ -139,6 +152,6 @@ fn erase_block(file: &SegmentFile, offset: u32) -> Result<(), LogError> {
             written => return written,
         }
     }
-    file.truncate(offset.into())?;
+    file.truncate(file.size()?.min(offset.into()))?;
     file.sync()
 }

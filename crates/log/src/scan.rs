@@ -3,17 +3,19 @@
 //! Each commit's head says how much of the segment was durable when it was written. A faulty commit is
 //! damage if any head in the file says that it was durable. Otherwise a crash may have torn it, and
 //! it starts the torn tail, even if later commits that were in flight with it are whole. A commit that has
-//! a receipt is never taken for torn. Nor is one with a block that the drive can't read, which may be whole.
+//! a witness is never taken for torn. Nor is one with a block that the drive can't read, which may be whole.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use bytes::Bytes;
 
 use crate::folder::SegmentFile;
 use crate::format::{
-    COMMIT_HEAD_BYTES, CommitHead, Extent, FOLLOWS_UNSYNCED, RecordHead, SUM_BYTES,
+    COMMIT_HEAD_BYTES, CommitHead, Extent, FOLLOWS_UNSYNCED, RecordHead, RecordKind, SUM_BYTES,
 };
 use crate::index::Index;
+use crate::witness::{Ring, Witness};
 use crate::{BLOCK_BYTES, LogError, Position, receipts};
 
 /// A restart waits for each of these reads in turn, so they are few.
@@ -39,9 +41,13 @@ pub struct Scan<'a> {
     with_bad_blob: Vec<u32>,
     /// The blocks that the drive could not read, the last time that it was asked.
     unreadable: Vec<u32>,
+    /// The ring, if one of the walked commits holds one.
+    ring: Option<Ring>,
+    /// By their offsets.
+    witnesses: BTreeMap<u32, Witness>,
     /// Where the commits with a receipt start.
     with_receipt: Vec<u32>,
-    /// Whether the commit that was last read has a receipt or an unreadable block.
+    /// Whether the commit that was last read has a witness, a receipt or an unreadable block.
     may_be_whole: bool,
 }
 
@@ -116,6 +122,8 @@ impl<'a> Scan<'a> {
             follows_unsynced: false,
             with_bad_blob: Vec::new(),
             unreadable: Vec::new(),
+            ring: None,
+            witnesses: BTreeMap::new(),
             with_receipt: Vec::new(),
             may_be_whole: false,
         })
@@ -178,7 +186,39 @@ impl<'a> Scan<'a> {
     /// Walks on to the first faulty commit, and finds the heads from there on.
     fn walk_to_fault(&mut self) -> Result<(), LogError> {
         while self.walk_commit()? {}
-        self.find_heads()
+        let knew_witness = self.witness_of(self.end).is_some();
+        self.find_heads()?;
+        // The faulty commit may be the one that holds the ring, which hides its witness until now.
+        match !knew_witness && self.witness_of(self.end).is_some() {
+            true => self.walk_to_fault(),
+            false => Ok(()),
+        }
+    }
+
+    /// A file that ends within the commit has been cut short, and so has only been rolled back.
+    fn witness_of(&self, start: u32) -> Option<&Witness> {
+        let is_here = |it: &&Witness| u64::from(it.commit.end) <= self.size;
+        self.witnesses.values().find(|it| it.commit.start == start).filter(is_here)
+    }
+
+    fn note_witness(&mut self, offset: u32, bytes: &[u8]) {
+        let witness = Witness::parse(self.file.folder.secret, self.file.at(offset), bytes);
+        self.witnesses.extend(witness.map(|it| (offset, it)));
+    }
+
+    /// The ring, if it is before `end`. Its next slot is the one after the last kept commit's.
+    pub fn ring(&self) -> Option<Ring> {
+        let mut ring = self.ring.filter(|ring| ring.start < self.end)?;
+        let kept = self.witnesses.iter().filter(|(_, it)| it.commit.start < self.end);
+        if let Some((&last, _)) = kept.max_by_key(|(_, it)| it.commit.start) {
+            ring.go_on_after(last);
+        }
+        Some(ring)
+    }
+
+    /// The offsets of the witnesses of commits from `end` on. They would speak for whatever is there next.
+    pub fn stale_witnesses(&self) -> impl Iterator<Item = u32> {
+        self.witnesses.iter().filter(|(_, it)| it.commit.start >= self.end).map(|(&at, _)| at)
     }
 
     /// Takes in the commit at `end`, if all its heads and metas are sound. A drive can misread what it
@@ -207,13 +247,15 @@ impl<'a> Scan<'a> {
         let len = head.as_ref().map_or(COMMIT_HEAD_BYTES as u32, |head| head.len);
         let bytes = self.bytes(start, len as usize)?;
         let blocks = start..start.saturating_add(len);
+        let walked = head.and_then(|head| {
+            let padded = head.len.checked_next_multiple_of(BLOCK_BYTES as u32)?;
+            let next = padded.checked_add(start).filter(|&next| next > start)?;
+            Some((next, self.walk_records(&head, bytes.get(..head.len as usize)?)?))
+        });
         self.may_be_whole = self.with_receipt.contains(&start)
+            || self.witness_of(start).is_some()
             || self.unreadable.iter().any(|at| blocks.contains(at));
-        let Some(head) = head else { return Ok(None) };
-        let padded = head.len.checked_next_multiple_of(BLOCK_BYTES as u32);
-        let next = padded.and_then(|len| len.checked_add(start)).filter(|&next| next > start);
-        let commit = bytes.get(..head.len as usize);
-        Ok(next.zip(commit.and_then(|commit| self.walk_records(&head, commit))))
+        Ok(walked)
     }
 
     /// Indexes a commit's records, and returns whether its blobs are sound too.
@@ -223,16 +265,27 @@ impl<'a> Scan<'a> {
         while done < commit.len() {
             let position = self.file.at(self.end + done as u32);
             let record = RecordHead::parse(secret, position, &commit[done..])?;
-            blobs_match &=
-                record.matches(secret, position, commit[done..].get(record.blob_range())?);
-            sums.extend_from_slice(record.sum);
+            let blob = commit[done..].get(record.blob_range())?;
+            sums.extend(record.sum.to_le_bytes());
+            done += record.blob_range().end;
+            if record.kind == RecordKind::Ring {
+                let shape = borsh::from_slice(record.meta).ok()?;
+                let ring = *self.ring.insert(Ring::ending_at(self.end + done as u32, shape)?);
+                for offset in ring.offsets().step_by(shape.slot_bytes()) {
+                    self.note_witness(
+                        offset,
+                        commit.get(offset.checked_sub(self.end)? as usize..)?,
+                    );
+                }
+                continue;
+            }
+            blobs_match &= record.matches(secret, position, blob);
             let is_checkpoint = position.offset() as usize == COMMIT_HEAD_BYTES;
             if is_checkpoint {
                 self.follows_unsynced = record.meta == FOLLOWS_UNSYNCED;
             } else {
                 self.index.push(position.offset(), record.meta);
             }
-            done += record.blob_range().end;
         }
         (secret.sum(self.file.at(self.end), &sums) == head.records_sum).then_some(blobs_match)
     }
@@ -243,6 +296,11 @@ impl<'a> Scan<'a> {
         for offset in (self.end..size).step_by(BLOCK_BYTES) {
             if self.head(offset)?.is_some() {
                 self.torn_heads.push(offset);
+            }
+            let block = self.bytes(offset, COMMIT_HEAD_BYTES)?;
+            if let Some(len) = Witness::stated_len(self.file.folder.secret, &block) {
+                let bytes = self.bytes(offset, len)?;
+                self.note_witness(offset, &bytes);
             }
         }
         Ok(())

@@ -16,13 +16,14 @@ use bytes::Bytes;
 
 use crate::commit::{CommitWrite, Records};
 use crate::disk::HUGE_PAGE_BYTES;
-use crate::folder::{Folder, SegmentFile};
-use crate::format::{COMMIT_HEAD_BYTES, Extent, FOLLOWS_UNSYNCED, MAX_META_BYTES, encode_commit};
+use crate::folder::Folder;
+use crate::format::{Extent, FOLLOWS_UNSYNCED, MAX_META_BYTES, encode_commit};
 use crate::index::Index;
 use crate::keeper::{Chore, Keeper, Spare};
-use crate::receipts::{self, Ring};
+use crate::receipts;
 use crate::recovery::{Access, recover};
 use crate::sealed_sizes::SealedSizes;
+use crate::witness::{Ring, RingShape, Witness};
 use crate::{BLOCK_BYTES, Blocks, Disk, LogError, LogReader, Options, Position, WriteError};
 
 /// The next file is written out in advance if an eighth of a segment fills this quickly.
@@ -38,6 +39,9 @@ const KEPT_BUFFER_BYTES: usize = 4 << 20;
 
 /// No further commit begins while this much is in flight. It is 20 ms of full load.
 const MOST_BYTES_IN_FLIGHT: usize = 2 << 20;
+
+/// What a full disk is given for a new `identity`, at each try. A file system needs room of its own too.
+const ROOM_FOR_IDENTITY_BYTES: u64 = 48 << 10;
 
 /// A log that is open for writing.
 pub struct Log {
@@ -55,9 +59,9 @@ pub struct Log {
     spare: SparePlan,
     /// The size of the last checkpoint that this writer was given.
     checkpoint_bytes: u64,
-    /// Whether commits get receipts, and their file from the first commit on.
+    has_witnesses: bool,
+    /// Whether the file of format 3 is still there.
     has_receipts: bool,
-    ring: Option<Ring>,
     /// The next commit.
     pending: Records,
     in_flight: VecDeque<InFlight>,
@@ -77,6 +81,7 @@ struct Segment {
     base: Spare,
     end: u32,
     index_bytes: u32,
+    ring: Option<Ring>,
     /// When the current measurement of the write rate began, and `end` at that time.
     lap: (Duration, u32),
 }
@@ -84,6 +89,25 @@ struct Segment {
 impl Segment {
     fn extent(&self) -> Extent {
         Extent { end: self.end, index_bytes: self.index_bytes }
+    }
+
+    /// The write of `records`, which `blocks` hold as a commit, and of their witness.
+    fn write_for(&mut self, records: &Records, mut blocks: Blocks) -> CommitWrite {
+        let (file, commit) =
+            (self.base.file.clone(), records.start.offset()..records.end().offset());
+        if let Some(shape) = records.ring {
+            self.ring = Ring::ending_at(commit.end, shape);
+            // Later commits may be in flight with this one, and its zeros must not land on their witnesses.
+            // None is while the file grows, and there the zeros give the ring its room on the disk.
+            if u64::from(commit.end) <= self.base.size {
+                blocks.reuse_for(blocks.len() - shape.bytes());
+            }
+        }
+        // A seal has nothing to lose.
+        let slot = self.ring.as_mut().filter(|_| records.bytes > 0).map(Ring::take_slot);
+        let witness = Witness { commit };
+        let witness = slot.map(|slot| (slot, witness.encode(file.folder.secret, file.at(slot))));
+        CommitWrite::new(file, records.start.offset(), blocks, witness)
     }
 
     fn used_bytes(&self) -> u64 {
@@ -131,7 +155,8 @@ impl Log {
             let (end, index_bytes) = (found.end, found.index.stored_bytes() as u32);
             durable = Some((found.file.at(end), found.index));
             let base = Spare { size: found.file.size()?, file: found.file };
-            newest = Some(Segment { base, end, index_bytes, lap: (folder.disk.now(), end) });
+            let (ring, lap) = (found.ring, (folder.disk.now(), end));
+            newest = Some(Segment { base, end, index_bytes, ring, lap });
         }
         let start = durable.as_ref().map_or(Position::default(), |(end, _)| *end);
         // The saved peak may be up to a segment low, and may lack the spare and most of the newest.
@@ -154,8 +179,8 @@ impl Log {
             newest,
             starting_file: None,
             checkpoint_bytes: 0,
-            has_receipts: false,
-            ring: None,
+            has_witnesses: false,
+            has_receipts: found.has_receipts,
             pending: Records::starting_at(start),
             in_flight: VecDeque::new(),
             buffer: Blocks::default(),
@@ -181,7 +206,7 @@ impl Log {
     /// Has each commit followed by a second durable write before readers see it, so that no damage to it
     /// can pass for a torn tail.
     pub fn write_receipts(&mut self) {
-        self.has_receipts = true;
+        self.has_witnesses = true;
     }
 
     /// A reader of this log's durable records. It keeps a [`RealDisk`](crate::RealDisk) locked.
@@ -237,17 +262,18 @@ impl Log {
     /// Whether the next commit may be in flight together with others. It may only where writes can run
     /// side by side: a file system takes those that lengthen a file one at a time.
     pub fn may_overlap(&self) -> bool {
-        let Some(Segment { base, end, .. }) = &self.newest else { return false };
+        let Some(Segment { base, end, ring, .. }) = &self.newest else { return false };
         let in_flight = || self.in_flight.iter();
         let has_room = match self.is_starting_segment() {
             // A segment's file is made only once the segment before it has a durable commit.
             true => self.keeper.spare_bytes() > 0 && in_flight().all(|it| it.sealed.is_none()),
             false => u64::from(*end) < base.size,
         };
+        let most_in_flight = ring.map_or(usize::MAX, |ring| ring.most_in_flight());
         has_room
             && !self.is_far_over_limit()
             && base.file.allows_overlap()
-            && (!self.has_receipts || self.in_flight.len() < receipts::MOST_IN_FLIGHT)
+            && self.in_flight.len() < most_in_flight
             && in_flight().map(|commit| commit.records.bytes).sum::<usize>() < MOST_BYTES_IN_FLIGHT
     }
 
@@ -257,12 +283,10 @@ impl Log {
         self.check()?;
         self.watched(|log| {
             let (began, mut blocks) = (log.folder.disk.now(), std::mem::take(&mut log.buffer));
-            let file = log.encode_pending(&mut blocks)?;
-            // A seal has nothing to lose.
-            let ring = log.ring.as_mut().filter(|_| log.pending.bytes > 0);
-            let receipt = ring.map(|ring| ring.receipt_for(log.pending.start..log.pending.end()));
-            let write = CommitWrite::new(file, log.pending.start.offset(), blocks, receipt);
+            log.encode_pending(&mut blocks)?;
             let ((records, sealed), is_alone) = (log.take_pending(), log.in_flight.is_empty());
+            let newest = log.newest.as_mut().expect("the records have a segment");
+            let write = newest.write_for(&records, blocks);
             let commit = InFlight { records, sealed, write: write.clone(), began, is_alone };
             log.in_flight.push_back(commit);
             Ok(write)
@@ -375,43 +399,35 @@ impl Log {
         self.pending.bytes > 0 && self.pending.start.offset() == 0
     }
 
-    /// Writes the files that a first commit needs.
-    fn make_small_files(&mut self) -> Result<(), LogError> {
-        if self.folder.lacks_identity {
-            self.folder.save_identity()?;
-        }
-        if self.has_receipts && self.ring.is_none() {
-            self.ring = Some(Ring::open(&self.folder)?);
-        }
-        Ok(())
-    }
-
-    /// Lays out the pending records as a commit, and returns the file that it is for.
-    fn encode_pending(&mut self, out: &mut Blocks) -> Result<SegmentFile, LogError> {
+    /// Lays out the pending records as a commit.
+    fn encode_pending(&mut self, out: &mut Blocks) -> Result<(), LogError> {
         let start = self.pending.start;
         // A log that lives by reusing its files has no other room to give.
-        while let Err(error) = self.make_small_files() {
-            if !error.is_full() || !self.keeper.shorten_spare(receipts::FILE_BYTES as u64)? {
+        while self.folder.lacks_identity
+            && let Err(error) = self.folder.save_identity()
+        {
+            if !error.is_full() || !self.keeper.shorten_spare(ROOM_FOR_IDENTITY_BYTES)? {
                 return Err(error);
             }
         }
+        self.folder.mends.write(&self.folder, self.reader.segments().start)?;
         if self.is_starting_segment() && self.starting_file.is_none() {
             self.starting_file = Some(self.keeper.take_spare(start.segment())?);
         }
-        let (target, previous) = match (&self.starting_file, &self.newest) {
-            (Some(starting), newest) => {
-                (starting, newest.as_ref().map(Segment::extent).unwrap_or_default())
-            }
-            (None, newest) => {
+        let previous = match self.is_starting_segment() {
+            true => self.newest.as_ref().map(Segment::extent).unwrap_or_default(),
+            false => {
                 let durable = self.reader.end().max(Position::start_of(start.segment()));
-                let unsynced = Extent { end: start.offset() - durable.offset(), index_bytes: 0 };
-                (&newest.as_ref().expect("appending starts a segment").base, unsynced)
+                Extent { end: start.offset() - durable.offset(), index_bytes: 0 }
             }
         };
-        let len = (COMMIT_HEAD_BYTES + self.pending.bytes) as u32;
-        encode_commit(self.folder.secret, start, len, previous, self.pending.iter(), out);
+        let lacks_ring =
+            self.is_starting_segment() || self.newest.as_ref().is_some_and(|it| it.ring.is_none());
+        self.pending.ring = (self.has_witnesses && lacks_ring && self.pending.bytes > 0)
+            .then(|| RingShape::for_segment(self.options.segment_bytes));
+        encode_commit(self.folder.secret, &self.pending, previous, out);
         keelway_stamps::submitted(start.into());
-        Ok(target.file.clone())
+        Ok(())
     }
 
     /// Moves the writer past the pending records. Also returns the segment that they end, if any.
@@ -424,7 +440,7 @@ impl Log {
             let lap = (self.folder.disk.now(), 0);
             // Until this segment has a durable commit, no file may be made for the next.
             self.spare = SparePlan::Filled;
-            self.newest.replace(Segment { base, end: 0, index_bytes, lap })
+            self.newest.replace(Segment { base, end: 0, index_bytes, ring: None, lap })
         });
         let newest = self.newest.as_mut().expect("the records have a segment");
         newest.end = end.offset();
@@ -436,6 +452,9 @@ impl Log {
         let InFlight { mut records, sealed, write, began, is_alone } =
             self.in_flight.pop_front()?;
         self.publish(&records, sealed);
+        if records.ring.is_some() && std::mem::take(&mut self.has_receipts) {
+            receipts::remove(&self.folder);
+        }
         let (bytes, blocks) = (records.bytes, write.take_blocks());
         if (self.buffer.capacity()..=KEPT_BUFFER_BYTES).contains(&blocks.capacity()) {
             self.buffer = blocks;
@@ -550,7 +569,7 @@ impl Log {
         let newest_bytes =
             self.newest.as_ref().map_or(0, |newest| newest.base.size.max(newest.used_bytes()));
         let segment_bytes = self.options.segment_bytes;
-        (BLOCK_BYTES + usize::from(self.has_receipts) * receipts::FILE_BYTES) as u64
+        BLOCK_BYTES as u64
             + self.sealed_sizes.total()
             + newest_bytes.max(segment_bytes)
             + segment_bytes

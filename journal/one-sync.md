@@ -1,0 +1,1 @@
+# One sync for each commit

@@ -47,7 +47,5 @@ Models that tested or wrote these parts named the following. None has a script.
 - The stream gave `late` for a block that was partly trimmed, in 4 of 99 recorded runs. History rightly called it a gap.
 - The fill's budget ignores the room that the log lends to fetches, so a log under about 1 GiB might wrap while catching up.
 - A reload to shorter slots enlarges the window on the old plan of memory.
-- A wrong leader schedule from an RPC stays in force until its file is deleted, or a file or `SetEpoch` overrides it.
-- Leaders who sign early make `status` call a sound RPC behind.
 - Attack 12.29 of the search delays the relay by 477 ms, before the smaller sets and after.
 - No test always sees a job that is answered before its state is durable.

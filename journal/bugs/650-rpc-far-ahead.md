@@ -13,4 +13,4 @@ and called the mended RPC behind. That lasts until the chain reaches the window,
 only `window-behind`. One that is wrong for longer, or while no blocks come, is still believed.
 
 **Test.** `an_rpc_that_is_far_ahead_for_a_while_costs_no_block` failed without the fix.
-`old_blocks_that_keep_coming_hold_the_tip_back_for_only_one_window` checks the limit.
+The fix of [bug 662](662-a-wrong-rpc-misplaces-the-window.md) ended the limit.

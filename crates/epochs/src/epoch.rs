@@ -41,7 +41,8 @@ pub struct Epoch {
     pub slots: RangeInclusive<u64>,
     /// The sum of its stakes.
     pub total_stake: u64,
-    pub(crate) leaders: Schedule,
+    /// Who leads each of them.
+    pub leaders: Schedule,
     staked_validators: u32,
     /// The same for the same stakes in any order.
     pub(crate) stakes_digest: u64,

@@ -100,6 +100,13 @@ impl Epochs {
         self.epochs.iter().rfind(|epoch| epoch.slots.contains(&slot))
     }
 
+    /// All but the epoch of `source` that begins at `first_slot`, so that another can take its file.
+    pub fn without(&self, source: Source, first_slot: u64) -> Self {
+        let mut rest = self.clone();
+        rest.epochs.retain(|it| (it.source, *it.slots.start()) != (source, first_slot));
+        rest
+    }
+
     /// Names each file that was left out, with the cause.
     pub fn faults(&self) -> impl Iterator<Item = &String> {
         self.faults.values()

@@ -49,6 +49,13 @@ impl Layers {
     }
 }
 
+/// What to do if an epoch contradicts the one that its source gave earlier.
+#[derive(Clone, Copy)]
+pub enum IfStored {
+    Keep,
+    Replace,
+}
+
 pub struct EpochWriter {
     /// Made for the first epoch. It is held from an epoch's check until that epoch is in force.
     folder: Mutex<Option<RealDisk>>,
@@ -86,7 +93,7 @@ impl NodeHandle {
     /// again. Schedule files win over it, and it wins over the RPC. On a full disk it fails with
     /// [`Refusal::NotStored`], and must be given again.
     pub fn set_epoch(&self, epoch: SetEpochRequest) -> Result<ScheduleStatus, Refusal> {
-        self.add_epoch(Source::Host, epoch)
+        self.add_epoch(Source::Host, epoch, IfStored::Keep)
     }
 
     /// Reads the stored epoch that counts for `slot`, with its stakes. It waits for the disk.
@@ -103,25 +110,38 @@ impl NodeHandle {
         &self,
         source: Source,
         epoch: SetEpochRequest,
+        if_stored: IfStored,
     ) -> Result<ScheduleStatus, Refusal> {
         let added = async {
             let turn = self.core.epoch_writer.turn.clone().acquire_owned().await;
             let node = self.clone();
-            keelway_pool::run(Queue::Host, move || (node.add_epoch(source, epoch), turn).0).await
+            keelway_pool::run(Queue::Host, move || {
+                (node.add_epoch(source, epoch, if_stored), turn).0
+            })
+            .await
         };
         let slow = "the epoch is not stored yet, since the disk is slow; give it again";
         let added = tokio::time::timeout(STORE_WAIT, added).await;
         added.unwrap_or_else(|_| Err(Refusal::NotStored(slow.into())))
     }
 
-    fn add_epoch(&self, source: Source, epoch: SetEpochRequest) -> Result<ScheduleStatus, Refusal> {
+    fn add_epoch(
+        &self,
+        source: Source,
+        epoch: SetEpochRequest,
+        if_stored: IfStored,
+    ) -> Result<ScheduleStatus, Refusal> {
         let (core, first_slot) = (&self.core, epoch.first_slot);
         let mut folder = core.epoch_writer.folder.lock();
         if core.is_stopping() {
             return Err(Refusal::Stopping);
         }
         let Layers { epochs, set_timing, .. } = core.layers.lock().clone();
-        let planned = epochs.plan(source, epoch, core.window().first, &set_timing);
+        let epochs = match if_stored {
+            IfStored::Keep => epochs,
+            IfStored::Replace => Arc::new(epochs.without(source, first_slot)),
+        };
+        let planned = epochs.plan(source, epoch, core.window().sought_from(), &set_timing);
         let refuse = |why| Refusal::Invalid(format!("the epoch at slot {first_slot}: {why}"));
         let Some(addition) = planned.map_err(refuse)? else { return Ok(status::schedule(core)) };
         self.check_timing(&addition.after.timing(&set_timing))?;

@@ -9,6 +9,7 @@ use keelway_types::{
     HostSlots, Now, SlotLength, SlotTiming, TipSource, Window, WindowSettings, WindowState,
 };
 
+use self::rpc_tip::RpcDoubt;
 use crate::Sequencer;
 use crate::host_pace::HostPace;
 use crate::progress::{OldSigners, head_from, reached_by_a_third};
@@ -38,6 +39,7 @@ pub struct WindowTracker {
     timing: SlotTiming,
     source: TipSource,
     host_pace: HostPace,
+    rpc: RpcDoubt,
     root: Option<u64>,
     host_has_set: bool,
     is_restored: bool,
@@ -84,6 +86,7 @@ impl WindowTracker {
             timing: SlotTiming::default(),
             source,
             host_pace: HostPace::default(),
+            rpc: RpcDoubt::default(),
             root: None,
             host_has_set: false,
             is_restored: false,
@@ -255,6 +258,7 @@ impl WindowTracker {
         if std::mem::replace(&mut self.chain_tip, chain_tip) < chain_tip && !is_first_call {
             self.chain_tip_rose = Some(now.monotonic);
         }
+        self.test_rpc_tip(proven, now);
         self.confirm_clock(reached.map(|(slot, _)| slot), now);
     }
 
@@ -322,9 +326,13 @@ impl WindowTracker {
                 (self.tail_of(reached), reached.min(self.without_jump(tip, now, doubt)))
             }
         };
+        let believed = self.believed_tip();
+        let believed_tail = if believed < tip { self.tail_of(believed) } else { u64::MAX };
+        let (passed, gap_below) = (passed.min(believed_tail), gap_below.min(believed));
         let root = self.root.unwrap_or(u64::MAX);
         let tail = self.tail_of(least).min(root);
-        let first = tail.min(self.repair_from.unwrap_or(u64::MAX));
+        let sought_from = tail.min(self.repair_from.unwrap_or(u64::MAX));
+        let highest = self.highest_possible(most, now);
         let awaited_from = tail.min(self.delivering_from);
         // Unlike a gap, the end of a begun slot can't be false. So it waits only for time, as the log's own do.
         let is_steady = self.steady_for(tip, now) >= patience;
@@ -335,7 +343,8 @@ impl WindowTracker {
         let slot_length = self.timing.length_at(tip);
         let pace = self.host_pace().filter(|_| self.timing.length_at(least) == slot_length);
         Window {
-            first,
+            first: sought_from.min(believed_tail),
+            first_doubt: sought_from.saturating_sub(believed_tail),
             held_below: self.tail_of(tip),
             tip,
             new_log_floor: Some(tip),
@@ -343,7 +352,7 @@ impl WindowTracker {
             least_tip: least,
             tip_lag: current.saturating_sub(tip),
             held_above: tip.saturating_add(self.ahead_of(tip)),
-            last: most.saturating_add(self.ahead_of(most)),
+            last: highest.saturating_add(self.ahead_of(highest)),
             expire_below: passed.min(root),
             gap_below,
             lost_below: if has_waited { passed.min(gap_below).min(awaited_from) } else { 0 },

@@ -31,6 +31,8 @@ pub struct HostSlots {
 pub struct Window {
     /// The oldest slot admitted.
     pub first: u64,
+    /// This many slots from `first` on are admitted only in case an RPC's tip is too high.
+    pub first_doubt: u64,
     /// Slots below this one are admitted only for the host's root, a silent host, or repair.
     pub held_below: u64,
     /// The current slot.
@@ -43,7 +45,7 @@ pub struct Window {
     pub least_tip: u64,
     /// How many slots the chain has gone past the tip, while the host's silence is too short to move it.
     pub tip_lag: u64,
-    /// Slots above this one are admitted only because the host is silent.
+    /// Slots above this one are admitted only because the host is silent, or an RPC may lag.
     pub held_above: u64,
     /// The newest slot admitted.
     pub last: u64,
@@ -81,6 +83,7 @@ impl Window {
     /// Admits every slot and gives up on none.
     pub const EVERYTHING: Self = Self {
         first: 0,
+        first_doubt: 0,
         held_below: 0,
         tip: 0,
         new_log_floor: None,
@@ -122,6 +125,11 @@ impl Window {
             gap_below: first,
             ..Self::EVERYTHING
         }
+    }
+
+    /// The oldest slot that the node looks for.
+    pub fn sought_from(&self) -> u64 {
+        self.first + self.first_doubt
     }
 
     /// Whether the slot is in the regular window.

@@ -43,6 +43,9 @@ pub struct State {
     pub version: u16,
     pub genesis: u8,
     pub has_exact_stakes: bool,
+    /// Each slot gets the leader of the slot so many after it.
+    pub schedule_error: u64,
+    pub schedules_given: usize,
     /// For each method whose name starts like this.
     pub fault: Option<(&'static str, Fault)>,
     pub polls: usize,
@@ -66,6 +69,8 @@ impl MockRpc {
             version: CHAIN,
             genesis: 1,
             has_exact_stakes: true,
+            schedule_error: 0,
+            schedules_given: 0,
             fault: None,
             polls: 0,
         };
@@ -143,9 +148,13 @@ impl State {
                 json!(self.stray_slot.take().unwrap_or(self.slot))
             }
             "getLeaderSchedule" => json!(known_epoch.map(|slots| {
+                self.schedules_given += 1;
                 let mut offsets = BTreeMap::<_, Vec<_>>::new();
                 for (offset, slot) in slots.enumerate() {
-                    offsets.entry(leader_of(slot).public()).or_default().push(offset);
+                    offsets
+                        .entry(leader_of(slot + self.schedule_error).public())
+                        .or_default()
+                        .push(offset);
                 }
                 offsets
             })),

@@ -15,6 +15,22 @@ fn start(rpcs: &[&MockRpc]) -> Rig {
     Rig::start(&Vec::from_iter(flags.iter().map(String::as_str).chain(["--slot-ms=200"])))
 }
 
+fn start_with(rpc: &MockRpc, flag: &str) -> Rig {
+    Rig::start(&[&rpc.flag(), "--slot-ms=200", flag])
+}
+
+/// Runs a chain up to slot 230, and waits until the window no longer allows for a first tip that lags.
+async fn start_and_bear_out(rpc: &MockRpc) -> Rig {
+    let mut rig = start_with(rpc, "--window-behind=20");
+    rig.until(|it| tip(it) > 0 && last_slot(it) >= 479).await;
+    for slot in 222..=230 {
+        rig.deliver(&leader_of(slot), slot).await;
+    }
+    rpc.state().slot = 230;
+    rig.until(|it| tip(it) == 230 && it.window.unwrap().last < 2000).await;
+    rig
+}
+
 fn tip(status: &NodeStatus) -> u64 {
     status.window.unwrap().tip
 }
@@ -128,6 +144,10 @@ async fn another_chain_is_refused_also_after_a_restart_until_the_log_is_reset() 
     let mut rig = start(&[&rpc]);
     rig.until(|it| (tip(it), last_slot(it)) == (10, 95)).await;
     rig.deliver(&leader_of(10), 10).await;
+    rpc.state().version = 77;
+    rpc.state().slot = 1000;
+    let status = rig.until(|it| it.rpcs[0].trouble.contains("with version 77")).await;
+    assert_eq!((tip(&status), last_slot(&status)), (10, 95));
     for (genesis, version, shown) in [(2, CHAIN, "with genesis"), (1, 77, "with version 77")] {
         rig.kill();
         rpc.state().slot = 1000;
@@ -146,27 +166,34 @@ async fn another_chain_is_refused_also_after_a_restart_until_the_log_is_reset() 
 
 #[tokio::test]
 async fn an_rpc_that_falls_ever_further_behind_costs_no_block() {
-    let rpc = MockRpc::at(230);
-    let mut rig = start(&[&rpc]);
-    for slot in 230..300 {
+    let rpc = MockRpc::at(222);
+    let mut rig = start_and_bear_out(&rpc).await;
+    // First the RPC keeps up, until the window no longer stretches for the wait above.
+    let mut start = 230;
+    while rig.until(|it| tip(it) == start).await.window.unwrap().host_silent_ms.is_some() {
+        start += 1;
+        rig.deliver(&leader_of(start), start).await;
+        rpc.state().slot = start;
+    }
+    let polls = rpc.state().polls;
+    for slot in start + 1..start + 80 {
         // The chain runs as fast as the window lets it, and the RPC makes one slot in each poll.
         rig.until(|it| {
             let mut rpc = rpc.state();
-            rpc.slot = 230 + rpc.polls as u64;
+            rpc.slot = start + (rpc.polls - polls) as u64;
             it.window.unwrap().last >= slot
         })
         .await;
         rig.deliver(&leader_of(slot), slot).await;
     }
     let status = rig.until(|it| it.rpcs[0].trouble.contains("behind")).await;
-    assert!(status.rpcs[0].slot.unwrap() + 32 < 299, "the window waited for the RPC");
+    assert!(status.rpcs[0].slot.unwrap() + 32 < start + 79, "the window waited for the RPC");
 }
 
 #[tokio::test]
 async fn an_rpc_that_comes_back_behind_does_not_pull_the_window_back() {
-    let rpc = MockRpc::at(230);
-    let mut rig = start(&[&rpc]);
-    rig.until(|it| tip(it) == 230).await;
+    let rpc = MockRpc::at(222);
+    let mut rig = start_and_bear_out(&rpc).await;
     rpc.state().fault = Some(("", Fault::HangUp));
     rig.until(|it| it.window.unwrap().last >= 285).await;
     rpc.state().slot = 232;
@@ -230,19 +257,100 @@ async fn an_rpc_that_is_far_ahead_for_a_while_costs_no_block() {
 }
 
 #[tokio::test]
-async fn old_blocks_that_keep_coming_hold_the_tip_back_for_only_one_window() {
-    let rpc = MockRpc::at(230);
-    let rig = Rig::start(&[&rpc.flag(), "--slot-ms=200", "--window-behind=10"]);
-    rig.until(|it| tip(it) == 230).await;
-    for slot in 230..400 {
-        rig.send(&leader_of(slot), slot).await;
-        rpc.state().slot = if slot < 234 { slot } else { 700 };
+async fn old_blocks_that_keep_coming_shut_out_no_block_at_the_rpcs_slot() {
+    let rpc = MockRpc::at(222);
+    let mut rig = start_and_bear_out(&rpc).await;
+    for slot in 231..300 {
+        rig.deliver(&leader_of(slot), slot).await;
+        rpc.state().slot = 400;
         let polls = rpc.state().polls;
-        if tip(&rig.until(|_| rpc.state().polls > polls).await) == 700 {
+        let status = rig.until(|_| rpc.state().polls > polls).await;
+        if status.rpcs[0].trouble.contains("far ahead") {
+            assert!(tip(&status) <= slot && status.window.unwrap().last >= 400, "{status:?}");
+            break;
+        }
+    }
+    for slot in 400..406 {
+        rig.deliver(&leader_of(slot), slot).await;
+    }
+    rig.until(|it| tip(it) >= 400 && !it.rpcs[0].trouble.contains("far ahead")).await;
+}
+
+#[tokio::test]
+async fn a_tip_that_jumped_while_no_blocks_came_costs_none_and_falls_back() {
+    let rpc = MockRpc::at(222);
+    let mut rig = start_and_bear_out(&rpc).await;
+    rpc.state().slot = 700;
+    rig.until(|it| tip(it) == 700).await;
+    rig.deliver(&leader_of(231), 231).await;
+    for slot in 232..300 {
+        rpc.state().slot = slot;
+        rig.deliver(&leader_of(slot), slot).await;
+        if tip(&rig.until(|it| it.rpcs[0].slot == Some(slot)).await) <= slot {
             return;
         }
     }
-    panic!("the tip never followed the RPC");
+    panic!("the tip never fell back");
+}
+
+#[tokio::test]
+async fn a_first_tip_that_is_far_off_costs_no_block() {
+    for first_tip in [100, 700] {
+        let rpc = MockRpc::at(first_tip);
+        let mut rig = start_with(&rpc, "--window-behind=10");
+        let has_epoch =
+            |it: &NodeStatus| it.schedule.unwrap().first_slot <= 224 && last_slot(it) >= 479;
+        rig.until(|it| tip(it) == first_tip && has_epoch(it)).await;
+        for slot in 400..406 {
+            rig.deliver(&leader_of(slot), slot).await;
+        }
+        // The tip's trial ends, and the window still has the chain.
+        let window = rig.until(|it| it.window.unwrap().last < 2000).await.window.unwrap();
+        assert!(window.first <= 400 && window.last >= 420, "{window:?}");
+    }
+}
+
+#[tokio::test]
+async fn two_leaders_who_sign_early_make_no_rpc_count_as_behind() {
+    let rpc = MockRpc::at(230);
+    let mut rig = start(&[&rpc]);
+    // With the last epoch's slots, the two lead less than a third of the window.
+    rig.until(|it| tip(it) == 230 && it.schedule.unwrap().first_slot == 96).await;
+    let early = |slot: u64| key(7 + slot % 2);
+    let leaders = (231..260).map(|slot| early(slot).public().0);
+    rig.client.set_epoch(SetEpochRequest::new(231, leaders, [])).await.unwrap();
+    for slot in 231..260 {
+        rig.deliver(&early(slot), slot).await;
+    }
+    // The RPC keeps time, and stays well behind those slots.
+    let polls = rpc.state().polls;
+    let keep_time = || {
+        let mut rpc = rpc.state();
+        rpc.slot = 232 + 3 * (rpc.polls - polls) as u64;
+    };
+    let status = rig.until(|it| (keep_time(), it.rpcs[0].slot >= Some(241)).1).await;
+    assert!(status.rpcs[0].trouble.is_empty() && tip(&status) > 232, "{status:?}");
+}
+
+#[tokio::test]
+async fn a_wrong_schedule_is_replaced_but_not_one_that_a_leader_has_borne_out() {
+    let rpc = MockRpc::at(300);
+    rpc.state().schedule_error = 4;
+    rpc.state().has_exact_stakes = false;
+    let mut rig = start(&[&rpc]);
+    rig.until(|it| tip(it) == 300 && it.epochs.len() == 3).await;
+    rpc.state().schedule_error = 0;
+    let corrections = |rig: &Rig| rig.log().matches("corrected the leaders").count();
+    until(async || corrections(&rig) == 1).await;
+    rig.deliver(&leader_of(300), 300).await;
+
+    rig.restart();
+    rpc.state().schedule_error = 4;
+    rpc.state().slot = 400;
+    let given = rpc.state().schedules_given;
+    until(async || rpc.state().schedules_given >= given + 2).await;
+    rig.deliver(&leader_of(400), 400).await;
+    assert_eq!(corrections(&rig), 1);
 }
 
 #[tokio::test]

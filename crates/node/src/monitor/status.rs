@@ -22,7 +22,8 @@ pub fn of(core: &Core) -> NodeStatus {
     let window = window(core);
     let timing = core.tip.lock().paced_timing();
     let epochs = core.epochs();
-    let current_epochs = epochs.iter().filter(|epoch| *epoch.slots.end() >= window.first);
+    let sought_from = core.window().sought_from();
+    let current_epochs = epochs.iter().filter(|epoch| *epoch.slots.end() >= sought_from);
     NodeStatus {
         version: env!("CARGO_PKG_VERSION").into(),
         ready: readiness.is_ok(),

@@ -9,9 +9,10 @@ use keelway_api::proto::SetEpochRequest;
 use keelway_epochs::{Epoch, Source};
 use keelway_fragment::PublicKey;
 use keelway_rpc::{Chain, Fault, Rpc};
-use tokio::sync::watch;
+use tokio::sync::{oneshot, watch};
 
 use crate::NodeHandle;
+use crate::epochs::IfStored;
 
 /// Well within the 3.2 s after which the default window counts its tip as silent.
 const POLL_EVERY: Duration = Duration::from_millis(400);
@@ -60,9 +61,9 @@ pub struct Follower<'a> {
     /// Whether the last poll gave no slot, or one that is behind.
     is_doubted: bool,
     has_trouble: bool,
-    /// Since when all its slots have been far ahead of those that leaders are signing.
-    ahead_since: Option<Instant>,
     neighbours: Option<Retry>,
+    /// When it last asked for the leaders of an epoch without blocks, and how long it then waits.
+    leaders_rechecked: Option<(Instant, Duration)>,
 }
 
 /// Where the RPC was at its last poll.
@@ -90,8 +91,8 @@ impl<'a> Follower<'a> {
             chain: None,
             is_doubted: true,
             has_trouble: false,
-            ahead_since: None,
             neighbours: None,
+            leaders_rechecked: None,
         }
     }
 
@@ -115,6 +116,9 @@ impl<'a> Follower<'a> {
                 continue;
             };
             lack.replace(self.get_neighbours_if_due(&chain, &epoch, slot).await.err());
+            if let Err(trouble) = self.recheck_leaders_if_due(&chain, &epoch, slot).await {
+                tracing::debug!(%trouble, "the stored leaders stay");
+            }
         }
     }
 
@@ -134,7 +138,7 @@ impl<'a> Follower<'a> {
         }
     }
 
-    /// Fails if it has no slot to offer. Otherwise it says if that slot is behind.
+    /// Fails if it has no slot to offer. Otherwise it says if that slot is behind or far ahead.
     async fn poll(
         &mut self,
         present: &watch::Sender<Option<Present>>,
@@ -153,9 +157,15 @@ impl<'a> Follower<'a> {
         }
         // The leaders come first. A tip without them would give up blocks that the node can't check.
         self.get_epoch(&chain, &epoch).await?;
-        // The tip never goes back, so one wrong reply must not move it past the window.
-        let slot = if slot > window.last { self.confirmed(slot).await? } else { slot };
-        self.check_not_ahead(slot)?;
+        // One wrong reply must not move the tip past the window.
+        let slot = if slot > window.held_above { self.confirmed(slot).await? } else { slot };
+        let live = core.tip.lock().refuse_far_tip(slot, core.now());
+        if let Some(live) = live {
+            // Its epochs may still be right, and the chain will need the next one.
+            let epoch = chain.epochs.epoch_of(live).ok_or(Trouble::NoEpoch(live))?;
+            present.send_replace(Some(Present { chain, epoch, slot: live }));
+            return Ok(Some(Trouble::Ahead(slot, live)));
+        }
         present.send_replace(Some(Present { chain, epoch, slot }));
         Ok(self.offer_tip(slot))
     }
@@ -190,20 +200,6 @@ impl<'a> Follower<'a> {
     async fn check_chain_anew(&mut self) -> Result<(), Trouble> {
         self.chain = None;
         self.checked_chain().await.map(drop)
-    }
-
-    /// Signatures outweigh the RPC, but only for one window's time. They too can mislead, if the node
-    /// is behind and old blocks are being repaired or sent again.
-    fn check_not_ahead(&mut self, slot: u64) -> Result<(), Trouble> {
-        let core = &self.node.core;
-        let live = core.tip.lock().live_slot_shut_out_by(slot, core.now());
-        self.ahead_since = live.map(|_| self.ahead_since.unwrap_or_else(Instant::now));
-        match live.zip(self.ahead_since) {
-            Some((live, since)) if since.elapsed() < core.window().patience => {
-                Err(Trouble::Ahead(slot, live))
-            }
-            _ => Ok(()),
-        }
     }
 
     fn offer_tip(&self, slot: u64) -> Option<Trouble> {
@@ -261,6 +257,48 @@ impl<'a> Follower<'a> {
         outcome
     }
 
+    /// If no blocks come, the stored leaders may be wrong. So it asks for them again, ever less often.
+    /// Other leaders replace them, unless the node has a fragment that one of the stored ones signed.
+    async fn recheck_leaders_if_due(
+        &mut self,
+        chain: &Chain,
+        slots: &Range<u64>,
+        slot: u64,
+    ) -> Result<(), Trouble> {
+        if self.node.core.tip.lock().has_blocks_near(slot) {
+            self.leaders_rechecked = None;
+            return Ok(());
+        }
+        let (at, wait) = *self.leaders_rechecked.get_or_insert((Instant::now(), POLL_EVERY));
+        let Some(stored) = self.stored(slots).filter(|_| at.elapsed() >= wait) else {
+            return Ok(());
+        };
+        self.leaders_rechecked = Some((Instant::now(), LONGEST_RETRY.min(2 * wait)));
+        let epoch = self.rpc.leaders(slots).await?;
+        let is_changed = |(slot, &leader): (u64, &u32)| {
+            let stored = stored.leaders.leader(slot).map(|key| &key.0[..]);
+            (stored != Some(&epoch.validators[leader as usize].identity[..])).then_some(slot)
+        };
+        let changed = Vec::from_iter(slots.clone().zip(&epoch.leaders).filter_map(is_changed));
+        if changed.is_empty() || self.has_seen_any(changed).await {
+            return Ok(());
+        }
+        self.store(chain, epoch, IfStored::Replace).await?;
+        tracing::warn!(first_slot = slots.start, "an RPC corrected the leaders of an epoch");
+        Ok(())
+    }
+
+    /// Whether the node has a fragment of one of these sorted slots. A node that is stopping says yes.
+    async fn has_seen_any(&self, slots: Vec<u64>) -> bool {
+        let (answer, answered) = oneshot::channel();
+        self.node.core.on_ledger(move |_, ledger| {
+            let seen = ledger.sequencer().seen_slots_newest_first();
+            let mut seen = seen.take_while(|slot| Some(slot) >= slots.first());
+            _ = answer.send(seen.any(|slot| slots.binary_search(&slot).is_ok()));
+        });
+        answered.await.unwrap_or(true)
+    }
+
     fn stored(&self, slots: &Range<u64>) -> Option<Epoch> {
         let is_it =
             |it: &&Epoch| it.source != Source::Host && it.slots == (slots.start..=slots.end - 1);
@@ -272,7 +310,7 @@ impl<'a> Follower<'a> {
             return Ok(());
         }
         let epoch = self.rpc.leaders(slots).await?;
-        self.store(chain, epoch).await
+        self.store(chain, epoch, IfStored::Keep).await
     }
 
     /// Replaces the counts of slots that stand for a stored epoch's stakes.
@@ -284,12 +322,18 @@ impl<'a> Follower<'a> {
         let SetEpochRequest { validators, leaders, .. } = self.rpc.leaders(slots).await?;
         let leaders =
             leaders.iter().filter_map(|&it| validators[it as usize].identity.first_chunk());
-        self.store(chain, SetEpochRequest::new(slots.start, leaders.copied(), stakes)).await
+        let epoch = SetEpochRequest::new(slots.start, leaders.copied(), stakes);
+        self.store(chain, epoch, IfStored::Keep).await
     }
 
-    async fn store(&mut self, chain: &Chain, epoch: SetEpochRequest) -> Result<(), Trouble> {
+    async fn store(
+        &mut self,
+        chain: &Chain,
+        epoch: SetEpochRequest,
+        if_stored: IfStored,
+    ) -> Result<(), Trouble> {
         self.check_chain_anew().await?;
-        self.node.add_epoch_async(Source::Rpc { genesis: chain.genesis }, epoch).await?;
+        self.node.add_epoch_async(Source::Rpc { genesis: chain.genesis }, epoch, if_stored).await?;
         Ok(())
     }
 

@@ -42,6 +42,9 @@ impl Rpcs {
 /// Follows every RPC until the node stops.
 pub fn follow(node: &NodeHandle) -> Result<(), NodeError> {
     let urls = &node.core.settings.rpc;
+    if node.core.settings.takes_tip_from_rpc() {
+        node.core.tip.lock().doubt_tips();
+    }
     let followers =
         clients(urls).enumerate().map(|(index, rpc)| Follower::new(node, index, rpc).run());
     let stop = async {

@@ -116,7 +116,7 @@ impl Sequencer {
     }
 
     /// The slots with an authentic fragment.
-    pub(crate) fn seen_slots_newest_first(&self) -> impl Iterator<Item = u64> {
+    pub fn seen_slots_newest_first(&self) -> impl Iterator<Item = u64> {
         std::iter::successors(self.seen_below(u64::MAX), |&slot| self.seen_below(slot))
     }
 

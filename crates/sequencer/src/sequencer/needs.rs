@@ -123,7 +123,7 @@ impl Sequencer {
         // A slot that is still logging its drops can't take a late block yet.
         self.closing.keys().for_each(|&slot| ended.remove_run(slot..slot + 1));
         Lacking {
-            slots: begins_at.min(window.first)..window.last.saturating_add(1),
+            slots: begins_at.min(window.sought_from())..window.last.saturating_add(1),
             closed: self.closed.clone(),
             gaps,
             decided: decided.map(|(&slot, _)| slot).collect(),

@@ -29,6 +29,8 @@ const EPOCH: Duration = Duration::from_secs(1_800_000_000);
 pub enum Traffic {
     /// 32:32 sets with loss, duplicates and delay
     Honest,
+    /// The same as at peak load, where each fragment comes 2.4 times
+    Copies,
     /// Only bogus set keys, spread over the leaders of 167 slots
     Forged,
     /// Both: 300,000 packets a second
@@ -75,6 +77,7 @@ pub fn write(options: &Options) -> anyhow::Result<Written> {
     let block_bytes = SETS_PER_BLOCK as usize * Shape::STANDARD.capacity(false);
     let slots = FIRST_SLOT..FIRST_SLOT + u64::from(options.blocks);
     let (shapes, weather) = match options.traffic {
+        Traffic::Copies => (Shapes::Even, Weather::PEAK),
         Traffic::Mixed => (Shapes::Mixed, Weather::FULL),
         Traffic::DataOnly => (Shapes::DataOnly, Weather::CALM),
         _ => (Shapes::Even, Weather::FULL),

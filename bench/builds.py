@@ -4,6 +4,7 @@ import argparse
 import json
 import os
 import subprocess
+import sys
 from pathlib import Path
 from typing import Any
 
@@ -28,6 +29,12 @@ def new_parser(description: str | None) -> argparse.ArgumentParser:
     return parser
 
 
+def has_follow(program: str) -> bool:
+    """Releases up to 0.6.0 do not."""
+    help_text = subprocess.run([program, "follow", "--help"], capture_output=True, check=False)
+    return help_text.returncode == 0
+
+
 def parse(parser: argparse.ArgumentParser) -> argparse.Namespace:
     """The arguments, with `builds` as the testnet's flags for each build, by name."""
     args = parser.parse_args()
@@ -38,6 +45,9 @@ def parse(parser: argparse.ArgumentParser) -> argparse.Namespace:
         name, _, command = build.partition("=")
         program, *flags = command.split() or [args.keelway]
         args.builds[name] = [f"--program={program}", *(f"--node-arg={it}" for it in flags)]
+        if not has_follow(program):
+            print(f"{name} has no Follow, so its consumers subscribe.", file=sys.stderr)
+            args.builds[name].append("--stream=subscribe")
     return args
 
 

@@ -15,7 +15,10 @@ from typing import Any
 from builds import is_disturbed, new_parser, parse, run_build, run_floor
 from node import DidNotRun
 
-HEADER = "Each run: p50 p99 p99.9 in ms, cores, blocks. ! disturbed floor, ~ senders 50 ms late"
+HEADER = (
+    "Each run: p50 p99 p99.9 in ms, cores, MiB, bytes written a byte, blocks."
+    " ! disturbed floor, ~N senders N ms late"
+)
 LATE_SENDER_MS = 50
 
 
@@ -25,18 +28,21 @@ def ms(value: float | None) -> str:
 
 def describe(report: dict[str, Any]) -> str:
     parts = [ms(report["delivery_ms"][name]) for name in ("p50", "p99", "p999")]
-    parts.append(f"{report['node_cores']:.2f}")
+    parts.append(f"{report['node_cores']:.2f} {report['node_rss_mib']:.0f}")
+    parts.append(f"{report['written_per_byte'] or 0:.2f}")
     parts.append(f"{report['blocks_complete']}/{report['blocks_expected']}")
     if member := report["member"]:
         parts.append(f"leave {ms(member['leave_ms']['p99'])} duty {member['duty_done']:.2f}")
     if report["violations"]:
         parts.append(f"{report['violations']} VIOLATIONS")
-    return " ".join(parts) + ("~" if report["sender_lag_ms"] > LATE_SENDER_MS else "")
+    if report["sender_lag_ms"] > LATE_SENDER_MS:
+        parts.append(f"~{report['sender_lag_ms']:.0f}")
+    return " ".join(parts)
 
 
 def highest_rate(args: argparse.Namespace, build: str, request: str) -> str:
-    """Bisects --speed from 1 to 6, in steps of a quarter. The rate is what the senders reached."""
-    passed, failed, best = 3, 25, "loses blocks at full load"
+    """Bisects --speed from 1 to 8.5, in quarters. The rate is what the senders reached."""
+    passed, failed, best = 3, 35, "loses blocks at full load"
     while failed - passed > 1:
         quarters = (passed + failed) // 2
         report = run_build(args, build, f"{request} --speed {quarters / 4}")

@@ -24,10 +24,33 @@ IS_LARGE = len(CORES) >= 16
 NODE_CORES = 8 if IS_LARGE else 4
 APART = f"{LONE} --node-cores {NODE_CORES} --consumer-cores 1"
 FOUR = f"{LONE} --node-cores 4 --consumer-cores {int(IS_LARGE)}"
+PEAK = f"{APART} --load peak"
+EARLY = f"{APART} --stream early"
+DEDICATED = "--node-cores 3 --node-arg=--dedicated-cores=" + ",".join(map(str, CORES[:3]))
 CASES = {
     "lone": APART,
-    "dedicated": f"{APART} --node-cores 3 --node-arg=--dedicated-cores="
-    + ",".join(map(str, CORES[:3])),
+    "dedicated": f"{APART} {DEDICATED}",
+    "peak": PEAK,
+    "peak-member": f"{PEAK} --member 1 --upload 25Gbit",
+    "peak-uneven": f"{PEAK} --block-bytes 60MB,20MB",
+    "peak-short-slots": f"{PEAK} --slot-ms 100 --block-bytes 20MB",
+    "peak-bursts": f"{PEAK} --burst-ms 100",
+    "peak-loops": f"{PEAK} --attack looped-blocks",
+    "peak-liars": f"{PEAK} --lies unfinished-sets,shuffled-sets,equivocation --lie-every 3",
+    "small-bursts": f"{PEAK} --scale 0.1 --burst-ms 10",
+    "4-cores": FOUR,
+    "8-cores": f"{APART} --node-cores 8",
+    "16-cores": f"{APART} --node-cores 16",
+    "8-cores-small-sets": f"{APART} --node-cores 8 --shapes small",
+    "follow": f"{APART} --stream follow",
+    "follow-slow-disk": f"{APART} --stream follow --flush-ms 10",
+    "follow-behind": f"{APART} --stream follow --consumer-delay 30",
+    "early": EARLY,
+    "early-dedicated": f"{EARLY} {DEDICATED}",
+    "early-slow-disk": f"{EARLY} --flush-ms 10",
+    "early-hung-sync": f"{EARLY} --faults hung-sync --fault-seconds 1 --fault-gap 2.5",
+    "early-peak": f"{EARLY} --load peak",
+    "early-consumers": f"{EARLY} --consumers 20 --consumer-cores {8 if IS_LARGE else 2}",
     "consumers": f"{APART} --consumers 20 --consumer-cores {8 if IS_LARGE else 2}",
     "small-sets": f"{FOUR} --shapes small",
     "churn": f"{FOUR} --lies unfinished-sets --lie-every 3 --whole-blocks"
@@ -125,6 +148,7 @@ def describe(report: dict[str, Any], tables: Path) -> str:
     if report["quietest_cores"] < 0.1:
         parts.append(f"idle {report['quietest_cores']}")
     parts.append(f"{report['threads']} threads, log {report['log_mib']} MiB")
+    parts.append(f"written {report['written_per_byte']}")
     if report["bare_sync_ms"]:
         parts.append(f"bare sync p99 {figure(report['bare_sync_ms']['p99'])}")
     if member := report["member"]:

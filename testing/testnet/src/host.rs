@@ -24,6 +24,7 @@ use crate::record::{Record, Status};
 use crate::report::Tally;
 use crate::run::Run;
 use crate::send::{hostile, leader};
+use crate::traffic::Content;
 use crate::{busy_cores, busy_disk, member};
 
 const STEP: Duration = Duration::from_millis(10);
@@ -77,6 +78,12 @@ pub fn play(plan: Plan, part: &Part) -> anyhow::Result<Option<Tally>> {
     };
     let most = getrlimit(Resource::Nofile).maximum;
     setrlimit(Resource::Nofile, Rlimit { current: most, maximum: most })?;
+    if let Some(file) = &plan.content {
+        let sample =
+            std::fs::read(file).with_context(|| format!("--content {}", file.display()))?;
+        ensure!(!sample.is_empty(), "--content {}: it is empty", file.display());
+        Content::cut_from(sample);
+    }
     set_cores_aside(&plan.pin)?;
     let consumer_cores = take_cores(plan.consumer_cores)?;
     let roles: Vec<_> = part.roles.iter().map(|role| format!("{role:?}").to_lowercase()).collect();
@@ -104,6 +111,7 @@ pub fn play(plan: Plan, part: &Part) -> anyhow::Result<Option<Tally>> {
             _ => Clock::starting_at(plan.start_unix_ms),
         },
         blocks: Default::default(),
+        holds: Default::default(),
         notes,
         stop: CancellationToken::new(),
         plan,
@@ -223,7 +231,7 @@ impl Host<'_> {
             })
             .collect();
         for _ in 1..plan.consumers {
-            consumers.spawn_on(receiver::follow(run.clone()), receivers);
+            consumers.spawn_on(receiver::only_time(run.clone()), receivers);
         }
         if plan.sets_tip() {
             consumers.spawn(set_tips(run.clone()));
@@ -233,16 +241,13 @@ impl Host<'_> {
                 tokio::spawn(consumer::fall_behind(run.clone(), stalls));
             }
         }
-        let followed = watched.iter().filter(|_| plan.followers);
-        let followers = Vec::from_iter(followed.map(|&node| Follower::start(run.clone(), node)));
-        let first_lacked = || {
-            followers.iter().find_map(|it| {
-                Some((
-                    it.node,
-                    self.tally.lock().honest_blocks(it.node).find(|&slot| it.lacks(slot))?,
-                ))
-            })
-        };
+        let followed =
+            watched.iter().flat_map(|&node| plan.followers.iter().map(move |&it| (node, it)));
+        let followers = Vec::from_iter(
+            followed.map(|(node, stream)| Follower::start(run.clone(), node, stream)),
+        );
+        let lacks =
+            || followers.iter().filter_map(|it| Some((it, it.first_lack(run, self.tally)?)));
 
         self.step_until(group.as_mut(), || {
             run.clock.now() > plan.end() && senders.iter().all(|sender| sender.is_finished())
@@ -257,11 +262,9 @@ impl Host<'_> {
         })?;
         let deadline_of_followers = run.clock.now() + plan.settle;
         self.step_until(group.as_mut(), || {
-            run.clock.now() > deadline_of_followers || first_lacked().is_none()
+            run.clock.now() > deadline_of_followers || lacks().next().is_none()
         })?;
-        if let Some((node, slot)) = first_lacked().filter(|_| !run.stop.is_cancelled()) {
-            run.violation(node, format!("follower: block {slot} never came"));
-        }
+        lacks().filter(|_| !run.stop.is_cancelled()).for_each(|(it, what)| it.blame(run, &what));
         let last_calls = tokio::spawn(last_calls(run.clone(), watched.clone()));
         self.step_until(group.as_mut(), || last_calls.is_finished())?;
         if !plan.is_local() && group.is_some() {

@@ -155,6 +155,9 @@ pub(crate) struct Usage {
     pub wall_ms: u64,
     /// User and system time since the last sample.
     pub cpu_ms: u64,
+    /// Sent to the disk since the last sample.
+    #[serde(default)]
+    pub written_bytes: u64,
     pub rss_kib: u64,
     pub peak_rss_kib: u64,
     pub threads: u64,

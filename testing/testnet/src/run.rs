@@ -12,8 +12,8 @@ use keelway_peers::PeerList;
 use tokio_util::sync::CancellationToken;
 
 use crate::blocks::{Blocks, KnownSlot};
-use crate::check::Note;
-use crate::clock::Clock;
+use crate::check::{Holds, Note};
+use crate::clock::{Clock, micros};
 use crate::plan::Plan;
 use crate::record::Record;
 use crate::traffic::HONEST_SOURCES;
@@ -34,6 +34,7 @@ pub(crate) struct Run {
     pub peers: PeerList,
     pub clock: Clock,
     pub blocks: Blocks,
+    pub holds: Holds,
     pub notes: SyncSender<Note>,
     pub stop: CancellationToken,
 }
@@ -56,6 +57,11 @@ impl Run {
 
     pub fn slot(&self, slot: u64) -> Option<Arc<KnownSlot>> {
         self.blocks.get(&self.plan.chain, slot)
+    }
+
+    /// The number of the interval in which this time lies.
+    pub fn interval_at(&self, at_us: u64) -> u32 {
+        (at_us / micros(self.plan.interval)) as u32
     }
 
     /// The honest nodes of this machine.

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use keelway_client::proto::{Abandoned, Block, Conflict, DroppedSet, Gap, Late, Range};
 use keelway_client::{Event, FetchedBlock, Kind};
 use keelway_testnet::CHAIN_VERSION;
-use keelway_testnet::check::{StreamRules, fetched_version};
+use keelway_testnet::check::{FollowRules, StreamRules, fetched_version};
 use keelway_testnet::traffic::{Chain, Lie, Seed};
 
 const HONEST: u64 = 11;
@@ -294,4 +294,46 @@ fn a_fill_may_give_a_block_after_its_gap_but_only_once_and_from_index_0() {
     assert!(filled(false, &[&[0, 1, 2]]).is_err());
     assert!(filled(true, &[&[1, 2]]).is_err());
     assert!(filled(true, &[&[0, 1, 2], &[0, 1, 2]]).unwrap_err().contains("again"));
+}
+
+fn follow(chain: &Chain, parts: &[&[Kind]]) -> Result<FollowRules, String> {
+    let mut rules = FollowRules::default();
+    for kind in parts.concat() {
+        rules.check(chain, &kind, kind.slot().and_then(|slot| chain.plan(slot)).as_ref())?;
+    }
+    Ok(rules)
+}
+
+#[test]
+fn a_follower_may_get_both_versions_but_no_splice_and_no_repeat() {
+    let chain = chain(Lie::Split);
+    let [one, other] = [[0, 1, 2], [3, 4, 5]].map(|sets| deliver(&chain, LYING, &sets));
+    let honest = deliver(&chain, HONEST, &[0, 1, 2]);
+    let diverged = |slot| {
+        [Kind::Abandoned(Abandoned { slot, reason: "diverged".into(), ..Abandoned::default() })]
+    };
+    let accused = [conflict(LYING, "equivocation")];
+    follow(&chain, &[&one[..2], &diverged(LYING), &other, &honest, &accused, &one]).unwrap();
+    for (parts, words) in [
+        (&[&one[..1], &other[1..]][..], "not a valid set"),
+        (&[&one[..2], &other], "starts at 0"),
+        (&[&one, &other, &one], "a block comes twice"),
+        (&[&honest, &honest[..1]], "a block that has come"),
+        (&[&honest[..2], &honest[1..]], "starts at 32"),
+        (&[&honest[..1], &diverged(HONEST)], "without cause"),
+        (&[&accused, &accused], "a conflict comes twice"),
+    ] {
+        let error = follow(&chain, parts).unwrap_err();
+        assert!(error.contains(words), "{error:?} lacks {words:?}");
+    }
+}
+
+#[test]
+fn a_follower_with_the_other_version_of_a_parent_still_misses_it() {
+    let chain = chain(Lie::Split);
+    let [parent, other] = [[0, 1, 2], [3, 4, 5]].map(|sets| deliver(&chain, LYING, &sets));
+    let child = deliver(&chain, LYING + 1, &[0, 1, 2]);
+    let missing = |parts| Vec::from_iter(follow(&chain, parts).unwrap().missing_parents(&chain));
+    let (without, with) = ([&other[..], &child], [&other[..], &child, &parent]);
+    assert_eq!([missing(&without), missing(&with)], [vec![(LYING, 2)], vec![]]);
 }

@@ -175,3 +175,14 @@ fn nothing_that_a_forger_makes_is_authentic() {
         assert!(!is_authentic(&chain, &packet));
     }
 }
+
+#[test]
+fn peak_load_has_the_stated_loss_and_copies() {
+    let plan = BlockPlan::honest(SEED, 9, 1, FULL_BLOCK_BYTES, Shapes::Even);
+    let packets = Weather::PEAK.timeline(&plan, FULL_SLOT / 2, &mut SEED.rng("weather", 9)).packets;
+    let heard: HashSet<_> = packets.iter().map(|packet| (packet.set, packet.position)).collect();
+    let lost = 1.0 - heard.len() as f64 / (64 * plan.sets.len()) as f64;
+    let copies = packets.len() as f64 / heard.len() as f64;
+    assert!((0.027..0.033).contains(&lost), "{lost}");
+    assert!((2.39..2.41).contains(&copies), "{copies}");
+}

@@ -11,9 +11,9 @@ use tokio::task::JoinSet;
 
 use super::fetch::{LateBlock, late_block};
 use super::receiver::{self, Held};
-use super::{Note, StreamRules};
+use super::{FollowRules, Note, StreamRules, check_sync};
 use crate::clock::micros;
-use crate::plan::{Fault, Feed};
+use crate::plan::{Fault, Feed, Stream};
 use crate::record::{Record, Seen};
 use crate::run::Run;
 
@@ -35,6 +35,8 @@ struct Consumer<'a> {
     run: &'a Run,
     node: usize,
     bookmark: Bookmark,
+    /// In place of the bookmark's rules, if it calls `Follow`.
+    follow_rules: Option<FollowRules>,
     interval: u32,
     seen: Seen,
     /// For each open honest slot, when its delivered sets all had k positions.
@@ -61,11 +63,12 @@ pub(crate) async fn watch(
     }
     let bookmark = resumed.unwrap_or_default();
     let start = bookmark.cursor.clone().map_or(Start::Oldest, Start::Cursor);
-    let mut batches = receiver::subscribe(&run, &receivers, node, start);
+    let mut batches = receiver::receive(&run, &receivers, node, plan.stream, start);
     let mut consumer = Consumer {
         run: &run,
         node,
         bookmark,
+        follow_rules: (plan.stream != Stream::Subscribe).then(FollowRules::default),
         interval: 0,
         seen: Seen::default(),
         ready_us: HashMap::new(),
@@ -102,7 +105,7 @@ impl Consumer<'_> {
         // Only a leader in this process, that sends straight to the node, knows when a set was ready there.
         let times_sends = plan.is_local() && plan.feed == Feed::Direct;
         let arrival_us = if times_sends { at_us } else { unix_us };
-        let interval = (at_us / micros(plan.interval)) as u32;
+        let interval = run.interval_at(at_us);
         if interval != self.interval {
             self.close_interval();
             self.interval = interval;
@@ -124,11 +127,15 @@ impl Consumer<'_> {
         let mut ranges = Vec::new();
         for event in batch.events {
             let known = event.kind.as_ref().and_then(Kind::slot).and_then(|slot| run.slot(slot));
-            let set = match self.bookmark.rules.check(
-                &plan.chain,
-                &event,
-                known.as_ref().map(|known| &known.plan),
-            ) {
+            let signed = known.as_ref().map(|known| &known.plan);
+            let checked = match (&mut self.follow_rules, &event.kind) {
+                (None, _) => self.bookmark.rules.check(&plan.chain, &event, signed),
+                (Some(rules), Some(kind)) => rules.check(&plan.chain, kind, signed),
+                (Some(_), None) => continue,
+            };
+            let synced =
+                event.kind.iter().try_for_each(|it| check_sync(run, node, plan.stream, it, at_us));
+            let set = match synced.and(checked) {
                 Ok(set) => set.zip(known),
                 Err(what) => {
                     if matches!(event.kind, Some(Kind::Gap(_))) || what.contains("false gap") {
@@ -140,7 +147,9 @@ impl Consumer<'_> {
             };
             match (event.kind, set) {
                 (Some(Kind::Range(range)), Some((set, known))) => {
-                    if known.plan.lie.is_none() {
+                    if known.plan.lie.is_none()
+                        && plan.slot_start(range.slot) >= plan.consumer_delay
+                    {
                         let own_us =
                             if times_sends { known.ready_us(set) } else { range.ready_unix_us };
                         let ready_us = self.ready_us.entry(range.slot).or_default();
@@ -180,7 +189,7 @@ impl Consumer<'_> {
                     });
                 }
                 (Some(Kind::Conflict(conflict)), _) if !conflict.proof.is_empty() => {
-                    run.note(Note::Proof { node, conflict });
+                    run.note(Note::Proof { node, conflict, counts: true });
                 }
                 (Some(Kind::Drop(drop)), _) => {
                     let whose = if plan.chain.is_honest(drop.slot) { "honest" } else { "lying" };

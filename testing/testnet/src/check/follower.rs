@@ -1,88 +1,95 @@
-//! A consumer of `Follow` beside each node's own. It must get each block once and exactly as it was
-//! signed, and by the end every honest block that the node's own consumer has.
+//! A consumer of `Follow` beside a node's own. It is checked and not timed. By the end it must have every
+//! honest block that the node's own consumer has, and every ancestor that some member holds.
 
-use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use anyhow::{Context, Result, ensure};
-use keelway_client::proto::{Block, Range};
-use keelway_client::{FetchedBlock, FollowKind, Inventory};
+use keelway_client::{Kind, Start};
 use parking_lot::Mutex;
+use tokio::runtime::Handle;
 
-use super::fetched_version;
+use super::receiver::{self, Held};
+use super::{FollowRules, Note, check_sync};
+use crate::plan::Stream;
+use crate::record::{Record, Seen};
+use crate::report::Tally;
 use crate::run::Run;
-
-/// It stands in for a validator's root, and is far enough back for any outage in a test.
-const SLOTS_KEPT: u64 = 8192;
 
 /// Clones share what it has got.
 #[derive(Clone)]
 pub(crate) struct Follower {
-    pub node: usize,
-    /// For each slot, the last set of each whole version.
-    blocks: Arc<Mutex<BTreeMap<u64, BTreeSet<usize>>>>,
+    node: usize,
+    stream: Stream,
+    rules: Arc<Mutex<FollowRules>>,
 }
 
 impl Follower {
     /// It reads until the test stops.
-    pub fn start(run: Arc<Run>, node: usize) -> Self {
-        let follower = Self { node, blocks: Arc::default() };
+    pub fn start(run: Arc<Run>, node: usize, stream: Stream) -> Self {
+        let follower = Self { node, stream, rules: Arc::default() };
+        let mut batches = receiver::receive(&run, &Handle::current(), node, stream, Start::Oldest);
         let reader = follower.clone();
         tokio::spawn(async move {
-            if let Some(Err(error)) = run.stop.run_until_cancelled(reader.read(&run)).await {
-                run.violation(node, format!("follower: {error:#}"));
+            while let Some(Some(batch)) = run.stop.run_until_cancelled(batches.recv()).await {
+                match batch {
+                    Ok(batch) => reader.take(&run, batch),
+                    Err(error) => reader.blame(&run, &format!("the call failed: {error}")),
+                }
             }
         });
         follower
     }
 
-    pub fn lacks(&self, slot: u64) -> bool {
-        !self.blocks.lock().contains_key(&slot)
+    fn name(&self) -> &'static str {
+        if self.stream == Stream::Early { "early_follower" } else { "follower" }
     }
 
-    async fn read(&self, run: &Run) -> Result<()> {
-        let has = Inventory::from_slot(run.plan.chain.slots.start);
-        let mut chain = run.client(self.node).follow(has);
-        let mut begun = BTreeMap::<u64, Vec<Range>>::new();
-        loop {
-            for event in chain.next_batch().await?.events {
-                match event.kind {
-                    Some(FollowKind::Range(range)) => {
-                        let (slot, ranges) = (range.slot, begun.entry(range.slot).or_default());
-                        let is_next = ranges.last().map_or(range.start == 0, |last| {
-                            last.end == range.start && last.root == range.chained_root
-                        });
-                        ensure!(is_next, "slot {slot}: a repeat, a hole or a splice");
-                        ranges.push(range);
-                    }
-                    Some(FollowKind::Abandoned(abandoned)) => _ = begun.remove(&abandoned.slot),
-                    Some(FollowKind::Block(block)) => {
-                        let (slot, ranges) = (block.slot, begun.remove(&block.slot));
-                        // Other consumers are being timed on this runtime.
-                        let check = || self.check(run, block, ranges.unwrap_or_default());
-                        tokio::task::block_in_place(check).context(format!("slot {slot}"))?;
-                    }
-                    _ => {}
+    pub fn blame(&self, run: &Run, what: &str) {
+        run.violation(self.node, format!("{}: {what}", self.name().replace('_', " ")));
+    }
+
+    /// The first block that it is owed and has not got, in words.
+    pub fn first_lack(&self, run: &Run, tally: &Mutex<Tally>) -> Option<String> {
+        let (rules, tally) = (self.rules.lock(), tally.lock());
+        // A spare can ask only its primary.
+        let is_member = run.plan.spare().is_none_or(|spare| ![0, spare].contains(&self.node));
+        let mut parents = rules.missing_parents(&run.plan.chain).filter(|_| is_member);
+        if let Some((slot, _)) = parents.find(|&(slot, last_set)| tally.is_held(slot, last_set)) {
+            return Some(format!("the ancestor in slot {slot} never came"));
+        }
+        let slot = tally.honest_blocks(self.node).find(|&slot| !rules.has_block_in(slot))?;
+        Some(format!("block {slot} never came"))
+    }
+
+    fn take(&self, run: &Run, Held { batch, at_us, .. }: Held) {
+        let (node, mut ranges) = (self.node, Vec::new());
+        for kind in batch.events.into_iter().filter_map(|event| event.kind) {
+            let known = kind.slot().and_then(|slot| run.slot(slot));
+            let plan = known.as_ref().map(|known| &known.plan);
+            let checked = self.rules.lock().check(&run.plan.chain, &kind, plan);
+            let synced = check_sync(run, node, self.stream, &kind, at_us);
+            match (synced.and(checked), kind, known) {
+                (Err(what), ..) => self.blame(run, &what),
+                (Ok(Some(set)), Kind::Range(range), Some(known)) => {
+                    ranges.push((known, set, [&range.root[..], &range.chained_root].concat()));
                 }
+                (_, Kind::Conflict(conflict), _) if !conflict.proof.is_empty() => {
+                    run.note(Note::Proof { node, conflict, counts: false });
+                }
+                // These show whether a test reached the cases that it is for.
+                (_, Kind::Abandoned(abandoned), _) => self.count(run, &abandoned.reason),
+                (_, Kind::Block(block), _) if !run.plan.chain.is_honest(block.slot) => {
+                    self.count(run, "liars_block");
+                }
+                _ => {}
             }
-            let root = run.plan.slot_at(run.clock.now()).saturating_sub(SLOTS_KEPT);
-            chain.forget_below(root);
-            begun = begun.split_off(&root);
         }
+        run.note(Note::Batch { node, ranges, bookmark: None });
     }
 
-    fn check(&self, run: &Run, block: Block, ranges: Vec<Range>) -> Result<()> {
-        let (slot, mut bytes) = (block.slot, 0);
-        let mut whole = FetchedBlock { block, ..FetchedBlock::default() };
-        for range in ranges {
-            whole.batch_ends.extend(range.batch_ends.iter().map(|end| bytes + end));
-            bytes += range.data.len() as u32;
-            whole.pieces.push(range.data);
-        }
-        let known = run.slot(slot).context("nobody led it")?;
-        let last_set = fetched_version(&whole, &known.plan, &known.signed(&run.plan.chain).roots);
-        let last_set = last_set.context("the block is not what its leader signed")?;
-        ensure!(self.blocks.lock().entry(slot).or_default().insert(last_set), "it came twice");
-        Ok(())
+    fn count(&self, run: &Run, what: &str) {
+        let events = [(format!("{}_{what}", self.name()), 1)].into();
+        let (number, seen) =
+            (run.interval_at(run.clock.now_us()), Seen { events, ..Seen::default() });
+        run.record(Record::Interval { node: self.node, number, seen });
     }
 }

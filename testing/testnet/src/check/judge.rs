@@ -36,6 +36,8 @@ pub(crate) enum Note {
     Proof {
         node: usize,
         conflict: Conflict,
+        /// Whether it came to the node's own consumer, which is owed every conflict.
+        counts: bool,
     },
     /// Nothing more will be noted.
     End,
@@ -105,7 +107,10 @@ pub(crate) fn judge(
     loop {
         let record = match notes.recv_timeout(SAVE_EVERY) {
             Ok(Note::Record(record)) => Some(record),
-            Ok(Note::Proof { node, conflict }) => Some(check_proof(run, &schedule, node, conflict)),
+            Ok(Note::Proof { node, conflict, counts }) => {
+                Some(check_proof(run, &schedule, node, conflict))
+                    .filter(|record| counts || matches!(record, Record::Violation { .. }))
+            }
             Ok(Note::Batch { node, ranges, bookmark }) => {
                 if let Some((files, bookmark)) = files.as_mut().zip(bookmark) {
                     files.bookmarks.insert(node, *bookmark);

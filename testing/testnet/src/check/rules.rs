@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use keelway_client::proto::{Block, Gap, Late, Range};
+use keelway_client::proto::{Block, DroppedSet, Gap, Late, Range};
 use keelway_client::{Event, Kind};
 use rangemap::RangeInclusiveSet;
 use serde::{Deserialize, Serialize};
@@ -49,14 +49,14 @@ pub struct StreamRules {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-struct OpenSlot {
-    last_set: usize,
+pub(super) struct OpenSlot {
+    pub last_set: usize,
     last_root: Vec<u8>,
     parent_id: Vec<u8>,
     bytes: u64,
 }
 
-fn require(holds: bool, otherwise: &str) -> Result<(), String> {
+pub(super) fn require(holds: bool, otherwise: &str) -> Result<(), String> {
     if holds { Ok(()) } else { Err(otherwise.into()) }
 }
 
@@ -236,10 +236,8 @@ impl StreamRules {
         if matches!(kind, Kind::Range(_) | Kind::Block(_) | Kind::Late(_)) && !is_filled {
             require(!self.doomed.contains(&slot), "delivery goes on after a conflict")?;
         }
-        // The caller made this plan, and its lie has no name. Only a proof can show what it broke.
-        let is_any_lie = plan.lie.is_none() && !chain.is_honest(slot);
         match kind {
-            Kind::Range(range) => self.check_range(range, plan).map(Some),
+            Kind::Range(range) => check_range(&mut self.open, range, plan).map(Some),
             Kind::Block(block) => {
                 let open = self.end(slot).ok_or("a block without ranges")?;
                 self.blocks.insert(slot..=slot);
@@ -256,37 +254,14 @@ impl StreamRules {
                 }
                 let is_due = match abandoned.reason.as_str() {
                     "conflict" => was_doomed || (self.may_skip && plan.lie.is_some()),
-                    "too_many_sets" => {
-                        is_any_lie || matches!(plan.lie, Some(Lie::TooManySets | Lie::ClosingSets))
-                    }
-                    "diverged" => plan.lie.is_some(),
-                    reason => ["expired", "lost"].contains(&reason),
+                    reason => has_cause(chain, plan, reason),
                 };
                 require(is_due, &format!("abandoned as {:?} without cause", abandoned.reason))
                     .map(|()| None)
             }
-            Kind::Conflict(conflict) if conflict.kind == "parent_root" => {
-                let parents = [chain.parent(slot), chain.rival_parents.get(&slot).copied()];
-                let parent_lied = parents.into_iter().flatten().any(|it| chain.lie(it).is_some());
-                require(
-                    is_any_lie || parent_lied || plan.lie == Some(Lie::ParentRoot),
-                    "accused of parent_root",
-                )
-                .map(|()| None)
-            }
             Kind::Conflict(conflict) => {
-                self.doomed.insert(slot);
-                let told = plan.lie.and_then(Lie::conflict_kind);
-                // Between two versions, a set can also fail to chain to its rival's neighbour.
-                let fits = is_any_lie
-                    || told == Some(&conflict.kind)
-                    || (plan.lie == Some(Lie::Split) && conflict.kind == "chain")
-                    || (chain.rival_parents.contains_key(&slot) && conflict.kind == "parent");
-                require(
-                    fits,
-                    &format!("accused of {:?}, but the lie is {:?}", conflict.kind, plan.lie),
-                )
-                .map(|()| None)
+                self.doomed.extend((conflict.kind != "parent_root").then_some(slot));
+                check_accusation(chain, plan, &conflict.kind).map(|()| None)
             }
             Kind::Late(late) => {
                 if chain.rival_parents.get(&slot) == Some(&late.parent_slot)
@@ -300,10 +275,7 @@ impl StreamRules {
                 require(self.open.contains_key(&slot), "a fill stops a block that it has not begun")
                     .map(|()| None)
             }
-            Kind::Drop(drop) => {
-                let was_signed = plan.sets.iter().any(|set| set.index == drop.set);
-                require(was_signed, "a drop of a set that no leader signed").map(|()| None)
-            }
+            Kind::Drop(drop) => check_drop(drop, plan).map(|()| None),
             Kind::Overload(_) | Kind::Restart(_) | Kind::Gap(_) => Ok(None),
         }
     }
@@ -335,41 +307,88 @@ impl StreamRules {
         self.ended.insert(slot..=slot);
         self.open.remove(&slot)
     }
+}
 
-    fn check_range(&mut self, range: &Range, plan: &BlockPlan) -> Result<usize, String> {
-        let open = self.open.get(&range.slot);
-        let last_set = open.map(|open| open.last_set);
-        let next_index = last_set.map_or(0, |last| plan.sets[last].end());
-        if range.start != next_index {
-            return Err(format!("a range starts at {}, not at {next_index}", range.start));
-        }
-        let mut later_sets = plan.sets.iter().enumerate().skip(last_set.map_or(0, |last| last + 1));
-        let (set, spec) = later_sets
-            .find(|(_, spec)| {
-                spec.index == range.start
-                    && may_follow(plan, last_set, spec)
-                    && spec.bytes == range.data.len()
-                    && spec.content.starts_with(&range.data)
-            })
-            .ok_or_else(|| format!("the bytes at index {next_index} are not a valid set that the leader signed there"))?;
-        let chains = open.is_none_or(|open| open.last_root == range.chained_root);
-
-        let open = self.open.entry(range.slot).or_insert_with(|| OpenSlot {
-            last_set: set,
-            last_root: Vec::new(),
-            parent_id: range.chained_root.to_vec(),
-            bytes: 0,
-        });
-        (open.last_set, open.last_root) = (set, range.root.to_vec());
-        open.bytes += spec.bytes as u64;
-
-        require(chains, "a range does not chain to the one before it")?;
-        require(range.end == spec.end(), "a range has the wrong end")?;
-        require(range.parent_slot == parent_slot(plan, spec), "a range has the wrong parent slot")?;
-        let batch_end = spec.ends_batch().then_some(spec.bytes as u32);
-        require(range.batch_ends == batch_end.as_slice(), "a range has the wrong batch ends")?;
-        Ok(set)
+/// Adds a range to its slot's open version, and gives the number of its set.
+pub(super) fn check_range(
+    slots: &mut BTreeMap<u64, OpenSlot>,
+    range: &Range,
+    plan: &BlockPlan,
+) -> Result<usize, String> {
+    let open = slots.get(&range.slot);
+    let last_set = open.map(|open| open.last_set);
+    let next_index = last_set.map_or(0, |last| plan.sets[last].end());
+    if range.start != next_index {
+        return Err(format!("a range starts at {}, not at {next_index}", range.start));
     }
+    let mut later_sets = plan.sets.iter().enumerate().skip(last_set.map_or(0, |last| last + 1));
+    let (set, spec) = later_sets
+        .find(|(_, spec)| {
+            spec.index == range.start
+                && may_follow(plan, last_set, spec)
+                && spec.bytes == range.data.len()
+                && spec.content.starts_with(&range.data)
+        })
+        .ok_or_else(|| {
+            format!(
+                "the bytes at index {next_index} are not a valid set that the leader signed there"
+            )
+        })?;
+    let chains = open.is_none_or(|open| open.last_root == range.chained_root);
+
+    let open = slots.entry(range.slot).or_insert_with(|| OpenSlot {
+        last_set: set,
+        last_root: Vec::new(),
+        parent_id: range.chained_root.to_vec(),
+        bytes: 0,
+    });
+    (open.last_set, open.last_root) = (set, range.root.to_vec());
+    open.bytes += spec.bytes as u64;
+
+    require(chains, "a range does not chain to the one before it")?;
+    require(range.end == spec.end(), "a range has the wrong end")?;
+    require(range.parent_slot == parent_slot(plan, spec), "a range has the wrong parent slot")?;
+    let batch_end = spec.ends_batch().then_some(spec.bytes as u32);
+    require(range.batch_ends == batch_end.as_slice(), "a range has the wrong batch ends")?;
+    Ok(set)
+}
+
+/// The caller made this plan, and its lie has no name. Only a proof can show what it broke.
+fn is_any_lie(chain: &Chain, plan: &BlockPlan) -> bool {
+    plan.lie.is_none() && !chain.is_honest(plan.slot)
+}
+
+/// Whether the slot may be abandoned for this reason, which is not `conflict`.
+pub(super) fn has_cause(chain: &Chain, plan: &BlockPlan, reason: &str) -> bool {
+    match reason {
+        "too_many_sets" => {
+            is_any_lie(chain, plan) || matches!(plan.lie, Some(Lie::TooManySets | Lie::ClosingSets))
+        }
+        "diverged" => plan.lie.is_some(),
+        reason => ["expired", "lost"].contains(&reason),
+    }
+}
+
+/// A conflict must be of the kind that its leader caused.
+pub(super) fn check_accusation(chain: &Chain, plan: &BlockPlan, kind: &str) -> Result<(), String> {
+    let (slot, is_any_lie) = (plan.slot, is_any_lie(chain, plan));
+    if kind == "parent_root" {
+        let parents = [chain.parent(slot), chain.rival_parents.get(&slot).copied()];
+        let parent_lied = parents.into_iter().flatten().any(|it| chain.lie(it).is_some());
+        let fits = is_any_lie || parent_lied || plan.lie == Some(Lie::ParentRoot);
+        return require(fits, "accused of parent_root");
+    }
+    // Between two versions, a set can also fail to chain to its rival's neighbour.
+    let fits = is_any_lie
+        || plan.lie.and_then(Lie::conflict_kind) == Some(kind)
+        || (plan.lie == Some(Lie::Split) && kind == "chain")
+        || (chain.rival_parents.contains_key(&slot) && kind == "parent");
+    require(fits, &format!("accused of {kind:?}, but the lie is {:?}", plan.lie))
+}
+
+pub(super) fn check_drop(drop: &DroppedSet, plan: &BlockPlan) -> Result<(), String> {
+    let was_signed = plan.sets.iter().any(|set| set.index == drop.set);
+    require(was_signed, "a drop of a set that no leader signed")
 }
 
 fn parent_slot(plan: &BlockPlan, spec: &SetSpec) -> u64 {
@@ -388,7 +407,7 @@ pub(super) fn may_follow(plan: &BlockPlan, last: Option<usize>, next: &SetSpec) 
     next.damage.is_none() && last.is_none_or(agrees_with)
 }
 
-fn check_block(block: &Block, open: &OpenSlot, plan: &BlockPlan) -> Result<(), String> {
+pub(super) fn check_block(block: &Block, open: &OpenSlot, plan: &BlockPlan) -> Result<(), String> {
     let last = &plan.sets[open.last_set];
     require(last.ends_block(), "a block before its end marker")?;
     require(block.id == open.last_root, "a block's id is not its last root")?;

@@ -106,7 +106,8 @@ impl<'a> Group<'a> {
         }
         command.args(&plan.node_args);
         let output = run.data_dir(node).with_extension("log");
-        let process = Process::start(command, output, run.clock.now());
+        let flush_time = plan.delays_syncs().then_some(plan.flush_time);
+        let process = Process::start(command, output, flush_time, run.clock.now());
         self.running.insert(node, process.with_context(|| format!("can't start node {node}"))?);
         Ok(())
     }
@@ -150,7 +151,7 @@ impl<'a> Group<'a> {
             {
                 run.record(Record::Threads { at_us: micros(now), cpu_us });
             }
-            let intervals = (micros(now) / micros(run.plan.interval)) as u32 + 1;
+            let intervals = run.interval_at(micros(now)) + 1;
             self.next_sample = run.plan.interval * intervals;
             if now < run.plan.end() {
                 self.next_sample = self.next_sample.min(run.plan.end());
@@ -208,6 +209,12 @@ impl<'a> Group<'a> {
                 tokio::spawn(takeover::take_over(self.run.clone(), spare.unwrap_or(0)));
             }
             FaultKind::Pause => self.signal(&nodes, Signal::STOP),
+            FaultKind::HungSync | FaultKind::LostSync => {
+                for (&node, process) in self.running.iter().filter(|(it, _)| nodes.contains(it)) {
+                    process.hold_syncs(true);
+                    self.run.holds.begin(node, self.run.clock.now_us());
+                }
+            }
             FaultKind::Partition => self.network.iter().try_for_each(OwnNetwork::partition)?,
             FaultKind::Snapshot => {
                 self.signal(&nodes, Signal::STOP);
@@ -224,10 +231,16 @@ impl<'a> Group<'a> {
     fn end(&mut self, fault: &Fault) -> anyhow::Result<()> {
         self.fault_steps_done += 1;
         let nodes = self.hit_by(fault);
+        nodes.iter().for_each(|&node| self.run.holds.end(node, self.run.clock.now_us()));
         match fault.kind {
+            // The node was never away, so it is owed every block and stays timed.
+            FaultKind::HungSync => {
+                self.running.values().for_each(|process| process.hold_syncs(false));
+                return Ok(());
+            }
             FaultKind::Pause => self.signal(&nodes, Signal::CONT),
             FaultKind::Partition => self.network.iter().try_for_each(OwnNetwork::heal)?,
-            FaultKind::Snapshot => self.kill(&nodes),
+            FaultKind::Snapshot | FaultKind::LostSync => self.kill(&nodes),
             FaultKind::Takeover => return Ok(()),
             _ => {}
         }

@@ -8,6 +8,7 @@ use std::path::PathBuf;
 use std::process::{Child, Command, Stdio};
 use std::time::Duration;
 
+use keelway_syncs::Syncs;
 use procfs::process::Process as Proc;
 use rustix::process::{Pid, Signal, kill_process};
 
@@ -16,17 +17,36 @@ use crate::record::Usage;
 /// Killed when dropped.
 pub(super) struct Process {
     child: Child,
+    /// Set if the testnet delays them.
+    syncs: Option<Syncs>,
     output: PathBuf,
     sampled_at: Duration,
     cpu_ms: u64,
+    written_bytes: u64,
 }
 
 impl Process {
-    pub fn start(mut command: Command, output: PathBuf, now: Duration) -> io::Result<Self> {
+    /// With a `flush_time`, even of zero, its syncs can be held.
+    pub fn start(
+        mut command: Command,
+        output: PathBuf,
+        flush_time: Option<Duration>,
+        now: Duration,
+    ) -> io::Result<Self> {
         let file = File::options().create(true).append(true).open(&output)?;
         // In a group of its own, so that Ctrl-C reaches only the testnet.
         command.stdin(Stdio::null()).stdout(file.try_clone()?).stderr(file).process_group(0);
-        Ok(Self { child: command.spawn()?, output, sampled_at: now, cpu_ms: 0 })
+        let (syncs, child) = match flush_time {
+            Some(time) => {
+                Syncs::of(time, move || command.spawn()).map(|(it, child)| (Some(it), child))?
+            }
+            None => (None, command.spawn()?),
+        };
+        Ok(Self { child, syncs, output, sampled_at: now, cpu_ms: 0, written_bytes: 0 })
+    }
+
+    pub fn hold_syncs(&self, is_held: bool) {
+        self.syncs.iter().for_each(|syncs| syncs.hold(is_held));
     }
 
     pub fn signal(&mut self, signal: Signal) {
@@ -61,10 +81,13 @@ impl Process {
         let proc = Proc::new(self.child.id() as i32).ok()?;
         let (stat, status) = (proc.stat().ok()?, proc.status().ok()?);
         let cpu_ms = (stat.utime + stat.stime) * 1000 / procfs::ticks_per_second();
+        let written = proc.io().map_or(0, |io| io.write_bytes);
         Some(Usage {
             at_ms: now.as_millis() as u64,
             wall_ms: (now - std::mem::replace(&mut self.sampled_at, now)).as_millis() as u64,
             cpu_ms: cpu_ms.saturating_sub(std::mem::replace(&mut self.cpu_ms, cpu_ms)),
+            written_bytes: written
+                .saturating_sub(std::mem::replace(&mut self.written_bytes, written)),
             rss_kib: status.vmrss?,
             peak_rss_kib: status.vmhwm?,
             threads: status.threads,

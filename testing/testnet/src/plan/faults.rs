@@ -20,6 +20,10 @@ pub enum FaultKind {
     Wipe,
     /// Copy the folder, run on, then SIGKILL and start on the old copy
     Snapshot,
+    /// Let no sync of the log end
+    HungSync,
+    /// Let no sync end, then SIGKILL and start again, which loses all that was not yet written
+    LostSync,
     /// SIGKILL every node at once
     KillAll,
     /// Cut the even nodes off from the odd ones; needs nft
@@ -33,6 +37,11 @@ pub enum FaultKind {
 }
 
 impl FaultKind {
+    /// Whether the node's syncs are held while it lasts.
+    pub fn holds_syncs(self) -> bool {
+        matches!(self, Self::HungSync | Self::LostSync)
+    }
+
     /// Whether the last honest node has to be the spare of node 0.
     pub fn needs_spare(self) -> bool {
         matches!(self, Self::Failover | Self::Takeover)

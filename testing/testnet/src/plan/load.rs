@@ -48,7 +48,8 @@ pub(super) fn traffic(options: &Options, is_cluster: bool) -> anyhow::Result<(Ch
     };
     let largest =
         if options.shapes.is_mixed() { LARGEST_MIXED_BLOCK_BYTES } else { LARGEST_BLOCK_BYTES };
-    let unscaled = options.block_bytes.map_or(usual_bytes, |size| size.0 as usize);
+    let sizes = || options.block_bytes.iter().map(|size| size.0 as usize);
+    let unscaled = sizes().max().unwrap_or(usual_bytes);
     ensure!(unscaled <= largest, "--block-bytes can be at most {largest}");
     let wanted = unscaled as f64 * options.scale;
     let mut weather = if options.load == Load::Peak { Weather::PEAK } else { Weather::FULL };
@@ -80,6 +81,7 @@ pub(super) fn traffic(options: &Options, is_cluster: bool) -> anyhow::Result<(Ch
             displace: options.load == Load::Full && !options.whole_blocks,
         },
         slot_time,
+        size_shares: sizes().map(|size| size as f64 / unscaled.max(1) as f64).collect(),
         shapes: options.shapes,
         block_every: if options.load == Load::Burst {
             BURST_EVERY_MS / u64::from(options.slot_ms)
@@ -120,6 +122,8 @@ pub(super) fn noise(options: &Options, nodes_per_host: usize) -> Noise {
             Attack::StalledConsumer
             | Attack::BacklogReader
             | Attack::Followers
+            | Attack::EarlyFollowers
+            | Attack::LoopedBlocks
             | Attack::LateSet
             | Attack::LateBlocks
             | Attack::Scatter

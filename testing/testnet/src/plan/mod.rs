@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 
 pub use faults::{Fault, FaultKind};
 pub use load::Noise;
-pub use options::{Attack, Feed, Load, Options, Stakes, seconds};
+pub use options::{Attack, Feed, Load, Options, Stakes, Stream, seconds};
 
 pub use crate::member::Member;
 
@@ -29,6 +29,8 @@ use crate::traffic::{Chain, FULL_SLOT, Floods, Lie, MEAN_STAKE, Weather, stakes}
 const FIRST_SLOT: u64 = 1000;
 /// A node leads no slot that starts this near to one of its faults.
 const LEADER_MARGIN: Duration = Duration::from_millis(800);
+/// A node listens within this time of its start.
+const RESTART_TIME: Duration = Duration::from_secs(1);
 /// Peak load is meant for a node with this many cores.
 const PEAK_NODE_CORES: usize = 8;
 /// Five more for the senders, and one for the consumer.
@@ -88,6 +90,12 @@ pub struct Plan {
     /// How long after its slot begins each honest block is sent.
     #[serde(default)]
     pub block_delay: Duration,
+    /// Whether each honest block is sent a second time.
+    #[serde(default)]
+    pub looped_blocks: bool,
+    /// The file from which blocks are cut, unless they are random.
+    #[serde(default)]
+    pub content: Option<PathBuf>,
     /// Whether honest packets go out in GSO batches, as from relays.
     #[serde(default)]
     pub batches: bool,
@@ -101,9 +109,18 @@ pub struct Plan {
     pub stalled_consumer: bool,
     /// Whether node 0 has a consumer that starts late.
     pub backlog_reader: bool,
-    /// Whether each node also has a consumer of `Follow`.
+    /// The further consumers of each node, which call `Follow`.
     #[serde(default)]
-    pub followers: bool,
+    pub followers: Vec<Stream>,
+    /// The call that the timed consumers make.
+    #[serde(default)]
+    pub stream: Stream,
+    /// When the consumers start.
+    #[serde(default)]
+    pub consumer_delay: Duration,
+    /// What is added to each of a node's syncs.
+    #[serde(default)]
+    pub flush_time: Duration,
     /// Whether another writer keeps the disk busy.
     pub busy_disk: bool,
     /// Threads that keep the nodes' cores busy.
@@ -191,11 +208,10 @@ impl Plan {
             port,
             feed,
             weather,
-            block_span: if options.load == Load::Burst {
-                Duration::from_millis(40)
-            } else {
-                slot_time
-            },
+            block_span: (options.burst_ms.or((options.load == Load::Burst).then_some(40)))
+                .map_or(slot_time, |ms| slot_time.min(Duration::from_millis(ms.into()))),
+            looped_blocks: options.attack.contains(&Attack::LoopedBlocks),
+            content: options.content.clone(),
             speed: options.speed,
             lacks_slot_length: false,
             late_set: options.attack.contains(&Attack::LateSet),
@@ -207,7 +223,16 @@ impl Plan {
             loss_percent: options.loss,
             stalled_consumer: options.attack.contains(&Attack::StalledConsumer),
             backlog_reader: options.attack.contains(&Attack::BacklogReader),
-            followers: options.attack.contains(&Attack::Followers),
+            followers: [
+                (Attack::Followers, Stream::Follow),
+                (Attack::EarlyFollowers, Stream::Early),
+            ]
+            .into_iter()
+            .filter_map(|(attack, stream)| options.attack.contains(&attack).then_some(stream))
+            .collect(),
+            stream: options.stream,
+            consumer_delay: options.consumer_delay,
+            flush_time: Duration::from_millis(options.flush_ms.into()),
             busy_disk: options.attack.contains(&Attack::BusyDisk),
             spinners: options.spinners,
             node_args: options.node_arg.clone(),
@@ -256,7 +281,14 @@ impl Plan {
             "--node-cores needs {cores} cores, from --pin or this machine"
         );
         let is_lone = self.nodes == 1 && self.is_local() && !self.is_cluster();
-        ensure!(is_lone || self.consumers <= 1, "--consumers needs a lone node on this machine");
+        ensure!(
+            is_lone
+                || (self.consumers <= 1
+                    && self.stream == Stream::Subscribe
+                    && self.consumer_delay.is_zero()),
+            "--consumers, --stream and --consumer-delay need a lone node on this machine"
+        );
+        ensure!(self.consumer_delay < self.end(), "--consumer-delay must be less than --seconds");
         ensure!(
             self.speed.is_none() || (is_lone && !lies.iter().any(|lie| lie.is_flood())),
             "--speed needs a lone node on this machine, and no flood"
@@ -275,7 +307,7 @@ impl Plan {
                 || !(self.nodes > self.honest
                     || self.has_partition()
                     || self.changes_addresses()
-                    || lies.contains(&Lie::Split)),
+                    || (lies.contains(&Lie::Split) && !is_lone)),
             "dead and hostile nodes, partitions, moves, spares and split blocks need a cluster"
         );
         ensure!(
@@ -456,6 +488,20 @@ impl Plan {
     /// When the last slot ends.
     pub fn end(&self) -> Duration {
         self.slot_start(self.chain.slots.end)
+    }
+
+    /// A lone node gets both versions of a split block. If a crash is about to make it forget the first,
+    /// the second comes at this time, when it is back.
+    pub fn second_version_time(&self, slot: u64) -> Option<Duration> {
+        let is_split = self.chain.lie(slot) == Some(Lie::Split) && !self.is_cluster();
+        let crashes = self.faults.iter().filter(|it| is_split && it.kind == FaultKind::LostSync);
+        let mut around = crashes.filter(|it| (it.from..it.to).contains(&self.slot_start(slot)));
+        around.next().map(|fault| fault.to + RESTART_TIME)
+    }
+
+    /// Whether the testnet slows or holds the nodes' syncs.
+    pub fn delays_syncs(&self) -> bool {
+        !self.flush_time.is_zero() || self.faults.iter().any(|fault| fault.kind.holds_syncs())
     }
 
     /// When the packets of `slot` start, and the time over which they are spread.

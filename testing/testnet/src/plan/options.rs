@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytesize::ByteSize;
 use clap::builder::ArgPredicate;
-use clap::{ValueEnum, value_parser};
+use clap::{ArgAction, ValueEnum, value_parser};
 use serde::{Deserialize, Serialize};
 
 use super::FaultKind;
@@ -46,6 +46,19 @@ pub enum Stakes {
     Equal,
 }
 
+/// The call that a consumer makes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ValueEnum)]
+#[serde(rename_all = "kebab-case")]
+pub enum Stream {
+    /// Every event, with a cursor
+    #[default]
+    Subscribe,
+    /// The chain, once it is durable
+    Follow,
+    /// The chain, with ranges that don't wait for the disk
+    Early,
+}
+
 /// Something to add to the load.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
 pub enum Attack {
@@ -65,6 +78,10 @@ pub enum Attack {
     BacklogReader,
     /// Each node also has a consumer of `Follow`
     Followers,
+    /// Each node also has a consumer of `Follow` with early ranges
+    EarlyFollowers,
+    /// Every fragment of each honest block comes again 2 s later, as from a feed with a loop
+    LoopedBlocks,
     /// The first set of each block comes half a slot late, and releases half a block of waiting sets
     LateSet,
     /// Every honest block comes 2 s after its slot, as it does at a node whose clock is fast
@@ -104,9 +121,15 @@ pub struct Options {
     /// Sends a lone node the same blocks and hostile packets this many times as fast, in shorter slots
     #[arg(long, value_name = "X", value_parser = speed, conflicts_with_all = ["faults", "attack", "slot_ms"], help_heading = "Traffic")]
     pub speed: Option<f64>,
-    /// Size of each block, in place of the load's
-    #[arg(long, value_name = "SIZE", help_heading = "Traffic")]
-    pub block_bytes: Option<ByteSize>,
+    /// Size of each block, in place of the load's; several are taken in turn
+    #[arg(long, value_name = "SIZE", value_delimiter = ',', action = ArgAction::Set, help_heading = "Traffic")]
+    pub block_bytes: Vec<ByteSize>,
+    /// Each block is sent in a burst of this length, and not over its whole slot
+    #[arg(long, value_name = "MS", value_parser = value_parser!(u16).range(1..=2000), help_heading = "Traffic")]
+    pub burst_ms: Option<u16>,
+    /// Blocks are cut from this file, such as a real block, and not made of random bytes
+    #[arg(long, value_name = "FILE", help_heading = "Traffic")]
+    pub content: Option<PathBuf>,
     /// Sets of honest blocks
     #[arg(long, default_value = "even", help_heading = "Traffic")]
     pub shapes: Shapes,
@@ -184,6 +207,15 @@ pub struct Options {
     /// Give the consumers this many cores of their own, away from the nodes, senders and checks [default: 1 with those 8, else 0]
     #[arg(long, value_name = "N", help_heading = "Nodes")]
     pub consumer_cores: Option<u8>,
+    /// The call that a lone node's consumers make
+    #[arg(long, default_value = "subscribe", help_heading = "Nodes")]
+    pub stream: Stream,
+    /// A lone node's consumer starts this late, reads all that it missed, and is timed on new slots
+    #[arg(long, default_value = "0", value_name = "S", value_parser = seconds, conflicts_with = "consumers", help_heading = "Nodes")]
+    pub consumer_delay: Duration,
+    /// Each sync of a node first waits for a flush of this length, as on a slow disk
+    #[arg(long, default_value_t = 0, value_name = "MS", help_heading = "Nodes")]
+    pub flush_ms: u16,
     /// Live consumers of a lone node; all are timed, and the first is checked
     #[arg(long, default_value_t = 1, value_name = "N", value_parser = value_parser!(u8).range(1..), help_heading = "Nodes")]
     pub consumers: u8,

@@ -14,6 +14,7 @@ use serde::Serialize;
 
 use node::NodeFigures;
 use problems::describe_missing;
+use tally::NodeTally;
 pub use tally::Tally;
 pub use targets::{SlowNode, Targets};
 
@@ -71,6 +72,7 @@ pub struct Summary {
     pub threads: u64,
     pub thread_cores: BTreeMap<String, f64>,
     pub log_mib: u64,
+    pub written_per_byte: f64,
     pub machine_cores: Spread,
     pub stolen_percent: Spread,
     pub bare_sync_ms: Option<Quantiles>,
@@ -241,6 +243,8 @@ impl Tally {
             threads: usages().map(|usage| usage.threads).max().unwrap_or(0),
             thread_cores: self.thread_cores(),
             log_mib: statuses().map(|status| status.log_bytes >> 20).max().unwrap_or(0),
+            written_per_byte: Spread::of(self.nodes.iter().map(|node| self.written_per_byte(node)))
+                .max,
             machine_cores: Spread::of(machines().map(|machine| machine.busy_cores())),
             stolen_percent: Spread::of(machines().map(|machine| machine.stolen_percent())),
             bare_sync_ms: plan.busy_disk.then(|| Quantiles::of(&self.bare_syncs)),
@@ -272,6 +276,14 @@ impl Tally {
             outcomes: totals(statuses().map(|status| &status.outcomes)),
             problems,
         }
+    }
+
+    /// All that the node sent to its disk since it started, over the honest blocks that it delivered.
+    fn written_per_byte(&self, node: &NodeTally) -> f64 {
+        let chain = &self.plan.chain;
+        let blocks = node.blocks.keys().filter(|&&slot| chain.is_honest(slot));
+        let delivered: usize = blocks.map(|&slot| chain.honest_bytes(slot)).sum();
+        node.usage.iter().map(|usage| usage.written_bytes).sum::<u64>() as f64 / delivered as f64
     }
 
     fn thread_cores(&self) -> BTreeMap<String, f64> {

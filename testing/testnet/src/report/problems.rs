@@ -39,7 +39,7 @@ impl Tally {
     }
 
     /// Whether a member that still has its log delivered this version of the slot.
-    pub(super) fn is_held(&self, slot: u64, last_set: usize) -> bool {
+    pub(crate) fn is_held(&self, slot: u64, last_set: usize) -> bool {
         let holds =
             |node: &NodeTally| node.blocks.get(&slot).is_some_and(|&(_, set)| set == last_set);
         let spare = self.plan.last_spare();

@@ -81,6 +81,9 @@ impl Display for Summary {
                 self.threads, self.log_mib, self.socket_drops
             ),
         )?;
+        if self.written_per_byte.is_normal() {
+            row("Written", format!("{:.2} bytes for each byte of a block", self.written_per_byte))?;
+        }
         if let Some(catch_up) = self.catch_up_ms {
             row("Caught up, ms", format!("{catch_up} after {} faults on nodes", self.faults))?;
         }

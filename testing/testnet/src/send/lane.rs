@@ -81,7 +81,7 @@ pub(super) fn send(run: &Run, mut sender: Sender, queue: &Receiver<Job>) {
 fn send_due(run: &Run, sender: &mut Sender, job: &mut Job, now: Duration) {
     let sending = job.sending.clone();
     let (block, honest) = (&sending.block, &run.addresses[..run.plan.honest]);
-    if block.plan.lie == Some(Lie::Split) {
+    if block.plan.lie == Some(Lie::Split) && run.plan.is_cluster() {
         // Node by node and all at once, to get ahead of the relay.
         for node in 0..honest.len().min(MOST_SPLIT_NODES) {
             let to = run.address(node);

@@ -21,6 +21,7 @@ const BYTES_PER_SIGNER: usize = 10_000_000;
 const FLOOD_SIGNERS: u64 = 4;
 const FLOOD_PACKETS_PER_S: f64 = 200_000.0;
 const FLOOD_SIGNING_TIME: Duration = Duration::from_secs(4);
+const LOOP_TIME: Duration = Duration::from_secs(2);
 /// A 32:32 set carries 30,816 bytes in 64 fragments.
 const BYTES_PER_FRAGMENT: f64 = 481.5;
 
@@ -82,7 +83,10 @@ fn grow_heaps_in_large_steps() {
 
 fn lanes_needed(plan: &Plan) -> usize {
     let copies = match plan.feed {
-        Feed::Direct => plan.honest as f64 * plan.weather.packets_per_fragment.max(1.0),
+        Feed::Direct => {
+            plan.honest as f64
+                * (plan.weather.packets_per_fragment.max(1.0) + f64::from(plan.looped_blocks))
+        }
         Feed::Tree => 2.0,
         Feed::Submit => 0.0,
     };
@@ -150,7 +154,17 @@ impl Leader {
             timeline.gather_runs(&block.plan, span);
         }
         if plan.late_set {
-            timeline.delay_first_set(span / 2);
+            timeline.delay_sets(0..1, span / 2);
+        }
+        if plan.looped_blocks && block.plan.lie.is_none() {
+            let delay = LOOP_TIME.max(span * 2);
+            if start + delay < plan.end() {
+                let rng = &mut plan.chain.seed.rng("loop", slot);
+                timeline.add_echo(Weather::CALM.timeline(&block.plan, span, rng), delay);
+            }
+        }
+        if let Some(time) = plan.second_version_time(slot) {
+            timeline.delay_sets(block.sets.len() / 2..block.sets.len(), time - start);
         }
         // All packets of a set share a lane, so they leave in the timeline's order.
         let is_small_lie = block.plan.lie.is_some_and(|lie| !lie.is_flood());

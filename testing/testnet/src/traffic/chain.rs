@@ -22,6 +22,9 @@ pub struct Chain {
     pub slot_time: Duration,
     /// The size of each honest block, unless it makes room for a flood.
     pub block_bytes: usize,
+    /// The shares of that size which slots take in turn, if blocks differ in size.
+    #[serde(default)]
+    pub size_shares: Vec<f64>,
     /// The sets of honest blocks.
     pub shapes: Shapes,
     /// 1 for a block in every slot, more for idle slots between blocks.
@@ -56,6 +59,7 @@ impl Chain {
             slots,
             slot_time: FULL_SLOT,
             block_bytes,
+            size_shares: Vec::new(),
             shapes: Shapes::Even,
             block_every: 1,
             lies: Vec::new(),

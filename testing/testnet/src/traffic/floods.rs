@@ -89,8 +89,10 @@ impl Chain {
 
     /// The size of the honest block in `slot`.
     pub fn honest_bytes(&self, slot: u64) -> usize {
+        let turn = (slot as usize).checked_rem(self.size_shares.len());
+        let bytes = (self.block_bytes as f64 * turn.map_or(1.0, |it| self.size_shares[it])).round();
         if !self.floods.displace {
-            return self.block_bytes;
+            return bytes as usize;
         }
         let start = self.slot_time * (slot - self.slots.start) as u32;
         let reach = 2 * self.lie_every * self.floods.together;
@@ -101,7 +103,7 @@ impl Chain {
         };
         let rate =
             (slot.saturating_sub(reach)..slot + reach).filter_map(rate_now).fold(0.0, f64::max);
-        (self.block_bytes as f64 * (1.0 - rate / FULL_PACKETS_PER_S)) as usize
+        (bytes * (1.0 - rate / FULL_PACKETS_PER_S)) as usize
     }
 }
 

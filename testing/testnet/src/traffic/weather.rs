@@ -1,5 +1,6 @@
 //! Loss, duplicates and delay: which fragments of a block are sent, how often, when and from where.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use keelway_fragment::Positions;
@@ -56,10 +57,21 @@ pub struct Timeline {
 }
 
 impl Timeline {
-    /// Sends every packet of the first set `delay` later.
-    pub fn delay_first_set(&mut self, delay: Duration) {
-        let first = self.packets.iter_mut().filter(|packet| packet.set == 0);
-        first.for_each(|packet| packet.at_us += delay.as_micros() as u32);
+    /// Sends every packet of these sets `delay` later.
+    pub fn delay_sets(&mut self, sets: Range<usize>, delay: Duration) {
+        let late = self.packets.iter_mut().filter(|packet| sets.contains(&packet.set.into()));
+        late.for_each(|packet| packet.at_us += delay.as_micros() as u32);
+        self.packets.sort_by_key(|packet| packet.at_us);
+    }
+
+    /// Sends another timeline of the same block too, `delay` later. It must begin after every set is complete.
+    pub fn add_echo(&mut self, echo: Self, delay: Duration) {
+        let later = |packet: Packet| Packet {
+            at_us: packet.at_us + delay.as_micros() as u32,
+            completes: false,
+            ..packet
+        };
+        self.packets.extend(echo.packets.into_iter().map(later));
         self.packets.sort_by_key(|packet| packet.at_us);
     }
 

@@ -11,14 +11,18 @@
 //! One fragment keeps a whole page. So fragments share no page with anything else, and dropping
 //! incomplete sets always brings their [idle cells](idle_fragment_bytes) back. The same holds for the
 //! [small values](crate::Paged) that go with those sets.
+//!
+//! Each thread that copies fragments has a [`Cache`] of up to one page, so it seldom needs the lock.
 
 use std::alloc::{Layout, handle_alloc_error};
+use std::cell::RefCell;
 use std::collections::BTreeSet;
 use std::mem::ManuallyDrop;
 use std::ops::Deref;
 use std::ptr::NonNull;
 use std::{io, slice};
 
+use arrayvec::ArrayVec;
 use bytes::Bytes;
 use memmap2::{MmapMut, MmapOptions, MmapRaw};
 use parking_lot::Mutex;
@@ -34,6 +38,10 @@ const PAGE_BYTES: usize = 128 * CELL_BYTES;
 const MOST_SPARE_PAGES: usize = 21;
 
 static PAGES: Mutex<Pages> = Mutex::new(Pages::new());
+
+thread_local! {
+    static CACHE: RefCell<Cache> = const { RefCell::new(Cache(Vec::new())) };
+}
 
 struct Page {
     memory: MmapRaw,
@@ -98,7 +106,15 @@ impl Pages {
                 page
             }
         };
+        self.take_from(cut, page)
+    }
+
+    /// `None` if this page, which is cut like that, is full.
+    fn take_from(&mut self, cut: Cut, page: u32) -> Option<(Place, *mut u8)> {
         let Page { memory, taken, bits } = &mut self.in_use[page as usize];
+        if !cut.has_room_after(*taken) {
+            return None;
+        }
         let (at, word) = (0..).zip(bits).find(|(_, word)| **word != u64::MAX).expect("it has room");
         let number = 64 * at + word.trailing_ones() as u16;
         *word |= 1 << (number % 64);
@@ -151,6 +167,51 @@ pub fn reserve_pages(bytes: usize) {
     }
 }
 
+/// Free fragment cells that one thread takes without the lock. All are in one page, so a thread
+/// that goes idle keeps no more than that page.
+struct Cache(Vec<Buffer>);
+
+impl Cache {
+    #[inline]
+    fn take(&mut self) -> Buffer {
+        self.0.pop().unwrap_or_else(|| self.refill())
+    }
+
+    /// Returns one cell, and keeps all other free ones of its page.
+    fn refill(&mut self) -> Buffer {
+        let first = Buffer::empty(FRAGMENTS);
+        let mut pages = PAGES.lock();
+        let rest = std::iter::from_fn(|| pages.take_from(FRAGMENTS, first.place.page));
+        self.0.extend(rest.map(Buffer::at));
+        drop(pages);
+        // In the order of their addresses, which the CPU foresees.
+        self.0.reverse();
+        first
+    }
+
+    /// Hands the buffer back unless it is of the cache's page.
+    #[inline]
+    fn keep(&mut self, mut buffer: Buffer) -> Option<Buffer> {
+        if self.0.last().is_none_or(|it| it.place.page != buffer.place.page) {
+            return Some(buffer);
+        }
+        buffer.len = 0;
+        self.0.push(buffer);
+        None
+    }
+}
+
+fn give_back_all(buffers: impl ExactSizeIterator<Item = Buffer>) {
+    if buffers.len() > 0 {
+        let mut pages = PAGES.lock();
+        let excess = buffers.filter_map(|it| pages.give_back(ManuallyDrop::new(it).place));
+        let excess = Vec::from_iter(excess);
+        // Other threads don't wait for the system calls.
+        drop(pages);
+        drop(excess);
+    }
+}
+
 /// Bytes in a page, with a fixed capacity. Any thread may drop it.
 pub struct Buffer {
     start: NonNull<u8>,
@@ -170,34 +231,19 @@ impl Buffer {
         Self::empty(Cut(bytes as u32))
     }
 
+    #[inline]
     pub(crate) fn for_fragment() -> Self {
-        Self::empty(FRAGMENTS)
+        // A thread that is ending has no cache.
+        CACHE.try_with(|cache| cache.borrow_mut().take()).unwrap_or_else(|_| Self::empty(FRAGMENTS))
     }
 
-    /// So many of those, with one turn at the pages' lock unless it needs more pages.
-    pub(crate) fn for_fragments(count: usize) -> Vec<Self> {
-        let mut buffers = Vec::with_capacity(count);
-        while buffers.len() < count {
-            let (mut pages, lacking) = (PAGES.lock(), count - buffers.len());
-            buffers.extend((0..lacking).map_while(|_| pages.take(FRAGMENTS)).map(Self::at));
-            drop(pages);
-            if buffers.len() < count {
-                reserve_pages(PAGE_BYTES);
-            }
-        }
-        buffers
-    }
-
-    /// Drops the buffers with one turn at the pages' lock.
-    pub(crate) fn drop_all(buffers: impl ExactSizeIterator<Item = Self>) {
-        if buffers.len() > 0 {
-            let mut pages = PAGES.lock();
-            let excess = buffers.filter_map(|it| pages.give_back(ManuallyDrop::new(it).place));
-            let excess = Vec::from_iter(excess);
-            // Other threads don't wait for the system calls.
-            drop(pages);
-            drop(excess);
-        }
+    /// Drops fragments' buffers with one turn at the pages' lock at most.
+    pub(crate) fn drop_all<const N: usize>(mut buffers: ArrayVec<Self, N>) {
+        _ = CACHE.try_with(|cache| {
+            let mut cache = cache.borrow_mut();
+            buffers = buffers.drain(..).filter_map(|it| cache.keep(it)).collect();
+        });
+        give_back_all(buffers.drain(..));
     }
 
     fn empty(cut: Cut) -> Self {
@@ -304,6 +350,25 @@ mod tests {
             if held.len() > 500 {
                 let (buffer, fill, len) = held.swap_remove(rng.random_range(0..held.len()));
                 assert!(*buffer == vec![fill; len]);
+            }
+        }
+    }
+
+    #[test]
+    fn a_thread_keeps_cells_of_one_page_only_and_gives_out_none_twice() {
+        let mut rng = rand_chacha::ChaCha8Rng::seed_from_u64(2);
+        let mut held = Vec::new();
+        for number in 0..20_000_u32 {
+            let mut buffer = Buffer::for_fragment();
+            buffer.extend_from_slice(&number.to_le_bytes());
+            held.push((buffer, number));
+            if held.len() == 5 * FRAGMENTS_PER_PAGE {
+                let some = (0..64).map(|_| held.swap_remove(rng.random_range(0..held.len())));
+                let some = some.inspect(|(it, number)| assert_eq!(**it, number.to_le_bytes()));
+                Buffer::drop_all(ArrayVec::<_, 64>::from_iter(some.map(|(it, _)| it)));
+                CACHE.with_borrow(|Cache(cells)| {
+                    assert!(cells.iter().all(|it| it.place.page == cells[0].place.page));
+                });
             }
         }
     }

@@ -41,22 +41,16 @@ pub struct Copied {
 
 impl Copied {
     /// Copies the fragment.
-    pub fn new(rooted: &Rooted<'_>) -> Self {
-        Self::in_buffer(rooted, Buffer::for_fragment())
-    }
-
-    /// Copies each fragment, for less than it takes one by one.
-    pub fn each<'a>(
-        rooted: impl ExactSizeIterator<Item = &'a Rooted<'a>>,
-    ) -> impl Iterator<Item = Self> {
-        let buffers = Buffer::for_fragments(rooted.len());
-        rooted.zip(buffers).map(|(rooted, buffer)| Self::in_buffer(rooted, buffer))
-    }
-
     #[inline]
-    fn in_buffer(&Rooted { fragment, ref path, root }: &Rooted<'_>, buffer: Buffer) -> Self {
+    pub fn new(&Rooted { fragment, ref path, root }: &Rooted<'_>) -> Self {
         let (common, header) = (Common::of(fragment), Header::of(fragment));
-        Self { root, common, header, fragment: FragmentBuf::new(fragment, path[0], buffer) }
+        let fragment = FragmentBuf::new(fragment, path[0], Buffer::for_fragment());
+        Self { root, common, header, fragment }
+    }
+
+    /// Copies each fragment.
+    pub fn each<'a>(rooted: impl Iterator<Item = &'a Rooted<'a>>) -> impl Iterator<Item = Self> {
+        rooted.map(Self::new)
     }
 }
 
@@ -270,7 +264,7 @@ impl Drop for PartialSet {
         self.fragments.iter().for_each(|it| it.cell.prefetch_owners());
         let mut buffers = ArrayVec::<_, MAX_POSITIONS>::new();
         buffers.extend(self.fragments.drain(..).filter_map(|it| it.cell.into_buffer()));
-        Buffer::drop_all(buffers.drain(..));
+        Buffer::drop_all(buffers);
     }
 }
 

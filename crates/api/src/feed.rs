@@ -8,7 +8,7 @@ use keelway_pool::Queue;
 use keelway_proto::{ConsumerStatus, Inventory, Refusal, Start, SubscribeRequest};
 use keelway_stream::archive::Archive;
 use keelway_stream::follow::Following;
-use keelway_stream::{IfTooOld, Present, Subscription, place_of_cursor};
+use keelway_stream::{IfTooOld, Present, Previews, Subscription, place_of_cursor};
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, watch};
 
@@ -39,6 +39,9 @@ pub struct Feed {
     archive: Archive,
     /// Also what wakes subscribers: any send means "look at the log again".
     ended_below: watch::Sender<EndedBelow>,
+    previews: Previews,
+    /// Any send means that there are new previews. Only early followers listen.
+    previewed: watch::Sender<()>,
     /// Kept apart, so that those who only wait for this are not woken by each commit.
     serving: watch::Sender<Result<(), Refusal>>,
     /// New subscriptions wait until it has no receiver.
@@ -58,6 +61,8 @@ impl Feed {
             archive: Archive::new(log.clone()),
             log,
             ended_below: watch::Sender::default(),
+            previews: Previews::default(),
+            previewed: watch::Sender::default(),
             serving: watch::Sender::new(Err(Refusal::CatchingUp(
                 "catching up: the node is starting".into(),
             ))),
@@ -77,6 +82,24 @@ impl Feed {
     /// See [`Subscription::open_checked`].
     pub fn checked_by(self, archive: Archive) -> Self {
         Self { archive, ..self }
+    }
+
+    /// Gives early followers these, which must be of the same log.
+    pub fn with_previews(self, previews: Previews) -> Self {
+        Self { previews, ..self }
+    }
+
+    /// As [`Self::committed`], for early followers. Call it when there are new previews.
+    pub fn previewed(&self) {
+        if self.previewed.receiver_count() > 0 {
+            wake_here(|| self.previewed.send_modify(|()| {}));
+        }
+    }
+
+    /// How many consumers take early ranges, and how many don't.
+    pub fn early_and_other_consumers(&self) -> (usize, usize) {
+        let early = self.previewed.receiver_count();
+        (early, self.ended_below.receiver_count().saturating_sub(early))
     }
 
     /// Wakes subscribers. Call it after each commit that holds an event.
@@ -183,9 +206,11 @@ impl Feed {
         self.check_serving()?;
         let consumer = self.consumers.admit(caller)?;
         let tip = self.present.get().and_then(|present| present().tip);
-        let following = Following::new(self.archive.clone(), has, tip, Duration::ZERO)?;
+        let previewed = has.is_early().then(|| self.previewed.subscribe());
+        let (archive, previews) = (self.archive.clone(), self.previews.clone());
+        let following = Following::new(archive, previews, has, tip, Duration::ZERO)?;
         let (commits, serving) = (self.ended_below.subscribe(), self.serving.subscribe());
-        Follower::new(following, searches, commits, serving, consumer)
+        Follower::new(following, searches, commits, previewed, serving, consumer)
     }
 
     /// Opens a subscription. Any async runtime can drive it.

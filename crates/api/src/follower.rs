@@ -6,7 +6,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use futures_util::{FutureExt, future::BoxFuture};
+use futures_util::FutureExt;
+use futures_util::future::{BoxFuture, OptionFuture};
 use keelway_pool::Queue;
 use keelway_proto::{BlockName, FollowBatch, FollowKind, Refusal};
 use keelway_stream::Polled;
@@ -37,6 +38,8 @@ pub struct Follower {
     /// The zero of `following`'s clock.
     began: Instant,
     commits: watch::Receiver<EndedBelow>,
+    /// `None` unless it takes early ranges.
+    previewed: Option<watch::Receiver<()>>,
     serving: watch::Receiver<Result<(), Refusal>>,
     consumer: Arc<Consumer>,
     inventory_memory: Permit,
@@ -97,6 +100,7 @@ impl Follower {
         following: Following,
         searches: SearchTasks,
         commits: watch::Receiver<EndedBelow>,
+        previewed: Option<watch::Receiver<()>>,
         serving: watch::Receiver<Result<(), Refusal>>,
         consumer: Arc<Consumer>,
     ) -> Result<Self, Refusal> {
@@ -108,6 +112,7 @@ impl Follower {
             searches,
             began: Instant::now(),
             commits,
+            previewed,
             serving,
             consumer,
             heartbeat,
@@ -133,7 +138,8 @@ impl Follower {
             let (following, now) =
                 (self.following.as_mut().ok_or(Refusal::Stopping)?, self.began.elapsed());
             self.inventory_memory.grow_to(following.memory_bytes())?;
-            // Both are read before the log is, so that no commit can slip in unnoticed.
+            // These are read before the log is, so that no commit can slip in unnoticed.
+            self.previewed.iter_mut().for_each(watch::Receiver::mark_unchanged);
             let heartbeat = self.commits.borrow_and_update().heartbeat;
             let is_stopping = *self.serving.borrow() == Err(Refusal::Stopping);
             if std::mem::replace(&mut self.heartbeat, heartbeat) != heartbeat {
@@ -146,6 +152,7 @@ impl Follower {
                 Polled::CaughtUp if is_stopping => return Err(Refusal::Stopping),
                 Polled::CaughtUp => tokio::select! {
                     changed = self.commits.changed() => changed.map_err(|_| Refusal::Stopping)?,
+                    Some(Ok(())) = OptionFuture::from(self.previewed.as_mut().map(|it| it.changed())) => {}
                     Some(outcome) = self.searches.tasks.join_next() => {
                         SearchTasks::report(outcome, following, self.began.elapsed());
                     }

@@ -66,9 +66,6 @@ impl<B: Backend> Keelway for Service<B> {
         };
         let searches = SearchTasks::new(Box::new(find), memory, caller.client.clone());
         let has = Inventory::try_from(request.into_inner())?;
-        if has.is_early() {
-            return Err(Status::unimplemented("this node gives no early ranges"));
-        }
         let mut response = Response::new(stream::empty().boxed());
         response.extensions_mut().insert(Opened::new(self.feed.follow_as(caller, has, searches)?));
         response.metadata_mut().insert(HEARTBEAT_HEADER, HEARTBEAT_MS.into());

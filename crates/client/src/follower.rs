@@ -93,6 +93,10 @@ impl Call for Following {
         !batch.events.is_empty()
     }
 
+    fn is_heartbeat(batch: &FollowBatch) -> bool {
+        !batch.log_stalled
+    }
+
     fn take(&mut self, batch: &mut FollowBatch) -> Result<bool, Error> {
         self.has.forget_below(batch.from_slot);
         batch.from_slot = self.has.lowest_slot().unwrap_or_default();

@@ -27,6 +27,10 @@ pub(crate) trait Call {
     /// The encoded request for the next connection.
     fn request(&self) -> Bytes;
     fn has_events(batch: &Self::Batch) -> bool;
+    /// Whether the batch shows that the node can log.
+    fn is_heartbeat(_batch: &Self::Batch) -> bool {
+        true
+    }
     /// Moves past a batch. Returns false if it was only a heartbeat.
     fn take(&mut self, batch: &mut Self::Batch) -> Result<bool, Error>;
 }
@@ -191,7 +195,8 @@ impl<C: Call> NodeStream<C> {
             true => timeout_at(silent_at, self.receive()).await.ok(),
             false => Some(self.receive().await),
         };
-        self.silent_at = None;
+        let is_stalled = matches!(&received, Some(Ok(batch)) if !C::is_heartbeat(batch));
+        self.silent_at.take_if(|_| !is_stalled);
         received
     }
 

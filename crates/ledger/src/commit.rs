@@ -4,7 +4,7 @@
 //! several, as [`crate::overlap`] decides. Trims take no commit of their own: the records that close
 //! the oldest segment's slots join the next commit, and the segment goes once that is durable.
 
-use keelway_log::{CommitWrite, Finished, LogError, Position};
+use keelway_log::{CommitWrite, Finished, LogError};
 use keelway_types::{Now, Record};
 
 use crate::{Ledger, LedgerError, Logged};
@@ -37,7 +37,7 @@ impl Ledger {
             true => self.sequencer.settle(now, &mut self.journal),
             false => self.prepare_commit(now),
         }
-        while self.has_undurable() || self.released.is_some() {
+        while self.has_undurable() || !self.released.is_empty() {
             self.write_all(now).map_err(LedgerError::from)?;
             read()?;
             self.tidy_up()?;
@@ -80,8 +80,8 @@ impl Ledger {
 
     /// Whether the next begin or finish has a segment to trim, even if no record comes.
     pub(crate) fn is_trim_due(&self) -> bool {
-        match self.released {
-            Some((_, needed)) => self.log().reader().end() >= needed,
+        match self.released.front() {
+            Some(&(_, needed)) => self.log().reader().end() >= needed,
             None => self.log().segment_to_trim().is_some(),
         }
     }
@@ -90,27 +90,34 @@ impl Ledger {
         self.has_unwritten() || self.log().commits_in_flight() > 0
     }
 
-    fn prepare_commit(&mut self, now: Now) {
+    pub(crate) fn prepare_commit(&mut self, now: Now) {
         self.last_commit = now;
         self.sequencer.prepare_commit(now, &mut self.journal);
         self.release_oldest(now);
     }
 
+    /// Behind a closed commit, a release is durable only much later. So those don't wait for one another.
     fn release_oldest(&mut self, now: Now) {
-        if let Some(segment) = self.log().last_segment_to_trim().filter(|_| self.released.is_none())
-        {
+        let last = self.released.back().map(|&(segment, _)| segment);
+        let is_due =
+            |&it: &u64| last.is_none() || self.log().has_closed_commit() && Some(it) > last;
+        if let Some(segment) = self.log().last_segment_to_trim().filter(is_due) {
             self.release(segment, now);
-            let last = self.journal.appended.last();
-            self.released =
-                Some((segment, last.map_or(Position::default(), |it| it.position.after())));
+            let needed = self.journal.appended.last().map(|it| it.position.after());
+            self.released.push_back((segment, needed.unwrap_or_default()));
         }
     }
 
-    fn tidy_up(&mut self) -> Result<(), LedgerError> {
+    fn trim_released(&mut self) -> Result<(), LogError> {
         let end = self.log().reader().end();
-        if let Some((segment, _)) = self.released.take_if(|(_, needed)| end >= *needed) {
+        while let Some((segment, _)) = self.released.pop_front_if(|(_, needed)| end >= *needed) {
             self.journal.log.trim_through(segment)?;
         }
+        Ok(())
+    }
+
+    fn tidy_up(&mut self) -> Result<(), LedgerError> {
+        self.trim_released()?;
         self.start_segment_if_due();
         Ok(())
     }
@@ -124,9 +131,13 @@ impl Ledger {
     /// until the segment has gone. After a crash in between, the next start closes them.
     fn write_all(&mut self, now: Now) -> Result<(), LogError> {
         self.is_retrying = true;
-        while self.has_undurable()
-            && let Err(error) = self.journal.log.commit()
-        {
+        while self.has_undurable() {
+            let Err(error) = self.journal.log.commit() else {
+                if self.has_undurable() {
+                    self.trim_released()?;
+                }
+                continue;
+            };
             let (LogError::Full { .. }, Some(oldest)) = (&error, self.log().segment_to_trim())
             else {
                 return Err(error);

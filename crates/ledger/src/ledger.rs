@@ -1,5 +1,6 @@
 //! One sequencer and its log. A set and the events that it releases always share a commit.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -13,7 +14,7 @@ use keelway_types::{
 
 use crate::notices::Notices;
 use crate::step::{BYTES_PER_LOCK, Pace};
-use crate::{Checkpoint, Mark, Signers, decode_record};
+use crate::{Checkpoint, Mark, Previews, Signers, decode_record};
 
 /// No range is released from the oldest quarter of a full log.
 const OPEN_SLOT_MARGIN_ONE_IN: u64 = 4;
@@ -73,11 +74,28 @@ pub(crate) struct Journal {
     pub log: Log,
     pub appended: Vec<Logged>,
     signers: Signers,
+    pub previews: Previews,
+    pub has_new_range: bool,
+    /// The last record that an early follower can't have before it is durable.
+    pub last_urgent: Option<Position>,
+}
+
+impl Journal {
+    fn new(log: Log) -> Self {
+        let (appended, signers, previews) = Default::default();
+        Self { log, appended, signers, previews, has_new_range: false, last_urgent: None }
+    }
 }
 
 impl Store for Journal {
     fn append(&mut self, record: Record, blob: Bytes) -> Position {
-        let position = self.log.append(record.encode_in(&mut [0; _]), blob);
+        let position = self.log.append(record.encode_in(&mut [0; _]), blob.clone());
+        self.previews.add(&record, position, &blob);
+        match record {
+            Record::Set(_) => {}
+            Record::Event { event: Event::Range { .. }, .. } => self.has_new_range = true,
+            _ => self.last_urgent = Some(position),
+        }
         self.appended.push(Logged { position, record });
         position
     }
@@ -113,15 +131,15 @@ pub struct Ledger {
     pub(crate) sequencer: Sequencer,
     pub(crate) journal: Journal,
     marks: Vec<Mark>,
-    log_options: Options,
+    pub(crate) log_options: Options,
     syncs_per_commit: u64,
     /// A commit has found the disk full, and no other begins until it is durable.
     pub(crate) is_retrying: bool,
     pub(crate) pace: Pace,
     pub(crate) notices: Notices,
     pub(crate) last_commit: Now,
-    /// A segment that may be trimmed once the log is durable up to the position.
-    pub(crate) released: Option<(u64, Position)>,
+    /// Segments that may be trimmed once the log is durable up to their positions, oldest first.
+    pub(crate) released: VecDeque<(u64, Position)>,
 }
 
 impl Ledger {
@@ -170,7 +188,7 @@ impl Ledger {
             !log.reader().segments().is_empty() && last_record != Some(Record::Stopped);
         let mut ledger = Self {
             sequencer,
-            journal: Journal { log, appended: Vec::new(), signers: Signers::default() },
+            journal: Journal::new(log),
             marks,
             log_options: settings.log,
             syncs_per_commit: 1,
@@ -178,7 +196,7 @@ impl Ledger {
             pace: Pace::default(),
             notices: Notices::default(),
             last_commit: now,
-            released: None,
+            released: VecDeque::new(),
         };
         ledger.start_segment_if_due();
         ledger.marks.push(Mark { mark: settings.mark, first_seq: ledger.sequencer.next_seq() });
@@ -349,7 +367,14 @@ impl Ledger {
     /// The records that have become durable since any were last returned.
     pub(crate) fn take_durable(&mut self) -> Vec<Logged> {
         let (end, appended) = (self.log().reader().end(), &mut self.journal.appended);
+        self.journal.previews.note_durable(end);
         appended.drain(..appended.partition_point(|logged| logged.position < end)).collect()
+    }
+
+    /// Once the log is durable up to here, so is all that has been appended, but for notices that wait to share a commit.
+    pub fn end_of_due_records(&self) -> Position {
+        let last = self.journal.appended.last().filter(|_| self.has_due_records());
+        last.map_or_else(|| self.log().end_in_flight(), |last| last.position.after())
     }
 
     /// Whether any record is in no commit yet.
@@ -382,7 +407,7 @@ impl Ledger {
     pub(crate) fn start_segment_if_due(&mut self) {
         if self.log().pending_bytes() == 0 && self.log().wants_new_segment() {
             self.note_oldest();
-            self.sequencer.page_out_holes(self.log().end_in_flight().segment() + 1);
+            self.sequencer.page_out_holes(self.log().next_segment().max(1));
             let checkpoint = Checkpoint::new(&mut self.marks, self.sequencer.snapshot());
             let stored = borsh::to_vec(&checkpoint).expect("writing to memory");
             let segment = self.journal.log.start_segment(stored.into());

@@ -3,6 +3,7 @@
 //! A [`Ledger`] belongs to one thread, which [begins](Ledger::begin) and [finishes](Ledger::finish) commits whenever there is work. A
 //! [`Pipeline`] puts a worker on that thread too, for replays, benchmarks and the simulator.
 
+mod ahead;
 mod cache_loan;
 mod checkpoint;
 mod commit;
@@ -10,14 +11,17 @@ mod ledger;
 mod notices;
 mod overlap;
 mod pipeline;
+mod previews;
 mod signers;
 mod step;
 mod waiting;
 
+pub use ahead::Audience;
 pub use cache_loan::CACHE_LOAN_BYTES;
 pub use checkpoint::{Checkpoint, Mark, decode_record};
 pub use ledger::{Ledger, LedgerError, LedgerSettings, Logged};
 pub use pipeline::{Pipeline, PipelineSettings, Unlogged};
+pub use previews::Previews;
 pub use signers::Signers;
 pub use step::{Begun, Books, Durable, Stepped, TICK_PERIOD};
 

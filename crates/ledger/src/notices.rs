@@ -38,10 +38,11 @@ impl Ledger {
     /// Whether the records that are in no commit yet should wait. If not, it counts their commit.
     pub(crate) fn holds_notices(&mut self, now: Duration) -> bool {
         let (from, bytes) = (self.log().end_in_flight(), self.log().pending_bytes());
+        let has_closed_commit = self.log().has_closed_commit();
         let (appended, notices) = (&self.journal.appended, &mut self.notices);
         let until = notices.held.take().map_or(now + LONGEST_HOLD, |(_, until)| until);
         let unwritten = &appended[appended.partition_point(|it| it.position < from)..];
-        if !unwritten.iter().all(|it| slot_of_notice(&it.record).is_some()) {
+        if has_closed_commit || !unwritten.iter().all(|it| slot_of_notice(&it.record).is_some()) {
             return false;
         }
         let mut slots =

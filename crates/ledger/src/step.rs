@@ -9,6 +9,7 @@ use keelway_intake::{Outcome, Shared};
 use keelway_log::{CommitWrite, Position};
 use keelway_types::{Command, Now, Report, SlotLength, WindowState};
 
+use crate::ahead::{Ahead, Audience};
 use crate::cache_loan::CacheLoan;
 use crate::overlap::Overlap;
 use crate::waiting::Waiting;
@@ -90,6 +91,7 @@ pub(crate) struct Pace {
     waiting: Waiting,
     overlap: Overlap,
     pub cache_loan: CacheLoan,
+    pub ahead: Ahead,
     next_measurement: Duration,
     /// The log's durable end after the last step, and when to seal it if that is still to do.
     end: Position,
@@ -101,7 +103,7 @@ pub(crate) struct Pace {
 pub struct Begun {
     /// The write of the new commit, if there is one. Have it run, and then call [`Ledger::finish`].
     pub write: Option<CommitWrite>,
-    /// Whether the write is for another thread, so that further commits can begin meanwhile.
+    /// Whether the write is for another thread, so that the ledger can sequence or begin further commits meanwhile.
     pub overlaps: bool,
     /// The window, if it also ticked.
     pub ticked: Option<WindowState>,
@@ -160,7 +162,7 @@ impl Ledger {
         let bytes_per_us = self.pace.slot_length.scale(STEP_BYTES_PER_SYNC_US) as usize;
         let most = self.pace.last_sync_time.as_micros() as usize * bytes_per_us;
         self.sequencer.pace_backlog();
-        let has_room = !self.log().is_far_over_limit();
+        let has_room = !self.log().is_far_over_limit() && !self.log().has_closed_commit();
         self.pace.reports_due = self.exchange(shared, now, true, |ledger, bytes| {
             has_room && bytes < most.max(LEAST_STEP_BYTES) && !ledger.commit_is_due()
         });
@@ -178,10 +180,12 @@ impl Ledger {
             self.pace.next_tick = now.monotonic + period;
         }
         let overlaps = self.log().commits_in_flight() > 0
+            || self.pace.ahead.audience != Audience::Durable
             || (self.pace.overlap.is_on(now.monotonic) && self.log().may_overlap());
         let write = self.begin_commit(now)?;
         if write.is_some() && overlaps {
             self.pace.overlap.last_begun = now.monotonic;
+            self.pace.ahead.last_commit = now.monotonic;
             self.start_segment_if_due();
         }
         self.exchange(shared, now, true, |_, _| false);
@@ -249,14 +253,16 @@ impl Ledger {
         Ok(())
     }
 
-    /// The monotonic time from which the commits in flight let another begin.
+    /// The monotonic time from which another commit may begin.
     fn next_commit(&self) -> Duration {
-        match self.log().commits_in_flight() {
-            in_flight if in_flight == 0 || self.is_retrying => Duration::ZERO,
+        let is_free = match self.log().commits_in_flight() {
+            _ if self.is_retrying => return Duration::ZERO,
+            0 => Duration::ZERO,
             in_flight => (self.pace.overlap.next_begin(in_flight))
                 .filter(|_| self.log().may_overlap())
                 .unwrap_or(Duration::MAX),
-        }
+        };
+        is_free.max(self.commit_put_off_until())
     }
 
     /// The monotonic time by which the next step is due, unless a new report comes or a write ends first.
@@ -274,7 +280,7 @@ impl Ledger {
         } else {
             Duration::ZERO
         };
-        due.max(self.next_commit())
+        due.max(self.next_commit()).min(self.sequence_due())
     }
 
     /// Whether all that was reported before the last step is durable, or in a commit in flight.

@@ -8,6 +8,8 @@
 //! In between it is *in flight*. Several may be, and their writes may end in any order, but readers
 //! see a commit only once it and all earlier ones are durable.
 
+mod waiting;
+
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
@@ -64,6 +66,8 @@ pub struct Log {
     has_receipts: bool,
     /// The next commit.
     pending: Records,
+    /// The commits after it, if it has been closed. Records join the last.
+    waiting: VecDeque<Records>,
     in_flight: VecDeque<InFlight>,
     /// The memory of the last commit, for the next.
     buffer: Blocks,
@@ -182,6 +186,7 @@ impl Log {
             has_witnesses: false,
             has_receipts: found.has_receipts,
             pending: Records::starting_at(start),
+            waiting: VecDeque::new(),
             in_flight: VecDeque::new(),
             buffer: Blocks::default(),
             finished: Records::default(),
@@ -223,22 +228,22 @@ impl Log {
         if self.newest.is_none() && self.pending.bytes == 0 {
             self.start_segment(Bytes::new());
         }
-        self.pending.push(meta, blob)
+        self.open_commit_mut().push(meta, blob)
     }
 
-    /// The size of the next commit, and 0 if there is nothing to commit.
+    /// The size of the commit that is being appended to. It is the next, unless that has been [closed](Self::close_commit).
     pub fn pending_bytes(&self) -> usize {
-        self.pending.bytes
+        self.open_commit().bytes
     }
 
     /// A record's blob, whether it is committed or not.
     pub fn blob(&self, position: Position) -> Result<Bytes, LogError> {
-        let unseen = self.in_flight.iter().map(|commit| &commit.records).chain([&self.pending]);
-        let found = unseen.filter_map(|records| records.blob(position)).next();
+        let holder = self.undurable().rfind(|records| records.start <= position);
+        let found = holder.and_then(|records| records.blob(position));
         found.map_or_else(|| self.reader.blob(position), Ok)
     }
 
-    /// Makes the commits in flight and the pending records durable, and shows them to readers. A crash
+    /// Makes the commits in flight and the next one durable, and shows them to readers. A crash
     /// keeps all of a commit or none, and none without those before it.
     ///
     /// After a [temporary](LogError::is_temporary) error nothing is lost, and this can be called again. After any
@@ -316,6 +321,9 @@ impl Log {
     /// Commits, and then adds an empty commit. Damage to the last records can then no longer be taken
     /// for a torn tail. Returns false if a [temporary](LogError::is_temporary) error kept that commit out.
     pub fn seal(&mut self) -> Result<bool, LogError> {
+        while self.has_closed_commit() {
+            self.commit()?;
+        }
         self.commit()?;
         let Some(end) = self.newest.as_ref().map(|newest| newest.end) else { return Ok(true) };
         match self.begin_commit().and_then(|_| self.finish_all()) {
@@ -435,6 +443,9 @@ impl Log {
         let end = self.pending.end();
         let records = std::mem::replace(&mut self.pending, std::mem::take(&mut self.finished));
         self.pending.restart_at(end);
+        if let Some(next) = self.waiting.pop_front() {
+            self.pending = next;
+        }
         let sealed = self.starting_file.take().and_then(|base| {
             let index_bytes = Index::default().stored_bytes() as u32;
             let lap = (self.folder.disk.now(), 0);
@@ -524,6 +535,9 @@ impl Log {
 
     /// Whether the caller should [start a segment](Self::start_segment) once nothing is pending.
     pub fn wants_new_segment(&self) -> bool {
+        if self.has_closed_commit() {
+            return self.do_closed_commits_fill_segment();
+        }
         let Some(newest) = &self.newest else { return !self.is_starting_segment() };
         let segment_bytes = self.options.segment_bytes;
         // On a full disk, a reused file that is somewhat short can't grow.
@@ -533,20 +547,30 @@ impl Log {
         } else {
             segment_bytes
         };
-        // Leaves room for one more commit, so that the file seldom has to grow.
-        let is_full = newest.used_bytes() + segment_bytes / 32 >= capacity;
-        // The newest index is held in memory.
-        let has_many_records = u64::from(newest.index_bytes) > (segment_bytes / 32).max(64 << 10);
         let spare_is_faster = || {
             u64::from(newest.end) > newest.base.size && self.keeper.spare_bytes() >= segment_bytes
         };
-        let has_paid_its_way = u64::from(newest.end) >= segment_bytes / 2;
-        // A checkpoint can fill a small segment. Each commit would then start one, and trim another.
-        let is_mostly_checkpoint = u64::from(newest.end)
-            < self.checkpoint_bytes + self.checkpoint_bytes.min(segment_bytes / 2);
+        let has_paid_its_way =
+            u64::from(newest.end) >= segment_bytes / 2 && !self.is_mostly_checkpoint(newest.end);
         !self.is_starting_segment()
-            && !is_mostly_checkpoint
-            && (is_full || has_many_records || (has_paid_its_way && spare_is_faster()))
+            && (self.is_segment_full(newest.end, newest.index_bytes, capacity)
+                || (has_paid_its_way && spare_is_faster()))
+    }
+
+    fn is_segment_full(&self, end: u32, index_bytes: u32, capacity: u64) -> bool {
+        let (segment_bytes, index_bytes) = (self.options.segment_bytes, u64::from(index_bytes));
+        let used_bytes = u64::from(end) + index_bytes.next_multiple_of(BLOCK_BYTES as u64);
+        // Leaves room for one more commit, so that the file seldom has to grow.
+        let lacks_room = used_bytes + segment_bytes / 32 >= capacity;
+        // The newest index is held in memory.
+        let has_many_records = index_bytes > (segment_bytes / 32).max(64 << 10);
+        (lacks_room || has_many_records) && !self.is_mostly_checkpoint(end)
+    }
+
+    /// A checkpoint can fill a small segment. Each commit would then start one, and trim another.
+    fn is_mostly_checkpoint(&self, end: u32) -> bool {
+        let rest_bytes = self.checkpoint_bytes.min(self.options.segment_bytes / 2);
+        u64::from(end) < self.checkpoint_bytes + rest_bytes
     }
 
     /// Starts a segment with the next commit. Until that is durable, it is as if this was never called.
@@ -555,12 +579,13 @@ impl Log {
     /// # Panics
     /// If anything is pending.
     pub fn start_segment(&mut self, checkpoint: Bytes) -> u64 {
-        assert_eq!(self.pending.bytes, 0, "a segment starts between commits");
-        let segment = self.newest.as_ref().map_or(0, |newest| newest.base.file.segment + 1);
+        assert_eq!(self.pending_bytes(), 0, "a segment starts between commits");
+        let (segment, is_alone) =
+            (self.next_segment(), self.in_flight.is_empty() && !self.has_closed_commit());
         self.checkpoint_bytes = checkpoint.len() as u64;
-        self.pending = Records::starting_at(Position::start_of(segment));
-        self.pending
-            .push(if self.in_flight.is_empty() { &[] } else { FOLLOWS_UNSYNCED }, checkpoint);
+        let first = self.open_commit_mut();
+        *first = Records::starting_at(Position::start_of(segment));
+        first.push(if is_alone { &[] } else { FOLLOWS_UNSYNCED }, checkpoint);
         segment
     }
 
@@ -612,8 +637,8 @@ impl Log {
     pub fn last_segment_to_trim(&self) -> Option<u64> {
         let most =
             self.folder.room.shares().allowed_bytes.saturating_add(self.options.segment_bytes);
-        self.segment_to_trim()?;
-        Some(self.sealed_sizes.last_to_free(self.reserved_bytes().saturating_sub(most)))
+        let last = |_| self.sealed_sizes.last_to_free(self.reserved_bytes().saturating_sub(most));
+        self.segment_to_trim().map(last).max(self.last_segment_to_make_way())
     }
 
     /// Drops the segments up to and including `segment`, except the newest. Readers lose them at

@@ -1,5 +1,6 @@
 //! The one thread that sequences and logs. It begins a commit whenever there is work, and on a fast disk
 //! also writes it, so a set is handed over only once between its worker and its consumers.
+//! While a follower takes early ranges, the pool writes, and this thread never stops sequencing.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -7,7 +8,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::time::{Duration, Instant};
 
 use keelway_fragment::{reserve_pages, spare_page_bytes};
-use keelway_ledger::{Begun, Durable, Ledger, LedgerError, TICK_PERIOD};
+use keelway_ledger::{Audience, Begun, Durable, Ledger, LedgerError, TICK_PERIOD};
 use keelway_log::Position;
 use keelway_pool::{Queue, Task};
 use keelway_stream::archive::SummaryWriter;
@@ -86,7 +87,7 @@ impl LedgerThread {
                 // Meanwhile the reports' queue fills, and the workers turn packets away.
                 Err(error) if error.is_disk_full() => {
                     core.feed.note_stall();
-                    std::thread::sleep(FULL_DISK_RETRY);
+                    self.wait_for_full_disk();
                     continue;
                 }
                 outcome => outcome?,
@@ -116,6 +117,15 @@ impl LedgerThread {
         if core.ending.has_failed() { Ok(()) } else { self.stop_cleanly(jobs) }
     }
 
+    fn wait_for_full_disk(&mut self) {
+        let until = self.core.now().monotonic + FULL_DISK_RETRY;
+        while self.core.now().monotonic < until {
+            self.sequence();
+            let due = self.ledger.sequence_due().min(until);
+            std::thread::park_timeout(due.saturating_sub(self.core.now().monotonic));
+        }
+    }
+
     fn stop_cleanly(&mut self, jobs: VecDeque<Job>) -> Result<(), LedgerError> {
         self.core.shared.shut_down();
         self.ledger.allow_commits_in_flight(1);
@@ -141,7 +151,29 @@ impl LedgerThread {
         Ok(())
     }
 
+    /// Gives early followers what the workers have recovered.
+    fn sequence(&mut self) {
+        let core = &self.core;
+        let audience = match core.feed.early_and_other_consumers() {
+            _ if core.workers_have_ended.load(SeqCst) => Audience::Durable,
+            (0, _) => Audience::Durable,
+            (_, 0) => Audience::Early,
+            _ => Audience::Mixed,
+        };
+        self.ledger.set_audience(audience, core.room.most_undurable_bytes());
+        self.ledger.sequence(&core.shared, core.now());
+        self.show_previews();
+    }
+
+    fn show_previews(&mut self) {
+        if self.ledger.take_has_new_range() {
+            self.core.feed.previewed();
+        }
+        self.core.room.note_undurable(self.ledger.undurable_memory_bytes());
+    }
+
     fn step(&mut self) -> Result<(), LedgerError> {
+        self.sequence();
         if self.ledger.log().commits_in_flight() > 0 {
             self.finish()?;
         }
@@ -160,19 +192,24 @@ impl LedgerThread {
             Some(write) => write.run(),
             None => {}
         }
+        self.show_previews();
+        let core = &self.core;
         core.room.note_cache_loan(self.ledger.cache_loan_bytes());
         if let Some(window) = ticked {
             self.unlinked.offer(self.ledger.take_unlinked());
             core.room.note_rows(self.ledger.sequencer().rows_in_use());
             self.ledger.offer_cache_loan(core.room.can_lend_to_cache());
             let feed = core.feed.clone();
-            self.once_durable(Box::new(move || {
-                feed.heartbeat();
-                let WindowState::Known(window) = window else { return };
-                feed.expire_below(window.lost_below);
-                feed.abandon_below(window.abandon_below);
-                feed.run_parent_timer(window.into());
-            }));
+            self.once_durable(
+                self.ledger.end_of_due_records(),
+                Box::new(move || {
+                    feed.heartbeat();
+                    let WindowState::Known(window) = window else { return };
+                    feed.expire_below(window.lost_below);
+                    feed.abandon_below(window.abandon_below);
+                    feed.run_parent_timer(window.into());
+                }),
+            );
         }
         self.finish()
     }
@@ -185,12 +222,12 @@ impl LedgerThread {
 
     fn run_job(&mut self, job: Job) {
         let answer = job(&mut self.ledger);
-        self.once_durable(answer);
+        self.once_durable(self.ledger.log().end_in_flight(), answer);
         self.give_answers();
     }
 
-    fn once_durable(&mut self, answer: Answer) {
-        self.answers.push_back((self.ledger.log().end_in_flight(), answer));
+    fn once_durable(&mut self, needed: Position, answer: Answer) {
+        self.answers.push_back((needed, answer));
     }
 
     fn give_answers(&mut self) {

@@ -419,7 +419,9 @@ fn open(
         jobs: Channel::new(Semaphore::MAX_PERMITS),
         history: Mutex::new(History::new(limit, &ledger)),
         commits: watch::Sender::new(()),
-        feed: Feed::new(reader.clone()).checked_by(archive.clone()),
+        feed: Feed::new(reader.clone())
+            .checked_by(archive.clone())
+            .with_previews(ledger.previews()),
         archive,
         reader,
         readiness: Mutex::new(Readiness {

@@ -22,6 +22,9 @@ const NEW_ROWS_PER_TICK: usize = 256 << 10;
 /// (9 MB), and 24 blocks that History has begun (3 MB).
 const TRANSFER_LOAN_BYTES: usize = 32 << 20;
 
+/// The plan has room for the log's write buffer, and the sets of the commit in it.
+const ONE_COMMIT_BYTES: usize = 2 << 20;
+
 fn margin_bytes(limit: u64) -> u64 {
     LEAST_MARGIN_BYTES.clamp(limit / MARGIN_ONE_IN, limit / MOST_MARGIN_ONE_IN)
 }
@@ -33,6 +36,8 @@ pub struct Room {
     most_rows_used: AtomicUsize,
     /// What the log's cache has borrowed of those.
     cache_loan_bytes: AtomicUsize,
+    /// The records that wait for the disk. Their sets have left the owner's count.
+    undurable_bytes: AtomicUsize,
     /// Without `/proc`, the sets keep to what is reserved.
     statm: Option<File>,
 }
@@ -40,8 +45,8 @@ pub struct Room {
 impl Room {
     pub fn new(plan: MemoryPlan, limit_bytes: u64) -> Self {
         let statm = File::open("/proc/self/statm").ok();
-        let (most_rows_used, cache_loan_bytes) = Default::default();
-        Self { plan, limit_bytes, most_rows_used, cache_loan_bytes, statm }
+        let (most_rows_used, cache_loan_bytes, undurable_bytes) = Default::default();
+        Self { plan, limit_bytes, most_rows_used, cache_loan_bytes, undurable_bytes, statm }
     }
 
     /// Call it at each tick.
@@ -76,7 +81,20 @@ impl Room {
         self.cache_loan_bytes.store(bytes, Relaxed);
     }
 
+    /// How far the ledger may run ahead of the disk. The rest is for the sets that wait for the ledger then.
+    pub fn most_undurable_bytes(&self) -> usize {
+        self.bytes_of_sets() / 4 * 3
+    }
+
+    pub fn note_undurable(&self, bytes: usize) {
+        self.undurable_bytes.store(bytes.saturating_sub(ONE_COMMIT_BYTES), Relaxed);
+    }
+
     fn reserved_bytes(&self) -> usize {
+        self.bytes_of_sets() - self.undurable_bytes.load(Relaxed).min(self.most_undurable_bytes())
+    }
+
+    fn bytes_of_sets(&self) -> usize {
         let lent = self.cache_loan_bytes.load(Relaxed);
         self.plan.sets.set_bytes + self.unused_row_bytes().saturating_sub(lent)
     }

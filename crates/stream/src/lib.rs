@@ -17,7 +17,7 @@ mod transcript;
 mod walk;
 
 pub use cursor::Cursor;
-pub use keelway_ledger::Signers;
+pub use keelway_ledger::{Previews, Signers};
 pub use keelway_proto::{self as proto, Event, EventBatch, Kind, Printer, Refusal, Start, Style};
 pub use start::{IfTooOld, Present, place_of_cursor};
 pub use subscription::{ParentTimer, Polled, Subscription};

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use keelway_fragment::Root;
+use keelway_log::Position;
 use keelway_sequencer::SlotStatus;
 use keelway_stream::Refusal;
 use keelway_stream::archive::Archive;
@@ -18,6 +19,7 @@ use keelway_stream::proto::{
 };
 use keelway_testnet::traffic::Lie;
 use keelway_transfer::draft::{Drafts, Found};
+use keelway_types::Event;
 use rand::Rng;
 use rand_chacha::ChaCha8Rng;
 
@@ -47,6 +49,8 @@ pub(crate) struct Follower {
     /// The ancestors that this call has got past its log, and those that it has named as missing.
     fetched: BTreeSet<BlockName>,
     missing: BTreeSet<BlockName>,
+    /// For each slot, the root of the last range that it has got before it was durable.
+    previewed: BTreeMap<u64, Root>,
 }
 
 /// Lets each node's followers read a little.
@@ -122,6 +126,7 @@ impl Follower {
             1 => (Inventory::from_slot(0), scenario.start_of(first_call_in)),
             _ => (Inventory::from_slot(slots.start + rng.random_range(0..3)), Duration::ZERO),
         };
+        let list = list.early(rng.random());
         let (call, is_leaving, blocks, begun, conflicts, fetched, missing) = Default::default();
         Self {
             rng,
@@ -134,6 +139,7 @@ impl Follower {
             conflicts,
             fetched,
             missing,
+            previewed: BTreeMap::new(),
         }
     }
 
@@ -176,7 +182,8 @@ impl Follower {
             None => {
                 let has = Inventory::try_from(FollowRequest::from(&self.list))?;
                 let archive = archive_of(node).context("the node is down")?;
-                Following::new(archive, has, Some(at.scenario.tip(at.now)), now)?
+                let previews = node.run.as_ref().context("no run")?.pipeline.books.previews();
+                Following::new(archive, previews, has, Some(at.scenario.tip(at.now)), now)?
             }
         };
         let mut has_news = false;
@@ -188,6 +195,7 @@ impl Follower {
                 Ok(Some(batch)) => batch,
                 Ok(None) => {
                     self.check_has_logged_blocks(node, at)?;
+                    self.check_has_previews(node)?;
                     break;
                 }
                 Err(Refusal::Busy(_)) if node.history.has_rotted => {
@@ -258,11 +266,21 @@ impl Follower {
                     (&last.root, last.parent_slot) == (&range.chained_root, range.parent_slot)
                 };
                 ensure!(begun.last().is_none_or(joins), "two versions were spliced");
+                let is_fetched = self.fetched.iter().any(|block| block.0 == range.slot);
+                if !(node.history.has_logged(&name.1) || node.history.has_rotted || is_fetched) {
+                    ensure!(self.list.is_early(), "a range came before its sync");
+                    at.tally.note("follower got a range before its sync");
+                    self.previewed.insert(range.slot, name.1);
+                }
                 begun.push(range);
             }
             FollowKind::Block(block) => self.take_block(block, node, at)?,
             FollowKind::Abandoned(abandoned) => {
                 self.begun.remove(&abandoned.slot).context("nothing was begun")?;
+                let previewed = self.previewed.remove(&abandoned.slot);
+                if abandoned.reason == "diverged" && previewed.is_some() {
+                    at.tally.note("follower's early version was not the one logged");
+                }
                 let is_lost = abandoned.reason == "lost";
                 let can_lose = node.history.has_rotted || node.segments().start > 0;
                 let is_honest = at.scenario.chain.is_honest(abandoned.slot);
@@ -320,6 +338,27 @@ impl Follower {
                     && node.history.keeps_version(signed, id, &node.segments())
             });
             ensure!(!is_lacking, "it lacks logged block {slot}");
+        }
+        Ok(())
+    }
+
+    /// Whenever a call has nothing to give, an early follower has each released range that goes on from its own.
+    fn check_has_previews(&self, node: &Node) -> Result<()> {
+        let previews = node.run.as_ref().context("no run")?.pipeline.books.previews();
+        let mut from = Position::default();
+        while let Some((position, Event::Range { slot, start, chained_root, .. })) =
+            previews.next_range(from).filter(|_| self.list.is_early())
+        {
+            let goes_on = match self.begun.get(&slot).and_then(|ranges| ranges.last()) {
+                Some(last) => last.end == start && *last.root == chained_root,
+                None => start == 0,
+            };
+            let is_wanted = self.list.wants(slot) && self.blocks.keys().all(|it| it.0 != slot);
+            ensure!(
+                !(goes_on && is_wanted) || node.history.has_rotted,
+                "range {start} of slot {slot} waits for the disk"
+            );
+            from = position.after();
         }
         Ok(())
     }

@@ -9,7 +9,7 @@ use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use keelway_fragment::SetKey;
 use keelway_intake::{Load, Origin};
-use keelway_ledger::{Ledger, LedgerError, LedgerSettings, Logged};
+use keelway_ledger::{Audience, Ledger, LedgerError, LedgerSettings, Logged};
 use keelway_log::{LogError, SimDisk, Snapshot};
 use keelway_peers::PeerList;
 use keelway_sequencer::{SlotStatus, WindowTracker};
@@ -161,6 +161,12 @@ impl Node {
                 continue;
             }
             is_logged = at.now >= self.ailments.slow_until && self.log_all(at)?;
+            if let Some(run) = self.run.as_mut().filter(|_| !is_logged) {
+                run.sequence(now);
+                if run.pipeline.books.log().has_closed_commit() {
+                    at.tally.note("commits waited behind a stalled disk");
+                }
+            }
             if !self.run.as_ref().is_some_and(|run| run.has_input(&datagrams)) {
                 break;
             }
@@ -280,6 +286,7 @@ impl Node {
         self.crowd_disk(at);
         if let Some(run) = &mut self.run {
             run.expiry.read_clock(now, at.scenario.tip(at.now));
+            run.pipeline.books.set_audience(Audience::Durable, 0);
             run.pipeline.shared.shut_down();
             ensure!(run.pipeline.held_bytes() == 0, "a clean stop left sets unreported");
         }

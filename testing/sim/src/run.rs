@@ -8,7 +8,7 @@ use anyhow::{Result, ensure};
 use bytes::Bytes;
 use keelway_fragment::{Fragment, Verifier, peek_key};
 use keelway_intake::{Load, Origin, Packet, Worker};
-use keelway_ledger::{Ledger, LedgerError, Logged, Pipeline, PipelineSettings};
+use keelway_ledger::{Audience, Ledger, LedgerError, Logged, Pipeline, PipelineSettings};
 use keelway_log::{CommitWrite, SimDisk};
 use keelway_sequencer::{SlotStatus, WindowTracker};
 use keelway_types::{Now, TipSource, Window, WindowState};
@@ -86,6 +86,12 @@ impl Run {
         // So many that none waits for its time to begin, which does not pass within a step.
         ledger.allow_commits_in_flight(u32::MAX);
         let mut write_order = ChaCha8Rng::seed_from_u64(mark);
+        let has_slow_disk = write_order.random();
+        // It does not depend on the followers, who must change nothing in a run.
+        let audiences = [Audience::Durable, Audience::Durable, Audience::Mixed, Audience::Early];
+        let audience =
+            audiences[if scenario.is_measured { 0 } else { write_order.random_range(0..4) }];
+        ledger.set_audience(audience, scenario.memory.set_bytes);
         let is_complete = |&slot: &u64| ledger.sequencer().status(slot) == SlotStatus::Complete;
         let newest_block = ledger.sequencer().tracked_slots().filter(is_complete).max();
         let pipeline = Pipeline::new(settings, ledger);
@@ -110,7 +116,7 @@ impl Run {
             was_stalled: false,
             has_stepped: false,
             packets_fed: 0,
-            has_slow_disk: write_order.random(),
+            has_slow_disk,
             writes: Vec::new(),
             write_order,
         }
@@ -255,6 +261,15 @@ impl Run {
             || self.pipeline.books.next_step() <= now.monotonic
     }
 
+    /// What the ledger's thread does while the disk takes nothing.
+    pub fn sequence(&mut self, now: Now) {
+        let Pipeline { books, shared, .. } = &mut self.pipeline;
+        books.sequence(shared, now);
+        while books.sequence_due() <= now.monotonic {
+            books.sequence(shared, now);
+        }
+    }
+
     /// One step of the ledger, after the jobs that wait for it.
     pub fn step_ledger(&mut self, disk: &SimDisk, now: Now) -> Result<Vec<Logged>, LedgerError> {
         let Self { pipeline: Pipeline { books, shared, .. }, tracker, schedule, .. } = self;
@@ -264,6 +279,7 @@ impl Run {
             books.tick_beside(shared, window_after(books), now);
         }
         disk.set_time(Duration::ZERO);
+        books.sequence(shared, now);
         let begun = books.begin(shared, window_after, now)?;
         disk.set_time(SLOW_SYNC * u32::from(self.has_slow_disk));
         match begun.overlaps {

@@ -35,6 +35,8 @@ fn every_promise_holds_and_the_faults_are_reached() {
         "consumer's gap",
         "epoch loaded",
         "follower got a fetched ancestor",
+        "commits waited behind a stalled disk",
+        "follower got a range before its sync",
         "follower got a second block of a slot",
         "follower told of a missing ancestor",
         "follower's slot abandoned: diverged",

@@ -18,6 +18,9 @@ pub struct Args {
     /// Start at the present slot, which is the default
     #[arg(long, group = "start")]
     live: bool,
+    /// Print each new range before it is durable. A block still comes only once it is
+    #[arg(long)]
+    early: bool,
     /// Print one JSON object a line
     #[arg(long)]
     json: bool,
@@ -28,7 +31,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
 }
 
 async fn follow(args: Args) -> anyhow::Result<ExitCode> {
-    let has = args.from_slot.map(Inventory::from_slot).unwrap_or_default();
+    let has = args.from_slot.map(Inventory::from_slot).unwrap_or_default().early(args.early);
     let mut chain = (args.nodes.client()?.follow(has))
         .on_wait(|why| super::warn(format_args!("waiting: {why}")));
     let mut printer = FollowPrinter::new(if args.json { Style::Json } else { Style::Human });

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use keelway_fragment::WholeSet;
-use keelway_ledger::decode_record;
-use keelway_log::{LogReader, Position};
+use keelway_ledger::{Previews, decode_record};
+use keelway_log::{LogError, LogReader, Position};
 use keelway_proto::{
     self as proto, BlockName, FollowBatch, FollowKind, Inventory, MOST_ENTRIES, Range, Refusal,
 };
@@ -37,12 +37,25 @@ pub struct Following {
     schedule_number: u64,
     owes_batch: bool,
     progress: (u64, u64),
+    early: Option<Early>,
+}
+
+/// How far an early follower has read past the log's end.
+struct Early {
+    previews: Previews,
+    next: Position,
+    /// Whether a range before `next` did not fit.
+    has_passed_over: bool,
+    /// Whether another source has moved since, so that such a range may fit now.
+    is_stale: bool,
 }
 
 impl Following {
     /// Starts at the inventory's lowest slot, or else at the `tip`. It reads nothing.
+    /// The `previews` are those of the archive's ledger, and count only if the inventory asks for early ranges.
     pub fn new(
         archive: Archive,
+        previews: Previews,
         mut has: Inventory,
         tip: Option<u64>,
         now: Duration,
@@ -51,7 +64,10 @@ impl Following {
         let lowest_slot = has.lowest_slot().or(tip).ok_or(Refusal::CatchingUp(no_tip.into()))?;
         has.forget_below(lowest_slot);
         let signers = archive.signers.clone();
+        let early =
+            Early { previews, next: Position::default(), has_passed_over: false, is_stale: false };
         Ok(Self {
+            early: has.is_early().then_some(early),
             next: archive.reader().end(),
             schedule_number: signers.schedule_number(),
             gate: Gate::new(has, move |slot| signers.schedule().leader(slot).copied(), now),
@@ -106,16 +122,21 @@ impl Following {
         }
     }
 
-    /// The next events, or `None` until a commit, a search's end or a later time. It may read the disk.
+    /// The next events, or `None` until a commit, a preview, a search's end or a later time. It may read the disk.
     pub fn poll(&mut self, now: Duration) -> Result<Option<FollowBatch>, Refusal> {
         let log = self.archive.reader().clone();
         let mut read = || {
             let is_at_end = self.read_news(&log, now)?;
             // New ranges don't wait while the disk is read for old ones.
             if is_at_end && !self.gate.has_events() {
+                if !self.backlog.is_empty() {
+                    self.note_move();
+                }
                 self.backlog.work(&mut self.gate, now)?;
             }
-            Ok(self.batch(!is_at_end || !self.backlog.is_empty()))
+            let may_fit_now =
+                self.early.as_ref().is_some_and(|it| it.is_stale && it.has_passed_over);
+            Ok(self.batch(!is_at_end || !self.backlog.is_empty() || may_fit_now))
         };
         read().map_err(|fault: Fault| fault.into_refusal(&log))
     }
@@ -133,7 +154,11 @@ impl Following {
 
     fn batch(&mut self, has_more: bool) -> Option<FollowBatch> {
         let is_due = std::mem::take(&mut self.owes_batch) || has_more || self.gate.has_events();
-        is_due.then(|| FollowBatch { events: self.gate.take_events(), from_slot: self.lowest_slot })
+        is_due.then(|| FollowBatch {
+            events: self.gate.take_events(),
+            from_slot: self.lowest_slot,
+            log_stalled: self.early.is_some() && self.archive.reader().stall().is_some(),
+        })
     }
 
     /// Returns whether it reached the end of the log.
@@ -148,6 +173,7 @@ impl Following {
         }
         for _ in 0..LISTINGS_PER_POLL {
             match self.read_listing(log, now) {
+                Ok(true) if !self.read_previews(log)? => break,
                 Ok(true) => {
                     self.gate.tell_missing(|slot| self.backlog.has(slot), now);
                     return Ok(true);
@@ -164,10 +190,68 @@ impl Following {
         Ok(false)
     }
 
+    fn note_move(&mut self) {
+        self.early.iter_mut().for_each(|early| early.is_stale = true);
+    }
+
+    /// Goes on from the log's end. Returns whether it has read them all.
+    fn read_previews(&mut self, log: &LogReader) -> Result<bool, Fault> {
+        let Some(mut early) = self.early.take() else { return Ok(true) };
+        let is_done = self.read_previews_of(&mut early, log);
+        self.early = Some(early);
+        is_done
+    }
+
+    fn read_previews_of(&mut self, early: &mut Early, log: &LogReader) -> Result<bool, Fault> {
+        if std::mem::take(&mut early.is_stale) && std::mem::take(&mut early.has_passed_over) {
+            early.next = self.next;
+        }
+        early.next = early.next.max(self.next);
+        while !self.gate.is_full() {
+            let Some((position, event)) = early.previews.next_range(early.next) else { break };
+            let image = |set| early.previews.set(set).map_or_else(|| log.blob(set), Ok);
+            let is_settled = self.take_range(log, event, image).or_else(|fault| {
+                // The same range comes from the log later, and that reader deals with the loss.
+                tolerate_loss(fault).map(|()| true)
+            })?;
+            early.has_passed_over |= !is_settled;
+            early.next = position.after();
+        }
+        Ok(!self.gate.is_full())
+    }
+
+    /// Gives a range if it is the next one. Returns false if the consumer may need it after something else.
+    fn take_range(
+        &mut self,
+        log: &LogReader,
+        event: Event,
+        image: impl FnOnce(Position) -> Result<Bytes, LogError>,
+    ) -> Result<bool, Fault> {
+        let Event::Range { slot, start, end, root, chained_root, set, ready_unix_us, .. } = event
+        else {
+            return Ok(true);
+        };
+        match self.gate.fit_of(slot, start..end, &root, &chained_root) {
+            _ if !self.gate.lacks_version(slot, None) => {}
+            Fit::Behind => {}
+            Fit::Next if !self.backlog.bars(slot) => {
+                let whole = WholeSet::from_image(image(set)?).ok();
+                let whole = whole.filter(|whole| *whole.root() == root);
+                let whole = whole.ok_or_else(|| log.damaged(set))?;
+                if self.archive.signers.admits_set(set, &whole) {
+                    self.gate.offer_range(Range { ready_unix_us, ..range_of(&whole) }, None);
+                }
+            }
+            _ => return Ok(false),
+        }
+        Ok(true)
+    }
+
     /// Returns whether there was nothing to read.
     fn read_listing(&mut self, log: &LogReader, now: Duration) -> Result<bool, Fault> {
         let page = log.entries(self.next, RECORDS_PER_LISTING)?;
         for entry in &page.entries {
+            self.note_move();
             if let Record::Event { seq, unix_us, event } = decode_record(entry)? {
                 if event.slot().is_none_or(|slot| slot >= self.lowest_slot) {
                     self.take(log, entry.position, event, now)?;
@@ -194,22 +278,13 @@ impl Following {
         let Self { gate, backlog, archive: Archive { signers, .. }, .. } = self;
         match event {
             Event::Range { slot, .. } if !gate.lacks_version(slot, None) => {}
+            Event::Range { slot, start, end, root, chained_root, .. }
+                if gate.fit_of(slot, start..end, &root, &chained_root) == Fit::Behind => {}
             // A consumer that has fallen this far behind gets the newest ranges first.
             Event::Range { slot, .. } if position < log.in_memory_from() => backlog.add_old(slot),
-            Event::Range { slot, start, end, root, chained_root, set, ready_unix_us, .. } => {
-                let (root, chained_root) = (bytes_of(root), bytes_of(chained_root));
-                let head = Range { slot, start, end, root, chained_root, ..Range::default() };
-                match gate.fit(&head) {
-                    Fit::Behind => {}
-                    Fit::Next if !backlog.bars(slot) => {
-                        let whole = WholeSet::from_image(log.blob(set)?).ok();
-                        let whole = whole.filter(|whole| whole.root()[..] == head.root);
-                        let whole = whole.ok_or_else(|| log.damaged(set))?;
-                        if signers.admits_set(set, &whole) {
-                            gate.offer_range(Range { ready_unix_us, ..range_of(&whole) }, None);
-                        }
-                    }
-                    _ => backlog.add_current(slot),
+            Event::Range { slot, .. } => {
+                if !self.take_range(log, event, |set| log.blob(set))? {
+                    self.backlog.add_current(slot);
                 }
             }
             Event::Block { slot, id, parent_slot, parent_id, bytes, .. } => {

@@ -63,14 +63,24 @@ impl Gate {
 
     /// Judges a range without looking at its bytes.
     pub fn fit(&self, range: &Range) -> Fit {
-        let Some(Begun { next_index, last_root }) = self.has.begun(range.slot) else {
+        self.fit_of(range.slot, range.start..range.end, &range.root, &range.chained_root)
+    }
+
+    pub(super) fn fit_of(
+        &self,
+        slot: u64,
+        range: std::ops::Range<u32>,
+        root: &[u8],
+        chained_root: &[u8],
+    ) -> Fit {
+        let Some(Begun { next_index, last_root }) = self.has.begun(slot) else {
             return if range.start == 0 { Fit::Next } else { Fit::Ahead };
         };
         if range.start > next_index {
             Fit::Ahead
-        } else if range.start == next_index && *range.chained_root == last_root {
+        } else if range.start == next_index && chained_root == last_root {
             Fit::Next
-        } else if range.end < next_index || range.end == next_index && *range.root == last_root {
+        } else if range.end < next_index || range.end == next_index && root == last_root {
             Fit::Behind
         } else {
             Fit::Diverged

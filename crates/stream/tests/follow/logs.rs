@@ -6,9 +6,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use keelway_log::SimDisk;
 use keelway_proto::{Block, BlockName, FollowKind, Inventory, MOST_ENTRIES, SetEnd};
-use keelway_stream::Polled;
 use keelway_stream::archive::{Archive, Ending};
 use keelway_stream::follow::{Ancestor, Following};
+use keelway_stream::{Polled, Previews};
 use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -19,7 +19,8 @@ use crate::rig::{ROOMY_BYTES, SEGMENT_BYTES, TestBlock, TestNode, block, block_o
 const NOW: Duration = Duration::ZERO;
 
 fn call(node: &TestNode, consumer: &Consumer) -> Following {
-    Following::new(Archive::new(node.log()), consumer.list.clone(), None, NOW).unwrap()
+    Following::new(Archive::new(node.log()), Previews::default(), consumer.list.clone(), None, NOW)
+        .unwrap()
 }
 
 fn drain(call: &mut Following, consumer: &mut Consumer) {
@@ -113,7 +114,15 @@ fn a_conflict_abandons_the_begun_version_and_comes_once() {
 fn the_present_is_the_tip_and_a_node_without_one_refuses() {
     let mut node = TestNode::new(ROOMY_BYTES);
     node.send_blocks(1..4);
-    let call = |tip| Following::new(Archive::new(node.log()), Inventory::default(), tip, NOW);
+    let call = |tip| {
+        Following::new(
+            Archive::new(node.log()),
+            Previews::default(),
+            Inventory::default(),
+            tip,
+            NOW,
+        )
+    };
     assert!(call(None).is_err_and(|refusal| refusal.is_temporary()));
     let (mut call, mut consumer) = (call(Some(3)).unwrap(), Consumer::default());
     let first = call.poll(NOW).unwrap().unwrap();

@@ -429,13 +429,22 @@ impl Log {
                 Extent { end: start.offset() - durable.offset(), index_bytes: 0 }
             }
         };
-        let lacks_ring =
-            self.is_starting_segment() || self.newest.as_ref().is_some_and(|it| it.ring.is_none());
-        self.pending.ring = (self.has_witnesses && lacks_ring && self.pending.bytes > 0)
-            .then(|| RingShape::for_segment(self.options.segment_bytes));
+        if !self.has_closed_commit() {
+            self.plan_ring();
+        }
         encode_commit(self.folder.secret, &self.pending, previous, out);
         keelway_stamps::submitted(start.into());
         Ok(())
+    }
+
+    /// Gives the open commit a ring of witnesses, if its segment has none yet.
+    fn plan_ring(&mut self) {
+        let open = self.open_commit();
+        let lacks_ring = open.start.offset() == 0
+            || (self.newest.as_ref().is_some_and(|it| it.ring.is_none())
+                && self.unwritten().rev().skip(1).all(|it| it.ring.is_none()));
+        self.open_commit_mut().ring = (self.has_witnesses && lacks_ring && open.bytes > 0)
+            .then(|| RingShape::for_segment(self.options.segment_bytes));
     }
 
     /// Moves the writer past the pending records. Also returns the segment that they end, if any.

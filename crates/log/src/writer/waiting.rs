@@ -10,6 +10,7 @@ impl Log {
     /// Ends the commit that is being appended to, unless it is empty. Later records join a further one.
     pub fn close_commit(&mut self) {
         if self.pending_bytes() > 0 {
+            self.plan_ring();
             self.waiting.push_back(Records::starting_at(self.open_commit().end()));
         }
     }
@@ -57,7 +58,7 @@ impl Log {
         self.waiting.back_mut().unwrap_or(&mut self.pending)
     }
 
-    fn unwritten(&self) -> impl DoubleEndedIterator<Item = &Records> {
+    pub(super) fn unwritten(&self) -> impl DoubleEndedIterator<Item = &Records> {
         std::iter::once(&self.pending).chain(&self.waiting)
     }
 

@@ -4,6 +4,7 @@ mod answers;
 mod chain;
 mod controls;
 mod disks;
+mod early;
 mod epochs;
 mod packets;
 mod rig;

@@ -2,6 +2,7 @@
 """Gets every block from a slot on: `follow.py FROM_SLOT DATA_DIR [DATA_DIR...]`.
 
 It tells the node what it has, so it goes on after a crash or a wipe, and on any of the nodes.
+It takes ranges early, before they are durable, so it acts on nothing until a `block` comes.
 """
 
 import hashlib
@@ -25,7 +26,7 @@ blocks: list[Any] = []
 ranges: dict[int, list[Any]] = {}
 for data_dir in itertools.cycle(sys.argv[2:]):
     begun = [dict(slot=s, next_index=r[-1].end, last_root=r[-1].root) for s, r in ranges.items()]
-    request = messages.FollowRequest(from_slot=root, blocks=blocks, begun=begun)
+    request = messages.FollowRequest(from_slot=root, blocks=blocks, begun=begun, early=True)
     try:
         with grpc.insecure_channel(f"unix:{data_dir}/api.sock", OPTIONS) as channel:
             batches = services.KeelwayStub(channel).Follow(request)

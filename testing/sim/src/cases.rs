@@ -122,14 +122,14 @@ fn a_restart_under_the_hosts_tip_ends_no_slot_of_a_full_window() {
 #[test]
 fn an_early_version_that_a_crash_took_is_not_spliced() {
     let mut diverged = 0;
-    for seed in 0..60 {
+    for seed in 0..40 {
         let split = FIRST_SLOT + 3;
         let mut scenario = scenario(seed, 4, 6, split);
+        scenario.is_all_early = true;
         scenario.script =
             vec![(split..split + 3, Fault::SlowDisk), (split + 1..split + 1, Fault::Kill)];
         let tally = world::run(&scenario).unwrap_or_else(|error| panic!("seed {seed}: {error:#}"));
         diverged += tally.count("follower's early version was not the one logged");
     }
-    println!("{diverged}");
-    assert!(diverged > 0);
+    assert!(diverged >= 3, "only {diverged} runs got there");
 }

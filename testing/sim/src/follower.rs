@@ -126,7 +126,10 @@ impl Follower {
             1 => (Inventory::from_slot(0), scenario.start_of(first_call_in)),
             _ => (Inventory::from_slot(slots.start + rng.random_range(0..3)), Duration::ZERO),
         };
-        let list = list.early(rng.random());
+        let (list, stalled_until) = match scenario.is_all_early {
+            true => (Inventory::from_slot(slots.start).early(true), Duration::ZERO),
+            false => (list.early(rng.random()), stalled_until),
+        };
         let (call, is_leaving, blocks, begun, conflicts, fetched, missing) = Default::default();
         Self {
             rng,

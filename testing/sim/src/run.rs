@@ -88,9 +88,12 @@ impl Run {
         let mut write_order = ChaCha8Rng::seed_from_u64(mark);
         let has_slow_disk = write_order.random();
         // It does not depend on the followers, who must change nothing in a run.
-        let audiences = [Audience::Durable, Audience::Durable, Audience::Mixed, Audience::Early];
-        let audience =
-            audiences[if scenario.is_measured { 0 } else { write_order.random_range(0..4) }];
+        let audience = match write_order.random_range(0..4) {
+            _ if scenario.is_measured => Audience::Durable,
+            0 => Audience::Early,
+            draw if draw == 1 || scenario.is_all_early => Audience::Mixed,
+            _ => Audience::Durable,
+        };
         ledger.set_audience(audience, scenario.memory.set_bytes);
         let is_complete = |&slot: &u64| ledger.sequencer().status(slot) == SlotStatus::Complete;
         let newest_block = ledger.sequencer().tracked_slots().filter(is_complete).max();

@@ -83,6 +83,8 @@ pub struct Scenario {
     pub(crate) faults_per_slot: f64,
     /// For a fixed case: what happens to node 0, and for which slots.
     pub(crate) script: Vec<(Range<u64>, Fault)>,
+    /// Every follower takes early ranges from the start, and every ledger runs ahead of its disk.
+    pub(crate) is_all_early: bool,
 }
 
 impl Scenario {
@@ -144,6 +146,7 @@ impl Scenario {
             faults: Fault::VARIANTS.iter().copied().filter(|_| rng.random_bool(0.4)).collect(),
             faults_per_slot: pick(rng, &[0.2, 1.0, 3.0]),
             script: Vec::new(),
+            is_all_early: false,
         };
         scenario.window.behind = scenario.as_long_as(scenario.window.behind);
         scenario.window.ahead = scenario.as_long_as(scenario.window.ahead);
@@ -229,6 +232,7 @@ impl Scenario {
             faults: Vec::new(),
             faults_per_slot: 0.0,
             script: Vec::new(),
+            is_all_early: false,
         }
     }
 

@@ -44,8 +44,8 @@ Models saw these on later builds, up to ae3b22f.
 
 Models that tested or wrote these parts named the following. None has a script.
 
-- The stream gave `late` for a block that was partly trimmed, in 4 of 99 recorded runs. History rightly called it a gap.
-- The fill's budget ignores the room that the log lends to fetches, so a log under about 1 GiB might wrap while catching up.
+- The stream gave `late` for a block that was partly trimmed, in 4 of 99 recorded runs. By reading, that is no fault: a trim that overtakes a late block ends it before its `late` is logged, so the block was whole then.
+  A consumer can read the event after a later trim. It still needs the id to ask peers, and the manual says so. The records were not looked at again.
 - A reload to shorter slots enlarges the window on the old plan of memory.
 - Attack 12.29 of the search delays the relay by 477 ms, before the smaller sets and after.
 - No test always sees a job that is answered before its state is durable.

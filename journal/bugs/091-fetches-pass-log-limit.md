@@ -26,16 +26,30 @@ A late block was logged in steps of 32 sets, and the steps of many small blocks 
 | Set room aside for all fetches at once | That is over 1 GB. The default log would fall below the 8/3 windows that a member needs at full load. |
 | Set room aside for one, and queue the others | A caller that stops reading would hold up every fetch. A log under 70 MB could not fetch the largest block at all. |
 
-**Fix.** The first two are combined, as on a crowded disk. The log always leaves 256 MiB, or 1/32 of its limit, so five full blocks trim nothing from a log of 8 GiB or more. Beyond that it trims early, to leave a quarter and a segment more than the files hold. A write waits until the segments are gone.
+**The first fix.** The first two are combined, as on a crowded disk. The log always leaves 256 MiB, or 1/32 of its limit, so five full blocks trim nothing from a log of 8 GiB or more. Beyond that it trims early, to leave a quarter and a segment more than the files hold. A write waits until the segments are gone.
 A fetch that waits may hold a small node's only pool thread, so the ledger then does the removals itself.
 
 The first version always left 1/8 of a small log, so that fewer fetches would trim. But `old_peak_stalls_log.py` then never saw a log of 1,500 MiB reach its usual size. Room that is always left costs more history than room that is lent for a moment.
 
 **Cost.** The default log keeps 1.6% less. A full log of under 3 GiB can lose its oldest blocks to a history of full blocks, even to one that was about to read them. In the script, on three busy cores, the folder's peak went from 480 and 511 MiB to between 378 and 393, of 400. Fetches that had to wait took about 0.8 s where they had taken 0.6, and 2.6 s with one owner.
 
-**What is left.** The log gives up at most half of its limit, and nothing of its first 256 MiB. Fetches that need more still pass the limit. The default limit has room for over 100 of the largest blocks. Refusing the rest would make History fail for good on a small node.
+That left two faults. A log of 256 MiB or less lent nothing, so fetches still passed its limit. And reading could destroy data, as the table had warned.
 
-**Tests.** `a_full_log_and_its_temporary_files_keep_within_the_limit_together` failed while the files were not counted. `a_small_temporary_file_trims_nothing_and_a_huge_one_only_half_of_the_log` bounds the cost.
+**The fix at the root.** All three options assumed that a block must be held whole, because it is checked from its end and read from its start. But only its roots must be. After one pass, each stretch of sets can be fetched and checked by itself, in any order.
+So the file is now only a cache. The loan is gone: the log never trims early, and a file without room loses its bytes. The reader then fetches 1 MiB at a time, from the log or from the peers that gave the block.
 
-**Script.** `fetches_pass_log_limit.py` passed in all 4 runs that gave a verdict. In 7 more a fetch failed. Its window is three slots, and on busy cores the sender falls further behind than that, so no node gets the block. With a lag of 4 s, both nodes of 0.6.0 lacked 16 of 20 blocks.
+| Further option | Verdict |
+| --- | --- |
+| Keep the end of the block that did fit | Not built. Giving up all of it frees the room for blocks that fit whole. |
+| Keep the loan for late blocks, which trim anyway | Not built. A block takes its room twice while it is logged, and a liar's unfinished ones would trim too. |
+| Let a follower's pool thread wait for the second pass | Not built. A small node has one such thread, and the transfer needs it. |
+
+**Cost.** A block without room crosses the network twice. That is each block of over 128 KiB beside a full log of 256 MiB or less, and each of over 1/32 of a larger one. A block's only holder can withhold it the second time, and the call then ends with `busy` where it had the block before.
+The ledger takes one late block at a time, so one in its second pass gives way after 10 s to any that is at hand. No test shows that rule.
+
+It also ends a lead: the fill's budget ignored the room that the log lent, and the log now lends none.
+
+**Tests.** `a_block_larger_than_a_full_log_is_fetched_within_its_limit_and_trims_nothing`, `a_late_block_that_has_no_room_beside_a_full_log_is_logged_within_the_limit`, `a_follower_gets_an_ancestor_that_has_no_room_beside_the_log`, and the log's `temporary` tests.
+
+**Script, with the first fix.** `fetches_pass_log_limit.py` passed in all 4 runs that gave a verdict. In 7 more a fetch failed. Its window is three slots, and on busy cores the sender falls further behind than that, so no node gets the block. With a lag of 4 s, both nodes of 0.6.0 lacked 16 of 20 blocks.
 A variant whose hosts set the tip, and wait for each block, passed 3 of 3 runs with a peak of 393 MiB. Version 0.6.0 reached 450. In that variant one history trimmed 49 MiB of the 400, and a cursor in the oldest block became `too_old`.

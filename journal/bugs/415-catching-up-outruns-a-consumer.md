@@ -28,4 +28,17 @@ Open requests, running fetches and the next block all count. Live slots never wa
 **Tests.** `a_start_adds_little_to_a_full_log_until_consumers_have_had_time_to_call` and `a_refused_consumer_counts_though_others_call_at_the_same_moment` failed without the fix. CI runs `catching_up_outruns_consumer.py`.
 
 **Cost.** A start that has over 1/64 of a full log to fetch, which is 256 MiB by default, is ready up to a second later.
-A consumer that is far behind can still get `too_old` if it first calls over a second after the start, or is within 1/64 of the log from the trim.
+
+**What was left.** A consumer that first called over a second after the start still got `too_old`. A stock gRPC client backs off for longer than that. The root is that the node forgot its consumers.
+
+**The second fix.** The feed knows each subscription's segment, and keeps it when the subscription ends, until a cursor resumes near it or it is trimmed. So it also covers a consumer that left before the stop, which was the objection above.
+Places that are over 1/8 of the log behind go into the file `consumers`, so a node whose consumers keep up writes nothing. For 30 s after a start, no fetch brings the trim within 1/8 of the log of the oldest place, whether its consumer is away or is reading slowly. Consumers are let in as soon as a fetch has to wait.
+
+| Option | Verdict |
+| --- | --- |
+| Wait until the consumer calls | Not built. A `tail` that was run once looks the same, and would keep a validator from its blocks until live ones had trimmed the place. |
+| Wait for 30 s | Chosen. After that the consumer counts as away, as beside a running node, which would have trimmed the same events when those blocks came live. |
+
+**Tests.** `catching_up_waits_for_a_consumer_that_was_far_behind_before_the_start`, and the script with `late=3`.
+
+**Cost.** A consumer that never returns can delay catching up by 30 s, if its place is about to be trimmed and over 1/64 of the log is to be fetched. A smaller fetch never waits, so it can still trim a place that is within 1/64 of the log from the trim.

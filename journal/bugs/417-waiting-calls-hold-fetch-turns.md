@@ -23,7 +23,20 @@ Status: fixed
 | Always lend | Some 45 slow fetches could then keep 3 GB on the disk. |
 | More turns | As many more fills would hold those too. |
 
-**Test.** `calls_that_wait_for_peers_with_a_block_in_hand_shut_nobody_out` fails if no turn is lent. On real processes, `waiting_peer_shuts_out_fetches.py` fails on 0.6.0 and passes now, with `large=1` too.
+**Test.** `calls_that_wait_for_peers_shut_nobody_out` fails if no turn is lent. On real processes, `waiting_peer_shuts_out_fetches.py` fails on 0.6.0 and passes now, with `large=1` too.
 
-**Cost.** Fetched blocks can take 256 MiB more of the disk. A call that has lent its turn can wait for as long as five others are being read.
-Waiting calls can still hold every turn once the blocks in hand pass 256 MiB. And each still holds its memory, so with a small `memory-limit` a further call can be `busy` for that reason.
+**What was left.** Waiting calls could still hold every turn once their blocks passed 256 MiB. And each kept its memory, so under a small `memory-limit` three waiting histories shut out a fetch of a block in the log.
+
+**The second fix.** Since [bug 91](091-fetches-pass-log-limit.md) the log bounds the disk by itself, so the spare bytes are gone and a turn is always lent. When a call finds no memory, the call that began to wait last ends with `busy`. The first one is spared.
+That alone failed the script. The cause was the first fix's own rule, that a sixth call must leave twice its memory free: it refused the fetch although there was room. Each call beside others now leaves half as much, since a connection needs memory before its call can displace another.
+Calls also take their memory in order. That was a guess at the cause, and did not cure it, but without it a fill that calls again at once can take what was freed for another.
+
+| Option | Why not |
+| --- | --- |
+| Keep room for one fetch | A fetch can wait for peers too, and a history of the log's own blocks needs more. |
+| End the call that has waited longest | Fills call again at once, so no search of 40 s would ever finish. |
+| Lend the memory with the turn | The call really holds it: two blocks' lists of sets, and the peers' listings. |
+
+**Tests.** `calls_that_wait_for_peers_give_up_their_memory_and_the_first_one_never_does`, and the script with `small=1`.
+
+**Cost.** More waiting calls than the memory holds still can't all run, but now the one that is refused is one that had nothing to give. A call that has lent its turn can wait for as long as five others are being read.

@@ -17,7 +17,7 @@ use crate::follower::SearchTasks;
 use crate::progress::Consumers;
 use crate::quota::Quota;
 use crate::tasks::wake_here;
-use crate::{FindAncestor, Follower, Latencies, Subscriber};
+use crate::{FindAncestor, Follower, Latencies, Places, Subscriber};
 
 /// Bounds the work of opening one subscription.
 const MOST_FILLED: usize = 1024;
@@ -49,6 +49,7 @@ pub struct Feed {
     /// Any send means that the log may have stalled.
     stalls: watch::Sender<()>,
     consumers: Arc<Consumers>,
+    places: Arc<Places>,
     /// See [`Self::take_refused_place`]. One cursor is looked up at a time.
     refused: Arc<(Mutex<Option<Position>>, Semaphore)>,
     present: Arc<OnceLock<Box<dyn Fn() -> Present + Send + Sync>>>,
@@ -69,6 +70,7 @@ impl Feed {
             delays: watch::Sender::default(),
             stalls: watch::Sender::default(),
             consumers: Arc::default(),
+            places: Arc::default(),
             refused: Arc::new((Mutex::default(), Semaphore::new(1))),
             present: Arc::default(),
         }
@@ -244,7 +246,7 @@ impl Feed {
         let consumer = self.consumers.admit(caller)?;
         self.wait_out_delays().await?;
         let (log, present) = (self.log.clone(), self.present.clone());
-        let archive = self.archive.clone();
+        let (archive, is_resumed) = (self.archive.clone(), matches!(start, Start::Cursor(_)));
         let opening = keelway_pool::run(Queue::Host, move || {
             let now = present.get().map(|present| present()).unwrap_or_default();
             let mut subscription =
@@ -253,13 +255,20 @@ impl Feed {
             Ok::<_, Refusal>(subscription)
         });
         let subscription = opening.await?;
+        let place = subscription.needs_segment().map(|it| self.places.begin(it, is_resumed));
         Ok(Subscriber::new(
             subscription,
+            place,
             self.ended_below.subscribe(),
             self.serving.subscribe(),
             consumer,
             heartbeats,
         ))
+    }
+
+    /// Where consumers will read on.
+    pub fn places(&self) -> &Places {
+        &self.places
     }
 
     /// The oldest place in the log that a consumer was refused at since the last call. The node must let

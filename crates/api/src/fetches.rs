@@ -19,12 +19,10 @@ use tonic::body::Body;
 use crate::client::Client;
 use crate::quota::{Permit, Quota};
 use crate::seats::OpenCall;
-use crate::turn::Turn;
+use crate::turn::{Call, Turn};
 
 /// Each fetch or history holds a block on the disk, and a few parts in memory, until its caller has read it.
 const MOST_FETCHES: usize = 5;
-/// Blocks of this many bytes in all may be on the disk without a turn, so that their calls can lend theirs.
-pub(crate) const SPARE_BYTES: u32 = 256 << 20;
 /// Those that wait for a turn count too.
 const MOST_OF_ONE_CLIENT: usize = 4;
 /// A call waits this long for a turn. Without a queue, callers that call again at once would keep them all.
@@ -39,7 +37,9 @@ pub(crate) struct Fetches {
     shares: Arc<Quota>,
     /// It serves its waiters in order.
     turns: Arc<Semaphore>,
-    spare_bytes: Arc<Semaphore>,
+    calls: Mutex<Vec<Weak<Call>>>,
+    /// Calls take their memory in order, so that what is freed for one goes to that one.
+    line: tokio::sync::Mutex<()>,
     /// Each is `None` once it has made way.
     open: Mutex<Vec<Weak<Mutex<Option<Fetch>>>>>,
 }
@@ -66,7 +66,8 @@ impl Fetches {
         Arc::new(Self {
             shares,
             turns: Arc::new(Semaphore::new(MOST_FETCHES)),
-            spare_bytes: Arc::new(Semaphore::new(SPARE_BYTES as usize)),
+            calls: Mutex::default(),
+            line: Default::default(),
             open: Mutex::default(),
         })
     }
@@ -80,7 +81,11 @@ impl Fetches {
         let why =
             format!("the node's clients may hold at most {MOST_FETCHES} fetches and histories");
         let permit = turn.ok().and_then(Result::ok).ok_or(Refusal::Busy(why))?;
-        Ok(Turn::new(self.clone(), client.clone(), share, permit))
+        let (turn, call) = Turn::new(self.clone(), client.clone(), share, permit);
+        let mut calls = self.calls.lock();
+        calls.retain(|it| it.strong_count() > 0);
+        calls.push(call);
+        Ok(turn)
     }
 
     /// For a call that has lent its turn. It is under way, so it is not refused.
@@ -94,16 +99,9 @@ impl Fetches {
         }
     }
 
-    pub fn take_free_turn(&self) -> Option<OwnedSemaphorePermit> {
-        self.turns.clone().try_acquire_owned().ok()
-    }
-
-    pub fn take_spare(&self, bytes: u32) -> Option<OwnedSemaphorePermit> {
-        self.spare_bytes.clone().try_acquire_many_owned(bytes).ok()
-    }
-
-    /// As [`Self::take`], for a call that has a turn. One that got in on a lent turn must leave twice
-    /// its memory free. Otherwise waiting histories could use it up, and shut out every other call.
+    /// As [`Self::take`], for a call that has a turn. Beside others it must leave half as much free.
+    /// Otherwise waiting histories could use the memory up, and a new connection could not even ask
+    /// them to make way.
     pub async fn take_for_turn(
         self: &Arc<Self>,
         quota: &Arc<Quota>,
@@ -111,29 +109,48 @@ impl Fetches {
         amount: usize,
     ) -> Result<Permit, Refusal> {
         let calls = Arc::strong_count(self) - 1;
-        let kept_free = if calls > MOST_FETCHES { 2 * amount } else { 0 };
-        let _kept_free = self.take(quota, client, kept_free).await?;
-        self.take(quota, client, amount).await
+        let kept_free = if calls > 1 { amount / 2 } else { 0 };
+        let _in_line = self.line.lock().await;
+        // Nothing is held during the wait, or that could shut connections out.
+        drop(self.take(quota, client, amount + kept_free).await?);
+        quota.take(client, amount)
     }
 
     /// Takes of `quota`. While other clients have used it up, their stuck calls are ended one by one.
+    /// Calls that wait for peers go next.
     pub async fn take(
         &self,
         quota: &Arc<Quota>,
         client: &Client,
         amount: usize,
     ) -> Result<Permit, Refusal> {
+        let began = Instant::now();
         loop {
-            match quota.take(client, amount) {
-                Err(_)
-                    if quota.is_within_share(client, amount)
-                        && self.end_stuck(client, Need::Memory) =>
-                {
-                    sleep(CLOSING_TIME).await;
-                }
-                taken => return taken,
+            let taken = quota.take(client, amount);
+            let Err(_) = taken else { return taken };
+            let is_within_share = quota.is_within_share(client, amount);
+            let may_help = |call: &Call| is_within_share || call.client == *client;
+            let comes_free = (is_within_share && self.end_stuck(client, Need::Memory))
+                || (began.elapsed() < QUEUE_TIME && self.end_waiting(may_help));
+            if !comes_free {
+                return taken;
             }
+            sleep(CLOSING_TIME).await;
         }
+    }
+
+    /// Ends the call that began to wait for peers last. The one that began first is spared, so each
+    /// gets its answer in the end. Returns whether one was ended, or may soon be.
+    fn end_waiting(&self, may_help: impl Fn(&Call) -> bool) -> bool {
+        let calls = Vec::from_iter(self.calls.lock().iter().filter_map(Weak::upgrade));
+        let mut waiting =
+            Vec::from_iter(calls.iter().filter_map(|it| Some((it.waits_since()?, it))));
+        waiting.sort_by_key(|(since, _)| *since);
+        if let Some((_, last)) = waiting.iter().skip(1).rfind(|(_, it)| may_help(it)) {
+            last.end();
+            return true;
+        }
+        calls.iter().any(|it| it.is_searching() && it.waits_since().is_none() && may_help(it))
     }
 
     /// Holds `turn` for as long as `parts` are being read.

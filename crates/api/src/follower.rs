@@ -6,13 +6,15 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use futures_util::FutureExt;
+use bytes::Bytes;
 use futures_util::future::{BoxFuture, OptionFuture};
+use futures_util::{FutureExt, StreamExt};
 use keelway_pool::Queue;
 use keelway_proto::{BlockName, FollowBatch, FollowKind, Refusal};
 use keelway_stream::Polled;
 use keelway_stream::follow::{Ancestor, Following, SCAN_PERIOD};
-use tokio::sync::watch;
+use tokio::sync::mpsc::error::TryRecvError;
+use tokio::sync::{Notify, mpsc, watch};
 use tokio::task::{AbortHandle, JoinError, JoinSet};
 
 use crate::WaitingBlock;
@@ -54,11 +56,20 @@ pub(crate) struct SearchTasks {
     client: Client,
     tasks: JoinSet<Outcome>,
     running: BTreeMap<BlockName, AbortHandle>,
+    /// Tells of the next piece of a block that was found.
+    piece_came: Arc<Notify>,
 }
 
 impl SearchTasks {
     pub fn new(find: FindAncestor, memory: Arc<Quota>, client: Client) -> Self {
-        Self { find, memory, client, tasks: JoinSet::new(), running: BTreeMap::new() }
+        Self {
+            find,
+            memory,
+            client,
+            tasks: JoinSet::new(),
+            running: BTreeMap::new(),
+            piece_came: Arc::default(),
+        }
     }
 
     fn keep_up_with(&mut self, following: &mut Following, now: Duration) {
@@ -72,8 +83,9 @@ impl SearchTasks {
                 following.end_search(block, None, now);
                 continue;
             };
+            let came = self.piece_came.clone();
             let search =
-                (self.find)(block).map(move |it| (block, it.map(|it| holding(it, memory))));
+                (self.find)(block).map(move |it| (block, it.map(|it| ancestor(it, memory, came))));
             self.running.insert(block, self.tasks.spawn(search));
         }
     }
@@ -87,10 +99,24 @@ impl SearchTasks {
     }
 }
 
-fn holding(found: WaitingBlock, memory: Permit) -> Ancestor {
-    let WaitingBlock { block, batch_ends, sets, pieces, .. } = found;
-    let pieces = Box::new(pieces.inspect(move |_| {
-        let _held_while_the_pieces_are = &memory;
+/// A follower is polled on the pool, where it must not wait for peers. So a task reads one piece ahead.
+fn ancestor(found: WaitingBlock, memory: Permit, piece_came: Arc<Notify>) -> Ancestor {
+    let WaitingBlock { block, batch_ends, sets, mut pieces, .. } = found;
+    let ((sender, mut receiver), mut task) = (mpsc::channel(1), JoinSet::new());
+    task.spawn(async move {
+        while let Ok(place) = sender.reserve().await
+            && let Some(piece) = pieces.next().await
+        {
+            place.send(piece);
+            piece_came.notify_one();
+        }
+    });
+    let pieces = Box::new(std::iter::from_fn(move || {
+        let _held_while_the_pieces_are = (&memory, &task);
+        match receiver.try_recv() {
+            Err(TryRecvError::Empty) => Some(Ok(Bytes::new())),
+            piece => piece.ok(),
+        }
     }));
     Ancestor { block, batch_ends, sets, pieces }
 }
@@ -156,6 +182,7 @@ impl Follower {
                     Some(outcome) = self.searches.tasks.join_next() => {
                         SearchTasks::report(outcome, following, self.began.elapsed());
                     }
+                    () = self.searches.piece_came.notified() => following.note_piece(),
                     () = async { tokio::time::sleep(SCAN_PERIOD).await }, if following.lacks_ancestors() => {}
                 },
             }

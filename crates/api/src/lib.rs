@@ -12,6 +12,7 @@ mod follower;
 mod frames;
 mod latency;
 mod memory;
+mod places;
 mod progress;
 mod quota;
 mod request_body;
@@ -31,11 +32,12 @@ use futures_util::stream::BoxStream;
 pub use keelway_proto::{self as proto, FetchedBlock, HistoryItem, NodeStatus, Refusal, Start};
 pub use latency::Latencies;
 pub use memory::{MOST_MEMORY_BYTES, USUAL_MEMORY_BYTES};
+pub use places::Places;
 pub use progress::MOST_SUBSCRIBERS;
 pub use server::{MOST_CONNECTIONS, Server};
 pub use subscriber::Subscriber;
 pub use threads::Threads;
-pub use turn::{BlockRoom, Turn};
+pub use turn::Turn;
 
 /// The most file descriptors that the server takes.
 pub const MOST_FILES: usize = MOST_CONNECTIONS + seats::MOST_REFUSED_CONNECTIONS + 4;
@@ -50,8 +52,8 @@ pub struct WaitingBlock {
     pub sets: Vec<proto::SetEnd>,
     /// In a history, a conflict in its slot, if a source has the proof of one.
     pub conflict: Option<proto::Conflict>,
-    /// Its bytes, in order. Taking a piece may wait for the disk.
-    pub pieces: Box<dyn Iterator<Item = Result<Bytes, Refusal>> + Send>,
+    /// Its bytes, in order. Each is read only when it is asked for.
+    pub pieces: BoxStream<'static, Result<Bytes, Refusal>>,
 }
 
 /// The blocks and gaps of a range of slots. Each is looked for only when it is asked for.

@@ -7,7 +7,6 @@ use futures_util::{
     FutureExt, Stream, StreamExt, TryStreamExt,
     stream::{self, BoxStream},
 };
-use keelway_pool::Queue;
 use keelway_proto::{
     BlockPart, EventBatch, FetchBlockRequest, FollowBatch, FollowRequest, HEARTBEAT_HEADER,
     HistoryItem, HistoryPart, HistoryRequest, Inventory, MemberStatus, NodeStatus, Refusal,
@@ -100,7 +99,7 @@ impl<B: Backend> Keelway for Service<B> {
             .try_into()
             .map_err(|_| Refusal::Invalid(format!("an id is 32 bytes, not {}", id.len())))?;
         let search = async { self.backend.fetch_block(slot, id, turn.clone()).await };
-        self.fetching(async { Ok(into_parts(turn.lend_during(search).await?)) }).await
+        self.fetching(async { Ok(into_parts(turn.lend_during(search).await??)) }).await
     }
 
     async fn history(&self, request: Request<HistoryRequest>) -> Reply<Self::HistoryStream> {
@@ -109,7 +108,8 @@ impl<B: Backend> Keelway for Service<B> {
             HistoryItem::Gap(gap) => stream::iter([Ok(history_part::Kind::Gap(gap))]).boxed(),
         };
         let next = async |(mut items, turn): (WaitingHistory, Turn)| {
-            Some((turn.lend_during(items.next()).await?, (items, turn)))
+            let item = turn.lend_during(items.next()).await.transpose()?;
+            Some((item.and_then(|item| item), (items, turn)))
         };
         let parts = async {
             let turn = turn(&request);
@@ -167,13 +167,8 @@ fn into_parts(
     let first = BlockPart { block: Some(block), batch_ends, sets, conflict, data: Bytes::new() };
     let rest = stream::try_unfold((Bytes::new(), pieces), |(mut unsent, mut pieces)| async {
         while unsent.is_empty() {
-            // After the last piece, the file is closed on the pool too, since freeing a large one takes
-            // time.
-            let read = keelway_pool::run(Queue::Host, || Some((pieces.next()?, pieces))).await;
-            let Some((piece, later)) = read else {
-                return Ok(None);
-            };
-            (unsent, pieces) = (piece?, later);
+            let Some(piece) = pieces.try_next().await? else { return Ok(None) };
+            unsent = piece;
         }
         let data = unsent.split_to(unsent.len().min(LARGEST_PART_BYTES));
         Ok(Some((BlockPart { data, ..BlockPart::default() }, (unsent, pieces))))

@@ -14,6 +14,7 @@ use tokio::sync::watch;
 
 use crate::feed::EndedBelow;
 use crate::frames::Batches;
+use crate::places::Place;
 use crate::progress::{Consumer, Receipt};
 
 type Read = Result<Option<EventBatch>, Refusal>;
@@ -21,6 +22,7 @@ type Read = Result<Option<EventBatch>, Refusal>;
 /// One consumer's subscription.
 pub struct Subscriber {
     reader: Reader,
+    place: Option<Place>,
     ended_below: watch::Receiver<EndedBelow>,
     serving: watch::Receiver<Result<(), Refusal>>,
     consumer: Arc<Consumer>,
@@ -43,6 +45,7 @@ enum Reader {
 impl Subscriber {
     pub(crate) fn new(
         subscription: Subscription,
+        place: Option<Place>,
         ended_below: watch::Receiver<EndedBelow>,
         serving: watch::Receiver<Result<(), Refusal>>,
         consumer: Arc<Consumer>,
@@ -50,7 +53,7 @@ impl Subscriber {
     ) -> Self {
         let heartbeat = wants_heartbeats.then(|| ended_below.borrow().heartbeat);
         let reader = Reader::Here(Box::new(subscription));
-        Self { reader, ended_below, serving, consumer, has_caught_up: false, heartbeat }
+        Self { reader, place, ended_below, serving, consumer, has_caught_up: false, heartbeat }
     }
 
     /// Waits for the next events. The first batch comes at once. Dropping a pending call loses no event.
@@ -111,6 +114,9 @@ impl Batches for Subscriber {
 
     async fn next_with_receipt(&mut self) -> Result<(EventBatch, Receipt), Refusal> {
         let (batch, progress) = self.read().await?;
+        if let (Some(place), Reader::Here(subscription)) = (&self.place, &self.reader) {
+            subscription.needs_segment().inspect(|&segment| place.move_to(segment));
+        }
         for event in &batch.events {
             if let Some(Kind::Range(range)) = &event.kind {
                 keelway_stamps::handed(range.slot, range.start);

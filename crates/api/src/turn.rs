@@ -1,10 +1,12 @@
-//! A call's turn to keep blocks on the disk. One that waits for peers lends it to the others.
+//! A call's turn to fetch. One that waits for peers lends it to the others, and gives up its memory if they need that.
 
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
+use keelway_proto::Refusal;
 use parking_lot::Mutex;
-use tokio::sync::OwnedSemaphorePermit;
+use tokio::sync::{Notify, OwnedSemaphorePermit};
+use tokio::time::Instant;
 
 use crate::client::Client;
 use crate::fetches::Fetches;
@@ -17,80 +19,79 @@ const LEND_AFTER: Duration = Duration::from_millis(500);
 #[derive(Clone, Default)]
 pub struct Turn(Option<Arc<Call>>);
 
-struct Call {
+pub(crate) struct Call {
     fetches: Arc<Fetches>,
-    client: Client,
-    /// `None` while it is lent. A [`BlockRoom`] that needs it has a second reference.
-    permit: Mutex<Option<Arc<OwnedSemaphorePermit>>>,
+    pub client: Client,
+    /// `None` while it is lent.
+    permit: Mutex<Option<OwnedSemaphorePermit>>,
+    /// Since when it has searched without a result.
+    searches_since: Mutex<Option<Instant>>,
+    must_end: Notify,
     _share: Permit,
 }
 
-/// What lets one block take disk space: its call's turn, or a part of the spare bytes that all calls share.
-#[derive(Default)]
-pub struct BlockRoom {
-    turn: Turn,
-    permit: Option<Arc<OwnedSemaphorePermit>>,
-    spare: Option<OwnedSemaphorePermit>,
+impl Call {
+    pub fn is_searching(&self) -> bool {
+        self.searches_since.lock().is_some()
+    }
+
+    /// Since when it searches, if that is long enough to lend its turn.
+    pub fn waits_since(&self) -> Option<Instant> {
+        self.searches_since.lock().filter(|since| since.elapsed() >= LEND_AFTER)
+    }
+
+    pub fn end(&self) {
+        *self.searches_since.lock() = None;
+        self.must_end.notify_one();
+    }
 }
 
 impl Turn {
     pub(crate) fn new(
         fetches: Arc<Fetches>,
         client: Client,
-        share: Permit,
+        _share: Permit,
         permit: OwnedSemaphorePermit,
-    ) -> Self {
-        let permit = Mutex::new(Some(Arc::new(permit)));
-        Self(Some(Arc::new(Call { fetches, client, permit, _share: share })))
+    ) -> (Self, Weak<Call>) {
+        let (permit, searches_since, must_end) =
+            (Mutex::new(Some(permit)), Mutex::default(), Notify::new());
+        let call = Arc::new(Call { fetches, client, permit, searches_since, must_end, _share });
+        (Self(Some(call.clone())), Arc::downgrade(&call))
     }
 
-    /// Waits until the call has its turn, and so room for a block of any size.
-    pub async fn room(&self) -> BlockRoom {
-        let Some(call) = &self.0 else { return BlockRoom::default() };
-        let mut permit = call.permit.lock().clone();
-        if permit.is_none() {
-            permit = Some(Arc::new(call.fetches.wait_for_turn(&call.client).await));
-            call.permit.lock().clone_from(&permit);
+    /// Waits until the call has its turn, if it has lent that.
+    pub async fn take_back(&self) {
+        if let Some(call) = self.0.as_ref().filter(|_| self.is_lent()) {
+            let permit = call.fetches.wait_for_turn(&call.client).await;
+            *call.permit.lock() = Some(permit);
         }
-        BlockRoom { turn: self.clone(), permit, spare: None }
     }
 
     pub(crate) fn is_lent(&self) -> bool {
         self.0.as_ref().is_some_and(|call| call.permit.lock().is_none())
     }
 
-    /// Runs `search`, and lends the turn if that takes long while no block needs it.
-    pub(crate) async fn lend_during<T>(&self, search: impl Future<Output = T>) -> T {
+    /// Runs `search`, and lends the turn if that takes long. It fails if the call must make way.
+    pub(crate) async fn lend_during<T>(
+        &self,
+        search: impl Future<Output = T>,
+    ) -> Result<T, Refusal> {
+        let Some(call) = &self.0 else { return Ok(search.await) };
         let lend = async {
             loop {
                 tokio::time::sleep(LEND_AFTER).await;
-                if let Some(call) = &self.0 {
-                    call.permit.lock().take_if(|permit| Arc::strong_count(permit) == 1);
-                }
+                *call.permit.lock() = None;
             }
         };
-        tokio::select! {
-            found = search => found,
+        *call.searches_since.lock() = Some(Instant::now());
+        let why = "this call was waiting for peers, and has given its memory to another";
+        let found = tokio::select! {
+            found = search => Ok(found),
+            () = call.must_end.notified() => Err(Refusal::Busy(why.into())),
             never = lend => never,
-        }
-    }
-}
-
-impl BlockRoom {
-    /// Pays for a block that has grown to `bytes`, with spare bytes if it can, so that the turn may be lent.
-    /// Returns false if there is neither that nor a turn. Then wait for [`Turn::room`].
-    pub fn try_fit(&mut self, bytes: u32) -> bool {
-        let Some(call) = &self.turn.0 else { return true };
-        let paid = self.spare.as_ref().map_or(0, |it| it.num_permits() as u32);
-        if let Some(mut spare) = call.fetches.take_spare(bytes.saturating_sub(paid)) {
-            self.spare.take().into_iter().for_each(|paid| spare.merge(paid));
-            (self.spare, self.permit) = (Some(spare), None);
-            return true;
-        }
-        let mut permit = call.permit.lock();
-        *permit = permit.take().or_else(|| call.fetches.take_free_turn().map(Arc::new));
-        self.permit.clone_from(&permit);
-        permit.is_some()
+        };
+        *call.searches_since.lock() = None;
+        found
     }
 }
 
@@ -103,7 +104,6 @@ mod tests {
     use tokio::time::{sleep, timeout};
 
     use super::*;
-    use crate::fetches::SPARE_BYTES;
     use crate::quota::Quota;
 
     const LONG: Duration = Duration::from_secs(20);
@@ -115,12 +115,11 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn calls_that_wait_for_peers_with_a_block_in_hand_shut_nobody_out() {
+    async fn calls_that_wait_for_peers_shut_nobody_out() {
         let fetches = Fetches::new();
         let waits = all_turns(&fetches).await.into_iter().map(async |turn| {
-            let mut child = turn.room().await;
-            assert!(child.try_fit(70_000_000));
-            turn.lend_during(pending::<()>()).await;
+            turn.take_back().await;
+            turn.lend_during(pending::<()>()).await
         });
         tokio::select! {
             _ = join_all(waits) => unreachable!(),
@@ -129,31 +128,48 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn a_block_past_the_spare_bytes_keeps_its_turn_or_waits_for_one() {
+    async fn a_call_that_has_lent_its_turn_waits_for_one_before_its_next_block() {
         let fetches = Fetches::new();
         let turns = all_turns(&fetches).await;
-        let (mut first, mut second) = (turns[0].room().await, turns[1].room().await);
-        assert!(first.try_fit(9) && first.try_fit(SPARE_BYTES) && second.try_fit(1));
-        join_all(turns[..2].iter().map(|turn| turn.lend_during(sleep(LONG)))).await;
-        assert!(turns[0].is_lent() && !turns[1].is_lent());
-
+        turns[0].lend_during(sleep(LONG)).await.unwrap();
         let borrower = fetches.take_turn(&NEWCOMER).await.unwrap();
-        assert!(!first.try_fit(SPARE_BYTES + 1));
-        let mut room = pin!(turns[0].room());
-        assert!(timeout(LONG, &mut room).await.is_err());
-        drop((borrower, first));
-        assert!(timeout(LONG, room).await.is_ok());
-        assert!(fetches.take_spare(SPARE_BYTES).is_some());
+        let mut back = pin!(turns[0].take_back());
+        assert!(timeout(LONG, &mut back).await.is_err());
+        drop(borrower);
+        assert!(timeout(LONG, back).await.is_ok());
     }
 
     #[tokio::test(start_paused = true)]
-    async fn a_call_on_a_lent_turn_leaves_twice_its_memory_free() {
+    async fn calls_that_wait_for_peers_give_up_their_memory_and_the_first_one_never_does() {
         let (fetches, memory) = (Fetches::new(), Quota::with_share("bytes", 12));
-        let turns = all_turns(&fetches).await;
+        let call = async |pid, after_ms, bytes, searches_for| {
+            sleep(Duration::from_millis(after_ms)).await;
+            let client = Client::Process(pid);
+            let turn = fetches.take_turn(&client).await?;
+            let _memory = fetches.take_for_turn(&memory, &client, bytes).await?;
+            turn.lend_during(sleep(searches_for)).await
+        };
+        let quick = Duration::ZERO;
+        let calls = [(1, 0, 4, LONG), (2, 1, 4, LONG), (3, 2, 4, LONG), (4, 3, 4, quick)];
+        let ends = join_all(calls.map(|(pid, at, bytes, time)| call(pid, at, bytes, time))).await;
+        assert_eq!(Vec::from_iter(ends.iter().map(Result::is_ok)), [true, true, false, true]);
+
+        let (first, second) = tokio::join!(call(1, 0, 12, LONG), call(2, 1, 8, quick));
+        assert!(first.is_ok() && second.is_err());
+
+        // A process that is at its own share displaces only its own calls.
+        let calls = [(1, 0, 5, LONG), (1, 1, 4, LONG), (2, 2, 1, LONG), (1, 3, 3, quick)];
+        let ends = join_all(calls.map(|(pid, at, bytes, time)| call(pid, at, bytes, time))).await;
+        assert_eq!(Vec::from_iter(ends.iter().map(Result::is_ok)), [true, false, true, true]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_call_beside_others_leaves_half_its_memory_free() {
+        let (fetches, memory) = (Fetches::new(), Quota::with_share("bytes", 12));
+        let _own = fetches.take_turn(&NEWCOMER).await.unwrap();
         assert!(fetches.take_for_turn(&memory, &NEWCOMER, 12).await.is_ok());
-        turns[0].lend_during(sleep(LONG)).await;
-        let _borrower = fetches.take_turn(&NEWCOMER).await.unwrap();
-        assert!(fetches.take_for_turn(&memory, &NEWCOMER, 5).await.is_err());
-        assert!(fetches.take_for_turn(&memory, &NEWCOMER, 4).await.is_ok());
+        let _other = fetches.take_turn(&Client::Process(1)).await.unwrap();
+        assert!(fetches.take_for_turn(&memory, &NEWCOMER, 9).await.is_err());
+        assert!(fetches.take_for_turn(&memory, &NEWCOMER, 8).await.is_ok());
     }
 }

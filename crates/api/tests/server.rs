@@ -89,7 +89,9 @@ impl Backend for FakeHost {
         };
         let FetchedBlock { block, batch_ends, sets, conflict, mut pieces } = big_block();
         let last = pieces.pop().map(Ok);
-        let pieces = Box::new(pieces.into_iter().map(Ok).chain(failure.or(last)));
+        let pieces = Box::pin(futures_util::stream::iter(
+            pieces.into_iter().map(Ok).chain(failure.or(last)),
+        ));
         Ok(WaitingBlock { block, batch_ends, sets, conflict, pieces })
     }
 

@@ -138,11 +138,6 @@ impl Keeper {
         }
     }
 
-    /// Whether a chore has yet to begin.
-    pub fn has_chores(&self) -> bool {
-        !self.work.chores.lock().is_empty()
-    }
-
     /// Returns once no chore is left. A spare stays as far filled as it is.
     pub fn finish(&mut self) {
         self.do_chores(false);

@@ -10,8 +10,8 @@ const MOST_SEGMENT_BYTES: u64 = 32 << 20;
 /// Trimming a smaller log would free too little to be worth its loss.
 const LEAST_KEPT_BYTES: u64 = 256 << 20;
 
-/// Three of the largest fetched blocks fit without a trim. A log of under 8 GiB leaves 1/32 of its limit.
-const ALWAYS_LENT_BYTES: u64 = 256 << 20;
+/// Three of the largest fetched blocks fit beside a full log. A log of under 8 GiB leaves 1/32 of its limit.
+const TEMPORARY_BYTES: u64 = 256 << 20;
 
 /// How a log is opened. All but the chain version may differ from one opening to the next.
 #[derive(Clone, Copy, Debug)]
@@ -24,8 +24,8 @@ pub struct Options {
     pub headroom_bytes: u64,
     /// A full disk trims the log no further than to this size, or to half of the disk if that is less.
     pub least_kept_bytes: u64,
-    /// The most of the limit that the log gives up for [temporary files](crate::TemporaryFile).
-    pub most_lent_bytes: u64,
+    /// The part of the limit that even a full log leaves to [temporary files](crate::TemporaryFile).
+    pub temporary_bytes: u64,
     /// The size of a full segment's file.
     pub segment_bytes: u64,
     /// Reading ahead and the newest blobs share twice this much memory. Both are taken
@@ -43,7 +43,9 @@ impl Options {
             limit_bytes,
             headroom_bytes: 0,
             least_kept_bytes,
-            most_lent_bytes: limit_bytes.saturating_sub(least_kept_bytes).min(limit_bytes / 2),
+            temporary_bytes: TEMPORARY_BYTES
+                .min(limit_bytes / 32)
+                .min(limit_bytes.saturating_sub(least_kept_bytes)),
             segment_bytes,
             cache_bytes,
         }
@@ -51,12 +53,7 @@ impl Options {
 
     /// The size from which on the log trims.
     pub(crate) fn full_bytes(&self) -> u64 {
-        self.limit_bytes.saturating_sub(self.headroom_bytes + self.least_lent_bytes())
-    }
-
-    /// What the log leaves to temporary files even while there are none.
-    pub(crate) fn least_lent_bytes(&self) -> u64 {
-        ALWAYS_LENT_BYTES.min(self.limit_bytes / 32).min(self.most_lent_bytes)
+        self.limit_bytes.saturating_sub(self.headroom_bytes + self.temporary_bytes)
     }
 
     /// Rounds the segment size to whole blocks, and checks that the limit has room for the newest

@@ -188,7 +188,7 @@ impl LogReader {
 
     /// A new file without a name, beside the log's own. This may wait for the disk.
     pub fn temporary_file(&self) -> io::Result<TemporaryFile> {
-        TemporaryFile::new(&*self.shared.folder.disk, self.room().clone())
+        TemporaryFile::new(self.shared.folder.disk.clone(), self.room().clone())
     }
 
     /// See [`Disk::is_displaced`]. This may wait for the disk.

@@ -14,7 +14,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 
-use crate::temporary::Loan;
+use crate::temporary::Temporaries;
 use crate::{Disk, LogError, Options};
 
 /// Three of the largest fetched blocks. On a small disk the margin is an eighth of it.
@@ -57,7 +57,7 @@ struct Shared {
     /// Whether a write has found no room since the last measurement.
     was_refused: AtomicBool,
     shares: Mutex<Shares>,
-    loan: Loan,
+    temporaries: Temporaries,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -112,8 +112,8 @@ impl Room {
         self.0.was_refused.load(SeqCst)
     }
 
-    pub(crate) fn loan(&self) -> &Loan {
-        &self.0.loan
+    pub(crate) fn temporaries(&self) -> &Temporaries {
+        &self.0.temporaries
     }
 
     pub(crate) fn shares(&self) -> Shares {
@@ -148,7 +148,7 @@ impl Gauge {
             ..Shares::default()
         };
         // Until it is measured, the log may be full.
-        room.loan().review(&options, options.limit_bytes);
+        room.temporaries().review(&options, options.limit_bytes);
         let (left_bytes, before_trims, hidden_limit) = Default::default();
         Self {
             room,
@@ -184,9 +184,9 @@ impl Gauge {
         let allowed_bytes =
             left.saturating_sub(margin).max(floor_bytes).min(self.options.full_bytes());
         let can_give = log_bytes > floor_bytes;
-        let beside_loan = self.room.loan().review(&self.options, log_bytes);
+        self.room.temporaries().review(&self.options, log_bytes);
         *self.room.0.shares.lock() = Shares {
-            allowed_bytes: allowed_bytes.min(beside_loan),
+            allowed_bytes,
             floor_bytes,
             capacity_bytes: allowed_bytes.min(left),
             can_give,

@@ -1,118 +1,131 @@
 //! Files without a name, in which fetched blocks wait. They count against the log's limit.
 //!
-//! The log always leaves them a part of the limit, so that a few fetches trim nothing. If they need
-//! more, the log lends it by trimming early, and a write waits until those segments are gone.
+//! They get a small part of the limit, and what the log has yet to grow into. The log never trims
+//! for them: a file that has no room *loses its bytes*, and its user must get those again.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::os::unix::fs::FileExt;
-use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::sync::Arc;
 use std::time::Duration;
 
-use parking_lot::{Condvar, Mutex};
+use parking_lot::Mutex;
 
 use crate::{Disk, Options, Room};
 
-/// A write waits this long for a trim, which takes half a second at most on a working disk.
+/// On a full disk, a write waits this long for a trim, which takes half a second at most.
 const PATIENCE: Duration = Duration::from_secs(2);
+/// About what all fetches of a node have use for.
+const MOST_BYTES: u64 = 1 << 30;
+/// A file of this age makes way for a newer one, so slow peers and stalled readers can't keep the room.
+const STALE_AFTER: Duration = Duration::from_secs(10);
 
-/// The part of a log's limit that all its temporary files have.
+type File = Arc<dyn FileExt + Send + Sync>;
+
+/// All temporary files of a log.
 #[derive(Default)]
-pub(crate) struct Loan {
-    balance: Mutex<Balance>,
-    changed: Condvar,
-}
+pub(crate) struct Temporaries(Mutex<Files>);
 
 #[derive(Default)]
-struct Balance {
-    /// The files' sizes, with the writes that wait.
-    wanted_bytes: u64,
-    /// What the log has made room for. `None` if it has no more to give, so that waiting is useless.
-    granted_bytes: Option<u64>,
+struct Files {
+    /// Those that still have their bytes, oldest first.
+    kept: BTreeMap<u64, Kept>,
+    last_number: u64,
+    allowed_bytes: u64,
 }
 
-impl Balance {
-    fn is_short(&self) -> bool {
-        self.granted_bytes.is_some_and(|granted| self.wanted_bytes > granted)
-    }
+struct Kept {
+    file: File,
+    bytes: u64,
+    made_at: Duration,
 }
 
-impl Loan {
-    pub fn is_in_use(&self) -> bool {
-        self.balance.lock().wanted_bytes > 0
-    }
-
-    pub fn is_awaited(&self) -> bool {
-        self.balance.lock().is_short()
-    }
-
-    /// Grants the room that a log of this size leaves. Returns the size to which it must trim.
-    pub fn review(&self, options: &Options, log_bytes: u64) -> u64 {
-        let Options { limit_bytes, headroom_bytes, most_lent_bytes, .. } = *options;
-        let mut balance = self.balance.lock();
-        // Files that are growing get some more than they hold, so that they seldom wait.
-        let (least, expected) = (options.least_lent_bytes(), balance.wanted_bytes / 4 * 5);
-        let lent = if expected <= least {
-            least
-        } else {
-            most_lent_bytes.min(expected + options.segment_bytes)
+impl Files {
+    /// Takes out files until the rest fit. Freeing one takes time, so drop them without the lock.
+    fn shed(&mut self, choose: impl Fn(&BTreeMap<u64, Kept>) -> Option<u64>) -> Vec<Kept> {
+        let next = || {
+            let bytes: u64 = self.kept.values().map(|it| it.bytes).sum();
+            let number = choose(&self.kept).filter(|_| bytes > self.allowed_bytes)?;
+            self.kept.remove(&number)
         };
-        let unused = limit_bytes.saturating_sub(log_bytes);
-        // A log that is far from full can't take half of its unused room before the next review.
-        let granted = lent.min(unused).max(unused / 2).max(least);
-        balance.granted_bytes = (granted < most_lent_bytes).then_some(granted);
-        self.changed.notify_all();
-        limit_bytes.saturating_sub(headroom_bytes + lent)
+        std::iter::from_fn(next).collect()
+    }
+}
+
+impl Temporaries {
+    pub fn are_in_use(&self) -> bool {
+        !self.0.lock().kept.is_empty()
     }
 
-    /// The bytes count until they are given back, even after an error.
-    fn take(&self, bytes: u64, patience: Duration) -> io::Result<()> {
-        let mut balance = self.balance.lock();
-        balance.wanted_bytes += bytes;
-        self.changed.wait_while_for(&mut balance, |it| it.is_short(), patience);
-        match balance.is_short() {
-            true => Err(io::Error::new(io::ErrorKind::TimedOut, "the log has yet to make room")),
-            false => Ok(()),
-        }
-    }
-
-    fn give_back(&self, bytes: u64) {
-        self.balance.lock().wanted_bytes -= bytes;
-        self.changed.notify_all();
+    /// Allows the room that a log of this size leaves, and takes back the rest.
+    pub fn review(&self, options: &Options, log_bytes: u64) {
+        // The log can't take half of its unused room before the next review.
+        let unused = options.full_bytes().saturating_sub(log_bytes);
+        let mut files = self.0.lock();
+        files.allowed_bytes = options.temporary_bytes + MOST_BYTES.min(unused / 2);
+        let _shed = files.shed(|kept| kept.keys().next().copied());
+        drop(files);
     }
 }
 
 /// A file without a name on a log's disk. Its room is freed when it is dropped, or at a crash.
 pub struct TemporaryFile {
-    file: Box<dyn FileExt + Send + Sync>,
-    size: AtomicU64,
+    number: u64,
+    disk: Arc<dyn Disk>,
     room: Room,
-    patience: Duration,
 }
 
 impl TemporaryFile {
-    pub(crate) fn new(disk: &dyn Disk, room: Room) -> io::Result<Self> {
-        // Without threads, no one could trim meanwhile.
-        let patience = PATIENCE * u32::from(disk.allows_threads());
-        let file = room.write(patience, || disk.temporary_file())?;
-        Ok(Self { file, size: 0.into(), room, patience })
+    pub(crate) fn new(disk: Arc<dyn Disk>, room: Room) -> io::Result<Self> {
+        let file = room.write(patience(&*disk), || disk.temporary_file())?.into();
+        let (made_at, mut files) = (disk.now(), room.temporaries().0.lock());
+        files.last_number += 1;
+        let number = files.last_number;
+        files.kept.insert(number, Kept { file, bytes: 0, made_at });
+        drop(files);
+        Ok(Self { number, disk, room })
     }
 
-    /// Writes all of `bytes`. At the limit or on a full disk, it waits a little for the log to make room.
-    pub fn write_all_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
-        let end = offset + bytes.len() as u64;
-        let growth = end.saturating_sub(self.size.fetch_max(end, SeqCst));
-        self.room.loan().take(growth, self.patience)?;
-        self.room.write(self.patience, || self.file.write_all_at(bytes, offset))
+    /// Writes all of `bytes`, or returns false if the file has lost its own. On a full disk, it waits
+    /// a little for the log to make room.
+    pub fn write_all_at(&self, bytes: &[u8], offset: u64) -> io::Result<bool> {
+        self.grow_to(offset + bytes.len() as u64);
+        let Some(file) = self.file() else { return Ok(false) };
+        self.room.write(patience(&*self.disk), || file.write_all_at(bytes, offset)).map(|()| true)
     }
 
-    /// Fills `bytes` from the file.
-    pub fn read_exact_at(&self, bytes: &mut [u8], offset: u64) -> io::Result<()> {
-        self.file.read_exact_at(bytes, offset)
+    /// Fills `bytes` from the file, or returns false if that has lost its own.
+    pub fn read_exact_at(&self, bytes: &mut [u8], offset: u64) -> io::Result<bool> {
+        self.file().map_or(Ok(false), |file| file.read_exact_at(bytes, offset).map(|()| true))
+    }
+
+    /// Whether it still has its bytes.
+    pub fn is_kept(&self) -> bool {
+        self.file().is_some()
+    }
+
+    fn file(&self) -> Option<File> {
+        Some(self.room.temporaries().0.lock().kept.get(&self.number)?.file.clone())
+    }
+
+    fn grow_to(&self, bytes: u64) {
+        let (now, mut files) = (self.disk.now(), self.room.temporaries().0.lock());
+        files.kept.entry(self.number).and_modify(|it| it.bytes = it.bytes.max(bytes));
+        let _shed = files.shed(|kept| {
+            let (&oldest, it) = kept.first_key_value()?;
+            Some(if now >= it.made_at + STALE_AFTER { oldest } else { self.number })
+        });
+        drop(files);
     }
 }
 
 impl Drop for TemporaryFile {
     fn drop(&mut self) {
-        self.room.loan().give_back(*self.size.get_mut());
+        let _freed_without_the_lock = self.room.temporaries().0.lock().kept.remove(&self.number);
     }
+}
+
+/// Without threads, no one could trim meanwhile.
+fn patience(disk: &dyn Disk) -> Duration {
+    PATIENCE * u32::from(disk.allows_threads())
 }

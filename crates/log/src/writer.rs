@@ -369,18 +369,17 @@ impl Log {
     /// [trim](Self::segment_to_trim) due. Call it a few times a second.
     pub fn measure_room(&mut self, now: Duration) {
         self.asked_at = now;
-        let (was_refused, loan) = (self.folder.room.was_refused(), self.folder.room.loan());
-        let is_held_up = loan.is_awaited() && self.keeper.has_chores();
+        let was_refused = self.folder.room.was_refused();
         // Each measurement wakes a thread, which a light node would notice.
         let is_ample = self.folder.disk.allows_threads() && self.folder.room.shares().is_ample;
-        let is_calm = is_ample && !was_refused && !loan.is_in_use();
+        let is_calm = is_ample && !was_refused && !self.folder.room.temporaries().are_in_use();
         if is_calm && now < self.measured_at + MEASURE_AMPLE_ROOM_EVERY {
             return;
         }
         self.measured_at = now;
         self.assign_measurement();
         // The writer that needs the room may be waiting on the pool's only thread.
-        if was_refused || is_held_up {
+        if was_refused {
             self.keeper.finish();
         }
     }
@@ -673,9 +672,6 @@ impl Log {
         let mut reuse_as = reuse.then_some(kept.end);
         for it in segments {
             self.keeper.assign(Chore::Retire { segments: it..it + 1, reuse_as: reuse_as.take() });
-        }
-        if self.folder.room.loan().is_awaited() {
-            self.assign_measurement();
         }
         if std::mem::take(&mut self.out_of_room) {
             self.reader.stall_watch().during(&*self.folder.disk, || self.keeper.finish());

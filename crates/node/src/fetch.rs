@@ -3,11 +3,13 @@
 use std::iter::once;
 use std::sync::Arc;
 
-use keelway_api::{BlockRoom, FetchedBlock, Refusal, Turn, WaitingBlock, proto};
+use bytes::Bytes;
+use futures_util::{StreamExt, TryStreamExt, stream};
+use keelway_api::{FetchedBlock, Refusal, Turn, WaitingBlock, proto};
 use keelway_fragment::Root;
 use keelway_ledger::LedgerError;
 use keelway_pool::{Queue, run};
-use keelway_transfer::draft::{Draft, Drafts, Found, Unfound};
+use keelway_transfer::draft::{Draft, Drafts, Found, Parts, Unfound};
 use keelway_transfer::{FIRST_PATIENCE, Limit, Plan, Report, Scope};
 
 use crate::NodeHandle;
@@ -93,7 +95,7 @@ pub async fn find_within(
     let drafts = drafts(core);
     core.wait_for_schedule(Some(slot)).await;
     let leader = core.schedule().leader(slot).copied();
-    let mut room = turn.room().await;
+    turn.take_back().await;
     let found = match leader.filter(|_| plan.scope != Scope::Holders(Vec::new())) {
         Some(leader) => {
             let draft = match begun {
@@ -103,7 +105,7 @@ pub async fn find_within(
                 }
             };
             if draft.wanted().is_some() {
-                *report = ask_peers(node, &draft, plan, turn, &mut room).await;
+                *report = node.cluster.fetch(draft.clone(), plan).await;
             }
             run(Queue::Host, move || draft.finish()).await
         }
@@ -120,7 +122,7 @@ pub async fn find_within(
                 "slot {slot} is unscheduled: the log has no checked copy of that block, and none can be \
                  checked without the leader's key. Add that epoch's schedule, and run `keelway reload`"
             )),
-            Unfound::Missing => {
+            Unfound::Missing | Unfound::Again(_) => {
                 Refusal::NotFound(format!("no block of slot {slot} with that id was found"))
             }
             Unfound::DamagedLog(error) => unreadable(error),
@@ -130,40 +132,41 @@ pub async fn find_within(
         })?;
     let (id, parent_id) = (id.to_vec().into(), parent_id.to_vec().into());
     let block = proto::Block { slot, id, parent_slot, parent_id, bytes: bytes.into() };
-    let lost =
-        move |error| Refusal::Busy(format!("can't read a fetched block back in {folder}: {error}"));
-    if !room.try_fit(bytes) {
-        room = turn.room().await;
-    }
-    let pieces = Box::new(parts.map(move |part| {
-        let _held_while_the_block_is = &room;
-        part.map_err(&lost)
-    }));
+    let pieces = stream::try_unfold((node.clone(), parts), next_piece).boxed();
     Ok(WaitingBlock { block, batch_ends, sets, conflict: None, pieces })
 }
 
-/// Adds what peers have to `draft`, and pays for its `room` as it grows.
-async fn ask_peers(
-    node: &NodeHandle,
-    draft: &Arc<Draft>,
-    plan: Plan,
-    turn: &Turn,
-    room: &mut BlockRoom,
-) -> Report {
-    let mut bytes = draft.watch_bytes();
-    tokio::select! {
-        biased;
-        report = node.cluster.fetch(draft.clone(), plan.clone()) => return report,
-        _ = bytes.wait_for(|&bytes| !room.try_fit(bytes) && draft.wanted().is_some()) => {}
+type Reading = (NodeHandle, Parts);
+
+async fn next_piece((node, mut parts): Reading) -> Result<Option<(Bytes, Reading)>, Refusal> {
+    loop {
+        // After the last piece, the file is closed on the pool too, since freeing a large one takes time.
+        let Some((part, rest)) = run(Queue::Host, || Some((parts.next()?, parts))).await else {
+            return Ok(None);
+        };
+        parts = rest;
+        match part {
+            Ok(piece) => return Ok(Some((piece, (node, parts)))),
+            Err(Unfound::Again(draft)) => node.cluster.fetch_again(draft).await,
+            Err(_) if node.core.is_stopping() => return Err(Refusal::Stopping),
+            Err(Unfound::DamagedLog(error)) => return Err(unreadable(error)),
+            Err(Unfound::Unwritable(error)) => {
+                let folder = node.core.settings.data_dir.display();
+                let why = format!("can't read a fetched block back in {folder}: {error}");
+                return Err(Refusal::Busy(why));
+            }
+            Err(Unfound::Missing) => {
+                let why =
+                    "the block had no room within `log-limit`, and nobody gave it a second time";
+                return Err(Refusal::Busy(why.into()));
+            }
+        }
     }
-    // The transfer begins anew, from where the draft is, so that the wait counts against no peer.
-    *room = turn.room().await;
-    node.cluster.fetch(draft.clone(), plan).await
 }
 
 /// Reads all of the block into memory, which is then the host's.
 pub async fn load(waiting: WaitingBlock) -> Result<FetchedBlock, Refusal> {
     let WaitingBlock { block, batch_ends, sets, conflict, pieces } = waiting;
-    let pieces = run(Queue::Host, || pieces.collect::<Result<_, _>>()).await?;
+    let pieces = pieces.try_collect().await?;
     Ok(FetchedBlock { block, batch_ends, sets, conflict, pieces })
 }

@@ -1,6 +1,7 @@
-//! Where the part of the log begins that consumers have had no chance to read, until they are let in.
+//! What consumers have yet to read, kept across a restart so that catching up does not trim it.
 //!
-//! A file keeps the place, since the node may restart before that.
+//! One file says where the part of the log begins that they have had no chance to read, until they
+//! are let in. Another has the places of those that are far behind, and is seldom there.
 
 use std::io;
 use std::sync::Arc;
@@ -15,6 +16,11 @@ use parking_lot::Mutex;
 use crate::core::Core;
 
 const FILE_NAME: &str = "unread";
+const PLACES_FILE_NAME: &str = "consumers";
+/// A consumer that has at most this part of the log to read is safe from any catching up.
+const SAFE_ONE_IN: u64 = 8;
+/// Once consumers are let in, only the far ones' places change.
+const STORE_PLACES_EVERY: Duration = Duration::from_secs(1);
 /// A crash can leave this much time's records uncounted.
 const STORE_EVERY: Duration = Duration::from_millis(200);
 
@@ -23,16 +29,22 @@ pub struct Unread {
     from: Mutex<Option<Position>>,
     /// What the file says. It is locked while the disk is waited for.
     stored: Mutex<Option<Position>>,
+    stored_places: Mutex<Vec<u64>>,
 }
 
 impl Unread {
-    /// A wrong place only lets consumers in sooner or later, so the file has no checksum.
+    /// A wrong place only lets consumers in sooner or later, so the files have no checksum.
     pub fn restore(folder: &dyn Disk, log_end: Position) -> Self {
-        let bytes = folder.open(FILE_NAME).and_then(|file| file.read(0, BLOCK_BYTES)).ok();
-        let parse = |bytes: &[u8]| str::from_utf8(bytes).ok()?.trim().parse::<u64>().ok();
-        let stored = bytes.map(|bytes| Position::from(parse(&bytes).unwrap_or(u64::MAX)));
+        let stored =
+            read(folder, FILE_NAME).map(|it| Position::from(*it.first().unwrap_or(&u64::MAX)));
         let from = stored.map_or(log_end, |stored| stored.min(log_end));
-        Self { from: Some(from).into(), stored: stored.into() }
+        let stored_places = read(folder, PLACES_FILE_NAME).unwrap_or_default().into();
+        Self { from: Some(from).into(), stored: stored.into(), stored_places }
+    }
+
+    /// The segments in which the last run's far consumers were, until the file is written again.
+    pub fn stored_places(&self) -> Vec<u64> {
+        self.stored_places.lock().clone()
     }
 
     pub fn from(&self) -> Option<Position> {
@@ -50,36 +62,61 @@ impl Unread {
     }
 }
 
-/// Brings the file up to date, and returns whether it is no longer needed. It waits for the disk.
-pub fn store(core: &Core) -> io::Result<bool> {
-    let (mut stored, disk) = (core.unread.stored.lock(), &core.folder.disk);
+fn read(folder: &dyn Disk, name: &str) -> Option<Vec<u64>> {
+    let bytes = folder.open(name).and_then(|file| file.read(0, BLOCK_BYTES)).ok()?;
+    Some(String::from_utf8_lossy(&bytes).split_whitespace().flat_map(str::parse).collect())
+}
+
+/// A file without numbers is removed.
+fn write(folder: &dyn Disk, name: &str, numbers: impl IntoIterator<Item = u64>) -> io::Result<()> {
+    let text = Vec::from_iter(numbers.into_iter().map(|it| it.to_string())).join(" ");
+    if !text.is_empty() {
+        let text = format!("{text:<0$}\n", BLOCK_BYTES - 1);
+        folder.open_or_create(name)?.write_durably(0, &Blocks::holding(text.as_bytes()))?;
+    } else if folder.size_of(name).is_ok() {
+        folder.remove(name)?;
+    }
+    folder.sync_folder()
+}
+
+fn far_places(core: &Core) -> Vec<u64> {
+    let kept = core.reader.segments();
+    let safe_from = kept.end - (kept.end - kept.start).div_ceil(SAFE_ONE_IN).max(2).min(kept.end);
+    let mut places = core.feed.places().since(kept.start);
+    places.retain(|&segment| segment < safe_from);
+    places
+}
+
+/// Brings the files up to date. It waits for the disk.
+pub fn store(core: &Core) -> io::Result<()> {
+    let (mut stored, disk) = (core.unread.stored.lock(), &*core.folder.disk);
     if core.readiness.lock().may_subscribe().is_ok() {
         *core.unread.from.lock() = None;
     }
     let from = core.unread.from();
     if from != *stored {
-        match from.map(|from| format!("{:<1$}\n", u64::from(from), BLOCK_BYTES - 1)) {
-            Some(text) => disk
-                .open_or_create(FILE_NAME)?
-                .write_durably(0, &Blocks::holding(text.as_bytes()))?,
-            None if disk.size_of(FILE_NAME).is_ok() => disk.remove(FILE_NAME)?,
-            None => {}
-        }
-        disk.sync_folder()?;
+        write(disk, FILE_NAME, from.map(u64::from))?;
         *stored = from;
     }
-    Ok(from.is_none())
+    let places = far_places(core);
+    if places != *core.unread.stored_places.lock() {
+        write(disk, PLACES_FILE_NAME, places.iter().copied())?;
+        *core.unread.stored_places.lock() = places;
+    }
+    Ok(())
 }
 
-/// Runs until consumers are let in. A write that fails, as on a full disk, is tried again.
+/// A write that fails, as on a full disk, is tried again.
 pub async fn keep_stored(core: Arc<Core>) {
     loop {
-        tokio::time::sleep(STORE_EVERY).await;
-        // Weak, since a job that waits in the pool would keep the port taken after a stop.
-        let weak = Arc::downgrade(&core);
-        let step = move || weak.upgrade().is_none_or(|core| store(&core).unwrap_or(false));
-        if keelway_pool::run(Queue::Upkeep, step).await {
-            return;
+        let Unread { stored, stored_places, .. } = &core.unread;
+        let is_done =
+            core.unread.from().is_none() && stored.try_lock().is_some_and(|it| it.is_none());
+        tokio::time::sleep(if is_done { STORE_PLACES_EVERY } else { STORE_EVERY }).await;
+        if !is_done || far_places(&core) != *stored_places.lock() {
+            // Weak, since a job that waits in the pool would keep the port taken after a stop.
+            let weak = Arc::downgrade(&core);
+            _ = keelway_pool::run(Queue::Upkeep, move || weak.upgrade().map(|it| store(&it))).await;
         }
     }
 }

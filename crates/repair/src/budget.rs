@@ -5,9 +5,11 @@
 //! is still catching up lets consumers in before its log wraps. A spent budget is renewed once the
 //! window has moved on, if consumers have read what it brought.
 //!
-//! A node that has just started doesn't know how far behind its consumers are. Until they have had
-//! time to call, it adds little to a log that is mostly full.
+//! A node that has just started waits for the consumers whose places it remembers, before it fetches
+//! what would trim those. It may have others, so until they have had time to call, it adds little
+//! to a log that is mostly full.
 
+use std::cell::Cell;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -30,6 +32,9 @@ const CONSUMERS_HEAD_START: Duration = Duration::from_secs(1);
 /// For that long after a start, a log that is mostly full grows by only this part of an outage's
 /// half. That is 256 MiB by default, so a usual start does not wait.
 const FIRST_GROWTH_ONE_IN: u64 = 32;
+/// For this long after a start, a known consumer's place is spared. It may never call again, or have
+/// stalled, and the other consumers need their blocks.
+const KNOWN_CONSUMERS_TIME: Duration = Duration::from_secs(30);
 
 #[derive(Debug)]
 struct Outage {
@@ -72,11 +77,18 @@ pub(super) struct FillBudget {
     pub serving_since: Option<Duration>,
     /// By then, each consumer that was waiting for the node to start has called.
     first_calls_by: Duration,
+    spares_places_until: Duration,
+    /// A fetch has had to wait for a known consumer.
+    has_waited: Cell<bool>,
 }
 
 impl FillBudget {
     pub fn new(started_at: Duration) -> Self {
-        Self { first_calls_by: started_at + CONSUMERS_HEAD_START, ..Self::default() }
+        Self {
+            first_calls_by: started_at + CONSUMERS_HEAD_START,
+            spares_places_until: started_at + KNOWN_CONSUMERS_TIME,
+            ..Self::default()
+        }
     }
 
     /// Judges an offer of so many data indices, while requests for `open_indices` of other old slots
@@ -206,7 +218,10 @@ impl FillBudget {
 
     /// Lets consumers in if the node has caught up, or if they must not wait for that.
     pub fn judge_serving(&mut self, has_caught_up: bool, view: &View, now: Duration) {
-        if has_caught_up || view.logged_bytes.is_some_and(|unread| is_wrapping(unread, view)) {
+        if has_caught_up
+            || self.has_waited.get()
+            || view.logged_bytes.is_some_and(|unread| is_wrapping(unread, view))
+        {
             self.serving_since.get_or_insert(now);
         }
     }
@@ -219,7 +234,8 @@ impl FillBudget {
     /// The times at which a pause may end.
     pub fn pause_ends(&self, view: &View) -> impl Iterator<Item = Duration> {
         let first_calls_by = view.kept_and_grown_bytes.map(|_| self.first_calls_by);
-        first_calls_by.into_iter().chain(self.head_start_ends())
+        let spared_until = view.room_before_consumer_bytes.map(|_| self.spares_places_until);
+        first_calls_by.into_iter().chain(spared_until).chain(self.head_start_ends())
     }
 
     /// Whether a slot that is not live and lacks so many indices waits, so that consumers are ahead
@@ -231,14 +247,19 @@ impl FillBudget {
         view: &View,
         now: Duration,
     ) -> bool {
-        if self.head_start_ends().is_some_and(|end| now >= end) {
+        let [own, open] = [indices, open_indices.sum()].map(bytes_of);
+        let growth = view.kept_and_grown_bytes.map(|(kept, grown)| (kept, grown + open + own));
+        let growth =
+            growth.filter(|(_, growth)| *growth > view.fill_limit_bytes / FIRST_GROWTH_ONE_IN);
+        let nears_consumer = view.room_before_consumer_bytes.is_some_and(|room| own + open > room);
+        if growth.is_some() && nears_consumer && now < self.spares_places_until {
+            self.has_waited.set(true);
+            return true;
+        } else if self.head_start_ends().is_some_and(|end| now >= end) {
             return false;
         }
-        let [own, open] = [indices, open_indices.sum()].map(bytes_of);
-        let outruns_first_calls = view.kept_and_grown_bytes.is_some_and(|(kept, grown)| {
-            let growth = grown + open + own;
-            growth > view.fill_limit_bytes / FIRST_GROWTH_ONE_IN && is_wrapping(kept + growth, view)
-        });
+        let outruns_first_calls =
+            growth.is_some_and(|(kept, growth)| is_wrapping(kept + growth, view));
         // Its own size is left out here, or the log would never reach the mark that lets consumers in.
         let is_due = view.logged_bytes.is_some_and(|unread| is_wrapping(unread + open, view));
         is_due || (outruns_first_calls && now < self.first_calls_by)

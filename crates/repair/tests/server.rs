@@ -45,7 +45,7 @@ impl Host for BusyHost {
         unreachable!("it fetches nothing")
     }
 
-    async fn log_late(&self, _: Arc<Draft>) -> bool {
+    async fn log_late(&self, _: Arc<Draft>, _: &Arc<Service<Self>>) -> bool {
         false
     }
 

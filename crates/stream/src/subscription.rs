@@ -335,6 +335,11 @@ impl Subscription {
         (self.cursor.next_seq, self.cursor.unix_us)
     }
 
+    /// The segment of the log that it has read up to. `None` if it fetches what is trimmed by itself.
+    pub fn needs_segment(&self) -> Option<u64> {
+        (self.if_too_old != IfTooOld::Fill).then(|| self.lookahead.segment())
+    }
+
     /// As [`poll`](Self::poll), without ever waiting for the disk. It leaves errors to that too.
     pub fn poll_memory(&mut self) -> Polled {
         match self.read_batch(&self.log.memory_only()) {

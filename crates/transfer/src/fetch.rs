@@ -20,6 +20,8 @@ pub struct BlockCheck {
     sets: usize,
     parity: RangeSet<u32>,
     is_broken: bool,
+    /// How many sets are wanted, if it checks only a stretch of a block.
+    stretch: Option<usize>,
 }
 
 #[derive(Debug)]
@@ -33,13 +35,27 @@ impl BlockCheck {
     /// Starts with nothing.
     pub fn new(chain_version: u16, slot: u64, id: Root) -> Self {
         let parity = RangeSet::new();
-        Self { chain_version, slot, id, front: None, sets: 0, parity, is_broken: false }
+        Self {
+            chain_version,
+            slot,
+            id,
+            front: None,
+            sets: 0,
+            parity,
+            is_broken: false,
+            stretch: None,
+        }
+    }
+
+    /// Wants only so many sets, back from the one with `last_root`, of a block that was checked before.
+    pub fn of_stretch(chain_version: u16, slot: u64, last_root: Root, sets: usize) -> Self {
+        Self { stretch: Some(sets), ..Self::new(chain_version, slot, last_root) }
     }
 
     /// The root of the next set needed. `None` once the block is whole, or known to break a rule.
     pub fn wanted_root(&self) -> Option<Root> {
         match &self.front {
-            _ if self.is_broken => None,
+            _ if self.is_broken || self.stretch == Some(self.sets) => None,
             None => Some(self.id),
             Some(front) => (front.index > 0).then_some(front.chained_root),
         }
@@ -53,7 +69,7 @@ impl BlockCheck {
         }
         let parity = set.coding().first_parity..set.coding().parity_end();
         let joins = match &self.front {
-            None => set.ends_block(),
+            None => set.ends_block() || self.stretch.is_some(),
             Some(next) => {
                 !set.ends_block()
                     && set.end() == next.index

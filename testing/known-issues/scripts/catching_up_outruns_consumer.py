@@ -1,5 +1,6 @@
 """A consumer is over half a log behind, and calls all the while as its node restarts beside a quick
 peer. It is a race, so it is tried on several nodes. Control: the peer is cut off for 0.7 s.
+With `late=3` the consumer first calls 3 s after the start.
 
 Exit 1 if the consumer gets `too_old`.
 """
@@ -9,6 +10,8 @@ import signal
 from rigs.basics import CONTROL, opt, sleep, until
 from rigs.chains import give, leaders
 from rigs.cluster import Consumer, main
+
+LATE = opt("late", 0)
 
 
 async def case(net):
@@ -36,7 +39,8 @@ async def case(net):
     await blocks(opt("behind", 30), everyone)
     for node, consumer in zip(nodes, slow, strict=True):
         await node.stop(signal.SIGTERM)
-        await consumer.move(node)
+        if not LATE:
+            await consumer.move(node)
     await blocks(22, [holder])
     for node, consumer in zip(nodes, slow, strict=True):
         if CONTROL:
@@ -44,6 +48,9 @@ async def case(net):
         await node.start()
         await sleep(0.7)
         net.heal()
+        if LATE:
+            await sleep(LATE)
+            await consumer.move(node)
         await until(lambda: consumer.exits or net.signed.keys() <= consumer.blocks.keys(), 4)
         net.say(consumer.account(net.signed), [it[3] for it in consumer.exits])
         if consumer.exits:

@@ -1,6 +1,7 @@
 """One of four members has just started, and has no tip. A block is lost for good, and five fills of
 another member go on asking for it. Control: the first member is down.
 With `large=1` the lost block's child, which each History call keeps meanwhile, is on the disk.
+With `small=1` the member has nearly the least `memory-limit` that it accepts.
 
 Exit 1 if `keelway fetch` of a block in that member's own log gets `busy`.
 """
@@ -18,6 +19,8 @@ async def case(net):
     leaders(net)
     net.flags = dict(window_behind=10, log_limit="32MiB", owners=1)
     *nodes, unready = net.members(4)
+    if opt("small", 0):
+        nodes[1].flags = dict(memory_limit="192MiB")
     if not CONTROL:
         await unready.start(tip="host")
     await net.start(nodes)

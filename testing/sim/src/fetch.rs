@@ -120,7 +120,7 @@ fn load((slot, id): BlockName, found: Result<Found, Unfound>) -> Option<FetchedB
     let Found { parent_slot, parent_id, bytes, batch_ends, sets, parts } = found.ok()?;
     let (id, parent_id) = (id.to_vec().into(), parent_id.to_vec().into());
     let block = Block { slot, id, parent_slot, parent_id, bytes: bytes.into() };
-    let pieces = parts.collect::<Result<_, _>>().expect("a temporary file reads back");
+    let pieces = parts.collect::<Result<_, _>>().ok()?;
     Some(FetchedBlock { block, batch_ends, sets, conflict: None, pieces })
 }
 

@@ -342,7 +342,7 @@ impl SimDisk {
         self.0.lock().used_bytes()
     }
 
-    /// The most that [`Self::used_bytes`] has been.
+    /// The most that [`Self::used_bytes`] has been, with the temporary files as of their writes.
     pub fn most_used_bytes(&self) -> u64 {
         self.0.lock().most_used_bytes
     }

@@ -13,7 +13,7 @@ pub const TINY: Options = Options {
     limit_bytes: 330 << 10,
     headroom_bytes: 0,
     least_kept_bytes: 256 << 20,
-    most_lent_bytes: 0,
+    temporary_bytes: 0,
     segment_bytes: 64 << 10,
     cache_bytes: 16 << 10,
 };

@@ -9,7 +9,13 @@ use crate::model::{Model, TINY, open, read_all};
 
 const DISK_BYTES: u64 = 4 << 20;
 const MARGIN_BYTES: u64 = DISK_BYTES / 8;
-const OPTIONS: Options = Options { limit_bytes: 3 << 20, least_kept_bytes: 256 << 10, ..TINY };
+const FULL_BYTES: u64 = 3 << 20;
+const OPTIONS: Options = Options {
+    limit_bytes: FULL_BYTES + (1 << 20),
+    temporary_bytes: 1 << 20,
+    least_kept_bytes: 256 << 10,
+    ..TINY
+};
 
 fn full_log() -> (SimDisk, Model, Log) {
     let (disk, mut model) = (SimDisk::new(1), Model::new(1));
@@ -56,11 +62,11 @@ fn a_log_on_a_crowded_disk_leaves_room_for_other_files_and_takes_it_back() {
     let capacity = reader.room().capacity_bytes();
     assert!(capacity.abs_diff(left - MARGIN_BYTES) < 16 << 10, "{capacity}");
     assert!(!reader.room().is_lacking());
-    reader.temporary_file().unwrap().write_all_at(&[1; 400 << 10], 0).unwrap();
+    assert!(reader.temporary_file().unwrap().write_all_at(&[1; 400 << 10], 0).unwrap());
 
     disk.set_capacity(Some(DISK_BYTES));
     make_room(&mut log, &mut model);
-    assert_eq!(reader.room().capacity_bytes(), OPTIONS.limit_bytes);
+    assert_eq!(reader.room().capacity_bytes(), FULL_BYTES);
     model.check(&reader);
 }
 
@@ -76,7 +82,7 @@ fn a_write_that_a_quota_refuses_has_the_log_make_room_for_a_while() {
     }
     assert!((MARGIN_BYTES * 3 / 4..MARGIN_BYTES * 3 / 2).contains(&(before - disk.used_bytes())));
     log.measure_room(Duration::from_secs(100));
-    assert_eq!(room.capacity_bytes(), OPTIONS.limit_bytes);
+    assert_eq!(room.capacity_bytes(), FULL_BYTES);
 }
 
 #[test]

@@ -1,4 +1,4 @@
-//! Temporary files share the log's limit.
+//! Temporary files share the log's limit, and never make it trim.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -8,65 +8,64 @@ use keelway_log::{Log, Options, SimDisk, TemporaryFile};
 use crate::model::{Model, TINY};
 
 const LIMIT_BYTES: u64 = 4 << 20;
-const OPTIONS: Options =
-    Options { limit_bytes: LIMIT_BYTES, most_lent_bytes: LIMIT_BYTES / 2, ..TINY };
+const OWN_BYTES: u64 = LIMIT_BYTES / 32;
+const OPTIONS: Options = Options { limit_bytes: LIMIT_BYTES, temporary_bytes: OWN_BYTES, ..TINY };
 const PART: [u8; 8192] = [1; 8192];
+
+fn fill(log: &mut Log, model: &mut Model, mut check: impl FnMut()) {
+    while model.kept_from == 0 {
+        model.write(log, 1).unwrap();
+        log.measure_room(Duration::ZERO);
+        check();
+    }
+}
 
 fn full_log(disk: &SimDisk) -> (Log, Model) {
     let (mut log, mut model) = (Log::open(Arc::new(disk.clone()), OPTIONS).unwrap(), Model::new(1));
-    while model.kept_from == 0 {
-        model.write(&mut log, 1).unwrap();
-        log.measure_room(Duration::ZERO);
-    }
+    fill(&mut log, &mut model, || {});
     (log, model)
 }
 
-/// Without threads, a write fails where it would wait. Also returns the most that the disk held.
-fn file_of(bytes: u64, disk: &SimDisk, log: &mut Log, model: &mut Model) -> (TemporaryFile, u64) {
-    let (file, mut peak) = (log.reader().temporary_file().unwrap(), 0);
-    for offset in (0..bytes).step_by(PART.len()) {
-        let is_written = (0..3).any(|_| {
-            let is_written = file.write_all_at(&PART, offset).is_ok();
-            peak = peak.max(disk.used_bytes() + offset + u64::from(is_written) * PART.len() as u64);
-            if !is_written {
-                log.measure_room(Duration::ZERO);
-                model.trim(log).unwrap();
-            }
-            is_written
-        });
-        assert!(is_written, "at byte {offset}");
-    }
-    (file, peak)
+/// Also returns how many of the bytes it took.
+fn file_of(bytes: u64, log: &Log) -> (TemporaryFile, u64) {
+    let file = log.reader().temporary_file().unwrap();
+    let parts = (0..bytes).step_by(PART.len()).filter(|&at| file.write_all_at(&PART, at).unwrap());
+    let taken = (parts.count() * PART.len()) as u64;
+    (file, taken)
 }
 
 #[test]
 fn a_full_log_and_its_temporary_files_keep_within_the_limit_together() {
     let disk = SimDisk::new(1);
     let (mut log, mut model) = full_log(&disk);
-    let (file, peak) = file_of(LIMIT_BYTES / 2, &disk, &mut log, &mut model);
-    assert!((LIMIT_BYTES / 8 * 7..=LIMIT_BYTES).contains(&peak), "{peak}");
-    model.check(&log.reader());
+    let (small, _) = file_of(OWN_BYTES / 2, &log);
+    let (huge, taken) = file_of(2 * LIMIT_BYTES, &log);
+    assert!(disk.used_bytes() + OWN_BYTES / 2 + taken <= LIMIT_BYTES, "{taken}");
+    assert!(small.is_kept() && !huge.read_exact_at(&mut [0], 0).unwrap());
 
-    drop(file);
     log.measure_room(Duration::ZERO);
-    let kept_from = model.kept_from;
-    while model.kept_from == kept_from {
-        model.write(&mut log, 1).unwrap();
-    }
-    assert!(disk.used_bytes() > LIMIT_BYTES / 4 * 3, "the log did not get its room back");
+    assert_eq!(log.segment_to_trim(), None);
+    model.check(&log.reader());
 }
 
 #[test]
-fn a_small_temporary_file_trims_nothing_and_a_huge_one_only_half_of_the_log() {
+fn a_growing_log_takes_its_room_back_from_a_temporary_file() {
     let disk = SimDisk::new(1);
-    let (mut log, mut model) = full_log(&disk);
-    let kept_from = model.kept_from;
-    let _small = file_of(LIMIT_BYTES / 64, &disk, &mut log, &mut model);
+    let mut log = Log::open(Arc::new(disk.clone()), OPTIONS).unwrap();
     log.measure_room(Duration::ZERO);
-    assert_eq!((model.kept_from, log.segment_to_trim()), (kept_from, None));
+    let (file, taken) = file_of(LIMIT_BYTES / 4, &log);
+    assert!(file.is_kept());
+    let fits = || assert!(!file.is_kept() || disk.used_bytes() + taken <= LIMIT_BYTES);
+    fill(&mut log, &mut Model::new(1), fits);
+    assert!(!file.is_kept());
+}
 
-    let _huge = file_of(2 * LIMIT_BYTES, &disk, &mut log, &mut model);
-    log.measure_room(Duration::ZERO);
-    model.trim(&mut log).unwrap();
-    assert!(log.reserved_bytes().abs_diff(LIMIT_BYTES / 2) < 2 * TINY.segment_bytes);
+#[test]
+fn only_a_stale_temporary_file_makes_way_for_a_newer_one() {
+    let disk = SimDisk::new(1);
+    let (log, _) = full_log(&disk);
+    let (old, _) = file_of(OWN_BYTES, &log);
+    assert!(!file_of(OWN_BYTES, &log).0.is_kept() && old.is_kept());
+    disk.set_time(Duration::from_secs(60));
+    assert!(file_of(OWN_BYTES, &log).0.is_kept() && !old.is_kept());
 }

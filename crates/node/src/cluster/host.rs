@@ -11,7 +11,7 @@ use keelway_log::{Options, Position};
 use keelway_pool::{Queue, run};
 use keelway_relay::Relay;
 use keelway_repair::local::{Chain, LocalLog};
-use keelway_repair::net::Host;
+use keelway_repair::net::{Host, Service};
 use keelway_repair::serve::completing;
 use keelway_repair::{Readiness, Repairer, View};
 use keelway_sequencer::LatePart;
@@ -29,6 +29,8 @@ use crate::evidence::Evidence;
 /// A ledger that takes this long to answer has a slow or full disk.
 const CONGESTED_WAIT: Duration = Duration::from_millis(500);
 const MOST_CONSUMER_LAG: Duration = Duration::from_secs(1);
+/// This part of the log is left for the live blocks that come before a far consumer reads on.
+const CONSUMER_MARGIN_ONE_IN: u64 = 8;
 const TIP_WAIT: Duration = Duration::from_millis(50);
 const FORWARDED_SETS_AT_ONCE: usize = 8;
 const FORWARD_TURNS: usize = 8;
@@ -36,6 +38,8 @@ const SLOT_TURNS: usize = 256;
 const RELAY_WAIT: Duration = Duration::from_millis(2);
 /// The most sets of a late block that go into one commit: 1 MB in 32:32 sets, and 2 MB at most.
 const LATE_SETS_AT_ONCE: usize = 32;
+/// A late block that is being fetched again gives way after this long to one that is at hand.
+const TURN_OF_SECOND_PASS: Duration = Duration::from_secs(10);
 
 pub struct PeerHost {
     core: Arc<Core>,
@@ -50,6 +54,8 @@ pub struct PeerHost {
     unread_from: parking_lot::Mutex<Position>,
     /// The ledger takes one late block at a time. Small ones go in one step, and so share a turn.
     late_turn: RwLock<()>,
+    /// Has a receiver for each block that waits for that turn with all of its bytes.
+    at_hand: watch::Sender<()>,
     /// Two fetches of one block can end together, and only the first may forward it.
     slot_turns: [Mutex<()>; SLOT_TURNS],
     /// The slots whose blocks were being fetched whole at repair's last step.
@@ -60,6 +66,7 @@ pub struct PeerHost {
 
 impl PeerHost {
     pub fn new(core: Arc<Core>, relay: Relay) -> Self {
+        core.unread.stored_places().into_iter().for_each(|it| core.feed.places().remember(it));
         Self {
             log: LocalLog::new(core.archive.clone()).into(),
             relay,
@@ -68,6 +75,7 @@ impl PeerHost {
             log_at_start: (core.reader.segments().start, core.reader.end()),
             unread_from: core.reader.end().into(),
             late_turn: RwLock::default(),
+            at_hand: watch::Sender::default(),
             slot_turns: std::array::from_fn(|_| Mutex::default()),
             late_slots: Default::default(),
             consumers: (Instant::now(), false).into(),
@@ -105,6 +113,16 @@ impl PeerHost {
         let (oldest, end) = self.log_at_start;
         let kept = self.bytes_before(end).saturating_sub(oldest * self.segment_bytes());
         (kept, self.grown_since(end))
+    }
+
+    /// How much may be logged before a trim comes near the consumer that is furthest behind. It may be
+    /// a segment behind what it was sent, and the spare file and the newest one take two more.
+    fn room_before_consumer_bytes(&self) -> Option<u64> {
+        let reader = &self.core.reader;
+        let segment = *self.core.feed.places().since(reader.segments().start).first()?;
+        let capacity = reader.room().capacity_bytes();
+        let margin = (capacity / CONSUMER_MARGIN_ONE_IN).max(3 * self.segment_bytes());
+        Some(capacity.saturating_sub(margin + self.grown_since(Position::start_of(segment))))
     }
 
     /// About how much the log has grown since consumers were last able to read it.
@@ -162,13 +180,27 @@ impl PeerHost {
         }
     }
 
+    /// Ends once a block that began its turn then must give it up. Otherwise a peer that trickles its
+    /// sets the second time would hold up all late blocks.
+    async fn end_of_turn(&self, began: Instant) {
+        while began.elapsed() < TURN_OF_SECOND_PASS || self.at_hand.is_closed() {
+            tokio::time::sleep(TURN_OF_SECOND_PASS / 10).await;
+        }
+    }
+
     /// Returns whether the ledger took every part.
-    async fn feed_late(&self, draft: Arc<Draft>) -> Result<bool, Unfound> {
+    async fn feed_late(
+        &self,
+        draft: Arc<Draft>,
+        service: &Arc<Service<Self>>,
+    ) -> Result<bool, Unfound> {
         let (core, slot) = (self.core.clone(), draft.slot());
         let has_ended =
             move |ledger: &mut Ledger| ledger.sequencer().lacking(core.window()).has_ended(slot);
         let sized = draft.clone();
-        let (sets, bytes) = run(Queue::Host, move || sized.size()).await;
+        let ((sets, bytes), is_kept) =
+            run(Queue::Host, move || (sized.size(), sized.is_kept())).await;
+        let waits_at_hand = is_kept.then(|| self.at_hand.subscribe());
         let _slots_turn = self.slot_turns[slot as usize % SLOT_TURNS].lock().await;
         let is_small = sets < LATE_SETS_AT_ONCE && bytes <= SMALL_BYTES;
         // A larger step would not fit in the room that the log keeps free under its limit.
@@ -177,6 +209,8 @@ impl PeerHost {
             true => (Some(self.late_turn.read().await), None),
             false => (None, Some(self.late_turn.write().await)),
         };
+        drop(waits_at_hand);
+        let began = Instant::now();
         let has_ended = self.core.with_ledger(has_ended).await != Some(false);
         let forwards_from = (has_ended && self.relay.forwards()).then(|| self.core.archive.clone());
         let finish = move || {
@@ -187,7 +221,7 @@ impl PeerHost {
         loop {
             let read = move || (next_step(&mut rest, step_bytes), rest);
             let (step, unread) = run(Queue::Host, read).await;
-            let ((parts, is_last), core) = (step?, self.core.clone());
+            let ((parts, then), core) = (step?, self.core.clone());
             let is_taken = if has_ended {
                 if let Some(logged) = &logged
                     && !self.forward_late(&parts, logged).await
@@ -211,28 +245,46 @@ impl PeerHost {
                 }
                 true
             };
-            if is_last || !is_taken {
-                return Ok(is_taken);
+            match then {
+                _ if !is_taken => return Ok(false),
+                Then::End => return Ok(true),
+                Then::More => {}
+                Then::Fetch(draft) => tokio::select! {
+                    biased;
+                    () = self.end_of_turn(began) => return Ok(false),
+                    () = service.clone().fetch_again(draft) => {}
+                },
             }
             rest = unread;
         }
     }
 }
 
-/// The next parts of a late block, up to the one that reaches `bytes`, and whether none is left.
+/// What follows a step of a late block.
+enum Then {
+    More,
+    Fetch(Arc<Draft>),
+    End,
+}
+
+/// The next parts of a late block, up to the one that reaches `bytes`.
 fn next_step(
     rest: &mut impl Iterator<Item = Result<LatePart, Unfound>>,
     mut bytes: u64,
-) -> Result<(Vec<LatePart>, bool), Unfound> {
+) -> Result<(Vec<LatePart>, Then), Unfound> {
     let mut parts = Vec::new();
     while parts.len() < LATE_SETS_AT_ONCE && bytes > 0 {
-        let Some(part) = rest.next().transpose()? else { return Ok((parts, true)) };
+        let part = match rest.next() {
+            None => return Ok((parts, Then::End)),
+            Some(Err(Unfound::Again(draft))) => return Ok((parts, Then::Fetch(draft))),
+            Some(part) => part?,
+        };
         if let LatePart::Set { set, logged_at: None } = &part {
             bytes = bytes.saturating_sub(set.payload_len() as u64);
         }
         parts.push(part);
     }
-    Ok((parts, false))
+    Ok((parts, Then::More))
 }
 
 fn log_late(core: &Arc<Core>, relay: &Relay, ledger: &mut Ledger, part: LatePart) -> bool {
@@ -275,6 +327,7 @@ impl Host for PeerHost {
         view.root = self.core.tip.lock().host().root;
         view.logged_bytes = Some(self.logged_bytes());
         view.kept_and_grown_bytes = Some(self.kept_and_grown_bytes());
+        view.room_before_consumer_bytes = self.room_before_consumer_bytes();
         view.consumers_keep_up = self.consumers_keep_up();
         view.is_memory_short = !self.core.can_lend_to_transfers();
         view.full_slots = {
@@ -325,8 +378,8 @@ impl Host for PeerHost {
         crate::fetch::drafts(&self.core)
     }
 
-    async fn log_late(&self, draft: Arc<Draft>) -> bool {
-        let logged = self.feed_late(draft).await;
+    async fn log_late(&self, draft: Arc<Draft>, service: &Arc<Service<Self>>) -> bool {
+        let logged = self.feed_late(draft, service).await;
         if let Err(error @ (Unfound::DamagedLog(_) | Unfound::Unwritable(_))) = &logged {
             tracing::warn!(?error, "a late block could not be logged, and will be fetched again");
         }

@@ -159,6 +159,13 @@ impl Cluster {
         member.run(|service| service.fetch(draft, plan)).await.unwrap_or_default()
     }
 
+    /// Adds to the draft of a stretch that found no room on the disk.
+    pub async fn fetch_again(&self, draft: Arc<Draft>) {
+        if let Some(member) = &self.member {
+            member.run(|service| service.fetch_again(draft)).await;
+        }
+    }
+
     /// Logs a whole draft, as repair does with a block that it has fetched.
     pub async fn log_fetched(&self, draft: Arc<Draft>) {
         if let Some(member) = &self.member {

@@ -6,11 +6,13 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use keelway_fragment::{BlockEncoder, BlockPlan, END_OF_BLOCK, Root, SetPlan, Shape};
-use keelway_node::{Host, Node, Refusal, Schedule, Settings};
+use keelway_node::proto::{FollowKind, Inventory};
+use keelway_node::settings::Size;
+use keelway_node::{Host, Node, Refusal, Schedule, Settings, Start};
 use keelway_peers::{Answer, Call, Reply, Request};
 use tokio::net::{TcpListener, TcpStream};
 
-use crate::rig::{Block, CHAIN, Rig, endpoint, key};
+use crate::rig::{Block, CHAIN, Rig, TIP, endpoint, key};
 
 const SLOT: u64 = 600;
 const SHAPE: Shape = Shape { k: 4, m: 8 };
@@ -268,4 +270,55 @@ async fn the_only_holder_is_called_again_after_it_hung_up_or_was_silent() {
         }
     });
     stage.fetch().await;
+}
+
+/// Node 0 holds `block`, which is larger than all of node 1's log. That is full of newer blocks.
+async fn beside_a_small_full_log(block: &Block) -> Rig {
+    let mut rig = Rig::new(2);
+    rig.preload(0, &[block]).await;
+    rig.start(0);
+    rig.settings.log_limit = Size::mib(4);
+    let newer = Vec::from_iter((TIP - 19..=TIP).map(|slot| Block::new(slot, 8, 0)));
+    rig.preload(1, &Vec::from_iter(&newer)).await;
+    rig.start(1);
+    rig.until_ready().await;
+    rig
+}
+
+#[tokio::test]
+async fn a_block_larger_than_a_full_log_is_fetched_within_its_limit_and_trims_nothing() {
+    let block = Block::new(SLOT, 200, 0);
+    let rig = beside_a_small_full_log(&block).await;
+    let node = &rig.nodes[&1];
+    let mut oldest = node.subscribe(Start::Oldest).await.unwrap();
+    assert!(node.fetch_block(SLOT, block.id()).await.unwrap().pieces.concat() == block.bytes);
+    assert!(rig.disks[1].most_used_bytes() <= 4 << 20, "{}", rig.disks[1].most_used_bytes());
+    assert!(oldest.next_batch().await.is_ok());
+}
+
+#[tokio::test]
+async fn a_follower_gets_an_ancestor_that_has_no_room_beside_the_log() {
+    let block = Block::new(SLOT, 200, 0);
+    let rig = beside_a_small_full_log(&block).await;
+    let child = keelway_node::proto::Block {
+        slot: SLOT + 1,
+        id: vec![5; 32].into(),
+        parent_slot: SLOT,
+        parent_id: block.id().to_vec().into(),
+        bytes: 0,
+    };
+    let mut has = Inventory::from_slot(SLOT);
+    has.note(&FollowKind::Block(child)).unwrap();
+    let (mut follower, mut bytes) = (rig.nodes[&1].follow(has).unwrap(), Vec::new());
+    loop {
+        for event in follower.next_batch().await.unwrap().events {
+            match event.kind {
+                Some(FollowKind::Range(range)) if range.slot == SLOT => bytes.extend(range.data),
+                Some(FollowKind::Block(it)) if it.slot == SLOT => {
+                    return assert!(bytes == block.bytes);
+                }
+                _ => {}
+            }
+        }
+    }
 }

@@ -182,6 +182,32 @@ async fn a_late_blocks_commits_are_as_small_as_a_small_log_needs() {
 }
 
 #[tokio::test]
+async fn a_late_block_that_has_no_room_beside_a_full_log_is_logged_within_the_limit() {
+    let blocks = [chain(TIP - 29..=TIP - 10, 8), chain(TIP - 9..=TIP, 1)];
+    let late = Block::new(blocks[1][1].slot, 34, 0);
+    let mut rig = Rig::new(3);
+    rig.settings.window_behind = 5;
+    rig.preload(2, &[&late]).await;
+    rig.settings.log_limit = Size::mib(4);
+    for node in 0..2 {
+        live_through(&rig, node, &blocks[0], usize::MAX).await;
+        live_through(&rig, node, &blocks[1][..2], 0).await;
+        live_through(&rig, node, &blocks[1][2..], usize::MAX).await;
+        rig.start(node);
+    }
+    rig.until_ready().await;
+    crate::until("the slot has ended", || rig.nodes[&0].status().chain.unwrap().gaps > 0).await;
+    rig.start(2);
+    let logged = || rig.nodes[&0].status().chain.unwrap().late_blocks > 0;
+    crate::until("the block is logged", logged).await;
+    rig.stop(1);
+    rig.stop(2);
+    let fetched = rig.nodes[&0].fetch_block(late.slot, late.id()).await.unwrap();
+    assert!(fetched.pieces.concat() == late.bytes);
+    assert!(rig.disks[0].most_used_bytes() <= 4 << 20, "{}", rig.disks[0].most_used_bytes());
+}
+
+#[tokio::test]
 async fn a_conflict_in_a_slot_that_has_ended_is_still_learned_from_peers() {
     let (blocks, slot) = (chain(TIP - 9..=TIP, 2), TIP - 8);
     let mut rig = Rig::new(3);
@@ -505,4 +531,30 @@ async fn a_refused_consumer_counts_though_others_call_at_the_same_moment() {
     assert!(call(&ahead).await.is_err());
     _ = tokio::join!(call(&ahead), call(&ahead), call(&behind));
     until_consumers_are_let_in(&rig).await;
+}
+
+#[tokio::test]
+async fn catching_up_waits_for_a_consumer_that_was_far_behind_before_the_start() {
+    let mut rig = Rig::new(2);
+    let blocks = chain(TIP - 35..=TIP, 8);
+    rig.preload(1, &Vec::from_iter(&blocks)).await;
+    rig.start(1);
+    rig.settings.log_limit = Size::mib(8);
+    let alone = rig.try_start(0, Settings { peers: None, ..rig.settings.clone() }).unwrap();
+    alone.set_tip(Some(TIP));
+    let behind = alone.subscribe(Start::Oldest).await.unwrap().next_batch().await.unwrap().cursor;
+    for block in &blocks[..18] {
+        alone.submit_fragments(block.fragments()).await.unwrap();
+    }
+    alone.stop().unwrap();
+    rig.start(0);
+    let node = &rig.nodes[&0];
+    // Polls go on for longer than any consumer that calls all the while would need.
+    crate::until("seconds have passed", || node.status().uptime_ms >= 3000).await;
+    let mut subscriber = node.subscribe(Start::Cursor(behind)).await.unwrap();
+    let mut count = 0;
+    while count < blocks.len() {
+        let events = subscriber.next_batch().await.unwrap().events;
+        count += events.iter().filter(|it| matches!(it.kind, Some(Kind::Block(_)))).count();
+    }
 }

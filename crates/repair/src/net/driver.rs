@@ -106,7 +106,7 @@ impl LateTasks {
             };
             // Many quick blocks in a row must keep catching up from giving up too.
             note_progress().await;
-            LateEnd { number, is_logged: service.parts.host.log_late(draft).await, givers }
+            LateEnd { number, is_logged: service.log_fetched(draft).await, givers }
         });
         self.by_number.retain(|_, task| !task.is_finished());
         self.by_number.insert(number, task);

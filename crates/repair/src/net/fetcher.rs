@@ -29,7 +29,7 @@ use keelway_peers::checked::{CheckedReply, Page};
 use keelway_peers::{Answer, Call, Reply, Request};
 use keelway_transfer::draft::Draft;
 use keelway_transfer::history::Listing;
-use keelway_transfer::{Ask, FIRST_PATIENCE, Miss, Outcome, Plan, Report, Route, Scope};
+use keelway_transfer::{Ask, FIRST_PATIENCE, Limit, Miss, Outcome, Plan, Report, Route, Scope};
 
 /// An answer's last set may reach this far beyond the indices asked for.
 pub(super) const OVERSHOOT: usize = MAX_SHARDS as usize - 1;
@@ -120,7 +120,16 @@ impl<H: Host> Route for NetRoute<'_, H> {
 impl<H: Host> Service<H> {
     /// See [`Host::log_late`].
     pub async fn log_fetched(self: Arc<Self>, draft: Arc<Draft>) -> bool {
-        self.parts.host.log_late(draft).await
+        self.parts.host.log_late(draft, &self).await
+    }
+
+    /// Fetches the draft of an [`Unfound::Again`](keelway_transfer::draft::Unfound::Again).
+    pub async fn fetch_again(self: Arc<Self>, draft: Arc<Draft>) {
+        for scope in [Scope::Holders(draft.givers()), Scope::Everyone] {
+            if draft.wanted().is_some() {
+                self.clone().fetch(draft.clone(), Plan { scope, limit: Limit::Needed }).await;
+            }
+        }
     }
 
     /// Adds to `draft` what peers have, until it wants no more or none gives any.
@@ -136,6 +145,7 @@ impl<H: Host> Service<H> {
             has_member_answered: AtomicBool::new(false),
         };
         let report = self.transfers.run(&route, plan, everyone).await;
+        draft.note_givers(&report.givers);
         Report { is_answered: route.has_member_answered.into_inner(), ..report }
     }
 

@@ -32,7 +32,7 @@ use keelway_transfer::draft::{Draft, Drafts};
 const CONCURRENT_SEARCHES: usize = 2;
 
 /// The node that a [`Service`] works for.
-pub trait Host: Send + Sync + 'static {
+pub trait Host: Sized + Send + Sync + 'static {
     /// Its log.
     fn log(&self) -> &LocalLog;
     /// Its schedule as it is now.
@@ -53,8 +53,12 @@ pub trait Host: Send + Sync + 'static {
     /// What its drafts start from.
     fn drafts(&self) -> Drafts;
     /// Gives a draft from [`Drafts::for_log`] to the ledger if it is whole, or to the owner if its
-    /// slot has not ended. Returns whether they took it.
-    fn log_late(&self, draft: Arc<Draft>) -> impl Future<Output = bool> + Send;
+    /// slot has not ended. Returns whether they took it. What found no room comes from the `service` again.
+    fn log_late(
+        &self,
+        draft: Arc<Draft>,
+        service: &Arc<Service<Self>>,
+    ) -> impl Future<Output = bool> + Send;
     /// Gives the ledger the proof of a conflict in a slot that may have ended.
     fn log_late_proof(&self, _proof: CheckedProof) {}
     /// Gives the ledger the proof that a block in its log has another version.

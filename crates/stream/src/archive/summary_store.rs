@@ -245,7 +245,7 @@ fn open_store(
         headroom_bytes: 0,
         // The main log makes room. Days of summaries are not worth giving up for it.
         least_kept_bytes: u64::MAX,
-        most_lent_bytes: 0,
+        temporary_bytes: 0,
         segment_bytes: (limit_bytes / 64).clamp(16 << 10, 4 << 20),
         cache_bytes: 0,
     };

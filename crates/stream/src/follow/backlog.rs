@@ -89,11 +89,22 @@ impl Backlog {
     }
 
     pub fn is_empty(&self) -> bool {
+        self.is_idle() && self.giving.iter().all(Option::is_none)
+    }
+
+    /// Whether it has nothing to do, at least until the next piece of an ancestor comes.
+    pub fn is_idle(&self) -> bool {
+        let starved = self.giving.iter().flatten().find(|it| it.is_starved).map(|it| it.slot);
+        let waits = |slots: &SlotSet| slots.runs().flatten().all(|slot| Some(slot) == starved);
         self.unlisted_from.is_none()
-            && self.current.is_empty()
-            && self.old.is_empty()
-            && self.fetched.is_empty()
-            && self.giving.iter().all(Option::is_none)
+            && waits(&self.current)
+            && waits(&self.old)
+            && (self.fetched.is_empty() || starved.is_some())
+            && self.giving.iter().flatten().all(|it| it.is_starved)
+    }
+
+    pub fn note_piece(&mut self) {
+        self.giving.iter_mut().flatten().for_each(|it| it.is_starved = false);
     }
 
     /// Gives up to one batch, from the next source that has any. It waits for the disk.
@@ -129,6 +140,8 @@ impl Backlog {
                     gate.searches.note_failed(block, now);
                 }
                 self.giving[source as usize] = None;
+            } else if version.is_starved {
+                break;
             }
         }
         Ok(())

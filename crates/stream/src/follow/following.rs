@@ -122,6 +122,11 @@ impl Following {
         }
     }
 
+    /// More of an [`Ancestor`]'s pieces can be taken.
+    pub fn note_piece(&mut self) {
+        self.backlog.note_piece();
+    }
+
     /// The next events, or `None` until a commit, a preview, a search's end or a later time. It may read the disk.
     pub fn poll(&mut self, now: Duration) -> Result<Option<FollowBatch>, Refusal> {
         let log = self.archive.reader().clone();
@@ -136,7 +141,7 @@ impl Following {
             }
             let may_fit_now =
                 self.early.as_ref().is_some_and(|it| it.is_stale && it.has_passed_over);
-            Ok(self.batch(!is_at_end || !self.backlog.is_empty() || may_fit_now))
+            Ok(self.batch(!is_at_end || !self.backlog.is_idle() || may_fit_now))
         };
         read().map_err(|fault: Fault| fault.into_refusal(&log))
     }
@@ -145,7 +150,7 @@ impl Following {
     pub fn poll_memory(&mut self, now: Duration) -> Polled<FollowBatch> {
         let read = self.read_news(&self.archive.reader().memory_only(), now);
         // A consumer that is slower than the heartbeats must still get its backlog.
-        let is_idle = matches!(read, Ok(true)) && self.backlog.is_empty();
+        let is_idle = matches!(read, Ok(true)) && self.backlog.is_idle();
         match is_idle || self.gate.has_events() {
             true => self.batch(false).map_or(Polled::CaughtUp, Polled::Batch),
             false => Polled::NeedsDisk,

@@ -19,14 +19,18 @@ pub struct Ancestor {
     pub batch_ends: Vec<u32>,
     /// Its sets, in order.
     pub sets: Vec<SetEnd>,
-    /// Its bytes, in order. Taking a piece may wait for the disk.
+    /// Its bytes, in order. An empty piece means that the next has yet to come: call
+    /// [`Following::note_piece`](super::Following::note_piece) once it has.
     pub pieces: Box<dyn Iterator<Item = Result<Bytes, Refusal>> + Send>,
 }
 
 pub(super) struct Version {
     pub slot: u64,
-    /// They may start with some that the consumer has.
-    ranges: Box<dyn Iterator<Item = Result<Range, Fault>> + Send>,
+    /// They may start with some that the consumer has. `None` is one that has yet to come.
+    ranges: Box<dyn Iterator<Item = Result<Option<Range>, Fault>> + Send>,
+    /// It waits for such a range.
+    pub is_starved: bool,
+    is_fetched: bool,
     /// `None` if the slot is still open.
     block: Option<Block>,
     /// The block's size is added up from `ranges`, which then start at index 0.
@@ -68,8 +72,8 @@ impl Version {
             Some(block) if counts_bytes => block.bytes = 0,
             _ => _ = sets.drain(..had),
         }
-        let ranges = Box::new(archive.read_sets(sets).map(|set| Ok(range_of(&set?))));
-        Ok(Some(Self { slot, ranges, block, counts_bytes }))
+        let ranges = Box::new(archive.read_sets(sets).map(|set| Ok(Some(range_of(&set?)))));
+        Ok(Some(Self { slot, ranges, block, counts_bytes, is_starved: false, is_fetched: false }))
     }
 
     /// It has the consumer discard any other version that it has begun.
@@ -84,16 +88,21 @@ impl Version {
         }
         let (mut start, mut chained_root) = (0, block.parent_id.clone());
         let (mut offset, mut read, mut batch_ends) = (0, BytesMut::new(), batch_ends.into_iter());
-        let ranges = sets.into_iter().map(move |SetEnd { end, root, bytes, batches }| {
-            while read.len() < bytes as usize {
+        let mut sets = sets.into_iter().peekable();
+        let ranges = std::iter::from_fn(move || {
+            while read.len() < sets.peek()?.bytes as usize {
                 let cut_short = || Err(Refusal::Busy("a fetched block was cut short".into()));
-                let piece = pieces.next().unwrap_or_else(cut_short);
-                read.extend_from_slice(&piece.map_err(Fault::Refused)?);
+                match pieces.next().unwrap_or_else(cut_short) {
+                    Ok(piece) if piece.is_empty() => return Some(Ok(None)),
+                    Ok(piece) => read.extend_from_slice(&piece),
+                    Err(refusal) => return Some(Err(Fault::Refused(refusal))),
+                }
             }
+            let SetEnd { end, root, bytes, batches } = sets.next()?;
             let batch_ends = batch_ends.by_ref().take(batches as usize);
             let batch_ends = batch_ends.map(|end| end - offset).collect();
             offset += bytes;
-            Ok(Range {
+            Some(Ok(Some(Range {
                 slot,
                 start: std::mem::replace(&mut start, end),
                 end,
@@ -103,9 +112,16 @@ impl Version {
                 batch_ends,
                 ready_unix_us: 0,
                 data: read.split_to(bytes as usize).freeze(),
-            })
+            })))
         });
-        Self { slot, ranges: Box::new(ranges), block: Some(block), counts_bytes: false }
+        Self {
+            slot,
+            ranges: Box::new(ranges),
+            block: Some(block),
+            counts_bytes: false,
+            is_starved: false,
+            is_fetched: true,
+        }
     }
 
     pub fn name(&self) -> Option<BlockName> {
@@ -118,8 +134,15 @@ impl Version {
 
     /// Offers the next range, or else the block. Returns whether there is more. It may wait for the disk.
     pub fn advance(&mut self, gate: &mut Gate, now: Duration) -> Result<bool, Fault> {
-        match self.ranges.next() {
-            Some(Ok(range)) => {
+        let next = self.ranges.next();
+        self.is_starved = matches!(next, Some(Ok(None)));
+        match next {
+            Some(Ok(None)) => return Ok(true),
+            // A peer can withhold what it gave before. The search begins again, and the ranges given stand.
+            Some(Err(Fault::Refused(Refusal::Busy(why)))) if self.is_fetched => {
+                tracing::debug!(why, "an ancestor could not be read to its end");
+            }
+            Some(Ok(Some(range))) => {
                 if let Some(block) = self.block.as_mut().filter(|_| self.counts_bytes) {
                     block.bytes += range.data.len() as u64;
                 }

@@ -1,9 +1,13 @@
 //! A block that is being fetched. Sets from the log and from peers pass the same [`BlockCheck`],
 //! and their bytes wait on the disk, so a fetch takes the same memory whatever the block's size.
+//! Bytes that find no room there are fetched [again](Parts) when they are read.
 
+mod parts;
 mod spool;
 
+use std::collections::BTreeSet;
 use std::io;
+use std::sync::Arc;
 
 use bytes::{Bytes, BytesMut};
 use keelway_fragment::{PublicKey, Root, SignedChecksum, SignedSet, WholeSet};
@@ -12,23 +16,32 @@ use keelway_sequencer::LatePart;
 use keelway_stream::archive::Archive;
 use keelway_stream::proto::SetEnd;
 use parking_lot::Mutex;
-use tokio::sync::watch;
 
-pub use self::spool::Spool;
+pub use self::parts::Parts;
+use self::spool::Spool;
 use crate::Gain;
 use crate::fetch::{BlockCheck, proven_sets};
 use crate::history::BlockName;
 
 /// The end of a block, as far back as it has been found.
 pub struct Draft {
-    slot: u64,
+    source: Source,
     /// Kept from the start, since the schedule may let go of the slot meanwhile.
     leader: PublicKey,
-    archive: Archive,
     /// Locked while the disk is waited for. `None` once it is finished.
     work: Mutex<Option<Work>>,
     wanted: Mutex<Option<Root>>,
-    bytes: watch::Sender<u32>,
+}
+
+/// Where a block's sets come from, in either pass.
+#[derive(Clone)]
+struct Source {
+    drafts: Drafts,
+    slot: u64,
+    /// Without it, only the log can give sets.
+    leader: Option<PublicKey>,
+    is_for_log: bool,
+    givers: Arc<Mutex<BTreeSet<PublicKey>>>,
 }
 
 struct Work {
@@ -73,7 +86,7 @@ pub struct Found {
     /// Its sets, in order.
     pub sets: Vec<SetEnd>,
     /// Its bytes.
-    pub parts: Spool,
+    pub parts: Parts,
 }
 
 /// Why a fetch gave no block.
@@ -85,48 +98,72 @@ pub enum Unfound {
     DamagedLog(LedgerError),
     /// The bytes could not be written.
     Unwritable(io::Error),
+    /// The next bytes found no room. Have peers add to this draft, and then read on.
+    Again(Arc<Draft>),
 }
 
 /// Each of these reads what the log has of the block, and so waits for the disk.
 impl Drafts {
     /// The block, if the log alone has it. Its sets were checked when they were logged.
     pub fn read_log(&self, block: BlockName) -> Result<Found, Unfound> {
-        self.work(block, None).finish()
+        let source = self.source(block.0, None, false);
+        source.whole_work(block.1).finish(source)
     }
 
     /// A draft for a caller. Peers can add only sets that the slot's scheduled `leader` signed.
     pub fn for_caller(&self, block: BlockName, leader: PublicKey) -> Draft {
-        self.draft(block.0, leader, self.work(block, None))
+        self.draft(block, leader, false)
     }
 
     /// The same for a block that is to be logged. It ends with [`Draft::finish_late`].
     pub fn for_log(&self, block: BlockName, leader: PublicKey) -> Draft {
-        let to_log = ToLog { leader, checksums: Vec::new() };
-        self.draft(block.0, leader, self.work(block, Some(to_log)))
+        self.draft(block, leader, true)
     }
 
-    fn draft(&self, slot: u64, leader: PublicKey, work: Work) -> Draft {
-        let (archive, wanted) = (self.archive.clone(), Mutex::new(work.wanted()));
-        let bytes = watch::Sender::new(work.bytes);
-        Draft { slot, leader, archive, work: Mutex::new(Some(work)), wanted, bytes }
+    fn draft(&self, (slot, id): BlockName, leader: PublicKey, is_for_log: bool) -> Draft {
+        let source = self.source(slot, Some(leader), is_for_log);
+        let work = source.whole_work(id);
+        Draft::new(source, leader, work)
     }
 
-    fn work(&self, (slot, id): BlockName, to_log: Option<ToLog>) -> Work {
+    fn source(&self, slot: u64, leader: Option<PublicKey>, is_for_log: bool) -> Source {
+        Source { drafts: self.clone(), slot, leader, is_for_log, givers: Arc::default() }
+    }
+}
+
+impl Source {
+    fn whole_work(&self, id: Root) -> Work {
+        let check = BlockCheck::new(self.drafts.chain_version, self.slot, id);
+        self.work(check, Spool::new(self.drafts.archive.reader().clone()))
+    }
+
+    fn work(&self, check: BlockCheck, spool: Spool) -> Work {
+        let leader = self.leader.filter(|_| self.is_for_log);
         let mut work = Work {
-            check: BlockCheck::new(self.chain_version, slot, id),
-            to_log,
-            spool: Ok(Spool::new(self.archive.reader().clone())),
+            check,
+            to_log: leader.map(|leader| ToLog { leader, checksums: Vec::new() }),
+            spool: Ok(spool),
             bytes: 0,
             batch_ends: Vec::new(),
             sets: Vec::new(),
             log_error: None,
         };
-        work.log_error = work.add_from_log(&self.archive, slot).err();
+        work.log_error = work.add_from_log(&self.drafts.archive, self.slot).err();
         work
     }
 }
 
+impl std::fmt::Debug for Draft {
+    fn fmt(&self, out: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(out, "a draft of slot {}", self.slot())
+    }
+}
+
 impl Draft {
+    fn new(source: Source, leader: PublicKey, work: Work) -> Self {
+        Self { source, leader, wanted: Mutex::new(work.wanted()), work: Mutex::new(Some(work)) }
+    }
+
     /// The root of the next set. `None` once no further set is of any use.
     pub fn wanted(&self) -> Option<Root> {
         *self.wanted.lock()
@@ -134,7 +171,7 @@ impl Draft {
 
     /// The block, if it is whole. Nothing is added afterwards. It may wait for the disk.
     pub fn finish(&self) -> Result<Found, Unfound> {
-        self.work.lock().take().ok_or(Unfound::Missing)?.finish()
+        self.work.lock().take().ok_or(Unfound::Missing)?.finish(self.source.clone())
     }
 
     /// What the ledger must log of a draft from [`Drafts::for_log`], in order. Both this and each
@@ -143,21 +180,22 @@ impl Draft {
         &self,
     ) -> Result<impl Iterator<Item = Result<LatePart, Unfound>> + use<>, Unfound> {
         let mut work = self.work.lock().take().ok_or(Unfound::Missing)?;
-        let checksums = work.to_log.take().ok_or(Unfound::Missing)?.checksums.into_iter().rev();
-        let Found { sets, mut parts, .. } = work.finish()?;
-        let mut check = self.archive.check_late(self.slot).map_err(Unfound::DamagedLog)?;
+        let mut checksums = work.to_log.take().ok_or(Unfound::Missing)?.checksums;
+        let Found { sets, mut parts, .. } = work.finish(self.source.clone())?;
+        let check = self.source.drafts.archive.check_late(self.slot());
+        let mut check = check.map_err(Unfound::DamagedLog)?;
         let mut read = BytesMut::new();
-        let mut read_set = move |bytes: usize, checksum: SignedChecksum| {
-            while read.len() < bytes {
-                read.extend_from_slice(&parts.next().ok_or(io::ErrorKind::UnexpectedEof)??);
+        let mut read_set = move || {
+            let Some(set) = sets.get(sets.len() - checksums.len()) else { return Ok(None) };
+            while read.len() < set.bytes as usize {
+                read.extend_from_slice(&parts.next().ok_or(Unfound::Missing)??);
             }
-            let set = checksum.restore(read.split_to(bytes).freeze());
-            set.ok_or_else(|| io::Error::other("a set has changed on the disk"))
+            let image = read.split_to(set.bytes as usize).freeze();
+            let changed = || Unfound::Unwritable(io::Error::other("a set has changed on the disk"));
+            let set = checksums.pop().and_then(|it| it.restore(image)).ok_or_else(changed)?;
+            check.next(set).map(Some).map_err(Unfound::DamagedLog)
         };
-        Ok(sets.into_iter().zip(checksums).map(move |(set, checksum)| {
-            let set = read_set(set.bytes as usize, checksum).map_err(Unfound::Unwritable)?;
-            check.next(set).map_err(Unfound::DamagedLog)
-        }))
+        Ok(std::iter::from_fn(move || read_set().transpose()))
     }
 
     /// Checks and adds a peer's answer to a request for `root`. It waits for the disk.
@@ -178,9 +216,8 @@ impl Draft {
         // The leader's signature alone earns nothing, since the set may be of any of its blocks.
         let all = sets.iter().map(|set| u32::from(set.coding().shape.k)).sum();
         gain.proven = if work.check.is_broken() { gain.added } else { all };
-        work.log_error = work.add_from_log(&self.archive, self.slot).err();
+        work.log_error = work.add_from_log(&self.source.drafts.archive, self.slot()).err();
         *self.wanted.lock() = work.wanted();
-        self.bytes.send_replace(work.bytes);
         gain
     }
 
@@ -189,14 +226,24 @@ impl Draft {
         self.work.lock().as_ref().map_or((0, 0), |work| (work.sets.len(), work.bytes.into()))
     }
 
-    /// Follows the bytes that it keeps, without waiting for the disk.
-    pub fn watch_bytes(&self) -> watch::Receiver<u32> {
-        self.bytes.subscribe()
+    /// Whether all of its bytes have found room so far. It may wait for the disk.
+    pub fn is_kept(&self) -> bool {
+        self.work.lock().as_ref().is_some_and(|work| work.spool.as_ref().is_ok_and(Spool::is_kept))
+    }
+
+    /// Remembers peers that have given sets, so that they are the first to be asked again.
+    pub fn note_givers(&self, peers: &BTreeSet<PublicKey>) {
+        self.source.givers.lock().extend(peers);
+    }
+
+    /// The peers that have given sets of this block.
+    pub fn givers(&self) -> Vec<PublicKey> {
+        self.source.givers.lock().iter().copied().collect()
     }
 
     /// The block's slot.
     pub fn slot(&self) -> u64 {
-        self.slot
+        self.source.slot
     }
 }
 
@@ -205,13 +252,14 @@ impl Work {
         self.check.wanted_root().filter(|_| self.spool.is_ok())
     }
 
-    fn finish(self) -> Result<Found, Unfound> {
+    fn finish(self, source: Source) -> Result<Found, Unfound> {
         let log_error = self.wanted().and(self.log_error);
-        let parts = self.spool.map_err(Unfound::Unwritable)?;
+        let spool = self.spool.map_err(Unfound::Unwritable)?;
         let (parent_slot, parent_id) =
             self.check.parent().ok_or(log_error.map_or(Unfound::Missing, Unfound::DamagedLog))?;
         let batch_ends = self.batch_ends.iter().rev().map(|after| self.bytes - after).collect();
-        let sets = self.sets.into_iter().rev().collect();
+        let sets = Vec::from_iter(self.sets.into_iter().rev());
+        let parts = Parts::new(source, spool, &sets);
         Ok(Found { parent_slot, parent_id, bytes: self.bytes, batch_ends, sets, parts })
     }
 

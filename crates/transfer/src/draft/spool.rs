@@ -1,6 +1,7 @@
 //! Bytes that come last first and are read first to last, with one part of them in memory.
 //!
-//! The rest waits in a file without a name, so nothing is left of it after a crash.
+//! The rest waits in a file without a name, so nothing is left of it after a crash. The log
+//! may take that file's room back at any time.
 
 use std::io;
 
@@ -10,8 +11,9 @@ use twox_hash::XxHash3_64;
 
 const PART_BYTES: usize = 128 << 10;
 
-/// As an iterator it gives the bytes back, part by part. Both ways may wait for the disk.
-pub struct Spool {
+/// As an iterator it gives the bytes back, part by part, and ends early if its file has lost them.
+/// Both ways may wait for the disk.
+pub(super) struct Spool {
     /// The file is beside this log's, and gets its room from it.
     log: LogReader,
     /// The first bytes are `front[room..]`.
@@ -25,8 +27,16 @@ pub struct Spool {
 
 impl Spool {
     pub(super) fn new(log: LogReader) -> Self {
-        let front = vec![0; PART_BYTES];
-        Self { log, front, room: PART_BYTES, file: None, checksums: Vec::new() }
+        Self::in_memory(log, PART_BYTES)
+    }
+
+    /// For exactly so many bytes.
+    pub(super) fn in_memory(log: LogReader, bytes: usize) -> Self {
+        Self { log, front: vec![0; bytes], room: bytes, file: None, checksums: Vec::new() }
+    }
+
+    pub(super) fn is_kept(&self) -> bool {
+        self.file.as_ref().is_none_or(TemporaryFile::is_kept)
     }
 
     pub(super) fn prepend(&mut self, mut bytes: &[u8]) -> io::Result<()> {
@@ -48,17 +58,20 @@ impl Spool {
             Some(file) => file,
             None => self.file.insert(self.log.temporary_file()?),
         };
-        file.write_all_at(&self.front, offset)?;
-        self.checksums.push(XxHash3_64::oneshot(&self.front));
-        self.room = PART_BYTES;
+        if file.write_all_at(&self.front, offset)? {
+            self.checksums.push(XxHash3_64::oneshot(&self.front));
+        }
+        self.room = self.front.len();
         Ok(())
     }
 
-    fn read_part(&self, file: &TemporaryFile, checksum: u64) -> io::Result<Bytes> {
+    fn read_part(&self, file: &TemporaryFile, checksum: u64) -> io::Result<Option<Bytes>> {
         let mut part = vec![0; PART_BYTES];
-        file.read_exact_at(&mut part, self.end_of_parts())?;
+        if !file.read_exact_at(&mut part, self.end_of_parts())? {
+            return Ok(None);
+        }
         match XxHash3_64::oneshot(&part) == checksum {
-            true => Ok(part.into()),
+            true => Ok(Some(part.into())),
             false => Err(io::Error::other("the disk gave back other bytes than it was given")),
         }
     }
@@ -76,7 +89,7 @@ impl Iterator for Spool {
             return Some(Ok(Bytes::from(std::mem::take(&mut self.front)).slice(self.room..)));
         }
         let checksum = self.checksums.pop()?;
-        Some(self.read_part(self.file.as_ref()?, checksum))
+        self.read_part(self.file.as_ref()?, checksum).transpose()
     }
 }
 
@@ -89,7 +102,11 @@ mod tests {
     use super::*;
 
     fn spool_of(bytes: &[u8]) -> Spool {
-        let log = Log::open(Arc::new(SimDisk::new(1)), Options::new(7, 1 << 20)).unwrap();
+        let log = Log::open(
+            Arc::new(SimDisk::new(1)),
+            Options { temporary_bytes: 1 << 20, ..Options::new(7, 4 << 20) },
+        )
+        .unwrap();
         let mut spool = Spool::new(log.reader());
         bytes.rchunks(30_011).for_each(|piece| spool.prepend(piece).unwrap());
         spool

@@ -31,6 +31,8 @@ impl FileExt for SimTemporary {
             return Err(io::ErrorKind::StorageFull.into());
         }
         state.temporary_bytes += growth;
+        state.most_used_bytes =
+            state.most_used_bytes.max(state.used_bytes() + state.temporary_bytes);
         bytes.resize(len, 0);
         bytes[offset as usize..][..new.len()].copy_from_slice(new);
         Ok(new.len())

@@ -1,0 +1,84 @@
+//! Where in the log consumers will read on, also those that are away. Catching up spares that.
+//!
+//! Consumers have no names, so one that resumes is taken to be the one that left off nearest after its cursor.
+
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, Weak};
+
+use parking_lot::Mutex;
+
+/// Past this many consumers that are away, the one that left first is forgotten.
+const MOST_AWAY: usize = 64;
+
+/// The places of a node's consumers, as numbers of segments.
+#[derive(Default)]
+pub struct Places {
+    reading: Mutex<Vec<Weak<AtomicU64>>>,
+    away: Mutex<Vec<u64>>,
+}
+
+/// The place of one subscription. It is remembered when that ends.
+pub(crate) struct Place {
+    segment: Arc<AtomicU64>,
+    places: Arc<Places>,
+}
+
+impl Places {
+    /// Notes a consumer that has left off in this segment.
+    pub fn remember(&self, segment: u64) {
+        let mut away = self.away.lock();
+        away.push(segment);
+        if away.len() > MOST_AWAY {
+            away.remove(0);
+        }
+    }
+
+    /// All places from the log's `oldest` segment on, in order.
+    pub fn since(&self, oldest: u64) -> Vec<u64> {
+        let mut away = self.away.lock();
+        away.retain(|&segment| segment >= oldest);
+        let reading = self.reading.lock();
+        let reading = reading.iter().filter_map(|it| Some(it.upgrade()?.load(Relaxed)));
+        let mut all =
+            Vec::from_iter(reading.filter(|&it| it >= oldest).chain(away.iter().copied()));
+        all.sort_unstable();
+        all
+    }
+
+    pub(crate) fn begin(self: &Arc<Self>, segment: u64, is_resumed: bool) -> Place {
+        let mut away = self.away.lock();
+        let nearest = (0..away.len()).filter(|&at| away[at] >= segment).min_by_key(|&at| away[at]);
+        nearest.filter(|_| is_resumed).map(|at| away.remove(at));
+        let (segment, mut reading) = (Arc::new(AtomicU64::new(segment)), self.reading.lock());
+        reading.retain(|it| it.strong_count() > 0);
+        reading.push(Arc::downgrade(&segment));
+        Place { segment, places: self.clone() }
+    }
+}
+
+impl Place {
+    pub fn move_to(&self, segment: u64) {
+        self.segment.store(segment, Relaxed);
+    }
+}
+
+impl Drop for Place {
+    fn drop(&mut self) {
+        self.places.remember(self.segment.load(Relaxed));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_place_is_kept_until_its_consumer_resumes_or_it_is_trimmed() {
+        let places = Arc::<Places>::default();
+        [3, 7, 9].into_iter().for_each(|segment| places.begin(0, false).move_to(segment));
+        let resumed = places.begin(6, true);
+        assert_eq!(places.since(0), [3, 6, 9]);
+        resumed.move_to(12);
+        assert_eq!(places.since(4), [9, 12]);
+    }
+}

@@ -8,11 +8,12 @@ use futures_util::{
     stream::{self, BoxStream},
 };
 use keelway_proto::{
-    BlockPart, EventBatch, FetchBlockRequest, FollowBatch, FollowRequest, HEARTBEAT_HEADER,
-    HistoryItem, HistoryPart, HistoryRequest, Inventory, MemberStatus, NodeStatus, Refusal,
-    ReloadReply, ReloadRequest, ScheduleStatus, SetEpochRequest, SetIdentityRequest,
-    SetRootRequest, SetTipRequest, StatusRequest, SubmitFragmentsReply, SubmitFragmentsRequest,
-    SubscribeRequest, Window, history_part, keelway_server::Keelway,
+    BlockPart, CHAIN_HEADER, EventBatch, FetchBlockRequest, FollowBatch, FollowRequest,
+    HEARTBEAT_HEADER, HistoryItem, HistoryPart, HistoryRequest, Inventory, MemberStatus,
+    NodeStatus, Refusal, ReloadReply, ReloadRequest, ScheduleStatus, SetEpochRequest,
+    SetIdentityRequest, SetRootRequest, SetTipRequest, StatusRequest, SubmitFragmentsReply,
+    SubmitFragmentsRequest, SubscribeRequest, Window, block_id, history_part,
+    keelway_server::Keelway,
 };
 use tonic::{Request, Response, Status};
 
@@ -95,9 +96,7 @@ impl<B: Backend> Keelway for Service<B> {
     ) -> Reply<Self::FetchBlockStream> {
         let turn = turn(&request);
         let FetchBlockRequest { slot, id } = request.into_inner();
-        let id = id[..]
-            .try_into()
-            .map_err(|_| Refusal::Invalid(format!("an id is 32 bytes, not {}", id.len())))?;
+        let id = block_id(&id)?;
         let search = async { self.backend.fetch_block(slot, id, turn.clone()).await };
         self.fetching(async { Ok(into_parts(turn.lend_during(search).await??)) }).await
     }
@@ -111,13 +110,18 @@ impl<B: Backend> Keelway for Service<B> {
             let item = turn.lend_during(items.next()).await.transpose()?;
             Some((item.and_then(|item| item), (items, turn)))
         };
+        let is_along_chain = request.get_ref().chain.is_some();
         let parts = async {
             let turn = turn(&request);
             let items = self.backend.history(request.into_inner(), turn.clone())?;
             let kinds = stream::unfold((items, turn), next).map_ok(kinds).try_flatten();
             Ok(kinds.map_ok(|kind| HistoryPart { kind: Some(kind) }))
         };
-        self.fetching(parts).await
+        let mut response = self.fetching(parts).await?;
+        if is_along_chain {
+            response.metadata_mut().insert(CHAIN_HEADER, 1.into());
+        }
+        Ok(response)
     }
 
     async fn submit_fragments(

@@ -5,7 +5,7 @@ use tonic::Streaming;
 
 use crate::Error;
 
-/// The blocks of a range of slots, oldest first. It holds one block at a time.
+/// The blocks of a range of slots, oldest first, or newest first along a chain. It holds one block at a time.
 pub struct History {
     pub(crate) parts: Streaming<HistoryPart>,
     pub(crate) assembly: Assembly,

@@ -161,12 +161,35 @@ impl Client {
         self.history_of(proto::HistoryRequest { first_slot, last_slot, ..Default::default() }).await
     }
 
+    /// Gets the `block` with this slot and id and its ancestors, newest first, as far as they lie in
+    /// these slots. An ancestor that can't be had ends it with a gap.
+    pub async fn history_along(
+        &self,
+        (slot, id): proto::BlockName,
+        first_slot: u64,
+        last_slot: u64,
+    ) -> Result<History, Error> {
+        let chain = Some(proto::FetchBlockRequest { slot, id: id.to_vec().into() });
+        self.history_of(proto::HistoryRequest {
+            first_slot,
+            last_slot,
+            chain,
+            ..Default::default()
+        })
+        .await
+    }
+
     pub(crate) async fn history_of(
         &self,
         request: proto::HistoryRequest,
     ) -> Result<History, Error> {
-        let parts = self.connect().await?.history(request).await?.into_inner();
-        Ok(History { parts, assembly: Assembly::default() })
+        let is_along_chain = request.chain.is_some();
+        let answer = self.connect().await?.history(request).await?;
+        if is_along_chain && !answer.metadata().contains_key(proto::CHAIN_HEADER) {
+            let why = "this node is too old for History along a chain";
+            return Err(Error::Refused(Refusal::Invalid(why.into())));
+        }
+        Ok(History { parts: answer.into_inner(), assembly: Assembly::default() })
     }
 
     /// Hands the node fragments of the host's own block, to verify, log, deliver and relay.

@@ -208,6 +208,64 @@ async fn history_gives_a_new_node_its_peers_old_blocks_and_names_what_is_missing
 }
 
 #[tokio::test]
+async fn history_along_a_chain_gives_only_a_blocks_ancestors_newest_first() {
+    // Slots that end in 5 have a fork's blocks, and slot 60 is lost.
+    let chain = Chain::signed_by(&leader(), (1..=200).filter(|slot| slot % 10 != 5));
+    let fork = Chain::signed_by(&leader(), (5..200).step_by(10));
+    let fill = async |old: &Client| {
+        for slot in (1..=200).filter(|&slot| slot != 60) {
+            let of = if slot % 10 == 5 { &fork } else { &chain };
+            of.lead(old, [slot]).await;
+        }
+    };
+    let Pair { folder, old, new } = pair(51, &leader(), fill, "").await;
+    let id = |slot: u64| hex::encode(chain.0[&slot].1.last().unwrap().root);
+    let along =
+        |range: &str, slot| history(folder.path(), &format!("{range} --chain {slot}:{}", id(slot)));
+    let assert_blocks = |lines: &[Value], slots: std::ops::RangeInclusive<u64>| {
+        let given = lines.iter().map(|it| (it["slot"].as_u64().unwrap(), it["sha256"].clone()));
+        let signed = chain.0.range(slots).rev();
+        let signed =
+            signed.map(|(&slot, (bytes, _))| (slot, hex::encode(Sha256::digest(bytes)).into()));
+        assert_eq!(Vec::from_iter(given), Vec::<(u64, Value)>::from_iter(signed));
+    };
+    for (range, head, slots) in
+        [("61 400", 199, 61..=199), ("70 90", 200, 70..=90), ("0 59", 59, 1..=59)]
+    {
+        let (code, lines) = along(range, head);
+        assert_blocks(&lines, slots);
+        assert_eq!(code, 0);
+    }
+    assert_eq!(along("100 200", 99), (0, Vec::new()));
+
+    let (code, lines) = along("10 70", 80);
+    let (gap, blocks) = lines.split_last().unwrap();
+    assert_blocks(blocks, 61..=70);
+    let named = serde_json::json!({
+        "event": "gap", "first_slot": 10, "last_slot": 60, "id": id(60), "reason": "not_found",
+    });
+    assert_eq!((code, gap), (1, &named));
+    let (code, lines) = along("10 20", 80);
+    assert_eq!((code, &lines[0]["last_slot"], &lines[0]["id"]), (1, &20.into(), &Value::Null));
+
+    for bad in ["7", "7:ab", "x:", &format!("-1:{}", id(1))] {
+        assert_eq!(history(folder.path(), &format!("1 2 --chain={bad}")), (2, Vec::new()));
+    }
+    // The node that holds them is cut off, and passes the fork's slots all the same.
+    drop(new);
+    let head = (200, chain.0[&200].1.last().unwrap().root);
+    let (mut blocks, mut count) = (old.client.history_along(head, 0, 200).await.unwrap(), 0);
+    let end = loop {
+        match blocks.next().await {
+            Ok(Some(HistoryItem::Block(_))) => count += 1,
+            end => break end,
+        }
+    };
+    assert_eq!(count, chain.0.range(61..).count());
+    assert!(matches!(end, Err(keelway_client::Error::Refused(Refusal::CatchingUp(_)))), "{end:?}");
+}
+
+#[tokio::test]
 async fn history_prints_the_proof_of_a_conflict_with_its_block() {
     let [chain, rival] = [&[1, 2, 3][..], &[2]].map(|it| Chain::signed_by(&leader(), it.to_vec()));
     let fill = async |old: &Client| {

@@ -10,7 +10,7 @@ use keelway_fragment::Root;
 use keelway_ledger::LedgerError;
 use keelway_pool::{Queue, run};
 use keelway_transfer::draft::{Draft, Drafts, Found, Parts, Unfound};
-use keelway_transfer::{FIRST_PATIENCE, Limit, Plan, Report, Scope};
+use keelway_transfer::{FIRST_PATIENCE, Plan, Report, Scope};
 
 use crate::NodeHandle;
 use crate::core::Core;
@@ -31,9 +31,18 @@ pub async fn find(
     turn: &Turn,
 ) -> Result<WaitingBlock, Refusal> {
     node.core.readiness.lock().may_serve().map_err(Refusal::CatchingUp)?;
-    let plan = Plan { scope: Scope::Everyone, limit: Limit::Needed };
+    find_anywhere(node, (slot, id), None, turn).await
+}
+
+/// Asks the log, and then every peer for what it and a `begun` draft lack. This is how an ancestor is found too.
+pub async fn find_anywhere(
+    node: &NodeHandle,
+    (slot, id): proto::BlockName,
+    begun: Option<Arc<Draft>>,
+    turn: &Turn,
+) -> Result<WaitingBlock, Refusal> {
     let mut report = Report::default();
-    match find_within(node, slot, id, plan, None, turn, &mut report).await {
+    match find_within(node, slot, id, Plan::ANYWHERE, begun, turn, &mut report).await {
         Err(Refusal::NotFound(_)) if is_cut_off(node, slot, &report).await? => Err(cut_off()),
         found => found,
     }

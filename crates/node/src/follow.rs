@@ -7,13 +7,12 @@ use futures_util::FutureExt;
 use keelway_api::proto::{BlockName, Inventory};
 use keelway_api::{Follower, Refusal, Turn, WaitingBlock};
 use keelway_pool::{Queue, run};
-use keelway_transfer::{Limit, Plan, Report, Scope};
+use keelway_transfer::Plan;
 
 use crate::{NodeHandle, fetch};
 
 /// Repair usually has the block by then, and needs only the sets that the log lacks.
 const HEAD_START_OF_REPAIR: Duration = Duration::from_millis(250);
-const PLAN: Plan = Plan { scope: Scope::Everyone, limit: Limit::Needed };
 
 impl NodeHandle {
     /// Gives every block from the inventory's lowest slot on, and their ancestors, but for what it lists.
@@ -35,14 +34,13 @@ pub fn check_caught_up(node: &NodeHandle) -> Result<(), Refusal> {
 /// the follower gets it from there once it is durable.
 pub async fn find_ancestor(node: NodeHandle, (slot, id): BlockName) -> Option<WaitingBlock> {
     if !can_log(&node, slot).await? {
-        let (turn, mut report) = (Turn::default(), Report::default());
-        let found = fetch::find_within(&node, slot, id, PLAN, None, &turn, &mut report).await;
+        let found = fetch::find_anywhere(&node, (slot, id), None, &Turn::default()).await;
         return found.inspect_err(|why| tracing::debug!(%why, "a follower lacks an ancestor")).ok();
     }
     tokio::time::sleep(HEAD_START_OF_REPAIR).await;
     let (leader, drafts) = (*node.core.schedule().leader(slot)?, fetch::drafts(&node.core));
     let draft = run(Queue::Host, move || Arc::new(drafts.for_log((slot, id), leader))).await;
-    node.cluster.fetch(draft.clone(), PLAN).await;
+    node.cluster.fetch(draft.clone(), Plan::ANYWHERE).await;
     if draft.wanted().is_none() {
         node.cluster.log_fetched(draft).await;
     }

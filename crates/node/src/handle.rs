@@ -60,6 +60,19 @@ impl NodeHandle {
         )
     }
 
+    /// Gets the `block` with this slot and id and its ancestors, newest first, as far as they lie in
+    /// these slots. An ancestor that can't be had ends it with a gap.
+    pub fn history_along(
+        &self,
+        (slot, id): proto::BlockName,
+        first_slot: u64,
+        last_slot: u64,
+    ) -> Result<History, Refusal> {
+        let chain = Some(proto::FetchBlockRequest { slot, id: id.to_vec().into() });
+        let request = proto::HistoryRequest { first_slot, last_slot, chain, ..Default::default() };
+        History::new(self.clone(), request, Turn::default())
+    }
+
     /// Switches the node's key. With a listed key it takes that member's place, from any node that
     /// has it. With another it follows its `primary` as a spare. It fails if the node has no tip, or
     /// has not caught up since it started. A signer can't be stored, so give it again at a restart.

@@ -1,5 +1,6 @@
 //! Whole blocks by slot range.
 
+mod chain;
 mod proofs;
 
 use std::collections::BTreeMap;
@@ -18,12 +19,21 @@ use keelway_transfer::{Miss, Plan, Report};
 use keelway_types::SlotSet;
 use parking_lot::Mutex;
 
+use self::chain::Chain;
 use self::proofs::Proofs;
 use crate::cluster::Ahead;
 use crate::{NodeHandle, fetch};
 
-/// The blocks of a range of slots, oldest first, from [`NodeHandle::history`].
-pub struct History {
+/// Blocks and gaps from [`NodeHandle::history`] or [`NodeHandle::history_along`].
+pub struct History(Kind);
+
+enum Kind {
+    Plain(Box<Plain>),
+    Chain(Box<Chain>),
+}
+
+/// The blocks of a range of slots, oldest first.
+struct Plain {
     node: NodeHandle,
     steps: history::History<LogAndPeers>,
     /// What is left of a gap that is given in parts, and the id of its last slot's block.
@@ -38,7 +48,7 @@ impl History {
         request: proto::HistoryRequest,
         turn: Turn,
     ) -> Result<Self, Refusal> {
-        let proto::HistoryRequest { first_slot, last_slot, again, skip_last_round, cursor } =
+        let proto::HistoryRequest { first_slot, last_slot, again, skip_last_round, cursor, chain } =
             request;
         if !cursor.is_empty() {
             cursor.parse::<Cursor>()?.check_chain(node.core.reader.chain_version())?;
@@ -51,6 +61,10 @@ impl History {
         for run in &again {
             runs.insert_run(checked(run.first_slot, run.last_slot)?);
         }
+        let head = chain.map(|it| proto::block_id(&it.id).map(|id| (it.slot, id))).transpose()?;
+        if head.is_some() && !again.is_empty() {
+            return Err(Refusal::Invalid("a request can't have both `chain` and `again`".into()));
+        }
         node.core.readiness.lock().may_serve().map_err(Refusal::CatchingUp)?;
         let store = LogAndPeers {
             node: node.clone(),
@@ -58,17 +72,21 @@ impl History {
             ahead: Mutex::default(),
             proofs: Proofs::default(),
         };
+        if let Some(head) = head {
+            return Ok(Self(Kind::Chain(Chain::new(store, head, first_slot..=last_slot).into())));
+        }
         let steps = match again.is_empty() {
             true if skip_last_round => history::History::new(store, slots).without_last_round(),
             true => history::History::new(store, slots),
             false => history::History::again(store, &runs),
         };
         let owes_last_of_all = last_slot == u64::MAX && again.is_empty();
-        Ok(Self { node, steps, missing: None, owes_last_of_all })
+        Ok(Self(Kind::Plain(Plain { node, steps, missing: None, owes_last_of_all }.into())))
     }
 
     /// The next block or gap, or `None` at the end. The block is the host's memory, outside the
-    /// node's limit. After an error, or if a pending call is dropped, start again from the next slot.
+    /// node's limit. After an error, or if a pending call is dropped, start again from the next slot,
+    /// or along a chain from the last block's parent.
     pub async fn next(&mut self) -> Result<Option<HistoryItem>, Refusal> {
         Ok(match self.next_waiting().await? {
             Some(HistoryItem::Block(block)) => Some(HistoryItem::Block(fetch::load(block).await?)),
@@ -80,6 +98,15 @@ impl History {
     pub(crate) async fn next_waiting(
         &mut self,
     ) -> Result<Option<HistoryItem<WaitingBlock>>, Refusal> {
+        match &mut self.0 {
+            Kind::Plain(plain) => plain.next().await,
+            Kind::Chain(chain) => chain.next().await,
+        }
+    }
+}
+
+impl Plain {
+    async fn next(&mut self) -> Result<Option<HistoryItem<WaitingBlock>>, Refusal> {
         self.node.core.wait_for_schedule(None).await;
         if let Some((slots, id)) = self.missing.take() {
             return Ok(Some(HistoryItem::Gap(self.first_gap_of(slots, id))));

@@ -33,6 +33,8 @@ pub const DESCRIPTORS: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/descrip
 
 /// In the answer to a subscription that will get heartbeats: the milliseconds between them.
 pub const HEARTBEAT_HEADER: &str = "keelway-heartbeat-ms";
+/// The answer to a `History` along a chain has this header. A node that would give plain History lacks it.
+pub const CHAIN_HEADER: &str = "keelway-chain";
 /// gRPC puts a flag for compression and a 32-bit length before each message.
 pub const PREFIX_BYTES: usize = 5;
 /// The default limit of stock clients, which the node keeps to as well.
@@ -126,4 +128,9 @@ impl Kind {
             Self::Overload(_) | Self::Restart(_) | Self::Gap(_) => None,
         }
     }
+}
+
+/// A block's id as a request gives it.
+pub fn block_id(id: &[u8]) -> Result<[u8; 32], Refusal> {
+    id.try_into().map_err(|_| Refusal::Invalid(format!("an id is 32 bytes, not {}", id.len())))
 }

@@ -63,6 +63,11 @@ pub struct Plan {
     pub limit: Limit,
 }
 
+impl Plan {
+    /// For a block that is needed, and that any peer may have.
+    pub const ANYWHERE: Self = Self { scope: Scope::Everyone, limit: Limit::Needed };
+}
+
 /// One request for sets.
 #[derive(Clone, Copy, Debug)]
 pub struct Ask {

@@ -188,7 +188,7 @@ impl Search {
             last_slot,
             again,
             skip_last_round: true,
-            cursor: String::new(),
+            ..HistoryRequest::default()
         });
         let (slots, overtaken) = (slots.clone(), Runs::new());
         Self { slots, prospect, next_slot: first_slot, request, overtaken, began: now }

@@ -28,7 +28,7 @@ pub struct Args {
     json: bool,
 }
 
-fn parse_id(text: &str) -> Result<[u8; 32], &'static str> {
+pub fn parse_id(text: &str) -> Result<[u8; 32], &'static str> {
     FromHex::from_hex(text).map_err(|_| "an id is 64 hex digits")
 }
 

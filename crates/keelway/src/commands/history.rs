@@ -1,14 +1,14 @@
-//! `keelway history`: gets the blocks of a range of slots, oldest first.
+//! `keelway history`: gets the blocks of a range of slots, oldest first, or those of one chain.
 
 use std::io::{self, Write};
 use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::Context;
-use keelway_client::proto::HistoryGap;
+use keelway_client::proto::{BlockName, HistoryGap};
 use keelway_client::{FetchedBlock, HistoryItem};
 
-use super::fetch::{describe, write_block};
+use super::fetch::{describe, parse_id, write_block};
 use super::node::NodeArgs;
 
 #[derive(clap::Args)]
@@ -17,6 +17,9 @@ pub struct Args {
     first: u64,
     /// The last slot, inclusive
     last: u64,
+    /// Get only this block and its ancestors, newest first
+    #[arg(long, value_name = "SLOT:ID", value_parser = parse_block)]
+    chain: Option<BlockName>,
     #[command(flatten)]
     node: NodeArgs,
     /// Write each block to DIR/SLOT.block, and each further version to DIR/SLOT.ID.block
@@ -27,12 +30,21 @@ pub struct Args {
     json: bool,
 }
 
+fn parse_block(text: &str) -> Result<BlockName, &'static str> {
+    let (slot, id) = text.split_once(':').ok_or("give a slot and an id, with a colon between")?;
+    Ok((slot.parse().map_err(|_| "a slot is a whole number")?, parse_id(id)?))
+}
+
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(print_all(args))
 }
 
-async fn print_all(Args { first, last, node, out, json }: Args) -> anyhow::Result<ExitCode> {
-    let mut history = node.client()?.history(first, last).await?;
+async fn print_all(Args { first, last, chain, node, out, json }: Args) -> anyhow::Result<ExitCode> {
+    let client = node.client()?;
+    let mut history = match chain {
+        Some(block) => client.history_along(block, first, last).await?,
+        None => client.history(first, last).await?,
+    };
     if let Some(folder) = &out {
         std::fs::create_dir_all(folder).with_context(|| format!("folder {}", folder.display()))?;
     }
@@ -52,7 +64,7 @@ async fn print_all(Args { first, last, node, out, json }: Args) -> anyhow::Resul
             }
             HistoryItem::Gap(gap) => {
                 is_whole = false;
-                describe_gap(gap, json)
+                describe_gap(gap, chain.is_some(), json)
             }
         };
         writeln!(io::stdout(), "{line}")?;
@@ -69,6 +81,7 @@ fn file_name(FetchedBlock { block, .. }: &FetchedBlock, is_further_version: bool
 
 fn describe_gap(
     HistoryGap { first_slot, last_slot, id, reason }: HistoryGap,
+    is_along_chain: bool,
     json: bool,
 ) -> String {
     let id = (!id.is_empty()).then(|| hex::encode(id));
@@ -83,6 +96,7 @@ fn describe_gap(
             "the node's schedule lacks their leaders, so it can't check a peer's blocks"
         }
         "damaged_log" => "the log is damaged there, and no peer made up for it",
+        _ if is_along_chain => "the chain can't be followed past a block that nobody has",
         _ => "neither the log nor a peer has a block of them",
     };
     let parent = id.map(|id| format!("; the block of slot {last_slot} has the id {id}"));

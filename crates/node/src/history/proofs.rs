@@ -35,6 +35,11 @@ impl Proofs {
         }
     }
 
+    /// For a call that goes backwards.
+    pub fn forget_from(&self, slot: u64) {
+        self.claims.lock().split_off(&slot);
+    }
+
     /// The first proof of the slot that a source gives. Each slot's is given once.
     pub async fn fetch(&self, node: &NodeHandle, slot: u64) -> Option<proto::Conflict> {
         let sources = {

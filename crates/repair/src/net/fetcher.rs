@@ -125,9 +125,10 @@ impl<H: Host> Service<H> {
 
     /// Fetches the draft of an [`Unfound::Again`](keelway_transfer::draft::Unfound::Again).
     pub async fn fetch_again(self: Arc<Self>, draft: Arc<Draft>) {
-        for scope in [Scope::Holders(draft.givers()), Scope::Everyone] {
+        let givers = Plan { scope: Scope::Holders(draft.givers()), limit: Limit::Needed };
+        for plan in [givers, Plan::ANYWHERE] {
             if draft.wanted().is_some() {
-                self.clone().fetch(draft.clone(), Plan { scope, limit: Limit::Needed }).await;
+                self.clone().fetch(draft.clone(), plan).await;
             }
         }
     }
@@ -137,7 +138,12 @@ impl<H: Host> Service<H> {
         let is_search = plan.scope == Scope::Everyone;
         let _turn = OptionFuture::from(is_search.then(|| self.searches.acquire())).await;
         let leader = self.parts.host.chain().leader(draft.slot());
-        let everyone = || [self.relatives(), self.peers_to_ask(leader)].concat();
+        let everyone = || {
+            let (mut all, givers) =
+                ([self.relatives(), self.peers_to_ask(leader)].concat(), draft.givers());
+            all.sort_by_key(|peer| !givers.contains(peer));
+            all
+        };
         let route = NetRoute {
             service: &self,
             draft: &draft,
@@ -145,7 +151,7 @@ impl<H: Host> Service<H> {
             has_member_answered: AtomicBool::new(false),
         };
         let report = self.transfers.run(&route, plan, everyone).await;
-        draft.note_givers(&report.givers);
+        draft.note_givers(report.givers.iter().copied());
         Report { is_answered: route.has_member_answered.into_inner(), ..report }
     }
 

@@ -231,12 +231,12 @@ impl Draft {
         self.work.lock().as_ref().is_some_and(|work| work.spool.as_ref().is_ok_and(Spool::is_kept))
     }
 
-    /// Remembers peers that have given sets, so that they are the first to be asked again.
-    pub fn note_givers(&self, peers: &BTreeSet<PublicKey>) {
+    /// Remembers peers that have given sets of this block or of its child. They are asked first.
+    pub fn note_givers(&self, peers: impl IntoIterator<Item = PublicKey>) {
         self.source.givers.lock().extend(peers);
     }
 
-    /// The peers that have given sets of this block.
+    /// See [`Self::note_givers`].
     pub fn givers(&self) -> Vec<PublicKey> {
         self.source.givers.lock().iter().copied().collect()
     }

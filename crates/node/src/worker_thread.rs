@@ -262,6 +262,10 @@ impl WorkerThread {
                 submission = core.submissions.try_recv();
             }
         }
+        // Packets that were put aside can fill all spare time, so the checks take turns with them.
+        if is_due && !sockets_hold_more && self.unverified > 0 && !core.crew.has_helpers() {
+            self.check_unverified();
+        }
         self.has_backlog = is_due || submissions == SUBMISSIONS_PER_STEP;
         if sockets_hold_more || self.has_backlog {
             core.crew.call_if_late(self.now());

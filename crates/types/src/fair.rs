@@ -227,6 +227,18 @@ impl<T> FairQueue<T> {
     /// a cheaper one up to seven eighths, and a dearer one down to a quarter. So only slots that fill
     /// the queue no faster than honest ones can take those ones' room. None may hold more than is free.
     pub fn has_room(&self, slot: u64, coming: usize, limit: usize, price: f32) -> bool {
+        self.has_room_beside(0, slot, coming, limit, price)
+    }
+
+    /// The same, where those parts are of what some items leave that take `exempt` of the limit.
+    pub fn has_room_beside(
+        &self,
+        exempt: usize,
+        slot: u64,
+        coming: usize,
+        limit: usize,
+        price: f32,
+    ) -> bool {
         let (held, all) = (self.cost_of(slot) + coming, self.held + coming);
         let lane = self.lanes.get(&slot);
         let recent = lane.map_or(0, |lane| lane.recent_cost).max(held);
@@ -234,7 +246,8 @@ impl<T> FairQueue<T> {
         let open_part = (1.0 - cost / price / 2.0).clamp(0.25, 0.875);
         let guaranteed = limit / self.slot_length.scale(GUARANTEED_ONE_IN) as usize;
         held < limit.saturating_sub(all)
-            && (recent <= guaranteed || (all as f32) < open_part * limit as f32)
+            && (recent <= guaranteed
+                || ((all - exempt) as f32) < open_part * limit.saturating_sub(exempt) as f32)
     }
 
     /// The cost of all that waits.

@@ -4,10 +4,11 @@
 
 use std::time::Duration;
 
-use keelway_fragment::{Fragment, PublicKey, SetKey};
+use keelway_fragment::PublicKey;
 use keelway_types::MAX_RELAYED_PER_SLOT;
 
-use super::aside::Bunch;
+use super::account::{Account, Shares};
+use super::aside::{Bunch, Lane};
 use super::collect::PRICE;
 use super::sets::Slot;
 use super::{Owner, Released};
@@ -16,72 +17,70 @@ use crate::{Outcome, Packet};
 /// So many of a slot's packets may fail their check after they were put aside, and one more for each of
 /// its sets. Full load's forgeries, spread over the window, give a slot 300 a second.
 const FEW_FORGED: u64 = 256;
-/// The log keeps up with drops if full load leaves one set unfinished for so many packets.
-const PACKETS_PER_DROP: usize = 8;
 /// The parts of the sets' memory up to which the dearest and the cheapest slots may add waiting sets.
 const LEAST_PART: f32 = 0.125;
 const MOST_PART: f32 = 0.875;
 /// What a packet of a 32:32 set costs in bytes of reports, if the whole set arrives.
 const USUAL_COST: f32 = 512.0;
 
+/// What some packets would do, if they are authentic.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Effect {
+    OpenSet,
+    GrowSet,
+    /// Their set is known under another signature.
+    ShowRival,
+}
+
 impl Owner {
-    /// Whether the packets of this set must wait, since its slot is out of time or room.
-    pub(super) fn must_wait(&self, key @ SetKey { slot, .. }: SetKey) -> bool {
-        let opened = || self.sets.slots.get(&slot).map_or(0, |it| it.rows.len());
-        let has_time = self.sockets.has_room(|| self.recent(slot))
-            && !self.sockets.gives_way(opened, || self.recent(slot), || self.aside.has(slot));
-        let may_open = (has_time && !self.outruns_drops(slot)) || self.is_light(slot);
-        !(may_open || self.sets.is_incomplete(key)) || !self.has_room_for_work(slot)
+    /// Whether such packets must wait, since their slot is out of time or room.
+    pub(super) fn must_wait(&self, slot: u64, effect: Effect) -> bool {
+        (effect == Effect::OpenSet && self.is_out_of_time(slot)) || !self.has_room_for(slot, effect)
     }
 
-    /// Whether the log holds up drops, and this slot is one of those that leave many sets to drop.
-    fn outruns_drops(&self, slot: u64) -> bool {
-        self.reports.holds_up_drops
-            && self.sets.slots.get(&slot).is_some_and(|it| {
-                it.incomplete_bytes - it.waiting_bytes > self.sets.few_of(self.sets.limit_bytes)
-                    && it.incomplete_sets * PACKETS_PER_DROP > self.reports.queue.arrivals(slot)
-            })
+    fn is_out_of_time(&self, slot: u64) -> bool {
+        // A slot with packets aside stays behind them, or it would fill the sockets again at once.
+        (self.sockets.is_short_of_time || self.aside.has(slot))
+            && self.is_over_share(slot)
+            // Putting packets aside costs time too, so it must help someone.
+            && (self.shares.has_cheap_slot
+                || self.sockets.is_half_full
+                || !self.account(slot).is_bearable())
     }
 
     /// Takes how full a batch has left the sockets, from 0 to 1, and how long it had waited there.
     pub fn note_sockets(&mut self, fullness: f32, delay: Duration) {
         self.sockets.note(fullness, delay);
-        let recent = (self.sets.slots.iter())
-            .map(|(&slot, it)| (it.recent_openings, self.reports.queue.arrivals(slot)));
-        self.sockets.compare(recent, self.aside.packets() > 0);
-        // No slot needs to be light while none has to wait.
-        let is_short =
-            self.sockets.is_short_of_time() || self.reports.drops + self.aside.packets() > 0;
-        let slots = is_short.then_some(&self.sets.slots).into_iter().flatten();
-        self.sockets
-            .find_light(slots.map(|(&slot, it)| it.sent(self.reports.queue.arrivals(slot))));
+        self.sets.socket_delay = delay;
     }
 
-    /// Notes packets of a slot that were put aside or turned away.
-    pub(crate) fn note_refused(&mut self, slot: u64, packets: usize) {
-        if let Some(state) = self.sets.slots.get_mut(&slot) {
-            state.recent_refused += packets;
-            self.sets.fading.insert(slot);
-        }
+    pub(super) fn review_shares(&mut self) {
+        self.shares = Shares::of(self.sets.fading.iter().map(|&slot| self.account(slot)));
     }
 
-    /// Whether late workers put this fragment aside if it comes alone. Its set has never been seen, and
-    /// needs more than it.
-    pub(crate) fn waits_if_alone(&self, fragment: Fragment<'_>) -> bool {
-        let SetKey { slot, index } = fragment.key();
-        !self.sockets.has_room_for_lone_parity(|| self.recent(slot))
-            && fragment.coding().is_some_and(|coding| coding.shape.k > 1)
-            && self.sets.slots.get(&slot).is_some_and(|it| it.rows.get(index).is_none())
+    fn account(&self, slot: u64) -> Account {
+        let (cost, held_bytes) = (self.sets.slots.get(&slot))
+            .map_or((0, 0), |it| (it.recent_cost, it.incomplete_bytes - it.waiting_bytes));
+        Account { cost, packets: self.reports.queue.arrivals(slot), held_bytes }
+    }
+
+    /// What the slot's price would be with its packets that are aside.
+    fn price(&self, slot: u64, lane: &Lane) -> f32 {
+        self.shares.price(self.account(slot).with(lane.packets(), lane.cost_per_packet))
+    }
+
+    fn is_over_share(&self, slot: u64) -> bool {
+        self.shares.is_exceeded_by(self.account(slot))
     }
 
     /// Keeps a copy of a packet of this slot, until [`Owner::take_aside`] hands it out.
     pub(crate) fn put_aside(&mut self, packet: Packet<'_>, slot: u64, leader: PublicKey) {
-        self.aside.push(slot, self.reports.queue.cost_per_arrival(slot), leader, packet);
+        self.aside.push(slot, self.account(slot).cost_per_packet(), leader, packet);
     }
 
     /// The same for packets that are copied already.
     pub(crate) fn put_bunch_aside(&mut self, bunch: Bunch) {
-        self.aside.push_bunch(self.reports.queue.cost_per_arrival(bunch.slot), bunch);
+        self.aside.push_bunch(self.account(bunch.slot).cost_per_packet(), bunch);
     }
 
     /// Whether a slot's packets are put aside when the queue of unverified ones has no room for them:
@@ -97,39 +96,85 @@ impl Owner {
 
     /// The monotonic time from which a worker should take packets that were put aside. It may be past.
     pub(super) fn aside_due(&self) -> Option<Duration> {
-        self.aside.next(|slot| self.has_room_for_work(slot)).map(|_| self.sockets.spare_time_from())
+        let later = || self.sets.crowded_until().filter(|_| self.aside.packets() > 0);
+        self.next_aside().map(|slot| self.turn_due(slot)).or_else(later)
+    }
+
+    /// A slot that stays cheaper than the average needs no spare time. Its sets that are open by now
+    /// would otherwise grow old while their other packets wait here.
+    fn turn_due(&self, slot: u64) -> Duration {
+        let is_cheap = !self.is_over_share(slot)
+            && self.price(slot, &self.aside.lanes[&slot]) < self.shares.average_price;
+        if is_cheap { Duration::ZERO } else { self.sockets.spare_time_from() }
     }
 
     /// Hands out the packets whose turn it is. They must not be put aside again.
     pub(crate) fn take_aside(&mut self, now: Duration) -> Option<Bunch> {
-        let is_due = self.sockets.spare_time_from() <= now;
-        is_due.then(|| self.take_more_aside())?.inspect(|_| self.sockets.note_spare_work(now))
+        let slot = self.next_aside().filter(|&slot| self.turn_due(slot) <= now)?;
+        self.sockets.note_spare_work(now);
+        self.aside.take_turn(slot)
     }
 
     /// The same for a worker whose turn has begun.
     pub(crate) fn take_more_aside(&mut self) -> Option<Bunch> {
-        let slot = self.aside.next(|slot| self.has_room_for_work(slot))?;
-        self.aside.take_turn(slot)
+        self.aside.take_turn(self.next_aside()?)
+    }
+
+    fn next_aside(&self) -> Option<u64> {
+        self.aside.next(|slot, lane| {
+            self.has_room_for(slot, Effect::OpenSet).then(|| self.price(slot, lane))
+        })
+    }
+
+    fn dearest_aside(&self) -> Option<u64> {
+        let prices = self.aside.lanes.iter().map(|(&slot, lane)| (slot, self.price(slot, lane)));
+        prices.max_by(|a, b| a.1.total_cmp(&b.1)).map(|(slot, _)| slot)
     }
 
     /// Turns away what was put aside, until the rest takes no more than `bytes`.
     pub(super) fn shrink_aside_to(&mut self, bytes: usize, released: &mut Released) {
         while self.aside.bytes() > bytes
-            && let Some(bunch) = self.aside.take_last()
+            && let Some(bunch) = self.dearest_aside().and_then(|slot| self.aside.take_last(slot))
         {
             self.counters[Outcome::TurnedAway] += bunch.len() as u64;
             released.bunches.push(bunch);
         }
     }
 
-    /// Whether a slot may add to what the node can't drop: sets with k positions, and reports.
-    fn has_room_for_work(&self, slot: u64) -> bool {
+    /// Whether a slot may add to the memory, and to what the log must take.
+    fn has_room_for(&self, slot: u64, effect: Effect) -> bool {
         // Only a slot that breaks a rule has more leaves than indices.
         let is_far_behind =
             self.recoverable.cost_of(slot) > MAX_RELAYED_PER_SLOT && self.is_paced(slot);
+        let is_within_share = || effect == Effect::GrowSet || !self.is_over_share(slot);
         let has_room_for_claims = self.reports.has_room_for_claims(slot)
-            || (self.report_bytes() < self.reports.limit / 2 && self.is_light(slot));
-        !is_far_behind && has_room_for_claims && self.has_room_to_wait(slot)
+            || (self.report_bytes() < self.reports.limit / 2 && is_within_share());
+        let packets = || self.reports.queue.packets(slot);
+        let holds_its_part = || self.sets.is_short() && self.sets.holds_its_part(slot, packets());
+        let has_memory = match effect {
+            Effect::ShowRival => true,
+            Effect::GrowSet => !holds_its_part(),
+            // A new set would push out one that is young, or whose drop the log can't take.
+            Effect::OpenSet => {
+                let is_crowded = self.sets.is_crowded() || self.reports.is_behind_with_drops();
+                (!is_crowded || !self.crowds(slot)) && !holds_its_part() && !self.holds_unpaid(slot)
+            }
+        };
+        !is_far_behind && has_memory && has_room_for_claims && self.has_room_to_wait(slot)
+    }
+
+    /// Whether a slot is over its share of the memory. One that holds little is not why that is short.
+    fn crowds(&self, slot: u64) -> bool {
+        match self.sets.relative_bytes(slot) {
+            ..0.5 => false,
+            ..1.0 => self.is_over_share(slot),
+            _ => self.account(slot).is_dear(),
+        }
+    }
+
+    /// Whether memory is short, and the slot floods it with sets of one fragment.
+    pub(super) fn holds_unpaid(&self, slot: u64) -> bool {
+        self.sets.is_short() && self.sets.holds_unpaid(slot, self.reports.queue.packets(slot).0)
     }
 
     /// Whether more of a slot's sets may reach k positions, and wait to be recovered. The dearer its
@@ -152,16 +197,5 @@ impl Owner {
             _ if is_dear_to_recover => LEAST_PART,
             cost => (USUAL_COST / cost).clamp(LEAST_PART, MOST_PART),
         })
-    }
-
-    fn is_light(&self, slot: u64) -> bool {
-        let sent = self.sets.slots.get(&slot).map(|it| it.sent(self.reports.queue.arrivals(slot)));
-        sent.is_some_and(|sent| self.sockets.is_light(sent))
-    }
-
-    /// The sets that a slot has lately opened, and its packets.
-    fn recent(&self, slot: u64) -> (usize, usize) {
-        let sets = self.sets.slots.get(&slot).map_or(0, |it| it.recent_openings);
-        (sets, self.reports.queue.arrivals(slot))
     }
 }

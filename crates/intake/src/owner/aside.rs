@@ -71,8 +71,14 @@ impl Bunch {
 pub(super) struct Lane {
     /// Never empty.
     pub bunches: VecDeque<Bunch>,
-    /// The most that a packet of the slot has cost the node, since its first one was put aside.
-    price: f32,
+    /// The most that a packet of the slot has cost, since its first one was put aside.
+    pub cost_per_packet: f32,
+}
+
+impl Lane {
+    pub fn packets(&self) -> usize {
+        self.bunches.len() * PACKETS_PER_BUNCH
+    }
 }
 
 #[derive(Default)]
@@ -101,23 +107,23 @@ impl Aside {
         self.lanes.keys().copied()
     }
 
-    /// Copies a packet of a slot whose packets have lately cost `price` each.
-    pub fn push(&mut self, slot: u64, price: f32, leader: PublicKey, packet: Packet<'_>) {
+    /// Copies a packet of a slot whose packets have lately cost `cost` each.
+    pub fn push(&mut self, slot: u64, cost: f32, leader: PublicKey, packet: Packet<'_>) {
         let last = self.lanes.get(&slot).and_then(|lane| lane.bunches.back());
         if last.is_none_or(|last| last.is_full() || last.leader != leader) {
-            self.push_bunch(price, Bunch::new(slot, leader));
+            self.push_bunch(cost, Bunch::new(slot, leader));
         }
         let lane = self.lanes.entry(slot).or_default();
-        lane.price = lane.price.max(price);
+        lane.cost_per_packet = lane.cost_per_packet.max(cost);
         lane.bunches.back_mut().expect("it has one with room").push(packet);
         self.packets += 1;
     }
 
     /// Takes a bunch of such packets. A full one goes ahead of the one that is being filled, so that no
     /// memory is left unused.
-    pub fn push_bunch(&mut self, price: f32, bunch: Bunch) {
+    pub fn push_bunch(&mut self, cost: f32, bunch: Bunch) {
         let lane = self.lanes.entry(bunch.slot).or_default();
-        lane.price = lane.price.max(price);
+        lane.cost_per_packet = lane.cost_per_packet.max(cost);
         (self.bunches, self.packets) = (self.bunches + 1, self.packets + bunch.entries.len());
         let unfilled = lane.bunches.pop_back_if(|last| bunch.is_full() && !last.is_full());
         lane.bunches.push_back(Bunch { number: self.begun, ..bunch });
@@ -125,15 +131,14 @@ impl Aside {
         self.begun += 1;
     }
 
-    /// The slot whose turn it is, among those that `may_go`. That is usually the cheapest.
-    pub fn next(&self, may_go: impl Fn(u64) -> bool) -> Option<u64> {
+    /// The slot whose turn it is, among those that may go and so have a `price`. That is usually the cheapest.
+    pub fn next(&self, price: impl Fn(u64, &Lane) -> Option<f32>) -> Option<u64> {
         let is_oldests_turn = self.turns % OLDEST_ONE_IN == OLDEST_ONE_IN - 1;
-        let rank = |lane: &Lane| match is_oldests_turn {
-            true => (0, lane.bunches[0].number),
-            false => (lane.price as u64, lane.bunches[0].number),
-        };
-        let allowed = self.lanes.iter().filter(|(slot, _)| may_go(**slot));
-        allowed.min_by_key(|(_, lane)| rank(lane)).map(|(&slot, _)| slot)
+        let ranked = self.lanes.iter().filter_map(|(&slot, lane)| {
+            let price = price(slot, lane).map(|price| if is_oldests_turn { 0.0 } else { price })?;
+            Some((price, lane.bunches[0].number, slot))
+        });
+        ranked.min_by(|a, b| a.0.total_cmp(&b.0).then(a.1.cmp(&b.1))).map(|(_, _, slot)| slot)
     }
 
     /// Takes a slot's oldest packets.
@@ -142,9 +147,8 @@ impl Aside {
         self.pop(slot, VecDeque::pop_front)
     }
 
-    /// Takes out the dearest slot's newest packets.
-    pub fn take_last(&mut self) -> Option<Bunch> {
-        let (&slot, _) = self.lanes.iter().max_by_key(|(_, lane)| lane.price as u64)?;
+    /// Takes out a slot's newest packets.
+    pub fn take_last(&mut self, slot: u64) -> Option<Bunch> {
         self.pop(slot, VecDeque::pop_back)
     }
 

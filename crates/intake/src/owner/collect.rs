@@ -8,6 +8,7 @@ use keelway_fragment::{
 };
 use keelway_types::{Claim, MAX_SETS_PER_SLOT, Pace, Report, SignatureTag, Tag, Witnessed};
 
+use super::admission::Effect;
 use super::evidence::Evidence;
 use super::incomplete::{Incomplete, Keep};
 use super::sets::State;
@@ -58,10 +59,15 @@ impl Owner {
                 None => false,
             },
         };
+        let effect = || match set {
+            Some(_) => Effect::GrowSet,
+            None if self.sets.is_new(key) => Effect::OpenSet,
+            None => Effect::ShowRival,
+        };
         match set {
             _ if is_finished => Standing::Settled(Outcome::Duplicate),
+            _ if may_wait && self.must_wait(key.slot, effect()) => Standing::MustWait,
             _ if self.turns_away(key, origin) => Standing::Settled(Outcome::TurnedAway),
-            _ if may_wait && self.must_wait(key) => Standing::MustWait,
             Some(set) => Standing::Known(set),
             None => Standing::Unverified,
         }
@@ -101,9 +107,12 @@ impl Owner {
         }
     }
 
-    /// Whether memory is short, and the set's slot holds more than its share of it.
+    /// Whether the set is refused a fragment that can't wait. Those from the network have waited for room.
     fn turns_away(&self, key: SetKey, origin: Origin) -> bool {
-        !self.sets.has_room_for(key, origin, || self.reports.queue.packets(key.slot))
+        // Repair brings whole sets, unless a peer lies.
+        self.sets.is_new(key)
+            && (!self.sets.may_open(key, origin)
+                || (origin == Origin::Repair && self.holds_unpaid(key.slot)))
     }
 
     /// Takes a fragment that had [`Standing::Known`], with its copy.

@@ -5,6 +5,7 @@
 //! most once. [`Worker`](crate::Worker)s hash, check signatures and recover, and lock the owner
 //! only to file what comes of it.
 
+mod account;
 mod admission;
 mod aside;
 mod backlog;
@@ -31,6 +32,7 @@ use keelway_types::{
     Command, DropReason, FairQueue, MemoryLimits, Pace, Report, SetMemory, SlotLength, SlotSet,
 };
 
+use self::account::Shares;
 use self::aside::Aside;
 pub(crate) use self::aside::{Bunch, PACKETS_PER_BUNCH};
 pub use self::backlog::Filling;
@@ -47,6 +49,8 @@ use crate::{Counters, Origin, Outcome};
 
 /// Packets that are put aside leave this part of the pool free for the sets of the next batches.
 const ASIDE_MARGIN_ONE_IN: usize = 16;
+/// They always get half of that part, up to 1 MiB, so that a slot with few packets can wait out a full pool.
+const LEAST_ASIDE_ONE_IN: usize = 2 * ASIDE_MARGIN_ONE_IN;
 
 /// While a pool that has shrunk waits for the log, young sets may still grow by this much.
 const SLACK_BYTES: usize = 2 << 20;
@@ -144,6 +148,7 @@ pub struct Owner {
     quiet_timers: QuietTimers,
     searches: SearchQueue,
     sockets: SocketBacklog,
+    shares: Shares,
     aside: Aside,
 }
 
@@ -324,6 +329,7 @@ impl Owner {
         self.keep_within_pool(now, &mut released);
         released.sets.extend(self.sets.take_forgotten());
         self.sets.batch_ended = now;
+        self.review_shares();
         released
     }
 
@@ -339,7 +345,8 @@ impl Owner {
         let usable = self.sets.unpinned_bytes() - self.sets.unpinned_bytes() / ASIDE_MARGIN_ONE_IN;
         self.reports.holds_up_drops =
             self.reports.is_behind_with_drops() && self.sets.bytes() > usable;
-        self.shrink_aside_to(usable.saturating_sub(self.sets.bytes()), released);
+        let least = (self.pool_bytes / LEAST_ASIDE_ONE_IN).min(SLACK_BYTES / 2);
+        self.shrink_aside_to(usable.saturating_sub(self.sets.bytes()).max(least), released);
     }
 
     /// A dropped set's witnesses keep their pages until the drop is logged. So if drops did not wait for the

@@ -122,10 +122,12 @@ impl Reports {
         self.for_host = hosts_bytes.min(self.limit / 2).max(past_loan.min(self.limit / 8 * 7));
     }
 
-    /// Recovered sets leave a sixteenth of the limit to the claims of incomplete ones.
+    /// Recovered sets leave a sixteenth of the limit to the claims of incomplete ones. Drops have a quarter
+    /// of their own. Otherwise a liar's would keep the queue too full for an honest slot with small sets.
     pub fn has_room(&self, slot: u64, coming_bytes: usize) -> bool {
         let limit = self.limit.saturating_sub(self.for_host);
-        self.queue.has_room(slot, coming_bytes, limit / 16 * 15, PRICE)
+        let drops = if self.drops > 0 { self.forced.min(self.limit / 4) } else { 0 };
+        self.queue.has_room_beside(drops, slot, coming_bytes, limit / 16 * 15, PRICE)
     }
 
     /// A slot whose sets wait to be recovered still collects others, in borrowed memory. That adds next

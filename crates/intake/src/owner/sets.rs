@@ -2,7 +2,7 @@
 //!
 //! When memory is short, the oldest incomplete set goes. A leader who opens sets fast enough could
 //! make every set die young in that way. So while even the oldest is young, a slot that holds more
-//! than its share takes no further fragment. That is the average, or its part of recent packets.
+//! than its part has its packets put aside. That part is the average, or goes by its recent packets.
 //!
 //! A set with k positions only waits for its turn, and is not dropped. So a slot's packets are put
 //! aside before its waiting sets take the others' memory.
@@ -23,14 +23,15 @@ use keelway_types::{
     SignatureTag, SlotLength, Tag,
 };
 
+use super::account::{DROP, OPENING};
 use super::host::{Brought, Submitted};
 use super::incomplete::{Age, INCOMPLETE_OVERHEAD_BYTES, Incomplete, Keep};
 use crate::Origin;
 
 /// Full load delays packets by up to 100 ms.
 const LEAST_LIFE: Duration = Duration::from_millis(150);
-/// New sets that would fill most of the memory sooner than this are a flood.
-const FLOOD_FILLS_IN: Duration = Duration::from_millis(120);
+/// Slots that are over their share must leave sets this long to live, which leaves the others some memory.
+const SAFE_LIFE: Duration = Duration::from_millis(175);
 /// In a flood of new sets, a slot opens more only if it holds no more than this for each recent packet. A
 /// set with one fragment takes more, and one with two takes less.
 const BYTES_PER_PACKET: usize = 1920;
@@ -84,20 +85,13 @@ pub(crate) struct Slot {
     openings: usize,
     /// How many of those ended in a drop that has logged evidence, or may yet.
     pub(super) remnants: usize,
-    /// The same, but they fade as a [`FairQueue`](keelway_types::FairQueue)'s packets do.
-    pub recent_openings: usize,
-    /// Its packets that were put aside or turned away, which fade too.
-    pub recent_refused: usize,
+    /// See [`Account`](super::account::Account).
+    pub recent_cost: usize,
     /// How many of its packets that were put aside have failed their check.
     pub forged_aside: u64,
 }
 
 impl Slot {
-    /// The sets that it has lately opened, and its packets: those that were `taken`, and all others.
-    pub fn sent(&self, taken: usize) -> (usize, usize) {
-        (self.recent_openings, taken + self.recent_refused)
-    }
-
     /// Says whether the index is new. Overlapping sets share their bits, which bounds a slot's relaying.
     pub fn mark_relayed(&mut self, is_data: bool, index: u32) -> bool {
         let relayed = &mut self.relayed[usize::from(is_data)];
@@ -126,7 +120,7 @@ fn short_from(limit_bytes: usize) -> usize {
 #[derive(Default)]
 pub(crate) struct Sets {
     pub slots: HashMap<u64, Slot>,
-    /// The slots with recent openings or refusals. A replay keeps all slots, too many to go through.
+    /// The slots with a recent cost. A replay keeps all slots, too many to go through.
     pub(super) fading: HashSet<u64>,
     pub least_life: Duration,
     pub slot_length: SlotLength,
@@ -141,6 +135,8 @@ pub(crate) struct Sets {
     pub(super) holders: usize,
     /// When the last batch ended.
     pub batch_ended: Duration,
+    /// How long that batch had waited in the sockets.
+    pub socket_delay: Duration,
     pub opened: u64,
     /// What the reports leave of the pool.
     pub limit_bytes: usize,
@@ -236,46 +232,71 @@ impl Sets {
         }
     }
 
-    /// Whether the set may take a fragment. `packets` gives its slot's recent packets, and all slots'.
-    pub fn has_room_for(
-        &self,
-        key: SetKey,
-        origin: Origin,
-        packets: impl Fn() -> (usize, usize),
-    ) -> bool {
-        if self.least_life.is_zero() {
-            return true;
-        }
-        let Some(slot) = self.slots.get(&key.slot) else {
-            return origin != Origin::Host || self.host_may_open(key);
-        };
+    /// Whether young sets nearly fill the memory. Otherwise the end of the batch makes room by dropping old ones.
+    pub fn is_short(&self) -> bool {
         let (others, limit) = self.others_within(self.limit_bytes);
-        let (held, short) = (slot.incomplete_bytes, short_from(limit));
-        let is_over_share = || {
-            let (own, all) = packets();
-            let share = (short / self.holders.max(1))
-                .max((short as f32 * own as f32 / all as f32) as usize);
-            // Packets fade while their sets are still young, so each fragment that is held counts too.
-            let fragments =
-                (held - slot.incomplete_sets * INCOMPLETE_OVERHEAD_BYTES) / FRAGMENT_CELL_BYTES;
-            let paid = own.max(fragments) * BYTES_PER_PACKET;
-            let is_unpaid = held > paid.max(self.few_of(limit)) && self.is_flooded(limit / 3 * 2);
-            // Repair brings whole sets, unless a peer lies.
-            (origin.is_network() && held >= share) || (is_unpaid && !self.is_incomplete(key))
-        };
-        // Otherwise the end of this batch makes room, by dropping sets that are old.
-        let is_short = others > short && !self.has_old_set(self.batch_ended);
-        let is_refused = match origin {
-            Origin::Host => !self.is_incomplete(key) && !self.host_may_open(key),
-            Origin::Network(_) | Origin::Repair => is_short && is_over_share(),
-        };
-        let is_worn = match origin {
-            Origin::Network(_) => slot.openings >= MOST_OPENINGS,
-            Origin::Repair => slot.remnants + slot.incomplete_sets >= MOST_REMNANTS_PER_SLOT,
-            Origin::Host => false,
-        } && !self.is_incomplete(key);
-        !(is_refused || is_worn)
-            || slot.rows.get(key.index).is_some_and(|it| it.state != State::Unfinished)
+        others > short_from(limit) && self.are_all_under(self.least_life)
+    }
+
+    /// Whether they soon will.
+    pub fn is_crowded(&self) -> bool {
+        let (others, limit) = self.others_within(self.limit_bytes);
+        others > limit / 8 * 5 && self.are_all_under(SAFE_LIFE)
+    }
+
+    /// The monotonic time at which the oldest set's age ends [`Sets::is_crowded`].
+    pub fn crowded_until(&self) -> Option<Duration> {
+        let (&(opened, _), _) = self.by_age[Keep::WhileYoung as usize].first_key_value()?;
+        self.is_crowded().then_some(opened + SAFE_LIFE + self.socket_delay)
+    }
+
+    /// A replay refuses no set, so none is too young for it.
+    fn are_all_under(&self, age: Duration) -> bool {
+        !self.least_life.is_zero() && !self.has_set_of_age(age, self.batch_ended)
+    }
+
+    /// Whether a slot holds as much as the average one, and as its `own` part of `all` recent packets earns.
+    pub fn holds_its_part(&self, slot: u64, (own, all): (usize, usize)) -> bool {
+        let short = short_from(self.others_within(self.limit_bytes).1);
+        let part =
+            (short / self.holders.max(1)).max((short as f32 * own as f32 / all as f32) as usize);
+        self.slots.get(&slot).is_some_and(|it| it.incomplete_bytes >= part)
+    }
+
+    /// What a slot holds, where 1 is the average of those that hold anything.
+    pub fn relative_bytes(&self, slot: u64) -> f32 {
+        let held = self.slots.get(&slot).map_or(0, |it| it.incomplete_bytes);
+        (held * self.holders) as f32 / (self.bytes() + 1) as f32
+    }
+
+    /// Whether, in a flood of new sets, most of this slot's have only one fragment.
+    pub fn holds_unpaid(&self, slot: u64, packets: usize) -> bool {
+        let Some(slot) = self.slots.get(&slot) else { return false };
+        let (held, limit) = (slot.incomplete_bytes, self.others_within(self.limit_bytes).1);
+        // The packets of its finished sets pay too, but only half, since some of those sets were dropped.
+        let fragments =
+            (held - slot.incomplete_sets * INCOMPLETE_OVERHEAD_BYTES) / FRAGMENT_CELL_BYTES;
+        let paid = (packets / 2).max(fragments) * BYTES_PER_PACKET;
+        held > paid.max(self.few_of(limit)) && self.is_flooded(limit / 3 * 2)
+    }
+
+    /// Whether an authentic fragment would open the set.
+    pub fn is_new(&self, key: SetKey) -> bool {
+        let row = self.slots.get(&key.slot).and_then(|slot| slot.rows.get(key.index));
+        row.is_none_or(|row| row.state == State::Unfinished && !self.is_incomplete(key))
+    }
+
+    /// Whether the host, repair or the network has not yet opened all the sets that it may.
+    pub fn may_open(&self, key: SetKey, origin: Origin) -> bool {
+        let slot = self.slots.get(&key.slot);
+        self.least_life.is_zero()
+            || match origin {
+                Origin::Host => self.host_may_open(key),
+                Origin::Repair => {
+                    slot.is_none_or(|it| it.remnants + it.incomplete_sets < MOST_REMNANTS_PER_SLOT)
+                }
+                Origin::Network(_) => slot.is_none_or(|it| it.openings < MOST_OPENINGS),
+            }
     }
 
     /// The part of `limit_bytes` that any slot may hold.
@@ -283,13 +304,11 @@ impl Sets {
         limit_bytes / self.slot_length.scale(FEW_ONE_IN) as usize
     }
 
-    /// Whether sets open so fast that their first fragments alone could fill `bytes` before a late one
-    /// comes. Until then, an honest slot with one early fragment in each set is not mistaken for a liar's.
+    /// Whether there are so many sets that their first fragments alone fill `bytes`. Until then, an honest
+    /// slot with one early fragment in each set is not mistaken for a liar's.
     fn is_flooded(&self, bytes: usize) -> bool {
-        let since = (self.batch_ended.saturating_sub(FLOOD_FILLS_IN), 0);
-        let first = self.by_age[Keep::WhileYoung as usize].range(since..).next();
-        let opened = first.map_or(0, |(&(_, before), _)| self.opened - before);
-        opened as usize * (INCOMPLETE_OVERHEAD_BYTES + FRAGMENT_CELL_BYTES) > bytes
+        let sets = self.by_age[Keep::WhileYoung as usize].len();
+        sets * (INCOMPLETE_OVERHEAD_BYTES + FRAGMENT_CELL_BYTES) > bytes
     }
 
     fn host_may_open(&self, key: SetKey) -> bool {
@@ -311,13 +330,12 @@ impl Sets {
         self.submitted.note(key, is_unfinished);
     }
 
-    /// Halves each slot's recent openings and refusals so many times.
+    /// Halves each slot's recent cost so many times.
     pub(super) fn fade(&mut self, halvings: u32) {
         self.fading.retain(|slot| {
             let Some(slot) = self.slots.get_mut(slot) else { return false };
-            slot.recent_openings >>= halvings;
-            slot.recent_refused >>= halvings;
-            slot.recent_openings + slot.recent_refused > 0
+            slot.recent_cost >>= halvings;
+            slot.recent_cost > 0
         });
     }
 
@@ -334,10 +352,15 @@ impl Sets {
         let is_reopened = slot.rows.get(key.index).is_some();
         slot.rows.insert(key.index, row);
         slot.openings += 1;
-        slot.recent_openings += 1;
-        self.fading.extend((slot.recent_openings == 1).then_some(key.slot));
+        self.add_cost(key.slot, OPENING);
         self.incomplete.insert(key, Paged::new(Incomplete::new(partial, age, is_reopened)));
         self.recharge(key);
+    }
+
+    fn add_cost(&mut self, number: u64, cost: usize) {
+        let slot = self.slots.entry(number).or_default();
+        self.fading.extend((slot.recent_cost == 0).then_some(number));
+        slot.recent_cost += cost;
     }
 
     /// Keeps an incomplete set at least so firmly.
@@ -374,18 +397,22 @@ impl Sets {
     /// Whether the oldest incomplete set has to go.
     pub fn must_drop(&self, now: Duration) -> bool {
         let (others, unpinned) = self.others_within(self.unpinned_bytes());
-        self.bytes() > self.limit_bytes || (others > short_from(unpinned) && self.has_old_set(now))
+        self.bytes() > self.limit_bytes
+            || (others > short_from(unpinned) && self.has_set_of_age(self.least_life, now))
     }
 
-    fn has_old_set(&self, now: Duration) -> bool {
+    /// A set's other packets may still wait in the sockets, so its life lasts that much longer.
+    fn has_set_of_age(&self, age: Duration, now: Duration) -> bool {
+        let now = now.saturating_sub(self.socket_delay);
         let oldest = self.by_age[Keep::WhileYoung as usize].first_key_value();
-        oldest.is_some_and(|(&(opened, _), _)| opened + self.least_life <= now)
+        oldest.is_some_and(|(&(opened, _), _)| opened + age <= now)
     }
 
     /// Drops the oldest incomplete set, and hands over what it had. It can still be completed.
     pub fn drop_oldest(&mut self) -> Option<Paged<Incomplete>> {
         let (_, &key) = self.next_to_drop()?;
         self.slots.entry(key.slot).or_default().remnants += 1;
+        self.add_cost(key.slot, DROP);
         self.remove(key)
     }
 

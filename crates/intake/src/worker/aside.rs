@@ -35,8 +35,8 @@ impl Worker {
 
     /// Takes a turn at the packets that were put aside, if one is due. Returns whether it was.
     ///
-    /// Packets wait because opening their sets is dear, so a turn is one bunch of those. It goes on, up to
-    /// a batch, while their sets turn out to be open by now. A block in random order opens all its sets
+    /// Packets wait because opening their sets is dear, so a turn goes on, up to a batch, only while
+    /// it has met few new sets. A block in random order opens all its sets
     /// with its first few packets, and the others would otherwise hold up the next block's sets.
     pub(super) fn take_aside(&mut self, now: Duration) -> bool {
         let (mut next, mut taken, mut unverified) = (self.shared.owner().take_aside(now), 0, 0);
@@ -49,7 +49,7 @@ impl Worker {
         taken > 0
     }
 
-    /// Settles the packets. Returns how many of them had no open set.
+    /// Settles the packets. Returns how many of their sets were not open.
     fn take_bunch(&mut self, bunch: &Bunch, now: Duration) -> usize {
         let forged =
             |it: &Self| it.counters[Outcome::BadSignature] + it.counters[Outcome::BadProof];

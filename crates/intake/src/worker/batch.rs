@@ -106,7 +106,7 @@ impl Worker {
     }
 
     /// These packets stay admitted, whatever this worker's window and schedule are by now. Returns how
-    /// many of them had no open set.
+    /// many of their sets were not open.
     pub(super) fn take_admitted(
         &mut self,
         packets: &[Packet<'_>],
@@ -136,7 +136,7 @@ impl Worker {
                 break;
             }
             let mut plan = self.plan_round(&mut batch, round, load, may_wait);
-            unverified = unverified.max(plan.unverified_packets);
+            unverified = unverified.max(plan.unverified.len());
             self.put_aside(std::mem::take(&mut plan.to_put_aside));
             if !plan.to_hash.is_empty() {
                 let mut lists: Lists<'_> = std::mem::take(&mut self.lists);

@@ -43,9 +43,7 @@ pub(super) struct Plan<'a> {
     pub to_queue: Vec<Arrival<'a>>,
     pub to_put_aside: Vec<Deferred<'a>>,
     /// The bundles that need a signature check.
-    unverified: Vec<usize>,
-    /// How many packets those have.
-    pub unverified_packets: usize,
+    pub unverified: Vec<usize>,
 }
 
 impl Plan<'_> {
@@ -116,7 +114,7 @@ impl Worker {
         let firsts = (0..batch.bundles.len()).filter_map(|at| Some(batch.first(at)?.fragment));
         owner.sets.prefetch_for(firsts);
         for bundle in 0..batch.bundles.len() {
-            let Some(first @ Arrival { fragment, packet, .. }) = batch.first(bundle) else {
+            let Some(Arrival { fragment, packet, .. }) = batch.first(bundle) else {
                 continue;
             };
             let may_wait = may_wait && packet.origin.is_network();
@@ -136,18 +134,11 @@ impl Worker {
                 {
                     Outcome::Unscheduled
                 }
-                Standing::Unverified
-                    if !may_wait
-                        || batch.bundles[bundle].pending > 1
-                        || !owner.waits_if_alone(fragment)
-                        || is_duty(&owner, &first) =>
-                {
+                Standing::Unverified => {
                     plan.unverified.push(bundle);
-                    plan.unverified_packets += batch.bundles[bundle].pending;
                     continue;
                 }
-                Standing::Unverified | Standing::MustWait => {
-                    owner.note_refused(fragment.slot(), batch.bundles[bundle].pending);
+                Standing::MustWait => {
                     let signer = (fragment.slot(), batch.bundles[bundle].leader());
                     while let Some(Arrival { fragment, packet, .. }) = batch.take_first(bundle) {
                         plan.to_put_aside.push((signer, packet.without_junk(fragment)));
@@ -157,10 +148,8 @@ impl Worker {
             };
             let packets = std::mem::take(&mut batch.bundles[bundle].pending);
             self.counters[outcome] += packets as u64;
-            match outcome {
-                Outcome::Duplicate => owner.note_duplicates(fragment.slot(), packets),
-                Outcome::TurnedAway => owner.note_refused(fragment.slot(), packets),
-                _ => {}
+            if outcome == Outcome::Duplicate {
+                owner.note_duplicates(fragment.slot(), packets);
             }
         }
         plan_checks(&mut owner, batch, &mut plan, round, load);

@@ -129,7 +129,7 @@ fn a_slot_whose_young_sets_wait_for_late_halves_opens_more_while_memory_is_short
     rig.pass(Duration::from_millis(60));
     rig.feed(&each(&honest[..20], |set| &set.parity()[3..]), Load::Normal);
     rig.feed(&each(&flood, |set| &set.parity()[..1]), Load::Normal);
-    assert!(rig.pipeline.counters()[Outcome::TurnedAway] > 0);
+    assert!(rig.pipeline.counters()[Outcome::Accepted] < 6_000, "memory must be short");
     // Each slot's packets count half from 100 ms on.
     rig.pass(Duration::from_millis(50));
     rig.feed(&[b"noise".to_vec()], Load::Normal);
@@ -163,7 +163,7 @@ fn a_slot_that_may_open_no_set_still_has_its_rival_version_reported() {
     let sets = block(TIP, &[SMALL; 1_000]);
     rig.send(&sets[0].fragments);
     rig.feed(&each(&sets[1..], |set| &set.parity()[..1]), Load::Normal);
-    assert!(rig.pipeline.counters()[Outcome::TurnedAway] > 0);
+    assert!(rig.pipeline.counters()[Outcome::Accepted] < 1_000, "memory must be short");
     rig.feed(&sets[0].edited(|_| ()).fragments, Load::Normal);
     assert_eq!(rig.story(TIP), "rcA");
 }

@@ -31,7 +31,7 @@ fn work<'a>(rig: &mut Rig, packets: impl IntoIterator<Item = &'a Vec<u8>>) {
 fn sets_of_any_size_wait_100_ms_for_their_last_fragment_beside_liars_at_the_least_memory() {
     // The honest sets' k and number, then the liars' k and packets in each 2 ms.
     let floods = [(4, 100, 8, 56), (4, 100, 4, 56), (3, 100, 18, 56), (2, 200, 8, 56)];
-    let lone_fragments = [(32, 40, 2, 46), (4, 100, 2, 56), (2, 200, 2, 20)];
+    let lone_fragments = [(32, 40, 2, 46), (4, 100, 2, 56), (2, 200, 2, 20), (2, 200, 2, 56)];
     for case @ (own_k, sets, k, rate) in floods.into_iter().chain(lone_fragments) {
         let (mut rig, honest) = (rig_with(5 * MIB), block(9, &even(own_k, sets)));
         let liars = Vec::from_iter((20..27).map(|slot| block(slot, &even(k, 40 * rate / (k - 1)))));
@@ -117,4 +117,36 @@ fn a_slot_with_small_sets_does_not_give_way_to_slots_that_open_far_more() {
         work(&mut rig, lies.iter().chain([set]).flat_map(|set| &set.parity()[1..]));
         assert_eq!(rig.pipeline.shared.owner().packets_aside(), 0);
     }
+}
+
+/// Bug 540. The drops took the part of the queue in which slots with small sets had room.
+#[test]
+fn a_liars_drops_that_wait_for_the_log_keep_no_small_honest_set_from_being_recovered() {
+    let (mut rig, honest, lies) =
+        (rig_with(4 * MIB), block(9, &even(1, 50)), block(20, &[SMALL; 3_000]));
+    let lies = Vec::from_iter(lies.iter().map(|set| set.parity()[0].clone()));
+    lies[..1_000].chunks(100).for_each(|lies| rig.feed(lies, Load::Normal));
+    for lies in lies[1_000..].chunks(20) {
+        rig.now.monotonic += Duration::from_millis(20);
+        work(&mut rig, lies);
+    }
+    assert!(rig.pipeline.shared.owner().report_bytes() >= MIB, "drops must wait");
+    honest.iter().for_each(|set| work(&mut rig, set.parity()));
+    assert_eq!(rig.pipeline.counters().recoveries, 50);
+}
+
+/// Bug 540. The sets' other packets had come in time, and were still in the sockets.
+#[test]
+fn no_set_is_dropped_as_old_while_the_workers_are_that_far_behind() {
+    let (mut rig, honest, lies) =
+        (rig_with(4 * MIB), block(9, &[EVEN; 10]), block(20, &[EVEN; 90]));
+    work(&mut rig, honest.iter().flat_map(|set| &set.parity()[1..]));
+    lies.iter().for_each(|set| work(&mut rig, &set.parity()[1..]));
+    assert!(rig.pipeline.held_bytes() > 7 * MIB / 2, "memory must be short");
+    rig.now.monotonic += Duration::from_millis(200);
+    rig.pipeline.shared.owner().note_sockets(0.3, Duration::from_millis(100));
+    work(&mut rig, []);
+    work(&mut rig, honest.iter().map(|set| &set.parity()[0]));
+    rig.send(&[]);
+    rig.assert_delivered(&honest);
 }

@@ -214,28 +214,15 @@ fn wide_sets_that_come_whole_are_recovered_before_narrower_ones_that_come_as_one
 }
 
 #[test]
-fn late_workers_put_off_only_lone_parity_that_finishes_no_set_and_is_no_duty() {
-    let (pairs, singles) = (Shape { k: 2, m: 2 }, Shape { k: 1, m: 1 });
-    let (pairs, singles) = (block(9, &[pairs; 1_000]), block(9, &[singles; 1_000]));
-    let send = |packets: &[Vec<u8>], waited_ms, is_duty| {
-        let mut rig =
-            Rig::with(Setup { relay: Some(Arc::new(move |_, _| is_duty)), ..Setup::default() });
-        rig.pipeline.shared.owner().note_sockets(0.0, Duration::from_millis(waited_ms));
-        rig.feed(packets, Load::Normal);
-        rig
-    };
-    let put_off = |rig: Rig| packets_aside(&rig);
-    let first_data: Vec<_> = pairs.iter().map(|set| set.data()[0].clone()).collect();
-    let all_parity: Vec<_> = pairs.iter().flat_map(|set| set.parity().to_vec()).collect();
-    assert!(put_off(send(&first_parity(&pairs), 3, false)) > 500);
-    assert_eq!(put_off(send(&first_parity(&pairs), 1, false)), 0);
-    assert_eq!(put_off(send(&first_parity(&pairs), 3, true)), 0);
-    for packets in [&first_parity(&singles), &first_data, &all_parity] {
-        assert_eq!(put_off(send(packets, 3, false)), 0);
+fn late_workers_lose_no_block_whose_sets_are_opened_by_lone_parity() {
+    let (pairs, mut rig) = (block(9, &[Shape { k: 2, m: 2 }; 1_000]), Rig::new());
+    for ms in [3, 100] {
+        rig.pipeline.shared.owner().note_sockets(0.5, Duration::from_millis(ms));
     }
     // An honest leader who sends position by position, parity first. No set has a packet to spare.
     let by_position = (2..4).rev().flat_map(|at| pairs.iter().map(move |set| &set.fragments[at]));
-    let mut rig = send(&by_position.cloned().collect::<Vec<_>>(), 3, false);
+    rig.feed(&by_position.cloned().collect::<Vec<_>>(), Load::Normal);
+    assert!(packets_aside(&rig) > 500);
     rig.send(&[]);
     rig.assert_delivered(&pairs);
 }

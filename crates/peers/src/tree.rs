@@ -6,7 +6,7 @@
 //! batch. The next run turns the ring by the golden ratio, which spaces each member's runs evenly.
 //!
 //! There is no state for a slot, and only integer arithmetic, so all machines agree. Every
-//! constant here is part of the peer protocol.
+//! constant here is part of the peer protocol, except for [`LARGE_PERCENT`].
 
 use std::ops::Range;
 
@@ -24,6 +24,10 @@ const SHORT_RUN_INDICES: u32 = 32;
 /// 39.618 of the 64 gaps between a set's positions, as a fraction of 2^64.
 const TURN_PER_RUN: u64 = 39 << 58 | GOLDEN_RATIO >> 6;
 const GOLDEN_RATIO: u64 = 0x9e37_79b9_7f4a_7c15;
+
+/// A relay sends first to the largest stakes that hold this much together. It is more than a quorum
+/// of 80%, since some of them are far away or down.
+pub const LARGE_PERCENT: u128 = 90;
 
 /// What a fragment's relay depends on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -70,6 +74,8 @@ fn split_mix(state: u64) -> u64 {
 pub struct Tree {
     /// In rising order of stake.
     members: Vec<PeerIndex>,
+    /// How many of them are not among the largest stakes.
+    small: usize,
     /// For each member, where its stretch of the ring ends.
     relay_ends: Vec<u64>,
     /// The same stretches by peer, so that a node can tell its own fragments without a search.
@@ -90,17 +96,28 @@ impl Tree {
             let add = |sum: &mut u64, share| Some((*sum += share, *sum).1);
             shares.into_iter().scan(0, add).collect()
         });
+        let small = count_small(&stakes);
         let members: Vec<_> = stakes.into_iter().map(|(_, index)| index).collect();
         let (mut stretches, mut start) = (vec![0..0; peers.len()], 0);
         for (&member, &end) in members.iter().zip(&relay_ends) {
             stretches[usize::from(member)] = std::mem::replace(&mut start, end)..end;
         }
-        Self { members, relay_ends, stretches, substitute_ends }
+        Self { members, small, relay_ends, stretches, substitute_ends }
     }
 
     /// Everyone who gets the fragments, in rising order of stake.
     pub fn members(&self) -> &[PeerIndex] {
         &self.members
+    }
+
+    /// The members in the order in which a relay sends to them: the largest stakes, and then the rest.
+    /// Each group starts where `random` says, so that no member is last in every relay's round.
+    pub fn sending_order(&self, random: u32) -> impl Iterator<Item = PeerIndex> {
+        let (small, large) = self.members.split_at(self.small);
+        [large, small].into_iter().flat_map(move |group| {
+            let (end, start) = group.split_at(random as usize % group.len().max(1));
+            start.iter().chain(end).copied()
+        })
     }
 
     /// Each member with the share of all fragments that it relays.
@@ -142,6 +159,16 @@ impl Tree {
     fn member_at(&self, ends: &[u64], place: u64) -> Option<PeerIndex> {
         self.members.get(ends.partition_point(|&end| end <= on_ring(place))).copied()
     }
+}
+
+/// How many of these rising stakes [`LARGE_PERCENT`] leaves out. Equal stakes are never parted.
+fn count_small(stakes: &[(u64, PeerIndex)]) -> usize {
+    let total: u128 = stakes.iter().map(|it| u128::from(it.0)).sum();
+    let mut sum = 0;
+    let is_large =
+        |it: &&(u64, _)| (sum += u128::from(it.0), sum * 100 > total * (100 - LARGE_PERCENT)).1;
+    let least_large = stakes.iter().find(is_large).map_or(0, |it| it.0);
+    stakes.partition_point(|it| it.0 < least_large)
 }
 
 /// A fraction of 2^64 as one of [`WHOLE`].

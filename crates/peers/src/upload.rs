@@ -2,6 +2,7 @@
 
 use std::fmt;
 use std::str::FromStr;
+use std::time::Duration;
 
 /// A rate in whole Mbit/s, written like `25Gbit`, `2.5Gbit` or `500Mbit`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -18,6 +19,11 @@ impl Upload {
     /// The rate in bits a second.
     pub fn bits_per_s(self) -> u64 {
         u64::from(self.0) * 1_000_000
+    }
+
+    /// How long it takes to carry so many bytes.
+    pub fn time_for(self, bytes: u64) -> Duration {
+        Duration::from_nanos(bytes * 8000 / u64::from(self.0))
     }
 }
 

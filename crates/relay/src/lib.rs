@@ -6,29 +6,33 @@
 mod departures;
 mod dispatch;
 mod echoes;
+mod leading;
 mod liveness;
+mod notary;
 mod outlet;
 mod permit;
 mod queue;
 mod round;
 mod route;
+mod silence;
 
 use std::collections::BTreeSet;
 use std::io;
-use std::net::IpAddr;
-use std::sync::atomic::AtomicU64;
+use std::net::{IpAddr, SocketAddr};
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
 use arc_swap::ArcSwap;
-use keelway_fragment::{Fragment, SetKey};
+use keelway_fragment::{Fragment, PARITY_BYTES, SetKey};
 use keelway_intake::{Packet, RelayFilter, Relayed};
 use keelway_signature::PublicKey;
 use parking_lot::{Condvar, Mutex};
 
 use self::dispatch::Dispatcher;
-pub use self::echoes::{ECHO_WAIT, Echoes};
+pub use self::echoes::ECHO_WAIT;
+pub use self::leading::{DIRECT_BACKLOG, Leading, Own, Turn};
 pub use self::liveness::{Liveness, PROBE_AHEAD, PROBE_INTERVAL, Probe};
 use self::outlet::Outlet;
 pub use self::outlet::{OldKernel, SEND_BUFFER_BYTES, check_kernel};
@@ -60,6 +64,8 @@ pub trait Slots: Clone + Send + 'static {
 #[derive(Default)]
 struct Queue {
     waiting: RelayQueue,
+    /// Datagrams for substitutes, which the notary has given their permits.
+    permitted: Vec<(SocketAddr, Vec<u8>)>,
     is_closed: bool,
 }
 
@@ -69,8 +75,9 @@ struct Shared {
     own_slots: [AtomicU64; OWN_SLOTS],
     queue: Mutex<Queue>,
     changed: Condvar,
-    liveness: Mutex<Liveness>,
-    echoes: Mutex<Echoes<Relayed>>,
+    leading: Mutex<Leading<Relayed>>,
+    /// Spares the workers that lock while no echo would count.
+    is_watching: AtomicBool,
     uplink: Mutex<Uplink>,
     started: Instant,
     counters: Arc<Counters>,
@@ -98,7 +105,7 @@ impl Shared {
     fn wait(&self, deadline: Option<Duration>) -> bool {
         let mut queue = self.queue.lock();
         match deadline.into_iter().chain(queue.waiting.due_at).min() {
-            _ if queue.is_closed => {}
+            _ if queue.is_closed || !queue.permitted.is_empty() => {}
             Some(until) if until <= self.now() => {}
             Some(until) => _ = self.changed.wait_until(&mut queue, self.started + until),
             None => self.changed.wait(&mut queue),
@@ -128,6 +135,24 @@ fn is_echo_of(sent: &Relayed, fragment: Fragment<'_>) -> bool {
     match sent.position == fragment.position() {
         true => sent.bytes == fragment.bytes(),
         false => sent.bytes.starts_with(fragment.signature()),
+    }
+}
+
+fn tag_of(fragment: &[u8]) -> u64 {
+    fragment.first_chunk().copied().map_or(0, u64::from_le_bytes)
+}
+
+impl Own for Relayed {
+    fn place(&self) -> (SetKey, u8) {
+        (self.key, self.position)
+    }
+
+    fn is_data(&self) -> bool {
+        self.bytes.len() < PARITY_BYTES
+    }
+
+    fn tag(&self) -> u64 {
+        tag_of(&self.bytes)
     }
 }
 
@@ -166,8 +191,8 @@ impl Relay {
             own_slots: [const { AtomicU64::new(u64::MAX) }; OWN_SLOTS],
             queue: Mutex::default(),
             changed: Condvar::new(),
-            liveness: Mutex::default(),
-            echoes: Mutex::default(),
+            leading: Mutex::default(),
+            is_watching: AtomicBool::new(false),
             uplink: Mutex::default(),
             started: Instant::now(),
             counters: counters.clone(),
@@ -190,10 +215,10 @@ impl Relay {
             })?;
             helpers.push(helper);
         }
-        let (outlet, permits) = (new_outlet()?, Default::default());
+        let (outlet, (permits, notary)) = (new_outlet()?, Default::default());
         thread(0).spawn(|| {
             slots.place_thread();
-            Dispatcher { shared, slots, outlet, helpers, permits }.run();
+            Dispatcher { shared, slots, outlet, helpers, permits, notary }.run();
         })?;
         Ok(Self(Arc::new(handle)))
     }
@@ -233,15 +258,15 @@ impl Relay {
         let mut answers_left = ANSWERS_PER_BATCH;
         let mut take = |probe| self.on_probe(probe, &mut answers_left);
         packets.retain(|it| Probe::parse(it.bytes).map(&mut take).is_none());
-        let mut echoes = shared.echoes.lock();
-        if echoes.is_waiting() {
-            let now = shared.now();
+        if shared.is_watching.load(Relaxed) {
             let fragments =
                 packets.iter().filter_map(|it| Fragment::parse(it.bytes, chain_version).ok());
-            for fragment in fragments {
+            let (now, mut leading) = (shared.now(), None);
+            for fragment in fragments.filter(|it| shared.is_own(it.slot())) {
+                let leading = leading.get_or_insert_with(|| shared.leading.lock());
                 let (key, position) = (fragment.key(), fragment.position());
-                if echoes.sent(key, position).is_none_or(|sent| is_echo_of(sent, fragment)) {
-                    echoes.on_echo(key, position, now);
+                if leading.sent(key, position).is_none_or(|sent| is_echo_of(sent, fragment)) {
+                    leading.on_echo(key, position, tag_of(fragment.bytes()), now);
                 }
             }
         }
@@ -251,7 +276,8 @@ impl Relay {
     fn on_probe(&self, probe: Probe, answers_left: &mut usize) {
         let routes = self.0.shared.routes.load();
         let Some(answer) = routes.own_entry().and_then(|me| probe.answer(&me.identity)) else {
-            return self.0.shared.liveness.lock().on_answer(&probe);
+            let now = self.0.shared.now();
+            return self.0.shared.leading.lock().liveness.on_answer(&probe, now);
         };
         if let Some(asker) = routes.list.as_ref().and_then(|list| list.find(&probe.sender()))
             && *answers_left > 0

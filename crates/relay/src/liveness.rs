@@ -16,6 +16,9 @@ pub const PROBE_AHEAD: Duration = Duration::from_millis(1200);
 /// Probes leave in small bursts, so that their answers fit any socket buffer.
 pub const PROBE_INTERVAL: Duration = Duration::from_millis(10);
 const PROBES_PER_BURST: usize = 64;
+/// In a large cluster the bursts grow, so that this many reach every member. Otherwise the first
+/// probes would be [`STALE`] before the second ones left.
+const BURSTS_PER_ROUND: usize = 40;
 const RETRY: Duration = Duration::from_millis(200);
 /// Time for a lost probe, a second one, and the longest round trip on Earth.
 const DEAD_AFTER: Duration = Duration::from_millis(600);
@@ -70,6 +73,7 @@ fn short(identity: &PublicKey) -> [u8; 8] {
 struct Probed {
     at: Duration,
     unanswered_since: Option<Duration>,
+    round_trip: Option<Duration>,
 }
 
 /// What one node knows of the others' liveness. A peer is alive until it is found dead.
@@ -91,6 +95,7 @@ impl Liveness {
         let peers = list.peers();
         // A large cluster is probed once before a slot, and a small one all the time.
         let refresh = Duration::from_millis((peers.len() as u64).clamp(100, 1400));
+        let burst = peers.len().div_ceil(BURSTS_PER_ROUND).max(PROBES_PER_BURST);
         let mut probes = Vec::new();
         for _ in 0..peers.len() {
             let index = self.next_peer % peers.len();
@@ -102,13 +107,14 @@ impl Liveness {
             if peer == me || last.is_some_and(|last| now < last.at + wait) {
                 continue;
             }
-            self.probed
-                .insert(*peer, Probed { at: now, unanswered_since: silent_since.or(Some(now)) });
+            let (unanswered_since, round_trip) =
+                (silent_since.or(Some(now)), last.and_then(|last| last.round_trip));
+            self.probed.insert(*peer, Probed { at: now, unanswered_since, round_trip });
             let asked_at_ms = now.as_millis() as u64;
             let tag = self.secret.hash_one((peer, asked_at_ms));
             let probe = Probe { kind: *QUESTION, from: me.0, to: short(peer), asked_at_ms, tag };
             probes.push((index as PeerIndex, probe));
-            if probes.len() == PROBES_PER_BURST {
+            if probes.len() == burst {
                 break;
             }
         }
@@ -116,15 +122,22 @@ impl Liveness {
     }
 
     /// Takes an answer. One that is forged or old changes nothing.
-    pub fn on_answer(&mut self, answer: &Probe) {
+    pub fn on_answer(&mut self, answer: &Probe, now: Duration) {
         let peer = answer.sender();
         if answer.kind == *ANSWER
             && answer.tag == self.secret.hash_one((peer, answer.asked_at_ms))
             && let Some(probed) = self.probed.get_mut(&peer)
         {
             let asked_at = Duration::from_millis(answer.asked_at_ms + 1);
-            probed.unanswered_since.take_if(|since| *since <= asked_at);
+            if probed.unanswered_since.take_if(|since| *since <= asked_at).is_some() {
+                probed.round_trip = Some(now.saturating_sub(asked_at));
+            }
         }
+    }
+
+    /// How long the last answer of `peer` took.
+    pub fn round_trip(&self, peer: &PublicKey) -> Option<Duration> {
+        self.probed.get(peer)?.round_trip
     }
 
     /// Whether `peer` has left recent probes unanswered.
@@ -140,6 +153,38 @@ impl Liveness {
     pub fn forget_if_stale(&mut self, now: Duration) {
         if self.probed.values().all(|probed| now >= probed.at + STALE) {
             self.probed = HashMap::new();
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use keelway_peers::Peer;
+
+    use super::*;
+
+    #[test]
+    fn a_dead_member_is_found_before_the_slot_in_a_list_of_any_length() {
+        for members in [3, 2500, 8000, 30_000u16] {
+            let peer = |n: u16| {
+                let identity = PublicKey(std::array::from_fn(|at| n.to_be_bytes()[at % 2]));
+                Peer::new(identity, ([127, 0, 0, 1], n + 1).into(), 1)
+            };
+            let list = PeerList::new((0..members).map(peer).collect()).unwrap();
+            let (me, dead) = (peer(0).identity, [1, members - 1].map(|it| peer(it).identity));
+            let (mut liveness, mut now) = (Liveness::default(), Duration::ZERO);
+            while now < PROBE_AHEAD {
+                for (to, probe) in liveness.due(&list, &me, now) {
+                    let to = list.peer(to).identity;
+                    if !dead.contains(&to) {
+                        liveness.on_answer(&probe.answer(&to).unwrap(), now);
+                    }
+                }
+                now += PROBE_INTERVAL;
+            }
+            let found = list.peers().iter().map(|it| it.identity);
+            let found = Vec::from_iter(found.filter(|it| liveness.is_dead(it, now)));
+            assert_eq!(found, dead, "{members} members");
         }
     }
 }

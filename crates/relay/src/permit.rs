@@ -15,12 +15,17 @@ const REMEMBERED: usize = 1024;
 /// Signs and checks permits, each only once for the fragments of its run.
 #[derive(Default)]
 pub(super) struct Permits {
+    /// A spare may take another identity, so these are of one key at a time.
+    signer: Option<PublicKey>,
     signed: HashMap<Vec<u8>, Signature>,
     checked: HashMap<Vec<u8>, bool>,
 }
 
 impl Permits {
     pub fn sign(&mut self, id: FragmentId, to: &PublicKey, leader: &dyn Signer) -> Signature {
+        if self.signer.replace(leader.public()) != self.signer {
+            self.signed.clear();
+        }
         once(&mut self.signed, message(id, to), |message| leader.sign(message))
     }
 

@@ -119,7 +119,7 @@ impl RelayQueue {
         let datagrams_per_s = routes.upload().bits_per_s() / (WIRE_BYTES * 8);
         let packets_per_s = routes.timing.length_at(tip).scale(PAYING_PACKETS_PER_S);
         let price = datagrams_per_s as f32 / packets_per_s as f32;
-        let copy_time = Duration::from_secs(routes.members(tip) as u64) / datagrams_per_s as u32;
+        let copy_time = routes.copy_time(routes.upload(), tip);
         let (mut fragments, mut dropped) = (Vec::new(), 0);
         self.fragments.advance(now);
         if self.due_at.is_none_or(|due_at| now < due_at) {
@@ -178,9 +178,8 @@ pub struct Uplink(LeakyBucket);
 impl Uplink {
     /// Takes on `datagrams`, and returns how long their sender must wait first.
     pub fn reserve(&mut self, datagrams: u64, upload: Upload, now: Duration) -> Duration {
-        let takes = datagrams * WIRE_BYTES * 8_000_000_000 / upload.bits_per_s();
         let wait = self.0.due(BURST).saturating_sub(now);
-        self.0.charge(Duration::from_nanos(takes), now);
+        self.0.charge(upload.time_for(datagrams * WIRE_BYTES), now);
         wait
     }
 

@@ -11,7 +11,7 @@ use keelway_types::SlotTiming;
 
 use keelway_peers::FragmentId;
 use keelway_peers::Upload;
-use keelway_peers::duty::FULL_LOAD_BITS_PER_S;
+use keelway_peers::duty::{FULL_LOAD_BITS_PER_S, WIRE_BYTES};
 use keelway_peers::{Peer, PeerIndex, PeerList};
 
 /// Repaired fragments go down the tree only this far behind the tip. Later, whoever lacks
@@ -29,6 +29,26 @@ pub enum Hop {
     Substitute(PeerIndex),
     /// To every other member.
     Members,
+}
+
+impl Hop {
+    /// The one member that the fragment goes to, unless it goes to all.
+    pub fn peer(self) -> Option<PeerIndex> {
+        match self {
+            Self::Relay(peer) | Self::Substitute(peer) => Some(peer),
+            Self::Members => None,
+        }
+    }
+}
+
+/// How well a member would carry the leader's fragment, from the best on.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Fitness {
+    Good,
+    /// It gets sets directly, and would have recovered one before its permit came.
+    LeadsNext,
+    Silent,
+    Dead,
 }
 
 /// One node's place in the tree, and its extra addresses. It is cheap to make.
@@ -83,40 +103,61 @@ impl Routes {
         self.member().is_some_and(|(list, me)| list.tree(id.slot).substitutes(id).any(|s| s == me))
     }
 
-    /// Where the leader's node sends a fragment: to its relay, or else to the first substitute
-    /// that is not dead. Without `is_dead`, the node can't name one.
-    pub fn first_hop(
+    /// Where a host's fragment goes if its node can name no substitute.
+    pub(super) fn first_hop(&self, id: FragmentId) -> Option<Hop> {
+        let relay = self.list.as_ref()?.tree(id.slot).first_hop(id)?;
+        Some(if Some(relay) == self.me { Hop::Members } else { Hop::Relay(relay) })
+    }
+
+    /// Where the leader's node sends a fragment: to its relay, or else to the first of its fittest
+    /// substitutes. Unless it `has_permit`, only the node itself can be one.
+    pub(super) fn fittest_hop(
         &self,
         id: FragmentId,
-        is_dead: Option<&dyn Fn(&PublicKey) -> bool>,
+        has_permit: bool,
+        fitness: &dyn Fn(PeerIndex) -> Fitness,
     ) -> Option<Hop> {
-        let list = self.list.as_ref()?;
+        let (list, me) = self.member()?;
         let tree = list.tree(id.slot);
+        let fitness = |peer| match peer == me {
+            // The rest of the block would wait behind the leader's own duty.
+            true if tree.members().len() > FEW_MEMBERS => Fitness::Silent,
+            true => Fitness::Good,
+            false => fitness(peer),
+        };
         let relay = tree.first_hop(id)?;
-        let chosen = is_dead.and_then(|is_dead| {
-            [relay].into_iter().chain(tree.substitutes(id)).find(|&peer| match self.me {
-                // The rest of the block would wait behind the leader's own duty.
-                Some(me) if me == peer => tree.members().len() <= FEW_MEMBERS,
-                _ => !is_dead(&list.peer(peer).identity),
-            })
-        });
-        Some(match chosen.unwrap_or(relay) {
-            peer if Some(peer) == self.me => Hop::Members,
+        let chosen = match fitness(relay) {
+            Fitness::Good | Fitness::LeadsNext => relay,
+            unfit => {
+                let possible = tree.substitutes(id).filter(|&peer| has_permit || peer == me);
+                let best = possible.map(|peer| (fitness(peer), peer)).min_by_key(|it| it.0);
+                best.filter(|it| it.0 < unfit).map_or(relay, |it| it.1)
+            }
+        };
+        Some(match chosen {
+            peer if peer == me => Hop::Members,
             peer if peer == relay => Hop::Relay(peer),
             peer => Hop::Substitute(peer),
         })
     }
 
-    /// Where the leader's node sends a fragment that did not come back. It takes two substitutes,
-    /// as they may withhold it too. In a small cluster all can repair from the leader instead.
-    pub fn second_hops(&self, id: FragmentId, is_dead: &dyn Fn(&PublicKey) -> bool) -> Vec<Hop> {
+    /// Where the leader's node sends a fragment that did not come back by its `first` hop. It takes two
+    /// substitutes, as they may withhold it too. In a small cluster all can repair from the leader instead.
+    pub(super) fn second_hops(
+        &self,
+        id: FragmentId,
+        first: Hop,
+        fitness: &dyn Fn(PeerIndex) -> Fitness,
+    ) -> Vec<Hop> {
         let Some((list, me)) = self.member().filter(|_| self.members(id.slot) > FEW_MEMBERS) else {
             return Vec::new();
         };
-        let tried = self.first_hop(id, Some(is_dead));
-        let is_new = |peer| ![Hop::Relay(peer), Hop::Substitute(peer)].map(Some).contains(&tried);
-        let suits = |&peer: &_| peer != me && is_new(peer) && !is_dead(&list.peer(peer).identity);
-        list.tree(id.slot).substitutes(id).filter(suits).take(2).map(Hop::Substitute).collect()
+        let is_new = |&peer: &_| peer != me && Some(peer) != first.peer();
+        let substitutes = list.tree(id.slot).substitutes(id).filter(is_new);
+        let mut ranked = Vec::from_iter(substitutes.map(|peer| (fitness(peer), peer)));
+        ranked.sort_by_key(|it| it.0);
+        let alive = ranked.into_iter().filter(|it| it.0 != Fitness::Dead);
+        alive.take(2).map(|it| Hop::Substitute(it.1)).collect()
     }
 
     /// Appends the addresses that `fragment` goes to when no substitute is named. `is_own` says
@@ -124,11 +165,11 @@ impl Routes {
     pub fn addresses(&self, fragment: &Relayed, is_own: bool, tip: u64, out: &mut Vec<SocketAddr>) {
         let id = fragment_id(fragment.key, fragment.position);
         let hop = match is_own {
-            true => self.first_hop(id, None),
+            true => self.first_hop(id),
             false => self.relays(id).then_some(Hop::Members),
         };
         if let Some(hop) = hop.filter(|_| self.is_fresh(fragment, tip)) {
-            out.extend(self.addresses_of(hop, id.slot));
+            out.extend(self.addresses_of(hop, id.slot, 0));
         }
         out.extend(&self.forward_to);
     }
@@ -146,11 +187,17 @@ impl Routes {
         self.own_entry().map(|me| me.upload).unwrap_or_default()
     }
 
-    pub(super) fn addresses_of(&self, hop: Hop, slot: u64) -> Vec<SocketAddr> {
+    /// How long `upload` takes to carry one fragment of `slot` to all members.
+    pub(super) fn copy_time(&self, upload: Upload, slot: u64) -> Duration {
+        upload.time_for(self.members(slot) as u64 * WIRE_BYTES)
+    }
+
+    /// In the order of sending, for which `random` is drawn anew for each round.
+    pub(super) fn addresses_of(&self, hop: Hop, slot: u64, random: u32) -> Vec<SocketAddr> {
         let Some(list) = &self.list else { return Vec::new() };
-        let peers = match &hop {
-            Hop::Relay(peer) | Hop::Substitute(peer) => std::slice::from_ref(peer),
-            Hop::Members => list.tree(slot).members(),
+        let peers = match hop.peer() {
+            Some(peer) => vec![peer],
+            None => list.tree(slot).sending_order(random).collect(),
         };
         let others = peers.iter().filter(|&&peer| Some(peer) != self.me);
         others.map(|&peer| list.peer(peer).address).filter(|&to| to != Peer::UNKNOWN).collect()
@@ -186,7 +233,7 @@ impl Routes {
         fragment.source != RelaySource::Evidence && (!is_repaired(fragment) || is_recent())
     }
 
-    fn member(&self) -> Option<(&PeerList, PeerIndex)> {
+    pub(super) fn member(&self) -> Option<(&PeerList, PeerIndex)> {
         self.list.as_deref().zip(self.me)
     }
 }

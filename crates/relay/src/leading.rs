@@ -1,0 +1,211 @@
+//! Where a leader's node sends its own fragments, and when it sends them again, without I/O.
+
+use std::time::Duration;
+
+use keelway_fragment::SetKey;
+use keelway_peers::PeerIndex;
+use keelway_signature::PublicKey;
+
+use crate::echoes::{ECHO_WAIT, Echoes};
+use crate::liveness::Liveness;
+use crate::route::{Fitness, Hop, Routes, fragment_id};
+use crate::silence::{Carrier, Silence};
+
+/// The next leader is looked for this many slots ahead, which is a whole turn on Solana.
+const TURN_SLOTS: u64 = 4;
+/// The next leader gets every data fragment directly, and one in so many of the parity.
+const DIRECT_PARITY_ONE_IN: u8 = 4;
+/// It gets nothing directly while the leader's upload is this far behind, since the tree comes first.
+pub const DIRECT_BACKLOG: Duration = Duration::from_millis(5);
+
+/// One of the leader's own fragments.
+pub trait Own: Clone {
+    /// Its set and its position.
+    fn place(&self) -> (SetKey, u8);
+    /// Whether it is data, and not parity.
+    fn is_data(&self) -> bool;
+    /// A part of its set's signature, which a stranger can't guess.
+    fn tag(&self) -> u64;
+}
+
+/// What a leader's choices depend on, for the fragments that leave together.
+pub struct Turn<'a> {
+    routes: &'a Routes,
+    leader: &'a dyn Fn(u64) -> Option<PublicKey>,
+    /// How many more fragments can get a permit in time. `None` without a key.
+    permits: Option<usize>,
+    /// The slot that the next two fields are of.
+    slot: Option<u64>,
+    is_leader: bool,
+    next_leader: Option<PeerIndex>,
+}
+
+impl<'a> Turn<'a> {
+    /// `leader` is the schedule. `permits` is how many fragments can get a permit in time, if the node has its key.
+    pub fn new(
+        routes: &'a Routes,
+        leader: &'a dyn Fn(u64) -> Option<PublicKey>,
+        permits: Option<usize>,
+    ) -> Self {
+        Self { routes, leader, permits, slot: None, is_leader: false, next_leader: None }
+    }
+
+    fn go_to(&mut self, slot: u64) {
+        if self.slot.replace(slot) != Some(slot) {
+            let (present, me) =
+                ((self.leader)(slot), self.routes.own_entry().map(|me| me.identity));
+            let mut coming =
+                (1..=TURN_SLOTS).map(|ahead| (self.leader)(slot.saturating_add(ahead)));
+            let next = coming.find(|it| *it != present).flatten().filter(|&it| Some(it) != me);
+            self.next_leader = next.and_then(|it| self.routes.list.as_ref()?.index_of(&it));
+            self.is_leader = me.is_some() && me == present;
+        }
+    }
+
+    fn permits(&self) -> Option<usize> {
+        self.permits.filter(|_| self.is_leader)
+    }
+
+    fn take_permit(&mut self) -> bool {
+        let left = self.permits().and_then(|left| left.checked_sub(1));
+        self.permits = left.or(self.permits);
+        left.is_some()
+    }
+}
+
+/// What a leader's node has sent, and what it knows of its relays.
+pub struct Leading<T> {
+    /// Who answers probes.
+    pub liveness: Liveness,
+    silence: Silence,
+    /// Each fragment with where it went first.
+    echoes: Echoes<(Hop, T)>,
+}
+
+impl<T> Default for Leading<T> {
+    fn default() -> Self {
+        let (liveness, silence, echoes) = Default::default();
+        Self { liveness, silence, echoes }
+    }
+}
+
+impl<T: Own> Leading<T> {
+    /// Chooses the fragment's first hop, and from now on waits for its echo.
+    pub fn send(&mut self, fragment: &T, turn: &mut Turn<'_>, now: Duration) -> Option<Hop> {
+        let ((key, position), routes) = (fragment.place(), turn.routes);
+        let hop = self.first_hop(fragment, turn, now)?;
+        // Only a member gets echoes.
+        let Some((list, me)) = routes.member() else { return Some(hop) };
+        match hop {
+            Hop::Members => self.echoes.on_own_duty(key, fragment.is_data(), now),
+            _ => {
+                self.echoes.on_sent(key, position, fragment.is_data(), (hop, fragment.clone()), now)
+            }
+        }
+        let carrier = hop.peer().map(|peer| list.peer(peer)).map(|peer| Carrier {
+            identity: &peer.identity,
+            round_trip: self
+                .liveness
+                .round_trip(&peer.identity)
+                .unwrap_or(ECHO_WAIT)
+                .min(ECHO_WAIT),
+            copy_time: routes.copy_time(peer.upload, key.slot),
+        });
+        let relay = list.tree(key.slot).first_hop(fragment_id(key, position));
+        let replaced = relay.filter(|&relay| relay != me && Some(relay) != hop.peer());
+        let replaced = replaced.map(|relay| &list.peer(relay).identity);
+        self.silence.on_sent((key, position, fragment.tag()), carrier, replaced, now);
+        Some(hop)
+    }
+
+    /// The next leader, and what it gets directly of these fragments of one slot, which have just been routed.
+    pub fn direct<'a>(
+        &self,
+        routed: &[(Hop, &'a T)],
+        turn: &mut Turn<'_>,
+        now: Duration,
+    ) -> Option<(PeerIndex, Vec<&'a T>)> {
+        turn.go_to(routed.first()?.1.place().0.slot);
+        let next = turn.next_leader.filter(|&it| self.fitness(it, turn, now) != Fitness::Dead)?;
+        // A substitute that has recovered a set takes no permit for it.
+        let permitted = routed.iter().filter(|it| it.0 == Hop::Substitute(next));
+        let permitted = Vec::from_iter(permitted.map(|it| it.1.place().0));
+        let is_wanted = |&&(hop, it): &&(Hop, &T)| {
+            let (key, position) = it.place();
+            hop.peer().is_some_and(|peer| peer != next)
+                && (it.is_data() || position % DIRECT_PARITY_ONE_IN == 0)
+                && !permitted.contains(&key)
+        };
+        Some((next, routed.iter().filter(is_wanted).map(|it| it.1).collect()))
+    }
+
+    /// The fragments of lost sets, with where they go now.
+    pub fn overdue(&mut self, turn: &mut Turn<'_>, now: Duration) -> Vec<(Hop, T)> {
+        self.silence.expire(now);
+        let mut overdue = Vec::new();
+        for (first, fragment) in self.echoes.to_repeat(now) {
+            let (key, position) = fragment.place();
+            let Some(hop) = self.first_hop(&fragment, turn, now) else { continue };
+            if hop != first {
+                self.silence.on_rerouted(key, position);
+            }
+            overdue.push((hop, fragment));
+        }
+        for (first, fragment) in self.echoes.to_reroute(now) {
+            let (key, position) = fragment.place();
+            turn.go_to(key.slot);
+            let fitness = |peer| self.fitness(peer, turn, now);
+            let mut hops = turn.routes.second_hops(fragment_id(key, position), first, &fitness);
+            hops.retain(|_| turn.take_permit());
+            if !hops.is_empty() {
+                self.silence.on_rerouted(key, position);
+            }
+            overdue.extend(hops.into_iter().map(|hop| (hop, fragment.clone())));
+        }
+        overdue
+    }
+
+    fn first_hop(&self, fragment: &T, turn: &mut Turn<'_>, now: Duration) -> Option<Hop> {
+        let (key, position) = fragment.place();
+        let id = fragment_id(key, position);
+        turn.go_to(key.slot);
+        let hop = match turn.permits() {
+            Some(permits) => {
+                turn.routes.fittest_hop(id, permits > 0, &|peer| self.fitness(peer, turn, now))
+            }
+            None => turn.routes.first_hop(id),
+        };
+        hop.filter(|hop| !matches!(hop, Hop::Substitute(_)) || turn.take_permit())
+    }
+
+    fn fitness(&self, peer: PeerIndex, turn: &Turn<'_>, now: Duration) -> Fitness {
+        let Some(list) = &turn.routes.list else { return Fitness::Dead };
+        match &list.peer(peer).identity {
+            identity if self.liveness.is_dead(identity, now) => Fitness::Dead,
+            identity if self.silence.is_silent(identity, now) => Fitness::Silent,
+            _ if turn.next_leader == Some(peer) => Fitness::LeadsNext,
+            _ => Fitness::Good,
+        }
+    }
+
+    /// The fragment that left at this position if it is still kept, or else another of its set.
+    pub fn sent(&self, key: SetKey, position: u8) -> Option<&T> {
+        self.echoes.sent(key, position).map(|it| &it.1)
+    }
+
+    /// Notes that a fragment with this [`Own::tag`] has come back.
+    pub fn on_echo(&mut self, key: SetKey, position: u8, tag: u64, now: Duration) {
+        self.echoes.on_echo(key, position, now);
+        self.silence.on_echo((key, position, tag), now);
+    }
+
+    /// Whether any echo would count.
+    pub fn is_watching(&self) -> bool {
+        self.silence.is_watching() || self.echoes.is_waiting()
+    }
+
+    /// When [`Self::overdue`] may next have anything.
+    pub fn next_deadline(&self) -> Option<Duration> {
+        self.echoes.next_deadline()
+    }
+}

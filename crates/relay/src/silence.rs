@@ -1,0 +1,257 @@
+//! How a leader finds relays that answer probes but pass nothing on, without I/O.
+//!
+//! A relay sends each fragment to the leader too, so the leader knows when that echo is due. A relay
+//! whose echoes are overdue is *silent*, and its fragments go to substitutes.
+//!
+//! An honest relay that was replaced still sends its position, once it has recovered the set. So a
+//! second echo of a position is its relay's, and ends the silence.
+
+use std::collections::{HashMap, VecDeque};
+use std::time::Duration;
+
+use keelway_fragment::SetKey;
+use keelway_signature::PublicKey;
+
+/// An echo may be this late: a relay gathers a run, and may first have to end a round.
+const MARGIN: Duration = Duration::from_millis(30);
+/// The same when no echo that was due later has come, as after a small block.
+const LONG_MARGIN: Duration = Duration::from_millis(100);
+/// A later echo of a set is of no use.
+const WATCHED_FOR: Duration = Duration::from_secs(1);
+const MOST_WATCHED: usize = 16_384;
+/// A node forgets who was silent once it has not led for this long.
+const REMEMBERED_FOR: Duration = Duration::from_secs(600);
+
+/// A place in [`Silence::relays`].
+type Number = u16;
+const NOBODY: Number = Number::MAX;
+
+/// The member that a fragment has left for.
+pub(crate) struct Carrier<'a> {
+    pub identity: &'a PublicKey,
+    pub round_trip: Duration,
+    /// How long its listed upload takes to send one fragment to all members.
+    pub copy_time: Duration,
+}
+
+#[derive(Default)]
+struct Relay {
+    /// When its upload will have carried all that it was given.
+    busy_until: Duration,
+    /// Of its first fragment since its last echo: when that was sent, and when its echo is due.
+    unanswered: Option<(Duration, Duration)>,
+}
+
+#[derive(Clone, Copy)]
+struct Expected {
+    /// Whose the position's first echo will be, and whose the second.
+    from: [Number; 2],
+    /// When the first is due, after the set's first send.
+    due_ms: u16,
+}
+
+const UNEXPECTED: Expected = Expected { from: [NOBODY; 2], due_ms: 0 };
+
+struct Watched {
+    /// Tells the set's echoes from a stranger's guess.
+    tag: u64,
+    sent_at: Duration,
+    positions: Vec<Expected>,
+}
+
+/// What a leader knows of its relays' echoes. A relay is heard until it is found silent.
+#[derive(Default)]
+pub(crate) struct Silence {
+    numbers: HashMap<PublicKey, Number>,
+    relays: Vec<Relay>,
+    sets: HashMap<SetKey, Watched>,
+    /// The keys of `sets`, oldest first.
+    order: VecDeque<SetKey>,
+    last_sent_at: Duration,
+    /// Of the echoes that have come, the latest time at which one was sent, and at which one was due.
+    /// Relays are judged by these and not by the clock alone, so that a leader whose own link or
+    /// cores are behind blames nobody.
+    heard: Option<(Duration, Duration)>,
+}
+
+impl Silence {
+    /// Notes that a fragment has left for `carrier`, or for all members if there is none. `replaced`
+    /// is its relay in the tree, if that is another member.
+    pub fn on_sent(
+        &mut self,
+        (key, position, tag): (SetKey, u8, u64),
+        carrier: Option<Carrier<'_>>,
+        replaced: Option<&PublicKey>,
+        now: Duration,
+    ) {
+        self.last_sent_at = now;
+        let replaced = replaced.map_or(NOBODY, |it| self.number(it));
+        let (mut from, mut due) = ([replaced, NOBODY], now);
+        if let Some(carrier) = carrier {
+            from = [self.number(carrier.identity), replaced];
+            if let Some(relay) = self.relays.get_mut(usize::from(from[0])) {
+                relay.busy_until = relay.busy_until.max(now) + carrier.copy_time;
+                due = relay.busy_until + carrier.round_trip;
+                relay.unanswered.get_or_insert((now, due));
+            }
+        }
+        let set = self.sets.entry(key).or_insert_with(|| {
+            self.order.push_back(key);
+            Watched { tag, sent_at: now, positions: Vec::new() }
+        });
+        let (position, due_ms) = (usize::from(position), (due - set.sent_at).as_millis());
+        set.positions.resize(set.positions.len().max(position + 1), UNEXPECTED);
+        set.positions[position] = Expected { from, due_ms: due_ms.try_into().unwrap_or(u16::MAX) };
+    }
+
+    fn number(&mut self, identity: &PublicKey) -> Number {
+        if self.relays.len() == usize::from(NOBODY) {
+            return self.numbers.get(identity).copied().unwrap_or(NOBODY);
+        }
+        *self.numbers.entry(*identity).or_insert_with(|| {
+            self.relays.push(Relay::default());
+            (self.relays.len() - 1) as Number
+        })
+    }
+
+    /// Notes that a fragment has gone to further members, so that its echo may be anyone's.
+    pub fn on_rerouted(&mut self, key: SetKey, position: u8) {
+        let positions = self.sets.get_mut(&key).map(|set| &mut set.positions);
+        if let Some(expected) = positions.and_then(|it| it.get_mut(usize::from(position))) {
+            *expected = UNEXPECTED;
+        }
+    }
+
+    /// Notes that a fragment has come back.
+    pub fn on_echo(&mut self, (key, position, tag): (SetKey, u8, u64), now: Duration) {
+        let Some(set) = self.sets.get_mut(&key).filter(|set| set.tag == tag) else { return };
+        let Some(expected) = set.positions.get_mut(usize::from(position)) else { return };
+        let Expected { from: [from, next], due_ms } = *expected;
+        expected.from = [next, NOBODY];
+        if let Some(relay) = self.relays.get_mut(usize::from(from)) {
+            relay.unanswered = None;
+            // A relay that is early must not make the others look late.
+            let due = now.min(set.sent_at + Duration::from_millis(due_ms.into()));
+            let (sent, heard) = self.heard.unwrap_or_default();
+            self.heard = Some((sent.max(set.sent_at), heard.max(due)));
+        }
+    }
+
+    /// Whether the member's echoes are overdue.
+    pub fn is_silent(&self, identity: &PublicKey, now: Duration) -> bool {
+        let relay = self.numbers.get(identity).map(|&it| &self.relays[usize::from(it)]);
+        relay.and_then(|it| it.unanswered).zip(self.heard).is_some_and(
+            |((sent_at, due), (heard_sent_at, heard_due))| {
+                due + MARGIN < heard_due || sent_at <= heard_sent_at && due + LONG_MARGIN < now
+            },
+        )
+    }
+
+    /// Whether any echo would still count.
+    pub fn is_watching(&self) -> bool {
+        !self.order.is_empty()
+    }
+
+    /// Forgets old sets, and after a long pause the relays too.
+    pub fn expire(&mut self, now: Duration) {
+        while let Some(key) = self.order.front()
+            && (self.order.len() > MOST_WATCHED || self.sets[key].sent_at + WATCHED_FOR < now)
+        {
+            self.sets.remove(key);
+            self.order.pop_front();
+        }
+        if self.last_sent_at + REMEMBERED_FOR < now {
+            *self = Self::default();
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MS: Duration = Duration::from_millis(1);
+    const RELAYS: [PublicKey; 3] = [PublicKey([0; 32]), PublicKey([1; 32]), PublicKey([2; 32])];
+
+    fn fragment(set: u32, position: usize) -> (SetKey, u8, u64) {
+        (SetKey { slot: 7, index: 32 * set }, position as u8, 99)
+    }
+
+    /// Sets leave at their number's millisecond, and each relay's position is its number.
+    fn send(silence: &mut Silence, set: u32, relay: usize, to: usize, round_trip_ms: u32) {
+        let (identity, round_trip) = (&RELAYS[to], round_trip_ms * MS);
+        let carrier = Carrier { identity, round_trip, copy_time: Duration::ZERO };
+        let replaced = (to != relay).then_some(&RELAYS[relay]);
+        silence.on_sent(fragment(set, relay), Some(carrier), replaced, set * MS);
+    }
+
+    fn silent(silence: &Silence, now_ms: u32) -> [bool; 3] {
+        RELAYS.map(|it| silence.is_silent(&it, now_ms * MS))
+    }
+
+    /// At 60 ms, relay 0 is silent, 1 is heard, and 2 is far away.
+    fn with_a_silent_relay() -> Silence {
+        let mut silence = Silence::default();
+        for (set, relay, round_trip_ms) in [(0, 0, 10), (0, 2, 200), (50, 1, 10)] {
+            send(&mut silence, set, relay, relay, round_trip_ms);
+        }
+        silence.on_echo(fragment(50, 1), 60 * MS);
+        silence
+    }
+
+    #[test]
+    fn each_relay_gets_its_own_round_trip() {
+        let silence = with_a_silent_relay();
+        assert_eq!(silent(&silence, 60), [true, false, false]);
+        assert_eq!(silent(&silence, 301), [true, false, true]);
+    }
+
+    #[test]
+    fn a_leader_that_hears_nothing_or_all_late_blames_nobody() {
+        let mut silence = Silence::default();
+        (0..90).for_each(|set| send(&mut silence, set, set as usize % 3, set as usize % 3, 10));
+        assert_eq!(silent(&silence, 900), [false; 3]);
+        for set in 0..90 {
+            silence.on_echo(fragment(set, set as usize % 3), (set + 900) * MS);
+            assert_eq!(silent(&silence, set + 900), [false; 3]);
+        }
+    }
+
+    #[test]
+    fn a_slow_upload_gets_time_for_all_that_it_was_given() {
+        let mut silence = Silence::default();
+        for position in 0..3 {
+            let carrier = Carrier { identity: &RELAYS[0], round_trip: MS, copy_time: 50 * MS };
+            silence.on_sent(fragment(0, position), Some(carrier), None, Duration::ZERO);
+            if position < 2 {
+                silence.on_echo(fragment(0, position), Duration::ZERO);
+            }
+        }
+        send(&mut silence, 150, 1, 1, 10);
+        silence.on_echo(fragment(150, 1), 160 * MS);
+        assert_eq!(silent(&silence, 160), [false; 3]);
+    }
+
+    #[test]
+    fn only_its_own_echo_ends_a_relays_silence() {
+        let mut silence = with_a_silent_relay();
+        let (key, position, tag) = fragment(0, 0);
+        silence.on_echo((key, position, !tag), 61 * MS);
+        silence.on_rerouted(key, position);
+        silence.on_echo((key, position, tag), 62 * MS);
+        send(&mut silence, 70, 0, 1, 10);
+        silence.on_echo(fragment(70, 0), 80 * MS);
+        assert_eq!(silent(&silence, 80), [true, false, false]);
+        silence.on_echo(fragment(70, 0), 90 * MS);
+        assert_eq!(silent(&silence, 90), [false; 3]);
+    }
+
+    #[test]
+    fn silence_outlasts_the_sets_but_not_a_long_pause() {
+        let mut silence = with_a_silent_relay();
+        silence.expire(2000 * MS);
+        assert!(!silence.is_watching() && silent(&silence, 2000)[0]);
+        silence.expire(2 * REMEMBERED_FOR);
+        assert!(!silence.is_silent(&RELAYS[0], 2 * REMEMBERED_FOR));
+    }
+}

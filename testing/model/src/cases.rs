@@ -4,18 +4,20 @@ use clap::ValueEnum;
 use serde_json::{Value, json};
 
 use crate::network::{Network, mix};
+use crate::places::{CONTINENTS, continent};
 use crate::repair::{self, Block};
-use crate::tree::Spread;
-use crate::{Fault, NEVER, Options, Run, SET_BYTES, turbine};
+use crate::{Fault, NEVER, Options, Run, SET_BYTES, TURN_SLOTS, relays, turbine};
 
-/// Blocks of the first 2 s after a fault.
-const FIRST_BLOCKS: usize = 5;
+/// The blocks of this long after a fault are reported apart.
+const FIRST_MS: f32 = 2000.0;
+/// A block is final once this share of the stake has voted.
+const QUORUM: f64 = 0.8;
 /// In each block of the case `lost-set`.
 const LOST_SETS: usize = 20;
 
 #[derive(Clone, Copy, ValueEnum)]
 pub enum Case {
-    /// No fault, beside a Turbine-shaped tree on links without limit
+    /// No fault
     Calm,
     /// The largest stake crashes
     LargestDies,
@@ -29,6 +31,10 @@ pub enum Case {
     SmallestWithhold,
     /// A random third of the stake does the same
     ThirdWithholds,
+    /// A random third withholds from all but the leader
+    ThirdEchoes,
+    /// The place with the most stake fails, too late for any leader's probes
+    SiteFails,
     /// The tree does not bring one set to one node
     LostSet,
     /// The duty that a share of the stake can get
@@ -59,38 +65,80 @@ fn above_floor(run: &Run, complete_at: impl Fn(usize, usize) -> f32) -> Vec<f32>
     pairs(run).map(|pair| spread(pair) - floor(run, pair)).collect()
 }
 
+/// When the healthy nodes that hold a [`QUORUM`] of their stake have a block, if each has it at `time`.
+fn quorum(run: &Run, time: impl Fn(usize) -> f32) -> f32 {
+    let healthy = (0..run.faulty.len()).filter(|&node| !run.faulty[node]);
+    let mut nodes =
+        Vec::from_iter(healthy.map(|it| (time(it), run.network.nodes[it].stake as f64)));
+    nodes.sort_by(|a, b| a.0.total_cmp(&b.0));
+    let mut left = QUORUM * nodes.iter().map(|it| it.1).sum::<f64>();
+    nodes.iter().find(|it| (left -= it.1, left <= 0.0).1).map_or(NEVER, |it| it.0)
+}
+
+/// The figures of those slots that `counts` picks. `times` are in the order of [`pairs`].
+fn figures(run: &Run, times: &[f32], counts: impl Fn(usize) -> bool) -> Value {
+    let mut excess = vec![vec![0.0; run.faulty.len()]; run.leaders.len()];
+    pairs(run).zip(times).for_each(|((slot, node), &ms)| excess[slot][node] = ms);
+    let slots = || (0..run.leaders.len()).filter(|&slot| counts(slot));
+    let direct =
+        |slot, node| if node == run.leaders[slot] { 0.0 } else { floor(run, (slot, node)) };
+    // Only the last block of a turn keeps the next leader waiting.
+    let next_leader = |slot: usize| {
+        let next = run.leaders.get(slot + 1).filter(|&&next| next != run.leaders[slot])?;
+        Some(excess[slot][*next])
+    };
+    json!({
+        "turns": slots().count().div_ceil(TURN_SLOTS),
+        "ms": percentiles(pairs(run).zip(times).filter(|it| counts(it.0.0)).map(|it| *it.1).collect()),
+        "quorum_ms": percentiles(slots().map(|slot| quorum(run, |it| excess[slot][it] + direct(slot, it))).collect()),
+        "direct_quorum_ms": percentiles(slots().map(|slot| quorum(run, |it| direct(slot, it))).collect()),
+        "next_leader_ms": percentiles(slots().filter_map(next_leader).collect()),
+    })
+}
+
 /// The spreads in the order of [`pairs`], and a summary.
-fn measure(run: &Run) -> (Vec<f32>, Value) {
-    let blocks = repair::blocks(run, &Spread::new(run), &[]);
+fn measure(run: &Run, options: &Options) -> (Vec<f32>, Value) {
+    let spread = relays::spread(run);
+    let blocks = repair::blocks(run, &spread, &[]);
     let times = above_floor(run, |slot, node| blocks[slot][node].complete_at());
     let count = |is: fn(&Block) -> bool| pairs(run).filter(|it| is(&blocks[it.0][it.1])).count();
-    let (first, later) = times.split_at(times.len() / run.leaders.len() * FIRST_BLOCKS);
-    let summary = json!({
-        "blocks": times.len(),
-        "missing": count(|block| block.complete_at() == NEVER),
-        "repaired": count(|block| block.is_repaired),
-        "ms": percentiles(times.clone()),
-        "first_2_s_ms": percentiles(first.to_vec()),
-        "later_ms": percentiles(later.to_vec()),
-    });
+    let first_blocks = run.slots_in(FIRST_MS).min(run.leaders.len());
+    let (first, later) = times.split_at(times.len() / run.leaders.len() * first_blocks);
+    let mut summary = figures(run, &times, |_| true);
+    summary["blocks"] = times.len().into();
+    summary["missing"] = count(|block| block.complete_at() == NEVER).into();
+    summary["repaired"] = count(|block| block.is_repaired).into();
+    summary["bytes_per_byte"] = ((spread.copies() * 100.0).round() / 100.0).into();
+    summary["first_2_s_ms"] = percentiles(first.to_vec());
+    summary["later_ms"] = percentiles(later.to_vec());
+    for name in CONTINENTS.into_iter().filter(|_| options.sites.is_none()) {
+        let is_there =
+            |slot: usize| continent(run.network.nodes[run.leaders[slot]].place) == Some(name);
+        summary["leaders_in"][name] = figures(run, &times, is_there);
+    }
     (times, summary)
 }
 
-fn calm(run: &Run) -> Value {
-    let ((times, tree), turbine) = rayon::join(|| measure(run), || turbine::blocks(run));
+fn calm(run: &Run, options: &Options) -> Value {
+    let turbine = || options.compare.then(|| turbine::blocks(run));
+    let ((times, tree), turbine) = rayon::join(|| measure(run, options), turbine);
     json!({
         "tree": tree,
-        "turbine_ms": percentiles(above_floor(run, |slot, node| turbine[slot][node])),
+        "turbine_ms": turbine.map(|it| percentiles(above_floor(run, |slot, node| it[slot][node]))),
         "with_floor_ms": percentiles(pairs(run).zip(times).map(|(it, ms)| ms + floor(run, it)).collect()),
     })
 }
 
-fn against_calm(run: &Run, fault: Fault) -> Value {
-    let faulty = Run { fault, ..run.clone() };
-    let ((calm_times, calm), (times, faulty)) = rayon::join(|| measure(run), || measure(&faulty));
-    let added = times.iter().zip(calm_times).map(|(faulty, calm)| faulty - calm).collect();
-    let duty = duty_of(run.network, &run.faulty);
-    json!({"faulty_duty": duty, "calm": calm, "faulty": faulty, "added_ms": percentiles(added)})
+fn with_fault(run: &Run, fault: Fault, options: &Options) -> Value {
+    let (faulty, calm) =
+        (Run { fault, ..run.clone() }, || options.compare.then(|| measure(run, options)));
+    let ((times, faulty), calm) = rayon::join(|| measure(&faulty, options), calm);
+    let mut report = json!({"faulty_duty": duty_of(run.network, &run.faulty), "faulty": faulty});
+    if let Some((calm_times, calm)) = calm {
+        let added = times.iter().zip(calm_times).map(|(faulty, calm)| faulty - calm).collect();
+        (report["calm"], report["added_ms"]) = (calm, percentiles(added));
+    }
+    report
 }
 
 /// From when the tree would have brought the set until repair has.
@@ -103,7 +151,7 @@ fn lost_set(run: &Run) -> Value {
     lost.retain(|&(set, node)| node != run.leaders[set / run.sets]);
     lost.sort_by_key(|&(set, node)| (set / run.sets, node));
     lost.dedup_by_key(|&mut (set, node)| (set / run.sets, node));
-    let spread = Spread::new(run);
+    let spread = relays::spread(run);
     let blocks = repair::blocks(run, &spread, &lost);
     let took = |&(set, node): &(usize, usize)| {
         blocks[set / run.sets][node].late_at(set) - spread.recovered_at(set, node)
@@ -141,26 +189,34 @@ impl Case {
         let faulty = match self {
             Self::Calm | Self::LostSet | Self::Duty => vec![false; count],
             Self::LargestDies => (0..count).map(|node| node == 0).collect(),
-            Self::ThirdCrashes | Self::ThirdWithholds => network.random_holders(1.0 / 3.0),
+            Self::ThirdCrashes | Self::ThirdWithholds | Self::ThirdEchoes => {
+                network.random_holders(1.0 / 3.0)
+            }
             Self::FortyCrashes => network.random_holders(0.4),
             Self::HosterCrashes => network.largest_hoster(),
+            Self::SiteFails => network.largest_site(),
             Self::SmallestWithhold => network.holders((0..count).rev(), 0.2),
         };
         let run = Run {
             network,
             leaders: network.leaders(options.blocks.into(), &faulty),
             sets: options.block_bytes.0.div_ceil(SET_BYTES) as usize,
+            slot_ms: options.slot_ms.into(),
             faulty,
             fault: Fault::None,
             check_ms: options.check_ms,
             log_ms: options.log_ms,
         };
         let mut report = match self {
-            Self::Calm => calm(&run),
+            Self::Calm => calm(&run, options),
             Self::LostSet => lost_set(&run),
             Self::Duty => duty(network),
-            Self::SmallestWithhold | Self::ThirdWithholds => against_calm(&run, Fault::Withhold),
-            _ => against_calm(&run, Fault::Crash),
+            Self::SmallestWithhold | Self::ThirdWithholds => {
+                with_fault(&run, Fault::Withhold, options)
+            }
+            Self::ThirdEchoes => with_fault(&run, Fault::Echo, options),
+            Self::SiteFails => with_fault(&run, Fault::Surprise, options),
+            _ => with_fault(&run, Fault::Crash, options),
         };
         report["case"] = self.to_possible_value().map(|it| it.get_name().to_owned()).into();
         report

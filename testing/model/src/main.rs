@@ -5,6 +5,7 @@
 mod cases;
 mod network;
 mod places;
+mod relays;
 mod repair;
 mod tree;
 mod turbine;
@@ -16,6 +17,7 @@ use std::time::Duration;
 use bytesize::ByteSize;
 use clap::{Parser, ValueEnum};
 use keelway_peers::Upload;
+use keelway_signature::PublicKey;
 use rayon::prelude::*;
 
 use crate::cases::Case;
@@ -25,7 +27,8 @@ use crate::network::Network;
 const K: usize = 32;
 const POSITIONS: usize = 64;
 const SET_BYTES: u64 = 30_816;
-const SLOT_MS: f32 = 400.0;
+/// A leader has this many slots in a row.
+const TURN_SLOTS: usize = 4;
 const NEVER: f32 = f32::INFINITY;
 /// Slot 0 starts once the nodes have found their partners. Faults start then too.
 const START_MS: f32 = 3000.0;
@@ -38,12 +41,18 @@ struct Options {
     /// Members
     #[arg(long, default_value_t = 2500, value_parser = clap::value_parser!(u16).range(4..=20_000))]
     nodes: u16,
-    /// Blocks in each run
-    #[arg(long, default_value_t = 50, value_parser = clap::value_parser!(u16).range(6..=400))]
+    /// Blocks in each run. Each leader has four in a row
+    #[arg(long, default_value_t = 48, value_parser = clap::value_parser!(u16).range(6..=400))]
     blocks: u16,
     /// Size of each block, up to 63 MB
     #[arg(long, default_value = "40MB", value_name = "SIZE")]
     block_bytes: ByteSize,
+    /// Length of a slot
+    #[arg(long, default_value_t = 400, value_name = "MS", value_parser = clap::value_parser!(u16).range(100..=2000))]
+    slot_ms: u16,
+    /// Also run each fault's blocks without the fault, and the calm ones on a Turbine-shaped tree
+    #[arg(long)]
+    compare: bool,
     /// Packets lost on every hop
     #[arg(long, default_value_t = 2.0, value_name = "PERCENT")]
     loss: f64,
@@ -82,6 +91,10 @@ enum Fault {
     Crash,
     /// The nodes answer probes and polls, but pass nothing on.
     Withhold,
+    /// They withhold from all but the leader, who so gets its echoes.
+    Echo,
+    /// They crash, and each leader meets that as news, as if it had come after its probes.
+    Surprise,
 }
 
 /// A run of blocks. The faulty nodes neither lead nor count, so runs with and without the fault compare.
@@ -91,6 +104,7 @@ struct Run<'a> {
     leaders: Vec<usize>,
     /// In each block.
     sets: usize,
+    slot_ms: f32,
     faulty: Vec<bool>,
     fault: Fault,
     check_ms: f32,
@@ -98,8 +112,17 @@ struct Run<'a> {
 }
 
 impl Run<'_> {
+    fn leader(&self, slot: u64) -> Option<PublicKey> {
+        self.leaders.get(slot as usize).copied().map(network::identity)
+    }
+
+    /// How many slots last so long.
+    fn slots_in(&self, ms: f32) -> usize {
+        (ms / self.slot_ms).ceil() as usize
+    }
+
     fn slot_start(&self, slot: usize) -> f32 {
-        START_MS + slot as f32 * SLOT_MS
+        START_MS + slot as f32 * self.slot_ms
     }
 
     fn sets_of(&self, slot: usize) -> Range<usize> {
@@ -108,7 +131,8 @@ impl Run<'_> {
 
     /// A host submits its sets evenly over the slot.
     fn sent_at(&self, set: usize) -> f32 {
-        self.slot_start(set / self.sets) + (set % self.sets) as f32 * SLOT_MS / self.sets as f32
+        self.slot_start(set / self.sets)
+            + (set % self.sets) as f32 * self.slot_ms / self.sets as f32
     }
 
     fn is_silent(&self, node: usize, now: f32) -> bool {
@@ -116,7 +140,7 @@ impl Run<'_> {
     }
 
     fn is_down(&self, node: usize, now: f32) -> bool {
-        self.fault == Fault::Crash && self.is_silent(node, now)
+        matches!(self.fault, Fault::Crash | Fault::Surprise) && self.is_silent(node, now)
     }
 }
 

@@ -12,8 +12,8 @@ use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use crate::Options;
 use crate::places::{self, Delays, REGIONS};
+use crate::{Options, TURN_SLOTS};
 
 /// The largest hosting network's share of the stake, on the same chain as the places.
 const LARGEST_HOSTER: f64 = 0.23;
@@ -136,14 +136,27 @@ impl Network {
     }
 
     pub fn largest_hoster(&self) -> Vec<bool> {
-        let of = |hoster| self.nodes.iter().filter(move |node| node.hoster == hoster);
-        let stake = |&hoster: &u64| of(hoster).map(|node| u128::from(node.stake)).sum::<u128>();
-        let largest = self.nodes.iter().map(|node| node.hoster).max_by_key(stake);
-        self.nodes.iter().map(|node| Some(node.hoster) == largest).collect()
+        self.largest_group(|node| node.hoster)
+    }
+
+    pub fn largest_site(&self) -> Vec<bool> {
+        self.largest_group(|node| node.place as u64)
+    }
+
+    fn largest_group(&self, group: fn(&Node) -> u64) -> Vec<bool> {
+        let of = |name| self.nodes.iter().filter(move |node| group(node) == name);
+        let stake = |&name: &u64| of(name).map(|node| u128::from(node.stake)).sum::<u128>();
+        let largest = self.nodes.iter().map(group).max_by_key(stake);
+        self.nodes.iter().map(|node| Some(group(node)) == largest).collect()
     }
 
     /// Leaders among the nodes that are not `faulty`. Each place leads as often as its stake says.
     pub fn leaders(&self, slots: usize, faulty: &[bool]) -> Vec<usize> {
+        let turns = self.draw_leaders(slots.div_ceil(TURN_SLOTS), faulty);
+        turns.into_iter().flat_map(|node| [node; TURN_SLOTS]).take(slots).collect()
+    }
+
+    fn draw_leaders(&self, slots: usize, faulty: &[bool]) -> Vec<usize> {
         let mut nodes: Vec<_> = (0..self.nodes.len()).filter(|&node| !faulty[node]).collect();
         nodes.sort_by_key(|&node| self.nodes[node].place);
         let add = |sum: &mut f64, &node: &usize| {

@@ -43,6 +43,18 @@ fn kilometres(region: usize, latitude: f64, longitude: f64) -> f64 {
     6371.0 * (a.sin() * b.sin() + a.cos() * b.cos() * apart.cos()).min(1.0).acos()
 }
 
+pub const CONTINENTS: [&str; 3] = ["europe", "americas", "asia"];
+
+/// Africa has too few leaders for figures of its own.
+pub fn continent(region: usize) -> Option<&'static str> {
+    match &REGIONS[region].0[..2] {
+        "eu" => Some(CONTINENTS[0]),
+        "us" | "ca" | "mx" | "sa" => Some(CONTINENTS[1]),
+        "ap" => Some(CONTINENTS[2]),
+        _ => None,
+    }
+}
+
 pub fn nearest_region(latitude: f64, longitude: f64) -> usize {
     (0..REGIONS.len()).min_by_key(|&it| kilometres(it, latitude, longitude) as u64).unwrap_or(0)
 }

@@ -10,15 +10,16 @@ use keelway_peers::{Answer, Call, Holding, Proof, Reply, Request};
 use keelway_repair::serve::{self, Store};
 use keelway_repair::{Action, Leaders, Repairer, SlotView, View};
 use keelway_signature::PublicKey;
+use keelway_types::SlotLength;
 
 use crate::network::{identity, mix, node_of};
 use crate::tree::Spread;
-use crate::{K, NEVER, Run, SLOT_MS, duration, millis};
+use crate::{K, NEVER, Run, duration, millis};
 
 /// A set that a node has this long after the floor is followed on its own.
 const LATE_MS: f32 = 150.0;
 /// Views reach this far back, and the run goes on this long after its last slot.
-const WINDOW_SLOTS: usize = 10;
+const WINDOW_MS: f32 = 4000.0;
 /// The least time between two steps that commits cause, as in the node: when fetching, and else.
 const STEP_MS: [f32; 2] = [5.0, 15.0];
 /// A node that will have nothing to repair is stepped less often, to save time.
@@ -95,7 +96,7 @@ pub fn blocks(run: &Run, spread: &Spread, withheld: &[(usize, usize)]) -> Vec<Ve
     };
     let mut repairers: Vec<_> = (0..count).map(new).collect();
     (0..count).for_each(|node| world.step_by(node, (mix(node as u64, 4) % 100) as f32));
-    let end = run.slot_start(run.leaders.len() + WINDOW_SLOTS);
+    let end = run.slot_start(run.leaders.len() + run.slots_in(WINDOW_MS));
     while let Some(((now, _), (node, event))) =
         world.events.pop_first().filter(|it| it.0.0 < end.to_bits())
     {
@@ -113,7 +114,7 @@ impl Leaders for Run<'_> {
     }
 
     fn leader(&self, slot: u64) -> Option<PublicKey> {
-        self.leaders.get(slot as usize).copied().map(identity)
+        Run::leader(self, slot)
     }
 }
 
@@ -166,7 +167,8 @@ impl World<'_> {
     fn holding(&self, node: usize, slot: usize, now: f32) -> Holding {
         let (run, block, sets) = (self.run, &self.blocks[slot][node], self.run.sets_of(slot));
         let lag = (block.rest_at - run.sent_at(sets.end - 1)).max(0.0) + run.log_ms;
-        let come = ((now - lag - run.slot_start(slot)) / SLOT_MS * run.sets as f32 + 1.0) as usize;
+        let come =
+            ((now - lag - run.slot_start(slot)) / run.slot_ms * run.sets as f32 + 1.0) as usize;
         let lacking = block.late.iter().filter(|late| late.1 + run.log_ms > now);
         let ends = lacking.map(|late| late.0 - sets.start).chain([run.sets]);
         let (mut ranges, mut start) = (Vec::new(), 0);
@@ -189,7 +191,7 @@ impl World<'_> {
     }
 
     fn view(&self, node: usize, now: f32) -> View {
-        let (run, tip) = (self.run, ((now - self.run.slot_start(0)) / SLOT_MS) as usize);
+        let (run, tip) = (self.run, ((now - self.run.slot_start(0)) / self.run.slot_ms) as usize);
         let slot_view = |slot: usize| {
             let holding = self.holding(node, slot, now);
             let lacking =
@@ -204,9 +206,11 @@ impl World<'_> {
                 SlotView { ended: holding.id.is_some(), holding, unended_below: 0, partial_sets },
             )
         };
-        let slots = tip.saturating_sub(WINDOW_SLOTS)..(tip + 2).min(self.blocks.len());
+        let slots = tip.saturating_sub(run.slots_in(WINDOW_MS))..(tip + 2).min(self.blocks.len());
         let polled = slots.start as u64..slots.end.max(slots.start) as u64;
-        View { tip: tip as u64, polled, slots: slots.map(slot_view).collect(), ..View::default() }
+        let slot_length = SlotLength::nearest(duration(run.slot_ms));
+        let slots = slots.map(slot_view).collect();
+        View { tip: tip as u64, slot_length, polled, slots, ..View::default() }
     }
 
     fn take(&mut self, node: usize, repairer: &mut Repairer, event: Event, now: f32) {

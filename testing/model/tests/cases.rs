@@ -27,7 +27,7 @@ fn one_set_takes_one_more_leg_and_half_of_a_relays_round() {
 
 #[test]
 fn substitutes_carry_every_block_when_two_fifths_of_the_stake_is_dead() {
-    let report = model("forty-crashes --nodes 300 --block-bytes 8MB");
+    let report = model("forty-crashes --nodes 300 --block-bytes 8MB --compare");
     assert_eq!(number(&report, "/calm/missing") + number(&report, "/calm/repaired"), 0.0);
     let [calm, faulty] =
         ["calm", "faulty"].map(|it| number(&report, &format!("/{it}/later_ms/p99")));

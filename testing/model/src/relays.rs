@@ -1,0 +1,323 @@
+//! Takes every fragment of a run of blocks down the tree, in the order of time. Leaders run the
+//! production [`Leading`], and relays queue on their uplinks.
+
+use std::cmp::Reverse;
+use std::collections::{BinaryHeap, HashMap, VecDeque};
+
+use keelway_fragment::SetKey;
+use keelway_peers::duty::WIRE_BYTES;
+use keelway_peers::{FragmentId, Upload};
+use keelway_relay::{
+    DIRECT_BACKLOG, Hop, LONGEST_ROUND, Leading, MAX_WAIT, Own, PROBE_AHEAD, PROBE_INTERVAL, Probe,
+    Routes, Turn, batching_wait,
+};
+
+use crate::network::{identity, mix};
+use crate::tree::{Broadcast, ORDERS, Spread};
+use crate::{Fault, K, NEVER, POSITIONS, Run, duration, millis};
+
+/// A leader is stepped, and a relay waits to recover a set, for this long after the set was sent.
+const AFTERMATH_MS: f32 = 1000.0;
+/// How often a relay that lacks its fragment looks whether it has recovered the set.
+const RECOVERY_POLL_MS: f32 = 8.0;
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Fragment {
+    slot: u16,
+    /// Its set's number within the slot.
+    number: u16,
+    position: u8,
+}
+
+impl Own for Fragment {
+    fn place(&self) -> (SetKey, u8) {
+        (SetKey { slot: self.slot.into(), index: u32::from(self.number) * K as u32 }, self.position)
+    }
+
+    fn is_data(&self) -> bool {
+        usize::from(self.position) < K
+    }
+
+    fn tag(&self) -> u64 {
+        0
+    }
+}
+
+/// Each happens at one node.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Event {
+    /// A leader probes, and sends what is overdue.
+    Step,
+    Submit {
+        set: u32,
+    },
+    Arrive(Fragment),
+    Recover(Fragment),
+    /// The node's machine may start a round.
+    Round,
+    Echo(Fragment),
+}
+
+struct Leader {
+    routes: Routes,
+    leading: Leading<Fragment>,
+    /// Answers to probes, each with its time of arrival.
+    answers: Vec<(f32, Probe)>,
+    /// When its uplink has carried its own fragments.
+    free_at: f32,
+}
+
+#[derive(Clone, Default)]
+struct Machine {
+    /// Each with the time at which it came, and its relay.
+    waiting: VecDeque<(f32, usize, Fragment)>,
+    free_at: f32,
+}
+
+struct World<'a> {
+    run: &'a Run<'a>,
+    spread: Spread<'a>,
+    events: BinaryHeap<Reverse<(u32, u16, Event)>>,
+    leaders: HashMap<usize, Leader>,
+    machines: Vec<Machine>,
+    /// By set and position, whether the tree's relay has taken the fragment.
+    is_taken: Vec<bool>,
+    packets: u64,
+}
+
+fn wire_ms(datagrams: usize, upload: Upload) -> f32 {
+    millis(upload.time_for(datagrams as u64 * WIRE_BYTES))
+}
+
+pub fn spread<'a>(run: &'a Run<'a>) -> Spread<'a> {
+    let mut world = World {
+        run,
+        spread: Spread::new(run),
+        events: BinaryHeap::new(),
+        leaders: HashMap::new(),
+        machines: vec![Machine::default(); run.network.nodes.len()],
+        is_taken: vec![false; run.leaders.len() * run.sets * POSITIONS],
+        packets: 0,
+    };
+    for &node in &run.leaders {
+        let routes = Routes::new(Some((run.network.list.clone(), identity(node))), Vec::new());
+        let leader =
+            Leader { routes, leading: Leading::default(), answers: Vec::new(), free_at: 0.0 };
+        if world.leaders.insert(node, leader).is_none() {
+            world.at(0.0, node, Event::Step);
+        }
+    }
+    world.at(run.sent_at(0) + run.check_ms, run.leaders[0], Event::Submit { set: 0 });
+    while let Some(Reverse((now, node, event))) = world.events.pop() {
+        world.take(node.into(), event, f32::from_bits(now));
+    }
+    world.spread
+}
+
+impl World<'_> {
+    fn at(&mut self, time: f32, node: usize, event: Event) {
+        if time < NEVER {
+            self.events.push(Reverse((time.to_bits(), node as u16, event)));
+        }
+    }
+
+    fn set_of(&self, fragment: Fragment) -> usize {
+        usize::from(fragment.slot) * self.run.sets + usize::from(fragment.number)
+    }
+
+    fn relay_of(&self, fragment: Fragment) -> Option<usize> {
+        let (SetKey { slot, index }, position) = fragment.place();
+        let id = FragmentId { slot, set_index: index, position };
+        self.run.network.list.tree(slot).first_hop(id).map(usize::from)
+    }
+
+    /// When a datagram arrives that leaves at `now`.
+    fn carry(&mut self, from: usize, to: usize, now: f32) -> f32 {
+        self.packets += 1;
+        now + self.run.network.delay(from, to) + self.run.network.mishap(!self.packets, to)
+    }
+
+    fn take(&mut self, node: usize, event: Event, now: f32) {
+        let run = self.run;
+        match event {
+            Event::Step | Event::Submit { .. } => {
+                let mut leader =
+                    self.leaders.remove(&node).expect("only leaders have these events");
+                match event {
+                    Event::Submit { set } => self.submit(node, &mut leader, set as usize, now),
+                    _ => self.step(node, &mut leader, now),
+                }
+                self.leaders.insert(node, leader);
+            }
+            Event::Arrive(fragment) => self.hold(node, fragment, now),
+            Event::Recover(fragment) => {
+                let set = self.set_of(fragment);
+                match self.spread.recovered_at(set, node) + run.check_ms {
+                    at if at <= now => self.hold(node, fragment, now),
+                    _ if now > run.sent_at(set) + AFTERMATH_MS => {}
+                    at => self.at(at.min(now + RECOVERY_POLL_MS), node, event),
+                }
+            }
+            Event::Round => self.send_round(node, now),
+            Event::Echo(fragment) => {
+                let ((key, position), leader) = (fragment.place(), self.leaders.get_mut(&node));
+                leader
+                    .into_iter()
+                    .for_each(|it| it.leading.on_echo(key, position, 0, duration(now)));
+            }
+        }
+    }
+
+    fn step(&mut self, node: usize, leader: &mut Leader, now: f32) {
+        let (run, Leader { routes, leading, answers, .. }) = (self.run, &mut *leader);
+        for (at, answer) in answers.extract_if(.., |it| it.0 <= now) {
+            leading.liveness.on_answer(&answer, duration(at));
+        }
+        let starts = (0..run.leaders.len()).filter(|&slot| run.leaders[slot] == node);
+        let starts = Vec::from_iter(starts.map(|slot| run.slot_start(slot)));
+        if starts.iter().any(|&start| now < start && start <= now + millis(PROBE_AHEAD)) {
+            for (peer, probe) in
+                leading.liveness.due(&run.network.list, &identity(node), duration(now))
+            {
+                let there = self.carry(node, peer.into(), now);
+                let is_dead = run.fault == Fault::Crash && run.is_silent(peer.into(), there);
+                let back = self.carry(peer.into(), node, there);
+                let answer =
+                    probe.answer(&identity(peer.into())).filter(|_| !is_dead && back < NEVER);
+                answers.extend(answer.map(|answer| (back, answer)));
+            }
+        }
+        let schedule = |slot| run.leader(slot);
+        let overdue =
+            leading.overdue(&mut Turn::new(routes, &schedule, Some(usize::MAX)), duration(now));
+        for (hop, fragment) in overdue {
+            self.send(node, leader, hop, fragment, now);
+        }
+        if starts.iter().any(|&start| now < start + run.slot_ms + AFTERMATH_MS) {
+            self.at(now + millis(PROBE_INTERVAL), node, Event::Step);
+        }
+    }
+
+    fn submit(&mut self, node: usize, leader: &mut Leader, set: usize, now: f32) {
+        let run = self.run;
+        let (slot, number) = ((set / run.sets) as u16, (set % run.sets) as u16);
+        let fragments = Vec::from_iter((0..POSITIONS as u8).map(|position| Fragment {
+            slot,
+            number,
+            position,
+        }));
+        let (schedule, has_upload) =
+            (|slot| run.leader(slot), leader.free_at < now + millis(DIRECT_BACKLOG));
+        let mut turn = Turn::new(&leader.routes, &schedule, Some(usize::MAX));
+        let send = |it| Some((leader.leading.send(it, &mut turn, duration(now))?, it));
+        let routed = Vec::from_iter(fragments.iter().filter_map(send));
+        let direct =
+            leader.leading.direct(&routed, &mut turn, duration(now)).filter(|_| has_upload);
+        for (hop, &fragment) in routed {
+            let is_coming = self.send(node, leader, hop, fragment, now);
+            // A relay that does not get its fragment sends it once it has recovered the set.
+            let is_left_out = |&relay: &usize| !is_coming || hop != Hop::Relay(relay as u16);
+            if let Some(relay) = self.relay_of(fragment).filter(is_left_out)
+                && relay != node
+                && !run.is_silent(relay, now)
+            {
+                self.at(now + run.network.delay(node, relay), relay, Event::Recover(fragment));
+            }
+        }
+        for (next, fragments) in direct.into_iter() {
+            for fragment in fragments {
+                let at = self.send_one(node, leader, next.into(), now);
+                self.spread.add_direct(set, fragment.position.into(), next.into(), at);
+            }
+        }
+        if let Some(&next) = run.leaders.get((set + 1) / run.sets) {
+            self.at(
+                run.sent_at(set + 1) + run.check_ms,
+                next,
+                Event::Submit { set: set as u32 + 1 },
+            );
+        }
+    }
+
+    fn send_one(&mut self, node: usize, leader: &mut Leader, to: usize, now: f32) -> f32 {
+        leader.free_at = leader.free_at.max(now) + wire_ms(1, self.run.network.nodes[node].upload);
+        self.carry(node, to, leader.free_at)
+    }
+
+    /// Returns whether it will arrive.
+    fn send(&mut self, node: usize, leader: &mut Leader, hop: Hop, it: Fragment, now: f32) -> bool {
+        let (to, at) = match hop.peer().map(usize::from) {
+            Some(to) => (to, self.send_one(node, leader, to, now) + self.run.check_ms),
+            None => (node, now),
+        };
+        self.at(at, to, Event::Arrive(it));
+        at < NEVER
+    }
+
+    /// A relay takes its position once, and a substitute takes none of a set that it has recovered.
+    fn hold(&mut self, node: usize, fragment: Fragment, now: f32) {
+        let (run, set) = (self.run, self.set_of(fragment));
+        let leader = run.leaders[usize::from(fragment.slot)];
+        if run.is_silent(node, now) {
+            if run.fault == Fault::Echo {
+                let at = self.carry(node, leader, now);
+                self.at(at, leader, Event::Echo(fragment));
+            }
+            return;
+        }
+        let is_new = match self.relay_of(fragment) == Some(node) {
+            true => !std::mem::replace(
+                &mut self.is_taken[set * POSITIONS + usize::from(fragment.position)],
+                true,
+            ),
+            false => node == leader || self.spread.recovered_at(set, node) > now,
+        };
+        if is_new {
+            let machine = &mut self.machines[run.network.nodes[node].machine];
+            machine.waiting.push_back((now, node, fragment));
+            if machine.waiting.len() == 1 {
+                self.plan_round(node);
+            }
+        }
+    }
+
+    fn plan_round(&mut self, node: usize) {
+        let nodes = &self.run.network.nodes;
+        let machine = &self.machines[nodes[node].machine];
+        if let Some(&(held_at, relay, _)) = machine.waiting.front() {
+            let due_at = machine.free_at.max(held_at + millis(batching_wait(nodes.len())));
+            self.at(due_at, relay, Event::Round);
+        }
+    }
+
+    /// Gathers a relay's fragments into a round, as the relay does. A machine sends one at a time.
+    fn send_round(&mut self, relay: usize, now: f32) {
+        let (run, nodes) = (self.run, &self.run.network.nodes);
+        let machine = &mut self.machines[nodes[relay].machine];
+        let copy_ms = wire_ms(nodes.len() - 1, nodes[relay].upload);
+        let most = ((millis(LONGEST_ROUND) / copy_ms) as usize).max(1);
+        let copies = machine.waiting.iter().take(most).take_while(|it| it.1 == relay).count();
+        let mut round = Vec::from_iter(machine.waiting.drain(..copies));
+        round.retain(|it| now <= it.0 + millis(MAX_WAIT));
+        let round_ms = round.len() as f32 * copy_ms;
+        machine.free_at = now + round_ms;
+        self.packets += 1;
+        let (order, per_member) =
+            (mix(self.packets, 3) as usize % ORDERS, round_ms / nodes.len() as f32);
+        for (held_at, _, fragment) in round {
+            let it = Broadcast {
+                relay: relay as u16,
+                order: order as u16,
+                held_at,
+                starts_at: now,
+                per_member,
+            };
+            let (set, leader) = (self.set_of(fragment), run.leaders[usize::from(fragment.slot)]);
+            let back_at = self.spread.add(set, fragment.position.into(), it, leader);
+            if relay != leader {
+                self.at(back_at, leader, Event::Echo(fragment));
+            }
+        }
+        self.plan_round(relay);
+    }
+}

@@ -58,8 +58,7 @@ impl<'a> Turn<'a> {
                 (1..=TURN_SLOTS).map(|ahead| (self.leader)(slot.saturating_add(ahead)));
             let next = coming.find(|it| *it != present).flatten().filter(|&it| Some(it) != me);
             self.next_leader = next.and_then(|it| self.routes.list.as_ref()?.index_of(&it));
-            if { static O: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var("WITHOUT").unwrap_or_default().contains("direct")); *O } { self.next_leader = None; }
- self.is_leader = me.is_some() && me == present;
+            self.is_leader = me.is_some() && me == present;
         }
     }
 
@@ -183,7 +182,7 @@ impl<T: Own> Leading<T> {
         let Some(list) = &turn.routes.list else { return Fitness::Dead };
         match &list.peer(peer).identity {
             identity if self.liveness.is_dead(identity, now) => Fitness::Dead,
-            identity if !{ static O: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var("WITHOUT").unwrap_or_default().contains("echoes")); *O } && self.silence.is_silent(identity, now) => Fitness::Silent,
+            identity if self.silence.is_silent(identity, now) => Fitness::Silent,
             _ if turn.next_leader == Some(peer) => Fitness::LeadsNext,
             _ => Fitness::Good,
         }

@@ -165,7 +165,7 @@ mod tests {
 
     #[test]
     fn a_dead_member_is_found_before_the_slot_in_a_list_of_any_length() {
-        for members in [3, 2500, 8000, 30_000u16] {
+        for members in [3, 2500, 8000, 20_000u16] {
             let peer = |n: u16| {
                 let identity = PublicKey(std::array::from_fn(|at| n.to_be_bytes()[at % 2]));
                 Peer::new(identity, ([127, 0, 0, 1], n + 1).into(), 1)

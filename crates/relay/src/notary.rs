@@ -72,6 +72,8 @@ impl Notary {
         let request = Request { routes, substitute, fragment, asked_at };
         self.load.waiting.fetch_add(1, Relaxed);
         if self.requests.as_ref().is_none_or(|it| it.send(request).is_err()) {
+            // Without a thread it is as slow as can be, so that fragments stay with their relays.
+            self.load.nanos_per_fragment.store(LONGEST_BACKLOG.as_nanos() as u64, Relaxed);
             self.load.waiting.fetch_sub(1, Relaxed);
             shared.counters.add(Counter::RelayDropped, 1);
         }

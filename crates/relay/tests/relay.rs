@@ -3,14 +3,14 @@
 use std::io::{Write, stderr};
 use std::net::{SocketAddr, UdpSocket};
 use std::process::Command;
-use std::sync::Arc;
+use std::sync::{Arc, RwLock};
 use std::time::{Duration, Instant};
 
 use keelway_fragment::{DATA_BYTES, PARITY_BYTES, SetKey};
 use keelway_intake::{Origin, Packet, RelaySource, Relayed};
 use keelway_peers::{Counter, Counters, Peer, PeerList};
 use keelway_relay::{Liveness, Relay, Routes, Slots};
-use keelway_signature::{Keypair, PublicKey};
+use keelway_signature::{Keypair, PublicKey, Signature, Signer};
 
 const TIP: u64 = 100;
 
@@ -301,4 +301,43 @@ fn a_node_that_is_catching_up_passes_on_only_what_came_down_the_tree() {
     let mut fragments: Vec<_> = set(TIP, 0).into_iter().map(fetched).chain(set(TIP, 32)).collect();
     relay.pass_on(&mut fragments);
     assert!((0..32).all(|_| receive(&socket)[0] < 64));
+}
+
+/// Signs only while nobody holds its lock for writing.
+struct HeldSigner(RwLock<Keypair>);
+
+impl Signer for HeldSigner {
+    fn public(&self) -> PublicKey {
+        key(0).public()
+    }
+
+    fn sign(&self, message: &[u8]) -> Signature {
+        self.0.read().unwrap().sign(message)
+    }
+}
+
+/// In so large a cluster the leader hands its own duty to substitutes, which takes permits.
+#[test]
+fn a_signer_that_hangs_holds_up_only_the_fragments_that_need_a_permit() {
+    let members = Vec::from_iter((0..80).map(|_| listener("127.0.0.1:0")));
+    let peer = |(node, (_, at)): (u8, &(_, _))| {
+        Peer::new(key(node).public(), *at, if node == 0 { 10 } else { 1 })
+    };
+    let list = Arc::new(PeerList::new((0..).zip(&members).map(peer).collect()).unwrap());
+    let signer = Arc::new(HeldSigner(RwLock::new(key(0))));
+    let routes = Routes::new(Some((list.clone(), key(0).public())), Vec::new());
+    let (relay, counters) = start(routes.with_signer(signer.clone()));
+    let held = signer.0.write().unwrap();
+    relay.lead(TIP);
+    relay.pass_on(&mut set(TIP, 0));
+    for position in 0..64 {
+        let id = keelway_peers::FragmentId { slot: TIP, set_index: 0, position };
+        let to = list.peer(list.tree(TIP).first_hop(id).unwrap()).address;
+        if let Some((socket, _)) = members[1..].iter().find(|it| it.1 == to) {
+            while receive(socket)[..] != set(TIP, 0)[usize::from(position)].bytes[..] {}
+        }
+    }
+    assert_eq!(counters.get(Counter::RelaySubstituted), 0);
+    drop(held);
+    wait_until("a permit is sent", || counters.get(Counter::RelaySubstituted) > 0);
 }

@@ -3,7 +3,7 @@
 use clap::ValueEnum;
 use serde_json::{Value, json};
 
-use crate::network::{Network, mix};
+use crate::network::{Network, Node, mix};
 use crate::places::{CONTINENTS, continent};
 use crate::repair::{self, Block};
 use crate::{Fault, NEVER, Options, Run, SET_BYTES, TURN_SLOTS, relays, turbine};
@@ -183,6 +183,20 @@ fn duty(network: &Network) -> Value {
     json!({"smallest_first": ([0.05, 0.1, 0.2, 0.25, 0.333].map(row))})
 }
 
+fn layout(run: &Run, options: &Options) -> Value {
+    let node = |(it, is_faulty): (&Node, &bool)| {
+        let upload_mbit = it.upload.bits_per_s() / 1_000_000;
+        json!({"stake": it.stake, "place": it.place, "upload_mbit": upload_mbit, "is_faulty": is_faulty})
+    };
+    json!({
+        "nodes": Vec::from_iter(run.network.nodes.iter().zip(&run.faulty).map(node)),
+        "delays_ms": run.network.delays,
+        "leaders": run.leaders,
+        "block_bytes": options.block_bytes.0,
+        "loss_percent": options.loss,
+    })
+}
+
 impl Case {
     pub fn report(self, network: &Network, options: &Options) -> Value {
         let count = network.nodes.len();
@@ -208,6 +222,7 @@ impl Case {
             log_ms: options.log_ms,
         };
         let mut report = match self {
+            _ if options.layout => layout(&run, options),
             Self::Calm => calm(&run, options),
             Self::LostSet => lost_set(&run),
             Self::Duty => duty(network),

@@ -53,6 +53,9 @@ struct Options {
     /// Also run each fault's blocks without the fault, and the calm ones on a Turbine-shaped tree
     #[arg(long)]
     compare: bool,
+    /// Print the case's cluster for `keelway-spread`, and run nothing
+    #[arg(long)]
+    layout: bool,
     /// Packets lost on every hop
     #[arg(long, default_value_t = 2.0, value_name = "PERCENT")]
     loss: f64,

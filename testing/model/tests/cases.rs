@@ -16,13 +16,22 @@ fn number(report: &Value, path: &str) -> f64 {
 }
 
 #[test]
-fn one_set_takes_one_more_leg_and_half_of_a_relays_round() {
+fn one_set_takes_one_more_leg_and_half_of_its_groups_part_of_a_round() {
     let report = model(
         "calm --nodes 1000 --block-bytes 1kB --sites 40,40,40,40 --upload 100Mbit --loss 0 --check-ms 0 --log-ms 0",
     );
     let [round, leader] = [1000.0, 64.0].map(|datagrams| datagrams * 1314.0 * 8.0 / 1e5);
-    let expected = 20.0 + (round + leader) / 2.0 + 0.8;
-    assert!((number(&report, "/tree/ms/p50") - expected).abs() < 4.0, "{expected}: {report}");
+    let stakes = keelway_testnet::traffic::stakes(1000);
+    let is_most =
+        |&count: &usize| stakes[..count].iter().sum::<u64>() * 10 >= stakes.iter().sum::<u64>() * 9;
+    let large = (0..1000).find(is_most).unwrap() as f64 / 1000.0;
+    // The quorum's figure includes the direct delay.
+    for (figure, part, legs) in [("ms", (large + 1.0) / 2.0, 1.0), ("quorum_ms", large / 2.0, 2.0)]
+    {
+        let expected = 20.0 * legs + round * part + leader / 2.0 + 0.8;
+        let modelled = number(&report, &format!("/tree/{figure}/p50"));
+        assert!((modelled - expected).abs() < 4.0, "{figure}, {expected}: {report}");
+    }
 }
 
 #[test]
@@ -38,4 +47,5 @@ fn substitutes_carry_every_block_when_two_fifths_of_the_stake_is_dead() {
 fn every_block_arrives_when_a_third_of_the_stake_withholds() {
     let report = model("third-withholds --nodes 600 --block-bytes 20MB");
     assert_eq!(number(&report, "/faulty/missing"), 0.0, "{report}");
+    assert!(number(&report, "/faulty/ms/p50") < 50.0, "{report}");
 }

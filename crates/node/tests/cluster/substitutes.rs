@@ -2,6 +2,8 @@
 
 use std::collections::BTreeSet;
 use std::net::UdpSocket;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use keelway_fragment::Fragment;
@@ -141,4 +143,38 @@ async fn the_leader_repeats_a_set_that_its_link_dropped_to_the_same_relay() {
         }
     }
     panic!("no lost set was sent again");
+}
+
+/// Node 3 is only a socket, which answers probes and passes nothing on.
+#[tokio::test]
+async fn a_relay_that_answers_probes_and_withholds_is_replaced() {
+    let mut rig = Rig::new(4);
+    let withholder = UdpSocket::bind(rig.peers[3].address).unwrap();
+    withholder.set_read_timeout(Some(Duration::from_millis(1))).unwrap();
+    (0..3).for_each(|node| rig.start(node));
+    let (is_done, leader) = (Arc::new(AtomicBool::new(false)), rig.peers[0].address);
+    let is_answering = is_done.clone();
+    let answering = std::thread::spawn(move || {
+        let mut buffer = [0; 1500];
+        while !is_answering.load(Relaxed) {
+            let probe =
+                withholder.recv(&mut buffer).ok().and_then(|it| Probe::parse(&buffer[..it]));
+            if let Some(answer) = probe.and_then(|it| it.answer(&key(3).public())) {
+                withholder.send_to(&answer.to_bytes(), leader).unwrap();
+            }
+        }
+    });
+    rig.until_ready().await;
+    for slot in TIP..TIP + 16 {
+        let block = Block::new(slot, 1, 0);
+        rig.nodes[&0].submit_fragments(block.fragments()).await.unwrap();
+        rig.all_deliver(&block).await;
+        if rig.nodes[&0].status().relay.unwrap().substituted > 0 {
+            is_done.store(true, Relaxed);
+            return answering.join().unwrap();
+        }
+        // The passing of an echo's deadline is what is tested.
+        tokio::time::sleep(ECHO_WAIT).await;
+    }
+    panic!("the withholder was never replaced");
 }

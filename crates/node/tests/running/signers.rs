@@ -436,6 +436,38 @@ async fn a_later_packet_of_an_old_rival_set_is_judged_and_forwarded() {
     }
 }
 
+/// The slot has expired with only its sets 0, 2 and 4. The rival's fragment fits in the first hole.
+#[tokio::test]
+async fn an_old_packet_is_held_against_the_sets_beyond_a_closed_slots_hole() {
+    let plan = BlockPlan { chain_version: CHAIN, slot: TIP, parent_offset: 1, parent_id: [9; 32] };
+    let small = Shape { k: 4, m: 4 };
+    for (rival_shape, kind) in
+        [(Shape { k: 6, m: 1 }, "overlap"), (Shape { k: 2, m: 1 }, "past_end")]
+    {
+        let mut rig = Rig::new(1);
+        (rig.settings.window_behind, rig.settings.window_ahead) = (2, 400);
+        write_schedule(&rig, 0, None);
+        let bytes = vec![1; 5 * small.capacity(false)];
+        let own = Vec::from_iter(BlockEncoder::new(plan).finish(&rig.leader, small, &bytes));
+        let mut encoder = BlockEncoder::new(plan);
+        let first = encoder.plan(small, 0);
+        encoder.encode(&rig.leader, &first, &bytes[..small.capacity(false)]);
+        let rival = encoder.finish(&rig.leader, rival_shape, &[2]).next().unwrap();
+        let node = start(&rig);
+        for set in [0, 2, 4] {
+            let fragments = own[set].fragments.iter().cloned().map(Into::into);
+            node.submit_fragments(fragments.collect()).await.unwrap();
+        }
+        node.flush().await.unwrap();
+        node.set_tip(Some(TIP + 500));
+        wait_for(&node, |_| has_closed(&rig, TIP));
+        let shown = if kind == "overlap" { 6 } else { 1 };
+        rig.send(&node, &rival.fragments[shown..=shown]);
+        let events = events_until(&node, |it| matches!(it, Kind::Conflict(_))).await;
+        assert!(events.iter().any(|it| matches!(it, Kind::Conflict(it) if it.kind == kind)));
+    }
+}
+
 #[tokio::test]
 async fn a_child_is_held_against_a_parent_that_only_the_log_still_knows() {
     let mut rig = Rig::new(1);

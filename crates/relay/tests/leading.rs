@@ -1,0 +1,138 @@
+//! A leader's choices, in virtual time.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use keelway_fragment::SetKey;
+use keelway_peers::{Peer, PeerIndex, PeerList};
+use keelway_relay::{Hop, Leading, Own, Routes, Turn};
+use keelway_signature::PublicKey;
+
+const MS: Duration = Duration::from_millis(1);
+const ROUND_TRIP_MS: u32 = 20;
+const NEXT: PeerIndex = 1;
+
+#[derive(Clone, Copy, Debug)]
+struct Fragment(SetKey, u8);
+
+impl Own for Fragment {
+    fn place(&self) -> (SetKey, u8) {
+        (self.0, self.1)
+    }
+
+    fn is_data(&self) -> bool {
+        self.1 < 32
+    }
+
+    fn tag(&self) -> u64 {
+        0
+    }
+}
+
+fn identity(member: PeerIndex) -> PublicKey {
+    PublicKey([member as u8; 32])
+}
+
+/// Member 0 leads until slot 7, and then [`NEXT`].
+fn schedule(slot: u64) -> Option<PublicKey> {
+    Some(identity(if slot < 8 { 0 } else { NEXT }))
+}
+
+fn set(slot: u64, number: u32) -> Vec<Fragment> {
+    (0..64).map(|position| Fragment(SetKey { slot, index: 32 * number }, position)).collect()
+}
+
+/// Member 0 among 30 equal ones, which have all answered its probes.
+fn leader() -> (Arc<PeerList>, Routes, Leading<Fragment>) {
+    let peer = |n| Peer::new(identity(n), ([127, 0, 0, 1], 1 + n).into(), 1);
+    let list = Arc::new(PeerList::new((0..30).map(peer).collect()).unwrap());
+    let mut leading = Leading::default();
+    for (to, probe) in leading.liveness.due(&list, &identity(0), Duration::ZERO) {
+        leading.liveness.on_answer(&probe.answer(&identity(to)).unwrap(), ROUND_TRIP_MS * MS);
+    }
+    (list.clone(), Routes::new(Some((list, identity(0))), Vec::new()), leading)
+}
+
+/// Sends a set each millisecond. Returns those with a fragment for a member that `withholds` at that
+/// time, and those with a substitute.
+fn lead(permits: Option<usize>, withholds: fn(PeerIndex, u32) -> bool) -> (Vec<u32>, Vec<u32>) {
+    let (list, routes, mut leading) = leader();
+    let (mut echoes, mut lost, mut substituted) = (Vec::new(), Vec::new(), Vec::new());
+    for ms in 0..400 {
+        for fragment in set(0, ms) {
+            let hop = leading.send(&fragment, &mut Turn::new(&routes, &schedule, permits), ms * MS);
+            let id =
+                keelway_peers::FragmentId { slot: 0, set_index: 32 * ms, position: fragment.1 };
+            let (relay, carrier) = (list.tree(0).first_hop(id), hop.unwrap().peer());
+            lost.extend(carrier.is_some_and(|it| withholds(it, ms)).then_some(ms));
+            substituted.extend((carrier.unwrap_or(0) != relay.unwrap()).then_some(ms));
+            // A relay that was replaced sends its position too, once it has the set.
+            let senders = BTreeSet::from_iter(carrier.into_iter().chain(relay));
+            let honest = senders.into_iter().filter(|&it| it != 0 && !withholds(it, ms));
+            echoes.extend(honest.map(|_| (ms + ROUND_TRIP_MS, fragment)));
+        }
+        for (_, Fragment(key, position)) in echoes.extract_if(.., |it| it.0 <= ms) {
+            leading.on_echo(key, position, 0, ms * MS);
+        }
+    }
+    (lost, substituted)
+}
+
+#[test]
+fn a_withholding_relay_is_replaced_a_round_trip_and_30_ms_after_its_first_fragment() {
+    let (lost, _) = lead(Some(64), |member, _| member == 7);
+    assert!((50..=53).contains(lost.last().unwrap()), "{lost:?}");
+    assert_eq!(lead(Some(64), |_, _| false), (vec![], vec![]));
+}
+
+#[test]
+fn a_relay_that_was_silent_for_a_while_gets_its_duty_back() {
+    let (_, substituted) = lead(Some(64), |member, ms| member == 7 && ms < 100);
+    assert!((119..=121).contains(substituted.last().unwrap()), "{substituted:?}");
+}
+
+#[test]
+fn nobody_is_named_without_a_permit() {
+    let (_, routes, mut leading) = leader();
+    for permits in [None, Some(0)] {
+        let (lost, _) = lead(permits, |member, _| member == 7);
+        assert_eq!(lost.last(), Some(&399));
+    }
+    let mut turn = Turn::new(&routes, &schedule, Some(0));
+    assert!(set(0, 0).iter().all(|it| leading.send(it, &mut turn, MS).is_some()));
+}
+
+#[test]
+fn the_next_leader_gets_enough_of_each_set_of_the_turn_and_no_position_twice() {
+    let (_, routes, mut leading) = leader();
+    for slot in 0..8 {
+        let (set, mut turn) = (set(slot, 0), Turn::new(&routes, &schedule, Some(64)));
+        let routed =
+            Vec::from_iter(set.iter().map(|it| (leading.send(it, &mut turn, MS).unwrap(), it)));
+        let direct = leading.direct(&routed, &mut turn, MS);
+        assert_eq!(direct.as_ref().map(|it| it.0), (slot >= 4).then_some(NEXT));
+        if let Some((_, direct)) = direct {
+            let by_tree =
+                routed.iter().filter(|it| [Hop::Members, Hop::Relay(NEXT)].contains(&it.0));
+            let all = Vec::from_iter(by_tree.map(|it| it.1).chain(direct).map(|it| it.1));
+            assert!((40..48).contains(&all.len()) && BTreeSet::from_iter(&all).len() == all.len());
+        }
+    }
+}
+
+#[test]
+fn the_largest_stakes_come_first_and_no_member_is_always_last() {
+    let peer =
+        |n| Peer::new(identity(n), ([127, 0, 0, 1], 1 + n).into(), if n < 3 { 100 } else { 1 });
+    let (unequal, (equal, ..)) = (PeerList::new((0..30).map(peer).collect()).unwrap(), leader());
+    for (list, large) in [(&unequal, 3), (&equal, 0)] {
+        let orders =
+            Vec::from_iter((0..30).map(|it| Vec::from_iter(list.tree(0).sending_order(it))));
+        for order in &orders {
+            assert!(order.len() == 30 && BTreeSet::from_iter(order).len() == 30);
+            assert!(order[..large].iter().all(|&member| member < 3));
+        }
+        assert_eq!(BTreeSet::from_iter(orders.iter().map(|it| it[29])).len(), 30 - large);
+    }
+}

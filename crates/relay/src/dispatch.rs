@@ -30,13 +30,32 @@ const IDLE_WAIT: Duration = Duration::from_millis(100);
 struct Routed<'a> {
     /// By hop and slot.
     hops: BTreeMap<(Hop, u64), Vec<&'a Relayed>>,
+    /// To substitutes.
+    to_permit: Vec<(PeerIndex, &'a Relayed)>,
     /// To the next leader, by slot.
     direct: Vec<(u64, PeerIndex, Vec<&'a Relayed>)>,
 }
 
 impl<'a> Routed<'a> {
     fn add(&mut self, hop: Hop, fragment: &'a Relayed) {
-        self.hops.entry((hop, fragment.key.slot)).or_default().push(fragment);
+        match hop {
+            Hop::Substitute(peer) => self.to_permit.push((peer, fragment)),
+            _ => self.hops.entry((hop, fragment.key.slot)).or_default().push(fragment),
+        }
+    }
+
+    /// Adds all that needs no permit.
+    fn add_to(self, round: &mut Round, routes: &Routes) {
+        let direct = self.direct.into_iter().map(|(slot, next, it)| ((Hop::Relay(next), slot), it));
+        for ((hop, slot), fragments) in self.hops.into_iter().chain(direct) {
+            let to = routes.addresses_of(hop, slot, rand::random());
+            let mut datagrams: Vec<_> = fragments.iter().map(|it| it.bytes.to_vec()).collect();
+            if to.len() > FEW_MEMBERS && datagrams.iter().any(|it| it.len() == PARITY_BYTES) {
+                // Padding lets data and parity share a batch.
+                datagrams.iter_mut().for_each(|datagram| datagram.resize(PARITY_BYTES, 0));
+            }
+            round.add(datagrams.iter().map(Vec::as_slice).collect(), &to, true);
+        }
     }
 }
 
@@ -94,10 +113,7 @@ impl<S: Slots> Dispatcher<S> {
     }
 
     fn next_round(&mut self, routes: &Arc<Routes>, tip: u64, now: Duration) -> Round {
-        let mut queue = self.shared.queue.lock();
-        let (fragments, too_old) = queue.waiting.take(routes, tip, now);
-        let permitted = std::mem::take(&mut queue.permitted);
-        drop(queue);
+        let (fragments, too_old) = self.shared.queue.lock().waiting.take(routes, tip, now);
         self.shared.counters.add(Counter::RelayDropped, too_old);
 
         // Every other node has what this one fetches to catch up.
@@ -120,8 +136,9 @@ impl<S: Slots> Dispatcher<S> {
                 false,
             );
         }
+        let permitted = self.notary.exchange(&self.shared, &self.slots, routes, &routed.to_permit);
         self.add_permitted(&mut round, permitted);
-        self.add_routed(&mut round, routes, routed);
+        routed.add_to(&mut round, routes);
         round
     }
 
@@ -179,27 +196,6 @@ impl<S: Slots> Dispatcher<S> {
         permitted.sort_by_key(|it| it.0);
         for datagrams in permitted.chunk_by(|a, b| a.0 == b.0) {
             round.add(datagrams.iter().map(|it| &it.1[..]).collect(), &[datagrams[0].0], true);
-        }
-    }
-
-    fn add_routed(&mut self, round: &mut Round, routes: &Arc<Routes>, routed: Routed<'_>) {
-        let direct =
-            routed.direct.into_iter().map(|(slot, next, it)| ((Hop::Relay(next), slot), it));
-        for ((hop, slot), fragments) in routed.hops.into_iter().chain(direct) {
-            if let Hop::Substitute(peer) = hop {
-                let (shared, slots) = (&self.shared, &self.slots);
-                fragments
-                    .into_iter()
-                    .for_each(|it| self.notary.ask(shared, slots, routes, peer, it));
-                continue;
-            }
-            let to = routes.addresses_of(hop, slot, rand::random());
-            let mut datagrams: Vec<_> = fragments.iter().map(|it| it.bytes.to_vec()).collect();
-            if to.len() > FEW_MEMBERS && datagrams.iter().any(|it| it.len() == PARITY_BYTES) {
-                // Padding lets data and parity share a batch.
-                datagrams.iter_mut().for_each(|datagram| datagram.resize(PARITY_BYTES, 0));
-            }
-            round.add(datagrams.iter().map(Vec::as_slice).collect(), &to, true);
         }
     }
 }

@@ -1,6 +1,7 @@
 //! Signs permits on a thread of its own. A host's signer may be slow, as a hardware key is, and the
 //! rest of the block must not wait for it.
 
+use std::net::SocketAddr;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU64, AtomicUsize};
 use std::sync::{Arc, mpsc};
@@ -17,6 +18,11 @@ use crate::{Shared, Slots};
 /// The notary is given no more than it can sign in this time, and at most 5 MB.
 const LONGEST_BACKLOG: Duration = Duration::from_millis(50);
 const MOST_WAITING: usize = 4096;
+/// A round waits for its permits if they should take no longer than this. On a local network a
+/// substitute would otherwise recover the set first, and then it takes no permit.
+const QUICK: Duration = Duration::from_millis(2);
+/// That wait ends after this long, so a signer that hangs costs one round this much.
+const PATIENCE: Duration = Duration::from_millis(20);
 /// Signed fragments are handed over together, unless the first would wait longer than this.
 const GATHERING: Duration = Duration::from_micros(500);
 
@@ -50,8 +56,29 @@ impl Notary {
         most.clamp(1, MOST_WAITING).saturating_sub(self.load.waiting.load(Relaxed))
     }
 
-    /// Has `fragment` sent to `substitute` with a permit, in a later round. Never waits.
-    pub fn ask(
+    /// Takes fragments with their substitutes, and returns the datagrams that have their permits by now.
+    pub fn exchange(
+        &mut self,
+        shared: &Arc<Shared>,
+        slots: &impl Slots,
+        routes: &Arc<Routes>,
+        fragments: &[(PeerIndex, &Relayed)],
+    ) -> Vec<(SocketAddr, Vec<u8>)> {
+        let load = self.load.clone();
+        let takes =
+            Duration::from_nanos(load.nanos_per_fragment.load(Relaxed) * fragments.len() as u64);
+        let is_quick = load.waiting.load(Relaxed) == 0 && takes <= QUICK;
+        fragments.iter().for_each(|&(to, it)| self.ask(shared, slots, routes, to, it));
+        let mut queue = shared.queue.lock();
+        shared.changed.wait_while_for(
+            &mut queue,
+            |_| is_quick && load.waiting.load(Relaxed) > 0,
+            PATIENCE,
+        );
+        std::mem::take(&mut queue.permitted)
+    }
+
+    fn ask(
         &mut self,
         shared: &Arc<Shared>,
         slots: &impl Slots,
@@ -83,7 +110,7 @@ impl Notary {
 fn serve(requests: &mpsc::Receiver<Request>, shared: &Shared, load: &Load) {
     let mut permits = Permits::default();
     while let Ok(first) = requests.recv() {
-        let (began, mut permitted) = (Instant::now(), Vec::new());
+        let (began, mut permitted, mut taken) = (Instant::now(), Vec::new(), 0);
         let more = || (began.elapsed() < GATHERING).then(|| requests.try_recv().ok())?;
         for request in [first].into_iter().chain(std::iter::from_fn(more)) {
             let Request { routes, substitute, fragment, asked_at } = request;
@@ -101,9 +128,12 @@ fn serve(requests: &mpsc::Receiver<Request>, shared: &Shared, load: &Load) {
             } else {
                 shared.counters.add(Counter::RelayDropped, 1);
             }
-            load.waiting.fetch_sub(1, Relaxed);
+            taken += 1;
         }
-        shared.queue.lock().permitted.append(&mut permitted);
+        let mut queue = shared.queue.lock();
+        queue.permitted.append(&mut permitted);
+        load.waiting.fetch_sub(taken, Relaxed);
+        drop(queue);
         shared.changed.notify_one();
     }
 }

@@ -25,12 +25,15 @@ fn one_set_takes_one_more_leg_and_half_of_its_groups_part_of_a_round() {
     let is_most =
         |&count: &usize| stakes[..count].iter().sum::<u64>() * 10 >= stakes.iter().sum::<u64>() * 9;
     let large = (0..1000).find(is_most).unwrap() as f64 / 1000.0;
-    // The quorum's figure includes the direct delay.
-    for (figure, part, legs) in [("ms", (large + 1.0) / 2.0, 1.0), ("quorum_ms", large / 2.0, 2.0)]
-    {
+    // The 32nd of 64 random turns in a group has this mean and deviation. The median node is among the
+    // first fifth of the small stakes, and the quorum needs eight ninths of the large ones.
+    let turn = |deviations: f64| 32.0 / 65.0 + deviations * 0.062;
+    let (median, quorum) = (large + (1.0 - large) * turn(-0.8), large * turn(1.2));
+    // Only the quorum's figure includes the direct delay.
+    for (figure, part, legs) in [("ms", median, 1.0), ("quorum_ms", quorum, 2.0)] {
         let expected = 20.0 * legs + round * part + leader / 2.0 + 0.8;
         let modelled = number(&report, &format!("/tree/{figure}/p50"));
-        assert!((modelled - expected).abs() < 4.0, "{figure}, {expected}: {report}");
+        assert!((modelled - expected).abs() < 2.0, "{figure}, {expected}: {report}");
     }
 }
 

@@ -118,7 +118,7 @@ impl<T: Clone> Echoes<T> {
         !self.order.is_empty()
     }
 
-    /// When [`Self::to_repeat`] or [`Self::to_reroute`] may next have anything.
+    /// When [`Self::take_repeats`] or [`Self::take_reroutes`] may next have anything.
     pub fn next_deadline(&self) -> Option<Duration> {
         let reroute_at = self.order.front().map(|&(sent_at, _)| sent_at + ECHO_WAIT);
         reroute_at.into_iter().chain(self.next_repeat().map(|(at, _)| at)).min()
@@ -130,7 +130,7 @@ impl<T: Clone> Echoes<T> {
     }
 
     /// The fragments to send to their relays again. Each comes out at most once.
-    pub fn to_repeat(&mut self, now: Duration) -> Vec<T> {
+    pub fn take_repeats(&mut self, now: Duration) -> Vec<T> {
         let mut again = Vec::new();
         while let Some((_, key)) = self.next_repeat().filter(|&(at, _)| at <= now) {
             self.judged += 1;
@@ -143,7 +143,7 @@ impl<T: Clone> Echoes<T> {
     }
 
     /// The fragments to send through substitutes. Each comes out at most once.
-    pub fn to_reroute(&mut self, now: Duration) -> Vec<T> {
+    pub fn take_reroutes(&mut self, now: Duration) -> Vec<T> {
         let mut again = Vec::new();
         while let Some((sent_at, key)) = self.order.pop_front_if(|it| it.0 + ECHO_WAIT <= now) {
             self.judged = self.judged.saturating_sub(1);
@@ -195,11 +195,14 @@ mod tests {
         echo(&mut echoes, 0, 0..36, 100);
         echo(&mut echoes, 1, 0..10, 100);
         echo(&mut echoes, 2, 0..64, 70);
-        assert_eq!(echoes.to_repeat(70 * MS + JITTER), []);
+        assert_eq!(echoes.take_repeats(70 * MS + JITTER), []);
         assert_eq!(echoes.next_deadline(), Some(71 * MS + JITTER));
-        assert_eq!(echoes.to_repeat(100 * MS), Vec::from_iter((10..64).map(|at| (1, at))));
-        assert_eq!(echoes.to_repeat(299 * MS), []);
-        assert_eq!(echoes.to_reroute(302 * MS), Vec::from_iter((44..64).rev().map(|at| (1, at))));
+        assert_eq!(echoes.take_repeats(100 * MS), Vec::from_iter((10..64).map(|at| (1, at))));
+        assert_eq!(echoes.take_repeats(299 * MS), []);
+        assert_eq!(
+            echoes.take_reroutes(302 * MS),
+            Vec::from_iter((44..64).rev().map(|at| (1, at)))
+        );
         assert_eq!((echoes.kept, echoes.next_deadline()), (0, None));
     }
 
@@ -210,19 +213,19 @@ mod tests {
             send(&mut echoes, set, own);
             echo(&mut echoes, set, 0..back, 10);
         }
-        assert_eq!(echoes.to_repeat(100 * MS), Vec::from_iter((35..43).map(|at| (2, at))));
+        assert_eq!(echoes.take_repeats(100 * MS), Vec::from_iter((35..43).map(|at| (2, at))));
     }
 
     #[test]
     fn repeats_end_when_nothing_comes_back() {
         let mut echoes = Echoes::default();
         (0..3).for_each(|set| send(&mut echoes, set, 0));
-        assert_eq!(echoes.to_repeat(250 * MS), []);
+        assert_eq!(echoes.take_repeats(250 * MS), []);
         echo(&mut echoes, 0, 0..64, 10);
-        assert_eq!(echoes.to_repeat(250 * MS).len(), 2 * 64);
-        echoes.to_reroute(600 * MS);
+        assert_eq!(echoes.take_repeats(250 * MS).len(), 2 * 64);
+        echoes.take_reroutes(600 * MS);
         echoes.on_sent(SetKey { slot: 8, index: 0 }, 0, true, (0, 0), 600 * MS);
-        assert_eq!(echoes.to_repeat(800 * MS), []);
+        assert_eq!(echoes.take_repeats(800 * MS), []);
     }
 
     #[test]

@@ -143,7 +143,7 @@ impl<T: Own> Leading<T> {
     pub fn overdue(&mut self, turn: &mut Turn<'_>, now: Duration) -> Vec<(Hop, T)> {
         self.silence.expire(now);
         let mut overdue = Vec::new();
-        for (first, fragment) in self.echoes.to_repeat(now) {
+        for (first, fragment) in self.echoes.take_repeats(now) {
             let (key, position) = fragment.place();
             let Some(hop) = self.first_hop(&fragment, turn, now) else { continue };
             if hop != first {
@@ -151,7 +151,7 @@ impl<T: Own> Leading<T> {
             }
             overdue.push((hop, fragment));
         }
-        for (first, fragment) in self.echoes.to_reroute(now) {
+        for (first, fragment) in self.echoes.take_reroutes(now) {
             let (key, position) = fragment.place();
             turn.go_to(key.slot);
             let fitness = |peer| self.fitness(peer, turn, now);

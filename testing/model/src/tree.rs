@@ -2,7 +2,7 @@
 
 use keelway_fragment::Positions;
 
-use crate::network::REORDER_MS;
+use crate::network::{REORDER_MS, mix};
 use crate::{K, NEVER, POSITIONS, Run};
 
 /// Rounds take their orders from so many draws.
@@ -22,6 +22,9 @@ pub struct Broadcast {
 const NONE: Broadcast =
     Broadcast { relay: u16::MAX, order: 0, held_at: NEVER, starts_at: NEVER, per_member: 0.0 };
 
+/// The next leader, and when each position of a set reaches it directly.
+type Direct = (usize, [f32; POSITIONS]);
+
 /// When each fragment of each set reaches each node. Sets are numbered across all blocks.
 pub struct Spread<'a> {
     run: &'a Run<'a>,
@@ -29,8 +32,8 @@ pub struct Spread<'a> {
     broadcasts: Vec<Broadcast>,
     /// By set, the others, each with its position.
     repeats: Vec<Vec<(u8, Broadcast)>>,
-    /// By set: the next leader, and when each position reaches it directly.
-    direct: Vec<Option<Box<(usize, [f32; POSITIONS])>>>,
+    /// By set.
+    direct: Vec<Option<Box<Direct>>>,
     /// By node and order, how many members a round serves before that node.
     turns: Vec<[u16; ORDERS]>,
 }
@@ -53,8 +56,8 @@ impl<'a> Spread<'a> {
     pub fn new(run: &'a Run<'a>) -> Self {
         let sets = run.leaders.len() * run.sets;
         let mut turns = vec![[0; ORDERS]; run.network.nodes.len()];
-        for order in 0..ORDERS {
-            let random = crate::network::mix(order as u64, 2) as u32;
+        let randoms = (0..ORDERS as u64).map(|order| mix(order, 2) as u32);
+        for (order, random) in randoms.enumerate() {
             for (turn, node) in (0..).zip(run.network.list.tree(0).sending_order(random)) {
                 turns[usize::from(node)][order] = turn;
             }

@@ -78,7 +78,10 @@ impl SearchTasks {
         }
         let needless = self.running.extract_if(.., |&block, _| !following.needs_search(block));
         needless.for_each(|(_, task)| task.abort());
-        while let Some(block) = following.begin_search(now) {
+        // Liars can keep every search busy, which must leave room for the process's own calls.
+        while (self.running.is_empty() || self.memory.leaves_half(&self.client, FETCH_BYTES))
+            && let Some(block) = following.begin_search(now)
+        {
             let Ok(memory) = self.memory.take(&self.client, FETCH_BYTES) else {
                 following.end_search(block, None, now);
                 continue;

@@ -73,6 +73,11 @@ impl Quota {
         own + amount <= self.share && self.memory.as_ref().is_none_or(fits)
     }
 
+    /// Whether `client` would still have half of its share after taking this much more.
+    pub fn leaves_half(&self, client: &Client, amount: usize) -> bool {
+        self.is_within_share(client, amount + self.share / 2)
+    }
+
     pub fn take(self: &Arc<Self>, client: &Client, amount: usize) -> Result<Permit, Refusal> {
         let memory = self.memory.as_ref().map(|(memory, _)| memory.take(client, 0)).transpose()?;
         let memory = memory.map(Box::new);

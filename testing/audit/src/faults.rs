@@ -94,6 +94,7 @@ impl Audit {
                 self.start(one, Disk::Own)?;
                 self.roamer.iter().for_each(Roamer::roam);
             }
+            Fault::LostSyncs => self.lose_syncs(one).await?,
             Fault::FullDisk => self.fill_disk(one).await?,
             Fault::MountOver | Fault::MoveOver => self.cover_folder(one, fault).await?,
             Fault::Outage | Fault::OutageTwice => {

@@ -12,10 +12,12 @@ mod faults;
 mod fetcher;
 mod fill;
 mod findings;
+mod follower;
 mod gateway;
 mod host;
 mod leader;
 mod local_load;
+mod lost_syncs;
 mod moves;
 mod node;
 mod probes;
@@ -67,7 +69,7 @@ enum Arguments {
     Run {
         /// The program under test
         keelway: PathBuf,
-        #[arg(default_values = ["quick-node", "quick-cluster", "edges", "gaps", "silent-hosts", "outages", "moves"])]
+        #[arg(default_values = ["quick-node", "quick-cluster", "edges", "gaps", "silent-hosts", "outages", "moves", "lost-syncs", "lost-syncs-cluster"])]
         scenarios: Vec<Name>,
         /// The last release, from which the scenario `upgrade` starts
         #[arg(long)]

@@ -10,6 +10,7 @@ use std::sync::{Arc, atomic::Ordering::SeqCst};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
+use keelway_syncs::Syncs;
 use nix::sys::signal::{Signal, kill};
 use nix::sys::socket::{setsockopt, sockopt::RcvBuf};
 use nix::unistd::Pid;
@@ -85,6 +86,8 @@ pub struct Node {
     pub record: NodeRecord,
     /// Names the last release until the node is upgraded.
     pub setup: Arc<Setup>,
+    /// Set where a fault holds them.
+    pub syncs: Option<Syncs>,
     child: Option<Child>,
     forwarded: Arc<Mutex<Vec<u64>>>,
     listener: Option<JoinHandle<()>>,
@@ -104,6 +107,7 @@ impl Node {
             data,
             record: NodeRecord::default(),
             setup: setup.clone(),
+            syncs: None,
             child: None,
             forwarded: Arc::default(),
             listener: None,
@@ -143,7 +147,17 @@ impl Node {
         };
         self.record.runs.push(run);
         let keelway = self.setup.keelway.display();
-        self.child = Some(command.spawn().with_context(|| format!("can't start {keelway}"))?);
+        let started = if self.setup.scenario.has(Fault::LostSyncs) {
+            let runtime = tokio::runtime::Handle::current();
+            let spawn = move || {
+                let _in_runtime = runtime.enter();
+                command.spawn()
+            };
+            Syncs::of(Duration::ZERO, spawn).map(|(syncs, child)| (Some(syncs), Some(child)))
+        } else {
+            command.spawn().map(|child| (None, Some(child)))
+        };
+        (self.syncs, self.child) = started.with_context(|| format!("can't start {keelway}"))?;
         Ok(())
     }
 

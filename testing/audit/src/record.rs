@@ -28,6 +28,35 @@ pub struct Record {
     /// Consumers that take their cursor from one node to the next.
     pub nomads: Vec<Life>,
     pub partitions: Vec<Partition>,
+    pub followers: Vec<Following>,
+}
+
+/// One consumer of `Follow`, through all of its calls.
+#[derive(Clone, Default)]
+pub struct Following {
+    /// Its node, unless it goes from one to the next.
+    pub home: Option<usize>,
+    pub early: bool,
+    pub from_slot: u64,
+    pub given: Vec<Given>,
+    /// The name of each kind of refusal that it met.
+    pub refusals: BTreeSet<String>,
+    /// The audit was over, and the node had nothing more to give.
+    pub is_drained: bool,
+}
+
+#[derive(Clone)]
+pub struct Given {
+    pub at_us: u64,
+    pub node: usize,
+    pub got: Got,
+}
+
+impl std::fmt::Display for Following {
+    fn fmt(&self, out: &mut std::fmt::Formatter) -> std::fmt::Result {
+        let place = self.home.map_or("any node".into(), |number| format!("node {number}"));
+        write!(out, "{place}, {}follower", if self.early { "early " } else { "" })
+    }
 }
 
 /// A time in which the nodes were split in two.
@@ -117,6 +146,8 @@ pub struct NodeRecord {
     pub runs: Vec<Run>,
     /// When the node was down, paused, cut off or catching up.
     pub disturbed: Vec<Range<u64>>,
+    /// When none of its syncs could begin.
+    pub held_syncs: Vec<Range<u64>>,
     pub lives: Vec<Life>,
     pub fetches: Vec<Fetch>,
     pub histories: Vec<History>,

@@ -104,8 +104,14 @@ pub async fn watch(
     let seen = record.runs.len() - 1;
     findings.figures.push(format!("restarts seen: {seen}"));
     hold!(findings, "keeps-running", seen >= losses, "it came back {seen} times of {losses}");
-    let record =
-        Record { chain, sent, nodes: vec![record], nomads: Vec::new(), partitions: Vec::new() };
+    let record = Record {
+        chain,
+        sent,
+        nodes: vec![record],
+        nomads: Vec::new(),
+        partitions: Vec::new(),
+        followers: Vec::new(),
+    };
     check::across_machines(&record, &scenario, &mut findings);
     let passed = findings.report(&format!("{node}, seed {}", chain.seed));
     if !passed {

@@ -24,12 +24,12 @@ use crate::node::{Node, Setup};
 use crate::proto::event::Kind;
 use crate::proto::subscribe_request::{Oldest, Start};
 use crate::record::{
-    Disk, Life, Partition, Piece, Place, Record, Role, SECOND, Seen, Sent, now_us,
+    Disk, Following, Given, Life, Partition, Piece, Place, Record, Role, SECOND, Seen, Sent, now_us,
 };
 use crate::scenario::{Fault, Name, SEARCH_US, Scenario};
 use crate::traffic::Traffic;
 use crate::wire::CHAIN_VERSION;
-use crate::{check, fetcher, host, probes};
+use crate::{check, fetcher, follower, host, probes};
 
 /// With larger blocks, further consumers would take the cores that the load needs.
 pub const SMALL_BLOCK_SETS: usize = 100;
@@ -49,6 +49,9 @@ pub struct Audit {
     /// One for each node, where the logs hold the whole run.
     fillers: Vec<Filler>,
     pub roamer: Option<Roamer>,
+    followers: Vec<tokio::task::JoinHandle<Following>>,
+    /// What has been signed, while the traffic runs.
+    pub sent: Arc<Mutex<Sent>>,
 }
 
 /// Prints the findings, and says whether every promise was kept. If not, the folder stays.
@@ -69,7 +72,7 @@ pub async fn audit(
     audit.findings.note("keeps-running", outcome.as_ref().err().map(|it| format!("{it:#}")));
     let (fillers, roamer) = (std::mem::take(&mut audit.fillers), audit.roamer.take());
     audit.unmount_disks().await?;
-    let (record, mut findings) = audit.finish(sent);
+    let (record, mut findings) = audit.finish(sent).await;
     if outcome.is_ok() {
         for ((number, node), filler) in record.nodes.iter().enumerate().zip(fillers) {
             let (who, owed) = (format!("node {number}'s fill"), node.prompt().whole_blocks());
@@ -129,6 +132,8 @@ impl Audit {
             consumers: Vec::new(),
             fillers: Vec::new(),
             roamer: None,
+            followers: Vec::new(),
+            sent: Arc::default(),
         })
     }
 
@@ -144,6 +149,18 @@ impl Audit {
         let nodes = self.nodes.iter().filter(|it| home.is_none_or(|home| home == it.number));
         let links: Vec<_> = nodes.map(|node| node.link.clone()).collect();
         self.consumers.push((home, consumer::spawn(&links, role, from_slot, chain, scenario)));
+    }
+
+    /// Each node gets one with early ranges and one without, and one of each goes from node to node.
+    fn add_followers(&mut self) {
+        let links: Vec<_> = self.nodes.iter().map(|node| node.link.clone()).collect();
+        for home in (0..links.len()).map(Some).chain([None]) {
+            for early in [false, true] {
+                let seed = self.setup.chain.seed + u64::from(early);
+                let follower = follower::follow(links.clone(), home, early, self.first_slot, seed);
+                self.followers.push(tokio::spawn(follower));
+            }
+        }
     }
 
     async fn drive(&mut self, sent: &mut Sent) -> Result<()> {
@@ -172,10 +189,12 @@ impl Audit {
         }
         if !scenario.one_consumer && scenario.sets_per_block <= SMALL_BLOCK_SETS {
             self.add_consumer(0, Role::Nomad);
+            self.add_followers();
         }
         let addresses = self.nodes.iter().map(|node| node.address).collect();
         let host = self.nodes[0].link.clone();
         let traffic = Traffic::start(self.setup.chain, &scenario, addresses, host)?;
+        self.sent = traffic.sent();
         let fetchers = self.nodes.iter().filter(|_| scenario.fetches);
         let fetchers: Vec<_> = fetchers
             .map(|node| fetcher::Fetchers::start(&node.link, &self.setup, traffic.sent()))
@@ -281,20 +300,28 @@ impl Audit {
         }
     }
 
+    fn still_reading(&self) -> usize {
+        self.consumers.iter().filter(|it| !it.1.is_finished()).count()
+            + self.followers.iter().filter(|it| !it.is_finished()).count()
+    }
+
     /// Lets every consumer read to the end of its stream.
     async fn drain(&mut self) {
         self.nodes.iter().for_each(|node| node.link.draining.store(true, SeqCst));
         let deadline_us = now_us() + 20 * SECOND;
-        while self.consumers.iter().any(|it| !it.1.is_finished()) && now_us() < deadline_us {
+        while self.still_reading() > 0 && now_us() < deadline_us {
             self.idle(100..101).await;
         }
-        let left = self.consumers.iter().filter(|it| !it.1.is_finished()).count();
+        let left = self.still_reading();
         hold!(self.findings, "streams-all", left == 0, "{left} consumers never reached the end");
     }
 
-    fn finish(mut self, sent: Sent) -> (Record, Findings) {
+    async fn finish(mut self, sent: Sent) -> (Record, Findings) {
         self.nodes.iter().for_each(|node| node.link.finished.store(true, SeqCst));
-        let mut nomads = Vec::new();
+        let (mut nomads, mut followers) = (Vec::new(), Vec::new());
+        for follower in self.followers {
+            followers.push(follower.await.expect("panics abort"));
+        }
         for (node, thread) in self.consumers {
             let lives = node.map_or(&mut nomads, |node| &mut self.nodes[node].record.lives);
             lives.extend(thread.join().expect("panics abort"));
@@ -309,7 +336,14 @@ impl Audit {
         }
         let nodes = self.nodes.into_iter().map(|node| node.record).collect();
         (
-            Record { chain: self.setup.chain, sent, nodes, nomads, partitions: self.partitions },
+            Record {
+                chain: self.setup.chain,
+                sent,
+                nodes,
+                nomads,
+                partitions: self.partitions,
+                followers,
+            },
             self.findings,
         )
     }
@@ -374,6 +408,7 @@ pub fn write_record(record: &Record, path: &Path) -> Result<()> {
             )?;
         }
         writeln!(file, "node {number} disturbed {:?}", node.disturbed)?;
+        writeln!(file, "node {number} syncs held {:?}", node.held_syncs)?;
         for fetch in &node.fetches {
             let answer = fetch.answer.as_ref().map(|it| it.bytes);
             writeln!(file, "node {number} fetch {} {:?} {answer:?}", fetch.slot, fetch.time)?;
@@ -386,6 +421,11 @@ pub fn write_record(record: &Record, path: &Path) -> Result<()> {
         write_lives(&mut file, &format!("n{number}"), &node.lives)?;
     }
     write_lives(&mut file, "nomad", &record.nomads)?;
+    for follower in &record.followers {
+        for Given { at_us, node, got } in &follower.given {
+            writeln!(file, "{follower} {at_us} from node {node} {got}")?;
+        }
+    }
     Ok(file.flush()?)
 }
 

@@ -27,6 +27,10 @@ pub enum Name {
     Moves,
     /// Four nodes through long partitions, in which a leader gives each side its own block
     Splits,
+    /// One node that is killed while its syncs hang, and is then sent another version of a slot
+    LostSyncs,
+    /// Three nodes that are killed while their syncs hang
+    LostSyncsCluster,
     /// Three nodes whose disks fill up, or are mounted over
     Disks,
     /// Four nodes that start on the last release, and are upgraded one at a time
@@ -57,6 +61,8 @@ pub enum Fault {
     /// A kill, and a second one while the node mends its log.
     KillTwice,
     KillAll,
+    /// No sync begins for a while, and then the node is killed.
+    LostSyncs,
     Terminate,
     Pause,
     Wipe,
@@ -285,6 +291,18 @@ impl Name {
                 faults: &[(Split, 1), (CutOff, 1)],
                 must_exercise: &["two-versions", "cut-off", "cut-off-endings", "late-bytes"],
                 ..Self::Gaps.scenario()
+            },
+            Self::LostSyncs => Scenario {
+                long_log: true,
+                log_limit_mib: 256,
+                faults: &[(LostSyncs, 4), (Kill, 2), (Pause, 1)],
+                must_exercise: &["after-sync", "early-diverged", "follow-ancestors"],
+                ..quick
+            },
+            Self::LostSyncsCluster => Scenario {
+                nodes: 3,
+                must_exercise: &["after-sync", "complete", "follow-ancestors"],
+                ..Self::LostSyncs.scenario()
             },
             Self::Disks => Scenario {
                 nodes: 3,

@@ -2,6 +2,7 @@
 
 mod catching_up;
 mod delivery;
+mod follow;
 mod gaps;
 mod history;
 mod late;
@@ -61,6 +62,7 @@ pub fn across_machines(record: &Record, scenario: &Scenario, findings: &mut Find
 /// The checks that hold whatever the network loses.
 fn anywhere(record: &Record, scenario: &Scenario, findings: &mut Findings) {
     stream::check(record, findings);
+    follow::check(record, scenario, findings);
     for (who, home, life) in consumers(record) {
         gaps::no_false_gap(record, &who, life, scenario, findings);
         gaps::no_early_expiry(record, &who, life, scenario, findings);

@@ -193,50 +193,34 @@ impl<'a> Reader<'a, '_> {
 
     fn range(&mut self, got: &Got, range: &proto::Range) {
         let who = &self.who;
-        let signed = self.signed.get(&(range.slot, &range.root[..])).copied().filter(|set| {
-            (set.start, set.end, set.parent_slot) == (range.start, range.end, range.parent_slot)
-                && (set.bytes, set.digest) == (got.bytes, got.digest)
-                && set.chained_root[..] == range.chained_root
-                && set.batch_ends == range.batch_ends
-                && set.starved_at.is_none()
-        });
+        let signed = self
+            .signed
+            .get(&(range.slot, &range.root[..]))
+            .copied()
+            .filter(|set| is_exact(set, got, range));
         hold!(self.findings, "exact-bytes", signed.is_some(), "{who} got {got}");
         let Some(set) = signed else { return };
-        let harmless =
-            matches!(self.conduct(range.slot), Some(Conduct::Lie("equivocation" | "parent_root")));
+        let is_deliverable = may_deliver(self.conduct(range.slot), set);
         let slot = self.slots.entry(range.slot).or_default();
         let next = slot.sets.last().map_or(0, |last| last.end);
         hold!(self.findings, "in-order", set.start == next, "{who} got {got}, not index {next}");
         let chained = slot.sets.last().is_none_or(|last| last.root == set.chained_root);
         hold!(self.findings, "no-splice", chained || set.start != next, "{who} got {got}");
         hold!(self.findings, "one-ending", !slot.ended, "{who} got {got} after the slot's end");
-        let clean = (!slot.doomed || self.log_changed) && (!set.culprit || harmless);
+        let clean = (!slot.doomed || self.log_changed) && is_deliverable;
         hold!(self.findings, "no-conflicted", clean, "{who} got {got}");
         slot.sets.push(set);
     }
 
     fn block(&mut self, got: &Got, block: &proto::Block) {
         let sets = &self.slots.entry(block.slot).or_default().sets;
-        let whole = sets.first().zip(sets.last()).is_some_and(|(first, last)| {
-            last.ends_block
-                && last.root[..] == block.id
-                && (first.parent_slot, &first.chained_root[..])
-                    == (block.parent_slot, &block.parent_id)
-                && sets.iter().map(|set| set.bytes as u64).sum::<u64>() == block.bytes
-        });
+        let whole = is_whole(sets, block);
         hold!(self.findings, "whole-block", whole, "{} got {got}", self.who);
         self.end(got, block.slot);
     }
 
     fn abandoned(&mut self, got: &Got, abandoned: &proto::Abandoned) {
-        let earned = match (&*abandoned.reason, self.conduct(abandoned.slot)) {
-            ("expired" | "lost", Some(_)) => true,
-            ("conflict", Some(Conduct::Lie(kind))) => kind != "parent_root",
-            ("conflict", Some(Conduct::Sprawl)) => true,
-            ("too_many_sets", Some(Conduct::Crumble(count))) => count > MOST_SETS,
-            ("diverged", Some(Conduct::Lie(kind))) => kind == "equivocation",
-            _ => false,
-        };
+        let earned = has_cause(&abandoned.reason, self.conduct(abandoned.slot));
         // An earlier log may have given the conflict, and not its `abandoned`.
         let is_doomed = self.slots.get(&abandoned.slot).is_some_and(|slot| slot.doomed);
         let is_carried = abandoned.reason == "conflict" && self.log_changed && is_doomed;
@@ -316,4 +300,39 @@ impl<'a> Reader<'a, '_> {
 /// Whether only this consumer gets an `abandoned` with that reason.
 fn is_own(reason: &str) -> bool {
     matches!(reason, "diverged" | "lost")
+}
+
+/// Whether a range is this set, of which enough was sent.
+pub(super) fn is_exact(set: &SignedSet, got: &Got, range: &proto::Range) -> bool {
+    (set.start, set.end, set.parent_slot) == (range.start, range.end, range.parent_slot)
+        && (set.bytes, set.digest) == (got.bytes, got.digest)
+        && (&set.root[..], &set.chained_root[..]) == (&range.root, &range.chained_root)
+        && set.batch_ends == range.batch_ends
+        && set.starved_at.is_none()
+}
+
+/// A guilty set may come only if it is sound beside the earlier sets of its own version.
+pub(super) fn may_deliver(conduct: Option<Conduct>, set: &SignedSet) -> bool {
+    !set.culprit || matches!(conduct, Some(Conduct::Lie("equivocation" | "parent_root")))
+}
+
+pub(super) fn is_whole(sets: &[&SignedSet], block: &proto::Block) -> bool {
+    sets.first().zip(sets.last()).is_some_and(|(first, last)| {
+        last.ends_block
+            && last.root[..] == block.id
+            && (first.parent_slot, &first.chained_root[..]) == (block.parent_slot, &block.parent_id)
+            && sets.iter().map(|set| set.bytes as u64).sum::<u64>() == block.bytes
+    })
+}
+
+/// Whether what the leader did lets its slot be abandoned for this reason.
+pub(super) fn has_cause(reason: &str, conduct: Option<Conduct>) -> bool {
+    match (reason, conduct) {
+        ("expired" | "lost", Some(_)) => true,
+        ("conflict", Some(Conduct::Lie(kind))) => kind != "parent_root",
+        ("conflict", Some(Conduct::Sprawl)) => true,
+        ("too_many_sets", Some(Conduct::Crumble(count))) => count > MOST_SETS,
+        ("diverged", Some(Conduct::Lie(kind))) => kind == "equivocation",
+        _ => false,
+    }
 }

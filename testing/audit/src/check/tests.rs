@@ -1,5 +1,6 @@
 //! A faultless record passes, and each way of doctoring it is caught under the right name.
 
+mod follow;
 mod gaps;
 mod late;
 
@@ -141,7 +142,14 @@ fn faultless() -> Record {
         |(question, got): (_, &str)| Answer { question, details: "".into(), got: got.into() };
     let (fetches, answers) = (vec![fetch; 4], answers.map(answer).into());
     let node = NodeRecord { runs: vec![run], lives, fetches, answers, ..NodeRecord::default() };
-    Record { chain: CHAIN, sent, nodes: vec![node], nomads: Vec::new(), partitions: Vec::new() }
+    Record {
+        chain: CHAIN,
+        sent,
+        nodes: vec![node],
+        nomads: Vec::new(),
+        partitions: Vec::new(),
+        followers: Vec::new(),
+    }
 }
 
 fn broken(record: &Record) -> Vec<&'static str> {

@@ -11,7 +11,8 @@ from typing import Any
 from node import CASES, CORES, NODE_CORES, run_case
 
 # Short waits around a run, and a log that wraps within it, as a node's does nearly all its life.
-COMMON_FLAGS = ["--start-in=2.5", "--settle=2", "--node-arg=--log-limit=2GiB"]
+COMMON_FLAGS = ["--start-in=2.5", "--settle=2"]
+SMALL_LOG = "--node-arg=--log-limit=2GiB"
 
 
 def new_parser(description: str | None) -> argparse.ArgumentParser:
@@ -52,7 +53,10 @@ def parse(parser: argparse.ArgumentParser) -> argparse.Namespace:
 
 
 def run_build(args: argparse.Namespace, name: str, request: str) -> dict[str, Any]:
-    return run_case(args.keelway, request, COMMON_FLAGS + args.flags.split() + args.builds[name])
+    flags = COMMON_FLAGS + args.flags.split() + args.builds[name]
+    if "--log-limit" not in " ".join([CASES[request.split(":")[0]], request, *flags]):
+        flags.append(SMALL_LOG)
+    return run_case(args.keelway, request, flags)
 
 
 def run_floor(args: argparse.Namespace, request: str) -> dict[str, Any]:

@@ -26,7 +26,7 @@ def ms(value: float | None) -> str:
     return "inf" if value is None else f"{value:.{2 if value < 2 else 1 if value < 20 else 0}f}"
 
 
-def describe(report: dict[str, Any]) -> str:
+def describe(request: str, report: dict[str, Any]) -> str:
     parts = [ms(report["delivery_ms"][name]) for name in ("p50", "p99", "p999")]
     parts.append(f"{report['node_cores']:.2f} {report['node_rss_mib']:.0f}")
     parts.append(f"{report['written_per_byte'] or 0:.2f}")
@@ -35,6 +35,8 @@ def describe(report: dict[str, Any]) -> str:
         parts.append(f"leave {ms(member['leave_ms']['p99'])} duty {member['duty_done']:.2f}")
     if report["violations"]:
         parts.append(f"{report['violations']} VIOLATIONS")
+    if "--speed" in request:
+        parts.insert(0, f"{report['packets_per_s'] // 1000}k/s")
     if report["sender_lag_ms"] > LATE_SENDER_MS:
         parts.append(f"~{report['sender_lag_ms']:.0f}")
     return " ".join(parts)
@@ -45,9 +47,10 @@ def highest_rate(args: argparse.Namespace, build: str, request: str) -> str:
     passed, failed, best = 3, 35, "loses blocks at full load"
     while failed - passed > 1:
         quarters = (passed + failed) // 2
-        report = run_build(args, build, f"{request} --speed {quarters / 4}")
+        faster = f"{request} --speed {quarters / 4}"
+        report = run_build(args, build, faster)
         if report["passed"]:
-            passed, best = quarters, f"{report['packets_per_s'] // 1000}k/s {describe(report)}"
+            passed, best = quarters, describe(faster, report)
         else:
             failed = quarters
     return best
@@ -65,7 +68,7 @@ def run_round(args: argparse.Namespace, request: str, rows: dict[str, list[str]]
             if args.highest_rate:
                 cell = highest_rate(args, build, request)
             else:
-                cell = describe(run_build(args, build, request))
+                cell = describe(request, run_build(args, build, request))
         except DidNotRun as error:
             print(build, error, file=sys.stderr)
             cell = "did not run"

@@ -44,7 +44,7 @@ CASES = {
     "8-cores-small-sets": f"{APART} --node-cores 8 --shapes small",
     "follow": f"{APART} --stream follow",
     "follow-slow-disk": f"{APART} --stream follow --flush-ms 10",
-    "follow-behind": f"{APART} --stream follow --consumer-delay 30",
+    "follow-behind": f"{APART} --stream follow --consumer-delay 30 --node-arg=--log-limit=8GiB",
     "early": EARLY,
     "early-dedicated": f"{EARLY} {DEDICATED}",
     "early-slow-disk": f"{EARLY} --flush-ms 10",

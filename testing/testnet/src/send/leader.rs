@@ -48,7 +48,9 @@ pub(crate) fn start(run: &Arc<Run>, leads: Option<Handle>) -> std::io::Result<Ve
     let chain = &run.plan.chain;
     let bytes_per_slot =
         chain.block_bytes * FULL_SLOT.div_duration_f64(run.plan.slot_time()).ceil() as usize;
-    let signers = bytes_per_slot.div_ceil(BYTES_PER_SIGNER).max(1) as u64;
+    // Each signer holds a branch in memory, so there are no more than can work at once.
+    let most = (std::thread::available_parallelism()?.get() / 2).max(4);
+    let signers = bytes_per_slot.div_ceil(BYTES_PER_SIGNER).clamp(1, most) as u64;
     let flood_signers = if has_floods(&run.plan) { FLOOD_SIGNERS } else { 0 };
     for signer in 0..signers + flood_signers {
         let leader = leader.clone();
@@ -61,7 +63,7 @@ pub(crate) fn start(run: &Arc<Run>, leads: Option<Handle>) -> std::io::Result<Ve
             let ahead = if signer >= signers {
                 FLOOD_SIGNING_TIME
             } else {
-                run.plan.slot_time() * (2 + signers as u32)
+                run.plan.slot_time().max(FULL_SLOT / 2) * (2 + signers as u32)
             };
             let slots = chain.slots.clone().filter(|&slot| signer_of(slot) == signer);
             sign(run, slots, ahead, leader.as_deref());
@@ -164,7 +166,12 @@ impl Leader {
             }
         }
         if let Some(time) = plan.second_version_time(slot) {
-            timeline.delay_sets(block.sets.len() / 2..block.sets.len(), time - start);
+            let second = block.sets.len() / 2;
+            timeline.delay_sets(second..block.sets.len(), time - start);
+            // Every other first version is cut short, so that the second one's end could be spliced on.
+            if (slot / plan.chain.lie_every).is_multiple_of(2) {
+                timeline.packets.retain(|packet| usize::from(packet.set) + 1 != second);
+            }
         }
         // All packets of a set share a lane, so they leave in the timeline's order.
         let is_small_lie = block.plan.lie.is_some_and(|lie| !lie.is_flood());

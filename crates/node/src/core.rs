@@ -58,6 +58,8 @@ pub struct Core {
 
     pub port: Port,
     pub intake: Mutex<Intake>,
+    /// Takes the notes that peers send to the port. A node that stands alone has none.
+    pub mailbox: std::sync::OnceLock<Arc<keelway_peers::net::Mailbox>>,
     pub last_datagram_unix_ms: AtomicU64,
     pub shared: Arc<Shared>,
     pub room: Room,

@@ -97,7 +97,6 @@ impl NodeHandle {
     }
 
     /// Reads the stored epoch that counts for `slot`, with its stakes. It waits for the disk.
-    /// The relay goes by the peer list's stakes, and not by these.
     pub fn epoch_at(&self, slot: u64) -> io::Result<Option<SetEpochRequest>> {
         let epochs = self.core.epochs();
         let Some(epoch) = epochs.at(slot) else { return Ok(None) };

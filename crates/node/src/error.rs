@@ -31,11 +31,11 @@ pub enum NodeError {
     /// The peer list can't be used.
     #[error(transparent)]
     Peers(#[from] PeerListError),
-    /// There is a peer list, but no key to prove to the peers.
-    #[error("`peers` is set, so `identity` must name this node's keypair file")]
+    /// There are peers, but no key to prove to the peers.
+    #[error("`entrypoint` or `peers` is set, so `identity` must name this node's keypair file")]
     NoIdentity,
     /// A node that stands alone has no identity to switch.
-    #[error("the node must be started with `peers` for that")]
+    #[error("the node must be started with `entrypoint` or `peers` for that")]
     NoPeers,
     /// A switch of identity was not forced, and the node could not do a member's work. Holds the cause.
     #[error("it has not caught up since it started: {0}; wait, or switch anyway with `--force`")]

@@ -24,7 +24,7 @@ pub struct Footprint {
 impl Footprint {
     /// Fails only if the process can't open a socket.
     pub fn of(settings: &Settings) -> io::Result<Self> {
-        let peer_threads = usize::from(settings.peers.is_some() && !is_small(settings));
+        let peer_threads = usize::from(settings.has_peers() && !is_small(settings));
         let ledger_threads = 1;
         // One asks, and each RPC may need another to resolve its name.
         let rpc_threads = settings.rpc.len() + usize::from(!settings.rpc.is_empty());
@@ -58,7 +58,7 @@ pub(crate) fn api_threads(settings: &Settings) -> usize {
 /// A reload can make the peer list large, so the threads follow the machine and not the list.
 pub(crate) fn relay_threads(settings: &Settings) -> usize {
     let cores = std::thread::available_parallelism().map_or(1, NonZero::get);
-    let has_duty = settings.peers.is_some() && settings.owner_count() > 1;
+    let has_duty = settings.has_peers() && settings.owner_count() > 1;
     if has_duty { cores.min(MOST_RELAY_THREADS) } else { 1 }
 }
 

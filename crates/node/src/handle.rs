@@ -8,7 +8,7 @@ use keelway_api::{
     Backend, FetchedBlock, NodeStatus, Refusal, Subscriber, Turn, WaitingBlock, WaitingHistory,
     proto,
 };
-use keelway_fragment::{Keypair, Root, Signer, Verifier};
+use keelway_fragment::{Keypair, PublicKey, Root, Signer, Verifier};
 
 use crate::cluster::Cluster;
 use crate::core::Core;
@@ -82,6 +82,12 @@ impl NodeHandle {
     pub fn set_identity(&self, signer: Arc<dyn Signer>) -> Result<proto::MemberStatus, NodeError> {
         let (status, receipt) = self.cluster.set_identity(signer, None, false)?;
         receipt.wait().map(|()| status)
+    }
+
+    /// The members that get the fragments of `slot`, each with the address to which this node sends them.
+    /// That is `None` until the member has proved its key somewhere.
+    pub fn members(&self, slot: u64) -> Vec<(PublicKey, Option<SocketAddr>)> {
+        self.cluster.members(slot)
     }
 
     /// Like [`Self::set_identity`], even if the node has no tip or has not caught up.

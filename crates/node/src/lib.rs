@@ -87,7 +87,7 @@ mod unread;
 mod wake;
 mod worker_thread;
 
-pub use cluster::takeover_fault;
+pub use cluster::{NOT_JOINED, takeover_fault};
 pub use error::NodeError;
 pub use footprint::Footprint;
 pub use handle::NodeHandle;

@@ -373,7 +373,7 @@ fn open(
     let mut tracker = WindowTracker::new(settings.window(), settings.first_tip(), now)
         .with_timing(layers.timing())
         .with_host_pace(stored_pace)
-        .with_peers(settings.peers.is_some());
+        .with_peers(settings.has_peers());
     let log_limit = limit - summary_limit_bytes(limit);
     let mut log = keelway_log::Options::new(settings.chain_version, log_limit);
     log.headroom_bytes = Ledger::headroom_bytes(log);
@@ -409,6 +409,7 @@ fn open(
         has_read_schedules: Default::default(),
         port,
         intake: Mutex::new(Intake::new(Batch::new(workers > 1), settings.chain_version)),
+        mailbox: Default::default(),
         last_datagram_unix_ms: 0.into(),
         shared: Shared::new(owner),
         submissions: Channel::new(MOST_SUBMISSIONS),

@@ -188,7 +188,7 @@ impl NodeHandle {
         reloads.note_refusal("", false);
 
         // Only a start joins or leaves a cluster.
-        let keeps_peers = old.peers.is_some() == new.peers.is_some();
+        let keeps_peers = old.joins_like(new);
         let mut need_restart = old.differences(new);
         need_restart.retain(|name| name != "slot-ms");
         if reloads.source.is_some() && self.set_slot_timing(new.slot_timing()).is_err() {
@@ -217,6 +217,9 @@ impl NodeHandle {
             return Ok(());
         }
         let key = new.identity.as_ref().map(Keypair::read).transpose()?;
+        if new.has_peers() && key.is_none() {
+            return Err(NodeError::NoIdentity.into());
+        }
         let Some(path) = &new.peers else { return Ok(()) };
         let (key, list) = (key.ok_or(NodeError::NoIdentity)?.public(), PeerList::from_file(path)?);
         let mut names = [Some(key), new.primary, self.cluster.taken_key()].into_iter().flatten();

@@ -294,6 +294,9 @@ impl WorkerThread {
             }
             self.sockets = Some((fullness, delay));
         }
+        let before = packets.len();
+        core.mailbox.get().inspect(|mailbox| packets.retain(|it| !mailbox.offer(it.bytes)));
+        self.worker.count_probes(before - packets.len());
         self.worker.count_probes(self.relay.inspect(&mut packets, core.settings.chain_version));
         self.worker.step_and_wake(&packets, now, load, || core.ledger_thread.unpark());
         self.batch.clear();

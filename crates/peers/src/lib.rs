@@ -1,5 +1,6 @@
 //! Who is in the cluster, and how members talk: the peer list and its relay tree, the messages and
-//! their checks, and in [`net`] the TLS connections and the greetings that follow moves.
+//! their checks, and in [`net`] the TLS connections, and the records and greetings by which
+//! members find each other.
 
 pub mod checked;
 mod counters;
@@ -7,11 +8,15 @@ pub mod duty;
 mod list;
 mod message;
 pub mod net;
+mod stakes;
 mod tree;
 mod upload;
+mod zone;
 
 pub use counters::{Counter, Counters};
 pub use list::{Peer, PeerIndex, PeerList, PeerListError, StakeChange};
 pub use message::*;
+pub use stakes::Stakes;
 pub use tree::{FragmentId, SUBSTITUTES, Tree};
 pub use upload::Upload;
+pub use zone::Zone;

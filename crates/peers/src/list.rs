@@ -19,6 +19,8 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use keelway_signature::{PublicKey, without_secrets};
+use rand::Rng;
+use rand::seq::IndexedRandom;
 
 use crate::tree::{FragmentId, Tree};
 use crate::upload::Upload;
@@ -147,11 +149,16 @@ pub struct PeerList {
     trees: Arc<[(u64, Tree)]>,
     /// The fingerprint of each tree's slots. Every greeting needs one, and it takes long to make.
     fingerprints: Arc<[u64]>,
+    /// The slot by whose stakes peers are [weighed](Self::weight), and the sum of those.
+    weighed: Option<(u64, u128)>,
 }
 
 impl PeerList {
     /// The most slots at which its stakes may begin.
     pub const MOST_CHANGE_SLOTS: usize = MAX_CHANGE_SLOTS;
+
+    /// The most lines.
+    pub(crate) const MOST_PEERS: usize = MAX_PEERS;
 
     /// Checks `peers` and builds their trees.
     pub fn new(mut peers: Vec<Peer>) -> Result<Self, PeerListError> {
@@ -183,7 +190,49 @@ impl PeerList {
         let trees: Arc<[_]> =
             first_slots.into_iter().map(|slot| (slot, Tree::of(&peers, slot))).collect();
         let fingerprints = trees.iter().map(|&(slot, _)| hash_stakes(&peers, slot, slot)).collect();
-        Ok(Self { peers, trees, fingerprints })
+        Ok(Self { peers, trees, fingerprints, weighed: None })
+    }
+
+    /// The same list, in which each peer's word weighs as much as its stake in `slot`. That is for a
+    /// cluster which anyone with stake can join, where keys are cheap.
+    pub fn weighed_at(self, slot: u64) -> Self {
+        let total = self.peers.iter().filter_map(|it| it.stake_at(slot)).map(u128::from).sum();
+        Self { weighed: (total > 0).then_some((slot, total)), ..self }
+    }
+
+    /// Whether peers count by their stake, and not each as one.
+    pub fn is_weighed(&self) -> bool {
+        self.weighed.is_some()
+    }
+
+    /// What the word of these peers counts for together.
+    pub fn weight<'a>(&self, keys: impl IntoIterator<Item = &'a PublicKey>) -> u128 {
+        let peers = keys.into_iter().filter_map(|key| self.find(key));
+        peers.map(|peer| u128::from(self.weight_of(peer))).sum()
+    }
+
+    fn weight_of(&self, peer: &Peer) -> u64 {
+        self.weighed.map_or(1, |(slot, _)| peer.stake_at(slot).unwrap_or(0))
+    }
+
+    /// The weight of all peers.
+    pub fn total_weight(&self) -> u128 {
+        self.weighed.map_or(self.peers.len() as u128, |(_, total)| total)
+    }
+
+    /// Whether peers of this weight can all be liars, who have under a third of the total.
+    pub fn may_all_lie(&self, weight: u128) -> bool {
+        3 * weight < self.total_weight()
+    }
+
+    /// One of the peers that `suits`, drawn by weight. `None` if those weigh nothing.
+    pub fn draw_by_weight(
+        &self,
+        rng: &mut impl Rng,
+        suits: impl Fn(&PublicKey) -> bool,
+    ) -> Option<PublicKey> {
+        let weight = |it: &Peer| if suits(&it.identity) { self.weight_of(it) as f64 } else { 0.0 };
+        self.peers.choose_weighted(rng, weight).ok().map(|peer| peer.identity)
     }
 
     /// Reads the text of a list.
@@ -232,7 +281,8 @@ impl PeerList {
                 peers[usize::from(index)].address = address;
             }
         }
-        Self { peers, trees: self.trees.clone(), fingerprints: self.fingerprints.clone() }
+        let (trees, fingerprints) = (self.trees.clone(), self.fingerprints.clone());
+        Self { peers, trees, fingerprints, weighed: self.weighed }
     }
 
     /// A hash of all that decides the trees of these slots. Addresses and other stakes don't.

@@ -1,11 +1,14 @@
-//! A member's upload, as the peer list states it.
+//! A member's upload, as the peer list or its record states it.
 
 use std::fmt;
 use std::str::FromStr;
 use std::time::Duration;
 
 /// A rate in whole Mbit/s, written like `25Gbit`, `2.5Gbit` or `500Mbit`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, serde::Serialize, serde::Deserialize,
+)]
+#[serde(try_from = "String", into = "String")]
 pub struct Upload(u32);
 
 impl Upload {
@@ -14,6 +17,11 @@ impl Upload {
     /// The nearest rate from 1 Mbit/s to 10,000 Gbit/s.
     pub fn from_mbit(mbit: u32) -> Self {
         Self(mbit.clamp(1, Self::MOST_MBIT))
+    }
+
+    /// The rate in Mbit/s.
+    pub fn mbit(self) -> u32 {
+        self.0
     }
 
     /// The rate in bits a second.
@@ -44,6 +52,20 @@ impl FromStr for Upload {
             .filter(|mbit| (1.0..=f64::from(Self::MOST_MBIT)).contains(mbit))
             .map(|mbit| Self(mbit.round() as u32))
             .ok_or_else(|| format!("{text:?} is not an upload from 1Mbit to 10000Gbit"))
+    }
+}
+
+impl TryFrom<String> for Upload {
+    type Error = String;
+
+    fn try_from(text: String) -> Result<Self, String> {
+        text.parse()
+    }
+}
+
+impl From<Upload> for String {
+    fn from(upload: Upload) -> Self {
+        upload.to_string()
     }
 }
 

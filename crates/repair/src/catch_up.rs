@@ -149,7 +149,7 @@ impl CatchUp {
         }
         let restarts = self.awaits(peer) && !self.may_be_a_lie(leader, roster);
         let earned = match restarts {
-            true if self.may_all_lie(self.awaited(), roster) => WAIT_PER_HONEST_INDEX * indices,
+            true if self.may_all_lie(None, roster) => WAIT_PER_HONEST_INDEX * indices,
             true => WAIT,
             false => WAIT_PER_INDEX * indices,
         };
@@ -176,13 +176,14 @@ impl CatchUp {
     /// doubt if its leader and the awaited peers together are few enough to be liars. Nothing
     /// limits how many leaders outside the list lie, so those don't count.
     pub fn may_be_a_lie(&self, leader: Option<PublicKey>, roster: &Roster) -> bool {
-        let is_further_member =
-            leader.is_some_and(|it| !self.awaits(&it) && roster.list.index_of(&it).is_some());
-        self.may_all_lie(self.awaited() + usize::from(is_further_member), roster)
+        let is_further_member = |it: &_| !self.awaits(it) && roster.list.index_of(it).is_some();
+        self.may_all_lie(leader.filter(is_further_member), roster)
     }
 
-    fn may_all_lie(&self, involved: usize, roster: &Roster) -> bool {
-        !self.matched.is_empty() && involved <= roster.most_liars()
+    /// Whether the awaited peers, and a `further` one, are few enough to be liars.
+    fn may_all_lie(&self, further: Option<PublicKey>, roster: &Roster) -> bool {
+        let involved = self.answered.difference(&self.matched).chain(&further);
+        !self.matched.is_empty() && roster.may_all_lie(involved)
     }
 
     /// Only the node's own tip moves the slots that are owed. If a peer's word did, it could have
@@ -210,19 +211,43 @@ impl CatchUp {
         self.answered.difference(&self.matched).count()
     }
 
-    /// Addresses may have been mended, so every peer gets a new chance.
+    /// Addresses may have been mended, so every peer gets a new chance. But where anyone with stake can
+    /// join, liars could begin the wait anew with each key.
     pub fn note_new_list(&mut self, roster: &Roster) {
-        self.failed.clear();
-        self.gives_up_at = None;
-        for peers in [&mut self.matched, &mut self.answered] {
+        if !roster.list.is_weighed() {
+            self.failed.clear();
+            self.gives_up_at = None;
+        }
+        for peers in [&mut self.matched, &mut self.answered, &mut self.failed] {
             peers.retain(|peer| roster.list.index_of(peer).is_some());
         }
     }
 
-    fn judge(&mut self, roster: &Roster, slots_behind: usize, now: Duration) -> Readiness {
+    /// Whether the node must still try some peer. Liars can have any number of cheap keys, so after a
+    /// while it tries no more once those that are left may all be theirs.
+    fn is_any_untried(&self, roster: &Roster, now: Duration) -> bool {
+        let (list, tried) = (&roster.list, self.answered.union(&self.failed));
+        let left =
+            || list.total_weight().saturating_sub(list.weight(tried.clone().chain([&roster.me])));
+        let has_tried_enough = list.is_weighed()
+            && !self.matched.is_empty()
+            && now >= self.started_at + WIDENING_PERIOD
+            && list.may_all_lie(left());
+        !has_tried_enough && tried.count() < roster.others()
+    }
+
+    /// `asked` are the partners, whether or not they have answered.
+    fn judge(
+        &mut self,
+        roster: &Roster,
+        (asked, slots_behind): (&[Partner], usize),
+        now: Duration,
+    ) -> Readiness {
         let (matched, needed) = (self.matched.len(), PEERS_NEEDED.min(roster.others()));
-        let is_any_untried = self.answered.union(&self.failed).count() < roster.others();
-        if matched >= needed {
+        let is_any_untried = self.is_any_untried(roster, now);
+        // Three cheap keys that claim to hold nothing must not outrun the peers that have the stake.
+        let unmatched = asked.iter().map(|it| &it.identity).filter(|it| !self.matched.contains(it));
+        if matched >= needed && (!roster.list.is_weighed() || roster.may_all_lie(unmatched)) {
             return Readiness::Ready;
         }
         if self.owed.is_none() {
@@ -302,7 +327,7 @@ impl Repairer {
                 catch_up.matched.insert(partner.identity);
             }
         }
-        catch_up.readiness = catch_up.judge(&self.roster, slots_behind, now);
+        catch_up.readiness = catch_up.judge(&self.roster, (&self.partners, slots_behind), now);
         self.catch_up.take_if(|catch_up| catch_up.readiness == Readiness::Ready);
         self.budget.judge_serving(self.catch_up.is_none(), view, now);
         self.budget.window_indices = self.catch_up.as_ref().map(|_| self.window_indices(view));

@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use keelway_peers::PeerList;
 use keelway_signature::PublicKey;
 use rand::seq::IteratorRandom;
 
@@ -68,8 +69,21 @@ impl Witnesses {
         self.all.get(self.visits.checked_rem(self.all.len())?).copied()
     }
 
+    /// Where anyone with stake can join, a new list must not end an inquiry or begin it again.
+    pub fn note_new_list(&mut self, list: &PeerList) {
+        if !list.is_weighed() {
+            *self = Self::default();
+        } else if self.suspected_since.is_none() {
+            self.all.clear();
+        }
+    }
+
+    /// Where peers count by stake, one can be drawn several times, and counts each time.
     fn draw_if_none(&mut self, roster: &mut Roster) {
-        if self.all.is_empty() {
+        if self.all.is_empty() && roster.list.is_weighed() {
+            let draw = |_| roster.list.draw_by_weight(&mut roster.rng, |_| true);
+            self.all.extend((0..MOST_WITNESSES).filter_map(draw).filter(|peer| *peer != roster.me));
+        } else if self.all.is_empty() {
             let members = roster.list.peers().iter().map(|peer| peer.identity);
             let others = members.filter(|peer| *peer != roster.me);
             self.all = others.choose_multiple(&mut roster.rng, MOST_WITNESSES);
@@ -151,7 +165,9 @@ impl Repairer {
             };
         }
         let has_lasted = now >= *witnesses.suspected_since.get_or_insert(now) + BEHIND_AFTER;
-        let is_shown = witnesses.ahead.len() > self.roster.most_liars().min(MOST_LYING_WITNESSES);
+        let is_shown = !self.roster.may_all_lie(&witnesses.ahead)
+            || witnesses.all.iter().filter(|it| witnesses.ahead.contains(it)).count()
+                > MOST_LYING_WITNESSES;
         if has_lasted && self.catch_up.is_none() && now >= witnesses.next_visit {
             witnesses.next_visit = now + VISIT_PERIOD;
             if let Some(peer) = witnesses.next().filter(|peer| self.position(peer).is_none()) {

@@ -270,7 +270,7 @@ impl Repairer {
             |p: &mut Partner| address(&list, p.identity) != address(&self.roster.list, p.identity);
         out.extend(self.partners.extract_if(.., moved).map(|p| Action::HangUp(p.identity)));
         self.comparisons.keep_only(|peer| list.index_of(peer).is_some());
-        self.witnesses = Witnesses::default();
+        self.witnesses.note_new_list(&list);
         self.roster.set_list(list);
         self.catch_up.iter_mut().for_each(|catch_up| catch_up.note_new_list(&self.roster));
     }

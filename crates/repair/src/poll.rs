@@ -156,10 +156,13 @@ impl Repairer {
             PARTNERS + self.catch_up.as_ref().map_or(0, |catch_up| catch_up.extra_partners(now));
         let most = usual.min(MOST_SOUGHT) + for_backlog;
         while self.standing() < most.min(MAX_PARTNERS) && now >= self.pace.next_pick {
-            let peer = self.roster.pick(view.tip, now, |peer| {
+            let suits = |peer: &PublicKey| {
                 self.partners.iter().all(|partner| partner.identity != *peer)
                     && self.catch_up.as_ref().is_none_or(|catch_up| !catch_up.has_tried(peer))
-            });
+            };
+            let by_stake =
+                self.catch_up.as_ref().and_then(|_| self.roster.pick_by_stake(now, suits));
+            let peer = by_stake.or_else(|| self.roster.pick(view.tip, now, suits));
             if peer.is_none() && (self.standing() >= usual || self.catch_up.is_some()) {
                 self.pace.next_pick = now + PICK_PAUSE;
             }

@@ -70,8 +70,16 @@ impl Roster {
     }
 
     /// The most peers that can lie, if liars are under a third of the members.
-    pub fn most_liars(&self) -> usize {
+    fn most_liars(&self) -> usize {
         self.others() / 3
+    }
+
+    /// Whether these peers are few enough to be liars, or where keys are cheap, have little enough stake.
+    pub fn may_all_lie<'a>(&self, peers: impl IntoIterator<Item = &'a PublicKey>) -> bool {
+        match self.list.is_weighed() {
+            true => self.list.may_all_lie(self.list.weight(peers)),
+            false => peers.into_iter().count() <= self.most_liars(),
+        }
     }
 
     /// A node under an unlisted key has one peer, its primary.
@@ -101,6 +109,16 @@ impl Roster {
         self.records.remove(peer);
     }
 
+    /// An available peer that `suits`, drawn by stake alone if the list [is weighed](PeerList::is_weighed).
+    pub fn pick_by_stake(
+        &mut self,
+        now: Duration,
+        suits: impl Fn(&PublicKey) -> bool,
+    ) -> Option<PublicKey> {
+        let mut rng = self.list.is_weighed().then(|| ChaCha8Rng::from_rng(&mut self.rng))?;
+        self.list.draw_by_weight(&mut rng, |peer| self.is_available(peer, now) && suits(peer))
+    }
+
     /// An available peer that `suits`. Half the draws go by stake, so that many keys with little
     /// stake can't surround a node; the rest are even, so that every node is polled by some.
     pub fn pick(
@@ -109,6 +127,16 @@ impl Roster {
         now: Duration,
         suits: impl Fn(&PublicKey) -> bool,
     ) -> Option<PublicKey> {
+        // Where keys are cheap, an even draw would nearly always hit a liar.
+        if self.list.is_weighed() {
+            let by_duty = self.list.tree(slot).draw_by_stake(self.rng.random());
+            let by_duty =
+                by_duty.filter(|_| self.rng.random()).map(|it| self.list.peer(it).identity);
+            let by_duty = by_duty.filter(|peer| self.is_available(peer, now) && suits(peer));
+            if let Some(peer) = by_duty.or_else(|| self.pick_by_stake(now, &suits)) {
+                return Some(peer);
+            }
+        }
         let (peers, rng) = (self.list.peers(), &mut self.rng);
         let by_stake = self.list.tree(slot).draw_by_stake(rng.random()).filter(|_| rng.random());
         let (before, after) = peers.split_at(rng.random_range(0..peers.len()));

@@ -69,6 +69,11 @@ fn hold_nothing(request: &Request) -> Option<Answer> {
     serve(0..0, 1, request)
 }
 
+fn list_of(stakes: &[u64]) -> PeerList {
+    let peer = |(n, &stake)| Peer::new(key(n), ([127, 0, 0, 1], 1 + n as u16).into(), stake);
+    PeerList::new(stakes.iter().enumerate().map(peer).collect()).unwrap()
+}
+
 /// It takes a step of 100 ms at a time, and logs whatever sets come signed.
 struct Node {
     repairer: Repairer,
@@ -83,8 +88,10 @@ struct Node {
 impl Node {
     /// Its window starts ten slots behind the tip, and it lacks every slot from `lacks_from` on.
     fn new(me: usize, members: usize, seed: u64, lacks_from: u64) -> Self {
-        let peer = |n| Peer::new(key(n), ([127, 0, 0, 1], 1 + n as u16).into(), 1);
-        let list = Arc::new(PeerList::new((0..members).map(peer).collect()).unwrap());
+        Self::among(me, Arc::new(list_of(&vec![1; members])), seed, lacks_from)
+    }
+
+    fn among(me: usize, list: Arc<PeerList>, seed: u64, lacks_from: u64) -> Self {
         let lacking = Lacking::new(lacks_from..TIP, SlotSet::default(), SlotSet::default());
         let view = View { fill_limit_bytes: 1 << 30, lacking, ..View::default() };
         let repairer = Repairer::new(key(me), list, seed, Duration::ZERO);
@@ -774,5 +781,62 @@ fn a_node_is_behind_from_four_seconds_on_at_any_slot_length() {
             let expected = (lead > most_slots).then_some(Lag::Behind(lead));
             assert_eq!(node.repairer.lag(), expected.as_ref(), "{slot_ms} ms");
         }
+    }
+}
+
+/// The first `honest` members share 70% of the stake, and this many cheap keys have up to 30%.
+fn open_list(honest: usize, liars: usize) -> Arc<PeerList> {
+    let stakes = [vec![7000 / honest as u64; honest], vec![3; liars]].concat();
+    Arc::new(list_of(&stakes).weighed_at(0))
+}
+
+#[test]
+fn cheap_keys_that_hold_nothing_do_not_make_a_node_ready_before_it_has_the_blocks() {
+    for (honest, seed) in [2, 3].into_iter().flat_map(|it| (0..20).map(move |seed| (it, seed))) {
+        let mut node = Node::among(0, open_list(honest, 50), seed, TIP - 10);
+        while !node.is_ready() {
+            assert!(node.now.as_secs() < 60);
+            node.step(|peer, request| match peer < honest {
+                true => serve(TIP - 5..TIP, 4096, request),
+                false => hold_nothing(request),
+            });
+        }
+        assert_eq!(node.view.slots[&(TIP - 1)].holding.ranges, block(4096).ranges, "seed {seed}");
+    }
+}
+
+#[test]
+fn cheap_keys_that_are_silent_trickle_or_keep_joining_keep_no_node_unready() {
+    let silent = |_: &Request| None;
+    let trickle = |request: &Request| serve(TIP - 5..TIP, 65_536, request);
+    for (lie, seed) in
+        [silent, trickle].into_iter().flat_map(|it| (0..5).map(move |seed| (it, seed)))
+    {
+        let mut node = Node::among(0, open_list(2, 800), seed, TIP - 10);
+        while !node.is_ready() {
+            let seconds = node.now.as_secs() as usize;
+            assert!(seconds < 90, "seed {seed}");
+            node.repairer.set_list(open_list(2, 800 + seconds), &mut Vec::new());
+            node.step(|peer, request| if peer < 2 { hold_nothing(request) } else { lie(request) });
+            node.now += 9 * STEP;
+        }
+    }
+}
+
+#[test]
+fn only_peers_with_a_third_of_the_stake_make_a_node_call_itself_behind() {
+    for (ahead, is_behind) in [(4..1004, false), (1..3, true)] {
+        let mut node = Node::among(0, open_list(4, 1000), 0, TIP).caught_up();
+        let mut was_behind = false;
+        for _ in 0..1200 {
+            node.step(|peer, request| match request {
+                Request::Holdings { .. } if ahead.contains(&peer) => {
+                    Some(Answer::Holdings(vec![(TIP + 500, block(32))]))
+                }
+                _ => hold_nothing(request),
+            });
+            was_behind |= matches!(node.repairer.lag(), Some(Lag::Behind(_)));
+        }
+        assert_eq!(was_behind, is_behind);
     }
 }

@@ -93,6 +93,13 @@ pub fn schedule(schedule: &ScheduleStatus, tip: u64, timing: &SlotTiming) -> Fin
     Finding::fail("schedule", format!("{lacks} the tip, slot {tip}"), fix)
 }
 
+/// The node has an entrypoint, and does not know yet who the members are.
+pub fn not_joined(status: &keelway_node::NodeStatus) -> Option<Finding> {
+    let why = status.not_ready_reason.strip_prefix(keelway_node::NOT_JOINED)?;
+    let fix = "it goes on trying; it needs stake for its key, the present epoch, and a running entrypoint with an open TCP port";
+    Some(Finding::fail("not_joined", why, fix))
+}
+
 pub fn bad_epoch(fault: &String) -> Finding {
     Finding::warn("bad_epoch", fault, EPOCH_FIX)
 }

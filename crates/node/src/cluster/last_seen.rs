@@ -16,12 +16,11 @@ use keelway_peers::net::{Directory, LaterTakeover};
 use keelway_pool::Task;
 
 const FILE_NAME: &str = "addresses";
-const NEXT_FILE_NAME: &str = "addresses.next";
 /// Many members may move at once, and one may never stop.
 const WRITE_AFTER: Duration = Duration::from_millis(200);
 const RETRY_AFTER: Duration = Duration::from_secs(5);
 /// More than the longest list needs.
-const MOST_BYTES: u64 = 8 << 20;
+const MOST_BYTES: u64 = 24 << 20;
 
 /// Begins the line of a later takeover.
 const LATER: &str = "later ";
@@ -38,11 +37,27 @@ impl LastSeen {
     }
 }
 
-pub fn read(folder: &dyn Disk) -> LastSeen {
+/// Empty if the file can't be read.
+pub(super) fn read_text(folder: &dyn Disk, name: &str) -> String {
     let read = || {
-        let file = folder.open(FILE_NAME)?;
+        let file = folder.open(name)?;
         file.read(0, (file.size()?.min(MOST_BYTES) as usize).next_multiple_of(BLOCK_BYTES))
     };
+    String::from_utf8_lossy(&read().unwrap_or_default()).into()
+}
+
+/// A crash leaves the old text or the new. Empty lines fill the last block.
+pub(super) fn replace_text(folder: &dyn Disk, name: &str, mut text: String) -> io::Result<()> {
+    text += &"\n".repeat(BLOCK_BYTES - text.len() % BLOCK_BYTES);
+    let next = format!("{name}.next");
+    let file = folder.open_or_create(&next)?;
+    file.truncate(0)?;
+    file.write_durably(0, &Blocks::holding(text.as_bytes()))?;
+    folder.rename(&next, name)?;
+    folder.sync_folder()
+}
+
+pub fn read(folder: &dyn Disk) -> LastSeen {
     let parse = |line: &str| {
         let (key, address) = line.split_once(' ')?;
         Some((key.parse().ok()?, address.parse().ok()?))
@@ -52,8 +67,7 @@ pub fn read(folder: &dyn Disk) -> LastSeen {
         let (identity, number) = (words.next()?.parse().ok()?, words.next()?.parse().ok()?);
         Some(LaterTakeover { identity, number, address: words.next()?.parse().ok() })
     };
-    let bytes = read().unwrap_or_default();
-    let text = String::from_utf8_lossy(&bytes);
+    let text = read_text(folder, FILE_NAME);
     LastSeen {
         addresses: text.lines().filter_map(parse).collect(),
         later_takeover: text.lines().find_map(parse_later),
@@ -95,12 +109,7 @@ impl Writer {
             let address = address.map_or("unknown".into(), |at| at.to_string());
             text += &format!("{LATER}{identity} {number} {address}\n");
         }
-        text += &"\n".repeat(BLOCK_BYTES - text.len() % BLOCK_BYTES);
-        let file = self.folder.open_or_create(NEXT_FILE_NAME)?;
-        file.truncate(0)?;
-        file.write_durably(0, &Blocks::holding(text.as_bytes()))?;
-        self.folder.rename(NEXT_FILE_NAME, FILE_NAME)?;
-        self.folder.sync_folder()
+        replace_text(&*self.folder, FILE_NAME, text)
     }
 }
 

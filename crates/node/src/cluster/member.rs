@@ -1,4 +1,4 @@
-//! A listed node's part in the peer protocol. Unless the node is small it has a thread of its own,
+//! A member's part in the peer protocol. Unless the node is small it has a thread of its own,
 //! so that serving peers never delays a consumer.
 
 use std::net::{SocketAddr, TcpListener};
@@ -19,12 +19,16 @@ use tokio::sync::{Notify, watch};
 
 use super::host::PeerHost;
 use super::last_seen::{self, LastSeenFile};
+use super::records::{self, RecordsFile};
+use super::stakes::{self, Around};
 use super::takeover::{Receipt, Record, TakeoverFile};
 use crate::core::Core;
 use crate::reload::is_read_once;
 use crate::{NodeError, Settings, SettingsSource};
 
 const NO_TIP: &str = "the host has not set the tip yet";
+/// How the cause begins for which a node is not ready, while it does not know who the members are.
+pub const NOT_JOINED: &str = "has not joined: ";
 const IDENTITY_READ_EVERY: Duration = Duration::from_secs(1);
 
 pub struct Member {
@@ -38,6 +42,7 @@ pub struct Member {
     takeover: TakeoverFile,
     has_taken_over: Notify,
     last_seen: LastSeenFile,
+    _records: Option<RecordsFile>,
 }
 
 /// The member's runtime, and what must run on it.
@@ -52,7 +57,13 @@ impl Member {
     ) -> Result<(Self, Run), NodeError> {
         let (settings, counters) = (&core.settings, relay.counters().clone());
         let address = settings.peer_listen.unwrap_or(core.port.address);
-        let (list, record) = (read_list(settings)?, Record::read(&*core.folder.disk));
+        let (list, record) = (read_list(settings, &*configured)?, Record::read(&*core.folder.disk));
+        let is_open = !settings.entrypoint.is_empty();
+        // If they can't be read, `stakes::follow` says so and tries again.
+        let stakes = is_open.then(|| Around::tip_of(core).read(core).ok()).flatten();
+        let stakes = Arc::new(stakes.unwrap_or_default());
+        let is_member =
+            |key| list.find(&key).is_some() || stakes.names(&key) || is_open && stakes.is_empty();
         let stored = record.takeover();
         let taken = stored.and_then(|it| it.keypair(&*configured));
         let is_shut = |it: Takeover| it.has_key() && it.identity != configured.public();
@@ -61,7 +72,7 @@ impl Member {
                 "the key in the file `takeover` is damaged, or was sealed under another `identity`"
             );
         }
-        let signer = match taken.filter(|it| list.find(&it.public()).is_some()) {
+        let signer = match taken.filter(|it| is_member(it.public())) {
             Some(taken) => {
                 tracing::info!(identity = %taken.public(), "keeping the key that it took over");
                 Arc::new(taken)
@@ -80,6 +91,14 @@ impl Member {
             later_takeover: seen.later_takeover,
             endpoint: endpoint(core, signer),
             list,
+            entrypoints: settings.entrypoint.clone(),
+            stakes,
+            records: match is_open {
+                true => records::read(&*core.folder.disk, settings.chain_version),
+                false => Vec::new(),
+            },
+            upload: settings.upload,
+            zone: settings.zone.clone().unwrap_or_default(),
             primary: settings.primary,
             spares: settings.spares.clone(),
             advertised_ip: settings.advertise.map(|at| at.ip()).filter(|ip| !ip.is_unspecified()),
@@ -87,16 +106,11 @@ impl Member {
         let directory = Directory::new(membership, settings.advertise.unwrap_or(core.port.address))
             .map_err(in_list(settings))?;
         let listener = listen_on("peer-listen", address)?;
+        _ = core.mailbox.set(directory.mailbox());
 
         let (readiness, mut changes) =
             watch::channel(Readiness::NoPeerReached { last_error: None });
-        let knows_tip = core.tip.lock().is_tip_known();
-        match knows_tip {
-            true => publish(core, &changes.borrow()),
-            false => core.change_readiness(|readiness| {
-                readiness.peers = Err(NO_TIP.into());
-            }),
-        }
+        publish_start(core);
         let parts = Parts {
             host: PeerHost::new(core.clone(), relay),
             directory: directory.clone(),
@@ -111,7 +125,9 @@ impl Member {
         let takeover = TakeoverFile::new(core, record, configured);
         let last_seen = LastSeenFile::new(core.folder.disk.clone(), directory.clone());
         let room_ahead = Arc::new(tokio::sync::Semaphore::new(super::ahead::MOST_AHEAD));
+        let store_records = || RecordsFile::new(core.folder.disk.clone(), directory.clone());
         let member = Self {
+            _records: is_open.then(store_records),
             directory,
             service,
             counters,
@@ -125,9 +141,14 @@ impl Member {
         member.note_placement();
 
         let (core, service, stop) = (core.clone(), member.service.clone(), member.stop.clone());
+        let directory = member.directory.clone();
         let run = async move {
             let listener = tokio::net::TcpListener::from_std(listener)?;
+            if is_open {
+                tokio::spawn(stakes::follow(core.clone(), directory.clone()));
+            }
             tokio::spawn(async move {
+                report_joining(&core, directory.joined()).await;
                 while changes.changed().await.is_ok() {
                     publish(&core, &changes.borrow());
                 }
@@ -147,7 +168,8 @@ impl Member {
 
     /// A bad list changes nothing.
     pub fn reload(&self, settings: &Settings) -> Result<(), NodeError> {
-        let list = read_list(settings)?;
+        let signer = self.directory.placement().borrow().signer.clone();
+        let list = read_list(settings, &*signer)?;
         self.directory
             .reload(list, settings.primary, settings.spares.clone())
             .map_err(in_list(settings))
@@ -303,6 +325,28 @@ impl Member {
     }
 }
 
+/// Until the node has joined, the cause is why it is not ready.
+async fn report_joining(core: &Core, mut joined: watch::Receiver<Result<(), String>>) {
+    loop {
+        let Err(why) = joined.borrow_and_update().clone() else { return };
+        tracing::info!(why, "has not joined yet");
+        core.change_readiness(|readiness| readiness.peers = Err(format!("{NOT_JOINED}{why}")));
+        _ = joined.changed().await;
+        if joined.borrow().is_ok() {
+            tracing::info!("joined the cluster");
+            publish_start(core);
+        }
+    }
+}
+
+fn publish_start(core: &Core) {
+    let knows_tip = core.tip.lock().is_tip_known();
+    match knows_tip {
+        true => publish(core, &Readiness::NoPeerReached { last_error: None }),
+        false => core.change_readiness(|readiness| readiness.peers = Err(NO_TIP.into())),
+    }
+}
+
 fn publish(core: &Core, state: &Readiness) {
     let verdict = if *state == Readiness::Ready {
         tracing::info!("caught up with peers");
@@ -328,8 +372,10 @@ pub fn listen_on(setting: &'static str, address: SocketAddr) -> Result<TcpListen
     listen().map_err(|cause| NodeError::Bind { setting, address, cause })
 }
 
-fn read_list(settings: &Settings) -> Result<Arc<PeerList>, NodeError> {
-    Ok(Arc::new(PeerList::from_file(settings.peers.as_ref().ok_or(NodeError::NoPeers)?)?))
+/// Without a file, the directory makes the list, and takes no notice of this one.
+fn read_list(settings: &Settings, own: &dyn Signer) -> Result<Arc<PeerList>, NodeError> {
+    let listed = settings.peers.as_deref().map(PeerList::from_file).transpose()?;
+    Ok(Arc::new(listed.unwrap_or_else(|| PeerList::of_one(own.public()))))
 }
 
 fn in_list(settings: &Settings) -> impl Fn(PeerListError) -> NodeError {

@@ -1,11 +1,13 @@
-//! Joins a node to its peers. Without a peer list it only forwards.
+//! Joins a node to its peers. Without a peer list or an entrypoint it only forwards.
 
 mod ahead;
 mod host;
 mod last_seen;
 mod member;
+mod records;
 mod relay;
 mod relay_wait;
+mod stakes;
 mod takeover;
 
 use std::net::SocketAddr;
@@ -17,8 +19,8 @@ use bytes::Bytes;
 use keelway_api::proto::{MemberStatus, NodeStatus};
 use keelway_fragment::{PublicKey, Signer, peek_key};
 use keelway_intake::Origin;
-use keelway_peers::Counters;
 use keelway_peers::net::{Placement, Role};
+use keelway_peers::{Counters, Peer};
 use keelway_relay::{Relay, Routes};
 use keelway_transfer::draft::Draft;
 use keelway_transfer::history::{BlockName, Listing};
@@ -27,8 +29,8 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 
 pub use self::ahead::Ahead;
-pub use self::member::listen_on;
 use self::member::{Member, Run};
+pub use self::member::{NOT_JOINED, listen_on};
 use self::takeover::Receipt;
 pub use self::takeover::takeover_fault;
 use crate::core::Core;
@@ -49,7 +51,7 @@ pub struct Cluster {
 }
 
 impl Cluster {
-    /// With a peer list, it also returns the body of a thread that must run until [`Self::stop`].
+    /// With peers, it also returns the body of a thread that must run until [`Self::stop`].
     pub fn new(
         core: Arc<Core>,
         signer: Option<Arc<dyn Signer>>,
@@ -60,8 +62,8 @@ impl Cluster {
             std::io::ErrorKind::WouldBlock => NodeError::Thread(error),
             _ => error.into(),
         })?;
-        let join = |_| Member::new(&core, signer.ok_or(NodeError::NoIdentity)?, relay.clone());
-        let (member, run) = core.settings.peers.as_ref().map(join).transpose()?.unzip();
+        let join = || Member::new(&core, signer.ok_or(NodeError::NoIdentity)?, relay.clone());
+        let (member, run) = core.settings.has_peers().then(join).transpose()?.unzip();
         let forward_to = Mutex::new(core.settings.forward_to.clone());
         let routed = member.as_ref().map(|it| Mutex::new(it.directory.placement()));
         let cluster = Arc::new(Self { core, relay, member, forward_to, routed });
@@ -84,7 +86,9 @@ impl Cluster {
 
     /// Takes reloaded settings, and returns how many other peers are listed. A bad list changes nothing.
     pub fn reload(&self, settings: &Settings) -> Result<u32, NodeError> {
-        if let Some(member) = self.member.as_ref().filter(|_| settings.peers.is_some()) {
+        if let Some(member) =
+            self.member.as_ref().filter(|_| self.core.settings.joins_like(settings))
+        {
             member.reload(settings)?;
         }
         self.forward_to.lock().clone_from(&settings.forward_to);
@@ -114,6 +118,14 @@ impl Cluster {
         let member = self.member.as_ref().ok_or(NodeError::NoPeers)?;
         let receipt = member.set_identity(&self.core, signer, seed, force)?;
         Ok((self.place(member, self.core.window().tip), receipt))
+    }
+
+    pub fn members(&self, slot: u64) -> Vec<(PublicKey, Option<SocketAddr>)> {
+        let Some(member) = &self.member else { return Vec::new() };
+        let list = member.directory.placement().borrow().list.clone();
+        self.follow_placement();
+        let peers = list.tree(slot).members().iter().map(|&index| list.peer(index));
+        peers.map(|it| (it.identity, Some(it.address).filter(|at| *at != Peer::UNKNOWN))).collect()
     }
 
     /// The key that the next start takes from the data folder, in place of the configured one.

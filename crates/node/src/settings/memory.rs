@@ -67,10 +67,10 @@ fn parts(settings: &Settings) -> [[usize; 2]; 6] {
 }
 
 fn least_bytes(settings: &Settings, owners: usize) -> usize {
-    let cluster = match (&settings.peers, &settings.forward_to[..]) {
-        (Some(_), _) => RELAY_BYTES + ECHO_BYTES + REPAIR_BYTES + LATE_BYTES,
-        (None, []) => 0,
-        (None, _) => RELAY_BYTES,
+    let cluster = match (settings.has_peers(), &settings.forward_to[..]) {
+        (true, _) => RELAY_BYTES + ECHO_BYTES + REPAIR_BYTES + LATE_BYTES,
+        (false, []) => 0,
+        (false, _) => RELAY_BYTES,
     };
     let parts: usize = parts(settings).iter().map(|[least, _]| least).sum();
     let tables = window_slots(settings) * SLOT_TABLE_BYTES;

@@ -16,6 +16,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use keelway_fragment::PublicKey;
+pub use keelway_peers::{Upload, Zone};
 use keelway_rpc::RpcUrl;
 use keelway_types::{self as reassembly, SlotChange, SlotTiming};
 use serde::{Deserialize, Serialize};
@@ -28,6 +29,7 @@ pub use sources::SettingsArgs;
 
 const MAX_OWNERS: usize = 256;
 const MOST_RPCS: usize = 8;
+const MOST_ENTRYPOINTS: usize = 8;
 const MIN_LOG_LIMIT: Size = Size::mib(1);
 /// 64 kbit/s, the slowest link on which peers are promised every block.
 const MIN_SERVE_RATE: Size = Size(8000);
@@ -86,10 +88,20 @@ pub struct Settings {
     /// What moves the tip: clock (or the RPC, if there is one), or host (the validator sets it)
     #[arg(long, value_name = "SOURCE")]
     pub tip: TipSource,
-    /// This node's Solana keypair file; needed with a peer list
+    /// This node's Solana keypair file; needed with an entrypoint or a peer list
     #[arg(long, value_name = "FILE")]
     pub identity: Option<PathBuf>,
-    /// Peer list; without one the node stands alone; read again on reload
+    /// A member's address, through which the node joins the validators that have stake; the first node names itself
+    #[arg(long, value_name = "ADDR")]
+    #[serde(deserialize_with = "sources::one_or_many")]
+    pub entrypoint: Vec<SocketAddr>,
+    /// What this node can send, which caps its relay duty; a peer list's figure wins
+    #[arg(long, value_name = "RATE")]
+    pub upload: Upload,
+    /// Where in the world this node is, such as eu-central, for its record; none if unset
+    #[arg(long, value_name = "NAME")]
+    pub zone: Option<Zone>,
+    /// Peer list, in place of an entrypoint; with neither the node stands alone; read again on reload
     #[arg(long, value_name = "FILE")]
     pub peers: Option<PathBuf>,
     /// The member that this node follows as a spare, while its own key is not listed
@@ -175,6 +187,9 @@ impl Default for Settings {
             window_ahead: 16,
             tip: TipSource::Clock,
             identity: None,
+            entrypoint: Vec::new(),
+            upload: Upload::default(),
+            zone: None,
             peers: None,
             primary: None,
             spares: Vec::new(),
@@ -202,6 +217,16 @@ impl Settings {
         // A config that starts on a small machine must not be refused on a larger one.
         let most_that_fit = || (1..=wanted()).rfind(|&count| MemoryPlan::has_room_for(self, count));
         self.owners.or_else(most_that_fit).unwrap_or(1)
+    }
+
+    /// Whether the node is in a cluster, by an entrypoint or a peer list.
+    pub fn has_peers(&self) -> bool {
+        self.peers.is_some() || !self.entrypoint.is_empty()
+    }
+
+    /// Whether both stand alone, both have a list, or both have entrypoints.
+    pub(crate) fn joins_like(&self, other: &Self) -> bool {
+        (self.has_peers(), self.peers.is_some()) == (other.has_peers(), other.peers.is_some())
     }
 
     pub(crate) fn takes_tip_from_rpc(&self) -> bool {
@@ -238,6 +263,23 @@ impl Settings {
         }
         if self.rpc.len() > MOST_RPCS {
             return invalid("rpc", format!("may name at most {MOST_RPCS} URLs"));
+        }
+        if self.peers.is_some() && !self.entrypoint.is_empty() {
+            return invalid(
+                "entrypoint",
+                "takes the place of `peers`; set only one of them".into(),
+            );
+        }
+        if self.entrypoint.len() > MOST_ENTRYPOINTS {
+            return invalid("entrypoint", format!("may name at most {MOST_ENTRYPOINTS} addresses"));
+        }
+        let is_no_node =
+            |at: &&SocketAddr| at.port() == 0 || at.ip().is_unspecified() || at.ip().is_multicast();
+        if let Some(address) = self.entrypoint.iter().find(is_no_node) {
+            return invalid(
+                "entrypoint",
+                format!("{address} is no address that a node is reached at"),
+            );
         }
         if !(1..=MAX_OWNERS).contains(&self.owner_count()) {
             return invalid("owners", format!("must be from 1 to {MAX_OWNERS}"));

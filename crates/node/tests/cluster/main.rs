@@ -3,6 +3,7 @@
 mod cuttable;
 mod fetch;
 mod hostile;
+mod joining;
 mod links;
 mod moves;
 mod outages;

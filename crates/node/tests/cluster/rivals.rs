@@ -135,13 +135,22 @@ async fn a_moved_node_whose_port_opens_late_becomes_the_member() {
     let (address, cuts) = (rig.address(5), watch::Sender::default());
     let hidden = SocketAddr::new(address.ip(), address.port() + 1000);
     let closed = TcpListener::bind(address).await.unwrap();
-    rig.start_as(5, 2, Settings { peer_listen: Some(hidden), ..rig.settings.clone() });
+    // A note would prove the key too, so the UDP port is closed as well.
+    let settings = Settings { advertise: Some(address), ..rig.settings.clone() };
+    rig.peers.resize(6, keelway_peers::Peer::new(key(5).public(), hidden, 1));
+    rig.start_as(5, 2, settings);
     // Each peer calls back in one round of greetings after another.
     for _ in 0..6 {
         timeout(PATIENCE, closed.accept()).await.unwrap().unwrap();
         assert_eq!(rig.member(5).role, "joining");
     }
     tokio::spawn(proxy(closed, hidden, cuts.subscribe()));
+    let (port, mut buffer) = (tokio::net::UdpSocket::bind(address).await.unwrap(), [0; 1500]);
+    tokio::spawn(async move {
+        while let Ok(length) = port.recv(&mut buffer).await {
+            _ = port.send_to(&buffer[..length], hidden).await;
+        }
+    });
     rig.until_role(5, "member").await;
     rig.relays_to_all(0, TIP).await;
 }

@@ -1,6 +1,6 @@
 //! Who this node is, and where each member is now.
 //!
-//! The peer list says where a member is looked for first. [`super::greeter`] corrects that from
+//! The peer list or a member's record says where it is looked for first. [`super::greeter`] corrects that from
 //! what members prove, and the directory holds the result for the relay, repair and the server.
 
 use std::collections::BTreeMap;
@@ -19,16 +19,27 @@ use tokio::sync::{Notify, watch};
 
 use super::followers::{Holder, MOST_FED};
 use super::state::{Purpose, State};
-use super::{Connection, Endpoint, Protocol};
+use super::{Connection, Endpoint, Mailbox, Protocol, Record, StoredRecord};
 use crate::list::{Peer, PeerList, PeerListError};
+use crate::{Stakes, Upload, Zone};
 
 /// What the operator says of this node's place in the cluster.
 #[derive(Clone)]
 pub struct Membership {
     /// Holds the node's key.
     pub endpoint: Endpoint,
-    /// The list as its file has it.
+    /// The list as its file has it. With `entrypoints`, the directory makes it from stakes and records.
     pub list: Arc<PeerList>,
+    /// Where a node without a peer list gets the members' records.
+    pub entrypoints: Vec<SocketAddr>,
+    /// Who may be a member, if there are `entrypoints`.
+    pub stakes: Arc<Stakes>,
+    /// The records that an earlier run knew.
+    pub records: Vec<StoredRecord>,
+    /// For the node's own record.
+    pub upload: Upload,
+    /// Likewise.
+    pub zone: Zone,
     /// The member that the node follows while its own key is not listed, or its line has ended.
     pub primary: Option<PublicKey>,
     /// Unlisted keys that may follow this node.
@@ -65,6 +76,11 @@ impl Membership {
         Self {
             endpoint,
             list,
+            entrypoints: Vec::new(),
+            stakes: Arc::default(),
+            records: Vec::new(),
+            upload: Upload::default(),
+            zone: Zone::default(),
             primary: None,
             spares: Vec::new(),
             advertised_ip: None,
@@ -120,7 +136,7 @@ pub struct Summary {
     pub member: PublicKey,
     /// Where the member with this node's key, or else its primary, is known to be.
     pub member_address: SocketAddr,
-    /// Where the list has that member.
+    /// Where the list has that member. Without a list it is the same.
     pub listed_address: SocketAddr,
     /// It is the member, but a peer has reported a later takeover, which wins if it runs again.
     pub stands_in: bool,
@@ -161,6 +177,11 @@ pub struct Directory {
     /// The peers that repair may ask. A move does not change it, but ends the links to the old address.
     sources: watch::Sender<Arc<PeerList>>,
     placement: watch::Sender<Placement>,
+    /// Why the node does not know who the members are, if it does not.
+    joined: watch::Sender<Result<(), String>>,
+    pub(super) mailbox: Arc<Mailbox>,
+    /// Records or locations have changed.
+    pub(super) book_changed: Notify,
 }
 
 pub(super) type Clock = Box<dyn Fn() -> u64 + Send + Sync>;
@@ -179,7 +200,12 @@ impl Directory {
         clock: Clock,
     ) -> Result<Arc<Self>, PeerListError> {
         let state = State::new(membership, rng)?;
+        let is_joined = !state.membership.is_open() || state.has_record_of_a_peer();
+        let joined = is_joined.then_some(()).ok_or("it has not reached an entrypoint yet".into());
         Ok(Arc::new(Self {
+            joined: watch::Sender::new(joined),
+            mailbox: Arc::default(),
+            book_changed: Notify::new(),
             address,
             clock,
             role_changed: Notify::new(),
@@ -199,6 +225,12 @@ impl Directory {
         let change =
             |it: &mut Membership| (it.list, it.primary, it.spares) = (list, primary, spares);
         self.replace(change, None).map(drop)
+    }
+
+    /// Takes the stakes of an open cluster.
+    pub fn set_stakes(&self, stakes: Stakes) {
+        // Nothing can fail, since the list is made with a line for this node.
+        _ = self.replace(|it| it.stakes = Arc::new(stakes), None);
     }
 
     /// Takes a new key. If it is listed, this node takes the identity over from any other, and the
@@ -227,6 +259,7 @@ impl Directory {
             state.replace(new, takes_over_at)?;
             self.sources.send_replace(state.sources());
             self.role_changed.notify_one();
+            self.book_changed.notify_one();
             Ok(state.rank().takeover)
         })
     }
@@ -245,6 +278,48 @@ impl Directory {
     /// [`Membership::later_takeover`] for the next run.
     pub fn later_takeover(&self) -> Option<LaterTakeover> {
         self.state().membership.later_takeover
+    }
+
+    /// [`Membership::records`] for the next run, with their revision, unless that is `known`.
+    pub fn records_since(&self, known: u64) -> Option<(Vec<StoredRecord>, u64)> {
+        let state = self.state();
+        (state.book.revision != known).then(|| (state.stored_records(), state.book.revision))
+    }
+
+    /// The newest record that this node has of a member.
+    pub fn record(&self, member: &PublicKey) -> Option<Record> {
+        self.state().book.records.get(member).cloned()
+    }
+
+    /// Where the node's workers must put the notes that come to its port.
+    pub fn mailbox(&self) -> Arc<Mailbox> {
+        self.mailbox.clone()
+    }
+
+    /// Why the node does not know yet who the members are, and the changes of that. Once it does, it
+    /// always does. Until then it would take itself for the only one.
+    pub fn joined(&self) -> watch::Receiver<Result<(), String>> {
+        self.joined.subscribe()
+    }
+
+    /// Waits until the node has [joined](Self::joined).
+    pub async fn until_joined(&self) {
+        _ = self.joined().wait_for(Result::is_ok).await;
+    }
+
+    pub(super) fn is_joined(&self) -> bool {
+        self.joined.borrow().is_ok()
+    }
+
+    pub(super) fn set_joined(&self, outcome: Result<(), String>) {
+        self.publish_book();
+        self.book_changed.notify_one();
+        self.joined.send_if_modified(|it| std::mem::replace(it, outcome.clone()) != outcome);
+    }
+
+    pub(super) fn own_record(&self) -> Option<Record> {
+        let now = (self.clock)();
+        self.update_later(|state| state.own_record(self.address, now))
     }
 
     /// The present addresses and role, and their changes.
@@ -282,7 +357,7 @@ impl Directory {
     /// The member that this node follows, if it is a spare.
     pub(super) fn following(&self) -> Option<(PublicKey, SocketAddr)> {
         let state = self.state();
-        let address = state.location(&state.member).filter(|_| state.role == Role::Spare)?.address;
+        let address = state.reach(&state.member).filter(|_| state.role == Role::Spare)?;
         Some((state.member, address))
     }
 
@@ -290,12 +365,15 @@ impl Directory {
     pub fn summary(&self) -> Summary {
         let state = self.state();
         let list = &state.membership.list;
-        let listed = |key| list.find(key).map_or(Peer::UNKNOWN, |peer| peer.address);
+        let listed = |key| match state.membership.is_open() {
+            true => state.reach(key).unwrap_or(Peer::UNKNOWN),
+            false => state.listed_address(key).unwrap_or(Peer::UNKNOWN),
+        };
         let followers = state.relatives().filter(|it| state.has_follower(*it));
         Summary {
             role: state.shown_role(),
             member: state.member,
-            member_address: state.location(&state.member).map_or(Peer::UNKNOWN, |at| at.address),
+            member_address: state.reach(&state.member).unwrap_or(Peer::UNKNOWN),
             listed_address: listed(&state.member),
             stands_in: state.stands_in(),
             unreached_spares: state.unreached_spares(),
@@ -359,7 +437,7 @@ impl Directory {
         let mut state = self.state();
         if state.identity() != endpoint.identity() {
             return Err(io::Error::other("this node has changed its key"));
-        } else if connection.protocol != Protocol::Greeting {
+        } else if connection.protocol.is_for_blocks() {
             let as_spare = state.role == Role::Spare;
             connection.tie = Some(state.tie(Purpose::Serving { as_spare }));
         }
@@ -369,6 +447,26 @@ impl Directory {
     /// For reading. Changes go through [`Self::update`].
     pub(super) fn state(&self) -> MutexGuard<'_, State> {
         self.state.lock()
+    }
+
+    /// Like [`Self::update`], but the change waits for [`Self::publish_book`], which follows within 50 ms.
+    pub(super) fn update_later<T>(&self, change: impl FnOnce(&mut State) -> T) -> T {
+        let mut state = self.state();
+        let before = (state.book.revision, state.book.own_ip);
+        let result = change(&mut state);
+        state.book.has_unpublished |= std::mem::take(&mut state.is_changed);
+        if (state.book.revision, state.book.own_ip) != before {
+            self.book_changed.notify_one();
+        }
+        result
+    }
+
+    pub(super) fn publish_book(&self) {
+        self.update(|state| {
+            if state.publish_book() {
+                self.sources.send_replace(state.sources());
+            }
+        });
     }
 
     pub(super) fn update<T>(&self, change: impl FnOnce(&mut State) -> T) -> T {

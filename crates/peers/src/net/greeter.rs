@@ -1,13 +1,13 @@
 //! Exchanges greetings, and follows members that move.
 //!
-//! One rule says where a member is. An address counts once the member has named it in a greeting,
-//! and has proved its key there when called. A node leaves an address that still answers as the
-//! member only for a node of higher [`Rank`](super::Rank). What other peers report only tells it where to ask.
+//! One rule says where a member is. An address counts once the member has named it in a record or a
+//! greeting, and has proved its key there when asked. A node leaves an address that still answers as the
+//! member only for a node of higher [`Rank`]. What other peers report only tells it where to ask.
 
 use std::collections::HashMap;
 use std::io;
 use std::net::SocketAddr;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use futures_util::future::join_all;
 use keelway_signature::PublicKey;
@@ -23,10 +23,12 @@ use super::greeting::{Credentials, Greeting, MOST_MOVES_TOLD, MOST_SPARES_TOLD, 
 use super::inquiries::{Inquiries, prefix};
 use super::pacing::ReportTimes;
 use super::permits::Permits;
-use super::rank::{BY_A_MINORITY, RankProof};
+use super::rank::{BY_A_MINORITY, Rank, RankProof};
+use super::record::Record;
 use super::state::{Location, State};
 use super::tls::{Connection, Ends};
-use super::wire::{Patience, Tcp, Wire};
+use super::visits::Visits;
+use super::wire::{Patience, Sockets, Wire};
 
 const CHECKS_AT_ONCE: usize = 128;
 
@@ -51,12 +53,31 @@ pub(super) enum Speech {
     Answer(Option<PublicKey>),
 }
 
-/// One node's greetings.
+/// What a running node that is no spare has just said of itself.
+#[derive(Clone, Copy)]
+pub(super) struct Witness {
+    rank: Rank,
+    named: SocketAddr,
+}
+
+impl Witness {
+    pub fn of_greeting(answer: &Greeting, called: SocketAddr) -> Self {
+        Self { rank: answer.rank(), named: answer.address(called.ip()) }
+    }
+
+    pub fn of_record(answer: &Record) -> Self {
+        Self { rank: answer.rank, named: answer.contact.address }
+    }
+}
+
+/// One node's greetings, notes and calls for records.
 pub struct Greeter {
     pub(super) directory: Arc<Directory>,
     pub(super) tip: Box<dyn Fn() -> u64 + Send + Sync>,
     pub(super) announced: Mutex<Option<Announcement>>,
-    wire: Box<dyn Wire>,
+    pub(super) wire: Box<dyn Wire>,
+    pub(super) visits: Mutex<Visits>,
+    pub(super) pages: Mutex<Permits<PublicKey>>,
     claims: Mutex<Claims>,
     reports: Mutex<ReportTimes>,
     checks: Mutex<Permits<PublicKey>>,
@@ -68,7 +89,7 @@ pub struct Greeter {
 impl Greeter {
     /// Peers compare their stakes from the `tip` on.
     pub fn new(directory: Arc<Directory>, tip: impl Fn() -> u64 + Send + Sync + 'static) -> Self {
-        Self::over(Box::new(Tcp(directory.clone())), directory, Box::new(tip))
+        Self::over(Box::new(Sockets::new(directory.clone())), directory, Box::new(tip))
     }
 
     pub(super) fn over(
@@ -76,9 +97,22 @@ impl Greeter {
         directory: Arc<Directory>,
         tip: Box<dyn Fn() -> u64 + Send + Sync>,
     ) -> Self {
-        let (claims, reports, announced, inquiries, proofs) = Default::default();
+        let (claims, reports, announced, inquiries, proofs, visits) = Default::default();
+        let pages = Mutex::new(Permits::new(super::exchange::WAITING_BYTES));
         let checks = Mutex::new(Permits::new(CHECKS_AT_ONCE));
-        Self { directory, tip, announced, wire, claims, reports, checks, inquiries, proofs }
+        Self {
+            directory,
+            tip,
+            announced,
+            wire,
+            visits,
+            pages,
+            claims,
+            reports,
+            checks,
+            inquiries,
+            proofs,
+        }
     }
 
     /// For a member that does not answer: it may be back at its listed address, or where an earlier
@@ -144,22 +178,36 @@ impl Greeter {
             Some(reply)
         };
         let (Some(claimant), incumbent) = tokio::join!(proof, challenge) else { return false };
+        let claimant =
+            Witness { named: claimed.address, ..Witness::of_greeting(&claimant, claimed.address) };
+        let witnesses = (claimant, incumbent.map(|it| Witness::of_greeting(&it, known.address)));
+        self.directory
+            .update(|state| self.weigh_move(state, (peer, known), witnesses, is_contested))
+    }
+
+    /// Follows `peer` from `known` to the claimant's address if the rule allows, and returns whether it
+    /// is now known there. The incumbent has been asked only if the claim `is_contested`.
+    pub(super) fn weigh_move(
+        &self,
+        state: &mut State,
+        (peer, known): (PublicKey, Location),
+        (claimant, incumbent): (Witness, Option<Witness>),
+        is_contested: bool,
+    ) -> bool {
+        let Witness { rank, named: address } = claimant;
         let has_left =
-            incumbent.map_or(is_contested, |it| match it.instance == claimant.instance {
+            incumbent.map_or(is_contested, |it| match it.rank.instance == rank.instance {
                 // One node answers at both. If it names the new address at the old, that only passes calls on.
-                true => it.address(known.address.ip()) == claimed.address,
-                false => claimant.rank().outranks(it.rank()),
+                true => it.named == address,
+                false => rank.outranks(it.rank),
             });
-        let takeover = claimant.role.takeover();
-        self.directory.update(|state| {
-            let Some(now) = state.location(&peer) else { return false };
-            let holds = takeover > now.takeover || has_left && now.address == known.address;
-            if holds && state.is_news(peer, claimed.address) {
-                state.set_location(peer, Location { takeover, ..claimed });
-                self.reports.lock().note_followed(&peer);
-            }
-            holds || now.address == claimed.address
-        })
+        let Some(now) = state.location(&peer) else { return false };
+        let holds = rank.takeover > now.takeover || has_left && now.address == known.address;
+        if holds && state.is_news(peer, address) {
+            state.set_location(peer, Location { address, takeover: rank.takeover });
+            self.reports.lock().note_followed(&peer);
+        }
+        holds || now.address == address
     }
 
     /// What the node at `address` says, if it has `member`'s key and is no spare.
@@ -182,15 +230,26 @@ impl Greeter {
             Speech::Challenge(_) | Speech::Glance | Speech::Peek => Patience::Brief,
             _ => Patience::Full,
         };
-        let speak = |ends| self.greeting(peer, ends, speech, peer, (self.tip)());
+        let used = OnceLock::new();
+        let speak =
+            |ends| self.greeting(peer, *used.get_or_init(|| ends), speech, peer, (self.tip)());
         let reply = self.wire.exchange(Holder { key: peer, address }, patience, &speak).await?;
+        if let Some(ends) = used.get().filter(|_| self.directory.address.ip().is_unspecified()) {
+            self.directory.update_later(|state| state.note_source(ends.local, reply.sees_you_at));
+        }
         self.note(peer, address, &reply);
-        self.note_report(peer, &reply, matches!(speech, Speech::Canvass(_)));
+        let last_move = reply.last_move_of(&self.directory.state().member);
+        self.note_report(peer, last_move, matches!(speech, Speech::Canvass(_)));
         Ok(reply)
     }
 
     /// Keeps what another member's answer says of the last takeover of this node's key.
-    fn note_report(&self, peer: PublicKey, reply: &Greeting, is_vote: bool) {
+    pub(super) fn note_report(
+        &self,
+        peer: PublicKey,
+        told: Option<(SocketAddr, u64)>,
+        is_vote: bool,
+    ) {
         let now = (self.directory.clock)();
         self.directory.update(|state| {
             // A new node inherits on one peer's word, so until it is settled only those drawn count.
@@ -200,15 +259,17 @@ impl Greeter {
                 && state.role != Role::Spare
             {
                 // No later than now, or a liar could give this node a takeover that none can follow.
-                let told = reply.moves.iter().find(|it| it.0 == state.member.0);
-                let told = told.map(|it| Location { address: it.1, takeover: it.2.min(now) });
+                let told = told.map(|it| Location { address: it.0, takeover: it.1.min(now) });
                 state.note_report(peer, told);
             }
         });
     }
 
-    /// Answers a greeting. An unlisted key gets no answer, unless it is a spare whose primary has moved.
+    /// Answers a greeting or a call for records. An unlisted key gets no greeting, unless it is a spare whose primary has moved.
     pub async fn welcome(self: &Arc<Self>, connection: Connection) -> io::Result<()> {
+        if connection.protocol == super::Protocol::Records {
+            return self.serve_records(connection).await;
+        }
         let (peer, ends) = (connection.key, connection.ends);
         let (mut sender, mut receiver) = connection.split::<Greeting, Greeting>();
         let answer = self.answer(peer, ends, receiver.receive().await?.0).await?;
@@ -231,7 +292,7 @@ impl Greeter {
         }
         let address = call.address(ends.remote);
         self.note(peer, address, &call);
-        self.announced.lock().iter_mut().for_each(|it| it.note_call_of(peer));
+        self.note_call_of(peer);
         if call.instance != self.directory.state().instance {
             self.take_claim(peer, address, &call, ends);
         }
@@ -341,11 +402,11 @@ impl Greeter {
     /// Keeps what any greeting tells of the peer at `address`, and gives way if that outranks this node.
     fn note(&self, peer: PublicKey, address: SocketAddr, theirs: &Greeting) {
         self.directory.update(|state| {
-            let Some(known) = state.location(&peer) else { return };
+            if state.location(&peer).is_none() {
+                return;
+            }
             if let Role::Member { takeover } = theirs.role {
-                if known.address == address && takeover > known.takeover {
-                    state.set_location(peer, Location { address, takeover });
-                }
+                state.note_takeover(peer, address, takeover);
                 let is_rival = peer == state.identity() && state.role != Role::Spare;
                 if is_rival && state.loses_to(theirs.rank()) {
                     state.step_down(takeover);
@@ -383,11 +444,12 @@ impl Greeter {
         let state = &mut *self.directory.state();
         let mut moves = Vec::new();
         if matches!(speech, Speech::Answer(_)) {
+            let own = state.move_to_report(&member);
             let State { moves: known, rng, .. } = state;
             let others = known.iter().filter(|it| *it.0 != member);
             let mut told = others.choose_multiple(rng, MOST_MOVES_TOLD - 1);
             told.shuffle(rng);
-            told.extend(known.get_key_value(&member));
+            told.extend(own.iter().map(|at| (&member, at)));
             moves.extend(told.into_iter().map(|(key, at)| (key.0, at.address, at.takeover)));
         }
         let is_probe = matches!(speech, Speech::Probe | Speech::Glance | Speech::Peek);
@@ -409,7 +471,7 @@ impl Greeter {
         let credentials = Some(Credentials {
             since: rank.since,
             stands_in_for: rank.stands_in_for,
-            had_votes: state.tenure.had_votes,
+            had_votes: state.tenure.had_votes || state.tenure.has_told_all,
             nonce: if let Speech::Canvass(nonce) = speech { Some(nonce) } else { None },
             rivals_nonce: if let Speech::Challenge(nonce) = speech { nonce } else { None },
             proof: None,

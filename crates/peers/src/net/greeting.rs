@@ -4,6 +4,7 @@ use std::io::{self, Read, Write};
 use std::net::{IpAddr, SocketAddr};
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use keelway_signature::PublicKey;
 
 use super::Role;
 use super::rank::{NOT_ELECTED, Rank, RankProof};
@@ -94,6 +95,11 @@ impl Greeting {
         let since = self.credentials.as_ref().map_or(NOT_ELECTED, |it| it.since);
         let stands_in_for = self.credentials.as_ref().map_or(0, |it| it.stands_in_for);
         Rank { takeover: self.role.takeover(), since, instance: self.instance, stands_in_for }
+    }
+
+    /// The address and takeover that the speaker reports of `member`.
+    pub(super) fn last_move_of(&self, member: &PublicKey) -> Option<(SocketAddr, u64)> {
+        self.moves.iter().find(|it| it.0 == member.0).map(|it| (it.1, it.2))
     }
 
     /// The address that the speaker names, given the IP address that the connection shows.

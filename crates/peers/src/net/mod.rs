@@ -1,17 +1,21 @@
-//! Connections between members, and the greetings by which they find each other.
+//! Connections between members, and the records and greetings by which they find each other.
 
 mod admission;
 mod announcement;
+mod book;
 mod claims;
 mod directory;
+mod exchange;
 mod followers;
 mod greeter;
 mod greeting;
 mod inquiries;
+mod note;
 mod pacing;
 mod permits;
 mod protocol;
 mod rank;
+mod record;
 mod rotation;
 #[cfg(test)]
 mod seeded;
@@ -19,14 +23,19 @@ mod standing;
 mod state;
 mod takeover;
 mod tls;
+mod visits;
 mod wire;
 
 pub use self::admission::Admission;
+pub use self::book::StoredRecord;
 pub use self::directory::{Directory, LaterTakeover, Membership, Placement, Role, Summary};
+pub use self::exchange::{Denial, Page, Query};
 pub use self::greeter::Greeter;
 pub use self::greeting::{Credentials, Greeting, Postscript};
+pub use self::note::{Mailbox, Note};
 pub use self::permits::Permits;
 pub use self::protocol::{PROTOCOL_VERSIONS, Protocol};
 pub use self::rank::{Rank, RankProof};
+pub use self::record::{Contact, Record, RecordError, UncheckedRecord, ticket_secret};
 pub use self::takeover::Takeover;
 pub use self::tls::{Connection, Endpoint, Receiver, Sender};

@@ -11,7 +11,7 @@ use rand::Rng;
 use tokio::time::Instant;
 
 /// Also the most members whose calls a node takes all at once.
-const MOST_AT_ONCE: usize = 128;
+pub(super) const MOST_AT_ONCE: usize = 128;
 const LEAST_AT_ONCE: usize = 4;
 /// Three of the longest round trips, and a little more. A slower greeting has waited in a queue.
 const SLOW_GREETING: Duration = Duration::from_millis(900);

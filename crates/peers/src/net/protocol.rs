@@ -15,6 +15,8 @@ const GREETING_SUFFIX: &str = "/postscript/greeting";
 /// 0.6.0 greets under both of these. They carry the same message.
 const GREETING_SUFFIXES: [&str; 2] = ["/rank/postscript/greeting", GREETING_SUFFIX];
 const TRANSFER_SUFFIX: &str = "/transfer";
+const RECORDS_VERSION: u16 = 1;
+const RECORDS_SUFFIX: &str = "/records";
 
 /// What a connection is for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -25,10 +27,17 @@ pub enum Protocol {
     Greeting,
     /// Calls for old blocks, which yield to live repair.
     Transfer,
+    /// A [`Query`](super::Query) for records, and its [`Page`](super::Page).
+    Records,
 }
 
 impl Protocol {
-    pub(super) const ALL: [Self; 3] = [Self::Repair, Self::Greeting, Self::Transfer];
+    pub(super) const ALL: [Self; 4] = [Self::Repair, Self::Greeting, Self::Transfer, Self::Records];
+
+    /// Whether it carries [`Call`](crate::Call)s. The others are for the [`Greeter`](super::Greeter).
+    pub fn is_for_blocks(self) -> bool {
+        matches!(self, Self::Repair | Self::Transfer)
+    }
 
     /// The names that a node takes. The newest is first, since a callee takes the first of its own
     /// names that it is offered.
@@ -40,6 +49,7 @@ impl Protocol {
             Self::Repair => versions.rev().map(|it| name(it, "")).collect(),
             Self::Transfer => versions.rev().map(|it| name(it, TRANSFER_SUFFIX)).collect(),
             Self::Greeting => GREETING_SUFFIXES.map(|it| name(GREETING_VERSION, it)).into(),
+            Self::Records => vec![name(RECORDS_VERSION, RECORDS_SUFFIX)],
         }
     }
 
@@ -56,6 +66,7 @@ impl Protocol {
         let protocol = match name {
             _ if name.ends_with(GREETING_SUFFIX) => Self::Greeting,
             _ if name.ends_with(TRANSFER_SUFFIX) => Self::Transfer,
+            _ if name.ends_with(RECORDS_SUFFIX) => Self::Records,
             _ => Self::Repair,
         };
         Some((protocol, name.split('/').nth(1)?.parse().ok()?))

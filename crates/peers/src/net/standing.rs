@@ -31,6 +31,8 @@ const LOOK_BACK_ROUND: Duration = Duration::from_secs(2);
 const LONE_WAIT: Duration = Duration::from_millis(3500);
 /// Liars with a third of the stake make up all of these once in 6,500 draws.
 pub(super) const VOTERS: usize = 8;
+/// Where peers are weighed by stake, a node stops after this many draws, however few voters it has.
+const MOST_DRAWS: usize = 64;
 /// A spare that has lost its member asks this many peers where it is.
 const GUIDES: usize = 3;
 /// A peer takes up to 0.6 s to check this node's claim, so it is asked again a few times.
@@ -41,10 +43,15 @@ const ASK_GAP: Duration = Duration::from_millis(150);
 enum Vote {
     Here(Support),
     /// At an address where no node answers this one, or at a node that is joining too and goes first.
-    Elsewhere,
+    /// Holds how many votes the peer has.
+    Elsewhere(usize),
 }
 
 struct Support {
+    /// How many votes the peer has.
+    votes: usize,
+    /// The latest takeover of this node's key that it has reported.
+    takeover: u64,
     /// `None` unless this node could confirm that the address is its own: a peer's report alone
     /// moves no member, not even this one.
     address: Option<SocketAddr>,
@@ -62,18 +69,31 @@ struct Tally {
 impl Tally {
     /// A vote against is only a peer's word, so a tie is a win: the peer may be a liar.
     fn is_won(&self, was_member: bool) -> bool {
-        let here = self.here.len();
+        let here = self.votes_here();
         here > 0 && (was_member || here >= self.against)
     }
 
+    fn votes_here(&self) -> usize {
+        self.here.iter().map(|it| it.votes).sum()
+    }
+
+    /// The latest takeover that voters with over a third of this node's votes have reported.
+    fn vouched_takeover(&self) -> u64 {
+        let votes_for = |least| self.here.iter().filter(move |it| it.takeover >= least);
+        let is_vouched =
+            |it: &u64| 3 * votes_for(*it).map(|it| it.votes).sum::<usize>() > self.votes_here();
+        self.here.iter().map(|it| it.takeover).filter(is_vouched).max().unwrap_or(0)
+    }
+
     fn is_majority(&self) -> bool {
-        self.here.len() * 2 > self.asked
+        self.votes_here() * 2 > self.asked
     }
 
     /// The addresses that peers have left for this node, each with how many did.
     fn left(&self) -> BTreeMap<SocketAddr, usize> {
         let mut left = BTreeMap::new();
-        self.here.iter().filter_map(|it| it.left).for_each(|at| *left.entry(at).or_default() += 1);
+        let leavers = self.here.iter().filter_map(|it| Some((it.left?, it.votes)));
+        leavers.for_each(|(at, votes)| *left.entry(at).or_default() += votes);
         left
     }
 }
@@ -82,6 +102,7 @@ impl Greeter {
     /// Greets for as long as it is polled.
     pub async fn run(self: &Arc<Self>) {
         let rounds = async {
+            self.directory.until_joined().await;
             loop {
                 tokio::select! {
                     biased;
@@ -90,7 +111,9 @@ impl Greeter {
                 }
             }
         };
-        tokio::join!(rounds, self.look_back());
+        let records =
+            async { tokio::join!(self.read_notes(), self.keep_records(), self.exchange_records()) };
+        tokio::join!(rounds, self.look_back(), records);
     }
 
     /// The node that was the member before may not know of this one, and may reach no peer.
@@ -159,7 +182,7 @@ impl Greeter {
     /// a listed key, so until then any other spare can only note where to try.
     fn take_members_moves(self: &Arc<Self>, mut moves: Vec<Move>) {
         let is_listed = self.directory.update(|state| {
-            state.tenure.had_votes = false;
+            (state.tenure.had_votes, state.tenure.has_told_all) = (false, false);
             moves.retain(|it| it.0 != state.member.0);
             moves.iter().for_each(|it| state.note_hint(PublicKey(it.0), it.1));
             state.listed_address(&state.identity()).is_some()
@@ -174,7 +197,7 @@ impl Greeter {
         let guides = self.random_peers(GUIDES).into_iter().chain([member]);
         let mut guides: BTreeSet<_> = {
             let state = self.directory.state();
-            let places = |key| [state.location(&key).map(|at| at.address), state.hint(&key)];
+            let places = |key| [state.reach(&key), state.hint(&key)];
             guides.flat_map(|key| places(key).map(|at| Some((key, at?)))).flatten().collect()
         };
         guides.extend(self.directory.state().listed_address(&member).map(|at| (member, at)));
@@ -196,6 +219,22 @@ impl Greeter {
         let peers: Vec<_> = state.peers().map(|peer| (peer.identity, stake(peer))).collect();
         let drawn = peers.choose_multiple_weighted(&mut state.rng, count, |it| it.1 as f64 + 1.0);
         drawn.into_iter().flatten().map(|peer| peer.0).collect()
+    }
+
+    /// Each voter with its votes. Where keys are cheap, a draw of eight different peers would fill up with
+    /// the smallest. So there a peer can be drawn again, and has a vote for each time.
+    fn draw_voters(&self, count: usize) -> BTreeMap<PublicKey, usize> {
+        let mut voters = BTreeMap::new();
+        let state = &mut *self.directory.state();
+        let (me, list) = (state.member, &state.membership.list);
+        for _ in (0..MOST_DRAWS).take_while(|_| list.is_weighed() && count > 1) {
+            let drawn = list.draw_by_weight(&mut state.rng, |key| *key != me);
+            drawn.into_iter().for_each(|peer| *voters.entry(peer).or_default() += 1);
+            if voters.len() == count {
+                break;
+            }
+        }
+        voters
     }
 
     /// The only member of a list needs no vote.
@@ -228,15 +267,19 @@ impl Greeter {
     }
 
     async fn collect_votes(self: &Arc<Self>, count: usize) -> Tally {
-        let mut voters: JoinSet<_> =
-            self.random_peers(count).into_iter().map(|peer| self.clone().vote_of(peer)).collect();
-        let mut tally = Tally { asked: voters.len(), ..Tally::default() };
+        let mut drawn = self.draw_voters(count);
+        if drawn.is_empty() {
+            drawn.extend(self.random_peers(count).into_iter().map(|peer| (peer, 1)));
+        }
+        let mut tally = Tally { asked: drawn.values().sum(), ..Tally::default() };
+        let vote = |(peer, votes)| self.clone().vote_of(peer, votes);
+        let mut voters: JoinSet<_> = drawn.into_iter().map(vote).collect();
         while !tally.is_majority()
             && let Some(vote) = voters.join_next().await
         {
             match vote.ok().flatten() {
                 Some(Vote::Here(support)) => tally.here.push(support),
-                Some(Vote::Elsewhere) => tally.against += 1,
+                Some(Vote::Elsewhere(votes)) => tally.against += votes,
                 None => {}
             }
         }
@@ -253,10 +296,16 @@ impl Greeter {
         let is_won = tally.is_won(was_member);
         let goes_on = self.directory.update(|state| {
             state.count_reports();
+            if state.membership.list.is_weighed() && is_won && !was_member {
+                state.doubt_reports_above(tally.vouched_takeover());
+            }
             if state.role != role || role == Role::Spare || tally.here.len() + tally.against == 0 {
                 return false;
             } else if !is_won {
-                state.tenure.is_followed = false;
+                // Beside a node with over two thirds of the stake, every other may be a liar.
+                let list = &state.membership.list;
+                let others = list.total_weight() - list.weight([&me]);
+                state.tenure.is_followed &= list.is_weighed() && list.may_all_lie(others);
             } else if tally.is_majority() || state.tenure.reported_takeover == 0 {
                 // A minority could be one liar, so it can settle only that there is nothing to inherit.
                 state.inherit_takeover();
@@ -285,7 +334,9 @@ impl Greeter {
         let left = tally.left();
         self.directory.update(|state| {
             let known = state.location(&state.member).map(|at| at.address);
-            if let Some(address) = tally.here.iter().find_map(|it| it.address).or(known) {
+            let confirmed = tally.here.iter().find_map(|it| it.address);
+            state.book.own_ip = confirmed.map(|at| at.ip()).or(state.book.own_ip);
+            if let Some(address) = confirmed.or(known) {
                 let takeover = state.rank().takeover;
                 state.set_location(state.member, Location { address, takeover });
             }
@@ -298,18 +349,23 @@ impl Greeter {
     }
 
     /// Greets `peer`, which makes it check this node's claim, and follows the moves that it reports.
-    async fn vote_of(self: Arc<Self>, peer: PublicKey) -> Option<Vote> {
+    async fn vote_of(self: Arc<Self>, peer: PublicKey, votes: usize) -> Option<Vote> {
         let (me, own) = (self.directory.identity(), self.directory.address);
         let (nonce, mut left) = (self.directory.state().rng.random(), None);
+        let mut takeover = 0;
         for ask in 0..ASKS {
-            let at = self.directory.state().location(&peer)?;
-            let reply = self.greet(peer, at.address, Speech::Canvass(nonce)).await.ok();
+            let at = self.directory.state().reach(&peer)?;
+            let reply = self.greet(peer, at, Speech::Canvass(nonce)).await.ok();
             if ask == 0 && reply.as_ref().is_none_or(|it| it.role == Role::Spare) {
                 let this = self.clone();
                 tokio::spawn(async move { this.try_former_addresses(peer).await });
             }
             let reply = reply?;
+            if self.directory.record(&peer).is_none() {
+                self.visits.lock().greeted_without_record = Some((peer, at));
+            }
             self.note_rivals(me, nonce, &reply)?;
+            takeover = takeover.max(reply.last_move_of(&me).map_or(0, |it| it.1));
             if ask == 0 {
                 tokio::spawn(self.clone().follow_moves(reply.moves));
             }
@@ -321,13 +377,22 @@ impl Greeter {
             };
             let here = |is_confirmed: bool, left| {
                 self.directory.state().tenure.had_votes = true;
-                Some(Vote::Here(Support { address: is_confirmed.then_some(address), left }))
+                Some(Vote::Here(Support {
+                    votes,
+                    takeover,
+                    address: is_confirmed.then_some(address),
+                    left,
+                }))
             };
             // Behind a NAT, only the peer can tell where this node's calls come from.
             let is_source = address == (advertised.unwrap_or(reply.sees_you_at), own.port()).into();
             let is_named = advertised.is_some() || known.is_some_and(|it| it.address == address);
             if address == own || is_source && is_named {
                 return here(true, left);
+            }
+            if !is_source {
+                self.visits.lock().is_sought_elsewhere = true;
+                self.directory.book_changed.notify_one();
             }
             if (left.is_none() || is_source)
                 && let Some(it) = self.answers(me, address, Speech::Glance).await
@@ -337,7 +402,7 @@ impl Greeter {
                 let named = it.address(address.ip());
                 if it.instance != rank.instance {
                     // It is joining too, or one of the two would have given way.
-                    return (it.instance > rank.instance).then_some(Vote::Elsewhere);
+                    return (it.instance > rank.instance).then_some(Vote::Elsewhere(votes));
                 }
                 if named == address || is_source || named != own {
                     return here(named == address, left);
@@ -349,7 +414,7 @@ impl Greeter {
             left = Some(address);
             sleep(ASK_GAP).await;
         }
-        Some(Vote::Elsewhere)
+        Some(Vote::Elsewhere(votes))
     }
 
     /// Takes what a voter tells of other nodes with the key `me`. `None` if this node is out of the race.

@@ -3,18 +3,24 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
+use std::time::Duration;
 
 use keelway_signature::PublicKey;
 use rand::Rng;
 use rand::rngs::StdRng;
 use tokio::sync::watch;
+use tokio::time::Instant;
 
+use super::book::Book;
 use super::directory::{LaterTakeover, Membership, Placement, Role};
 use super::followers::{Followers, Holder};
 use super::rank::{BY_A_MINORITY, NOT_ELECTED, Rank, UNINHERITED};
 use super::standing::VOTERS;
 use super::tls::Tie;
 use crate::list::{Peer, PeerList, PeerListError};
+
+/// Long enough for a node that peers have just followed to hold a vote.
+const DISPLACED_FOR: Duration = Duration::from_secs(4);
 
 /// Where a member has proved its key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -46,6 +52,8 @@ pub(super) struct Tenure {
     pub is_followed: bool,
     /// A peer has voted for this node, and may still look for the member here.
     pub had_votes: bool,
+    /// The node has sent its record to all members, so some may look for the member here too.
+    pub has_told_all: bool,
     /// Where the member was before this node took its place.
     pub displaced: Option<SocketAddr>,
     /// The latest takeover that a peer has reported, which may be a lie.
@@ -74,8 +82,11 @@ pub(super) struct State {
     pub fellow_spares: Vec<PublicKey>,
     /// Only listed members, and only those that differ from the list.
     pub moves: BTreeMap<PublicKey, Location>,
+    /// Later takeovers that this node has left for an earlier one, and when.
+    displaced: BTreeMap<PublicKey, (Location, Instant)>,
     /// Peers whose last greeting had another fingerprint of the stakes.
     pub differing: BTreeSet<PublicKey>,
+    pub book: Book,
     pub rng: StdRng,
     followers: Followers,
     links: Vec<Link>,
@@ -83,7 +94,10 @@ pub(super) struct State {
 }
 
 impl State {
-    pub fn new(membership: Membership, mut rng: StdRng) -> Result<Self, PeerListError> {
+    pub fn new(mut membership: Membership, mut rng: StdRng) -> Result<Self, PeerListError> {
+        let stored = std::mem::take(&mut membership.records);
+        let book = Book::holding(&stored);
+        membership.derive_list(&book);
         let member = membership.member()?;
         let is_listed = member == membership.endpoint.identity();
         let mut state = Self {
@@ -96,7 +110,9 @@ impl State {
             instance: rng.random(),
             fellow_spares: Vec::new(),
             moves: BTreeMap::new(),
+            displaced: BTreeMap::new(),
             differing: BTreeSet::new(),
+            book,
             rng,
             followers: Followers::default(),
             links: Vec::new(),
@@ -108,15 +124,22 @@ impl State {
             it.identity != member || is_new || it.number <= takeover.max(doubtful_takeover)
         });
         state.forget_strangers();
+        state.restore_locations(&stored);
         Ok(state)
     }
 
     /// Takes a new list, or a new key with which the node takes over at the time `takes_over_at`.
     pub fn replace(
         &mut self,
-        new: Membership,
+        mut new: Membership,
         takes_over_at: Option<u64>,
     ) -> Result<(), PeerListError> {
+        let key = new.endpoint.identity();
+        let has_place = new.stakes.names(&key) || new.primary.is_some();
+        if new.is_open() && key != self.identity() && !has_place {
+            return Err(format!("{key} has no stake, and this node has no `primary`").into());
+        }
+        new.derive_list(&self.book);
         let retired_by = self.retired_by.filter(|_| takes_over_at.is_none());
         let successor = retired_by.and_then(|slot| new.successor(slot));
         let member = successor.map_or_else(|| new.member(), Ok)?;
@@ -164,6 +187,7 @@ impl State {
         }
         self.differing.clear();
         self.forget_strangers();
+        self.review_book();
         self.is_changed = true;
         Ok(())
     }
@@ -190,9 +214,15 @@ impl State {
     /// Where else to try a member that is not at its location.
     pub fn former_addresses(&self, member: &PublicKey) -> BTreeSet<SocketAddr> {
         let tried = [self.location(member).map(|at| at.address), Some(Peer::UNKNOWN)];
-        let former = [self.listed_address(member), self.membership.last_seen.get(member).copied()];
+        let recorded = self.book.address(member);
+        let former =
+            [self.listed_address(member), self.membership.last_seen.get(member).copied(), recorded];
         let other_keys = (*member == self.member).then(|| self.other_keys()).into_iter().flatten();
         let former = former.into_iter().chain(other_keys.map(|(_, at)| Some(at)));
+        // The nodes of a cluster's only member have no other place to meet.
+        let is_alone = *member == self.member && self.peers().next().is_none();
+        let entrypoints = self.membership.entrypoints.iter().filter(|_| is_alone);
+        let former = former.chain(entrypoints.map(|at| Some(*at)));
         former.filter(|at| !tried.contains(at)).flatten().collect()
     }
 
@@ -227,14 +257,14 @@ impl State {
 
     /// The other nodes of this member: its followers, and the member itself if this node has its key.
     pub fn relatives(&self) -> impl Iterator<Item = Holder> {
-        let member = self.location(&self.member).filter(|_| self.is_demoted());
-        let member = member.map(|at| Holder { key: self.member, address: at.address });
+        let member = self.reach(&self.member).filter(|_| self.is_demoted());
+        let member = member.map(|address| Holder { key: self.member, address });
         self.followers.all().chain(member)
     }
 
     /// The node that a listed key or an [alias](Holder::alias) stands for now.
     pub fn node_named(&self, name: &PublicKey) -> Option<Holder> {
-        let member = self.location(name).map(|at| Holder { key: *name, address: at.address });
+        let member = self.reach(name).map(|address| Holder { key: *name, address });
         member.or_else(|| self.relatives().find(|it| it.alias() == *name))
     }
 
@@ -277,11 +307,35 @@ impl State {
     pub fn set_location(&mut self, member: PublicKey, new: Location) {
         let Some(old) = self.location(&member).filter(|old| *old != new) else { return };
         if old.address != new.address {
-            tracing::info!(%member, from = %old.address, to = %new.address, "a member has moved");
-            self.membership.last_seen.insert(member, new.address);
+            // An open cluster has no other way to come by addresses, and the book keeps them.
+            if old.address != Peer::UNKNOWN || !self.membership.is_open() {
+                tracing::info!(%member, from = %old.address, to = %new.address, "a member has moved");
+                self.membership.last_seen.insert(member, new.address);
+            }
+            self.book.note_change(member);
             self.is_changed = true;
         }
+        if new.takeover < old.takeover {
+            self.displaced.retain(|_, (_, at)| at.elapsed() < DISPLACED_FOR);
+            self.displaced.insert(member, (old, Instant::now()));
+        }
         self.moves.insert(member, new);
+    }
+
+    /// What a node with `member`'s key is told of that key's last move. Notes can make its peers follow it
+    /// before it has asked them, and it must still hear of the takeover that it inherits or stands in for.
+    pub fn move_to_report(&self, member: &PublicKey) -> Option<Location> {
+        let now = *self.moves.get(member)?;
+        let displaced = self.displaced.get(member).filter(|it| it.1.elapsed() < DISPLACED_FOR);
+        Some(displaced.map(|it| it.0).filter(|it| it.takeover > now.takeover).unwrap_or(now))
+    }
+
+    /// A node with `member`'s key at `address` has named its takeover.
+    pub fn note_takeover(&mut self, member: PublicKey, address: SocketAddr, takeover: u64) {
+        if self.location(&member).is_some_and(|at| at.address == address && takeover > at.takeover)
+        {
+            self.set_location(member, Location { address, takeover });
+        }
     }
 
     pub fn rank(&self) -> Rank {
@@ -350,7 +404,10 @@ impl State {
         let Some(Location { address, takeover }) = later else { return };
         // While a vote runs, those that are yet to answer count against.
         let asked = if is_settled { usize::MAX } else { VOTERS.max(reported_at.len()) };
-        let by_most = self.is_reported_by_most(address, asked.min(self.peers().count()));
+        let by_most = match is_settled && self.membership.list.is_weighed() {
+            true => self.is_reported_by_most_stake(address),
+            false => self.is_reported_by_most(address, asked.min(self.peers().count())),
+        };
         let known = self.membership.later_takeover;
         if by_most || !is_settled {
             let agreed = known.and_then(|it| it.address).filter(|at| *at != address);
@@ -360,6 +417,16 @@ impl State {
                 address: by_most.then_some(address).or(agreed),
             });
             self.is_changed |= self.membership.later_takeover != known;
+        }
+    }
+
+    /// Where keys are cheap, one voter's word must not give this node a takeover to inherit or stand in for.
+    pub fn doubt_reports_above(&mut self, vouched: u64) {
+        if self.tenure.reported_takeover > vouched {
+            self.tenure.reported_takeover = vouched;
+            let later = &mut self.membership.later_takeover;
+            self.is_changed |=
+                later.take_if(|it| it.number > vouched && it.address.is_none()).is_some();
         }
     }
 
@@ -377,6 +444,13 @@ impl State {
 
     fn is_reported_by_most(&self, address: SocketAddr, voters: usize) -> bool {
         2 * self.tenure.reported_at.values().filter(|at| **at == Some(address)).count() > voters
+    }
+
+    fn is_reported_by_most_stake(&self, address: SocketAddr) -> bool {
+        let reports = self.tenure.reported_at.iter().filter(|it| *it.1 == Some(address));
+        let (list, weight) =
+            (&self.membership.list, self.membership.list.weight(reports.map(|it| it.0)));
+        2 * weight > list.total_weight() - list.weight([&self.member])
     }
 
     pub fn set_role(&mut self, role: Role) {

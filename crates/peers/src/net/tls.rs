@@ -108,9 +108,9 @@ pub struct Endpoint {
     pub(super) signer: Arc<dyn Signer>,
     pub(super) chain_version: u16,
     oldest_version: u16,
-    source: Option<IpAddr>,
+    pub(super) source: Option<IpAddr>,
     /// One for each [`Protocol`].
-    connectors: [TlsConnector; 3],
+    connectors: [TlsConnector; Protocol::ALL.len()],
     acceptor: TlsAcceptor,
 }
 
@@ -204,12 +204,7 @@ impl Endpoint {
         identity: PublicKey,
         protocol: Protocol,
     ) -> io::Result<Connection> {
-        stream.set_nodelay(true)?;
-        let name = ServerName::from(stream.peer_addr()?.ip());
-        let buffer = if protocol == Protocol::Transfer { TRANSFER_READ_BYTES } else { UNBUFFERED };
-        let stream = BufReader::with_capacity(buffer, stream);
-        let handshake = self.connectors[protocol as usize].connect(name, stream);
-        match Connection::new(handshake.await.map_err(in_plain_words)?.into())? {
+        match self.open_to_any(stream, protocol).await? {
             Connection { protocol: Protocol::Repair, version, .. }
                 if version < self.oldest_version =>
             {
@@ -222,6 +217,20 @@ impl Endpoint {
                 Err(io::Error::other(format!("it has the identity {key}, not {identity}")))
             }
         }
+    }
+
+    /// Runs the caller's handshake with whoever is there.
+    pub(super) async fn open_to_any(
+        &self,
+        stream: TcpStream,
+        protocol: Protocol,
+    ) -> io::Result<Connection> {
+        stream.set_nodelay(true)?;
+        let name = ServerName::from(stream.peer_addr()?.ip());
+        let buffer = if protocol == Protocol::Transfer { TRANSFER_READ_BYTES } else { UNBUFFERED };
+        let stream = BufReader::with_capacity(buffer, stream);
+        let handshake = self.connectors[protocol as usize].connect(name, stream);
+        Connection::new(handshake.await.map_err(in_plain_words)?.into())
     }
 
     /// Runs the handshake on an incoming connection. The caller decides whether to serve the key
@@ -239,7 +248,7 @@ impl Endpoint {
         stream: TcpStream,
     ) -> io::Result<(PublicKey, Sender<Reply>, Receiver<Call>)> {
         let connection = Some(self.answer(stream).await?);
-        let connection = connection.filter(|it| it.protocol != Protocol::Greeting);
+        let connection = connection.filter(|it| it.protocol.is_for_blocks());
         let connection = connection.ok_or_else(|| io::Error::other("it came to greet"))?;
         let (key, (sender, receiver)) = (connection.key, connection.split());
         Ok((key, sender, receiver))

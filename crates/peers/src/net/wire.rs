@@ -1,21 +1,26 @@
-//! Carries one greeting each way, on a short connection of its own.
+//! Carries notes, and greetings and calls for records, each on a short connection of its own.
 
 use std::io;
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::future::{BoxFuture, select_ok};
+use parking_lot::Mutex;
+use tokio::net::TcpStream;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::followers::Holder;
 use super::tls::Ends;
-use super::{Directory, Greeting, Protocol};
+use super::{Directory, Endpoint, Greeting, Page, Protocol, Query};
 
 /// An address that accepts no connection in this time does not answer. The kernel resends a lost
 /// SYN only after a second, so a second try starts meanwhile.
 pub(super) const CONNECT_TIME: Duration = Duration::from_millis(600);
 const SECOND_TRY_AFTER: Duration = Duration::from_millis(200);
 const GREETING_TIME: Duration = Duration::from_secs(3);
+/// The callee hangs up after 5 s.
+pub(super) const QUERY_TIME: Duration = Duration::from_secs(5);
 /// A greeting takes two round trips after the connection's own. This allows for twice as many.
 const ROUND_TRIPS: u32 = 4;
 
@@ -47,11 +52,77 @@ pub(super) trait Wire: Send + Sync {
         patience: Patience,
         speak: Speaker<'a>,
     ) -> BoxFuture<'a, io::Result<Greeting>>;
+
+    /// Calls whoever is at `address`. Records need no trust in the one who passes them on.
+    fn query<'a>(
+        &'a self,
+        address: SocketAddr,
+        query: &'a Query,
+    ) -> BoxFuture<'a, io::Result<(Page, Ends)>>;
+
+    /// Sends a datagram, which may be lost.
+    fn post(&self, address: SocketAddr, datagram: &[u8]);
 }
 
-pub(super) struct Tcp(pub Arc<Directory>);
+pub(super) struct Sockets {
+    directory: Arc<Directory>,
+    /// For notes to IPv6 and to IPv4. Each is made at its first use.
+    udp: Mutex<[Option<UdpSocket>; 2]>,
+}
 
-impl Wire for Tcp {
+impl Sockets {
+    pub fn new(directory: Arc<Directory>) -> Self {
+        Self { directory, udp: Mutex::default() }
+    }
+
+    fn open_udp(&self, is_ipv4: bool) -> io::Result<UdpSocket> {
+        let any: IpAddr =
+            if is_ipv4 { Ipv4Addr::UNSPECIFIED.into() } else { Ipv6Addr::UNSPECIFIED.into() };
+        let source = self.directory.endpoint().source.filter(|ip| ip.is_ipv4() == is_ipv4);
+        let socket = UdpSocket::bind((source.unwrap_or(any), 0))?;
+        socket.set_nonblocking(true).map(|()| socket)
+    }
+}
+
+async fn dial(endpoint: &Endpoint, address: SocketAddr) -> io::Result<TcpStream> {
+    let dial = |delay| {
+        Box::pin(async move {
+            sleep(delay).await;
+            endpoint.dial(address).await
+        })
+    };
+    let tries = select_ok([dial(Duration::ZERO), dial(SECOND_TRY_AFTER)]);
+    Ok(timeout(CONNECT_TIME, tries).await??.0)
+}
+
+impl Wire for Sockets {
+    fn query<'a>(
+        &'a self,
+        address: SocketAddr,
+        query: &'a Query,
+    ) -> BoxFuture<'a, io::Result<(Page, Ends)>> {
+        Box::pin(async move {
+            let endpoint = self.directory.endpoint();
+            let stream = dial(&endpoint, address).await?;
+            let exchange = async {
+                let connection = endpoint.open_to_any(stream, Protocol::Records).await?;
+                let ends = connection.ends;
+                let (mut sender, mut receiver) = connection.split::<Query, Page>();
+                sender.send(query).await?;
+                Ok((receiver.receive().await?.0, ends))
+            };
+            timeout(QUERY_TIME, exchange).await?
+        })
+    }
+
+    fn post(&self, address: SocketAddr, datagram: &[u8]) {
+        let socket = &mut self.udp.lock()[usize::from(address.is_ipv4())];
+        *socket = socket.take().or_else(|| self.open_udp(address.is_ipv4()).ok());
+        if let Some(socket) = socket.as_ref().filter(|_| address != crate::Peer::UNKNOWN) {
+            _ = socket.send_to(datagram, address);
+        }
+    }
+
     fn exchange<'a>(
         &'a self,
         callee: Holder,
@@ -59,16 +130,8 @@ impl Wire for Tcp {
         speak: Speaker<'a>,
     ) -> BoxFuture<'a, io::Result<Greeting>> {
         Box::pin(async move {
-            let (endpoint, began) = (&self.0.endpoint(), Instant::now());
-            let dial = |delay| {
-                Box::pin(async move {
-                    sleep(delay).await;
-                    endpoint.dial(callee.address).await
-                })
-            };
-            let mut tries = [dial(Duration::ZERO), dial(SECOND_TRY_AFTER)];
-            let stream = timeout(CONNECT_TIME, select_ok(&mut tries)).await??.0;
-            drop(tries);
+            let (endpoint, began) = (&self.directory.endpoint(), Instant::now());
+            let stream = dial(endpoint, callee.address).await?;
             let exchange = async {
                 let connection = endpoint.open(stream, callee.key, Protocol::Greeting).await?;
                 let call = speak(connection.ends);

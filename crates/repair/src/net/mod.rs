@@ -122,11 +122,16 @@ impl<H: Host> Service<H> {
 
     /// Serves peers, catches up and repairs, until the host stops or the future is dropped.
     pub async fn run(self: Arc<Self>, listener: TcpListener) {
+        // A node that knows of no peer yet would call itself ready.
+        let repair = async {
+            self.parts.directory.until_joined().await;
+            driver::repair(self.clone()).await;
+        };
         tokio::select! {
             () = server::accept_peers(self.clone(), listener) => {}
             () = self.greeter.run() => {}
             () = self.retry_spares() => {}
-            () = driver::repair(self.clone()) => {}
+            () = repair => {}
         }
     }
 

@@ -147,11 +147,11 @@ fn prefer_bbr(listener: &TcpListener) {
 }
 
 impl<H: Host> Server<H> {
-    /// A greeting is answered under the handshake's permit, and never takes repair's place.
+    /// A greeting or a call for records is answered under the handshake's permit, and never takes repair's place.
     async fn admit(&self, stream: TcpStream) -> Option<Admitted> {
         let directory = &self.service.parts.directory;
         let connection = directory.answer(stream).await.ok()?;
-        if connection.protocol != Protocol::Greeting {
+        if connection.protocol.is_for_blocks() {
             return directory
                 .admits(&connection.key)
                 .then(|| Admitted::Repair(Box::new(connection)));

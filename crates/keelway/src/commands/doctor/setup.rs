@@ -2,7 +2,7 @@
 
 use std::fs;
 use std::io;
-use std::net::SocketAddr;
+use std::net::{SocketAddr, TcpStream, UdpSocket};
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
@@ -84,7 +84,41 @@ pub fn schedule(settings: &Settings, epochs: &Epochs) -> Finding {
 pub fn identity_and_peers(settings: &Settings) -> Vec<Finding> {
     let (identity, public) = settings.identity.as_deref().map(identity).unzip();
     let peers = settings.peers.as_deref().map(|path| peers(path, public.flatten(), settings));
-    identity.into_iter().chain(peers).collect()
+    let entrypoint = (!settings.entrypoint.is_empty()).then(|| entrypoint(settings));
+    identity.into_iter().chain(peers).chain(entrypoint).collect()
+}
+
+/// A running node knows best why it has not joined. Otherwise it only tries the TCP ports.
+fn entrypoint(settings: &Settings) -> Finding {
+    if settings.identity.is_none() {
+        let fix = "set identity to your validator's keypair file";
+        return Finding::fail("entrypoint", "joining needs an identity", fix);
+    }
+    if let Some(status) = status_of_running(settings) {
+        let others = status.peers.unwrap_or_default().listed;
+        let joined = || Finding::ok("entrypoint", format!("joined, with {others} other members"));
+        return findings::not_joined(&status).unwrap_or_else(joined);
+    }
+    let own = settings.advertise.unwrap_or(settings.listen);
+    let is_own = |at: &SocketAddr| {
+        let is_local = own.ip().is_unspecified() && UdpSocket::bind((at.ip(), 0)).is_ok();
+        *at == own || at.port() == own.port() && is_local
+    };
+    let mut failure = String::new();
+    for address in &settings.entrypoint {
+        if is_own(address) {
+            return Finding::ok(
+                "entrypoint",
+                format!("{address} is this node, so it may be the first"),
+            );
+        }
+        match TcpStream::connect_timeout(address, STATUS_PATIENCE) {
+            Ok(_) => return Finding::ok("entrypoint", format!("{address} takes connections")),
+            Err(error) => failure = format!("{address} can't be reached: {error}"),
+        }
+    }
+    let fix = "name a running member's address; a node that has joined before starts without it";
+    Finding::warn("entrypoint", failure, fix)
 }
 
 fn identity(path: &Path) -> (Finding, Option<PublicKey>) {
@@ -155,12 +189,17 @@ pub fn ports(settings: &Settings) -> Finding {
     }
 }
 
-/// The node on the socket is taken for this config's if it has its key or its address.
-fn running_node(settings: &Settings) -> Finding {
+fn status_of_running(settings: &Settings) -> Option<NodeStatus> {
+    settings.is_socket_taken().then_some(())?;
     let ask =
         async { timeout(STATUS_PATIENCE, Client::new(settings.api_socket_path()).status()).await };
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
-    let status = runtime.ok().and_then(|it| it.block_on(ask).ok()?.ok());
+    runtime.ok()?.block_on(ask).ok()?.ok()
+}
+
+/// The node on the socket is taken for this config's if it has its key or its address.
+fn running_node(settings: &Settings) -> Finding {
+    let status = status_of_running(settings);
     let key = settings.identity.as_ref().and_then(|path| Keypair::read(path).ok());
     let key = key.map(|it| it.public().to_string());
     let is_other = |it: &NodeStatus| {

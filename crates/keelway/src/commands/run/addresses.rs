@@ -10,7 +10,7 @@ use keelway_node::Settings;
 pub fn first_missing(settings: &Settings) -> Option<(&'static str, SocketAddr)> {
     let addresses = [
         ("listen", Some(settings.listen)),
-        ("peer-listen", settings.peer_listen.filter(|_| settings.peers.is_some())),
+        ("peer-listen", settings.peer_listen.filter(|_| settings.has_peers())),
         ("metrics", settings.metrics),
     ];
     let mut given = addresses.into_iter().filter_map(|(name, address)| Some((name, address?)));

@@ -77,6 +77,8 @@ fn files_needed(settings: &Settings, inherited: usize) -> u64 {
     // The start names what is wrong with a bad list.
     let list = settings.peers.as_deref().and_then(|path| PeerList::from_file(path).ok());
     let members = list.map_or(0, |list| list.peers().len() as u64);
+    // Any number may join a cluster that has no list.
+    let members = if settings.entrypoint.is_empty() { members } else { MOST_FILES_FOR_PEERS };
     let for_peers = (members * FILES_PER_MEMBER).min(MOST_FILES_FOR_PEERS);
     OWN_FILES + (inherited + keelway_node::MOST_API_FILES) as u64 + for_peers
 }

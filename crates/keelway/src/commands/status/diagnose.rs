@@ -16,6 +16,11 @@ const PEERS_NAMED: usize = 3;
 
 pub fn findings(interval: &Interval) -> Vec<Finding> {
     let mut all = of_the_node(interval);
+    if let Some(not_joined) = findings::not_joined(&interval.after) {
+        // Those would only say the same, or blame the network.
+        all.retain(|it| !["not_ready", "cut_off", "no_senders"].contains(&it.name));
+        all.push(not_joined);
+    }
     all.extend(super::rpc::findings(&interval.after));
     all
 }
@@ -79,7 +84,7 @@ fn not_ready(status: &NodeStatus) -> Option<Finding> {
     } else if is_spare(status) {
         "check that the primary runs and has this key in `spares`; if it is dead, run `keelway set-identity --force`"
     } else {
-        "wait; if it lasts, check the peer list and that the peers' TCP ports are open"
+        "wait; if it lasts, check that the peers' TCP ports are open, and the peer list if there is one"
     };
     (!status.ready).then(|| Finding::fail("not_ready", &status.not_ready_reason, fix))
 }
@@ -167,7 +172,7 @@ fn other_stakes(status: &NodeStatus) -> Option<Finding> {
     let peers = &status.member.as_ref()?.differing_peers;
     let named = peers[..peers.len().min(PEERS_NAMED)].join(", ");
     let detail = format!("{} peers have other stakes or uploads, such as {named}", peers.len());
-    let fix = "compare `stakes` with theirs, and import the same epoch; `--json` names them all";
+    let fix = "compare `stakes` with theirs, and give both the same epoch; `--json` names them all";
     (!peers.is_empty()).then(|| Finding::warn("other_stakes", detail, fix))
 }
 
@@ -196,8 +201,8 @@ fn too_many_spares(status: &NodeStatus) -> Option<Finding> {
 
 fn no_stake(status: &NodeStatus) -> Option<Finding> {
     let (key, tip) = (&status.member.as_ref()?.member_identity, status.window?.tip);
-    let detail = format!("the list gives {key} no stake in slot {tip}, so the relay leaves it out");
-    let fix = "wait for its first slot, or have all operators list it, with 0 if it has no stake; after a rotation, run `keelway set-identity`";
+    let detail = format!("{key} has no stake in slot {tip}, so the relay leaves it out");
+    let fix = "wait for its first slot, or with a peer list have all operators list it, with 0 if it has no stake; after a rotation, run `keelway set-identity`";
     lacks_stake(status).then(|| Finding::warn("no_stake", detail, fix))
 }
 

@@ -1,5 +1,6 @@
 //! Seeded tests of who is the member. `KEELWAY_SEEDS=5000..9000` runs other seeds.
 
+mod records;
 mod rotations;
 mod world;
 
@@ -113,14 +114,14 @@ impl Run {
     async fn play(&mut self) -> Result<(), String> {
         let lies = self.world.rng.random_bool(0.5);
         let liar = self.world.rng.random_range(0..self.members);
-        self.world.network.lock().liar = lies.then(|| key(liar));
+        self.world.network.lock().liars.extend(lies.then(|| key(liar)));
         for _ in 0..FAULTS {
             let pause = self.world.rng.random_range(0..8000) >> self.world.rng.random_range(0..6);
             self.pass(ms(pause)).await?;
             self.fault();
         }
         self.heal();
-        self.world.network.lock().liar = None;
+        self.world.network.lock().liars.clear();
         self.pass(DRAIN).await?;
         for member in 0..self.members {
             // The nodes of a list of one can meet only at the listed address.
@@ -161,6 +162,17 @@ impl Run {
                     return Err(format!("{looker:?} looks for {winner:?} at {at}"));
                 }
             }
+            for &sender in winners.iter().filter(|it| **it != winner) {
+                let at = self.world.sends_to(sender, member);
+                if at != Some(address(winner)) {
+                    return Err(format!("{sender:?} sends to {winner:?} at {at:?}"));
+                }
+                let record = self.world.directory(sender).unwrap().record(&key(member));
+                let at = record.map(|it| it.contact.address);
+                if self.world.stakes.is_some() && at != Some(address(winner)) {
+                    return Err(format!("{sender:?} has {winner:?}'s record at {at:?}"));
+                }
+            }
         }
         Ok(())
     }
@@ -168,6 +180,32 @@ impl Run {
 
 #[test]
 fn once_faults_end_each_key_has_one_member_and_all_look_there() {
+    play_seeds(World::new);
+}
+
+#[test]
+fn the_same_holds_while_half_the_machines_know_no_records() {
+    play_seeds(|members, round_trip_ms, rng| {
+        let mut world = World::new(members, round_trip_ms, rng);
+        let all = (0..members).flat_map(|it| (LISTED..=SPARE).map(move |at| (it, at)));
+        let outdated = all.filter(|_| world.rng.random()).map(address).collect();
+        world.network.lock().outdated = outdated;
+        world
+    });
+}
+
+#[test]
+fn the_same_holds_without_a_list_and_all_have_the_members_record() {
+    play_seeds(|members, round_trip_ms, mut rng| {
+        let stakes = Vec::from_iter((0..members).map(|_| rng.random_range(1..100)));
+        let mut world = World::open(&stakes, round_trip_ms, rng);
+        world.network.lock().loss = 0.02;
+        (0..members).for_each(|member| world.start((member, LISTED)));
+        world
+    });
+}
+
+fn play_seeds(make_world: impl Fn(u16, u64, StdRng) -> World) {
     let seeds = std::env::var("KEELWAY_SEEDS").unwrap_or("0..600".into());
     let (first, end) = seeds.split_once("..").unwrap();
     let fails = |&seed: &u64| {
@@ -176,7 +214,7 @@ fn once_faults_end_each_key_has_one_member_and_all_look_there() {
             let (mut rng, members) = (StdRng::seed_from_u64(seed), 1 + (seed % 12) as u16);
             let round_trip_ms = *[2, 40, 300].choose(&mut rng).unwrap();
             let mut run = Run {
-                world: World::new(members, round_trip_ms, rng),
+                world: make_world(members, round_trip_ms, rng),
                 members,
                 stopped_at: BTreeMap::new(),
                 story: Vec::new(),
@@ -344,7 +382,7 @@ async fn a_node_that_starts_out_of_the_members_reach_becomes_a_spare_and_never_s
 #[tokio::test(start_paused = true)]
 async fn one_liar_that_answers_first_is_not_most_voters() {
     let mut world = settled(4).await;
-    world.network.lock().liar = Some(key(0));
+    world.network.lock().liars.insert(key(0));
     let mut lies_heard = 0;
     for _ in 0..40 {
         world.start((1, LISTED));
@@ -472,19 +510,4 @@ async fn of_two_nodes_that_start_together_one_becomes_the_member() {
         assert_eq!(roles, ["member", "spare"], "seed {seed}");
         (0..5).flat_map(|it| [(it, LISTED), (it, 1), (it, 2)]).for_each(|it| world.stop(it));
     }
-}
-
-/// A known fault: the moved node greets only so many peers at a time.
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "peers have not followed")]
-async fn all_peers_of_a_large_cluster_follow_a_move_within_two_seconds() {
-    const MEMBERS: u16 = 2500;
-    let mut world = World::new(MEMBERS, 200, StdRng::seed_from_u64(0));
-    sleep(DRAIN).await;
-    world.stop((0, LISTED));
-    world.start((0, 1));
-    sleep(ms(2000)).await;
-    let late =
-        (1..MEMBERS).filter(|&it| world.looks_at((it, LISTED), 0) != address((0, 1))).count();
-    assert!(late == 0, "{late} peers have not followed");
 }

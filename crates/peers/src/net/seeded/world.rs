@@ -17,9 +17,11 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::net::followers::Holder;
 use crate::net::tls::Ends;
-use crate::net::wire::{CONNECT_TIME, Patience, Speaker, Wire};
-use crate::net::{Directory, Endpoint, Greeter, Greeting, Membership, RankProof, Role};
-use crate::{Message, Peer, PeerList};
+use crate::net::wire::{CONNECT_TIME, Patience, QUERY_TIME, Speaker, Wire};
+use crate::net::{
+    Directory, Endpoint, Greeter, Greeting, Membership, Page, Query, RankProof, Role,
+};
+use crate::{Message, Peer, PeerList, Stakes};
 
 /// A member's number, and which of its machines this is.
 pub type Machine = (u16, u16);
@@ -48,7 +50,7 @@ pub fn key(member: u16) -> PublicKey {
     keypair(member, false).public()
 }
 
-fn endpoint(member: u16, is_spare: bool) -> Endpoint {
+pub fn endpoint(member: u16, is_spare: bool) -> Endpoint {
     Endpoint::new(Arc::new(keypair(member, is_spare)), 1)
 }
 
@@ -66,11 +68,18 @@ pub struct Network {
     pub cut_pairs: BTreeSet<[SocketAddr; 2]>,
     /// Their kernels take connections, and nothing else happens.
     pub hung: BTreeSet<SocketAddr>,
-    pub liar: Option<PublicKey>,
+    pub liars: BTreeSet<PublicKey>,
     /// How often the liar says that its caller is the member.
     pub flattery: f64,
     /// The last proof that the liar saw.
     overheard: Option<RankProof>,
+    /// These machines neither send nor read notes and records, as nodes of 0.6.0 don't.
+    pub outdated: BTreeSet<SocketAddr>,
+    /// The share of notes that is lost.
+    pub loss: f64,
+    /// How many greetings and notes have been sent to each address.
+    pub greetings_to: BTreeMap<SocketAddr, usize>,
+    pub notes_to: BTreeMap<SocketAddr, usize>,
     longest_round_trip_ms: u64,
     rng: StdRng,
 }
@@ -79,6 +88,10 @@ impl Network {
     fn is_cut(&self, one: SocketAddr, other: SocketAddr) -> bool {
         self.far_side.contains(&one) != self.far_side.contains(&other)
             || [[one, other], [other, one]].iter().any(|pair| self.cut_pairs.contains(pair))
+    }
+
+    fn draw_round_trip(&mut self) -> Duration {
+        Duration::from_millis(self.rng.random_range(1..=self.longest_round_trip_ms))
     }
 
     /// Says that the caller is the member, or that some other machine has taken over.
@@ -102,52 +115,78 @@ struct Cable {
     is_alive: Arc<AtomicBool>,
 }
 
-impl Cable {
-    async fn carry(&self, to: Holder, patience: Patience, speak: Speaker<'_>) -> Option<Greeting> {
-        let (network, key) = (self.network.upgrade()?, self.directory.identity());
-        let from = Holder { key, address: self.directory.address };
-        let round_trip = {
-            let network = &mut *network.lock();
-            Duration::from_millis(network.rng.random_range(1..=network.longest_round_trip_ms))
+/// A connection that the callee's kernel has taken.
+struct Line<'a> {
+    cable: &'a Cable,
+    network: Arc<Mutex<Network>>,
+    callee: Arc<Greeter>,
+    callee_is_alive: Arc<AtomicBool>,
+    round_trip: Duration,
+    /// As the caller sees them.
+    ends: Ends,
+}
+
+impl Line<'_> {
+    async fn travel(&self, time: Duration) -> Option<()> {
+        sleep(time).await;
+        let ends = [&self.cable.directory, &self.callee.directory].map(|it| it.address);
+        let is_held = || {
+            let network = self.network.lock();
+            network.is_cut(ends[0], ends[1]) || ends.iter().any(|it| network.hung.contains(it))
         };
-        if network.lock().is_cut(from.address, to.address) {
+        while is_held() {
+            sleep(CONNECT_TIME / 4).await;
+        }
+        (self.cable.is_alive.load(Relaxed) && self.callee_is_alive.load(Relaxed)).then_some(())
+    }
+}
+
+impl Cable {
+    async fn connect(&self, to: SocketAddr) -> Option<Line<'_>> {
+        let (network, from) = (self.network.upgrade()?, self.directory.address);
+        let round_trip = network.lock().draw_round_trip();
+        (to != Peer::UNKNOWN).then_some(())?;
+        if network.lock().is_cut(from, to) {
             sleep(CONNECT_TIME).await;
             return None;
         }
         sleep(round_trip).await;
-        let (callee, callee_is_alive) = network
-            .lock()
-            .running
-            .get(&to.address)
-            .map(|it| (it.greeter.clone(), it.is_alive.clone()))?;
-        let travel = async |time| {
-            sleep(time).await;
-            let is_held = || {
-                let network = network.lock();
-                network.is_cut(from.address, to.address)
-                    || [from, to].iter().any(|it| network.hung.contains(&it.address))
-            };
-            while is_held() {
-                sleep(CONNECT_TIME / 4).await;
-            }
-            (self.is_alive.load(Relaxed) && callee_is_alive.load(Relaxed)).then_some(())
-        };
+        let (callee, callee_is_alive) =
+            network.lock().running.get(&to).map(|it| (it.greeter.clone(), it.is_alive.clone()))?;
+        let ends = Ends { local: from.ip(), remote: to.ip() };
+        Some(Line { cable: self, network, callee, callee_is_alive, round_trip, ends })
+    }
+
+    async fn carry(&self, to: Holder, patience: Patience, speak: Speaker<'_>) -> Option<Greeting> {
+        let from = Holder { key: self.directory.identity(), address: self.directory.address };
+        *self.network.upgrade()?.lock().greetings_to.entry(to.address).or_default() += 1;
+        let line = self.connect(to.address).await?;
+        let Line { network, callee, round_trip, ends, .. } = &line;
         let exchange = async {
-            travel(round_trip).await?;
+            line.travel(*round_trip).await?;
             (callee.directory.identity() == to.key).then_some(())?;
-            let (local, remote) = (from.address.ip(), to.address.ip());
-            let call = speak(Ends { local, remote });
-            let call = Greeting::decode(&call.encode()).unwrap();
-            travel(round_trip / 2).await?;
-            let ends = Ends { local: remote, remote: local };
+            let call = Greeting::decode(&speak(*ends).encode()).unwrap();
+            line.travel(*round_trip / 2).await?;
+            let ends = Ends { local: ends.remote, remote: ends.local };
             let mut answer = callee.answer(from.key, ends, call).await.ok()?;
-            if network.lock().liar == Some(to.key) && from.key != to.key {
+            if network.lock().liars.contains(&to.key) && from.key != to.key {
                 network.lock().twist(&mut answer, from);
             }
-            travel(round_trip / 2).await?;
+            line.travel(*round_trip / 2).await?;
             Some(Greeting::decode(&answer.encode()).unwrap())
         };
-        timeout(patience.time(round_trip), exchange).await.ok()?
+        timeout(patience.time(*round_trip), exchange).await.ok()?
+    }
+
+    async fn carry_query(&self, to: SocketAddr, query: &Query) -> Option<(Page, Ends)> {
+        let line = self.connect(to).await?;
+        let is_outdated = |at| line.network.lock().outdated.contains(&at);
+        (!is_outdated(to) && !is_outdated(self.directory.address)).then_some(())?;
+        line.travel(line.round_trip * 3 / 2).await?;
+        let query = Query::decode(&query.encode()).unwrap();
+        let page = line.callee.answer_query(self.directory.identity(), line.ends.local, &query);
+        line.travel(line.round_trip / 2).await?;
+        Some((Page::decode(&page.encode()).unwrap(), line.ends))
     }
 }
 
@@ -162,6 +201,44 @@ impl Wire for Cable {
             self.carry(callee, patience, speak).await.ok_or(io::ErrorKind::TimedOut.into())
         })
     }
+
+    fn query<'a>(
+        &'a self,
+        address: SocketAddr,
+        query: &'a Query,
+    ) -> BoxFuture<'a, io::Result<(Page, Ends)>> {
+        Box::pin(async move {
+            let answer = timeout(QUERY_TIME, self.carry_query(address, query)).await?;
+            answer.ok_or(io::ErrorKind::TimedOut.into())
+        })
+    }
+
+    /// A note to a machine that hangs waits in its socket.
+    fn post(&self, to: SocketAddr, datagram: &[u8]) {
+        let Some(network) = self.network.upgrade() else { return };
+        let (from, datagram) = (self.directory.address, datagram.to_vec());
+        let (delay, is_lost) = {
+            let network = &mut *network.lock();
+            *network.notes_to.entry(to).or_default() += 1;
+            let is_lost = !self.is_alive.load(Relaxed)
+                || network.rng.random_bool(network.loss)
+                || network.is_cut(from, to)
+                || network.hung.contains(&from)
+                || [from, to].iter().any(|it| network.outdated.contains(it));
+            (network.draw_round_trip() / 2, is_lost)
+        };
+        let delivery = async move {
+            sleep(delay).await;
+            let callee = network.lock().running.get(&to)?.greeter.clone();
+            while network.lock().hung.contains(&to) {
+                sleep(CONNECT_TIME / 4).await;
+            }
+            Some(callee.directory.mailbox.offer(&datagram))
+        };
+        if !is_lost {
+            tokio::spawn(delivery);
+        }
+    }
 }
 
 pub struct World {
@@ -170,30 +247,46 @@ pub struct World {
     pub folders: BTreeMap<Machine, Membership>,
     pub rng: StdRng,
     pub list: Arc<PeerList>,
+    /// In place of the list. Each node then has member 0 as its entrypoint, and a spare its primary too.
+    pub stakes: Option<Arc<Stakes>>,
     began: Instant,
 }
 
 impl World {
     /// Each member runs at its listed address.
-    pub fn new(members: u16, longest_round_trip_ms: u64, mut rng: StdRng) -> Self {
+    pub fn new(members: u16, longest_round_trip_ms: u64, rng: StdRng) -> Self {
+        let mut world = Self::at_rest(members, longest_round_trip_ms, rng);
+        (0..members).for_each(|member| world.start((member, LISTED)));
+        world
+    }
+
+    /// Members with these stakes and no list, none of which runs yet.
+    pub fn open(stakes: &[u64], longest_round_trip_ms: u64, rng: StdRng) -> Self {
+        let stakes = (0..).map(key).zip(stakes.iter().copied()).collect();
+        let stakes = Some(Arc::new(Stakes::new([(0, stakes)].into(), 0)));
+        Self { stakes, ..Self::at_rest(1, longest_round_trip_ms, rng) }
+    }
+
+    pub fn at_rest(members: u16, longest_round_trip_ms: u64, mut rng: StdRng) -> Self {
         let peer = |it| Peer::new(key(it), address((it, LISTED)), 1);
         let list = Arc::new(PeerList::new((0..members).map(peer).collect()).unwrap());
-        let (running, far_side, cut_pairs, hung, liar, overheard) = Default::default();
+        let (running, far_side, cut_pairs, hung, liars, overheard) = Default::default();
         let network = Arc::new(Mutex::new(Network {
             running,
             far_side,
             cut_pairs,
             hung,
-            liar,
+            liars,
+            outdated: BTreeSet::new(),
+            loss: 0.0,
+            greetings_to: BTreeMap::new(),
+            notes_to: BTreeMap::new(),
             flattery: 0.0,
             overheard,
             longest_round_trip_ms,
             rng: StdRng::from_rng(&mut rng),
         }));
-        let mut world =
-            Self { network, folders: BTreeMap::new(), rng, list, began: Instant::now() };
-        (0..members).for_each(|member| world.start((member, LISTED)));
-        world
+        Self { network, folders: BTreeMap::new(), rng, list, stakes: None, began: Instant::now() }
     }
 
     pub fn greeter(&self, machine: Machine) -> Option<Arc<Greeter>> {
@@ -218,15 +311,23 @@ impl World {
         self.roles(member).iter().map(|it| it.1.to_string()).collect()
     }
 
-    /// Starts it again if it runs.
-    pub fn start(&mut self, machine @ (member, number): Machine) {
-        self.stop(machine);
-        let membership = self.folders.remove(&machine).unwrap_or_else(|| Membership {
+    pub fn new_folder(&self, (member, number): Machine) -> Membership {
+        let primarys = (LISTED..SPARE).map(|it| (member, it)).filter(|_| number == SPARE);
+        let entrypoints = [(0, LISTED)].into_iter().chain(primarys).map(address);
+        Membership {
+            entrypoints: entrypoints.filter(|_| self.stakes.is_some()).collect(),
+            stakes: self.stakes.clone().unwrap_or_default(),
             primary: Some(key(member)),
             spares: vec![keypair(member, true).public()],
             is_new: true,
             ..Membership::new(endpoint(member, number == SPARE), self.list.clone())
-        });
+        }
+    }
+
+    /// Starts it again if it runs.
+    pub fn start(&mut self, machine: Machine) {
+        self.stop(machine);
+        let membership = self.folders.remove(&machine).unwrap_or_else(|| self.new_folder(machine));
         // Clocks are up to 2 s apart.
         let (began, at_start) = (self.began, 1_000_000 + self.rng.random_range(0..2000));
         let clock = Box::new(move || at_start + began.elapsed().as_millis() as u64);
@@ -244,8 +345,12 @@ impl World {
         let Some(process) = self.network.lock().running.remove(&address(machine)) else { return };
         process.task.abort();
         process.is_alive.store(false, Relaxed);
+        let is_joined = process.greeter.directory.is_joined();
         let state = process.greeter.directory.state();
         let mut folder = state.membership.clone();
+        if folder.is_open() && is_joined {
+            folder.records = state.stored_records();
+        }
         if state.role == Role::Spare {
             (folder.endpoint, folder.takeover) = (endpoint(member, number == SPARE), 0);
         }
@@ -258,6 +363,12 @@ impl World {
 
     /// Where the node on `machine` looks for `member`.
     pub fn looks_at(&self, machine: Machine, member: u16) -> SocketAddr {
-        self.directory(machine).unwrap().resolve(&key(member)).unwrap().1
+        self.directory(machine).unwrap().resolve(&key(member)).map_or(Peer::UNKNOWN, |it| it.1)
+    }
+
+    /// Where the node on `machine` sends `member`'s fragments, if that has duty there.
+    pub fn sends_to(&self, machine: Machine, member: u16) -> Option<SocketAddr> {
+        let placement = self.directory(machine).unwrap().placement();
+        placement.borrow().list.find(&key(member)).map(|peer| peer.address)
     }
 }

@@ -1,0 +1,289 @@
+//! Joins a cluster through an entrypoint, and keeps the book the same as other members'.
+//!
+//! The caller sends a digest of each part of its book, and gets the callee's records of the parts that
+//! differ. So a new node gets all records in one call, and two nodes that agree send half a kilobyte.
+
+use std::collections::HashSet;
+use std::io;
+use std::net::{IpAddr, SocketAddr};
+use std::sync::Arc;
+use std::time::Duration;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use futures_util::future::join_all;
+use keelway_signature::PublicKey;
+use rand::Rng;
+use rand::seq::{IndexedRandom, IteratorRandom};
+use tokio::task::{JoinSet, yield_now};
+use tokio::time::{Instant, sleep};
+use twox_hash::XxHash3_64;
+
+use super::book::Book;
+use super::directory::Role;
+use super::greeter::Greeter;
+use super::record::{Record, RecordError};
+use super::tls::Connection;
+use crate::message::Message;
+
+const PARTS: usize = 64;
+/// Room for the records of 4,500 members. The rest of a larger book comes with the next call.
+const PAGE_BYTES: usize = 1 << 20;
+/// Pages that wait for their callers to read them.
+pub(super) const WAITING_BYTES: usize = 3 * PAGE_BYTES;
+const ROUND: Duration = Duration::from_secs(2);
+const JOINING_ROUND: Duration = Duration::from_millis(250);
+/// A spare in a listed cluster waits this long after a failure, since its primary may be of 0.6.0.
+const SPARES_PAUSE: Duration = Duration::from_secs(60);
+/// About this many members call an entrypoint in each round, however large the cluster is.
+const ENTRYPOINT_CALLERS: usize = 8;
+/// A node that names itself may have lost its disk. It waits this long for its members to call before it
+/// takes itself for the first.
+const FIRST_NODES_WAIT: Duration = Duration::from_secs(3);
+const RECORDS_BETWEEN_YIELDS: usize = 16;
+
+const NO_STAKES: &str = "it has no stakes yet, which come from `rpc` or the host's SetEpoch";
+const NO_ADDRESS: &str = "it is behind a NAT, so it can't tell its own address; set `advertise`";
+
+/// A call for records.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Query {
+    /// The caller's own record, if it has one.
+    pub record: Option<Vec<u8>>,
+    /// Seeds the digests, so that nobody can make records that cancel out.
+    pub salt: u64,
+    /// Of each part of the caller's book.
+    pub digests: [u64; PARTS],
+}
+
+/// The answer to a [`Query`].
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Page {
+    /// Random for each run. By it a node knows that it has called itself.
+    pub instance: u64,
+    /// The caller's IP address, as the callee sees it.
+    pub sees_you_at: IpAddr,
+    /// Whether the callee has joined, so that its book is the cluster's.
+    pub is_joined: bool,
+    /// The records of the parts that differ, or why the caller gets none.
+    pub records: Result<Vec<Vec<u8>>, Denial>,
+}
+
+/// Why a node gives a caller no records.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, thiserror::Error)]
+pub enum Denial {
+    /// The callee has no epoch.
+    #[error("it has no stakes yet")]
+    NoStakes,
+    /// The caller is no member and no spare of the callee.
+    #[error("it knows of no stake for this node's key, and its `spares` does not name that key")]
+    Stranger,
+    /// The caller's record is too large or malformed.
+    #[error("it can't read this node's record")]
+    Malformed,
+    /// The caller's record is not signed by the caller.
+    #[error("it finds this node's record forged")]
+    Forged,
+}
+
+impl Message for Query {
+    const MAX_BYTES: usize = 2 << 10;
+
+    fn is_valid(&self) -> bool {
+        true
+    }
+}
+
+impl Message for Page {
+    const MAX_BYTES: usize = PAGE_BYTES + 64;
+
+    fn is_valid(&self) -> bool {
+        // An empty vector takes six times its encoded size in memory.
+        self.records.as_ref().is_ok_and(|it| it.len() <= PAGE_BYTES / 128) || self.records.is_err()
+    }
+}
+
+fn part_of(record: &Record) -> usize {
+    usize::from(record.identity.0[0]) % PARTS
+}
+
+impl Book {
+    fn digests(&self, salt: u64) -> [u64; PARTS] {
+        let mut digests = [0; PARTS];
+        for record in self.records.values() {
+            digests[part_of(record)] ^= XxHash3_64::oneshot_with_seed(salt, record.bytes());
+        }
+        digests
+    }
+
+    /// The salt picks the first record, so that parts which never agree can't fill every page.
+    fn page_for(&self, query: &Query) -> Vec<Vec<u8>> {
+        let own = self.digests(query.salt);
+        let differs = |record: &&Record| own[part_of(record)] != query.digests[part_of(record)];
+        let mut records = Vec::from_iter(self.records.values().filter(differs));
+        let first = (query.salt as usize).checked_rem(records.len()).unwrap_or(0);
+        records.rotate_left(first);
+        let mut bytes = 0;
+        let fits = |record: &&Record| {
+            bytes += size_of::<u32>() + record.bytes().len();
+            bytes <= PAGE_BYTES
+        };
+        records.into_iter().take_while(fits).map(|record| record.bytes().to_vec()).collect()
+    }
+}
+
+/// What came of a call that was answered.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Callee {
+    ThisNode,
+    Joining,
+    Joined,
+}
+
+impl Greeter {
+    /// Answers a call for records.
+    pub(super) async fn serve_records(&self, connection: Connection) -> io::Result<()> {
+        let (peer, from) = (connection.key, connection.ends.remote);
+        let (mut sender, mut receiver) = connection.split::<Page, Query>();
+        let page = self.answer_query(peer, from, &receiver.receive().await?.0).encode();
+        let permit = self.pages.lock().take(peer, page.len());
+        tokio::select! {
+            sent = sender.send_frame(page) => sent,
+            _ = permit => Err(io::ErrorKind::OutOfMemory.into()),
+        }
+    }
+
+    pub(super) fn answer_query(&self, peer: PublicKey, from: IpAddr, query: &Query) -> Page {
+        let records = self.admit_query(peer, query).map(|()| {
+            self.directory.own_record();
+            self.directory.state().book.page_for(query)
+        });
+        let (instance, is_joined) = (self.directory.state().instance, self.directory.is_joined());
+        Page { instance, sees_you_at: from, is_joined, records }
+    }
+
+    fn admit_query(&self, peer: PublicKey, query: &Query) -> Result<(), Denial> {
+        {
+            let state = self.directory.state();
+            if state.membership.is_open() && state.membership.stakes.is_empty() {
+                return Err(Denial::NoStakes);
+            } else if !state.may_be_member(&peer) && !state.has_spare(&peer) {
+                return Err(Denial::Stranger);
+            }
+        }
+        match query.record.as_ref().map(|it| self.take_own_word(peer, it)) {
+            Some(Err(RecordError::Forged)) => Err(Denial::Forged),
+            Some(Err(_)) => Err(Denial::Malformed),
+            _ => Ok(()),
+        }
+    }
+
+    /// Gets the records that the node at `address` has and this one lacks.
+    async fn pull(&self, address: SocketAddr) -> io::Result<Callee> {
+        let record = self.directory.own_record().map(|it| it.bytes().to_vec());
+        let query = {
+            let mut state = self.directory.state();
+            let salt = state.rng.random();
+            Query { record, salt, digests: state.book.digests(salt) }
+        };
+        let (page, ends) = self.wire.query(address, &query).await?;
+        let records = page.records.map_err(io::Error::other)?;
+        self.directory.update_later(|state| state.note_source(ends.local, page.sees_you_at));
+        for some in records.chunks(RECORDS_BETWEEN_YIELDS) {
+            let taken = self.directory.update_later(|state| {
+                some.iter().try_for_each(|record| match state.take_record(record) {
+                    // An honest peer may know other stakes, or be behind.
+                    Err(RecordError::Stale | RecordError::Stranger) => Ok(()),
+                    outcome => outcome,
+                })
+            });
+            taken.map_err(io::Error::other)?;
+            yield_now().await;
+        }
+        Ok(match page.is_joined {
+            _ if page.instance == self.directory.state().instance => Callee::ThisNode,
+            true => Callee::Joined,
+            false => Callee::Joining,
+        })
+    }
+
+    /// Joins, and then exchanges records with one member after another, for as long as it is polled.
+    pub(super) async fn exchange_records(self: &Arc<Self>) {
+        let mut waiting_since = None;
+        while !self.directory.is_joined() {
+            let outcome = self.try_to_join(&mut waiting_since).await;
+            self.directory.set_joined(outcome);
+            sleep(JOINING_ROUND).await;
+        }
+        let (mut met, mut pulls) = (HashSet::new(), JoinSet::new());
+        loop {
+            let (this, unknown) = (self.clone(), self.visits.lock().greeted_without_record.take());
+            // A listed member gives its record to whoever asks. One of 0.6.0 is asked only once.
+            if let Some((peer, address)) = unknown.filter(|it| met.insert(*it)) {
+                tokio::spawn(async move { this.visit(peer, address).await });
+            }
+            for address in self.draw_partners() {
+                let log = move |error: &_| tracing::debug!(%address, %error, "got no records");
+                let this = self.clone();
+                pulls.spawn(async move { this.pull(address).await.inspect_err(log).is_ok() });
+            }
+            sleep(ROUND).await;
+            let failures = std::iter::from_fn(|| pulls.try_join_next()).flatten().filter(|ok| !ok);
+            let is_spare = {
+                let state = self.directory.state();
+                state.role == Role::Spare && !state.membership.is_open()
+            };
+            if failures.count() > 0 && is_spare {
+                sleep(SPARES_PAUSE).await;
+            }
+        }
+    }
+
+    /// Whom to call in this round.
+    fn draw_partners(&self) -> Vec<SocketAddr> {
+        let state = &mut *self.directory.state();
+        let (me, list) = (state.member, state.membership.list.clone());
+        let members = list.peers().len();
+        let calls_entrypoint = state.rng.random_range(0..members) < ENTRYPOINT_CALLERS;
+        let entrypoint = state.membership.entrypoints.choose(&mut state.rng).copied();
+        let entrypoint = entrypoint.filter(|_| calls_entrypoint || state.role == Role::Spare);
+        if state.role == Role::Spare {
+            return state.reach(&me).into_iter().chain(entrypoint).collect();
+        }
+        // Many keys with little stake could all keep a record back.
+        let has_record = |key: &PublicKey| *key != me && state.book.records.contains_key(key);
+        let by_stake = list.draw_by_weight(&mut state.rng, has_record);
+        let evenly = state.book.records.keys().filter(|it| **it != me).choose(&mut state.rng);
+        let partner = by_stake.filter(|_| state.rng.random()).or(evenly.copied());
+        partner.and_then(|it| state.reach(&it)).into_iter().chain(entrypoint).collect()
+    }
+
+    /// Fails with the cause for the operator. `waiting_since` is when a first node began to wait.
+    async fn try_to_join(&self, waiting_since: &mut Option<Instant>) -> Result<(), String> {
+        let entrypoints = {
+            let state = self.directory.state();
+            (!state.membership.stakes.is_empty()).then(|| state.membership.entrypoints.clone())
+        };
+        let (entrypoints, own) = (entrypoints.ok_or(NO_STAKES)?, self.directory.address);
+        let call = async |&at| if at == own { Ok(Callee::ThisNode) } else { self.pull(at).await };
+        let outcomes = join_all(entrypoints.iter().map(call)).await;
+        let count = |callee| outcomes.iter().flatten().filter(|it| **it == callee).count();
+        let mut failures = entrypoints.iter().zip(&outcomes).filter_map(|(at, outcome)| {
+            Some(format!("the entrypoint {at} gave no records: {}", outcome.as_ref().err()?))
+        });
+        if count(Callee::Joined) + count(Callee::Joining) == 0 {
+            failures.next().map_or(Ok(()), Err)?;
+        }
+        if self.directory.own_record().is_none() && self.directory.state().role != Role::Spare {
+            return Err(NO_ADDRESS.into());
+        } else if count(Callee::Joined) > 0 {
+            return Ok(());
+        } else if count(Callee::ThisNode) == 0 {
+            return Err("its entrypoint has not joined yet; the first node must name itself".into());
+        }
+        let has_waited = waiting_since.get_or_insert(Instant::now()).elapsed() >= FIRST_NODES_WAIT;
+        // Whoever has called meanwhile knows the other members.
+        join_all(self.draw_partners().into_iter().map(|at| self.pull(at))).await;
+        let why = "it names itself as an entrypoint, and waits 3 s for members that know it";
+        has_waited.then_some(()).ok_or(why.into())
+    }
+}

@@ -1,0 +1,105 @@
+//! A note is one signed datagram between two members, on the port for fragments.
+//!
+//! It is a question or the answer to one, and carries its sender's record. So one round trip tells a
+//! peer where this node is, and proves the peer's key at the address that was asked. A greeting does
+//! the same in three round trips, and keeps a socket meanwhile.
+
+use std::collections::VecDeque;
+use std::net::SocketAddr;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use keelway_signature::{PublicKey, Signature, verify_strict};
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+
+use super::{Endpoint, Record};
+
+const MAGIC: &[u8; 8] = b"keelway@";
+const NOTE_PREFIX: &[u8] = b"keelway note to a member 1";
+/// Far shorter than any fragment.
+const MAX_BYTES: usize = Record::MAX_BYTES + 192;
+/// When a node moves, each of thousands of peers sends it a question and an answer at once.
+const MOST_WAITING_BYTES: usize = 2 << 20;
+const LEAST_BYTES: usize = 128;
+
+/// What a note says.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Note {
+    /// The sender's key.
+    pub from: [u8; 32],
+    /// The receiver's key, so that a note can't be shown to another.
+    pub to: [u8; 32],
+    /// Drawn for each question, and repeated by its answer.
+    pub nonce: u64,
+    /// Otherwise it is a question.
+    pub is_answer: bool,
+    /// The sender's present record, unless it does not know its own address.
+    pub record: Option<Vec<u8>>,
+    /// In an answer: the address and takeover of the last move of the receiver's key that the sender knows.
+    pub last_move: Option<(SocketAddr, u64)>,
+}
+
+impl Note {
+    /// The datagram.
+    pub fn sign(&self, own: &Endpoint) -> Vec<u8> {
+        let signature = own.signer.sign(&self.signed_text(own.chain_version));
+        borsh::to_vec(&(MAGIC, self, signature)).expect("a vector takes any write")
+    }
+
+    /// Reads a datagram. The signature is not checked yet.
+    pub fn parse(datagram: &[u8]) -> Option<(Self, Signature)> {
+        borsh::from_slice(Self::after_magic(datagram)?).ok()
+    }
+
+    /// Whether its sender signed it, on this chain.
+    pub fn is_signed(&self, signature: &Signature, chain_version: u16) -> bool {
+        verify_strict(&PublicKey(self.from), &self.signed_text(chain_version), signature)
+    }
+
+    fn after_magic(datagram: &[u8]) -> Option<&[u8]> {
+        (LEAST_BYTES..=MAX_BYTES).contains(&datagram.len()).then(|| datagram.strip_prefix(MAGIC))?
+    }
+
+    fn signed_text(&self, chain_version: u16) -> Vec<u8> {
+        let note = borsh::to_vec(self).expect("a vector takes any write");
+        [NOTE_PREFIX, &chain_version.to_le_bytes(), &note].concat()
+    }
+}
+
+/// Holds the notes that the workers have found among the fragments, until the greeter reads them.
+#[derive(Default)]
+pub struct Mailbox {
+    /// With the sum of their sizes.
+    waiting: Mutex<(VecDeque<Box<[u8]>>, usize)>,
+    has_mail: Notify,
+}
+
+impl Mailbox {
+    /// Returns whether the datagram looks like a note. If so it is kept, unless too many wait.
+    #[inline]
+    pub fn offer(&self, datagram: &[u8]) -> bool {
+        Note::after_magic(datagram).inspect(|_| self.keep(datagram)).is_some()
+    }
+
+    fn keep(&self, datagram: &[u8]) {
+        let (notes, bytes) = &mut *self.waiting.lock();
+        if *bytes + datagram.len() <= MOST_WAITING_BYTES {
+            notes.push_back(datagram.into());
+            *bytes += datagram.len();
+            self.has_mail.notify_one();
+        }
+    }
+
+    pub(super) async fn next(&self) -> Box<[u8]> {
+        loop {
+            {
+                let (notes, bytes) = &mut *self.waiting.lock();
+                if let Some(note) = notes.pop_front() {
+                    *bytes -= note.len();
+                    return note;
+                }
+            }
+            self.has_mail.notified().await;
+        }
+    }
+}

@@ -1,0 +1,314 @@
+//! Asks members by [note](super::note) where they are, which also tells them where this node is.
+//!
+//! A node that has moved asks every member at once. Each then asks it back at the address in its record,
+//! and asks the old address too. So a move takes one and a half round trips, and no connection.
+
+use std::collections::{HashMap, HashSet};
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use keelway_signature::PublicKey;
+use keelway_types::LeakyBucket;
+use rand::Rng;
+use tokio::sync::oneshot;
+use tokio::task::{JoinSet, yield_now};
+use tokio::time::{Instant, sleep, timeout};
+
+use super::claims::Claims;
+use super::directory::Role;
+use super::greeter::{Greeter, Speech, Witness};
+use super::note::Note;
+use super::record::{Contact, Record};
+use super::state::Location;
+use super::wire::CONNECT_TIME;
+
+/// A question is sent this many times, this far apart.
+const TRIES: usize = 5;
+const TRY_GAP: Duration = Duration::from_millis(300);
+/// Questions leave in bursts that fit any socket buffer.
+const BURST: usize = 64;
+const BURST_GAP: Duration = Duration::from_millis(1);
+/// Each member gets an answer this often, after a burst. A check and an answer take about 0.1 ms.
+const ANSWER_GAP: Duration = Duration::from_millis(100);
+const ANSWER_BURST: Duration = Duration::from_secs(3);
+/// The same for the checks that fail. Past that, questions are dropped unchecked and their senders
+/// greet instead, so forgers can't keep the thread that repairs busy.
+const FORGERY_GAP: Duration = Duration::from_millis(1);
+const FORGERY_BURST: Duration = Duration::from_millis(200);
+/// The least time between two new placements that records cause.
+const PUBLISH_GAP: Duration = Duration::from_millis(50);
+const LOOK_GAP: Duration = Duration::from_millis(500);
+
+#[derive(Default)]
+pub(super) struct Visits {
+    /// By nonce: whom this node has asked, and who waits for the answer.
+    questions: HashMap<u64, (PublicKey, oneshot::Sender<Option<Record>>)>,
+    /// The addresses that are being asked to prove a key.
+    checking: HashSet<(PublicKey, SocketAddr)>,
+    claims: Claims,
+    /// A peer has said that it looks for this node's member elsewhere.
+    pub is_sought_elsewhere: bool,
+    /// The last voter that answered, of those whose record is lacking.
+    pub greeted_without_record: Option<(PublicKey, SocketAddr)>,
+}
+
+/// Takes its entry out of [`Visits`] however its task ends.
+struct Cleanup<'a, F: FnMut(&mut Visits)>(&'a Greeter, F);
+
+impl<F: FnMut(&mut Visits)> Drop for Cleanup<'_, F> {
+    fn drop(&mut self) {
+        (self.1)(&mut self.0.visits.lock());
+    }
+}
+
+impl Greeter {
+    fn note_to(&self, peer: PublicKey, nonce: u64, is_answer: bool) -> Vec<u8> {
+        let record = self.directory.own_record().map(|it| it.bytes().to_vec());
+        let own = self.directory.endpoint();
+        let last_move = self.directory.state().move_to_report(&peer).filter(|_| is_answer);
+        let last_move = last_move.map(|at| (at.address, at.takeover));
+        Note { from: own.identity().0, to: peer.0, nonce, is_answer, record, last_move }.sign(&own)
+    }
+
+    /// `None` unless `peer` answers there, and is no spare. Its answer may lack a record.
+    async fn ask(&self, peer: PublicKey, address: SocketAddr) -> Option<Option<Record>> {
+        let (nonce, (sender, mut answer)) =
+            (self.directory.state().rng.random(), oneshot::channel());
+        self.visits.lock().questions.insert(nonce, (peer, sender));
+        let _cleanup = Cleanup(self, |visits| _ = visits.questions.remove(&nonce));
+        let question = self.note_to(peer, nonce, false);
+        for _ in 0..TRIES {
+            self.wire.post(address, &question);
+            if let Ok(answer) = timeout(TRY_GAP, &mut answer).await {
+                return answer.ok();
+            }
+        }
+        None
+    }
+
+    /// Tells `peer` where this node is, and follows it to `address` if that is news and holds. Returns
+    /// whether it answered there.
+    pub(super) async fn visit(&self, peer: PublicKey, address: SocketAddr) -> bool {
+        let is_news = self.directory.state().is_news(peer, address);
+        if is_news && self.visits.lock().checking.insert((peer, address)) {
+            return self.check_record(peer, Location { address, takeover: 0 }).await;
+        }
+        self.ask(peer, address).await.is_some()
+    }
+
+    /// Like [`Self::visit`] for each, in this order. Returns the peers that did not answer.
+    pub(super) async fn visit_all(
+        self: &Arc<Self>,
+        peers: Vec<(PublicKey, SocketAddr)>,
+    ) -> Vec<(PublicKey, SocketAddr)> {
+        let mut visits = JoinSet::new();
+        for burst in peers.chunks(BURST) {
+            for &(peer, address) in burst {
+                let this = self.clone();
+                visits.spawn(async move {
+                    (!this.visit(peer, address).await).then_some((peer, address))
+                });
+            }
+            sleep(BURST_GAP).await;
+        }
+        visits.join_all().await.into_iter().flatten().collect()
+    }
+
+    /// Asks `peer` at an address that its record names, and at the known one meanwhile. The caller has
+    /// put the address into `checking`. Returns whether it answered there.
+    async fn check_record(&self, peer: PublicKey, claimed: Location) -> bool {
+        let _cleanup = Cleanup(self, |visits| _ = visits.checking.remove(&(peer, claimed.address)));
+        let Some(known) = self.directory.state().location(&peer) else { return false };
+        let is_contested = claimed.takeover <= known.takeover;
+        let challenge = async { self.hear_incumbent(peer, is_contested.then_some(known)?).await };
+        let (answer, incumbent) = tokio::join!(self.ask(peer, claimed.address), challenge);
+        // An address that only passes notes on gets an answer that names the true one.
+        if let Some(record) =
+            answer.clone().flatten().filter(|it| it.contact.address == claimed.address)
+        {
+            let witnesses = (Witness::of_record(&record), incumbent);
+            self.directory.update_later(|state| {
+                self.weigh_move(state, (peer, known), witnesses, is_contested);
+                state.file_own_word(&record);
+            });
+        }
+        answer.is_some()
+    }
+
+    /// What the node at a member's known address says. Notes can be lost, and 0.6.0 answers none, so
+    /// only a greeting that fails too shows that the member has left.
+    async fn hear_incumbent(&self, member: PublicKey, known: Location) -> Option<Witness> {
+        let address = Some(known.address).filter(|at| *at != crate::Peer::UNKNOWN)?;
+        let by_note = async { self.ask(member, address).await.flatten() };
+        let by_greeting = async {
+            sleep(TRY_GAP).await;
+            // A member of 0.6.0 is greeted by all its peers at once, and needs time for thousands.
+            let is_swamped = {
+                let state = self.directory.state();
+                !state.book.records.contains_key(&member)
+                    && state.membership.list.peers().len() > super::pacing::MOST_AT_ONCE
+            };
+            let speech = if is_swamped { Speech::Call } else { Speech::Challenge(None) };
+            tokio::join!(self.answers(member, address, speech), sleep(CONNECT_TIME - TRY_GAP)).0
+        };
+        tokio::select! {
+            biased;
+            Some(record) = by_note => Some(Witness::of_record(&record)),
+            reply = by_greeting => reply.map(|it| Witness::of_greeting(&it, address)),
+        }
+    }
+
+    /// Reads the mailbox for as long as it is polled.
+    pub(super) async fn read_notes(self: &Arc<Self>) {
+        let (began, mut forgeries) = (Instant::now(), LeakyBucket::default());
+        let mut answers = HashMap::<PublicKey, LeakyBucket>::new();
+        loop {
+            let datagram = self.directory.mailbox.next().await;
+            tokio::task::consume_budget().await;
+            let Some((note, signature)) = Note::parse(&datagram) else { continue };
+            let (peer, now) = (PublicKey(note.from), began.elapsed());
+            let (chain_version, is_expected) = {
+                let state = self.directory.state();
+                let is_for_me = note.to == state.identity().0 && state.role != Role::Spare;
+                (state.membership.endpoint.chain_version, is_for_me && state.may_be_member(&peer))
+            };
+            let is_due = match note.is_answer {
+                true => {
+                    self.visits.lock().questions.get(&note.nonce).is_some_and(|it| it.0 == peer)
+                }
+                false => {
+                    forgeries.debt(now) < FORGERY_BURST
+                        && answers.get(&peer).is_none_or(|it| it.debt(now) < ANSWER_BURST)
+                }
+            };
+            if !is_expected || !is_due {
+                continue;
+            }
+            if note.is_signed(&signature, chain_version) {
+                answers
+                    .entry(peer)
+                    .or_default()
+                    .charge(ANSWER_GAP * u32::from(!note.is_answer), now);
+                self.take_note(peer, note);
+            } else {
+                forgeries.charge(FORGERY_GAP, now);
+            }
+            yield_now().await;
+        }
+    }
+
+    fn take_note(self: &Arc<Self>, peer: PublicKey, note: Note) {
+        let waiter = note.is_answer.then(|| self.visits.lock().questions.remove(&note.nonce));
+        let record = match note.record.map(|it| self.take_own_word(peer, &it)).transpose() {
+            Ok(record) => record,
+            Err(refusal) => return tracing::debug!(%peer, %refusal, "refused a note"),
+        };
+        if let Some(waiter) = waiter {
+            record.iter().for_each(|_| self.note_call_of(peer));
+            self.note_report(peer, note.last_move, false);
+            return waiter.into_iter().for_each(|(_, waiter)| _ = waiter.send(record.clone()));
+        }
+        // Never to the datagram's source, which anyone can forge.
+        let named = record.as_ref().map(|it| it.contact.address);
+        let address = named.or_else(|| self.directory.state().reach(&peer));
+        address.inspect(|at| self.wire.post(*at, &self.note_to(peer, note.nonce, true)));
+        record.inspect(|record| self.take_record_as_claim(record));
+    }
+
+    /// Checks the record that `peer` gives as its own, and keeps it if it is the followed node's.
+    pub(super) fn take_own_word(
+        &self,
+        peer: PublicKey,
+        bytes: &[u8],
+    ) -> Result<Record, super::RecordError> {
+        self.directory.update_later(|state| {
+            let record = state.check_own_word(peer, bytes)?;
+            if peer != state.identity() {
+                state.file_own_word(&record);
+                state.note_takeover(peer, record.contact.address, record.rank.takeover);
+            }
+            Ok(record)
+        })
+    }
+
+    fn take_record_as_claim(self: &Arc<Self>, record: &Record) {
+        let (peer, address) = (record.identity, record.contact.address);
+        let claimed = Location { address, takeover: record.rank.takeover };
+        let is_news = self.directory.state().is_news(peer, address);
+        let mut visits = self.visits.lock();
+        if is_news
+            && !visits.checking.contains(&(peer, address))
+            && visits.claims.admit(peer, claimed, Instant::now())
+        {
+            visits.checking.insert((peer, address));
+            let this = self.clone();
+            tokio::spawn(async move {
+                this.check_record(peer, claimed).await;
+                if !this.directory.state().is_news(peer, address) {
+                    this.visits.lock().claims.note_move(&peer);
+                }
+            });
+        }
+    }
+
+    /// Publishes what records have changed, tells all members when this node's own is news to them, and
+    /// asks those whose records name addresses that are not proved.
+    pub(super) async fn keep_records(self: &Arc<Self>) {
+        let (mut told, mut tasks) = (None, JoinSet::new());
+        loop {
+            while tasks.try_join_next().is_some() {}
+            self.directory.publish_book();
+            if self.directory.is_joined() && self.directory.state().role != Role::Spare {
+                let mut due = self.directory.state().take_unproved(Instant::now());
+                let mut peers = Vec::from_iter(due.iter().map(|it| (it.0, it.1)));
+                if self.is_own_record_news(&mut told) {
+                    let asked: HashSet<_> = peers.iter().copied().collect();
+                    peers
+                        .extend(self.peers_by_stake().into_iter().filter(|it| !asked.contains(it)));
+                }
+                due.retain(|it| it.2);
+                if !peers.is_empty() {
+                    tasks.spawn(self.clone().visit_or_greet(peers, due));
+                }
+            }
+            sleep(PUBLISH_GAP).await;
+            _ = timeout(LOOK_GAP, self.directory.book_changed.notified()).await;
+        }
+    }
+
+    /// A member that has left notes unanswered before may be flooded with them, so it is greeted too.
+    async fn visit_or_greet(
+        self: Arc<Self>,
+        peers: Vec<(PublicKey, SocketAddr)>,
+        asked_before: Vec<(PublicKey, SocketAddr, bool)>,
+    ) {
+        let silent: HashSet<_> = self.visit_all(peers).await.into_iter().collect();
+        let mut greetings = JoinSet::new();
+        for (peer, address, _) in
+            asked_before.into_iter().filter(|it| silent.contains(&(it.0, it.1)))
+        {
+            if greetings.len() >= BURST {
+                greetings.join_next().await;
+            }
+            let this = self.clone();
+            greetings.spawn(async move { this.follow_report(peer, address).await });
+        }
+        greetings.join_all().await;
+    }
+
+    /// A plain restart is no news, or each would cost a note to every member. `told` is what this node
+    /// last told them all.
+    fn is_own_record_news(&self, told: &mut Option<(PublicKey, Contact)>) -> bool {
+        let Some(own) = self.directory.own_record() else { return false };
+        let (mut state, now) = (self.directory.state(), Some((own.identity, own.contact.clone())));
+        let is_news = *told != now
+            && (!state.is_located_by(&own)
+                || state.book.has_other_contact(&own)
+                || self.visits.lock().is_sought_elsewhere);
+        if is_news {
+            (*told, state.tenure.has_told_all) = (now, true);
+        }
+        is_news
+    }
+}

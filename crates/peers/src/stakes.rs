@@ -1,0 +1,52 @@
+//! The stakes of the epochs around the tip, from which a node without a peer list makes its own.
+
+use std::collections::BTreeMap;
+
+use keelway_signature::PublicKey;
+
+use crate::list::{Peer, PeerList, StakeChange};
+use crate::upload::Upload;
+
+/// Who may be a member, and with what stake. A key with a stake of 0 gets fragments and never relays.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Stakes {
+    /// By first slot. The first also holds for earlier slots, and the last for later ones.
+    epochs: BTreeMap<u64, BTreeMap<PublicKey, u64>>,
+    /// A slot of the epoch by whose stakes the word of peers is weighed.
+    present: u64,
+}
+
+impl Stakes {
+    /// Takes the first epochs, as many as a list can have. The tip is in the same epoch as `present`.
+    pub fn new(mut epochs: BTreeMap<u64, BTreeMap<PublicKey, u64>>, present: u64) -> Self {
+        while epochs.len() > PeerList::MOST_CHANGE_SLOTS {
+            epochs.pop_last();
+        }
+        Self { epochs, present }
+    }
+
+    /// Whether no epoch is known.
+    pub fn is_empty(&self) -> bool {
+        self.epochs.is_empty()
+    }
+
+    /// Whether any of the epochs names `key`.
+    pub fn names(&self, key: &PublicKey) -> bool {
+        self.epochs.values().any(|stakes| stakes.contains_key(key))
+    }
+
+    /// The list of these `members`. It has no addresses, since each must first prove its key.
+    pub(crate) fn list_of(&self, members: BTreeMap<PublicKey, Upload>) -> Option<PeerList> {
+        let line = |(identity, upload)| {
+            let change = |(number, (&first_slot, stakes)): (usize, (_, &BTreeMap<_, u64>))| {
+                let from_slot = if number == 0 { 0 } else { first_slot };
+                StakeChange { from_slot, stake: stakes.get(&identity).copied() }
+            };
+            let mut stakes = Vec::from_iter(self.epochs.iter().enumerate().map(change));
+            stakes.extend(self.is_empty().then_some(StakeChange { from_slot: 0, stake: None }));
+            Peer { identity, address: Peer::UNKNOWN, stakes: stakes.into(), upload }
+        };
+        let lines = members.into_iter().take(PeerList::MOST_PEERS).map(line).collect();
+        Some(PeerList::new(lines).ok()?.weighed_at(self.present))
+    }
+}

@@ -1,0 +1,33 @@
+//! The decoders of records, notes and the calls for records.
+#![no_main]
+
+use keelway_fragment::Keypair;
+use keelway_peers::Message;
+use keelway_peers::net::{Mailbox, Note, Page, Query, Record, RecordError, UncheckedRecord};
+
+const CHAIN: u16 = 7;
+
+libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
+    if let Ok(record) = UncheckedRecord::parse(bytes) {
+        assert!(record.bytes() == bytes && bytes.len() <= Record::MAX_BYTES);
+        assert_eq!(record.check(CHAIN), Err(RecordError::Forged));
+
+        // A member can sign anything.
+        let key = Keypair::from_seed([1; 32]);
+        let fields = [&key.public().0, &bytes[96..]].concat();
+        let text = [&b"keelway record of a member 1"[..], &CHAIN.to_le_bytes(), &fields].concat();
+        let signed = [&key.sign(&text)[..], &fields].concat();
+        let record = UncheckedRecord::parse(&signed).unwrap().check(CHAIN).unwrap();
+        let again = Record::sign(record.contact.clone(), (record.issued, record.rank), &key, CHAIN);
+        assert!(fields.starts_with(&again.unwrap().bytes()[64..]));
+    }
+    if let Some((note, signature)) = Note::parse(bytes) {
+        assert!(Mailbox::default().offer(bytes) && !note.is_signed(&signature, CHAIN));
+    }
+    if let Some(query) = Query::decode(bytes) {
+        assert_eq!(query.encode(), bytes);
+    }
+    if let Some(page) = Page::decode(bytes) {
+        assert_eq!(page.encode(), bytes);
+    }
+});

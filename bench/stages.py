@@ -5,7 +5,7 @@
     bench/stages.py lone:20
 
 The stamps are those of crates/stamps. The slowest 1% are the sets that took longest in all, so each
-column adds up to its total.
+column adds up to its total. An early range skips the disk, so its "submitted" is when it was sequenced.
 """
 
 import argparse
@@ -42,7 +42,7 @@ def read_stamps(folder: Path) -> Stamps:
     return stamps
 
 
-def timelines(stamps: Stamps) -> list[list[int]]:
+def timelines(stamps: Stamps, is_early: bool) -> list[list[int]]:
     """For each delivered honest set, when it was sent and when it passed each row."""
     commits = sorted((time, key) for key, time in stamps[SUBMITTED].items())
     # A set can't pass a stage before all earlier sets of its slot have.
@@ -52,7 +52,10 @@ def timelines(stamps: Stamps) -> list[list[int]]:
         try:
             submitted, commit = commits[bisect_left(commits, (stamps[SEQUENCED][key],))]
             own = [stamps[stage][key] for stage in (SENT, READ, RECOVERED)]
-            own += [submitted, stamps[DURABLE][commit], stamps[HANDED][key], stamps[HELD][key]]
+            own += (
+                [stamps[SEQUENCED][key]] * 2 if is_early else [submitted, stamps[DURABLE][commit]]
+            )
+            own += [stamps[HANDED][key], stamps[HELD][key]]
         except (KeyError, IndexError):
             continue
         latest[key[0]] = [max(pair) for pair in zip(latest[key[0]], own, strict=True)]
@@ -92,7 +95,7 @@ def measure(args: argparse.Namespace, name: str) -> tuple[dict[str, Any], str]:
         os.environ["KEELWAY_STAMPS"] = folder
         report = run_build(args, name, args.request)
         stamps = read_stamps(Path(folder))
-    sets = timelines(stamps)
+    sets = timelines(stamps, args.request.startswith("early"))
     if not sets:
         counts = [len(stamps[stage]) for stage in range(SENT, HELD + 1)]
         sys.exit(f"{name}: no set has every stamp {counts}; build with --features stamps")

@@ -18,6 +18,9 @@ const STEP_BYTES: usize = 256 << 10;
 const RECORD_MEMORY_BYTES: usize = 1024;
 /// Records that wait may push this part of the log out.
 const MOST_OF_LOG_ONE_IN: u64 = 8;
+const LOOK_FOR_FILE_EVERY: Duration = Duration::from_micros(500);
+/// After this the ledger waits for the file, or makes it, and so learns what is wrong with the disk.
+const FILE_PATIENCE: Duration = Duration::from_secs(2);
 
 /// Who reads the ledger now.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -38,6 +41,9 @@ pub(crate) struct Ahead {
     /// When the last call left something for the next.
     due: Option<Duration>,
     pub last_commit: Duration,
+    /// Since when the next commit has lacked its segment's file, and when to ask again.
+    lacks_file_since: Option<Duration>,
+    pub next_look_for_file: Duration,
 }
 
 impl Ledger {
@@ -69,7 +75,7 @@ impl Ledger {
             self.journal.log.close_commit();
             self.start_segment_if_due();
         }
-        self.sequencer.pace_backlog();
+        self.pace_by_load(shared, now);
         let reports_due = self.exchange(shared, now, true, |ledger, bytes| {
             bytes < STEP_BYTES && !ledger.commit_is_due()
         });
@@ -93,6 +99,21 @@ impl Ledger {
             && self.undurable_memory_bytes() < ahead.most_memory_bytes
             && (log.undurable_bytes() as u64) < self.log_options.limit_bytes / MOST_OF_LOG_ONE_IN
             && !log.is_far_over_limit()
+    }
+
+    /// Whether the next commit starts a segment whose file is still being made. Beginning it would wait for the disk.
+    pub(crate) fn awaits_file(&mut self, now: Now) -> bool {
+        let lacks_file = self.pace.ahead.audience != Audience::Durable
+            && self.has_unwritten()
+            && !self.journal.log.try_take_file();
+        let ahead = &mut self.pace.ahead;
+        let since = ahead.lacks_file_since.take().unwrap_or(now.monotonic);
+        let awaits = lacks_file && now.monotonic < since + FILE_PATIENCE;
+        if awaits {
+            ahead.lacks_file_since = Some(since);
+            ahead.next_look_for_file = now.monotonic + LOOK_FOR_FILE_EVERY;
+        }
+        awaits
     }
 
     /// The monotonic time until which the unwritten records wait for others to share their commit.

@@ -122,7 +122,10 @@ impl Ledger {
         Ok(())
     }
 
-    fn unless_full<T>(&mut self, outcome: Result<T, LogError>) -> Result<Option<T>, LedgerError> {
+    pub(crate) fn unless_full<T>(
+        &mut self,
+        outcome: Result<T, LogError>,
+    ) -> Result<Option<T>, LedgerError> {
         self.is_retrying = outcome.as_ref().is_err_and(LogError::is_temporary);
         if self.is_retrying { Ok(None) } else { Ok(Some(outcome?)) }
     }

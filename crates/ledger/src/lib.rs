@@ -8,6 +8,7 @@ mod cache_loan;
 mod checkpoint;
 mod commit;
 mod ledger;
+mod load;
 mod notices;
 mod overlap;
 mod pipeline;

@@ -11,6 +11,7 @@ use keelway_types::{Command, Now, Report, SlotLength, WindowState};
 
 use crate::ahead::{Ahead, Audience};
 use crate::cache_loan::CacheLoan;
+use crate::load::Load;
 use crate::overlap::Overlap;
 use crate::waiting::Waiting;
 use crate::{Ledger, LedgerError, Logged};
@@ -89,6 +90,7 @@ pub(crate) struct Pace {
     last_sync_time: Duration,
     reports_due: Option<Duration>,
     waiting: Waiting,
+    load: Load,
     overlap: Overlap,
     pub cache_loan: CacheLoan,
     pub ahead: Ahead,
@@ -96,6 +98,8 @@ pub(crate) struct Pace {
     /// The log's durable end after the last step, and when to seal it if that is still to do.
     end: Position,
     seal_due: Option<Duration>,
+    /// The end of the last seal that another thread wrote.
+    sealed_end: Position,
 }
 
 /// What [`Ledger::begin`] has done.
@@ -153,15 +157,15 @@ impl Ledger {
         window: impl FnOnce(&Self) -> W,
         now: Now,
     ) -> Result<Begun, LedgerError> {
-        if self.is_retrying || now.monotonic < self.next_commit() {
+        if self.is_retrying || now.monotonic < self.next_commit() || self.awaits_file(now) {
             // Reports keep their fair order while they wait in the owner's queue.
             self.pace.reports_due = Some(Duration::ZERO);
             self.exchange(shared, now, true, |_, _| false);
             return Ok(Begun::default());
         }
-        let bytes_per_us = self.pace.slot_length.scale(STEP_BYTES_PER_SYNC_US) as usize;
+        let usual_bytes_per_us = self.pace.slot_length.scale(STEP_BYTES_PER_SYNC_US);
+        let bytes_per_us = self.pace_by_load(shared, now).max(usual_bytes_per_us) as usize;
         let most = self.pace.last_sync_time.as_micros() as usize * bytes_per_us;
-        self.sequencer.pace_backlog();
         let has_room = !self.log().is_far_over_limit() && !self.log().has_closed_commit();
         self.pace.reports_due = self.exchange(shared, now, true, |ledger, bytes| {
             has_room && bytes < most.max(LEAST_STEP_BYTES) && !ledger.commit_is_due()
@@ -182,7 +186,10 @@ impl Ledger {
         let overlaps = self.log().commits_in_flight() > 0
             || self.pace.ahead.audience != Audience::Durable
             || (self.pace.overlap.is_on(now.monotonic) && self.log().may_overlap());
-        let write = self.begin_commit(now)?;
+        let write = match self.begin_commit(now)? {
+            None if self.pace.ahead.audience != Audience::Durable => self.begin_seal_if_due(now)?,
+            write => write,
+        };
         if write.is_some() && overlaps {
             self.pace.overlap.last_begun = now.monotonic;
             self.pace.ahead.last_commit = now.monotonic;
@@ -190,6 +197,14 @@ impl Ledger {
         }
         self.exchange(shared, now, true, |_, _| false);
         Ok(Begun { write, overlaps, ticked: ticked.filter(|_| !self.is_retrying) })
+    }
+
+    /// Sets the pace of backlogs, and returns the bytes a microsecond that the load calls for.
+    pub(crate) fn pace_by_load(&mut self, shared: &Shared, now: Now) -> u64 {
+        let cost_bytes = self.sequencer.counters().arrived_cost_bytes;
+        let bytes_per_us = self.pace.load.measure(shared, cost_bytes, now.monotonic);
+        self.sequencer.pace_backlog(bytes_per_us);
+        bytes_per_us
     }
 
     /// [Ticks](Ledger::tick), but spares the slots whose work still waits at the owner. Returns the window
@@ -226,7 +241,7 @@ impl Ledger {
             sync_time = sync_time.max(finished.sync_time);
         })?;
         self.note_end(now);
-        if self.journal.appended.is_empty() {
+        if self.journal.appended.is_empty() && self.pace.ahead.audience == Audience::Durable {
             self.seal_if_due(now)?;
         }
         Ok(Durable { logged: self.take_durable(), sync_time })
@@ -235,8 +250,26 @@ impl Ledger {
     fn note_end(&mut self, now: Now) {
         let end = self.log().reader().end();
         if std::mem::replace(&mut self.pace.end, end) != end {
-            self.pace.seal_due = Some(now.monotonic + SEAL_AFTER);
+            self.pace.seal_due =
+                (end != self.pace.sealed_end).then_some(now.monotonic + SEAL_AFTER);
         }
+    }
+
+    /// Early ranges must not wait for a seal, so it is a commit like any other.
+    fn begin_seal_if_due(&mut self, now: Now) -> Result<Option<CommitWrite>, LedgerError> {
+        let is_idle = self.journal.appended.is_empty() && self.log().commits_in_flight() == 0;
+        if !is_idle || self.is_retrying || self.pace.seal_due.is_none_or(|due| now.monotonic < due)
+        {
+            return Ok(None);
+        }
+        // A segment's checkpoint may be pending, which then needs a seal of its own.
+        let is_empty = self.log().pending_bytes() == 0;
+        let begun = self.journal.log.begin_commit();
+        self.pace.seal_due = None;
+        if is_empty {
+            self.pace.sealed_end = self.log().end_in_flight();
+        }
+        self.unless_full(begun)
     }
 
     fn seal_if_due(&mut self, now: Now) -> Result<(), LedgerError> {
@@ -262,7 +295,7 @@ impl Ledger {
                 .filter(|_| self.log().may_overlap())
                 .unwrap_or(Duration::MAX),
         };
-        is_free.max(self.commit_put_off_until())
+        is_free.max(self.commit_put_off_until()).max(self.pace.ahead.next_look_for_file)
     }
 
     /// The monotonic time by which the next step is due, unless a new report comes or a write ends first.

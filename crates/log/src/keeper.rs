@@ -59,6 +59,8 @@ pub struct Spare {
 pub struct Keeper {
     work: Arc<Work>,
     worker: Task<Worker>,
+    /// The last segment whose file [`Self::try_take_spare`] has lacked.
+    asked_for: Option<u64>,
 }
 
 struct Work {
@@ -124,7 +126,7 @@ impl Keeper {
         let (limit_bytes, next_removal) = (options.full_bytes(), Duration::ZERO);
         let worker =
             Worker { work: work.clone(), gauge, saved_peak_bytes, limit_bytes, next_removal };
-        Ok(Self { work, worker: Task::new(worker, |worker| worker.step(true)) })
+        Ok(Self { work, worker: Task::new(worker, |worker| worker.step(true)), asked_for: None })
     }
 
     pub fn assign(&mut self, chore: Chore) {
@@ -162,6 +164,21 @@ impl Keeper {
         }
         self.check()?;
         self.work.take_spare(segment)
+    }
+
+    /// Like [`Self::take_spare`], but it never waits. If the file is not there, it has it made.
+    pub fn try_take_spare(&mut self, segment: u64) -> Option<Spare> {
+        let mut making = self.work.making.try_lock()?;
+        let Some(spare) = self.work.spare.lock().clone() else {
+            drop(making);
+            if self.asked_for.replace(segment) != Some(segment)
+                && self.work.folder.disk.allows_threads()
+            {
+                self.assign(Chore::Prepare { segment, fill: false });
+            }
+            return None;
+        };
+        Some(self.work.hand_over(spare, segment, &mut making))
     }
 
     /// Frees so much of the spare's end, unless that leaves under half a segment. Returns whether it did.
@@ -290,11 +307,14 @@ impl Work {
 
     fn take_spare(&self, segment: u64) -> Result<Spare, LogError> {
         let mut making = self.making.lock();
-        let Spare { file, size } = self.prepare(segment)?;
+        Ok(self.hand_over(self.prepare(segment)?, segment, &mut making))
+    }
+
+    fn hand_over(&self, Spare { file, size }: Spare, segment: u64, making: &mut Making) -> Spare {
         // The first commit's sync covers the zeros.
         let size = making.filling.take().map_or(size, |filling| filling.offset.max(size));
         (making.taken_below, *self.spare.lock()) = (segment + 1, None);
-        Ok(Spare { file, size })
+        Spare { file, size }
     }
 
     /// Makes the next write of the filling, if there is one, and returns the pause after it.

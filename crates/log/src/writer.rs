@@ -56,7 +56,7 @@ pub struct Log {
     most_unmeasured_segments: u64,
     /// With the commits in flight.
     newest: Option<Segment>,
-    /// The file for a started segment, while its first commit meets a full disk.
+    /// The file for a started segment, until its first commit begins.
     starting_file: Option<Spare>,
     spare: SparePlan,
     /// The size of the last checkpoint that this writer was given.

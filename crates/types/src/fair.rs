@@ -293,21 +293,29 @@ impl<T> FairQueue<T> {
 
 /// Limits work to what the slowest consumer absorbs beside the live slots. Costs are in bytes.
 #[derive(Default)]
-pub struct Pace(LeakyBucket);
+pub struct Pace {
+    bucket: LeakyBucket,
+    raised_bytes_per_us: u64,
+}
 
 impl Pace {
     const BYTES_PER_US: u64 = 600;
     /// How far work that no packets paid for may run ahead: 3 MB.
     pub const SPARE_BURST: Duration = Duration::from_millis(5);
 
+    /// Lets work go at this rate from now on, if that is above the usual one.
+    pub fn raise_to(&mut self, bytes_per_us: u64) {
+        self.raised_bytes_per_us = bytes_per_us;
+    }
+
     /// Counts work of this cost.
     pub fn charge(&mut self, bytes: usize, now: Duration) {
-        let time = Duration::from_nanos(bytes as u64 * 1000 / Self::BYTES_PER_US);
-        self.0.charge(time, now);
+        let bytes_per_us = Self::BYTES_PER_US.max(self.raised_bytes_per_us);
+        self.bucket.charge(Duration::from_nanos(bytes as u64 * 1000 / bytes_per_us), now);
     }
 
     /// From when more may go, if it may be `burst` ahead.
     pub fn due(&self, burst: Duration) -> Duration {
-        self.0.due(burst)
+        self.bucket.due(burst)
     }
 }

@@ -96,6 +96,20 @@ fn a_backlog_catches_up_with_five_times_full_load() {
 }
 
 #[test]
+fn small_sets_at_112_000_a_second_wait_only_for_the_late_ones_before_them() {
+    const PACKETS_PER_MS: usize = 896;
+    let mut rig = Rig::with(Setup { window: at(TIP), ..Setup::default() });
+    let sets = (0..6).flat_map(|slot| block(TIP + 2 * slot, &[SMALL; 10_000]));
+    let mut sets = Vec::from_iter(sets);
+    // One set in every 2,000 comes 18 ms late, so nearly all go through the backlog.
+    sets.chunks_mut(2_000).for_each(|sets| sets.rotate_left(1));
+    let packets = everything(&sets);
+    let commits = run(&mut rig, packets.len() / PACKETS_PER_MS + 15, &[(&packets, PACKETS_PER_MS)]);
+    let events = commits.iter().flatten();
+    assert_eq!(events.filter(|it| matches!(it, Event::Range { .. })).count(), sets.len());
+}
+
+#[test]
 fn a_backlog_of_scattered_sets_goes_no_faster_than_a_disk_reads_them() {
     let released = |(shuffle, is_on_disk, is_busy): (bool, bool, bool)| {
         let mut rig = Rig::with(Setup { window: at(TIP), ..Setup::default() });

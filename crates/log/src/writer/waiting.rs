@@ -31,6 +31,16 @@ impl Log {
         if is_new_log { 0 } else { self.open_commit().start.segment() + 1 }
     }
 
+    /// Takes the file for the segment that the next commit starts, if it starts one. Returns false if that
+    /// file is still being made, so that [`Self::begin_commit`] would wait for the disk.
+    pub fn try_take_file(&mut self) -> bool {
+        if self.is_starting_segment() && self.starting_file.is_none() {
+            self.starting_file = self.keeper.try_take_spare(self.pending.start.segment());
+            return self.starting_file.is_some() || !self.folder.disk.allows_threads();
+        }
+        true
+    }
+
     /// The last segment that must go if all closed commits are to fit within the limit.
     pub(super) fn last_segment_to_make_way(&self) -> Option<u64> {
         (self.has_closed_commit() && !self.sealed_sizes.is_empty()).then_some(())?;

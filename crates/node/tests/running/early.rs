@@ -1,6 +1,7 @@
 //! Followers that take ranges before they are durable.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
 
 use keelway_log::SimDisk;
 use keelway_node::proto::{self, FollowBatch, Inventory};
@@ -85,6 +86,24 @@ async fn ranges_pass_a_hung_write_and_their_blocks_wait_for_it() {
     drop((early, durable, newcomer));
     let node = rig.start_on(Some(SlowDisk::open(rig.folder.path(), device)));
     Validator::new(&node, false).read_block(&blocks[1]).await;
+}
+
+#[tokio::test]
+#[expect(clippy::await_holding_lock, reason = "the lock is what stalls the disk")]
+async fn ranges_pass_the_hung_seal_of_an_idle_log() {
+    let (rig, device) = (Rig::new(2), Arc::new(Device::default()));
+    let node = rig.start_on(Some(SlowDisk::open(rig.folder.path(), device.clone())));
+    let (mut early, [first, second]) =
+        (early_follower(&node).await, [TIP - 1, TIP].map(|slot| rig.block(slot, 3)));
+    rig.send(&node, &first.fragments());
+    early.read_block(&first).await;
+    let _hang = device.gate.lock();
+    // On a machine that has paused for half a second, the seal is already written.
+    let since = std::time::Instant::now();
+    wait_for(&node, |_| device.in_flight.load(SeqCst) > 0 || since.elapsed().as_secs() > 5);
+    rig.send(&node, &second.fragments());
+    early.read_ranges(TIP, 3).await;
+    assert_eq!(early.has.blocks.len(), 1);
 }
 
 #[tokio::test]

@@ -30,17 +30,15 @@ const JOINED_READ_BYTES: usize = 256 << 10;
 const BYTES_PER_READ_US: usize = 200;
 /// How far a slot whose packets pay may run ahead of the pace: 23 MB, of which dear slots may have taken 3.
 const PAID_BURST: Duration = Duration::from_millis(38);
-/// The most recent packets that a [`FairQueue`](keelway_types::FairQueue) counts at 250,000 a second.
-const FULL_LOAD_PACKETS: usize = 50_000;
 /// Covers the live ranges between two releases.
 const MOST_LIVE_SHARE: usize = 1 << 20;
 /// The backlog is looked at again when this much more may be released.
 const LEAST_RELEASE: Duration = Duration::from_millis(1);
 
 impl Sequencer {
-    /// Limits the backlog's rate from now on. A replay has no use for that.
-    pub fn pace_backlog(&mut self) {
-        self.pace.get_or_insert_default();
+    /// Limits the backlog's rate from now on, to the usual pace or to this one if it is higher. A replay has no use for that.
+    pub fn pace_backlog(&mut self, bytes_per_us: u64) {
+        self.pace.get_or_insert_default().raise_to(bytes_per_us);
     }
 
     /// Settles, and releases a fair share of the backlog. Call it before each commit.
@@ -91,6 +89,12 @@ impl Sequencer {
         self.pace.is_none() || self.backlog.cost_per_packet(slot) <= PRICE
     }
 
+    pub(super) fn note_arrival(&mut self, bytes: usize, packets: usize) {
+        if (bytes + EVENT_BYTES) as f32 <= packets as f32 * PRICE {
+            self.counters.arrived_cost_bytes += (bytes + self.event_cost()) as u64;
+        }
+    }
+
     pub(super) fn event_cost(&self) -> usize {
         EVENT_BYTES + self.open_slots * OPEN_SLOT_BYTES
     }
@@ -118,10 +122,8 @@ impl Sequencer {
         self.pace.as_ref().is_some_and(|pace| pace.due(2 * Pace::SPARE_BURST) > now)
     }
 
-    /// Past full load the pace rises with the packets, or a backlog would never catch up with them.
     fn charge_pace(&mut self, cost: usize, now: Duration) {
-        let packets = self.backlog.packets(0).1.max(FULL_LOAD_PACKETS);
-        self.pace.iter_mut().for_each(|pace| pace.charge(cost * FULL_LOAD_PACKETS / packets, now));
+        self.pace.iter_mut().for_each(|pace| pace.charge(cost, now));
     }
 
     /// Releases ranges while `may_go`, given how many went and the next one's start, unless the slot

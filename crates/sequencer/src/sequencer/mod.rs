@@ -99,6 +99,8 @@ pub struct SequencerCounters {
     pub drops: u64,
     /// About what the log has taken of slots behind the regular window.
     pub filled_bytes: u64,
+    /// What a consumer must read for the sets that their own packets have paid for.
+    pub arrived_cost_bytes: u64,
 }
 
 /// Turns the owners' reports into records. See the [crate] docs.
@@ -185,6 +187,7 @@ impl Sequencer {
                 Report::Recovered { set, repaired, received_unix } => {
                     let packets = if is_saved_up { 1 } else { set.coding().shape.k };
                     self.backlog.credit(set.key().slot, packets.into());
+                    self.note_arrival(set.payload_len(), packets.into());
                     self.take_whole(&set, repaired, received_unix, turn);
                 }
                 Report::SavedUp { .. } => is_saved_up = true,

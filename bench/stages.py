@@ -5,7 +5,8 @@
     bench/stages.py lone:20
 
 The stamps are those of crates/stamps. The slowest 1% are the sets that took longest in all, so each
-column adds up to its total. An early range skips the disk, so its "submitted" is when it was sequenced.
+column adds up to its total. An early range skips the disk, so its "submitted" is when it was
+sequenced.
 """
 
 import argparse

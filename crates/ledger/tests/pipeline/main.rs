@@ -1,5 +1,6 @@
 //! The owners, the sequencer and the log together, on a simulated disk and clock.
 
+mod ahead;
 mod conflicts;
 mod copies;
 mod data_alone;

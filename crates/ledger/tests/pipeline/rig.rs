@@ -106,6 +106,8 @@ pub fn from_network(bytes: &[u8]) -> Packet<'_> {
 pub struct Setup {
     pub memory: MemoryLimits,
     pub log_bytes: u64,
+    /// `None` for the size that suits the log.
+    pub segment_bytes: Option<u64>,
     pub window: Window,
     pub relay: Option<RelayFilter>,
 }
@@ -113,7 +115,7 @@ pub struct Setup {
 impl Default for Setup {
     fn default() -> Self {
         let (memory, window) = (MemoryLimits::default(), Window::EVERYTHING);
-        Self { memory, log_bytes: 1 << 30, window, relay: None }
+        Self { memory, log_bytes: 1 << 30, segment_bytes: None, window, relay: None }
     }
 }
 
@@ -145,7 +147,9 @@ fn start_on(disk: Arc<dyn Disk>, seed: u64, setup: &Setup, now: Now) -> Pipeline
 }
 
 pub fn ledger_settings(setup: &Setup, mark: u64) -> LedgerSettings {
-    LedgerSettings { log: Options::new(CHAIN, setup.log_bytes), memory: setup.memory, mark }
+    let mut log = Options::new(CHAIN, setup.log_bytes);
+    log.segment_bytes = setup.segment_bytes.unwrap_or(log.segment_bytes);
+    LedgerSettings { log, memory: setup.memory, mark }
 }
 
 pub fn owner_settings(setup: &Setup) -> PipelineSettings {

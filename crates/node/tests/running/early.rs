@@ -1,13 +1,14 @@
 //! Followers that take ranges before they are durable.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering::SeqCst;
+use std::time::Duration;
 
+use keelway_client::Client;
 use keelway_log::SimDisk;
 use keelway_node::proto::{self, FollowBatch, Inventory};
 use keelway_node::settings::{MemoryPlan, Size};
 use keelway_node::{Follower, Node};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::rig::{Block, PATIENCE, Rig, TIP, wait_for};
 use crate::slow_disk::{Device, SlowDisk};
@@ -89,24 +90,6 @@ async fn ranges_pass_a_hung_write_and_their_blocks_wait_for_it() {
 }
 
 #[tokio::test]
-#[expect(clippy::await_holding_lock, reason = "the lock is what stalls the disk")]
-async fn ranges_pass_the_hung_seal_of_an_idle_log() {
-    let (rig, device) = (Rig::new(2), Arc::new(Device::default()));
-    let node = rig.start_on(Some(SlowDisk::open(rig.folder.path(), device.clone())));
-    let (mut early, [first, second]) =
-        (early_follower(&node).await, [TIP - 1, TIP].map(|slot| rig.block(slot, 3)));
-    rig.send(&node, &first.fragments());
-    early.read_block(&first).await;
-    let _hang = device.gate.lock();
-    // On a machine that has paused for half a second, the seal is already written.
-    let since = std::time::Instant::now();
-    wait_for(&node, |_| device.in_flight.load(SeqCst) > 0 || since.elapsed().as_secs() > 5);
-    rig.send(&node, &second.fragments());
-    early.read_ranges(TIP, 3).await;
-    assert_eq!(early.has.blocks.len(), 1);
-}
-
-#[tokio::test]
 async fn ranges_pass_a_full_disk_until_memory_is_short_and_say_that_it_stalls() {
     let (mut rig, disk) = (Rig::new(2), SimDisk::new(1));
     rig.disk = Some(disk.clone());
@@ -156,4 +139,32 @@ async fn a_version_that_a_crash_took_is_not_spliced_with_the_leaders_other() {
         let verdicts = [format!("abandoned as diverged {TIP}"), format!("block {TIP}")];
         assert_eq!(early.has.verdicts, verdicts);
     }
+}
+
+#[tokio::test]
+async fn a_client_leaves_a_node_whose_early_ranges_go_on_without_a_block() {
+    let (mut stuck, sound, disk) = (Rig::new(2), Rig::new(2), SimDisk::new(1));
+    stuck.disk = Some(disk.clone());
+    let (nodes, block) = ([stuck.start(), sound.start()], stuck.block(TIP, 600));
+    nodes[1].submit_fragments(block.fragments()).await.unwrap();
+    let [first, second] = [&stuck, &sound].map(|rig| Client::for_data_dir(&rig.settings.data_dir));
+    let list = Inventory::from_slot(TIP).early(true);
+    let mut follower = first.or(second).follow(list.clone());
+    let mut has = consumer::Consumer { list, ..Default::default() };
+    has.take(follower.next_batch().await.unwrap().events);
+    nodes[0].flush().await.unwrap();
+    disk.set_capacity(Some(disk.used_bytes()));
+
+    // The first node is never silent for long, and never gets the last set.
+    for set in &block.sets[..599] {
+        stuck.send(&nodes[0], &set.fragments);
+        let quiet_at = Instant::now() + Duration::from_millis(100);
+        while let Ok(batch) = timeout_at(quiet_at, follower.next_batch()).await {
+            has.take(batch.unwrap().events);
+        }
+        if let Some((_, bytes)) = has.blocks.get(&(TIP, block.id())) {
+            return assert!(*bytes == block.bytes);
+        }
+    }
+    panic!("the client stayed with the node that can't log");
 }

@@ -35,7 +35,7 @@ pub fn hash_many(prefix: &Prefix, bodies: &[&[u8]], digests: &mut [Digest]) {
     let prefix = load_start(prefix);
     let mut groups = bodies.chunks(LANES).peekable();
     let prefetch = |group: &[&[u8]], block: usize| {
-        group.iter().for_each(|body| prefetch_line(body, block * BLOCK_BYTES))
+        group.iter().for_each(|&body| prefetch_line(body, block * BLOCK_BYTES))
     };
     (0..BLOCKS_AHEAD).for_each(|block| prefetch(groups.peek().unwrap_or(&&[][..]), block));
     for digests in digests.chunks_mut(LANES) {

@@ -652,6 +652,19 @@ async fn the_client_says_invalid_only_if_the_node_has_taken_nothing() {
     }
 }
 
+#[tokio::test]
+async fn a_stream_of_sets_arrives_whole_and_a_bad_one_makes_it_partly_taken() {
+    let (_folder, socket, client) = socket();
+    let running = Running::ready(&socket, &TestNode::new(ROOMY_BYTES));
+    let sets = (0..100).map(|number| vec![Bytes::from(vec![number; 1228]); 64]);
+    client.submit_sets(futures_util::stream::iter(sets.clone())).await.unwrap();
+    let mut taken = running.host.submitted.lock().unwrap().clone();
+    taken.sort();
+    assert!(taken.into_iter().eq(sets.clone().flatten()));
+    let with_bad = futures_util::stream::iter(sets.chain([vec![Bytes::new()]]));
+    assert_eq!(refusal(client.submit_sets(with_bad).await).name(), "partly_taken");
+}
+
 fn fragments_of(bytes: usize) -> proto::SubmitFragmentsRequest {
     proto::SubmitFragmentsRequest { fragments: vec![Bytes::from(vec![1; 1200]); bytes / 1200] }
 }

@@ -35,6 +35,7 @@ use std::{
 use bytes::Bytes;
 pub use events::Events;
 pub use follower::Follower;
+use futures_util::{Stream, StreamExt, TryStreamExt, stream};
 pub use history::History;
 use history::{Assembly, cut_short};
 use hyper_util::rt::TokioIo;
@@ -50,6 +51,10 @@ use tonic::transport::{Channel, Endpoint};
 
 /// How much the node may send ahead of the reader: 80 ms of the largest blocks.
 const RECEIVE_WINDOW_BYTES: u32 = 8 << 20;
+/// Sets that are ready together share a request of up to about 1 MB.
+const SETS_PER_REQUEST: usize = 12;
+/// One is being sent, one checked and one filed.
+const REQUESTS_IN_FLIGHT: usize = 3;
 /// Lets a whole batch travel as one HTTP/2 frame.
 const LARGEST_FRAME_BYTES: u32 = 2 << 20;
 /// For a submission that takes several requests. Each stays well under 4 MB.
@@ -214,6 +219,29 @@ impl Client {
             })?;
         }
         Ok(())
+    }
+
+    /// The same for a block that is still being made. Each item is a set's fragments.
+    ///
+    /// It sends each set as it comes, and does not wait for the node's answer to the last. That is several
+    /// times as fast as a call for each. A bad fragment gives [`Refusal::PartlyTaken`], since other sets
+    /// may have been taken.
+    pub async fn submit_sets(&self, sets: impl Stream<Item = Vec<Bytes>>) -> Result<(), Error> {
+        let node = self.connect().await?;
+        let requests = sets.ready_chunks(SETS_PER_REQUEST).flat_map(|sets| {
+            let fragments = sets.concat();
+            let parts = fragments.chunks(FRAGMENTS_PER_REQUEST).map(<[_]>::to_vec);
+            stream::iter(Vec::from_iter(parts))
+        });
+        let answers = requests.map(|fragments| {
+            let mut node = node.clone();
+            async move { node.submit_fragments(proto::SubmitFragmentsRequest { fragments }).await }
+        });
+        let answers = answers.buffer_unordered(REQUESTS_IN_FLIGHT).map_ok(drop);
+        answers.try_collect().await.map_err(|status: tonic::Status| match status.into() {
+            Error::Refused(Refusal::Invalid(why)) => Error::Refused(Refusal::PartlyTaken(why)),
+            error => error,
+        })
     }
 
     /// Sets the window's tip. `None` hands it back to the clock.

@@ -7,7 +7,10 @@ use bytes::Bytes;
 use keelway_signature::Check;
 use twox_hash::XxHash3_64;
 
-use crate::{PublicKey, Verifier, WholeSet, Workspace};
+use crate::{
+    Fragment, Hashed, PartialSet, PublicKey, Verifier, WholeSet, Workspace, authenticate,
+    hash_leaves,
+};
 
 /// Checks the signatures of whole sets, which come a leader at a time. It has room for a few leaders' tables.
 static VERIFIER: LazyLock<Verifier> = LazyLock::new(|| Verifier::new(512 << 10));
@@ -37,6 +40,31 @@ impl SignedSet {
     pub fn check_all(mut sets: Vec<WholeSet>, leader: &PublicKey) -> Vec<Self> {
         sets.truncate(count_signed(&sets, leader));
         sets.into_iter().map(Self).collect()
+    }
+
+    /// The set, if these are all of its fragments in order, each is authentic, and it breaks no rule.
+    /// It costs one recovery, which is less than a check of each fragment.
+    pub fn of_fragments(
+        fragments: &[Fragment<'_>],
+        leader: &PublicKey,
+        verifier: &mut Verifier,
+        workspace: &mut Workspace,
+    ) -> Option<Self> {
+        let shape = fragments.last()?.coding()?.shape;
+        let k = usize::from(shape.k);
+        fragments.iter().map(|it| usize::from(it.position())).eq(0..shape.total()).then_some(())?;
+        // Any k will do, if one is parity. The others must then equal what is rebuilt from those.
+        let (mut hashed, mut verdicts) = (Vec::<Hashed>::with_capacity(k), Vec::new());
+        hash_leaves(&fragments[1..=k], &mut hashed);
+        authenticate(&[(hashed.pop()?.climb(), *leader)], verifier, &mut verdicts);
+        let set = PartialSet::new(verdicts.pop()??).recover_with(&hashed, workspace)?;
+        let is_as_rebuilt = |given: &Fragment<'_>| {
+            workspace.fragment(given.position()).is_some_and(|it| {
+                (it.signature(), it.signed_bytes(), it.proof())
+                    == (given.signature(), given.signed_bytes(), given.proof())
+            })
+        };
+        fragments[..1].iter().chain(&fragments[k + 1..]).all(is_as_rebuilt).then_some(set)
     }
 
     /// Lets the image wait on a disk, and come back as a signed set without a second check.

@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, anyhow, bail};
 use bytes::Bytes;
+use futures_util::stream;
 use hex::FromHex;
 use keelway_client::{Client, HistoryItem, Kind, Start};
 use keelway_fragment::{BlockEncoder, BlockPlan, Keypair, Root, Shape};
@@ -33,12 +34,15 @@ pub async fn lead(
     };
     let (mut id, mut signed) = (parent_id, Vec::new());
     // Each set leaves as soon as it is signed, so the first travel while the last are encoded.
-    for set in BlockEncoder::new(plan).finish(leader, Shape::STANDARD, block) {
-        id = set.root;
+    let mut sets = BlockEncoder::new(plan).finish(leader, Shape::STANDARD, block).map(|set| {
         let fragments: Vec<Bytes> = set.fragments.into_iter().map(Bytes::from).collect();
-        submit(node, &fragments).await?;
-        signed.extend(fragments);
-    }
+        id = set.root;
+        signed.extend(fragments.clone());
+        fragments
+    });
+    submit(node.submit_sets(stream::iter(&mut sets))).await?;
+    // If the node was away, the rest are signed now and submitted below.
+    sets.for_each(drop);
 
     // A node that crashes loses what it has not logged. The same fragments again do no harm.
     let (mut events, began) = (node.subscribe(Start::Slot(slot)), Instant::now());
@@ -56,15 +60,17 @@ pub async fn lead(
         match timeout(RETRY_AFTER, &mut ending).await {
             Ok(logged) if logged.as_ref().is_ok_and(|logged| logged[..] == id) => return Ok(id),
             Ok(other) => return other.and(Err(anyhow!("the slot has another block"))),
-            Err(_) => submit(node, &signed).await?,
+            Err(_) => submit(node.submit_fragments(&signed)).await?,
         }
     }
     bail!("the node has not logged the block")
 }
 
 /// A node that is away is no failure, since the fragments are submitted again.
-async fn submit(node: &Client, fragments: &[Bytes]) -> anyhow::Result<()> {
-    match timeout(PATIENCE, node.submit_fragments(fragments)).await.context("the node hangs")? {
+async fn submit(
+    call: impl Future<Output = Result<(), keelway_client::Error>>,
+) -> anyhow::Result<()> {
+    match timeout(PATIENCE, call).await.context("the node hangs")? {
         Err(error) if !error.is_temporary() => Err(error.into()),
         _ => Ok(()),
     }

@@ -251,7 +251,7 @@ impl Core {
         self.room.can_lend_to_transfers(used_bytes)
     }
 
-    async fn wait_for_room(&self, slot: u64) {
+    pub async fn wait_for_room(&self, slot: u64) {
         let mut commits = self.commits.subscribe();
         while !self.is_stopping() && !self.shared.owner().has_room(slot) {
             // Reports that log nothing, and a stop, bring no commit.

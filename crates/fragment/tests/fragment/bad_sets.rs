@@ -20,6 +20,10 @@ fn lie(stage: Stage, position: u8, at: usize, value: &[u8]) -> EncodedSet {
 }
 
 fn assert_bad_from_any_k(set: &EncodedSet, name: &str) {
+    let all = Vec::from_iter(set.fragments.iter().filter_map(|it| Fragment::parse(it, CHAIN).ok()));
+    let (verifier, workspace) = (&mut Verifier::new(0), &mut Workspace::default());
+    let whole = SignedSet::of_fragments(&all, &leader().public(), verifier, workspace);
+    assert!(whole.is_none(), "{name}");
     let is_authentic = |at: &u8| {
         let fragment = Fragment::parse(&set.fragments[usize::from(*at)], CHAIN);
         fragment.is_ok_and(|fragment| Authentic::check(fragment, &leader().public()).is_some())

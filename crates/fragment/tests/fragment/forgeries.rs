@@ -115,3 +115,25 @@ fn another_root_is_not_added() {
     let mut partial = gather(&honest(&plan(2, 2)), [0]).unwrap();
     assert_eq!(partial.add(authentic(&other.fragments[1])), Offer::NotProven);
 }
+
+#[test]
+fn a_whole_set_is_taken_at_once_only_if_every_fragment_is_authentic() {
+    let (mut verifier, mut workspace) = (Verifier::new(0), Workspace::default());
+    let mut whole = |packets: &[Vec<u8>], key: PublicKey| {
+        let fragments = Vec::from_iter(packets.iter().map(|packet| parse(packet)));
+        SignedSet::of_fragments(&fragments, &key, &mut verifier, &mut workspace)
+    };
+    for (k, m) in [(1, 1), (3, 2)] {
+        let (set, key) = (honest(&plan(k, m)), leader().public());
+        assert_eq!(whole(&set.fragments, key).unwrap().root(), &set.root);
+        assert!(whole(&set.fragments, Keypair::from_seed([8; 32]).public()).is_none());
+        assert!(whole(&set.fragments[1..], key).is_none());
+        for (position, packet) in set.fragments.iter().enumerate() {
+            for forged in flips(packet, packet.len()).into_iter().step_by(7) {
+                let mut packets = set.fragments.clone();
+                packets[position] = forged;
+                assert!(whole(&packets, key).is_none(), "{k}:{m} at {position}");
+            }
+        }
+    }
+}

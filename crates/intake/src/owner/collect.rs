@@ -108,7 +108,7 @@ impl Owner {
     }
 
     /// Whether the set is refused a fragment that can't wait. Those from the network have waited for room.
-    fn turns_away(&self, key: SetKey, origin: Origin) -> bool {
+    pub(super) fn turns_away(&self, key: SetKey, origin: Origin) -> bool {
         // Repair brings whole sets, unless a peer lies.
         self.sets.is_new(key)
             && (!self.sets.may_open(key, origin)

@@ -156,13 +156,18 @@ impl Cluster {
     pub async fn submit(&self, fragments: Vec<Bytes>) -> Vec<Bytes> {
         let (relay, mut untaken) = (&self.relay, Vec::new());
         for run in runs(&fragments, SUBMIT_RUN) {
-            while relay.is_backed_up() {
-                tokio::time::sleep(RELAY_WAIT).await;
-            }
+            self.wait_for_relay().await;
             run.iter().filter_map(|bytes| peek_key(bytes)).for_each(|key| relay.lead(key.slot));
             untaken.extend(self.core.feed(run.to_vec(), Origin::Host).await);
         }
         untaken
+    }
+
+    /// Waits until the relay's queue has room for more of the host's fragments.
+    pub async fn wait_for_relay(&self) {
+        while self.relay.is_backed_up() {
+            tokio::time::sleep(RELAY_WAIT).await;
+        }
     }
 
     /// Adds to `draft` what peers have of it.

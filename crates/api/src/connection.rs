@@ -17,10 +17,14 @@ use socket2::SockRef;
 use tokio::io::{AsyncRead, AsyncWrite, Interest, ReadBuf, unix::AsyncFd};
 use tokio::runtime::Handle;
 
-use crate::tasks::take_turn_to_read;
+use crate::frame_ends::FrameEnds;
+use crate::tasks::{keep_turn_to_read, take_turn_to_read};
 
 /// The calls of one read are started before the next read, so this bounds those that wait.
+/// The rest of a frame that has begun does not count.
 pub(crate) const LARGEST_READ_BYTES: usize = 8 << 10;
+/// A long read with no more frames than this is amid a large request, and does not end the connection's turn.
+const FEW_FRAMES: usize = 2;
 /// Lets a batch go out in one write. The kernel may grant less.
 const SEND_BUFFER_BYTES: usize = 1 << 20;
 /// Linux doubles the size that it is asked for.
@@ -57,6 +61,7 @@ pub(crate) struct Connection {
     /// `None` only if it could not be registered again.
     socket: Option<AsyncFd<Arc<UnixStream>>>,
     wants_room: bool,
+    frames: FrameEnds,
 }
 
 impl Connection {
@@ -64,7 +69,7 @@ impl Connection {
         SockRef::from(&socket).set_send_buffer_size(SEND_BUFFER_BYTES)?;
         let _runtime = runtime.enter();
         let socket = register(socket.into_std()?.into(), Interest::READABLE)?;
-        Ok(Self { socket: Some(socket), wants_room: false })
+        Ok(Self { socket: Some(socket), wants_room: false, frames: FrameEnds::new() })
     }
 
     pub fn unread(&self) -> Unread {
@@ -99,7 +104,7 @@ fn register(socket: Arc<UnixStream>, interest: Interest) -> io::Result<AsyncFd<A
 
 impl AsyncRead for Connection {
     fn poll_read(
-        self: Pin<&mut Self>,
+        mut self: Pin<&mut Self>,
         cx: &mut Context<'_>,
         buf: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
@@ -107,11 +112,17 @@ impl AsyncRead for Connection {
         if !take_turn_to_read() {
             return Poll::Pending;
         }
-        let room = buf.initialize_unfilled_to(buf.remaining().min(LARGEST_READ_BYTES));
-        match readable.try_io(|socket| socket.get_ref().as_ref().read(room)) {
-            Ok(read) => Poll::Ready(read.map(|bytes| buf.advance(bytes))),
-            Err(_nothing_yet) => self.poll_read(cx, buf),
+        let most = self.frames.payload_left + LARGEST_READ_BYTES;
+        let room = buf.initialize_unfilled_to(buf.remaining().min(most));
+        let bytes = match readable.try_io(|socket| socket.get_ref().as_ref().read(room)) {
+            Ok(read) => read?,
+            Err(_nothing_yet) => return self.poll_read(cx, buf),
+        };
+        if self.frames.pass(&room[..bytes]) <= FEW_FRAMES && bytes > LARGEST_READ_BYTES / 2 {
+            keep_turn_to_read();
         }
+        buf.advance(bytes);
+        Poll::Ready(Ok(()))
     }
 }
 

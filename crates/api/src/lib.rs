@@ -9,6 +9,7 @@ mod connection;
 mod feed;
 mod fetches;
 mod follower;
+mod frame_ends;
 mod frames;
 mod latency;
 mod memory;

@@ -137,6 +137,11 @@ pub(crate) fn take_turn_to_read() -> bool {
     may_read
 }
 
+/// Lets the connection that has just taken its turn read once more.
+pub(crate) fn keep_turn_to_read() {
+    READING.set(Reading::Allowed);
+}
+
 /// Calls `wake`. Of the subscriptions that it wakes, the oldest connection's writes its events from this
 /// thread. The next commit waits for that, so all others are served at home meanwhile.
 pub(crate) fn wake_here(wake: impl FnOnce()) {

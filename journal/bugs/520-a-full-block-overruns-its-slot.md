@@ -1,0 +1,14 @@
+# 520: a leader that waits for each answer can't submit a full block within its slot
+
+Status: open
+
+**Trigger.** A host submits 40 MB with a set in each `SubmitFragments` call, and waits for each answer.
+
+**How it shows.** 0.6.0 takes 0.9 s. It now takes about 0.6 s on the same kind of virtual machine. With three calls open, as the manual now says, it takes 0.2 to 0.4 s.
+
+**Cause.** Each call was checked twice, on two threads, and was read 8 KiB at a time. That is mended. What is left is mostly the waking of threads, which a virtual machine makes dear:
+the host, the API's thread, the ledger and the relay each sleep between two sets. [The journal](../submitting.md) has the figures.
+
+**Proposed fix.** Wake the ledger and the relay after the answer has gone, or let them nap while a host submits.
+
+**Test.** `submit_overruns_slot.py`. CI runs it and expects it to fail.

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::Write;
 use std::path::{Path, PathBuf};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use nix::sys::signal::Signal::{SIGKILL, SIGTERM};
@@ -12,6 +12,7 @@ use tokio::process::Command;
 use tokio::time::{sleep, timeout};
 use xxhash_rust::xxh3::xxh3_128;
 
+use crate::consumer::Link;
 use crate::faults::{copy, succeed};
 use crate::findings::hold;
 use crate::proto::{NodeStatus, StatusRequest};
@@ -21,6 +22,24 @@ use crate::scenario::Fault;
 
 /// How long a disk stays full for each of the two processes, and a folder covered.
 const SPELL: Duration = Duration::from_secs(3);
+/// At most two segments of 8 MiB, at 0.3 MB a second, with room to spare.
+const PREPARED_ROOM_LASTS: Duration = Duration::from_secs(90);
+
+/// A node first uses up the files that it had prepared, which can take a minute at this load. It has
+/// failed to tell once it has logged nothing for 30 s, or if it goes on for much longer than that room allows.
+async fn first_stalled_status(link: &Link) -> Option<NodeStatus> {
+    let (deadline, mut next_seq) = (Instant::now() + PREPARED_ROOM_LASTS, 0);
+    while Instant::now() < deadline {
+        let has_news =
+            |it: &NodeStatus| it.log.is_some_and(|log| log.disk_stalled || log.next_seq > next_seq);
+        let status = link.wait_for(has_news).await.ok()?;
+        if status.log?.disk_stalled {
+            return Some(status);
+        }
+        next_seq = status.log?.next_seq;
+    }
+    None
+}
 
 impl Audit {
     /// The disks that can be filled. Each is in memory, and twice the log's limit, so no log is above its floor.
@@ -62,8 +81,7 @@ impl Audit {
                 sleep(Duration::from_millis(5)).await;
             }
         });
-        let is_stalled = |it: &NodeStatus| it.log.is_some_and(|log| log.disk_stalled);
-        let stalled = link.wait_for(is_stalled).await.ok();
+        let stalled = first_stalled_status(&link).await;
         sleep(SPELL).await;
         self.nodes[node].stop(SIGKILL, &mut self.findings).await?;
         self.start(node, Disk::Own)?;

@@ -18,6 +18,8 @@ use crate::traffic::{Chain, FULL_SLOT, SignedBlock, Weather, run_of};
 
 /// What one thread can sign in 400 ms on the slowest CPU path, with time to spare.
 const BYTES_PER_SIGNER: usize = 10_000_000;
+/// Past this much in its blocks, a signer waits for senders that can't keep up, so that memory stays bounded.
+const MOST_UNSENT_BYTES: usize = 600_000_000;
 const FLOOD_SIGNERS: u64 = 4;
 const FLOOD_PACKETS_PER_S: f64 = 200_000.0;
 const FLOOD_SIGNING_TIME: Duration = Duration::from_secs(4);
@@ -119,7 +121,15 @@ fn sign(
         if !run.sleep_until(start, ahead) {
             return;
         }
-        in_flight.retain(|block| Arc::strong_count(block) > 1);
+        loop {
+            in_flight.retain(|block| Arc::strong_count(block) > 1);
+            let sets = in_flight.iter().flat_map(|block| &block.plan.sets);
+            if sets.map(|set| set.bytes).sum::<usize>() < MOST_UNSENT_BYTES
+                || !run.sleep_until(run.clock.now() + FULL_SLOT / 8, Duration::ZERO)
+            {
+                break;
+            }
+        }
         if start < began || (!run.plan.is_local() && run.clock.now() > start + LONGEST_LAG) {
             continue;
         }

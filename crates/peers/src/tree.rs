@@ -122,8 +122,13 @@ impl Tree {
 
     /// Each member with the share of all fragments that it relays.
     pub fn duties(&self) -> impl Iterator<Item = (PeerIndex, f64)> {
-        let share = |Range { start, end }: &Range<u64>| (end - start) as f64 / WHOLE as f64;
-        self.members.iter().map(move |&it| (it, share(&self.stretches[usize::from(it)])))
+        self.members.iter().map(|&it| (it, self.duty(it)))
+    }
+
+    /// The share of all fragments that `peer` relays.
+    pub fn duty(&self, peer: PeerIndex) -> f64 {
+        let Range { start, end } = self.stretches[usize::from(peer)];
+        (end - start) as f64 / WHOLE as f64
     }
 
     /// The relay of `fragment`. `None` if there are no members.

@@ -18,6 +18,9 @@ const DIRECT_PARITY_ONE_IN: u8 = 4;
 /// It gets nothing directly while the leader's upload is this far behind, since the tree comes first.
 pub const DIRECT_BACKLOG: Duration = Duration::from_millis(5);
 
+/// An overcommitted relay is given more only while its upload is at most this far behind.
+const FULL_BACKLOG: Duration = Duration::from_millis(10);
+
 /// One of the leader's own fragments.
 pub trait Own: Clone {
     /// Its set and its position.
@@ -183,6 +186,10 @@ impl<T: Own> Leading<T> {
         match &list.peer(peer).identity {
             identity if self.liveness.is_dead(identity, now) => Fitness::Dead,
             identity if self.silence.is_silent(identity, now) => Fitness::Silent,
+            identity if turn.slot.is_some_and(|slot| turn.routes.is_overcommitted(peer, slot)) => {
+                let is_full = self.silence.backlog(identity, now) > FULL_BACKLOG;
+                if is_full { Fitness::Full } else { Fitness::Overcommitted }
+            }
             _ if turn.next_leader == Some(peer) => Fitness::LeadsNext,
             _ => Fitness::Good,
         }

@@ -47,6 +47,10 @@ pub(super) enum Fitness {
     Good,
     /// It gets sets directly, and would have recovered one before its permit came.
     LeadsNext,
+    /// It is [overcommitted](Routes::is_overcommitted), and keeps up with what it has been given.
+    Overcommitted,
+    /// It is overcommitted, and has been given all that its upload carries.
+    Full,
     Silent,
     Dead,
 }
@@ -127,11 +131,13 @@ impl Routes {
         };
         let relay = tree.first_hop(id)?;
         let chosen = match fitness(relay) {
-            Fitness::Good | Fitness::LeadsNext => relay,
+            Fitness::Good | Fitness::LeadsNext | Fitness::Overcommitted => relay,
             unfit => {
                 let possible = tree.substitutes(id).filter(|&peer| has_permit || peer == me);
                 let best = possible.map(|peer| (fitness(peer), peer)).min_by_key(|it| it.0);
-                best.filter(|it| it.0 < unfit).map_or(relay, |it| it.1)
+                // Where all uploads are slow, moving duty would only add copies.
+                let bar = if unfit == Fitness::Full { Fitness::Overcommitted } else { unfit };
+                best.filter(|it| it.0 < bar).map_or(relay, |it| it.1)
             }
         };
         Some(match chosen {
@@ -176,8 +182,18 @@ impl Routes {
 
     /// What the node's duty in `slot` takes at full load.
     pub fn duty_bits_per_s(&self, slot: u64) -> u64 {
-        let duty = |(list, me): (&PeerList, _)| list.tree(slot).duties().find(|duty| duty.0 == me);
-        let share = self.member().and_then(duty).map_or(0.0, |(_, share)| share);
+        self.me.map_or(0, |me| self.bits_per_s_of(me, slot))
+    }
+
+    /// Whether full load in `slot` is more than the member's upload carries. The tree is made for
+    /// slots of 400 ms, so in shorter ones that is true of the largest stakes.
+    pub(super) fn is_overcommitted(&self, peer: PeerIndex, slot: u64) -> bool {
+        let upload = self.list.as_ref().map(|list| list.peer(peer).upload.bits_per_s());
+        upload.is_some_and(|upload| self.bits_per_s_of(peer, slot) > upload)
+    }
+
+    fn bits_per_s_of(&self, peer: PeerIndex, slot: u64) -> u64 {
+        let share = self.list.as_ref().map_or(0.0, |list| list.tree(slot).duty(peer));
         let one_copy = self.timing.length_at(slot).scale(FULL_LOAD_BITS_PER_S);
         (share * self.members(slot).saturating_sub(1) as f64 * one_copy as f64) as u64
     }

@@ -139,12 +139,20 @@ impl Silence {
 
     /// Whether the member's echoes are overdue.
     pub fn is_silent(&self, identity: &PublicKey, now: Duration) -> bool {
-        let relay = self.numbers.get(identity).map(|&it| &self.relays[usize::from(it)]);
-        relay.and_then(|it| it.unanswered).zip(self.heard).is_some_and(
+        self.relay(identity).and_then(|it| it.unanswered).zip(self.heard).is_some_and(
             |((sent_at, due), (heard_sent_at, heard_due))| {
                 due + MARGIN < heard_due || sent_at <= heard_sent_at && due + LONG_MARGIN < now
             },
         )
+    }
+
+    /// How long the member's upload still needs for what it was given.
+    pub fn backlog(&self, identity: &PublicKey, now: Duration) -> Duration {
+        self.relay(identity).map_or(Duration::ZERO, |it| it.busy_until.saturating_sub(now))
+    }
+
+    fn relay(&self, identity: &PublicKey) -> Option<&Relay> {
+        self.numbers.get(identity).map(|&it| &self.relays[usize::from(it)])
     }
 
     /// Whether any echo would still count.

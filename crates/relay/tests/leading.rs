@@ -5,9 +5,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use keelway_fragment::SetKey;
-use keelway_peers::{Peer, PeerIndex, PeerList};
+use keelway_peers::duty::WIRE_BYTES;
+use keelway_peers::{Peer, PeerIndex, PeerList, Upload};
 use keelway_relay::{Hop, Leading, Own, Routes, Turn};
 use keelway_signature::PublicKey;
+use keelway_types::SlotLength;
 
 const MS: Duration = Duration::from_millis(1);
 const ROUND_TRIP_MS: u32 = 20;
@@ -135,4 +137,31 @@ fn the_largest_stakes_come_first_and_no_member_is_always_last() {
         }
         assert_eq!(BTreeSet::from_iter(orders.iter().map(|it| it[29])).len(), 30 - large);
     }
+}
+
+/// Member 29 has the largest stake, and its upload is made for slots of 400 ms.
+#[test]
+fn in_short_slots_a_relay_gets_what_its_upload_carries_and_substitutes_the_rest() {
+    let busy_ms = |slot_ms: u64, others_mbit| {
+        let peer = |n| Peer {
+            upload: Upload::from_mbit(if n == 29 { 10_000 } else { others_mbit }),
+            ..Peer::new(identity(n), ([127, 0, 0, 1], 1 + n).into(), if n == 29 { 30 } else { 1 })
+        };
+        let list = Arc::new(PeerList::new((0..30).map(peer).collect()).unwrap());
+        let timing = SlotLength::from_ms(slot_ms).unwrap().into();
+        let routes = Routes::new(Some((list, identity(0))), Vec::new()).with_timing(timing);
+        let (mut leading, mut given, mut substituted) = (Leading::default(), 0, 0);
+        for number in 0..1300 {
+            let (now, mut turn) =
+                (slot_ms as u32 * MS * number / 1300, Turn::new(&routes, &schedule, Some(64)));
+            for hop in set(0, number).iter().filter_map(|it| leading.send(it, &mut turn, now)) {
+                given += u64::from(hop.peer() == Some(29));
+                substituted += u64::from(matches!(hop, Hop::Substitute(_)));
+            }
+        }
+        (Upload::default().time_for(given * 30 * WIRE_BYTES).as_millis(), substituted > 0)
+    };
+    assert!(matches!(busy_ms(400, 100_000), (300..400, false)));
+    assert!(matches!(busy_ms(200, 100_000), (200..215, true)));
+    assert!(matches!(busy_ms(200, 100), (1000.., false)), "nobody else has room");
 }

@@ -12,6 +12,8 @@ use keelway_relay::{
     Routes, Turn, batching_wait,
 };
 
+use keelway_types::SlotLength;
+
 use crate::network::{identity, mix};
 use crate::tree::{Broadcast, ORDERS, Spread};
 use crate::{Fault, K, NEVER, POSITIONS, Run, duration, millis};
@@ -69,8 +71,8 @@ struct Leader {
 
 #[derive(Clone, Default)]
 struct Machine {
-    /// Each with the time at which it came, and its relay.
-    waiting: VecDeque<(f32, usize, Fragment)>,
+    /// Each with the time at which it came, and its relay. Those that arrived go before those recovered.
+    waiting: [VecDeque<(f32, usize, Fragment)>; 2],
     free_at: f32,
 }
 
@@ -101,6 +103,7 @@ pub fn spread<'a>(run: &'a Run<'a>) -> Spread<'a> {
     };
     for &node in &run.leaders {
         let routes = Routes::new(Some((run.network.list.clone(), identity(node))), Vec::new());
+        let routes = routes.with_timing(SlotLength::nearest(duration(run.slot_ms)).into());
         let leader =
             Leader { routes, leading: Leading::default(), answers: Vec::new(), free_at: 0.0 };
         if world.leaders.insert(node, leader).is_none() {
@@ -149,11 +152,11 @@ impl World<'_> {
                 }
                 self.leaders.insert(node, leader);
             }
-            Event::Arrive(fragment) => self.hold(node, fragment, now),
+            Event::Arrive(fragment) => self.hold(node, fragment, false, now),
             Event::Recover(fragment) => {
                 let set = self.set_of(fragment);
                 match self.spread.recovered_at(set, node) + run.check_ms {
-                    at if at <= now => self.hold(node, fragment, now),
+                    at if at <= now => self.hold(node, fragment, true, now),
                     _ if now > run.sent_at(set) + AFTERMATH_MS => {}
                     at => self.at(at.min(now + RECOVERY_POLL_MS), node, event),
                 }
@@ -255,7 +258,7 @@ impl World<'_> {
     }
 
     /// A relay takes its position once, and a substitute takes none of a set that it has recovered.
-    fn hold(&mut self, node: usize, fragment: Fragment, now: f32) {
+    fn hold(&mut self, node: usize, fragment: Fragment, is_recovered: bool, now: f32) {
         let (run, set) = (self.run, self.set_of(fragment));
         let leader = run.leaders[usize::from(fragment.slot)];
         if run.is_silent(node, now) {
@@ -274,8 +277,8 @@ impl World<'_> {
         };
         if is_new {
             let machine = &mut self.machines[run.network.nodes[node].machine];
-            machine.waiting.push_back((now, node, fragment));
-            if machine.waiting.len() == 1 {
+            machine.waiting[usize::from(is_recovered)].push_back((now, node, fragment));
+            if machine.waiting.iter().map(VecDeque::len).sum::<usize>() == 1 {
                 self.plan_round(node);
             }
         }
@@ -284,7 +287,7 @@ impl World<'_> {
     fn plan_round(&mut self, node: usize) {
         let nodes = &self.run.network.nodes;
         let machine = &self.machines[nodes[node].machine];
-        if let Some(&(held_at, relay, _)) = machine.waiting.front() {
+        if let Some(&(held_at, relay, _)) = machine.waiting.iter().flatten().next() {
             let due_at = machine.free_at.max(held_at + millis(batching_wait(nodes.len())));
             self.at(due_at, relay, Event::Round);
         }
@@ -296,9 +299,14 @@ impl World<'_> {
         let machine = &mut self.machines[nodes[relay].machine];
         let copy_ms = wire_ms(nodes.len() - 1, nodes[relay].upload);
         let most = ((millis(LONGEST_ROUND) / copy_ms) as usize).max(1);
-        let copies = machine.waiting.iter().take(most).take_while(|it| it.1 == relay).count();
-        let mut round = Vec::from_iter(machine.waiting.drain(..copies));
-        round.retain(|it| now <= it.0 + millis(MAX_WAIT));
+        let mut round = Vec::new();
+        for waiting in &mut machine.waiting {
+            while round.len() < most
+                && let Some(it) = waiting.pop_front_if(|it| it.1 == relay)
+            {
+                round.extend((now <= it.0 + millis(MAX_WAIT)).then_some(it));
+            }
+        }
         let round_ms = round.len() as f32 * copy_ms;
         machine.free_at = now + round_ms;
         self.packets += 1;

@@ -96,7 +96,7 @@ impl Tree {
             let add = |sum: &mut u64, share| Some((*sum += share, *sum).1);
             shares.into_iter().scan(0, add).collect()
         });
-        let small = if { static O: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var("WITHOUT").unwrap_or_default().contains("order")); *O } { 0 } else { count_small(&stakes) };
+        let small = count_small(&stakes);
         let members: Vec<_> = stakes.into_iter().map(|(_, index)| index).collect();
         let (mut stretches, mut start) = (vec![0..0; peers.len()], 0);
         for (&member, &end) in members.iter().zip(&relay_ends) {

@@ -61,8 +61,7 @@ impl<'a> Turn<'a> {
                 (1..=TURN_SLOTS).map(|ahead| (self.leader)(slot.saturating_add(ahead)));
             let next = coming.find(|it| *it != present).flatten().filter(|&it| Some(it) != me);
             self.next_leader = next.and_then(|it| self.routes.list.as_ref()?.index_of(&it));
-            if { static O: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var("WITHOUT").unwrap_or_default().contains("direct")); *O } { self.next_leader = None; }
- self.is_leader = me.is_some() && me == present;
+            self.is_leader = me.is_some() && me == present;
         }
     }
 
@@ -186,8 +185,8 @@ impl<T: Own> Leading<T> {
         let Some(list) = &turn.routes.list else { return Fitness::Dead };
         match &list.peer(peer).identity {
             identity if self.liveness.is_dead(identity, now) => Fitness::Dead,
-            identity if !{ static O: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var("WITHOUT").unwrap_or_default().contains("echoes")); *O } && self.silence.is_silent(identity, now) => Fitness::Silent,
-            identity if !{ static O: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var("WITHOUT").unwrap_or_default().contains("shed")); *O } && turn.slot.is_some_and(|slot| turn.routes.is_overcommitted(peer, slot)) => {
+            identity if self.silence.is_silent(identity, now) => Fitness::Silent,
+            identity if turn.slot.is_some_and(|slot| turn.routes.is_overcommitted(peer, slot)) => {
                 let is_full = self.silence.backlog(identity, now) > FULL_BACKLOG;
                 if is_full { Fitness::Full } else { Fitness::Overcommitted }
             }

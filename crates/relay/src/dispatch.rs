@@ -45,9 +45,11 @@ impl<'a> Routed<'a> {
     }
 
     /// Adds all that needs no permit.
-    fn add_to(self, round: &mut Round, routes: &Routes) {
+    fn add_to(mut self, round: &mut Round, routes: &Routes) {
         let direct = self.direct.into_iter().map(|(slot, next, it)| ((Hop::Relay(next), slot), it));
-        for ((hop, slot), fragments) in self.hops.into_iter().chain(direct) {
+        // The node's own duty takes longest, so it goes last.
+        let duty = self.hops.split_off(&(Hop::Members, 0));
+        for ((hop, slot), fragments) in self.hops.into_iter().chain(direct).chain(duty) {
             let to = routes.addresses_of(hop, slot, rand::random());
             let mut datagrams: Vec<_> = fragments.iter().map(|it| it.bytes.to_vec()).collect();
             if to.len() > FEW_MEMBERS && datagrams.iter().any(|it| it.len() == PARITY_BYTES) {

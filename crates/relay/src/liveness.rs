@@ -156,35 +156,3 @@ impl Liveness {
         }
     }
 }
-
-#[cfg(test)]
-mod tests {
-    use keelway_peers::Peer;
-
-    use super::*;
-
-    #[test]
-    fn a_dead_member_is_found_before_the_slot_in_a_list_of_any_length() {
-        for members in [3, 2500, 8000, 20_000u16] {
-            let peer = |n: u16| {
-                let identity = PublicKey(std::array::from_fn(|at| n.to_be_bytes()[at % 2]));
-                Peer::new(identity, ([127, 0, 0, 1], n + 1).into(), 1)
-            };
-            let list = PeerList::new((0..members).map(peer).collect()).unwrap();
-            let (me, dead) = (peer(0).identity, [1, members - 1].map(|it| peer(it).identity));
-            let (mut liveness, mut now) = (Liveness::default(), Duration::ZERO);
-            while now < PROBE_AHEAD {
-                for (to, probe) in liveness.due(&list, &me, now) {
-                    let to = list.peer(to).identity;
-                    if !dead.contains(&to) {
-                        liveness.on_answer(&probe.answer(&to).unwrap(), now);
-                    }
-                }
-                now += PROBE_INTERVAL;
-            }
-            let found = list.peers().iter().map(|it| it.identity);
-            let found = Vec::from_iter(found.filter(|it| liveness.is_dead(it, now)));
-            assert_eq!(found, dead, "{members} members");
-        }
-    }
-}

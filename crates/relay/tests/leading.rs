@@ -7,7 +7,7 @@ use std::time::Duration;
 use keelway_fragment::SetKey;
 use keelway_peers::duty::WIRE_BYTES;
 use keelway_peers::{Peer, PeerIndex, PeerList, Upload};
-use keelway_relay::{Hop, Leading, Own, Routes, Turn};
+use keelway_relay::{Hop, Leading, Liveness, Own, PROBE_AHEAD, PROBE_INTERVAL, Routes, Turn};
 use keelway_signature::PublicKey;
 use keelway_types::SlotLength;
 
@@ -164,4 +164,29 @@ fn in_short_slots_a_relay_gets_what_its_upload_carries_and_substitutes_the_rest(
     assert!(matches!(busy_ms(400, 100_000), (300..400, false)));
     assert!(matches!(busy_ms(200, 100_000), (200..215, true)));
     assert!(matches!(busy_ms(200, 100), (1000.., false)), "nobody else has room");
+}
+
+#[test]
+fn a_dead_member_is_found_before_the_slot_in_a_list_of_any_length() {
+    for members in [3, 2500, 8000, 20_000u16] {
+        let peer = |n: u16| {
+            let identity = PublicKey(std::array::from_fn(|at| n.to_be_bytes()[at % 2]));
+            Peer::new(identity, ([127, 0, 0, 1], n + 1).into(), 1)
+        };
+        let list = PeerList::new((0..members).map(peer).collect()).unwrap();
+        let (me, dead) = (peer(0).identity, [1, members - 1].map(|it| peer(it).identity));
+        let (mut liveness, mut now) = (Liveness::default(), Duration::ZERO);
+        while now < PROBE_AHEAD {
+            for (to, probe) in liveness.due(&list, &me, now) {
+                let to = list.peer(to).identity;
+                if !dead.contains(&to) {
+                    liveness.on_answer(&probe.answer(&to).unwrap(), now);
+                }
+            }
+            now += PROBE_INTERVAL;
+        }
+        let found = list.peers().iter().map(|it| it.identity);
+        let found = Vec::from_iter(found.filter(|it| liveness.is_dead(it, now)));
+        assert_eq!(found, dead, "{members} members");
+    }
 }

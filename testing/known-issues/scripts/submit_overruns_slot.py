@@ -1,4 +1,4 @@
-"""A host has a signed 40 MB block, and submits it a set in each call, waiting for each answer.
+"""A member's host has a signed 40 MB block, and submits it a set in each call, waiting for each answer.
 
 Exit 1 if the middle one of three blocks takes longer than a slot. control=1 has 4 MB blocks.
 """
@@ -16,12 +16,11 @@ def request(block: Sets, number: int) -> bytes:
     return b"".join(bytes([10, len(it) & 127 | 128, len(it) >> 7]) + it for it in fragments)
 
 
-net = Net(args=["--log-limit", "1GiB"])
+net = Net(3, args=["--log-limit", "1GiB"])
+net.up()
 node = net.nodes[0]
-node.start()
-node.ready()
 api, seconds = Api(node.sock), []
-for slot in range(980, 983):
+for slot in [slot for slot in range(980, 1000) if net.key(slot) is node.key][:3]:
     block = Sets(node.key, slot, SETS, poff=500)
     requests = [request(block, number) for number in range(SETS)]
     began = time.monotonic()

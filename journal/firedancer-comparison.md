@@ -97,3 +97,40 @@ Straight after the calmer series, the code before these changes (72d2104) gave 2
 So the gain on forgeries is within the noise. One earlier pair of that code gave 1.83 on honest packets with AVX2, and 0.78 and 0.90 for batches of one.
 
 A busy host slows Keelway more than Firedancer, whose honest packet takes 1,090 ns on an idle one. The ratios were not measured there.
+
+## Against Firedancer 05fd458f, with copies
+
+That resolver now keeps tables for its leaders' keys too. The target was twice its speed on `honest`, and on the new capture `copies`, where each fragment comes 2.4 times. **It is missed.**
+
+Firedancer was built by gcc 12 and clang 23, and gets the faster of the two in each round, at a depth of 16. Each program gives the best of three runs in one process.
+The Zen 5 VM was at a load of 65 to 112, and no quiet one had AVX-512. Ratios are Firedancer's time over Keelway's: the median of nine rounds, or seven on AVX2, and their range.
+
+| Each row adds one change | `honest` | `copies` |
+| --- | --- | --- |
+| Firedancer, ns a packet | 1,163 | 601 |
+| Before | 1.51 (1.29 to 1.88) | 1.46 (1.23 to 1.99) |
+| A page of fragment cells for each thread | 1.55 (1.43 to 1.60) | 1.44 (1.31 to 1.99) |
+| Leaves are prefetched, where it had been the references to them | 1.77 (1.49 to 2.18) | 1.56 (1.12 to 2.10) |
+| Packets of finished sets are settled by their headers, with the other changes of the workers at that time | 1.79 (1.54 to 2.27) | 1.74 (1.28 to 2.42) |
+| AVX2, without that last change | 1.65 (1.25 to 1.82) | 1.58 (1.25 to 1.67) |
+| AVX2, with it | 1.58 (1.31 to 1.89) | 1.68 (1.49 to 1.78) |
+
+The prefetch took the leaves' loading from 14% of the samples to 4%. The cells' cache gains nothing that shows on one thread, and was not timed on many. It is there so that
+workers don't meet at the pages' lock. It keeps cells of one page only, since 64 cells from anywhere could pin 12 MB for as long as a thread is idle.
+
+**The comparison favours Firedancer in one way:** its capture lies in huge pages, and Keelway's does not. With `GLIBC_TUNABLES=glibc.malloc.hugetlb=1` both do. The last build then gave
+1.87 (1.41 to 2.47) and 1.94 (1.45 to 2.33) on AVX-512 in seven rounds, and 1.79 (1.53 to 1.88) and 1.83 (1.49 to 1.93) on AVX2 in five. The load was falling meanwhile, so not all of that gain is the pages'.
+
+### What is left
+
+| Stage | Share of `honest` | Why it stays |
+| --- | --- | --- |
+| SHA-256 | 41% | The rounds alone are 30%, for the 76 blocks of 16 lanes that a set needs. |
+| Signature | 7% | About 3 µs a set, which is its limit. |
+| Erasure code; copies | 5%; 4% | Nothing was changed. |
+| Parsing, look-ups and the rules | the rest | No function has over 4%. On `copies`, the first read of each header is 10%. |
+
+- SHA-NI beside AVX-512 was not built. By a rough count a block takes about 200 micro-operations with SHA-NI against 110 in a lane, and both use the same ports.
+- Other prefetch distances, and other limits for handing a short batch to SHA-NI, went to a quiet machine that turned out to lack AVX-512. So they are untried.
+  On its AVX2 path, prefetching only each leaf's first 256 bytes changed nothing (826 to 847 ns a packet, against 840 to 843 and one run of 1,330).
+- Checks of forgeries were not changed. At about 2.5 µs each, full load's 50,000 are 0.13 cores on AVX-512. On that AVX2 machine they took 7 µs, which is 0.35 cores.

@@ -1,4 +1,4 @@
-"""A member's host has a signed 40 MB block, and submits it a set in each call, waiting for each answer.
+"""A member's host submits a signed 40 MB block, a set in each call, and waits for each answer.
 
 Exit 1 if the middle one of three blocks takes longer than a slot. control=1 has 4 MB blocks.
 """

@@ -362,7 +362,8 @@ mod tests {
             let mut buffer = Buffer::for_fragment();
             buffer.extend_from_slice(&number.to_le_bytes());
             held.push((buffer, number));
-            if held.len() == 5 * FRAGMENTS_PER_PAGE {
+            // Not a whole number of pages, or the cache would be empty.
+            if held.len() == 5 * FRAGMENTS_PER_PAGE + 10 {
                 let some = (0..64).map(|_| held.swap_remove(rng.random_range(0..held.len())));
                 let some = some.inspect(|(it, number)| assert_eq!(**it, number.to_le_bytes()));
                 Buffer::drop_all(ArrayVec::<_, 64>::from_iter(some.map(|(it, _)| it)));

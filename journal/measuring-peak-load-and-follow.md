@@ -12,11 +12,13 @@ Nothing on real processes could show that a `block` came before its sync, becaus
 
 Those are single runs of 6 s on a busy machine. A packet took 4.8 µs there, and nine tenths of that was the kernel, spread over dozens of functions.
 My guess had been the route lookup for each source address. It was a tenth, so a connected socket for each source could gain no more, and it would have sent each source's packets in runs.
+Seven cores are only just enough. Later that day, beside other work and a newer node, a packet took 5.9 µs, and the senders ran 1 to 12 s late.
 Segmentation offload is cheap, but the load is defined without it.
 
 At 2 million a second on 32 cores, packets left 0.4 to 0.8 s late. There were 28 signers on 15 cores, each with four blocks of 110 MB in hand, and about half of their time went to page faults.
 There are now at most half as many signers as cores. On 13 cores of a fully busy machine, one run then reached 2.1 million a second, with packets up to 0.9 s late.
 That was not repeated on a quiet one. A signer also waits once 600 MB of its blocks are unsent, or senders that can't keep up would fill the memory of a long run.
+Over 8 minutes at a tenth of peak load, the testnet grew by 0.2 MB a slot up to its 2,048 remembered slots, where it held 455 MB.
 
 A packet that completes a set is stamped just before its system call. Up to 31 other packets could precede it in that call, which is 0.15 ms of the sender's time, against a floor of 0.7 ms.
 It now goes first in its call. That was not timed by itself. It lowers every build's latency alike, so compare builds only under one testnet.

@@ -14,7 +14,7 @@ use keelway_types::{
 
 use crate::notices::Notices;
 use crate::step::{BYTES_PER_LOCK, Pace};
-use crate::{Checkpoint, Mark, Previews, Signers, decode_record};
+use crate::{Checkpoint, Mark, Previews, Signers, decode_record, torn, torn_sets};
 
 /// No range is released from the oldest quarter of a full log.
 const OPEN_SLOT_MARGIN_ONE_IN: u64 = 4;
@@ -74,6 +74,8 @@ pub(crate) struct Journal {
     pub log: Log,
     pub appended: Vec<Logged>,
     signers: Signers,
+    /// Whether a set that a crash tears can be had again. A replay has no peers.
+    are_sets_replaceable: bool,
     pub previews: Previews,
     pub has_new_range: bool,
     /// The last record that an early follower can't have before it is durable.
@@ -81,15 +83,39 @@ pub(crate) struct Journal {
 }
 
 impl Journal {
-    fn new(log: Log) -> Self {
+    fn new(log: Log, are_sets_replaceable: bool) -> Self {
         let (appended, signers, previews) = Default::default();
-        Self { log, appended, signers, previews, has_new_range: false, last_urgent: None }
+        Self {
+            log,
+            appended,
+            signers,
+            are_sets_replaceable,
+            previews,
+            has_new_range: false,
+            last_urgent: None,
+        }
+    }
+
+    fn torn_slots(&self) -> SlotSet {
+        torn_sets(&self.log.reader()).map(|(_, claim)| claim.key.slot).collect()
     }
 }
 
 impl Store for Journal {
     fn append(&mut self, record: Record, blob: Bytes) -> Position {
-        let position = self.log.append(record.encode_in(&mut [0; _]), blob.clone());
+        let append = match record {
+            Record::Set(_) | Record::LateSet { .. } if self.are_sets_replaceable => {
+                Log::append_replaceable
+            }
+            _ => Log::append,
+        };
+        let position = append(&mut self.log, record.encode_in(&mut [0; _]), blob.clone());
+        // The slot's late records replace its earlier ones, so a set that is still torn is of another version.
+        if let Record::LateEnd { slot, .. } = record {
+            let reader = self.log.reader();
+            let replaced = torn_sets(&reader).filter(|(_, claim)| claim.key.slot == slot);
+            replaced.for_each(|(position, _)| reader.give_up_torn(position));
+        }
         self.previews.add(&record, position, &blob);
         match record {
             Record::Set(_) => {}
@@ -102,6 +128,11 @@ impl Store for Journal {
 
     fn blob(&self, position: Position) -> Option<Bytes> {
         self.log.blob(position).ok()
+    }
+
+    fn restore(&mut self, set: &WholeSet) -> SlotSet {
+        torn::restore(&self.log.reader(), set);
+        self.torn_slots()
     }
 
     fn is_signed(&self, position: Position, is_whole: bool) -> bool {
@@ -188,7 +219,7 @@ impl Ledger {
             !log.reader().segments().is_empty() && last_record != Some(Record::Stopped);
         let mut ledger = Self {
             sequencer,
-            journal: Journal::new(log),
+            journal: Journal::new(log, schedule.is_some()),
             marks,
             log_options: settings.log,
             syncs_per_commit: 1,
@@ -217,9 +248,12 @@ impl Ledger {
             for slot in ledger.sequencer.doubted_slots() {
                 ledger.journal.signers.note_lacking(slot, end);
             }
-            ledger.write_receipts();
+            ledger.write_witnesses();
         }
         // This comes first, so that the tick spares the slots whose events an earlier run still owed.
+        ledger
+            .sequencer
+            .collect_again(torn_sets(&ledger.log().reader()).map(|(_, claim)| claim.key));
         ledger.sequencer.restore_owners();
         ledger.tick(window, now);
         ledger.note_oldest();
@@ -250,6 +284,7 @@ impl Ledger {
         self.read_old_segments(OLD_RECORDS_PER_TICK);
         self.read_page_of_holes(now);
         self.forget_closed_notices();
+        self.sequencer.note_torn(self.journal.torn_slots());
         self.sequencer.doubt_closed(self.journal.signers.lacking());
         self.sequencer.tick(window.into(), now, &mut self.journal);
     }
@@ -289,9 +324,9 @@ impl Ledger {
         }
     }
 
-    /// See [`Log::write_receipts`]. [`Ledger::start`] does this by itself.
-    pub fn write_receipts(&mut self) {
-        self.journal.log.write_receipts();
+    /// See [`Log::write_witnesses`]. [`Ledger::start`] does this by itself.
+    pub fn write_witnesses(&mut self) {
+        self.journal.log.write_witnesses();
         self.syncs_per_commit = 2;
     }
 

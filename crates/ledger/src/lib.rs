@@ -15,6 +15,7 @@ mod pipeline;
 mod previews;
 mod signers;
 mod step;
+mod torn;
 mod waiting;
 
 pub use ahead::Audience;
@@ -25,6 +26,7 @@ pub use pipeline::{Pipeline, PipelineSettings, Unlogged};
 pub use previews::Previews;
 pub use signers::Signers;
 pub use step::{Begun, Books, Durable, Stepped, TICK_PERIOD};
+pub use torn::torn_sets;
 
 /// The log's folder within a node's data folder.
 pub const LOG_FOLDER: &str = "log";

@@ -8,9 +8,9 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 
 use crate::folder::SegmentFile;
-use crate::format::{COMMIT_HEAD_BYTES, RECORD_HEAD_BYTES, RING_HEAD_BYTES};
+use crate::format::{COMMIT_HEAD_BYTES, Extent, RECORD_HEAD_BYTES, RING_HEAD_BYTES, encode_commit};
 use crate::index::Index;
-use crate::witness::RingShape;
+use crate::witness::{RingShape, Witness};
 use crate::{BLOCK_BYTES, Blocks, LogError, Position};
 
 /// The lists of a larger commit are not kept for the next.
@@ -26,6 +26,8 @@ pub struct Records {
     pub ring: Option<RingShape>,
     records: Vec<(Position, Range<usize>, Bytes)>,
     metas: Vec<u8>,
+    /// Where the replaceable blobs lie, from the commit's start.
+    replaceable: Vec<Range<usize>>,
 }
 
 impl Records {
@@ -38,6 +40,7 @@ impl Records {
         (self.start, self.bytes, self.ring) = (start, 0, None);
         self.records.clear();
         self.metas.clear();
+        self.replaceable.clear();
     }
 
     pub fn is_worth_keeping(&self) -> bool {
@@ -51,6 +54,16 @@ impl Records {
         self.records.push((position, self.metas.len()..self.metas.len() + meta.len(), blob));
         self.metas.extend_from_slice(meta);
         position
+    }
+
+    /// Has the witness leave out the last record's blob.
+    pub fn call_last_replaceable(&mut self) {
+        let end = COMMIT_HEAD_BYTES + self.bytes;
+        self.replaceable.extend(self.records.last().map(|(_, _, blob)| end - blob.len()..end));
+    }
+
+    pub fn replaceable(&self) -> impl Iterator<Item = Range<usize>> {
+        self.replaceable.iter().cloned()
     }
 
     pub fn next_position(&self) -> Position {
@@ -94,37 +107,74 @@ impl Records {
 #[derive(Clone)]
 pub struct CommitWrite(Arc<Mutex<Write>>);
 
+/// What a commit writes, and where.
+pub struct Layout {
+    pub file: SegmentFile,
+    /// The length of that file before the segment began.
+    pub file_bytes: u64,
+    pub records: Arc<Records>,
+    /// See [`CommitHead::previous`](crate::format::CommitHead::previous).
+    pub previous: Extent,
+    /// The offsets of the witness's slot.
+    pub slot: Option<Range<u32>>,
+}
+
+impl Layout {
+    fn write(&self, blocks: &mut Blocks) -> Result<(), LogError> {
+        let Self { file, records, .. } = self;
+        let (secret, start) = (file.folder.secret, records.start.offset());
+        encode_commit(secret, records, self.previous, blocks);
+        keelway_stamps::submitted(records.start.into());
+        let Some(slot) = &self.slot else { return file.write_durably(start, blocks) };
+        let witness = Witness::of(records, blocks, slot.len());
+        let stored = witness.encode(secret, file.at(slot.start));
+        // Later commits may be in flight with one that brings a ring, and its zeros must not land on their
+        // witnesses. None is while the file grows, and there the zeros give the ring its room on the disk.
+        if let Some(ring) =
+            records.ring.filter(|_| u64::from(witness.commit.end) <= self.file_bytes)
+        {
+            blocks.reuse_for(blocks.len() - ring.bytes());
+        }
+        let own_slot = (slot.start.checked_sub(start))
+            .and_then(|at| blocks.get_mut(at as usize..)?.get_mut(..stored.len()));
+        match own_slot {
+            _ if !witness.is_copy() => {
+                file.write_durably(start, blocks)?;
+                file.write_durably(slot.start, &stored)
+            }
+            Some(own_slot) => {
+                own_slot.copy_from_slice(&stored);
+                file.write_durably(start, blocks)
+            }
+            None => file.write_both_durably([(start, blocks), (slot.start, &stored)]),
+        }
+    }
+}
+
 struct Write {
-    file: SegmentFile,
-    offset: u32,
+    /// `None` once the commit has been shown.
+    layout: Option<Layout>,
     blocks: Blocks,
-    /// With its offset.
-    witness: Option<(u32, Blocks)>,
     /// When it ended, by the disk's clock.
     outcome: Option<Result<Duration, LogError>>,
 }
 
 impl Write {
     fn run(&mut self) -> &Result<Duration, LogError> {
-        let Self { file, offset, blocks, witness, outcome } = self;
+        let Self { layout, blocks, outcome } = self;
         outcome.get_or_insert_with(|| {
-            file.folder.priority.commit(|| {
-                file.write_durably(*offset, blocks)?;
-                witness.as_ref().map_or(Ok(()), |(at, witness)| file.write_durably(*at, witness))
-            })?;
-            Ok(file.folder.disk.now())
+            let layout = layout.as_ref().expect("a commit that was shown has an outcome");
+            let folder = &layout.file.folder;
+            folder.priority.commit(|| layout.write(blocks))?;
+            Ok(folder.disk.now())
         })
     }
 }
 
 impl CommitWrite {
-    pub(crate) fn new(
-        file: SegmentFile,
-        offset: u32,
-        blocks: Blocks,
-        witness: Option<(u32, Blocks)>,
-    ) -> Self {
-        Self(Arc::new(Mutex::new(Write { file, offset, blocks, witness, outcome: None })))
+    /// `blocks` is only memory. The thread that runs the write copies the records and sums them.
+    pub(crate) fn new(layout: Layout, blocks: Blocks) -> Self {
+        Self(Arc::new(Mutex::new(Write { layout: Some(layout), blocks, outcome: None })))
     }
 
     /// Returns once the write has ended, and carries it out unless another thread has.
@@ -139,9 +189,11 @@ impl CommitWrite {
         write.run().clone()
     }
 
-    /// The memory of a write that has succeeded.
+    /// The memory of a write that has succeeded. It lets go of the records too.
     pub(crate) fn take_blocks(&self) -> Blocks {
-        std::mem::take(&mut self.0.lock().blocks)
+        let mut write = self.0.lock();
+        write.layout = None;
+        std::mem::take(&mut write.blocks)
     }
 
     /// Like [`Self::wait`], but `None` if it may still be running.

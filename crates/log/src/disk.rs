@@ -13,6 +13,7 @@ mod blocks;
 mod bulk;
 mod real;
 mod sim;
+mod together;
 
 pub use access::check_writable_folder;
 pub use blocks::Blocks;
@@ -95,6 +96,11 @@ pub trait DiskFile: Send + Sync {
     /// Writes, and returns once those bytes are durable.
     fn write_durably(&self, offset: u64, blocks: &Blocks) -> io::Result<()> {
         self.write(offset, blocks)?;
+        self.sync()
+    }
+    /// Makes both writes durable by one sync. They may reach the disk in any order.
+    fn write_both_durably(&self, writes: [(u64, &Blocks); 2]) -> io::Result<()> {
+        writes.into_iter().try_for_each(|(offset, blocks)| self.write(offset, blocks))?;
         self.sync()
     }
     /// Whether threads may [write durably](Self::write_durably) at once, each learning of its own failure.

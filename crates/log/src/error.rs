@@ -24,6 +24,8 @@ pub enum LogError {
     NoRecord(Position),
     #[error("{} is damaged or missing at byte {offset}", file.display())]
     Damaged { file: PathBuf, offset: u64 },
+    #[error("{} lacks the record at byte {offset}, which was being written at a crash", file.display())]
+    Torn { file: PathBuf, offset: u64 },
     #[error("another process is using {}; each node needs its own data folder", folder.display())]
     Locked { folder: PathBuf },
     #[error(

@@ -11,7 +11,7 @@ use rustix::io::Errno;
 use crate::format::{CommitHead, Extent, FORMAT_VERSION, Identity, MAGIC, SUM_BYTES, Secret, put};
 use crate::mends::Mends;
 use crate::priority::Priority;
-use crate::{BLOCK_BYTES, Blocks, Disk, DiskFile, LogError, Position, Room, receipts};
+use crate::{BLOCK_BYTES, Blocks, Disk, DiskFile, LogError, Position, Room, receipts, torn};
 
 const IDENTITY: &str = "identity";
 const UNFINISHED_IDENTITY: &str = "identity.new";
@@ -32,7 +32,7 @@ fn segment_number(name: &str) -> Option<u32> {
 
 /// Whether a log keeps a file of this name. Its folder may hold others, such as `lost+found`.
 pub fn is_log_file(name: &str) -> bool {
-    [IDENTITY, UNFINISHED_IDENTITY, PEAK, receipts::NAME].contains(&name)
+    [IDENTITY, UNFINISHED_IDENTITY, PEAK, receipts::NAME, torn::NAME].contains(&name)
         || segment_number(name).is_some()
 }
 
@@ -99,6 +99,7 @@ pub struct Folder {
     pub priority: Arc<Priority>,
     pub room: Room,
     pub mends: Arc<Mends>,
+    pub torn: Arc<torn::Torn>,
     /// Whether `identity` is yet to be written in this version's format. No commit may come before it.
     pub lacks_identity: bool,
     /// Whether the log was opened in a format that has no receipts.
@@ -107,7 +108,7 @@ pub struct Folder {
 
 impl Folder {
     fn new(disk: Arc<dyn Disk>, chain_version: u16, secret: Secret) -> Self {
-        let (priority, room, mends, lacks_identity, predates_receipts) = Default::default();
+        let (priority, room, mends, torn, lacks_identity, predates_receipts) = Default::default();
         Self {
             disk,
             chain_version,
@@ -115,6 +116,7 @@ impl Folder {
             priority,
             room,
             mends,
+            torn,
             lacks_identity,
             predates_receipts,
         }
@@ -357,6 +359,11 @@ impl SegmentFile {
 
     pub fn write_durably(&self, offset: u32, blocks: &Blocks) -> Result<(), LogError> {
         self.named("write and sync", self.file.write_durably(offset.into(), blocks))
+    }
+
+    pub fn write_both_durably(&self, writes: [(u32, &Blocks); 2]) -> Result<(), LogError> {
+        let writes = writes.map(|(offset, blocks)| (offset.into(), blocks));
+        self.named("write and sync", self.file.write_both_durably(writes))
     }
 
     pub fn id(&self) -> u64 {

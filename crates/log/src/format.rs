@@ -107,6 +107,8 @@ struct RecordFields {
 #[repr(u64)]
 pub enum RecordKind {
     Plain = 0,
+    /// A start has found its blob [torn](crate::torn). It may have been restored since.
+    Torn = u64::MAX,
     /// Its blob is padding and then a [ring](crate::witness::Ring), and has no checksum.
     Ring = 0x5555_5555_5555_5555,
 }
@@ -132,7 +134,7 @@ impl<'a> RecordHead<'a> {
             borsh::from_slice(bytes.get(..RECORD_HEAD_BYTES)?).ok()?;
         let frame = bytes.get(..RECORD_HEAD_BYTES + usize::from(fields.meta_len))?;
         let sum = secret.sum(position, &frame[SUM_BYTES..]);
-        let kinds = [RecordKind::Plain, RecordKind::Ring];
+        let kinds = [RecordKind::Plain, RecordKind::Torn, RecordKind::Ring];
         let kind = kinds.into_iter().find(|&kind| stored ^ sum == kind as u64)?;
         Some(Self { fields, kind, sum, meta: &frame[RECORD_HEAD_BYTES..] })
     }

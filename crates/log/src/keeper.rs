@@ -362,6 +362,8 @@ impl Work {
 
     fn retire(&self, segments: Range<u64>, mut reuse_as: Option<u64>) -> Result<(), LogError> {
         let first = self.unretired.lock().unwrap_or(segments.start);
+        // A mend that began before the trim must end before its file is reused.
+        drop(self.folder.mends.writing.lock());
         for segment in first..segments.end {
             *self.unretired.lock() = Some(segment);
             // The writer may have made that file itself meanwhile.

@@ -44,6 +44,7 @@ mod scan;
 mod sealed_sizes;
 mod stall;
 mod temporary;
+mod torn;
 mod witness;
 mod writer;
 
@@ -61,4 +62,5 @@ pub use reader::{Entry, LogReader, Page};
 pub use room::{Room, WriteError};
 pub use stall::Stall;
 pub use temporary::TemporaryFile;
+pub use witness::KEPT_BLOB_BYTES;
 pub use writer::{Finished, Log};

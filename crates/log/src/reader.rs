@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 use crate::cache::{BySegment, Recent, blob_memory_bytes};
 use crate::disk::BULK_READ_BYTES;
 use crate::folder::{Folder, SegmentFile, list_segments};
-use crate::format::{COMMIT_HEAD_BYTES, MAX_META_BYTES, RECORD_HEAD_BYTES, RecordHead};
+use crate::format::{COMMIT_HEAD_BYTES, MAX_META_BYTES, RECORD_HEAD_BYTES, RecordHead, RecordKind};
 use crate::index::Index;
 use crate::read_ahead::{Hint, Plan, ReadAhead};
 use crate::recovery::{Access, recover};
@@ -95,7 +95,9 @@ impl LogReader {
         let attempt = || recover(&folder, Access::Read);
         let found = attempt().or_else(|_| attempt()).or_else(|_| attempt())?;
         let newest = found.newest.map(|newest| (newest.file.at(newest.end), newest.index));
-        Ok(Self::new(folder, AMPLE_CACHE_BYTES, Access::Read, found.oldest, newest))
+        let reader = Self::new(folder, AMPLE_CACHE_BYTES, Access::Read, found.oldest, newest);
+        reader.find_torn(found.torn_blobs);
+        Ok(reader)
     }
 
     /// The chain version of the log on `disk`. It reads no segment.
@@ -194,6 +196,10 @@ impl LogReader {
     /// See [`Disk::is_displaced`]. This may wait for the disk.
     pub fn is_displaced(&self) -> bool {
         self.shared.folder.disk.is_displaced()
+    }
+
+    pub(crate) fn folder(&self) -> &Folder {
+        &self.shared.folder
     }
 
     pub(crate) fn stall_watch(&self) -> &StallWatch {
@@ -361,6 +367,11 @@ impl LogReader {
         let record = if range.end <= start.len() { start.clone() } else { read(range.len())? };
         match record.get(range.clone()) {
             Some(blob) if head.matches(secret, position, blob) => Ok(record.slice(range)),
+            _ if head.kind == RecordKind::Torn => {
+                self.shared.folder.torn.note(position, head.meta);
+                let file = self.shared.folder.path(position.segment());
+                Err(LogError::Torn { file, offset: position.offset().into() })
+            }
             _ => Err(self.damaged(position)),
         }
     }

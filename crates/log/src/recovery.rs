@@ -21,6 +21,8 @@ pub struct Found {
     /// The next segment's file, if it is there.
     pub spare: Option<SegmentFile>,
     pub has_receipts: bool,
+    /// The records whose blobs it has found torn.
+    pub torn_blobs: Vec<Position>,
 }
 
 pub struct Newest {
@@ -36,7 +38,7 @@ pub fn recover(folder: &Folder, access: Access) -> Result<Found, LogError> {
     let mut listed = list_segments(&*folder.disk)?;
     let mut unstarted = Vec::new();
     let (mut newest, mut torn) = (None, Vec::new());
-    let (mut stale, mut mends) = (Vec::new(), Vec::new());
+    let (mut stale, mut mends, mut put_back) = (Vec::new(), Vec::new(), Vec::new());
     let open = |segment: u32| {
         let file = folder.segment(segment.into())?;
         // A killed process leaves writes that can be read, and that a power cut would still take.
@@ -53,10 +55,15 @@ pub fn recover(folder: &Folder, access: Access) -> Result<Found, LogError> {
             && scan.follows_unsynced
             && scan.durable_end == 0
             && let Some(&before) = listed.last().filter(|&&before| before + 1 == segment)
-            && Scan::of_newest(&open(before)?, &receipts)?.end < folder.extent(before.into())?.end
         {
-            scan.discard()?;
+            let earlier_file = open(before)?;
+            let mut earlier = Scan::of_newest(&earlier_file, &receipts)?;
+            match earlier.end < scan.previous_end {
+                true => scan.discard()?,
+                false => put_back.extend(earlier.take_put_back()),
+            }
         }
+        put_back.extend(scan.take_put_back());
         for offset in scan.stale_witnesses() {
             match offset < scan.end {
                 true => mends.push((file.at(offset), vec![0; BLOCK_BYTES].into())),
@@ -132,8 +139,9 @@ pub fn recover(folder: &Folder, access: Access) -> Result<Found, LogError> {
         }
         torn.iter().try_for_each(|(file, offset)| erase_torn_commit(file, *offset))?;
     }
-    folder.mends.add(mends);
-    Ok(Found { oldest, newest, spare, has_receipts: receipts.has_file() })
+    let torn_blobs = put_back.iter().flat_map(|it| it.torn.clone()).collect();
+    folder.mends.add(put_back.into_iter().flat_map(|it| it.blocks).chain(mends));
+    Ok(Found { oldest, newest, spare, has_receipts: receipts.has_file(), torn_blobs })
 }
 
 /// Without its head, no later write that is torn in turn can make a torn commit whole, and no

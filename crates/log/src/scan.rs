@@ -3,7 +3,7 @@
 //! Each commit's head says how much of the segment was durable when it was written. A faulty commit is
 //! damage if any head in the file says that it was durable. Otherwise a crash may have torn it, and
 //! it starts the torn tail, even if later commits that were in flight with it are whole. A commit that has
-//! a witness is never taken for torn. Nor is one with a block that the drive can't read, which may be whole.
+//! a witness is never discarded. Nor is one with a block that the drive can't read, which may be whole.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -23,6 +23,17 @@ const CHUNK_BYTES: usize = 4 << 20;
 /// The least that a drive writes at once.
 const SECTOR_BYTES: usize = 512;
 
+/// A faulty commit, as its witness mends it.
+pub struct PutBack {
+    start: u32,
+    /// Otherwise only its blobs were faulty.
+    had_bad_heads: bool,
+    /// The blocks that change.
+    pub blocks: Vec<(Position, Bytes)>,
+    /// The records whose blobs stay faulty.
+    pub torn: Vec<Position>,
+}
+
 pub struct Scan<'a> {
     file: &'a SegmentFile,
     size: u64,
@@ -37,6 +48,8 @@ pub struct Scan<'a> {
     pub torn_heads: Vec<u32>,
     /// Whether the segment before this one may have been in flight with this one's first commit.
     pub follows_unsynced: bool,
+    /// Where that segment ends, by this one's first commit.
+    pub previous_end: u32,
     /// Where the commits with a blob that fails its checksum start.
     with_bad_blob: Vec<u32>,
     /// The blocks that the drive could not read, the last time that it was asked.
@@ -45,6 +58,11 @@ pub struct Scan<'a> {
     ring: Option<Ring>,
     /// By their offsets.
     witnesses: BTreeMap<u32, Witness>,
+    /// Whether faulty commits are put back from their witnesses, and those that were.
+    puts_back: bool,
+    put_back: Vec<PutBack>,
+    /// The records of the commit that was last read whose blobs fail their checksums, unless they are called torn.
+    bad_blobs: Vec<u32>,
     /// Where the commits with a receipt start.
     with_receipt: Vec<u32>,
     /// Whether the commit that was last read has a witness, a receipt or an unreadable block.
@@ -55,7 +73,7 @@ impl<'a> Scan<'a> {
     /// Finds the whole commits of a segment that may end in a torn one. `end` is 0 if it has none.
     /// A damaged blob before the tail is left for whoever reads it to find.
     pub fn of_newest(file: &'a SegmentFile, receipts: &receipts::Stored) -> Result<Self, LogError> {
-        let mut scan = Self::new(file)?;
+        let mut scan = Self { puts_back: true, ..Self::new(file)? };
         scan.heed(receipts)?;
         scan.walk_to_fault()?;
         // Beside a running writer, the faulty commit may have been finished in the meantime.
@@ -71,7 +89,17 @@ impl<'a> Scan<'a> {
             scan.end = start;
             scan.find_heads()?;
         }
-        Ok(scan)
+        // A commit that a later head calls durable was not torn.
+        let damaged = scan.put_back.extract_if(.., |it| it.start < scan.durable_end);
+        match damaged.filter(|it| it.had_bad_heads).map(|it| it.start).min() {
+            Some(start) => Err(file.folder.damaged(file.at(start))),
+            None => Ok(scan),
+        }
+    }
+
+    /// The commits before `end` that were put back.
+    pub fn take_put_back(&mut self) -> impl Iterator<Item = PutBack> {
+        self.put_back.drain(..).filter(|it| it.start < self.end)
     }
 
     /// Rebuilds a sealed segment's index. `read` is as much of its start as the caller has read.
@@ -120,10 +148,14 @@ impl<'a> Scan<'a> {
             durable_end: 0,
             torn_heads: Vec::new(),
             follows_unsynced: false,
+            previous_end: 0,
             with_bad_blob: Vec::new(),
             unreadable: Vec::new(),
             ring: None,
             witnesses: BTreeMap::new(),
+            puts_back: false,
+            put_back: Vec::new(),
+            bad_blobs: Vec::new(),
             with_receipt: Vec::new(),
             may_be_whole: false,
         })
@@ -231,6 +263,11 @@ impl<'a> Scan<'a> {
             (self.size, self.chunk) = (self.file.size()?, Bytes::new());
             read = self.read_commit()?;
         }
+        if read.is_none_or(|(_, blobs_match)| !blobs_match)
+            && let Some(next) = self.put_back(read.is_none())?
+        {
+            read = Some((next, true));
+        }
         let Some((next, blobs_match)) = read else {
             self.index.truncate(start);
             return Ok(false);
@@ -238,6 +275,45 @@ impl<'a> Scan<'a> {
         self.with_bad_blob.extend((!blobs_match && !self.may_be_whole).then_some(start));
         self.end = next;
         Ok(true)
+    }
+
+    /// Indexes the faulty commit at `end` from its witness, if that is a copy. Returns where the next one starts.
+    fn put_back(&mut self, had_bad_heads: bool) -> Result<Option<u32>, LogError> {
+        let (file, start) = (self.file, self.end);
+        let copy = self.witness_of(start).filter(|it| self.puts_back && it.is_copy());
+        let Some(witness) = copy.cloned() else { return Ok(None) };
+        let len = witness.commit.len();
+        let stored = self.bytes(start, len)?;
+        // What the drive can't read now may be whole, and must not be overwritten.
+        let is_unreadable = |&at: &u32| {
+            witness.commit.contains(&at) && self.ring.is_none_or(|it| !it.offsets().contains(&at))
+        };
+        let Some(stored) = stored.get(..len).filter(|_| !self.unreadable.iter().any(is_unreadable))
+        else {
+            return Ok(None);
+        };
+        let mut commit = stored.to_vec();
+        self.index.truncate(start);
+        let walked = witness.copy_to(&mut commit).and_then(|()| {
+            let head = CommitHead::parse(file.folder.secret, file.at(start), &commit)?;
+            self.durable_end = self.durable_end.max(head.durable_end(start));
+            self.walk_records(&head, commit.get(..head.len as usize)?)
+        });
+        walked.ok_or_else(|| file.folder.damaged(file.at(start)))?;
+        self.bad_blobs
+            .iter()
+            .for_each(|at| RecordKind::Torn.mark(&mut commit[(at - start) as usize..]));
+        let blocks = (start..).step_by(BLOCK_BYTES).zip(commit.chunks(BLOCK_BYTES));
+        let changed = blocks.zip(stored.chunks(BLOCK_BYTES)).filter(|((_, new), old)| new != old);
+        self.put_back.push(PutBack {
+            start,
+            had_bad_heads,
+            blocks: changed
+                .map(|((at, new), _)| (file.at(at), Bytes::copy_from_slice(new)))
+                .collect(),
+            torn: self.bad_blobs.iter().map(|&at| file.at(at)).collect(),
+        });
+        Ok(Some(witness.commit.end))
     }
 
     /// Indexes the commit at `end`. Returns where the next one starts, and whether its blobs are sound.
@@ -261,7 +337,8 @@ impl<'a> Scan<'a> {
     /// Indexes a commit's records, and returns whether its blobs are sound too.
     fn walk_records(&mut self, head: &CommitHead, commit: &[u8]) -> Option<bool> {
         let secret = self.file.folder.secret;
-        let (mut done, mut sums, mut blobs_match) = (COMMIT_HEAD_BYTES, Vec::new(), true);
+        let (mut done, mut sums) = (COMMIT_HEAD_BYTES, Vec::new());
+        self.bad_blobs.clear();
         while done < commit.len() {
             let position = self.file.at(self.end + done as u32);
             let record = RecordHead::parse(secret, position, &commit[done..])?;
@@ -279,15 +356,19 @@ impl<'a> Scan<'a> {
                 }
                 continue;
             }
-            blobs_match &= record.matches(secret, position, blob);
+            if record.kind != RecordKind::Torn && !record.matches(secret, position, blob) {
+                self.bad_blobs.push(position.offset());
+            }
             let is_checkpoint = position.offset() as usize == COMMIT_HEAD_BYTES;
             if is_checkpoint {
                 self.follows_unsynced = record.meta == FOLLOWS_UNSYNCED;
+                self.previous_end = head.previous.end;
             } else {
                 self.index.push(position.offset(), record.meta);
             }
         }
-        (secret.sum(self.file.at(self.end), &sums) == head.records_sum).then_some(blobs_match)
+        (secret.sum(self.file.at(self.end), &sums) == head.records_sum)
+            .then_some(self.bad_blobs.is_empty())
     }
 
     fn find_heads(&mut self) -> Result<(), LogError> {

@@ -4,21 +4,32 @@
 //! elsewhere in its file, and readers see the commit only once both are durable. A faulty commit
 //! without a witness can then be discarded.
 //!
+//! A witness is a copy of its commit without the [replaceable](crate::Log::append_replaceable) blobs, and one sync
+//! covers both. So a crash can leave a faulty commit with a witness too. A start puts that commit back, and calls
+//! its faulty blobs [torn](crate::torn). If the copy is too long for a slot, the witness only names its
+//! commit, and is written after it. A fault in that commit is damage.
+//!
 //! The witnesses take turns in a *ring* of slots near the start of the file. A copy of the file has them too,
 //! and a backup of a running node reads them before the commits that they name.
 
+use std::mem::replace;
 use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::format::{SUM_BYTES, Secret, put};
+use crate::commit::Records;
+use crate::format::{COMMIT_HEAD_BYTES, RING_HEAD_BYTES, SUM_BYTES, Secret, put};
 use crate::{BLOCK_BYTES, Blocks, Position};
 
 /// Twice the most commits in flight.
 const MOST_SLOTS: u64 = 12;
-/// This is enough for a commit of a hundred sets.
+/// This is enough for a commit of 90 sets.
 const MOST_SLOT_BLOCKS: u64 = 8;
 const HEAD_BYTES: usize = SUM_BYTES + size_of::<Secret>() + size_of::<u32>();
+
+/// A witness holds this much of the start of a replaceable blob. In a set that is the signature, of which
+/// a peer may have another.
+pub const KEPT_BLOB_BYTES: usize = 64;
 
 /// The size of a ring. It is the meta of the record that holds the ring.
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
@@ -72,11 +83,11 @@ impl Ring {
         usize::from(self.shape.slots) / 2
     }
 
-    /// The offset for the next witness.
-    pub fn take_slot(&mut self) -> u32 {
+    /// The offsets of the slot for the next witness.
+    pub fn take_slot(&mut self) -> Range<u32> {
         let offset = self.start + (self.next_slot * self.shape.slot_bytes()) as u32;
         self.go_on_after(offset);
-        offset
+        offset..offset + self.shape.slot_bytes() as u32
     }
 
     /// Has the witnesses go on from the slot after the one at `offset`.
@@ -86,15 +97,54 @@ impl Ring {
     }
 }
 
-#[derive(BorshSerialize, BorshDeserialize)]
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub struct Witness {
     /// The commit's offsets, with its padding.
     pub commit: Range<u32>,
+    /// Stretches of the commit, each with its offset there.
+    parts: Vec<(u32, Vec<u8>)>,
 }
 
 impl Witness {
+    /// The witness of `records`, which `commit` holds. It is a copy if that takes at most `most_bytes`.
+    pub fn of(records: &Records, commit: &[u8], most_bytes: usize) -> Self {
+        let end = COMMIT_HEAD_BYTES + records.bytes + records.ring.map_or(0, |_| RING_HEAD_BYTES);
+        let kept = || {
+            let left_out = records.replaceable().filter(|blob| blob.len() > KEPT_BLOB_BYTES);
+            let holes = left_out.map(|blob| blob.start + KEPT_BLOB_BYTES..blob.end);
+            holes
+                .chain(Some(end..end))
+                .scan(0, |from, hole| Some(replace(from, hole.end)..hole.start))
+        };
+        let mut witness =
+            Self { commit: records.start.offset()..records.end().offset(), parts: Vec::new() };
+        let part_bytes = kept().map(|part| 2 * size_of::<u32>() + part.len()).sum::<usize>();
+        if witness.stored_bytes() + part_bytes <= most_bytes {
+            witness.parts.extend(kept().map(|part| (part.start as u32, commit[part].to_vec())));
+        }
+        witness
+    }
+
+    pub fn is_copy(&self) -> bool {
+        !self.parts.is_empty()
+    }
+
+    /// Puts all that it has of the commit in its place.
+    pub fn copy_to(&self, commit: &mut [u8]) -> Option<()> {
+        self.parts.iter().try_for_each(|(offset, part)| {
+            commit
+                .get_mut(*offset as usize..)?
+                .get_mut(..part.len())
+                .map(|it| it.copy_from_slice(part))
+        })
+    }
+
+    fn stored_bytes(&self) -> usize {
+        HEAD_BYTES + borsh::object_length(self).expect("it is short")
+    }
+
     pub fn encode(&self, secret: Secret, position: Position) -> Blocks {
-        let len = HEAD_BYTES + borsh::object_length(self).expect("it is short");
+        let len = self.stored_bytes();
         let mut blocks = Blocks::zeroed(len);
         put(&(secret, len as u32, self), &mut blocks[SUM_BYTES..]);
         secret.seal(position, &mut blocks[..len]);

@@ -16,16 +16,16 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
-use crate::commit::{CommitWrite, Records};
+use crate::commit::{CommitWrite, Layout, Records};
 use crate::disk::HUGE_PAGE_BYTES;
 use crate::folder::Folder;
-use crate::format::{Extent, FOLLOWS_UNSYNCED, MAX_META_BYTES, encode_commit};
+use crate::format::{Extent, FOLLOWS_UNSYNCED, MAX_META_BYTES};
 use crate::index::Index;
 use crate::keeper::{Chore, Keeper, Spare};
 use crate::receipts;
 use crate::recovery::{Access, recover};
 use crate::sealed_sizes::SealedSizes;
-use crate::witness::{Ring, RingShape, Witness};
+use crate::witness::{Ring, RingShape};
 use crate::{BLOCK_BYTES, Blocks, Disk, LogError, LogReader, Options, Position, WriteError};
 
 /// The next file is written out in advance if an eighth of a segment fills this quickly.
@@ -95,23 +95,14 @@ impl Segment {
         Extent { end: self.end, index_bytes: self.index_bytes }
     }
 
-    /// The write of `records`, which `blocks` hold as a commit, and of their witness.
-    fn write_for(&mut self, records: &Records, mut blocks: Blocks) -> CommitWrite {
-        let (file, commit) =
-            (self.base.file.clone(), records.start.offset()..records.end().offset());
+    /// Where `records` and their witness go.
+    fn lay_out(&mut self, records: Arc<Records>, previous: Extent) -> Layout {
         if let Some(shape) = records.ring {
-            self.ring = Ring::ending_at(commit.end, shape);
-            // Later commits may be in flight with this one, and its zeros must not land on their witnesses.
-            // None is while the file grows, and there the zeros give the ring its room on the disk.
-            if u64::from(commit.end) <= self.base.size {
-                blocks.reuse_for(blocks.len() - shape.bytes());
-            }
+            self.ring = Ring::ending_at(records.end().offset(), shape);
         }
         // A seal has nothing to lose.
         let slot = self.ring.as_mut().filter(|_| records.bytes > 0).map(Ring::take_slot);
-        let witness = Witness { commit };
-        let witness = slot.map(|slot| (slot, witness.encode(file.folder.secret, file.at(slot))));
-        CommitWrite::new(file, records.start.offset(), blocks, witness)
+        Layout { file: self.base.file.clone(), file_bytes: self.base.size, records, previous, slot }
     }
 
     fn used_bytes(&self) -> u64 {
@@ -129,7 +120,7 @@ enum SparePlan {
 
 /// A commit that readers can't see yet.
 struct InFlight {
-    records: Records,
+    records: Arc<Records>,
     /// The segment that it ends, if it starts the next.
     sealed: Option<Segment>,
     write: CommitWrite,
@@ -195,6 +186,9 @@ impl Log {
             measured_at: Duration::ZERO,
             failure: None,
         };
+        if log.reader.find_torn(found.torn_blobs) {
+            log.reader.save_torn();
+        }
         log.measure_room(Duration::ZERO);
         log.keeper.finish();
         if !log.sealed_sizes.is_empty() {
@@ -208,9 +202,8 @@ impl Log {
         Folder::open(disk).map_or(0, |folder| folder.saved_peak())
     }
 
-    /// Has each commit followed by a second durable write before readers see it, so that no damage to it
-    /// can pass for a torn tail.
-    pub fn write_receipts(&mut self) {
+    /// Gives each commit a witness, so that one that readers have seen never passes for a torn tail.
+    pub fn write_witnesses(&mut self) {
         self.has_witnesses = true;
     }
 
@@ -229,6 +222,14 @@ impl Log {
             self.start_segment(Bytes::new());
         }
         self.open_commit_mut().push(meta, blob)
+    }
+
+    /// [Appends](Self::append) a blob that can be had again. Its commit's witness leaves it out, so after a crash the
+    /// log may keep the record and lack the blob. See [`LogReader::restore`].
+    pub fn append_replaceable(&mut self, meta: &[u8], blob: Bytes) -> Position {
+        let position = self.append(meta, blob);
+        self.open_commit_mut().call_last_replaceable();
+        position
     }
 
     /// The size of the commit that is being appended to. It is the next, unless that has been [closed](Self::close_commit).
@@ -287,11 +288,12 @@ impl Log {
     pub fn begin_commit(&mut self) -> Result<CommitWrite, LogError> {
         self.check()?;
         self.watched(|log| {
-            let (began, mut blocks) = (log.folder.disk.now(), std::mem::take(&mut log.buffer));
-            log.encode_pending(&mut blocks)?;
+            let (began, previous) = (log.folder.disk.now(), log.prepare_pending()?);
             let ((records, sealed), is_alone) = (log.take_pending(), log.in_flight.is_empty());
-            let newest = log.newest.as_mut().expect("the records have a segment");
-            let write = newest.write_for(&records, blocks);
+            let (records, newest) =
+                (Arc::new(records), log.newest.as_mut().expect("it has a segment"));
+            let layout = newest.lay_out(records.clone(), previous);
+            let write = CommitWrite::new(layout, std::mem::take(&mut log.buffer));
             let commit = InFlight { records, sealed, write: write.clone(), began, is_alone };
             log.in_flight.push_back(commit);
             Ok(write)
@@ -406,8 +408,8 @@ impl Log {
         self.pending.bytes > 0 && self.pending.start.offset() == 0
     }
 
-    /// Lays out the pending records as a commit.
-    fn encode_pending(&mut self, out: &mut Blocks) -> Result<(), LogError> {
+    /// Makes the files ready for the pending records, and returns what their commit's head says of earlier ones.
+    fn prepare_pending(&mut self) -> Result<Extent, LogError> {
         let start = self.pending.start;
         // A log that lives by reusing its files has no other room to give.
         while self.folder.lacks_identity
@@ -417,7 +419,9 @@ impl Log {
                 return Err(error);
             }
         }
-        self.folder.mends.write(&self.folder, self.reader.segments().start)?;
+        if !self.folder.mends.is_empty() {
+            drop(self.folder.mends.write(&self.folder, || self.reader.segments().start)?);
+        }
         if self.is_starting_segment() && self.starting_file.is_none() {
             self.starting_file = Some(self.keeper.take_spare(start.segment())?);
         }
@@ -431,9 +435,7 @@ impl Log {
         if !self.has_closed_commit() {
             self.plan_ring();
         }
-        encode_commit(self.folder.secret, &self.pending, previous, out);
-        keelway_stamps::submitted(start.into());
-        Ok(())
+        Ok(previous)
     }
 
     /// Gives the open commit a ring of witnesses, if its segment has none yet.
@@ -468,8 +470,7 @@ impl Log {
     }
 
     fn finish_oldest(&mut self, ended: Duration) -> Option<Finished> {
-        let InFlight { mut records, sealed, write, began, is_alone } =
-            self.in_flight.pop_front()?;
+        let InFlight { records, sealed, write, began, is_alone } = self.in_flight.pop_front()?;
         self.publish(&records, sealed);
         if records.ring.is_some() && std::mem::take(&mut self.has_receipts) {
             receipts::remove(&self.folder);
@@ -478,7 +479,7 @@ impl Log {
         if (self.buffer.capacity()..=KEPT_BUFFER_BYTES).contains(&blocks.capacity()) {
             self.buffer = blocks;
         }
-        if records.is_worth_keeping() {
+        if let Some(mut records) = Arc::into_inner(records).filter(Records::is_worth_keeping) {
             records.restart_at(Position::default());
             self.finished = records;
         }

@@ -22,7 +22,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use keelway_fragment::{Root, WholeSet};
-use keelway_ledger::{Checkpoint, LedgerError, Signers, decode_record};
+use keelway_ledger::{Checkpoint, LedgerError, Signers, decode_record, torn_sets};
 use keelway_log::{LogError, LogReader, Position};
 use keelway_types::{ConflictKind, SlotSet, decode_fragments};
 use parking_lot::Mutex;
@@ -168,7 +168,7 @@ impl Archive {
         let holdings = |index: &SlotIndex| match index.first >= oldest
             && !self.signers.has_refused(slot, index.first..=index.last_set)
         {
-            true => index.holdings(),
+            true => self.untorn(slot, index.holdings()),
             false => Holdings { ending: index.ending(), ..Holdings::default() },
         };
         self.with_slots(|slots| slots.get(slot).map(holdings))?
@@ -197,7 +197,9 @@ impl Archive {
             let (mut with_one_version, mut damage) = (Vec::new(), Damage::new());
             for slot in begun {
                 match split_damage(self.signed_version(slot))? {
-                    Ok(Some(index)) => _ = held.slots.insert(slot, index.holdings()),
+                    Ok(Some(index)) => {
+                        _ = held.slots.insert(slot, self.untorn(slot, index.holdings()))
+                    }
                     Ok(None) => with_one_version.push(slot),
                     Err(error) => _ = damage.insert(slot, error),
                 }
@@ -229,7 +231,22 @@ impl Archive {
             self.signers.note_lacking(slot, index.first);
             return Holdings::default();
         }
-        index.holdings()
+        self.untorn(slot, index.holdings())
+    }
+
+    /// Leaves out the indices of the slot's torn sets.
+    fn untorn(&self, slot: u64, mut held: Holdings) -> Holdings {
+        for (_, claim) in torn_sets(&self.reader).filter(|(_, claim)| claim.key.slot == slot) {
+            let mut ranges = rangemap::RangeSet::from_iter(held.ranges);
+            ranges.remove(claim.key.index..claim.end());
+            held.ranges = ranges.into_iter().collect();
+        }
+        held
+    }
+
+    /// Changes whenever a set that could not be given may have become one that can.
+    pub(crate) fn edition(&self) -> u64 {
+        self.signers.schedule_number() + self.reader.torn_blobs_ended()
     }
 
     /// The log holds nothing of any lower slot. `None` if it holds no slot at all.
@@ -327,7 +344,7 @@ impl Archive {
         self.look_up(slot, Need::Sets, |index| index.sets_in(&indices))
     }
 
-    /// Reads these sets in this order, ahead of their use. Those that their leader did not sign are left out.
+    /// Reads these sets in this order, ahead of their use. Those that are torn, or that their leader did not sign, are left out.
     pub fn read_sets(
         &self,
         sets: Vec<ArchivedSet>,
@@ -336,7 +353,9 @@ impl Archive {
         reader.will_read(sets.iter().map(|set| (set.position, set.most_image_bytes())));
         let signers = self.signers.clone();
         let read = move |logged| {
-            let (set, is_admitted) = read_set(&reader, &signers, logged)?;
+            let Some((set, is_admitted)) = read_set(&reader, &signers, logged)? else {
+                return Ok(None);
+            };
             if !is_admitted {
                 signers.note_lacking(set.key().slot, logged.position);
             }
@@ -464,19 +483,27 @@ fn unless_overtaken<T>(mut read: impl FnMut() -> Result<T, LedgerError>) -> Resu
     }
 }
 
-/// A set, and whether it may be used.
+/// Whether the log lacks the bytes of one of the slot's sets.
+pub(crate) fn has_torn_set(log: &LogReader, slot: u64) -> bool {
+    torn_sets(log).any(|(_, claim)| claim.key.slot == slot)
+}
+
+/// A set, and whether it may be used. `None` if it is torn.
 fn read_set(
     reader: &LogReader,
     signers: &Signers,
     ArchivedSet { position, is_late, .. }: ArchivedSet,
-) -> Result<(WholeSet, bool), LedgerError> {
-    let set = WholeSet::from_image(reader.blob(position)?)
-        .map_err(|_| LedgerError::Undecodable(position))?;
+) -> Result<Option<(WholeSet, bool)>, LedgerError> {
+    let image = match reader.blob(position) {
+        Err(LogError::Torn { .. }) => return Ok(None),
+        image => image?,
+    };
+    let set = WholeSet::from_image(image).map_err(|_| LedgerError::Undecodable(position))?;
     let is_admitted = match is_late {
         true => signers.admits_late_set(position, &set)?,
         false => signers.admits_set(position, &set),
     };
-    Ok((set, is_admitted))
+    Ok(Some((set, is_admitted)))
 }
 
 /// The fragments in the blob of a conflict's record.

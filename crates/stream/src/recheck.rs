@@ -1,25 +1,26 @@
-//! Gives a consumer what it was refused under an earlier schedule, and the present one admits.
+//! Gives a consumer what it was refused under an earlier schedule and the present one admits, and the blocks
+//! whose torn sets have come back.
 
 use keelway_ancestry::SlotSet;
 use keelway_fragment::Fragment;
 use keelway_ledger::LedgerError;
 use keelway_proto::{self as proto, Kind};
 
-use crate::archive::{Archive, Ending, Holdings, Proof};
+use crate::archive::{Archive, Ending, Holdings, Proof, has_torn_set};
 use crate::cursor::{Cursor, Refused};
 use crate::select::{bytes_of, conflict, own_event};
 
 /// One subscription's way through its cursor's refused slots.
 pub(crate) struct Recheck {
     pub archive: Archive,
-    /// The schedule under which the `passed` slots were looked at.
-    schedule_number: u64,
+    /// The archive's edition in which the `passed` slots were looked at.
+    edition: u64,
     passed: SlotSet,
 }
 
 impl Recheck {
     pub fn new(archive: Archive) -> Self {
-        Self { archive, schedule_number: 0, passed: SlotSet::default() }
+        Self { archive, edition: 0, passed: SlotSet::default() }
     }
 
     /// The slot has a new event.
@@ -30,8 +31,8 @@ impl Recheck {
     /// The next slot to look at. It reads nothing.
     pub fn next_slot(&mut self, cursor: &Cursor) -> Option<u64> {
         cursor.next_refused(&SlotSet::default())?;
-        let number = self.archive.signers.schedule_number();
-        if std::mem::replace(&mut self.schedule_number, number) != number {
+        let number = self.archive.edition();
+        if std::mem::replace(&mut self.edition, number) != number {
             self.passed = SlotSet::default();
         }
         cursor.next_refused(&self.passed)
@@ -46,6 +47,9 @@ impl Recheck {
         mut give: impl FnMut(proto::Event, &mut Cursor),
     ) -> Result<(), LedgerError> {
         self.passed.insert(slot);
+        if has_torn_set(self.archive.reader(), slot) {
+            return Ok(());
+        }
         let (proofs, signed) = (self.archive.proofs(slot)?, self.archive.signed(slot)?);
         cursor.note_leader(slot, &self.archive.signers.schedule());
         let was_proof_refused = cursor.was_refused(Refused::Proof, slot);

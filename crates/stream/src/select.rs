@@ -18,6 +18,7 @@ use keelway_proto::{self as proto, Kind};
 use keelway_types::{AbandonReason, ConflictKind, Event, decode_fragments};
 
 use crate::{
+    archive::has_torn_set,
     cursor::{Backlog, Cursor, Fit, Loss, OpenSlot, Refused},
     fault::{Fault, oldest_checkpoint},
 };
@@ -280,6 +281,12 @@ fn choose(
                 }
             };
             let Some(maybe_had) = wanted else { return Ok(Choice::Skip) };
+            // `recheck` tells of the block once it is whole.
+            if has_torn_set(log, slot) {
+                let what = if is_signed.is_some() { Refused::Late } else { Refused::Range };
+                cursor.note_refused(what, slot);
+                return Ok(Choice::Skip);
+            }
             if is_signed.is_some() {
                 cursor.note_version_given(Refused::Late, slot);
             }
@@ -310,6 +317,7 @@ fn choose(
             }
             let image = match log.blob(set) {
                 Err(LogError::Trimmed { .. }) => return cut_off(log, cursor, slot, logged.seq),
+                Err(LogError::Torn { .. }) => return Ok(Choice::Abandon { slot, reason: LOST }),
                 image => image?,
             };
             let whole = WholeSet::from_image(image).ok().filter(|whole| *whole.root() == root);
@@ -430,7 +438,7 @@ fn is_another_block_signed(
         return Ok(None);
     };
     let set = match log.blob(at) {
-        Err(LogError::Trimmed { .. }) => return Ok(Some(true)),
+        Err(LogError::Trimmed { .. } | LogError::Torn { .. }) => return Ok(Some(true)),
         image => WholeSet::from_image(image?).map_err(|_| log.damaged(at))?,
     };
     Ok(Some(signers.admits_set(at, &set)))

@@ -234,6 +234,9 @@ impl Consumer {
         // Those stay ended for it on another log.
         let has_ended = |slot| at.history.has_ended(slot) || self.ended_early.contains(&slot);
         self.rules.note_tip((tip..).find(|&slot| !has_ended(slot)).unwrap_or(tip));
+        if at.history.may_have_torn_sets() {
+            self.rules.note_torn_set();
+        }
         if event.seq == 0 && self.if_too_old != IfTooOld::Refuse && log.segments().start > 0 {
             self.rules.note_trim();
         }

@@ -6,6 +6,7 @@ use std::ops::Range;
 
 use anyhow::{Result, ensure};
 use keelway_fragment::{Root, SetKey};
+use keelway_ledger::torn_sets;
 use keelway_log::LogReader;
 use keelway_stream::Kind;
 use keelway_stream::proto::{Block, DroppedSet, Late, Overload};
@@ -23,6 +24,10 @@ pub(crate) struct History {
     sets: BTreeSet<SetKey>,
     /// The segment that has each set.
     roots: BTreeMap<Root, u64>,
+    /// The sets among those whose bytes a power cut has torn, and that have not come back.
+    torn: BTreeMap<keelway_log::Position, Root>,
+    /// The slots that have had one.
+    pub torn_slots: BTreeSet<u64>,
     started_in: Option<u64>,
     next_index: BTreeMap<u64, u32>,
     first_segments: BTreeMap<u64, u64>,
@@ -67,6 +72,9 @@ impl History {
                 self.roots.insert(set.claim.root, position.segment());
             }
             Record::LateSet { set, logged_at } => {
+                self.torn.retain(|&at, root| {
+                    *root != set.claim.root || at == logged_at.unwrap_or(position)
+                });
                 self.roots.insert(set.claim.root, logged_at.unwrap_or(position).segment());
             }
             Record::Remnant { claim, failed: true } => {
@@ -89,17 +97,41 @@ impl History {
     /// Takes what an opened log holds beyond the commits that returned: the one cut off by a crash.
     pub fn catch_up(&mut self, log: &LogReader, tally: &mut Tally) -> Result<()> {
         if self.has_rotted {
-            // Rot in the last commit looks like a torn tail, and it is only now that the commit goes.
+            // Rot in the last commit and in its witness looks like a torn tail, and it is only now that the commit goes.
             *self = Self::fresh(self.lineage + 1, true);
-            return Ok(());
+            return self.note_torn(log, tally);
         }
         ensure!(log.end() >= self.read_to, "a commit that had returned was lost");
+        self.note_torn(log, tally)?;
         let oldest = keelway_log::Position::start_of(log.segments().start);
         for entry in log.entries(self.read_to.max(oldest), usize::MAX).map(|page| page.entries)? {
             self.note(entry.position, keelway_ledger::decode_record(&entry)?, tally)?;
         }
         let is_done = log.entries(self.read_to.max(oldest), 1)?.entries.is_empty();
         if is_done { Ok(()) } else { self.catch_up(log, tally) }
+    }
+
+    fn note_torn(&mut self, log: &LogReader, tally: &mut Tally) -> Result<()> {
+        for (position, claim) in torn_sets(log) {
+            if self.torn.insert(position, claim.root).is_none() {
+                ensure!(position >= self.read_to, "a set that had been durable is called torn");
+                self.torn_slots.insert(claim.key.slot);
+                tally.note("set torn by a power cut");
+            }
+        }
+        Ok(())
+    }
+
+    /// Forgets the torn sets that the log can give again.
+    pub fn note_restored(&mut self, log: &LogReader, tally: &mut Tally) {
+        let is_listed = |position| log.torn().iter().any(|it| it.position == position);
+        let restored = self.torn.extract_if(.., |&at, _| !is_listed(at) && log.blob(at).is_ok());
+        restored.for_each(|_| tally.note("torn set restored"));
+    }
+
+    /// Whether consumers may get events of their own for a torn set.
+    pub fn may_have_torn_sets(&self) -> bool {
+        !self.torn.is_empty()
     }
 
     fn note_event(&mut self, seq: u64, event: Event, tally: &mut Tally) -> Result<()> {
@@ -202,7 +234,7 @@ impl History {
     }
 
     pub fn has_logged(&self, root: &Root) -> bool {
-        self.roots.contains_key(root)
+        self.roots.contains_key(root) && !self.torn.values().any(|torn| torn == root)
     }
 
     /// Whether these segments have every set of the block.
@@ -213,7 +245,8 @@ impl History {
     /// The same for the version that has this id.
     pub fn keeps_version(&self, block: &SignedBlock, id: Root, segments: &Range<u64>) -> bool {
         let is_kept = |&set: &usize| {
-            self.roots.get(&block.sets[set].root).is_some_and(|it| *it >= segments.start)
+            let root = &block.sets[set].root;
+            self.has_logged(root) && self.roots[root] >= segments.start
         };
         let last = block.sets.iter().position(|set| set.root == id);
         !self.has_rotted && last.is_some_and(|last| block.plan.path_to(last).iter().all(is_kept))

@@ -514,6 +514,7 @@ impl Node {
         let (fetcher, requests) = self.api.as_mut().context("a running node has an API")?;
         let (log, tip) = (run.pipeline.books.log().reader(), at.scenario.tip(at.now));
         self.first_ready_at.get_or_insert(at.now);
+        self.history.note_restored(&log, at.tally);
         fetcher.tip.store(tip, std::sync::atomic::Ordering::Relaxed);
         let mut surroundings = Surroundings {
             truth: at.truth,

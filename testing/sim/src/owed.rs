@@ -57,6 +57,12 @@ fn check_block(node: &Node, slot: u64, at: &Moment<'_>) -> Result<()> {
             "block {slot} is lost, though a peer keeps it: {}",
             node.describe(slot)
         );
+        let is_whole = node.keeps(&at.truth.blocks[&slot]) || node.history.has_rotted;
+        ensure!(
+            is_whole || !node.history.torn_slots.contains(&slot) || !node.keeps_all_of(slot),
+            "block {slot} stays torn, though a peer keeps it: {}",
+            node.describe(slot)
+        );
     } else if node.history.block_id(slot).is_none() || !node.keeps(&at.truth.blocks[&slot]) {
         return Ok(());
     }

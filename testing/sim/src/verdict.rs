@@ -38,7 +38,7 @@ pub(crate) fn check_calm(
             None if is_calm => check_delivered(node, slot)?,
             None => ensure!(
                 matches!(node.status(slot), Some(SlotStatus::Complete | SlotStatus::Closed))
-                    || all.iter().all(|peer| peer.status(slot) != Some(SlotStatus::Complete)),
+                    || !all.iter().any(|peer| has_block(peer, slot, at)),
                 "slot {slot} was not repaired from a peer: {}",
                 node.describe(slot)
             ),
@@ -54,6 +54,11 @@ pub(crate) fn check_calm(
         }
     }
     Ok(())
+}
+
+fn has_block(node: &Node, slot: u64, at: &Moment<'_>) -> bool {
+    let is_torn = node.history.torn_slots.contains(&slot) && !node.keeps(&at.truth.blocks[&slot]);
+    node.status(slot) == Some(SlotStatus::Complete) && !is_torn
 }
 
 /// Each version of a split block is served by its id if the node has logged all of it, and else not.

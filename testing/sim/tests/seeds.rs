@@ -57,7 +57,9 @@ fn every_promise_holds_and_the_faults_are_reached() {
         "partition of 30 s",
         "peer list reloaded",
         "power lost at a restart",
+        "set torn by a power cut",
         "stop after a failed sync",
+        "torn set restored",
         "version of a split block fetched",
         "whole cluster down at once",
     ] {

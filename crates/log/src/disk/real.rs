@@ -16,7 +16,7 @@ use rustix::fs::{Advice, AtFlags, Dir, FallocateFlags, IFlags, Mode, OFlags, Sta
 use rustix::io::{Errno, ReadWriteFlags};
 
 use super::bulk::{BULK_READ_BYTES, BulkBuffers, memory_for_read};
-use super::{BLOCK_BYTES, Blocks, Disk, DiskFile, access};
+use super::{BLOCK_BYTES, Blocks, Disk, DiskFile, access, together};
 use crate::{LogError, WriteError};
 
 /// A process that was just killed keeps its lock until its last write returns.
@@ -407,6 +407,19 @@ impl DiskFile for RealFile {
         } else {
             self.write_then_sync(offset, blocks)
         }
+    }
+
+    /// `RWF_DSYNC` on one would not cover the other, and on both it could cost two flushes in turn.
+    fn write_both_durably(&self, writes: [(u64, &Blocks); 2]) -> io::Result<()> {
+        let writes = writes.map(|(offset, blocks)| (offset, &blocks[..]));
+        self.or_buffered(|| {
+            let is_direct = self.direct.load(Relaxed);
+            let done = if is_direct { together::write(&self.file, writes)? } else { [0; 2] };
+            writes.into_iter().zip(done).try_for_each(|((offset, bytes), done)| {
+                self.file.write_all_at(&bytes[done..], offset + done as u64)
+            })
+        })?;
+        self.sync_data()
     }
 
     /// Through the page cache, Linux reports a failed write once, to whichever thread syncs first.

@@ -515,6 +515,16 @@ impl SimFile {
         state.held.files.get_mut(&self.file).ok_or_else(|| io::ErrorKind::NotFound.into())
     }
 
+    /// Makes these writes durable and no others.
+    fn write_and_sync(&self, writes: &[(u64, &Blocks)]) -> io::Result<()> {
+        while self.disk.0.lock().hangs {
+            std::thread::sleep(Duration::from_millis(1));
+        }
+        writes.iter().try_for_each(|(offset, blocks)| self.write(*offset, blocks))?;
+        let ranges = writes.iter().map(|&(offset, it)| offset as usize..offset as usize + it.len());
+        self.sync_with(|contents| ranges.for_each(|range| contents.sync_range(range)))
+    }
+
     fn sync_with(&self, save: impl FnOnce(&mut Contents)) -> io::Result<()> {
         let mut state = self.disk.0.lock();
         state.step()?;
@@ -572,12 +582,11 @@ impl DiskFile for SimFile {
     }
 
     fn write_durably(&self, offset: u64, blocks: &Blocks) -> io::Result<()> {
-        while self.disk.0.lock().hangs {
-            std::thread::sleep(Duration::from_millis(1));
-        }
-        self.write(offset, blocks)?;
-        let start = offset as usize;
-        self.sync_with(|contents| contents.sync_range(start..start + blocks.len()))
+        self.write_and_sync(&[(offset, blocks)])
+    }
+
+    fn write_both_durably(&self, writes: [(u64, &Blocks); 2]) -> io::Result<()> {
+        self.write_and_sync(&writes)
     }
 
     fn sync(&self) -> io::Result<()> {

@@ -73,6 +73,6 @@ impl Log {
     }
 
     pub(super) fn undurable(&self) -> impl DoubleEndedIterator<Item = &Records> {
-        self.in_flight.iter().map(|commit| &commit.records).chain(self.unwritten())
+        self.in_flight.iter().map(|commit| &*commit.records).chain(self.unwritten())
     }
 }

@@ -21,7 +21,7 @@ fn open(folder: &Path) -> Result<Log, LogError> {
 fn crashed() -> (TempDir, [usize; 3]) {
     let folder = tempfile::tempdir().unwrap();
     let mut log = open(folder.path()).unwrap();
-    log.write_receipts();
+    log.write_witnesses();
     let ends = [1, 2, 3].map(|byte| {
         log.append(b"set", vec![byte; 10_000].into());
         log.append(b"event", "".into());

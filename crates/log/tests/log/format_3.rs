@@ -113,7 +113,7 @@ fn the_first_commit_raises_the_format_and_brings_witnesses_in_place_of_the_recei
     let (folder, _) = crashed();
     let mut log = open(folder.path()).unwrap();
     let before = read_all(&log.reader()).unwrap();
-    log.write_receipts();
+    log.write_witnesses();
     log.append(b"first", "".into());
     log.commit().unwrap();
     assert!(!folder.path().join("receipts").exists());
@@ -126,5 +126,5 @@ fn the_first_commit_raises_the_format_and_brings_witnesses_in_place_of_the_recei
     let mut segment = fs::read(folder.path().join(SEGMENT)).unwrap();
     segment[start.offset() as usize..].fill(0);
     fs::write(folder.path().join(SEGMENT), segment).unwrap();
-    assert!(matches!(read().and_then(|it| it.blob(last)), Err(LogError::Damaged { .. })));
+    assert_eq!(read().unwrap().blob(last).unwrap(), "blob");
 }

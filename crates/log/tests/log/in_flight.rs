@@ -1,11 +1,12 @@
 //! Several commits in flight, whose writes end in any order.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 
-use keelway_log::{CommitWrite, Log, LogError, Position, SimDisk};
+use keelway_log::{CommitWrite, Log, LogError, Options, Position, SimDisk};
 use rand::Rng;
 
-use crate::model::{Model, Records, open, read_all, segment_name};
+use crate::model::{Model, Records, TINY, open, read_all, segment_name};
 
 const MOST_IN_FLIGHT: usize = 5;
 
@@ -16,12 +17,13 @@ struct Writer {
     unwritten: Vec<CommitWrite>,
     /// How many commits began while an earlier segment had some in flight.
     across_segments: usize,
+    torn_blobs: usize,
 }
 
 impl Writer {
     fn new(seed: u64) -> Self {
         let (in_flight, unwritten) = Default::default();
-        Self { model: Model::new(seed), in_flight, unwritten, across_segments: 0 }
+        Self { model: Model::new(seed), in_flight, unwritten, across_segments: 0, torn_blobs: 0 }
     }
 
     fn begin(&mut self, log: &mut Log) -> Result<CommitWrite, LogError> {
@@ -70,6 +72,13 @@ impl Writer {
     /// Checks that a log which was just opened holds every finished commit, and of the others the
     /// first few, whole.
     fn check(&mut self, log: &Log) {
+        // Only a commit that readers had not seen can have a torn blob, and the start lists them all.
+        for torn in log.reader().torn() {
+            let mut unseen = self.in_flight.iter().chain([&self.model.in_doubt]);
+            let (meta, blob) = unseen.find_map(|commit| commit.get(&torn.position)).unwrap();
+            assert!(torn.meta == meta && log.reader().restore(torn.position, blob).unwrap());
+            self.torn_blobs += 1;
+        }
         let found = read_all(&log.reader()).unwrap();
         let is_kept = |commit: &Records| commit.keys().any(|position| found.contains_key(position));
         let last = std::mem::take(&mut self.model.in_doubt);
@@ -94,7 +103,7 @@ fn a_crash_keeps_the_first_few_commits_in_flight_and_is_never_taken_for_damage()
             if !disk.has_crashed() {
                 let mut log = opened.unwrap();
                 if seed >= 150 {
-                    log.write_receipts();
+                    log.write_witnesses();
                 }
                 writer.check(&log);
                 writer.write(&mut log, 1000).unwrap_err();
@@ -106,6 +115,35 @@ fn a_crash_keeps_the_first_few_commits_in_flight_and_is_never_taken_for_damage()
         across_segments += writer.across_segments;
     }
     assert!(across_segments > 1000, "only {across_segments}");
+}
+
+#[test]
+fn a_crash_tears_only_the_replaceable_blobs_of_commits_in_flight_and_is_never_taken_for_damage() {
+    // These segments have a ring for three commits in flight.
+    let options = Options { segment_bytes: 384 << 10, limit_bytes: 1200 << 10, ..TINY };
+    let open = |disk: &SimDisk| Log::open(Arc::new(disk.clone()), options);
+    let (mut across_segments, mut torn_blobs) = (0, 0);
+    for seed in 0..40 {
+        println!("seed {seed}");
+        let (disk, mut writer) = (SimDisk::new(seed), Writer::new(seed));
+        writer.model.has_replaceable_blobs = true;
+        for _ in 0..60 {
+            // The start itself loses power, before or after its first commit has mended the log.
+            disk.crash_after(writer.model.random.random_range(0..12));
+            _ = open(&disk).and_then(|mut log| log.seal());
+            disk.power_loss();
+            let mut log = open(&disk).unwrap();
+            log.write_witnesses();
+            writer.check(&log);
+            disk.crash_after(writer.model.random.random_range(0..60));
+            writer.write(&mut log, 1000).unwrap_err();
+            assert!(disk.has_crashed());
+            if writer.model.random.random_ratio(1, 3) { disk.kill() } else { disk.power_loss() }
+        }
+        (across_segments, torn_blobs) =
+            (across_segments + writer.across_segments, torn_blobs + writer.torn_blobs);
+    }
+    assert!(across_segments > 50 && torn_blobs > 100, "only {across_segments} and {torn_blobs}");
 }
 
 #[test]

@@ -132,7 +132,7 @@ fn a_log_that_reuses_its_files_on_a_full_disk_finds_room_for_its_first_receipts(
     model.write(&mut open(), 100).unwrap();
 
     let mut log = open();
-    log.write_receipts();
+    log.write_witnesses();
     model.write(&mut log, 4000).unwrap();
     disk.power_loss();
     model.check(&open().reader());

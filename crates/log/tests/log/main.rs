@@ -11,3 +11,4 @@ mod model;
 mod real_disk;
 mod room;
 mod temporary;
+mod torn;

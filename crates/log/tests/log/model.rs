@@ -58,6 +58,8 @@ pub struct Model {
     /// Nothing from this segment on may be missing.
     pub kept_from: u64,
     pub most_blob_bytes: usize,
+    /// Whether most blobs are appended as replaceable.
+    pub has_replaceable_blobs: bool,
 }
 
 impl Model {
@@ -68,6 +70,7 @@ impl Model {
             in_doubt: Records::new(),
             kept_from: 0,
             most_blob_bytes: 9000,
+            has_replaceable_blobs: false,
         }
     }
 
@@ -90,7 +93,10 @@ impl Model {
         }
         for _ in 0..self.random.random_range(1..4) {
             let (meta, blob) = (self.bytes(255), self.bytes(self.most_blob_bytes));
-            let position = log.append(&meta, blob.clone());
+            let position = match self.has_replaceable_blobs && blob.len() % 4 > 0 {
+                true => log.append_replaceable(&meta, blob.clone()),
+                false => log.append(&meta, blob.clone()),
+            };
             assert_eq!(log.blob(position).unwrap(), blob);
             assert!(self.committed.last_key_value().is_none_or(|(last, _)| *last < position));
             self.in_doubt.insert(position, (meta, blob));

@@ -78,6 +78,21 @@ impl Disk for SlowDisk {
     }
 }
 
+impl SlowFile {
+    fn slowly(&self, write_durably: impl FnOnce() -> io::Result<()>) -> io::Result<()> {
+        let (device, began) = (&self.1, Instant::now());
+        device.most_in_flight.fetch_max(device.in_flight.fetch_add(1, SeqCst) + 1, SeqCst);
+        drop(device.gate.lock());
+        let turn = device.takes_turns.then(|| device.turn.lock());
+        std::thread::sleep(device.delay);
+        turn.into_iter().for_each(parking_lot::MutexGuard::unlock_fair);
+        let outcome = write_durably();
+        device.in_flight.fetch_sub(1, SeqCst);
+        device.sync_times.lock().push(began.elapsed());
+        outcome
+    }
+}
+
 impl DiskFile for SlowFile {
     fn size(&self) -> io::Result<u64> {
         self.0.size()
@@ -93,16 +108,11 @@ impl DiskFile for SlowFile {
     }
 
     fn write_durably(&self, offset: u64, blocks: &Blocks) -> io::Result<()> {
-        let (device, began) = (&self.1, Instant::now());
-        device.most_in_flight.fetch_max(device.in_flight.fetch_add(1, SeqCst) + 1, SeqCst);
-        drop(device.gate.lock());
-        let turn = device.takes_turns.then(|| device.turn.lock());
-        std::thread::sleep(device.delay);
-        turn.into_iter().for_each(parking_lot::MutexGuard::unlock_fair);
-        let outcome = self.0.write_durably(offset, blocks);
-        device.in_flight.fetch_sub(1, SeqCst);
-        device.sync_times.lock().push(began.elapsed());
-        outcome
+        self.slowly(|| self.0.write_durably(offset, blocks))
+    }
+
+    fn write_both_durably(&self, writes: [(u64, &Blocks); 2]) -> io::Result<()> {
+        self.slowly(|| self.0.write_both_durably(writes))
     }
 
     fn allows_overlap(&self) -> bool {

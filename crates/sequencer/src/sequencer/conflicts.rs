@@ -130,6 +130,10 @@ impl Sequencer {
                     }
                     fragments = pick_proof(kind, key.slot, &fragments);
                 }
+                // A torn set is no evidence. The slot can't go on, so its block or its proof comes from a peer.
+                if fragments.is_empty() && self.torn.contains(key.slot) {
+                    return self.close_now(key.slot, AbandonReason::Expired, turn);
+                }
                 proof = encode_fragments(&fragments);
             }
             self.emit(Event::Conflict { slot: key.slot, set: key.index, kind }, proof, turn);

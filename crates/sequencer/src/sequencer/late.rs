@@ -282,6 +282,11 @@ impl Sequencer {
             LatePart::Conflict(proof) => proof.key(),
         };
         self.disown_if_doubted(key.slot, turn);
+        if let LatePart::Set { set, .. } = &part
+            && self.restore_from_late_block(set, turn)
+        {
+            return true;
+        }
         if !matches!(&part, LatePart::Conflict(proof) if !proof.kind().abandons()) {
             self.want_if_recalled(key.slot, turn);
         }
@@ -342,7 +347,7 @@ impl Sequencer {
         self.late.unread_below -= 1;
     }
 
-    fn wants_late(&self, slot: u64) -> bool {
+    pub(super) fn wants_late(&self, slot: u64) -> bool {
         (self.late.wanted.contains(slot) || self.doubted_closed.contains(slot))
             && !self.slots.contains_key(&slot)
     }

@@ -27,6 +27,7 @@ mod roots;
 mod row;
 mod shelves;
 mod slot;
+mod torn;
 mod unlinked;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -34,7 +35,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use keelway_ancestry::Ancestry;
-use keelway_fragment::{FragmentBuf, Paged, Positions, SetKey, SignedSet};
+use keelway_fragment::{FragmentBuf, Paged, Positions, SetKey, SignedSet, WholeSet};
 use keelway_log::Position;
 use keelway_types::{
     AbandonReason, Claim, Command, ConflictKind, DropReason, Event, FairQueue, KnownSet, LoggedSet,
@@ -67,6 +68,11 @@ pub trait Store {
 
     /// An earlier record's blob. `None` if it can't be read.
     fn blob(&self, position: Position) -> Option<Bytes>;
+
+    /// Writes the set's bytes back if its record lacks them. Returns the slots that still have such records.
+    fn restore(&mut self, _set: &WholeSet) -> SlotSet {
+        SlotSet::default()
+    }
 
     /// False if another key than its slot's leader signed that record's whole set, or its fragments.
     fn is_signed(&self, _position: Position, _is_whole: bool) -> bool {
@@ -138,6 +144,10 @@ pub struct Sequencer {
     doubted: BTreeSet<u64>,
     /// See [`Self::doubt_closed`].
     doubted_closed: SlotSet,
+    /// See [`Self::note_torn`].
+    torn: SlotSet,
+    /// The slot of the last late block, if that came only for a torn set.
+    restoring: Option<u64>,
     /// Sets of which the current batch has brought news.
     unsettled: Vec<SetKey>,
     closed: SlotSet,
@@ -263,6 +273,7 @@ impl Sequencer {
     ) {
         let claim = Claim::of_whole(set);
         self.disown_if_doubted(claim.key.slot, turn);
+        self.restore_if_torn(set, turn);
         if self.is_logged_whole(&claim) {
             return;
         }

@@ -109,7 +109,8 @@ impl Sequencer {
     pub fn lacking(&self, window: Window) -> Lacking {
         let begins_at = self.begins_at.min(self.late.wanted.first().unwrap_or(u64::MAX));
         let begins_at = self.missed.floor.map_or(u64::MAX, |floor| floor.max(begins_at));
-        let decided = self.slots.iter().filter(|(_, state)| !state.may_complete());
+        let decided = (self.slots.iter())
+            .filter(|&(&slot, it)| !it.may_complete() && !self.is_block_torn(slot));
         let mut ended = self.late.wanted.clone();
         // In the regular window, repair goes on with an expired slot as with an open one.
         let mut gaps = self.missed.gaps.clone();
@@ -119,6 +120,11 @@ impl Sequencer {
             }
         }
         self.doubted.iter().for_each(|&slot| ended.insert(slot));
+        self.torn
+            .runs()
+            .flatten()
+            .filter(|&slot| self.is_retired(slot))
+            .for_each(|it| ended.insert(it));
         self.doubted_closed.runs().for_each(|run| ended.insert_slots(run));
         // A slot that is still logging its drops can't take a late block yet.
         self.closing.keys().for_each(|&slot| ended.remove_run(slot..slot + 1));

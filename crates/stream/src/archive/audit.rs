@@ -25,6 +25,8 @@ pub struct Audit {
     pub by_other_keys: u64,
     /// The slots of those.
     pub slots_of_other_keys: SlotSet,
+    /// The sets that were being written at a crash, and that have not come again. Each names a file and an offset.
+    pub torn: Vec<String>,
     /// Each names a file and an offset.
     pub faults: Vec<String>,
 }
@@ -38,6 +40,7 @@ impl AddAssign for Audit {
         self.unscheduled += other.unscheduled;
         self.by_other_keys += other.by_other_keys;
         other.slots_of_other_keys.runs().for_each(|run| self.slots_of_other_keys.insert_slots(run));
+        self.torn.extend(other.torn);
         self.faults.extend(other.faults);
     }
 }
@@ -48,6 +51,7 @@ impl Audit {
         match outcome.map_err(Into::into) {
             Ok(value) => return Some(value),
             Err(LedgerError::Log(LogError::Trimmed { .. })) => {}
+            Err(LedgerError::Log(torn @ LogError::Torn { .. })) => self.torn.push(torn.to_string()),
             Err(error) => self.faults.push(error.to_string()),
         }
         None

@@ -118,7 +118,7 @@ impl LateCheck {
 }
 
 /// The fragments that show the claim of a logged set or remnant. None if a trim has taken them
-/// meanwhile, or if the slot's leader did not sign them.
+/// meanwhile, if they are torn, or if the slot's leader did not sign them.
 pub(super) fn read_witnesses(
     reader: &LogReader,
     signers: &Signers,
@@ -143,7 +143,7 @@ pub(super) fn read_witnesses(
         fragments.ok_or(LedgerError::Undecodable(position))
     };
     match read() {
-        Err(LedgerError::Log(LogError::Trimmed { .. })) => Ok(Vec::new()),
+        Err(LedgerError::Log(LogError::Trimmed { .. } | LogError::Torn { .. })) => Ok(Vec::new()),
         outcome => outcome,
     }
 }

@@ -89,7 +89,9 @@ impl Archive {
 
     fn is_signed(&self, version: &SlotIndex) -> Result<bool, LedgerError> {
         let sets = version.sets_in(&(0..u32::MAX)).unwrap_or_default();
-        sets.first().map_or(Ok(false), |&set| Ok(read_set(&self.reader, &self.signers, set)?.1))
+        sets.first().map_or(Ok(false), |&set| {
+            Ok(read_set(&self.reader, &self.signers, set)?.is_some_and(|it| it.1))
+        })
     }
 
     /// The leader's newest whole version, or else its newest, with the proofs of all that are against it.

@@ -33,8 +33,8 @@ pub struct Following {
     lowest_slot: u64,
     /// The next record to read. What was logged before the call is the backlog's.
     next: Position,
-    /// The schedule under which the backlog was begun.
-    schedule_number: u64,
+    /// The archive's edition in which the backlog was begun.
+    edition: u64,
     owes_batch: bool,
     progress: (u64, u64),
     early: Option<Early>,
@@ -69,7 +69,7 @@ impl Following {
         Ok(Self {
             early: has.is_early().then_some(early),
             next: archive.reader().end(),
-            schedule_number: signers.schedule_number(),
+            edition: archive.edition(),
             gate: Gate::new(has, move |slot| signers.schedule().leader(slot).copied(), now),
             backlog: Backlog::new(archive.clone(), lowest_slot),
             archive,
@@ -171,9 +171,8 @@ impl Following {
         if self.gate.has().entries() > MOST_ENTRIES {
             return Err(Fault::Refused(Inventory::too_long()));
         }
-        // Another schedule may admit sets that the last one refused.
-        let schedule_number = self.archive.signers.schedule_number();
-        if std::mem::replace(&mut self.schedule_number, schedule_number) != schedule_number {
+        let edition = self.archive.edition();
+        if std::mem::replace(&mut self.edition, edition) != edition {
             self.backlog.add_all_from(self.lowest_slot);
         }
         for _ in 0..LISTINGS_PER_POLL {

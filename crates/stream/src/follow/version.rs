@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
 use keelway_fragment::{Root, WholeSet};
+use keelway_ledger::torn_sets;
 use keelway_proto::{Begun, Block, BlockName, Range, Refusal, SetEnd};
+use keelway_types::Claim;
 
 use super::gate::{Gate, root_of};
 use crate::archive::{Archive, ArchivedSet, Ending, Holdings};
@@ -66,6 +68,11 @@ impl Version {
         let had = begun.map_or(Ok(0), |begun| count_had(archive, &sets, begun))?;
         if had == 0 {
             gate.abandon(slot, DIVERGED);
+        }
+        // It is given again from its start once the set has come back.
+        if sets[had..].iter().any(|set| is_torn(archive, set)) {
+            gate.abandon(slot, LOST);
+            return Ok(None);
         }
         let counts_bytes = block.is_some() && sets.len() < logged;
         match &mut block {
@@ -187,8 +194,17 @@ fn count_had(archive: &Archive, sets: &[ArchivedSet], begun: Begun) -> Result<us
     let Some(last) = sets.iter().position(|set| set.end() == begun.next_index) else {
         return Ok(0);
     };
+    if is_torn(archive, &sets[last]) {
+        let is_had =
+            |(at, claim): (_, Claim)| at == sets[last].position && claim.root == begun.last_root;
+        return Ok(if torn_sets(archive.reader()).any(is_had) { last + 1 } else { 0 });
+    }
     let set = archive.read_sets(vec![sets[last]]).next().transpose()?;
     Ok(if set.is_some_and(|set| *set.root() == begun.last_root) { last + 1 } else { 0 })
+}
+
+fn is_torn(archive: &Archive, set: &ArchivedSet) -> bool {
+    archive.reader().torn().iter().any(|entry| entry.position == set.position)
 }
 
 pub(super) fn range_of(set: &WholeSet) -> Range {

@@ -76,6 +76,11 @@ impl StreamRules {
         self.may_skip = true;
     }
 
+    /// The log lacks a set that a power cut tore, so its slot may end for this consumer alone.
+    pub fn note_torn_set(&mut self) {
+        self.may_skip = true;
+    }
+
     /// The consumer asked for gaps, and the events before `seq` are trimmed. If none was of a slot, no gap says so.
     pub fn note_trimmed_before(&mut self, seq: u64) {
         self.last_seq = self.last_seq.map(|last| last.max(seq.saturating_sub(1)));

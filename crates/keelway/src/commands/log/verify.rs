@@ -37,6 +37,10 @@ pub fn run(folder: &Folder) -> anyhow::Result<ExitCode> {
     for fault in log.faults.iter().take(MOST_FAULTS_SHOWN) {
         writeln!(out, "{fault}")?;
     }
+    log.torn.iter().take(MOST_FAULTS_SHOWN).try_for_each(|torn| writeln!(out, "{torn}"))?;
+    if !log.torn.is_empty() {
+        writeln!(out, "Torn sets: {}. The node gets them again from its peers.", log.torn.len())?;
+    }
     let Audit { records, blob_bytes, sets, proofs, unscheduled, by_other_keys, ref faults, .. } =
         log;
     let bytes = units::bytes(blob_bytes);

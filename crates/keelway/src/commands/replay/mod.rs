@@ -101,7 +101,7 @@ impl Replay {
         let log = Options::new(chain_version, log_limit(args, &*disk)?.0);
         let settings = LedgerSettings { log, memory: MEMORY, mark: rand::random() };
         let mut ledger = Ledger::open(disk, settings, Window::EVERYTHING, Now::default())?;
-        ledger.write_receipts();
+        ledger.write_witnesses();
         let opening = ledger.commit(Now::default())?;
         let style = if args.json { Style::Json } else { Style::Human };
 

@@ -1,0 +1,181 @@
+//! Commits that a start puts back from their witnesses, and the blobs that they then lack.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use keelway_log::{
+    BLOCK_BYTES, Blocks, Disk, KEPT_BLOB_BYTES, Log, LogError, LogReader, Position, SimDisk,
+};
+
+use crate::model::{Model, Records, open, read_all, segment_name};
+
+const SET: &[u8] = &[7; 10_000];
+
+struct Crashed {
+    disk: SimDisk,
+    records: Records,
+    /// The last commit, which readers have seen, and its set.
+    commit: Range<Position>,
+    set: Position,
+}
+
+fn start(disk: &SimDisk) -> Log {
+    let mut log = open(disk).unwrap();
+    log.write_witnesses();
+    log
+}
+
+fn crashed(seed: u64) -> Crashed {
+    let (disk, mut model) = (SimDisk::new(seed), Model::new(seed));
+    let mut log = start(&disk);
+    model.write(&mut log, 1 + seed as usize).unwrap();
+    let (start, set) = (log.reader().end(), log.append_replaceable(b"set", SET.into()));
+    log.append(b"event", "proof".into());
+    log.commit().unwrap();
+    let (records, commit) = (read_all(&log.reader()).unwrap(), start..log.reader().end());
+    disk.power_loss();
+    Crashed { disk, records, commit, set }
+}
+
+impl Crashed {
+    fn lose(&self, offsets: Range<u32>) {
+        let file = self.disk.open(&segment_name(self.set.segment())).unwrap();
+        file.write_durably(offsets.start.into(), &Blocks::zeroed(offsets.len())).unwrap();
+    }
+
+    fn lose_commit(&self) {
+        self.lose(self.commit.start.offset()..self.commit.end.offset());
+    }
+
+    fn assert_lacks_only_the_set(&self, reader: &LogReader) {
+        let torn = Vec::from_iter(reader.torn().into_iter().map(|it| (it.position, it.meta)));
+        assert_eq!(torn, [(self.set, Bytes::from("set"))]);
+        assert!(matches!(reader.blob(self.set), Err(LogError::Torn { .. })));
+        let event = &reader.entries(self.set.after(), 1).unwrap().entries[0];
+        assert!(event.meta == "event" && reader.blob(event.position).unwrap() == "proof");
+    }
+}
+
+#[test]
+fn a_commit_takes_one_sync() {
+    let disk = SimDisk::new(1);
+    let mut log = start(&disk);
+    for is_first in [true, false] {
+        log.append_replaceable(b"set", SET.into());
+        (!is_first).then(|| disk.fail_sync_after(1));
+        log.commit().unwrap();
+    }
+}
+
+#[test]
+fn a_commit_that_was_shown_keeps_its_records_whichever_of_its_blocks_are_lost() {
+    for seed in 0..30 {
+        let it = crashed(seed);
+        let (intact, block) = (it.disk.snapshot(), BLOCK_BYTES as u32);
+        let (start, end) = (it.commit.start.offset(), it.commit.end.offset());
+        for lost in [start..end, start..start + block, start + block..end - block, end - block..end]
+        {
+            it.disk.rollback(&intact);
+            it.lose(lost);
+            let steps = it.disk.steps();
+            it.assert_lacks_only_the_set(&LogReader::open(Arc::new(it.disk.clone())).unwrap());
+            assert_eq!(it.disk.steps(), steps, "a reader writes nothing");
+
+            let reader = open(&it.disk).unwrap().reader();
+            it.assert_lacks_only_the_set(&reader);
+            assert!(reader.restore(it.set, SET).unwrap() && reader.torn().is_empty());
+            it.disk.power_loss();
+            assert!(read_all(&open(&it.disk).unwrap().reader()).unwrap() == it.records);
+        }
+    }
+}
+
+#[test]
+fn a_torn_blob_stays_listed_through_later_segments_and_starts() {
+    let it = crashed(0);
+    it.lose_commit();
+    let mut log = start(&it.disk);
+    for _ in 0..2 {
+        log.start_segment("checkpoint".into());
+        log.commit().unwrap();
+    }
+    it.disk.power_loss();
+    let reader = open(&it.disk).unwrap().reader();
+    it.assert_lacks_only_the_set(&reader);
+    reader.check_segment(0).unwrap();
+    assert!(reader.restore(it.set, SET).unwrap());
+    it.disk.power_loss();
+    assert!(open(&it.disk).unwrap().reader().torn().is_empty() && it.disk.open("torn").is_err());
+}
+
+#[test]
+fn only_the_bytes_that_were_appended_are_restored() {
+    let it = crashed(1);
+    it.lose_commit();
+    let reader = open(&it.disk).unwrap().reader();
+    let changed = |at: usize| [&SET[..at], &[8], &SET[at + 1..]].concat();
+    for other in
+        [changed(KEPT_BLOB_BYTES), changed(SET.len() - 1), SET[1..].into(), vec![7; 50_000]]
+    {
+        assert!(!reader.restore(it.set, &other).unwrap());
+        it.assert_lacks_only_the_set(&reader);
+    }
+    assert!(reader.restore(it.set, &changed(KEPT_BLOB_BYTES - 1)).unwrap());
+    assert_eq!(reader.blob(it.set).unwrap(), SET);
+}
+
+#[test]
+fn a_blob_whose_segment_was_trimmed_is_not_written_into_the_reused_file() {
+    let it = crashed(0);
+    it.lose_commit();
+    let (mut log, mut model) = (start(&it.disk), Model::new(5));
+    model.write(&mut log, 80).unwrap();
+    let (reader, steps) = (log.reader(), it.disk.steps());
+    assert!(reader.torn().is_empty() && !reader.restore(it.set, SET).unwrap());
+    assert_eq!(it.disk.steps(), steps);
+}
+
+#[test]
+fn a_fault_in_a_commit_that_a_later_one_calls_durable_is_damage() {
+    let it = crashed(2);
+    start(&it.disk).seal().unwrap();
+    let (sealed, first) = (it.disk.snapshot(), it.commit.start.offset());
+    it.lose(first + BLOCK_BYTES as u32..first + 2 * BLOCK_BYTES as u32);
+    assert!(matches!(open(&it.disk).unwrap().reader().blob(it.set), Err(LogError::Damaged { .. })));
+    it.disk.rollback(&sealed);
+    it.lose_commit();
+    assert!(matches!(open(&it.disk), Err(LogError::Damaged { .. })));
+}
+
+#[test]
+fn a_witness_outlasts_the_crash_of_the_next_runs_first_commit() {
+    for (seed, steps) in (0..12).flat_map(|seed| (0..4).map(move |steps| (seed, steps))) {
+        let it = crashed(seed);
+        let mut log = start(&it.disk);
+        it.disk.crash_after(steps);
+        log.append(b"started", "".into());
+        _ = log.commit();
+        it.disk.power_loss();
+        // The new commit is lost whole, so only the old one's witness tells of it.
+        it.lose(it.commit.start.offset()..it.commit.end.offset() + BLOCK_BYTES as u32);
+        match open(&it.disk) {
+            Ok(log) => it.assert_lacks_only_the_set(&log.reader()),
+            Err(error) => assert!(matches!(error, LogError::Damaged { .. }), "{error}"),
+        }
+    }
+}
+
+#[test]
+fn a_ring_that_is_unreadable_or_overwritten_costs_nothing() {
+    let it = crashed(0);
+    let (intact, ring_end) = (it.disk.snapshot(), it.commit.start.offset());
+    for offset in [1, 2].map(|blocks| ring_end - blocks * BLOCK_BYTES as u32) {
+        it.disk.rollback(&intact);
+        it.disk.fail_reads_at(&segment_name(0), offset.into());
+        assert_eq!(open(&it.disk).unwrap().reader().blob(it.set).unwrap(), SET);
+        it.disk.fail_reads_at("no file", 0);
+        it.lose(offset..ring_end);
+        assert!(read_all(&open(&it.disk).unwrap().reader()).unwrap() == it.records);
+    }
+}

@@ -41,7 +41,7 @@ pub enum Record {
         /// What happened.
         event: Event,
     },
-    /// Read, but never written. The slot's later sets are in the log unchecked, so a restart checks them.
+    /// The slot's undelivered sets may break a rule that has not been reported, so a restart checks them.
     Parked {
         /// The slot.
         slot: u64,

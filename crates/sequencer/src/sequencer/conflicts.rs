@@ -117,25 +117,21 @@ impl Sequencer {
         {
             return;
         }
-        if let Some(other) = other_here {
+        // An owner that fails a set brings the whole proof.
+        if first_of_its_kind && (kind != ConflictKind::BadSet || other.is_some()) {
+            for key in other.into_iter().chain([key]) {
+                fragments.extend(self.witnesses(key, turn.store));
+            }
+            fragments = pick_proof(kind, key.slot, &fragments);
+            if fragments.is_empty() && self.torn.contains(key.slot) {
+                return self.park(key.slot, turn);
+            }
+        }
+        if let Some((other, slot)) = other_here.zip(self.slots.get_mut(&key.slot)) {
             slot.mark_conflicted(other.index);
         }
         if first_of_its_kind || first_of_its_set {
-            let mut proof = Bytes::new();
-            if first_of_its_kind {
-                // An owner that fails a set brings the whole proof.
-                if kind != ConflictKind::BadSet || other.is_some() {
-                    for key in other.into_iter().chain([key]) {
-                        fragments.extend(self.witnesses(key, turn.store));
-                    }
-                    fragments = pick_proof(kind, key.slot, &fragments);
-                }
-                // A torn set is no evidence. The slot can't go on, so its block or its proof comes from a peer.
-                if fragments.is_empty() && self.torn.contains(key.slot) {
-                    return self.close_now(key.slot, AbandonReason::Expired, turn);
-                }
-                proof = encode_fragments(&fragments);
-            }
+            let proof = if first_of_its_kind { encode_fragments(&fragments) } else { Bytes::new() };
             self.emit(Event::Conflict { slot: key.slot, set: key.index, kind }, proof, turn);
         }
         if kind.abandons() {

@@ -135,7 +135,7 @@ impl Sequencer {
         turn: &mut Turn<'_>,
     ) -> usize {
         let (mut cost, mut last_set, mut last_read) = (0, None::<Position>, None::<Position>);
-        if self.backlog.cost_of(slot) > 0 {
+        if self.backlog.cost_of(slot) > 0 || self.awaits_evidence(slot) {
             return cost;
         }
         for released in 0.. {

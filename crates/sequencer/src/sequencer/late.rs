@@ -282,10 +282,10 @@ impl Sequencer {
             LatePart::Conflict(proof) => proof.key(),
         };
         self.disown_if_doubted(key.slot, turn);
-        if let LatePart::Set { set, .. } = &part
-            && self.restore_from_late_block(set, turn)
-        {
-            return true;
+        match &part {
+            LatePart::Set { set, .. } if self.restore_from_late_block(set, turn) => return true,
+            LatePart::Conflict(proof) if self.report_in_torn_slot(proof, turn) => return false,
+            _ => {}
         }
         if !matches!(&part, LatePart::Conflict(proof) if !proof.kind().abandons()) {
             self.want_if_recalled(key.slot, turn);

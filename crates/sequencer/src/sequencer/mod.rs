@@ -136,9 +136,9 @@ pub struct Sequencer {
     window: Option<Window>,
     /// Records taken on since the start, which times the looks at memory.
     records: u64,
-    /// During a restart: what the owner will be told, and the slots that have a `Parked` record and no
-    /// `Resumed`.
+    /// During a restart: what the owner will be told.
     restored: BTreeMap<u64, SetTable<KnownSet>>,
+    /// The slots that have a `Parked` record and no `Resumed`.
     parked: BTreeSet<u64>,
     /// See [`Self::doubt_unsigned`].
     doubted: BTreeSet<u64>,

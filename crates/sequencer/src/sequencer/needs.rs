@@ -123,7 +123,7 @@ impl Sequencer {
         self.torn
             .runs()
             .flatten()
-            .filter(|&slot| self.is_retired(slot))
+            .filter(|&slot| self.is_retired(slot) && self.is_block_torn(slot))
             .for_each(|it| ended.insert(it));
         self.doubted_closed.runs().for_each(|run| ended.insert_slots(run));
         // A slot that is still logging its drops can't take a late block yet.

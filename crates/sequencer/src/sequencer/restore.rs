@@ -131,7 +131,6 @@ impl Sequencer {
             Record::Remnant { claim, failed } => self.restore_set(&claim, failed),
             Record::Closed { slot } => _ = self.restored.remove(&slot),
             Record::Timer { slot, is_owed, ran_ms } => self.restore_timer(slot, is_owed, ran_ms),
-            Record::Parked { slot } => _ = self.parked.insert(slot),
             Record::Resumed { slot } => _ = self.parked.remove(&slot),
             _ => {}
         }
@@ -156,6 +155,9 @@ impl Sequencer {
         }
         self.late.note(record, position);
         self.note_parent(record);
+        if let Record::Parked { slot } = *record {
+            self.parked.insert(slot);
+        }
         if let Record::NewLeader { slot } = *record {
             self.forget_sets(slot);
         }
@@ -169,6 +171,7 @@ impl Sequencer {
             }
             self.closed.insert(slot);
             self.doubted.remove(&slot);
+            self.parked.remove(&slot);
             return;
         }
         let is_tracked =

@@ -3,8 +3,9 @@
 //! No verdict changes. The node only goes on looking for such a slot: for its sets while it is tracked, and then
 //! for its whole block. Whatever comes is offered to the store, and is logged only if it would have been anyway.
 
+use bytes::Bytes;
 use keelway_fragment::{SetKey, WholeSet};
-use keelway_types::SlotSet;
+use keelway_types::{CheckedProof, Record, SlotSet};
 
 use super::{Sequencer, Turn};
 
@@ -20,12 +21,54 @@ impl Sequencer {
 
     /// Takes the slots with torn sets, in place of the last ones.
     pub fn note_torn(&mut self, slots: SlotSet) {
-        self.torn = slots;
+        let whole = std::mem::replace(&mut self.torn, slots).without(&self.torn);
+        for slot in whole.runs().flatten().filter(|slot| self.parked.contains(slot)) {
+            if let Some(state) = self.slots.get(&slot) {
+                self.unsettled.extend(state.claims_from(0).map(|claim| claim.key));
+                self.backlog.push(slot, 1, ());
+            }
+        }
     }
 
-    /// Whether the slot has a block, and the log lacks bytes of it.
+    /// The slot has broken a rule, and only a torn set could prove that. It delivers nothing until it is whole, and is
+    /// then checked again.
+    pub(super) fn park(&mut self, slot: u64, turn: &mut Turn<'_>) {
+        if !self.parked.contains(&slot) {
+            self.append(Record::Parked { slot }, Bytes::new(), turn);
+        }
+    }
+
+    pub(super) fn awaits_evidence(&self, slot: u64) -> bool {
+        self.parked.contains(&slot) && self.torn.contains(slot)
+    }
+
+    /// Takes a peer's proof, which the node may be unable to make itself. Returns whether it did.
+    pub(super) fn report_in_torn_slot(
+        &mut self,
+        proof: &CheckedProof,
+        turn: &mut Turn<'_>,
+    ) -> bool {
+        let (key, kind) = (proof.key(), proof.kind());
+        if !self.torn.contains(key.slot) || !kind.abandons() || self.closing.contains_key(&key.slot)
+        {
+            return false;
+        }
+        match self.slots.get(&key.slot) {
+            Some(state) if !state.conflicts.contains(&kind) => {
+                self.report_conflict(kind, key, None, proof.fragments().to_vec(), turn);
+            }
+            None if self.is_block_torn(key.slot) && !self.wants_late(key.slot) => {
+                self.log_rival(proof, turn.now, turn.store);
+            }
+            _ => return false,
+        }
+        true
+    }
+
+    /// Whether the slot is complete or closed, has no conflict, and lacks bytes in the log.
     pub fn is_block_torn(&self, slot: u64) -> bool {
         self.torn.contains(slot)
+            && !self.late.conflicts_of(slot).any(|(kind, _)| kind.abandons())
             && match self.slots.get(&slot) {
                 Some(state) => state.ending == super::Ending::Complete,
                 None => self.closed.contains(slot),
@@ -44,7 +87,7 @@ impl Sequencer {
 
     pub(super) fn restore_if_torn(&mut self, set: &WholeSet, turn: &mut Turn<'_>) {
         if self.torn.contains(set.key().slot) {
-            self.torn = turn.store.restore(set);
+            self.note_torn(turn.store.restore(set));
         }
     }
 }

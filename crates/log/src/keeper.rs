@@ -282,7 +282,11 @@ impl Worker {
                     return Ok(());
                 }
                 let spare = work.prepare(segment)?;
-                if fill && spare.size < work.segment_bytes {
+                if crate::trial("allocate") && spare.size < work.segment_bytes {
+                    spare.file.allocate(work.segment_bytes)?;
+                    spare.file.sync()?;
+                    work.adopt(spare.file)?;
+                } else if fill && spare.size < work.segment_bytes && !crate::trial("append") {
                     let offset = spare.size / BLOCK_BYTES as u64 * BLOCK_BYTES as u64;
                     let zeros = Blocks::of_huge_page(FILL_BYTES as usize).swap_remove(0);
                     making.filling = Some(Filling { spare, offset, zeros });

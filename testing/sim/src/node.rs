@@ -180,6 +180,7 @@ impl Node {
             if is_logged {
                 member.repair(pipeline, *window, has_news, can_know_tip, at)?;
                 member.log_late_blocks(pipeline, *window, now, at);
+                self.history.note_restored(&pipeline.books.log().reader(), at.tally);
             }
         }
         if let (Some((fetcher, _)), Some(list)) = (&self.api, &self.peers) {

@@ -113,10 +113,6 @@ pub trait DiskFile: Send + Sync {
     }
     /// Makes all writes durable. Later reads give what the device holds.
     fn sync(&self) -> io::Result<()>;
-    /// Takes room for `len` bytes without writing them.
-    fn allocate(&self, _len: u64) -> io::Result<()> {
-        Ok(())
-    }
     /// Cuts the file to `len` bytes.
     fn truncate(&self, len: u64) -> io::Result<()>;
 }

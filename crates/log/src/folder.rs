@@ -378,10 +378,6 @@ impl SegmentFile {
         self.named("sync", self.file.sync())
     }
 
-    pub fn allocate(&self, len: u64) -> Result<(), LogError> {
-        self.named("allocate", self.file.allocate(len))
-    }
-
     pub fn truncate(&self, len: u64) -> Result<(), LogError> {
         self.named("truncate", self.file.truncate(len))
     }

@@ -282,11 +282,7 @@ impl Worker {
                     return Ok(());
                 }
                 let spare = work.prepare(segment)?;
-                if crate::trial("allocate") && spare.size < work.segment_bytes {
-                    spare.file.allocate(work.segment_bytes)?;
-                    spare.file.sync()?;
-                    work.adopt(spare.file)?;
-                } else if fill && spare.size < work.segment_bytes && !crate::trial("append") {
+                if fill && spare.size < work.segment_bytes {
                     let offset = spare.size / BLOCK_BYTES as u64 * BLOCK_BYTES as u64;
                     let zeros = Blocks::of_huge_page(FILL_BYTES as usize).swap_remove(0);
                     making.filling = Some(Filling { spare, offset, zeros });

@@ -64,10 +64,3 @@ pub use stall::Stall;
 pub use temporary::TemporaryFile;
 pub use witness::KEPT_BLOB_BYTES;
 pub use writer::{Finished, Log};
-
-/// Whether `KEELWAY_TRIAL` names this switch. See journal/one-sync.md.
-fn trial(switch: &str) -> bool {
-    static ON: std::sync::LazyLock<String> =
-        std::sync::LazyLock::new(|| std::env::var("KEELWAY_TRIAL").unwrap_or_default());
-    ON.split(',').any(|it| it == switch)
-}

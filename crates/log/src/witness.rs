@@ -24,7 +24,7 @@ use crate::{BLOCK_BYTES, Blocks, Position};
 /// Twice the most commits in flight.
 const MOST_SLOTS: u64 = 12;
 /// This is enough for a commit of 90 sets.
-const MOST_SLOT_BLOCKS: u64 = 128;
+const MOST_SLOT_BLOCKS: u64 = 8;
 const HEAD_BYTES: usize = SUM_BYTES + size_of::<Secret>() + size_of::<u32>();
 
 /// A witness holds this much of the start of a replaceable blob. In a set that is the signature, of which
@@ -44,10 +44,7 @@ impl RingShape {
         let blocks = segment_bytes / BLOCK_BYTES as u64;
         Self {
             slots: (blocks / 16).clamp(2, MOST_SLOTS) as u8,
-            slot_blocks: match crate::trial("twice") {
-                true => (blocks / 64).clamp(1, MOST_SLOT_BLOCKS),
-                false => (blocks / 256).clamp(1, 8),
-            } as u8,
+            slot_blocks: (blocks / 256).clamp(1, MOST_SLOT_BLOCKS) as u8,
         }
     }
 
@@ -113,9 +110,7 @@ impl Witness {
     pub fn of(records: &Records, commit: &[u8], most_bytes: usize) -> Self {
         let end = COMMIT_HEAD_BYTES + records.bytes + records.ring.map_or(0, |_| RING_HEAD_BYTES);
         let kept = || {
-            let left_out = records
-                .replaceable()
-                .filter(|blob| blob.len() > KEPT_BLOB_BYTES && !crate::trial("twice"));
+            let left_out = records.replaceable().filter(|blob| blob.len() > KEPT_BLOB_BYTES);
             let holes = left_out.map(|blob| blob.start + KEPT_BLOB_BYTES..blob.end);
             holes
                 .chain(Some(end..end))
@@ -124,7 +119,7 @@ impl Witness {
         let mut witness =
             Self { commit: records.start.offset()..records.end().offset(), parts: Vec::new() };
         let part_bytes = kept().map(|part| 2 * size_of::<u32>() + part.len()).sum::<usize>();
-        if witness.stored_bytes() + part_bytes <= most_bytes && !crate::trial("two-syncs") {
+        if witness.stored_bytes() + part_bytes <= most_bytes {
             witness.parts.extend(kept().map(|part| (part.start as u32, commit[part].to_vec())));
         }
         witness

@@ -413,7 +413,7 @@ impl DiskFile for RealFile {
     fn write_both_durably(&self, writes: [(u64, &Blocks); 2]) -> io::Result<()> {
         let writes = writes.map(|(offset, blocks)| (offset, &blocks[..]));
         self.or_buffered(|| {
-            let is_direct = self.direct.load(Relaxed) && !crate::trial("in-turn");
+            let is_direct = self.direct.load(Relaxed);
             let done = if is_direct { together::write(&self.file, writes)? } else { [0; 2] };
             writes.into_iter().zip(done).try_for_each(|((offset, bytes), done)| {
                 self.file.write_all_at(&bytes[done..], offset + done as u64)
@@ -435,10 +435,6 @@ impl DiskFile for RealFile {
         self.sync_data()?;
         // After a failed sync, Linux keeps pages that never reached the device and calls them clean.
         Ok(rustix::fs::fadvise(&self.file, 0, None, Advice::DontNeed)?)
-    }
-
-    fn allocate(&self, len: u64) -> io::Result<()> {
-        Ok(rustix::fs::fallocate(&self.file, FallocateFlags::empty(), 0, len)?)
     }
 
     fn truncate(&self, len: u64) -> io::Result<()> {

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use keelway_fragment::{Schedule, WholeSet};
-use keelway_log::{Disk, Log, LogError, LogReader, Options, Position};
+use keelway_log::{Disk, Log, LogError, LogReader, Options, Position, Syncs};
 use keelway_sequencer::{LateBlocks, LatePart, Sequencer, Store, WindowTracker};
 use keelway_types::{
     Event, MemoryLimits, Now, Record, SlotSet, Window, WindowState, decode_fragments,
@@ -74,8 +74,6 @@ pub(crate) struct Journal {
     pub log: Log,
     pub appended: Vec<Logged>,
     signers: Signers,
-    /// Whether a set that a crash tears can be had again. A replay has no peers.
-    are_sets_replaceable: bool,
     pub previews: Previews,
     pub has_new_range: bool,
     /// The last record that an early follower can't have before it is durable.
@@ -83,17 +81,9 @@ pub(crate) struct Journal {
 }
 
 impl Journal {
-    fn new(log: Log, are_sets_replaceable: bool) -> Self {
+    fn new(log: Log) -> Self {
         let (appended, signers, previews) = Default::default();
-        Self {
-            log,
-            appended,
-            signers,
-            are_sets_replaceable,
-            previews,
-            has_new_range: false,
-            last_urgent: None,
-        }
+        Self { log, appended, signers, previews, has_new_range: false, last_urgent: None }
     }
 
     fn torn_slots(&self) -> SlotSet {
@@ -104,9 +94,7 @@ impl Journal {
 impl Store for Journal {
     fn append(&mut self, record: Record, blob: Bytes) -> Position {
         let append = match record {
-            Record::Set(_) | Record::LateSet { .. } if self.are_sets_replaceable => {
-                Log::append_replaceable
-            }
+            Record::Set(_) | Record::LateSet { .. } => Log::append_replaceable,
             _ => Log::append,
         };
         let position = append(&mut self.log, record.encode_in(&mut [0; _]), blob.clone());
@@ -219,7 +207,7 @@ impl Ledger {
             !log.reader().segments().is_empty() && last_record != Some(Record::Stopped);
         let mut ledger = Self {
             sequencer,
-            journal: Journal::new(log, schedule.is_some()),
+            journal: Journal::new(log),
             marks,
             log_options: settings.log,
             syncs_per_commit: 1,
@@ -248,7 +236,7 @@ impl Ledger {
             for slot in ledger.sequencer.doubted_slots() {
                 ledger.journal.signers.note_lacking(slot, end);
             }
-            ledger.write_witnesses();
+            ledger.write_witnesses(Syncs::One);
         }
         // This comes first, so that the tick spares the slots whose events an earlier run still owed.
         ledger
@@ -325,8 +313,9 @@ impl Ledger {
     }
 
     /// See [`Log::write_witnesses`]. [`Ledger::start`] does this by itself.
-    pub fn write_witnesses(&mut self) {
-        self.journal.log.write_witnesses();
+    pub fn write_witnesses(&mut self, syncs: Syncs) {
+        self.journal.log.write_witnesses(syncs);
+        // The largest commits take two in any case.
         self.syncs_per_commit = 2;
     }
 

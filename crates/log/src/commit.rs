@@ -117,6 +117,7 @@ pub struct Layout {
     pub previous: Extent,
     /// The offsets of the witness's slot.
     pub slot: Option<Range<u32>>,
+    pub has_one_sync: bool,
 }
 
 impl Layout {
@@ -126,7 +127,7 @@ impl Layout {
         encode_commit(secret, records, self.previous, blocks);
         keelway_stamps::submitted(records.start.into());
         let Some(slot) = &self.slot else { return file.write_durably(start, blocks) };
-        let witness = Witness::of(records, blocks, slot.len());
+        let witness = Witness::of(records, blocks, if self.has_one_sync { slot.len() } else { 0 });
         let stored = witness.encode(secret, file.at(slot.start));
         // Later commits may be in flight with one that brings a ring, and its zeros must not land on their
         // witnesses. None is while the file grows, and there the zeros give the ring its room on the disk.

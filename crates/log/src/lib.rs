@@ -62,5 +62,5 @@ pub use reader::{Entry, LogReader, Page};
 pub use room::{Room, WriteError};
 pub use stall::Stall;
 pub use temporary::TemporaryFile;
-pub use witness::KEPT_BLOB_BYTES;
+pub use witness::{KEPT_BLOB_BYTES, Syncs};
 pub use writer::{Finished, Log};

@@ -31,6 +31,15 @@ const HEAD_BYTES: usize = SUM_BYTES + size_of::<Secret>() + size_of::<u32>();
 /// a peer may have another.
 pub const KEPT_BLOB_BYTES: usize = 64;
 
+/// How many syncs a commit and its witness take.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Syncs {
+    /// A crash may [tear](crate::LogError::Torn) a replaceable blob. A commit whose witness is too long takes two.
+    One,
+    /// For a log whose blobs can't be had again.
+    Two,
+}
+
 /// The size of a ring. It is the meta of the record that holds the ring.
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
 pub struct RingShape {

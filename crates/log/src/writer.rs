@@ -25,7 +25,7 @@ use crate::keeper::{Chore, Keeper, Spare};
 use crate::receipts;
 use crate::recovery::{Access, recover};
 use crate::sealed_sizes::SealedSizes;
-use crate::witness::{Ring, RingShape};
+use crate::witness::{Ring, RingShape, Syncs};
 use crate::{BLOCK_BYTES, Blocks, Disk, LogError, LogReader, Options, Position, WriteError};
 
 /// The next file is written out in advance if an eighth of a segment fills this quickly.
@@ -61,7 +61,8 @@ pub struct Log {
     spare: SparePlan,
     /// The size of the last checkpoint that this writer was given.
     checkpoint_bytes: u64,
-    has_witnesses: bool,
+    /// `None` if commits get no witnesses.
+    syncs: Option<Syncs>,
     /// Whether the file of format 3 is still there.
     has_receipts: bool,
     /// The next commit.
@@ -96,13 +97,20 @@ impl Segment {
     }
 
     /// Where `records` and their witness go.
-    fn lay_out(&mut self, records: Arc<Records>, previous: Extent) -> Layout {
+    fn lay_out(&mut self, records: Arc<Records>, previous: Extent, has_one_sync: bool) -> Layout {
         if let Some(shape) = records.ring {
             self.ring = Ring::ending_at(records.end().offset(), shape);
         }
         // A seal has nothing to lose.
         let slot = self.ring.as_mut().filter(|_| records.bytes > 0).map(Ring::take_slot);
-        Layout { file: self.base.file.clone(), file_bytes: self.base.size, records, previous, slot }
+        Layout {
+            file: self.base.file.clone(),
+            file_bytes: self.base.size,
+            records,
+            previous,
+            slot,
+            has_one_sync,
+        }
     }
 
     fn used_bytes(&self) -> u64 {
@@ -174,7 +182,7 @@ impl Log {
             newest,
             starting_file: None,
             checkpoint_bytes: 0,
-            has_witnesses: false,
+            syncs: None,
             has_receipts: found.has_receipts,
             pending: Records::starting_at(start),
             waiting: VecDeque::new(),
@@ -203,8 +211,8 @@ impl Log {
     }
 
     /// Gives each commit a witness, so that one that readers have seen never passes for a torn tail.
-    pub fn write_witnesses(&mut self) {
-        self.has_witnesses = true;
+    pub fn write_witnesses(&mut self, syncs: Syncs) {
+        self.syncs = Some(syncs);
     }
 
     /// A reader of this log's durable records. It keeps a [`RealDisk`](crate::RealDisk) locked.
@@ -292,7 +300,7 @@ impl Log {
             let ((records, sealed), is_alone) = (log.take_pending(), log.in_flight.is_empty());
             let (records, newest) =
                 (Arc::new(records), log.newest.as_mut().expect("it has a segment"));
-            let layout = newest.lay_out(records.clone(), previous);
+            let layout = newest.lay_out(records.clone(), previous, log.syncs == Some(Syncs::One));
             let write = CommitWrite::new(layout, std::mem::take(&mut log.buffer));
             let commit = InFlight { records, sealed, write: write.clone(), began, is_alone };
             log.in_flight.push_back(commit);
@@ -444,7 +452,7 @@ impl Log {
         let lacks_ring = open.start.offset() == 0
             || (self.newest.as_ref().is_some_and(|it| it.ring.is_none())
                 && self.unwritten().rev().skip(1).all(|it| it.ring.is_none()));
-        self.open_commit_mut().ring = (self.has_witnesses && lacks_ring && open.bytes > 0)
+        self.open_commit_mut().ring = (self.syncs.is_some() && lacks_ring && open.bytes > 0)
             .then(|| RingShape::for_segment(self.options.segment_bytes));
     }
 

@@ -4,7 +4,7 @@ use std::fs;
 use std::path::Path;
 use std::sync::Arc;
 
-use keelway_log::{BLOCK_BYTES, Log, LogError, RealDisk};
+use keelway_log::{BLOCK_BYTES, Log, LogError, RealDisk, Syncs};
 use tempfile::TempDir;
 
 use crate::model::{TINY, read_all};
@@ -21,7 +21,7 @@ fn open(folder: &Path) -> Result<Log, LogError> {
 fn crashed() -> (TempDir, [usize; 3]) {
     let folder = tempfile::tempdir().unwrap();
     let mut log = open(folder.path()).unwrap();
-    log.write_witnesses();
+    log.write_witnesses(Syncs::One);
     let ends = [1, 2, 3].map(|byte| {
         log.append(b"set", vec![byte; 10_000].into());
         log.append(b"event", "".into());

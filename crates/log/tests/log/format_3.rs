@@ -4,7 +4,7 @@ use std::fs;
 use std::path::Path;
 use std::sync::Arc;
 
-use keelway_log::{BLOCK_BYTES, Disk, Log, LogError, LogReader, RealDisk};
+use keelway_log::{BLOCK_BYTES, Disk, Log, LogError, LogReader, RealDisk, Syncs};
 use tempfile::TempDir;
 use twox_hash::XxHash3_64;
 
@@ -113,7 +113,7 @@ fn the_first_commit_raises_the_format_and_brings_witnesses_in_place_of_the_recei
     let (folder, _) = crashed();
     let mut log = open(folder.path()).unwrap();
     let before = read_all(&log.reader()).unwrap();
-    log.write_witnesses();
+    log.write_witnesses(Syncs::One);
     log.append(b"first", "".into());
     log.commit().unwrap();
     assert!(!folder.path().join("receipts").exists());

@@ -3,7 +3,9 @@ use std::path::Path;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use keelway_log::{BLOB_CELL_BYTES, Disk, DiskFile, Log, LogError, Options, Position, SimDisk};
+use keelway_log::{
+    BLOB_CELL_BYTES, Disk, DiskFile, Log, LogError, Options, Position, SimDisk, Syncs,
+};
 use rand::Rng;
 
 use crate::model::{Model, TINY, open, segment_name};
@@ -120,7 +122,7 @@ fn a_program_that_takes_all_free_room_gets_half_the_log_at_most() {
 }
 
 #[test]
-fn a_log_that_reuses_its_files_on_a_full_disk_finds_room_for_its_first_receipts() {
+fn a_log_that_reuses_its_files_on_a_full_disk_finds_room_for_its_first_witnesses() {
     let disk = SimDisk::new(1);
     let open = || Log::open(Arc::new(disk.clone()), Options::new(7, (8 << 20) + 100_000)).unwrap();
     let (mut log, mut model) = (open(), Model::new(1));
@@ -132,7 +134,7 @@ fn a_log_that_reuses_its_files_on_a_full_disk_finds_room_for_its_first_receipts(
     model.write(&mut open(), 100).unwrap();
 
     let mut log = open();
-    log.write_witnesses();
+    log.write_witnesses(Syncs::One);
     model.write(&mut log, 4000).unwrap();
     disk.power_loss();
     model.check(&open().reader());

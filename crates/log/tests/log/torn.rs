@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use keelway_log::{
-    BLOCK_BYTES, Blocks, Disk, KEPT_BLOB_BYTES, Log, LogError, LogReader, Position, SimDisk,
+    BLOCK_BYTES, Blocks, Disk, KEPT_BLOB_BYTES, Log, LogError, LogReader, Position, SimDisk, Syncs,
 };
 
 use crate::model::{Model, Records, open, read_all, segment_name};
@@ -22,7 +22,7 @@ struct Crashed {
 
 fn start(disk: &SimDisk) -> Log {
     let mut log = open(disk).unwrap();
-    log.write_witnesses();
+    log.write_witnesses(Syncs::One);
     log
 }
 

@@ -101,7 +101,8 @@ impl Replay {
         let log = Options::new(chain_version, log_limit(args, &*disk)?.0);
         let settings = LedgerSettings { log, memory: MEMORY, mark: rand::random() };
         let mut ledger = Ledger::open(disk, settings, Window::EVERYTHING, Now::default())?;
-        ledger.write_witnesses();
+        // After a crash a replay reads every set again, and it has no peers to mend one.
+        ledger.write_witnesses(keelway_log::Syncs::Two);
         let opening = ledger.commit(Now::default())?;
         let style = if args.json { Style::Json } else { Style::Human };
 

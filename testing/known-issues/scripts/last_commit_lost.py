@@ -1,5 +1,5 @@
-"""A node is killed as soon as its consumer has a block. Its folder is copied, and the copy loses the
-whole commit with that block's last set. A power cut can leave the same bytes.
+"""A node is killed as soon as its consumer has a block. Its folder is copied, and the copy loses
+the whole commit with that block's last set. A power cut can leave the same bytes.
 
 The set comes again as fragments (from=fragments), from a peer (from=peer), or from a peer after its
 slot has left the window (from=old).

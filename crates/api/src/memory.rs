@@ -81,8 +81,8 @@ fn count_validators(message: &[u8]) -> Result<usize, Refusal> {
 }
 
 fn count_entries(message: &[u8]) -> Result<usize, Refusal> {
-    const FROM_SLOT_TAG: u32 = 1;
-    count_up_to(MOST_ENTRIES, "entries", tags(message).filter(|&tag| tag != FROM_SLOT_TAG))
+    const LIST_TAGS: [u32; 3] = [2, 3, 4];
+    count_up_to(MOST_ENTRIES, "entries", tags(message).filter(|tag| LIST_TAGS.contains(tag)))
 }
 
 fn count_up_to(most: usize, what: &str, fields: impl Iterator) -> Result<usize, Refusal> {
@@ -96,4 +96,22 @@ fn tags(mut message: &[u8]) -> impl Iterator<Item = u32> {
         let (tag, kind) = message.has_remaining().then(|| decode_key(&mut message))?.ok()?;
         skip_field(kind, tag, &mut message, DecodeContext::default()).ok().map(|()| tag)
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use keelway_proto::{Block, FollowRequest};
+    use prost::Message;
+
+    use super::*;
+
+    #[test]
+    fn only_the_lists_of_a_follow_request_count_as_entries() {
+        let blocks = vec![Block::default(); MOST_ENTRIES];
+        let mut request =
+            FollowRequest { from_slot: Some(7), early: true, blocks, ..Default::default() };
+        assert_eq!(count_entries(&request.encode_to_vec()), Ok(MOST_ENTRIES));
+        request.begun.push(Default::default());
+        assert!(count_entries(&request.encode_to_vec()).is_err());
+    }
 }

@@ -83,7 +83,7 @@ impl<S: Slots> Dispatcher<S> {
                 probe_at = now + self.probe(&routes, tip, now);
             }
             let round = Arc::new(self.next_round(&routes, tip, now));
-            for helper in self.helpers.iter().take((round.cost() / COST_PER_THREAD).min({ static O: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| std::env::var("HELPERS").map_or(7, |it| it.parse().unwrap())); *O })) {
+            for helper in self.helpers.iter().take(round.cost() / COST_PER_THREAD) {
                 let _ = helper.try_send(round.clone());
             }
             self.shared.send(&round, &mut self.outlet);

@@ -20,9 +20,10 @@ Full load, 48 blocks, seed 1. Each cell is p50; p99 in ms.
 | Only the order | 22; 119 | **60**; 122 | 23; 28 | 207; 433 | 257; 359 |
 | All | 22; 122 | 61; 122 | 2; 2 | 26; 119 | 63; 123 |
 
-In seed 2, a third withholding gave 25; 123 with all, against SEED2.
+In seed 2, a third withholding gave 25; 123 with all, against 281; 628.
 
 The order gains 2 to 4 ms of quorum, and is a real trade on slow links. With 1,000 members at 100 Mbit/s, a round takes 105 ms: the quorum has one set after 66 ms, and the median node's excess rises from 77 to 92.
+In the fleet of small machines at 100 Mbit/s, the quorum went from 244; 287 to 165; 204, and all nodes from 228; 291 to 203; 321. At 400 Mbit/s it was 136; 181 to 126; 168, and 121; 183 to 124; 197.
 A strict order by stake was not built: equal stakes would then reach a quorum after 80% of a round in place of half, and the same member would lose the tail of every full uplink.
 
 ## Choices
@@ -40,7 +41,13 @@ These were reasoned, and not measured against each other.
 Wrong guess: that 25 Gbit/s links would do at peak load, since the mean duty is 4.4 Gbit/s. The tree must stay 0.6.0's, so it caps duty at four fifths of an upload at 400 ms, which is 160% at 200 ms.
 The largest relays' queues then grow without end. The leader already counts each relay's backlog, so it now gives such a relay only what it carries.
 
-PEAK
+| Calm, 200 ms slots, 24 blocks | Excess | Quorum | Blocks that needed repair |
+| --- | --- | --- | --- |
+| None | 192; 299 | 225; 253 | 55% |
+| All but this | 114; 236 | 173; 243 | 17% |
+| All | 48; 168 | 102; 165 | 0.7% |
+
+The fault cases at peak load were run only with all changes. Without them, repair takes the model too long.
 
 The relay still sends the rest once it has recovered those sets, behind what arrived. So its uplink stays full, and nodes get 6% more bytes. Only relays whose duty is over their upload shed any, and only to members whose duty is not:
 on links that are all slow, or after a burst, every relay has a backlog, and moving duty would only double it. Untried: ranking substitutes by their backlog, and shedding from 90% of the upload.

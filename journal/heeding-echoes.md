@@ -58,7 +58,8 @@ on links that are all slow, or after a burst, every relay has a backlog, and mov
 
 - The kernel at hand has no `netem`, so the rig carries packets between TUN devices. On four cores, 8% of 60 nodes' packets were over 5 ms late, and the runs were useless. It now prints that share.
 - Thinning the real stakes to 60 keeps the largest, which then has most of the stake. The rig's runs use the fitted stakes.
-- The next leader's copy first left behind the leader's own duty, which in a small cluster is the longest part of a round. It came after 8 ms, where the model said 3.
+- The next leader's copy first left behind the leader's own duty, which in a small cluster is the longest part of a round. It came after 8 ms, where the model said 3. Sending it first did not show a gain in the noise.
+- Other programs shared the cores. In the worst run, with 8.7% late and a third withholding, 177 of the nodes' blocks had not come 4 s after the last slot. On four cores, 0.6.0 missed 657 and the new code 560.
 
 ## What is left
 
@@ -77,6 +78,7 @@ A member with the mean stake sends 415,000 datagrams a second, in 104,000 batche
 
 So the roofline is 0.38 cores, nearly all of it the kernel's cost for each send. Only fewer sends would lower it. That takes longer runs, which 0.6.0 would not share, or waiting 24 ms for the next run.
 
-MEMBER
+On a busy machine the member's relay took 1.2 to 1.5 cores, and the senders were seconds late, so those runs say nothing of its p99. Waking three helpers for a round in place of seven did better in one sitting and worse in another,
+and was not kept. The commit "Try fewer helpers for a round" has it.
 
 The queue's price needed no change. It is already scaled by the slot length, and duplicates cost the relay nothing: to fill 10 Gbit/s beside the honest duty with slots that are not dear, a liar needs 340,000 packets a second at peak load, against 230,000 at full load.

@@ -2,6 +2,7 @@
 
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::time::Instant;
 
 use keelway_node::proto::{MemberStatus, SetEpochRequest};
 use keelway_node::{Host, NOT_JOINED, Node, Settings};
@@ -131,6 +132,30 @@ async fn four_nodes_cross_three_epochs_with_a_joiner_a_leaver_and_a_move() {
     chain.until_settled(&[0, 5, 2, 4]).await;
     chain.lead_in_turn(&[(0, 0), (1, 5), (2, 2), (4, 4)]).await;
     until("the leaver is forgotten", || chain.rig.counts(0).listed == 3).await;
+}
+
+/// `KEELWAY_MEMBERS=200` times a larger cluster.
+#[tokio::test]
+async fn many_nodes_join_at_once_and_all_follow_a_move() {
+    let count = std::env::var("KEELWAY_MEMBERS").map_or(12, |it| it.parse().unwrap());
+    let (mut chain, mut machines) = (Chain::new(), Vec::from_iter(0..count));
+    chain.rig.settings.owners = Some(1);
+    chain.add_epoch(&machines);
+    machines.iter().for_each(|&node| chain.start(node, node));
+    let began = Instant::now();
+    chain.until_settled(&machines).await;
+    println!("{count} members had settled {:.2?} after the last one started", began.elapsed());
+    for _ in 0..3 {
+        let (old, new) = (machines[1], machines.iter().max().unwrap() + 1);
+        chain.rig.stop(old);
+        machines[1] = new;
+        let (began, moved) = (Instant::now(), (key(1).public(), Some(chain.rig.address(new))));
+        chain.start(new, 1);
+        let follows = |node: &Node| node.members(chain.tip).contains(&moved);
+        until("all follow", || chain.rig.nodes.values().all(follows)).await;
+        println!("all followed a move to an empty folder after {:.2?}", began.elapsed());
+        chain.until_settled(&machines).await;
+    }
 }
 
 #[tokio::test]

@@ -36,6 +36,8 @@ fn figures(interval: &Interval) -> Vec<String> {
         let MemberStatus { role, member_address: at, listed_address: listed, .. } = member;
         let mut text = if role == "spare" {
             format!("spare, following {at}")
+        } else if *at == keelway_peers::Peer::UNKNOWN.to_string() {
+            role.clone()
         } else {
             format!("{role} at {at}")
         };

@@ -326,3 +326,22 @@ async fn the_members_of_a_list_come_to_have_each_others_records() {
         assert!((0..40).all(|it| node.record(&key(it)).is_some() == (it < 30)));
     }
 }
+
+/// A known fault: nodes must agree on every upload, and a liar can sign another for each.
+#[test]
+#[should_panic(expected = "have another relay")]
+fn liars_that_give_nodes_different_uploads_change_few_relays() {
+    // The liars have 1% of the stake.
+    let stake = |member| if member < 100 { 240 } else { 990 };
+    let stakes = Stakes::new([(0, (0..2500).map(|it| (key(it), stake(it))).collect())].into(), 0);
+    let [one, other] = [1, 10_000].map(|mbit| {
+        let upload = |member| Upload::from_mbit(if member < 100 { mbit } else { 10_000 });
+        stakes.list_of((0..2500).map(|it| (key(it), upload(it))).collect()).unwrap()
+    });
+    let ids = (0..100).flat_map(|slot| (0..64).map(move |position| (slot, position)));
+    let ids = ids.map(|(slot, position)| crate::FragmentId { slot, set_index: 0, position });
+    let differing = ids
+        .filter(|&id| one.first_hop(id).unwrap().identity != other.first_hop(id).unwrap().identity)
+        .count();
+    assert!(differing < 640, "{differing} of 6400 fragments have another relay");
+}

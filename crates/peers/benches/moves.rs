@@ -30,7 +30,12 @@ fn address(machine: u32) -> SocketAddr {
 }
 
 fn runtime(threads: usize) -> Runtime {
-    Builder::new_multi_thread().worker_threads(threads).enable_all().build().unwrap()
+    Builder::new_multi_thread()
+        .thread_name(format!("of-{threads}"))
+        .worker_threads(threads)
+        .enable_all()
+        .build()
+        .unwrap()
 }
 
 async fn serve(directory: Arc<Directory>, greeter: Arc<Greeter>, at: SocketAddr) {

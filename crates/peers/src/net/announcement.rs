@@ -8,14 +8,16 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures_util::StreamExt;
+use futures_util::future::{BoxFuture, Shared};
 use futures_util::stream::FuturesUnordered;
+use futures_util::{FutureExt, StreamExt};
 use keelway_signature::PublicKey;
 use tokio::task::JoinHandle;
 use tokio::time::Instant;
 
 use super::greeter::{Greeter, Speech};
-use super::pacing::GreetingWindow;
+use super::pacing::{GreetingWindow, MOST_AT_ONCE};
+use super::record::{Contact, Record};
 
 /// Doubles each time, or a lying peer could have this node call everyone again and again.
 const FIRST_GAP: Duration = Duration::from_secs(2);
@@ -30,6 +32,16 @@ pub(super) struct Announcement {
     /// The peers that have called since it began. They know where this node is.
     callers: HashSet<PublicKey>,
 }
+
+/// The last time that this node sent every member a note.
+pub(super) struct NoteRound {
+    /// Its takeover and contact at the time.
+    claim: (u64, Contact),
+    at: Instant,
+    silent: Silent,
+}
+
+type Silent = Shared<BoxFuture<'static, Arc<HashSet<(PublicKey, SocketAddr)>>>>;
 
 impl Greeter {
     pub(super) fn note_call_of(&self, peer: PublicKey) {
@@ -75,20 +87,41 @@ impl Greeter {
     }
 
     async fn tell_all(self: Arc<Self>) {
-        let (peers, has_record) = (self.peers_by_stake(), self.directory.own_record().is_some());
-        let (by_note, by_greeting) = {
-            let mut state = self.directory.state();
-            state.tenure.has_told_all = true;
+        let (peers, own) = (self.peers_by_stake(), self.directory.own_record());
+        let at_once = {
+            let state = self.directory.state();
             // The node that had this identity comes first. It takes no note under its own key.
             let former = state.reach(&state.member).map(|at| (state.member, at));
-            let reads_notes = |it: &(_, _)| has_record && state.book.records.contains_key(&it.0);
-            let (by_note, by_greeting): (Vec<_>, Vec<_>) = peers.into_iter().partition(reads_notes);
-            (by_note, former.into_iter().chain(by_greeting).collect::<Vec<_>>())
+            // A peer without a record may be of 0.6.0. Among thousands, it is cheaper to wait and see.
+            let is_small = peers.len() <= MOST_AT_ONCE;
+            let reads_no_notes =
+                |it: &(_, _)| own.is_none() || is_small && !state.book.records.contains_key(&it.0);
+            Vec::from_iter(former.into_iter().chain(peers.iter().copied().filter(reads_no_notes)))
         };
-        // The record of a listed peer may only be lacking. If it answers before its turn, it is skipped.
-        let unknown = by_greeting.iter().skip(1).filter(|_| has_record).copied().collect();
-        let notes = async { self.greet_all(self.visit_all(by_note).await).await };
-        tokio::join!(notes, self.visit_all(unknown), self.greet_all(by_greeting));
+        let greeted: HashSet<_> = at_once.iter().copied().collect();
+        let by_note = async {
+            let Some(own) = own else { return };
+            let silent = self.note_all(&own).await;
+            let is_left = |it: &(_, _)| silent.contains(it) && !greeted.contains(it);
+            self.greet_all(peers.into_iter().filter(is_left).collect()).await;
+        };
+        tokio::join!(by_note, self.greet_all(at_once));
+    }
+
+    /// Sends the node's record to every member, and gives those that do not answer. A move makes the node
+    /// do that at its start and again once it has votes, but in a large cluster the first time serves for both.
+    pub(super) fn note_all(self: &Arc<Self>, own: &Record) -> Silent {
+        let (peers, claim) = (self.peers_by_stake(), (own.rank.takeover, own.contact.clone()));
+        self.directory.state().tenure.has_told_all = true;
+        let last = &mut self.visits.lock().last_round;
+        let serves = |it: &&NoteRound| it.claim == claim && it.at.elapsed() < FIRST_GAP;
+        if let Some(last) = last.as_ref().filter(serves).filter(|_| peers.len() > MOST_AT_ONCE) {
+            return last.silent.clone();
+        }
+        let this = self.clone();
+        let task = tokio::spawn(async move { this.visit_all(peers).await });
+        let silent = task.map(|it| Arc::new(it.into_iter().flatten().collect())).boxed().shared();
+        last.insert(NoteRound { claim, at: Instant::now(), silent }).silent.clone()
     }
 
     async fn greet_all(&self, peers: Vec<(PublicKey, SocketAddr)>) {

@@ -23,9 +23,11 @@ use super::record::{Contact, Record};
 use super::state::Location;
 use super::wire::CONNECT_TIME;
 
-/// A question is sent this many times, this far apart.
-const TRIES: usize = 5;
+/// How long a question waits for its answer after each time that it is sent.
 const TRY_GAP: Duration = Duration::from_millis(300);
+const WAITS: [Duration; 4] = [TRY_GAP, TRY_GAP, TRY_GAP, Duration::from_millis(600)];
+/// A node that has just moved has thousands of questions to answer, so its last answer may come this much later.
+const MOVERS_DELAY: Duration = Duration::from_secs(2);
 /// Questions leave in bursts that fit any socket buffer.
 const BURST: usize = 64;
 const BURST_GAP: Duration = Duration::from_millis(1);
@@ -49,6 +51,7 @@ pub(super) struct Visits {
     claims: Claims,
     /// A peer has said that it looks for this node's member elsewhere.
     pub is_sought_elsewhere: bool,
+    pub last_round: Option<super::announcement::NoteRound>,
     /// The last voter that answered, of those whose record is lacking.
     pub greeted_without_record: Option<(PublicKey, SocketAddr)>,
 }
@@ -72,19 +75,24 @@ impl Greeter {
     }
 
     /// `None` unless `peer` answers there, and is no spare. Its answer may lack a record.
-    async fn ask(&self, peer: PublicKey, address: SocketAddr) -> Option<Option<Record>> {
+    async fn ask(
+        &self,
+        peer: PublicKey,
+        address: SocketAddr,
+        grace: Duration,
+    ) -> Option<Option<Record>> {
         let (nonce, (sender, mut answer)) =
             (self.directory.state().rng.random(), oneshot::channel());
         self.visits.lock().questions.insert(nonce, (peer, sender));
         let _cleanup = Cleanup(self, |visits| _ = visits.questions.remove(&nonce));
         let question = self.note_to(peer, nonce, false);
-        for _ in 0..TRIES {
+        for wait in WAITS {
             self.wire.post(address, &question);
-            if let Ok(answer) = timeout(TRY_GAP, &mut answer).await {
+            if let Ok(answer) = timeout(wait, &mut answer).await {
                 return answer.ok();
             }
         }
-        None
+        timeout(grace, answer).await.ok()?.ok()
     }
 
     /// Tells `peer` where this node is, and follows it to `address` if that is news and holds. Returns
@@ -92,9 +100,11 @@ impl Greeter {
     pub(super) async fn visit(&self, peer: PublicKey, address: SocketAddr) -> bool {
         let is_news = self.directory.state().is_news(peer, address);
         if is_news && self.visits.lock().checking.insert((peer, address)) {
-            return self.check_record(peer, Location { address, takeover: 0 }).await;
+            return self
+                .check_record(peer, Location { address, takeover: 0 }, Duration::ZERO)
+                .await;
         }
-        self.ask(peer, address).await.is_some()
+        self.ask(peer, address, Duration::ZERO).await.is_some()
     }
 
     /// Like [`Self::visit`] for each, in this order. Returns the peers that did not answer.
@@ -117,12 +127,12 @@ impl Greeter {
 
     /// Asks `peer` at an address that its record names, and at the known one meanwhile. The caller has
     /// put the address into `checking`. Returns whether it answered there.
-    async fn check_record(&self, peer: PublicKey, claimed: Location) -> bool {
+    async fn check_record(&self, peer: PublicKey, claimed: Location, grace: Duration) -> bool {
         let _cleanup = Cleanup(self, |visits| _ = visits.checking.remove(&(peer, claimed.address)));
         let Some(known) = self.directory.state().location(&peer) else { return false };
         let is_contested = claimed.takeover <= known.takeover;
         let challenge = async { self.hear_incumbent(peer, is_contested.then_some(known)?).await };
-        let (answer, incumbent) = tokio::join!(self.ask(peer, claimed.address), challenge);
+        let (answer, incumbent) = tokio::join!(self.ask(peer, claimed.address, grace), challenge);
         // An address that only passes notes on gets an answer that names the true one.
         if let Some(record) =
             answer.clone().flatten().filter(|it| it.contact.address == claimed.address)
@@ -140,7 +150,7 @@ impl Greeter {
     /// only a greeting that fails too shows that the member has left.
     async fn hear_incumbent(&self, member: PublicKey, known: Location) -> Option<Witness> {
         let address = Some(known.address).filter(|at| *at != crate::Peer::UNKNOWN)?;
-        let by_note = async { self.ask(member, address).await.flatten() };
+        let by_note = async { self.ask(member, address, Duration::ZERO).await.flatten() };
         let by_greeting = async {
             sleep(TRY_GAP).await;
             // A member of 0.6.0 is greeted by all its peers at once, and needs time for thousands.
@@ -244,7 +254,7 @@ impl Greeter {
             visits.checking.insert((peer, address));
             let this = self.clone();
             tokio::spawn(async move {
-                this.check_record(peer, claimed).await;
+                this.check_record(peer, claimed, MOVERS_DELAY).await;
                 if !this.directory.state().is_news(peer, address) {
                     this.visits.lock().claims.note_move(&peer);
                 }
@@ -262,10 +272,10 @@ impl Greeter {
             if self.directory.is_joined() && self.directory.state().role != Role::Spare {
                 let mut due = self.directory.state().take_unproved(Instant::now());
                 let mut peers = Vec::from_iter(due.iter().map(|it| (it.0, it.1)));
-                if self.is_own_record_news(&mut told) {
-                    let asked: HashSet<_> = peers.iter().copied().collect();
-                    peers
-                        .extend(self.peers_by_stake().into_iter().filter(|it| !asked.contains(it)));
+                if let Some(own) = self.own_record_if_news(&mut told) {
+                    drop(self.note_all(&own));
+                    let asked: HashSet<_> = self.peers_by_stake().into_iter().collect();
+                    peers.retain(|it| !asked.contains(it));
                 }
                 due.retain(|it| it.2);
                 if !peers.is_empty() {
@@ -299,16 +309,16 @@ impl Greeter {
 
     /// A plain restart is no news, or each would cost a note to every member. `told` is what this node
     /// last told them all.
-    fn is_own_record_news(&self, told: &mut Option<(PublicKey, Contact)>) -> bool {
-        let Some(own) = self.directory.own_record() else { return false };
-        let (mut state, now) = (self.directory.state(), Some((own.identity, own.contact.clone())));
+    fn own_record_if_news(&self, told: &mut Option<(PublicKey, Contact)>) -> Option<Record> {
+        let own = self.directory.own_record()?;
+        let (state, now) = (self.directory.state(), Some((own.identity, own.contact.clone())));
         let is_news = *told != now
             && (!state.is_located_by(&own)
                 || state.book.has_other_contact(&own)
                 || self.visits.lock().is_sought_elsewhere);
         if is_news {
-            (*told, state.tenure.has_told_all) = (now, true);
+            *told = now;
         }
-        is_news
+        is_news.then_some(own)
     }
 }

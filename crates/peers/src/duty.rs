@@ -27,11 +27,9 @@ pub fn shares(members: &[(u64, Upload)]) -> [Vec<u64>; 2] {
     let staked = stakes.iter().filter(|&&stake| stake > 0).count() as u64;
     let most = WHOLE / staked.saturating_sub(1).clamp(1, MOST_ONE_IN);
 
-    let all_copies = u128::from(FULL_LOAD_BITS_PER_S) * (members.len().max(2) - 1) as u128;
-    let carried = |upload: Upload| u128::from(WHOLE) * u128::from(upload.bits_per_s()) / all_copies;
-    let carried: Vec<_> = members.iter().map(|&(_, upload)| carried(upload) as u64).collect();
+    let carried: Vec<_> = members.iter().map(|it| carried(it.1, members.len())).collect();
 
-    let usable = |(all, stake): (&u64, &u64)| if *stake > 0 { all - all / SPARE_ONE_IN } else { 0 };
+    let usable = |(all, stake): (&u64, &u64)| if *stake > 0 { less_spare(*all) } else { 0 };
     let usable: Vec<_> = carried.iter().zip(&stakes).map(usable).collect();
     let lifted = least_cap(&usable, most);
     let relays = fill(&stakes, &Vec::from_iter(usable.iter().map(|&it| it.min(lifted))));
@@ -39,6 +37,21 @@ pub fn shares(members: &[(u64, Upload)]) -> [Vec<u64>; 2] {
     let caps = carried.iter().zip(&relays).map(|pair| left(pair).min(most));
     let substitutes = fill(&stakes, &caps.collect::<Vec<_>>());
     [relays, substitutes]
+}
+
+/// The share that fills this upload at full load, among so many `members`.
+fn carried(upload: Upload, members: usize) -> u64 {
+    let all_copies = u128::from(FULL_LOAD_BITS_PER_S) * (members.max(2) - 1) as u128;
+    (u128::from(WHOLE) * u128::from(upload.bits_per_s()) / all_copies) as u64
+}
+
+fn less_spare(share: u64) -> u64 {
+    share - share / SPARE_ONE_IN
+}
+
+/// The most duty that this upload takes, among so many `members`.
+pub fn most_for(upload: Upload, members: usize) -> u64 {
+    less_spare(carried(upload, members))
 }
 
 /// The least cap from `most` on under which members that can take these shares do all the duty.

@@ -161,7 +161,14 @@ impl PeerList {
     pub(crate) const MOST_PEERS: usize = MAX_PEERS;
 
     /// Checks `peers` and builds their trees.
-    pub fn new(mut peers: Vec<Peer>) -> Result<Self, PeerListError> {
+    pub fn new(peers: Vec<Peer>) -> Result<Self, PeerListError> {
+        Self::with_trees(peers, Tree::of)
+    }
+
+    pub(crate) fn with_trees(
+        mut peers: Vec<Peer>,
+        tree: fn(&[Peer], u64) -> Tree,
+    ) -> Result<Self, PeerListError> {
         if peers.is_empty() || peers.len() > MAX_PEERS {
             return Err(format!("has {} peers, but needs 1 to {MAX_PEERS}", peers.len()).into());
         }
@@ -188,7 +195,7 @@ impl PeerList {
             }
         }
         let trees: Arc<[_]> =
-            first_slots.into_iter().map(|slot| (slot, Tree::of(&peers, slot))).collect();
+            first_slots.into_iter().map(|slot| (slot, tree(&peers, slot))).collect();
         let fingerprints = trees.iter().map(|&(slot, _)| hash_stakes(&peers, slot, slot)).collect();
         Ok(Self { peers, trees, fingerprints, weighed: None })
     }

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use keelway_signature::PublicKey;
 
 use crate::list::{Peer, PeerList, StakeChange};
+use crate::tree::Tree;
 use crate::upload::Upload;
 
 /// Who may be a member, and with what stake. A key with a stake of 0 gets fragments and never relays.
@@ -47,6 +48,6 @@ impl Stakes {
             Peer { identity, address: Peer::UNKNOWN, stakes: stakes.into(), upload }
         };
         let lines = members.into_iter().take(PeerList::MOST_PEERS).map(line).collect();
-        Some(PeerList::new(lines).ok()?.weighed_at(self.present))
+        Some(PeerList::with_trees(lines, Tree::steady).ok()?.weighed_at(self.present))
     }
 }

@@ -12,9 +12,13 @@ use std::ops::Range;
 
 use crate::duty::{self, WHOLE};
 use crate::list::{Peer, PeerIndex};
+use crate::upload::Upload;
 
 /// How many members the leader may choose from when a relay is dead.
 pub const SUBSTITUTES: u64 = 4;
+
+/// How often a fragment that its member's upload can't carry is offered to another.
+const HANDOVER_DRAWS: u64 = 32;
 
 /// The data indices of a run: four 32:32 sets.
 const RUN_INDICES: u32 = 128;
@@ -82,16 +86,52 @@ pub struct Tree {
     stretches: Vec<Range<u64>>,
     /// The ends for the ring of substitutes, which is shared by what upload the duty leaves.
     substitute_ends: Vec<u64>,
+    /// Only in a [steady](Self::steady) tree in which some stretch is cut short: for each peer, the share
+    /// that it takes over from those, or `None` if its own is cut.
+    taken_over: Vec<Option<f64>>,
 }
 
 impl Tree {
     /// The tree of those `peers` that are members in `slot`.
     pub fn of(peers: &[Peer], slot: u64) -> Self {
+        Self::by_uploads(peers, slot, |peer| peer.upload)
+    }
+
+    /// The tree for members that state their own uploads, and may tell each node another.
+    ///
+    /// A shorter stretch would shift all that follow it on the ring, so nodes that differ on one upload would
+    /// differ on nearly every relay. Here the ring is that of equal uploads. A member with less keeps the start
+    /// of its stretch, and the rest goes to members that are drawn as substitutes are.
+    pub fn steady(peers: &[Peer], slot: u64) -> Self {
+        let mut tree = Self::by_uploads(peers, slot, |_| Upload::default());
+        let (mut stretches, mut taken_over) = (tree.stretches.clone(), vec![None; peers.len()]);
+        let (mut cut_off, mut start) = (0, 0);
+        for (&member, &end) in tree.members.iter().zip(&tree.substitute_ends) {
+            let (member, room) = (usize::from(member), end - std::mem::replace(&mut start, end));
+            let (stretch, upload) = (&mut stretches[member], peers[member].upload);
+            let most = stretch.start.saturating_add(duty::most_for(upload, tree.members.len()));
+            match most < stretch.end && upload < Upload::default() {
+                true => cut_off += std::mem::replace(&mut stretch.end, most) - most,
+                false => taken_over[member] = Some(room as f64),
+            }
+        }
+        let room: f64 = taken_over.iter().flatten().sum();
+        if cut_off > 0 && room > 0.0 {
+            taken_over
+                .iter_mut()
+                .flatten()
+                .for_each(|it| *it *= cut_off as f64 / WHOLE as f64 / room);
+            (tree.stretches, tree.taken_over) = (stretches, taken_over);
+        }
+        tree
+    }
+
+    fn by_uploads(peers: &[Peer], slot: u64, upload: impl Fn(&Peer) -> Upload) -> Self {
         let stakes = (0..).zip(peers).filter_map(|(i, peer)| Some((peer.stake_at(slot)?, i)));
         let mut stakes: Vec<(u64, PeerIndex)> = stakes.collect();
         stakes.sort_unstable();
         let offers: Vec<_> =
-            stakes.iter().map(|&(stake, i)| (stake, peers[usize::from(i)].upload)).collect();
+            stakes.iter().map(|&(stake, i)| (stake, upload(&peers[usize::from(i)]))).collect();
         let [relay_ends, substitute_ends]: [Vec<u64>; 2] = duty::shares(&offers).map(|shares| {
             let add = |sum: &mut u64, share| Some((*sum += share, *sum).1);
             shares.into_iter().scan(0, add).collect()
@@ -102,7 +142,7 @@ impl Tree {
         for (&member, &end) in members.iter().zip(&relay_ends) {
             stretches[usize::from(member)] = std::mem::replace(&mut start, end)..end;
         }
-        Self { members, small, relay_ends, stretches, substitute_ends }
+        Self { members, small, relay_ends, stretches, substitute_ends, taken_over: Vec::new() }
     }
 
     /// Everyone who gets the fragments, in rising order of stake.
@@ -128,17 +168,29 @@ impl Tree {
     /// The share of all fragments that `peer` relays.
     pub fn duty(&self, peer: PeerIndex) -> f64 {
         let Range { start, end } = self.stretches[usize::from(peer)];
-        (end - start) as f64 / WHOLE as f64
+        let taken_over = self.taken_over.get(usize::from(peer)).copied().flatten();
+        (end - start) as f64 / WHOLE as f64 + taken_over.unwrap_or(0.0)
     }
 
     /// The relay of `fragment`. `None` if there are no members.
     pub fn first_hop(&self, fragment: FragmentId) -> Option<PeerIndex> {
-        self.member_at(&self.relay_ends, fragment.place())
+        let place = fragment.place();
+        let member = self.member_at(&self.relay_ends, place)?;
+        if self.taken_over.is_empty()
+            || self.stretches[usize::from(member)].contains(&on_ring(place))
+        {
+            return Some(member);
+        }
+        let draw =
+            |rank| self.member_at(&self.substitute_ends, split_mix(!split_mix(place) ^ rank));
+        let has_room = |it: &PeerIndex| self.taken_over[usize::from(*it)].is_some();
+        (0..HANDOVER_DRAWS).filter_map(draw).find(has_room).or(Some(member))
     }
 
     /// Whether `node` is the relay of `fragment`.
     pub fn is_relay(&self, node: PeerIndex, fragment: FragmentId) -> bool {
         self.stretches[usize::from(node)].contains(&on_ring(fragment.place()))
+            || !self.taken_over.is_empty() && self.first_hop(fragment) == Some(node)
     }
 
     /// The only members that the leader may name in place of the relay, in order of preference.

@@ -165,3 +165,25 @@ fn the_fingerprint_covers_what_decides_coming_trees() {
         assert_ne!(plain, print(format!("{a} 127.0.0.1:1 {other}")), "{other}");
     }
 }
+
+#[test]
+fn a_steady_tree_gives_each_fragment_one_relay_and_nobody_more_than_its_upload_carries() {
+    let mbits = [1000, 10_000, 10_000, 25_000, 10_000, 2000, 10_000, 10_000];
+    let peer = |(number, mbit)| Peer {
+        upload: Upload::from_mbit(mbit),
+        ..Peer::new(PublicKey([number; 32]), Peer::UNKNOWN, 1)
+    };
+    let tree = Tree::steady(&Vec::from_iter((0..).zip(mbits).map(peer)), 0);
+    let mut relayed = [0.0; 8];
+    for (slot, position) in (0..1000).flat_map(|slot| (0..64).map(move |it| (slot, it))) {
+        let id = FragmentId { slot, set_index: 0, position };
+        let relays = Vec::from_iter((0..8).filter(|&it| tree.is_relay(it, id)));
+        assert_eq!(relays, [tree.first_hop(id).unwrap()]);
+        relayed[usize::from(relays[0])] += 1.0 / 64_000.0;
+    }
+    for (member, mbit) in (0..).zip(mbits) {
+        let (duty, copies) = (tree.duty(member), 7 * keelway_peers::duty::FULL_LOAD_BITS_PER_S);
+        assert!((relayed[usize::from(member)] - duty).abs() < 0.005);
+        assert!(duty * copies as f64 <= 0.801e6 * f64::from(mbit), "{member}");
+    }
+}

@@ -9,7 +9,7 @@ use tokio::time::sleep;
 use super::world::{LISTED, Machine, SPARE, World, address, endpoint, key};
 use super::{DRAIN, ms};
 use crate::net::{Contact, Denial, Note, Query, Rank, Record, RecordError, Role, StoredRecord};
-use crate::{Peer, Stakes, Upload};
+use crate::{FragmentId, Peer, PeerList, Stakes, Upload};
 
 const MEMBER: Role = Role::Member { takeover: 0 };
 
@@ -327,21 +327,35 @@ async fn the_members_of_a_list_come_to_have_each_others_records() {
     }
 }
 
-/// A known fault: nodes must agree on every upload, and a liar can sign another for each.
-#[test]
-#[should_panic(expected = "have another relay")]
-fn liars_that_give_nodes_different_uploads_change_few_relays() {
-    // The liars have 1% of the stake.
+/// Members 0 to 99 of 2,500 have 1% of the stake. Those that are in the list have these uploads.
+fn list_with(mbit: impl Fn(u16) -> Option<u32>) -> PeerList {
     let stake = |member| if member < 100 { 240 } else { 990 };
     let stakes = Stakes::new([(0, (0..2500).map(|it| (key(it), stake(it))).collect())].into(), 0);
-    let [one, other] = [1, 10_000].map(|mbit| {
-        let upload = |member| Upload::from_mbit(if member < 100 { mbit } else { 10_000 });
-        stakes.list_of((0..2500).map(|it| (key(it), upload(it))).collect()).unwrap()
-    });
+    let members = (0..2500).filter_map(|it| Some((key(it), Upload::from_mbit(mbit(it)?))));
+    stakes.list_of(members.collect()).unwrap()
+}
+
+/// Of 6,400 fragments.
+fn count_other_relays(one: &PeerList, other: &PeerList) -> usize {
     let ids = (0..100).flat_map(|slot| (0..64).map(move |position| (slot, position)));
-    let ids = ids.map(|(slot, position)| crate::FragmentId { slot, set_index: 0, position });
-    let differing = ids
-        .filter(|&id| one.first_hop(id).unwrap().identity != other.first_hop(id).unwrap().identity)
-        .count();
-    assert!(differing < 640, "{differing} of 6400 fragments have another relay");
+    let ids = ids.map(|(slot, position)| FragmentId { slot, set_index: 0, position });
+    ids.filter(|&id| one.first_hop(id).unwrap().identity != other.first_hop(id).unwrap().identity)
+        .count()
+}
+
+#[test]
+fn liars_that_give_nodes_different_uploads_change_only_their_own_fragments_relays() {
+    let lowered = list_with(|it| Some(if it < 100 { 1 } else { 10_000 }));
+    let raised = list_with(|it| Some(if it < 100 { 1_000_000 } else { 10_000 }));
+    let differing = count_other_relays(&lowered, &raised);
+    assert!((32..128).contains(&differing), "{differing} fragments have another relay");
+}
+
+/// A known fault: nodes must agree on who has a record.
+#[test]
+#[should_panic(expected = "have another relay")]
+fn a_record_that_only_some_nodes_have_changes_few_relays() {
+    let without = list_with(|it| (it != 0).then_some(10_000));
+    let differing = count_other_relays(&without, &list_with(|_| Some(10_000)));
+    assert!(differing < 128, "{differing} fragments have another relay");
 }

@@ -1,8 +1,8 @@
 # 80: peers take 6 s to leave a hung node, and a move in a large cluster takes as long
 
-Status: open
+Status: fixed
 
-The hung node is fixed. The two parts that came from reading are not. Found by a model testing the relay and moves.
+Found by a model testing the relay and moves.
 
 ## How it showed
 
@@ -25,12 +25,14 @@ once the old address has had the full 3 s. If the old node answers in that time,
 
 On real processes, `hung_node_delays_move` passed three times in a row.
 
-## Still open
+## A large cluster
+
+[Records](../records.md) fixed this part: all of 2,500 members follow within 2 s, and `all_peers_of_a_large_cluster_follow_a_move_within_two_seconds` passes. Peers of 0.6.0 are still greeted. Before that:
 
 - A moved node greets 128 peers at a time, so in virtual time the last of 2,500 follows after 8 s. Each follows within 2 s of its own greeting. More at once
   [swamped the moved node](../handshakes-in-a-large-cluster.md).
-  `all_peers_of_a_large_cluster_follow_a_move_within_two_seconds` shows it, and is expected to fail: with round trips of up to 200 ms, 2,349 peers have not followed 2 s after the start.
-- A member that keeps moving makes each peer build routes up to eight times a second. Its own part, a new placement among 2,500 members, takes 0.12 ms. The whole was not measured on real nodes.
+  `all_peers_of_a_large_cluster_follow_a_move_within_two_seconds` showed it: with round trips of up to 200 ms, 2,349 peers have not followed 2 s after the start.
+- A member that keeps moving makes each peer build routes up to eight times a second. Its own part, a new placement among 2,500 members, takes 0.12 ms. The whole was not measured on real nodes. Moves by note are published together, at most every 50 ms, however many members make them.
 
 Two fixes of the first part were tried in that test:
 

@@ -49,7 +49,8 @@ That world has no CPU. `cargo bench -p keelway-peers --bench moves` has 2,500 gr
 The floor is the 0.6 s that the old address gets. The mover checks three signatures and makes two for each peer, which is most of its thread's time.
 The first version sent all notes twice, at the start and after the vote, and peers gave up on a late answer. The two fixes went in together, so their separate gains are unknown.
 
-REAL_NODES
+Among 100 whole nodes without a list, on four cores, all followed a move to an empty folder after 1.25, 0.97 and 1.24 s, counted from before the node's start
+(`KEELWAY_MEMBERS=100` for the test `many_nodes_join_at_once_and_all_follow_a_move`). All 100 had joined and agreed 12.5 s after the last one started.
 
 ## What did not go
 

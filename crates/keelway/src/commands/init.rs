@@ -38,7 +38,8 @@ pub fn run(Args { folder, settings }: Args) -> anyhow::Result<ExitCode> {
     make_paths_absolute(&mut settings)?;
     // The paths chosen here are relative to the config, so the folder can be moved.
     let mut new_folders = vec![folder.clone()];
-    if settings.schedule.is_empty() && settings.rpc.is_empty() {
+    // A node that joins by entrypoint gets its leaders with its stakes, from an RPC or its host.
+    if settings.schedule.is_empty() && settings.rpc.is_empty() && settings.entrypoint.is_empty() {
         settings.schedule.push("schedules".into());
         new_folders.push(folder.join("schedules"));
     }

@@ -61,6 +61,7 @@ pub struct Core {
     /// Takes the notes that peers send to the port. A node that stands alone has none.
     pub mailbox: std::sync::OnceLock<Arc<keelway_peers::net::Mailbox>>,
     pub last_datagram_unix_ms: AtomicU64,
+    pub socket_wait: crate::socket_wait::SocketWait,
     pub shared: Arc<Shared>,
     pub room: Room,
     pub submissions: Channel<Submission>,

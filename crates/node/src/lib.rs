@@ -79,6 +79,7 @@ mod runs;
 mod schedules;
 pub mod settings;
 mod slot_timing;
+mod socket_wait;
 mod submit;
 mod tip_and_root;
 mod udp;

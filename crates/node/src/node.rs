@@ -411,6 +411,7 @@ fn open(
         intake: Mutex::new(Intake::new(Batch::new(workers > 1), settings.chain_version)),
         mailbox: Default::default(),
         last_datagram_unix_ms: 0.into(),
+        socket_wait: Default::default(),
         shared: Shared::new(owner),
         submissions: Channel::new(MOST_SUBMISSIONS),
         hosts_slots: Mutex::default(),

@@ -293,6 +293,7 @@ impl WorkerThread {
                 core.crew.note_caught_up(now.monotonic.saturating_sub(last_waited));
             }
             self.sockets = Some((fullness, delay));
+            core.socket_wait.note(delay, now.monotonic);
         }
         let before = packets.len();
         core.mailbox.get().inspect(|mailbox| packets.retain(|it| !mailbox.offer(it.bytes)));

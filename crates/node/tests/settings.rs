@@ -121,7 +121,7 @@ fn defaults_follow_the_slot_length_and_given_values_do_not() {
     let sizes = |it: &Settings| [it.memory_limit, it.log_limit, it.serve_rate].map(|it| it.0 >> 20);
     for (slot_ms, times) in [("100", 4), ("[400, \"200@5000\"]", 2), ("400", 1), ("2000", 1)] {
         let settings = load(format!("{REQUIRED}peers = \"p\"\nslot-ms = {slot_ms}"), &[]).unwrap();
-        assert_eq!(sizes(&settings), [512, 16_384, 100].map(|mib| mib * times));
+        assert_eq!(sizes(&settings), [512, 16_384, 1024].map(|mib| mib * times));
         assert_eq!(settings.window(), keelway_types::WindowSettings::default());
         assert!(MemoryPlan::new(&settings).unwrap().sets.set_bytes as u64 >= times * (40 << 20));
         assert_eq!(load(settings.to_commented_toml(&[]), &[]).unwrap(), settings);
@@ -130,7 +130,7 @@ fn defaults_follow_the_slot_length_and_given_values_do_not() {
     let flags = ["--slot-ms", "400", "--slot-ms", "200@5000", "--window-ahead", "16"];
     let config = format!("{REQUIRED}memory-limit = \"512MiB\"\nwindow-behind = 150");
     let settings = load(config, &flags).unwrap();
-    assert_eq!(sizes(&settings), [512, 32_768, 200]);
+    assert_eq!(sizes(&settings), [512, 32_768, 2048]);
     assert_eq!(settings.window(), keelway_types::WindowSettings::slots(150, 16));
     assert_eq!(load(settings.to_commented_toml(&[]), &[]).unwrap(), settings);
 }

@@ -129,7 +129,8 @@ impl Repairer {
     ) {
         let (Some(plan), Some(mine)) = (self.plans.get(&slot), view.slot(slot)) else { return };
         let is_repair = self.catch_up.is_none() && view.polled.contains(&slot);
-        if (is_repair && !plan.is_stalled()) || view.full_slots.contains(&slot) {
+        let is_left_to_tree = !plan.is_stalled() || plan.may_be_waiting(view.socket_wait, now);
+        if (is_repair && is_left_to_tree) || view.full_slots.contains(&slot) {
             return;
         }
         // After a failure whole sets are asked for, in case the positions held here were the cause.

@@ -31,6 +31,7 @@ pub mod local;
 pub mod net;
 mod partner;
 mod poll;
+mod pressure;
 mod records;
 pub mod rivals;
 mod roster;
@@ -65,6 +66,7 @@ pub use self::late::{LateBlock, LateEnd};
 pub use self::partner::PATIENCE;
 use self::partner::{Kind, OpenRequest, Partner, Want};
 use self::poll::{PARTNERS, PICK_PAUSE, Pace};
+use self::pressure::Downlink;
 pub use self::records::{PeerRecord, PeerRecords};
 use self::roster::{Fault, Roster};
 pub use self::slot_plan::POLLS_PER_SLOT;
@@ -157,6 +159,7 @@ pub struct Repairer {
     holds: Holds,
     comparisons: Comparisons,
     pace: Pace,
+    downlink: Downlink,
     sweep: Sweep,
     late: LateFetches,
     budget: FillBudget,
@@ -182,6 +185,7 @@ impl Repairer {
             holds: Holds::default(),
             comparisons: Comparisons::default(),
             pace: Pace::new(now),
+            downlink: Downlink::default(),
             late: LateFetches::default(),
             budget: FillBudget::new(now),
             known_proofs: None,
@@ -411,6 +415,7 @@ impl Repairer {
         self.sweep(view, now, out);
         self.survey(view, now, out);
         let next_poll = self.keep_pace(view, now, out);
+        self.probe_link(view, now, out);
         self.fetch_late(view, leaders, now, out);
         if !view.congested {
             self.ask(view, leaders, now, out);
@@ -425,7 +430,10 @@ impl Repairer {
         let stalls = self.plans.values().filter_map(SlotPlan::stalls_at);
         let answers = self.partners.iter().filter_map(Partner::answer_deadline);
         let reservations = self.open_requests().map(|open| open.reserved_until());
-        let is_busy = self.is_fetching() || view.congested || !view.full_slots.is_empty();
+        let is_busy = self.is_fetching()
+            || view.congested
+            || view.socket_wait.is_some()
+            || !view.full_slots.is_empty();
         let recheck = is_busy.then_some(now + PICK_PAUSE).into_iter().chain(self.late.next_start());
         let timers = [
             self.pace.next_pick,
@@ -443,14 +451,15 @@ impl Repairer {
     }
 
     fn settle_requests(&mut self, view: &View, leaders: &impl Leaders, now: Duration) {
-        let window_from = self.window_from(view);
+        let (window_from, pressure) = (self.window_from(view), self.judge_pressure(view, now));
         for partner in &mut self.partners {
             for (&slot, offer) in &partner.offers {
                 if view.disputed_parents.get(&slot).is_some_and(|mine| offer.id != Some(*mine)) {
                     self.comparisons.add(partner.identity, slot..slot + 1, now);
                 }
             }
-            for (slot, indices) in partner.settle(view, leaders, now) {
+            for (slot, indices) in partner.settle(view, leaders, pressure, now) {
+                self.downlink.note_delivery(indices);
                 self.roster.forgive(&partner.identity);
                 self.budget.note_delivery((slot, indices as usize), window_from, view, now);
                 self.records.note_delivery(partner.identity, indices, now);

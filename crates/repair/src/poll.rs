@@ -253,6 +253,7 @@ impl Repairer {
         for (&slot, plan) in &mut self.plans {
             let mut open = self.partners.iter().flat_map(|partner| &partner.requests);
             if plan.next_nudge(round_trip).is_some_and(|at| at <= now)
+                && !plan.may_be_waiting(view.socket_wait, now)
                 && view.polled.contains(&slot)
                 && view.slot(slot).is_some_and(|mine| mine.is_seen() && !mine.ended)
                 && !open.any(|it| {

@@ -163,6 +163,10 @@ pub struct RateLimit {
 impl RateLimit {
     /// How far ahead a peer may get.
     const BURST: Duration = Duration::from_millis(200);
+    /// Only transfers are held to the node's spare upload. So live repair gets a tenth of a high rate, or this.
+    const LIVE_BYTES_PER_S: u64 = 100 << 20;
+    /// A node whose sockets are backed up charges this many times as much for its time on an answer.
+    pub const BACKED_UP_COST: u32 = 4;
 
     /// When the peer's next request may be served. Transfers get what live repair leaves.
     pub fn opens_at(&self, is_transfer: bool) -> Duration {
@@ -195,6 +199,8 @@ impl RateLimit {
             Request::Images { .. } => Duration::from_micros(250),
             _ => Duration::from_millis(1),
         };
+        let live_bytes_per_s = bytes_per_s.min(Self::LIVE_BYTES_PER_S.max(bytes_per_s / 10));
+        let bytes_per_s = if is_transfer { bytes_per_s } else { live_bytes_per_s };
         let by_size = Duration::from_secs_f64(bytes as f64 / bytes_per_s.max(1) as f64);
         let cost = least.max(by_size).max(work);
         self.all.charge(cost, now);

@@ -39,6 +39,7 @@ pub(super) struct SlotPlan {
     /// Its first fragments came down the tree, before any partner offered it.
     came_unasked: bool,
     prefix_end: u32,
+    grew_at: Duration,
     /// When the prefix last grew, or the last nudge was due.
     quiet_since: Duration,
     stalled: bool,
@@ -62,6 +63,7 @@ impl SlotPlan {
             over_at: now + length.duration(),
             came_unasked: is_seen,
             prefix_end: 0,
+            grew_at: now,
             quiet_since: now,
             stalled: false,
             has_hole: false,
@@ -77,6 +79,7 @@ impl SlotPlan {
     pub fn observe(&mut self, slot: &SlotView, now: Duration) {
         if slot.prefix_end() != self.prefix_end {
             (self.prefix_end, self.quiet_since, self.nudges) = (slot.prefix_end(), now, 0);
+            self.grew_at = now;
         }
         self.has_hole = slot.has_hole();
         self.is_overtaken = slot.holding.ranges.last().is_some_and(|last| last.start > 0);
@@ -91,6 +94,12 @@ impl SlotPlan {
 
     pub fn is_stalled(&self) -> bool {
         self.stalled
+    }
+
+    /// Whether what it lacks may still be in the node's own sockets, where packets wait this long.
+    /// Fetching that too would add to the load that has backed them up.
+    pub fn may_be_waiting(&self, socket_wait: Option<Duration>, now: Duration) -> bool {
+        socket_wait.is_some_and(|wait| self.is_live(now) && now < self.grew_at + STALL + 2 * wait)
     }
 
     /// When the slot will count as stalled, unless it does already.

@@ -35,6 +35,8 @@ pub struct View {
     pub slots: BTreeMap<u64, SlotView>,
     /// The node can't take more now. Nothing is asked for, and no peer is blamed for the wait.
     pub congested: bool,
+    /// How long packets wait in the node's own sockets, if those are backed up. It then asks for less.
+    pub socket_wait: Option<Duration>,
     /// The node has no memory to spare for transfers that only gain speed.
     pub is_memory_short: bool,
     /// Slots that are over their share of the queue to the log. The same holds for them alone.

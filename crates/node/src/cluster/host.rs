@@ -352,6 +352,10 @@ impl Host for PeerHost {
         self.core.reader.stall().is_some()
     }
 
+    fn socket_wait(&self) -> Option<Duration> {
+        self.core.socket_wait.get(self.core.clock.monotonic())
+    }
+
     fn note_step(&self, repairer: &Repairer, now: Duration) {
         *self.late_slots.lock() = repairer.late_slots().collect();
         let mut tip = self.core.tip.lock();

@@ -194,7 +194,7 @@ impl Default for Settings {
             primary: None,
             spares: Vec::new(),
             peer_listen: None,
-            serve_rate: Size::mib(100),
+            serve_rate: Size::mib(1024),
             advertise: None,
             forward_to: Vec::new(),
             metrics: None,

@@ -153,6 +153,7 @@ pub(super) async fn repair<H: Host>(service: Arc<Service<H>>) {
         driver.take_late_progress();
         while driver.ingests.try_join_next().is_some() {}
         view.congested |= driver.ingests.len() >= ANSWERS_QUEUED;
+        view.socket_wait = host.socket_wait();
         service.links.set_memory_short(view.is_memory_short);
         view.followers = directory.followers();
         let now = service.now();

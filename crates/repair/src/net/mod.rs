@@ -47,6 +47,10 @@ pub trait Host: Sized + Send + Sync + 'static {
     fn is_stalled(&self) -> bool {
         false
     }
+    /// See [`View::socket_wait`].
+    fn socket_wait(&self) -> Option<Duration> {
+        None
+    }
     /// Takes [`Repairer::fetching_from`], [`Repairer::contact_at`] and [`Repairer::lag`] after each
     /// step. `now` is by the repairer's clock.
     fn note_step(&self, _repairer: &Repairer, _now: Duration) {}

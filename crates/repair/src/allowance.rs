@@ -3,7 +3,7 @@
 //! The allowance grows while requests become durable quickly, and shrinks when they don't, whether
 //! the link, the peer, the workers or the disk are the cause. "Quickly" depends on the distance: TCP
 //! needs a round trip or more to mend each loss, so a far partner is slow even when nothing queues.
-//! It also yields to [`Pressure`], long before requests are slow.
+//! It also shrinks while live packets wait in the node's sockets, long before requests are slow.
 
 use std::time::Duration;
 
@@ -37,18 +37,6 @@ pub(super) fn slack(round_trip: Duration) -> Duration {
 /// Anyone can back up a node's sockets, and repair must still bring what those drop.
 const LEAST_IF_BACKED_UP: u32 = 4 * FIRST;
 
-/// How near the node is to the most that it can take in.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Pressure {
-    None,
-    /// Its link was full a moment ago.
-    Near,
-    /// Answers queue up on its link.
-    Link,
-    /// Live packets queue up in its sockets.
-    Sockets,
-}
-
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Allowance(u32);
 
@@ -72,19 +60,16 @@ impl Allowance {
         met: &OpenRequest,
         took: Duration,
         round_trip: Duration,
-        pressure: Pressure,
+        is_backed_up: bool,
     ) {
         let (indices, gain) = (met.indices(), if met.is_whole { IMAGES_GAIN } else { 1 });
         let quick = QUICK + slack(round_trip);
-        let less = |by, least: u32| self.0.saturating_sub(by).max(least);
-        let allowed = match pressure {
-            _ if took > 2 * quick => less(indices, LEAST),
-            Pressure::Link => less(indices / 2, LEAST),
-            Pressure::Sockets if self.0 >= LEAST_IF_BACKED_UP => less(indices, LEAST_IF_BACKED_UP),
-            _ if took >= quick => self.0,
-            Pressure::Near | Pressure::Sockets => self.0 + indices.div_ceil(8),
-            Pressure::None => self.0 + gain * indices,
-        };
-        self.0 = allowed.min(MOST);
+        if took > 2 * quick {
+            self.0 = self.0.saturating_sub(indices).max(LEAST);
+        } else if is_backed_up && self.0 >= LEAST_IF_BACKED_UP {
+            self.0 = self.0.saturating_sub(indices).max(LEAST_IF_BACKED_UP);
+        } else if took < quick {
+            self.0 = (self.0 + gain * indices).min(MOST);
+        }
     }
 }

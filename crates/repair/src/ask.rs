@@ -179,6 +179,7 @@ impl Repairer {
             }
             let partner = &mut self.partners[at];
             while let Some(room) = partner.room(need)
+                && (need != Need::Images || now >= self.downlink.opens_at())
                 && let Some(want) = taken.next_want(mine, &partner.offers[&slot], room)
                 && (matches!(want, Want::Sets(_))
                     || need != Need::Images
@@ -211,6 +212,9 @@ impl Repairer {
                     answered_at: None,
                     is_junk: false,
                 };
+                if is_whole {
+                    self.downlink.note_request(open.indices(), now);
+                }
                 partner.requests.push(open);
             }
         }

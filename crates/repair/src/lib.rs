@@ -24,6 +24,7 @@ mod budget;
 mod catch_up;
 mod compare;
 mod contact;
+mod downlink;
 mod hold;
 mod lag;
 mod late;
@@ -31,7 +32,6 @@ pub mod local;
 pub mod net;
 mod partner;
 mod poll;
-mod pressure;
 mod records;
 pub mod rivals;
 mod roster;
@@ -58,6 +58,7 @@ use self::catch_up::CatchUp;
 pub use self::catch_up::Readiness;
 use self::compare::Comparisons;
 use self::contact::Contact;
+use self::downlink::Downlink;
 use self::hold::Holds;
 pub use self::lag::Lag;
 use self::lag::Witnesses;
@@ -66,7 +67,6 @@ pub use self::late::{LateBlock, LateEnd};
 pub use self::partner::PATIENCE;
 use self::partner::{Kind, OpenRequest, Partner, Want};
 use self::poll::{PARTNERS, PICK_PAUSE, Pace};
-use self::pressure::Downlink;
 pub use self::records::{PeerRecord, PeerRecords};
 use self::roster::{Fault, Roster};
 pub use self::slot_plan::POLLS_PER_SLOT;
@@ -415,7 +415,6 @@ impl Repairer {
         self.sweep(view, now, out);
         self.survey(view, now, out);
         let next_poll = self.keep_pace(view, now, out);
-        self.probe_link(view, now, out);
         self.fetch_late(view, leaders, now, out);
         if !view.congested {
             self.ask(view, leaders, now, out);
@@ -437,6 +436,7 @@ impl Repairer {
         let recheck = is_busy.then_some(now + PICK_PAUSE).into_iter().chain(self.late.next_start());
         let timers = [
             self.pace.next_pick,
+            self.downlink.opens_at(),
             self.sweep.next_visit(),
             self.witnesses.next_visit,
             self.contact.cut_off_at(),
@@ -451,14 +451,16 @@ impl Repairer {
     }
 
     fn settle_requests(&mut self, view: &View, leaders: &impl Leaders, now: Duration) {
-        let (window_from, pressure) = (self.window_from(view), self.judge_pressure(view, now));
+        let images = self.open_requests().filter(|open| open.is_whole).map(OpenRequest::indices);
+        self.downlink.measure(images.sum(), self.farthest_round_trip(), now);
+        let window_from = self.window_from(view);
         for partner in &mut self.partners {
             for (&slot, offer) in &partner.offers {
                 if view.disputed_parents.get(&slot).is_some_and(|mine| offer.id != Some(*mine)) {
                     self.comparisons.add(partner.identity, slot..slot + 1, now);
                 }
             }
-            for (slot, indices) in partner.settle(view, leaders, pressure, now) {
+            for (slot, indices) in partner.settle(view, leaders, now) {
                 self.downlink.note_delivery(indices);
                 self.roster.forgive(&partner.identity);
                 self.budget.note_delivery((slot, indices as usize), window_from, view, now);

@@ -7,7 +7,7 @@ use std::time::Duration;
 use keelway_signature::PublicKey;
 use rangemap::RangeSet;
 
-use super::allowance::{self, Allowance, MAX_OPEN_REQUESTS, MAX_OPEN_TRANSFERS, Pressure};
+use super::allowance::{self, Allowance, MAX_OPEN_REQUESTS, MAX_OPEN_TRANSFERS};
 use super::hold::DELIVERY_LASTS;
 use super::survey::Survey;
 use super::view::View;
@@ -141,7 +141,6 @@ pub(super) struct Partner {
     pub open_poll: Option<OpenPoll>,
     /// The shortest that a poll has taken.
     pub round_trip: Duration,
-    pub last_round_trip: Duration,
     /// It has answered a poll, and was not catching up.
     pub is_serving: bool,
     /// Its offers hold slots open from this one on, because of what it has delivered since it last
@@ -190,7 +189,6 @@ impl Partner {
             polled_at: None,
             open_poll: None,
             round_trip: PATIENCE,
-            last_round_trip: Duration::ZERO,
             is_serving: false,
             believed_from: None,
             delivered_at: now,
@@ -264,8 +262,8 @@ impl Partner {
 
     /// Call before the answer is taken. The first poll also waits for TCP and TLS, a round trip each.
     pub fn note_round_trip(&mut self, took: Duration) {
-        self.last_round_trip = if self.round_trip < PATIENCE { took } else { took / 3 };
-        self.round_trip = self.round_trip.min(self.last_round_trip);
+        self.round_trip =
+            self.round_trip.min(if self.round_trip < PATIENCE { took } else { took / 3 });
     }
 
     /// Its requests for images, or its others, that are not durable yet, and their data indices.
@@ -301,7 +299,6 @@ impl Partner {
         &mut self,
         view: &View,
         leaders: &impl Leaders,
-        pressure: Pressure,
         now: Duration,
     ) -> Vec<(u64, u32)> {
         let is_done = |open: &mut OpenRequest| open.answered_at.is_some() && open.is_met(view);
@@ -309,7 +306,7 @@ impl Partner {
         for met in self.requests.extract_if(.., is_done).filter(|met| !met.is_junk) {
             delivered.push((met.slot, met.indices()));
             let took = now.saturating_sub(met.sent_at);
-            self.allowance.note_met(&met, took, self.round_trip, pressure);
+            self.allowance.note_met(&met, took, self.round_trip, view.socket_wait.is_some());
         }
         delivered.iter().for_each(|&(slot, _)| self.note_delivery(slot, now));
         let has_ended = |slot: &u64| view.lacking.has_ended(*slot);
@@ -452,7 +449,7 @@ mod tests {
                 .insert(7, Holding { proof_kinds: 1 << kind as u8, ..Holding::default() });
             partner.debt = Some(partner.offers.clone());
             let chain = Chain { schedule: Default::default(), version: 0 };
-            partner.settle(&view, &chain, Pressure::None, Duration::ZERO);
+            partner.settle(&view, &chain, Duration::ZERO);
             assert_eq!(partner.offers.contains_key(&7), is_owed);
             assert_eq!(partner.debt.unwrap().contains_key(&7), is_owed);
         }

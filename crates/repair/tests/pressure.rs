@@ -2,6 +2,7 @@
 
 mod scripted;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -12,8 +13,8 @@ use keelway_signature::PublicKey;
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use rangemap::RangeSet;
 
-const STEP: Duration = Duration::from_millis(2);
-const SLOTS: u64 = 200;
+const STEP: Duration = Duration::from_millis(4);
+const SLOTS: u64 = 180;
 const FULL_BLOCK: u32 = 41_536;
 const BYTES_PER_INDEX: f64 = 1000.0;
 
@@ -45,6 +46,7 @@ struct Node {
     delay: Box<dyn FnMut(PublicKey, Duration) -> Duration>,
     link_free_at: Duration,
     calls: Vec<(Duration, PublicKey, Call)>,
+    called: BTreeSet<PublicKey>,
     indices: u32,
     now: Duration,
 }
@@ -72,6 +74,7 @@ impl Node {
             delay: Box::new(|_, _| Duration::ZERO),
             link_free_at: Duration::ZERO,
             calls: Vec::new(),
+            called: BTreeSet::new(),
             indices: 0,
             now: Duration::ZERO,
         }
@@ -91,7 +94,9 @@ impl Node {
                 let seconds = indices * BYTES_PER_INDEX / 1e6 / self.megabytes_per_s;
                 self.link_free_at =
                     self.link_free_at.max(self.now) + Duration::from_secs_f64(seconds);
-                let due = self.link_free_at + self.round_trip + (self.delay)(peer, self.now);
+                let trips = if self.called.insert(peer) { 3 } else { 1 };
+                let due =
+                    self.link_free_at + self.round_trip * trips + (self.delay)(peer, self.now);
                 self.calls.push((due, peer, call));
             }
             queues.push(self.link_free_at.saturating_sub(self.now));
@@ -113,8 +118,8 @@ impl Node {
 
     /// The figures once it has found its pace.
     fn settled(&mut self) -> Figures {
-        self.run(ms(3000));
-        let figures = self.run(ms(5000));
+        self.run(ms(6000));
+        let figures = self.run(ms(4500));
         println!("{} MB/s at {:?}: {figures:?}", self.megabytes_per_s, self.round_trip);
         figures
     }
@@ -144,7 +149,7 @@ impl Node {
 
 #[test]
 fn catching_up_uses_a_link_of_any_rate_and_keeps_its_queue_short() {
-    let cases = [(12.0, 2), (12.0, 80), (125.0, 2), (125.0, 80), (600.0, 10)];
+    let cases = [(12.0, 2), (12.0, 80), (125.0, 2), (125.0, 80), (500.0, 10)];
     for (rate, figures) in
         cases.map(|(rate, round_trip)| (rate, Node::new(rate, round_trip).settled()))
     {

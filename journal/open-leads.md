@@ -49,3 +49,7 @@ Models that tested or wrote these parts named the following. None has a script.
 - A reload to shorter slots enlarges the window on the old plan of memory.
 - Attack 12.29 of the search delays the relay by 477 ms, before the smaller sets and after.
 - No test always sees a job that is answered before its state is durable.
+
+## After repair began to yield
+
+- Members whose cores are nearly full stay late for over 12 s after losing them for 4 s, even with almost no repair. [The runs](catching-up-by-measured-room.md#overload) had no control at a lower load.

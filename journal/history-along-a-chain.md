@@ -1,0 +1,13 @@
+# History along a chain
+
+Plain History must show that nobody has a block of each empty slot, which takes 40 s or more among 2,500 members. A caller that knows one block needs none of that: each block names its parent.
+
+Each ancestor is found as a fetch by id or a follower finds one, by `fetch::find_anywhere`. `Follow`'s queue of searches was not shared. It divides a rate among leaders, and this call has one search at a time.
+
+| Choice | Why |
+| --- | --- |
+| The peers that gave the child are asked first | Otherwise a rare holder would be searched for among all members for each block. |
+| One giver lists the next 64 slots, and 16 small blocks are fetched ahead | A block names only its parent, so each would take a round trip. A fork's blocks are fetched in vain, and a false list costs only that. |
+| A field of `HistoryRequest`, and a header in the answer | Version 0.6.0 ignores the field, and would give forks, oldest first. The client refuses an answer without the header. |
+
+A large block still takes a round trip for each 512 indices, one block at a time, so from far peers this is slower than catching up. Neither choice for speed was measured by itself.

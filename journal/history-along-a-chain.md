@@ -11,3 +11,5 @@ Each ancestor is found as a fetch by id or a follower finds one, by `fetch::find
 | A field of `HistoryRequest`, and a header in the answer | Version 0.6.0 ignores the field, and would give forks, oldest first. The client refuses an answer without the header. |
 
 A large block still takes a round trip for each 512 indices, one block at a time, so from far peers this is slower than catching up. Neither choice for speed was measured by itself.
+
+With 2,500 members listed, of which four ran on loopback, a new node gave a single block in 0.03 s. It gave a chain of 1,000 one-set blocks, with every tenth slot skipped, in 1.42, 1.40 and 1.35 s. A peer serves 1,000 such requests a second, which is probably the bound.

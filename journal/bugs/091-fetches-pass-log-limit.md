@@ -53,3 +53,5 @@ It also ends a lead: the fill's budget ignored the room that the log lent, and t
 
 **Script, with the first fix.** `fetches_pass_log_limit.py` passed in all 4 runs that gave a verdict. In 7 more a fetch failed. Its window is three slots, and on busy cores the sender falls further behind than that, so no node gets the block. With a lag of 4 s, both nodes of 0.6.0 lacked 16 of 20 blocks.
 A variant whose hosts set the tip, and wait for each block, passed 3 of 3 runs with a peak of 393 MiB. Version 0.6.0 reached 450. In that variant one history trimmed 49 MiB of the 400, and a cursor in the oldest block became `too_old`.
+
+With the fix at the root, one run of the script fetched all four blocks, and the folder's peak stayed at the 362 MiB that it had before them.

@@ -35,7 +35,20 @@ pub(super) enum Effect {
 impl Owner {
     /// Whether such packets must wait, since their slot is out of time or room.
     pub(super) fn must_wait(&self, slot: u64, effect: Effect) -> bool {
-        (effect == Effect::OpenSet && self.is_out_of_time(slot)) || !self.has_room_for(slot, effect)
+        !self.has_plenty()
+            && ((effect == Effect::OpenSet && self.is_out_of_time(slot))
+                || !self.has_room_for(slot, effect))
+    }
+
+    /// Whether no slot has to wait, as is usual. It spares looking at each one's account.
+    fn has_plenty(&self) -> bool {
+        !self.sockets.is_short_of_time
+            && self.aside.packets()
+                + self.reports.forced
+                + self.sets.waiting_bytes()
+                + self.sets.hosts_bytes()
+                == 0
+            && self.sets.bytes() < self.sets.limit_bytes / 2
     }
 
     fn is_out_of_time(&self, slot: u64) -> bool {

@@ -29,6 +29,8 @@ const LEAF_BYTES: usize = 1200;
 pub(crate) enum Standing<'a> {
     /// Nothing.
     Settled(Outcome),
+    /// Nothing, for as long as the owner knows their slot. They are duplicates.
+    Finished,
     /// This incomplete set has the same signature, so each packet's proof alone decides.
     Known(&'a PartialSet),
     /// A signature check.
@@ -47,27 +49,31 @@ impl Owner {
     ) -> Standing<'_> {
         let (key, signature) = (fragment.key(), fragment.signature());
         let set = self.sets.partial(key).filter(|set| set.signature() == signature);
-        let is_finished = match set {
+        let effect = match set {
             // Its recovery will rebuild, check and relay all other positions.
-            Some(set) => set.is_recoverable(),
+            Some(set) if set.is_recoverable() => return Standing::Settled(Outcome::Duplicate),
+            Some(_) => Effect::GrowSet,
             None => match self.sets.slots.get(&key.slot).and_then(|it| it.rows.get(key.index)) {
-                Some(row) => {
-                    row.state != State::Unfinished
-                        && row.signature == SignatureTag::from(signature).tag()
-                }
                 None if self.is_closed(key.slot) => return Standing::Settled(Outcome::SlotClosed),
-                None => false,
+                None => Effect::OpenSet,
+                Some(row) if row.state == State::Unfinished => {
+                    if self.sets.is_incomplete(key) {
+                        Effect::ShowRival
+                    } else {
+                        Effect::OpenSet
+                    }
+                }
+                Some(row) if row.signature == SignatureTag::from(signature).tag() => {
+                    return Standing::Finished;
+                }
+                Some(_) => Effect::ShowRival,
             },
         };
-        let effect = || match set {
-            Some(_) => Effect::GrowSet,
-            None if self.sets.is_new(key) => Effect::OpenSet,
-            None => Effect::ShowRival,
-        };
         match set {
-            _ if is_finished => Standing::Settled(Outcome::Duplicate),
-            _ if may_wait && self.must_wait(key.slot, effect()) => Standing::MustWait,
-            _ if self.turns_away(key, origin) => Standing::Settled(Outcome::TurnedAway),
+            _ if may_wait && self.must_wait(key.slot, effect) => Standing::MustWait,
+            _ if effect == Effect::OpenSet && self.turns_away(key, origin) => {
+                Standing::Settled(Outcome::TurnedAway)
+            }
             Some(set) => Standing::Known(set),
             None => Standing::Unverified,
         }
@@ -107,12 +113,11 @@ impl Owner {
         }
     }
 
-    /// Whether the set is refused a fragment that can't wait. Those from the network have waited for room.
+    /// Whether a fragment that can't wait may not open its set. Those from the network have waited for room.
     pub(super) fn turns_away(&self, key: SetKey, origin: Origin) -> bool {
         // Repair brings whole sets, unless a peer lies.
-        self.sets.is_new(key)
-            && (!self.sets.may_open(key, origin)
-                || (origin == Origin::Repair && self.holds_unpaid(key.slot)))
+        !self.sets.may_open(key, origin)
+            || (origin == Origin::Repair && self.holds_unpaid(key.slot))
     }
 
     /// Takes a fragment that had [`Standing::Known`], with its copy.

@@ -25,6 +25,7 @@ mod timers;
 mod whole;
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Release};
 use std::time::Duration;
 
 use keelway_fragment::{Paged, SetKey};
@@ -121,6 +122,8 @@ pub struct Owner {
     /// What the sets' pages held then, idle cells included.
     measured_bytes: usize,
     closed: SlotSet,
+    /// Counts the slots whose sets it has forgotten. Workers read it without the lock.
+    pub(crate) forgettings: Arc<AtomicU64>,
     late_marks: late::LateMarks,
     pub(crate) sets: Sets,
     /// Under the same lock as the sets, so that no packet stays here once its set is open.
@@ -199,7 +202,7 @@ impl Owner {
             Command::Close { slot } => {
                 self.closed.insert(slot);
                 self.keep_marks_of(slot);
-                self.sets.forget_slot(slot);
+                self.forget_sets(slot);
                 self.searches.forget_slot(slot);
                 self.counters[Outcome::SlotClosed] += self.aside.forget_slot(slot) as u64;
                 while self.recoverable.pop_of(slot).is_some() {}
@@ -210,7 +213,7 @@ impl Owner {
                 self.closed.runs().for_each(|run| slots.insert_slots(run));
                 self.closed = slots;
             }
-            Command::Forget { slot } => self.sets.forget_slot(slot),
+            Command::Forget { slot } => self.forget_sets(slot),
             Command::RestoreSets { slot, sets, drops, remnants } => {
                 self.sets.restore(slot, &sets, drops, remnants);
             }
@@ -219,6 +222,11 @@ impl Owner {
                 state.into_iter().for_each(|it| it.remnants = it.remnants.saturating_sub(1));
             }
         }
+    }
+
+    fn forget_sets(&mut self, slot: u64) {
+        self.sets.forget_slot(slot);
+        self.forgettings.fetch_add(1, Release);
     }
 
     /// The reports whose turn it is, until they reach `bytes`, in batches. Each batch is about one

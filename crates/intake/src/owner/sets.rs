@@ -13,11 +13,10 @@ use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use arrayvec::ArrayVec;
 use fixedbitset::FixedBitSet;
 use foldhash::{HashMap, HashSet};
-use keelway_fragment::{AuthenticCopy, FRAGMENT_CELL_BYTES, Fragment, Paged, PartialSet, SetKey};
-use keelway_kernels::{prefetch, prefetch_value};
+use keelway_fragment::{AuthenticCopy, FRAGMENT_CELL_BYTES, Paged, PartialSet, SetKey};
+use keelway_kernels::prefetch_value;
 use keelway_types::{
     KnownSet, MAX_RELAYED_PER_SLOT, MAX_SETS_PER_SLOT, MOST_REMNANTS_PER_SLOT, SetTable,
     SignatureTag, SlotLength, Tag,
@@ -202,17 +201,6 @@ impl Sets {
         keys.filter_map(|key| self.incomplete.get(&key)).for_each(|set| prefetch_value(&**set));
     }
 
-    /// The same for the sets of these fragments, and for the held fragments that they may repeat.
-    pub fn prefetch_for<'a>(&self, fragments: impl Iterator<Item = Fragment<'a>>) {
-        let set_of = |it: Fragment<'_>| Some((&**self.incomplete.get(&it.key())?, it.position()));
-        let mut sets = ArrayVec::<_, SETS_PER_BATCH>::new();
-        let found = fragments.filter_map(set_of).take(sets.capacity());
-        sets.extend(found.inspect(|(set, _)| prefetch_value(*set)));
-        sets.iter().for_each(|(set, _)| set.partial.prefetch_list());
-        let twins = sets.iter().filter_map(|(set, position)| set.partial.get(*position));
-        twins.for_each(|twin| prefetch(twin.bytes()));
-    }
-
     /// The same for all that [`Incomplete::news`] reads.
     pub fn prefetch_news(&self, keys: impl Iterator<Item = SetKey> + Clone) {
         self.prefetch(keys.clone());
@@ -278,12 +266,6 @@ impl Sets {
             (held - slot.incomplete_sets * INCOMPLETE_OVERHEAD_BYTES) / FRAGMENT_CELL_BYTES;
         let paid = (packets / 2).max(fragments) * BYTES_PER_PACKET;
         held > paid.max(self.few_of(limit)) && self.is_flooded(limit / 3 * 2)
-    }
-
-    /// Whether an authentic fragment would open the set.
-    pub fn is_new(&self, key: SetKey) -> bool {
-        let row = self.slots.get(&key.slot).and_then(|slot| slot.rows.get(key.index));
-        row.is_none_or(|row| row.state == State::Unfinished && !self.is_incomplete(key))
     }
 
     /// Whether the host, repair or the network has not yet opened all the sets that it may.

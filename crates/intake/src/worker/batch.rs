@@ -10,8 +10,8 @@ use std::time::Duration;
 
 use foldhash::HashMap;
 use keelway_fragment::{
-    Authentic, AuthenticCopy, Copied, Fragment, Hashed, PartialSet, PublicKey, Rooted,
-    authenticate, climb, climb_related, hash_leaves, prefetch_header,
+    Authentic, AuthenticCopy, CELL_BYTES, Copied, Fragment, Hashed, PartialSet, PublicKey, Rooted,
+    authenticate, climb, climb_related, hash_leaves, prefetch_header, reserve_pages,
 };
 
 use super::bundle::{Arrival, Batch};
@@ -87,8 +87,12 @@ impl Worker {
     /// Settles or queues each packet.
     pub(super) fn take_batch(&mut self, packets: &[Packet<'_>], now: Duration, load: Load) {
         let mut batch: Batch<'_> = std::mem::take(&mut self.batch);
+        self.finished.renew();
         for packet in prefetching(packets) {
             match self.admit(packet.bytes) {
+                Ok(fragment) if self.finished.contains(fragment) => {
+                    self.count_duplicates(fragment.slot(), 1)
+                }
                 Ok(fragment) => {
                     let leader = || self.schedule.leader(fragment.slot()).copied();
                     batch.add((fragment, packet), &self.hasher, leader);
@@ -115,6 +119,7 @@ impl Worker {
         may_wait: bool,
     ) -> usize {
         let mut batch: Batch<'_> = std::mem::take(&mut self.batch);
+        self.finished.renew();
         for (at, packet) in prefetching(packets).enumerate() {
             let fragment =
                 Fragment::parse(packet.bytes, self.chain_version).expect("it was admitted");
@@ -131,7 +136,10 @@ impl Worker {
         may_wait: bool,
     ) -> usize {
         let mut unverified = 0;
+        // Pages cost less in one call than in a fault for each, and some faults would hold the owner's lock.
+        reserve_pages(2 * batch.len() * CELL_BYTES);
         for round in 1..=ROUNDS {
+            self.skip_finished(&mut batch);
             if batch.bundles.iter().all(|bundle| bundle.pending == 0) {
                 break;
             }
@@ -150,6 +158,17 @@ impl Worker {
         }
         self.batch = batch.reuse();
         unverified
+    }
+
+    fn skip_finished(&mut self, batch: &mut Batch<'_>) {
+        for bundle in 0..batch.bundles.len() {
+            if let Some(first) =
+                batch.first(bundle).filter(|it| self.finished.contains(it.fragment))
+            {
+                let count = std::mem::take(&mut batch.bundles[bundle].pending);
+                self.count_duplicates(first.fragment.slot(), count);
+            }
+        }
     }
 
     /// Hashes the round's leaves, tries its shortcuts, and works out the roots of the other packets.
@@ -185,7 +204,12 @@ impl Worker {
         let whole = set.recover_with(hashed, &mut self.workspace);
         let new = arrivals.iter().map(|arrival| (arrival.fragment, arrival.receipt()));
         let count = |outcome| self.counters[outcome] += 1;
-        self.shared.owner().finish_shortcut(set.key(), whole, new, &mut self.workspace, count)
+        let is_finished =
+            self.shared.owner().finish_shortcut(set.key(), whole, new, &mut self.workspace, count);
+        if is_finished {
+            self.finished.insert(arrivals[0].fragment);
+        }
+        is_finished
     }
 
     /// Settles the packets for which their roots are enough, and lists the checks to make.

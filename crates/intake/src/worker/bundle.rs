@@ -98,6 +98,10 @@ impl<'a> Batch<'a> {
         bundle.pending += 1;
     }
 
+    pub fn len(&self) -> usize {
+        self.arrivals.len()
+    }
+
     pub fn bundle_of(&mut self, arrival: &Arrival<'_>) -> &mut Bundle {
         &mut self.bundles[usize::from(arrival.bundle)]
     }

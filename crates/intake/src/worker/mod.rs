@@ -1,12 +1,13 @@
 //! From raw packets to authentic fragments, at the least cost that settles each one.
 //!
-//! Any number of workers can share one [`Owner`](crate::Owner), and each may get any packet. A worker counts each
+//! Any number of workers can share one [`Owner`], and each may get any packet. A worker counts each
 //! packet under one [`Outcome`], or leaves it for any worker to check: in the queue of unverified
 //! packets, or put aside until its slot has time and room. It hashes, checks and recovers without the owner's lock, which is all that it waits for.
 
 mod aside;
 mod batch;
 mod bundle;
+mod finished;
 mod plan;
 mod shared;
 mod unverified;
@@ -16,20 +17,19 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use keelway_fragment::{
-    CELL_BYTES, Fragment, Schedule, SetKey, Signature, Verifier, Workspace, reserve_pages,
-};
+use keelway_fragment::{Fragment, Schedule, SetKey, Signature, Verifier, Workspace};
 use keelway_types::{Now, Window};
 
 use self::batch::Lists;
 use self::bundle::Batch;
+use self::finished::Finished;
 use self::plan::Plan;
 pub use self::shared::Shared;
 pub use self::unverified::UNVERIFIED_BYTES;
 pub(crate) use self::unverified::Unverified;
 use self::unverified::{Buffers, IdHasher};
 use crate::owner::Brought;
-use crate::{Counters, Outcome, Relayed};
+use crate::{Counters, Outcome, Owner, Relayed};
 
 /// Packets worked on together: enough to fill the lanes, few enough to stay in cache.
 const BATCH: usize = 256;
@@ -103,7 +103,7 @@ pub struct Checked {
 
 /// What one thread needs to work on packets.
 ///
-/// Its loop is: [`Worker::step`] for each batch of packets and at [`Owner::next_deadline`](crate::Owner::next_deadline), and
+/// Its loop is: [`Worker::step`] for each batch of packets and at [`Owner::next_deadline`], and
 /// [`Worker::check_unverified`] while there is neither.
 pub struct Worker {
     /// The slots that are admitted. Keep it up to date.
@@ -121,6 +121,9 @@ pub struct Worker {
     workspace: Workspace,
     /// Not yet added to the owner's.
     counters: Counters,
+    /// Those of its duplicates that the owner has not heard of, by slot.
+    duplicates: Vec<(u64, usize)>,
+    finished: Finished,
     /// For copies of packets that have to wait.
     buffers: Buffers,
     /// Packets that have left the queue, and that this worker must settle.
@@ -159,6 +162,7 @@ impl Worker {
         let (relayed, workspace, counters, buffers, taken) = Default::default();
         let (batch, plan, lists) = (Batch::new(), Plan::default(), Lists::new());
         let hasher = shared.owner().unverified.hasher.clone();
+        let finished = Finished::new(shared.owner().forgettings.clone());
         Self {
             window,
             schedule,
@@ -169,6 +173,8 @@ impl Worker {
             verifier,
             workspace,
             counters,
+            duplicates: Vec::new(),
+            finished,
             buffers,
             taken,
             hasher,
@@ -198,9 +204,9 @@ impl Worker {
         mut wake: impl FnMut(),
     ) {
         keelway_stamps::read();
+        // With no packet it may be due, and the last batch otherwise says so.
+        let mut has_aside = packets.is_empty();
         for batch in packets.chunks(BATCH) {
-            // Pages cost less in one call than in a fault for each, and some faults would hold the owner's lock.
-            reserve_pages(2 * batch.len() * CELL_BYTES);
             let submitted = self.expect_submitted(batch);
             self.take_batch(batch, now.monotonic, load);
             self.note_submitted(&submitted);
@@ -208,26 +214,24 @@ impl Worker {
             let waited = now.unix.saturating_sub(batch[0].received_unix);
             let arrived = now.monotonic.saturating_sub(waited);
             let arrived = if batch[0].origin.is_network() { arrived } else { Duration::ZERO };
-            let mut has_overdue = false;
-            self.settle_taken(now.monotonic, |unverified, _| {
-                unverified.pass_time(arrived, load != Load::Saturated);
-                has_overdue = unverified.has_overdue();
+            self.settle_taken(now.monotonic);
+            let has_overdue = self.finish_batch(now.monotonic, |owner| {
+                owner.unverified.pass_time(arrived, load != Load::Saturated);
+                has_aside = owner.packets_aside() > 0;
+                owner.unverified.has_overdue()
             });
-            self.finish_batch(now.monotonic);
             if has_overdue {
                 if std::mem::take(&mut self.shared.owner().has_urgent_report) {
                     wake();
                 }
-                self.settle_taken(now.monotonic, Unverified::take_overdue);
-                self.finish_batch(now.monotonic);
+                self.settle_overdue(now.monotonic);
+                has_aside = true;
             }
         }
-        let took_aside = self.take_aside(now.monotonic);
-        if took_aside {
-            self.settle_taken(now.monotonic, |_, _| {});
-        }
+        let took_aside = has_aside && self.take_aside(now.monotonic);
         if packets.is_empty() || took_aside {
-            self.finish_batch(now.monotonic);
+            self.settle_taken(now.monotonic);
+            self.finish_batch(now.monotonic, |_| {});
         }
     }
 
@@ -270,38 +274,50 @@ impl Worker {
         self.shared.owner().unverified.take_oldest(most, &mut self.taken);
         let mut checked = Checked { packets: self.taken.len(), accepted: 0 };
         if checked.packets > 0 {
-            self.settle_taken(now.monotonic, |_, _| {});
+            self.settle_taken(now.monotonic);
             checked.accepted = self.counters[Outcome::Accepted] as usize;
-            self.finish_batch(now.monotonic);
+            self.finish_batch(now.monotonic, |_| {});
         }
         checked
     }
 
-    /// Settles the packets that were taken from the queue, the siblings of those that open a set, and
-    /// whatever `take_more` takes, until there are none.
-    fn settle_taken(
-        &mut self,
-        now: Duration,
-        mut take_more: impl FnMut(&mut Unverified, &mut Buffers),
-    ) {
+    /// Settles the packets that were taken from the queue, and the siblings of those that open a set.
+    fn settle_taken(&mut self, now: Duration) {
+        while !self.taken.is_empty() {
+            let mut taken = std::mem::take(&mut self.taken);
+            self.take_waiting(&taken, now);
+            self.buffers.append(&mut taken);
+        }
+    }
+
+    /// Makes room in the queue of unverified packets.
+    fn settle_overdue(&mut self, now: Duration) {
         loop {
-            if !self.taken.is_empty() {
-                let mut taken = std::mem::take(&mut self.taken);
-                self.take_waiting(&taken, now);
-                self.buffers.append(&mut taken);
-            }
-            let unverified = &mut self.shared.owner().unverified;
-            unverified.exchange_buffers(&mut self.buffers, 0);
-            take_more(unverified, &mut self.taken);
+            let mut owner = self.shared.owner();
+            owner.unverified.exchange_buffers(&mut self.buffers, 0);
+            owner.unverified.take_overdue(&mut self.taken);
+            drop(owner);
             if self.taken.is_empty() {
-                return;
+                return self.finish_batch(now, |_| {});
             }
+            self.settle_taken(now);
+        }
+    }
+
+    fn count_duplicates(&mut self, slot: u64, count: usize) {
+        self.counters[Outcome::Duplicate] += count as u64;
+        match self.duplicates.iter_mut().rev().take(4).find(|(other, _)| *other == slot) {
+            Some((_, sum)) => *sum += count,
+            None => self.duplicates.push((slot, count)),
         }
     }
 
     /// Reports are queued with the counts, so whoever sees a packet counted can wait for its effects.
-    fn finish_batch(&mut self, now: Duration) {
+    /// `at_last` shares the last turn at the lock.
+    fn finish_batch<T>(&mut self, now: Duration, at_last: impl FnOnce(&mut Owner) -> T) -> T {
         let mut owner = self.shared.owner();
+        self.duplicates.drain(..).for_each(|(slot, count)| owner.note_duplicates(slot, count));
+        owner.unverified.exchange_buffers(&mut self.buffers, 0);
         owner.set_slot_length(self.window.slot_length);
         owner.advance(now);
         // These are freed after the lock, since pages may go back to the system.
@@ -327,7 +343,9 @@ impl Worker {
         let released = owner.finish_batch(now);
         owner.counters += std::mem::take(&mut self.counters);
         self.relayed.append(&mut owner.relayed);
+        let outcome = at_last(&mut owner);
         drop(owner);
         drop(released);
+        outcome
     }
 }

@@ -112,7 +112,8 @@ impl Worker {
         let mut plan: Plan<'a> = std::mem::take(&mut self.plan);
         let mut owner = self.shared.owner();
         let firsts = (0..batch.bundles.len()).filter_map(|at| Some(batch.first(at)?.fragment));
-        owner.sets.prefetch_for(firsts);
+        owner.sets.prefetch(firsts.map(|it| it.key()));
+        self.duplicates.drain(..).for_each(|(slot, count)| owner.note_duplicates(slot, count));
         for bundle in 0..batch.bundles.len() {
             let Some(Arrival { fragment, packet, .. }) = batch.first(bundle) else {
                 continue;
@@ -120,6 +121,10 @@ impl Worker {
             let may_wait = may_wait && packet.origin.is_network();
             let outcome = match owner.standing(fragment, packet.origin, may_wait) {
                 Standing::Settled(outcome) => outcome,
+                Standing::Finished => {
+                    self.finished.insert(fragment);
+                    Outcome::Duplicate
+                }
                 Standing::Known(set) => {
                     let (key, root, held) = (set.key(), *set.root(), set.held().len());
                     let needs = pick_for(set, batch, bundle, round, &mut plan, &mut self.counters);
@@ -173,7 +178,7 @@ fn pick_for<'a>(
     let mut needs = Needs::of(set);
     batch.take(bundle, |arrival| {
         // The host's copy must reach the set, which is then kept for it.
-        if arrival.packet.origin != Origin::Host && set.holds(arrival.fragment) {
+        if arrival.packet.origin != Origin::Host && set.holds_leaf_of(arrival.fragment) {
             counters[Outcome::Duplicate] += 1;
             return true;
         }

@@ -8,6 +8,8 @@ mod aside;
 mod batch;
 mod bundle;
 mod finished;
+#[cfg(test)]
+mod interleavings;
 mod plan;
 mod shared;
 mod unverified;

@@ -1,10 +1,14 @@
 //! The owner's lock.
 
-use std::sync::{Arc, Mutex, MutexGuard, TryLockError};
+use std::sync::{Arc, PoisonError, TryLockError};
+#[cfg(not(test))]
+use std::sync::{Mutex, MutexGuard};
 use std::time::Duration;
 
 use keelway_fragment::reserve_pages;
 use keelway_types::{Command, Report};
+#[cfg(test)]
+use shuttle::sync::{Mutex, MutexGuard};
 
 use crate::{Counters, Outcome, Owner};
 
@@ -29,6 +33,10 @@ impl Shared {
     /// lost its core, it then naps and tries again. Waiting in the kernel would form a queue in which
     /// each thread is woken only once the one before it has had a core.
     pub fn owner(&self) -> MutexGuard<'_, Owner> {
+        if cfg!(test) {
+            // The test's scheduler picks who goes next, and must know who waits.
+            return self.0.lock().unwrap_or_else(PoisonError::into_inner);
+        }
         loop {
             for _ in 0..SPINS {
                 match self.0.try_lock() {

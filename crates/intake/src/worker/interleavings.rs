@@ -1,0 +1,142 @@
+//! Workers and a ledger on threads that `shuttle` switches between at every turn at the lock.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use keelway_fragment::{BlockEncoder, BlockPlan, Keypair, Schedule, Shape, Verifier, encode_set};
+use keelway_types::{Command, MemoryLimits, Now, Report, Window};
+use shuttle::scheduler::{PctScheduler, RandomScheduler};
+use shuttle::{Config, Runner, thread};
+
+use super::{Load, Origin, Packet, Shared, Worker};
+use crate::{Counters, Outcome, Owner};
+
+const CHAIN: u16 = 7;
+const SLOT: u64 = 9;
+const SCHEDULES: usize = 150;
+
+type Packets = Vec<Vec<u8>>;
+
+fn leader() -> Keypair {
+    Keypair::from_seed([1; 32])
+}
+
+/// The fragments of a version of one set, data first.
+fn set(shape: Shape, version: u8) -> Packets {
+    let block =
+        BlockPlan { chain_version: CHAIN, slot: SLOT, parent_offset: 1, parent_id: [0; 32] };
+    encode_set(&leader(), &BlockEncoder::new(block).plan(shape, 0), &[version]).fragments
+}
+
+/// Runs `test` in random orders, and in orders that hold one thread back at a few points.
+fn explore(test: impl Fn() + Clone + Send + Sync + 'static) {
+    let mut config = Config::new();
+    config.stack_size = 1 << 20;
+    Runner::new(RandomScheduler::new_from_seed(1, SCHEDULES), config.clone()).run(test.clone());
+    Runner::new(PctScheduler::new_from_seed(1, 4, SCHEDULES), config).run(test);
+}
+
+/// What came of one order.
+struct Run {
+    reports: Vec<Report>,
+    counters: Counters,
+    /// The positions that were passed on, sorted.
+    relayed: Vec<u8>,
+}
+
+/// Gives each worker its batches, while a ledger takes the reports and then gives the `commands`.
+fn run(workers: &[Vec<Packets>], load: Load, commands: Vec<Command>, verifier: &Verifier) -> Run {
+    let mut owner = Owner::new(MemoryLimits::default());
+    owner.relay_filter = Some(Arc::new(|_, _| true));
+    let (shared, now) = (Shared::new(owner), Now::default());
+    let schedule = Arc::new(Schedule::from_leaders([(SLOT, leader().public())]));
+    let first = Worker::new(shared.clone(), CHAIN, verifier.clone(), schedule, Window::EVERYTHING);
+    let start = |batches: &Vec<Packets>| {
+        let (mut worker, batches) = (first.clone(), batches.clone());
+        thread::spawn(move || {
+            let origin = Origin::Network(SocketAddr::from(([127, 0, 0, 1], 9)));
+            for batch in &batches {
+                let packet = |bytes| Packet { bytes, origin, received_unix: Duration::ZERO };
+                worker.step(
+                    &Vec::from_iter(batch.iter().map(Vec::as_slice).map(packet)),
+                    now,
+                    load,
+                );
+            }
+            while worker.check_unverified(now) {}
+            worker.relayed
+        })
+    };
+    let threads = Vec::from_iter(workers.iter().map(start));
+    let take = || shared.take_reports(usize::MAX, None).0.concat();
+    let mut reports = Vec::from_iter((0..8).flat_map(|_| take()));
+    shared.command(commands);
+    let relayed = threads.into_iter().flat_map(|thread| thread.join().unwrap());
+    let mut relayed = Vec::from_iter(relayed.map(|it| it.position));
+    relayed.sort_unstable();
+    shared.owner().check_invariants();
+    reports.extend(take());
+    let counters = shared.counters();
+    assert_eq!(counters.packets() as usize, workers.iter().flatten().map(Vec::len).sum::<usize>());
+    Run { reports, counters, relayed }
+}
+
+fn assert_recovered_once(workers: Vec<Vec<Packets>>, positions: u8) {
+    for load in [Load::Normal, Load::Busy] {
+        let (workers, verifier) = (workers.clone(), Verifier::new(1 << 20));
+        explore(move || {
+            let Run { reports, counters, relayed } = run(&workers, load, Vec::new(), &verifier);
+            let (verdict, before) = reports.split_last().unwrap();
+            assert!(matches!(verdict, Report::Recovered { .. }), "{reports:?}");
+            assert!(before.iter().all(|it| matches!(it, Report::Claim { .. })), "{reports:?}");
+            assert_eq!(counters.recoveries, 1);
+            assert_eq!(
+                counters[Outcome::Accepted] + counters[Outcome::Duplicate],
+                counters.packets()
+            );
+            assert!(relayed.into_iter().eq(0..positions));
+        });
+    }
+}
+
+#[test]
+fn the_64_fragments_of_a_set_on_16_workers_recover_it_once() {
+    let fragments = set(Shape::STANDARD, 0);
+    let own = |worker| vec![fragments.iter().skip(worker).step_by(16).cloned().collect()];
+    assert_recovered_once((0..16).map(own).collect(), 64);
+}
+
+/// Each large batch completes the set by itself, so its worker tries the shortcut.
+#[test]
+fn a_late_parity_fragment_that_races_with_the_recovery_starts_no_second_one() {
+    let fragments = set(Shape { k: 8, m: 8 }, 0);
+    let batches = [1..9, 6..14, 14..15, 15..16].map(|range| vec![fragments[range].to_vec()]);
+    assert_recovered_once(batches.into(), 16);
+}
+
+#[test]
+fn the_sequencer_hears_of_the_kept_version_before_its_rival() {
+    let (versions, verifier) =
+        ([0, 1].map(|it| set(Shape { k: 4, m: 4 }, it)), Verifier::new(1 << 20));
+    let halves = |set: &Packets| [4..6, 6..8].map(|range| vec![set[range].to_vec()]);
+    let workers = Vec::from_iter(versions.iter().flat_map(halves));
+    explore(move || {
+        let Run { reports, counters, .. } = run(&workers, Load::Normal, Vec::new(), &verifier);
+        // Only a rival's claim holds no position.
+        let is_rival = |it: &Report| matches!(it, Report::Claim { held, .. } if held.is_empty());
+        assert_eq!(reports.iter().filter(|it| is_rival(it)).count(), 1, "{reports:?}");
+        assert!(!is_rival(&reports[0]), "{reports:?}");
+        assert_eq!((counters.recoveries, counters[Outcome::Conflicting]), (1, 4));
+    });
+}
+
+#[test]
+fn a_slot_that_closes_while_workers_have_its_set_leaves_nothing_behind() {
+    let (fragments, verifier) = (set(Shape { k: 4, m: 4 }, 0), Verifier::new(1 << 20));
+    let workers = [1..5, 3..7].map(|range| vec![fragments[range].to_vec(), fragments.clone()]);
+    explore(move || {
+        let commands = vec![Command::Close { slot: SLOT }];
+        assert!(run(&workers, Load::Normal, commands, &verifier).counters.recoveries <= 1);
+    });
+}

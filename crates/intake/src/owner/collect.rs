@@ -13,7 +13,7 @@ use super::evidence::Evidence;
 use super::incomplete::{Incomplete, Keep};
 use super::sets::State;
 use super::shortcut::Shortcut;
-use super::{Owner, RelaySource, Relayed};
+use super::{Owner, RelayFilter, RelaySource, Relayed};
 use crate::worker::Receipt;
 use crate::{Origin, Outcome};
 
@@ -24,6 +24,24 @@ const LEAVES_PER_FRAGMENT: usize = 2;
 /// The leaves that a packet pays for. Others are recovered at a pace of about half a core.
 pub(super) const PRICE: usize = 8;
 const LEAF_BYTES: usize = 1200;
+
+/// A set that matches its root, and those of its rebuilt fragments that the node passes on.
+pub(crate) struct Rebuilt {
+    pub set: SignedSet,
+    /// By position.
+    to_relay: Vec<(u8, Vec<u8>)>,
+}
+
+impl Rebuilt {
+    /// For the set that `workspace` has just rebuilt. A worker makes this before it takes the lock.
+    pub fn new(set: SignedSet, wanted: Option<&RelayFilter>, workspace: &mut Workspace) -> Self {
+        let to_relay = (0..set.coding().shape.total() as u8)
+            .filter(|&position| wanted.is_some_and(|wanted| wanted(set.key(), position)))
+            .filter_map(|position| Some((position, workspace.fragment(position)?.bytes().to_vec())))
+            .collect();
+        Self { set, to_relay }
+    }
+}
 
 /// What it takes to settle the packets that carry one set key and one signature.
 pub(crate) enum Standing<'a> {
@@ -355,12 +373,11 @@ impl Owner {
         set
     }
 
-    /// Takes the verdict on a set, whose fragments `workspace` has just rebuilt if it is good.
+    /// Takes the verdict on a set.
     pub(crate) fn finish_recovery(
         &mut self,
         set: &Incomplete,
-        verdict: Result<SignedSet, Vec<FragmentBuf>>,
-        workspace: &mut Workspace,
+        verdict: Result<Rebuilt, Vec<FragmentBuf>>,
     ) {
         let key = set.partial.key();
         self.counters.recoveries += 1;
@@ -371,8 +388,8 @@ impl Owner {
         let Incomplete { repaired, received_unix, .. } = *set;
         keelway_stamps::recovered(key.slot, key.index);
         let report = match verdict {
-            Ok(set) => {
-                self.relay_rebuilt(&set, repaired > 0, workspace);
+            Ok(Rebuilt { set, to_relay }) => {
+                self.relay_rebuilt(&set, to_relay, repaired > 0);
                 Report::Recovered { set, repaired, received_unix }
             }
             Err(proof) => Report::Failed { facts: set.facts(), proof },
@@ -381,21 +398,21 @@ impl Owner {
         self.verdicts.extend([report].into_iter().chain(rivals.map(|(_, rival)| rival)));
     }
 
-    fn relay_rebuilt(&mut self, whole: &SignedSet, repaired: bool, workspace: &mut Workspace) {
+    fn relay_rebuilt(&mut self, whole: &SignedSet, to_relay: Vec<(u8, Vec<u8>)>, repaired: bool) {
         let (key, coding) = (whole.key(), whole.coding());
-        if let Some(wanted) = &self.relay_filter
+        if self.relay_filter.is_some()
             && let Some(slot) = self.sets.slots.get_mut(&key.slot)
         {
-            let source = RelaySource::Recovered { repaired };
+            let (source, mut to_relay) =
+                (RelaySource::Recovered { repaired }, to_relay.into_iter().peekable());
             let data = (key.index..whole.end()).map(|index| (true, index));
             let parity = (coding.first_parity..coding.parity_end()).map(|index| (false, index));
             for (position, (is_data, index)) in (0..).zip(data.chain(parity)) {
+                let wanted = to_relay.next_if(|(next, _)| *next == position);
                 if slot.mark_relayed(is_data, index)
-                    && wanted(key, position)
-                    && let Some(fragment) = workspace.fragment(position)
+                    && let Some((_, bytes)) = wanted
                 {
-                    let (bytes, permit) = (fragment.bytes().to_vec(), None);
-                    let packets = slot.packets_since_relay.take();
+                    let (packets, permit) = (slot.packets_since_relay.take(), None);
                     self.relayed.push(Relayed { key, position, bytes, source, permit, packets });
                 }
             }

@@ -38,7 +38,7 @@ use self::aside::Aside;
 pub(crate) use self::aside::{Bunch, PACKETS_PER_BUNCH};
 pub use self::backlog::Filling;
 use self::backlog::SocketBacklog;
-pub(crate) use self::collect::Standing;
+pub(crate) use self::collect::{Rebuilt, Standing};
 pub(crate) use self::host::Brought;
 use self::incomplete::Incomplete;
 use self::reports::{Queued, Reports};
@@ -187,6 +187,14 @@ impl Owner {
     /// Shorter slots make a window of more slots, so each one's guaranteed share of memory is smaller.
     pub(crate) fn set_slot_length(&mut self, length: SlotLength) {
         (self.sets.slot_length, self.reports.queue.slot_length) = (length, length);
+    }
+
+    /// Brings a worker's copy of the filter up to date, without touching its count of owners if it is.
+    pub(crate) fn share_relay_filter(&self, copy: &mut Option<RelayFilter>) {
+        let address = |it: &Option<RelayFilter>| it.as_ref().map(|it| Arc::as_ptr(it).addr());
+        if address(copy) != address(&self.relay_filter) {
+            copy.clone_from(&self.relay_filter);
+        }
     }
 
     /// For a replay: when memory is short, always drop the oldest set and never refuse a new one.

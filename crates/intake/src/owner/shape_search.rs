@@ -7,10 +7,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use keelway_fragment::{Coding, PartialSet, SetKey, Shape, SignedSet, Workspace, candidate_shapes};
+use keelway_fragment::{Coding, PartialSet, SetKey, Shape, Workspace, candidate_shapes};
 use keelway_types::LeakyBucket;
 
-use super::Owner;
+use super::{Owner, Rebuilt, RelayFilter};
 
 /// Hashing a leaf takes about 0.3 µs, so one slot gets about a third of a core, and all three quarters.
 const SLOT_TIME_PER_LEAF: Duration = Duration::from_micros(1);
@@ -119,13 +119,8 @@ impl Owner {
         }
     }
 
-    /// Takes what came of a search, which used `workspace`.
-    pub(crate) fn finish_search(
-        &mut self,
-        search: &mut Search,
-        workspace: &mut Workspace,
-        now: Duration,
-    ) {
+    /// Takes what came of a search.
+    pub(crate) fn finish_search(&mut self, search: &mut Search, now: Duration) {
         let key = search.set.key();
         self.counters.failed_shape_tries += search.failed;
         self.sets.count_with_workers(key.slot, -1);
@@ -133,7 +128,8 @@ impl Owner {
         if search.leaves > 0 {
             self.searches.charge(key.slot, search.leaves, now);
         }
-        if let Some(whole) = search.found.take() {
+        if let Some(rebuilt) = search.found.take() {
+            let whole = &rebuilt.set;
             let (index, coding) = (whole.end(), whole.coding());
             self.searches.update(key.slot, |searches| searches.last_found = Some(coding.shape));
             // The sequencer would say so too, but a run of such sets would wait for it each time.
@@ -141,7 +137,7 @@ impl Owner {
                 self.hint_parity(SetKey { index, ..key }, coding.parity_end());
             }
             let set = self.take_to_recover(key);
-            self.finish_recovery(&set, Ok(whole), workspace);
+            self.finish_recovery(&set, Ok(rebuilt));
         } else if !search.untried.is_empty()
             && set.partial.held() == search.set.held()
             && set.parity_hint == search.hint
@@ -163,12 +159,12 @@ pub(crate) struct Search {
     fresh: Option<(u8, Option<Shape>)>,
     failed: u64,
     leaves: u32,
-    found: Option<SignedSet>,
+    found: Option<Rebuilt>,
 }
 
 impl Search {
     /// Tries codings against the root, and returns the cost in leaves.
-    pub fn run(&mut self, workspace: &mut Workspace) -> u32 {
+    pub fn run(&mut self, wanted: Option<&RelayFilter>, workspace: &mut Workspace) -> u32 {
         let mut tries = usize::MAX;
         if let Some((k, last_found)) = self.fresh {
             let height = self.set.first().height();
@@ -181,7 +177,7 @@ impl Search {
         {
             match self.set.try_coding(coding, workspace) {
                 Ok(whole) => {
-                    self.found = Some(whole);
+                    self.found = Some(Rebuilt::new(whole, wanted, workspace));
                     break;
                 }
                 // Coding the parity costs about as much again as hashing the data did.
@@ -189,7 +185,7 @@ impl Search {
             }
             self.failed += 1;
         }
-        self.leaves + self.found.as_ref().map_or(1, |whole| whole.coding().shape.total() as u32)
+        self.leaves + self.found.as_ref().map_or(1, |it| it.set.coding().shape.total() as u32)
     }
 }
 
@@ -242,10 +238,10 @@ mod tests {
 
         let (workspace, mut turns) = (&mut Workspace::default(), 1);
         while let Some(mut search) = owner.next_search(now * turns) {
-            search.run(workspace);
+            search.run(None, workspace);
             let copy = Copied::new(&Hashed::new(fragment(3)).climb());
             assert_eq!(owner.take_known(fragment(3), copy, receipt, now), Outcome::Duplicate);
-            owner.finish_search(&mut search, workspace, now * turns);
+            owner.finish_search(&mut search, now * turns);
             turns += 1;
         }
         assert!(turns > 2, "the shape must take more than one turn");

@@ -5,9 +5,10 @@
 //!
 //! One forgery among them spoils the try. Each set therefore gets only one, and then goes the usual way.
 
-use keelway_fragment::{Fragment, PartialSet, SetKey, Shape, SignedSet, Workspace};
+use keelway_fragment::{Fragment, Paged, PartialSet, SetKey, Shape};
 
-use super::Owner;
+use super::incomplete::Incomplete;
+use super::{Owner, Rebuilt};
 use crate::Outcome;
 use crate::worker::Receipt;
 
@@ -47,23 +48,22 @@ impl Owner {
         lent
     }
 
-    /// Takes the set that `workspace` has just rebuilt with the `new` fragments, and counts those.
-    /// Returns false if there is none, or the set is gone. They must then be offered one by one.
+    /// Takes the set that was rebuilt with the `new` fragments, and counts those. Returns what was collected
+    /// of it, to be freed after the lock. `None` if the try failed or the set is gone: they must then be offered one by one.
     pub(crate) fn finish_shortcut<'a>(
         &mut self,
         key: SetKey,
-        whole: Option<SignedSet>,
+        whole: Option<Rebuilt>,
         new: impl Iterator<Item = (Fragment<'a>, Receipt)>,
-        workspace: &mut Workspace,
         mut count: impl FnMut(Outcome),
-    ) -> bool {
+    ) -> Option<Paged<Incomplete>> {
         self.sets.count_with_workers(key.slot, -1);
-        let Some(set) = self.sets.incomplete(key) else { return false };
+        let set = self.sets.incomplete(key)?;
         let held = set.partial.held();
         let Some(whole) = whole else {
             set.shortcut = Shortcut::Failed;
             self.leaves_earned += self.queue_if_recoverable(key);
-            return false;
+            return None;
         };
         // Another worker may have brought the same position meanwhile.
         let is_new = |(fragment, _): &(Fragment<'_>, Receipt)| {
@@ -72,10 +72,10 @@ impl Owner {
             !is_held
         };
         self.note_accepted(key, new.filter(is_new));
-        self.note_enough(key.slot, whole.coding().shape);
+        self.note_enough(key.slot, whole.set.coding().shape);
         let set = self.take_to_recover(key);
-        self.finish_recovery(&set, Ok(whole), workspace);
-        true
+        self.finish_recovery(&set, Ok(whole));
+        Some(set)
     }
 }
 
@@ -116,8 +116,7 @@ mod tests {
         assert!(owner.begin_shortcut(plan.key, shape, 31).is_none());
         assert!(owner.take_recoverable(Duration::ZERO).is_empty());
 
-        let workspace = &mut Workspace::default();
-        assert!(!owner.finish_shortcut(plan.key, None, std::iter::empty(), workspace, |_| {}));
+        assert!(owner.finish_shortcut(plan.key, None, std::iter::empty(), |_| {}).is_none());
         assert!(owner.begin_shortcut(plan.key, shape, 31).is_none());
         assert_eq!(owner.take_recoverable(Duration::ZERO).len(), 1);
     }

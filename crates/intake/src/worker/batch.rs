@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use foldhash::HashMap;
 use keelway_fragment::{
-    Authentic, AuthenticCopy, CELL_BYTES, Copied, Fragment, Hashed, PartialSet, PublicKey, Rooted,
+    Authentic, AuthenticCopy, CELL_BYTES, Copied, Fragment, Hashed, PublicKey, Rooted,
     authenticate, climb, climb_related, hash_leaves, prefetch_header, reserve_pages,
 };
 
@@ -19,6 +19,7 @@ use super::plan::{Next, Part, Plan, ROUNDS};
 use super::unverified::{Shown, Waiting};
 use super::{BATCH, Load, Packet, Worker, reuse};
 use crate::Outcome;
+use crate::owner::Rebuilt;
 
 const HEADERS_AHEAD: usize = 10;
 /// So few packets of a set share few nodes. Their whole proofs are hashed, in vector lanes beside other sets'.
@@ -176,10 +177,7 @@ impl Worker {
         let Plan { to_hash, parts, .. } = plan;
         lists.fragments.extend(to_hash.iter().map(|arrival| arrival.fragment));
         hash_leaves(&lists.fragments, &mut lists.hashed);
-        parts.retain_mut(|Part { places, shortcut, .. }| {
-            let (arrivals, hashed) = (&to_hash[places.clone()], &lists.hashed[places.clone()]);
-            !shortcut.take().is_some_and(|set| self.take_shortcut(&set, arrivals, hashed))
-        });
+        self.take_shortcuts(parts, to_hash, &lists.hashed);
         let Lists { hashed, climbing, rooted, leaves, .. } = lists;
         let is_related =
             |part: &&Part| matches!(part.next, Next::Compare(_)) && part.places.len() > FEW_PACKETS;
@@ -194,22 +192,37 @@ impl Worker {
         climb(leaves, rooted);
     }
 
-    /// Tries to recover `set` with these packets. Returns whether that has settled them.
-    fn take_shortcut(
+    /// Tries to recover each set that was lent, and takes out the parts which that settles.
+    fn take_shortcuts(
         &mut self,
-        set: &PartialSet,
+        parts: &mut Vec<Part>,
         arrivals: &[Arrival<'_>],
         hashed: &[Hashed<'_>],
-    ) -> bool {
-        let whole = set.recover_with(hashed, &mut self.workspace);
-        let new = arrivals.iter().map(|arrival| (arrival.fragment, arrival.receipt()));
-        let count = |outcome| self.counters[outcome] += 1;
-        let is_finished =
-            self.shared.owner().finish_shortcut(set.key(), whole, new, &mut self.workspace, count);
-        if is_finished {
-            self.finished.insert(arrivals[0].fragment);
+    ) {
+        let tries = Vec::from_iter(parts.iter().filter_map(|Part { places, shortcut, .. }| {
+            let whole =
+                shortcut.as_ref()?.recover_with(&hashed[places.clone()], &mut self.workspace);
+            Some(whole.map(|it| Rebuilt::new(it, self.relay_filter.as_ref(), &mut self.workspace)))
+        }));
+        if tries.is_empty() {
+            return;
         }
-        is_finished
+        // The sets are freed after the lock.
+        let (mut collected, mut lent) =
+            (Vec::with_capacity(tries.len()), Vec::with_capacity(tries.len()));
+        let (mut tries, mut owner) = (tries.into_iter(), self.shared.owner());
+        parts.retain_mut(|Part { places, shortcut, .. }| {
+            let Some(set) = shortcut.take() else { return true };
+            let new = arrivals[places.clone()].iter().map(|it| (it.fragment, it.receipt()));
+            let count = |outcome| self.counters[outcome] += 1;
+            let finished = owner.finish_shortcut(set.key(), tries.next().flatten(), new, count);
+            lent.push(set);
+            let Some(set) = finished else { return true };
+            self.finished.insert(arrivals[places.start].fragment);
+            collected.push(set);
+            false
+        });
+        drop(owner);
     }
 
     /// Settles the packets for which their roots are enough, and lists the checks to make.

@@ -30,8 +30,8 @@ pub use self::shared::Shared;
 pub use self::unverified::UNVERIFIED_BYTES;
 pub(crate) use self::unverified::Unverified;
 use self::unverified::{Buffers, IdHasher};
-use crate::owner::Brought;
-use crate::{Counters, Outcome, Owner, Relayed};
+use crate::owner::{Brought, Rebuilt};
+use crate::{Counters, Outcome, Owner, RelayFilter, Relayed};
 
 /// Packets worked on together: enough to fill the lanes, few enough to stay in cache.
 const BATCH: usize = 256;
@@ -119,6 +119,8 @@ pub struct Worker {
     pub too_old: Vec<Vec<u8>>,
     shared: Arc<Shared>,
     chain_version: u16,
+    /// The owner's, as of the last turn at the lock.
+    relay_filter: Option<RelayFilter>,
     verifier: Verifier,
     workspace: Workspace,
     /// Not yet added to the owner's.
@@ -172,6 +174,7 @@ impl Worker {
             too_old: Vec::new(),
             shared,
             chain_version,
+            relay_filter: None,
             verifier,
             workspace,
             counters,
@@ -324,11 +327,16 @@ impl Worker {
         owner.advance(now);
         // These are freed after the lock, since pages may go back to the system.
         let recovered = owner.take_recoverable(now);
-        for set in &recovered {
+        owner.share_relay_filter(&mut self.relay_filter);
+        let wanted = self.relay_filter.as_ref();
+        if !recovered.is_empty() {
             drop(owner);
-            let verdict = set.partial.recover(&mut self.workspace);
+            let verdicts = Vec::from_iter(recovered.iter().map(|set| {
+                let verdict = set.partial.recover(&mut self.workspace);
+                verdict.map(|whole| Rebuilt::new(whole, wanted, &mut self.workspace))
+            }));
             owner = self.shared.owner();
-            owner.finish_recovery(set, verdict, &mut self.workspace);
+            recovered.iter().zip(verdicts).for_each(|(set, it)| owner.finish_recovery(set, it));
         }
         owner.run_timers(now);
         let (mut leaves, mut finished) = (0, None);
@@ -338,9 +346,9 @@ impl Worker {
             drop(owner);
             // The last search may be all that holds its set, so that too is freed without the lock.
             let search = finished.insert(search);
-            leaves += search.run(&mut self.workspace);
+            leaves += search.run(wanted, &mut self.workspace);
             owner = self.shared.owner();
-            owner.finish_search(search, &mut self.workspace, now);
+            owner.finish_search(search, now);
         }
         let released = owner.finish_batch(now);
         owner.counters += std::mem::take(&mut self.counters);

@@ -111,6 +111,7 @@ impl Worker {
     ) -> Plan<'a> {
         let mut plan: Plan<'a> = std::mem::take(&mut self.plan);
         let mut owner = self.shared.owner();
+        owner.share_relay_filter(&mut self.relay_filter);
         let firsts = (0..batch.bundles.len()).filter_map(|at| Some(batch.first(at)?.fragment));
         owner.sets.prefetch(firsts.map(|it| it.key()));
         self.duplicates.drain(..).for_each(|(slot, count)| owner.note_duplicates(slot, count));

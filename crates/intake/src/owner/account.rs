@@ -31,6 +31,8 @@ pub(super) struct Account {
     pub packets: usize,
     /// In sets that lack fragments.
     pub held_bytes: usize,
+    /// Whether it has just opened a set.
+    pub is_sending: bool,
 }
 
 impl Account {
@@ -65,19 +67,25 @@ impl Account {
 pub(super) struct Shares {
     average_packets: usize,
     pub average_price: f32,
-    /// Whether some slot's packets pay for its sets.
+    /// Whether a slot is sending whose packets pay for its sets, and one that is within its share.
     pub has_cheap_slot: bool,
+    pub has_modest_slot: bool,
 }
 
 impl Shares {
-    pub fn of(accounts: impl Iterator<Item = Account>) -> Self {
-        let (mut slots, mut charges, mut packets, mut has_cheap_slot) = (0, 0, 0, false);
-        for it in accounts {
+    pub fn of(accounts: impl Iterator<Item = Account> + Clone) -> Self {
+        let (mut slots, mut charges, mut packets) = (0, 0, 0);
+        for it in accounts.clone() {
             (slots, charges, packets) = (slots + 1, charges + it.charges(), packets + it.packets);
-            has_cheap_slot |= it.cost <= it.packets;
         }
         let average_price = charges as f32 / (2 * packets + 1) as f32;
-        Self { average_packets: packets / slots.max(1), average_price, has_cheap_slot }
+        let mut shares =
+            Self { average_packets: packets / slots.max(1), average_price, ..Self::default() };
+        for it in accounts.filter(|it| it.is_sending) {
+            shares.has_cheap_slot |= it.cost <= it.packets;
+            shares.has_modest_slot |= !shares.is_exceeded_by(it);
+        }
+        shares
     }
 
     pub fn price(self, account: Account) -> f32 {
@@ -95,7 +103,7 @@ mod tests {
 
     /// A slot that has lately opened so many sets, and finishes none, some or all of them.
     fn slot(sets: usize, packets_per_set: usize, cost: usize, held_bytes: usize) -> Account {
-        Account { cost: sets * cost, packets: sets * packets_per_set, held_bytes }
+        Account { cost: sets * cost, packets: sets * packets_per_set, held_bytes, is_sending: true }
     }
 
     #[test]

@@ -17,6 +17,8 @@ use crate::{Outcome, Packet};
 /// So many of a slot's packets may fail their check after they were put aside, and one more for each of
 /// its sets. Full load's forgeries, spread over the window, give a slot 300 a second.
 const FEW_FORGED: u64 = 256;
+/// A slot counts as sending for this long after it has opened a set.
+const SENDING_LASTS: Duration = Duration::from_millis(100);
 /// The parts of the sets' memory up to which the dearest and the cheapest slots may add waiting sets.
 const LEAST_PART: f32 = 0.125;
 const MOST_PART: f32 = 0.875;
@@ -57,7 +59,7 @@ impl Owner {
             && self.is_over_share(slot)
             // Putting packets aside costs time too, so it must help someone.
             && (self.shares.has_cheap_slot
-                || self.sockets.is_half_full
+                || (self.sockets.is_half_full && self.shares.has_modest_slot)
                 || !self.account(slot).is_bearable())
     }
 
@@ -65,16 +67,24 @@ impl Owner {
     pub fn note_sockets(&mut self, fullness: f32, delay: Duration) {
         self.sockets.note(fullness, delay);
         self.sets.socket_delay = delay;
+        self.review_shares();
     }
 
     pub(super) fn review_shares(&mut self) {
-        self.shares = Shares::of(self.sets.fading.iter().map(|&slot| self.account(slot)));
+        // Nobody asks while there is plenty.
+        if !self.has_plenty() {
+            self.shares = Shares::of(self.sets.fading.iter().map(|&slot| self.account(slot)));
+        }
     }
 
     fn account(&self, slot: u64) -> Account {
-        let (cost, held_bytes) = (self.sets.slots.get(&slot))
-            .map_or((0, 0), |it| (it.recent_cost, it.incomplete_bytes - it.waiting_bytes));
-        Account { cost, packets: self.reports.queue.arrivals(slot), held_bytes }
+        let packets = self.reports.queue.arrivals(slot);
+        self.sets.slots.get(&slot).map_or_else(Account::default, |it| Account {
+            cost: it.recent_cost,
+            packets,
+            held_bytes: it.incomplete_bytes - it.waiting_bytes,
+            is_sending: it.last_opened + SENDING_LASTS > self.sets.batch_ended,
+        })
     }
 
     /// What the slot's price would be with its packets that are aside.

@@ -86,6 +86,7 @@ pub(crate) struct Slot {
     pub(super) remnants: usize,
     /// See [`Account`](super::account::Account).
     pub recent_cost: usize,
+    pub last_opened: Duration,
     /// How many of its packets that were put aside have failed their check.
     pub forged_aside: u64,
 }
@@ -334,6 +335,7 @@ impl Sets {
         let is_reopened = slot.rows.get(key.index).is_some();
         slot.rows.insert(key.index, row);
         slot.openings += 1;
+        slot.last_opened = now;
         self.add_cost(key.slot, OPENING);
         self.incomplete.insert(key, Paged::new(Incomplete::new(partial, age, is_reopened)));
         self.recharge(key);

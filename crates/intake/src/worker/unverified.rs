@@ -50,6 +50,8 @@ const FEW_CHECKS: usize = 8;
 const IDS_PER_SEARCH: usize = 128;
 /// Stands for the positions of a signature that has had its check.
 const CHECKED: u64 = u64::MAX;
+/// The same for one that had it at first sight, and has not come since. None of its packets is in the queue.
+const CHECKED_AT_ONCE: u64 = u64::MAX - 1;
 
 /// A copy of an admitted packet.
 pub(super) struct Waiting {
@@ -178,11 +180,15 @@ impl Unverified {
     /// Applies the rule to packets that have just come with the signature of `id`.
     pub(super) fn decide(&mut self, id: Id, shown: Shown) -> Decision {
         self.earned += Duration::from_micros(shown.packets as u64);
-        match self.note_positions(id, shown) {
-            CHECKED => Decision::AskByRoot,
+        let before = self.note_positions(id, shown);
+        match before | shown.positions {
+            _ if before >= CHECKED_AT_ONCE => {
+                self.shown[0].insert(id, CHECKED);
+                Decision::AskByRoot
+            }
             positions if positions.is_power_of_two() || !self.spend(positions) => Decision::Wait,
             _ => {
-                self.shown[0].insert(id, CHECKED);
+                self.shown[0].insert(id, if before == 0 { CHECKED_AT_ONCE } else { CHECKED });
                 Decision::Check
             }
         }
@@ -191,7 +197,7 @@ impl Unverified {
     /// Applies the rule to those of them that have this root. Returns whether to check it now.
     pub(super) fn decide_by_root(&mut self, id: Id, root: &Root, shown: Shown) -> bool {
         let id = Id(self.hasher.0.hash_one((id, root)));
-        let positions = self.note_positions(id, shown);
+        let positions = self.note_positions(id, shown) | shown.positions;
         let checks = !positions.is_power_of_two() && self.spend(positions);
         if checks {
             // Reset the count. Otherwise each repeat of one packet would be credited with all those
@@ -247,8 +253,9 @@ impl Unverified {
     /// back, or small honest sets and full load's forgeries together would use up the savings.
     pub(super) fn take_siblings(&mut self, id: Id, opener: Fragment<'_>, taken: &mut Buffers) {
         self.earned += Duration::from_micros(CHECK_PRICE as u64);
-        // A leader who sends one packet of each set must not cause a search of the queue for each.
-        if self.shown[0].get(&id) == Some(&(1 << (opener.position() % 64))) {
+        // Small sets, and a leader who sends one packet of each, must not cause a search of the queue for each.
+        let is_all = |&shown| shown == CHECKED_AT_ONCE || shown == 1 << (opener.position() % 64);
+        if self.shown[0].get(&id).is_some_and(is_all) {
             return;
         }
         let short_id = id.0 as u32;
@@ -283,7 +290,7 @@ impl Unverified {
         self.spare_buffers.extend((0..bytes / size_of::<Waiting>()).map(|_| Waiting::blank()));
     }
 
-    /// Returns all the positions that `id` has shown lately.
+    /// Returns the positions that `id` had shown lately before these.
     fn note_positions(&mut self, id: Id, shown: Shown) -> u64 {
         if self.shown[0].len() == MOST_SHOWN {
             self.shown.swap(0, 1);
@@ -291,8 +298,7 @@ impl Unverified {
         }
         let [current, earlier] = &mut self.shown;
         let positions = current.entry(id).or_insert_with(|| earlier.get(&id).copied().unwrap_or(0));
-        *positions |= shown.positions;
-        *positions
+        std::mem::replace(positions, *positions | shown.positions)
     }
 
     /// Pays for one check, if so many positions may.

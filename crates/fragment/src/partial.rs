@@ -151,6 +151,13 @@ impl PartialSet {
         held.iter().find(|it| it.place.position == position).map(FragmentBuf::view)
     }
 
+    /// Whether a fragment with the same signed bytes and proof is held. Signatures are not compared.
+    pub fn holds(&self, fragment: Fragment) -> bool {
+        self.get(fragment.position()).is_some_and(|held| {
+            held.signed_bytes() == fragment.signed_bytes() && held.proof() == fragment.proof()
+        })
+    }
+
     /// Whether the fragment's leaf of the tree is held. It is then a repeat or a forgery, and no byte is read to tell which.
     pub fn holds_leaf_of(&self, fragment: Fragment) -> bool {
         self.positions.contains(fragment.position()) && self.common.height == fragment.height()

@@ -48,6 +48,7 @@ fn every_flipped_byte_is_refused_whatever_is_held() {
                     assert!(rooted.iter().map(Rooted::root).eq(&roots));
                     assert_eq!(partial.offer(Copied::new(&rooted[1])), Offer::NotProven);
                     assert_eq!(partial.offer(copied(forged)), Offer::NotProven);
+                    assert!(!partial.holds(parse(forged)) || forged[64..] == packet[64..]);
                 }
                 assert_eq!(partial.held().len(), 1);
             }
@@ -63,7 +64,7 @@ fn the_relay_signature_changes_no_verdict() {
     let mut partial = gather(&set, [3]).unwrap();
     assert_eq!(partial.offer(copied(&relayed)), Offer::Added);
     assert_eq!(partial.offer(copied(&set.fragments[1])), Offer::Duplicate);
-    assert!(partial.holds_leaf_of(parse(&set.fragments[1])));
+    assert!(partial.holds(parse(&set.fragments[1])));
     assert_eq!(partial.recover(&mut Workspace::default()).unwrap().root(), &set.root);
 }
 

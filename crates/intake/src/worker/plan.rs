@@ -15,6 +15,9 @@ use crate::{Counters, Outcome, Owner};
 pub(super) const ROUNDS: usize = 3;
 /// A batch's checks for fragments that this node must pass on, beside those that are earned.
 const DUTY_CHECKS: usize = 4;
+/// In a larger batch, a live node counts any packet for a held position as a duplicate. Telling a forgery
+/// from a repeat changes only the count, and takes 1.2 kB from another core's cache with the owner locked.
+const MOST_COMPARED: usize = 16;
 
 /// What follows once a packet's leaf is hashed.
 #[derive(Clone, Copy, PartialEq)]
@@ -110,6 +113,7 @@ impl Worker {
         may_wait: bool,
     ) -> Plan<'a> {
         let mut plan: Plan<'a> = std::mem::take(&mut self.plan);
+        let compares = load == Load::Normal || batch.len() <= MOST_COMPARED;
         let mut owner = self.shared.owner();
         owner.share_relay_filter(&mut self.relay_filter);
         let firsts = (0..batch.bundles.len()).filter_map(|at| Some(batch.first(at)?.fragment));
@@ -128,7 +132,14 @@ impl Worker {
                 }
                 Standing::Known(set) => {
                     let (key, root, held) = (set.key(), *set.root(), set.held().len());
-                    let needs = pick_for(set, batch, bundle, round, &mut plan, &mut self.counters);
+                    let needs = pick_for(
+                        (set, compares),
+                        batch,
+                        bundle,
+                        round,
+                        &mut plan,
+                        &mut self.counters,
+                    );
                     let shape = needs.complete_shape();
                     let lent = shape
                         .and_then(|shape| owner.begin_shortcut(key, shape, needs.count - held));
@@ -169,7 +180,7 @@ impl Worker {
 
 /// Picks those of a bundle's packets that its incomplete set needs, and counts those that it holds.
 fn pick_for<'a>(
-    set: &PartialSet,
+    (set, compares): (&PartialSet, bool),
     batch: &mut Batch<'a>,
     bundle: usize,
     round: usize,
@@ -178,8 +189,10 @@ fn pick_for<'a>(
 ) -> Needs {
     let mut needs = Needs::of(set);
     batch.take(bundle, |arrival| {
+        let is_held =
+            set.holds_leaf_of(arrival.fragment) && (!compares || set.holds(arrival.fragment));
         // The host's copy must reach the set, which is then kept for it.
-        if arrival.packet.origin != Origin::Host && set.holds_leaf_of(arrival.fragment) {
+        if arrival.packet.origin != Origin::Host && is_held {
             counters[Outcome::Duplicate] += 1;
             return true;
         }

@@ -44,7 +44,7 @@ impl Owner {
 
     /// Whether no slot has to wait, as is usual. It spares looking at each one's account.
     fn has_plenty(&self) -> bool {
-        !self.sockets.is_short_of_time
+        !self.sockets.is_late
             && self.aside.packets()
                 + self.reports.forced
                 + self.sets.waiting_bytes()
@@ -53,14 +53,17 @@ impl Owner {
             && self.sets.bytes() < self.sets.limit_bytes / 2
     }
 
+    /// Putting packets aside costs time too, so it begins only when it helps another slot, or the slot's sets are tiny.
     fn is_out_of_time(&self, slot: u64) -> bool {
+        let (Shares { has_cheap_slot, has_modest_slot, .. }, sockets) =
+            (self.shares, &self.sockets);
         // A slot with packets aside stays behind them, or it would fill the sockets again at once.
-        (self.sockets.is_short_of_time || self.aside.has(slot))
-            && self.is_over_share(slot)
-            // Putting packets aside costs time too, so it must help someone.
-            && (self.shares.has_cheap_slot
-                || (self.sockets.is_half_full && self.shares.has_modest_slot)
-                || !self.account(slot).is_bearable())
+        let is_short = sockets.is_short_of_time || self.aside.has(slot);
+        self.is_over_share(slot)
+            && match self.account(slot).is_bearable() {
+                true => is_short && (has_cheap_slot || (sockets.is_half_full && has_modest_slot)),
+                false => is_short || (sockets.is_late && has_cheap_slot),
+            }
     }
 
     /// Takes how full a batch has left the sockets, from 0 to 1, and how long it had waited there.

@@ -31,7 +31,7 @@ impl Filling {
 #[derive(Default)]
 pub(super) struct SocketBacklog {
     filling: Filling,
-    is_late: bool,
+    pub is_late: bool,
     /// It lasts until the workers have caught up.
     pub is_short_of_time: bool,
     pub is_half_full: bool,

@@ -25,6 +25,7 @@ keelway-fragment = {{ path = "{checkout}/crates/fragment" }}
 keelway-node = {{ path = "{checkout}/crates/node" }}
 anyhow = "1"
 bytes = "1"
+futures-util = {{ version = "0.3", default-features = false }}
 hex = "0.4"
 tokio = {{ version = "1", features = ["rt-multi-thread", "macros", "time"] }}
 [[bin]]

@@ -204,7 +204,11 @@ impl WorkerThread {
             }
             pinning.lifted(|| -> io::Result<()> {
                 if is_late {
-                    self.step(false)?;
+                    // Pinning it again between two batches would take three system calls.
+                    while self.step(false)? == Found::MoreToDo
+                        && core.crew.is_late(helper, self.now())
+                        && !core.is_stopping()
+                    {}
                 } else if self.check_unverified() {
                     // Yield, or a thread that is woken on this core would wait for all the checks.
                     std::thread::yield_now();

@@ -66,29 +66,46 @@ impl Batch {
     }
 
     /// Adds what the sockets hold, without waiting, and returns whether they may hold more. The one
-    /// that lags most is read first, or a backlog would scatter each set over many batches.
+    /// that lags most is read first, or a backlog would scatter each set over many batches. A steered one is read
+    /// until it is empty, and is left to any worker that is reading it.
     pub fn receive(&mut self, port: &Port) -> io::Result<bool> {
-        let Port { sockets, read_up_to, .. } = port;
+        let steering = port.steering.as_ref().filter(|it| it.is_on());
         self.unemptied.clear();
-        self.unemptied.extend(0..sockets.len());
+        self.unemptied.extend(0..port.sockets.len());
         // SAFETY: both are C structs of integers and pointers, for which zero is a valid value.
         let (mut envelopes, mut headers) = unsafe { zeroed() };
         while self.places.len() < BATCH
-            && let Some(at) = (0..self.unemptied.len())
-                .min_by_key(|&at| read_up_to[self.unemptied[at]].load(Relaxed))
+            && let Some(at) =
+                (0..self.unemptied.len()).min_by_key(|&at| port.read_up_to(self.unemptied[at]))
         {
-            let (socket, first) = (self.unemptied[at], self.used);
-            let count = self.read(&sockets[socket], &mut envelopes, &mut headers)?;
-            self.used += count * DATAGRAM_BYTES;
-            for (message, (header, envelope)) in
-                headers.iter().zip(&envelopes).take(count).enumerate()
-            {
-                self.unpack(message, first + message * DATAGRAM_BYTES, header, envelope);
+            let (socket, before) = (self.unemptied[at], self.places.len());
+            if steering.is_some_and(|it| !it.claim(socket)) {
+                self.unemptied.swap_remove(at);
+                continue;
             }
+            let mut holds_more = true;
+            while holds_more && self.places.len() < BATCH {
+                let first = self.used;
+                let count = self.read(&port.sockets[socket], &mut envelopes, &mut headers)?;
+                self.used += count * DATAGRAM_BYTES;
+                for (message, (header, envelope)) in
+                    headers.iter().zip(&envelopes).take(count).enumerate()
+                {
+                    self.unpack(message, first + message * DATAGRAM_BYTES, header, envelope);
+                }
+                holds_more = count == MESSAGES_PER_CALL;
+                if steering.is_none() {
+                    break;
+                }
+            }
+            steering.inspect(|it| it.release(socket));
             if let Some(time) = self.places.last().and_then(|last| last.received_unix) {
-                read_up_to[socket].store(time.as_nanos() as u64, Relaxed);
+                port.read_up_to[socket].store(time.as_nanos() as u64, Relaxed);
             }
-            if count < MESSAGES_PER_CALL {
+            if let (Some(steering), read @ 1..) = (&port.steering, self.places.len() - before) {
+                steering.note_read(&port.sockets, socket, read);
+            }
+            if !holds_more {
                 self.unemptied.swap_remove(at);
             }
         }
@@ -247,15 +264,17 @@ pub fn enable_control_messages(socket: &UdpSocket) -> io::Result<()> {
     set_option(socket, libc::SOL_SOCKET, libc::SO_TIMESTAMPNS, &1)
 }
 
-/// Has a classic BPF program pick a random one of a `SO_REUSEPORT` group's sockets for each datagram.
-pub fn spread_at_random(group: &[UdpSocket]) -> io::Result<()> {
-    use libc::{BPF_A, BPF_ABS, BPF_ALU, BPF_K, BPF_LD, BPF_MOD, BPF_RET, BPF_W};
-    let mut steps = [
-        (BPF_LD | BPF_W | BPF_ABS, (libc::SKF_AD_OFF + libc::SKF_AD_RANDOM) as u32),
-        (BPF_ALU | BPF_MOD | BPF_K, group.len() as u32),
-        (BPF_RET | BPF_A, 0),
-    ]
-    .map(|(code, k)| libc::sock_filter { code: code as u16, jt: 0, jf: 0, k });
+/// Has a classic BPF program pick one of a `SO_REUSEPORT` group's sockets for each datagram: at random,
+/// or by the first two bytes of its signature, which all packets of a set share.
+pub fn spread(group: &[UdpSocket], by_signature: bool) -> io::Result<()> {
+    use libc::{BPF_A, BPF_ABS, BPF_ALU, BPF_H, BPF_K, BPF_LD, BPF_MOD, BPF_RET, BPF_W};
+    let load = match by_signature {
+        // The program sees the UDP payload. A shorter datagram ends it, and goes to the first socket.
+        true => (BPF_LD | BPF_H | BPF_ABS, 0),
+        false => (BPF_LD | BPF_W | BPF_ABS, (libc::SKF_AD_OFF + libc::SKF_AD_RANDOM) as u32),
+    };
+    let mut steps = [load, (BPF_ALU | BPF_MOD | BPF_K, group.len() as u32), (BPF_RET | BPF_A, 0)]
+        .map(|(code, k)| libc::sock_filter { code: code as u16, jt: 0, jf: 0, k });
     let program = libc::sock_fprog { len: steps.len() as _, filter: steps.as_mut_ptr() };
     set_option(&group[0], libc::SOL_SOCKET, libc::SO_ATTACH_REUSEPORT_CBPF, &program)
 }

@@ -359,3 +359,33 @@ fn a_record_that_only_some_nodes_have_changes_few_relays() {
     let differing = count_other_relays(&without, &list_with(|_| Some(10_000)));
     assert!(differing < 128, "{differing} fragments have another relay");
 }
+
+/// Above 128 members, a node sends its notes only once and waits longer for a member without a record.
+#[tokio::test(start_paused = true)]
+async fn in_a_large_cluster_a_second_node_keeps_nothing_unless_the_member_has_gone() {
+    for (stall_ms, is_outdated) in
+        [(0, false), (0, true), (1000, false), (2500, false), (2500, true)]
+    {
+        let mut world = World::new(150, 100, rng());
+        world.network.lock().outdated.extend(is_outdated.then(|| address((1, LISTED))));
+        sleep(DRAIN).await;
+        let all_send_to = |world: &World, machine| {
+            let mut peers = (0..150).filter(|it| *it != 1);
+            peers.all(|it| world.sends_to((it, LISTED), 1) == Some(address(machine)))
+        };
+        world.network.lock().hung.insert(address((1, LISTED)));
+        world.start((1, 1));
+        sleep(ms(stall_ms)).await;
+        world.network.lock().hung.clear();
+        for _ in 0..80 {
+            sleep(ms(50)).await;
+            assert!(stall_ms > 0 || all_send_to(&world, (1, LISTED)));
+        }
+        assert_eq!(world.role_names(1), ["member", "spare"], "{stall_ms} {is_outdated}");
+        assert!(all_send_to(&world, (1, LISTED)), "{stall_ms} {is_outdated}");
+
+        world.take_over((1, 1));
+        sleep(ms(2000)).await;
+        assert!(all_send_to(&world, (1, 1)), "{stall_ms} {is_outdated}");
+    }
+}

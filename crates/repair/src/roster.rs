@@ -88,7 +88,10 @@ impl Roster {
     }
 
     pub fn note_error(&mut self, peer: &PublicKey, why: &str) {
-        self.last_error = self.list.find(peer).map(|peer| format!("{}: {why}", peer.address));
+        self.last_error = self.list.find(peer).map(|peer| match peer.address {
+            keelway_peers::Peer::UNKNOWN => format!("{}: {why}", peer.identity),
+            address => format!("{address}: {why}"),
+        });
     }
 
     pub fn is_available(&self, peer: &PublicKey, now: Duration) -> bool {

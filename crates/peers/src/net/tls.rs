@@ -333,7 +333,7 @@ impl<M: Message> Receiver<M> {
                 _ => {
                     return Err(io::Error::new(
                         io::ErrorKind::UnexpectedEof,
-                        "it closed the connection; is this node on its list?",
+                        "it closed the connection; does it know this node's stake, or list it?",
                     ));
                 }
             }

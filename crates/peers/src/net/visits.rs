@@ -133,6 +133,11 @@ impl Greeter {
         let is_contested = claimed.takeover <= known.takeover;
         let challenge = async { self.hear_incumbent(peer, is_contested.then_some(known)?).await };
         let (answer, incumbent) = tokio::join!(self.ask(peer, claimed.address, grace), challenge);
+        // A greeting may have moved the member meanwhile. It takes this node's call for a sign that this
+        // node knows where it is, and so would not say again that it is still there.
+        if incumbent.is_some() {
+            self.follow_report(peer, known.address).await;
+        }
         // An address that only passes notes on gets an answer that names the true one.
         if let Some(record) =
             answer.clone().flatten().filter(|it| it.contact.address == claimed.address)

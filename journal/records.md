@@ -62,6 +62,8 @@ and the takeover that an empty folder inherits, and 0.6.0 needs answers to both.
 - **Notes made peers follow too soon.** A peer forgets a takeover when it follows a stand-in, and the stand-in had heard of that takeover from the greetings. Two seeded tests failed. An answer now reports the last move, and a peer remembers
   a displaced takeover for 4 s.
 - **The only member's nodes never met.** With a list they meet at the listed address. 23 of 600 seeds failed until they looked at the entrypoint.
+- **Only a member's record need be in its own book.** Seed 865, past the 600 that run by default, had an entrypoint with no live voter. Joiners got no record of it, and took themselves for the only member.
+- **A stalled member tells everyone that it is back.** It skips peers that have called it, and a peer's check of a note is such a call. Two of 150 peers stayed with the second node until that check looked again.
 - **A closed TCP port kept a moved node `joining`.** Now a note proves the key, so `a_moved_node_whose_port_opens_late_becomes_the_member` closes both ports.
 - **The list's tree would do.** A shorter stretch shifts all that follow it on the ring. Liars with 1% of the stake, who gave two nodes different uploads, changed the relays of 6,262 of 6,400 fragments.
   `Tree::steady` lays the ring out for equal uploads, and hands on only what a smaller one can't carry, so they now change about their own 1%. The price is that an upload over 10 Gbit/s brings no more duty.

@@ -141,7 +141,7 @@ enum Callee {
 
 impl Greeter {
     /// Answers a call for records.
-    pub(super) async fn serve_records(&self, connection: Connection) -> io::Result<()> {
+    pub(super) async fn serve_records(self: &Arc<Self>, connection: Connection) -> io::Result<()> {
         let (peer, from) = (connection.key, connection.ends.remote);
         let (mut sender, mut receiver) = connection.split::<Page, Query>();
         let page = self.answer_query(peer, from, &receiver.receive().await?.0).encode();
@@ -152,16 +152,26 @@ impl Greeter {
         }
     }
 
-    pub(super) fn answer_query(&self, peer: PublicKey, from: IpAddr, query: &Query) -> Page {
+    pub(super) fn answer_query(
+        self: &Arc<Self>,
+        peer: PublicKey,
+        from: IpAddr,
+        query: &Query,
+    ) -> Page {
         let records = self.admit_query(peer, query).map(|()| {
-            self.directory.own_record();
-            self.directory.state().book.page_for(query)
+            // A node that no peer has voted for yet must be in its own page, or the caller may find
+            // itself alone.
+            let own = self.directory.own_record().filter(|_| self.directory.is_joined());
+            self.directory.update_later(|state| {
+                own.inspect(|own| state.file_own_word(own));
+                state.book.page_for(query)
+            })
         });
         let (instance, is_joined) = (self.directory.state().instance, self.directory.is_joined());
         Page { instance, sees_you_at: from, is_joined, records }
     }
 
-    fn admit_query(&self, peer: PublicKey, query: &Query) -> Result<(), Denial> {
+    fn admit_query(self: &Arc<Self>, peer: PublicKey, query: &Query) -> Result<(), Denial> {
         {
             let state = self.directory.state();
             if state.membership.is_open() && state.membership.stakes.is_empty() {
@@ -173,7 +183,11 @@ impl Greeter {
         match query.record.as_ref().map(|it| self.take_own_word(peer, it)) {
             Some(Err(RecordError::Forged)) => Err(Denial::Forged),
             Some(Err(_)) => Err(Denial::Malformed),
-            _ => Ok(()),
+            Some(Ok(record)) => {
+                self.take_record_as_claim(&record);
+                Ok(())
+            }
+            None => Ok(()),
         }
     }
 

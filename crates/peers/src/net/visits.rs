@@ -247,10 +247,13 @@ impl Greeter {
         })
     }
 
-    fn take_record_as_claim(self: &Arc<Self>, record: &Record) {
+    pub(super) fn take_record_as_claim(self: &Arc<Self>, record: &Record) {
         let (peer, address) = (record.identity, record.contact.address);
         let claimed = Location { address, takeover: record.rank.takeover };
-        let is_news = self.directory.state().is_news(peer, address);
+        let is_news = {
+            let state = self.directory.state();
+            state.role != Role::Spare && state.is_news(peer, address)
+        };
         let mut visits = self.visits.lock();
         if is_news
             && !visits.checking.contains(&(peer, address))

@@ -389,3 +389,17 @@ async fn in_a_large_cluster_a_second_node_keeps_nothing_unless_the_member_has_go
         assert!(all_send_to(&world, (1, 1)), "{stall_ms} {is_outdated}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_node_that_joins_through_one_whose_only_peer_is_dead_is_not_alone() {
+    let mut world = World::open(&[1; 3], 20, rng());
+    [0, 1].into_iter().for_each(|member| world.start((member, LISTED)));
+    sleep(ms(1000)).await;
+    world.stop((1, LISTED));
+    sleep(DRAIN).await;
+    assert_eq!(world.role_names(0), ["joining"]);
+    world.start((2, LISTED));
+    let joiner = world.directory((2, LISTED)).unwrap();
+    joiner.until_joined().await;
+    assert!(joiner.sources().borrow().find(&key(0)).is_some());
+}

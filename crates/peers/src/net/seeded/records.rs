@@ -398,6 +398,8 @@ async fn a_node_that_joins_through_one_whose_only_peer_is_dead_is_not_alone() {
     world.stop((1, LISTED));
     sleep(DRAIN).await;
     assert_eq!(world.role_names(0), ["joining"]);
+    // A note would bring the entrypoint's record too.
+    world.network.lock().loss = 1.0;
     world.start((2, LISTED));
     let joiner = world.directory((2, LISTED)).unwrap();
     joiner.until_joined().await;

@@ -393,9 +393,9 @@ async fn in_a_large_cluster_a_second_node_keeps_nothing_unless_the_member_has_go
 #[tokio::test(start_paused = true)]
 async fn a_node_that_joins_through_one_whose_only_peer_is_dead_is_not_alone() {
     let mut world = World::open(&[1; 3], 20, rng());
-    [0, 1].into_iter().for_each(|member| world.start((member, LISTED)));
-    sleep(ms(1000)).await;
-    world.stop((1, LISTED));
+    world.start((0, LISTED));
+    let dead = record_of(1, (1, LISTED), 1);
+    world.directory((0, LISTED)).unwrap().state().take_record(dead.bytes()).unwrap();
     sleep(DRAIN).await;
     assert_eq!(world.role_names(0), ["joining"]);
     // A note would bring the entrypoint's record too.

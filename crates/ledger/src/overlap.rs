@@ -13,7 +13,8 @@ use keelway_log::Finished;
 const SLOW_SYNC: Duration = Duration::from_micros(1500);
 /// The time that a byte takes at 1 GB/s. A sync is not slow for being long by that much.
 const TIME_PER_BYTE: Duration = Duration::from_nanos(1);
-/// Overlapping stops when the syncs that took half as long again as a lone one outnumber the others by this.
+/// Overlapping stops when the syncs that took nearly twice as long as a lone one outnumber the others by this.
+/// Where one flush serves all who wait for it, a sync takes between once and twice as long, and overlapping gains.
 const MOST_SLOWED: u32 = 16;
 /// It is then tried again after so many syncs' time, so that failed tries delay far under 1% of sets.
 const SYNCS_UNTIL_NEXT_TRY: u32 = 10_000;
@@ -39,7 +40,7 @@ impl Overlap {
         self.usual_sync = averaged(self.usual_sync);
         if is_alone {
             self.lone_sync = averaged(self.lone_sync);
-        } else if sync_time <= self.lone_sync * 3 / 2 {
+        } else if sync_time <= self.lone_sync * 15 / 8 {
             self.slowed = self.slowed.saturating_sub(1);
         } else if self.slowed < MOST_SLOWED {
             self.slowed += 1;
@@ -94,6 +95,9 @@ mod tests {
             overlap.next_begin(5).is_some_and(|due| due < 2 * MS)
                 && overlap.next_begin(6).is_none()
         );
+
+        note(&mut overlap, 100, 10 * MS, 0, false);
+        assert!(overlap.next_begin(1).is_some(), "syncs that wait out the flush before their own");
 
         note(&mut overlap, 20, 12 * MS, 0, false);
         assert!(overlap.next_begin(1).is_none(), "a disk that takes writes in turn");

@@ -113,6 +113,11 @@ pub trait DiskFile: Send + Sync {
     }
     /// Makes all writes durable. Later reads give what the device holds.
     fn sync(&self) -> io::Result<()>;
+    /// Lengthens the file to `len` bytes, and takes the room for them. A real disk need not write them.
+    fn allocate(&self, len: u64) -> io::Result<()> {
+        let start = self.size()? / BLOCK_BYTES as u64 * BLOCK_BYTES as u64;
+        self.write(start, &Blocks::zeroed(len.saturating_sub(start) as usize))
+    }
     /// Cuts the file to `len` bytes.
     fn truncate(&self, len: u64) -> io::Result<()>;
 }

@@ -353,10 +353,6 @@ impl SegmentFile {
         Ok(CommitHead::parse(self.folder.secret, self.at(offset), &self.read(offset, BLOCK_BYTES)?))
     }
 
-    pub fn write(&self, offset: u64, blocks: &Blocks) -> Result<(), LogError> {
-        self.named("write", self.file.write(offset, blocks))
-    }
-
     pub fn write_durably(&self, offset: u32, blocks: &Blocks) -> Result<(), LogError> {
         self.named("write and sync", self.file.write_durably(offset.into(), blocks))
     }
@@ -376,6 +372,10 @@ impl SegmentFile {
 
     pub fn sync(&self) -> Result<(), LogError> {
         self.named("sync", self.file.sync())
+    }
+
+    pub fn allocate(&self, len: u64) -> Result<(), LogError> {
+        self.named("allocate", self.file.allocate(len))
     }
 
     pub fn truncate(&self, len: u64) -> Result<(), LogError> {

@@ -19,17 +19,7 @@ use crate::format::Extent;
 use crate::index::Index;
 use crate::room::Gauge;
 use crate::scan::{Scan, stored_index};
-use crate::{BLOCK_BYTES, Blocks, LogError, Options};
-
-/// Small enough that a commit hardly notices one such write ahead of it.
-const FILL_BYTES: u64 = 512 << 10;
-
-/// Leaves the disk to commits in between, and still fills at about twice the rate of full load.
-const FILL_PAUSE: Duration = Duration::from_millis(2);
-
-/// On a disk with little to spare, the pause is this many times as long as the write before it. The
-/// file is then only partly filled when it is needed, and commits and readers get the disk instead.
-const FILL_PAUSE_PER_WRITE: u32 = 4;
+use crate::{LogError, Options};
 
 /// Each removal takes two flushes of the disk, and commits wait behind those. So when many files must
 /// go, the pause after one is this many times as long as its removal.
@@ -43,8 +33,8 @@ pub enum Chore {
     RestoreIndex { segment: u64 },
     /// Removes segments, but keeps the first one's file as the spare if `reuse_as` is given.
     Retire { segments: Range<u64>, reuse_as: Option<u64> },
-    /// Makes the spare file. Writing it out in full saves each commit an update of the file system's journal.
-    Prepare { segment: u64, fill: bool },
+    /// Makes the spare file. Only in one that has its room can commits overlap.
+    Prepare { segment: u64, allocate: bool },
     /// Measures the disk's room. `log_bytes` is the size of all segments but the spare.
     Measure { log_bytes: u64, now: Duration },
 }
@@ -68,8 +58,9 @@ struct Work {
     segment_bytes: u64,
     chores: Mutex<VecDeque<Chore>>,
     spare: Mutex<Option<Spare>>,
-    /// Held while the spare is made or written to, and during no other chore.
-    making: Mutex<Making>,
+    /// The files below this one are the writer's, so a chore that comes late must leave them alone. It is
+    /// held while the spare is made, and during no other chore.
+    taken_below: Mutex<u64>,
     /// A trimmed segment whose file a full disk would not let go. Later ones must wait for it.
     unretired: Mutex<Option<u64>>,
     /// How many files have gone or been reused.
@@ -87,21 +78,6 @@ struct Worker {
     next_removal: Duration,
 }
 
-#[derive(Default)]
-struct Making {
-    /// The files below this one are the writer's, so a chore that comes late must leave them alone.
-    taken_below: u64,
-    filling: Option<Filling>,
-}
-
-/// A spare that is being written out.
-struct Filling {
-    /// With its size before.
-    spare: Spare,
-    offset: u64,
-    zeros: Blocks,
-}
-
 impl Keeper {
     pub fn new(
         folder: Folder,
@@ -115,7 +91,7 @@ impl Keeper {
             segment_bytes: options.segment_bytes,
             chores: Mutex::default(),
             spare: None.into(),
-            making: Mutex::default(),
+            taken_below: Mutex::default(),
             unretired: None.into(),
             retired: 0.into(),
             failure: None.into(),
@@ -140,7 +116,7 @@ impl Keeper {
         }
     }
 
-    /// Returns once no chore is left. A spare stays as far filled as it is.
+    /// Returns once no chore is left.
     pub fn finish(&mut self) {
         self.do_chores(false);
     }
@@ -150,8 +126,7 @@ impl Keeper {
         while worker.step(in_background).is_some() {}
     }
 
-    /// Hands over the file for `segment`, making it now if it was not prepared. Otherwise this waits
-    /// for one write of a filling at most.
+    /// Hands over the file for `segment`, making it now if it was not prepared.
     pub fn take_spare(&mut self, segment: u64) -> Result<Spare, LogError> {
         // One old file makes up for the new one. After the limit was lowered, thousands may wait to go.
         let retired = self.work.retired.load(SeqCst);
@@ -168,17 +143,17 @@ impl Keeper {
 
     /// Like [`Self::take_spare`], but it never waits. If the file is not there, it has it made.
     pub fn try_take_spare(&mut self, segment: u64) -> Option<Spare> {
-        let mut making = self.work.making.try_lock()?;
+        let mut taken_below = self.work.taken_below.try_lock()?;
         let Some(spare) = self.work.spare.lock().clone() else {
-            drop(making);
+            drop(taken_below);
             if self.asked_for.replace(segment) != Some(segment)
                 && self.work.folder.disk.allows_threads()
             {
-                self.assign(Chore::Prepare { segment, fill: false });
+                self.assign(Chore::Prepare { segment, allocate: false });
             }
             return None;
         };
-        Some(self.work.hand_over(spare, segment, &mut making))
+        Some(self.work.hand_over(spare, &mut taken_below))
     }
 
     /// Frees so much of the spare's end, unless that leaves under half a segment. Returns whether it did.
@@ -212,23 +187,17 @@ impl Drop for Keeper {
 }
 
 impl Worker {
-    /// Does one chore, or one write of a filling. Returns the pause before the next step, if any is left.
+    /// Does one chore. Returns the pause before the next step, if any is left.
     fn step(&mut self, in_background: bool) -> Option<Duration> {
         if self.work.failure.lock().is_some() {
             return None;
         }
-        let outcome = match self.work.go_on_filling(in_background) {
-            Some(outcome) => outcome,
-            None => {
-                if let Some(pause) = self.pause_before_removal().filter(|_| in_background) {
-                    return Some(pause);
-                }
-                let chore = self.work.chores.lock().pop_front()?;
-                self.run(chore).map(|()| Duration::ZERO)
-            }
-        };
-        match outcome {
-            Ok(pause) => return Some(pause),
+        if let Some(pause) = self.pause_before_removal().filter(|_| in_background) {
+            return Some(pause);
+        }
+        let chore = self.work.chores.lock().pop_front()?;
+        match self.run(chore) {
+            Ok(()) => {}
             // Damage is named to whoever reads that part.
             Err(LogError::Damaged { .. }) => {}
             Err(error) if error.is_temporary() => {}
@@ -276,18 +245,17 @@ impl Worker {
                 }
                 Ok(())
             }
-            Chore::Prepare { segment, fill } => {
-                let mut making = work.making.lock();
-                if segment < making.taken_below {
+            Chore::Prepare { segment, allocate } => {
+                let taken_below = work.taken_below.lock();
+                if segment < *taken_below {
                     return Ok(());
                 }
                 let spare = work.prepare(segment)?;
-                if fill && spare.size < work.segment_bytes {
-                    let offset = spare.size / BLOCK_BYTES as u64 * BLOCK_BYTES as u64;
-                    let zeros = Blocks::of_huge_page(FILL_BYTES as usize).swap_remove(0);
-                    making.filling = Some(Filling { spare, offset, zeros });
+                if allocate && spare.size < work.segment_bytes {
+                    work.allocate(spare)
+                } else {
+                    Ok(())
                 }
-                Ok(())
             }
         }
     }
@@ -306,41 +274,21 @@ impl Work {
     }
 
     fn take_spare(&self, segment: u64) -> Result<Spare, LogError> {
-        let mut making = self.making.lock();
-        Ok(self.hand_over(self.prepare(segment)?, segment, &mut making))
+        let mut taken_below = self.taken_below.lock();
+        Ok(self.hand_over(self.prepare(segment)?, &mut taken_below))
     }
 
-    fn hand_over(&self, Spare { file, size }: Spare, segment: u64, making: &mut Making) -> Spare {
-        // The first commit's sync covers the zeros.
-        let size = making.filling.take().map_or(size, |filling| filling.offset.max(size));
-        (making.taken_below, *self.spare.lock()) = (segment + 1, None);
-        Spare { file, size }
+    fn hand_over(&self, spare: Spare, taken_below: &mut u64) -> Spare {
+        (*taken_below, *self.spare.lock()) = (spare.file.segment + 1, None);
+        spare
     }
 
-    /// Makes the next write of the filling, if there is one, and returns the pause after it.
-    fn go_on_filling(&self, goes_on: bool) -> Option<Result<Duration, LogError>> {
-        let mut making = self.making.lock();
-        let filling = making.filling.as_mut()?;
-        let mut outcome = Ok(Duration::ZERO);
-        if goes_on && filling.offset < self.segment_bytes {
-            outcome = self.write_zeros(filling);
-            if outcome.is_ok() {
-                return Some(outcome);
-            }
-        }
-        let Spare { file, size } = making.filling.take()?.spare;
+    /// Zeros would make the first commits faster, and double the drive's wear. See journal/log-writes.md.
+    fn allocate(&self, Spare { file, size }: Spare) -> Result<(), LogError> {
+        let outcome = file.allocate(self.segment_bytes);
         // On a full disk, commits need the room more.
         let cut = if outcome.is_err() { file.truncate(size) } else { Ok(()) };
-        Some(cut.and_then(|()| file.sync()).and_then(|()| self.adopt(file)).and(outcome))
-    }
-
-    fn write_zeros(&self, filling: &mut Filling) -> Result<Duration, LogError> {
-        let (Filling { spare, offset, zeros }, disk) = (filling, &self.folder.disk);
-        zeros.reuse_for(FILL_BYTES.min(self.segment_bytes - *offset) as usize);
-        let began = disk.now();
-        spare.file.write(*offset, zeros)?;
-        *offset += zeros.len() as u64;
-        Ok(FILL_PAUSE.max((disk.now() - began) * FILL_PAUSE_PER_WRITE))
+        cut.and_then(|()| file.sync()).and_then(|()| self.adopt(file)).and(outcome)
     }
 
     fn write_index(&self, segment: u64, extent: Extent, index: &Index) -> Result<(), LogError> {
@@ -367,10 +315,9 @@ impl Work {
         for segment in first..segments.end {
             *self.unretired.lock() = Some(segment);
             // The writer may have made that file itself meanwhile.
-            let making = reuse_as.is_some().then(|| self.making.lock());
+            let taken_below = reuse_as.is_some().then(|| self.taken_below.lock());
             let is_free = |spare| {
-                making.as_ref().is_some_and(|it| spare >= it.taken_below)
-                    && self.spare.lock().is_none()
+                taken_below.as_deref().is_some_and(|&it| spare >= it) && self.spare.lock().is_none()
             };
             // Another user's file can be removed, but not written.
             let is_refused = || matches!(self.folder.segment(segment), Err(LogError::Io { .. }));
@@ -412,20 +359,18 @@ impl Work {
 
 #[cfg(test)]
 mod tests {
-    use std::sync::mpsc;
-
     use super::*;
-    use crate::SimDisk;
     use crate::folder::list_segments;
+    use crate::{BLOCK_BYTES, Blocks, SimDisk};
 
     #[test]
     fn a_chore_that_comes_after_its_file_was_taken_leaves_it_alone() {
         let disk = Arc::new(SimDisk::new(1).with_threads(|| Duration::ZERO));
         let folder = Folder::open_or_create(disk, 7).unwrap();
-        let (options, spare) = (Options::new(7, 64 * FILL_BYTES), folder.segment_or_create(1));
+        let (options, spare) = (Options::new(7, 32 << 20), folder.segment_or_create(1));
         let mut keeper = Keeper::new(folder.clone(), options, spare.ok()).unwrap();
         let mut busy_worker = keeper.worker.lock();
-        keeper.work.chores.lock().push_back(Chore::Prepare { segment: 1, fill: true });
+        keeper.work.chores.lock().push_back(Chore::Prepare { segment: 1, allocate: true });
         let taken = keeper.work.take_spare(1).unwrap();
         while busy_worker.step(true).is_some() {}
         drop(busy_worker);
@@ -455,12 +400,13 @@ mod tests {
     fn a_file_that_waits_to_go_becomes_the_next_spare() {
         let folder = Folder::open_or_create(Arc::new(SimDisk::new(1)), 7).unwrap();
         let block = Blocks::zeroed(BLOCK_BYTES);
-        (0..10).for_each(|it| folder.segment_or_create(it).unwrap().write(0, &block).unwrap());
+        (0..10)
+            .for_each(|it| folder.segment_or_create(it).unwrap().write_durably(0, &block).unwrap());
         let mut keeper = Keeper::new(folder.clone(), Options::new(7, 1 << 20), None).unwrap();
         let trim = |it| Chore::Retire { segments: it..it + 1, reuse_as: None };
         keeper.work.chores.lock().extend((0..8).map(trim));
         assert_eq!(keeper.take_spare(10).unwrap().size, BLOCK_BYTES as u64);
-        keeper.assign(Chore::Prepare { segment: 11, fill: false });
+        keeper.assign(Chore::Prepare { segment: 11, allocate: false });
         assert_eq!(keeper.spare_bytes(), BLOCK_BYTES as u64);
         assert_eq!(list_segments(&*folder.disk).unwrap(), [8, 9, 10, 11]);
     }
@@ -480,28 +426,5 @@ mod tests {
         assert_eq!(list_segments(&*folder.disk).unwrap(), [1, 2, 3]);
         keeper.finish();
         assert_eq!(list_segments(&*folder.disk).unwrap(), [3]);
-    }
-
-    #[test]
-    fn the_pause_after_a_stalled_write_holds_up_neither_the_writer_nor_a_stop() {
-        let ends: [fn(Keeper); 2] = [|mut keeper| _ = keeper.take_spare(1).unwrap(), drop];
-        for end in ends {
-            // An hour passes between any two readings of the clock.
-            let mut hours = (0..).map(Duration::from_hours);
-            let disk = Arc::new(SimDisk::new(1).with_threads(move || hours.next().unwrap()));
-            let folder = Folder::open_or_create(disk, 7).unwrap();
-            let options = Options::new(7, 64 * FILL_BYTES);
-            let mut keeper = Keeper::new(folder.clone(), options, None).unwrap();
-            keeper.assign(Chore::Prepare { segment: 1, fill: true });
-            while !folder.segment(1).is_ok_and(|file| file.size().unwrap() > 0) {
-                std::thread::yield_now();
-            }
-            let (ended, has_ended) = mpsc::channel();
-            std::thread::spawn(move || {
-                end(keeper);
-                ended.send(())
-            });
-            has_ended.recv_timeout(Duration::from_secs(10)).expect("it waits out the pause");
-        }
     }
 }

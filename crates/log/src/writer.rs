@@ -1,8 +1,7 @@
 //! The one writer of a log.
 //!
 //! A commit is one durable write of whole blocks that no earlier commit uses. Once the log has
-//! wrapped, or while it is written fast, those blocks are already allocated, so the file system
-//! has nothing of its own to sync.
+//! wrapped, those blocks have been written before, so the file system has nothing of its own to sync.
 //!
 //! Every commit [begins](Log::begin_commit), is written by any thread, and [finishes](Log::finish_commit).
 //! In between it is *in flight*. Several may be, and their writes may end in any order, but readers
@@ -28,19 +27,16 @@ use crate::sealed_sizes::SealedSizes;
 use crate::witness::{Ring, RingShape, Syncs};
 use crate::{BLOCK_BYTES, Blocks, Disk, LogError, LogReader, Options, Position, WriteError};
 
-/// The next file is written out in advance if an eighth of a segment fills this quickly.
+/// The next file gets its room in advance if an eighth of a segment fills this quickly.
 const BUSY_PERIOD: Duration = Duration::from_secs(2);
-
-/// A filling can't keep ahead of a log that takes over 250 MB/s, and would only delay its commits.
-const FILL_TIME_PER_BYTE: Duration = Duration::from_nanos(4);
 
 const MEASURE_AMPLE_ROOM_EVERY: Duration = Duration::from_secs(3);
 
 /// A larger buffer is given back after its commit.
 const KEPT_BUFFER_BYTES: usize = 4 << 20;
 
-/// No further commit begins while this much is in flight. It is 20 ms of full load.
-const MOST_BYTES_IN_FLIGHT: usize = 2 << 20;
+/// No further commit begins while this much is in flight. It is 20 ms of peak load.
+const MOST_BYTES_IN_FLIGHT: usize = 4 << 20;
 
 /// What a full disk is given for a new `identity`, at each try. A file system needs room of its own too.
 const ROOM_FOR_IDENTITY_BYTES: u64 = 48 << 10;
@@ -123,7 +119,7 @@ impl Segment {
 enum SparePlan {
     Nothing,
     Named,
-    Filled,
+    Allocated,
 }
 
 /// A commit that readers can't see yet.
@@ -468,7 +464,7 @@ impl Log {
             let index_bytes = Index::default().stored_bytes() as u32;
             let lap = (self.folder.disk.now(), 0);
             // Until this segment has a durable commit, no file may be made for the next.
-            self.spare = SparePlan::Filled;
+            self.spare = SparePlan::Allocated;
             self.newest.replace(Segment { base, end: 0, index_bytes, ring: None, lap })
         });
         let newest = self.newest.as_mut().expect("the records have a segment");
@@ -525,19 +521,16 @@ impl Log {
         let now = self.folder.disk.now();
         let lap_time = now.saturating_sub(newest.lap.0);
         let is_busy = lap_time < BUSY_PERIOD;
-        let is_outrun = self.folder.disk.allows_threads()
-            && lap_time < FILL_TIME_PER_BYTE * (newest.end - newest.lap.1);
         newest.lap = (now, newest.end);
         let segment = newest.base.file.segment + 1;
         if is_busy && self.in_flight.is_empty() {
             self.reserve_buffer();
         }
-        let fill = is_busy && !is_outrun;
-        let plan = if fill { SparePlan::Filled } else { SparePlan::Named };
+        let plan = if is_busy { SparePlan::Allocated } else { SparePlan::Named };
         // While a trim is due, the trimmed file will be the spare.
         if plan > self.spare && !self.is_over_limit() {
             self.spare = plan;
-            self.keeper.assign(Chore::Prepare { segment, fill });
+            self.keeper.assign(Chore::Prepare { segment, allocate: is_busy });
         }
     }
 

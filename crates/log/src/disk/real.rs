@@ -437,6 +437,15 @@ impl DiskFile for RealFile {
         Ok(rustix::fs::fadvise(&self.file, 0, None, Advice::DontNeed)?)
     }
 
+    /// Where the file system can't do that, the file stays as it is, and commits lengthen it.
+    fn allocate(&self, len: u64) -> io::Result<()> {
+        let allocate = || rustix::fs::fallocate(&self.file, FallocateFlags::empty(), 0, len);
+        match rustix::io::retry_on_intr(allocate) {
+            Err(Errno::OPNOTSUPP | Errno::NOSYS | Errno::INVAL | Errno::PERM) => Ok(()),
+            outcome => Ok(outcome?),
+        }
+    }
+
     fn truncate(&self, len: u64) -> io::Result<()> {
         self.file.set_len(len)
     }

@@ -123,6 +123,10 @@ impl DiskFile for SlowFile {
         self.0.sync()
     }
 
+    fn allocate(&self, len: u64) -> io::Result<()> {
+        self.0.allocate(len)
+    }
+
     fn truncate(&self, len: u64) -> io::Result<()> {
         self.0.truncate(len)
     }

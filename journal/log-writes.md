@@ -70,3 +70,19 @@ writer wakes the thread.
 
 `fallocate` in place of zeros: the first write to such an extent still updates the file system's metadata.
 io_uring: a group commit has one write in flight anyway.
+
+## Without zeros
+
+Filling wrote each byte twice until the log wrapped, and an archive's log hardly ever does. It also could not keep ahead of over 250 MB/s. These are three rounds on an idle 32-core VM, with ext4 without a journal, [one sync](one-sync.md) and a young log. Times are in ms.
+
+| New files | Full load: p50 | p99 | Bytes written for each byte | Peak load: p99 | 10 ms flushes: p99 |
+| --- | --- | --- | --- | --- | --- |
+| 0.6.0: zeros, and two syncs | 1.09–1.28 | 2.0–2.5 | 2.2–2.3 | 9.2–18.4 | 63–65 |
+| Zeros | 0.75–0.88 | 1.9–2.8 | 2.35 | 6.0–6.8 | 35–37 |
+| Empty, so that commits lengthen them | 1.12–1.31 | 2.0–2.3 | 1.13–1.15 | | |
+| **`fallocate`** | 1.18–1.28 | 2.0–2.4 | 1.12–1.13 | 4.9–7.7 | 39–40 |
+
+This is a real trade-off. Without zeros, each sync also writes the file's extents, which costs 0.4 ms at the median and gives back all that one sync gained there. But p99 is no worse, since the zeros were in the commits' way.
+We chose half the wear, and 90 lines fewer. `fallocate` beats empty files only in that commits can overlap in them. The variants are in the commit "Try writing each commit twice, writes in turn, and new files without zeros".
+
+`FALLOC_FL_WRITE_ZEROES` of Linux 6.17 should give both gains on an NVMe drive. No drive at hand supports it, so it was not tried.

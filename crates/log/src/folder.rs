@@ -32,7 +32,8 @@ fn segment_number(name: &str) -> Option<u32> {
 
 /// Whether a log keeps a file of this name. Its folder may hold others, such as `lost+found`.
 pub fn is_log_file(name: &str) -> bool {
-    [IDENTITY, UNFINISHED_IDENTITY, PEAK, receipts::NAME, torn::NAME].contains(&name)
+    [IDENTITY, UNFINISHED_IDENTITY, PEAK, receipts::NAME, torn::NAME, torn::UNFINISHED_NAME]
+        .contains(&name)
         || segment_number(name).is_some()
 }
 
@@ -184,20 +185,25 @@ impl Folder {
     }
 
     pub fn save_identity(&mut self) -> Result<(), LogError> {
-        let Self { ref disk, chain_version, secret, .. } = *self;
+        let Self { chain_version, secret, .. } = *self;
         let mut block = Blocks::zeroed(BLOCK_BYTES);
         put(
             &Identity { magic: MAGIC, format_version: FORMAT_VERSION, chain_version, secret },
             &mut block[SUM_BYTES..],
         );
         Secret(0).seal(Position::default(), &mut block);
-        disk.open_or_create(UNFINISHED_IDENTITY)
-            .and_then(|file| file.write_durably(0, &block))
-            .and_then(|()| disk.rename(UNFINISHED_IDENTITY, IDENTITY))
-            .map_err(failed(&**disk, "write", IDENTITY))?;
-        self.sync()?;
+        self.replace(IDENTITY, UNFINISHED_IDENTITY, &block)?;
         self.lacks_identity = false;
         Ok(())
+    }
+
+    /// Gives a file new contents in one durable step, by way of a second name.
+    pub fn replace(&self, name: &str, unfinished: &str, blocks: &Blocks) -> Result<(), LogError> {
+        (self.disk.open_or_create(unfinished))
+            .and_then(|file| file.write_durably(0, blocks))
+            .and_then(|()| self.disk.rename(unfinished, name))
+            .map_err(failed(&*self.disk, "write", name))?;
+        self.sync()
     }
 
     /// The largest that the log has been, or 0 if that was never saved or can't be read.

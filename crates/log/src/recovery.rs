@@ -21,7 +21,7 @@ pub struct Found {
     /// The next segment's file, if it is there.
     pub spare: Option<SegmentFile>,
     pub has_receipts: bool,
-    /// The records whose blobs it has found torn.
+    /// The records whose blobs may be torn.
     pub torn_blobs: Vec<Position>,
 }
 
@@ -39,6 +39,7 @@ pub fn recover(folder: &Folder, access: Access) -> Result<Found, LogError> {
     let mut unstarted = Vec::new();
     let (mut newest, mut torn) = (None, Vec::new());
     let (mut stale, mut mends, mut put_back) = (Vec::new(), Vec::new(), Vec::new());
+    let mut torn_blobs = Vec::new();
     let open = |segment: u32| {
         let file = folder.segment(segment.into())?;
         // A killed process leaves writes that can be read, and that a power cut would still take.
@@ -60,10 +61,14 @@ pub fn recover(folder: &Folder, access: Access) -> Result<Found, LogError> {
             let mut earlier = Scan::of_newest(&earlier_file, &receipts)?;
             match earlier.end < scan.previous_end {
                 true => scan.discard()?,
-                false => put_back.extend(earlier.take_put_back()),
+                false => {
+                    put_back.extend(earlier.take_put_back());
+                    torn_blobs.append(&mut earlier.called_torn);
+                }
             }
         }
         put_back.extend(scan.take_put_back());
+        torn_blobs.append(&mut scan.called_torn);
         for offset in scan.stale_witnesses() {
             match offset < scan.end {
                 true => mends.push((file.at(offset), vec![0; BLOCK_BYTES].into())),
@@ -139,7 +144,7 @@ pub fn recover(folder: &Folder, access: Access) -> Result<Found, LogError> {
         }
         torn.iter().try_for_each(|(file, offset)| erase_torn_commit(file, *offset))?;
     }
-    let torn_blobs = put_back.iter().flat_map(|it| it.torn.clone()).collect();
+    torn_blobs.extend(put_back.iter().flat_map(|it| &it.torn));
     folder.mends.add(put_back.into_iter().flat_map(|it| it.blocks).chain(mends));
     Ok(Found { oldest, newest, spare, has_receipts: receipts.has_file(), torn_blobs })
 }

@@ -63,6 +63,8 @@ pub struct Scan<'a> {
     put_back: Vec<PutBack>,
     /// The records of the commit that was last read whose blobs fail their checksums, unless they are called torn.
     bad_blobs: Vec<u32>,
+    /// The records that an earlier start has called torn.
+    pub called_torn: Vec<Position>,
     /// Where the commits with a receipt start.
     with_receipt: Vec<u32>,
     /// Whether the commit that was last read has a witness, a receipt or an unreadable block.
@@ -156,6 +158,7 @@ impl<'a> Scan<'a> {
             puts_back: false,
             put_back: Vec::new(),
             bad_blobs: Vec::new(),
+            called_torn: Vec::new(),
             with_receipt: Vec::new(),
             may_be_whole: false,
         })
@@ -356,8 +359,10 @@ impl<'a> Scan<'a> {
                 }
                 continue;
             }
-            if record.kind != RecordKind::Torn && !record.matches(secret, position, blob) {
-                self.bad_blobs.push(position.offset());
+            match record.kind {
+                RecordKind::Torn => self.called_torn.push(position),
+                _ if record.matches(secret, position, blob) => {}
+                _ => self.bad_blobs.push(position.offset()),
             }
             let is_checkpoint = position.offset() as usize == COMMIT_HEAD_BYTES;
             if is_checkpoint {

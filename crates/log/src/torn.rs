@@ -1,8 +1,8 @@
 //! Torn blobs: those that a start found faulty when it put a commit back from its witness.
 //!
 //! Their records stay, and reading such a blob gives [`LogError::Torn`] until someone
-//! [restores](LogReader::restore) it. The file `torn` lists them for later starts. It is only a hint, since
-//! a read finds them too.
+//! [restores](LogReader::restore) it. The file `torn` lists them for later starts, and is written before any commit
+//! vouches for theirs. If that file is lost, a read still finds each.
 
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
@@ -16,6 +16,7 @@ use crate::witness::KEPT_BLOB_BYTES;
 use crate::{BLOCK_BYTES, Blocks, Entry, LogError, LogReader, MAX_META_BYTES, Position};
 
 pub const NAME: &str = "torn";
+pub const UNFINISHED_NAME: &str = "torn.new";
 
 #[derive(Default)]
 pub struct Torn {
@@ -83,7 +84,8 @@ impl LogReader {
     pub fn give_up_torn(&self, position: Position) {
         self.folder().torn.known.lock().remove(&position);
         self.folder().torn.restored.fetch_add(1, SeqCst);
-        self.save_torn();
+        // If this fails, the next start only lists it again.
+        _ = self.save_torn();
     }
 
     /// Lists which of the saved blobs and the `found` ones are torn. Returns whether the saved list is out of date.
@@ -93,21 +95,17 @@ impl LogReader {
         !self.torn().iter().map(|entry| entry.position).eq(saved)
     }
 
-    /// A full disk must not keep a log from opening, so this may fail.
-    pub(crate) fn save_torn(&self) {
+    pub(crate) fn save_torn(&self) -> Result<(), LogError> {
         let (folder, positions) = (self.folder(), self.torn().into_iter().map(|it| it.position));
         let positions = Vec::from_iter(positions);
         if positions.is_empty() {
             _ = folder.disk.remove(NAME);
-            return;
+            return Ok(());
         }
         let frame = borsh::to_vec(&(0_u64, positions)).expect("memory takes any write");
         let mut blocks = Blocks::holding(&frame);
         folder.secret.seal(Position::default(), &mut blocks[..frame.len()]);
-        let written = folder.disk.open_or_create(NAME).and_then(|it| it.write_durably(0, &blocks));
-        if let Err(error) = written.and_then(|()| folder.disk.sync_folder()) {
-            tracing::warn!(%error, "the list of torn records can't be saved");
-        }
+        folder.replace(NAME, UNFINISHED_NAME, &blocks)
     }
 }
 

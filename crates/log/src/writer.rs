@@ -38,8 +38,8 @@ const KEPT_BUFFER_BYTES: usize = 4 << 20;
 /// No further commit begins while this much is in flight. It is 20 ms of peak load.
 const MOST_BYTES_IN_FLIGHT: usize = 4 << 20;
 
-/// What a full disk is given for a new `identity`, at each try. A file system needs room of its own too.
-const ROOM_FOR_IDENTITY_BYTES: u64 = 48 << 10;
+/// What a full disk is given for a small file, at each try. A file system needs room of its own too.
+const ROOM_FOR_SMALL_FILE_BYTES: u64 = 48 << 10;
 
 /// A log that is open for writing.
 pub struct Log {
@@ -61,6 +61,8 @@ pub struct Log {
     syncs: Option<Syncs>,
     /// Whether the file of format 3 is still there.
     has_receipts: bool,
+    /// Whether the file that lists torn blobs is out of date.
+    lacks_torn_list: bool,
     /// The next commit.
     pending: Records,
     /// The commits after it, if it has been closed. Records join the last.
@@ -180,6 +182,7 @@ impl Log {
             checkpoint_bytes: 0,
             syncs: None,
             has_receipts: found.has_receipts,
+            lacks_torn_list: false,
             pending: Records::starting_at(start),
             waiting: VecDeque::new(),
             in_flight: VecDeque::new(),
@@ -190,9 +193,7 @@ impl Log {
             measured_at: Duration::ZERO,
             failure: None,
         };
-        if log.reader.find_torn(found.torn_blobs) {
-            log.reader.save_torn();
-        }
+        log.lacks_torn_list = log.reader.find_torn(found.torn_blobs);
         log.measure_room(Duration::ZERO);
         log.keeper.finish();
         if !log.sealed_sizes.is_empty() {
@@ -412,14 +413,24 @@ impl Log {
         self.pending.bytes > 0 && self.pending.start.offset() == 0
     }
 
+    /// Writes the files that a run's first commit needs.
+    fn write_small_files(&mut self) -> Result<(), LogError> {
+        if self.folder.lacks_identity {
+            self.folder.save_identity()?;
+        }
+        if self.lacks_torn_list {
+            self.reader.save_torn()?;
+            self.lacks_torn_list = false;
+        }
+        Ok(())
+    }
+
     /// Makes the files ready for the pending records, and returns what their commit's head says of earlier ones.
     fn prepare_pending(&mut self) -> Result<Extent, LogError> {
         let start = self.pending.start;
         // A log that lives by reusing its files has no other room to give.
-        while self.folder.lacks_identity
-            && let Err(error) = self.folder.save_identity()
-        {
-            if !error.is_full() || !self.keeper.shorten_spare(ROOM_FOR_IDENTITY_BYTES)? {
+        while let Err(error) = self.write_small_files() {
+            if !error.is_full() || !self.keeper.shorten_spare(ROOM_FOR_SMALL_FILE_BYTES)? {
                 return Err(error);
             }
         }

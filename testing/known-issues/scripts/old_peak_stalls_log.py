@@ -38,7 +38,7 @@ async def case(net):
             block.forget()
 
     asyncio.ensure_future(lead())
-    assert await until(lambda: len(os.listdir(node.data / "log")) > 46, 110)
+    assert await until(lambda: len(list(node.data.glob("log/*.segment"))) >= 44, 110)
     sets = 600
     await node.stop(signal.SIGTERM)
     await node.start(log_limit="560MiB" if opt("control", 0) else "400MiB")

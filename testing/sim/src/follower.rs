@@ -322,6 +322,8 @@ impl Follower {
         }
         at.truth.check_block(&whole)?;
         let is_durable = node.history.block_id(slot) == Some(id) || node.history.has_rotted;
+        let is_torn = node.history.is_torn(slot);
+        ensure!(!is_torn || self.fetched.contains(&name), "a block came with a torn set");
         ensure!(is_durable || self.fetched.contains(&name), "a block came before its sync");
         at.tally.note(match self.fetched.contains(&name) {
             true => "follower got a fetched ancestor",

@@ -11,7 +11,7 @@ use keelway_log::LogReader;
 use keelway_stream::Kind;
 use keelway_stream::proto::{Block, DroppedSet, Late, Overload};
 use keelway_testnet::traffic::SignedBlock;
-use keelway_types::{ConflictKind, DropReason, Event, Record};
+use keelway_types::{Claim, ConflictKind, DropReason, Event, Record};
 
 use crate::Tally;
 
@@ -25,7 +25,7 @@ pub(crate) struct History {
     /// The segment that has each set.
     roots: BTreeMap<Root, u64>,
     /// The sets among those whose bytes a power cut has torn, and that have not come back.
-    torn: BTreeMap<keelway_log::Position, Root>,
+    torn: BTreeMap<keelway_log::Position, Claim>,
     /// The slots that have had one.
     pub torn_slots: BTreeSet<u64>,
     started_in: Option<u64>,
@@ -72,8 +72,8 @@ impl History {
                 self.roots.insert(set.claim.root, position.segment());
             }
             Record::LateSet { set, logged_at } => {
-                self.torn.retain(|&at, root| {
-                    *root != set.claim.root || at == logged_at.unwrap_or(position)
+                self.torn.retain(|&at, torn| {
+                    torn.root != set.claim.root || at == logged_at.unwrap_or(position)
                 });
                 self.roots.insert(set.claim.root, logged_at.unwrap_or(position).segment());
             }
@@ -113,7 +113,7 @@ impl History {
 
     fn note_torn(&mut self, log: &LogReader, tally: &mut Tally) -> Result<()> {
         for (position, claim) in torn_sets(log) {
-            if self.torn.insert(position, claim.root).is_none() {
+            if self.torn.insert(position, claim).is_none() {
                 ensure!(position >= self.read_to, "a set that had been durable is called torn");
                 self.torn_slots.insert(claim.key.slot);
                 tally.note("set torn by a power cut");
@@ -127,6 +127,11 @@ impl History {
         let is_listed = |position| log.torn().iter().any(|it| it.position == position);
         let restored = self.torn.extract_if(.., |&at, _| !is_listed(at) && log.blob(at).is_ok());
         restored.for_each(|_| tally.note("torn set restored"));
+    }
+
+    /// Whether the log still lacks a set of the slot.
+    pub fn is_torn(&self, slot: u64) -> bool {
+        self.torn.values().any(|claim| claim.key.slot == slot)
     }
 
     /// Whether consumers may get events of their own for a torn set.
@@ -234,7 +239,7 @@ impl History {
     }
 
     pub fn has_logged(&self, root: &Root) -> bool {
-        self.roots.contains_key(root) && !self.torn.values().any(|torn| torn == root)
+        self.roots.contains_key(root) && !self.torn.values().any(|torn| torn.root == *root)
     }
 
     /// Whether these segments have every set of the block.

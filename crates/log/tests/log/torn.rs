@@ -106,7 +106,24 @@ fn a_torn_blob_stays_listed_through_later_segments_and_starts() {
     reader.check_segment(0).unwrap();
     assert!(reader.restore(it.set, SET).unwrap());
     it.disk.power_loss();
-    assert!(open(&it.disk).unwrap().reader().torn().is_empty() && it.disk.open("torn").is_err());
+    let mut log = start(&it.disk);
+    log.seal().unwrap();
+    assert!(log.reader().torn().is_empty() && it.disk.open("torn").is_err());
+}
+
+#[test]
+fn a_torn_blob_stays_listed_whatever_befalls_the_start_that_found_it() {
+    for steps in 0..16 {
+        let it = crashed(0);
+        it.lose_commit();
+        let mut log = start(&it.disk);
+        it.disk.set_capacity(Some(it.disk.used_bytes()).filter(|_| steps == 15));
+        it.disk.crash_after(steps);
+        log.start_segment("checkpoint".into());
+        _ = log.commit();
+        it.disk.power_loss();
+        it.assert_lacks_only_the_set(&open(&it.disk).unwrap().reader());
+    }
 }
 
 #[test]

@@ -15,7 +15,7 @@ use super::backlog::Backlog;
 use super::gate::{Fit, Gate};
 use super::version::{Ancestor, range_of, tolerate_loss};
 use crate::Polled;
-use crate::archive::Archive;
+use crate::archive::{Archive, has_torn_set};
 use crate::fault::Fault;
 use crate::select::bytes_of;
 
@@ -294,7 +294,7 @@ impl Following {
             Event::Block { slot, id, parent_slot, parent_id, bytes, .. } => {
                 let (id, parent_id) = (bytes_of(id), bytes_of(parent_id));
                 let block = proto::Block { slot, id, parent_slot, parent_id, bytes };
-                if backlog.bars(slot) || !gate.offer_block(block, now) {
+                if backlog.bars(slot) || has_torn_set(log, slot) || !gate.offer_block(block, now) {
                     backlog.add_old(slot);
                 }
             }

@@ -4,12 +4,10 @@ use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
 use keelway_fragment::{Root, WholeSet};
-use keelway_ledger::torn_sets;
 use keelway_proto::{Begun, Block, BlockName, Range, Refusal, SetEnd};
-use keelway_types::Claim;
 
 use super::gate::{Gate, root_of};
-use crate::archive::{Archive, ArchivedSet, Ending, Holdings};
+use crate::archive::{Archive, ArchivedSet, Ending, Holdings, has_torn_set};
 use crate::fault::Fault;
 use crate::select::{DIVERGED, LOST, bytes_of};
 
@@ -56,6 +54,12 @@ impl Version {
             end = if is_next { set.end() } else { end };
             is_next
         });
+        // An early follower may have had the torn set, but that does not make it durable. The slot is given again
+        // from its start once the set has come back.
+        if has_torn_set(archive.reader(), slot) {
+            gate.abandon(slot, LOST);
+            return Ok(None);
+        }
         let mut block = block_of(slot, held);
         let begun = gate.has().begun(slot);
         let has_news = match block {
@@ -68,11 +72,6 @@ impl Version {
         let had = begun.map_or(Ok(0), |begun| count_had(archive, &sets, begun))?;
         if had == 0 {
             gate.abandon(slot, DIVERGED);
-        }
-        // It is given again from its start once the set has come back.
-        if sets[had..].iter().any(|set| is_torn(archive, set)) {
-            gate.abandon(slot, LOST);
-            return Ok(None);
         }
         let counts_bytes = block.is_some() && sets.len() < logged;
         match &mut block {
@@ -194,17 +193,8 @@ fn count_had(archive: &Archive, sets: &[ArchivedSet], begun: Begun) -> Result<us
     let Some(last) = sets.iter().position(|set| set.end() == begun.next_index) else {
         return Ok(0);
     };
-    if is_torn(archive, &sets[last]) {
-        let is_had =
-            |(at, claim): (_, Claim)| at == sets[last].position && claim.root == begun.last_root;
-        return Ok(if torn_sets(archive.reader()).any(is_had) { last + 1 } else { 0 });
-    }
     let set = archive.read_sets(vec![sets[last]]).next().transpose()?;
     Ok(if set.is_some_and(|set| *set.root() == begun.last_root) { last + 1 } else { 0 })
-}
-
-fn is_torn(archive: &Archive, set: &ArchivedSet) -> bool {
-    archive.reader().torn().iter().any(|entry| entry.position == set.position)
 }
 
 pub(super) fn range_of(set: &WholeSet) -> Range {

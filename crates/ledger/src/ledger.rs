@@ -85,10 +85,6 @@ impl Journal {
         let (appended, signers, previews) = Default::default();
         Self { log, appended, signers, previews, has_new_range: false, last_urgent: None }
     }
-
-    fn torn_slots(&self) -> SlotSet {
-        torn_sets(&self.log.reader()).map(|(_, claim)| claim.key.slot).collect()
-    }
 }
 
 impl Store for Journal {
@@ -118,9 +114,12 @@ impl Store for Journal {
         self.log.blob(position).ok()
     }
 
-    fn restore(&mut self, set: &WholeSet) -> SlotSet {
+    fn torn_slots(&self) -> SlotSet {
+        torn_sets(&self.log.reader()).map(|(_, claim)| claim.key.slot).collect()
+    }
+
+    fn restore(&mut self, set: &WholeSet) {
         torn::restore(&self.log.reader(), set);
-        self.torn_slots()
     }
 
     fn is_signed(&self, position: Position, is_whole: bool) -> bool {

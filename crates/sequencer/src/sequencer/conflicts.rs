@@ -123,7 +123,8 @@ impl Sequencer {
                 fragments.extend(self.witnesses(key, turn.store));
             }
             fragments = pick_proof(kind, key.slot, &fragments);
-            if fragments.is_empty() && self.torn.contains(key.slot) {
+            // That read may have been the first to find the set torn.
+            if fragments.is_empty() && turn.store.torn_slots().contains(key.slot) {
                 return self.park(key.slot, turn);
             }
         }

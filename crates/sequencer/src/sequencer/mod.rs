@@ -69,10 +69,13 @@ pub trait Store {
     /// An earlier record's blob. `None` if it can't be read.
     fn blob(&self, position: Position) -> Option<Bytes>;
 
-    /// Writes the set's bytes back if its record lacks them. Returns the slots that still have such records.
-    fn restore(&mut self, _set: &WholeSet) -> SlotSet {
+    /// The slots with a set whose record is known to lack its bytes.
+    fn torn_slots(&self) -> SlotSet {
         SlotSet::default()
     }
+
+    /// Writes the set's bytes back if its record lacks them.
+    fn restore(&mut self, _set: &WholeSet) {}
 
     /// False if another key than its slot's leader signed that record's whole set, or its fragments.
     fn is_signed(&self, _position: Position, _is_whole: bool) -> bool {

@@ -33,6 +33,7 @@ impl Sequencer {
     /// The slot has broken a rule, and only a torn set could prove that. It delivers nothing until it is whole, and is
     /// then checked again.
     pub(super) fn park(&mut self, slot: u64, turn: &mut Turn<'_>) {
+        self.torn.insert(slot);
         if !self.parked.contains(&slot) {
             self.append(Record::Parked { slot }, Bytes::new(), turn);
         }
@@ -87,7 +88,8 @@ impl Sequencer {
 
     pub(super) fn restore_if_torn(&mut self, set: &WholeSet, turn: &mut Turn<'_>) {
         if self.torn.contains(set.key().slot) {
-            self.note_torn(turn.store.restore(set));
+            turn.store.restore(set);
+            self.note_torn(turn.store.torn_slots());
         }
     }
 }

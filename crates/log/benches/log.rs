@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use clap::{Parser, ValueEnum};
-use keelway_log::{Log, LogError, LogReader, Options, Position, RealDisk};
+use keelway_log::{Log, LogError, LogReader, Options, Position, RealDisk, Syncs};
 use rand::Rng;
 use rustix::time::{ClockId, clock_gettime};
 
@@ -58,6 +58,7 @@ fn main() -> Result<(), LogError> {
     let disk = RealDisk::open(&args.folder)?;
     let options = Options::new(1, args.limit_mib << 20);
     let mut log = Log::open(Arc::new(if args.buffered { disk.buffered() } else { disk }), options)?;
+    log.write_witnesses(Syncs::One);
     let reader = log.reader();
     println!("opened {} segments in {:.1?}", reader.segments().count(), started.elapsed());
     if let Task::Reopen = args.task {
@@ -87,7 +88,7 @@ fn commit(log: &mut Log, sets: u32, blob: &Bytes) -> Result<(), LogError> {
         log.start_segment(Bytes::new());
     }
     for _ in 0..sets {
-        log.append(&SET_META, blob.clone());
+        log.append_replaceable(&SET_META, blob.clone());
         log.append(&RANGE_META, Bytes::new());
     }
     log.commit()?;

@@ -4,14 +4,15 @@
 //! [restores](LogReader::restore) it. The file `torn` lists them for later starts, and is written before any commit
 //! vouches for theirs. If that file is lost, a read still finds each.
 
-use std::collections::BTreeMap;
-use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 
+use borsh::BorshDeserialize;
 use bytes::Bytes;
 use parking_lot::Mutex;
 
 use crate::folder::Folder;
-use crate::format::{RECORD_HEAD_BYTES, RecordHead, SUM_BYTES};
+use crate::format::{RECORD_HEAD_BYTES, RecordHead};
 use crate::witness::KEPT_BLOB_BYTES;
 use crate::{BLOCK_BYTES, Blocks, Entry, LogError, LogReader, MAX_META_BYTES, Position};
 
@@ -22,12 +23,18 @@ pub const UNFINISHED_NAME: &str = "torn.new";
 pub struct Torn {
     /// Each record's meta.
     known: Mutex<BTreeMap<Position, Bytes>>,
+    /// These stay torn, and are never listed again.
+    given_up: Mutex<BTreeSet<Position>>,
     restored: AtomicU64,
+    /// Whether the file is out of date.
+    is_unsaved: AtomicBool,
 }
 
 impl Torn {
     pub fn note(&self, position: Position, meta: &[u8]) {
-        self.known.lock().insert(position, Bytes::copy_from_slice(meta));
+        if !self.given_up.lock().contains(&position) {
+            self.known.lock().insert(position, Bytes::copy_from_slice(meta));
+        }
     }
 }
 
@@ -80,40 +87,57 @@ impl LogReader {
         Ok(true)
     }
 
-    /// Takes a torn blob that nobody needs any more off the list.
+    /// Takes a torn blob that nobody needs any more off the list. The next commit makes that last.
     pub fn give_up_torn(&self, position: Position) {
-        self.folder().torn.known.lock().remove(&position);
-        self.folder().torn.restored.fetch_add(1, SeqCst);
-        // If this fails, the next start only lists it again.
-        _ = self.save_torn();
+        let torn = &self.folder().torn;
+        torn.given_up.lock().insert(position);
+        torn.known.lock().remove(&position);
+        torn.restored.fetch_add(1, SeqCst);
+        torn.is_unsaved.store(true, SeqCst);
     }
 
-    /// Lists which of the saved blobs and the `found` ones are torn. Returns whether the saved list is out of date.
-    pub(crate) fn find_torn(&self, found: Vec<Position>) -> bool {
-        let saved = saved(self.folder()).unwrap_or_default();
-        saved.iter().chain(&found).for_each(|&position| _ = self.blob(position));
-        !self.torn().iter().map(|entry| entry.position).eq(saved)
+    /// Lists which of the saved blobs and the `found` ones are torn.
+    pub(crate) fn find_torn(&self, found: Vec<Position>) {
+        let (torn, saved) = (&self.folder().torn, saved(self.folder()).unwrap_or_default());
+        // After a rollback, another record may come to lie there.
+        let is_torn = |at: &&Position| matches!(self.blob(**at), Err(LogError::Torn { .. }));
+        let given_up = BTreeSet::from_iter(saved[1].iter().filter(is_torn).copied());
+        torn.known.lock().clear();
+        *torn.given_up.lock() = given_up;
+        saved[0].iter().chain(&found).for_each(|&position| _ = self.blob(position));
+        torn.is_unsaved.store(self.torn_lists() != saved, SeqCst);
     }
 
+    fn torn_lists(&self) -> Lists {
+        let given_up = self.folder().torn.given_up.lock().iter().copied().collect();
+        [self.torn().into_iter().map(|it| it.position).collect(), given_up]
+    }
+
+    /// Writes the file, if it is out of date.
     pub(crate) fn save_torn(&self) -> Result<(), LogError> {
-        let (folder, positions) = (self.folder(), self.torn().into_iter().map(|it| it.position));
-        let positions = Vec::from_iter(positions);
-        if positions.is_empty() {
-            _ = folder.disk.remove(NAME);
+        let folder = self.folder();
+        if !folder.torn.is_unsaved.load(SeqCst) {
             return Ok(());
         }
-        let frame = borsh::to_vec(&(0_u64, positions)).expect("memory takes any write");
-        let mut blocks = Blocks::holding(&frame);
-        folder.secret.seal(Position::default(), &mut blocks[..frame.len()]);
-        folder.replace(NAME, UNFINISHED_NAME, &blocks)
+        let lists = self.torn_lists();
+        if lists == Lists::default() {
+            _ = folder.disk.remove(NAME);
+        } else {
+            let mut blocks =
+                Blocks::holding(&borsh::to_vec(&(0_u64, lists)).expect("memory takes any write"));
+            folder.secret.seal(Position::default(), &mut blocks);
+            folder.replace(NAME, UNFINISHED_NAME, &blocks)?;
+        }
+        folder.torn.is_unsaved.store(false, SeqCst);
+        Ok(())
     }
 }
 
-fn saved(folder: &Folder) -> Option<Vec<Position>> {
+/// The torn blobs that are wanted, and those that were given up.
+type Lists = [Vec<Position>; 2];
+
+fn saved(folder: &Folder) -> Option<Lists> {
     let file = folder.disk.open(NAME).ok()?;
     let bytes = file.read(0, (file.size().ok()? as usize).next_multiple_of(BLOCK_BYTES)).ok()?;
-    let count: u32 = borsh::from_slice(bytes.get(SUM_BYTES..)?.get(..size_of::<u32>())?).ok()?;
-    let frame =
-        bytes.get(..SUM_BYTES + size_of::<u32>() + count as usize * size_of::<Position>())?;
-    borsh::from_slice(folder.secret.unseal(Position::default(), frame)?).ok()
+    Lists::deserialize(&mut folder.secret.unseal(Position::default(), &bytes)?).ok()
 }

@@ -61,8 +61,6 @@ pub struct Log {
     syncs: Option<Syncs>,
     /// Whether the file of format 3 is still there.
     has_receipts: bool,
-    /// Whether the file that lists torn blobs is out of date.
-    lacks_torn_list: bool,
     /// The next commit.
     pending: Records,
     /// The commits after it, if it has been closed. Records join the last.
@@ -182,7 +180,6 @@ impl Log {
             checkpoint_bytes: 0,
             syncs: None,
             has_receipts: found.has_receipts,
-            lacks_torn_list: false,
             pending: Records::starting_at(start),
             waiting: VecDeque::new(),
             in_flight: VecDeque::new(),
@@ -193,7 +190,7 @@ impl Log {
             measured_at: Duration::ZERO,
             failure: None,
         };
-        log.lacks_torn_list = log.reader.find_torn(found.torn_blobs);
+        log.reader.find_torn(found.torn_blobs);
         log.measure_room(Duration::ZERO);
         log.keeper.finish();
         if !log.sealed_sizes.is_empty() {
@@ -413,16 +410,12 @@ impl Log {
         self.pending.bytes > 0 && self.pending.start.offset() == 0
     }
 
-    /// Writes the files that a run's first commit needs.
+    /// Writes the files that must be up to date before a commit.
     fn write_small_files(&mut self) -> Result<(), LogError> {
         if self.folder.lacks_identity {
             self.folder.save_identity()?;
         }
-        if self.lacks_torn_list {
-            self.reader.save_torn()?;
-            self.lacks_torn_list = false;
-        }
-        Ok(())
+        self.reader.save_torn()
     }
 
     /// Makes the files ready for the pending records, and returns what their commit's head says of earlier ones.

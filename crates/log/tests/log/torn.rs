@@ -127,6 +127,20 @@ fn a_torn_blob_stays_listed_whatever_befalls_the_start_that_found_it() {
 }
 
 #[test]
+fn a_torn_blob_that_was_given_up_is_listed_by_no_later_read_or_start() {
+    let it = crashed(0);
+    it.lose_commit();
+    let mut log = start(&it.disk);
+    log.reader().give_up_torn(it.set);
+    log.seal().unwrap();
+    let first_run = log.reader();
+    assert!(first_run.blob(it.set).is_err() && first_run.torn().is_empty());
+    it.disk.power_loss();
+    let reader = open(&it.disk).unwrap().reader();
+    assert!(matches!(reader.blob(it.set), Err(LogError::Torn { .. })) && reader.torn().is_empty());
+}
+
+#[test]
 fn only_the_bytes_that_were_appended_are_restored() {
     let it = crashed(1);
     it.lose_commit();

@@ -12,6 +12,7 @@ use keelway_types::{
 
 use super::row::{Logged, TaggedClaim};
 use super::slot::Slot;
+use super::torn::Unproven;
 use super::{Sequencer, Store, Turn};
 
 impl Sequencer {
@@ -119,13 +120,13 @@ impl Sequencer {
         }
         // An owner that fails a set brings the whole proof.
         if first_of_its_kind && (kind != ConflictKind::BadSet || other.is_some()) {
-            for key in other.into_iter().chain([key]) {
-                fragments.extend(self.witnesses(key, turn.store));
-            }
-            fragments = pick_proof(kind, key.slot, &fragments);
+            let logged =
+                other.into_iter().chain([key]).flat_map(|it| self.witnesses(it, turn.store));
+            let all = Vec::from_iter(fragments.iter().cloned().chain(logged));
+            let given = std::mem::replace(&mut fragments, pick_proof(kind, key.slot, &all));
             // That read may have been the first to find the set torn.
             if fragments.is_empty() && turn.store.torn_slots().contains(key.slot) {
-                return self.park(key.slot, turn);
+                return self.park(Unproven { kind, key, other, fragments: given }, turn);
             }
         }
         if let Some((other, slot)) = other_here.zip(self.slots.get_mut(&key.slot)) {

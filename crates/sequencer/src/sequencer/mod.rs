@@ -149,6 +149,7 @@ pub struct Sequencer {
     doubted_closed: SlotSet,
     /// See [`Self::note_torn`].
     torn: SlotSet,
+    unproven: BTreeMap<u64, torn::Unproven>,
     /// The slot of the last late block, if that came only for a torn set.
     restoring: Option<u64>,
     /// Sets of which the current batch has brought news.
@@ -221,6 +222,7 @@ impl Sequencer {
     /// Checks the sets reported so far against the others, and then delivers. The end of a batch does this.
     pub fn settle(&mut self, now: Now, store: &mut dyn Store) {
         let turn = &mut Turn { now, store };
+        self.prove_parked(turn);
         let mut keys = std::mem::take(&mut self.unsettled);
         keys.sort_unstable();
         keys.dedup();

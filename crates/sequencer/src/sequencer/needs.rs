@@ -109,8 +109,9 @@ impl Sequencer {
     pub fn lacking(&self, window: Window) -> Lacking {
         let begins_at = self.begins_at.min(self.late.wanted.first().unwrap_or(u64::MAX));
         let begins_at = self.missed.floor.map_or(u64::MAX, |floor| floor.max(begins_at));
-        let decided = (self.slots.iter())
-            .filter(|&(&slot, it)| !it.may_complete() && !self.is_block_torn(slot));
+        let decided = (self.slots.iter()).filter(|&(&slot, it)| {
+            (!it.may_complete() && !self.is_block_torn(slot)) || self.awaits_evidence(slot)
+        });
         let mut ended = self.late.wanted.clone();
         // In the regular window, repair goes on with an expired slot as with an open one.
         let mut gaps = self.missed.gaps.clone();

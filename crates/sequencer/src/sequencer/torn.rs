@@ -4,10 +4,18 @@
 //! for its whole block. Whatever comes is offered to the store, and is logged only if it would have been anyway.
 
 use bytes::Bytes;
-use keelway_fragment::{SetKey, WholeSet};
-use keelway_types::{CheckedProof, Record, SlotSet};
+use keelway_fragment::{FragmentBuf, SetKey, WholeSet};
+use keelway_types::{CheckedProof, ConflictKind, Record, SlotSet};
 
 use super::{Sequencer, Turn};
+
+/// A conflict that waits for a torn set. The owner reports a rival set only once, so its fragments are kept.
+pub(super) struct Unproven {
+    pub kind: ConflictKind,
+    pub key: SetKey,
+    pub other: Option<SetKey>,
+    pub fragments: Vec<FragmentBuf>,
+}
 
 impl Sequencer {
     /// Has the owner recover these sets again. Call it before [`Sequencer::restore_owners`].
@@ -32,14 +40,28 @@ impl Sequencer {
 
     /// The slot has broken a rule, and only a torn set could prove that. It delivers nothing until it is whole, and is
     /// then checked again.
-    pub(super) fn park(&mut self, slot: u64, turn: &mut Turn<'_>) {
+    pub(super) fn park(&mut self, conflict: Unproven, turn: &mut Turn<'_>) {
+        let slot = conflict.key.slot;
+        self.unproven.entry(slot).or_insert(conflict);
         self.torn.insert(slot);
         if !self.parked.contains(&slot) {
             self.append(Record::Parked { slot }, Bytes::new(), turn);
         }
     }
 
-    pub(super) fn awaits_evidence(&self, slot: u64) -> bool {
+    /// Reports the conflicts whose slots are whole again.
+    pub(super) fn prove_parked(&mut self, turn: &mut Turn<'_>) {
+        let whole =
+            Vec::from_iter(self.unproven.extract_if(.., |&slot, _| !self.torn.contains(slot)));
+        for (_, Unproven { kind, key, other, fragments }) in whole {
+            if !self.closing.contains_key(&key.slot) {
+                self.report_conflict(kind, key, other, fragments, turn);
+            }
+        }
+    }
+
+    /// Whether the slot is parked for a torn set. Peers may have another version, so they are asked only for a proof.
+    pub fn awaits_evidence(&self, slot: u64) -> bool {
         self.parked.contains(&slot) && self.torn.contains(slot)
     }
 
@@ -69,6 +91,7 @@ impl Sequencer {
     /// Whether the slot is complete or closed, has no conflict, and lacks bytes in the log.
     pub fn is_block_torn(&self, slot: u64) -> bool {
         self.torn.contains(slot)
+            && !self.parked.contains(&slot)
             && !self.late.conflicts_of(slot).any(|(kind, _)| kind.abandons())
             && match self.slots.get(&slot) {
                 Some(state) => state.ending == super::Ending::Complete,

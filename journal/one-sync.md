@@ -32,7 +32,17 @@ These are three rounds of `bench/compare.py lone:4` on an idle 32-core EPYC VM w
 By itself, one sync took 0.2 ms off the median, and AIO another 0.1. Writing twice is nearly as fast, but wears the drive twice as much, for ever. We expected p99 to fall with the median, and in a young log it did not.
 With 10 ms flushes, one sync alone took p99 from 63–65 to 35–37 ms, and at peak load from 9.2–18.4 to 6.0–6.8.
 
-FINAL
+Then the zeros went, which [costs the median](log-writes.md#without-zeros) until the log wraps. These are three later rounds, on a VM whose host was busier. A log of 512 MiB wraps after 5 s, and each figure is the median of a run's seconds 6 to 12.
+
+| Wrapped log, full load | p50 | p99 |
+| --- | --- | --- |
+| 0.6.0 | 1.44, 1.54, 1.31 | 3.1, 4.0, 2.6 |
+| One sync | 0.91, 0.91, 0.93 | 1.7, 1.6, 2.0 |
+
+So p99 is 0.4 to 0.8 of 0.6.0's, and about three times the quiet floor. The aim of twice the floor is missed. With 10 ms flushes and a young log it was 39 to 41 ms against 63 to 66, which misses the aim of 30.
+We guessed that overlapping had stopped there, since a sync that waits out another's flush takes up to twice as long, and so raised that limit from 1.5 to 1.875 times. It gained nothing in those runs.
+
+The log alone, by `cargo bench -p keelway-log -- DIR write --mb-per-s 400`, keeps up with 400 MB/s on 0.35 cores. From arrival to durable, p99 was 1.1 to 1.9 ms in a young log, and 0.8 to 1.4 ms in a wrapped one.
 
 ## Where the witness goes
 
@@ -67,7 +77,9 @@ Writing back shares two blocks with other records. It relies on a sector being o
 - A conflict with a torn set was logged with an empty proof. The simulator found three in 1,500 seeds. Closing the slot as expired then broke the window's promise. Now the slot is parked until it is whole, or until a peer's proof comes. That is logged, or a crash just after the set came back would lose the check.
 - `replay` first copied small commits whole into their witnesses, so a test that flips the first copy of some bytes hit the ring. It now keeps two syncs, as it has no peers.
 
-With the simulated disk changed so that nearly every power cut tears a set, 3,000 seeds then found no other fault of the node.
+- A tester on real nodes then found four more, bugs 790 to 793. Each came from a wrong belief: that a consumer who has had a torn set had it durably, though an early follower has not; that the list of torn sets could be a mere hint; and that peers have the same version of the slot.
+
+The simulator also ran 3,000 seeds on a disk that was changed to tear a set at nearly every power cut. It found none of those four.
 
 ## Not built
 

@@ -6,7 +6,7 @@ It is what [bug 650](650-rpc-far-ahead.md) leaves. A model that tested `--rpc` f
 
 **Trigger and how it showed.** `wrong_rpc_costs_blocks.py` runs a lone node on a mock RPC, with 46 blocks and a window of 10 slots behind.
 
-| The RPC | Blocks lost by 0.6.0 | Its tip once the RPC is mended |
+| The RPC | Blocks lost before the fix | Its tip once the RPC is mended |
 | --- | --- | --- |
 | stays 600 slots ahead amid the blocks | 28 | stays wrong |
 | jumps during a halt, and the node restarts | 38 | stays wrong |
@@ -29,6 +29,7 @@ Checking a sample of the packets outside the window would lose those that come b
 
 **Cost.** While no blocks come, the tail stays where they ended, as it does for a silent host. During the trial, a leader can send its later slots early,
 and a new node takes old blocks that anyone sends again. Repair does not look for those, or a new member would fetch a whole epoch.
+The early slots cost more than was thought: see [bug 780](780-early-signers-during-a-tips-trial.md), since which only lone nodes have a trial.
 
 **Two leads of the same kind.**
 

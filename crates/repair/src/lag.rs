@@ -51,8 +51,10 @@ pub enum Lag {
 #[derive(Debug, Default)]
 pub(super) struct Witnesses {
     all: Vec<PublicKey>,
-    /// Those that were far ahead at their last answer.
-    ahead: BTreeSet<PublicKey>,
+    /// Those that were far ahead at their last answer, with their newest block.
+    ahead: BTreeMap<PublicKey, u64>,
+    /// While the node is behind, a slot that an honest peer's blocks have reached.
+    pub reached: Option<u64>,
     /// The newest block of each peer that was far ahead as a partner, and when it last was one.
     claims: BTreeMap<PublicKey, (u64, Duration)>,
     /// While the node has no block, the first one that each peer has named.
@@ -76,6 +78,17 @@ impl Witnesses {
         } else if self.suspected_since.is_none() {
             self.all.clear();
         }
+    }
+
+    /// The newest slot that more of them have reached than can be liars.
+    fn vouched_slot(&self, roster: &Roster) -> Option<u64> {
+        let is_vouched = |&slot: &u64| {
+            let has_reached = |peer: &&PublicKey| self.ahead.get(*peer) >= Some(&slot);
+            !roster.may_all_lie(self.ahead.keys().filter(has_reached))
+                || self.all.iter().filter(has_reached).count() > MOST_LYING_WITNESSES
+        };
+        let slots = BTreeSet::from_iter(self.ahead.values().copied());
+        slots.into_iter().rev().find(is_vouched)
     }
 
     /// Where peers count by stake, one can be drawn several times, and counts each time.
@@ -127,8 +140,9 @@ impl Repairer {
         waited >= REJOINING_TIME || self.partners.iter().all(is_counted)
     }
 
-    /// How far ahead the partners are, and the peers that were ahead when they were dropped.
-    fn leads(&mut self, view: &View, now: Duration) -> Vec<(u64, PublicKey)> {
+    /// How far ahead the partners are, and the peers that were ahead when they were dropped. Each comes
+    /// with its newest block.
+    fn leads(&mut self, view: &View, now: Duration) -> Vec<(u64, PublicKey, u64)> {
         let Witnesses { claims, first_named, .. } = &mut self.witnesses;
         let serving = self.partners.iter().filter(|partner| partner.is_serving);
         claims.extend(serving.map(|it| (it.identity, (it.newest_block, now))));
@@ -142,7 +156,7 @@ impl Repairer {
                 view.lacking.slots.start.min(first)
             });
             let lead = theirs.saturating_sub(mine);
-            leads.push((lead, peer));
+            leads.push((lead, peer, theirs));
             is_far(lead, view) && now < heard_at + WORD_LASTS
         });
         leads
@@ -152,22 +166,21 @@ impl Repairer {
         let mut leads = self.leads(view, now);
         leads.sort_unstable_by(|a, b| b.cmp(a));
         let (behind, witnesses) = (leads.get(1).or(leads.first()), &mut self.witnesses);
-        let Some(&(behind, _)) = behind.filter(|(lead, _)| is_far(*lead, view)) else {
-            witnesses.suspected_since = None;
+        let Some(&(behind, ..)) = behind.filter(|(lead, ..)| is_far(*lead, view)) else {
+            (witnesses.suspected_since, witnesses.reached) = (None, None);
             witnesses.ahead.clear();
             return None;
         };
         witnesses.draw_if_none(&mut self.roster);
-        for (lead, peer) in leads.into_iter().filter(|(_, peer)| witnesses.all.contains(peer)) {
+        for (lead, peer, newest) in leads.into_iter().filter(|it| witnesses.all.contains(&it.1)) {
             match is_far(lead, view) {
-                true => witnesses.ahead.insert(peer),
+                true => witnesses.ahead.insert(peer, newest),
                 false => witnesses.ahead.remove(&peer),
             };
         }
         let has_lasted = now >= *witnesses.suspected_since.get_or_insert(now) + BEHIND_AFTER;
-        let is_shown = !self.roster.may_all_lie(&witnesses.ahead)
-            || witnesses.all.iter().filter(|it| witnesses.ahead.contains(it)).count()
-                > MOST_LYING_WITNESSES;
+        witnesses.reached = witnesses.vouched_slot(&self.roster);
+        let is_shown = witnesses.reached.is_some();
         if has_lasted && self.catch_up.is_none() && now >= witnesses.next_visit {
             witnesses.next_visit = now + VISIT_PERIOD;
             if let Some(peer) = witnesses.next().filter(|peer| self.position(peer).is_none()) {

@@ -210,6 +210,11 @@ impl Repairer {
         self.lag.as_ref()
     }
 
+    /// While the node is far behind, a slot that more peers have a block of than can be liars.
+    pub fn peers_reached(&self) -> Option<u64> {
+        self.witnesses.reached
+    }
+
     /// When a member last answered, for
     /// [`WindowTracker::note_contact`](keelway_sequencer::WindowTracker::note_contact).
     pub fn contact_at(&self) -> Option<Duration> {

@@ -840,3 +840,24 @@ fn only_peers_with_a_third_of_the_stake_make_a_node_call_itself_behind() {
         assert_eq!(was_behind, is_behind);
     }
 }
+
+#[test]
+fn liars_can_not_raise_the_slot_that_peers_have_reached() {
+    for (honest_newest, reached) in [(TIP + 500, Some(TIP + 500)), (TIP - 1, None)] {
+        let mut node = Node::new(0, 7, 0, TIP).caught_up();
+        let mut highest = None;
+        for _ in 0..600 {
+            node.step(|peer, request| match request {
+                Request::Holdings { .. } if peer <= 2 => {
+                    Some(Answer::Holdings(vec![(TIP + 9000, block(32))]))
+                }
+                Request::Holdings { .. } => {
+                    Some(Answer::Holdings(vec![(honest_newest, block(32))]))
+                }
+                _ => hold_nothing(request),
+            });
+            highest = highest.max(node.repairer.peers_reached());
+        }
+        assert_eq!(highest, reached);
+    }
+}

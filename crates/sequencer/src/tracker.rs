@@ -326,7 +326,7 @@ impl WindowTracker {
                 (self.tail_of(reached), reached.min(self.without_jump(tip, now, doubt)))
             }
         };
-        let believed = self.believed_tip();
+        let believed = self.believed_tip(now);
         let believed_tail = if believed < tip { self.tail_of(believed) } else { u64::MAX };
         let (passed, gap_below) = (passed.min(believed_tail), gap_below.min(believed));
         let root = self.root.unwrap_or(u64::MAX);

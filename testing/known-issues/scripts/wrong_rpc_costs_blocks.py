@@ -1,77 +1,21 @@
-"""A lone node takes its tip from a mock RPC that is wrong, while the chain runs on.
+"""A node takes its tip from a mock RPC that is wrong, while the chain runs on.
 
 Exit 1 if the consumer lacks a block, or if the tip stays wrong once the RPC is mended.
 how=stays: the RPC jumps 600 slots ahead amid the blocks, for longer than `window-behind`.
 how=halt: it jumps while no blocks come, and the node restarts before they come again.
 how=creeps: it runs ahead by 12 slots with each poll.
 how=first-ahead, how=first-lags: it is 600 slots off from its first reply on.
+The node stands alone, or has `peers` that go by the clock.
 
-Options: how=stays|halt|creeps|first-ahead|first-lags control=1
+Options: how=stays|halt|creeps|first-ahead|first-lags peers=0 control=1
 """
 
-import http.server
-import json
-import threading
-from typing import Any
-
-from rigs.api import fields
-from rigs.basics import CHAIN, CONTROL, opt, sleep, until
+from rigs.basics import opt, sleep, until
 from rigs.blocks import Key, flat
 from rigs.cluster import Consumer, Net, Node, main
+from rigs.rpc import MockRpc, tip_of
 
-EPOCH, FAR, WINDOW_BEHIND = 1000, 600, 10
-# The numbers of `NodeStatus.window` and `Window.tip` in the API.
-WINDOW_FIELD, TIP_FIELD = 11, 2
-
-
-class MockRpc(http.server.ThreadingHTTPServer):
-    """Its slot is `error` slots off the chain's, and the error grows by `drift` with each poll."""
-
-    def __init__(self, net: Net) -> None:
-        super().__init__(("127.0.0.1", 0), Handler)
-        self.net, self.error, self.drift = net, 0, 0
-        threading.Thread(target=self.serve_forever, daemon=True).start()
-
-    def answer(self, method: str, params: list[Any]) -> Any:
-        if method == "getSlot":
-            self.error += self.drift
-            return self.net.tip() + (0 if CONTROL else self.error)
-        if method == "getLeaderSchedule":
-            offsets: dict[str, list[int]] = {}
-            for offset in range(EPOCH):
-                leader = self.net.leader[params[0] // EPOCH * EPOCH + offset]
-                offsets.setdefault(leader.text, []).append(offset)
-            return offsets
-        identity = Key("rpc").text
-        return {
-            "getHealth": "ok",
-            "getGenesisHash": Key("genesis").text,
-            "getIdentity": {"identity": identity},
-            "getClusterNodes": [{"pubkey": identity, "shredVersion": CHAIN}],
-            "getEpochSchedule": {
-                "slotsPerEpoch": EPOCH,
-                "leaderScheduleSlotOffset": EPOCH,
-                "warmup": False,
-                "firstNormalEpoch": 0,
-                "firstNormalSlot": 0,
-            },
-        }.get(method)
-
-
-class Handler(http.server.BaseHTTPRequestHandler):
-    server: MockRpc
-
-    def do_POST(self) -> None:
-        request = json.loads(self.rfile.read(int(self.headers["content-length"])))
-        result = self.server.answer(request["method"], request.get("params", []))
-        body = json.dumps({"jsonrpc": "2.0", "id": request["id"], "result": result}).encode()
-        self.send_response(200)
-        self.send_header("content-length", str(len(body)))
-        self.end_headers()
-        self.wfile.write(body)
-
-    def log_message(self, *_: Any) -> None:
-        pass
+FAR, WINDOW_BEHIND = 600, 10
 
 
 async def case(net: Net) -> bool:
@@ -79,10 +23,11 @@ async def case(net: Net) -> bool:
     net.schedule(lambda slot: keys[slot % 3])
     rpc = MockRpc(net)
     rpc.error = {"first-ahead": FAR, "first-lags": -FAR}.get(how, 0)
-    url = f"http://127.0.0.1:{rpc.server_port}"
-    flags = dict(schedule=None, genesis_unix_ms=None, log_limit="64MiB")
-    node = Node(net, "node", rpc=url, window_behind=WINDOW_BEHIND, **flags)
-    await net.start([node])
+    net.flags |= dict(window_behind=WINDOW_BEHIND, log_limit="64MiB")
+    nodes = net.members(1 + peers) if (peers := opt("peers", 0)) else [Node(net, "node")]
+    node = nodes[0]
+    node.flags = dict(rpc=rpc.url, schedule=None, genesis_unix_ms=None)
+    await net.start(nodes)
     await sleep(1)
     tail = Consumer(node, "--from-slot", net.tip())
 
@@ -90,11 +35,10 @@ async def case(net: Net) -> bool:
         first = net.tip() + 1
         for slot in range(first, first + slots):
             await net.at(slot)
-            net.send(flat(net.block(slot, sets=1, k=2)), [node])
+            net.send(flat(net.block(slot, sets=1, k=2)), nodes)
 
     async def is_tip_right() -> bool:
-        window = fields((await node.status())[WINDOW_FIELD])
-        return abs(window[TIP_FIELD] - net.tip()) <= 4
+        return abs(await tip_of(node) - net.tip()) <= 4
 
     await lead(8)
     if how == "halt":

@@ -360,6 +360,9 @@ impl Host for PeerHost {
         *self.late_slots.lock() = repairer.late_slots().collect();
         let mut tip = self.core.tip.lock();
         tip.hold_for_repair(repairer.fetching_from());
+        if let Some(slot) = repairer.peers_reached() {
+            tip.note_peers_reached(slot, self.core.now());
+        }
         if let Some(at) = repairer.contact_at() {
             tip.note_contact(self.core.now().monotonic.saturating_sub(now - at));
         }

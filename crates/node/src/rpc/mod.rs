@@ -43,7 +43,7 @@ impl Rpcs {
 pub fn follow(node: &NodeHandle) -> Result<(), NodeError> {
     let urls = &node.core.settings.rpc;
     if node.core.settings.takes_tip_from_rpc() {
-        node.core.tip.lock().doubt_tips();
+        node.core.tip.lock().doubt_tips(node.core.settings.has_peers());
     }
     let followers =
         clients(urls).enumerate().map(|(index, rpc)| Follower::new(node, index, rpc).run());

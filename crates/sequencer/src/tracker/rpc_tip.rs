@@ -19,18 +19,30 @@ const MOST_LAG_SLOTS: u64 = 1 << 20;
 pub(super) struct RpcDoubt {
     /// Whether RPCs move the tip. A host is believed.
     is_on: bool,
+    /// Peers show how far a first tip lags, so it needs no trial.
+    has_peers: bool,
     /// The newest slot that over a third of the leaders have reached, and when this run first had one.
     proven: Option<(u64, Duration)>,
-    /// The highest slot that an RPC gave against the signatures, and when. Those may be of old blocks.
+    /// The highest slot that an RPC or the peers gave against the signatures, and when. Those may be of old blocks.
     overruled: Option<(u64, Duration)>,
+    /// The tip as an RPC gave it, and when it first did. Signatures don't age this one.
+    given: Option<(u64, Duration)>,
     /// Since when leaders have been signing well ahead of the tip.
     outrun_since: Option<Duration>,
 }
 
 impl WindowTracker {
     /// Says that RPCs move the tip, and also gave the one in the log.
-    pub fn doubt_tips(&mut self) {
-        self.rpc.is_on = true;
+    pub fn doubt_tips(&mut self, has_peers: bool) {
+        (self.rpc.is_on, self.rpc.has_peers) = (true, has_peers);
+    }
+
+    /// Admits the slots up to one that an honest peer has, in case the RPC lags. It admits none past that,
+    /// or an early signer could move two groups of members ahead by turns.
+    pub fn note_peers_reached(&mut self, slot: u64, now: Now) {
+        if self.rpc.is_on {
+            self.overrule(slot.saturating_sub(self.ahead_of(slot)), now);
+        }
     }
 
     /// Whether leaders have signed anything within `window-ahead` of `slot`, or after it.
@@ -74,6 +86,9 @@ impl WindowTracker {
                 }
             }
         }
+        if self.host().tip == Some(slot) && self.rpc.given.is_none_or(|(given, _)| given != slot) {
+            self.rpc.given = Some((slot, now.monotonic));
+        }
         // A few leaders may sign early, so their word alone calls no RPC behind.
         let after = self.window(now);
         let known = after.least_tip.max(self.rpc.proven.map_or(0, |(slot, _)| slot));
@@ -102,12 +117,17 @@ impl WindowTracker {
     /// The highest tip that may shut old slots out or end them.
     ///
     /// A third of the leaders take a third of a window to sign, so a sound RPC is within half a window
-    /// of the proven slot.
-    pub(super) fn believed_tip(&self) -> u64 {
+    /// of the proven slot. But among all the slots that a trial admits, liars lead a third of some window.
+    /// So a lone node also goes no further than the RPC's slot and the time since then allow.
+    pub(super) fn believed_tip(&self, now: Now) -> u64 {
+        let by_time =
+            self.rpc.given.filter(|_| !self.rpc.has_peers).map_or(u64::MAX, |(slot, at)| {
+                slot.saturating_add(self.slots_made(slot, now.monotonic.saturating_sub(at)))
+            });
         match self.rpc.proven {
             _ if !self.rpc.is_on => u64::MAX,
             Some((slot, _)) => {
-                slot.saturating_add(self.settings.slots_behind(&self.timing, slot) / 2)
+                slot.saturating_add(self.settings.slots_behind(&self.timing, slot) / 2).min(by_time)
             }
             None => 0,
         }
@@ -115,10 +135,12 @@ impl WindowTracker {
 
     /// The highest slot at which the chain may be, if it would be at `most` by the tip alone.
     ///
-    /// A first tip may lag by any time. It is on trial until blocks have had a window's time to show that.
+    /// A first tip may lag by any time. On a lone node it is on trial until blocks have had a window's time to
+    /// show that. A member would offer its peers whatever a leader signed early meanwhile (bug 780).
     pub(super) fn highest_possible(&self, most: u64, now: Now) -> u64 {
         let is_recent = |&(_, at): &(u64, Duration)| now.monotonic < at + self.patience_at(most);
         let is_on_trial = self.rpc.is_on
+            && !self.rpc.has_peers
             && self.is_tip_known()
             && self.rpc.proven.is_none_or(|first| is_recent(&first));
         let lag = if is_on_trial { MOST_LAG_SLOTS } else { 0 };

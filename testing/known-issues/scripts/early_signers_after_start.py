@@ -1,0 +1,57 @@
+"""Liars sign slots that are minutes ahead, just after nodes have started on a sound RPC.
+
+They lead a ninth of the slots, but three fifths of one far stretch.
+judge=stream: exit 1 if a consumer lacks a block or gets a false gap, or if a node is not ready.
+judge=tip: exit 1 if a node's tip leaves the chain.
+
+Options: nodes=3 judge=stream|tip control=1
+"""
+
+from rigs.basics import CONTROL, opt, sleep, until
+from rigs.blocks import Block, Key, flat
+from rigs.cluster import Consumer, Net, Node, main
+from rigs.rpc import MockRpc, tip_of
+
+FAR, WINDOW_BEHIND = 1900, 20
+
+
+async def case(net: Net) -> bool:
+    honest, liars = [Key(name) for name in "abcd"], [Key(name) for name in "xy"]
+
+    def leader_of(slot: int) -> Key:
+        turn = slot // 4
+        lies = turn % 5 < 3 if abs(slot - FAR) < 200 else turn % 9 == 8
+        return liars[turn % 2] if lies else honest[turn % 4]
+
+    net.schedule(leader_of)
+    net.flags |= dict(schedule=None, genesis_unix_ms=None, log_limit="64MiB", owners=1)
+    net.flags |= dict(rpc=MockRpc(net).url, window_behind=WINDOW_BEHIND)
+    count = opt("nodes", 3)
+    nodes = net.members(count) if count > 1 else [Node(net, "node")]
+    await net.start(nodes)
+    await sleep(1)
+    tails = [Consumer(node, "--from-slot", net.tip()) for node in nodes]
+
+    async def lead(slots: int) -> None:
+        first = net.tip() + 1
+        for slot in range(first, first + slots):
+            await net.at(slot)
+            if leader_of(slot) in honest:
+                net.send(flat(net.block(slot, sets=1, k=2)), nodes)
+
+    await lead(4)
+    for slot in range(FAR - 100, FAR):
+        if leader_of(slot) in liars and not CONTROL:
+            net.send(flat(Block(leader_of(slot), slot, None, sets=1, k=2)), nodes)
+    await lead(4 * WINDOW_BEHIND)
+    is_whole = await until(lambda: all(set(net.signed) <= set(it.blocks) for it in tails), 3)
+    false_gaps = {slot for it in tails for slot in it.gaps() if slot in net.signed}
+    unready = [node for node in nodes if not await node.ready()]
+    tips = [await tip_of(node) for node in nodes]
+    net.say(f"whole: {is_whole}; {len(false_gaps)} false gaps; not ready: {unready}; tips: {tips}")
+    if opt("judge", "stream") == "tip":
+        return any(abs(tip - net.tip()) > 4 for tip in tips)
+    return not is_whole or bool(false_gaps or unready)
+
+
+main(case)

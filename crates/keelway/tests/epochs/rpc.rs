@@ -301,6 +301,9 @@ async fn a_first_tip_that_is_far_off_costs_no_block() {
         let has_epoch =
             |it: &NodeStatus| it.schedule.unwrap().first_slot <= 224 && last_slot(it) >= 479;
         rig.until(|it| tip(it) == first_tip && has_epoch(it)).await;
+        // A leader could open every slot of its own up to there.
+        let last = rig.until(|_| true).await.window.unwrap().last;
+        assert!((2000..4000).contains(&last), "{last}");
         for slot in 400..406 {
             rig.deliver(&leader_of(slot), slot).await;
         }

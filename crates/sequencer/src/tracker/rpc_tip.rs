@@ -11,8 +11,9 @@ use super::WindowTracker;
 
 /// An RPC is up to date while it lags by at most this much, or a quarter of the window's slots ahead.
 const LEAST_TOLERANCE_SLOTS: u64 = 4;
-/// How far ahead of an untested tip the chain is looked for: past the two epochs that an RPC knows.
-const MOST_LAG_SLOTS: u64 = 1 << 20;
+/// How far ahead of an untested tip the chain is looked for. A leader can open all its slots that far, and
+/// those of whole epochs would crowd out honest blocks (bug 780).
+const MOST_LAG_SLOTS: u64 = 2048;
 
 /// What an RPC's tips are held against.
 #[derive(Clone, Debug, Default)]

@@ -260,7 +260,8 @@ async fn an_rpc_that_is_far_ahead_for_a_while_costs_no_block() {
 async fn old_blocks_that_keep_coming_shut_out_no_block_at_the_rpcs_slot() {
     let rpc = MockRpc::at(222);
     let mut rig = start_and_bear_out(&rpc).await;
-    for slot in 231..300 {
+    for slot in 231.. {
+        assert!(slot < 300, "the RPC was never called far ahead");
         rig.deliver(&leader_of(slot), slot).await;
         rpc.state().slot = 400;
         let polls = rpc.state().polls;

@@ -10,6 +10,9 @@ use crate::mock_rpc::{Fault, MockRpc, SECRET, TOTAL_STAKE, leader_of};
 use crate::rig::{CHAIN, Rig, key};
 use crate::support::{member::until, set_up::run};
 
+/// How much further a lone node's window reaches while its first tip is on trial.
+const TRIAL_SLOTS: u64 = 2048;
+
 fn start(rpcs: &[&MockRpc]) -> Rig {
     let flags = Vec::from_iter(rpcs.iter().map(|rpc| rpc.flag()));
     Rig::start(&Vec::from_iter(flags.iter().map(String::as_str).chain(["--slot-ms=200"])))
@@ -74,7 +77,8 @@ async fn a_lone_node_follows_its_rpc_through_the_warm_up_and_restarts_without_it
 
     rpc.state().fault = Some(("", Fault::Silence));
     rig.restart();
-    let status = rig.until(|it| it.ready && it.window.unwrap().last >= 530).await;
+    // The window stretches with the silence, on top of the first tip's trial.
+    let status = rig.until(|it| it.ready && it.window.unwrap().last >= 530 + TRIAL_SLOTS).await;
     assert_eq!(status.chain_version, u32::from(CHAIN));
     rig.deliver(&leader_of(530), 530).await;
     assert_no_secret(&rig);
@@ -304,7 +308,7 @@ async fn a_first_tip_that_is_far_off_costs_no_block() {
         rig.until(|it| tip(it) == first_tip && has_epoch(it)).await;
         // A leader could open every slot of its own up to there.
         let last = rig.until(|_| true).await.window.unwrap().last;
-        assert!((2000..4000).contains(&last), "{last}");
+        assert!((TRIAL_SLOTS..2 * TRIAL_SLOTS).contains(&last), "{last}");
         for slot in 400..406 {
             rig.deliver(&leader_of(slot), slot).await;
         }

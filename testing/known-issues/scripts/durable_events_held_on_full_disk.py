@@ -25,7 +25,7 @@ SECONDS = opt("seconds", 130)
 async def start(net, node):
     await net.start([node])
     if not CONTROL:
-        calls = "pwrite64,pwritev,pwritev2"
+        calls = "pwrite64,pwritev,pwritev2,io_submit"
         slow = ["-e", f"trace={calls}", "-e", f"inject={calls}:delay_enter={opt('ms', 30)}ms"]
         strace = ["strace", "-f", "-qq", "-o", "/dev/null", "-p", str(node.process.pid)]
         subprocess.Popen([*strace, *slow], stderr=subprocess.DEVNULL)

@@ -22,7 +22,7 @@ async def case(net):
     parent = net.head
     (net.folder / "block").write_bytes(random.randbytes(100_000))
     await sleep(1.5)
-    calls = "pwrite64,pwritev,pwritev2"
+    calls = "pwrite64,pwritev,pwritev2,io_submit"
     tracer = subprocess.Popen(
         [
             "strace",

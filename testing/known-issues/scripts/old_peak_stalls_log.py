@@ -18,7 +18,7 @@ from rigs.disks import give_disk
 
 
 async def case(net):
-    node = Node(net, "node", log_limit="1500MiB", window_behind=8)
+    node = Node(net, "node", log_limit="1550MiB", window_behind=8)
     net.schedule(lambda slot: node.key)
     give_disk(node, 2000)
     await net.start([node])

@@ -22,7 +22,7 @@ async def case(net):
     )
     await host.stdout.readline()
     await sleep(2)
-    calls = "pwrite64,pwritev,pwritev2,fdatasync,fsync"
+    calls = "pwrite64,pwritev,pwritev2,io_submit,fdatasync,fsync"
     if not opt("control", 0):
         subprocess.Popen(
             [

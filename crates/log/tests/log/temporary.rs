@@ -41,7 +41,10 @@ fn a_full_log_and_its_temporary_files_keep_within_the_limit_together() {
     let (small, _) = file_of(OWN_BYTES / 2, &log);
     let (huge, taken) = file_of(2 * LIMIT_BYTES, &log);
     assert!(disk.used_bytes() + OWN_BYTES / 2 + taken <= LIMIT_BYTES, "{taken}");
-    assert!(small.is_kept() && !huge.read_exact_at(&mut [0], 0).unwrap());
+    assert!(disk.used_bytes() > LIMIT_BYTES / 4 * 3, "the log does not use its room");
+    let mut read_back = [0; PART.len()];
+    assert!(small.read_exact_at(&mut read_back, 0).unwrap() && read_back == PART);
+    assert!(!huge.read_exact_at(&mut [0], 0).unwrap());
 
     log.measure_room(Duration::ZERO);
     assert_eq!(log.segment_to_trim(), None);

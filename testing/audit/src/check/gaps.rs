@@ -10,6 +10,8 @@ use crate::scenario::Scenario;
 
 /// How long after the window a node that is left alone may take to end a missing parent.
 const ENDING_US: u64 = 2 * SECOND;
+/// How long a node's timers still stand after it has been cut off from every peer.
+const RESUMING_US: u64 = 2 * SECOND;
 
 /// A gap names no slot that the consumer has any part of, before or after, and none still to come.
 pub(super) fn no_false_gap(
@@ -145,6 +147,9 @@ fn overdue_before_us(record: &Record, home: usize, life: &Life, scenario: &Scena
     let patience_us = scenario.window_us() + ENDING_US;
     let stretches =
         life.events().map(|(_, got)| got.unix_us.saturating_sub(patience_us)..got.unix_us);
-    let calm = stretches.filter(|it| record.nodes[home].undisturbed(it.clone()));
+    let heals = || record.partitions.iter().filter(|it| it.side == [home]).map(|it| it.time.end);
+    let is_resuming = |at_us| heals().any(|heal| (heal..heal + RESUMING_US).contains(&at_us));
+    let calm =
+        stretches.filter(|it| record.nodes[home].undisturbed(it.clone()) && !is_resuming(it.start));
     calm.map(|it| it.start).max().unwrap_or(0)
 }

@@ -170,6 +170,29 @@ async fn a_node_that_reaches_no_peer_does_not_say_that_a_block_is_not_found() {
 }
 
 #[tokio::test]
+async fn a_block_that_is_logged_while_peers_are_asked_is_found() {
+    let stage = Stage::new(1, 2).await;
+    let listener = TcpListener::bind(stage.rig.peers[2].address).await.unwrap();
+    let slow_peer_without_it = async {
+        while let Ok((stream, _)) = listener.accept().await {
+            if let Ok((_, mut replies, mut calls)) = endpoint(2).accept(stream).await
+                && let Ok((Call { id, request: Request::Chain { .. } }, _)) = calls.receive().await
+            {
+                let node = &stage.rig.nodes[&1];
+                node.set_tip(Some(SLOT));
+                node.submit_fragments(stage.block.fragments()).await.unwrap();
+                node.flush().await.unwrap();
+                let _ = replies.send(&Reply { id, answer: Answer::Chain(Vec::new()) }).await;
+            }
+        }
+    };
+    tokio::select! {
+        () = stage.fetch() => {}
+        () = slow_peer_without_it => unreachable!(),
+    }
+}
+
+#[tokio::test]
 async fn a_peer_that_lacked_one_set_is_asked_for_the_ones_before_it() {
     let stage = Stage::new(2, 4).await;
     stage.play(2, Duration::ZERO, |number| number < 3).await;

@@ -171,7 +171,10 @@ impl Draft {
 
     /// The block, if it is whole. Nothing is added afterwards. It may wait for the disk.
     pub fn finish(&self) -> Result<Found, Unfound> {
-        self.work.lock().take().ok_or(Unfound::Missing)?.finish(self.source.clone())
+        let mut work = self.work.lock().take().ok_or(Unfound::Missing)?;
+        // The log may have got the rest while peers were asked in vain.
+        work.log_error = work.add_from_log(&self.source.drafts.archive, self.slot()).err();
+        work.finish(self.source.clone())
     }
 
     /// What the ledger must log of a draft from [`Drafts::for_log`], in order. Both this and each

@@ -75,6 +75,12 @@ and the takeover that an empty folder inherits, and 0.6.0 needs answers to both.
 Only some RPCs give exact stakes, but all give the same leaders. So duty follows the count of leader slots, also for a host's epoch if its leaders follow its stakes. With 108,000 draws, a validator with 0.04% of the stake
 gets its share to within about 15%. One that leads no slot is known only to nodes with exact stakes. It has no duty, but its record changes the count of members, and so the caps.
 
+## Memory
+
+Notes and pages were at first outside the memory plan, and pages that came in had no bound together. Pages in both directions now share 3 MiB, and the plan counts 7 MiB.
+A member's least limit was 253 MiB in 0.6.0, and many run at 256, so the least could not rise. The pool's reserved part pays, since only it can borrow the memory back.
+Sharing repair's 5 MiB for unread answers was not built: a crowd of joiners would end the entrypoint's repair calls. The book itself has no part in the plan, as a peer list has none.
+
 ## Not built
 
 A record never expires. That would need all nodes to drop it at the same slot, or their trees would differ.

@@ -96,6 +96,18 @@ fn the_memory_plan_leaves_room_for_the_window() {
 }
 
 #[test]
+fn a_member_has_room_for_records_within_the_least_limit_of_0_6() {
+    let plan = |mib| {
+        let (memory_limit, peers) = (Size::mib(mib), Some("peers".into()));
+        MemoryPlan::new(&Settings { memory_limit, peers, ..Settings::default() })
+    };
+    assert!(plan(252).is_err());
+    assert!(
+        plan(253).unwrap().sets.set_bytes + keelway_peers::net::RECORD_BUFFER_BYTES <= 22 << 20
+    );
+}
+
+#[test]
 fn the_default_owners_never_outgrow_the_memory_limit() {
     let with =
         |owners, mib| Settings { owners, memory_limit: Size::mib(mib), ..Settings::default() };

@@ -3,6 +3,7 @@
 
 use keelway_api::{MOST_MEMORY_BYTES, USUAL_MEMORY_BYTES};
 use keelway_intake::UNVERIFIED_BYTES;
+use keelway_peers::net::RECORD_BUFFER_BYTES;
 use keelway_stream::archive::ARCHIVE_BYTES;
 use keelway_types::{MOST_ROWS_PER_SLOT, MemoryLimits, ROW_BYTES};
 
@@ -54,6 +55,12 @@ fn window_slots(settings: &Settings) -> usize {
     settings.window().most_slots(&settings.slot_timing()) as usize
 }
 
+/// These come out of the sets' part, so that every config of 0.6.0 still starts.
+/// The buffers are nearly always empty, and the sets then borrow that memory back.
+fn record_bytes(settings: &Settings) -> usize {
+    if settings.has_peers() { RECORD_BUFFER_BYTES } else { 0 }
+}
+
 /// The parts that grow with the limit, in the order in which they are filled. The least for rows is
 /// enough while a third of the leaders lie, and the most is enough when all do.
 fn parts(settings: &Settings) -> [[usize; 2]; 6] {
@@ -63,7 +70,8 @@ fn parts(settings: &Settings) -> [[usize; 2]; 6] {
     // difference.
     let lent = if half < rows { (rows / 20).min(API_BYTES[0]) } else { 0 };
     let (rows, api) = ([half - lent, rows], [API_BYTES[0] + lent, API_BYTES[1]]);
-    [api, rows, LOG_CACHES_BYTES, SET_BYTES, MORE_API_BYTES, SLACK_BYTES]
+    let sets = SET_BYTES.map(|bytes| bytes - record_bytes(settings));
+    [api, rows, LOG_CACHES_BYTES, sets, MORE_API_BYTES, SLACK_BYTES]
 }
 
 fn least_bytes(settings: &Settings, owners: usize) -> usize {
@@ -81,6 +89,7 @@ fn least_bytes(settings: &Settings, owners: usize) -> usize {
         + tables
         + settings.rpc.len() * RPC_BYTES
         + cluster
+        + record_bytes(settings)
         + parts
 }
 

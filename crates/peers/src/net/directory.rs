@@ -18,6 +18,7 @@ use tokio::net::TcpStream;
 use tokio::sync::{Notify, watch};
 
 use super::followers::{Holder, MOST_FED};
+use super::permits::Permits;
 use super::state::{Purpose, State};
 use super::{Connection, Endpoint, Mailbox, Protocol, Record, StoredRecord};
 use crate::list::{Peer, PeerList, PeerListError};
@@ -180,6 +181,8 @@ pub struct Directory {
     /// Why the node does not know who the members are, if it does not.
     joined: watch::Sender<Result<(), String>>,
     pub(super) mailbox: Arc<Mailbox>,
+    /// The pages of records that are on their way, in either direction.
+    pub(super) pages: Mutex<Permits<PublicKey>>,
     /// Records or locations have changed.
     pub(super) book_changed: Notify,
 }
@@ -205,6 +208,7 @@ impl Directory {
         Ok(Arc::new(Self {
             joined: watch::Sender::new(joined),
             mailbox: Arc::default(),
+            pages: Mutex::new(Permits::new(super::exchange::WAITING_BYTES)),
             book_changed: Notify::new(),
             address,
             clock,

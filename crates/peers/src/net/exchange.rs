@@ -19,7 +19,7 @@ use tokio::time::{Instant, sleep};
 use twox_hash::XxHash3_64;
 
 use super::book::Book;
-use super::directory::Role;
+use super::directory::{Directory, Role};
 use super::greeter::Greeter;
 use super::record::{Record, RecordError};
 use super::tls::Connection;
@@ -28,8 +28,11 @@ use crate::message::Message;
 const PARTS: usize = 64;
 /// Room for the records of 4,500 members. The rest of a larger book comes with the next call.
 const PAGE_BYTES: usize = 1 << 20;
-/// Pages that wait for their callers to read them.
+/// Pages that are being sent or received.
 pub(super) const WAITING_BYTES: usize = 3 * PAGE_BYTES;
+/// The buffers for spreading records: notes and pages that wait, and both forms of the page in work.
+pub const RECORD_BUFFER_BYTES: usize =
+    super::note::MOST_WAITING_BYTES + WAITING_BYTES + 2 * PAGE_BYTES;
 const ROUND: Duration = Duration::from_secs(2);
 const JOINING_ROUND: Duration = Duration::from_millis(250);
 /// A spare in a listed cluster waits this long after a failure, since its primary may be of 0.6.0.
@@ -131,6 +134,22 @@ impl Book {
     }
 }
 
+impl Directory {
+    /// Runs the sending or receiving of a page, and ends it if newer ones need its memory.
+    pub(super) async fn move_page<T>(
+        &self,
+        peer: PublicKey,
+        bytes: usize,
+        transfer: impl Future<Output = io::Result<T>>,
+    ) -> io::Result<T> {
+        let permit = self.pages.lock().take(peer, bytes);
+        tokio::select! {
+            outcome = transfer => outcome,
+            _ = permit => Err(io::ErrorKind::OutOfMemory.into()),
+        }
+    }
+}
+
 /// What came of a call that was answered.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Callee {
@@ -145,11 +164,7 @@ impl Greeter {
         let (peer, from) = (connection.key, connection.ends.remote);
         let (mut sender, mut receiver) = connection.split::<Page, Query>();
         let page = self.answer_query(peer, from, &receiver.receive().await?.0).encode();
-        let permit = self.pages.lock().take(peer, page.len());
-        tokio::select! {
-            sent = sender.send_frame(page) => sent,
-            _ = permit => Err(io::ErrorKind::OutOfMemory.into()),
-        }
+        self.directory.move_page(peer, page.len(), sender.send_frame(page)).await
     }
 
     pub(super) fn answer_query(

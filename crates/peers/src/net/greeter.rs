@@ -77,7 +77,6 @@ pub struct Greeter {
     pub(super) announced: Mutex<Option<Announcement>>,
     pub(super) wire: Box<dyn Wire>,
     pub(super) visits: Mutex<Visits>,
-    pub(super) pages: Mutex<Permits<PublicKey>>,
     claims: Mutex<Claims>,
     reports: Mutex<ReportTimes>,
     checks: Mutex<Permits<PublicKey>>,
@@ -98,21 +97,8 @@ impl Greeter {
         tip: Box<dyn Fn() -> u64 + Send + Sync>,
     ) -> Self {
         let (claims, reports, announced, inquiries, proofs, visits) = Default::default();
-        let pages = Mutex::new(Permits::new(super::exchange::WAITING_BYTES));
         let checks = Mutex::new(Permits::new(CHECKS_AT_ONCE));
-        Self {
-            directory,
-            tip,
-            announced,
-            wire,
-            visits,
-            pages,
-            claims,
-            reports,
-            checks,
-            inquiries,
-            proofs,
-        }
+        Self { directory, tip, announced, wire, visits, claims, reports, checks, inquiries, proofs }
     }
 
     /// For a member that does not answer: it may be back at its listed address, or where an earlier

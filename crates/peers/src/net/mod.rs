@@ -29,7 +29,7 @@ mod wire;
 pub use self::admission::Admission;
 pub use self::book::StoredRecord;
 pub use self::directory::{Directory, LaterTakeover, Membership, Placement, Role, Summary};
-pub use self::exchange::{Denial, Page, Query};
+pub use self::exchange::{Denial, Page, Query, RECORD_BUFFER_BYTES};
 pub use self::greeter::Greeter;
 pub use self::greeting::{Credentials, Greeting, Postscript};
 pub use self::note::{Mailbox, Note};

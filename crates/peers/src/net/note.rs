@@ -19,7 +19,7 @@ const NOTE_PREFIX: &[u8] = b"keelway note to a member 1";
 /// Far shorter than any fragment.
 const MAX_BYTES: usize = Record::MAX_BYTES + 192;
 /// When a node moves, each of thousands of peers sends it a question and an answer at once.
-const MOST_WAITING_BYTES: usize = 2 << 20;
+pub(super) const MOST_WAITING_BYTES: usize = 2 << 20;
 const LEAST_BYTES: usize = 128;
 
 /// What a note says.

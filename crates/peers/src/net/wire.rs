@@ -106,10 +106,11 @@ impl Wire for Sockets {
             let stream = dial(&endpoint, address).await?;
             let exchange = async {
                 let connection = endpoint.open_to_any(stream, Protocol::Records).await?;
-                let ends = connection.ends;
+                let (peer, ends) = (connection.key, connection.ends);
                 let (mut sender, mut receiver) = connection.split::<Query, Page>();
                 sender.send(query).await?;
-                Ok((receiver.receive().await?.0, ends))
+                let bytes = receiver.next_size().await?;
+                Ok((self.directory.move_page(peer, bytes, receiver.receive()).await?.0, ends))
             };
             timeout(QUERY_TIME, exchange).await?
         })

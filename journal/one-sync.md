@@ -40,7 +40,8 @@ Then the zeros went, which [costs the median](log-writes.md#without-zeros) until
 | One sync | 0.91, 0.91, 0.93 | 1.7, 1.6, 2.0 |
 
 So p99 is 0.4 to 0.8 of 0.6.0's, and about three times the quiet floor. The aim of twice the floor is missed. With 10 ms flushes and a young log it was 39 to 41 ms against 63 to 66, which misses the aim of 30.
-We guessed that overlapping had stopped there, since a sync that waits out another's flush takes up to twice as long, and so raised that limit from 1.5 to 1.875 times. It gained nothing in those runs.
+We guessed that overlapping had stopped there, since a sync that waits out another's flush takes up to twice as long, and so raised that limit from 1.5 to 1.875 times. It gained nothing in those runs, and nor did 2.5 times on a busy machine.
+At half load, commits do overlap after the first segment, and p99 was 25 ms in one run. Why they don't at full load is open.
 
 The log alone, by `cargo bench -p keelway-log -- DIR write --mb-per-s 400`, keeps up with 400 MB/s on 0.35 cores. From arrival to durable, p99 was 1.1 to 1.9 ms in a young log, and 0.8 to 1.4 ms in a wrapped one.
 

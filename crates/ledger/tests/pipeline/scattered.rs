@@ -123,7 +123,7 @@ fn a_slot_with_small_sets_does_not_give_way_to_slots_that_open_far_more() {
 #[test]
 fn a_liars_drops_that_wait_for_the_log_keep_no_small_honest_set_from_being_recovered() {
     let (mut rig, honest, lies) =
-        (rig_with(4 * MIB), block(9, &even(1, 50)), block(20, &[SMALL; 3_000]));
+        (rig_with(4 * MIB), block(9, &even(1, 60)), block(20, &[SMALL; 3_000]));
     let lies = Vec::from_iter(lies.iter().map(|set| set.parity()[0].clone()));
     lies[..1_000].chunks(100).for_each(|lies| rig.feed(lies, Load::Normal));
     for lies in lies[1_000..].chunks(20) {
@@ -132,7 +132,7 @@ fn a_liars_drops_that_wait_for_the_log_keep_no_small_honest_set_from_being_recov
     }
     assert!(rig.pipeline.shared.owner().report_bytes() >= MIB, "drops must wait");
     honest.iter().for_each(|set| work(&mut rig, set.parity()));
-    assert_eq!(rig.pipeline.counters().recoveries, 50);
+    assert_eq!(rig.pipeline.counters().recoveries, 60);
 }
 
 /// Bug 540. The sets' other packets had come in time, and were still in the sockets.

@@ -281,9 +281,9 @@ impl Core {
 
     /// The monotonic time at which the reader has work even if no packet comes.
     pub fn reader_due(&self) -> Option<Duration> {
-        let (now, owner) = (self.clock.monotonic(), self.shared.owner());
-        let checks = (owner.unverified() > 0).then_some(now + LAST_CHECKS_AFTER);
-        owner.next_deadline().into_iter().chain(checks).min()
+        let now = self.clock.monotonic();
+        let checks = (self.shared.unverified() > 0).then_some(now + LAST_CHECKS_AFTER);
+        self.shared.owner().next_deadline().into_iter().chain(checks).min()
     }
 
     pub fn change_readiness(&self, change: impl FnOnce(&mut Readiness)) {

@@ -351,9 +351,10 @@ impl WorkerThread {
             owner.note_sockets(fullness, delay);
         }
         let has_report = std::mem::take(&mut owner.has_urgent_report);
-        let (unverified, deadline) = (owner.unverified(), owner.next_deadline());
+        let deadline = owner.next_deadline();
         let must_measure = owner.measure_due().is_some_and(|due| due <= now);
         drop(owner);
+        let unverified = core.shared.unverified();
         if must_measure {
             let memory = core.room.measure();
             core.shared.owner().note_memory(memory, now);

@@ -45,7 +45,6 @@ use self::reports::{Queued, Reports};
 use self::sets::Sets;
 use self::shape_search::SearchQueue;
 use self::timers::QuietTimers;
-use crate::worker::Unverified;
 use crate::{Counters, Origin, Outcome};
 
 /// Packets that are put aside leave this part of the pool free for the sets of the next batches.
@@ -126,8 +125,6 @@ pub struct Owner {
     pub(crate) forgettings: Arc<AtomicU64>,
     late_marks: late::LateMarks,
     pub(crate) sets: Sets,
-    /// Under the same lock as the sets, so that no packet stays here once its set is open.
-    pub(crate) unverified: Unverified,
     pub(crate) relayed: Vec<Relayed>,
     /// Sets that gained a fragment in this batch, and need a timer or a place among the reports.
     touched: Vec<SetKey>,
@@ -281,12 +278,7 @@ impl Owner {
         self.reports.queue.cost()
     }
 
-    /// Packets that wait for [`Worker::check_unverified`](crate::Worker::check_unverified), and are not counted yet.
-    pub fn unverified(&self) -> usize {
-        self.unverified.len()
-    }
-
-    /// Packets that wait until their slot has time or room, and are not counted yet either.
+    /// Packets that wait until their slot has time or room, and are not counted yet.
     pub fn packets_aside(&self) -> usize {
         self.aside.packets()
     }

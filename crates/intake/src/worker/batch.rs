@@ -285,7 +285,7 @@ impl Worker {
         for (arrival, rooted) in packets {
             roots.entry((arrival.bundle, rooted.root())).or_default().0.add(arrival.fragment);
         }
-        let unverified = &mut self.shared.owner().unverified;
+        let mut unverified = self.shared.queue();
         let answers = packets.iter().map(|(arrival, rooted)| {
             let (shown, answer) = roots.entry((arrival.bundle, rooted.root())).or_default();
             let id = batch.bundle_of(arrival).id;
@@ -302,7 +302,7 @@ impl Worker {
         }
         authenticate(checks, &mut self.verifier, verdicts);
         let copies = Vec::from_iter(verdicts.iter().flatten().map(|&it| AuthenticCopy::from(it)));
-        let (mut copies, mut owner) = (copies.into_iter(), None);
+        let (mut copies, mut owner, mut opened) = (copies.into_iter(), None, Vec::new());
         for ((verdict, arrival), (rooted, _)) in verdicts.iter().zip(&*checked).zip(&*checks) {
             let Some(authentic) = verdict.and_then(|it| Some((it, copies.next()?))) else {
                 self.counters[Outcome::BadSignature] += 1;
@@ -314,9 +314,13 @@ impl Worker {
             let outcome = owner.take_authentic(authentic, arrival.receipt(), now);
             self.counters[outcome] += 1;
             if outcome == Outcome::Accepted && !was_open {
-                let id = batch.bundle_of(arrival).id;
-                owner.unverified.take_siblings(id, arrival.fragment, &mut self.taken);
+                opened.push((batch.bundle_of(arrival).id, arrival.fragment));
             }
+        }
+        drop(owner);
+        if !opened.is_empty() {
+            let mut queue = self.shared.queue();
+            opened.into_iter().for_each(|(id, it)| queue.take_siblings(id, it, &mut self.taken));
         }
     }
 
@@ -332,23 +336,27 @@ impl Worker {
             copies.get(at + 2).inspect(|later| later.prefetch());
             copies[at].fill(arrival.packet, arrival.fragment, batch.bundle_of(arrival).leader());
         }
-        let (mut owner, mut overflow) = (self.shared.owner(), Vec::new());
-        for (arrival, copy) in arrivals.iter().zip(self.buffers.drain(first_used..)) {
-            // Another worker may have opened its set meanwhile.
-            if owner.is_collecting(arrival.fragment) {
-                self.taken.push(copy);
-            } else if let Some((slot, oldest)) =
-                owner.unverified.push(batch.bundle_of(arrival).id, arrival.fragment.slot(), copy)
-            {
-                if owner.is_likely_authentic(slot) {
-                    overflow.push((slot, oldest));
-                } else {
-                    self.counters[Outcome::TurnedAway] += 1;
-                    owner.unverified.recycle(oldest);
-                }
-            }
+        let mut queue = self.shared.queue();
+        let push = |(arrival, copy): (&Arrival<'_>, _)| {
+            queue.push(batch.bundle_of(arrival).id, arrival.fragment.slot(), copy)
+        };
+        let mut overflow =
+            Vec::from_iter(arrivals.iter().zip(self.buffers.drain(first_used..)).filter_map(push));
+        drop(queue);
+        // A worker searches the queue after it opens a set, and this one looks for open sets after it has
+        // queued. So in any order, one of the two finds the packet.
+        let owner = self.shared.owner();
+        let is_open = |it: &&Arrival<'_>| owner.is_collecting(it.fragment);
+        let mut opened =
+            Vec::from_iter(arrivals.iter().filter(is_open).map(|it| batch.bundle_of(it).id));
+        let refused = overflow.extract_if(.., |(slot, _)| !owner.is_likely_authentic(*slot));
+        for (_, buffer) in refused {
+            self.counters[Outcome::TurnedAway] += 1;
+            self.buffers.push(buffer);
         }
         drop(owner);
+        opened.dedup();
+        opened.into_iter().for_each(|id| self.shared.queue().take_all(id, &mut self.taken));
         self.put_aside(
             overflow.iter().map(|(slot, it)| ((*slot, it.leader), it.packet())).collect(),
         );

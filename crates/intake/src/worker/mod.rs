@@ -1,6 +1,6 @@
 //! From raw packets to authentic fragments, at the least cost that settles each one.
 //!
-//! Any number of workers can share one [`Owner`], and each may get any packet. A worker counts each
+//! Any number of workers can share one [`Owner`](crate::Owner), and each may get any packet. A worker counts each
 //! packet under one [`Outcome`], or leaves it for any worker to check: in the queue of unverified
 //! packets, or put aside until its slot has time and room. It hashes, checks and recovers without the owner's lock, which is all that it waits for.
 
@@ -28,10 +28,9 @@ use self::finished::Finished;
 use self::plan::Plan;
 pub use self::shared::Shared;
 pub use self::unverified::UNVERIFIED_BYTES;
-pub(crate) use self::unverified::Unverified;
 use self::unverified::{Buffers, IdHasher};
 use crate::owner::{Brought, Rebuilt};
-use crate::{Counters, Outcome, Owner, RelayFilter, Relayed};
+use crate::{Counters, Outcome, RelayFilter, Relayed};
 
 /// Packets worked on together: enough to fill the lanes, few enough to stay in cache.
 const BATCH: usize = 256;
@@ -105,7 +104,7 @@ pub struct Checked {
 
 /// What one thread needs to work on packets.
 ///
-/// Its loop is: [`Worker::step`] for each batch of packets and at [`Owner::next_deadline`], and
+/// Its loop is: [`Worker::step`] for each batch of packets and at [`Owner::next_deadline`](crate::Owner::next_deadline), and
 /// [`Worker::check_unverified`] while there is neither.
 pub struct Worker {
     /// The slots that are admitted. Keep it up to date.
@@ -165,7 +164,7 @@ impl Worker {
     ) -> Self {
         let (relayed, workspace, counters, buffers, taken) = Default::default();
         let (batch, plan, lists) = (Batch::new(), Plan::default(), Lists::new());
-        let hasher = shared.owner().unverified.hasher.clone();
+        let hasher = shared.queue().hasher.clone();
         let finished = Finished::new(shared.owner().forgettings.clone());
         Self {
             window,
@@ -220,11 +219,12 @@ impl Worker {
             let arrived = now.monotonic.saturating_sub(waited);
             let arrived = if batch[0].origin.is_network() { arrived } else { Duration::ZERO };
             self.settle_taken(now.monotonic);
-            let has_overdue = self.finish_batch(now.monotonic, |owner| {
-                owner.unverified.pass_time(arrived, load != Load::Saturated);
-                has_aside = owner.packets_aside() > 0;
-                owner.unverified.has_overdue()
-            });
+            has_aside = self.finish_batch(now.monotonic);
+            let mut queue = self.shared.queue();
+            queue.exchange_buffers(&mut self.buffers, 0);
+            queue.pass_time(arrived, load != Load::Saturated);
+            let has_overdue = queue.has_overdue();
+            drop(queue);
             if has_overdue {
                 if std::mem::take(&mut self.shared.owner().has_urgent_report) {
                     wake();
@@ -236,7 +236,7 @@ impl Worker {
         let took_aside = has_aside && self.take_aside(now.monotonic);
         if packets.is_empty() || took_aside {
             self.settle_taken(now.monotonic);
-            self.finish_batch(now.monotonic, |_| {});
+            self.finish_batch(now.monotonic);
         }
     }
 
@@ -276,12 +276,15 @@ impl Worker {
     /// The same for a batch of at `most` so many packets.
     pub fn check_some_unverified(&mut self, most: usize, now: Now) -> Checked {
         keelway_stamps::read();
-        self.shared.owner().unverified.take_oldest(most, &mut self.taken);
+        let mut queue = self.shared.queue();
+        queue.exchange_buffers(&mut self.buffers, 0);
+        queue.take_oldest(most, &mut self.taken);
+        drop(queue);
         let mut checked = Checked { packets: self.taken.len(), accepted: 0 };
         if checked.packets > 0 {
             self.settle_taken(now.monotonic);
             checked.accepted = self.counters[Outcome::Accepted] as usize;
-            self.finish_batch(now.monotonic, |_| {});
+            self.finish_batch(now.monotonic);
         }
         checked
     }
@@ -298,12 +301,13 @@ impl Worker {
     /// Makes room in the queue of unverified packets.
     fn settle_overdue(&mut self, now: Duration) {
         loop {
-            let mut owner = self.shared.owner();
-            owner.unverified.exchange_buffers(&mut self.buffers, 0);
-            owner.unverified.take_overdue(&mut self.taken);
-            drop(owner);
+            let mut queue = self.shared.queue();
+            queue.exchange_buffers(&mut self.buffers, 0);
+            queue.take_overdue(&mut self.taken);
+            drop(queue);
             if self.taken.is_empty() {
-                return self.finish_batch(now, |_| {});
+                self.finish_batch(now);
+                return;
             }
             self.settle_taken(now);
         }
@@ -318,11 +322,10 @@ impl Worker {
     }
 
     /// Reports are queued with the counts, so whoever sees a packet counted can wait for its effects.
-    /// `at_last` shares the last turn at the lock.
-    fn finish_batch<T>(&mut self, now: Duration, at_last: impl FnOnce(&mut Owner) -> T) -> T {
+    /// Returns whether any packets are aside.
+    fn finish_batch(&mut self, now: Duration) -> bool {
         let mut owner = self.shared.owner();
         self.duplicates.drain(..).for_each(|(slot, count)| owner.note_duplicates(slot, count));
-        owner.unverified.exchange_buffers(&mut self.buffers, 0);
         owner.set_slot_length(self.window.slot_length);
         owner.advance(now);
         // These are freed after the lock, since pages may go back to the system.
@@ -353,9 +356,9 @@ impl Worker {
         let released = owner.finish_batch(now);
         owner.counters += std::mem::take(&mut self.counters);
         self.relayed.append(&mut owner.relayed);
-        let outcome = at_last(&mut owner);
+        let has_aside = owner.packets_aside() > 0;
         drop(owner);
         drop(released);
-        outcome
+        has_aside
     }
 }

@@ -6,10 +6,10 @@ use keelway_fragment::{Fragment, PartialSet, Positions, Root, Shape};
 
 use super::aside::Deferred;
 use super::bundle::{Arrival, Batch};
-use super::unverified::Decision;
+use super::unverified::{Decision, Unverified};
 use super::{Load, Origin, Worker, reuse};
 use crate::owner::Standing;
-use crate::{Counters, Outcome, Owner};
+use crate::{Counters, Outcome, RelayFilter};
 
 /// The last round hashes all that is left.
 pub(super) const ROUNDS: usize = 3;
@@ -169,10 +169,13 @@ impl Worker {
                 owner.note_duplicates(fragment.slot(), packets);
             }
         }
-        plan_checks(&mut owner, batch, &mut plan, round, load);
-        if load != Load::Normal && !plan.unverified.is_empty() {
-            let wanted = plan.to_queue.len() + plan.to_hash.len();
-            owner.unverified.exchange_buffers(&mut self.buffers, wanted);
+        drop(owner);
+        if !plan.unverified.is_empty() {
+            let mut queue = self.shared.queue();
+            plan_checks(&mut queue, self.relay_filter.as_ref(), batch, &mut plan, round, load);
+            if load != Load::Normal {
+                queue.exchange_buffers(&mut self.buffers, plan.to_queue.len() + plan.to_hash.len());
+            }
         }
         plan
     }
@@ -205,7 +208,8 @@ fn pick_for<'a>(
 
 /// Has each unverified bundle's first packet checked, or all its packets hashed, or all of them wait.
 fn plan_checks<'a>(
-    owner: &mut Owner,
+    queue: &mut Unverified,
+    wanted: Option<&RelayFilter>,
     batch: &mut Batch<'a>,
     plan: &mut Plan<'a>,
     round: usize,
@@ -217,24 +221,19 @@ fn plan_checks<'a>(
         let first = batch.first(bundle).expect("it was looked up");
         let must_settle = load == Load::Normal || !first.packet.origin.is_network();
         let (is_first_only, next) = match round {
-            1 if must_settle || owner.unverified.checks_at_once(plan.unverified.len()) => {
-                (true, Next::Check)
-            }
-            1 if duty_checks > 0 && is_duty(owner, &first) => {
+            1 if must_settle || queue.checks_at_once(plan.unverified.len()) => (true, Next::Check),
+            1 if duty_checks > 0 && is_duty(wanted, &first) => {
                 duty_checks -= 1;
                 (true, Next::Check)
             }
-            1 => {
-                match owner.unverified.decide(batch.bundles[bundle].id, batch.bundles[bundle].shown)
-                {
-                    Decision::Check => (true, Next::Check),
-                    Decision::AskByRoot => (false, Next::Ask),
-                    Decision::Wait => {
-                        batch.take_all(bundle, &mut plan.to_queue);
-                        continue;
-                    }
+            1 => match queue.decide(batch.bundles[bundle].id, batch.bundles[bundle].shown) {
+                Decision::Check => (true, Next::Check),
+                Decision::AskByRoot => (false, Next::Ask),
+                Decision::Wait => {
+                    batch.take_all(bundle, &mut plan.to_queue);
+                    continue;
                 }
-            }
+            },
             _ => (false, if must_settle { Next::Check } else { Next::Ask }),
         };
         match is_first_only {
@@ -246,8 +245,8 @@ fn plan_checks<'a>(
 }
 
 /// A relay's own fragment is the first of its set to come, and the whole cluster waits for it.
-fn is_duty(owner: &Owner, arrival @ Arrival { fragment, .. }: &Arrival<'_>) -> bool {
-    owner.relay_filter.as_ref().is_some_and(|wanted| {
+fn is_duty(wanted: Option<&RelayFilter>, arrival @ Arrival { fragment, .. }: &Arrival<'_>) -> bool {
+    wanted.is_some_and(|wanted| {
         arrival.receipt().permit.is_some() || wanted(fragment.key(), fragment.position())
     })
 }

@@ -1,4 +1,4 @@
-//! The owner's lock.
+//! The owner's lock, and that of the unverified packets. No thread holds both.
 
 use std::sync::{Arc, PoisonError, TryLockError};
 #[cfg(not(test))]
@@ -10,6 +10,7 @@ use keelway_types::{Command, Report};
 #[cfg(test)]
 use shuttle::sync::{Mutex, MutexGuard};
 
+use super::unverified::Unverified;
 use crate::{Counters, Outcome, Owner};
 
 /// For the sets' fragments, and as much again for unverified packets.
@@ -19,41 +20,31 @@ const SPINS: usize = 128;
 const LOCK_NAP: Duration = Duration::from_micros(200);
 
 /// What a node's workers and its ledger share.
-pub struct Shared(Mutex<Owner>);
+pub struct Shared {
+    owner: Mutex<Owner>,
+    queue: Mutex<Unverified>,
+}
 
 impl Shared {
     /// Puts `owner` behind a lock.
     pub fn new(owner: Owner) -> Arc<Self> {
-        Arc::new(Self(Mutex::new(owner)))
+        Arc::new(Self { owner: Mutex::new(owner), queue: Mutex::default() })
     }
 
     /// Locks the owner. Packets wait meanwhile, so do no I/O with it.
-    ///
-    /// It spins first, since sleeping and waking cost more than the lock is held for. If the holder has
-    /// lost its core, it then naps and tries again. Waiting in the kernel would form a queue in which
-    /// each thread is woken only once the one before it has had a core.
     pub fn owner(&self) -> MutexGuard<'_, Owner> {
-        if cfg!(test) {
-            // The test's scheduler picks who goes next, and must know who waits.
-            return self.0.lock().unwrap_or_else(PoisonError::into_inner);
-        }
-        loop {
-            for _ in 0..SPINS {
-                match self.0.try_lock() {
-                    Ok(guard) => return guard,
-                    // A panic stops the node, so poisoning tells nothing new.
-                    Err(TryLockError::Poisoned(poisoned)) => return poisoned.into_inner(),
-                    Err(TryLockError::WouldBlock) => (0..16).for_each(|_| std::hint::spin_loop()),
-                }
-            }
-            std::thread::sleep(LOCK_NAP);
-        }
+        lock(&self.owner)
+    }
+
+    /// Forgeries spend most of their time here, so they don't hold up the sets.
+    pub(super) fn queue(&self) -> MutexGuard<'_, Unverified> {
+        lock(&self.queue)
     }
 
     /// Takes the buffers that full load needs. Page faults would hold up its first packets for long
     /// enough that they would need many more.
     pub fn reserve_buffers(&self) {
-        self.owner().unverified.reserve(RESERVED_BYTES);
+        self.queue().reserve(RESERVED_BYTES);
         reserve_pages(RESERVED_BYTES);
     }
 
@@ -87,17 +78,38 @@ impl Shared {
         self.owner().counters
     }
 
-    /// See [`Owner::unverified`].
+    /// Packets that wait for [`Worker::check_unverified`](crate::Worker::check_unverified), and are not counted yet.
     pub fn unverified(&self) -> usize {
-        self.owner().unverified()
+        self.queue().len()
     }
 
     /// For a clean stop, after the workers' last steps: turns away what is still unverified, and
     /// drops every incomplete set.
     pub fn shut_down(&self) {
+        let unverified = self.queue().clear();
         let mut owner = self.owner();
-        let unverified = owner.unverified.clear();
         owner.counters[Outcome::TurnedAway] += unverified as u64;
         owner.shut_down();
+    }
+}
+
+/// It spins first, since sleeping and waking cost more than the lock is held for. If the holder has
+/// lost its core, it then naps and tries again. Waiting in the kernel would form a queue in which
+/// each thread is woken only once the one before it has had a core.
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    if cfg!(test) {
+        // The test's scheduler picks who goes next, and must know who waits.
+        return mutex.lock().unwrap_or_else(PoisonError::into_inner);
+    }
+    loop {
+        for _ in 0..SPINS {
+            match mutex.try_lock() {
+                Ok(guard) => return guard,
+                // A panic stops the node, so poisoning tells nothing new.
+                Err(TryLockError::Poisoned(poisoned)) => return poisoned.into_inner(),
+                Err(TryLockError::WouldBlock) => (0..16).for_each(|_| std::hint::spin_loop()),
+            }
+        }
+        std::thread::sleep(LOCK_NAP);
     }
 }

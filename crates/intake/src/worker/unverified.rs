@@ -88,7 +88,7 @@ impl Waiting {
     }
 }
 
-/// Boxed, so that only pointers move while the owner is locked.
+/// Boxed, so that only pointers move while the queue is locked.
 pub(super) type Buffers = Vec<Box<Waiting>>;
 
 /// A keyed hash of a set key and a signature, or of those and a root. A collision affects only the
@@ -132,7 +132,9 @@ pub(super) enum Decision {
 }
 
 #[derive(Default)]
-pub(crate) struct Unverified {
+// Threads that wait for its lock keep taking that cache line.
+#[repr(align(128))]
+pub(super) struct Unverified {
     pub(super) hasher: IdHasher,
     /// Oldest first. A packet that has left early leaves a gap.
     packets: VecDeque<Option<Box<Waiting>>>,
@@ -226,11 +228,6 @@ impl Unverified {
         oldest
     }
 
-    /// Takes back a buffer whose packet is no longer needed.
-    pub(super) fn recycle(&mut self, buffer: Box<Waiting>) {
-        self.spare_buffers.push(buffer);
-    }
-
     pub(super) fn has_overdue(&self) -> bool {
         self.packets.len() > MOST_UNVERIFIED / 2
     }
@@ -258,6 +255,11 @@ impl Unverified {
         if self.shown[0].get(&id).is_some_and(is_all) {
             return;
         }
+        self.take_all(id, taken);
+    }
+
+    /// Takes the packets with the signature of `id`.
+    pub(super) fn take_all(&mut self, id: Id, taken: &mut Buffers) {
         let short_id = id.0 as u32;
         let (before, mut start) = (taken.len(), 0);
         let (front, back) = self.short_ids.as_slices();

@@ -42,7 +42,12 @@ pub async fn find_anywhere(
     turn: &Turn,
 ) -> Result<WaitingBlock, Refusal> {
     let mut report = Report::default();
+    // A member that is met during the search may not be asked.
+    let is_alone = node.cluster.may_have_unmet_members();
     match find_within(node, slot, id, Plan::ANYWHERE, begun, turn, &mut report).await {
+        Err(Refusal::NotFound(_)) if is_alone && node.core.schedule().leader(slot).is_some() => {
+            Err(alone())
+        }
         Err(Refusal::NotFound(_)) if is_cut_off(node, slot, &report).await? => Err(cut_off()),
         found => found,
     }
@@ -75,6 +80,12 @@ pub fn is_cut_off_with_primary(node: &NodeHandle) -> bool {
 /// The refusal for what only a peer could tell, while none answers.
 pub fn cut_off() -> Refusal {
     Refusal::CatchingUp("cut off: the log lacks what was asked for, and no peer answers".into())
+}
+
+/// The same, for a first node that has met no other member.
+pub fn alone() -> Refusal {
+    let why = "cut off: the log lacks what was asked for, and no other member has joined or called";
+    Refusal::CatchingUp(why.into())
 }
 
 /// The refusal for a request that this node could not send.

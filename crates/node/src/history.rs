@@ -71,6 +71,7 @@ impl History {
             turn,
             ahead: Mutex::default(),
             proofs: Proofs::default(),
+            began_alone: node.cluster.may_have_unmet_members(),
         };
         if let Some(head) = head {
             return Ok(Self(Kind::Chain(Chain::new(store, head, first_slot..=last_slot).into())));
@@ -167,6 +168,8 @@ struct LogAndPeers {
     turn: Turn,
     ahead: Mutex<BTreeMap<BlockName, Ahead>>,
     proofs: Proofs,
+    /// A history asks the peers that were known at its start.
+    began_alone: bool,
 }
 
 impl Sources for LogAndPeers {
@@ -195,11 +198,11 @@ impl Sources for LogAndPeers {
     }
 
     fn cut_off(&self) -> Refusal {
-        fetch::cut_off()
+        if self.began_alone { fetch::alone() } else { fetch::cut_off() }
     }
 
-    fn is_cut_off_with_primary(&self) -> bool {
-        fetch::is_cut_off_with_primary(&self.node)
+    fn has_no_word_of_cluster(&self) -> bool {
+        self.began_alone || fetch::is_cut_off_with_primary(&self.node)
     }
 
     fn is_overloaded(&self) -> bool {

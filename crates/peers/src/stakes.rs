@@ -36,6 +36,11 @@ impl Stakes {
         self.epochs.values().any(|stakes| stakes.contains_key(key))
     }
 
+    /// Whether any of the epochs names a key besides `key`.
+    pub(crate) fn names_other_than(&self, key: &PublicKey) -> bool {
+        self.epochs.values().flat_map(BTreeMap::keys).any(|it| it != key)
+    }
+
     /// The list of these `members`. It has no addresses, since each must first prove its key.
     pub(crate) fn list_of(&self, members: BTreeMap<PublicKey, Upload>) -> Option<PeerList> {
         let line = |(identity, upload)| {

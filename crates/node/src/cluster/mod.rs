@@ -202,6 +202,11 @@ impl Cluster {
         self.member.as_ref().map(Member::peers_to_ask).unwrap_or_default()
     }
 
+    /// Whether the node has met no other member, and can't know that there is none.
+    pub fn may_have_unmet_members(&self) -> bool {
+        self.member.as_ref().is_some_and(|it| it.directory.may_have_unmet_members())
+    }
+
     /// The other nodes of this member, such as its spares.
     pub fn relatives(&self) -> Vec<PublicKey> {
         self.member.as_ref().map(Member::relatives).unwrap_or_default()

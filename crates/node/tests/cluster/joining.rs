@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use keelway_node::proto::{MemberStatus, SetEpochRequest};
-use keelway_node::{Host, NOT_JOINED, Node, Settings};
+use keelway_node::{Host, NOT_JOINED, Node, Refusal, Settings};
 
 use crate::rig::*;
 
@@ -194,6 +194,21 @@ async fn a_node_that_has_not_joined_is_not_ready_and_says_why() {
     chain.until_settled(&[0, 1]).await;
     assert!(chain.rig.nodes[&2].readiness().is_err());
     assert_eq!(chain.rig.counts(0).listed, 1);
+}
+
+#[tokio::test]
+async fn a_first_node_denies_no_block_until_it_has_met_a_member() {
+    let mut chain = Chain::new();
+    chain.add_epoch(&[0, 1]);
+    chain.start(0, 0);
+    chain.rig.until_ready().await;
+    let slot = chain.tip - 2;
+    let fetched = chain.rig.nodes[&0].fetch_block(slot, [7; 32]).await;
+    assert!(matches!(fetched, Err(Refusal::CatchingUp(_))));
+    chain.start(1, 1);
+    chain.until_settled(&[0, 1]).await;
+    let fetched = chain.rig.nodes[&0].fetch_block(slot, [7; 32]).await;
+    assert!(matches!(fetched, Err(Refusal::NotFound(_))));
 }
 
 #[tokio::test]

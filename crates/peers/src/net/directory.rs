@@ -306,6 +306,16 @@ impl Directory {
         self.joined.subscribe()
     }
 
+    /// Whether the node knows of no other member, though other keys have stake. It can't tell a new
+    /// cluster from one whose first node has lost its disk and is cut off.
+    pub fn may_have_unmet_members(&self) -> bool {
+        let state = self.state();
+        let Membership { list, stakes, .. } = &state.membership;
+        state.membership.is_open()
+            && list.peers().len() == 1
+            && stakes.names_other_than(&state.member)
+    }
+
     /// Waits until the node has [joined](Self::joined).
     pub async fn until_joined(&self) {
         _ = self.joined().wait_for(Result::is_ok).await;

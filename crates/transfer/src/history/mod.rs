@@ -57,8 +57,9 @@ pub trait Sources {
     fn leader(&self, slot: u64) -> Option<PublicKey>;
     /// The error for a hole that can't be judged, because no peer answers.
     fn cut_off(&self) -> Self::Error;
-    /// Whether the node's only peer is its primary, and that one can't speak for the cluster just now.
-    fn is_cut_off_with_primary(&self) -> bool {
+    /// Whether the peers can't speak for the cluster even if all answer. A spare's primary may be cut
+    /// off, and a first node may not have met the other members.
+    fn has_no_word_of_cluster(&self) -> bool {
         false
     }
     /// Lists the log.

@@ -240,13 +240,13 @@ impl<S: Sources> History<S> {
     }
 
     pub(super) fn doubts_contact(&self) -> bool {
-        self.search.doubts_contact || self.store.is_cut_off_with_primary()
+        self.search.doubts_contact || self.store.has_no_word_of_cluster()
     }
 
     /// Fails unless a member that counts as reachable answers now. A node without peers passes.
     pub(super) async fn check_contact(&mut self, slot: u64) -> Result<(), S::Error> {
         let (store, sources, now) = (&self.store, &self.search.sources, self.store.now());
-        if store.is_cut_off_with_primary() {
+        if store.has_no_word_of_cluster() {
             return Err(store.cut_off());
         }
         let mut peers = self.search.sources_where(|it| it.peer.is_some() && it.is_reachable(now));

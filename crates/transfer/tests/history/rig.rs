@@ -74,7 +74,7 @@ pub struct Cluster {
     pub leaders: u64,
     /// Every peer that holds blocks or trickles lists these too.
     pub false_links: Vec<FarLink>,
-    pub is_cut_off_with_primary: bool,
+    pub has_no_word_of_cluster: bool,
     pub calls: AtomicUsize,
     /// The calls that were paced.
     pub paced: AtomicUsize,
@@ -115,8 +115,8 @@ impl Sources for &Cluster {
 
     fn cut_off(&self) {}
 
-    fn is_cut_off_with_primary(&self) -> bool {
-        self.is_cut_off_with_primary
+    fn has_no_word_of_cluster(&self) -> bool {
+        self.has_no_word_of_cluster
     }
 
     async fn pace(&self) {

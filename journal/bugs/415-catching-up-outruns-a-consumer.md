@@ -42,3 +42,5 @@ Places that are over 1/8 of the log behind go into the file `consumers`, so a no
 **Tests.** `catching_up_waits_for_a_consumer_that_was_far_behind_before_the_start`, and the script with `late=3`.
 
 **Cost.** A consumer that never returns can delay catching up by 30 s, if its place is about to be trimmed and over 1/64 of the log is to be fetched. A smaller fetch never waits, so it can still trim a place that is within 1/64 of the log from the trim.
+
+The place of a consumer that was reading was at first taken too far on. See [801](801-place-runs-ahead-of-its-consumer.md).

@@ -337,7 +337,7 @@ impl Subscription {
 
     /// The segment of the log that it has read up to. `None` if it fetches what is trimmed by itself.
     pub fn needs_segment(&self) -> Option<u64> {
-        (self.if_too_old != IfTooOld::Fill).then(|| self.lookahead.segment())
+        (self.if_too_old != IfTooOld::Fill).then(|| self.lookahead.first_untaken_segment())
     }
 
     /// As [`poll`](Self::poll), without ever waiting for the disk. It leaves errors to that too.

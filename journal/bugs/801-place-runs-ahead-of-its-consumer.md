@@ -1,0 +1,12 @@
+# 801: catching up trims past a consumer that is reading
+
+Status: fixed
+
+**Trigger and how it showed.** The script of [415](415-catching-up-outruns-a-consumer.md) with `late=3`, on busy cores. In 3 of 14 runs the consumer resumed, read about 15 blocks, and got `too_old`.
+
+**Cause.** A subscription gave as its place the segment that it would *list* next. Listing runs up to 640 records ahead of what is sent, which is all of a small log. So the first batch
+lifted the protection, and catching up raced the consumer. No release has places.
+
+**Fix.** The place is that of the first record that the subscription has yet to take.
+
+**Test.** `a_subscription_outlasts_every_trim_below_the_segment_that_it_needs`, which fails without the fix.

@@ -1,0 +1,81 @@
+# Early ranges
+
+**Problem.** A validator could replay a range only after its sync. At full load that gave a p99 of 2.2 to 2.4 ms beside a floor of 0.45 to 0.82, 63 ms with 10 ms flushes, and 1.1 s beside a sync of 1 s.
+The ledger's thread was inside the write for most of that time, so it could not even sequence the next set.
+
+Times are in ms, from `bench/compare.py` and `bench/stages.py` on a quiet 32-core AMD EPYC, in runs of 4 to 6 s on a new log. A figure without a range is one run.
+
+## Design
+
+While a follower asks for early ranges, the pool writes every commit, and the ledger's thread only sequences. Undurable sets and `range` events stay in one shared list.
+A follower reads it after the log's end, and its gate already drops what it has had. So there is no confirmation event, and nothing new to resume: a list of begun versions says it all.
+
+| Option for who sequences | p50; p99 | Cores | With 20 consumers | Verdict |
+| --- | --- | --- | --- | --- |
+| The ledger's thread | 0.36; 1.10 | 1.71 | 0.70; 2.6 | kept |
+| The worker that recovered the set, if the ledger's lock is free. It also writes to the first consumer | 0.38; 1.36 | 1.55 | 0.62; 3.0 | removed |
+
+The second is the commit "Trial: the worker sequences, and commits overlap on a fast disk". I expected it to win, since it saves a wake-up. It did cut the mean time to sequence from 79 to 37 µs.
+But the reader then reads late, and that stage grew from 119 to 198 µs. A liar's proof would also have made the reader wait for the disk. Floods and liars were not timed with it.
+
+**No ring in shared memory was built.** All that it could shorten is "held" below, which is 0.1 ms of both the mean and the tail. The tail lies before the ledger.
+
+| µs: mean / slowest 1% | Floor | Early | Durable |
+| --- | --- | --- | --- |
+| read | 18 / 20 | 109 / 538 | 146 / 441 |
+| recovered | 31 / 31 | 94 / 229 | 117 / 259 |
+| sequenced, or submitted | 74 / 325 | 73 / 259 | 260 / 1,149 |
+| durable | 256 / 408 | | 358 / 717 |
+| handed to the API | 0 / 2 | 9 / 22 | 18 / 76 |
+| held | 63 / 70 | 97 / 136 | 108 / 216 |
+
+## What waits for the disk
+
+A record's position is fixed when it is sequenced. One growing commit would pass `log-limit` and need a second buffer of its size. So the log got a queue of closed commits, with their segments and checkpoints laid out ahead.
+Trims are released ahead too. Without that, a full log passed its limit while the queue drained, which a test shows.
+
+The queue is first in, first out, while the owner's is fair between slots. So the ledger runs ahead only while there is an early follower, and only into 3/4 of the pool's reserved part.
+
+Two more waits were on the ledger's thread, and are now off it while there is an early follower.
+
+| Wait | Gain by itself |
+| --- | --- |
+| The seal of an idle log | Not timed. A hung seal would have held up every early range. |
+| A segment's file that is not ready | I blamed it for one run at peak load with a p99 of 12.6. Later runs had 3.6 with and without it, and full load showed nothing either. It stays because making a file syncs the folder. After 2 s the ledger waits after all, to learn what is wrong. |
+
+A stalled node used to fall silent, which made clients fail over. With early ranges it goes on talking for as long as memory lasts, and gives no `block`. Hence `log_stalled`.
+
+## Committing less often
+
+GAPS
+
+## Limits that were set for full load
+
+| Limit | Was | Is |
+| --- | --- | --- |
+| A step's size | 200 bytes for each µs of the last sync, more for short slots | or twice what arrives |
+| The pace of backlogs | 600 MB/s, rising once recovered sets had 250,000 data fragments a second | or twice what arrives |
+
+Both rise only past 300,000 authentic packets a second, and only by sets whose packets pay for them. In virtual time, 112,000 sets of 4:4 a second with a few late ones got 50,485 of 60,000 ranges in time at the old pace, and get all now.
+My first version counted every set, so a liar's one-packet sets raised the pace. An existing test caught that.
+
+## Results
+
+RESULTS
+
+Overlapping commits on a fast disk, through the pool, made durable ranges slower: 1.26; 2.7 against 1.18; 2.1, for 0.6 cores more. That was with two syncs.
+
+## What the simulator catches
+
+Half of its runs sequence ahead of the disk, and half of its followers are early. Of 200 seeds, these planted faults failed so many.
+
+| Fault | Seeds |
+| --- | --- |
+| A `block` before its sync | 7 |
+| Early ranges for a follower that did not ask | 14 |
+| The last range again | 42 |
+| No search for an ancestor | 78 |
+| A range joined to another version's | 1 |
+
+Random seeds almost never lose an early version in a crash beside an equivocating leader. So `an_early_version_that_a_crash_took_is_not_spliced` scripts that, and fails with the last fault.
+No seed showed bug 790, in which a torn set counted as had.

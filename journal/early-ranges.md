@@ -47,7 +47,16 @@ A stalled node used to fall silent, which made clients fail over. With early ran
 
 ## Committing less often
 
-GAPS
+While all consumers are early, sets and ranges share a commit for 5 ms. Any other record, such as a `block`, begins one at once. Each row is three runs.
+
+| Gap | p99 | Cores | Bytes written for each byte |
+| --- | --- | --- | --- |
+| none | 0.75–0.80 | 1.83–1.90 | 2.33–2.34 |
+| 5 ms, in turn with that | 0.94–1.22 | 1.59–1.67 | 2.14 |
+| 5 ms, later, when new files were no longer filled with zeros | 0.81–0.99 | 1.68–1.71 | 1.05 |
+| 2 ms, in turn with that | 0.80–0.91 | 1.67–1.77 | 1.05 |
+
+So the gap saves 0.2 cores and 0.2 bytes for each byte, and costs about 0.2 ms at p99, which I had not expected and have not traced. Without it the target for writes is out of reach. These runs can't tell 2 ms from 5.
 
 ## Limits that were set for full load
 
@@ -61,7 +70,22 @@ My first version counted every set, so a liar's one-packet sets raised the pace.
 
 ## Results
 
-RESULTS
+| p99 | Target | Measured | |
+| --- | --- | --- | --- |
+| Early | the floor, and a third of 0.6.0's 2.2–2.4 | 0.81–0.99 beside floors of 0.55–0.89 | missed in two runs of three; a third in none |
+| Early, dedicated cores | 0.6 of the sleeping floor | 0.53 | missed |
+| Early, 10 ms flushes | 2 | 1.3 and 1.8 | met |
+| Early, beside a sync of 1 s | 10 | 1.2 and 1.7, in 167 MiB | met |
+| Early, peak load | 2 | 3.5–3.6 | missed. In earlier runs with stamps, a packet waited 1.8 ms on average to be read |
+| Early, 3 GB behind | 5 | 70, with a p50 of 0.5 | missed |
+| Durable | twice the floor, and half of 0.6.0's | 1.85–2.4 beside floors of 0.45–0.82 | missed. The p50 is 0.77–0.85, and was 1.12–1.31 |
+| Durable, beside an early follower | | 2.6, with a p50 of 1.09 | |
+| Small blocks in bursts | 3 | 11.7 and 16 | missed. Of a mean of 6.8, reading and recovering take 3.8 |
+| Sets of 4:4 at 570,000 packets a second | 25 at 900,000 | 23 | the higher rate was not run on this build |
+
+The durable runs are from before new files lost their zeros. There the ledger's thread is in a write for four fifths of the time, so a set waits for half of one write and then for its own.
+
+The tail of a follower that is behind is not traced. Two suspects: the pool holds the whole call while it looks up an old slot, and up to 2 MiB of old ranges wait in the socket.
 
 Overlapping commits on a fast disk, through the pool, made durable ranges slower: 1.26; 2.7 against 1.18; 2.1, for 0.6 cores more. That was with two syncs.
 

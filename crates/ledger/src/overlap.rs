@@ -19,10 +19,6 @@ const MOST_SLOWED: u32 = 16;
 /// It is then tried again after so many syncs' time, so that failed tries delay far under 1% of sets.
 const SYNCS_UNTIL_NEXT_TRY: u32 = 10_000;
 
-static ALWAYS: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| {
-    std::env::var("KEELWAY_TRIAL").is_ok_and(|it| it.contains("overlap"))
-});
-
 #[derive(Default)]
 pub(crate) struct Overlap {
     /// How many commits may be in flight. With fewer than two, none overlap.
@@ -55,8 +51,7 @@ impl Overlap {
 
     /// Whether commits may overlap at `now`.
     pub fn is_on(&self, now: Duration) -> bool {
-        self.most_commits > 1
-            && (*ALWAYS || self.lone_sync >= SLOW_SYNC && now >= self.stopped_until)
+        self.most_commits > 1 && self.lone_sync >= SLOW_SYNC && now >= self.stopped_until
     }
 
     /// When a commit may join so many in flight, or `None` if one of them must end first. Commits

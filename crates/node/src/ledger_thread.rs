@@ -40,7 +40,6 @@ pub struct LedgerThread {
     /// Each waits until the log is durable up to its position.
     answers: VecDeque<(Position, Answer)>,
     oldest_segment: u64,
-    wakes_at: Duration,
 }
 
 impl LedgerThread {
@@ -57,16 +56,8 @@ impl LedgerThread {
         let page_supply = (!footprint::is_small(&core.settings)).then(|| Task::new((), supply));
         let unlinked = LinkChecks::new(core.clone());
         let (answers, oldest_segment) = (VecDeque::new(), core.reader.segments().start);
-        let mut this = Self {
-            core,
-            ledger,
-            summaries,
-            page_supply,
-            unlinked,
-            answers,
-            oldest_segment,
-            wakes_at: Duration::ZERO,
-        };
+        let mut this =
+            Self { core, ledger, summaries, page_supply, unlinked, answers, oldest_segment };
         match this.step() {
             Err(error) if !error.is_disk_full() => Err(error),
             _ => Ok(this),
@@ -74,18 +65,15 @@ impl LedgerThread {
     }
 
     /// Runs until the workers have ended. Unless a thread has failed, it then marks a clean stop.
-    pub fn run(self) -> Result<(), LedgerError> {
+    pub fn run(mut self) -> Result<(), LedgerError> {
         let core = self.core.clone();
-        let shared = Arc::new(parking_lot::Mutex::new(self));
-        _ = SHARED.set(Arc::downgrade(&shared));
-        let mut this = shared.lock();
         core.ledger_thread.register();
         keelway_pool::ask_for_short_slices();
-        this.ledger.allow_commits_in_flight(keelway_pool::most_running() as u32);
+        self.ledger.allow_commits_in_flight(keelway_pool::most_running() as u32);
         let (mut jobs, mut last_idle, mut last_count) =
             (VecDeque::new(), Instant::now(), Instant::now());
         if !footprint::is_small(&core.settings) {
-            this.ledger.reserve_buffer();
+            self.ledger.reserve_buffer();
         }
         let spins = core.settings.ledger_core().is_some();
         while !core.workers_have_ended.load(SeqCst) {
@@ -95,41 +83,38 @@ impl LedgerThread {
                 core.counters();
                 last_count = Instant::now();
             }
-            match this.step() {
+            match self.step() {
                 // Meanwhile the reports' queue fills, and the workers turn packets away.
                 Err(error) if error.is_disk_full() => {
                     core.feed.note_stall();
-                    this.wait_for_full_disk();
+                    self.wait_for_full_disk();
                     continue;
                 }
                 outcome => outcome?,
             }
-            let is_due = this.ledger.is_idle() || last_idle.elapsed() > JOB_PATIENCE;
-            if is_due && !this.ledger.has_due_records() {
+            let is_due = self.ledger.is_idle() || last_idle.elapsed() > JOB_PATIENCE;
+            if is_due && !self.ledger.has_due_records() {
                 // The steps of many late blocks must not add up to one large commit.
-                while !(this.ledger.commit_is_due() && this.ledger.has_due_records())
+                while !(self.ledger.commit_is_due() && self.ledger.has_due_records())
                     && let Some(job) = jobs.pop_front()
                 {
-                    this.run_job(job);
+                    self.run_job(job);
                 }
                 last_idle = Instant::now();
             }
             core.wake_for_deadline();
-            let timeout = this.ledger.next_step().saturating_sub(core.now().monotonic);
-            this.wakes_at = this.ledger.next_step();
-            parking_lot::MutexGuard::unlocked(&mut this, || {
-                if spins {
-                    core.ledger_thread.spin(timeout)
-                } else {
-                    std::thread::park_timeout(timeout)
-                }
-            });
-            if this.ledger.is_idle() {
+            let timeout = self.ledger.next_step().saturating_sub(core.now().monotonic);
+            if spins {
+                core.ledger_thread.spin(timeout)
+            } else {
+                std::thread::park_timeout(timeout)
+            }
+            if self.ledger.is_idle() {
                 last_idle = Instant::now();
             }
         }
         jobs.extend(std::iter::from_fn(|| core.jobs.try_recv()));
-        if core.ending.has_failed() { Ok(()) } else { this.stop_cleanly(jobs) }
+        if core.ending.has_failed() { Ok(()) } else { self.stop_cleanly(jobs) }
     }
 
     fn wait_for_full_disk(&mut self) {
@@ -278,27 +263,6 @@ impl LedgerThread {
         }
         self.give_answers();
     }
-}
-
-static SHARED: std::sync::OnceLock<std::sync::Weak<parking_lot::Mutex<LedgerThread>>> =
-    std::sync::OnceLock::new();
-
-/// Trial: the worker that has recovered a set sequences it and writes it to the first early follower.
-pub fn wake(core: &Core) {
-    static IS_ON: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| {
-        std::env::var("KEELWAY_TRIAL").is_ok_and(|it| it.contains("worker"))
-    });
-    if *IS_ON
-        && core.feed.early_and_other_consumers().0 > 0
-        && let Some(shared) = SHARED.get().and_then(|it| it.upgrade())
-        && let Some(mut this) = shared.try_lock()
-    {
-        this.sequence();
-        if this.ledger.next_step() >= this.wakes_at {
-            return;
-        }
-    }
-    core.ledger_thread.unpark();
 }
 
 /// A floor can mean a gap for a consumer.

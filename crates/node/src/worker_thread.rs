@@ -303,7 +303,7 @@ impl WorkerThread {
         core.mailbox.get().inspect(|mailbox| packets.retain(|it| !mailbox.offer(it.bytes)));
         self.worker.count_probes(before - packets.len());
         self.worker.count_probes(self.relay.inspect(&mut packets, core.settings.chain_version));
-        self.worker.step_and_wake(&packets, now, load, || crate::ledger_thread::wake(core));
+        self.worker.step_and_wake(&packets, now, load, || core.ledger_thread.unpark());
         self.batch.clear();
         Ok(load)
     }
@@ -360,7 +360,7 @@ impl WorkerThread {
             core.shared.owner().note_memory(memory, now);
         }
         if has_report {
-            crate::ledger_thread::wake(core);
+            core.ledger_thread.unpark();
         }
         self.relay.pass_on(&mut self.worker.relayed);
         core.crew.call_for_checks(unverified, now);

@@ -10,3 +10,6 @@ lifted the protection, and catching up raced the consumer. No release has places
 **Fix.** The place is that of the first record that the subscription has yet to take.
 
 **Test.** `a_subscription_outlasts_every_trim_below_the_segment_that_it_needs`, which fails without the fix.
+
+**Script.** With the fix, no consumer was overtaken while it read, in 66 runs. The script's consumer is less than a segment from the trim, though. If its sender stalls and skips about ten slots,
+the log's own records fill that segment, at the latest in the restart, and the consumer gets `too_old` with no new block ("lacks 52"). That failed 5 of 14 runs on stalling cores, and 14 of 16 with slots skipped on purpose.

@@ -861,3 +861,24 @@ fn liars_can_not_raise_the_slot_that_peers_have_reached() {
         assert_eq!(highest, reached);
     }
 }
+
+#[test]
+fn cheap_keys_that_keep_joining_do_not_hide_that_a_node_is_behind() {
+    let mut node = Node::among(0, open_list(4, 20), 0, TIP).caught_up();
+    for joined in 0.. {
+        assert!(joined < 200, "it never called itself behind");
+        node.repairer.set_list(open_list(4, 20 + joined), &mut Vec::new());
+        let until = node.now + std::time::Duration::from_millis(500);
+        while node.now < until {
+            node.step(|peer, request| match request {
+                Request::Holdings { .. } if peer < 4 => {
+                    Some(Answer::Holdings(vec![(TIP + 500, block(32))]))
+                }
+                _ => hold_nothing(request),
+            });
+            if matches!(node.repairer.lag(), Some(Lag::Behind(_))) {
+                return;
+            }
+        }
+    }
+}

@@ -8,6 +8,7 @@ use tokio::time::sleep;
 
 use super::world::{LISTED, Machine, SPARE, World, address, endpoint, key};
 use super::{DRAIN, ms};
+use crate::net::state::Location;
 use crate::net::{Contact, Denial, Note, Query, Rank, Record, RecordError, Role, StoredRecord};
 use crate::{FragmentId, Peer, PeerList, Stakes, Upload};
 
@@ -249,6 +250,22 @@ async fn no_note_that_a_stranger_can_make_is_answered() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn forged_notes_get_only_a_few_checks() {
+    let world = joined(&[1; 3], 2).await;
+    let mailbox = world.directory((0, LISTED)).unwrap().mailbox();
+    let note = question(1, 0, Some(&record_of(1, (9, 9), u64::MAX)));
+    let (forged, signed) = (note.sign(&endpoint(9, false)), note.sign(&endpoint(1, false)));
+    (0..1000).for_each(|_| assert!(mailbox.offer(&forged)));
+    // A signed note that is not answered shows that the checks have stopped.
+    mailbox.offer(&signed);
+    sleep(DRAIN).await;
+    assert_eq!(notes_to(&world, (9, 9)), 0);
+    mailbox.offer(&signed);
+    sleep(DRAIN).await;
+    assert!(notes_to(&world, (9, 9)) > 0);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_move_is_followed_while_forged_notes_flood_every_node() {
     let mut world = joined(&[1; 4], 4).await;
     for peer in [0, 2, 3] {
@@ -265,6 +282,22 @@ async fn a_move_is_followed_while_forged_notes_flood_every_node() {
     world.start((1, 1));
     sleep(ms(2000)).await;
     assert!([0, 2, 3].iter().all(|&it| world.sends_to((it, LISTED), 1) == Some(address((1, 1)))));
+}
+
+/// That is the worst that a flood can do. A mover greets its voters anyway, so most of these are none.
+#[tokio::test(start_paused = true)]
+async fn a_move_is_followed_though_no_note_gets_through() {
+    let mut world = joined(&[1; 60], 60).await;
+    world.network.lock().loss = 1.0;
+    world.stop((1, LISTED));
+    // On an empty folder it would greet everyone, to prove where they are.
+    let folder = world.folders.remove(&(1, LISTED)).unwrap();
+    world.folders.insert((1, 1), folder);
+    world.start((1, 1));
+    sleep(ms(3000)).await;
+    for peer in (0..60).filter(|it| *it != 1) {
+        assert_eq!(world.sends_to((peer, LISTED), 1), Some(address((1, 1))), "peer {peer}");
+    }
 }
 
 #[tokio::test(start_paused = true)]
@@ -301,6 +334,28 @@ async fn many_liars_with_little_stake_neither_hold_back_nor_demote_a_member() {
             sleep(ms(100)).await;
         }
         assert!(!world.directory(machine).unwrap().summary().stands_in);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn it_takes_most_of_the_stake_to_make_a_member_a_stand_in() {
+    let world = joined(&[&[3000; 3][..], &[1; 20]].concat(), 23).await;
+    let node = world.directory((0, LISTED)).unwrap();
+    let takeover = Some(Location { address: address((0, 1)), takeover: 5 });
+    for (reporters, stands_in) in [(3..23, false), (1..3, true)] {
+        reporters.for_each(|it| node.update(|state| state.note_report(key(it), takeover)));
+        assert_eq!(node.summary().stands_in, stands_in);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_member_with_most_of_the_stake_stays_one_though_every_peer_lies() {
+    let world = joined(&[3000, 1, 1, 1], 4).await;
+    world.network.lock().liars.extend((1..4).map(key));
+    world.network.lock().flattery = 0.0;
+    for _ in 0..600 {
+        sleep(ms(100)).await;
+        assert_eq!(world.directory((0, LISTED)).unwrap().summary().role, MEMBER);
     }
 }
 

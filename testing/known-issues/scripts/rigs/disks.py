@@ -1,5 +1,6 @@
 """Small, full and slow disks, mounted in the run's own namespace."""
 
+import asyncio
 import os
 import subprocess
 import time
@@ -25,7 +26,7 @@ class Drive:
         )
         self.fuse.mkdir()
         self.disk.mkdir()
-        node.data = self.disk / "data"
+        node.disk, node.data = self.disk, self.disk / "data"
         subprocess.run(
             ["cc", "-O2", "-pthread", "-xc", "-", "-o", program], input=DRIVE, text=True, check=True
         )
@@ -34,13 +35,17 @@ class Drive:
             [program, self.fuse, str(mib)], stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True
         )
         assert self.process.stdout.readline(), "no FUSE"
+        self.mount(is_new=True)
+
+    def mount(self, is_new=False):
         loop = run("losetup", "--find", "--show", "--direct-io=on", self.file).stdout.strip()
         assert loop
         # Detached while it is open, the device goes with its last user, even if this process is
         # killed.
         with open(loop, "rb"):
             run("losetup", "-d", loop)
-            run("mkfs.ext4", "-q", "-m0", "-b4096", "-Enodiscard,lazy_itable_init=0", loop)
+            if is_new:
+                run("mkfs.ext4", "-q", "-m0", "-b4096", "-Enodiscard,lazy_itable_init=0", loop)
             run("mount", loop, self.disk)
         assert os.path.ismount(self.disk)
 
@@ -49,11 +54,25 @@ class Drive:
         print(*words, file=self.process.stdin, flush=True)
         return int(self.process.stdout.readline())
 
+    async def cut_power(self, percent, sectors, seed):
+        """Ends the node. Of what no flush had covered, `percent` stays, in runs of `sectors`. The
+        drive must have been told `cache`."""
+        self.tell("cut", percent, sectors, seed)
+        stopping = asyncio.ensure_future(self.node.stop())
+        await sleep(0.05)
+        self.tell("hang 0")
+        await stopping
+        await asyncio.to_thread(run, "umount", self.disk)
+        assert not os.path.ismount(self.disk)
+        self.tell("revive")
+        await asyncio.to_thread(self.mount)
+
     def __enter__(self):
         return self
 
     def __exit__(self, *_):
         self.tell("slow 0")
+        self.tell("hang 0")
         if self.node.process:
             self.node.process.kill()
             self.node.process.wait()

@@ -1,5 +1,8 @@
 // A drive in memory, as one file of a FUSE file system. It takes these lines on its standard input:
-// `misread OFFSET TIMES`, `slow MICROSECONDS_PER_64_KIB_READ` and `flush MICROSECONDS`.
+// `misread OFFSET TIMES`, `slow MICROSECONDS_PER_64_KIB_READ`, `flush MICROSECONDS` and `hang 0|1`.
+// After `cache`, a write is durable only once a flush has covered it. `cut PERCENT RUN SEED` is a power
+// cut: of the other writes it keeps that many percent, in runs of RUN sectors, and flushes hang.
+// `revive` then forgets all but what was durable.
 #include <errno.h>
 #include <fcntl.h>
 #include <linux/fuse.h>
@@ -15,7 +18,26 @@ static int fd;
 static char *bytes;
 static size_t size;
 static _Atomic long wrong_at, wrong_times, delay, flush;
-static pthread_mutex_t turn = PTHREAD_MUTEX_INITIALIZER;
+static pthread_mutex_t turn = PTHREAD_MUTEX_INITIALIZER, cache = PTHREAD_MUTEX_INITIALIZER;
+static _Atomic long hangs, is_cut;
+static char *durable;
+static struct cached {
+  struct cached *next;
+  size_t number, offset, size;
+  char bytes[];
+} *oldest, **newest = &oldest;
+static _Atomic size_t writes;
+
+// Takes the writes before `end` out of the cache, and makes `percent` of their runs durable.
+static void settle(size_t end, long percent, size_t run) {
+  for (struct cached *w; (w = oldest) && w->number < end; free(w)) {
+    for (size_t at = 0; at < w->size; at += run)
+      if (random() % 100 < percent)
+        memcpy(durable + w->offset + at, w->bytes + at, run < w->size - at ? run : w->size - at);
+    if (!(oldest = w->next))
+      newest = &oldest;
+  }
+}
 
 static void reply(struct fuse_in_header *h, int e, void *p, size_t n) {
   struct fuse_out_header o = {sizeof o + (e ? 0 : n), -e, h->unique};
@@ -81,13 +103,30 @@ static void *serve(void *_) {
     case FUSE_WRITE: {
       struct fuse_write_in *w = (void *)(h + 1);
       memcpy(bytes + w->offset, w + 1, w->size);
+      pthread_mutex_lock(&cache);
+      if (durable && !is_cut) {
+        *newest = malloc(sizeof **newest + w->size);
+        **newest = (struct cached){0, writes++, w->offset, w->size};
+        memcpy((*newest)->bytes, w + 1, w->size);
+        newest = &(*newest)->next;
+      }
+      pthread_mutex_unlock(&cache);
       REPLY(fuse_write_out, w->size)
     }
-    case FUSE_FSYNC:
+    case FUSE_FSYNC: {
+      size_t end = writes;
       if (flush)
         usleep(flush);
+      while (hangs)
+        usleep(1000);
+      pthread_mutex_lock(&cache);
+      settle(end, 100, size);
+      pthread_mutex_unlock(&cache);
+      while (hangs && is_cut)
+        usleep(1000);
       reply(h, 0, 0, 0);
       break;
+    }
     case FUSE_FLUSH:
     case FUSE_RELEASE:
       reply(h, 0, 0, 0);
@@ -104,7 +143,7 @@ static void *serve(void *_) {
 
 int main(int count, char **words) {
   char line[99];
-  long a, b;
+  long a, b, c;
   pthread_t thread;
   bytes = calloc(size = atol(words[2]) << 20, 1);
   sprintf(line, "fd=%d,rootmode=40000,user_id=0,group_id=0,allow_other",
@@ -120,5 +159,15 @@ int main(int count, char **words) {
       delay = a;
     if (sscanf(line, "flush %ld", &a))
       flush = a;
+    if (sscanf(line, "hang %ld", &a))
+      hangs = a;
+    pthread_mutex_lock(&cache);
+    if (!strcmp(line, "cache\n"))
+      durable = memcpy(malloc(size), bytes, size);
+    if (sscanf(line, "cut %ld %ld %ld", &a, &b, &c) == 3)
+      hangs = is_cut = 1, srandom(c), settle(writes, a, b * 512);
+    if (!strcmp(line, "revive\n"))
+      memcpy(bytes, durable, size), is_cut = 0;
+    pthread_mutex_unlock(&cache);
   }
 }

@@ -2,10 +2,12 @@
 cache, so a cut keeps any part of what no flush has covered. Needs root.
 
   nodes=1      with more, the others are its peers, and some consumers fail over to them
-  faults=cut   a list of: cut, kill, hang, full, wipe, slow (a consumer is paused)
+  faults=cut   a list of: cut, kill, damage (to the last commit), hang, full, wipe, slow (a consumer)
   resend=1     a lone node is sent the last slots again after each start
   lies=0       the percentage of starts after which the last slot's leader signs another version
-  rounds=12 sets=20 k=16 flush=2000 log=256MiB memory=256MiB seed=1 only=(early|durable)
+  alone=0      the chain goes only to that node, so its peers may lack what a cut takes
+  down=0       the longest time in seconds before a start
+  rounds=12 window=150 sets=20 k=16 flush=2000 log=256MiB memory=256MiB seed=1 only=(early|durable)
 
 Exit 1 if a consumer gets wrong bytes, a repeat or a splice, or lacks a block in the end; if a `seq`
 is used twice; if a `block` is gone after a cut; or if `log verify` or a start fails.
@@ -13,6 +15,7 @@ is used twice; if a `block` is gone after a cut; or if `log verify` or a start f
 
 import asyncio
 import collections
+import json
 import random
 import signal
 
@@ -22,6 +25,7 @@ from rigs.chains import leaders
 from rigs.cluster import Node, main
 from rigs.commands import verify
 from rigs.disks import Drive, fill_disk, free_disk
+from rigs.log_files import commits, segments
 from rigs.records import Recorder
 
 RNG = random.Random(opt("seed", 1))
@@ -37,7 +41,7 @@ async def lead(net, nodes):
         await net.at(slot)
         for number, one in enumerate(block.sets):
             await net.at(slot + 0.8 * number / SETS)
-            net.send(one.fragments, nodes)
+            net.send(one.fragments, nodes[:1] if opt("alone", 0) else nodes)
 
 
 async def send_again(net, node, since):
@@ -75,6 +79,17 @@ async def check_durable(net, node, users, faults):
                 faults.append(f"slot {slot} is not whole after a cut: {said} {error}")
 
 
+def damage_last_commit(node):
+    used = [(path, *commits(path)) for path in segments(node)[-2:]]
+    path, found, end = [it for it in used if it[1]][-1]
+    # A segment's first commit holds the witnesses.
+    with path.open("r+b") as file:
+        for at in range(found[-1][0], min(end, path.stat().st_size) * (len(found) > 1), 4096):
+            if RNG.random() < 0.6:
+                file.seek(at)
+                file.write(bytes(4096))
+
+
 async def disturb(net, node, drive, users, fault, faults):
     if fault == "slow":
         user = RNG.choice(users).process
@@ -93,10 +108,12 @@ async def disturb(net, node, drive, users, fault, faults):
             drive.tell("hang 0")
             await asyncio.to_thread(free_disk, node)
             return
-    since = net.tip() - 16
-    if fault in ("kill", "wipe"):
+    since, at_cut = net.tip() - 16, net.tip()
+    if fault in ("kill", "wipe", "damage"):
         await node.stop()
-        (node.data / "log/torn").unlink(missing_ok=True)
+        if fault == "damage":
+            damage_last_commit(node)
+            await check_durable(net, node, [], faults)
         if fault == "wipe":
             await asyncio.to_thread(node.wipe)
             net.wiped_at = net.tip() + 1
@@ -104,12 +121,12 @@ async def disturb(net, node, drive, users, fault, faults):
         drive.tell("hang 1")
         await sleep(RNG.choice([0.03, 0.05, 0.2]))
         shape = RNG.choice([10, 50, 50, 80, 95]), RNG.choice([1, 8, 8, 64]), RNG.randrange(1 << 30)
-        at_cut = net.tip()
         await drive.cut_power(*shape)
         await check_durable(net, node, users, faults)
-        if RNG.randrange(100) < opt("lies", 0) and at_cut in net.signed:
-            true = net.signed[at_cut]
-            net.versions[at_cut].append(Block(net.leader[at_cut], at_cut, true.parent, SETS, K))
+    if RNG.randrange(100) < opt("lies", 0) and at_cut in net.signed:
+        true = net.signed[at_cut]
+        net.versions[at_cut].append(Block(net.leader[at_cut], at_cut, true.parent, SETS, K))
+    await sleep(RNG.choice([0, opt("down", 0)]))
     if not (await node.start() and await until(node.ready, 5 if fault == "full" else 40)):
         if fault != "full":
             faults.append(f"it is not ready: {(node.folder / 'log').read_text()[-600:]}")
@@ -134,10 +151,10 @@ def judge(net, user):
 
 def lacks(net, user):
     owed = [it for slot, it in net.signed.items() if slot >= user.words[-1]]
-    if len(net.nodes) == 1 and not opt("resend", 1):
+    if (len(net.nodes) == 1 or opt("alone", 0)) and not opt("resend", 1):
         owed = owed[-3:]
     # A subscription ends a slot once, and no block follows a conflict.
-    lies_too = user.words[0] == "follow" and len(net.nodes) > 1
+    lies_too = user.words[0] == "follow" and len(net.nodes) > 1 and not opt("resend", 1)
     return [
         it.slot for it in owed if not user.has(it) and (lies_too or len(net.versions[it.slot]) == 1)
     ]
@@ -146,6 +163,7 @@ def lacks(net, user):
 async def case(net):
     count, faults = opt("nodes", 1), []
     net.flags |= dict(log_limit=opt("log", "256MiB"), memory_limit=opt("memory", "256MiB"))
+    net.flags["window_behind"] = opt("window", 150)
     nodes = net.members(count) if count > 1 else [Node(net, "n0")]
     node = nodes[0]
     leaders(net)
@@ -157,7 +175,7 @@ async def case(net):
         net.first = net.tip() + 1
         users, leading = record(net, nodes, net.first), asyncio.ensure_future(lead(net, nodes))
         for _ in range(opt("rounds", 12)):
-            await sleep(RNG.uniform(0.1, 1.5))
+            await sleep(RNG.choice([0, RNG.uniform(0.1, 1.5)]))
             fault = RNG.choice(opt("faults", "cut").split(","))
             if opt("verbose", 0):
                 net.say(fault)
@@ -169,6 +187,7 @@ async def case(net):
         numbers = {}
         for user in users:
             await user.stop()
+            (net.folder / f"events-{user.name}").write_text("\n".join(map(json.dumps, user.events)))
             faults += [f"{user.name}: {fault}" for fault in judge(net, user)]
             for seq, it in user.numbered() if user.nodes == [node] and not net.wiped_at else []:
                 if numbers.setdefault(seq, it) != it:

@@ -14,7 +14,7 @@ def commits(path):
     data, secret, at, out = path.read_bytes(), (path.parent / "identity").read_bytes()[20:28], 0, []
     while data[at + 8 : at + 16] == secret:
         size, records, next_record = struct.unpack_from("<I", data, at + 16)[0], [], at + 36
-        while next_record < at + size:
+        while next_record < min(at + size, len(data) - 21):
             blob, meta = struct.unpack_from("<IB", data, next_record + 16)
             records.append(
                 (

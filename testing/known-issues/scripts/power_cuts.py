@@ -2,7 +2,8 @@
 cache, so a cut keeps any part of what no flush has covered. Needs root.
 
   nodes=1      with more, the others are its peers, and some consumers fail over to them
-  faults=cut   a list of: cut, kill, damage (to the last commit), hang, full, wipe, slow (a consumer)
+  faults=cut   a list of: cut, kill, damage (to the last commit), hang, full, wipe, slow (a consumer),
+               outage (a cut as the blocks of a partition come late)
   resend=1     a lone node is sent the last slots again after each start
   lies=0       the percentage of starts after which the last slot's leader signs another version
   alone=0      the chain goes only to that node, so its peers may lack what a cut takes
@@ -108,6 +109,13 @@ async def disturb(net, node, drive, users, fault, faults):
             drive.tell("hang 0")
             await asyncio.to_thread(free_disk, node)
             return
+    if fault == "outage":
+        net.cut([node], [*net.nodes[1:], "127.0.1.1"])
+        await sleep(4)
+        net.heal()
+        tail = next(user for user in users if user.name == "tail")
+        lates = tail.counts["late"]
+        await until(lambda: tail.counts["late"] > lates, 3)
     since, at_cut = net.tip() - 16, net.tip()
     if fault in ("kill", "wipe", "damage"):
         await node.stop()
@@ -133,6 +141,8 @@ async def disturb(net, node, drive, users, fault, faults):
     if fault == "full":
         await asyncio.to_thread(free_disk, node)
         await until(node.ready, 30)
+    # Followers get their turn before the peers' logs wrap.
+    await sleep(opt("down", 0) / 4)
     if opt("resend", 1):
         # New consumers come to what is torn before it can come again.
         if not opt("only", "") and len(users) < 16:

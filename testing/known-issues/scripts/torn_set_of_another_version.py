@@ -1,0 +1,86 @@
+"""A member has logged one version of a slot, and its last commit loses the bytes of its set. Its
+peer has the leader's other version, on which the chain goes on.
+
+  sets=3 of 3 had come    shared=0 sets are in both versions    old=1 lets the slot leave the window
+
+Exit 1 if the member does not become ready, a follower lacks the chain's version, a consumer gets a
+splice or a conflict without a proof, a subscription does not end the slot, or `log verify` fails.
+"""
+
+import collections
+import random
+
+from rigs.basics import CONTROL, opt, sleep, until
+from rigs.blocks import Block, flat
+from rigs.chains import leaders
+from rigs.cluster import main
+from rigs.commands import verify
+from rigs.log_files import commits, flip, segments
+from rigs.records import Recorder
+
+
+class Forking:
+    """Gives the same bytes in each run for the first sets, and others after them."""
+
+    def __init__(self):
+        self.left, self.same = opt("shared", 0), random.Random(1)
+
+    def randbytes(self, count):
+        self.left -= 1
+        return (self.same if self.left >= 0 else random).randbytes(count)
+
+
+def record(net, node, when, slot):
+    kinds = dict(tail=["tail"], fill=["tail", "--fill"], follow=["follow", "--early"])
+    return [Recorder(net, f"{when} {it}", [node], *kinds[it], "--from-slot", slot) for it in kinds]
+
+
+async def case(net):
+    leaders(net)
+    net.flags |= dict(log_limit="64MiB", window_behind=8 if opt("old", 0) else None)
+    net.versions, (node, peer) = collections.defaultdict(list), net.members(2)
+    await net.start([node, peer])
+    net.cut([node], [peer])
+    slot = net.tip() + 1
+    own, other = (net.block(slot, None, rng=Forking()) for _ in range(2))
+    net.versions[slot] += [own, other]
+    users = record(net, node, "old", slot)
+    net.send(flat(other), [peer])
+    for number, one in enumerate(own.sets[: opt("sets", 3)]):
+        net.send(one.fragments, [node])
+        assert await until(lambda: all(it.counts["range"] > number for it in users), 5)
+    await node.stop()
+    _, records = commits(segments(node)[0])[0][-1]
+    (at,) = [at for _, _, at, size in records if size > 1000]
+    if not CONTROL:
+        flip(segments(node)[0], at + 1000)
+    await sleep(5 * opt("old", 0))
+    net.heal()
+    await node.start()
+    faults = []
+    if not await until(node.ready, opt("patience", 15)):
+        faults.append(f"it is not ready: {(await node.command('status'))[1]}"[:500])
+    net.say("the member has had its time")
+    users += record(net, node, "new", slot)
+
+    def is_served(user):
+        has_ended = slot in user.ended or user.counts["gap"]
+        return user.has(other) if "follow" in user.name else has_ended
+
+    for _ in range(60):
+        await net.at(child := net.tip() + 1)
+        net.versions[child].append(net.block(child))
+        net.send(flat(net.head), [node, peer])
+        if all(map(is_served, users)) and len(net.signed) > 8:
+            break
+    for user in users:
+        net.say(user.name, user.story(slot))
+        proofs = [e["proof"] for e in user.events if e["event"] == "conflict"]
+        faults += user.faults + [f"{user.name} waits"] * (not is_served(user))
+        faults += [f"{user.name} has no proof"] * (proofs[:1] == [[]])
+    verified = verify(node)
+    net.say(verified.stdout, faults)
+    return faults or verified.returncode
+
+
+main(case)

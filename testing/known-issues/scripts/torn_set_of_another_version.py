@@ -9,6 +9,7 @@ splice or a conflict without a proof, a subscription does not end the slot, or `
 
 import collections
 import random
+import signal
 
 from rigs.basics import CONTROL, opt, sleep, until
 from rigs.blocks import Block, flat
@@ -60,19 +61,26 @@ async def case(net):
     faults = []
     if not await until(node.ready, opt("patience", 15)):
         faults.append(f"it is not ready: {(await node.command('status'))[1]}"[:500])
-    net.say("the member has had its time")
     users += record(net, node, "new", slot)
 
     def is_served(user):
         has_ended = slot in user.ended or user.counts["gap"]
-        return user.has(other) if "follow" in user.name else has_ended
+        is_told = user.has(other) or any(it.startswith("conflict") for it in user.counts)
+        return user.has(other) if "follow" in user.name else has_ended and is_told
 
-    for _ in range(60):
-        await net.at(child := net.tip() + 1)
-        net.versions[child].append(net.block(child))
-        net.send(flat(net.head), [node, peer])
-        if all(map(is_served, users)) and len(net.signed) > 8:
-            break
+    async def go_on():
+        for count in range(40):
+            await net.at(child := net.tip() + 1)
+            net.versions[child].append(net.block(child))
+            net.send(flat(net.head), [node, peer])
+            if all(map(is_served, users)) and count > 6:
+                break
+
+    await go_on()
+    await node.stop(signal.SIGTERM)
+    await node.start()
+    users += record(net, node, "last", slot)
+    await go_on()
     for user in users:
         net.say(user.name, user.story(slot))
         proofs = [e["proof"] for e in user.events if e["event"] == "conflict"]

@@ -45,7 +45,7 @@ class Recorder:
         self.counts[" ".join(filter(None, [kind, event.get("reason"), event.get("kind")]))] += 1
         fault = getattr(self, "note_" + kind, lambda *_: None)(slot, event)
         if fault:
-            self.faults.append(f"{fault}: {event}")
+            self.faults.append(f"{fault}: {event}"[:300])
 
     def note_range(self, slot, event):
         roots = self.begun.setdefault(slot, [])
@@ -84,8 +84,9 @@ class Recorder:
         self.late[name] = event
         return is_repeat and "--fill" not in self.words and "late for a block that it has"
 
-    def note_conflict(self, slot, _):
-        return len(self.net.versions[slot]) < 2 and "an honest leader is blamed"
+    def note_conflict(self, slot, event):
+        is_lie = event["kind"] == "parent_root" or len(self.net.versions[slot]) > 1
+        return not is_lie and "an honest leader is blamed"
 
     def has(self, block):
         name = block.slot, block.id

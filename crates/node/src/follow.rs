@@ -33,7 +33,7 @@ pub fn check_caught_up(node: &NodeHandle) -> Result<(), Refusal> {
 /// Returns the block only if the log can't take it. Otherwise it has the block logged, so that
 /// the follower gets it from there once it is durable.
 pub async fn find_ancestor(node: NodeHandle, (slot, id): BlockName) -> Option<WaitingBlock> {
-    if !can_log(&node, slot).await? {
+    if !can_log(&node, (slot, id)).await? {
         let found = fetch::find_anywhere(&node, (slot, id), None, &Turn::default()).await;
         return found.inspect_err(|why| tracing::debug!(%why, "a follower lacks an ancestor")).ok();
     }
@@ -48,7 +48,10 @@ pub async fn find_ancestor(node: NodeHandle, (slot, id): BlockName) -> Option<Wa
 }
 
 /// It answers once all that it saw is durable, or with `None` if the node stops first.
-async fn can_log(node: &NodeHandle, slot: u64) -> Option<bool> {
-    let window = node.core.window();
-    node.core.with_ledger(move |ledger| ledger.sequencer().takes_block(slot, window)).await
+async fn can_log(node: &NodeHandle, (slot, id): BlockName) -> Option<bool> {
+    let (window, archive) = (node.core.window(), node.core.archive.clone());
+    let takes_a_block =
+        node.core.with_ledger(move |ledger| ledger.sequencer().takes_block(slot, window)).await?;
+    // A slot whose block is torn takes only that block.
+    Some(takes_a_block && !run(Queue::Host, move || archive.has_torn_rival(slot, id)).await)
 }

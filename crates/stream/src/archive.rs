@@ -244,6 +244,13 @@ impl Archive {
         held
     }
 
+    /// Whether the slot's logged block has a torn set, and another id than this. It may wait for the disk.
+    pub fn has_torn_rival(&self, slot: u64, id: Root) -> bool {
+        let ending = || self.held_in(slot..slot.saturating_add(1)).ok()?.slots.get(&slot)?.ending;
+        has_torn_set(&self.reader, slot)
+            && matches!(ending(), Some(Ending::Complete { id: logged }) if logged != id)
+    }
+
     /// Changes whenever a set that could not be given may have become one that can.
     pub(crate) fn edition(&self) -> u64 {
         self.signers.schedule_number() + self.reader.torn_blobs_ended()

@@ -23,7 +23,9 @@ LIMIT_MIB, RNG = opt("log", 4), random.Random(opt("seed", 1))
 
 def used_bytes(node):
     """Of the log's files, and of those that have no name."""
-    opened = [f"/proc/{node.process.pid}/fd/{n}" for n in os.listdir(f"/proc/{node.process.pid}/fd")]
+    opened = [
+        f"/proc/{node.process.pid}/fd/{n}" for n in os.listdir(f"/proc/{node.process.pid}/fd")
+    ]
     sizes = {}
     for path in [*opened, *(node.data / "log").iterdir()]:
         try:

@@ -43,7 +43,11 @@ async def case(net):
     node, peer = net.members(2)
     node.flags = dict(log_limit=f"{LOG_MIB}MiB", memory_limit=f"{MEMORY_MIB}MiB")
     peer.flags = dict(log_limit="512MiB")
-    net.versions, faults, is_hung = collections.defaultdict(list), [], opt("fault", "hang") == "hang"
+    net.versions, faults, is_hung = (
+        collections.defaultdict(list),
+        [],
+        opt("fault", "hang") == "hang",
+    )
     with Drive(node, 2 * LOG_MIB + 32) as drive:
         await net.start([node, peer])
         slots = range(net.tip() + 3, net.tip() + 3 + opt("slots", 50))

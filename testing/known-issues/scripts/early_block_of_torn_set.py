@@ -1,6 +1,6 @@
-"""An early follower has a set whose sync has not ended, and the lone node loses power. The cut keeps
-the commit's witness, and tears the set. With last=0 it is not the block's last set, and the rest
-comes after the start. Needs root.
+"""An early follower has a set whose sync has not ended, and the lone node loses power. The cut
+keeps the commit's witness, and tears the set. With last=0 it is not the block's last set, and the
+rest comes after the start. Needs root.
 
 Exit 1 if the follower gets a `block` that the node does not have, or none once the set has come
 again. control=1 has the cut keep every write.

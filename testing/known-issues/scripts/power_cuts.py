@@ -2,8 +2,8 @@
 cache, so a cut keeps any part of what no flush has covered. Needs root.
 
   nodes=1      with more, the others are its peers, and some consumers fail over to them
-  faults=cut   a list of: cut, kill, damage (to the last commit), hang, full, wipe, slow (a consumer),
-               outage (a cut as the blocks of a partition come late)
+  faults=cut   a list of: cut, kill, damage (to the last commit), hang, full, wipe,
+               slow (a consumer), outage (a cut as the blocks of a partition come late)
   resend=1     a lone node is sent the last slots again after each start
   lies=0       the percentage of starts after which the last slot's leader signs another version
   alone=0      the chain goes only to that node, so its peers may lack what a cut takes
@@ -83,9 +83,12 @@ async def check_durable(net, node, users, faults):
 def damage_last_commit(node):
     used = [(path, *commits(path)) for path in segments(node)[-2:]]
     path, found, end = [it for it in used if it[1]][-1]
-    # A segment's first commit holds the witnesses.
+    start, records = found[-1]
+    # The first commit holds the witnesses. A start refuses damage to a large one.
+    if start == 0 or len(records) > 12:
+        return
     with path.open("r+b") as file:
-        for at in range(found[-1][0], min(end, path.stat().st_size) * (len(found) > 1), 4096):
+        for at in range(start, min(end, path.stat().st_size), 4096):
             if RNG.random() < 0.6:
                 file.seek(at)
                 file.write(bytes(4096))
@@ -135,9 +138,9 @@ async def disturb(net, node, drive, users, fault, faults):
         true = net.signed[at_cut]
         net.versions[at_cut].append(Block(net.leader[at_cut], at_cut, true.parent, SETS, K))
     await sleep(RNG.choice([0, opt("down", 0)]))
-    if not (await node.start() and await until(node.ready, 5 if fault == "full" else 40)):
-        if fault != "full":
-            faults.append(f"it is not ready: {(node.folder / 'log').read_text()[-600:]}")
+    is_ready = await node.start() and await until(node.ready, 5 if fault == "full" else 40)
+    if not is_ready and fault != "full":
+        faults.append(f"it is not ready: {(node.folder / 'log').read_text()[-600:]}")
     if fault == "full":
         await asyncio.to_thread(free_disk, node)
         await until(node.ready, 30)

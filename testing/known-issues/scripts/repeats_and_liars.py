@@ -88,7 +88,9 @@ async def case(net):
     sink.bind(SINK)
     result, pipe = multiprocessing.Pipe()
     multiprocessing.Process(target=listen, args=(sink, pipe)).start()
-    node = Node(net, "n0", log_limit="256MiB", owners=6, forward_to="%s:%d" % SINK, tip="host")
+    node = Node(
+        net, "n0", log_limit="256MiB", owners=6, forward_to="{}:{}".format(*SINK), tip="host"
+    )
     await node.start()
     await node.set_tip(first + SLOTS - 10)
     assert await until(node.ready, 10)

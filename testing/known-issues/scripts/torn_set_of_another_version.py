@@ -2,6 +2,7 @@
 peer has the leader's other version, on which the chain goes on.
 
   sets=3 of 3 had come    shared=0 sets are in both versions    old=1 lets the slot leave the window
+  only=follow has no other consumer wait    slots=6 come at least, before and after a restart
 
 Exit 1 if the member does not become ready, a follower lacks the chain's version, a consumer gets a
 splice or a conflict without a proof, a subscription does not end the slot, or `log verify` fails.
@@ -12,7 +13,7 @@ import random
 import signal
 
 from rigs.basics import CONTROL, opt, sleep, until
-from rigs.blocks import Block, flat
+from rigs.blocks import flat
 from rigs.chains import leaders
 from rigs.cluster import main
 from rigs.commands import verify
@@ -66,6 +67,8 @@ async def case(net):
     def is_served(user):
         has_ended = slot in user.ended or user.counts["gap"]
         is_told = user.has(other) or any(it.startswith("conflict") for it in user.counts)
+        if opt("only", "") not in user.name:
+            return True
         return user.has(other) if "follow" in user.name else has_ended and is_told
 
     async def go_on():
@@ -73,7 +76,7 @@ async def case(net):
             await net.at(child := net.tip() + 1)
             net.versions[child].append(net.block(child))
             net.send(flat(net.head), [node, peer])
-            if all(map(is_served, users)) and count > 6:
+            if all(map(is_served, users)) and count > opt("slots", 6):
                 break
 
     await go_on()

@@ -120,7 +120,11 @@ fn load((slot, id): BlockName, found: Result<Found, Unfound>) -> Option<FetchedB
     let Found { parent_slot, parent_id, bytes, batch_ends, sets, parts } = found.ok()?;
     let (id, parent_id) = (id.to_vec().into(), parent_id.to_vec().into());
     let block = Block { slot, id, parent_slot, parent_id, bytes: bytes.into() };
-    let pieces = parts.collect::<Result<_, _>>().ok()?;
+    // A block that found no room is fetched twice, which is not simulated.
+    let pieces = match parts.collect() {
+        Err(Unfound::Unwritable(error)) => panic!("a temporary file does not read back: {error}"),
+        pieces => pieces.ok()?,
+    };
     Some(FetchedBlock { block, batch_ends, sets, conflict: None, pieces })
 }
 

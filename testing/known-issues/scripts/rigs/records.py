@@ -93,7 +93,7 @@ class Recorder:
         return name in self.blocks or name in self.late and "--fill" not in self.words
 
     def numbered(self):
-        """What each `seq` stands for. One consumer's `block` is `late` for another that has lost its slot."""
+        """What each `seq` stands for. A `block` is `late` for one who has lost its slot."""
         keys = "slot", "start", "root", "id"
         return [(e["seq"], [e.get(key) for key in keys]) for e in self.events if e.get("seq")]
 

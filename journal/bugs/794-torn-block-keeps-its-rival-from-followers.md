@@ -8,5 +8,6 @@ Status: fixed
 **Cause.** The log still looks for a block of such a slot, so the search handed it the fetched one. It wants only the torn set from that, and dropped the rest.
 
 **Fix.** The search asks whether the torn block has another id. If so, the ancestor is one that the log can't take, and goes straight to the follower.
+A first fix did that for any block of such a slot. But then the torn block itself could reach a follower before it was durable again.
 
 **Script.** `torn_set_of_another_version.py shared=2 old=1 only=follow slots=30` failed without the fix.

@@ -166,10 +166,6 @@ impl Sequencer {
 
     /// Whether the log would take a whole block of this slot now, as sets in the window or as a late block.
     pub fn takes_block(&self, slot: u64, window: Window) -> bool {
-        // It would take only the torn set, and so nothing of another version.
-        if self.is_block_torn(slot) && !self.wants_late(slot) {
-            return false;
-        }
         let lacking = self.lacking(window);
         lacking.has_ended(slot) || lacking.contains(slot) && slot >= window.first
     }

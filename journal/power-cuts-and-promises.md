@@ -26,7 +26,7 @@ The consumers are `tail`, `tail --fill`, `follow` and `follow --early`, on one n
 
 ## Seen once, and not explained
 
-- A lone node's fill got `lost` and then a `late` for two torn slots, and never their blocks. That run had full disks and liars. Eight more such runs and five aimed ones did not show it.
+- A lone node's fill got `lost` and then a `late` for two torn slots, and never their blocks. That run had full disks and liars. Eight more random runs and five aimed ones did not show it.
 - In one run of `torn_set_of_another_version.py shared=2`, the member had a conflict that it should have been unable to prove, and its followers never got the other version. The peer seems to have got both versions.
 
 ## Alarms that were the rig's

@@ -43,8 +43,9 @@ Quiet machine; the workers' cores, and p99 in ms.
 
 One socket with one reader at a time lost 14 blocks of 15 at peak load, on the busy machine: reading alone takes about a core.
 
-**What steering costs.** Bursts wait longer, since only four workers read. A sender can aim at one socket, which has a quarter of the buffer. So packets are spread at random for about 10 s once one socket gets 3/5 of 8,192.
-A flood that begins while the node is paused still fills its socket sooner than before. Larger sockets would mend that, but a node refuses a container that can't hold its buffers, so it would have broken those sized for 0.6.0.
+**What steering costs.** Bursts wait longer, since only four workers read. A sender can aim at one socket, which has a quarter of the buffer. So packets are spread at random for about 10 s once one socket gets a third of 65,536.
+Our first limit was 3/5 of 8,192. A script that pauses the node for 190 ms at full load then lost blocks in three runs of three, since its forgeries begin alike. With a third it passed three of three. The figures above are with that first limit.
+A forger who stays under a third can still shorten by a quarter the pause that the sockets ride out, and by more if he begins during it. Larger sockets would mend that, but a node refuses a container that can't hold its buffers, so it would have broken those sized for 0.6.0.
 A node that may have only small buffers is not steered.
 
 ## Against 0.6.0

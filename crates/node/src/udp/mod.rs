@@ -199,7 +199,7 @@ mod tests {
             return;
         };
         let send = || (0..100).for_each(|_| _ = sender.send_to(&[7; 64], port.address).unwrap());
-        for _ in 0..100 {
+        for _ in 0..700 {
             send();
             next_batch(&port);
         }

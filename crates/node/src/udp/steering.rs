@@ -1,7 +1,7 @@
 //! Sends all packets of a set to one socket, and lets one worker at a time read each.
 //!
 //! A worker then gets whole sets, and waits for no other in the kernel. It is only a hint: any worker files
-//! any packet. A forger can aim at one socket, so packets are spread at random while one gets most of them.
+//! any packet. A forger can aim at one socket, so packets are spread at random while one gets over a third of them.
 
 use std::net::UdpSocket;
 use std::sync::atomic::Ordering::Relaxed;
@@ -14,10 +14,11 @@ use super::sys;
 pub const SOCKETS: usize = 4;
 /// A worker that has had a socket for this long has lost its core.
 const LONGEST_CLAIM: Duration = Duration::from_micros(600);
-/// The sockets' shares are compared after so many packets: 10 ms of a flood, and over 50 sets at peak load.
-const PACKETS_PER_PERIOD: usize = 8192;
+/// The sockets' shares are compared after so many packets. At peak load that is over 400 sets, so chance
+/// hardly ever gives one socket a third.
+const PACKETS_PER_PERIOD: usize = 1 << 16;
 /// Packets are then spread at random for so many periods, which is about 10 s of a flood.
-const RANDOM_PERIODS: usize = 1024;
+const RANDOM_PERIODS: usize = 128;
 
 #[derive(Default)]
 #[repr(align(128))]
@@ -62,7 +63,7 @@ impl Steering {
         }
         let most = self.lanes.iter().map(|it| it.packets.swap(0, Relaxed)).max();
         let left = match self.random_periods_left.load(Relaxed) {
-            0 if most > Some(PACKETS_PER_PERIOD / 5 * 3) => RANDOM_PERIODS,
+            0 if most > Some(PACKETS_PER_PERIOD / 3) => RANDOM_PERIODS,
             left => left.saturating_sub(1),
         };
         if (self.random_periods_left.swap(left, Relaxed) == 0) != (left == 0) {

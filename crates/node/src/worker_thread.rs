@@ -248,10 +248,6 @@ impl WorkerThread {
             None => self.batch.receive(&core.port)?,
         };
         let mut has_worked = self.batch.len() > 0;
-        if !has_worked && self.batch.skipped && submission.is_none() && !is_due {
-            std::thread::sleep(Duration::from_micros(crate::udp::knob(3) as u64));
-            return Ok(Found::MoreToDo);
-        }
         if has_worked {
             core.crew.call_if_late(began);
         }

@@ -1,44 +1,40 @@
 //! The fragment port: several sockets on one address, which act as one queue.
 //!
-//! The limit on buffers is for each socket, so more sockets ride out a longer stall without root.
-//! The kernel picks one at random for each datagram, so no sender can aim at one. Each costs a
-//! system call at every read, so where the kernel allows larger buffers, fewer hold the same bytes.
+//! Where the kernel allows large buffers, a node with several workers has four, and [steers](steering) packets.
+//!
+//! The limit on buffers is for each socket, so elsewhere more sockets ride out a longer stall without root.
+//! The kernel then picks one at random for each datagram, so no sender can aim at a small one.
 
+mod steering;
 mod sys;
 
 use std::io;
 use std::net::{SocketAddr, UdpSocket};
 use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 
 use parking_lot::Mutex;
 use socket2::{Domain, Socket, Type};
 
-pub use sys::Batch;
+use self::steering::Steering;
+pub use self::sys::Batch;
 
 /// The receive buffer asked for on each socket. The kernel grants at most `net.core.rmem_max`, and
 /// doubles that for its own bookkeeping.
 pub const SOCKET_BUFFER_BYTES: usize = 8 << 20;
 
-pub fn knob(at: usize) -> usize {
-    static K: std::sync::LazyLock<Vec<usize>> = std::sync::LazyLock::new(|| {
-        std::env::var("KW")
-            .unwrap_or_default()
-            .split(',')
-            .filter_map(|it| it.parse().ok())
-            .collect()
-    });
-    K.get(at).copied().unwrap_or(0)
-}
 const SOCKETS_PER_GROUP: usize = 4;
+/// Fewer workers seldom read at the same time.
+const LEAST_STEERED_GROUPS: usize = 6;
 
 pub struct Port {
     pub sockets: Vec<UdpSocket>,
     pub address: SocketAddr,
     /// What the kernel granted to each socket.
     pub buffer_bytes: u32,
+    steering: Option<Steering>,
     /// For each socket, the receive time of the last packet that was read from it, in nanoseconds.
     read_up_to: Vec<AtomicU64>,
-    claims: Vec<AtomicU64>,
     /// The kernel's wrapping count as last read, and the true total.
     drops: Mutex<(u32, u64)>,
 }
@@ -48,7 +44,7 @@ impl Port {
     pub fn bind(address: SocketAddr, groups: usize) -> io::Result<Self> {
         // Bound with SO_REUSEPORT, the first socket would join another node's group and take half
         // of its packets. Set afterwards, the option lets only the later ones join.
-        let Sizes { sockets: count, asked_bytes, .. } = Sizes::of(groups)?;
+        let Sizes { sockets: count, asked_bytes, is_steered, .. } = Sizes::of(groups)?;
         let first = bind_socket(address, false, asked_bytes)?;
         let (address, buffer_bytes) = (first.local_addr()?, sys::queue_state(&first)?.limit_bytes);
         socket2::SockRef::from(&first).set_reuse_port(true)?;
@@ -57,13 +53,13 @@ impl Port {
             sockets.push(bind_socket(address, true, asked_bytes)?);
         }
         if count > 1
-            && let Err(error) = sys::spread_at_random(&sockets)
+            && let Err(error) = sys::spread(&sockets, is_steered)
         {
             tracing::warn!(%error, "the kernel spreads packets over the sockets by sender");
         }
         let read_up_to = sockets.iter().map(|_| AtomicU64::new(0)).collect();
-        let claims = sockets.iter().map(|_| AtomicU64::new(0)).collect();
-        Ok(Self { claims, sockets, address, buffer_bytes, read_up_to, drops: Mutex::default() })
+        let steering = is_steered.then(Steering::default);
+        Ok(Self { sockets, address, buffer_bytes, steering, read_up_to, drops: Mutex::default() })
     }
 
     /// What the kernel would let a port of so many groups hold unread.
@@ -71,10 +67,17 @@ impl Port {
         Ok(Sizes::of(groups)?.total_bytes as u64)
     }
 
-    /// How much of the buffers is in use, from 0 to 1. One socket stands for all.
+    /// How much of the buffers is in use, from 0 to 1. The socket that lags most stands for all.
     pub fn fullness(&self) -> io::Result<f32> {
-        let state = sys::queue_state(&self.sockets[0])?;
+        let state = sys::queue_state(
+            &self.sockets
+                [(0..self.sockets.len()).min_by_key(|&it| self.read_up_to(it)).unwrap_or(0)],
+        )?;
         Ok(state.queued_bytes as f32 / state.limit_bytes as f32)
+    }
+
+    fn read_up_to(&self, socket: usize) -> u64 {
+        self.read_up_to[socket].load(Relaxed)
     }
 
     /// Datagrams that the kernel dropped. Ask at least once for each 2^32 of them.
@@ -96,13 +99,14 @@ struct Sizes {
     /// What to ask for on each. The kernel doubles it.
     asked_bytes: usize,
     total_bytes: usize,
+    is_steered: bool,
 }
 
 impl Sizes {
     /// The kernel's counts of bytes are signed 32-bit numbers.
     const MOST_BYTES: usize = 1 << 30;
 
-    /// The fewest sockets that hold as much as so many groups of ordinary ones would.
+    /// The fewest sockets that hold as much as so many groups of ordinary ones would, or as many as steering takes.
     fn of(groups: usize) -> io::Result<Self> {
         let socket = Socket::new(Domain::IPV4, Type::DGRAM, None)?;
         socket.set_recv_buffer_size(SOCKET_BUFFER_BYTES)?;
@@ -111,10 +115,13 @@ impl Sizes {
         let socket = UdpSocket::from(socket);
         sys::ask_for_buffer(&socket, total_bytes.min(Self::MOST_BYTES) / 2)?;
         let largest = sys::queue_state(&socket)?.limit_bytes as usize;
+        let is_steered =
+            groups >= LEAST_STEERED_GROUPS && total_bytes / steering::SOCKETS <= largest;
+        let least = if is_steered { steering::SOCKETS } else { 1 };
         let fits =
             |&count: &usize| ordinary.is_multiple_of(count) && total_bytes / count <= largest;
-        let sockets = (knob(0).max(1)..ordinary).find(fits).unwrap_or(ordinary);
-        Ok(Self { sockets, asked_bytes: total_bytes / sockets / 2, total_bytes })
+        let sockets = (least..ordinary).find(fits).unwrap_or(ordinary);
+        Ok(Self { sockets, asked_bytes: total_bytes / sockets / 2, total_bytes, is_steered })
     }
 }
 
@@ -161,6 +168,51 @@ mod tests {
         (0..200).for_each(|_| _ = sender.send_to(&[], port.address).unwrap());
         let queued = |socket| sys::queue_state(socket).unwrap().queued_bytes;
         assert!(port.sockets.iter().all(|socket| queued(socket) > 0));
+    }
+
+    fn steered() -> Option<Port> {
+        let port = Port::bind("127.0.0.1:0".parse().unwrap(), LEAST_STEERED_GROUPS).unwrap();
+        if port.steering.is_none() {
+            _ = writeln!(io::stderr(), "SKIPPED: this process may not have large socket buffers");
+        }
+        port.steering.is_some().then_some(port)
+    }
+
+    #[test]
+    fn one_signature_goes_to_one_steered_socket_from_any_sender_and_many_reach_all() {
+        let Some(port) = steered() else { return };
+        let send = |first| {
+            UdpSocket::bind("127.0.0.1:0").unwrap().send_to(&[first; 64], port.address).unwrap()
+        };
+        let in_use = || {
+            port.sockets.iter().filter(|it| sys::queue_state(it).unwrap().queued_bytes > 0).count()
+        };
+        (0..50).for_each(|_| _ = send(7));
+        assert_eq!(in_use(), 1);
+        (0..50).for_each(|first| _ = send(first));
+        assert_eq!(in_use(), steering::SOCKETS);
+    }
+
+    #[test]
+    fn a_flood_that_is_aimed_at_one_steered_socket_is_soon_spread_over_all() {
+        let (Some(port), sender) = (steered(), UdpSocket::bind("127.0.0.1:0").unwrap()) else {
+            return;
+        };
+        let send = || (0..100).for_each(|_| _ = sender.send_to(&[7; 64], port.address).unwrap());
+        for _ in 0..700 {
+            send();
+            next_batch(&port);
+        }
+        send();
+        assert!(port.sockets.iter().all(|it| sys::queue_state(it).unwrap().queued_bytes > 0));
+    }
+
+    #[test]
+    fn a_socket_whose_reader_has_lost_its_core_is_read_by_another() {
+        let Some(port) = steered() else { return };
+        UdpSocket::bind("127.0.0.1:0").unwrap().send_to(&[7; 64], port.address).unwrap();
+        assert!((0..steering::SOCKETS).all(|socket| port.steering.as_ref().unwrap().claim(socket)));
+        while next_batch(&port).len() == 0 {}
     }
 
     #[test]

@@ -48,7 +48,6 @@ pub struct Batch {
     overflow: Vec<u8>,
     /// The sockets that this read has not yet emptied.
     unemptied: Vec<usize>,
-    pub skipped: bool,
 }
 
 impl Batch {
@@ -58,7 +57,7 @@ impl Batch {
         // The last call may start just short of a full batch, and bring only whole GRO batches.
         let mut bytes = vec![0; (BATCH + MESSAGES_PER_CALL) * DATAGRAM_BYTES + overflow.len()];
         bytes[..usize::from(touch) * BATCH * DATAGRAM_BYTES].fill(1);
-        Self { bytes, used: 0, places: Vec::new(), overflow, unemptied: Vec::new(), skipped: false }
+        Self { bytes, used: 0, places: Vec::new(), overflow, unemptied: Vec::new() }
     }
 
     pub fn clear(&mut self) {
@@ -67,53 +66,48 @@ impl Batch {
     }
 
     /// Adds what the sockets hold, without waiting, and returns whether they may hold more. The one
-    /// that lags most is read first, or a backlog would scatter each set over many batches.
+    /// that lags most is read first, or a backlog would scatter each set over many batches. A steered one is read
+    /// until it is empty, and is left to any worker that is reading it.
     pub fn receive(&mut self, port: &Port) -> io::Result<bool> {
-        let Port { sockets, read_up_to, .. } = port;
+        let steering = port.steering.as_ref().filter(|it| it.is_on());
         self.unemptied.clear();
-        self.skipped = false;
-        let quota = super::knob(1);
-        let now =
-            std::time::SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64;
-        self.unemptied.extend(0..sockets.len());
+        self.unemptied.extend(0..port.sockets.len());
         // SAFETY: both are C structs of integers and pointers, for which zero is a valid value.
         let (mut envelopes, mut headers) = unsafe { zeroed() };
         while self.places.len() < BATCH
-            && let Some(at) = (0..self.unemptied.len())
-                .min_by_key(|&at| read_up_to[self.unemptied[at]].load(Relaxed))
+            && let Some(at) =
+                (0..self.unemptied.len()).min_by_key(|&at| port.read_up_to(self.unemptied[at]))
         {
-            let socket = self.unemptied[at];
-            if quota > 0
-                && port.claims[socket]
-                    .fetch_update(Relaxed, Relaxed, |it| (it + 1000 < now).then_some(now))
-                    .is_err()
-            {
-                self.skipped = true;
+            let (socket, before) = (self.unemptied[at], self.places.len());
+            if steering.is_some_and(|it| !it.claim(socket)) {
                 self.unemptied.swap_remove(at);
                 continue;
             }
-            let until = (self.places.len() + quota).min(BATCH);
-            loop {
+            let mut holds_more = true;
+            while holds_more && self.places.len() < BATCH {
                 let first = self.used;
-                let count = self.read(&sockets[socket], &mut envelopes, &mut headers)?;
+                let count = self.read(&port.sockets[socket], &mut envelopes, &mut headers)?;
                 self.used += count * DATAGRAM_BYTES;
                 for (message, (header, envelope)) in
                     headers.iter().zip(&envelopes).take(count).enumerate()
                 {
                     self.unpack(message, first + message * DATAGRAM_BYTES, header, envelope);
                 }
-                if let Some(time) = self.places.last().and_then(|last| last.received_unix) {
-                    read_up_to[socket].store(time.as_nanos() as u64, Relaxed);
-                }
-                if count < MESSAGES_PER_CALL {
-                    self.unemptied.swap_remove(at);
-                    break;
-                }
-                if self.places.len() >= until {
+                holds_more = count == MESSAGES_PER_CALL;
+                if steering.is_none() {
                     break;
                 }
             }
-            port.claims[socket].store(0, Relaxed);
+            steering.inspect(|it| it.release(socket));
+            if let Some(time) = self.places.last().and_then(|last| last.received_unix) {
+                port.read_up_to[socket].store(time.as_nanos() as u64, Relaxed);
+            }
+            if let (Some(steering), read @ 1..) = (&port.steering, self.places.len() - before) {
+                steering.note_read(&port.sockets, socket, read);
+            }
+            if !holds_more {
+                self.unemptied.swap_remove(at);
+            }
         }
         Ok(!self.unemptied.is_empty())
     }
@@ -270,28 +264,17 @@ pub fn enable_control_messages(socket: &UdpSocket) -> io::Result<()> {
     set_option(socket, libc::SOL_SOCKET, libc::SO_TIMESTAMPNS, &1)
 }
 
-/// Has a classic BPF program pick a random one of a `SO_REUSEPORT` group's sockets for each datagram.
-pub fn spread_at_random(group: &[UdpSocket]) -> io::Result<()> {
-    use libc::{BPF_A, BPF_ABS, BPF_ALU, BPF_K, BPF_LD, BPF_MOD, BPF_RET, BPF_W};
-    use libc::{BPF_H, BPF_MUL, BPF_RSH};
-    let mut steps: Vec<_> = if super::knob(2) == 1 {
-        vec![
-            (BPF_LD | BPF_H | BPF_ABS, 0),
-            (BPF_ALU | BPF_MUL | BPF_K, 0x9e3779b1),
-            (BPF_ALU | BPF_RSH | BPF_K, 16),
-            (BPF_ALU | BPF_MOD | BPF_K, group.len() as u32),
-            (BPF_RET | BPF_A, 0),
-        ]
-    } else {
-        vec![
-            (BPF_LD | BPF_W | BPF_ABS, (libc::SKF_AD_OFF + libc::SKF_AD_RANDOM) as u32),
-            (BPF_ALU | BPF_MOD | BPF_K, group.len() as u32),
-            (BPF_RET | BPF_A, 0),
-        ]
-    }
-    .into_iter()
-    .map(|(code, k)| libc::sock_filter { code: code as u16, jt: 0, jf: 0, k })
-    .collect();
+/// Has a classic BPF program pick one of a `SO_REUSEPORT` group's sockets for each datagram: at random,
+/// or by the first two bytes of its signature, which all packets of a set share.
+pub fn spread(group: &[UdpSocket], by_signature: bool) -> io::Result<()> {
+    use libc::{BPF_A, BPF_ABS, BPF_ALU, BPF_H, BPF_K, BPF_LD, BPF_MOD, BPF_RET, BPF_W};
+    let load = match by_signature {
+        // The program sees the UDP payload. A shorter datagram ends it, and goes to the first socket.
+        true => (BPF_LD | BPF_H | BPF_ABS, 0),
+        false => (BPF_LD | BPF_W | BPF_ABS, (libc::SKF_AD_OFF + libc::SKF_AD_RANDOM) as u32),
+    };
+    let mut steps = [load, (BPF_ALU | BPF_MOD | BPF_K, group.len() as u32), (BPF_RET | BPF_A, 0)]
+        .map(|(code, k)| libc::sock_filter { code: code as u16, jt: 0, jf: 0, k });
     let program = libc::sock_fprog { len: steps.len() as _, filter: steps.as_mut_ptr() };
     set_option(&group[0], libc::SOL_SOCKET, libc::SO_ATTACH_REUSEPORT_CBPF, &program)
 }

@@ -105,10 +105,20 @@ async fn a_failed_sync_stops_the_node_and_delivers_nothing() {
     let mut subscriber = node.subscribe(Start::Oldest).await.unwrap();
     let mut events =
         read_until(&mut subscriber, |event| matches!(event, Kind::Restart(_))).await.unwrap();
-    if !events.iter().any(is_block(TIP)) {
-        events.extend(read_until(&mut subscriber, is_block(TIP)).await.unwrap());
+    let is_late = |event: &Kind| matches!(event, Kind::Late(late) if late.slot == TIP);
+    let is_whole = |event: &Kind| is_block(TIP)(event) || is_late(event);
+    if !events.iter().any(is_whole) {
+        events.extend(read_until(&mut subscriber, is_whole).await.unwrap());
     }
-    assert!(delivered(&events, TIP) == block.bytes);
+    // The power loss may have torn the set. A subscriber that is there before its bytes are back gets it as late.
+    if events.iter().any(is_late) {
+        assert!(events.iter().any(|it| matches!(it, Kind::Abandoned(it) if it.reason == "lost")));
+        assert!(delivered(&events, TIP).is_empty() && !events.iter().any(is_block(TIP)));
+    } else {
+        assert!(delivered(&events, TIP) == block.bytes);
+    }
+    let fetched = node.fetch_block(TIP, block.sets[0].root).await.unwrap();
+    assert!(fetched.pieces.concat() == block.bytes);
 }
 
 #[test]

@@ -315,14 +315,15 @@ impl Follower {
         }
         ensure!(self.blocks.insert(name, parent).is_none(), "a block was repeated");
         let (mut whole, mut bytes) = (FetchedBlock { block, ..FetchedBlock::default() }, 0);
+        let mut is_torn = false;
         for range in self.begun.remove(&slot).context("a block without ranges")? {
+            is_torn |= node.history.is_set_torn(&range.root);
             whole.batch_ends.extend(range.batch_ends.iter().map(|end| bytes + end));
             bytes += range.data.len() as u32;
             whole.pieces.push(range.data);
         }
         at.truth.check_block(&whole)?;
         let is_durable = node.history.block_id(slot) == Some(id) || node.history.has_rotted;
-        let is_torn = node.history.is_torn(slot);
         ensure!(!is_torn || self.fetched.contains(&name), "a block came with a torn set");
         ensure!(is_durable || self.fetched.contains(&name), "a block came before its sync");
         at.tally.note(match self.fetched.contains(&name) {
@@ -353,7 +354,7 @@ impl Follower {
     fn check_has_previews(&self, node: &Node) -> Result<()> {
         let previews = node.run.as_ref().context("no run")?.pipeline.books.previews();
         let mut from = Position::default();
-        while let Some((position, Event::Range { slot, start, chained_root, .. })) =
+        while let Some((position, Event::Range { slot, start, chained_root, set, .. })) =
             previews.next_range(from).filter(|_| self.list.is_early())
         {
             let goes_on = match self.begun.get(&slot).and_then(|ranges| ranges.last()) {
@@ -361,8 +362,10 @@ impl Follower {
                 None => start == 0,
             };
             let is_wanted = self.list.wants(slot) && self.blocks.keys().all(|it| it.0 != slot);
+            // A full disk can force out the segment with a set whose range has just been released.
+            let is_kept = set.segment() >= node.segments().start;
             ensure!(
-                !(goes_on && is_wanted) || node.history.has_rotted,
+                !(goes_on && is_wanted && is_kept) || node.history.has_rotted,
                 "range {start} of slot {slot} waits for the disk"
             );
             from = position.after();

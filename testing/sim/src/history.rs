@@ -129,9 +129,9 @@ impl History {
         restored.for_each(|_| tally.note("torn set restored"));
     }
 
-    /// Whether the log still lacks a set of the slot.
-    pub fn is_torn(&self, slot: u64) -> bool {
-        self.torn.values().any(|claim| claim.key.slot == slot)
+    /// Whether the log still lacks this set's bytes.
+    pub fn is_set_torn(&self, root: &[u8]) -> bool {
+        self.torn.values().any(|claim| claim.root == root)
     }
 
     /// Whether consumers may get events of their own for a torn set.
@@ -239,7 +239,7 @@ impl History {
     }
 
     pub fn has_logged(&self, root: &Root) -> bool {
-        self.roots.contains_key(root) && !self.torn.values().any(|torn| torn.root == *root)
+        self.roots.contains_key(root) && !self.is_set_torn(root)
     }
 
     /// Whether these segments have every set of the block.

@@ -53,3 +53,18 @@ Models that tested or wrote these parts named the following. None has a script.
 ## After repair began to yield
 
 - Members whose cores are nearly full stay late for over 12 s after losing them for 4 s, even with almost no repair. [The runs](catching-up-by-measured-room.md#overload) had no control at a lower load.
+
+## After one sync, early ranges and records
+
+Models that tested or wrote these parts named the following. None has a script.
+
+- If making a segment's file hangs for over 2 s, early ranges wait too.
+- With 10 ms flushes at full load, commits seem not to overlap. At half load the p99 was 25 ms, and not 40.
+- Once, a lone node's fill got `late` but never the block, for two torn slots. Thirteen more runs did not repeat it.
+- In one run of bug 792's script, the member proved a conflict that the script did not expect, and its followers never got the other version.
+- The audit's `splits`, mixed with 0.6.0, once broke its check `fetch`. Three later runs did not.
+- A member whose inbound TCP port is closed calls itself `member`, with no warning. A wrong `advertise` shows only as the role `joining`.
+- A new member whose first RPC is far ahead gives gaps for blocks from just before its start, although peers hold them (two runs).
+- The book of records is not in the memory plan. It is a few MB at 2,500 members, by estimate.
+- No test asserts any more that relay duty is never put aside. The rule that had that exception is gone.
+- Bug 415's script with `late=3` fails if its sender stalls. Its consumer is under a segment from the trim.

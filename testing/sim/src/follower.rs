@@ -363,7 +363,7 @@ impl Follower {
             };
             let is_wanted = self.list.wants(slot) && self.blocks.keys().all(|it| it.0 != slot);
             // A full disk can force out the segment with a set whose range has just been released.
-            let is_kept = set.segment() >= node.segments().start;
+            let is_kept = previews.set(set).is_some() || set.segment() >= node.segments().start;
             ensure!(
                 !(goes_on && is_wanted && is_kept) || node.history.has_rotted,
                 "range {start} of slot {slot} waits for the disk"

@@ -101,6 +101,7 @@ async fn a_failed_sync_stops_the_node_and_delivers_nothing() {
     drop((handle, subscriber));
     disk.power_loss();
     let node = rig.start();
+    let is_torn = keelway_log::Disk::open(&disk, "torn").is_ok();
     node.submit_fragments(block.fragments()).await.unwrap();
     let mut subscriber = node.subscribe(Start::Oldest).await.unwrap();
     let mut events =
@@ -111,8 +112,13 @@ async fn a_failed_sync_stops_the_node_and_delivers_nothing() {
         events.extend(read_until(&mut subscriber, is_whole).await.unwrap());
     }
     // The power loss may have torn the set. A subscriber that is there before its bytes are back gets it as late.
-    if events.iter().any(is_late) {
-        assert!(events.iter().any(|it| matches!(it, Kind::Abandoned(it) if it.reason == "lost")));
+    if let Some(at) = events.iter().position(is_late) {
+        let is_lost =
+            |it: &Kind| matches!(it, Kind::Abandoned(it) if it.slot == TIP && it.reason == "lost");
+        assert!(
+            is_torn && events[..at].iter().any(is_lost) && !events[at + 1..].iter().any(is_late)
+        );
+        assert!(matches!(&events[at], Kind::Late(late) if *late.id == block.sets[0].root));
         assert!(delivered(&events, TIP).is_empty() && !events.iter().any(is_block(TIP)));
     } else {
         assert!(delivered(&events, TIP) == block.bytes);

@@ -1,0 +1,123 @@
+# The figures after 0.6.0
+
+432e531b ran in turn with 0.6.0 (5aab8417), three times each, under the testnet of 432e531b. Later commits were not timed.
+The machine was a fresh 32-core VM: AMD EPYC of family 25, model 1 (Zen 3, no AVX-512), Linux 6.18, ext4, `rmem_max` of 4 MiB. Both were release builds without `stamps`.
+A round ran every case on 0.6.0, and then every case on 432e531b, so two minutes lie between the runs of a pair. Each run was
+
+    bench/compare.py --keelway NEW --build b=BUILD --rounds 1 --floor-seconds 0 CASE:SECONDS
+
+with `--floor-seconds 2` for the three cases that have a floor. `--content` was the one block, of 949 kB, that `keelway replay` gives for the Solana testnet capture.
+
+**The VM's host was busy, and more so in the runs of 0.6.0.** Only the third round compares the builds fairly. The blocks that 0.6.0 lost in the first two do not show a gain.
+
+| CPU time that the host held back, in about 115 s | Round 1 | 2 | 3 |
+| --- | --- | --- | --- |
+| 0.6.0 | 60.5 s | 56.6 s | 0.5 s |
+| 432e531b | 30.5 s | 5.6 s | 1.7 s |
+
+## Targets
+
+Times are p99 in ms. The three undisturbed runs of the sleeping floor in `follow` had 0.51 to 0.77, and the one in `early` 0.65.
+
+| Case | Target | Measured | Verdict |
+| --- | --- | --- | --- |
+| Durable ranges | twice the floor; half of 0.6.0's | 2.9–6.0, against 3.8–7.6 | both missed |
+| With 10 ms flushes | 30 | 38–39, against 65–68 | missed |
+| Early ranges | the floor; a third of 0.6.0's | 1.25–3.8, against 2.6–6.5 | both missed. Two runs beat their floors, which were disturbed |
+| With dedicated cores | 0.6 of the sleeping floor | 0.88–1.18 | missed, and on 2.25–2.53 cores where 0.6.0 took 1.77–2.02 |
+| Early, with 10 ms flushes | 2 | 1.38–4.7 | met in two runs of three |
+| Early, beside a sync of 1 s | 10 | 1.38–7.0 | met |
+| Early, at peak load | 2 | 3.4–4.7 | missed |
+| Bytes written: random; with early consumers | 1.2; 1.1 | 1.09–1.14; 1.04–1.05 | met |
+| For the real block | half of that | 1.10–1.13 | missed |
+| Peak load, for 5 s and not the target's 10 minutes | every block; 5; 4 cores | every block; 4.7–25; 2.93–3.88 | the p99 was met in one run of three. **Worse than 0.6.0** in round 3: 6.3 against 4.9 |
+| As a member | all of its duty; 6 | all; 8.1–22 | missed. **Worse** in round 3: 8.1 against 7.4 |
+| In bursts; with uneven blocks | every block; 10 | 48–65; 28–42, and **4 blocks of 20 lost** in round 1 | missed |
+| Small blocks in bursts | 3 | 13.6–14.1 | missed. **Worse** in round 3: 13.8 against 11.5 |
+| Cores at full load | 1.2 | 1.54–1.79 | missed |
+
+Not in this series: `peak-short-slots`, `peak-loops`, `peak-liars`, `follow-behind`, the highest rates and submitting. [Peak load](peak-load.md) has single runs of some.
+
+## Every run
+
+A cell is p50, p99 and p99.9 in ms, cores, peak MiB, bytes written for each byte of a block, and blocks. `inf` means that sets never came, and `~N` that the senders were N ms late.
+`leave` is the p99 until a fragment was relayed. No run had a violation. 0.6.0 has no `Follow`, and was read by `Subscribe`.
+
+| Case | Build | Round 1 | 2 | 3 |
+| --- | --- | --- | --- | --- |
+| `follow:5` | 0.6.0 | 1.41 4.2 7.2 1.76 64 2.23 12/12 | 1.47 7.6 11.3 1.81 65 2.22 12/12 | 1.28 3.8 5.6 1.66 63 2.23 12/12 |
+| | 432e531b | 1.57 6.0 9.0 1.79 68 1.09 12/12 | 1.22 4.1 6.9 1.69 67 1.12 12/12 | 1.09 2.9 7.9 1.54 67 1.14 12/12 |
+| `follow:4 --content` | 0.6.0 | 2.0 8.2 11.8 1.91 65 2.17 10/10 | 1.60 5.5 8.2 1.77 65 2.18 10/10 | 1.09 2.3 4.9 1.59 63 2.31 10/10 |
+| | 432e531b | 1.44 4.6 7.6 1.79 66 1.10 10/10 | 1.15 2.1 4.2 1.65 65 1.13 10/10 | 1.15 2.4 12.0 1.65 66 1.13 10/10 |
+| `follow-slow-disk:4` | 0.6.0 | 42 65 70 1.39 74 2.12 10/10 | 43 68 72 1.70 75 2.07 10/10 | 42 65 68 1.36 75 2.09 10/10 |
+| | 432e531b | 21 38 41 1.40 75 1.04 10/10 | 23 39 42 1.54 78 1.04 10/10 | 20.0 38 41 1.21 81 1.04 10/10 |
+| `early:5` | 0.6.0 | 1.41 3.4 9.7 1.74 64 2.22 12/12 | 1.79 6.5 10.5 1.93 65 2.21 12/12 | 1.25 2.6 5.2 1.68 63 2.23 12/12 |
+| | 432e531b | 0.36 1.95 4.4 1.68 68 1.05 12/12 | 0.62 3.8 8.7 1.89 71 1.05 12/12 | 0.34 1.25 4.4 1.55 67 1.05 12/12 |
+| `early-dedicated:4` | 0.6.0 | 1.28 2.5 6.1 1.84 62 2.20 10/10 | 1.76 28 36 2.02 71 2.17 10/10 | 1.09 3.6 8.1 1.77 62 2.30 10/10 |
+| | 432e531b | 0.21 0.90 2.9 2.33 65 1.05 10/10 | 0.28 1.18 1.63 2.53 66 1.05 10/10 | 0.18 0.88 5.9 2.25 65 1.05 10/10 |
+| `early-slow-disk:4` | 0.6.0 | 41 63 68 1.37 73 2.12 10/10 | 41 65 70 1.48 73 2.10 10/10 | 40 62 66 1.32 73 2.09 10/10 |
+| | 432e531b | 0.48 4.7 10.5 1.76 92 1.04 10/10 | 0.38 1.47 6.8 1.70 88 1.04 10/10 | 0.32 1.38 6.9 1.50 88 1.04 10/10 |
+| `early-hung-sync:6` | 0.6.0 | 1.73 1180 1180 1.55 164 2.03 15/15 | 2.2 1147 1180 1.74 166 2.01 15/15 | 1.47 1114 1114 1.50 164 2.04 15/15 |
+| | 432e531b | 0.67 7.0 13.8 1.91 182 1.04 15/15 | 0.37 2.3 5.4 1.67 167 1.04 15/15 | 0.31 1.38 4.4 1.47 165 1.04 15/15 |
+| `early-consumers:4` | 0.6.0 | 2.4 15.6 23 3.21 73 2.15 10/10 | 1.95 5.5 10.0 2.98 69 2.18 10/10 | 1.44 3.3 6.7 2.72 66 2.29 10/10 |
+| | 432e531b | 0.75 3.4 6.1 3.43 75 1.05 10/10 | 0.72 3.9 7.3 3.45 71 1.05 10/10 | 0.61 2.7 5.4 3.20 72 1.05 10/10 |
+| `early-peak:4` | 0.6.0 | inf inf inf 4.56 192 13.98 2/20 ~59 | inf inf inf 4.88 189 3.69 8/20 | 3.5 8.4 11.8 4.06 80 1.88 20/20 |
+| | 432e531b | 2.1 4.5 7.0 3.18 81 1.04 20/20 | 2.2 4.7 9.0 3.27 82 1.04 20/20 | 1.92 3.4 6.3 2.92 80 1.04 20/20 |
+| `peak:5` | 0.6.0 | 43 inf inf 5.24 132 2.35 18/25 | inf inf inf 5.12 176 5.46 7/25 | 2.5 4.9 14.8 3.14 79 1.97 25/25 |
+| | 432e531b | 4.0 25 30 3.88 97 1.06 25/25 | 3.1 4.7 7.4 3.17 77 1.06 25/25 | 2.9 6.3 14.3 2.93 80 1.07 25/25 |
+| `peak-member:4` | 0.6.0 | 3.9 9.7 12.5 4.54 64 1.81 20/20 leave 10.0 duty 1.02 | inf inf inf 5.73 175 16.29 2/20 leave 156 duty 0.98 | 2.9 7.4 14.3 4.04 65 1.90 20/20 leave 7.7 duty 1.02 |
+| | 432e531b | 4.0 22 25 4.15 94 1.06 20/20 leave 17.9 duty 1.00 | 3.7 8.7 12.3 3.85 86 1.05 20/20 leave 7.9 duty 1.00 | 3.5 8.1 10.8 3.88 83 1.06 20/20 leave 9.0 duty 1.00 |
+| `peak-bursts:4` | 0.6.0 | inf inf inf 4.54 285 26.96 1/20 ~55 | 74 inf inf 5.53 146 5.01 7/20 | 24 58 61 5.13 83 1.60 20/20 |
+| | 432e531b | 22 65 76 3.52 90 1.05 20/20 | 17.9 50 52 3.38 81 1.05 20/20 | 18.9 48 53 3.38 81 1.05 20/20 |
+| `peak-uneven:4` | 0.6.0 | 47 inf inf 5.43 117 2.97 15/20 | inf inf inf 5.04 191 3.96 9/20 ~56 | 16.9 80 98 4.92 81 1.77 20/20 |
+| | 432e531b | 37 inf inf 3.72 142 1.39 16/20 ~66 | 3.8 28 31 3.02 82 1.07 20/20 | 11.3 42 46 3.47 86 1.06 20/20 |
+| `small-bursts:4` | 0.6.0 | 10.2 24 26 0.67 72 2.30 20/20 | 9.2 22 23 0.68 72 2.31 20/20 | 7.0 11.5 11.8 0.56 68 2.30 20/20 |
+| | 432e531b | 7.3 14.1 15.1 0.51 72 1.05 20/20 | 7.7 13.6 13.8 0.56 71 1.05 20/20 | 6.9 13.8 14.3 0.51 72 1.05 20/20 |
+
+The floor ran just before each of these. A cell is p50, p99, p99.9 and cores. A `!` marks a p99 of over four times the p50, which 11 of the 18 had, so the disk or the host disturbed round 3 too.
+
+| Before | Of | Round 1 | 2 | 3 |
+| --- | --- | --- | --- | --- |
+| `follow` | 0.6.0 | 0.36 0.77 2.7 0.81 | 0.33 0.60 1.95 0.80 | !0.36 2.6 4.8 0.81 |
+| | 432e531b | !0.52 4.0 9.4 0.80 | !0.58 5.0 8.1 0.80 | 0.33 0.51 0.63 0.79 |
+| `early` | 0.6.0 | !0.44 3.2 9.2 0.81 | !0.70 3.4 4.9 0.80 | !0.37 2.3 5.0 0.78 |
+| | 432e531b | !0.39 3.0 7.4 0.79 | 0.35 0.65 1.03 0.82 | !0.35 2.1 4.7 0.82 |
+| `early-dedicated` (spinning) | 0.6.0 | 0.40 0.83 2.9 1.39 | 0.36 1.41 4.7 1.42 | 0.34 0.67 0.85 1.37 |
+| | 432e531b | !0.37 2.7 6.1 1.40 | !0.39 1.80 3.8 1.39 | !0.27 4.2 8.0 1.52 |
+
+## Figures that left the performance page
+
+### Of 0.6.0
+
+These figures are of 0.6.0, timed in turn with 0.5.0 on one idle 32-core AMD EPYC VM. [The journal](cost-of-the-fixes.md#at-b74d875) has each run.
+
+| Case | Delivery p50 | p99 | Cores | p99 of 0.5.0 |
+| --- | --- | --- | --- | --- |
+| `lone:20` | 1.2–1.4 | 2.2–2.8 | 1.7–1.9 | 1.6–1.8 |
+| `member:20` | 1.1–1.4 | 3.1–3.8 | 1.9–2.1 | 2.6–2.9 |
+| `churn:11` | 1.5–1.8 | 16–56 | 1.6–1.9 | 12–14 |
+| `groups:5` | 2.0–3.2 | 9–21 | 2.5–3.0 | 10–17 |
+
+One run of `churn:11` missed the promised 50 ms.
+
+With 40 MB every 200 ms, which is 600,000 packets a second, the present code had a p99 of 3.5–6.3 ms on 2.7–3.2 cores. That is [nine runs](cost-of-slot-length-and-small-sets.md) of `lone:5 --slot-ms 200 --noise 2`.
+
+### Of 0.5.0, at full load
+
+The node has eight cores, or three with `dedicated-cores`, and the consumer has one of its own.
+
+| Case | Program | Delivery p50 | p99 | p99.9 | Cores |
+| --- | --- | --- | --- | --- | --- |
+| `lone:20` | the floor | 0.35–0.38 | 0.63–1.09 | 2.6–8.1 | 0.81–0.84 |
+| | **a node with default settings** | 0.75–0.78 | 1.5–1.8 | 4.2–5.9 | 1.69–1.72 |
+| | 0.4.0 | 1.0–1.1 | 2.1–2.3 | 4.4–6.3 | 1.79–1.90 |
+| `dedicated:20` | the spinning floor | 0.28–0.35 | 0.63–0.76 | 2.6–6.8 | 1.41–1.53 |
+| | **a node with `dedicated-cores`** | 0.67–0.69 | 1.4–1.7 | 4.4–6.1 | 1.79–1.88 |
+| `member:20` | **one member of 2,500, with the mean stake** | 0.85–0.93 | 2.8–2.9 | 4.9–5.2 | 1.75–1.85 |
+| | 0.4.0 | 1.1–1.2 | 3.6–3.8 | 5.6–6.3 | 1.75–1.90 |
+| `large-member:4` | **a member with 32 times the mean stake** | 1.9–2.2 | 5.2–6.0 | 6.9–9.2 | 6.1–6.3 |
+| | 0.4.0 | 1.9–2.0 | 5.5–6.7 | 7.4–9.2 | 6.5 |
+
+Both members did all of their relay duty. At p99, a fragment left the first within 4.7–5.5 ms and the second within 6.5–6.9.
+
+With 20 live consumers (`consumers:8`), the p99 over all of them was 2.9–3.2 ms, on 3.1–3.2 cores.

@@ -402,7 +402,13 @@ impl Ledger {
 
     /// Whether any record is in no commit yet.
     pub(crate) fn has_unwritten(&self) -> bool {
-        self.journal.appended.last().is_some_and(|last| last.position >= self.log().end_in_flight())
+        // A closed commit may hold only a checkpoint. It keeps reports waiting, so it must be written too.
+        self.log().has_closed_commit()
+            || self
+                .journal
+                .appended
+                .last()
+                .is_some_and(|last| last.position >= self.log().end_in_flight())
     }
 
     /// The slots' state, for repair and status. It may be ahead of what is durable.

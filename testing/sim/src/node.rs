@@ -368,15 +368,17 @@ impl Node {
 
     /// Steps the ledger until it is idle. Returns false if the disk is full or the node has stopped.
     fn log_all(&mut self, at: &mut Moment<'_>) -> Result<bool> {
-        let (now, mut has_stepped) = (self.clock(at), false);
+        const MOST_STEPS: u32 = 1_000_000;
+        let (now, mut steps) = (self.clock(at), 0);
         while self.run.as_ref().is_some_and(|run| run.ledger_is_due(now)) {
+            ensure!(steps < MOST_STEPS, "the ledger is always due, and gets nowhere");
             if !self.log_once(at)? {
                 return Ok(false);
             }
-            has_stepped = true;
+            steps += 1;
         }
         let Some(run) = &mut self.run else { return Ok(false) };
-        if has_stepped && !at.scenario.is_measured {
+        if steps > 0 && !at.scenario.is_measured {
             run.drops.check(run.pipeline.books.sequencer(), &run.pipeline.shared.owner())?;
         }
         Ok(true)

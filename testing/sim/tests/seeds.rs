@@ -129,3 +129,8 @@ fn readiness_does_not_wait_for_an_expired_slot_below_the_true_window() {
 fn a_block_that_was_refused_for_memory_comes_once_the_host_submits_it_again() {
     keelway_sim::run_with_default_slots(14_108).unwrap();
 }
+
+#[test]
+fn a_closed_commit_with_only_a_checkpoint_does_not_stall_the_ledger() {
+    keelway_sim::run(5_683).unwrap();
+}

@@ -15,13 +15,14 @@ mod queue;
 mod round;
 mod route;
 mod silence;
+mod tap;
 
 use std::collections::BTreeSet;
 use std::io;
 use std::net::{IpAddr, SocketAddr};
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
-use std::sync::{Arc, mpsc};
+use std::sync::{Arc, OnceLock, mpsc};
 use std::time::{Duration, Instant};
 
 use arc_swap::ArcSwap;
@@ -40,6 +41,7 @@ pub use self::queue::{LONGEST_ROUND, MAX_WAIT, RelayQueue, Uplink, batching_wait
 use self::round::Round;
 use self::route::fragment_id;
 pub use self::route::{Hop, Routes};
+pub use self::tap::Tap;
 use keelway_peers::{Counter, Counters};
 
 /// How many of the host's own slots are remembered: 12.8 s of the shortest.
@@ -81,6 +83,7 @@ struct Shared {
     uplink: Mutex<Uplink>,
     started: Instant,
     counters: Arc<Counters>,
+    tap: OnceLock<Arc<dyn Tap>>,
 }
 
 impl Shared {
@@ -196,6 +199,7 @@ impl Relay {
             uplink: Mutex::default(),
             started: Instant::now(),
             counters: counters.clone(),
+            tap: OnceLock::new(),
         });
         let handle = Handle {
             shared: shared.clone(),
@@ -226,12 +230,13 @@ impl Relay {
     /// Tells owners which fragments to hand over. It follows reloads.
     pub fn filter(&self) -> RelayFilter {
         let shared = self.0.shared.clone();
-        Arc::new(move |key, position| shared.wants(key, position))
+        Arc::new(move |key, position| shared.wants(key, position) || shared.taps(key, position))
     }
 
     /// Takes all of `fragments`. Never waits.
     pub fn pass_on(&self, fragments: &mut Vec<Relayed>) {
         let shared = &self.0.shared;
+        shared.give_to_tap(fragments);
         fragments.retain(|it| {
             it.permit.is_none()
                 || shared.wants(it.key, it.position)
@@ -258,6 +263,7 @@ impl Relay {
         let mut answers_left = ANSWERS_PER_BATCH;
         let mut take = |probe| self.on_probe(probe, &mut answers_left);
         packets.retain(|it| Probe::parse(it.bytes).map(&mut take).is_none());
+        shared.tap.get().inspect(|tap| tap.inspect(packets, chain_version));
         if shared.is_watching.load(Relaxed) {
             let fragments =
                 packets.iter().filter_map(|it| Fragment::parse(it.bytes, chain_version).ok());

@@ -70,6 +70,8 @@ pub(super) struct Shares {
     /// Whether a slot is sending whose packets pay for its sets, and one that is within its share.
     pub has_cheap_slot: bool,
     pub has_modest_slot: bool,
+    /// How many slots are over their share.
+    pub exceeding_slots: usize,
 }
 
 impl Shares {
@@ -81,6 +83,7 @@ impl Shares {
         let average_price = charges as f32 / (2 * packets + 1) as f32;
         let mut shares =
             Self { average_packets: packets / slots.max(1), average_price, ..Self::default() };
+        shares.exceeding_slots = accounts.clone().filter(|&it| shares.is_exceeded_by(it)).count();
         for it in accounts.filter(|it| it.is_sending) {
             shares.has_cheap_slot |= it.cost <= it.packets;
             shares.has_modest_slot |= !shares.is_exceeded_by(it);

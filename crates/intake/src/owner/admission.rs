@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use keelway_fragment::PublicKey;
+use keelway_fragment::{Fragment, PublicKey};
 use keelway_types::MAX_RELAYED_PER_SLOT;
 
 use super::account::{Account, Shares};
@@ -12,6 +12,7 @@ use super::aside::{Bunch, Lane};
 use super::collect::PRICE;
 use super::sets::Slot;
 use super::{Owner, Released};
+use crate::worker::Receipt;
 use crate::{Outcome, Packet};
 
 /// So many of a slot's packets may fail their check after they were put aside, and one more for each of
@@ -19,6 +20,9 @@ use crate::{Outcome, Packet};
 const FEW_FORGED: u64 = 256;
 /// A slot counts as sending for this long after it has opened a set.
 const SENDING_LASTS: Duration = Duration::from_millis(100);
+/// The slots that are over their share may together have lately opened so many sets with relay duty.
+/// That is 5,000 a second, and a member with 32 times the mean stake relays 3,200 of full load's packets.
+const DUTY_OPENINGS: usize = 1024;
 /// The parts of the sets' memory up to which the dearest and the cheapest slots may add waiting sets.
 const LEAST_PART: f32 = 0.125;
 const MOST_PART: f32 = 0.875;
@@ -36,9 +40,11 @@ pub(super) enum Effect {
 
 impl Owner {
     /// Whether such packets must wait, since their slot is out of time or room.
-    pub(super) fn must_wait(&self, slot: u64, effect: Effect) -> bool {
+    pub(super) fn must_wait(&self, slot: u64, effect: Effect, is_duty: impl Fn() -> bool) -> bool {
+        // The whole cluster waits for a fragment that this node must relay.
+        let is_spared = || self.has_time_for_duty(slot) && is_duty();
         !self.has_plenty()
-            && ((effect == Effect::OpenSet && self.is_out_of_time(slot))
+            && ((effect == Effect::OpenSet && self.is_out_of_time(slot) && !is_spared())
                 || !self.has_room_for(slot, effect))
     }
 
@@ -64,6 +70,22 @@ impl Owner {
                 true => is_short && (has_cheap_slot || (sockets.is_half_full && has_modest_slot)),
                 false => is_short || (sockets.is_late && has_cheap_slot),
             }
+    }
+
+    /// A liar can send nothing but this node's duty, so the dear slots share a bound equally.
+    fn has_time_for_duty(&self, slot: u64) -> bool {
+        let opened = self.sets.slots.get(&slot).map_or(0, |it| it.recent_duty_openings);
+        opened * self.shares.exceeding_slots.max(1) < DUTY_OPENINGS
+    }
+
+    /// Counts a set that has just been opened, if only its fragment's duty let it in.
+    pub(super) fn note_duty_opening(&mut self, fragment: Fragment<'_>, receipt: Receipt) {
+        if !self.has_plenty()
+            && self.is_out_of_time(fragment.slot())
+            && receipt.is_duty(fragment, self.relay_filter.as_ref())
+        {
+            self.sets.slots.entry(fragment.slot()).and_modify(|it| it.recent_duty_openings += 1);
+        }
     }
 
     /// Takes how full a batch has left the sockets, from 0 to 1, and how long it had waited there.

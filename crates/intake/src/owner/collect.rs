@@ -64,6 +64,7 @@ impl Owner {
         fragment: Fragment<'_>,
         origin: Origin,
         may_wait: bool,
+        is_duty: impl Fn() -> bool,
     ) -> Standing<'_> {
         let (key, signature) = (fragment.key(), fragment.signature());
         let set = self.sets.partial(key).filter(|set| set.signature() == signature);
@@ -88,7 +89,7 @@ impl Owner {
             },
         };
         match set {
-            _ if may_wait && self.must_wait(key.slot, effect) => Standing::MustWait,
+            _ if may_wait && self.must_wait(key.slot, effect, is_duty) => Standing::MustWait,
             _ if effect == Effect::OpenSet && self.turns_away(key, origin) => {
                 Standing::Settled(Outcome::TurnedAway)
             }
@@ -167,7 +168,7 @@ impl Owner {
         receipt: Receipt,
         now: Duration,
     ) -> Outcome {
-        match self.offer_authentic(authentic, copy, receipt.origin, now) {
+        match self.offer_authentic(authentic, copy, receipt, now) {
             Ok(offer) => self.settle_offer(authentic.fragment(), receipt, offer, now),
             Err(outcome) => outcome,
         }
@@ -177,7 +178,7 @@ impl Owner {
         &mut self,
         authentic: Authentic<'_>,
         copy: AuthenticCopy,
-        origin: Origin,
+        receipt @ Receipt { origin, .. }: Receipt,
         now: Duration,
     ) -> Result<Offer, Outcome> {
         let (key, root) = (authentic.fragment().key(), authentic.root());
@@ -202,6 +203,7 @@ impl Owner {
             return Err(Outcome::TurnedAway);
         }
         self.sets.open(copy, now);
+        self.note_duty_opening(authentic.fragment(), receipt);
         Ok(Offer::Added)
     }
 

@@ -86,6 +86,8 @@ pub(crate) struct Slot {
     pub(super) remnants: usize,
     /// See [`Account`](super::account::Account).
     pub recent_cost: usize,
+    /// The sets that relay duty has opened while the slot was out of time. It fades as the cost does.
+    pub recent_duty_openings: usize,
     pub last_opened: Duration,
     /// How many of its packets that were put aside have failed their check.
     pub forged_aside: u64,
@@ -318,6 +320,7 @@ impl Sets {
         self.fading.retain(|slot| {
             let Some(slot) = self.slots.get_mut(slot) else { return false };
             slot.recent_cost >>= halvings;
+            slot.recent_duty_openings >>= halvings;
             slot.recent_cost > 0
         });
     }

@@ -82,6 +82,14 @@ pub(crate) struct Receipt {
     pub received_unix: Duration,
 }
 
+impl Receipt {
+    /// Whether this node must pass the fragment on. It is then the first of its set to come, and
+    /// the whole cluster waits for it.
+    pub fn is_duty(&self, fragment: Fragment<'_>, wanted: Option<&RelayFilter>) -> bool {
+        wanted.is_some_and(|it| self.permit.is_some() || it(fragment.key(), fragment.position()))
+    }
+}
+
 /// How much time a worker has for signature checks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Load {

@@ -120,11 +120,12 @@ impl Worker {
         owner.sets.prefetch(firsts.map(|it| it.key()));
         self.duplicates.drain(..).for_each(|(slot, count)| owner.note_duplicates(slot, count));
         for bundle in 0..batch.bundles.len() {
-            let Some(Arrival { fragment, packet, .. }) = batch.first(bundle) else {
+            let Some(first @ Arrival { fragment, packet, .. }) = batch.first(bundle) else {
                 continue;
             };
             let may_wait = may_wait && packet.origin.is_network();
-            let outcome = match owner.standing(fragment, packet.origin, may_wait) {
+            let is_duty = || is_duty(self.relay_filter.as_ref(), &first);
+            let outcome = match owner.standing(fragment, packet.origin, may_wait, is_duty) {
                 Standing::Settled(outcome) => outcome,
                 Standing::Finished => {
                     self.finished.insert(fragment);
@@ -244,9 +245,6 @@ fn plan_checks<'a>(
     }
 }
 
-/// A relay's own fragment is the first of its set to come, and the whole cluster waits for it.
-fn is_duty(wanted: Option<&RelayFilter>, arrival @ Arrival { fragment, .. }: &Arrival<'_>) -> bool {
-    wanted.is_some_and(|wanted| {
-        arrival.receipt().permit.is_some() || wanted(fragment.key(), fragment.position())
-    })
+fn is_duty(wanted: Option<&RelayFilter>, arrival: &Arrival<'_>) -> bool {
+    arrival.receipt().is_duty(arrival.fragment, wanted)
 }

@@ -228,6 +228,31 @@ fn late_workers_lose_no_block_whose_sets_are_opened_by_lone_parity() {
 }
 
 #[test]
+fn late_workers_put_off_no_relay_duty_of_a_dear_slot_until_the_dear_slots_pass_one_bound() {
+    let (pairs, cheap) = (Shape { k: 2, m: 2 }, everything(&block(8, &[EVEN; 4])));
+    // How many of each slot's lone parity fragments are put aside, and how many are relayed.
+    let send = |slots: u64, sets: usize, waited_ms, is_duty| {
+        let mut rig =
+            Rig::with(Setup { relay: Some(Arc::new(move |_, _| is_duty)), ..Setup::default() });
+        step(&mut rig, &cheap);
+        rig.pipeline.take_relayed();
+        rig.pipeline.shared.owner().note_sockets(0.0, Duration::from_millis(waited_ms));
+        let blocks = Vec::from_iter((9..9 + slots).map(|it| block(it, &vec![pairs; sets])));
+        for first in (0..sets).step_by(50) {
+            blocks.iter().for_each(|it| step(&mut rig, &first_parity(&it[first..first + 50])));
+        }
+        (packets_aside(&rig), rig.pipeline.take_relayed().len())
+    };
+    assert!(send(1, 1_000, 3, false).0 > 500);
+    assert_eq!(send(1, 1_000, 1, false).0, 0);
+    assert_eq!(send(1, 1_000, 3, true), (0, 1_000));
+    for (slots, sets) in [(1, 3_000), (4, 750)] {
+        let (aside, relayed) = send(slots, sets, 3, true);
+        assert!(aside > 1_200 && aside + relayed == 3_000, "{aside} aside, {relayed} relayed");
+    }
+}
+
+#[test]
 fn sets_that_are_cheap_to_send_and_dear_to_recover_take_turns_by_slot() {
     let (honest, dear, mut rig) = (block(9, &[WIDE; 2]), block(20, &[WIDE; 1_000]), Rig::new());
     rig.feed(&first_parity(&dear), Load::Normal);

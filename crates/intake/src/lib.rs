@@ -9,8 +9,10 @@
 
 mod outcome;
 mod owner;
+mod permit;
 mod worker;
 
 pub use outcome::{Counters, Outcome};
 pub use owner::{Filling, Owner, RelayFilter, RelaySource, Relayed};
+pub use permit::Permit;
 pub use worker::{Checked, Load, Origin, Packet, Shared, UNVERIFIED_BYTES, Worker};

@@ -3,8 +3,8 @@
 use std::io;
 use std::time::Duration;
 
-use keelway_fragment::{Fragment, Signature};
-use keelway_intake::RelayFilter;
+use keelway_fragment::Fragment;
+use keelway_intake::{Permit, RelayFilter};
 
 use crate::forecast::Forecast;
 use crate::udp::{Batch, Port};
@@ -46,7 +46,7 @@ impl Intake {
         let (has_packets, mut has_permit) = (self.batch.len() > before, false);
         let fragments = self.batch.bytes_from(before).filter_map(|bytes| {
             let fragment = Fragment::parse(bytes, self.chain_version).ok()?;
-            has_permit |= bytes.len() == fragment.bytes().len() + size_of::<Signature>();
+            has_permit |= Permit::after(&bytes[fragment.bytes().len()..]).is_some();
             Some(fragment)
         });
         let is_duty = |fragment: Fragment<'_>| {

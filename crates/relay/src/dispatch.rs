@@ -187,6 +187,7 @@ impl<S: Slots> Dispatcher<S> {
         let id = fragment_id(fragment.key, fragment.position);
         let mut is_named = || {
             let permit = fragment.permit.as_ref().filter(|_| routes.may_substitute(id))?;
+            let keelway_intake::Permit::Signed(permit) = permit else { return None };
             let (me, leader) = (routes.own_entry()?.identity, self.slots.leader(id.slot)?);
             Some(self.permits.check(id, &me, &leader, permit))
         };

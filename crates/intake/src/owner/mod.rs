@@ -87,9 +87,8 @@ pub struct Relayed {
     pub bytes: Vec<u8>,
     /// How it came.
     pub source: RelaySource,
-    /// The bytes after it, if they could be the leader's signature that names this node a
-    /// substitute relay. They are unchecked, and the [`RelayFilter`] was not asked.
-    pub permit: Option<keelway_fragment::Signature>,
+    /// It is unchecked, and with one the [`RelayFilter`] was not asked.
+    pub permit: Option<crate::Permit>,
     /// The slot's packets since its last such fragment, duplicates included. They pay for relaying it.
     pub packets: usize,
 }

@@ -5,7 +5,7 @@ use keelway_fragment::{Fragment, Malformed, PublicKey, Root, offset};
 
 use super::unverified::{Id, IdHasher, Shown};
 use super::{BATCH, Packet, Receipt, Worker, reuse};
-use crate::Outcome;
+use crate::{Outcome, Permit};
 
 /// A well-formed fragment in the window.
 #[derive(Clone, Copy)]
@@ -20,7 +20,7 @@ pub(super) struct Arrival<'a> {
 impl Arrival<'_> {
     pub fn receipt(&self) -> Receipt {
         let &Packet { bytes, origin, received_unix } = self.packet;
-        let permit = bytes[self.fragment.bytes().len()..].try_into().ok();
+        let permit = Permit::after(&bytes[self.fragment.bytes().len()..]);
         Receipt { origin, permit, received_unix }
     }
 

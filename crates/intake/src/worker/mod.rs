@@ -19,7 +19,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use keelway_fragment::{Fragment, Schedule, SetKey, Signature, Verifier, Workspace};
+use keelway_fragment::{Fragment, Schedule, SetKey, Verifier, Workspace};
 use keelway_types::{Now, Window};
 
 use self::batch::Lists;
@@ -30,7 +30,7 @@ pub use self::shared::Shared;
 pub use self::unverified::UNVERIFIED_BYTES;
 use self::unverified::{Buffers, IdHasher};
 use crate::owner::{Brought, Rebuilt};
-use crate::{Counters, Outcome, RelayFilter, Relayed};
+use crate::{Counters, Outcome, Permit, RelayFilter, Relayed};
 
 /// Packets worked on together: enough to fill the lanes, few enough to stay in cache.
 const BATCH: usize = 256;
@@ -69,7 +69,7 @@ impl Packet<'_> {
     /// Without the bytes after its `fragment`, unless they could be a relay's permit.
     fn without_junk(self, fragment: Fragment<'_>) -> Self {
         let len = fragment.bytes().len();
-        let has_permit = self.bytes.len() == len + size_of::<Signature>();
+        let has_permit = Permit::after(&self.bytes[len..]).is_some();
         Self { bytes: if has_permit { self.bytes } else { &self.bytes[..len] }, ..self }
     }
 }
@@ -78,7 +78,7 @@ impl Packet<'_> {
 #[derive(Clone, Copy)]
 pub(crate) struct Receipt {
     pub origin: Origin,
-    pub permit: Option<Signature>,
+    pub permit: Option<Permit>,
     pub received_unix: Duration,
 }
 

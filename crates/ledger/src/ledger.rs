@@ -223,6 +223,7 @@ impl Ledger {
             ledger.sequencer.announce(Event::Restart, now, &mut ledger.journal);
         }
         let reader = ledger.log().reader();
+        torn::want_unreplaced(&reader, &ledger.sequencer);
         if let Ok(oldest) = Checkpoint::read(&reader, reader.segments().start) {
             ledger.sequencer.close_trimmed(&oldest.sequencer, now, &mut ledger.journal);
         }

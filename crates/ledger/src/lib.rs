@@ -26,7 +26,7 @@ pub use pipeline::{Pipeline, PipelineSettings, Unlogged};
 pub use previews::Previews;
 pub use signers::Signers;
 pub use step::{Begun, Books, Durable, Stepped, TICK_PERIOD};
-pub use torn::torn_sets;
+pub use torn::{replaced_sets, torn_sets};
 
 /// The log's folder within a node's data folder.
 pub const LOG_FOLDER: &str = "log";

@@ -4,17 +4,37 @@
 //! again, from a peer or as fragments, its bytes go back in their place.
 
 use keelway_fragment::WholeSet;
-use keelway_log::{LogReader, Position};
+use keelway_log::{Entry, LogReader, Position};
+use keelway_sequencer::Sequencer;
 use keelway_types::{Claim, Record};
 
 use crate::decode_record;
 
 /// Each with its record's position. It never waits for the disk.
 pub fn torn_sets(log: &LogReader) -> impl Iterator<Item = (Position, Claim)> + use<> {
-    log.torn().into_iter().filter_map(|entry| match decode_record(&entry).ok()? {
+    log.torn().into_iter().filter_map(|entry| set_of(&entry))
+}
+
+/// The torn sets of versions that a late block has replaced. They are not wanted any more.
+pub fn replaced_sets(log: &LogReader) -> impl Iterator<Item = (Position, Claim)> + use<> {
+    log.given_up().into_iter().filter_map(|entry| set_of(&entry))
+}
+
+fn set_of(entry: &Entry) -> Option<(Position, Claim)> {
+    match decode_record(entry).ok()? {
         Record::Set(set) | Record::LateSet { set, .. } => Some((entry.position, set.claim)),
         _ => None,
-    })
+    }
+}
+
+/// A set is given up just before the commit that replaces it, and a crash may have taken that commit.
+pub(crate) fn want_unreplaced(log: &LogReader, sequencer: &Sequencer) {
+    for entry in log.given_up() {
+        let replaced_in = set_of(&entry).and_then(|(_, set)| sequencer.late_segment(set.key.slot));
+        if replaced_in < Some(entry.position.segment()) {
+            log.want_torn_again(entry);
+        }
+    }
 }
 
 /// Writes the set back wherever it is torn.

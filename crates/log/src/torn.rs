@@ -4,7 +4,7 @@
 //! [restores](LogReader::restore) it. The file `torn` lists them for later starts, and is written before any commit
 //! vouches for theirs. If that file is lost, a read still finds each.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 
 use borsh::BorshDeserialize;
@@ -23,8 +23,8 @@ pub const UNFINISHED_NAME: &str = "torn.new";
 pub struct Torn {
     /// Each record's meta.
     known: Mutex<BTreeMap<Position, Bytes>>,
-    /// These stay torn, and are never listed again.
-    given_up: Mutex<BTreeSet<Position>>,
+    /// These stay torn, and no read lists them again.
+    given_up: Mutex<BTreeMap<Position, Bytes>>,
     restored: AtomicU64,
     /// Whether the file is out of date.
     is_unsaved: AtomicBool,
@@ -32,7 +32,7 @@ pub struct Torn {
 
 impl Torn {
     pub fn note(&self, position: Position, meta: &[u8]) {
-        if !self.given_up.lock().contains(&position) {
+        if !self.given_up.lock().contains_key(&position) {
             self.known.lock().insert(position, Bytes::copy_from_slice(meta));
         }
     }
@@ -41,8 +41,17 @@ impl Torn {
 impl LogReader {
     /// The records whose blobs are known to be torn. It never waits for the disk.
     pub fn torn(&self) -> Vec<Entry> {
-        let known = self.folder().torn.known.lock().clone();
-        let entries = known.into_iter().map(|(position, meta)| Entry { position, meta });
+        self.kept_entries(&self.folder().torn.known)
+    }
+
+    /// Those that were [given up](Self::give_up_torn).
+    pub fn given_up(&self) -> Vec<Entry> {
+        self.kept_entries(&self.folder().torn.given_up)
+    }
+
+    fn kept_entries(&self, metas: &Mutex<BTreeMap<Position, Bytes>>) -> Vec<Entry> {
+        let metas = metas.lock().clone();
+        let entries = metas.into_iter().map(|(position, meta)| Entry { position, meta });
         entries.filter(|entry| self.segments().contains(&entry.position.segment())).collect()
     }
 
@@ -90,9 +99,18 @@ impl LogReader {
     /// Takes a torn blob that nobody needs any more off the list. The next commit makes that last.
     pub fn give_up_torn(&self, position: Position) {
         let torn = &self.folder().torn;
-        torn.given_up.lock().insert(position);
+        let Some(meta) = torn.known.lock().get(&position).cloned() else { return };
+        torn.given_up.lock().insert(position, meta);
         torn.known.lock().remove(&position);
         torn.restored.fetch_add(1, SeqCst);
+        torn.is_unsaved.store(true, SeqCst);
+    }
+
+    /// Undoes [`Self::give_up_torn`].
+    pub fn want_torn_again(&self, Entry { position, meta }: Entry) {
+        let torn = &self.folder().torn;
+        torn.known.lock().insert(position, meta);
+        torn.given_up.lock().remove(&position);
         torn.is_unsaved.store(true, SeqCst);
     }
 
@@ -100,16 +118,16 @@ impl LogReader {
     pub(crate) fn find_torn(&self, found: Vec<Position>) {
         let (torn, saved) = (&self.folder().torn, saved(self.folder()).unwrap_or_default());
         // After a rollback, another record may come to lie there.
-        let is_torn = |at: &&Position| matches!(self.blob(**at), Err(LogError::Torn { .. }));
-        let given_up = BTreeSet::from_iter(saved[1].iter().filter(is_torn).copied());
         torn.known.lock().clear();
+        saved[1].iter().for_each(|&position| _ = self.blob(position));
+        let given_up = std::mem::take(&mut *torn.known.lock());
         *torn.given_up.lock() = given_up;
         saved[0].iter().chain(&found).for_each(|&position| _ = self.blob(position));
         torn.is_unsaved.store(self.torn_lists() != saved, SeqCst);
     }
 
     fn torn_lists(&self) -> Lists {
-        let given_up = self.folder().torn.given_up.lock().iter().copied().collect();
+        let given_up = self.folder().torn.given_up.lock().keys().copied().collect();
         [self.torn().into_iter().map(|it| it.position).collect(), given_up]
     }
 

@@ -254,7 +254,7 @@ impl View {
         let slots =
             scheduled.chain(outside).filter(|&slot| !lacking.has_ended(slot)).filter_map(|slot| {
                 let ended = match sequencer.status(slot) {
-                    SlotStatus::Unseen | SlotStatus::Open => sequencer.awaits_evidence(slot),
+                    SlotStatus::Unseen | SlotStatus::Open => false,
                     SlotStatus::Complete | SlotStatus::Abandoned => !sequencer.is_block_torn(slot),
                     // It takes no more packets, not even a proof.
                     SlotStatus::Closed => return None,

@@ -109,6 +109,6 @@ fn conflict_with(
     let mine = log.chain(slot, &mine, 1).pop().filter(|_| is_asked_for)?;
     match LatePart::conflict(&theirs, Claim::witnesses_of(&mine))? {
         LatePart::Conflict(proof) => Some(proof),
-        LatePart::Set { .. } => None,
+        _ => None,
     }
 }

@@ -22,7 +22,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use keelway_fragment::{Root, WholeSet};
-use keelway_ledger::{Checkpoint, LedgerError, Signers, decode_record, torn_sets};
+use keelway_ledger::{Checkpoint, LedgerError, Signers, decode_record, replaced_sets, torn_sets};
 use keelway_log::{LogError, LogReader, Position};
 use keelway_types::{ConflictKind, SlotSet, decode_fragments};
 use parking_lot::Mutex;
@@ -168,7 +168,7 @@ impl Archive {
         let holdings = |index: &SlotIndex| match index.first >= oldest
             && !self.signers.has_refused(slot, index.first..=index.last_set)
         {
-            true => self.untorn(slot, index.holdings()),
+            true => self.untorn(slot, index),
             false => Holdings { ending: index.ending(), ..Holdings::default() },
         };
         self.with_slots(|slots| slots.get(slot).map(holdings))?
@@ -197,9 +197,7 @@ impl Archive {
             let (mut with_one_version, mut damage) = (Vec::new(), Damage::new());
             for slot in begun {
                 match split_damage(self.signed_version(slot))? {
-                    Ok(Some(index)) => {
-                        _ = held.slots.insert(slot, self.untorn(slot, index.holdings()))
-                    }
+                    Ok(Some(index)) => _ = held.slots.insert(slot, self.untorn(slot, &index)),
                     Ok(None) => with_one_version.push(slot),
                     Err(error) => _ = damage.insert(slot, error),
                 }
@@ -231,12 +229,16 @@ impl Archive {
             self.signers.note_lacking(slot, index.first);
             return Holdings::default();
         }
-        self.untorn(slot, index.holdings())
+        self.untorn(slot, index)
     }
 
     /// Leaves out the indices of the slot's torn sets.
-    fn untorn(&self, slot: u64, mut held: Holdings) -> Holdings {
-        for (_, claim) in torn_sets(&self.reader).filter(|(_, claim)| claim.key.slot == slot) {
+    fn untorn(&self, slot: u64, index: &SlotIndex) -> Holdings {
+        let mut held = index.holdings();
+        let replaced = replaced_sets(&self.reader).filter(|_| !index.is_late);
+        for (_, claim) in
+            torn_sets(&self.reader).chain(replaced).filter(|(_, claim)| claim.key.slot == slot)
+        {
             let mut ranges = rangemap::RangeSet::from_iter(held.ranges);
             ranges.remove(claim.key.index..claim.end());
             held.ranges = ranges.into_iter().collect();
@@ -493,6 +495,11 @@ fn unless_overtaken<T>(mut read: impl FnMut() -> Result<T, LedgerError>) -> Resu
 /// Whether the log lacks the bytes of one of the slot's sets.
 pub(crate) fn has_torn_set(log: &LogReader, slot: u64) -> bool {
     torn_sets(log).any(|(_, claim)| claim.key.slot == slot)
+}
+
+/// The same, also for a version that another has replaced.
+pub(crate) fn has_torn_version(log: &LogReader, slot: u64) -> bool {
+    torn_sets(log).chain(replaced_sets(log)).any(|(_, claim)| claim.key.slot == slot)
 }
 
 /// A set, and whether it may be used. `None` if it is torn.

@@ -18,7 +18,7 @@ use keelway_proto::{self as proto, Kind};
 use keelway_types::{AbandonReason, ConflictKind, Event, decode_fragments};
 
 use crate::{
-    archive::has_torn_set,
+    archive::has_torn_version,
     cursor::{Backlog, Cursor, Fit, Loss, OpenSlot, Refused},
     fault::{Fault, oldest_checkpoint},
 };
@@ -281,10 +281,11 @@ fn choose(
                 }
             };
             let Some(maybe_had) = wanted else { return Ok(Choice::Skip) };
-            // `recheck` tells of the block once it is whole.
-            if has_torn_set(log, slot) {
+            // `recheck` tells of the block once it is whole, or of the version that has replaced it.
+            if has_torn_version(log, slot) {
                 let what = if is_signed.is_some() { Refused::Late } else { Refused::Range };
                 cursor.note_refused(what, slot);
+                cursor.close_slots(slot..=slot);
                 return Ok(Choice::Skip);
             }
             if is_signed.is_some() {

@@ -90,6 +90,7 @@ pub enum Record {
     },
     /// The slot has a new *version*, which another key signed than the last. That is its records from here
     /// on, or the late block whose `LateEnd` comes next. Readers use the version of the present leader.
+    /// It also marks the same leader's other version, if that replaces a block with a torn set.
     NewLeader {
         /// The slot, which has ended.
         slot: u64,

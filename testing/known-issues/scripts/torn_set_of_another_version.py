@@ -67,6 +67,8 @@ async def case(net):
     def is_served(user):
         has_ended = slot in user.ended or user.counts["gap"]
         is_told = user.has(other) or any(it.startswith("conflict") for it in user.counts)
+        # A fill gives only a slot's first block, and leaves a second one to its consumer.
+        is_told |= (slot, own.id) in user.blocks and (slot, other.id) in user.late
         if opt("only", "") not in user.name:
             return True
         return user.has(other) if "follow" in user.name else has_ended and is_told
@@ -88,6 +90,8 @@ async def case(net):
         net.say(user.name, user.story(slot))
         proofs = [e["proof"] for e in user.events if e["event"] == "conflict"]
         faults += user.faults + [f"{user.name} waits"] * (not is_served(user))
+        is_told_of_torn = (slot, own.id) in user.late and not CONTROL
+        faults += [f"{user.name} has a late for the torn block"] * is_told_of_torn
         faults += [f"{user.name} has no proof"] * (proofs[:1] == [[]])
     verified = verify(node)
     net.say(verified.stdout, faults)

@@ -181,7 +181,11 @@ impl History {
             }
             Event::Restart => tally.note("restart"),
             Event::Late { slot, id, .. } => {
-                ensure!(self.block_ids.insert(slot, id).is_none(), "block {slot} was logged twice");
+                if let Some(earlier) = self.block_ids.insert(slot, id) {
+                    let is_torn = self.torn.values().any(|set| set.key.slot == slot);
+                    ensure!(is_torn && earlier != id, "block {slot} was logged twice");
+                    tally.note("torn block replaced by another version");
+                }
                 ensure!(!self.is_conflicted(slot), "slot {slot} came late after a conflict");
                 tally.note(if self.has_ended(slot) {
                     "late after expiry"

@@ -182,6 +182,7 @@ impl Member {
         }
         for part in std::mem::take(&mut self.late.unended) {
             match part {
+                LatePart::RivalOfTorn(_) => {}
                 LatePart::Set { set, .. } => self.sets.push_back(vec![set]),
                 LatePart::Conflict(proof) => self
                     .ingest(proof.fragments().iter().cloned().map(Bytes::from_owner).collect(), at),

@@ -236,6 +236,7 @@ impl PeerHost {
             } else {
                 for part in parts {
                     match part {
+                        LatePart::RivalOfTorn(_) => {}
                         LatePart::Set { set, .. } => self.ingest_sets(vec![set]).await,
                         LatePart::Conflict(proof) => {
                             let fragments = proof.fragments().iter().cloned();
@@ -289,7 +290,7 @@ fn next_step(
 
 fn log_late(core: &Arc<Core>, relay: &Relay, ledger: &mut Ledger, part: LatePart) -> bool {
     match &part {
-        LatePart::Set { .. } => ledger.log_late(part, core.now()),
+        LatePart::Set { .. } | LatePart::RivalOfTorn(_) => ledger.log_late(part, core.now()),
         LatePart::Conflict(proof) => Evidence::new(core, relay, proof.fragments())
             .log_with(ledger, |it, now| it.log_late(part, now)),
     }

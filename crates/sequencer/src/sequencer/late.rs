@@ -66,6 +66,8 @@ impl Deref for FarLinks {
 /// One step in logging a late block.
 #[derive(Debug)]
 pub enum LatePart {
+    /// The block that follows is another version than the one of which this slot has a torn set.
+    RivalOfTorn(u64),
     /// The block's next set.
     Set {
         /// The set, checked against the rest of the block.
@@ -278,6 +280,7 @@ impl Sequencer {
     pub fn log_late(&mut self, part: LatePart, now: Now, store: &mut dyn Store) -> bool {
         let turn = &mut Turn { now, store };
         let key = match &part {
+            &LatePart::RivalOfTorn(slot) => return self.make_way_for_rival(slot, turn),
             LatePart::Set { set, .. } => set.key(),
             LatePart::Conflict(proof) => proof.key(),
         };
@@ -311,6 +314,7 @@ impl Sequencer {
                 }
                 false
             }
+            LatePart::RivalOfTorn(_) => unreachable!("it has returned above"),
         }
     }
 
@@ -348,7 +352,9 @@ impl Sequencer {
     }
 
     pub(super) fn wants_late(&self, slot: u64) -> bool {
-        (self.late.wanted.contains(slot) || self.doubted_closed.contains(slot))
+        (self.late.wanted.contains(slot)
+            || self.doubted_closed.contains(slot)
+            || self.replacing == Some(slot))
             && !self.slots.contains_key(&slot)
     }
 
@@ -402,7 +408,8 @@ impl Sequencer {
     }
 
     fn end_late(&mut self, slot: u64, first_segment: Option<u64>, turn: &mut Turn<'_>) {
-        if self.doubted_closed.contains(slot) {
+        if self.replacing.take_if(|it| *it == slot).is_some() || self.doubted_closed.contains(slot)
+        {
             self.append(Record::NewLeader { slot }, Bytes::new(), turn);
         }
         // A slot of a gap has no record yet. Readers of the log find slots among the closed ones.

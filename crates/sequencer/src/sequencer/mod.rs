@@ -152,6 +152,8 @@ pub struct Sequencer {
     unproven: BTreeMap<u64, torn::Unproven>,
     /// The slot of the last late block, if that came only for a torn set.
     restoring: Option<u64>,
+    /// The slot whose torn block is being replaced by a peer's other version.
+    replacing: Option<u64>,
     /// Sets of which the current batch has brought news.
     unsettled: Vec<SetKey>,
     closed: SlotSet,

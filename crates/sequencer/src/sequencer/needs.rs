@@ -109,9 +109,8 @@ impl Sequencer {
     pub fn lacking(&self, window: Window) -> Lacking {
         let begins_at = self.begins_at.min(self.late.wanted.first().unwrap_or(u64::MAX));
         let begins_at = self.missed.floor.map_or(u64::MAX, |floor| floor.max(begins_at));
-        let decided = (self.slots.iter()).filter(|&(&slot, it)| {
-            (!it.may_complete() && !self.is_block_torn(slot)) || self.awaits_evidence(slot)
-        });
+        let decided = (self.slots.iter())
+            .filter(|&(&slot, it)| !it.may_complete() && !self.is_block_torn(slot));
         let mut ended = self.late.wanted.clone();
         // In the regular window, repair goes on with an expired slot as with an open one.
         let mut gaps = self.missed.gaps.clone();
@@ -124,7 +123,7 @@ impl Sequencer {
         self.torn
             .runs()
             .flatten()
-            .filter(|&slot| self.is_retired(slot) && self.is_block_torn(slot))
+            .filter(|&slot| self.seeks_whole_block(slot))
             .for_each(|it| ended.insert(it));
         self.doubted_closed.runs().for_each(|run| ended.insert_slots(run));
         // A slot that is still logging its drops can't take a late block yet.

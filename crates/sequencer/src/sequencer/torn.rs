@@ -2,10 +2,13 @@
 //!
 //! No verdict changes. The node only goes on looking for such a slot: for its sets while it is tracked, and then
 //! for its whole block. Whatever comes is offered to the store, and is logged only if it would have been anyway.
+//!
+//! The peers may have only another version, so that the set never comes back. If no whole set proves that
+//! conflict, their block replaces the torn one, and comes as `late`.
 
 use bytes::Bytes;
 use keelway_fragment::{FragmentBuf, SetKey, WholeSet};
-use keelway_types::{CheckedProof, ConflictKind, Record, SlotSet};
+use keelway_types::{AbandonReason, CheckedProof, ConflictKind, Record, SlotSet};
 
 use super::{Sequencer, Turn};
 
@@ -60,9 +63,36 @@ impl Sequencer {
         }
     }
 
-    /// Whether the slot is parked for a torn set. Peers may have another version, so they are asked only for a proof.
-    pub fn awaits_evidence(&self, slot: u64) -> bool {
+    /// Whether the slot is parked for a torn set.
+    pub(super) fn awaits_evidence(&self, slot: u64) -> bool {
         self.parked.contains(&slot) && self.torn.contains(slot)
+    }
+
+    /// Whether only a whole block from a peer can settle a slot with a torn set. Single sets are of no use to a
+    /// parked slot, since the peers may have another version.
+    pub(super) fn seeks_whole_block(&self, slot: u64) -> bool {
+        match self.slots.get(&slot) {
+            Some(state) => {
+                self.awaits_evidence(slot)
+                    && state.ending != super::Ending::Abandoned
+                    && !state.conflicts.iter().any(|kind| kind.abandons())
+            }
+            None => self.is_block_torn(slot),
+        }
+    }
+
+    /// Lets the next late block take the place of the slot's torn version. Returns whether it may.
+    pub(super) fn make_way_for_rival(&mut self, slot: u64, turn: &mut Turn<'_>) -> bool {
+        if self.seeks_whole_block(slot) || self.late.wanted.contains(slot) {
+            self.close_now(slot, AbandonReason::Expired, turn);
+            self.replacing = (!self.late.wanted.contains(slot)).then_some(slot).or(self.replacing);
+        }
+        self.wants_late(slot)
+    }
+
+    /// The segment in which the slot's latest late block, or the conflict that it showed, starts.
+    pub fn late_segment(&self, slot: u64) -> Option<u64> {
+        self.late.segment_of(slot)
     }
 
     /// Takes a peer's proof, which the node may be unable to make itself. Returns whether it did.
@@ -76,6 +106,7 @@ impl Sequencer {
         {
             return false;
         }
+        self.replacing.take_if(|slot| *slot == key.slot);
         match self.slots.get(&key.slot) {
             Some(state) if !state.conflicts.contains(&kind) => {
                 self.report_conflict(kind, key, None, proof.fragments().to_vec(), turn);
@@ -103,7 +134,8 @@ impl Sequencer {
     pub(super) fn restore_from_late_block(&mut self, set: &WholeSet, turn: &mut Turn<'_>) -> bool {
         let SetKey { slot, index } = set.key();
         if index == 0 {
-            self.restoring = (self.is_block_torn(slot) && !self.wants_late(slot)).then_some(slot);
+            let is_torn = self.is_block_torn(slot) || self.awaits_evidence(slot);
+            self.restoring = (is_torn && !self.wants_late(slot)).then_some(slot);
         }
         self.restore_if_torn(set, turn);
         self.restoring == Some(slot)

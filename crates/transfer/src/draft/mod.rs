@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 use bytes::{Bytes, BytesMut};
 use keelway_fragment::{PublicKey, Root, SignedChecksum, SignedSet, WholeSet};
-use keelway_ledger::LedgerError;
+use keelway_ledger::{LedgerError, torn_sets};
 use keelway_sequencer::LatePart;
 use keelway_stream::archive::Archive;
 use keelway_stream::proto::SetEnd;
@@ -187,6 +187,10 @@ impl Draft {
         let Found { sets, mut parts, .. } = work.finish(self.source.clone())?;
         let check = self.source.drafts.archive.check_late(self.slot());
         let mut check = check.map_err(Unfound::DamagedLog)?;
+        let is_rival = torn_sets(self.source.drafts.archive.reader()).any(|(_, torn)| {
+            torn.key.slot == self.slot() && sets.iter().all(|set| *set.root != torn.root)
+        });
+        let first = is_rival.then(|| Ok(LatePart::RivalOfTorn(self.slot())));
         let mut read = BytesMut::new();
         let mut read_set = move || {
             let Some(set) = sets.get(sets.len() - checksums.len()) else { return Ok(None) };
@@ -198,7 +202,7 @@ impl Draft {
             let set = checksums.pop().and_then(|it| it.restore(image)).ok_or_else(changed)?;
             check.next(set).map(Some).map_err(Unfound::DamagedLog)
         };
-        Ok(std::iter::from_fn(move || read_set().transpose()))
+        Ok(first.into_iter().chain(std::iter::from_fn(move || read_set().transpose())))
     }
 
     /// Checks and adds a peer's answer to a request for `root`. It waits for the disk.

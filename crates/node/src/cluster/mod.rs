@@ -9,6 +9,7 @@ mod relay;
 mod relay_wait;
 mod stakes;
 mod takeover;
+mod tickets;
 
 use std::net::SocketAddr;
 use std::ops::Range;
@@ -292,5 +293,6 @@ impl Cluster {
             None => routes.without_duty(),
         };
         self.relay.set_routes(routes);
+        self.member.iter().for_each(|it| tickets::follow(&self.core, &it.directory));
     }
 }

@@ -10,9 +10,11 @@ mod sys;
 
 use std::io;
 use std::net::{SocketAddr, UdpSocket};
+use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
+use keelway_tickets::Keyring;
 use parking_lot::Mutex;
 use socket2::{Domain, Socket, Type};
 
@@ -32,6 +34,8 @@ pub struct Port {
     pub address: SocketAddr,
     /// What the kernel granted to each socket.
     pub buffer_bytes: u32,
+    /// The tickets that the node gives and honours.
+    pub keyring: Arc<Keyring>,
     steering: Option<Steering>,
     /// For each socket, the receive time of the last packet that was read from it, in nanoseconds.
     read_up_to: Vec<AtomicU64>,
@@ -59,7 +63,8 @@ impl Port {
         }
         let read_up_to = sockets.iter().map(|_| AtomicU64::new(0)).collect();
         let steering = is_steered.then(Steering::default);
-        Ok(Self { sockets, address, buffer_bytes, steering, read_up_to, drops: Mutex::default() })
+        let (keyring, drops) = Default::default();
+        Ok(Self { sockets, address, buffer_bytes, keyring, steering, read_up_to, drops })
     }
 
     /// What the kernel would let a port of so many groups hold unread.

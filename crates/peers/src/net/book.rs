@@ -195,7 +195,10 @@ impl State {
         self.check_is_wanted(&record)?;
         let (member, upload) = (record.identity, record.contact.upload);
         let was_reached_at = self.reach(&member);
+        let ticket_key = record.contact.ticket_key;
         let before = self.book.records.insert(member, record);
+        self.book.has_unpublished |=
+            before.as_ref().is_none_or(|it| it.contact.ticket_key != ticket_key);
         self.book.is_list_stale |=
             self.membership.is_open() && before.is_none_or(|it| it.contact.upload != upload);
         self.book.has_unpublished |=

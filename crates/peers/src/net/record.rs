@@ -7,15 +7,13 @@ use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use curve25519_dalek::MontgomeryPoint;
 use keelway_signature::{PublicKey, Signature, Signer, verify_strict};
-use sha2::{Digest, Sha256};
+use keelway_tickets::{TicketKey, TicketSecret};
 
 use super::{PROTOCOL_VERSIONS, Rank};
 use crate::{Upload, Zone};
 
 const RECORD_PREFIX: &[u8] = b"keelway record of a member 1";
-const TICKET_PREFIX: &[u8] = b"keelway secret for tickets 1";
 
 /// What a record says of its member, apart from the node's rank.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -28,22 +26,16 @@ pub struct Contact {
     pub zone: Zone,
     /// The newest version of the peer protocol that it speaks.
     pub version: u16,
-    /// The X25519 public key of its [`ticket_secret`].
-    pub ticket_key: [u8; 32],
+    /// The X25519 public key of its [`TicketSecret`].
+    pub ticket_key: TicketKey,
 }
 
 impl Contact {
     /// The contact of a node of this release that has `signer`'s key.
     pub fn new(address: SocketAddr, upload: Upload, zone: Zone, signer: &dyn Signer) -> Self {
-        let ticket_key = MontgomeryPoint::mul_base_clamped(ticket_secret(signer)).0;
+        let ticket_key = TicketSecret::of(signer).key();
         Self { address, upload, zone, version: *PROTOCOL_VERSIONS.end(), ticket_key }
     }
-}
-
-/// A member's X25519 secret. It comes from a signature that never leaves the node, so it needs no
-/// file, and is the same after a restart, a move or a failover.
-pub fn ticket_secret(signer: &dyn Signer) -> [u8; 32] {
-    Sha256::digest(signer.sign(&[TICKET_PREFIX, &signer.public().0].concat())).into()
 }
 
 /// Why a record was refused.
@@ -242,15 +234,5 @@ mod tests {
         }
         assert!(refusal(&|it| it.upload_mbit = 0).contains("upload"));
         assert!(refusal(&|it| it.zone = "a\nb".into()).contains("zone"));
-    }
-
-    #[test]
-    fn two_members_get_one_secret_from_their_ticket_keys() {
-        let [one, other] = [1, 2].map(|seed| Keypair::from_seed([seed; 32]));
-        let secret = |own: &Keypair, peer: &Keypair| {
-            MontgomeryPoint(contact(peer).ticket_key).mul_clamped(ticket_secret(own))
-        };
-        assert_eq!(secret(&one, &other), secret(&other, &one));
-        assert_ne!(secret(&one, &other), secret(&one, &one));
     }
 }

@@ -1,0 +1,15 @@
+//! Tickets tell a peer's datagrams from a stranger's, before any hash or signature check.
+//!
+//! Two nodes that know each other's [`TicketKey`] share a [`PairSecret`] without a handshake. From it
+//! each works out the [`Ticket`] that ends its datagrams to the other. A ticket buys priority and nothing
+//! else: what comes before it is checked like any other packet.
+//!
+//! A node keeps all its pairs in one [`Keyring`]. Nothing here does I/O or reads a clock.
+
+mod keyring;
+mod secret;
+mod ticket;
+
+pub use self::keyring::{Book, Circle, Keyring, Pair, Party};
+pub use self::secret::{Direction, PairSecret, Purpose, TicketKey, TicketSecret};
+pub use self::ticket::{TICKET_BYTES, Ticket};

@@ -1,0 +1,4 @@
+//! Secrets and keyrings, through the crate's public interface.
+
+mod keyring;
+mod secrets;

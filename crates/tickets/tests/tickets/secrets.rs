@@ -1,0 +1,53 @@
+//! Who can work out a pair's keys.
+
+use std::collections::HashSet;
+
+use curve25519_dalek::constants::EIGHT_TORSION;
+use keelway_signature::{Keypair, PublicKey};
+use keelway_tickets::Direction::{Incoming, Outgoing};
+use keelway_tickets::{PairSecret, Purpose, TicketSecret};
+
+const PURPOSES: [Purpose; 4] =
+    [Purpose::Ticket(0), Purpose::Ticket(1), Purpose::Phase, Purpose::Permit];
+
+fn secret(seed: u8) -> TicketSecret {
+    TicketSecret::of(&Keypair::from_seed([seed; 32]))
+}
+
+fn pair(own: u8, peer: u8, chain_version: u16) -> PairSecret {
+    secret(own).pair_with(secret(peer).identity(), secret(peer).key(), chain_version).unwrap()
+}
+
+#[test]
+fn both_ends_agree_and_each_pair_chain_purpose_and_direction_differs() {
+    let mut seen = HashSet::new();
+    for (one, other, chain) in [(1, 2, 7), (2, 1, 7), (1, 3, 7), (1, 1, 7), (1, 2, 8)] {
+        for purpose in PURPOSES {
+            let key: [u8; 16] = pair(one, other, chain).key(purpose, Outgoing);
+            assert_eq!(key, pair(other, one, chain).key(purpose, Incoming));
+            assert!(seen.insert(key));
+        }
+    }
+}
+
+#[test]
+fn a_member_that_copies_a_ticket_key_gets_other_keys_than_its_owner() {
+    let copier = secret(1).pair_with(secret(3).identity(), secret(2).key(), 7).unwrap();
+    let key = |pair: &PairSecret| pair.key::<16>(Purpose::Ticket(0), Outgoing);
+    assert_ne!(key(&copier), key(&pair(1, 2, 7)));
+}
+
+#[test]
+fn keys_of_low_order_are_refused_in_any_encoding() {
+    // The field's prime, less one, is on the twist. The next two are 0 and 1 again.
+    let near_prime = [0xec, 0xed, 0xee].map(|low| {
+        let mut key = [0xff; 32];
+        (key[0], key[31]) = (low, 0x7f);
+        key
+    });
+    for mut key in EIGHT_TORSION.map(|it| it.to_montgomery().0).into_iter().chain(near_prime) {
+        assert!(secret(1).pair_with(PublicKey([2; 32]), key, 7).is_none());
+        key[31] |= 0x80;
+        assert!(secret(1).pair_with(PublicKey([2; 32]), key, 7).is_none());
+    }
+}

@@ -35,7 +35,9 @@ use std::{
 use bytes::Bytes;
 pub use events::Events;
 pub use follower::Follower;
-use futures_util::{Stream, StreamExt, TryStreamExt, stream};
+/// Makes what [`Client::submit_sets`] takes.
+pub use futures_util::stream;
+use futures_util::{Stream, StreamExt, TryStreamExt};
 pub use history::History;
 use history::{Assembly, cut_short};
 use hyper_util::rt::TokioIo;

@@ -7,9 +7,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, anyhow, bail};
 use bytes::Bytes;
-use futures_util::stream;
 use hex::FromHex;
-use keelway_client::{Client, HistoryItem, Kind, Start};
+use keelway_client::{Client, HistoryItem, Kind, Start, stream};
 use keelway_fragment::{BlockEncoder, BlockPlan, Keypair, Root, Shape};
 use tokio::time::timeout;
 

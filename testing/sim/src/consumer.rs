@@ -234,9 +234,12 @@ impl Consumer {
         // Those stay ended for it on another log.
         let has_ended = |slot| at.history.has_ended(slot) || self.ended_early.contains(&slot);
         self.rules.note_tip((tip..).find(|&slot| !has_ended(slot)).unwrap_or(tip));
-        if at.history.may_have_torn_sets() {
-            self.rules.note_torn_set();
+        if let Some(last) = self.last_seq.filter(|last| event.seq > last + 1)
+            && (last + 1..event.seq).all(|seq| at.history.may_be_of_torn_slot(seq))
+        {
+            self.rules.excuse_events_before(event.seq);
         }
+        at.history.slots_torn_now().for_each(|slot| self.rules.note_torn_set(slot));
         if event.seq == 0 && self.if_too_old != IfTooOld::Refuse && log.segments().start > 0 {
             self.rules.note_trim();
         }
@@ -245,7 +248,7 @@ impl Consumer {
             && at.history.slot_events.range(last + 1..event.seq).next().is_none()
             && let Ok(oldest) = Checkpoint::read(log, log.segments().start)
         {
-            self.rules.note_trimmed_before(oldest.sequencer.next_seq.min(event.seq));
+            self.rules.excuse_events_before(oldest.sequencer.next_seq.min(event.seq));
         }
         let set = self.rules.check(&at.truth.chain, event, block.map(|block| &block.plan));
         let set = set.map_err(|why| anyhow!(why))?;

@@ -287,7 +287,7 @@ impl Follower {
                 let is_lost = abandoned.reason == "lost";
                 let can_lose = node.history.has_rotted
                     || node.segments().start > 0
-                    || node.history.torn_slots.contains(&abandoned.slot);
+                    || node.history.slots_torn_now().any(|slot| slot == abandoned.slot);
                 let is_honest = at.scenario.chain.is_honest(abandoned.slot);
                 ensure!(if is_lost { can_lose } else { !is_honest }, "no cause for {abandoned:?}");
                 at.tally.note(format_args!("follower's slot abandoned: {}", abandoned.reason));

@@ -37,8 +37,8 @@ pub(crate) struct History {
     block_ids: BTreeMap<u64, Root>,
     conflicts: BTreeSet<(u64, ConflictKind)>,
     first_of_their_kind: BTreeSet<u64>,
-    /// The events that give a slot's data or end it. No consumer may miss one without a `gap`.
-    pub slot_events: BTreeSet<u64>,
+    /// The events that give a slot's data or end it, by `seq`, with that slot. No consumer may miss one without a `gap`.
+    pub slot_events: BTreeMap<u64, Option<u64>>,
     /// The slots of which a set was dropped for memory.
     pub pressed: BTreeSet<u64>,
     /// Each event as a consumer first got it.
@@ -134,9 +134,17 @@ impl History {
         self.torn.values().any(|claim| claim.root == root)
     }
 
-    /// Whether consumers may get events of their own for a torn set.
-    pub fn may_have_torn_sets(&self) -> bool {
-        !self.torn.is_empty()
+    /// The slots of the sets whose bytes the log still lacks.
+    pub fn slots_torn_now(&self) -> impl Iterator<Item = u64> {
+        self.torn.values().map(|claim| claim.key.slot)
+    }
+
+    /// Whether this event gives or ends a slot that has had a torn set. Rot erases what the older events were of.
+    pub fn may_be_of_torn_slot(&self, seq: u64) -> bool {
+        match self.slot_events.range(..=seq).next_back() {
+            Some((&at, slot)) => at == seq && slot.is_some_and(|it| self.torn_slots.contains(&it)),
+            None => self.has_rotted && !self.torn_slots.is_empty(),
+        }
     }
 
     fn note_event(&mut self, seq: u64, event: Event, tally: &mut Tally) -> Result<()> {
@@ -144,7 +152,7 @@ impl History {
             event,
             Event::Restart | Event::Drop { .. } | Event::Overload { .. } | Event::Conflict { .. }
         ) {
-            self.slot_events.insert(seq);
+            self.slot_events.insert(seq, event.slot());
         }
         match event {
             Event::Range { slot, start, end, .. } => {

@@ -57,7 +57,8 @@ pub(crate) fn check_calm(
 }
 
 fn has_block(node: &Node, slot: u64, at: &Moment<'_>) -> bool {
-    let is_torn = node.history.torn_slots.contains(&slot) && !node.keeps(&at.truth.blocks[&slot]);
+    let is_torn =
+        node.history.slots_torn_now().any(|it| it == slot) && !node.keeps(&at.truth.blocks[&slot]);
     node.status(slot) == Some(SlotStatus::Complete) && !is_torn
 }
 

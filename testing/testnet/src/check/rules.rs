@@ -21,6 +21,8 @@ pub struct StreamRules {
     last_seq: Option<u64>,
     /// Events may be left out: those of slots that were trimmed, or that the consumer had from another log.
     may_skip: bool,
+    /// Slots that may end for this consumer alone, since the log lacked a torn set of theirs.
+    torn: RangeInclusiveSet<u64>,
     open: BTreeMap<u64, OpenSlot>,
     /// Slots with a `block` or an `abandoned`.
     ended: RangeInclusiveSet<u64>,
@@ -77,12 +79,12 @@ impl StreamRules {
     }
 
     /// The log lacks a set that a power cut tore, so its slot may end for this consumer alone.
-    pub fn note_torn_set(&mut self) {
-        self.may_skip = true;
+    pub fn note_torn_set(&mut self, slot: u64) {
+        self.torn.insert(slot..=slot);
     }
 
-    /// The consumer asked for gaps, and the events before `seq` are trimmed. If none was of a slot, no gap says so.
-    pub fn note_trimmed_before(&mut self, seq: u64) {
+    /// The caller has found cause for the consumer to miss the events before `seq`.
+    pub fn excuse_events_before(&mut self, seq: u64) {
         self.last_seq = self.last_seq.map(|last| last.max(seq.saturating_sub(1)));
     }
 
@@ -177,7 +179,12 @@ impl StreamRules {
     fn check_seq(&mut self, event: &Event) -> Result<(), String> {
         let may_be_its_own =
             matches!(event.kind, Some(Kind::Abandoned(_) | Kind::Gap(_) | Kind::Late(_)));
-        if event.seq == 0 && (self.fills || self.may_skip && may_be_its_own) {
+        let slots = match &event.kind {
+            Some(Kind::Gap(gap)) => Some(gap.first_slot..=gap.last_slot),
+            kind => kind.as_ref().and_then(Kind::slot).map(|slot| slot..=slot),
+        };
+        let is_torn = slots.is_some_and(|slots| self.torn.gaps(&slots).next().is_none());
+        if event.seq == 0 && (self.fills || (self.may_skip || is_torn) && may_be_its_own) {
             return Ok(());
         }
         match self.last_seq.replace(event.seq) {

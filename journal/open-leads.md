@@ -67,6 +67,5 @@ Models that tested or wrote these parts named the following. None has a script.
 - A new member whose first RPC is far ahead gives gaps for blocks from just before its start, although peers hold them (two runs).
 - The book of records is not in the memory plan. It is a few MB at 2,500 members, by estimate.
 - By reading, an honest slot's relay duty can now be put aside once the workers are 2 ms late beside a cheaper slot. The rule that spared duty is gone, and so is its assertion in `shares.rs`. Exempt duty from `is_out_of_time`, within a bound, and restore that.
-- The simulator's checks excuse too much once a set has been torn. `note_torn_set` allows jumps and unnumbered endings for all slots and for good, where only the torn slots need that. `verdict::has_block` and the follower's `can_lose` also outlast the set's return.
 - The first 200 seeds no longer catch the planted fault `dropped-set-counts-as-done`. Its test in the ledger does.
 - Bug 415's script with `late=3` fails if its sender stalls. Its consumer is under a segment from the trim.

@@ -220,15 +220,19 @@ impl WindowTracker {
             }
         }
         self.delivering_from = sequencer.first_held_open().unwrap_or(u64::MAX);
-        let seen = || sequencer.seen_slots_newest_first().take(MOST_SLOTS_SEARCHED);
-        let known = self.most_leaders_reached;
+        let early = self.slots_signed_early(sequencer, now);
+        let seen = || {
+            let slots = sequencer.seen_slots_newest_first().filter(|slot| !early.contains(slot));
+            slots.take(MOST_SLOTS_SEARCHED)
+        };
+        let known = Some(self.most_leaders_reached).filter(|it| !early.contains(it)).unwrap_or(0);
         let span = self.settings.slots_behind(&self.timing, seen().next().unwrap_or(0));
         let stretches = seen().take_while(|&end| end > known).zip(seen().skip(span as usize / 2));
         let mut dense = stretches.filter(|(end, start)| end - start <= span);
         self.most_leaders_reached = dense.next().map_or(known, |(end, _)| end);
 
         let signed = || {
-            let slots = sequencer.seen_slots_newest_first().take(4 * SHARE_SLOTS as usize);
+            let slots = seen().take(4 * SHARE_SLOTS as usize);
             slots.filter_map(|slot| Some((slot, schedule.leader(slot)?)))
         };
         let Some((newest, leader)) = signed().next() else { return };

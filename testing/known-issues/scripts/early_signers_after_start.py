@@ -2,7 +2,8 @@
 
 They lead a ninth of the slots, but three fifths of one far stretch.
 judge=stream: exit 1 if a consumer lacks a block or gets a false gap, or if a node is not ready.
-judge=tip: exit 1 if a node's tip leaves the chain.
+judge=tip: exit 1 if a node's tip ever leaves the chain, or if `status` blames the RPC or names a
+missing ancestor. That is tried again after a restart.
 
 Options: nodes=3 judge=stream|tip control=1
 """
@@ -13,6 +14,7 @@ from rigs.cluster import Consumer, Net, Node, main
 from rigs.rpc import MockRpc, tip_of
 
 FAR, WINDOW_BEHIND = 1900, 20
+ALARMS = ("rpc", "wrong_tip", "missing_ancestor")
 
 
 async def case(net: Net) -> bool:
@@ -32,10 +34,13 @@ async def case(net: Net) -> bool:
     await sleep(1)
     tails = [Consumer(node, "--from-slot", net.tip()) for node in nodes]
 
+    errors = [0]
+
     async def lead(slots: int) -> None:
         first = net.tip() + 1
         for slot in range(first, first + slots):
             await net.at(slot)
+            errors.extend([await tip_of(node) - net.tip() for node in nodes])
             if leader_of(slot) in honest:
                 net.send(flat(net.block(slot, sets=1, k=2)), nodes)
 
@@ -47,11 +52,22 @@ async def case(net: Net) -> bool:
     is_whole = await until(lambda: all(set(net.signed) <= set(it.blocks) for it in tails), 3)
     false_gaps = {slot for it in tails for slot in it.gaps() if slot in net.signed}
     unready = [node for node in nodes if not await node.ready()]
-    tips = [await tip_of(node) for node in nodes]
-    net.say(f"whole: {is_whole}; {len(false_gaps)} false gaps; not ready: {unready}; tips: {tips}")
-    if opt("judge", "stream") == "tip":
-        return any(abs(tip - net.tip()) > 4 for tip in tips)
-    return not is_whole or bool(false_gaps or unready)
+    net.say(f"whole: {is_whole}; {len(false_gaps)} false gaps; not ready: {unready}")
+    if opt("judge", "stream") == "stream":
+        return not is_whole or bool(false_gaps or unready)
+
+    async def false_alarms() -> set[str]:
+        _, [report], _ = await nodes[0].command("status")
+        alarms = [it for it in report["findings"] if it["level"] != "ok"]
+        return {it["detail"] for it in alarms if it["name"] in ALARMS}
+
+    alarms = await false_alarms()
+    await nodes[0].stop()
+    await net.start(nodes[:1])
+    await lead(WINDOW_BEHIND)
+    alarms |= await false_alarms()
+    net.say(f"tips were up to {max(errors)} slots ahead, and {errors[-1]} at the end; {alarms=}")
+    return max(errors) > 4 or errors[-1] < -4 or bool(alarms)
 
 
 main(case)

@@ -93,7 +93,8 @@ impl Chain {
     fn review(&mut self, sequencer: &Sequencer) {
         let is_lacking =
             |it: &Block| sequencer.lacks_block(it.slot) || self.descent.has_rival_of(*it);
-        self.missing_ancestor = self.descent.common_end().filter(is_lacking).map(|it| it.slot);
+        let last = sequencer.window().map_or(u64::MAX, |window| window.held_above);
+        self.missing_ancestor = self.descent.common_end(last).filter(is_lacking).map(|it| it.slot);
         self.owed_slots = sequencer.owed_slots().count() as u64;
     }
 }

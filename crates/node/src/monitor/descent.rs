@@ -47,12 +47,13 @@ impl Descent {
         }
     }
 
-    /// The ancestor at which most of the newest blocks' known descent ends.
-    pub fn common_end(&self) -> Option<Block> {
+    /// The ancestor at which most of the newest blocks' known descent ends. Slots past `last` were signed early.
+    pub fn common_end(&self, last: u64) -> Option<Block> {
         // The lowest block starts the chain if it names its parent by zeros.
         let exists = |end: &Block| end.id.is_some() || self.lowest_slot <= Some(end.slot);
-        let ends = self.blocks.values().rev().take(NEWEST_BLOCKS).map(|it| it.end.filter(exists));
-        let needed = (ends.len() / 2 + 1).max(LEAST_DESCENDANTS);
+        let newest = self.blocks.range(..=last).rev().take(NEWEST_BLOCKS);
+        let ends = newest.map(|(_, it)| it.end.filter(exists));
+        let needed = (ends.clone().count() / 2 + 1).max(LEAST_DESCENDANTS);
         ends.clone().find(|&end| ends.clone().filter(|&it| it == end).count() >= needed)?
     }
 
@@ -80,7 +81,7 @@ mod tests {
         let mut descent = Descent::default();
         let mut end_after = |links: &mut dyn Iterator<Item = (u64, u64)>| {
             links.for_each(|(slot, parent)| descent.note_block(block(slot), block(parent)));
-            descent.common_end().map(|it| it.slot)
+            descent.common_end(99).map(|it| it.slot)
         };
         let run = |slots: std::ops::Range<u64>| slots.map(|slot| (slot, slot - 1));
         assert_eq!(end_after(&mut run(10..30)), Some(9));
@@ -88,6 +89,7 @@ mod tests {
         // One leader's fork from a slot that was skipped.
         assert_eq!(end_after(&mut run(31..35).chain([(35, 29)])), Some(9));
 
+        assert_eq!(end_after(&mut run(200..220)), Some(9));
         assert_eq!(end_after(&mut run(38..50)), Some(37));
         assert_eq!(end_after(&mut run(37..38)), Some(36));
         assert_eq!(end_after(&mut run(36..37)), Some(9));

@@ -20,6 +20,7 @@ pub struct History {
     pub blocks: u64,
     pub repaired_sets: u64,
     pub last_block_slot: Option<u64>,
+    pub latest_block_slot: Option<u64>,
     pub last_block_unix_ms: Option<u64>,
     pub abandoned: Tally,
     pub conflicts: Tally,
@@ -81,6 +82,7 @@ impl History {
             Event::Block { slot, .. } => {
                 self.blocks += 1;
                 self.last_block_slot = self.last_block_slot.max(Some(slot));
+                self.latest_block_slot = Some(slot);
                 self.last_block_unix_ms = Some(now.unix.as_millis() as u64);
             }
             Event::Abandoned { reason, .. } => count(&mut self.abandoned, reason.into()),

@@ -56,6 +56,7 @@ pub fn of(core: &Core) -> NodeStatus {
         conflicts: owned(history.conflicts),
         drops: owned(history.drops),
         last_block_slot: history.last_block_slot,
+        latest_block_slot: history.latest_block_slot,
         last_block_unix_ms: history.last_block_unix_ms,
         last_packet_unix_ms: (last_datagram > 0).then_some(last_datagram),
         other_chain_version: counters.other_chain_version.map(Into::into),

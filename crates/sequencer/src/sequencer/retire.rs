@@ -10,6 +10,11 @@ fn room_for_ended(window: Window) -> u64 {
 }
 
 impl Sequencer {
+    /// The window of the last tick.
+    pub fn window(&self) -> Option<Window> {
+        self.window
+    }
+
     /// The ended slots below this one are too many to outlast a tick at this window.
     pub(super) fn makes_way_below(&self, window: WindowState) -> u64 {
         let WindowState::Known(window) = window else { return 0 };

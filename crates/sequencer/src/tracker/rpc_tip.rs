@@ -3,11 +3,13 @@
 //! So the node refuses a slot only if the RPC and the leaders' signatures both rule it out. While the
 //! two disagree, the window covers both places. See journal/bugs/662.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use keelway_types::{Now, TipSource};
 
 use super::WindowTracker;
+use crate::Sequencer;
 
 /// An RPC is up to date while it lags by at most this much, or a quarter of the window's slots ahead.
 const LEAST_TOLERANCE_SLOTS: u64 = 4;
@@ -30,6 +32,8 @@ pub(super) struct RpcDoubt {
     given: Option<(u64, Duration)>,
     /// Since when leaders have been signing well ahead of the tip.
     outrun_since: Option<Duration>,
+    /// The newest slot that was signed far ahead of the RPC's, while blocks came on time by the RPC.
+    newest_early: Option<u64>,
 }
 
 impl WindowTracker {
@@ -97,6 +101,35 @@ impl WindowTracker {
         is_behind.then(|| known.max(after.least_tip.saturating_add(after.slots_since_host_tip)))
     }
 
+    /// The slots whose signatures say nothing of how far the chain is.
+    ///
+    /// Among all the slots that a trial admits, liars lead a third of some window. So while blocks come
+    /// when the RPC says that they should, whatever is signed past its window was signed early (bug 781).
+    pub(super) fn slots_signed_early(&mut self, sequencer: &Sequencer, now: Now) -> Range<u64> {
+        let Some(by_time) = self.given_by_time(now) else { return 0..0 };
+        let highest = by_time.max(self.recently_overruled(now));
+        let first = highest.saturating_add(self.ahead_of(highest) + 1);
+        if self.are_blocks_on_time(sequencer, now) {
+            let newest = sequencer.seen_slots_newest_first().next();
+            self.rpc.newest_early = newest.filter(|&slot| slot >= first);
+        }
+        let early = first..self.rpc.newest_early.map_or(0, |slot| slot.saturating_add(1));
+        if let Some((proven, _)) = self.rpc.proven.as_mut().filter(|it| early.contains(&it.0)) {
+            *proven = 0;
+        }
+        early
+    }
+
+    /// Whether the RPC's slot has just moved, and a slot near it has just had its first fragment.
+    fn are_blocks_on_time(&self, sequencer: &Sequencer, now: Now) -> bool {
+        let Some((tip, given_at)) = self.rpc.given else { return false };
+        let tolerance = self.tolerance_at(tip);
+        let lately = self.timing.length_at(tip).time_of(tolerance);
+        let is_fresh = |at: Duration| now.monotonic.saturating_sub(at) <= lately;
+        let near = tip.saturating_sub(tolerance)..=tip.saturating_add(tolerance);
+        is_fresh(given_at) && near.filter_map(|slot| sequencer.first_heard(slot)).any(is_fresh)
+    }
+
     /// Takes the slot that over a third of the leaders have reached. If the tip has lagged from its
     /// start, it now counts as that much older, so the window stretches to the chain.
     pub(super) fn test_rpc_tip(&mut self, proven: Option<u64>, now: Now) {
@@ -109,8 +142,12 @@ impl WindowTracker {
         let since = self.rpc.outrun_since.unwrap_or(now.monotonic);
         self.rpc.outrun_since = (self.chain_tip > plausible).then_some(since);
         // Early signers stay ahead only for their own turns.
-        let has_lasted = now.monotonic.saturating_sub(since) > self.patience_at(tip) / 2;
-        if self.chain_tip > plausible && (has_lasted || proven > Some(plausible)) {
+        let lasted = now.monotonic.saturating_sub(since);
+        let has_lasted = lasted > self.patience_at(tip) / 2;
+        // During a trial, the leaders at the RPC's slot first get a few turns to bear it out.
+        let few_turns = self.timing.length_at(tip).time_of(self.ahead_of(tip));
+        let is_proven = proven > Some(plausible) && (lasted > few_turns || !self.is_on_trial(now));
+        if self.chain_tip > plausible && (has_lasted || is_proven) {
             self.tip_set = Some((now.monotonic, self.timing.time_between(tip, self.chain_tip)));
         }
     }
@@ -121,32 +158,48 @@ impl WindowTracker {
     /// of the proven slot. But among all the slots that a trial admits, liars lead a third of some window.
     /// So a lone node also goes no further than the RPC's slot and the time since then allow.
     pub(super) fn believed_tip(&self, now: Now) -> u64 {
-        let by_time =
-            self.rpc.given.filter(|_| !self.rpc.has_peers).map_or(u64::MAX, |(slot, at)| {
-                slot.saturating_add(self.slots_made(slot, now.monotonic.saturating_sub(at)))
-            });
+        let by_time = self.given_by_time(now).filter(|_| !self.rpc.has_peers).unwrap_or(u64::MAX);
         match self.rpc.proven {
             _ if !self.rpc.is_on => u64::MAX,
-            Some((slot, _)) => {
-                slot.saturating_add(self.settings.slots_behind(&self.timing, slot) / 2).min(by_time)
-            }
+            Some((slot, _)) => slot.saturating_add(self.half_window_at(slot)).min(by_time),
             None => 0,
         }
     }
 
     /// The highest slot at which the chain may be, if it would be at `most` by the tip alone.
-    ///
+    pub(super) fn highest_possible(&self, most: u64, now: Now) -> u64 {
+        let lag = if self.is_on_trial(now) { MOST_LAG_SLOTS } else { 0 };
+        // The "early" slots are the real chain if someone sends old blocks in step with a lagging RPC.
+        let past_early = (self.rpc.newest_early.filter(|_| !self.rpc.has_peers))
+            .map_or(0, |slot| slot.saturating_add(self.half_window_at(slot)));
+        most.saturating_add(lag).max(self.recently_overruled(now)).max(past_early)
+    }
+
     /// A first tip may lag by any time. On a lone node it is on trial until blocks have had a window's time to
     /// show that. A member would offer its peers whatever a leader signed early meanwhile (bug 780).
-    pub(super) fn highest_possible(&self, most: u64, now: Now) -> u64 {
-        let is_recent = |&(_, at): &(u64, Duration)| now.monotonic < at + self.patience_at(most);
-        let is_on_trial = self.rpc.is_on
+    fn is_on_trial(&self, now: Now) -> bool {
+        self.rpc.is_on
             && !self.rpc.has_peers
             && self.is_tip_known()
-            && self.rpc.proven.is_none_or(|first| is_recent(&first));
-        let lag = if is_on_trial { MOST_LAG_SLOTS } else { 0 };
-        let overruled = self.rpc.overruled.filter(is_recent).map_or(0, |(slot, _)| slot);
-        most.saturating_add(lag).max(overruled)
+            && self.rpc.proven.is_none_or(|first| self.is_recent(first, now))
+    }
+
+    /// The RPC's slot, plus those that the chain can have made since the RPC first gave it.
+    fn given_by_time(&self, now: Now) -> Option<u64> {
+        let (slot, at) = self.rpc.given?;
+        Some(slot.saturating_add(self.slots_made(slot, now.monotonic.saturating_sub(at))))
+    }
+
+    fn recently_overruled(&self, now: Now) -> u64 {
+        self.rpc.overruled.filter(|&it| self.is_recent(it, now)).map_or(0, |(slot, _)| slot)
+    }
+
+    fn is_recent(&self, (slot, at): (u64, Duration), now: Now) -> bool {
+        now.monotonic < at + self.patience_at(slot)
+    }
+
+    fn half_window_at(&self, slot: u64) -> u64 {
+        self.settings.slots_behind(&self.timing, slot) / 2
     }
 
     fn overrule(&mut self, slot: u64, now: Now) {

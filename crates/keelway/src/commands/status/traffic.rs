@@ -129,7 +129,9 @@ fn receiving(interval: &Interval) -> Finding {
     let tip = if window.tip_from_host { window.tip } else { least_tip_then };
     let on_time = least_tip_then.saturating_sub(pace.slots_covering(LATE))
         ..=tip.saturating_add(pace.slots_covering(EARLY));
-    if status.ready && !on_time.contains(&slot) {
+    // The highest slot may have been signed early, and the latest block may be a repaired one.
+    let latest = status.latest_block_slot.unwrap_or(slot);
+    if status.ready && !on_time.contains(&slot) && !on_time.contains(&latest) {
         let seen = format!("the newest block is of slot {slot}");
         return wrong_tip(interval, seen, slot, tip, Finding::warn);
     }

@@ -1,6 +1,6 @@
 # The figures after 0.6.0
 
-432e531b ran in turn with 0.6.0 (5aab8417), three times each, under the testnet of 432e531b. Later commits were not timed.
+432e531b ran in turn with 0.6.0 (5aab8417), three times each, under the testnet of 432e531b.
 The machine was a fresh 32-core VM: AMD EPYC of family 25, model 1 (Zen 3, no AVX-512), Linux 6.18, ext4, `rmem_max` of 4 MiB. Both were release builds without `stamps`.
 A round ran every case on 0.6.0, and then every case on 432e531b, so two minutes lie between the runs of a pair. Each run was
 
@@ -36,7 +36,7 @@ Times are p99 in ms. The three undisturbed runs of the sleeping floor in `follow
 | Small blocks in bursts | 3 | 13.6–14.1 | missed. **Worse** in round 3: 13.8 against 11.5 |
 | Cores at full load | 1.2 | 1.54–1.79 | missed |
 
-Not in this series: `peak-short-slots`, `peak-loops`, `peak-liars`, `follow-behind`, the highest rates and submitting. [Peak load](peak-load.md) has single runs of some.
+Two later series below have the other cases, and `follow` and `early` on a quiet host.
 
 ## Every run
 
@@ -84,6 +84,61 @@ The floor ran just before each of these. A cell is p50, p99, p99.9 and cores. A 
 | | 432e531b | !0.39 3.0 7.4 0.79 | 0.35 0.65 1.03 0.82 | !0.35 2.1 4.7 0.82 |
 | `early-dedicated` (spinning) | 0.6.0 | 0.40 0.83 2.9 1.39 | 0.36 1.41 4.7 1.42 | 0.34 0.67 0.85 1.37 |
 | | 432e531b | !0.37 2.7 6.1 1.40 | !0.39 1.80 3.8 1.39 | !0.27 4.2 8.0 1.52 |
+
+## Uneven loads, at 08d9535d
+
+The method is the same, on a fresh VM. The host held back under 0.5 s a run (5.5 s in the run with the ten minutes).
+
+| Case | Build | Round 1 | 2 | 3 |
+| --- | --- | --- | --- | --- |
+| peak-short-slots:4 | 0.6.0 | 2.6 6.9 9.0 3.39 75 2.00 40/40 | 68 125 129 5.80 79 1.91 40/40 | 3.2 6.7 8.2 3.86 74 1.95 40/40 |
+| | now | 2.9 4.4 7.7 2.91 94 1.06 40/40 | 3.1 5.1 10.0 3.15 96 1.06 40/40 | 2.8 4.5 8.2 3.03 94 1.07 40/40 |
+| peak-loops:6 | 0.6.0 | 58 inf inf 5.75 122 1.96 29/30 ~92 | 104 inf inf 5.89 133 3.10 19/30 | 56 2064 2064 5.59 126 1.94 30/30 |
+| | now | 23 72 86 3.74 85 1.06 30/30 | 8.4 82 94 3.77 116 1.07 30/30 | 3.1 4.9 6.7 3.41 82 1.06 30/30 |
+| peak-liars:6 | 0.6.0 | 11.0 65 66 4.80 410 2.18 20/20 | 7.0 inf inf 4.41 401 2.32 19/20 | 5.6 40 42 4.28 409 2.22 20/20 |
+| | now | 3.8 32 36 3.47 275 1.19 20/20 | 3.7 30 32 3.42 279 1.19 20/20 | 3.5 18.9 20.0 3.19 272 1.20 20/20 |
+
+Ten minutes, once, not on 0.6.0:
+`keelway testnet --nodes 1 --load peak --node-cores 8 --consumer-cores 1 --seconds 600 --start-in=2.5 --settle=2 --node-arg=--log-limit=16GiB`
+Passed. 1,017,705 packets a second, 3000/3000 blocks, p50 2.5, p99 5.4, p99.9 44, max 557 ms; 3.04 cores, 260 MiB, 1.09 written, no socket drop, no violation, senders 12 ms late at most.
+Syncs: p99 0.78, max 83 ms. Each second's p99: median 3.5; over 5 ms in 49 of 600; over 50 ms in one (541 ms at second 401, not traced).
+
+## On a quiet host, at 87390f62
+
+The host held back 0.3 to 1.1 s a run, but 11.8 s in round 3 of 87390f62.
+
+| Case | Build | Round 1 | 2 | 3 |
+| --- | --- | --- | --- | --- |
+| follow-behind:33 | 0.6.0 | 1573 2884 2884 1.64 81 2.25 82/82 | 1212 2490 2490 1.72 80 2.24 82/82 | 1606 2884 2949 1.63 85 2.25 82/82 |
+| | now | 1.57 78 102 1.66 84 1.15 82/82 | 1.41 88 109 1.69 84 1.15 82/82 | 2.0 98 115 1.74 85 1.14 82/82 |
+| 8-cores-small-sets:4 --speed 3 (856k/s) | 0.6.0 | inf, 4.32 cores, 456 MiB, 1/30 | inf 4.28 456 3/30 | inf 4.17 457 3/30 |
+| | now | inf 6.12 460 9/30 | inf 6.14 460 8/30 | inf 6.02 460 6/30 |
+| follow:4 | 0.6.0 | no time | 1.22 2.2 3.6 1.63 63 2.30 10/10 | 1.05 2.3 3.9 1.65 63 2.31 10/10 |
+| | its floor | | 0.39 0.75 2.5 0.84 | 0.42 0.73 0.90 0.86 |
+| | now | no time | 1.02 1.73 5.0 1.53 66 1.14 10/10 | 1.25 2.0 2.7 1.75 66 1.12 10/10 |
+| | its floor | | 0.35 0.52 0.78 0.81 | 0.50 0.85 1.18 0.93 |
+| early:4 | 0.6.0 | no time | 1.25 2.7 4.2 1.64 64 2.21 10/10 | 1.09 1.95 3.2 1.59 63 2.31 10/10 |
+| | its floor | | 0.37 0.60 1.96 0.87 | 0.32 0.50 0.99 0.76 |
+| | now | no time | 0.32 0.75 2.8 1.58 66 1.05 10/10 | 0.38 0.97 1.66 1.66 66 1.05 10/10 |
+| | its floor | | 0.32 0.45 0.54 0.80 | 0.44 0.80 0.93 0.84 |
+
+Highest rate, one bisection each, with runs of 3 s:
+
+| Case | 0.6.0 | Now |
+| --- | --- | --- |
+| 4-cores | 825k/s 3.8 26 28 3.42 81 1.11 20/20 | 900k/s 5.0 25 35 3.44 91 1.05 22/22 |
+| 8-cores | 825k/s 3.3 17.9 20.0 4.39 80 1.06 20/20 | 1200k/s 3.8 25 27 4.06 83 1.05 30/30 |
+| 16-cores | 825k/s 3.3 18.4 26 4.41 82 1.06 20/20 | 1050k/s 4.7 28 30 5.32 78 1.05 26/26 (the round with 11.8 s held back) |
+| 8-cores-small-sets | 499k/s 10.0 1966 2228 3.98 406 2.05 13/13 | 713k/s 8.4 28 32 5.11 156 1.22 18/18 |
+
+Submitting 40 MB, in ms: each round's median (and the range of all blocks).
+
+| Way | 0.6.0 | Now |
+| --- | --- | --- |
+| `--bench submit`, a call for each set | 1037, 1031, 1049 (890-1106) | 600, 624, 750 (534-801) |
+| `--bench submit`, `submit_sets` | 409, 358, 334 (284-467) | 276, 301, 331 (264-361) |
+| full_block_overruns_slot.py calls=1x1 (four nodes) | 941, 890, 923 (857-1005) | 570, 548, 670 (529-681) |
+1x1 is over 400 ms, so bug 520 stays open.
 
 ## Figures that left the performance page
 

@@ -1,5 +1,7 @@
 # Lists that must not forget
 
+Shelves have since been replaced by the [catalog](table-of-slots.md).
+
 Three lists in each checkpoint had a fixed length: far links, first sets that wait for a parent, and conflicts that were found after their slots had closed. A lying leader can overflow each.
 What had made way then counted as "there is none". Those were bugs [260](bugs/260-history-forgets-far-links.md), [68](bugs/068-conflicts-lost-past-some-bounds-untried.md) and [261](bugs/261-old-late-proofs-are-not-served.md).
 

@@ -33,9 +33,21 @@ impl SlotSet {
         set
     }
 
+    /// The slots that are in both sets. It is quickest if this one has fewer runs.
+    pub fn intersection(&self, other: &Self) -> Self {
+        let within = |&(first, last): &(u64, u64)| {
+            let met = other.0[other.places(first, last)].iter();
+            met.map(move |run| (run.0.max(first), run.1.min(last)))
+        };
+        Self(Arc::new(self.0.iter().flat_map(within).collect()))
+    }
+
     /// The slots that are in this set alone.
     pub fn without(&self, other: &Self) -> Self {
-        let mut set = Self::from_runs(self.within(0..u64::MAX).flat_map(|run| other.holes(run)));
+        // Two checkpoints of one log begin with mostly the same runs.
+        let shared = self.0.iter().zip(other.0.iter()).take_while(|(own, its)| own == its).last();
+        let rest = self.within(shared.map_or(0, |(run, _)| run.1)..u64::MAX);
+        let mut set = Self::from_runs(rest.flat_map(|run| other.holes(run)));
         if self.contains(u64::MAX) && !other.contains(u64::MAX) {
             set.insert(u64::MAX);
         }

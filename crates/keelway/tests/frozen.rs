@@ -9,9 +9,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io::{BufRead, BufReader};
 use std::path::Path;
 use std::process::{Command, Stdio};
-use std::sync::mpsc;
+use std::sync::{Arc, mpsc};
 
 use bytes::Bytes;
+use keelway_ledger::{Catalog, Key, Order, decode_record};
+use keelway_log::{LogReader, RealDisk};
 use serde_json::Value;
 use support::member::{Node, own_address};
 use support::set_up::PATIENCE;
@@ -61,12 +63,17 @@ fn after(event: &Value) -> String {
     format!("--cursor {}", event["cursor"].as_str().unwrap())
 }
 
+fn unpack(name: &str) -> TempDir {
+    let archive = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/frozen").join(name);
+    let folder = tempfile::tempdir().unwrap();
+    let unpacked = Command::new("tar").arg("-xf").arg(archive).current_dir(&folder).status();
+    assert!(unpacked.unwrap().success(), "this needs tar and xz");
+    folder
+}
+
 impl Frozen {
     async fn open(name: &str, address: u8) -> Self {
-        let archive = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/frozen").join(name);
-        let folder = tempfile::tempdir().unwrap();
-        let unpacked = Command::new("tar").arg("-xf").arg(archive).current_dir(&folder).status();
-        assert!(unpacked.unwrap().success(), "this needs tar and xz");
+        let folder = unpack(name);
         assert_undamaged(&folder);
 
         let (about, listen) = (&lines_of(&folder, "about.json")[0], own_address(address));
@@ -213,5 +220,27 @@ async fn a_forged_block_that_0_4_0_logged_reaches_no_fetch_history_or_fill() {
         let event = fill.next().unwrap();
         assert!(event["slot"] != *slot || event["bytes"].is_null(), "{event}");
         awaited.retain(|it| event["event"] != "block" || event["id"] != **it);
+    }
+}
+
+#[test]
+fn the_catalog_finds_the_records_of_releases_that_stored_none() {
+    for name in ["0.5.0.tar.xz", "0.6.0.tar.xz", "0.6.0-crowded.tar.xz"] {
+        let folder = unpack(name);
+        let disk = RealDisk::open_read_only(folder.path().join("data/log")).unwrap();
+        let reader = LogReader::open(Arc::new(disk)).unwrap();
+        let catalog = Catalog::read(&reader).unwrap();
+        let entries = reader.segments().flat_map(|segment| reader.entries_of(segment).unwrap());
+        let records = Vec::from_iter(entries.map(|it| (decode_record(&it).unwrap(), it.position)));
+        for key in [Key::Slot, Key::Closing, Key::Parent, Key::FarParent, Key::Conflict] {
+            let (slots, logged): (BTreeSet<_>, Vec<_>) =
+                records.iter().filter_map(|(record, at)| Some((key.of(record)?, *at))).unzip();
+            let mut search = catalog.search(&reader, key, &slots.into_iter().collect(), Order::Log);
+            let segments = std::iter::from_fn(|| search.next_segment().unwrap());
+            let found =
+                Vec::from_iter(segments.flat_map(|it| it.records.unwrap()).map(|it| it.position));
+            let missed = logged.iter().find(|at| found.binary_search(at).is_err());
+            assert_eq!(records.iter().find(|it| Some(&it.1) == missed), None, "{name}, {key:?}");
+        }
     }
 }

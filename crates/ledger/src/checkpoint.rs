@@ -5,7 +5,7 @@ use keelway_log::{Entry, LogError, LogReader, Position};
 use keelway_sequencer::{Sequencer, SequencerSnapshot};
 use keelway_types::Record;
 
-use crate::LedgerError;
+use crate::{Catalog, LedgerError};
 
 /// A cursor from an older run than this is resumed by its positions, as if its log were lost.
 const MARKS_KEPT: usize = 256;
@@ -26,6 +26,9 @@ pub struct Checkpoint {
     pub marks: Vec<Mark>,
     /// The next event's number, and how each slot stood.
     pub sequencer: SequencerSnapshot,
+    /// Where the earlier records are. It is empty before format 4.
+    #[borsh(deserialize_with = "keelway_sequencer::read_if_present")]
+    pub catalog: Catalog,
 }
 
 impl Checkpoint {
@@ -62,7 +65,7 @@ impl Checkpoint {
 
     /// The state after the segment that this one opens.
     fn after(self, reader: &LogReader, segment: u64) -> Result<Self, LedgerError> {
-        let mut marks = self.marks;
+        let (mut catalog, mut marks) = (Catalog::at(segment, &self), self.marks);
         let mut sequencer = Sequencer::following(reader.chain_version(), self.sequencer);
         for entry in reader.entries_of(segment)? {
             let record = decode_record(&entry)?;
@@ -70,8 +73,9 @@ impl Checkpoint {
                 marks.push(Mark { mark, first_seq: sequencer.next_seq() });
             }
             sequencer.replay(&record, entry.position);
+            catalog.note(&record, entry.position);
         }
-        Ok(Self::new(&mut marks, sequencer.snapshot()))
+        Ok(Self::new(&mut marks, sequencer.snapshot(), catalog.before(segment + 1)))
     }
 
     /// The checkpoint as it is on the disk.
@@ -80,13 +84,30 @@ impl Checkpoint {
             .map_err(|_| LedgerError::Undecodable(Position::start_of(segment)))
     }
 
-    pub(crate) fn new(marks: &mut Vec<Mark>, sequencer: SequencerSnapshot) -> Self {
+    pub(crate) fn new(
+        marks: &mut Vec<Mark>,
+        sequencer: SequencerSnapshot,
+        catalog: Catalog,
+    ) -> Self {
         marks.drain(..marks.len().saturating_sub(MARKS_KEPT));
-        Self { marks: marks.clone(), sequencer }
+        Self { marks: marks.clone(), sequencer, catalog }
     }
 }
 
 /// The record that a log entry holds.
 pub fn decode_record(entry: &Entry) -> Result<Record, LedgerError> {
     Record::decode(&entry.meta).map_err(|_| LedgerError::Undecodable(entry.position))
+}
+
+/// The inner error spoils only the part of the log that was read. After the outer one, the same read may succeed.
+pub fn split_damage<T>(
+    read: Result<T, LedgerError>,
+) -> Result<Result<T, LedgerError>, LedgerError> {
+    match read {
+        Err(error) if error.is_disk_full() => Err(error),
+        Err(error @ LedgerError::Log(LogError::Trimmed { .. } | LogError::NotInMemory)) => {
+            Err(error)
+        }
+        read => Ok(read),
+    }
 }

@@ -7,14 +7,15 @@ use std::time::Duration;
 use bytes::Bytes;
 use keelway_fragment::{Schedule, WholeSet};
 use keelway_log::{Disk, Log, LogError, LogReader, Options, Position, Syncs};
-use keelway_sequencer::{LateBlocks, LatePart, Sequencer, Store, WindowTracker};
+use keelway_sequencer::{LatePart, Sequencer, Store, WindowTracker};
 use keelway_types::{
     Event, MemoryLimits, Now, Record, SlotSet, Window, WindowState, decode_fragments,
 };
 
 use crate::notices::Notices;
+use crate::restore::{Restored, restore};
 use crate::step::{BYTES_PER_LOCK, Pace};
-use crate::{Checkpoint, Mark, Previews, Signers, decode_record, torn, torn_sets};
+use crate::{Catalog, Checkpoint, Mark, Previews, Signers, decode_record, torn, torn_sets};
 
 /// No range is released from the oldest quarter of a full log.
 const OPEN_SLOT_MARGIN_ONE_IN: u64 = 4;
@@ -73,6 +74,7 @@ pub struct Logged {
 pub(crate) struct Journal {
     pub log: Log,
     pub appended: Vec<Logged>,
+    catalog: Catalog,
     signers: Signers,
     pub previews: Previews,
     pub has_new_range: bool,
@@ -81,9 +83,9 @@ pub(crate) struct Journal {
 }
 
 impl Journal {
-    fn new(log: Log) -> Self {
+    fn new(log: Log, catalog: Catalog) -> Self {
         let (appended, signers, previews) = Default::default();
-        Self { log, appended, signers, previews, has_new_range: false, last_urgent: None }
+        Self { log, appended, catalog, signers, previews, has_new_range: false, last_urgent: None }
     }
 }
 
@@ -100,6 +102,7 @@ impl Store for Journal {
             let replaced = torn_sets(&reader).filter(|(_, claim)| claim.key.slot == slot);
             replaced.for_each(|(position, _)| reader.give_up_torn(position));
         }
+        self.catalog.note(&record, position);
         self.previews.add(&record, position, &blob);
         match record {
             Record::Set(_) => {}
@@ -200,13 +203,14 @@ impl Ledger {
         now: Now,
     ) -> Result<Self, LedgerError> {
         let log = Log::open(disk, settings.log)?;
-        let (sequencer, marks, last_record) = restore(&log.reader(), settings.memory)?;
+        let Restored { sequencer, marks, catalog, last_record } =
+            restore(&log.reader(), settings.memory)?;
         // A segment starts as soon as the last is full, so the newest may have no record yet.
         let was_unclean =
             !log.reader().segments().is_empty() && last_record != Some(Record::Stopped);
         let mut ledger = Self {
             sequencer,
-            journal: Journal::new(log),
+            journal: Journal::new(log, catalog),
             marks,
             log_options: settings.log,
             syncs_per_commit: 1,
@@ -350,11 +354,9 @@ impl Ledger {
     }
 
     /// See [`Sequencer::take_unlinked`]. The checks must wait until the log is durable past the position.
-    pub fn take_unlinked(&mut self) -> (keelway_sequencer::Unlinked, Position) {
-        let unlinked = self.sequencer.take_unlinked();
-        let shelves = unlinked.shelves.iter().map(|shelf| Position::start_of(shelf.segment));
-        let needed = shelves.chain(self.journal.appended.last().map(|last| last.position)).max();
-        (unlinked, needed.unwrap_or_default())
+    pub fn take_unlinked(&mut self) -> (SlotSet, Position) {
+        let needed = self.journal.appended.last().map(|last| last.position);
+        (self.sequencer.take_unlinked(), needed.unwrap_or_default())
     }
 
     /// Logs an `overload` event. The caller keeps them to one a second.
@@ -431,6 +433,7 @@ impl Ledger {
         let reader = self.log().reader();
         let oldest = reader.segments().start;
         let trimmed = (oldest > 0).then(|| Checkpoint::read(&reader, oldest).ok()).flatten();
+        self.journal.catalog.forget_before(oldest);
         self.sequencer.note_oldest(oldest, &trimmed.unwrap_or_default().sequencer);
     }
 
@@ -438,10 +441,10 @@ impl Ledger {
         if self.log().pending_bytes() == 0 && self.log().wants_new_segment() {
             self.note_oldest();
             self.sequencer.page_out_holes(self.log().next_segment().max(1));
-            let checkpoint = Checkpoint::new(&mut self.marks, self.sequencer.snapshot());
+            let catalog = self.journal.catalog.before(self.journal.log.next_segment());
+            let checkpoint = Checkpoint::new(&mut self.marks, self.sequencer.snapshot(), catalog);
             let stored = borsh::to_vec(&checkpoint).expect("writing to memory");
-            let segment = self.journal.log.start_segment(stored.into());
-            self.sequencer.shelve(segment);
+            self.journal.log.start_segment(stored.into());
         }
     }
 }
@@ -450,37 +453,4 @@ impl Ledger {
 fn largest_commit_bytes(log: Options, syncs_per_commit: u64) -> usize {
     let per_sync = (log.limit_bytes / 512).max(log.segment_bytes / 16);
     (per_sync * syncs_per_commit).min(log.segment_bytes / 4) as usize
-}
-
-/// Reads the newest checkpoint, and the records of every slot that it does not call closed.
-fn restore(
-    reader: &LogReader,
-    memory: MemoryLimits,
-) -> Result<(Sequencer, Vec<Mark>, Option<Record>), LedgerError> {
-    let segments = reader.segments();
-    let newest = segments.clone().next_back();
-    let Checkpoint { mut marks, sequencer: mut snapshot } = match newest {
-        Some(newest) => Checkpoint::read_stored(reader, newest)?,
-        None => Checkpoint::default(),
-    };
-    // This checkpoint does not list the slots that ended without a block, so the segments are read for
-    // them.
-    if snapshot.late.is_none() {
-        snapshot.late.insert(LateBlocks::default()).unread_below = newest.unwrap_or(0);
-    }
-    let first = snapshot.replay_from_segment.or(newest).map(|first| first.max(segments.start));
-    let mut sequencer = Sequencer::new(reader.chain_version(), memory, snapshot);
-    let mut last_record = None;
-    reader.visit_entries(first.unwrap_or_default(), |entry| {
-        let record = decode_record(entry)?;
-        if let Record::Started { mark } = record
-            && Some(entry.position.segment()) == newest
-        {
-            marks.push(Mark { mark, first_seq: sequencer.next_seq() });
-        }
-        sequencer.replay(&record, entry.position);
-        last_record = Some(record);
-        Ok::<_, LedgerError>(())
-    })?;
-    Ok((sequencer, marks, last_record))
 }

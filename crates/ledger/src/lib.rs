@@ -5,6 +5,7 @@
 
 mod ahead;
 mod cache_loan;
+mod catalog;
 mod checkpoint;
 mod commit;
 mod ledger;
@@ -13,6 +14,7 @@ mod notices;
 mod overlap;
 mod pipeline;
 mod previews;
+mod restore;
 mod signers;
 mod step;
 mod torn;
@@ -20,7 +22,8 @@ mod waiting;
 
 pub use ahead::Audience;
 pub use cache_loan::CACHE_LOAN_BYTES;
-pub use checkpoint::{Checkpoint, Mark, decode_record};
+pub use catalog::{Catalog, Found, Key, Order, Search};
+pub use checkpoint::{Checkpoint, Mark, decode_record, split_damage};
 pub use ledger::{Ledger, LedgerError, LedgerSettings, Logged};
 pub use pipeline::{Pipeline, PipelineSettings, Unlogged};
 pub use previews::Previews;

@@ -3,15 +3,14 @@
 //! Lying leaders decide how many there are, so the checks are [paced](crate::log_checks).
 //! What waits is kept as runs of slots, so none is left out.
 
-use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use keelway_fragment::{Fragment, FragmentBuf, Root};
+use keelway_fragment::Root;
 use keelway_log::Position;
-use keelway_sequencer::{Link, Shelf, Unlinked};
+use keelway_sequencer::Link;
 use keelway_stream::archive::Ending;
-use keelway_types::{Claim, SlotSet};
+use keelway_types::SlotSet;
 use parking_lot::Mutex;
 
 use crate::core::Core;
@@ -20,8 +19,8 @@ use crate::log_checks::{Checker, Paced, new_proof};
 /// How often to look whether the records that a check needs have become durable.
 const DURABLE_POLL: Duration = Duration::from_millis(50);
 
-/// The checks, and the last record that they need.
-type Waiting = Arc<Mutex<(Unlinked, Position)>>;
+/// The parents to check, and the last record that those checks need.
+type Waiting = Arc<Mutex<(SlotSet, Position)>>;
 
 pub struct LinkChecks {
     waiting: Waiting,
@@ -31,9 +30,9 @@ pub struct LinkChecks {
 struct LinkChecker {
     core: Arc<Core>,
     waiting: Waiting,
-    taken: (Unlinked, Position),
-    /// Of the shelf that was read last: the first sets whose parent has come.
-    firsts: VecDeque<Link>,
+    taken: (SlotSet, Position),
+    /// The first sets that name another version of the last of those parents.
+    firsts: Vec<Link>,
 }
 
 impl LinkChecks {
@@ -44,10 +43,10 @@ impl LinkChecks {
     }
 
     /// Never waits for a check.
-    pub fn offer(&self, (unlinked, needed): (Unlinked, Position)) {
+    pub fn offer(&self, (unlinked, needed): (SlotSet, Position)) {
         if !unlinked.is_empty() {
             let mut waiting = self.waiting.lock();
-            waiting.0.merge(unlinked);
+            waiting.0 = waiting.0.union(&unlinked);
             waiting.1 = waiting.1.max(needed);
             drop(waiting);
             self.task.wake();
@@ -60,47 +59,32 @@ impl Checker for LinkChecker {
         if self.taken.0.is_empty() && self.firsts.is_empty() {
             self.taken = std::mem::take(&mut self.waiting.lock());
         }
-        let (unlinked, needed) = &mut self.taken;
+        let (parents, needed) = &mut self.taken;
         if self.core.reader.end() <= *needed {
             return Some(DURABLE_POLL);
         }
-        if let Some((_, fragment)) = unlinked.fragments.pop_first() {
-            self.check(fragment.view());
-        } else if let Some(child) = unlinked.children.first() {
-            unlinked.children.remove_slots(child..=child);
-            self.check_among(self.logged_first(child));
-        } else if let Some(first) = self.firsts.pop_front() {
-            if self.undisputed_id(first.parent).is_some_and(|id| id != first.id) {
-                self.check_among(self.core.archive.witnesses_of(&first).ok());
-            }
+        if let Some(first) = self.firsts.pop() {
+            self.check(&first);
         } else {
-            let shelf = unlinked.shelves.pop()?;
-            self.firsts = waiting_for(&self.core, shelf, &unlinked.parents);
+            let parent = parents.first()?;
+            parents.remove_slots(parent..=parent);
+            if let Some(id) = self.undisputed_id(parent) {
+                self.firsts = self.core.archive.children(parent).unwrap_or_default();
+                self.firsts.retain(|first| first.id != id);
+            }
         }
         Some(Duration::ZERO)
     }
 }
 
 impl LinkChecker {
-    fn logged_first(&self, slot: u64) -> Option<Vec<FragmentBuf>> {
+    fn check(&self, first: &Link) -> Option<()> {
+        (self.undisputed_id(first.parent)? != first.id).then_some(())?;
         let archive = &self.core.archive;
-        let set = archive.read_sets(archive.sets_in(slot, 0..1).ok()?).next()?.ok()?;
-        Some(Claim::witnesses_of(&set))
-    }
-
-    /// Only a data fragment names the parent.
-    fn check_among(&self, witnesses: Option<Vec<FragmentBuf>>) {
-        let data = witnesses.into_iter().flatten().find(|it| it.view().is_data());
-        data.and_then(|it| self.check(it.view()));
-    }
-
-    fn check(&self, fragment: Fragment<'_>) -> Option<()> {
-        let claim = Claim::of_fragment(fragment, fragment.root());
-        let parent = claim.parent_slot()?;
-        (self.undisputed_id(parent)? != claim.chained_root).then_some(())?;
-        let archive = &self.core.archive;
-        let last = archive.read_sets(vec![archive.sets(parent).ok()?.pop()?]).next()?.ok()?;
-        let proof = new_proof(&self.core, fragment, &last)?;
+        // Only a data fragment names the parent.
+        let data = archive.witnesses_of(first).ok()?.into_iter().find(|it| it.view().is_data())?;
+        let last = archive.read_sets(vec![archive.sets(first.parent).ok()?.pop()?]).next()?.ok()?;
+        let proof = new_proof(&self.core, data.view(), &last)?;
         self.core.on_ledger(move |core, ledger| ledger.log_rival(&proof, core.now()));
         Some(())
     }
@@ -111,9 +95,4 @@ impl LinkChecker {
         let Some(Ending::Complete { id }) = held.ending else { return None };
         held.proof_kinds.is_empty().then_some(id)
     }
-}
-
-fn waiting_for(core: &Core, shelf: Shelf, parents: &SlotSet) -> VecDeque<Link> {
-    let firsts = core.archive.shelved_firsts(shelf).into_iter().flatten();
-    firsts.filter(|it| shelf.slots().contains(&it.parent) && parents.contains(it.parent)).collect()
 }

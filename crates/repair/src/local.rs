@@ -7,9 +7,9 @@ use bytes::Bytes;
 use keelway_fragment::{Authentic, Fragment, Root, Schedule, SignedSet, WholeSet};
 use keelway_ledger::LedgerError;
 use keelway_log::LogError;
-use keelway_sequencer::{Lacking, Sequencer, Shelf, SlotStatus};
+use keelway_sequencer::{Lacking, Sequencer, SlotStatus};
 use keelway_signature::PublicKey;
-use keelway_stream::archive::{Archive, Ending, Holdings, MOST_SLOTS_PER_LOOK_UP};
+use keelway_stream::archive::{Archive, Conflicts, Ending, Holdings, MOST_SLOTS_PER_LOOK_UP};
 use keelway_types::{CheckedProof, ConflictKind, SlotSet, Window};
 use parking_lot::Mutex;
 use rangemap::RangeSet;
@@ -18,8 +18,8 @@ use crate::serve::Store;
 use crate::{Leaders, SlotView, View};
 use keelway_peers::{Answer, Holding, MAX_POLL_SLOTS, Proof};
 
-/// A shelf is read from the disk once for so many answers to polls.
-const DRAWS_PER_SHELF: usize = 256;
+/// A page of old proofs is read from the disk once for so many answers to polls.
+const DRAWS_PER_PAGE: usize = 256;
 /// One outage can leave a node with several proofs that no peer has.
 const NEWEST_PROOFS: u64 = 16;
 
@@ -33,15 +33,13 @@ pub struct LocalLog {
     /// As of the last view.
     lacking: Mutex<Lacking>,
     late_proofs: Mutex<Vec<(u64, ConflictKind)>>,
-    shelved_proofs: Mutex<ShelvedProofs>,
+    old_proofs: Mutex<OldProofs>,
 }
 
-/// Older proofs than a view lists. They are offered too, one shelf at a time.
+/// Older proofs than a view lists. They are offered too, one page at a time.
 #[derive(Default)]
-struct ShelvedProofs {
-    proofs: Vec<(u64, ConflictKind)>,
-    /// The segment of their shelf.
-    segment: u64,
+struct OldProofs {
+    page: Conflicts,
     draws_left: usize,
 }
 
@@ -54,31 +52,29 @@ impl LocalLog {
             newest: Mutex::default(),
             lacking: Mutex::default(),
             late_proofs: Mutex::default(),
-            shelved_proofs: Mutex::default(),
+            old_proofs: Mutex::default(),
         }
     }
 
     /// Takes in what has become durable. It may wait for the disk.
     pub fn refresh(&self) {
         self.read(self.archive.refresh());
-        if let Some(shelf) = self.next_shelf() {
-            let mut proofs = self.read(self.archive.shelved_conflicts(shelf)).unwrap_or_default();
-            proofs.retain(|(_, kind)| kind.abandons());
-            let (segment, draws_left) = (shelf.segment, DRAWS_PER_SHELF);
-            *self.shelved_proofs.lock() = ShelvedProofs { proofs, segment, draws_left };
+        if let Some(segment) = self.next_page_of_proofs() {
+            let page = self.read(self.archive.conflicts(segment)).unwrap_or_default();
+            *self.old_proofs.lock() = OldProofs { page, draws_left: DRAWS_PER_PAGE };
         }
     }
 
-    /// The shelf whose proofs are to be offered next, once the last has had its turn.
-    fn next_shelf(&self) -> Option<Shelf> {
-        let last = self.shelved_proofs.lock();
-        let shelves = (last.draws_left == 0).then(|| self.archive.conflict_shelves())?;
-        shelves.iter().find(|shelf| shelf.segment > last.segment).or(shelves.first()).copied()
+    /// Where the old proofs begin that are to be offered next, once the last have had their turn.
+    fn next_page_of_proofs(&self) -> Option<u64> {
+        let last = self.old_proofs.lock();
+        (last.draws_left == 0 && self.archive.has_unlisted_conflicts())
+            .then_some(last.page.next_segment)
     }
 
     /// Does the same if memory suffices, and returns whether it did.
     pub fn refresh_from_memory(&self) -> bool {
-        self.archive.refresh_from_memory() && self.next_shelf().is_none()
+        self.archive.refresh_from_memory() && self.next_page_of_proofs().is_none()
     }
 
     /// Adds what the log held at the last refresh to a view from [`View::of`].
@@ -163,16 +159,16 @@ impl Store for LocalLog {
 
     fn late_proof(&self, draw: u64) -> Option<(u64, ConflictKind)> {
         // Half of the draws go to the newest ones, which the fewest peers have.
-        let (proofs, mut shelved) = (self.late_proofs.lock(), self.shelved_proofs.lock());
-        shelved.draws_left = shelved.draws_left.saturating_sub(1);
-        let count = proofs.len() + shelved.proofs.len();
+        let (proofs, mut old) = (self.late_proofs.lock(), self.old_proofs.lock());
+        old.draws_left = old.draws_left.saturating_sub(1);
+        let count = proofs.len() + old.page.found.len();
         let age = match draw % 4 {
             0 => 0,
             2 => draw / 4 % NEWEST_PROOFS,
             _ => draw / 2,
         };
         let age = age.checked_rem(count as u64)?;
-        shelved.proofs.iter().chain(proofs.iter()).nth_back(age as usize).copied()
+        old.page.found.iter().chain(proofs.iter()).nth_back(age as usize).copied()
     }
 
     fn blocks(&self, slots: &[Range<u64>]) -> Answer {

@@ -118,7 +118,7 @@ fn every_late_proof_of_the_log_is_served_and_offered() {
     }
     let reader = rig.pipeline.books.log().reader();
     let newest = Checkpoint::read(&reader, reader.segments().end - 1).unwrap().sequencer;
-    assert_eq!(newest.late.unwrap().conflicts_of(SLOTS.start).count(), 0);
+    assert!(!newest.late.unwrap().has_conflict(SLOTS.start));
     assert_eq!(SlotSummary::from_log(&reader, SLOTS.start).unwrap().unwrap().conflicts.len(), 1);
 
     for log in [warm, LocalLog::new(rig.archive())] {

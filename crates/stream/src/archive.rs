@@ -1,45 +1,47 @@
-//! Look-ups by slot in a node's log: for repair, history, fetch by id and `keelway slot`.
+//! The table of slots in a node's log: for repair, history, fetch by id and `keelway slot`.
 //!
 //! An [`Archive`] follows the log by itself, and keeps 12 bytes for each set of the slots that are
-//! not closed yet, within [`ARCHIVE_BYTES`]. Any other slot is found on the disk, in a time that
-//! grows only with the logarithm of the log's length.
+//! not closed yet, within [`ARCHIVE_BYTES`]. Any other slot's row is folded from the segments that the log's
+//! [`Catalog`](keelway_ledger::Catalog) names, in a time that grows only with the logarithm of the log's length.
 //!
 //! Every method but [`Archive::holdings`] and [`Archive::refresh_from_memory`] may wait for the
 //! disk. No lock is held meanwhile, so those two never wait.
 
 mod audit;
 mod late;
-mod search;
-mod shelves;
-mod slot_index;
+mod lists;
+mod look_up;
+mod row;
+mod signed;
 mod slots;
 mod summary;
 mod summary_store;
-mod versions;
+mod version;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
 use keelway_fragment::{Root, WholeSet};
-use keelway_ledger::{Checkpoint, LedgerError, Signers, decode_record, replaced_sets, torn_sets};
+use keelway_ledger::{
+    Checkpoint, LedgerError, Signers, decode_record, replaced_sets, split_damage, torn_sets,
+};
 use keelway_log::{LogError, LogReader, Position};
 use keelway_types::{ConflictKind, SlotSet, decode_fragments};
 use parking_lot::Mutex;
 
 pub use self::audit::{Audit, audit_checksums, audit_segment};
 pub use self::late::LateCheck;
-use self::late::read_late;
-use self::search::{Damage, Need, end_of_hole, index_slots};
-pub use self::shelves::cut_to_page;
-use self::slot_index::SlotIndex;
-pub use self::slot_index::{ArchivedSet, Ending, Holdings};
+pub use self::lists::{Conflicts, cut_to_page};
+use self::look_up::Damage;
 use self::slots::Slots;
 pub use self::summary::{ConflictSummary, DropSummary, SlotSummary};
 pub use self::summary_store::{
     Remembered, SUMMARY_FOLDER, SummaryWriter, recall, summary_limit_bytes,
 };
-use crate::walk::{replay_start, split_damage};
+use self::version::Version;
+pub use self::version::{ArchivedSet, Ending, Holdings};
+use crate::walk::replay_start;
 
 /// The most memory that an archive and a summary writer keep between calls, for the default window.
 pub const ARCHIVE_BYTES: usize = 20 << 20;
@@ -99,7 +101,6 @@ impl Archive {
     pub fn refresh(&self) -> Result<(), LedgerError> {
         unless_overtaken(|| {
             self.read_on(&self.reader)?;
-            self.follow_shelves()?;
             let oldest = self.reader.segments().start;
             if self.with_slots(|slots| slots.oldest < oldest) == Some(true) {
                 let trimmed = Checkpoint::read_or_blank(&self.reader, oldest)?.sequencer.closed;
@@ -113,7 +114,6 @@ impl Archive {
     /// If it returns false, [`Self::refresh`] must do the rest.
     pub fn refresh_from_memory(&self) -> bool {
         self.read_on(&self.reader.memory_only()).is_ok()
-            && self.with_slots(|slots| slots.segment_with_shelves()).flatten().is_none()
     }
 
     /// Several threads may read the same page. Only the first to come back with it takes it in.
@@ -127,8 +127,9 @@ impl Archive {
                 None => None,
             };
             let (Some(from), Some(Ok(page))) = (next, &page) else {
-                let snapshot = Checkpoint::read(reader, newest)?.sequencer;
-                let mut fresh = Slots::new(replay_start(reader, newest, &snapshot), snapshot);
+                let checkpoint = Checkpoint::read(reader, newest)?;
+                let first = replay_start(reader, newest, &checkpoint.sequencer);
+                let mut fresh = Slots::new(first, newest, checkpoint);
                 // The checkpoint may name proofs that have been trimmed since.
                 fresh.late.forget_before(0, reader.segments().start);
                 // Damage is left behind like a trim, unless a slot that is not closed began before it.
@@ -165,13 +166,13 @@ impl Archive {
     /// perhaps if the slot is closed.
     pub fn holdings(&self, slot: u64) -> Option<Holdings> {
         let oldest = self.oldest();
-        let holdings = |index: &SlotIndex| match index.first >= oldest
-            && !self.signers.has_refused(slot, index.first..=index.last_set)
+        let holdings = |version: &Version| match version.first >= oldest
+            && !self.signers.has_refused(slot, version.first..=version.last_set)
         {
-            true => self.untorn(slot, index),
-            false => Holdings { ending: index.ending(), ..Holdings::default() },
+            true => self.untorn(slot, version),
+            false => Holdings { ending: version.ending(), ..Holdings::default() },
         };
-        self.with_slots(|slots| slots.get(slot).map(holdings))?
+        self.with_slots(|slots| slots.get(slot)?.latest().map(holdings))?
     }
 
     /// What the log holds of the lowest of these slots, however old they are and wherever in the log
@@ -191,51 +192,34 @@ impl Archive {
 
     fn held_and_damage(&self, ranges: &[Range<u64>]) -> Result<(Held, Damage), LedgerError> {
         unless_overtaken(|| {
-            let (begun, oldest) = (self.begun_among(ranges)?, self.oldest());
-            let next = begun.get(MOST_SLOTS_PER_LOOK_UP - 1).map_or(u64::MAX, |last| last + 1);
-            let (mut held, mut on_disk) = (Held { next, ..Held::default() }, BTreeSet::new());
-            let (mut with_one_version, mut damage) = (Vec::new(), Damage::new());
-            for slot in begun {
-                match split_damage(self.signed_version(slot))? {
-                    Ok(Some(index)) => _ = held.slots.insert(slot, self.untorn(slot, &index)),
-                    Ok(None) => with_one_version.push(slot),
-                    Err(error) => _ = damage.insert(slot, error),
-                }
+            let begun = self.begun_among(ranges)?;
+            let mut next = begun.get(MOST_SLOTS_PER_LOOK_UP - 1).map_or(u64::MAX, |last| last + 1);
+            let (slots, damage) =
+                self.look_up_all(&begun, |slot, it| Some(self.usable(slot, it)))?;
+            // Checkpoints fill in old holes, and one can be millions of slots wide.
+            if slots.is_empty() && damage.is_empty() && next < u64::MAX {
+                let unclosed = self.with_slots(|slots| slots.lowest_unclosed(next)).flatten();
+                next =
+                    unclosed.into_iter().chain(self.lowest_closed(next)?).min().unwrap_or(u64::MAX);
             }
-            self.with_slots(|slots| {
-                for slot in with_one_version {
-                    let is_whole = |it: &&SlotIndex| it.first >= oldest && !it.lacks_late_conflicts;
-                    match slots.get(slot).filter(is_whole) {
-                        Some(index) => _ = held.slots.insert(slot, self.usable(slot, index)),
-                        None => _ = on_disk.insert(slot),
-                    }
-                }
-            });
-            for (slot, index) in self.read_indexes(on_disk, Need::Everything, &mut damage)? {
-                held.slots.insert(slot, self.usable(slot, &index));
-                self.with_slots(|slots| slots.cache(slot, index));
-            }
-            if held.slots.is_empty() && damage.is_empty() && next < u64::MAX {
-                let closed: Option<SlotSet> = self.with_slots(|slots| slots.closed.clone());
-                let end = end_of_hole(&self.reader, next - 1, &closed.unwrap_or_default());
-                held.next = split_damage(end)?.unwrap_or(next);
-            }
-            Ok((held, damage))
+            Ok((Held { slots, next, ..Held::default() }, damage))
         })
     }
 
-    fn usable(&self, slot: u64, index: &SlotIndex) -> Holdings {
-        if self.signers.has_refused(slot, index.first..=index.last_set) {
-            self.signers.note_lacking(slot, index.first);
+    fn usable(&self, slot: u64, version: &Version) -> Holdings {
+        if version.is_replaced.is_none()
+            && self.signers.has_refused(slot, version.first..=version.last_set)
+        {
+            self.signers.note_lacking(slot, version.first);
             return Holdings::default();
         }
-        self.untorn(slot, index)
+        self.untorn(slot, version)
     }
 
     /// Leaves out the indices of the slot's torn sets.
-    fn untorn(&self, slot: u64, index: &SlotIndex) -> Holdings {
-        let mut held = index.holdings();
-        let replaced = replaced_sets(&self.reader).filter(|_| !index.is_late);
+    fn untorn(&self, slot: u64, version: &Version) -> Holdings {
+        let mut held = version.holdings();
+        let replaced = replaced_sets(&self.reader).filter(|_| !version.is_late);
         for (_, claim) in
             torn_sets(&self.reader).chain(replaced).filter(|(_, claim)| claim.key.slot == slot)
         {
@@ -260,66 +244,30 @@ impl Archive {
 
     /// The log holds nothing of any lower slot. `None` if it holds no slot at all.
     pub fn oldest_slot(&self) -> Result<Option<u64>, LedgerError> {
-        let everything = std::slice::from_ref(&(0..u64::MAX));
-        Ok(unless_overtaken(|| self.begun_among(everything))?.first().copied())
-    }
-
-    /// Starts checking a late block of this slot against what the log has of it.
-    pub fn check_late(&self, slot: u64) -> Result<LateCheck, LedgerError> {
-        self.refresh()?;
-        let tried_in = self.with_slots(|slots| slots.late.tried_in(slot));
-        LateCheck::new(&self.reader, &self.signers, slot, &tried_in.unwrap_or_default())
-    }
-
-    /// The slots that a logged block names as its parent from far above, by the last refresh.
-    pub fn far_parents(&self) -> SlotSet {
-        self.with_slots(|slots| slots.late.far_parents.clone()).unwrap_or_default()
-    }
-
-    /// Indexes from the disk those of these slots that the log has records of. A slot that damage
-    /// touches goes in `damage` instead, unless all the sets of its block lie outside it.
-    fn read_indexes(
-        &self,
-        wanted: BTreeSet<u64>,
-        need: Need,
-        damage: &mut Damage,
-    ) -> Result<BTreeMap<u64, SlotIndex>, LedgerError> {
-        let mut late_by_segment = BTreeMap::<u64, BTreeMap<u64, u64>>::new();
-        self.with_slots(|slots| {
-            for (slot, segment) in
-                wanted.iter().filter_map(|&it| Some((it, slots.late.segment_of(it)?)))
-            {
-                late_by_segment.entry(segment).or_default().insert(slot, segment);
+        unless_overtaken(|| {
+            self.refresh()?;
+            let known = self.with_slots(|it| (it.is_lowest_known, it.oldest, it.lowest()));
+            let Some((is_known, oldest, lowest)) = known else { return Ok(None) };
+            if is_known {
+                return Ok(lowest);
             }
-        });
-        let mut indexes = index_slots(&self.reader, wanted, need, damage)?;
-        for late in late_by_segment.into_values() {
-            let read = read_late(&self.reader, late.clone(), |slot, late: SlotIndex| {
-                let index = late.following(indexes.remove(&slot));
-                indexes.insert(slot, index);
-            });
-            if let Err(error) = split_damage(read)? {
-                damage.extend(late.into_keys().map(|slot| (slot, error.clone())));
+            let closed = self.lowest_closed(0)?;
+            if let Some(slots) = self.slots.lock().as_mut().filter(|slots| slots.oldest == oldest) {
+                slots.note_closed(closed);
+                slots.is_lowest_known = true;
             }
-        }
-        damage.retain(|&slot, _| {
-            let whole = indexes.remove(&slot).filter(|it| it.holdings().whole_id().is_some());
-            let Some(mut index) = whole else { return true };
-            index.lacks_late_conflicts = true;
-            indexes.insert(slot, index);
-            false
-        });
-        for ((slot, kind), at) in self.late_conflicts(&indexes.keys().copied().collect())? {
-            indexes.entry(slot).and_modify(|index| index.add_proofs([(kind, at)]));
-        }
-        Ok(indexes)
+            Ok(lowest.into_iter().chain(closed).min())
+        })
     }
 
     /// The lowest of these slots that may have a record in the log.
     fn begun_among(&self, ranges: &[Range<u64>]) -> Result<Vec<u64>, LedgerError> {
         self.refresh()?;
-        let ranges = ranges.iter().filter(|range| !range.is_empty());
-        let wanted = ranges.map(|range| range.start..=range.end - 1).collect();
+        let mut wanted = SlotSet::default();
+        wanted.insert_runs(ranges.iter().cloned());
+        if self.with_slots(|slots| slots.last_trimmed).flatten() >= wanted.first() {
+            wanted.remove_run(0..self.oldest_slot()?.unwrap_or(u64::MAX));
+        }
         let begun = self.with_slots(|slots| slots.begun_among(&wanted, MOST_SLOTS_PER_LOOK_UP));
         Ok(begun.unwrap_or_default())
     }
@@ -350,7 +298,7 @@ impl Archive {
 
     /// The logged sets of a slot that cover any of these data indices, in index order.
     pub fn sets_in(&self, slot: u64, indices: Range<u32>) -> Result<Vec<ArchivedSet>, LedgerError> {
-        self.look_up(slot, Need::Sets, |index| index.sets_in(&indices))
+        self.look_up(slot, |version| version.sets_in(&indices))
     }
 
     /// Reads these sets in this order, ahead of their use. Those that are torn, or that their leader did not sign, are left out.
@@ -376,8 +324,8 @@ impl Archive {
     /// The first proof of each kind of conflict in a slot.
     pub fn proofs(&self, slot: u64) -> Result<Vec<Proof>, LedgerError> {
         let mut proofs = Vec::new();
-        let logged = |index: &SlotIndex| Some(index.proofs.clone());
-        for (kind, position) in self.look_up(slot, Need::Everything, logged)? {
+        let logged = |version: &Version| Some(version.proofs.clone());
+        for (kind, position) in self.look_up(slot, logged)? {
             let fragments = read_fragments(&self.reader, position)?;
             if self.signers.admits_fragments(position, &fragments) {
                 proofs.push(Proof { kind, fragments });
@@ -443,42 +391,6 @@ impl Archive {
 
     fn with_slots<T>(&self, with: impl FnOnce(&mut Slots) -> T) -> Option<T> {
         self.slots.lock().as_mut().map(with)
-    }
-
-    /// Answers from the slot's index in memory, or else from the disk.
-    fn look_up<T: Default>(
-        &self,
-        slot: u64,
-        need: Need,
-        answer: impl Fn(&SlotIndex) -> Option<T>,
-    ) -> Result<T, LedgerError> {
-        self.refresh()?;
-        if let Some(index) = unless_overtaken(|| self.signed_version(slot))? {
-            return Ok(answer(&index).unwrap_or_default());
-        }
-        let (oldest, mut was_closed) = (self.oldest(), false);
-        let from_memory = self.with_slots(|slots| {
-            was_closed = slots.closed.contains(slot);
-            match slots.get(slot) {
-                Some(index) if need == Need::Everything && index.lacks_late_conflicts => None,
-                Some(index) => (index.first >= oldest).then(|| answer(index))?,
-                None => (!was_closed).then(T::default),
-            }
-        });
-        if let Some(found) = from_memory.flatten() {
-            return Ok(found);
-        }
-        let index = unless_overtaken(|| {
-            let mut damage = Damage::new();
-            let index = self.read_indexes([slot].into(), need, &mut damage)?.remove(&slot);
-            damage.remove(&slot).map_or(Ok(index), Err)
-        })?;
-        let Some(index) = index else { return Ok(T::default()) };
-        let found = answer(&index).unwrap_or_default();
-        if was_closed {
-            self.with_slots(|slots| slots.cache(slot, index));
-        }
-        Ok(found)
     }
 }
 

@@ -34,7 +34,7 @@ pub(crate) struct Head {
 impl Head {
     pub fn read(log: &LogReader) -> Result<Self, Fault> {
         let segment = log.segments().end - 1;
-        let Checkpoint { marks, sequencer: before } = Checkpoint::read(log, segment)?;
+        let Checkpoint { marks, sequencer: before, .. } = Checkpoint::read(log, segment)?;
         let open = before.open.runs().flatten().collect();
         let (next_seq, final_below, ended) =
             (before.next_seq, before.missed.final_below, Vec::new());

@@ -1,9 +1,9 @@
-//! Reading records in order, and finding where a slot's records start.
+//! Reading records in order, and searching the checkpoints.
 
 use std::ops::{ControlFlow, Range};
 
-use keelway_ledger::{Checkpoint, LedgerError, decode_record};
-use keelway_log::{LogError, LogReader, Position};
+use keelway_ledger::{Checkpoint, LedgerError, decode_record, split_damage};
+use keelway_log::{LogReader, Position};
 use keelway_sequencer::SequencerSnapshot;
 use keelway_types::Record;
 
@@ -51,31 +51,6 @@ pub fn replay_start(reader: &LogReader, segment: u64, snapshot: &SequencerSnapsh
     Position::start_of(snapshot.replay_from_segment.unwrap_or(segment).max(reader.segments().start))
 }
 
-/// The segment to start from for all that is kept of a slot.
-pub struct FirstSegment {
-    pub segment: u64,
-    /// The slot had records before it.
-    pub head_is_trimmed: bool,
-}
-
-/// `None` if the log is empty, or the slot was closed before its oldest segment.
-pub fn first_segment_of(
-    reader: &LogReader,
-    slot: u64,
-) -> Result<Option<FirstSegment>, LedgerError> {
-    let candidates = reader.segments();
-    if candidates.is_empty() {
-        return Ok(None);
-    }
-    let oldest = Checkpoint::read_or_blank(reader, candidates.start)?.sequencer;
-    if oldest.has_begun(slot) {
-        let first = FirstSegment { segment: candidates.start, head_is_trimmed: true };
-        return Ok((!oldest.closed.contains(slot)).then_some(first));
-    }
-    let segment = last_segment_where(reader, candidates, |before| !before.has_begun(slot))?;
-    Ok(Some(FirstSegment { segment, head_is_trimmed: false }))
-}
-
 /// The last of `segments` whose checkpoint can be read and passes a test that, once failed, stays failed.
 /// Else the first. So only a caller that goes on to read a damaged segment fails on it.
 pub fn last_segment_where(
@@ -94,7 +69,7 @@ pub fn last_segment_where(
 }
 
 /// The first of `segments` whose checkpoint can be read, and the state before it.
-pub(crate) fn first_checkpoint(
+fn first_checkpoint(
     reader: &LogReader,
     segments: Range<u64>,
 ) -> Result<Option<(u64, SequencerSnapshot)>, LedgerError> {
@@ -107,17 +82,4 @@ pub(crate) fn first_checkpoint(
         }
     }
     Ok(None)
-}
-
-/// The inner error spoils only the part of the log that was read. After the outer one, the same read may succeed.
-pub(crate) fn split_damage<T>(
-    read: Result<T, LedgerError>,
-) -> Result<Result<T, LedgerError>, LedgerError> {
-    match read {
-        Err(error) if error.is_disk_full() => Err(error),
-        Err(error @ LedgerError::Log(LogError::Trimmed { .. } | LogError::NotInMemory)) => {
-            Err(error)
-        }
-        read => Ok(read),
-    }
 }

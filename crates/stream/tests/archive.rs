@@ -361,7 +361,7 @@ fn a_damaged_checkpoint_costs_no_block_and_no_cursor() {
             assert!(read(Start::Slot(55)) == from_slot);
             assert_eq!(read(Start::Oldest).last().unwrap().seq, events.last().unwrap().seq);
             if segment > kept.start || segment == 0 {
-                let facts = |Checkpoint { marks, sequencer: it }| {
+                let facts = |Checkpoint { marks, sequencer: it, .. }| {
                     (marks, it.next_seq, it.open, it.ended, it.closed, it.gaps_reported_below)
                 };
                 assert_eq!(facts(Checkpoint::read(&open(), segment).unwrap()), facts(stored));

@@ -72,12 +72,8 @@ impl Sequencer {
         (id != Some(named) && parent < child && is_reported != Some(true)).then_some(())?;
         if id.is_none() || is_reported.is_none() {
             if id.is_some() || (self.is_retired(parent) && !self.late.wanted.contains(parent)) {
-                let witnesses = match closed_first.filter(|_| first.is_none()) {
-                    Some(it) => self.read_witnesses(it.position, it.is_whole, turn.store),
-                    None => self.witnesses(SetKey { slot: child, index: 0 }, turn.store),
-                };
-                self.unlinked
-                    .add_child(child, witnesses.into_iter().find(|it| it.view().is_data()));
+                self.log_first_claim(child, turn);
+                self.unlinked.insert(parent);
             }
             return None;
         }

@@ -7,8 +7,6 @@
 //! An expired slot that is still collecting has rows. It takes the sets as if they had been recovered.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::io;
-use std::ops::Deref;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
@@ -19,12 +17,14 @@ use keelway_types::{
     Record, SlotSet, encode_fragments, pick_proof,
 };
 
-use super::links::{Link, Links};
-use super::restore::read_unless_ended;
+use super::links::{Link, Links, cut_older_half};
+use super::old_lists::{FarLinks, Shelf};
 use super::slot::Ending;
-use super::{SET_OVERHEAD_BYTES, Sequencer, SequencerSnapshot, Shelf, Store, Turn};
+use super::{SET_OVERHEAD_BYTES, Sequencer, SequencerSnapshot, Store, Turn};
 
 const MOST_FAR_PARENTS: usize = 4096;
+/// Past this, the older half is left to the log's catalog.
+const MOST_CONFLICTS: usize = 4096;
 
 /// A block that names a parent over [`ANCHOR_SLOTS`] slots below it. Each is given by slot and id.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
@@ -38,28 +38,17 @@ pub struct FarLink {
 impl FarLink {
     /// How many one answer lists.
     pub const MOST: usize = 1024;
-}
 
-/// The far links that a checkpoint lists. One of version 0.4.0 ends before them.
-#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize)]
-pub struct FarLinks {
-    pub(super) links: BTreeSet<FarLink>,
-    #[borsh(skip)]
-    were_missing: bool,
-}
-
-impl BorshDeserialize for FarLinks {
-    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        let links = read_unless_ended(reader)?;
-        Ok(Self { were_missing: links.is_none(), links: links.unwrap_or_default() })
-    }
-}
-
-impl Deref for FarLinks {
-    type Target = BTreeSet<FarLink>;
-
-    fn deref(&self) -> &Self::Target {
-        &self.links
+    /// The far link of the block that this record completes, if any.
+    pub fn of(record: &Record) -> Option<Self> {
+        let Record::Event { event, .. } = record else { return None };
+        let (Event::Block { slot, id, parent_slot, parent_id, .. }
+        | Event::Late { slot, id, parent_slot, parent_id }) = *event
+        else {
+            return None;
+        };
+        (slot.saturating_sub(parent_slot) > ANCHOR_SLOTS)
+            .then_some(Self { parent: (parent_slot, parent_id), child: (slot, id) })
     }
 }
 
@@ -96,9 +85,9 @@ pub struct LateBlocks {
     /// Slots that ended in a gap or expired, and have had neither a block nor a conflict since.
     pub(super) wanted: SlotSet,
     /// For each segment, the slots whose late records start in it.
-    by_segment: BTreeMap<u64, SlotSet>,
-    /// For each late block that has no end yet, the segments with bytes of it.
-    unfinished: BTreeMap<u64, BTreeSet<u64>>,
+    pub(super) by_segment: BTreeMap<u64, SlotSet>,
+    /// Before format 4: for each late block that had no end yet, the segments with bytes of it.
+    pub(super) unfinished: BTreeMap<u64, BTreeSet<u64>>,
     /// The latest slots that a block names as its parent from over [`ANCHOR_SLOTS`] slots above.
     pub far_parents: SlotSet,
     /// The segments below this one have checkpoints that list no endings, and their records are yet to be
@@ -106,43 +95,36 @@ pub struct LateBlocks {
     pub unread_below: u64,
     /// Only the sequencer keeps these up.
     pub(super) links: Links,
-    /// The links to such parents, but for those on shelves.
-    pub far_links: FarLinks,
-    /// Each slot's first conflict of each kind that no `Closed` has followed. A search for a slot's
-    /// records ends at its `Closed`, so later ones are found here. The first that abandons a slot always
-    /// stays, since nothing tells whether peers have heard of it. Empty if the checkpoint ends before this field.
+    /// Before format 4.
+    pub(super) far_links: FarLinks,
+    /// The first conflict of each of the latest slots that one has abandoned. Nothing tells whether peers have heard
+    /// of them. Empty if the checkpoint ends before this field.
     #[borsh(deserialize_with = "super::restore::read_if_present")]
     pub(super) conflicts: BTreeMap<(u64, ConflictKind), Position>,
     /// Each slot's latest [`Record::NewLeader`]. Empty if the checkpoint ends before this field.
     #[borsh(deserialize_with = "super::restore::read_if_present")]
-    new_leaders: BTreeMap<u64, Position>,
-    /// Oldest first. Empty if the checkpoint ends before this field.
+    pub(super) new_leaders: BTreeMap<u64, Position>,
+    /// Before format 4. Empty if the checkpoint ends before this field.
     #[borsh(deserialize_with = "super::restore::read_if_present")]
     pub(super) shelves: Vec<Shelf>,
     /// Only the sequencer keeps these up. Empty if the checkpoint ends before this field.
     #[borsh(deserialize_with = "super::restore::read_if_present")]
     pub(super) pages: super::old_holes::Pages,
+    /// The slots that a first set may be waiting for without being in `links`. Empty before format 4.
+    #[borsh(deserialize_with = "super::restore::read_if_present")]
+    pub(super) unlisted_parents: SlotSet,
 }
 
 impl LateBlocks {
     /// Takes on what a record says. Reading a stretch of the log again changes nothing.
     pub fn note(&mut self, record: &Record, position: Position) {
-        if let Record::Event { event, .. } = *record
-            && let Event::Block { slot, id, parent_slot, parent_id, .. }
-            | Event::Late { slot, id, parent_slot, parent_id } = event
-            && slot.saturating_sub(parent_slot) > ANCHOR_SLOTS
+        // A parent that is named by zeros may not exist, which History can judge only from the link.
+        if let Some(link) = FarLink::of(record).filter(|it| it.parent.1 != keelway_ancestry::NO_ID)
         {
-            // A parent that is named by zeros may not exist, which History can judge only from the link.
-            if parent_id != keelway_ancestry::NO_ID {
-                self.far_parents.insert(parent_slot);
-            }
+            self.far_parents.insert(link.parent.0);
             let oldest = self.far_parents.start_of_newest_runs(MOST_FAR_PARENTS);
             self.far_parents.remove_run(0..oldest);
-            self.far_links
-                .links
-                .insert(FarLink { parent: (parent_slot, parent_id), child: (slot, id) });
         }
-        self.note_conflicts(record, position);
         if let Record::NewLeader { slot } = *record {
             self.wanted.insert(slot);
             self.new_leaders.insert(slot, position);
@@ -159,37 +141,14 @@ impl LateBlocks {
             }
             Record::Event { event: Event::Conflict { slot, kind, .. }, .. } if kind.abandons() => {
                 self.wanted.remove_run(slot..slot + 1);
-            }
-            Record::LateSet { set, logged_at: None } => {
-                self.unfinished.entry(set.claim.key.slot).or_default().insert(position.segment());
+                if !self.has_conflict(slot) {
+                    self.conflicts.insert((slot, kind), position);
+                    cut_older_half(&mut self.conflicts, MOST_CONFLICTS, |at| *at);
+                }
             }
             Record::LateEnd { slot, first_segment } => {
-                self.unfinished.remove(&slot);
                 let segment = first_segment.unwrap_or(position.segment());
                 self.by_segment.entry(segment).or_default().insert(slot);
-            }
-            _ => {}
-        }
-    }
-
-    fn note_conflicts(&mut self, record: &Record, position: Position) {
-        let conflicts = &mut self.conflicts;
-        match *record {
-            Record::Event { event: Event::Conflict { slot, kind, .. }, .. } => {
-                conflicts.entry((slot, kind)).or_insert(position);
-            }
-            Record::Closed { slot } => {
-                let abandoning = ConflictKind::ALL.iter().filter(|kind| kind.abandons());
-                let kept =
-                    abandoning.filter_map(|&kind| conflicts.get(&(slot, kind))).min().copied();
-                for &kind in ConflictKind::ALL {
-                    if conflicts
-                        .get(&(slot, kind))
-                        .is_some_and(|&at| at < position && Some(at) != kept)
-                    {
-                        conflicts.remove(&(slot, kind));
-                    }
-                }
             }
             _ => {}
         }
@@ -200,21 +159,26 @@ impl LateBlocks {
         &self.wanted
     }
 
-    /// The slot and kind of each conflict that no `Closed` has followed or that was the first to abandon its
-    /// slot, and where it is logged.
+    /// The slot and kind of the latest conflicts that have abandoned slots, and where each is logged.
     pub fn conflicts(&self) -> impl Iterator<Item = ((u64, ConflictKind), Position)> {
         self.conflicts.iter().map(|(&conflict, &position)| (conflict, position))
+    }
+
+    /// Whether one of those is the slot's.
+    pub fn has_conflict(&self, slot: u64) -> bool {
+        ConflictKind::ALL
+            .iter()
+            .any(|&it| it.abandons() && self.conflicts.contains_key(&(slot, it)))
+    }
+
+    /// Whether the log may have older ones too.
+    pub fn may_lack_conflicts(&self) -> bool {
+        self.conflicts.len() >= MOST_CONFLICTS / 2
     }
 
     /// The first sets of closed slots that have not met their parent.
     pub fn waiting_firsts(&self) -> impl Iterator<Item = Link> {
         self.links.firsts.values().copied()
-    }
-
-    /// Those of one slot.
-    pub fn conflicts_of(&self, slot: u64) -> impl Iterator<Item = (ConflictKind, Position)> {
-        let kinds = ConflictKind::ALL.iter();
-        kinds.filter_map(move |&kind| Some((kind, *self.conflicts.get(&(slot, kind))?)))
     }
 
     /// Where the slot's latest [`Record::NewLeader`] is. `None` if it has only one version.
@@ -227,25 +191,9 @@ impl LateBlocks {
         self.new_leaders.keys().copied()
     }
 
-    /// For a checkpoint that was read: whether 0.5.0 or later wrote it. Those check every late block.
-    pub fn is_from_release_that_checks(&self) -> bool {
-        !self.far_links.were_missing
-    }
-
     /// The segment in which a slot's latest late block, or the conflict that it showed, starts.
     pub fn segment_of(&self, slot: u64) -> Option<u64> {
-        self.segments_of(slot).next_back()
-    }
-
-    /// The same for each of its versions.
-    pub fn segments_of(&self, slot: u64) -> impl DoubleEndedIterator<Item = u64> {
-        let with_slot = self.by_segment.iter().filter(move |(_, slots)| slots.contains(slot));
-        with_slot.map(|(&segment, _)| segment)
-    }
-
-    /// The segments with sets from tries at a slot's late block that were cut short.
-    pub fn tried_in(&self, slot: u64) -> BTreeSet<u64> {
-        self.unfinished.get(&slot).cloned().unwrap_or_default()
+        self.by_segment.iter().rfind(|(_, slots)| slots.contains(slot)).map(|(&segment, _)| segment)
     }
 
     /// The slots that have late records, segment by segment.
@@ -256,11 +204,10 @@ impl LateBlocks {
     /// Forgets the slots under `slot`, and the records before `segment`.
     pub fn forget_before(&mut self, slot: u64, segment: u64) {
         self.wanted.remove_run(0..slot);
+        self.unlisted_parents.remove_run(0..slot);
         self.by_segment = self.by_segment.split_off(&segment);
-        self.unfinished.retain(|_, segments| segments.last() >= Some(&segment));
         self.conflicts.retain(|_, position| position.segment() >= segment);
         self.new_leaders.retain(|_, at| at.segment() >= segment);
-        self.shelves.retain(|shelf| shelf.segment > segment);
         self.pages.segments.retain(|&it| it >= segment);
         self.links.forget_before(segment);
     }
@@ -343,10 +290,9 @@ impl Sequencer {
         }
         self.late.links.note_unread(records, |slot| !self.slots.contains_key(&slot));
         // A parent may have come before its child was read.
-        for (&child, first) in &self.late.links.firsts {
-            if self.late.segment_of(first.parent).is_some() {
-                self.unlinked.children.insert(child);
-            }
+        let parents = self.late.links.firsts.values().map(|first| first.parent);
+        for parent in parents.filter(|&parent| self.late.segment_of(parent).is_some()) {
+            self.unlinked.insert(parent);
         }
         self.late.unread_below -= 1;
     }

@@ -1,14 +1,16 @@
 //! What `parent_root` needs of closed slots, whose parent or child may still come, late or as ranges.
 //!
 //! Only an id and a place in the log are kept of each set. The set is read when a proof needs it.
+//! Only the latest are kept. For the others, the sequencer names a parent whose children the log is searched for.
 
 use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use keelway_fragment::{Root, SetKey};
+use keelway_fragment::Root;
 use keelway_log::Position;
 use keelway_types::{ConflictKind, Event, LoggedSet, Record, SlotSet};
 
+use super::Sequencer;
 use super::row::Logged;
 use super::slot::Slot;
 
@@ -17,6 +19,8 @@ const MOST_WAITING: usize = 1024;
 /// A block that has a child can get another only by a fork.
 const MOST_WITH_CHILD: usize = 256;
 const MOST_REPORTED_RUNS: usize = 4096;
+const MOST_FIRSTS: usize = 1024;
+const MOST_UNLISTED_RUNS: usize = 256;
 
 /// One side of the link between two blocks: a child's first set, or a parent's last.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -32,6 +36,61 @@ pub struct Link {
     is_matched: bool,
 }
 
+impl Link {
+    /// The link of a record that holds a slot's first set or its remnant.
+    pub fn of_first_set(record: &Record, position: Position) -> Option<Self> {
+        let (claim, position, is_whole) = match record {
+            Record::Set(set) => (&set.claim, position, true),
+            Record::LateSet { set, logged_at } => (&set.claim, logged_at.unwrap_or(position), true),
+            Record::Remnant { claim, .. } => (claim, position, false),
+            _ => return None,
+        };
+        let parent =
+            claim.parent_slot().filter(|&it| claim.key.index == 0 && it < claim.key.slot)?;
+        Some(Self { parent, id: claim.chained_root, position, is_whole, is_matched: false })
+    }
+}
+
+impl Sequencer {
+    /// The blocks whose logged children have to be held against them, since the last call.
+    pub fn take_unlinked(&mut self) -> SlotSet {
+        std::mem::take(&mut self.unlinked)
+    }
+
+    /// It runs for the records that a start reads too, since a stop may have cut their checks short.
+    pub(super) fn note_closed_links(&mut self, record: &Record, position: Position) {
+        let closing =
+            if let Record::Closed { slot } = record { self.slots.get(slot) } else { None };
+        self.late.links.note(record, position, closing);
+        let cut = cut_older_half(&mut self.late.links.firsts, MOST_FIRSTS, |it| it.position);
+        if !cut.is_empty() {
+            let unlisted = &mut self.late.unlisted_parents;
+            unlisted.insert_runs(cut.iter().map(|first| first.parent..first.parent + 1));
+            unlisted.fill_narrowest_holes(MOST_UNLISTED_RUNS);
+        }
+        if let Record::Event { event: Event::Block { slot, .. } | Event::Late { slot, .. }, .. } =
+            *record
+            && self.late.unlisted_parents.contains(slot)
+        {
+            self.unlinked.insert(slot);
+        }
+    }
+}
+
+/// If there are over `most`, takes out all but the half of that which was logged last.
+pub(super) fn cut_older_half<K: Ord, V>(
+    list: &mut BTreeMap<K, V>,
+    most: usize,
+    position_of: impl Fn(&V) -> Position,
+) -> Vec<V> {
+    if list.len() <= most {
+        return Vec::new();
+    }
+    let mut positions = Vec::from_iter(list.values().map(&position_of));
+    let kept_from = *positions.select_nth_unstable(list.len() - most / 2).1;
+    list.extract_if(.., |_, it| position_of(it) < kept_from).map(|(_, it)| it).collect()
+}
+
 /// The links of closed slots that may yet be checked. It is part of each checkpoint.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(super) struct Links {
@@ -42,7 +101,7 @@ pub(super) struct Links {
     /// Slots that have had their `parent_root`.
     pub reported: SlotSet,
     /// The first set of the late block that is being logged.
-    arriving: Option<(u64, Link)>,
+    pub arriving: Option<(u64, Link)>,
 }
 
 impl Links {
@@ -65,15 +124,14 @@ impl Links {
             }
             (Record::LateSet { set: LoggedSet { claim, .. }, logged_at }, _) => {
                 let (slot, position) = (claim.key.slot, logged_at.unwrap_or(position));
-                let link =
-                    |parent, id| Link { parent, id, position, is_whole: true, is_matched: false };
                 if claim.key.index == 0 {
-                    self.arriving =
-                        claim.parent_slot().map(|it| (slot, link(it, claim.chained_root)));
+                    self.arriving = Link::of_first_set(record, position).map(|first| (slot, first));
                 }
                 if claim.ends_block {
                     let first = self.arriving.take_if(|it| it.0 == slot).map(|it| it.1);
-                    self.keep(slot, first, Some(link(slot, claim.root)));
+                    let (parent, id) = (slot, claim.root);
+                    let last = Link { parent, id, position, is_whole: true, is_matched: false };
+                    self.keep(slot, first, Some(last));
                 }
             }
             (Record::Event { event: Event::Conflict { slot, kind, .. }, .. }, _) => {
@@ -92,24 +150,15 @@ impl Links {
     /// until its parent's block has been read.
     pub fn note_unread(&mut self, records: &[(Record, Position)], is_closed: impl Fn(u64) -> bool) {
         let mut blocks = SlotSet::default();
-        for &(record, position) in records {
-            let (claim, is_whole) = match record {
-                Record::Set(set) => (set.claim, true),
-                Record::Remnant { claim, .. } => (claim, false),
-                Record::Event { event: Event::Block { slot, .. }, .. } => {
-                    blocks.insert(slot);
-                    continue;
-                }
-                _ => continue,
-            };
-            let SetKey { slot, index } = claim.key;
-            if let Some(parent) = claim.parent_slot().filter(|&it| index == 0 && it < slot)
+        for (record, position) in records {
+            if let Record::Event { event: Event::Block { slot, .. }, .. } = *record {
+                blocks.insert(slot);
+            }
+            if let Some((slot, first)) = record.slot().zip(Link::of_first_set(record, *position))
                 && is_closed(slot)
-                && self.firsts.get(&slot).is_none_or(|first| !first.is_whole)
+                && self.firsts.get(&slot).is_none_or(|known| !known.is_whole)
             {
-                let id = claim.chained_root;
-                self.firsts
-                    .insert(slot, Link { parent, id, position, is_whole, is_matched: false });
+                self.firsts.insert(slot, first);
             }
         }
         self.firsts.retain(|_, first| !blocks.contains(first.parent));

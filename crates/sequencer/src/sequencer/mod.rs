@@ -19,16 +19,15 @@ mod links;
 mod missed;
 mod needs;
 mod old_holes;
+mod old_lists;
 mod remnants;
 mod restore;
 mod retire;
 mod room;
 mod roots;
 mod row;
-mod shelves;
 mod slot;
 mod torn;
-mod unlinked;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -48,11 +47,10 @@ pub use self::late::{FarLink, LateBlocks, LatePart};
 pub use self::links::Link;
 pub use self::missed::Missed;
 pub use self::needs::{IncompleteSet, Lacking, SlotNeeds, SlotStatus};
-pub use self::restore::SequencerSnapshot;
+pub use self::old_lists::Named;
+pub use self::restore::{SequencerSnapshot, read_if_present};
 use self::row::Logged;
-pub use self::shelves::{List, Shelf};
 use self::slot::{Ending, Partial, Slot};
-pub use self::unlinked::Unlinked;
 
 /// Replays can have a set dropped again and again. Past this many in a slot, only a set's first drop is an event.
 const MOST_DROP_EVENTS_PER_SLOT: usize = 2 * MAX_SETS_PER_SLOT;
@@ -125,7 +123,8 @@ pub struct Sequencer {
     unswept: usize,
     /// The slots that [`Self::log_rival`] has reported in this run, by whether that abandons them.
     rivals_reported: [SlotSet; 2],
-    unlinked: Unlinked,
+    /// See [`Self::take_unlinked`].
+    unlinked: SlotSet,
     /// Slots with more to deliver than one turn allowed.
     backlog: FairQueue<()>,
     /// `None` if the backlog has no limit.

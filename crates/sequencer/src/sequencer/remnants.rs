@@ -71,6 +71,14 @@ impl Sequencer {
         self.append(Record::Remnant { claim, failed: false }, blob, turn);
     }
 
+    /// Makes sure that the log shows which parent the slot's first set names.
+    pub(super) fn log_first_claim(&mut self, slot: u64, turn: &mut Turn<'_>) {
+        let first = self.slots.get(&slot).and_then(|it| it.collecting.get(&0));
+        if first.is_some_and(|set| set.remnant.is_none_or(|it| it.parent_offset.is_none())) {
+            self.log_one_claim(slot, turn);
+        }
+    }
+
     /// A worn slot expires, but keeps its evidence for the block that comes whole.
     pub(super) fn expire_if_worn(&mut self, slot: u64, turn: &mut Turn<'_>) {
         let Some(state) = self.slots.get(&slot) else { return };

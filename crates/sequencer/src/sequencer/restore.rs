@@ -40,11 +40,9 @@ pub struct SequencerSnapshot {
     pub late: Option<LateBlocks>,
 }
 
-/// Gives the default for a field that the stored snapshot lacks. A snapshot is the last field of a
-/// checkpoint, so the bytes just end there.
-pub(super) fn read_if_present<T: BorshDeserialize + Default>(
-    reader: &mut impl Read,
-) -> io::Result<T> {
+/// Gives the default for a field that the stored checkpoint lacks. Fields are added only at its end, so the
+/// bytes just end there.
+pub fn read_if_present<T: BorshDeserialize + Default>(reader: &mut impl Read) -> io::Result<T> {
     Ok(read_unless_ended(reader)?.unwrap_or_default())
 }
 
@@ -103,7 +101,7 @@ impl Sequencer {
     pub fn new(chain_version: u16, limits: MemoryLimits, snapshot: SequencerSnapshot) -> Self {
         let SequencerSnapshot { closed, mut missed, gaps_reported_below, next_seq, .. } = snapshot;
         let empty = Self { chain_version, limits, ..Self::default() };
-        let late = snapshot.late.unwrap_or_default();
+        let late = snapshot.late.unwrap_or_default().without_old_lists();
         let ancestry = missed.take_ancestry(&closed);
         Self { closed, missed, ancestry, late, gaps_reported_below, next_seq, ..empty }
     }
@@ -154,16 +152,13 @@ impl Sequencer {
             }
         }
         self.late.note(record, position);
-        self.note_parent(record);
         if let Record::Parked { slot } = *record {
             self.parked.insert(slot);
         }
         if let Record::NewLeader { slot } = *record {
             self.forget_sets(slot);
         }
-        let closing =
-            if let Record::Closed { slot } = record { self.slots.get(slot) } else { None };
-        self.late.links.note(record, position, closing);
+        self.note_closed_links(record, position);
         if let Record::Closed { slot } = *record {
             let rows = self.slots.remove(&slot).unwrap_or_default().rows;
             for (index, row) in rows.from(0).filter(|(_, row)| row.logged != Logged::Whole) {

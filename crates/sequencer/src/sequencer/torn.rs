@@ -123,7 +123,7 @@ impl Sequencer {
     pub fn is_block_torn(&self, slot: u64) -> bool {
         self.torn.contains(slot)
             && !self.parked.contains(&slot)
-            && !self.late.conflicts_of(slot).any(|(kind, _)| kind.abandons())
+            && !self.late.has_conflict(slot)
             && match self.slots.get(&slot) {
                 Some(state) => state.ending == super::Ending::Complete,
                 None => self.closed.contains(slot),

@@ -1,15 +1,13 @@
-//! The archive's memory: every slot that is not closed, and a cache of closed ones.
+//! The part of the table that is in memory: every slot that is not closed, and a cache of closed ones.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::ops::ControlFlow;
 
+use keelway_ledger::{Catalog, Checkpoint, Key};
 use keelway_log::Position;
-use keelway_sequencer::{LateBlocks, SequencerSnapshot};
+use keelway_sequencer::LateBlocks;
 use keelway_types::{Record, SlotSet};
-use rangemap::RangeInclusiveSet;
 
-use super::late::LateRecords;
-use super::slot_index::{SlotIndex, SlotIndexes};
+use super::row::{Row, Rows};
 
 /// Lists the sets of a default window in which a third of the slots have 16,384 and the rest are full.
 const MOST_UNCLOSED_BYTES: usize = 15 << 20;
@@ -21,73 +19,87 @@ pub struct Slots {
     /// Where to read on from.
     pub next: Position,
     pub closed: SlotSet,
-    /// The oldest segment as of [`Self::note_oldest`], and the slots that were closed before it.
+    pub catalog: Catalog,
+    /// The oldest segment as of [`Self::note_oldest`].
     pub oldest: u64,
-    trimmed: SlotSet,
+    /// The highest slot that was closed before it.
+    pub last_trimmed: Option<u64>,
+    /// The lowest slot that is known to have been closed since that segment began.
+    pub lowest_closed: Option<u64>,
+    /// Whether the log was searched for it.
+    pub is_lowest_known: bool,
     pub late: LateBlocks,
-    /// The last segment whose checkpoint was read for its shelves.
-    pub shelves_known_in: u64,
-    arriving: LateRecords<SlotIndex>,
-    unclosed: SlotIndexes,
-    cached: BTreeMap<u64, SlotIndex>,
+    unclosed: Rows,
+    cached: BTreeMap<u64, Row>,
     /// The keys of `cached`, oldest first.
     cache_order: VecDeque<u64>,
     cached_bytes: usize,
+    /// No closed slot has had a record from here on.
+    unchanged_from: Position,
 }
 
 impl Slots {
-    pub fn new(next: Position, snapshot: SequencerSnapshot) -> Self {
+    /// Starts from the checkpoint of `segment`, and reads from `next`, which may lie before it.
+    pub fn new(next: Position, segment: u64, checkpoint: Checkpoint) -> Self {
         Self {
             next,
-            closed: snapshot.closed,
+            catalog: Catalog::at(segment, &checkpoint),
+            closed: checkpoint.sequencer.closed,
             oldest: 0,
-            trimmed: SlotSet::default(),
-            late: snapshot.late.unwrap_or_default(),
-            shelves_known_in: 0,
-            arriving: LateRecords::default(),
-            unclosed: SlotIndexes::new(MOST_UNCLOSED_BYTES),
+            last_trimmed: None,
+            lowest_closed: None,
+            is_lowest_known: false,
+            late: checkpoint.sequencer.late.unwrap_or_default(),
+            unclosed: Rows::new(MOST_UNCLOSED_BYTES),
             cached: BTreeMap::new(),
             cache_order: VecDeque::new(),
             cached_bytes: 0,
+            unchanged_from: Position::start_of(segment),
         }
     }
 
-    pub fn get(&self, slot: u64) -> Option<&SlotIndex> {
+    pub fn get(&self, slot: u64) -> Option<&Row> {
         self.unclosed.by_slot().get(&slot).or_else(|| self.cached.get(&slot))
     }
 
     /// Whether the slot is not closed, and has no record before `oldest`.
     pub fn is_unclosed_since(&self, slot: u64, oldest: Position) -> bool {
-        self.unclosed.by_slot().get(&slot).is_some_and(|index| index.first >= oldest)
+        self.unclosed.by_slot().get(&slot).is_some_and(|row| row.is_kept(oldest))
     }
 
     pub fn bytes(&self) -> usize {
         self.unclosed.bytes() + self.cached_bytes
     }
 
-    /// The segment whose checkpoint may name shelves that would shorten the lists here.
-    pub fn segment_with_shelves(&self) -> Option<u64> {
-        let last_read = Position::from(u64::from(self.next).saturating_sub(1)).segment();
-        (self.late.is_crowded() && last_read > self.shelves_known_in).then_some(last_read)
+    /// The log holds nothing of a lower slot, once [`Self::is_lowest_known`].
+    pub fn lowest(&self) -> Option<u64> {
+        self.lowest_unclosed(0).into_iter().chain(self.lowest_closed).min()
+    }
+
+    pub fn lowest_unclosed(&self, first: u64) -> Option<u64> {
+        self.unclosed.by_slot().range(first..).next().map(|(&slot, _)| slot)
+    }
+
+    pub fn note_closed(&mut self, slot: Option<u64>) {
+        self.lowest_closed = self.lowest_closed.into_iter().chain(slot).min();
     }
 
     /// Forgets what a trim has made useless, given the slots that were closed before `segment`.
     pub fn note_oldest(&mut self, segment: u64, trimmed: SlotSet) {
         self.late.forget_before(u64::MAX, segment);
+        self.catalog.forget_before(segment);
         self.closed.fill_holes_below(trimmed.last().unwrap_or(0));
-        (self.oldest, self.trimmed) = (segment, trimmed);
+        (self.oldest, self.last_trimmed) = (segment, trimmed.last());
+        (self.lowest_closed, self.is_lowest_known) = (None, false);
     }
 
-    /// The lowest `most` of the `wanted` slots that have begun. Trimmed ones count only if late.
-    pub fn begun_among(&self, wanted: &RangeInclusiveSet<u64>, most: usize) -> Vec<u64> {
-        let runs = || wanted.iter().map(|run| *run.start()..run.end().saturating_add(1));
-        let kept = runs().flat_map(|run| self.trimmed.holes(run));
-        let closed = kept.flat_map(|run| self.closed.within(run)).flatten();
-        let late = (self.late.slots())
-            .flat_map(|late| late.runs().flatten().filter(|slot| wanted.contains(slot)).take(most));
-        let unclosed = self.unclosed.by_slot().keys().copied().filter(|slot| wanted.contains(slot));
-        let mut begun: Vec<u64> =
-            closed.take(most).chain(unclosed.take(most)).chain(late).collect();
+    /// The lowest `most` of the `wanted` slots that may have begun.
+    pub fn begun_among(&self, wanted: &SlotSet, most: usize) -> Vec<u64> {
+        let closed = wanted.within(0..u64::MAX).flat_map(|run| self.closed.within(run)).flatten();
+        let unclosed = self.unclosed.by_slot().range(wanted.first().unwrap_or(u64::MAX)..);
+        let unclosed = unclosed.map(|(&slot, _)| slot).take_while(|&it| Some(it) <= wanted.last());
+        let unclosed = unclosed.filter(|&slot| wanted.contains(slot));
+        let mut begun: Vec<u64> = closed.take(most).chain(unclosed.take(most)).collect();
         begun.sort_unstable();
         begun.dedup();
         begun.truncate(most);
@@ -95,59 +107,60 @@ impl Slots {
     }
 
     pub fn note(&mut self, position: Position, record: &Record) {
+        self.catalog.note(record, position);
         self.late.note(record, position);
-        if let ControlFlow::Break(late) = self.arriving.note(position, record) {
-            if let Some((slot, late)) = late {
-                let earlier = self.take_cached(slot);
-                // Without the slot's earlier records, only a whole block is worth keeping.
-                if earlier.is_some() || late.is_complete() {
-                    let mut index = late.following(earlier);
-                    index.lacks_late_conflicts = true;
-                    self.cache(slot, index);
+        let Some(slot) = record.slot() else { return };
+        match record {
+            _ if Key::Closing.of(record).is_some() => {
+                self.closed.insert(slot);
+                self.note_closed(Some(slot).filter(|_| position.segment() >= self.oldest));
+                if let Some(row) = self.unclosed.remove(slot) {
+                    self.cache(slot, row);
                 }
             }
-            return;
-        }
-        let Some(slot) = record.slot() else { return };
-        if self.closed.contains(slot) {
-            if matches!(record, Record::NewLeader { .. }) {
-                self.take_cached(slot);
+            _ if self.unclosed.by_slot().contains_key(&slot) => {
+                return self.unclosed.note(slot, position, record);
             }
-            let cached = self.cached.get_mut(&slot).into_iter();
-            return cached.for_each(|index| index.add_proofs(self.late.conflicts_of(slot)));
+            _ if self.closed.contains(slot) => {}
+            // The late block of a gap's slot may be cut short, and its slot then never closes.
+            Record::LateSet { set, .. } if set.claim.key.index == 0 => {
+                self.cache(slot, Row::default())
+            }
+            Record::LateSet { .. } => {}
+            _ => return self.unclosed.note(slot, position, record),
         }
-        self.unclosed.note(slot, position, record);
-        if matches!(record, Record::Closed { .. })
-            && let Some(index) = self.unclosed.remove(slot)
-        {
-            self.closed.insert(slot);
-            self.cache(slot, index);
+        self.unchanged_from = self.unchanged_from.max(position.after());
+        if let Some(row) = self.cached.get_mut(&slot) {
+            self.cached_bytes -= row.bytes();
+            row.note(position, record);
+            self.cached_bytes += row.bytes();
+            self.limit_cache();
         }
     }
 
-    /// Keeps the index of a closed slot, at the cost of the oldest.
-    pub fn cache(&mut self, slot: u64, mut index: SlotIndex) {
-        // A search of the disk can be overtaken by the slot's late block.
-        if !index.is_late && self.late.segment_of(slot).is_some() {
-            return;
+    /// Keeps a closed slot's row that was read from the disk up to `read_to`, unless a refresh has overtaken it.
+    pub fn cache_if_current(&mut self, slot: u64, row: Row, read_to: Position) {
+        if self.closed.contains(slot) && (self.unchanged_from..=self.next).contains(&read_to) {
+            self.cache(slot, row);
         }
-        index.add_proofs(self.late.conflicts_of(slot));
-        self.take_cached(slot);
-        self.cached_bytes += index.bytes();
-        self.cached.insert(slot, index);
+    }
+
+    fn cache(&mut self, slot: u64, row: Row) {
+        self.cached_bytes += row.bytes();
+        if let Some(replaced) = self.cached.insert(slot, row) {
+            self.cached_bytes -= replaced.bytes();
+            self.cache_order.retain(|cached| *cached != slot);
+        }
         self.cache_order.push_back(slot);
+        self.limit_cache();
+    }
+
+    fn limit_cache(&mut self) {
         while (self.cached.len() > MOST_CACHED_SLOTS || self.cached_bytes > MOST_CACHED_BYTES)
             && let Some(oldest) = self.cache_order.pop_front()
         {
-            self.cached_bytes -= self.cached.remove(&oldest).map_or(0, |index| index.bytes());
+            self.cached_bytes -= self.cached.remove(&oldest).map_or(0, |row| row.bytes());
         }
-    }
-
-    fn take_cached(&mut self, slot: u64) -> Option<SlotIndex> {
-        let index = self.cached.remove(&slot)?;
-        self.cached_bytes -= index.bytes();
-        self.cache_order.retain(|cached| *cached != slot);
-        Some(index)
     }
 }
 

@@ -3,16 +3,14 @@
 use std::ops::{ControlFlow, Range};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use keelway_fragment::PublicKey;
-use keelway_ledger::{Checkpoint, LedgerError};
+use keelway_ledger::{Catalog, Checkpoint, Key, LedgerError, Logged, Order};
 use keelway_log::{LogReader, Position};
-use keelway_types::{AbandonReason, ConflictKind, DropReason, Event, LoggedSet, Record};
+use keelway_types::{AbandonReason, ConflictKind, DropReason, Event, LoggedSet, Record, SlotSet};
 
-use super::late::{SlotRecords, read_late};
 use super::read_fragments;
-use super::shelves::ConflictSearch;
-use super::slot_index::{Ending, SlotIndex};
-use crate::walk::{first_segment_of, walk};
+use super::row::Row;
+use super::version::{Ending, Version};
+use crate::walk::walk;
 
 /// Longer lists of ranges and drops are only counted.
 const MOST_LISTED: usize = 16;
@@ -96,161 +94,123 @@ impl SlotSummary {
 
     /// Sums up what the log holds of a slot. `None` if it holds nothing.
     pub fn from_log(reader: &LogReader, slot: u64) -> Result<Option<Self>, LedgerError> {
-        let Some(newest) = reader.segments().next_back() else { return Ok(None) };
-        let mut late = Checkpoint::read(reader, newest)?.sequencer.late.unwrap_or_default();
-        walk(reader, &mut Position::start_of(newest), |position, record| {
-            late.note(record, position);
-            Ok(ControlFlow::Continue(()))
-        })?;
-        late.forget_before(0, reader.segments().start);
-        let (segments, mut found) = (late.segment_of(slot).map(|segment| (slot, segment)), None);
-        read_late(reader, segments.into_iter().collect(), |_, draft| found = Some(draft))?;
-        if found.is_none() {
-            found = Draft::of_first_records(reader, slot)?;
-        }
-        let Some(mut draft) = found else { return Ok(None) };
-        for (_, mut position) in ConflictSearch::new(&late, &[slot].into()).finish(reader)? {
-            walk(reader, &mut position, |position, record| {
-                draft.note(position, record);
-                Ok(ControlFlow::Break(()))
-            })?;
-        }
-        draft.read_proofs(reader, usize::MAX);
-        Ok(Some(draft.finish(None)))
-    }
-}
-
-impl Draft {
-    fn of_first_records(reader: &LogReader, slot: u64) -> Result<Option<Self>, LedgerError> {
-        let Some(first) = first_segment_of(reader, slot)? else { return Ok(None) };
-        let mut draft = first.head_is_trimmed.then(|| Draft::new(slot, first.segment, true));
-        walk(reader, &mut Position::start_of(first.segment), |position, record| {
-            let mut is_last = false;
-            if record.slot() == Some(slot) && !matches!(record, Record::LateSet { .. }) {
-                is_last = draft
-                    .get_or_insert_with(|| Draft::new(slot, first.segment, false))
-                    .note(position, record);
-            } else if let Some(draft) = &mut draft {
-                draft.note_trouble(record);
+        let (catalog, wanted) = (Catalog::read(reader)?, SlotSet::from_iter([slot]));
+        let mut search = catalog.search(reader, Key::Slot, &wanted, Order::Log);
+        let (mut row, mut next) = (Row::without_sets(), Position::default());
+        while let Some(found) = search.next_segment()? {
+            for Logged { position, record } in found.records? {
+                if position < next {
+                    continue;
+                }
+                let was_blank = row.latest().is_none();
+                row.note(position, &record);
+                next = position.after();
+                if was_blank && row.latest().is_some() {
+                    read_while_open(reader, slot, &mut row, &mut next)?;
+                }
             }
-            Ok(if is_last { ControlFlow::Break(()) } else { ControlFlow::Continue(()) })
-        })?;
-        Ok(draft)
-    }
-}
-
-/// The summary of a late block takes the place of its slot's earlier one.
-impl SlotRecords for Draft {
-    fn for_late(slot: u64, first: Position, is_partial: bool) -> Self {
-        Self::new(slot, first.segment(), is_partial)
-    }
-
-    fn note_late(&mut self, position: Position, record: &Record) {
-        self.note(position, record);
-        if let Record::Event { event: Event::Conflict { .. }, unix_us, .. } = *record {
-            self.summary.ending = Some((Ending::Abandoned(AbandonReason::Conflict), unix_us));
         }
-    }
-}
-
-/// A summary while its slot's records are being read.
-pub struct Draft {
-    summary: SlotSummary,
-    index: SlotIndex,
-    /// How many of the summary's conflicts have had their proofs read.
-    proofs_read: usize,
-    pub first_segment: u64,
-}
-
-impl Draft {
-    pub fn new(slot: u64, first_segment: u64, is_partial: bool) -> Self {
-        let summary = SlotSummary { slot, is_partial, ..SlotSummary::default() };
-        let index = SlotIndex::without_sets(Position::start_of(first_segment));
-        Self { summary, index, proofs_read: 0, first_segment }
+        Ok(row.versions.pop().map(|latest| latest.sum_up(slot, reader, usize::MAX)))
     }
 
-    /// Takes in one of the slot's records, and returns whether it is the last.
-    pub fn note(&mut self, position: Position, record: &Record) -> bool {
-        if let Record::NewLeader { slot } = *record {
-            let ended_at = self.summary.ending.map_or(0, |(_, unix_us)| unix_us);
-            *self = Self::new(slot, self.first_segment, false);
-            self.summary.ending = Some((Ending::Abandoned(AbandonReason::Diverged), ended_at));
-        }
-        let summary = &mut self.summary;
+    /// Counts one of the slot's records, or one that is about no slot.
+    pub(super) fn note(&mut self, record: &Record) {
+        let is_open = self.ending.is_none();
         match *record {
             Record::Set(set) | Record::LateSet { set, .. } => {
                 let LoggedSet { claim, bytes, repaired, received_unix_us: at } = set;
-                let (first, last) = summary.received_unix_us.unwrap_or((at, at));
-                summary.received_unix_us = Some((first.min(at), last.max(at)));
-                summary.parent_slot = summary.parent_slot.or(claim.parent_slot());
-                summary.has_end_marker |= claim.ends_block;
-                summary.sets += 1;
-                summary.bytes += u64::from(bytes);
-                summary.repaired_sets += u32::from(repaired > 0);
-                summary.repaired_fragments += u32::from(repaired);
+                let (first, last) = self.received_unix_us.unwrap_or((at, at));
+                self.received_unix_us = Some((first.min(at), last.max(at)));
+                self.parent_slot = self.parent_slot.or(claim.parent_slot());
+                self.has_end_marker |= claim.ends_block;
+                self.sets += 1;
+                self.bytes += u64::from(bytes);
+                self.repaired_sets += u32::from(repaired > 0);
+                self.repaired_fragments += u32::from(repaired);
             }
-            Record::Event { event: Event::Range { end, .. }, .. } => summary.delivered_end = end,
+            Record::Event { event: Event::Range { end, .. }, .. } => self.delivered_end = end,
             Record::Event { event: Event::Drop { set, reason, held, k, .. }, .. } => {
-                summary.drop_count = summary.drop_count.saturating_add(1);
-                if summary.drops.len() < MOST_LISTED {
-                    summary.drops.push(DropSummary { set, reason, held, k });
+                self.drop_count = self.drop_count.saturating_add(1);
+                if self.drops.len() < MOST_LISTED {
+                    self.drops.push(DropSummary { set, reason, held, k });
                 }
             }
             Record::Event { event: Event::Conflict { set, kind, .. }, unix_us, .. }
-                if summary.conflicts.iter().all(|conflict| conflict.kind != kind) =>
+                if self.conflicts.iter().all(|conflict| conflict.kind != kind) =>
             {
-                summary.conflicts.push(ConflictSummary { kind, set, unix_us, proof: Vec::new() });
+                self.conflicts.push(ConflictSummary { kind, set, unix_us, proof: Vec::new() });
+            }
+            Record::Event { event: Event::Restart, .. } if is_open => self.restarts += 1,
+            Record::Event { event: Event::Overload { socket_drops, turned_away }, .. }
+                if is_open =>
+            {
+                let lost = socket_drops.saturating_add(turned_away);
+                self.overload_packets = self.overload_packets.saturating_add(lost);
             }
             Record::Event { event, unix_us, .. } => {
-                summary.ending =
-                    Ending::of(&event).map(|ending| (ending, unix_us)).or(summary.ending);
+                self.ending = Ending::of(&event).map(|ending| (ending, unix_us)).or(self.ending);
             }
             _ => {}
         }
-        self.index.note(position, record);
-        matches!(record, Record::Closed { .. })
-    }
-
-    /// Takes in a record that is about no slot.
-    pub fn note_trouble(&mut self, record: &Record) {
-        let summary = &mut self.summary;
-        match *record {
-            _ if summary.ending.is_some() => {}
-            Record::Event { event: Event::Restart, .. } => summary.restarts += 1,
-            Record::Event { event: Event::Overload { socket_drops, turned_away }, .. } => {
-                summary.overload_packets = summary
-                    .overload_packets
-                    .saturating_add(socket_drops)
-                    .saturating_add(turned_away);
-            }
-            _ => {}
-        }
-    }
-
-    /// Reads the proofs of new conflicts, leaving out any that is unreadable or would pass `most_bytes` in all.
-    pub fn read_proofs(&mut self, reader: &LogReader, most_bytes: usize) {
-        let conflicts = &mut self.summary.conflicts;
-        for (number, &(_, position)) in self.index.proofs.iter().enumerate().skip(self.proofs_read)
-        {
-            let proof = read_fragments(reader, position).unwrap_or_default();
-            let held = conflicts.iter().flat_map(|conflict| &conflict.proof);
-            if held.chain(&proof).map(Vec::len).sum::<usize>() <= most_bytes {
-                conflicts[number].proof = proof;
-            }
-        }
-        self.proofs_read = conflicts.len();
     }
 
     /// The size of the proofs that it holds.
-    pub fn proof_bytes(&self) -> usize {
-        self.summary.conflicts.iter().flat_map(|conflict| &conflict.proof).map(Vec::len).sum()
+    pub(super) fn proof_bytes(&self) -> usize {
+        self.conflicts.iter().flat_map(|conflict| &conflict.proof).map(Vec::len).sum()
+    }
+}
+
+/// Reads on from a slot's first record to its ending, since the catalog does not find restarts and overloads.
+fn read_while_open(
+    reader: &LogReader,
+    slot: u64,
+    row: &mut Row,
+    next: &mut Position,
+) -> Result<(), LedgerError> {
+    let oldest = Checkpoint::read_or_blank(reader, reader.segments().start)?.sequencer;
+    if let Some(first) = row.versions.first_mut().filter(|_| oldest.has_begun(slot)) {
+        first.summary.is_partial |= !first.is_late && !row.has_versions;
+        return Ok(());
+    }
+    walk(reader, next, |position, record| {
+        if record.slot().is_none_or(|of| of == slot) {
+            row.note(position, record);
+        }
+        let has_ended = row.latest().and_then(Version::ending).is_some();
+        let is_last = has_ended || *record == Record::Closed { slot };
+        Ok(if is_last { ControlFlow::Break(()) } else { ControlFlow::Continue(()) })
+    })
+}
+
+impl Version {
+    /// Reads the proofs that its summary lacks, leaving out any that is unreadable or would pass `most_bytes` in all.
+    pub fn read_proofs(&mut self, reader: &LogReader, most_bytes: usize) {
+        for (number, &(_, position)) in self.proofs.iter().enumerate() {
+            if self.summary.conflicts[number].proof.is_empty() {
+                let proof = read_fragments(reader, position).unwrap_or_default();
+                if self.summary.proof_bytes() + proof.iter().map(Vec::len).sum::<usize>()
+                    <= most_bytes
+                {
+                    self.summary.conflicts[number].proof = proof;
+                }
+            }
+        }
     }
 
-    pub fn finish(self, leader: Option<PublicKey>) -> SlotSummary {
-        let mut summary = self.summary;
-        summary.leader = leader.map(|leader| leader.0);
+    /// Its whole summary, but for the leader.
+    pub fn sum_up(mut self, slot: u64, reader: &LogReader, most_proof_bytes: usize) -> SlotSummary {
+        self.read_proofs(reader, most_proof_bytes);
+        let ranges = self.ranges();
+        let mut summary = SlotSummary { slot, ..self.summary };
+        // Like a late block, the conflict that one showed takes the place of the slot's earlier story.
+        if self.is_refuted {
+            let conflicts = summary.conflicts;
+            let found_at = conflicts.iter().find(|it| it.kind.abandons()).map(|it| it.unix_us);
+            let ending = found_at.map(|at| (Ending::Abandoned(AbandonReason::Conflict), at));
+            return SlotSummary { slot, ending, conflicts, ..SlotSummary::default() };
+        }
         summary.logged_end = summary.delivered_end;
-        for range in self.index.ranges() {
+        for range in ranges {
             if range.start > summary.logged_end {
                 summary.missing_count += 1;
                 summary.missing.push(summary.logged_end..range.start);

@@ -17,8 +17,8 @@ use keelway_log::{Log, LogError, LogReader, Options, Position, RealDisk};
 use keelway_pool::Task;
 use keelway_types::{Event, Record, SlotSet};
 
-use super::late::LateRecords;
-use super::summary::{ConflictSummary, Draft, SlotSummary};
+use super::row::Row;
+use super::summary::{ConflictSummary, SlotSummary};
 use super::unless_overtaken;
 use crate::walk::{replay_start, walk};
 
@@ -260,8 +260,9 @@ struct Follower {
     leader_of: LeaderOf,
     /// Where to read on from. `None` before the first read, and once a trim has overtaken it.
     next: Option<Position>,
-    drafts: BTreeMap<u64, Draft>,
-    late: LateRecords<Draft>,
+    unclosed: BTreeMap<u64, Row>,
+    /// The slots whose late records are being read. Their earlier ones are summed up already.
+    late: BTreeMap<u64, Row>,
     /// Slots that were closed before the next record.
     closed: SlotSet,
     /// What was closed before this is in the store.
@@ -287,8 +288,8 @@ impl Follower {
             store,
             leader_of,
             next: None,
-            drafts: BTreeMap::new(),
-            late: LateRecords::default(),
+            unclosed: BTreeMap::new(),
+            late: BTreeMap::new(),
             closed: SlotSet::default(),
             summed_up_to,
             unsaved: None,
@@ -350,66 +351,73 @@ impl Follower {
         let before = Checkpoint::read(&self.log, start.segment())?.sequencer;
         let begun = before.open.runs().chain(before.ended.runs()).flatten();
         let headless = begun.filter(|&slot| !snapshot.closed.contains(slot));
-        self.drafts =
-            headless.map(|slot| (slot, Draft::new(slot, start.segment(), true))).collect();
-        (self.closed, self.late) = (snapshot.closed, LateRecords::default());
+        self.unclosed = headless.map(|slot| (slot, Row::headless(start))).collect();
+        (self.closed, self.late) = (snapshot.closed, BTreeMap::new());
         Ok(start)
     }
 
     fn note(&mut self, position: Position, record: &Record) {
         let is_new = position >= self.summed_up_to;
         self.summed_up_to = self.summed_up_to.max(position.after());
-        if let ControlFlow::Break(late) = self.late.note(position, record) {
-            if let Some((slot, draft)) = late.filter(|_| is_new) {
-                self.add_summary(Key::Slot, slot, draft);
-            }
-            return;
-        }
         match (record.slot(), record) {
-            (Some(slot), _) if self.closed.contains(slot) => {
-                if is_new && matches!(record, Record::Event { event: Event::Conflict { .. }, .. }) {
-                    let mut draft = Draft::new(slot, position.segment(), true);
-                    draft.note(position, record);
-                    self.add_summary(Key::LaterConflict, slot, draft);
-                }
-            }
             (Some(slot), _) => {
-                let has_room_for_proof =
-                    matches!(record, Record::Event { event: Event::Conflict { .. }, .. })
-                        && self.drafts.values().map(Draft::proof_bytes).sum::<usize>()
-                            < MOST_EARLY_PROOF_BYTES;
-                let draft = self
-                    .drafts
-                    .entry(slot)
-                    .or_insert_with(|| Draft::new(slot, position.segment(), false));
-                let is_last = draft.note(position, record);
-                if has_room_for_proof {
-                    draft.read_proofs(&self.log, MOST_PROOF_BYTES);
-                }
-                if is_last {
-                    // A `parent_root` can follow, and must not start a draft that never ends.
-                    self.closed.insert(slot);
-                    let oldest = self.closed.start_of_newest_runs(MOST_CLOSED_RUNS);
-                    self.closed.fill_holes_below(oldest);
-                }
-                if is_last && let Some(draft) = self.drafts.remove(&slot).filter(|_| is_new) {
-                    self.add_summary(Key::Slot, slot, draft);
+                if let Some((key, row)) =
+                    self.note_in_slot(slot, position, record).filter(|_| is_new)
+                {
+                    self.add_summary(&key, slot, row);
                 }
             }
             (None, &Record::Event { event: Event::Gap { start, end }, .. }) if is_new => {
                 // No look-up by slot finds a gap in the main log, so it can't wait.
                 self.add(&Key::Gap(start..end), Bytes::new(), Duration::ZERO, position.segment());
             }
-            (None, _) => self.drafts.values_mut().for_each(|draft| draft.note_trouble(record)),
+            (None, _) => self.unclosed.values_mut().for_each(|row| row.note(position, record)),
         }
     }
 
-    fn add_summary(&mut self, key: fn(u64) -> Key, slot: u64, mut draft: Draft) {
-        draft.read_proofs(&self.log, MOST_PROOF_BYTES);
-        let first_segment = draft.first_segment;
-        let summary = borsh::to_vec(&draft.finish((self.leader_of)(slot)));
-        let summary = summary.expect("writing to memory").into();
-        self.add(&key(slot), summary, SAVE_EVERY, first_segment);
+    /// Returns the row that the record finishes, if it does.
+    fn note_in_slot(&mut self, slot: u64, at: Position, record: &Record) -> Option<(Key, Row)> {
+        let is_conflict = matches!(record, Record::Event { event: Event::Conflict { .. }, .. });
+        if matches!(record, Record::LateSet { .. } | Record::LateEnd { .. }) {
+            // One late block is logged at a time, so any other was cut short.
+            self.late.retain(|&of, _| of == slot || matches!(record, Record::LateEnd { .. }));
+            self.late.entry(slot).or_insert_with(Row::without_sets).note(at, record);
+            return None;
+        }
+        let ended = self.late.extract_if(slot..=slot, |_, row| row.latest().is_some()).next();
+        if ended.is_some() || self.closed.contains(slot) {
+            let (key, mut row) = match ended {
+                Some((_, row)) => (Key::Slot(slot), row),
+                None => is_conflict.then(|| (Key::LaterConflict(slot), Row::headless(at)))?,
+            };
+            row.note(at, record);
+            return Some((key, row));
+        }
+        let held =
+            self.unclosed.values().filter_map(Row::latest).map(|it| it.summary.proof_bytes());
+        let has_room_for_proof = is_conflict && held.sum::<usize>() < MOST_EARLY_PROOF_BYTES;
+        let row = self.unclosed.entry(slot).or_insert_with(Row::without_sets);
+        let known_kinds = row.latest().map_or(0, |latest| latest.proofs.len());
+        row.note(at, record);
+        if let Some(latest) = row.versions.last_mut().filter(|it| it.proofs.len() > known_kinds)
+            && has_room_for_proof
+        {
+            latest.read_proofs(&self.log, MOST_PROOF_BYTES);
+        }
+        matches!(record, Record::Closed { .. }).then_some(())?;
+        // A `parent_root` can follow, and must not start a row that never ends.
+        self.closed.insert(slot);
+        self.closed.fill_holes_below(self.closed.start_of_newest_runs(MOST_CLOSED_RUNS));
+        Some((Key::Slot(slot), self.unclosed.remove(&slot)?))
+    }
+
+    fn add_summary(&mut self, key: &Key, slot: u64, mut row: Row) {
+        let Some(latest) = row.versions.pop() else { return };
+        let (first_segment, leader) =
+            (latest.first.segment(), (self.leader_of)(slot).map(|it| it.0));
+        let summary = SlotSummary { leader, ..latest.sum_up(slot, &self.log, MOST_PROOF_BYTES) };
+        let summary = borsh::to_vec(&summary).expect("writing to memory").into();
+        self.add(key, summary, SAVE_EVERY, first_segment);
     }
 
     fn add(&mut self, key: &Key, blob: Bytes, save_within: Duration, first_segment: u64) {

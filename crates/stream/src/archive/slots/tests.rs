@@ -4,7 +4,7 @@ use keelway_fragment::SetKey;
 use keelway_log::{Log, Options, SimDisk};
 use keelway_types::{Claim, LoggedSet, MAX_SETS_PER_SLOT, Record};
 
-use crate::archive::slot_index::SlotIndexes;
+use crate::archive::row::Rows;
 use crate::archive::*;
 
 fn set(slot: u64, index: u32) -> Record {
@@ -104,7 +104,7 @@ fn a_look_up_reads_little_of_a_long_log() {
 #[test]
 fn a_hostile_window_stays_within_the_limit_and_costs_honest_slots_nothing() {
     for hostile_one_in in [3, 1] {
-        let mut slots = Slots::new(Position::default(), Default::default());
+        let mut slots = Slots::new(Position::default(), 0, Default::default());
         let is_hostile = |slot: u64| slot.is_multiple_of(hostile_one_in) && slot != 100;
         for slot in 0..167 {
             let sets = if is_hostile(slot) { MAX_SETS_PER_SLOT as u32 } else { 1300 };
@@ -114,7 +114,7 @@ fn a_hostile_window_stays_within_the_limit_and_costs_honest_slots_nothing() {
             }
         }
         for slot in 0..167 {
-            let index = slots.get(slot).unwrap();
+            let index = slots.get(slot).unwrap().latest().unwrap();
             let is_listed = index.sets_in(&(0..1)).is_some();
             assert!(is_listed || (is_hostile(slot) && hostile_one_in == 1), "slot {slot}");
             assert_eq!(
@@ -131,7 +131,7 @@ fn sets_whose_list_was_let_go_are_found_on_the_disk() {
     bare.add_segment([]);
     let archive = Archive::new(bare.log.reader());
     archive.refresh().unwrap();
-    archive.with_slots(|slots| slots.unclosed = SlotIndexes::new(0));
+    archive.with_slots(|slots| slots.unclosed = Rows::new(0));
     let positions =
         [70, 63, 64].map(|index| bare.log.append(&set(5, index).encode(), Default::default()));
     bare.log.commit().unwrap();

@@ -1,7 +1,5 @@
-//! What the archive knows of one slot, and a group of such indexes under one byte limit.
+//! What the log has of a slot under one leader's key.
 
-use std::cmp::Reverse;
-use std::collections::BTreeMap;
 use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -10,11 +8,9 @@ use keelway_fragment::{Root, Shape};
 use keelway_log::Position;
 use keelway_types::{AbandonReason, Claim, ConflictKind, Event, LoggedSet, Record};
 
-use super::late::SlotRecords;
+use super::summary::SlotSummary;
 use crate::lookahead::IMAGE_OVERHEAD_BYTES;
 
-/// A full block of 32:32 sets has 1,300. A list longer than this is the first to be let go.
-const USUAL_MOST_SETS: usize = 2048;
 /// Lists grow by doubling up to this step, so that little of the limit goes to spare capacity.
 const LARGEST_GROWTH_SETS: usize = 256;
 
@@ -121,105 +117,111 @@ struct SetRow {
     root_prefix: [u8; 3],
 }
 
-/// One slot's records.
+/// One version of a slot. Nearly every slot has only one.
 #[derive(Clone)]
-pub struct SlotIndex {
+pub struct Version {
     /// Its first record.
     pub first: Position,
     /// Its last set, or else its first record.
     pub last_set: Position,
+    /// Its set with the lowest index, which shows who signed it.
+    pub lowest_set: Option<ArchivedSet>,
     /// In index order. `None` once let go: the log's own indexes still have them.
     sets: Option<Vec<SetRow>>,
     /// One bit for each logged data index. Emptied when the block is complete.
     covered: FixedBitSet,
-    /// All but `ranges` and `proof_kinds`.
-    facts: Holdings,
+    /// One past the lowest end marker, and the root of its set.
+    end: Option<(u32, Root)>,
+    parent_id: Option<Root>,
+    /// Its ending and its counts, without holes or proofs.
+    pub summary: SlotSummary,
+    /// Where each of the summary's conflicts is logged.
     pub proofs: Vec<(ConflictKind, Position)>,
-    /// Its records were read only as far as its block.
-    pub lacks_late_conflicts: bool,
-    /// It takes in the slot's late block, or the conflict that this showed.
+    /// It is a block that a peer gave whole.
     pub is_late: bool,
     has_late_sets: bool,
-    /// Another key's version of the slot follows it.
-    pub is_replaced: bool,
+    /// Such a block has shown a conflict instead.
+    pub is_refuted: bool,
+    /// If the schedule has picked it from several: whether a later version follows it.
+    pub is_replaced: Option<bool>,
 }
 
-impl SlotIndex {
-    pub fn new(first: Position) -> Self {
+impl Version {
+    pub fn new(first: Position, lists_sets: bool) -> Self {
         Self {
             first,
             last_set: first,
-            sets: Some(Vec::new()),
+            lowest_set: None,
+            sets: lists_sets.then(Vec::new),
             covered: FixedBitSet::new(),
-            facts: Holdings::default(),
+            end: None,
+            parent_id: None,
+            summary: SlotSummary::default(),
             proofs: Vec::new(),
-            lacks_late_conflicts: false,
             is_late: false,
             has_late_sets: false,
-            is_replaced: false,
+            is_refuted: false,
+            is_replaced: None,
         }
     }
 
-    /// An index that takes 8 KiB at most, and can't say where sets are.
-    pub fn without_sets(first: Position) -> Self {
-        Self { sets: None, ..Self::new(first) }
+    /// As a late block, whose first set a trim may have taken.
+    pub fn late(mut self, has_first_set: bool) -> Self {
+        self.summary.is_partial = !has_first_set;
+        Self { is_late: true, ..self }
     }
 
-    /// Takes in one of the slot's records.
+    /// A late block takes the place of its slot's earlier sets, but keeps their conflicts.
+    pub fn replacing(mut self, earlier: Option<Self>) -> Self {
+        if let Some(earlier) = earlier {
+            (self.proofs, self.summary.conflicts) = (earlier.proofs, earlier.summary.conflicts);
+        }
+        self
+    }
+
+    /// As the version that a [`Record::NewLeader`] begins.
+    pub fn diverging_from(mut self, earlier: Option<&Self>) -> Self {
+        let ended_at = earlier.and_then(|it| it.summary.ending).map_or(0, |(_, unix_us)| unix_us);
+        self.summary.ending = Some((Ending::Abandoned(AbandonReason::Diverged), ended_at));
+        self
+    }
+
+    /// Takes in one of its records.
     pub fn note(&mut self, position: Position, record: &Record) {
-        if matches!(record, Record::NewLeader { .. }) {
-            *self = Self { sets: self.sets.as_ref().map(|_| Vec::new()), ..Self::new(position) };
-            self.facts.ending = Some(Ending::Abandoned(AbandonReason::Diverged));
-        }
+        self.summary.note(record);
         self.has_late_sets |= matches!(record, Record::LateSet { logged_at: None, .. });
         match record {
-            Record::Set(LoggedSet { claim, bytes, .. })
-            | Record::LateSet { set: LoggedSet { claim, bytes, .. }, .. } => {
-                self.facts.bytes += u64::from(*bytes);
+            Record::Set(LoggedSet { claim, .. })
+            | Record::LateSet { set: LoggedSet { claim, .. }, .. } => {
                 if !self.is_complete() {
                     self.note_claim(claim);
                 }
                 self.list_set(position, claim);
             }
+            Record::LateEnd { first_segment: None, .. } => self.is_refuted = true,
             Record::Event { event: Event::Conflict { kind, .. }, .. } => {
-                self.add_proofs([(*kind, position)]);
+                self.add_proof(*kind, position);
             }
-            Record::Event { event, .. } => {
-                self.facts.ending = Ending::of(event).or(self.facts.ending);
-                if self.whole_block().is_some() {
-                    self.covered = FixedBitSet::new();
-                }
+            Record::Event { .. } if self.whole_block().is_some() => {
+                self.covered = FixedBitSet::new();
             }
             _ => {}
         }
     }
 
     /// Keeps the first of each kind.
-    pub fn add_proofs(&mut self, proofs: impl IntoIterator<Item = (ConflictKind, Position)>) {
-        for (kind, position) in proofs {
-            if self.proofs.iter().all(|(proven, _)| *proven != kind) {
-                self.proofs.push((kind, position));
-            }
+    pub fn add_proof(&mut self, kind: ConflictKind, position: Position) {
+        if self.proofs.iter().all(|(proven, _)| *proven != kind) {
+            self.proofs.push((kind, position));
         }
-    }
-
-    /// Joins the index of a slot's late records to that of its earlier ones, which a block replaces.
-    pub fn following(self, earlier: Option<Self>) -> Self {
-        let Some(earlier) = earlier else { return self };
-        let proofs = [&earlier.proofs[..], &self.proofs].concat();
-        let (lacks_late_conflicts, is_late) = (earlier.lacks_late_conflicts, self.is_late);
-        let main = if self.is_complete() { self } else { earlier };
-        Self { proofs, lacks_late_conflicts, is_late, ..main }
     }
 
     fn note_claim(&mut self, claim: &Claim) {
-        let facts = &mut self.facts;
-        facts.parent_slot = facts.parent_slot.or(claim.parent_slot());
         if claim.key.index == 0 {
-            facts.parent_id.get_or_insert(claim.chained_root);
+            self.parent_id.get_or_insert(claim.chained_root);
         }
-        if claim.ends_block && facts.end.is_none_or(|end| claim.end() < end) {
-            (facts.end, facts.last_root) = (Some(claim.end()), Some(claim.root));
+        if claim.ends_block && self.end.is_none_or(|(end, _)| claim.end() < end) {
+            self.end = Some((claim.end(), claim.root));
         }
         let indices = claim.key.index as usize..claim.end() as usize;
         self.covered.grow(indices.end.next_power_of_two());
@@ -228,6 +230,17 @@ impl SlotIndex {
 
     fn list_set(&mut self, position: Position, claim: &Claim) {
         self.last_set = self.last_set.max(position);
+        let mut row = SetRow {
+            offset: position.offset(),
+            segment: 0,
+            start: claim.key.index as u16,
+            k: claim.least_k,
+            root_prefix: std::array::from_fn(|byte| claim.root[byte]),
+        };
+        if self.lowest_set.is_none_or(|lowest| row.start < lowest.row.start) {
+            self.lowest_set = Some(ArchivedSet { position, is_late: false, row });
+        }
+        self.lowest_set.iter_mut().for_each(|lowest| lowest.is_late = self.has_late_sets);
         // A late block can reuse sets that were logged long before it.
         if position < self.first {
             let sooner = self.first.segment() - position.segment();
@@ -239,30 +252,34 @@ impl SlotIndex {
         }
         let segment = u16::try_from(position.segment() - self.first.segment());
         let (Some(sets), Ok(segment)) = (&mut self.sets, segment) else { return self.sets = None };
-        let row = SetRow {
-            offset: position.offset(),
-            segment,
-            start: claim.key.index as u16,
-            k: claim.least_k,
-            root_prefix: std::array::from_fn(|byte| claim.root[byte]),
-        };
+        row.segment = segment;
         if sets.len() == sets.capacity() {
             sets.reserve_exact(sets.len().clamp(2, LARGEST_GROWTH_SETS));
         }
         sets.insert(sets.partition_point(|other| other.start <= row.start), row);
     }
 
+    /// How many sets it lists. `None` if the list was let go.
+    pub fn listed_sets(&self) -> Option<usize> {
+        self.sets.as_ref().map(Vec::len)
+    }
+
+    /// Returns the bytes that this frees.
+    pub fn let_go_of_list(&mut self) -> Option<usize> {
+        Some(self.sets.take()?.capacity() * size_of::<SetRow>())
+    }
+
     pub fn ending(&self) -> Option<Ending> {
-        self.facts.ending
+        self.summary.ending.map(|(ending, _)| ending)
     }
 
     pub fn is_complete(&self) -> bool {
-        matches!(self.facts.ending, Some(Ending::Complete { .. }))
+        matches!(self.ending(), Some(Ending::Complete { .. }))
     }
 
     /// The indices of a delivered block, unless a trim has cut into it.
     fn whole_block(&self) -> Option<Range<u32>> {
-        let end = self.facts.end.filter(|_| self.is_complete())?;
+        let (end, _) = self.end.filter(|_| self.is_complete())?;
         let was_whole = self.covered.is_empty();
         (was_whole || self.covered.contains_all_in_range(..end as usize)).then_some(0..end)
     }
@@ -286,8 +303,16 @@ impl SlotIndex {
     }
 
     pub fn holdings(&self) -> Holdings {
-        let proof_kinds = self.proofs.iter().map(|(kind, _)| *kind).collect();
-        Holdings { ranges: self.ranges(), proof_kinds, ..self.facts.clone() }
+        Holdings {
+            ranges: self.ranges(),
+            end: self.end.map(|(end, _)| end),
+            last_root: self.end.map(|(_, root)| root),
+            parent_slot: self.summary.parent_slot,
+            parent_id: self.parent_id,
+            bytes: self.summary.bytes,
+            ending: self.ending(),
+            proof_kinds: self.proofs.iter().map(|(kind, _)| *kind).collect(),
+        }
     }
 
     /// The sets that cover any of these indices, in index order. `None` if the list was let go.
@@ -305,66 +330,5 @@ impl SlotIndex {
     pub fn bytes(&self) -> usize {
         let sets = self.sets.as_ref().map_or(0, Vec::capacity) * size_of::<SetRow>();
         size_of::<Self>() + sets + size_of_val(self.covered.as_slice())
-    }
-}
-
-impl SlotRecords for SlotIndex {
-    fn for_late(_: u64, first: Position, is_partial: bool) -> Self {
-        Self { is_late: !is_partial, ..Self::new(first) }
-    }
-
-    fn note_late(&mut self, position: Position, record: &Record) {
-        match *record {
-            Record::LateSet { logged_at: Some(earlier), .. } => self.note(earlier, record),
-            _ => self.note(position, record),
-        }
-    }
-}
-
-/// Indexes that let go of their lists of sets to stay within a byte limit: oversized lists first,
-/// so that no leader pushes out another's, and then the oldest.
-pub struct SlotIndexes {
-    by_slot: BTreeMap<u64, SlotIndex>,
-    bytes: usize,
-    most_bytes: usize,
-}
-
-impl SlotIndexes {
-    pub fn new(most_bytes: usize) -> Self {
-        Self { by_slot: BTreeMap::new(), bytes: 0, most_bytes }
-    }
-
-    pub fn by_slot(&self) -> &BTreeMap<u64, SlotIndex> {
-        &self.by_slot
-    }
-
-    pub fn bytes(&self) -> usize {
-        self.bytes
-    }
-
-    /// Takes in one of a slot's records.
-    pub fn note(&mut self, slot: u64, position: Position, record: &Record) {
-        let before = self.by_slot.get(&slot).map_or(0, SlotIndex::bytes);
-        let index = self.by_slot.entry(slot).or_insert_with(|| SlotIndex::new(position));
-        index.note(position, record);
-        self.bytes = self.bytes + index.bytes() - before;
-        while self.bytes > self.most_bytes && self.let_go_of_a_list().is_some() {}
-    }
-
-    fn let_go_of_a_list(&mut self) -> Option<()> {
-        let order = |index: &&mut SlotIndex| {
-            index.sets.as_ref().map(|sets| (sets.len().max(USUAL_MOST_SETS), Reverse(index.first)))
-        };
-        let sets = self.by_slot.values_mut().max_by_key(order)?.sets.take()?;
-        self.bytes -= sets.capacity() * size_of::<SetRow>();
-        Some(())
-    }
-
-    pub fn remove(&mut self, slot: u64) -> Option<SlotIndex> {
-        self.by_slot.remove(&slot).inspect(|index| self.bytes -= index.bytes())
-    }
-
-    pub fn into_by_slot(self) -> BTreeMap<u64, SlotIndex> {
-        self.by_slot
     }
 }

@@ -1,0 +1,135 @@
+//! A slot's row in the table, which is the one place where readers fold a slot's records.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+
+use keelway_log::Position;
+use keelway_types::Record;
+
+use super::version::Version;
+
+/// A full block of 32:32 sets has 1,300. A list longer than this is the first to be let go.
+const USUAL_MOST_SETS: usize = 2048;
+
+/// All that the log has of one slot.
+#[derive(Clone, Default)]
+pub struct Row {
+    /// Oldest first. Each [`Record::NewLeader`] begins another.
+    pub versions: Vec<Version>,
+    /// It has had such a record, whether or not the version before it is trimmed.
+    pub has_versions: bool,
+    /// The latest try at a late block. It counts only once its end is logged.
+    arriving: Option<Box<Version>>,
+    lists_no_sets: bool,
+}
+
+impl Row {
+    /// A row that takes about 8 KiB at most, and can't say where sets are.
+    pub fn without_sets() -> Self {
+        Self { lists_no_sets: true, ..Self::default() }
+    }
+
+    /// The same, for a slot whose records before `first` are trimmed.
+    pub fn headless(first: Position) -> Self {
+        let mut version = Version::new(first, false);
+        version.summary.is_partial = true;
+        Self { versions: vec![version], ..Self::without_sets() }
+    }
+
+    pub fn latest(&self) -> Option<&Version> {
+        self.versions.last()
+    }
+
+    /// Takes in the slot's next record, or one that is about no slot.
+    pub fn note(&mut self, position: Position, record: &Record) {
+        let lists_sets = !self.lists_no_sets;
+        let new = || Version::new(position, lists_sets);
+        match *record {
+            Record::LateSet { set, logged_at } => {
+                let is_first = set.claim.key.index == 0;
+                self.arriving.take_if(|_| is_first);
+                let late = self.arriving.get_or_insert_with(|| new().late(is_first).into());
+                return late.note(logged_at.unwrap_or(position), record);
+            }
+            Record::LateEnd { first_segment: Some(_), .. } => {
+                let late = self.arriving.take().map_or_else(|| new().late(false), |late| *late);
+                let earlier = self.versions.pop();
+                self.add(late.replacing(earlier));
+            }
+            Record::NewLeader { .. } => {
+                self.has_versions = true;
+                self.add(new().diverging_from(self.latest()));
+            }
+            Record::Closed { .. } => {}
+            _ if self.versions.is_empty() && record.slot().is_some() => self.add(new()),
+            _ => {}
+        }
+        if let Some(latest) = self.versions.last_mut() {
+            latest.note(position, record);
+        }
+    }
+
+    fn add(&mut self, version: Version) {
+        self.versions.reserve_exact(1);
+        self.versions.push(version);
+    }
+
+    /// Whether a trim up to `oldest` has taken none of the records that it was made from.
+    pub fn is_kept(&self, oldest: Position) -> bool {
+        self.versions.iter().all(|version| version.first >= oldest)
+    }
+
+    /// The memory that it takes.
+    pub fn bytes(&self) -> usize {
+        let versions = self.versions.iter().chain(self.arriving.as_deref());
+        size_of::<Self>() + versions.map(Version::bytes).sum::<usize>()
+    }
+}
+
+/// Rows that let go of their lists of sets to stay within a byte limit: oversized lists first,
+/// so that no leader pushes out another's, and then the oldest.
+pub struct Rows {
+    by_slot: BTreeMap<u64, Row>,
+    bytes: usize,
+    most_bytes: usize,
+}
+
+impl Rows {
+    pub fn new(most_bytes: usize) -> Self {
+        Self { by_slot: BTreeMap::new(), bytes: 0, most_bytes }
+    }
+
+    pub fn by_slot(&self) -> &BTreeMap<u64, Row> {
+        &self.by_slot
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    /// Takes in one of a slot's records.
+    pub fn note(&mut self, slot: u64, position: Position, record: &Record) {
+        let before = self.by_slot.get(&slot).map_or(0, Row::bytes);
+        let row = self.by_slot.entry(slot).or_default();
+        row.note(position, record);
+        self.bytes = self.bytes + row.bytes() - before;
+        while self.bytes > self.most_bytes && self.let_go_of_a_list().is_some() {}
+    }
+
+    fn let_go_of_a_list(&mut self) -> Option<()> {
+        let order = |version: &&mut Version| {
+            Some((version.listed_sets()?.max(USUAL_MOST_SETS), Reverse(version.first)))
+        };
+        let versions = self.by_slot.values_mut().flat_map(|row| &mut row.versions);
+        self.bytes -= versions.max_by_key(order)?.let_go_of_list()?;
+        Some(())
+    }
+
+    pub fn remove(&mut self, slot: u64) -> Option<Row> {
+        self.by_slot.remove(&slot).inspect(|row| self.bytes -= row.bytes())
+    }
+
+    pub fn into_by_slot(self) -> BTreeMap<u64, Row> {
+        self.by_slot
+    }
+}

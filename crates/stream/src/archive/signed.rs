@@ -1,0 +1,95 @@
+//! Slots that two keys have signed, each while the schedule named it. The log keeps every version, and
+//! the schedule of the moment picks one, so a wrong schedule costs nothing once it is corrected.
+
+use keelway_ledger::LedgerError;
+use keelway_log::Position;
+use keelway_types::SlotSet;
+
+use super::row::Row;
+use super::version::Version;
+use super::{Archive, Holdings, read_fragments, read_set};
+
+/// What the log has of a slot, under the present schedule.
+pub(crate) struct Signed {
+    /// `None` unless the slot's leader signed its sets.
+    pub held: Option<Holdings>,
+    /// Another key's version was logged after those.
+    pub is_replaced: bool,
+    /// The log has several.
+    pub has_versions: bool,
+    /// Some record of the slot has failed a check.
+    pub has_refusals: bool,
+}
+
+impl Archive {
+    /// The slots that have several versions, by the last refresh.
+    pub fn slots_with_versions(&self) -> SlotSet {
+        self.with_slots(|slots| slots.late.with_new_leaders().collect()).unwrap_or_default()
+    }
+
+    /// Reads enough of a slot to notice if another key than its leader signed it. Repair then looks for its block.
+    pub fn check_signer(&self, slot: u64) -> Result<(), LedgerError> {
+        self.signed(slot).and(self.proofs(slot)).map(drop)
+    }
+
+    /// Checks a slot against the schedule.
+    pub(crate) fn signed(&self, slot: u64) -> Result<Signed, LedgerError> {
+        let lowest_set = |version: &Version| {
+            let is_replaced = version.is_replaced == Some(true);
+            Some(version.lowest_set.map(|set| (set, version.holdings(), is_replaced)))
+        };
+        let (mut held, mut is_replaced) = (None, false);
+        let found = self.look_up(slot, lowest_set)?;
+        if let Some((set, holdings, replaced)) = found
+            && self.read_sets(vec![set]).next().transpose()?.is_some()
+        {
+            (held, is_replaced) = (Some(holdings), replaced);
+        }
+        let has_refusals = self.signers.has_refused(slot, self.oldest()..);
+        Ok(Signed { held, is_replaced, has_versions: self.has_versions(slot), has_refusals })
+    }
+
+    fn has_versions(&self, slot: u64) -> bool {
+        self.with_slots(|slots| slots.late.new_leader_at(slot)).flatten().is_some()
+    }
+
+    fn is_signed(&self, version: &Version) -> Result<bool, LedgerError> {
+        version.lowest_set.map_or(Ok(false), |set| {
+            Ok(read_set(&self.reader, &self.signers, set)?.is_some_and(|it| it.1))
+        })
+    }
+
+    /// The leader's newest whole version, or else its newest, with the proofs of all that are against it.
+    /// It is empty if the leader signed none.
+    pub(super) fn choose(
+        &self,
+        slot: u64,
+        row: &Row,
+        read_to: Position,
+    ) -> Result<Version, LedgerError> {
+        let mut chosen = Version::new(self.oldest(), true);
+        chosen.is_replaced = Some(false);
+        // One of them is known to be a stranger's, so none is served unchecked.
+        if !self.signers.knows_leader(slot) {
+            return Ok(chosen);
+        }
+        for (newer, version) in row.versions.iter().rev().enumerate() {
+            let is_better =
+                chosen.lowest_set.is_none() || (version.is_complete() && !chosen.is_complete());
+            if is_better && self.is_signed(version)? {
+                chosen = version.clone();
+                (chosen.is_replaced, chosen.proofs) = (Some(newer > 0), Vec::new());
+            }
+        }
+        for &(kind, at) in row.versions.iter().flat_map(|version| &version.proofs) {
+            let proof = read_fragments(&self.reader, at)?;
+            if !proof.is_empty() && self.signers.admits_fragments(at, &proof) {
+                chosen.add_proof(kind, at);
+            }
+        }
+        if chosen.lowest_set.is_none() && !chosen.proofs.iter().any(|(kind, _)| kind.abandons()) {
+            self.signers.note_lacking(slot, read_to);
+        }
+        Ok(chosen)
+    }
+}

@@ -5,6 +5,7 @@ use std::{env, error::Error, fs, path::PathBuf};
 use prost::Message;
 
 const PROTO: &str = "keelway/v1/keelway.proto";
+const ENTRIES_PROTO: &str = "shredstream/entries.proto";
 
 fn main() -> Result<(), Box<dyn Error>> {
     println!("cargo::rerun-if-changed={PROTO}");
@@ -14,6 +15,8 @@ fn main() -> Result<(), Box<dyn Error>> {
 
     let mut builder =
         tonic_prost_build::configure().build_transport(false).bytes(".").btree_map(".");
+    println!("cargo::rerun-if-changed={ENTRIES_PROTO}");
+    builder.clone().compile_fds(protox::compile([ENTRIES_PROTO], ["."])?)?;
     for message in [
         "NodeStatus",
         "Window",

@@ -20,8 +20,10 @@ import time
 from collections.abc import Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
+from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
+from urllib.parse import urlsplit
 
 import grpc
 
@@ -223,18 +225,45 @@ def take_ranges(db: sqlite3.Connection, slot: int) -> bytes:
     return b"".join(data for (data,) in rows)
 
 
-def connect(data_dir: Path) -> grpc.Channel:
+@dataclass
+class Remote:
+    """A node's `api-listen`."""
+
+    url: str
+    token_file: Path | None
+    ca_file: Path | None
+
+
+def connect_remote(node: Remote) -> grpc.Channel:
+    url = urlsplit(node.url)
+    if url.scheme == "https":
+        credentials = grpc.ssl_channel_credentials(
+            node.ca_file.read_bytes() if node.ca_file else None
+        )
+    else:
+        # These work only over loopback, so the token never leaves the machine in the clear.
+        credentials = grpc.local_channel_credentials()
+    if node.token_file:
+        token = node.token_file.read_text("utf-8-sig").strip()
+        bearer = grpc.access_token_call_credentials(token)
+        credentials = grpc.composite_channel_credentials(credentials, bearer)
+    return grpc.secure_channel(url.netloc, credentials)
+
+
+def connect(address: Path | Remote) -> grpc.Channel:
+    if isinstance(address, Remote):
+        return connect_remote(address)
     # By default grpcio sends the socket's path as the authority, which is not a valid host name.
     options = [("grpc.default_authority", "localhost")]
-    return grpc.insecure_channel(f"unix:{data_dir}/api.sock", options=options)
+    return grpc.insecure_channel(f"unix:{address}/api.sock", options=options)
 
 
-def follow(db: sqlite3.Connection, data_dir: Path) -> None:
+def follow(db: sqlite3.Connection, address: Path | Remote) -> None:
     """Reads from the saved cursor until the connection ends."""
     request = messages.SubscribeRequest(
         gap_if_too_old=True, fills_gaps=True, heartbeats=True, **saved_cursor(db)
     )
-    with ThreadPoolExecutor(1) as thread, connect(data_dir) as channel:
+    with ThreadPoolExecutor(1) as thread, connect(address) as channel:
         node = services.KeelwayStub(channel)
         stop = threading.Event()
         fetching = thread.submit(fetch_until, stop, db, node)
@@ -251,17 +280,23 @@ def follow(db: sqlite3.Connection, data_dir: Path) -> None:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("data_dir", type=Path, help="the node's data folder")
+    parser.add_argument("data_dir", type=Path, nargs="?", help="the node's data folder")
     parser.add_argument(
         "database", type=Path, help="the SQLite file to keep blocks and the cursor in"
     )
+    parser.add_argument("--api", metavar="URL", help="in place of a folder: https://HOST:PORT")
+    parser.add_argument("--token-file", type=Path, help="with --api: the file with your token")
+    parser.add_argument("--ca-file", type=Path, help="with --api: the certificates to trust")
     args = parser.parse_args()
+    if bool(args.data_dir) == (urlsplit(args.api or "").scheme in ("http", "https")):
+        parser.error("give either a data folder or --api https://HOST:PORT")
+    address = args.data_dir or Remote(args.api, args.token_file, args.ca_file)
     db = sqlite3.connect(args.database, check_same_thread=False)
     db.executescript(SCHEMA)
     reported = None
     while True:
         try:
-            follow(db, args.data_dir)
+            follow(db, address)
         except grpc.RpcError as error:
             refusal = refusal_of(error)
             if refusal is not None and refusal not in TEMPORARY_REFUSALS:

@@ -33,6 +33,8 @@ const SMALL_REQUEST_BYTES: usize = 4 << 10;
 /// A request that never ends would hold its bytes for ever.
 pub(crate) const REQUEST_TIME: Duration = Duration::from_secs(10);
 
+pub(crate) type Answer = BoxFuture<'static, Result<Response<Body>, Refusal>>;
+
 pub(crate) struct Admission {
     routes: Routes,
     method_bytes: Arc<Quota>,
@@ -62,7 +64,7 @@ impl Admission {
         caller: Caller,
         open: OpenCall,
         request: Request<RequestBody>,
-    ) -> Result<BoxFuture<'static, Result<Response<Body>, Refusal>>, Refusal> {
+    ) -> Result<Answer, Refusal> {
         let (call, admission) = (self.calls.take(&caller.client, 1)?, self.clone());
         Ok(Box::pin(async move { admission.call(caller, call, open, request).await }))
     }

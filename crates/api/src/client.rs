@@ -7,14 +7,17 @@
 //! [`Quota`]: crate::quota::Quota
 
 use std::fs::File;
+use std::net::{IpAddr, Ipv4Addr};
 use std::os::unix::fs::MetadataExt;
 
 use hyper::header::{HeaderMap, USER_AGENT};
+use keelway_pool::Queue;
 use nix::sys::socket::{getsockopt, sockopt::PeerPidfd};
 use nix::sys::statfs::{FsType, fstatfs};
 use tokio::net::UnixStream;
 
 use crate::connection::Unread;
+use crate::remote::Role;
 
 const LONGEST_NAME: usize = 32;
 /// The file system in which each process has an inode of its own. Before it, all pidfds shared one.
@@ -33,6 +36,8 @@ pub(crate) enum Client {
         user: Option<u32>,
         name: Option<String>,
     },
+    /// All callers over TCP that have one role and one address.
+    Remote(Role, IpAddr),
 }
 
 impl Client {
@@ -43,6 +48,11 @@ impl Client {
         (pid.map(|pid| Self::Process(pid.cast_unsigned())))
             .or_else(|| pidfd_inode(stream).map(Self::OutsideProcess))
             .unwrap_or(Self::Program { user: credentials.map(|it| it.uid()), name: None })
+    }
+
+    /// `None` for a local client.
+    pub fn role(&self) -> Option<Role> {
+        if let Self::Remote(role, _) = *self { Some(role) } else { None }
     }
 
     /// This client with the name from a call's headers, if it was waiting for one.
@@ -64,6 +74,22 @@ pub(crate) struct Caller {
 impl Caller {
     pub fn host() -> Self {
         Self { client: Client::Host, name: "host".into(), unread: Unread::default() }
+    }
+
+    /// The one follower that reads for all clients of the feed of entries.
+    pub fn entries() -> Self {
+        let client = Client::Remote(Role::Entries, Ipv4Addr::UNSPECIFIED.into());
+        Self { client, name: "entries".into(), unread: Unread::default() }
+    }
+
+    /// Whether the node fits its catching up to this consumer's pace and its place in the log.
+    pub fn steers(&self) -> bool {
+        matches!(self.client.role(), None | Some(Role::Host))
+    }
+
+    /// Where its reads of the disk wait, if those of a local caller wait in `local`.
+    pub fn queue(&self, local: Queue) -> Queue {
+        if self.steers() { local } else { Queue::Remote }
     }
 
     pub fn new(client: Client, headers: &HeaderMap, unread: Unread) -> Self {

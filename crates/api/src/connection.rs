@@ -102,6 +102,45 @@ fn register(socket: Arc<UnixStream>, interest: Interest) -> io::Result<AsyncFd<A
     Ok(unsafe { AsyncFd::register_with_interest(socket, interest) }?)
 }
 
+fn note_read(frames: &mut FrameEnds, bytes: &[u8]) {
+    if frames.pass(bytes) <= FEW_FRAMES && bytes.len() > LARGEST_READ_BYTES / 2 {
+        keep_turn_to_read();
+    }
+}
+
+/// The reading half of any other stream, which is read in the same small turns as a [`Connection`].
+pub(crate) struct Paced<R>(R, FrameEnds);
+
+impl<R> Paced<R> {
+    pub fn new(reader: R) -> Self {
+        Self(reader, FrameEnds::new())
+    }
+}
+
+impl<R: AsyncRead + Unpin> AsyncRead for Paced<R> {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+        buf: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        if !take_turn_to_read() {
+            return Poll::Pending;
+        }
+        let Self(reader, frames) = &mut *self;
+        let most = buf.remaining().min(frames.payload_left + LARGEST_READ_BYTES);
+        let mut room = ReadBuf::new(buf.initialize_unfilled_to(most));
+        if Pin::new(reader).poll_read(cx, &mut room)?.is_pending() {
+            // Otherwise a second try in this turn would be put off, and the task would never rest.
+            keep_turn_to_read();
+            return Poll::Pending;
+        }
+        note_read(frames, room.filled());
+        let bytes = room.filled().len();
+        buf.advance(bytes);
+        Poll::Ready(Ok(()))
+    }
+}
+
 impl AsyncRead for Connection {
     fn poll_read(
         mut self: Pin<&mut Self>,
@@ -118,9 +157,7 @@ impl AsyncRead for Connection {
             Ok(read) => read?,
             Err(_nothing_yet) => return self.poll_read(cx, buf),
         };
-        if self.frames.pass(&room[..bytes]) <= FEW_FRAMES && bytes > LARGEST_READ_BYTES / 2 {
-            keep_turn_to_read();
-        }
+        note_read(&mut self.frames, &room[..bytes]);
         buf.advance(bytes);
         Poll::Ready(Ok(()))
     }

@@ -98,10 +98,9 @@ impl Feed {
         }
     }
 
-    /// How many consumers take early ranges, and how many don't.
+    /// How many consumers take early ranges, and how many don't. Remote readers are left out.
     pub fn early_and_other_consumers(&self) -> (usize, usize) {
-        let early = self.previewed.receiver_count();
-        (early, self.ended_below.receiver_count().saturating_sub(early))
+        self.consumers.early_and_other()
     }
 
     /// Wakes subscribers. Call it after each commit that holds an event.
@@ -184,7 +183,12 @@ impl Feed {
 
     /// How far each subscription is behind a log whose next event will be `next_seq`.
     pub fn consumers(&self, next_seq: u64) -> Vec<ConsumerStatus> {
-        self.consumers.status(next_seq)
+        self.consumers.status(next_seq, |_| true)
+    }
+
+    /// The same for those whose pace catching up may go by, which leaves out remote readers.
+    pub fn steering_consumers(&self, next_seq: u64) -> Vec<ConsumerStatus> {
+        self.consumers.status(next_seq, Caller::steers)
     }
 
     /// From a range's being recoverable until it is written, for each subscriber that has caught up.
@@ -194,7 +198,16 @@ impl Feed {
 
     /// Opens a `Follow` call for the host, whose memory is outside the API's limit.
     pub fn follow(&self, has: Inventory, find: FindAncestor) -> Result<Follower, Refusal> {
-        let (caller, memory) = (Caller::host(), Quota::new("bytes", usize::MAX));
+        self.follow_uncharged(Caller::host(), has, find)
+    }
+
+    pub(crate) fn follow_uncharged(
+        &self,
+        caller: Caller,
+        has: Inventory,
+        find: FindAncestor,
+    ) -> Result<Follower, Refusal> {
+        let memory = Quota::new("bytes", usize::MAX);
         let searches = SearchTasks::new(find, memory, caller.client.clone());
         self.follow_as(caller, has, searches)
     }
@@ -206,7 +219,7 @@ impl Feed {
         searches: SearchTasks,
     ) -> Result<Follower, Refusal> {
         self.check_serving()?;
-        let consumer = self.consumers.admit(caller)?;
+        let consumer = self.consumers.admit(caller, has.is_early())?;
         let tip = self.present.get().and_then(|present| present().tip);
         let previewed = has.is_early().then(|| self.previewed.subscribe());
         let (archive, previews) = (self.archive.clone(), self.previews.clone());
@@ -239,15 +252,16 @@ impl Feed {
         };
         let (heartbeats, start) = (request.heartbeats, Start::from(request));
         if let (Err(Refusal::CatchingUp(_)), Start::Cursor(cursor)) = (self.check_serving(), &start)
+            && caller.steers()
         {
             self.note_refused(cursor.clone()).await;
         }
         self.check_serving()?;
-        let consumer = self.consumers.admit(caller)?;
+        let consumer = self.consumers.admit(caller, false)?;
         self.wait_out_delays().await?;
         let (log, present) = (self.log.clone(), self.present.clone());
         let (archive, is_resumed) = (self.archive.clone(), matches!(start, Start::Cursor(_)));
-        let opening = keelway_pool::run(Queue::Host, move || {
+        let opening = keelway_pool::run(consumer.caller.queue(Queue::Host), move || {
             let now = present.get().map(|present| present()).unwrap_or_default();
             let mut subscription =
                 Subscription::open_checked(log, archive, &start, if_too_old, now)?;
@@ -255,7 +269,8 @@ impl Feed {
             Ok::<_, Refusal>(subscription)
         });
         let subscription = opening.await?;
-        let place = subscription.needs_segment().map(|it| self.places.begin(it, is_resumed));
+        let segment = subscription.needs_segment().filter(|_| consumer.caller.steers());
+        let place = segment.map(|it| self.places.begin(it, is_resumed));
         Ok(Subscriber::new(
             subscription,
             place,

@@ -199,7 +199,7 @@ impl Follower {
                 let polled = following.poll(began.elapsed());
                 (following, polled)
             };
-            keelway_pool::run(Queue::Subscribers, poll).boxed()
+            keelway_pool::run(self.consumer.caller.queue(Queue::Subscribers), poll).boxed()
         });
     }
 }

@@ -3,8 +3,8 @@
 
 use std::sync::Arc;
 
-use bytes::BytesMut;
-use futures_util::stream;
+use bytes::{Bytes, BytesMut};
+use futures_util::{Stream, StreamExt, stream};
 use http_body_util::StreamBody;
 use hyper::{HeaderMap, body::Frame};
 use keelway_proto::{Refusal, encode_message};
@@ -33,21 +33,22 @@ impl Opened {
     /// all, and a stalled consumer holds nothing else.
     pub fn new(batches: impl Batches) -> Self {
         let state = (batches, BytesMut::new(), Arc::new(Semaphore::new(1)));
-        let frames = stream::try_unfold(Some(state), |state| async {
-            let Some((mut batches, mut buffer, turns)) = state else { return Ok(None) };
+        Self::of_encoded(stream::try_unfold(state, |(mut batches, mut buffer, turns)| async {
             let turn = turns.clone().acquire_owned().await;
-            Ok::<_, Status>(Some(match batches.next_with_receipt().await {
-                Ok((batch, mut receipt)) => {
-                    let message = encode_message(&batch, &mut buffer);
-                    receipt.bytes = message.len();
-                    (Frame::data(holding(message, (receipt, turn))), Some((batches, buffer, turns)))
-                }
-                Err(refusal) => {
-                    let mut trailers = HeaderMap::new();
-                    Status::from(refusal).add_header(&mut trailers)?;
-                    (Frame::trailers(trailers), None)
-                }
-            }))
+            let (batch, mut receipt) = batches.next_with_receipt().await?;
+            let message = encode_message(&batch, &mut buffer);
+            receipt.bytes = message.len();
+            Ok(Some((holding(message, (receipt, turn)), (batches, buffer, turns))))
+        }))
+    }
+
+    /// For messages that are encoded already. The stream must end with a refusal.
+    pub fn of_encoded(bytes: impl Stream<Item = Result<Bytes, Refusal>> + Send + 'static) -> Self {
+        let frames = bytes.map(|next| {
+            next.map(Frame::data).or_else(|refusal| {
+                let mut trailers = HeaderMap::new();
+                Status::from(refusal).add_header(&mut trailers).map(|()| Frame::trailers(trailers))
+            })
         });
         Self(Arc::new(Mutex::new(Some(Body::new(StreamBody::new(frames))))))
     }

@@ -16,6 +16,7 @@ mod memory;
 mod places;
 mod progress;
 mod quota;
+pub mod remote;
 mod request_body;
 mod seats;
 mod server;
@@ -83,6 +84,14 @@ pub trait Backend: Send + Sync + 'static {
 
     /// See [`FindAncestor`]. The default suits a backend that logs nothing it fetches.
     fn find_ancestor(
+        &self,
+        block: proto::BlockName,
+    ) -> impl Future<Output = Option<WaitingBlock>> + Send {
+        self.read_ancestor(block)
+    }
+
+    /// The same for a remote reader. It logs nothing, or a reader could pick the version of a slot that the log has.
+    fn read_ancestor(
         &self,
         (slot, id): proto::BlockName,
     ) -> impl Future<Output = Option<WaitingBlock>> + Send {

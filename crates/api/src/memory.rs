@@ -1,12 +1,14 @@
 //! The most memory that each thing a client holds can take. It is charged to one quota before it
 //! is taken, so no mix of connections and calls can pass the API's part of the node's limit.
 
+use std::sync::Arc;
+
 use bytes::Buf;
 use keelway_proto::{MOST_ENTRIES, MOST_FRAGMENTS, MOST_VALIDATORS, Refusal};
 use prost::encoding::{DecodeContext, decode_key, skip_field};
 
 use crate::MOST_CALLS;
-use crate::quota::Weight;
+use crate::quota::{Quota, Weight};
 
 /// With this much, one process can have all its connections, subscriptions and requests at once.
 pub const MOST_MEMORY_BYTES: usize = 104 << 20;
@@ -30,11 +32,17 @@ const SUBSCRIPTION_BYTES: usize = 512 << 10;
 /// A cursor is kept decoded, and comes with each event. This is for each of its bytes.
 const CURSOR_GROWTH: usize = 8;
 pub(crate) const FETCH_BYTES: usize = 2 << 20;
+/// Several of Solana's batches. A stream can say why it ends only between two messages.
+pub(crate) const ENTRIES_PIECE_BYTES: usize = 256 << 10;
 const HISTORY_BYTES: usize = 5 << 20;
 const LISTED_FRAGMENT_BYTES: usize = 128;
 const VALIDATOR_BYTES: usize = 128;
 /// An entry of a `Follow` request once it is decoded. The call itself pays for what it keeps of it.
 const LISTED_ENTRY_BYTES: usize = 96;
+
+pub(crate) fn quota(bytes: usize) -> Arc<Quota> {
+    Quota::new("bytes of memory, as `memory-limit` allows", bytes)
+}
 
 /// How many calls may be open at once. Fewer make each connection cheaper.
 pub(crate) fn most_calls(memory_bytes: usize) -> usize {
@@ -42,11 +50,11 @@ pub(crate) fn most_calls(memory_bytes: usize) -> usize {
 }
 
 /// More than one process may open, so that a client is refused and does not wait in its own queue.
-pub(crate) fn calls_per_connection(most_calls: usize) -> usize {
+pub(crate) const fn calls_per_connection(most_calls: usize) -> usize {
     most_calls / 4 * 3 + 8
 }
 
-pub(crate) fn connection(most_calls: usize) -> Weight {
+pub(crate) const fn connection(most_calls: usize) -> Weight {
     let bytes = BUFFER_BYTES
         + RECEIVE_WINDOW_BYTES as usize
         + calls_per_connection(most_calls) * REFUSAL_BYTES;
@@ -60,6 +68,7 @@ pub(crate) fn method_bytes(method: &str, message: &[u8]) -> Result<usize, Refusa
         "Follow" => SUBSCRIPTION_BYTES + count_entries(message)? * LISTED_ENTRY_BYTES,
         "FetchBlock" => FETCH_BYTES,
         "History" => HISTORY_BYTES + CURSOR_GROWTH * message.len(),
+        "SubscribeEntries" => STREAM_BUFFER_BYTES + 2 * ENTRIES_PIECE_BYTES,
         "ServerReflectionInfo" => 2 * STREAM_BUFFER_BYTES,
         "SubmitFragments" => count_fragments(message)? * LISTED_FRAGMENT_BYTES,
         // A leader's index can be one byte on the wire.

@@ -1,6 +1,6 @@
 //! How far each consumer has got. Only what it has read from its socket counts.
 
-use std::collections::VecDeque;
+use std::collections::{HashMap, VecDeque};
 use std::sync::{Arc, Weak};
 
 use keelway_proto::{ConsumerStatus, Refusal};
@@ -10,29 +10,28 @@ use crate::client::Caller;
 use crate::connection::MOST_UNREAD_BYTES;
 use crate::latency::{Latencies, age};
 use crate::quota::{Permit, Quota};
+use crate::remote::Role;
 
 /// How many subscriptions one client may have open at once.
 pub const MOST_SUBSCRIBERS: usize = 32;
 /// About what the kernel counts for a write, besides its bytes.
 const WRITE_OVERHEAD_BYTES: usize = 1024;
 
+#[derive(Default)]
 pub(crate) struct Consumers {
-    quota: Arc<Quota>,
+    /// One for local clients, and one for each role of remote ones.
+    quotas: Mutex<HashMap<Option<Role>, Arc<Quota>>>,
+    /// Each consumer that the ledger times its commits for holds one of these: early followers the second.
+    audience: [Arc<()>; 2],
     open: Mutex<Vec<Weak<Consumer>>>,
     pub latency: Arc<Latencies>,
 }
 
-impl Default for Consumers {
-    fn default() -> Self {
-        let quota = Quota::with_share("subscriptions", MOST_SUBSCRIBERS);
-        Self { quota, open: Mutex::default(), latency: Arc::default() }
-    }
-}
-
 /// Counts as a subscriber until it is dropped.
 pub(crate) struct Consumer {
-    caller: Caller,
+    pub caller: Caller,
     _permit: Permit,
+    _in_audience: Option<Arc<()>>,
     /// The last batches, oldest first: all that the socket may still hold, and one more.
     written: Mutex<VecDeque<Written>>,
     latency: Arc<Latencies>,
@@ -57,17 +56,34 @@ pub(crate) struct Receipt {
 }
 
 impl Consumers {
-    pub fn admit(&self, caller: Caller) -> Result<Arc<Consumer>, Refusal> {
-        let _permit = self.quota.take(&caller.client, 1)?;
+    pub fn admit(&self, caller: Caller, is_early: bool) -> Result<Arc<Consumer>, Refusal> {
+        let (role, quota) =
+            (caller.client.role(), || Quota::with_share("subscriptions", MOST_SUBSCRIBERS));
+        let _permit =
+            self.quotas.lock().entry(role).or_insert_with(quota).take(&caller.client, 1)?;
+        // An early follower delays the others' commits, which a reader's token must not be able to do.
+        let _in_audience =
+            (role != Some(Role::Reader)).then(|| self.audience[usize::from(is_early)].clone());
         let mut open = self.open.lock();
         open.retain(|consumer| consumer.strong_count() > 0);
         let latency = self.latency.clone();
-        let consumer = Arc::new(Consumer { caller, _permit, written: Mutex::default(), latency });
+        let consumer = Arc::new(Consumer {
+            caller,
+            _permit,
+            _in_audience,
+            written: Mutex::default(),
+            latency,
+        });
         open.push(Arc::downgrade(&consumer));
         Ok(consumer)
     }
 
-    pub fn status(&self, next_seq: u64) -> Vec<ConsumerStatus> {
+    pub fn early_and_other(&self) -> (usize, usize) {
+        let [other, early] = self.audience.each_ref().map(|it| Arc::strong_count(it) - 1);
+        (early, other)
+    }
+
+    pub fn status(&self, next_seq: u64, counts: fn(&Caller) -> bool) -> Vec<ConsumerStatus> {
         let status = |consumer: Arc<Consumer>| {
             let (seq, unix_us) = consumer.progress().unwrap_or((next_seq, 0));
             let lag_events = next_seq.saturating_sub(seq);
@@ -76,7 +92,13 @@ impl Consumers {
             let (name, pid) = (consumer.caller.name.clone(), consumer.caller.pid());
             ConsumerStatus { name, pid, lag_events, lag_ms }
         };
-        self.open.lock().iter().filter_map(Weak::upgrade).map(status).collect()
+        self.open
+            .lock()
+            .iter()
+            .filter_map(Weak::upgrade)
+            .filter(|it| counts(&it.caller))
+            .map(status)
+            .collect()
     }
 }
 

@@ -97,7 +97,8 @@ impl Permit {
         let total = held.values().sum::<usize>();
         let own = held.entry(self.client.clone()).or_default();
         if more > 0 && *own + more + leaves > *share {
-            return Err(Refusal::Busy(format!("one process may hold at most {share} {what}")));
+            let one = if self.client.role().is_some() { "address" } else { "process" };
+            return Err(Refusal::Busy(format!("one {one} may hold at most {share} {what}")));
         }
         if more > 0 && total + more + leaves > *limit {
             return Err(Refusal::Busy(format!(

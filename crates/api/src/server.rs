@@ -13,10 +13,15 @@ use std::{
     time::Duration,
 };
 
+use futures_util::FutureExt;
 use hyper::{Request, body::Incoming, server::conn::http2, service::service_fn};
-use hyper_util::{rt::TokioIo, server::graceful::GracefulShutdown};
+use hyper_util::{
+    rt::TokioIo,
+    server::graceful::{GracefulShutdown, Watcher},
+};
 use keelway_proto::{Refusal, keelway_server};
 use socket2::{Domain, SockAddr, Socket, Type};
+use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::time::timeout;
 use tonic::{Status, service::Routes};
 use tonic_health::{ServingStatus, server::HealthReporter};
@@ -27,7 +32,11 @@ use crate::memory::{self, MOST_MEMORY_BYTES, RECEIVE_WINDOW_BYTES, STREAM_BUFFER
 use crate::request_body::RequestBody;
 use crate::seats::Seats;
 use crate::tasks::Tasks;
-use crate::{Backend, Feed, Threads, admission::Admission, quota::Quota, service::Service};
+use crate::{
+    Backend, Feed, Threads,
+    admission::{Admission, Answer},
+    service::Service,
+};
 
 /// How many connections are served at once.
 pub const MOST_CONNECTIONS: usize = 128;
@@ -96,30 +105,69 @@ impl Server {
     pub async fn serve<B: Backend>(mut self, backend: Arc<B>, feed: Feed) -> io::Result<()> {
         let threads = std::mem::take(&mut self.threads).with_current();
         let listener = tokio::net::UnixListener::from_std(self.listener.try_clone()?)?;
-        let (health, health_service) = tonic_health::server::health_reporter();
-        let reflection = || {
-            tonic_reflection::server::Builder::configure()
-                .register_encoded_file_descriptor_set(keelway_proto::DESCRIPTORS)
-                .register_encoded_file_descriptor_set(tonic_health::pb::FILE_DESCRIPTOR_SET)
-        };
-        let routes = Routes::new(keelway_server::KeelwayServer::new(Service::new(
-            backend.clone(),
-            feed.clone(),
-        )))
-        .add_service(health_service)
-        .add_service(reflection().build_v1().map_err(io::Error::other)?)
-        // The only version that some stock clients speak.
-        .add_service(reflection().build_v1alpha().map_err(io::Error::other)?);
-        let open = GracefulShutdown::new();
-        tokio::select! {
-            // Health is set before the first call is taken.
-            biased;
-            () = report_health_until_stop(&*backend, &feed, health) => {}
-            () = serve_connections(listener, routes, self.memory_bytes, &threads, &open) => {}
-        }
-        _ = timeout(GRACE, open.shutdown()).await;
-        Ok(())
+        let memory_bytes = self.memory_bytes;
+        serve_routes(backend, feed, async |routes, open| {
+            serve_connections(listener, routes, memory_bytes, &threads, open).await;
+            Ok(())
+        })
+        .await
     }
+}
+
+/// Runs `serve` with the API's services until the node stops, and then lets its connections finish.
+pub(crate) async fn serve_routes<B: Backend>(
+    backend: Arc<B>,
+    feed: Feed,
+    serve: impl AsyncFnOnce(Routes, &GracefulShutdown) -> io::Result<()>,
+) -> io::Result<()> {
+    let (health, health_service) = tonic_health::server::health_reporter();
+    let reflection = || {
+        tonic_reflection::server::Builder::configure()
+            .register_encoded_file_descriptor_set(keelway_proto::DESCRIPTORS)
+            .register_encoded_file_descriptor_set(tonic_health::pb::FILE_DESCRIPTOR_SET)
+    };
+    let routes = Routes::new(keelway_server::KeelwayServer::new(Service::new(
+        backend.clone(),
+        feed.clone(),
+    )))
+    .add_service(health_service)
+    .add_service(reflection().build_v1().map_err(io::Error::other)?)
+    // The only version that some stock clients speak.
+    .add_service(reflection().build_v1alpha().map_err(io::Error::other)?);
+    let open = GracefulShutdown::new();
+    tokio::select! {
+        // Health is set before the first call is taken.
+        biased;
+        () = report_health_until_stop(&*backend, &feed, health) => {}
+        served = serve(routes, &open) => served?,
+    }
+    _ = timeout(GRACE, open.shutdown()).await;
+    Ok(())
+}
+
+/// Speaks HTTP/2 on one connection until it ends, with at most so many `calls` at once.
+pub(crate) fn serve_calls(
+    stream: impl AsyncRead + AsyncWrite + Send + Unpin + 'static,
+    tasks: Tasks,
+    calls: usize,
+    watcher: Watcher,
+    admit: impl Fn(Request<RequestBody>) -> Result<Answer, Refusal> + Send + 'static,
+) -> impl Future<Output = ()> + Send {
+    let own_tasks = tasks.clone();
+    let answer = service_fn(move |request: Request<Incoming>| {
+        let admitted = admit(request.map(|body| RequestBody::new(body, own_tasks.clone())));
+        async {
+            let answer = async { admitted?.await }.await;
+            io::Result::Ok(answer.unwrap_or_else(|why| Status::from(why).into_http()))
+        }
+    });
+    let connection = http2::Builder::new(tasks)
+        .max_pending_accept_reset_streams(MOST_CANCELLED_CALLS)
+        .max_concurrent_streams(calls as u32)
+        .initial_connection_window_size(RECEIVE_WINDOW_BYTES)
+        .max_send_buf_size(STREAM_BUFFER_BYTES)
+        .serve_connection(TokioIo::new(stream), answer);
+    watcher.watch(connection).map(drop)
 }
 
 async fn serve_connections(
@@ -129,7 +177,7 @@ async fn serve_connections(
     threads: &Threads,
     open: &GracefulShutdown,
 ) {
-    let memory = Quota::new("bytes of memory, as `memory-limit` allows", memory_bytes);
+    let memory = memory::quota(memory_bytes);
     let most_calls = memory::most_calls(memory_bytes);
     let seats = Seats::new(memory.of_things(
         "connections",
@@ -138,7 +186,7 @@ async fn serve_connections(
     ));
     let admission = Arc::new(Admission::new(routes, &memory, most_calls));
     for number in 0.. {
-        let stream = accept(&listener).await;
+        let (stream, _) = accept(|| listener.accept()).await;
         let client = Client::of(&stream);
         let runtime = threads.least_busy();
         let Ok(stream) = Connection::new(stream, &runtime) else { continue };
@@ -146,31 +194,17 @@ async fn serve_connections(
         let seat = seats.ask(client);
         let (admission, seats, own_seat) = (admission.clone(), seats.clone(), seat.clone());
         let tasks = Tasks::new(number, runtime);
-        let own_tasks = tasks.clone();
-        let answer = service_fn(move |request: Request<Incoming>| {
-            let request = request.map(|body| RequestBody::new(body, own_tasks.clone()));
-            let client = seats.client_of_call(&own_seat, request.headers());
-            let admitted = client.and_then(|client| {
-                let caller = Caller::new(client, request.headers(), socket.clone());
-                admission.admit(caller, own_seat.open_call(), request)
-            });
-            async {
-                let answer = async { admitted?.await }.await;
-                io::Result::Ok(answer.unwrap_or_else(|why| Status::from(why).into_http()))
-            }
-        });
+        let admit = move |request: Request<RequestBody>| {
+            let client = seats.client_of_call(&own_seat, request.headers())?;
+            let caller = Caller::new(client, request.headers(), socket.clone());
+            admission.admit(caller, own_seat.open_call(), request)
+        };
         let calls = if seat.is_refused() {
             CALLS_PER_REFUSED_CONNECTION
         } else {
             memory::calls_per_connection(most_calls)
         };
-        let connection = http2::Builder::new(tasks.clone())
-            .max_pending_accept_reset_streams(MOST_CANCELLED_CALLS)
-            .max_concurrent_streams(calls as u32)
-            .initial_connection_window_size(RECEIVE_WINDOW_BYTES)
-            .max_send_buf_size(STREAM_BUFFER_BYTES)
-            .serve_connection(TokioIo::new(stream), answer);
-        let connection = open.watch(connection);
+        let connection = serve_calls(stream, tasks.clone(), calls, open.watcher(), admit);
         tasks.spawn_connection(async move {
             tokio::select! {
                 _ = connection => {}
@@ -229,10 +263,10 @@ fn socket_mode(mode_after_umask: u32) -> u32 {
     if mode_after_umask & 0o777 == 0o770 { 0o660 } else { 0o600 }
 }
 
-async fn accept(listener: &tokio::net::UnixListener) -> tokio::net::UnixStream {
+pub(crate) async fn accept<T, F: Future<Output = io::Result<T>>>(try_once: impl Fn() -> F) -> T {
     loop {
-        match listener.accept().await {
-            Ok((stream, _)) => return stream,
+        match try_once().await {
+            Ok(accepted) => return accepted,
             Err(error) => {
                 tracing::warn!(%error, "can't accept an API connection");
                 tokio::time::sleep(PAUSE_AFTER_FAILED_ACCEPT).await;

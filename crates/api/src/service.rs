@@ -60,9 +60,13 @@ impl<B: Backend> Keelway for Service<B> {
         self.backend.check_caught_up()?;
         let (caller, backend) = (caller(&request), self.backend.clone());
         let memory = request.extensions().get::<Arc<Quota>>().expect("admission adds it").clone();
+        let steers = caller.steers();
         let find = move |block| {
             let backend = backend.clone();
-            async move { backend.find_ancestor(block).await }.boxed()
+            match steers {
+                true => async move { backend.find_ancestor(block).await }.boxed(),
+                false => async move { backend.read_ancestor(block).await }.boxed(),
+            }
         };
         let searches = SearchTasks::new(Box::new(find), memory, caller.client.clone());
         let has = Inventory::try_from(request.into_inner())?;

@@ -99,7 +99,7 @@ impl Subscriber {
     fn start_thread(&mut self) {
         if let Reader::Here(mut subscription) = std::mem::replace(&mut self.reader, Reader::Gone) {
             self.reader = Reader::Thread(
-                keelway_pool::run(Queue::Subscribers, move || {
+                keelway_pool::run(self.consumer.caller.queue(Queue::Subscribers), move || {
                     let polled = subscription.poll();
                     (subscription, polled)
                 })

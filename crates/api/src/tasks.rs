@@ -36,8 +36,8 @@ enum Reading {
 pub(crate) struct Tasks(Arc<Shared>);
 
 struct Shared {
-    /// Connections are numbered as they come.
-    number: u64,
+    /// Connections are numbered as they come. A remote one has no number, and runs only at home.
+    number: Option<u64>,
     /// Held while any of the tasks runs. So whoever has it waits for no lock inside HTTP/2.
     turn: Mutex<()>,
     runtime: Arc<Handle>,
@@ -54,7 +54,11 @@ struct Task {
 
 impl Tasks {
     pub fn new(number: u64, runtime: Arc<Handle>) -> Self {
-        Self(Arc::new(Shared { number, turn: Mutex::default(), runtime }))
+        Self(Arc::new(Shared { number: Some(number), turn: Mutex::default(), runtime }))
+    }
+
+    pub fn remote(runtime: Arc<Handle>) -> Self {
+        Self(Arc::new(Shared { number: None, turn: Mutex::default(), runtime }))
     }
 
     pub fn spawn_connection(&self, connection: impl Future<Output = ()> + Send + 'static) {
@@ -142,10 +146,17 @@ pub(crate) fn keep_turn_to_read() {
     READING.set(Reading::Allowed);
 }
 
-/// Calls `wake`. Of the subscriptions that it wakes, the oldest connection's writes its events from this
+/// Calls `wake`. Of the subscriptions that it wakes, the oldest local connection's writes its events from this
 /// thread. The next commit waits for that, so all others are served at home meanwhile.
 pub(crate) fn wake_here(wake: impl FnOnce()) {
     let mut due = catch_woken(wake);
+    let remote = Vec::from_iter(due.extract_if(.., |task| task.shared.number.is_none()));
+    run_oldest(due);
+    // Last, since even waking their thread takes a system call.
+    remote.iter().for_each(|task| task.home.wake());
+}
+
+fn run_oldest(mut due: Vec<Arc<Task>>) {
     due.sort_by_key(|task| task.shared.number);
     let Some(subscription) = due.first().cloned() else { return };
     due.drain(1..).for_each(|task| task.home.wake());

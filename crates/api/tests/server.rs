@@ -1,5 +1,7 @@
 //! The server and the Rust client, over a real socket.
 
+#[path = "server/remote.rs"]
+mod remote;
 #[path = "../../stream/tests/subscription/rig.rs"]
 mod rig;
 

@@ -16,10 +16,10 @@ use futures_util::FutureExt;
 use keelway_proto::{HEARTBEAT_HEADER, LARGEST_MESSAGE_BYTES, PREFIX_BYTES, Refusal};
 use prost::Message;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
-use tokio::net::UnixStream;
 use tonic::codegen::http::{HeaderMap, Request, header};
 use tonic::{Code, Status};
 
+use crate::address::{Address, Stream};
 use crate::{Error, LARGEST_FRAME_BYTES, RECEIVE_WINDOW_BYTES, user_agent};
 
 /// The batches of one call. Dropping a pending [`next`](Self::next) loses none.
@@ -32,8 +32,8 @@ pub(crate) struct Batches {
 }
 
 impl Batches {
-    pub async fn open(stream: UnixStream, method: &str, request: Bytes) -> Result<Self, Error> {
-        let has_read = Arc::new(AtomicBool::new(false));
+    pub async fn open(address: &Address, method: &str, request: Bytes) -> Result<Self, Error> {
+        let (stream, has_read) = (address.connect().await?, Arc::new(AtomicBool::new(false)));
         let (mut calls, http2) = h2::client::Builder::new()
             .initial_window_size(RECEIVE_WINDOW_BYTES)
             .initial_connection_window_size(RECEIVE_WINDOW_BYTES)
@@ -41,10 +41,11 @@ impl Batches {
             .handshake(Socket { stream, has_read: has_read.clone() })
             .await
             .map_err(disconnected)?;
-        let mut head = Request::post(format!("http://localhost/keelway.v1.Keelway/{method}"))
+        let mut head = Request::post(format!("{}keelway.v1.Keelway/{method}", address.origin()))
             .header(header::CONTENT_TYPE, "application/grpc")
             .header(header::TE, "trailers")
             .body(())
+            .map(|head| address.with_token(head))
             .map_err(disconnected)?;
         head.headers_mut().extend(user_agent().map(|name| (header::USER_AGENT, name)));
         let (mut response, mut sending) = calls.send_request(head, false).map_err(disconnected)?;
@@ -152,7 +153,7 @@ impl Connection {
 
 /// Reads once, and again only when `has_read` has been cleared. HTTP/2 would read all that has come.
 struct Socket {
-    stream: UnixStream,
+    stream: Box<dyn Stream>,
     has_read: Arc<AtomicBool>,
 }
 
@@ -180,8 +181,8 @@ impl AsyncWrite for Socket {
         Pin::new(&mut self.stream).poll_write(cx, bytes)
     }
 
-    fn poll_flush(self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Poll::Ready(Ok(()))
+    fn poll_flush(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.stream).poll_flush(cx)
     }
 
     fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {

@@ -19,9 +19,10 @@ pub(crate) async fn better_node(client: Client) -> (usize, String) {
     loop {
         sleep(QUIET_TIME).await;
         if let Err(why) = readiness(client.clone()).await {
-            let others = join_all(client.fallbacks.iter().map(|it| readiness(Client::new(it))));
+            let others =
+                join_all(client.fallbacks.iter().map(|it| readiness(Client::at(it.clone()))));
             if let Some(place) = others.await.iter().position(Result::is_ok) {
-                return (place, format!("{} is not ready: {why}", client.socket.display()));
+                return (place, format!("{} is not ready: {why}", client.address.name.display()));
             }
         }
     }

@@ -18,6 +18,7 @@
 //!
 //! [`Follower`] and [`Events`] wait for a node that is down or catching up. Every other call makes one try.
 
+mod address;
 mod batches;
 mod events;
 mod failover;
@@ -25,13 +26,14 @@ pub mod fill;
 mod follower;
 mod history;
 mod node_stream;
+mod trust;
 
 use std::{
     io,
-    os::fd::OwnedFd,
     path::{Path, PathBuf},
 };
 
+use address::Address;
 use bytes::Bytes;
 pub use events::Events;
 pub use follower::Follower;
@@ -43,13 +45,13 @@ use history::{Assembly, cut_short};
 use hyper_util::rt::TokioIo;
 pub use keelway_proto::{
     self as proto, Event, EventBatch, FetchedBlock, FollowBatch, FollowKind, HistoryItem,
-    Inventory, Kind, NodeStatus, Printer, Refusal, Start, Style,
+    Inventory, Kind, NodeStatus, Printer, Refusal, Start, Style, Token,
 };
 use proto::keelway_client::KeelwayClient;
-use socket2::{Domain, SockAddr, Socket, Type};
-use tokio::net::UnixStream;
-use tonic::codegen::http::HeaderValue;
+use tonic::body::Body;
+use tonic::codegen::http::{HeaderValue, Request};
 use tonic::transport::{Channel, Endpoint};
+use tower::util::MapRequest;
 
 /// How much the node may send ahead of the reader: 80 ms of the largest blocks.
 const RECEIVE_WINDOW_BYTES: u32 = 8 << 20;
@@ -70,7 +72,7 @@ pub enum Error {
     /// The socket could not be opened.
     #[error("can't reach a node at {}: {cause}", socket.display())]
     Unreachable {
-        /// The socket's path.
+        /// The socket's path, or the URL of a remote node.
         socket: PathBuf,
         /// What the system said.
         cause: io::Error,
@@ -108,15 +110,27 @@ impl From<tonic::Status> for Error {
 /// may restart between them.
 #[derive(Clone, Debug)]
 pub struct Client {
-    socket: PathBuf,
+    address: Address,
     /// Where subscriptions go when that node fails.
-    fallbacks: Vec<PathBuf>,
+    fallbacks: Vec<Address>,
 }
 
 impl Client {
     /// A client of the node that listens on `socket`.
     pub fn new(socket: impl Into<PathBuf>) -> Self {
-        Self { socket: socket.into(), fallbacks: Vec::new() }
+        Self::at(Address::local(socket.into()))
+    }
+
+    /// A client of the node whose `api-listen` is at `url`, such as `https://node.example:8010`. Plain
+    /// `http` is allowed only to loopback.
+    ///
+    /// It trusts the PEM certificates in `ca_file`, which may be the node's own, or else the system's.
+    pub fn remote(url: &str, token: Option<Token>, ca_file: Option<&Path>) -> io::Result<Self> {
+        Address::remote(url, token, ca_file).map(Self::at)
+    }
+
+    fn at(address: Address) -> Self {
+        Self { address, fallbacks: Vec::new() }
     }
 
     /// A client of the node that runs on `data_dir`, with its socket in the default place.
@@ -127,7 +141,7 @@ impl Client {
     /// Lets subscriptions fail over to `other`, and back. They move when their node is down, refuses
     /// them, has sent no heartbeat for 2 s, or is not ready while another is. All other calls still go to the first node.
     pub fn or(mut self, other: Self) -> Self {
-        self.fallbacks.push(other.socket);
+        self.fallbacks.push(other.address);
         self.fallbacks.extend(other.fallbacks);
         self
     }
@@ -136,7 +150,7 @@ impl Client {
     fn rotate(&mut self) {
         if !self.fallbacks.is_empty() {
             let next = self.fallbacks.remove(0);
-            self.fallbacks.push(std::mem::replace(&mut self.socket, next));
+            self.fallbacks.push(std::mem::replace(&mut self.address, next));
         }
     }
 
@@ -291,18 +305,24 @@ impl Client {
         Ok(self.connect().await?.set_identity(request).await?.into_inner())
     }
 
-    async fn connect(&self) -> Result<KeelwayClient<Channel>, Error> {
-        Ok(KeelwayClient::new(self.channel().await?))
+    async fn connect(
+        &self,
+    ) -> Result<
+        KeelwayClient<MapRequest<Channel, impl Fn(Request<Body>) -> Request<Body> + Clone + use<>>>,
+        Error,
+    > {
+        let (channel, address) = (self.channel().await?, self.address.clone());
+        Ok(KeelwayClient::new(MapRequest::new(channel, move |it| address.with_token(it))))
     }
 
-    /// Opens one connection, for generated stubs such as the health service's.
+    /// Opens one connection, for generated stubs such as the health service's. It adds no [`Token`] to their calls.
     pub async fn channel(&self) -> Result<Channel, Error> {
         // Opened here, not by the connector, so that the caller sees the system's own error.
-        let mut stream = Some(TokioIo::new(self.open_socket()?));
+        let mut stream = Some(TokioIo::new(self.address.connect().await?));
         let connector = tower::service_fn(move |_| {
             std::future::ready(stream.take().ok_or(io::Error::other("the node hung up")))
         });
-        let endpoint = Endpoint::from_static("http://localhost");
+        let endpoint = Endpoint::from_static("http://localhost").origin(self.address.origin());
         (user_agent().and_then(|name| endpoint.clone().user_agent(name).ok()).unwrap_or(endpoint))
             .initial_stream_window_size(RECEIVE_WINDOW_BYTES)
             .initial_connection_window_size(RECEIVE_WINDOW_BYTES)
@@ -311,23 +331,10 @@ impl Client {
             .await
             .map_err(|error| Error::Disconnected(error.to_string()))
     }
-
-    fn open_socket(&self) -> Result<UnixStream, Error> {
-        proto::with_short_path(&self.socket, connect_now)
-            .map_err(|cause| Error::Unreachable { socket: self.socket.clone(), cause })
-    }
 }
 
 /// The program's name, by which the node's status and metrics know a consumer.
 fn user_agent() -> Option<HeaderValue> {
     let program = PathBuf::from(std::env::args_os().next()?);
     HeaderValue::from_bytes(program.file_name()?.as_encoded_bytes()).ok()
-}
-
-/// A Unix socket connects at once or not at all, unless it is allowed to wait for a frozen node.
-fn connect_now(path: &Path) -> io::Result<UnixStream> {
-    let socket = Socket::new(Domain::UNIX, Type::STREAM, None)?;
-    socket.set_nonblocking(true)?;
-    socket.connect(&SockAddr::unix(path)?)?;
-    UnixStream::from_std(OwnedFd::from(socket).into())
 }

@@ -158,7 +158,7 @@ impl<C: Call> NodeStream<C> {
                     self.move_on();
                 }
                 None => {
-                    let socket = self.client.socket.display();
+                    let socket = self.client.address.name.display();
                     self.tell(&Error::Disconnected(format!("{socket} sends no heartbeat")));
                     (self.trouble.silences, self.trouble.refusals) = (self.trouble.silences + 1, 0);
                     // A lone node may only be paused, and then goes on with this connection.
@@ -226,7 +226,7 @@ async fn open(
     if !pause.is_zero() {
         tokio::time::sleep(pause).await;
     }
-    Batches::open(client.open_socket()?, method, request).await
+    Batches::open(&client.address, method, request).await
 }
 
 #[cfg(test)]

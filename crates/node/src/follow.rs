@@ -47,6 +47,14 @@ pub async fn find_ancestor(node: NodeHandle, (slot, id): BlockName) -> Option<Wa
     None
 }
 
+/// For a remote reader, which gets the block without its being logged.
+pub async fn read_ancestor(node: &NodeHandle, block: BlockName) -> Option<WaitingBlock> {
+    if node.core.window().first <= block.0 {
+        tokio::time::sleep(HEAD_START_OF_REPAIR).await;
+    }
+    fetch::find_anywhere(node, block, None, &Turn::default()).await.ok()
+}
+
 /// It answers once all that it saw is durable, or with `None` if the node stops first.
 async fn can_log(node: &NodeHandle, (slot, id): BlockName) -> Option<bool> {
     let (window, archive) = (node.core.window(), node.core.archive.clone());

@@ -35,7 +35,8 @@ impl Footprint {
                 + peer_threads
                 + api_threads(settings)
                 + rpc_threads
-                + ledger_threads,
+                + ledger_threads
+                + settings.remote_threads(),
             socket_buffer_bytes: Port::most_buffered_bytes(socket_groups(settings))?,
         })
     }

@@ -153,6 +153,10 @@ impl Backend for ApiBackend {
         crate::follow::find_ancestor(self.0.clone(), block).await
     }
 
+    async fn read_ancestor(&self, block: proto::BlockName) -> Option<WaitingBlock> {
+        crate::follow::read_ancestor(&self.0, block).await
+    }
+
     fn history(
         &self,
         request: proto::HistoryRequest,

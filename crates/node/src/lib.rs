@@ -73,6 +73,7 @@ mod node;
 mod old_packets;
 mod relay_marks;
 mod reload;
+mod remote;
 mod room;
 mod rpc;
 mod runs;

@@ -91,6 +91,7 @@ impl Node {
         };
         settings.chain_version = rpc::chain_version(&settings, host.disk.clone())?;
         let metrics = settings.metrics.map(|address| listen_on("metrics", address)).transpose()?;
+        let remote = crate::remote::bind(&settings)?;
         let identity = signer.as_ref().map(|signer| signer.public());
         let identity_source = host.settings.clone().filter(|_| host.signer.is_none());
         let reloads = Arc::new(Reloads::new(&host));
@@ -118,6 +119,10 @@ impl Node {
         if !node.core.settings.rpc.is_empty() {
             let handle = node.handle();
             node.spawn("kw-rpc".into(), move || rpc::follow(&handle))?;
+        }
+        if let Some(server) = remote {
+            let handle = node.handle();
+            node.spawn("kw-remote".into(), move || crate::remote::serve(server, handle))?;
         }
         let api_threads = node.start_api_threads()?;
         let services = serve(node.handle(), server, api_threads, metrics, plan);

@@ -47,6 +47,8 @@ pub enum Queue {
     Host,
     /// Answers to peers.
     Peers,
+    /// What a consumer on another machine is waiting for.
+    Remote,
     /// The node's own housekeeping.
     Upkeep,
 }

@@ -3,6 +3,7 @@
 //! [`Event`] is the one form of an event outside the log: subscriptions make it, the server sends it,
 //! clients get it and [`Printer`] prints it.
 
+mod credentials;
 mod epoch;
 mod inventory;
 mod print;
@@ -18,7 +19,14 @@ mod generated {
     tonic::include_proto!("keelway.v1");
 }
 
+/// The call that ShredStream's clients make, from `shredstream/entries.proto`.
+#[allow(missing_docs, clippy::all)]
+pub mod shredstream {
+    tonic::include_proto!("shredstream");
+}
+
 use bytes::{BufMut, Bytes, BytesMut};
+pub use credentials::{Token, read_certificates, read_private_key};
 pub use epoch::{MOST_EPOCH_SLOTS, MOST_VALIDATORS};
 pub use event::Kind;
 pub use follow_event::Kind as FollowKind;

@@ -53,6 +53,12 @@ pub enum Refusal {
     /// The node has not taken all of the call's fragments, but may have taken and relayed some.
     #[error("{0}")]
     PartlyTaken(String),
+    /// A call over TCP has no token, or one that the node does not know.
+    #[error("{0}")]
+    BadToken(String),
+    /// The caller's token, or the port that it has called, does not allow this call.
+    #[error("{0}")]
+    Forbidden(String),
 }
 
 impl Refusal {
@@ -79,6 +85,8 @@ impl Refusal {
             Self::Invalid(_) => ("invalid", Code::InvalidArgument),
             Self::NotStored(_) => ("not_stored", Code::Unavailable),
             Self::PartlyTaken(_) => ("partly_taken", Code::Aborted),
+            Self::BadToken(_) => ("bad_token", Code::Unauthenticated),
+            Self::Forbidden(_) => ("forbidden", Code::PermissionDenied),
         }
     }
 
@@ -100,6 +108,8 @@ impl Refusal {
             "not_found" => Self::NotFound(text),
             "not_stored" => Self::NotStored(text),
             "partly_taken" => Self::PartlyTaken(text),
+            "bad_token" => Self::BadToken(text),
+            "forbidden" => Self::Forbidden(text),
             _ => Self::Invalid(text),
         })
     }
@@ -135,6 +145,8 @@ mod tests {
             Refusal::Invalid,
             Refusal::NotStored,
             Refusal::PartlyTaken,
+            Refusal::BadToken,
+            Refusal::Forbidden,
         ];
         let others = [Refusal::Stopping, Refusal::TooOld { oldest_seq: 5, oldest_slot: u64::MAX }];
         for refusal in with_text.map(|make| make("why".into())).into_iter().chain(others) {

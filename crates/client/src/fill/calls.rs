@@ -31,7 +31,7 @@ impl Calls {
 
     /// Sends later calls to this node. Those that run on another fail, and the fill makes them again.
     pub fn follow(&mut self, client: &Client) {
-        if self.client.socket != client.socket {
+        if self.client.address.name != client.address.name {
             self.client = client.clone();
             let moved = || Error::Disconnected("the subscription has moved to another node".into());
             if self.fetch.take().is_some() {

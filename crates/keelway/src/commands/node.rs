@@ -2,47 +2,72 @@
 
 use std::path::PathBuf;
 
-use keelway_client::Client;
+use keelway_client::{Client, Token};
 use keelway_node::Settings;
 
 /// Which node to talk to.
 #[derive(clap::Args)]
-#[group(required = true, multiple = false)]
+#[command(group = clap::ArgGroup::new("node").required(true))]
 pub struct NodeArgs {
     /// The node's data folder
-    #[arg(long, value_name = "DIR")]
+    #[arg(long, value_name = "DIR", group = "node")]
     data_dir: Option<PathBuf>,
     /// The node's API socket, if it is not in the data folder
-    #[arg(long, value_name = "PATH")]
+    #[arg(long, value_name = "PATH", group = "node")]
     api_socket: Option<PathBuf>,
     /// The node's config file
-    #[arg(long, value_name = "FILE")]
+    #[arg(long, value_name = "FILE", group = "node")]
     config: Option<PathBuf>,
+    /// The node's api-listen, as https://HOST:PORT
+    #[arg(long, value_name = "URL", group = "node")]
+    api: Option<String>,
+    #[command(flatten)]
+    credentials: Credentials,
+}
+
+#[derive(clap::Args)]
+#[group(conflicts_with_all = ["data_dir", "api_socket", "config"])]
+struct Credentials {
+    /// With --api: the file that holds your token
+    #[arg(long, value_name = "FILE")]
+    token_file: Vec<PathBuf>,
+    /// With --api: PEM certificates to trust in place of the system's, such as the node's own
+    #[arg(long, value_name = "FILE")]
+    ca_file: Option<PathBuf>,
 }
 
 impl NodeArgs {
+    /// Whether the node is on this machine for certain.
+    pub fn is_local(&self) -> bool {
+        self.api.is_none()
+    }
+
     pub fn client(self) -> anyhow::Result<Client> {
-        Ok(match (self.config, self.api_socket) {
-            (Some(config), _) => Client::new(Settings::api_socket_in(&config)?),
-            (_, Some(socket)) => Client::new(socket),
-            _ => Client::for_data_dir(self.data_dir.unwrap_or_default()),
-        })
+        let [data_dir, api_socket, config] =
+            [self.data_dir, self.api_socket, self.config].map(Vec::from_iter);
+        let (api, credentials) = (Vec::from_iter(self.api), self.credentials);
+        NodesArgs { data_dir, api_socket, config, api, credentials }.client()
     }
 }
 
 /// The same flags, each as often as there are nodes to fail over to.
 #[derive(clap::Args)]
-#[group(required = true, multiple = false)]
+#[command(group = clap::ArgGroup::new("node").required(true))]
 pub struct NodesArgs {
     /// The node's data folder; repeat it to fail over between nodes
-    #[arg(long, value_name = "DIR")]
+    #[arg(long, value_name = "DIR", group = "node")]
     data_dir: Vec<PathBuf>,
     /// The node's API socket, if it is not in the data folder; may be repeated too
-    #[arg(long, value_name = "PATH")]
+    #[arg(long, value_name = "PATH", group = "node")]
     api_socket: Vec<PathBuf>,
     /// The node's config file; may be repeated too
-    #[arg(long, value_name = "FILE")]
+    #[arg(long, value_name = "FILE", group = "node")]
     config: Vec<PathBuf>,
+    /// The node's api-listen, as https://HOST:PORT; may be repeated too, with one --token-file for all or for each
+    #[arg(long, value_name = "URL", group = "node")]
+    api: Vec<String>,
+    #[command(flatten)]
+    credentials: Credentials,
 }
 
 impl NodesArgs {
@@ -51,6 +76,22 @@ impl NodesArgs {
         let sockets = in_configs.chain(self.api_socket.into_iter().map(Ok));
         let sockets = sockets.collect::<Result<Vec<_>, _>>()?.into_iter().map(Client::new);
         let clients = sockets.chain(self.data_dir.iter().map(Client::for_data_dir));
+        let clients = clients.chain(self.credentials.clients(&self.api)?);
         clients.reduce(Client::or).ok_or_else(|| anyhow::anyhow!("no node is named"))
+    }
+}
+
+impl Credentials {
+    fn clients(&self, urls: &[String]) -> anyhow::Result<Vec<Client>> {
+        anyhow::ensure!(
+            self.token_file.len() <= 1 || self.token_file.len() == urls.len(),
+            "give one --token-file for all nodes, or one for each --api"
+        );
+        let mut files = self.token_file.iter().cycle();
+        let client = |url: &String| {
+            let token = files.next().map(Token::read).transpose()?;
+            Ok(Client::remote(url, token, self.ca_file.as_deref())?)
+        };
+        urls.iter().map(client).collect()
     }
 }

@@ -90,6 +90,7 @@ fn run_node(source: SettingsArgs, stderr: &Stderr) -> anyhow::Result<ExitCode> {
     let host = Host {
         settings: Some(Arc::new(move || source.load())),
         start_check: Some(Arc::new(move |new| {
+            new.check_credentials().map_err(|it| it.to_string())?;
             limits::check(new, inherited).map_err(|it| it.to_string())
         })),
         ..Host::default()

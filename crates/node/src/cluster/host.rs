@@ -88,7 +88,7 @@ impl PeerHost {
         let mut last = self.consumers.lock();
         if last.0.elapsed() >= MOST_CONSUMER_LAG {
             let next_seq = self.core.history.lock().log.next_seq;
-            let consumers = self.core.feed.consumers(next_seq);
+            let consumers = self.core.feed.steering_consumers(next_seq);
             let most_lag = consumers.iter().map(|it| Duration::from_millis(it.lag_ms)).max();
             *last = (Instant::now(), most_lag.is_some_and(|lag| lag < MOST_CONSUMER_LAG));
         }

@@ -83,6 +83,7 @@ fn least_bytes(settings: &Settings, owners: usize) -> usize {
     let parts: usize = parts(settings).iter().map(|[least, _]| least).sum();
     let tables = window_slots(settings) * SLOT_TABLE_BYTES;
     PROGRAM_BYTES
+        + settings.remote_bytes()
         + UNVERIFIED_BYTES
         + ARCHIVE_BYTES
         + owners * OWNER_BYTES

@@ -67,6 +67,28 @@ pub struct Settings {
     /// Unix socket of the consumer API; api.sock in the data folder if unset
     #[arg(long, value_name = "PATH")]
     pub api_socket: Option<PathBuf>,
+    // It lets other machines read and host. It is off because it opens a port and sets 60 MiB aside, so
+    // turn it on only for a consumer that can't reach the Unix socket. See journal/remote-api.md.
+    /// TCP address for the API; beyond loopback it needs the certificate, the key and a token; off if unset
+    #[arg(long, value_name = "ADDR")]
+    pub api_listen: Option<SocketAddr>,
+    /// PEM certificate chain for api-listen, with the node's own certificate first
+    #[arg(long, value_name = "FILE")]
+    pub api_cert_file: Option<PathBuf>,
+    /// PEM private key of that certificate
+    #[arg(long, value_name = "FILE")]
+    pub api_key_file: Option<PathBuf>,
+    /// Holds the token with which clients of api-listen may read
+    #[arg(long, value_name = "FILE")]
+    pub api_read_token_file: Option<PathBuf>,
+    /// Holds the token with which they may also submit fragments and set the tip, the root and epochs
+    #[arg(long, value_name = "FILE")]
+    pub api_host_token_file: Option<PathBuf>,
+    // It lets ShredStream's clients read unchanged. It is off because they have no token, so turn it on
+    // only on loopback or a private network. See journal/entries.md.
+    /// TCP address for ShredStream's SubscribeEntries, which anyone who reaches it can read; off if unset
+    #[arg(long, value_name = "ADDR")]
+    pub entries_listen: Option<SocketAddr>,
     /// Threads that receive and reassemble; three for every two cores, up to 6 and as memory allows, if unset
     #[arg(long, value_name = "N")]
     pub owners: Option<usize>,
@@ -179,6 +201,12 @@ impl Default for Settings {
             slot_ms: vec![SlotChange::default()],
             data_dir: PathBuf::new(),
             api_socket: None,
+            api_listen: None,
+            api_cert_file: None,
+            api_key_file: None,
+            api_read_token_file: None,
+            api_host_token_file: None,
+            entries_listen: None,
             owners: None,
             dedicated_cores: None,
             memory_limit: Size::mib(512),
@@ -298,6 +326,7 @@ impl Settings {
         if self.window_behind == 0 {
             return invalid("window-behind", "must be at least 1".into());
         }
+        self.validate_remote()?;
         MemoryPlan::new(&self.clone().scaled_to_slots()).map(drop)
     }
 }

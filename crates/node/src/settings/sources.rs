@@ -158,7 +158,15 @@ impl Settings {
 
     /// Every path that is set.
     pub fn paths_mut(&mut self) -> impl Iterator<Item = &mut PathBuf> {
-        let optional = [&mut self.api_socket, &mut self.identity, &mut self.peers];
+        let optional = [
+            &mut self.api_socket,
+            &mut self.identity,
+            &mut self.peers,
+            &mut self.api_cert_file,
+            &mut self.api_key_file,
+            &mut self.api_read_token_file,
+            &mut self.api_host_token_file,
+        ];
         let paths = optional.into_iter().flatten().chain(&mut self.schedule);
         paths.chain([&mut self.data_dir]).filter(|path| !path.as_os_str().is_empty())
     }

@@ -25,7 +25,7 @@ const OWN_PATHS_FIX: &str = "give each node its own data-dir and api-socket";
 
 pub fn config(args: &SettingsArgs, missing: &[&str]) -> Finding {
     let file = args.config().map(|path| path.display().to_string());
-    match (args.load(), file) {
+    match (args.load().and_then(|it| it.check_credentials()), file) {
         (Ok(_), file) => Finding::ok("config", file.unwrap_or("from flags".into())),
         (Err(error), _) if missing.is_empty() => Finding::fail("config", error, "change it"),
         (Err(_), Some(file)) => {

@@ -11,6 +11,8 @@ pub fn first_missing(settings: &Settings) -> Option<(&'static str, SocketAddr)> 
     let addresses = [
         ("listen", Some(settings.listen)),
         ("peer-listen", settings.peer_listen.filter(|_| settings.has_peers())),
+        ("api-listen", settings.api_listen),
+        ("entries-listen", settings.entries_listen),
         ("metrics", settings.metrics),
     ];
     let mut given = addresses.into_iter().filter_map(|(name, address)| Some((name, address?)));

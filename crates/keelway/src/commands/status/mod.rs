@@ -50,11 +50,11 @@ struct Report<'a> {
 }
 
 pub fn run(Args { node, watch, json }: Args) -> anyhow::Result<ExitCode> {
-    let client = node.client()?;
+    let (is_local, client) = (node.is_local(), node.client()?);
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let mut out = io::stdout().lock();
     loop {
-        let (interval, findings) = match runtime.block_on(observe(&client)) {
+        let (interval, findings) = match runtime.block_on(observe(&client, is_local)) {
             Ok(interval) => {
                 let findings = diagnose::findings(&interval);
                 (Some(interval), findings)
@@ -78,23 +78,26 @@ pub fn run(Args { node, watch, json }: Args) -> anyhow::Result<ExitCode> {
     }
 }
 
-async fn observe(client: &Client) -> Result<Interval, Finding> {
+/// This machine's counters, port and clock say nothing about a remote node.
+async fn observe(client: &Client, is_local: bool) -> Result<Interval, Finding> {
     loop {
         let errors_before = machine::checksum_errors();
-        let before = ask(client).await?;
-        let probed = interval::is_silent(&before) && send_probe(&before.listen).is_some();
+        let before = ask(client, is_local).await?;
+        let probed =
+            is_local && interval::is_silent(&before) && send_probe(&before.listen).is_some();
         sleep(INTERVAL).await;
-        let after = ask(client).await?;
+        let after = ask(client, is_local).await?;
         // After a restart the counters can't be compared.
         if after.uptime_ms >= before.uptime_ms + INTERVAL.as_millis() as u64 / 2 {
-            let checksum_errors = machine::checksum_errors().saturating_sub(errors_before);
-            let is_clock_synchronised = matches!(clock_error_bound(), Ok(Some(_)));
+            let checksum_errors =
+                if is_local { machine::checksum_errors().saturating_sub(errors_before) } else { 0 };
+            let is_clock_synchronised = is_local && matches!(clock_error_bound(), Ok(Some(_)));
             return Ok(Interval { before, after, probed, checksum_errors, is_clock_synchronised });
         }
     }
 }
 
-async fn ask(client: &Client) -> Result<NodeStatus, Finding> {
+async fn ask(client: &Client, is_local: bool) -> Result<NodeStatus, Finding> {
     let Ok(answer) = timeout(ANSWER_TIME_LIMIT, client.status()).await else {
         let detail = format!("no answer within {} s", ANSWER_TIME_LIMIT.as_secs());
         return Err(Finding::fail("node", detail, "resume or restart the node; it may be frozen"));
@@ -104,6 +107,7 @@ async fn ask(client: &Client) -> Result<NodeStatus, Finding> {
             true => {
                 "start it with `keelway run`; `journalctl -u keelway` says why a service stopped"
             }
+            false if !is_local => "check --api, --token-file and --ca-file",
             false => "check the path, and run as the node's user or a member of its group",
         };
         Finding::fail("node", error, fix)

@@ -1,0 +1,159 @@
+//! What clients over TCP can't do to a node or to its local clients. `keelway/tests/remote.rs` has TLS.
+
+use std::net::{SocketAddr, TcpListener};
+
+use futures_util::FutureExt;
+use keelway_api::remote::{RemoteServer, Tokens};
+use keelway_client::Inventory;
+use proto::shredstream::shredstream_proxy_client::ShredstreamProxyClient;
+use proto::shredstream::{Entry, SubscribeEntriesRequest};
+use tonic::{Status, Streaming, transport::Endpoint};
+
+use super::*;
+
+const READ: &str = "the-readers-token";
+const HOST: &str = "the-hosts-own-token";
+
+/// TCP ports beside a [`Running`] server, on a thread of their own.
+struct Ports {
+    api: SocketAddr,
+    entries: SocketAddr,
+    _alive: oneshot::Sender<()>,
+}
+
+impl Ports {
+    fn beside(running: &Running) -> Self {
+        let listeners = [(); 2].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
+        listeners.iter().for_each(|it| it.set_nonblocking(true).unwrap());
+        let [api, entries] = listeners.each_ref().map(|it| it.local_addr().unwrap());
+        let tokens = Tokens { read: READ.parse().ok(), host: HOST.parse().ok() };
+        let [for_api, for_entries] = listeners;
+        let server =
+            RemoteServer { api: Some((for_api, None, tokens)), entries: Some(for_entries) };
+        let (host, feed, (_alive, killed)) =
+            (running.host.clone(), running.feed.clone(), oneshot::channel());
+        std::thread::spawn(|| {
+            let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
+            runtime.unwrap().block_on(async {
+                tokio::select! { served = server.serve(host, feed) => served.unwrap(), _ = killed => {} }
+            })
+        });
+        Self { api, entries, _alive }
+    }
+
+    fn client(&self, token: &str) -> Client {
+        Client::remote(&format!("http://{}", self.api), token.parse().ok(), None).unwrap()
+    }
+}
+
+async fn entries(address: SocketAddr) -> Result<Streaming<Entry>, Status> {
+    let channel = Endpoint::from_shared(format!("http://{address}")).unwrap().connect().await;
+    let mut client = ShredstreamProxyClient::new(channel.unwrap());
+    Ok(client.subscribe_entries(SubscribeEntriesRequest {}).await?.into_inner())
+}
+
+/// `None` if the node refuses it for now.
+async fn try_subscribe(client: &Client, start: Start) -> Option<(Events, String)> {
+    let (report, mut waits) = mpsc::unbounded_channel();
+    let mut events = client.subscribe(start).on_wait(move |why| {
+        assert!(matches!(why, Error::Refused(_) | Error::Disconnected(_)), "{why}");
+        _ = report.send(matches!(why, Error::Refused(_)));
+    });
+    tokio::select! {
+        batch = events.next_batch() => Some((events, batch.unwrap().cursor)),
+        () = async { while !waits.recv().await.unwrap() {} } => None,
+    }
+}
+
+#[tokio::test]
+async fn a_reader_has_no_say_in_catching_up_trimming_or_commits_and_the_host_has() {
+    let (_folder, socket, _) = socket();
+    let mut node = TestNode::new(ROOMY_BYTES);
+    node.send_blocks([1]);
+    for (token, say) in [(READ, 0), (HOST, 1)] {
+        let running = Running::ready(&socket, &node);
+        let (ports, feed) = (Ports::beside(&running), &running.feed);
+        let client = ports.client(token);
+        let (_events, cursor) = try_subscribe(&client, Start::Oldest).await.unwrap();
+        assert_eq!([feed.steering_consumers(0).len(), feed.places().since(0).len()], [say; 2]);
+        let mut early = client.follow(Inventory::from_slot(1).early(true));
+        early.next_batch().await.unwrap();
+        assert_eq!((feed.early_and_other_consumers(), feed.subscribers()), ((say, say), 2));
+
+        feed.set_readiness(Err("no peer answers".into()));
+        assert!(try_subscribe(&client, Start::Cursor(cursor)).await.is_none());
+        assert_eq!(feed.take_refused_place().iter().count(), say);
+    }
+}
+
+#[tokio::test]
+async fn readers_that_take_all_they_can_and_stall_leave_the_host_and_local_clients_everything() {
+    let (_folder, socket, local) = socket();
+    let mut node = TestNode::new(ROOMY_BYTES);
+    let running = Running::ready(&socket, &node);
+    let (ports, mut open) = (Ports::beside(&running), Vec::new());
+    while let Some((events, _)) = try_subscribe(&ports.client(READ), Start::Oldest).await {
+        open.push(events);
+    }
+    assert_eq!(open.len(), 25, "as docs/remote.md says");
+    for client in std::iter::once(&ports.client(HOST)).chain([&local; MOST_SUBSCRIBERS]) {
+        open.push(try_subscribe(client, Start::Oldest).await.expect("it has room").0);
+    }
+    let (mut brisk, mut stalled) = (Consumer::default(), Consumer::default());
+    for slot in 1..=10 {
+        node.send(&block_of(slot, &[(64, 0); 32]).sets);
+        running.feed.committed();
+        read_until_end_of(slot, open.last_mut().unwrap(), &mut brisk).await;
+    }
+    read_until_end_of(10, &mut open[0], &mut stalled).await;
+    assert!(brisk.ended.len() == 10 && brisk.ended == stalled.ended);
+}
+
+#[tokio::test]
+async fn the_thread_that_commits_writes_to_the_local_consumer_though_a_remote_one_is_older() {
+    let (_folder, socket, local) = socket();
+    let mut node = TestNode::new(ROOMY_BYTES);
+    let running = Running::ready(&socket, &node);
+    let ports = Ports::beside(&running);
+    let _older = try_subscribe(&ports.client(HOST), Start::Oldest).await.unwrap();
+    let (mut events, _) = try_subscribe(&local, Start::Oldest).await.unwrap();
+    // Once these are answered, both subscriptions wait for a commit.
+    tokio::try_join!(local.status(), async { ports.client(HOST).status().await }).unwrap();
+    let deliver = async {
+        node.send_blocks([1]);
+        running.feed.committed();
+        read_until_end_of(1, &mut events, &mut Consumer::default()).await;
+    };
+    running.while_frozen(&local, deliver).await;
+}
+
+#[tokio::test]
+async fn entries_are_refused_while_catching_up_and_a_stalled_client_loses_only_its_own_stream() {
+    let (_folder, socket, _) = socket();
+    let mut node = TestNode::new(ROOMY_BYTES);
+    let running = Running::unready(&socket, &node);
+    running.feed.follow_chain(|| keelway_stream::Present { tip: Some(1), ..Default::default() });
+    let ports = Ports::beside(&running);
+    let name = |status: Status| Refusal::from_status(&status).map(|it| it.name());
+    assert_eq!(name(entries(ports.entries).await.unwrap_err()), Some("catching_up"));
+    running.feed.set_readiness(Ok(()));
+    assert_eq!(name(entries(ports.api).await.unwrap_err()), Some("bad_token"));
+
+    let mut stalled = entries(ports.entries).await.unwrap();
+    let mut brisk = entries(ports.entries).await.unwrap();
+    for slot in 1..=140 {
+        node.send(&block_of(slot, &[(64, 0); 3]).sets);
+        running.feed.committed();
+        while brisk.message().await.unwrap().unwrap().slot != slot {}
+    }
+    let end = loop {
+        match stalled.message().await {
+            Ok(entry) => {
+                assert!(entry.unwrap().slot < 140, "the ring is smaller than these blocks")
+            }
+            Err(status) => break status,
+        }
+    };
+    assert_eq!(name(end), Some("busy"));
+    assert!(brisk.message().now_or_never().is_none_or(|it| it.is_ok()));
+}

@@ -23,9 +23,11 @@ const SYNCS_UNTIL_NEXT_TRY: u32 = 10_000;
 pub(crate) struct Overlap {
     /// How many commits may be in flight. With fewer than two, none overlap.
     pub most_commits: u32,
-    /// A moving average of the syncs that began with none in flight.
+    /// The last syncs that began with none in flight, and their median. An average would still be rising
+    /// when overlapping began, so that every sync after that would seem slowed.
+    lone_syncs: [Duration; 9],
     lone_sync: Duration,
-    /// One of all syncs.
+    /// A moving average of all syncs.
     usual_sync: Duration,
     slowed: u32,
     stopped_until: Duration,
@@ -36,10 +38,12 @@ impl Overlap {
     pub fn note_sync(&mut self, Finished { sync_time, bytes, is_alone }: Finished, now: Duration) {
         let sync_time = sync_time.saturating_sub(TIME_PER_BYTE * bytes as u32);
         // One stall does not make a disk slow.
-        let averaged = |old: Duration| (old * 7 + sync_time.min(2 * old.max(SLOW_SYNC))) / 8;
-        self.usual_sync = averaged(self.usual_sync);
+        let most = 2 * self.usual_sync.max(self.lone_sync).max(SLOW_SYNC);
+        self.usual_sync = (self.usual_sync * 7 + sync_time.min(most)) / 8;
         if is_alone {
-            self.lone_sync = averaged(self.lone_sync);
+            self.lone_syncs.rotate_right(1);
+            self.lone_syncs[0] = sync_time;
+            self.lone_sync = *{ self.lone_syncs }.select_nth_unstable(self.lone_syncs.len() / 2).1;
         } else if sync_time <= self.lone_sync * 15 / 8 {
             self.slowed = self.slowed.saturating_sub(1);
         } else if self.slowed < MOST_SLOWED {
@@ -77,6 +81,16 @@ mod tests {
     ) {
         let sync = Finished { sync_time, bytes, is_alone };
         (0..times).for_each(|_| overlap.note_sync(sync, Duration::ZERO));
+    }
+
+    #[test]
+    fn overlapping_goes_on_if_it_begins_as_soon_as_it_may() {
+        let mut overlap = Overlap { most_commits: 6, ..Overlap::default() };
+        while !overlap.is_on(Duration::ZERO) {
+            note(&mut overlap, 1, 10 * MS, 0, true);
+        }
+        note(&mut overlap, 100, 15 * MS, 0, false);
+        assert!(overlap.is_on(Duration::ZERO));
     }
 
     #[test]

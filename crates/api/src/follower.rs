@@ -12,7 +12,7 @@ use futures_util::{FutureExt, StreamExt};
 use keelway_pool::Queue;
 use keelway_proto::{BlockName, FollowBatch, FollowKind, Refusal};
 use keelway_stream::Polled;
-use keelway_stream::follow::{Ancestor, Following, SCAN_PERIOD};
+use keelway_stream::follow::{Ancestor, Following, OldRead, SCAN_PERIOD};
 use tokio::sync::mpsc::error::TryRecvError;
 use tokio::sync::{Notify, mpsc, watch};
 use tokio::task::{AbortHandle, JoinError, JoinSet};
@@ -36,6 +36,7 @@ pub struct Follower {
     /// `None` while `thread` has it.
     following: Option<Box<Following>>,
     thread: Option<BoxFuture<'static, (Box<Following>, Read)>>,
+    old_read: Option<BoxFuture<'static, OldRead>>,
     searches: SearchTasks,
     /// The zero of `following`'s clock.
     began: Instant,
@@ -138,6 +139,7 @@ impl Follower {
             inventory_memory: searches.memory.take(&searches.client, following.memory_bytes())?,
             following: Some(Box::new(following)),
             thread: None,
+            old_read: None,
             searches,
             began: Instant::now(),
             commits,
@@ -175,11 +177,26 @@ impl Follower {
                 following.ask_for_batch();
             }
             self.searches.keep_up_with(following, now);
+            if let Some(read) = self.old_read.as_mut().and_then(FutureExt::now_or_never) {
+                self.old_read = None;
+                following.end_old_read(read, now)?;
+            }
             match following.poll_memory(now) {
                 Polled::Batch(batch) => return Ok((batch, following.progress())),
-                Polled::NeedsDisk => self.start_thread(),
-                Polled::CaughtUp if is_stopping => return Err(Refusal::Stopping),
+                Polled::NeedsDisk => match following.begin_old_read() {
+                    Some(read) => {
+                        let queue = self.consumer.caller.queue(Queue::Subscribers);
+                        self.old_read = Some(keelway_pool::run(queue, || read.run()).boxed());
+                    }
+                    None => self.start_thread(),
+                },
+                Polled::CaughtUp if is_stopping && self.old_read.is_none() => {
+                    return Err(Refusal::Stopping);
+                }
                 Polled::CaughtUp => tokio::select! {
+                    Some(read) = OptionFuture::from(self.old_read.as_mut()) => {
+                        self.old_read = Some(std::future::ready(read).boxed());
+                    }
                     changed = self.commits.changed() => changed.map_err(|_| Refusal::Stopping)?,
                     Some(Ok(())) = OptionFuture::from(self.previewed.as_mut().map(|it| it.changed())) => {}
                     Some(outcome) = self.searches.tasks.join_next() => {

@@ -13,7 +13,7 @@ use keelway_log::Position;
 use keelway_sequencer::SlotStatus;
 use keelway_stream::Refusal;
 use keelway_stream::archive::Archive;
-use keelway_stream::follow::{Ancestor, Following};
+use keelway_stream::follow::{Ancestor, Following, OldRead};
 use keelway_stream::proto::{
     Block, BlockName, FetchedBlock, FollowKind, FollowRequest, Inventory, Range,
 };
@@ -39,6 +39,10 @@ pub(crate) struct Follower {
     /// What it tells a node. The checks rest on the fields below instead.
     list: Inventory,
     call: Option<Following>,
+    /// A read of the call's that has run, and that it has yet to get back.
+    old_read: Option<OldRead>,
+    /// Some polls read old slots themselves, and the others go on beside `old_read`.
+    polls_made: u32,
     stalled_until: Duration,
     /// It has hung up in the middle of a block that has two versions, to try the other side.
     is_leaving: bool,
@@ -132,6 +136,8 @@ impl Follower {
         };
         let (call, is_leaving, blocks, begun, conflicts, fetched, missing) = Default::default();
         Self {
+            old_read: None,
+            polls_made: 0,
             rng,
             list,
             call,
@@ -183,6 +189,7 @@ impl Follower {
         let mut call = match self.call.take() {
             Some(call) => call,
             None => {
+                self.old_read = None;
                 let has = Inventory::try_from(FollowRequest::from(&self.list))?;
                 let archive = archive_of(node).context("the node is down")?;
                 let previews = node.run.as_ref().context("no run")?.pipeline.books.previews();
@@ -194,8 +201,24 @@ impl Follower {
             while let Some(block) = call.begin_search(now) {
                 call.end_search(block, self.search(block, node, nodes, at)?, now);
             }
+            self.polls_made += 1;
+            if let Some(read) = self.old_read.take_if(|_| self.polls_made.is_multiple_of(3)) {
+                match call.end_old_read(read, now) {
+                    Err(Refusal::Busy(_)) if node.history.has_rotted => {
+                        self.disconnect();
+                        return Ok(has_news);
+                    }
+                    outcome => outcome?,
+                }
+            } else if self.old_read.is_none() && self.polls_made.is_multiple_of(2) {
+                self.old_read = call.begin_old_read().map(OldRead::run);
+            }
             let batch = match call.poll(now) {
                 Ok(Some(batch)) => batch,
+                Ok(None) if self.old_read.is_some() => {
+                    has_news = true;
+                    break;
+                }
                 Ok(None) => {
                     self.check_has_logged_blocks(node, at)?;
                     self.check_has_previews(node)?;

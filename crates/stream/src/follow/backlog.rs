@@ -12,7 +12,7 @@ use keelway_types::{AbandonReason, SlotSet};
 
 use super::gate::{Gate, root_of};
 use super::version::{Ancestor, Version, tolerate_loss};
-use crate::archive::{Archive, Ending, Holdings, Proof};
+use crate::archive::{Archive, Ending, Held, Holdings, Proof};
 use crate::fault::Fault;
 
 /// These bound the reads in one poll, during which new ranges wait.
@@ -34,6 +34,38 @@ enum Source {
 
 const SOURCES: [Source; 3] = [Source::Current, Source::Old, Source::Fetched];
 
+/// A read of old slots, which any thread may [run](Self::run) while the follower gets new ranges.
+pub struct OldRead(Errand);
+
+enum Errand {
+    List { archive: Archive, from: u64 },
+    Listed(Result<Held, Fault>),
+    Sets(Version),
+}
+
+impl OldRead {
+    /// Waits for the disk. Hand the result to [`Following::end_old_read`](super::Following::end_old_read).
+    pub fn run(self) -> Self {
+        Self(match self.0 {
+            Errand::List { archive, from } => Errand::Listed(list(&archive, from)),
+            Errand::Sets(mut version) => {
+                version.read_batch(SETS_PER_POLL);
+                Errand::Sets(version)
+            }
+            listed => listed,
+        })
+    }
+}
+
+/// What an [`OldRead`] is out for.
+#[derive(Clone, Copy, PartialEq)]
+enum Reading {
+    List,
+    /// The backlog has begun anew since.
+    StaleList,
+    Slot(u64),
+}
+
 pub(super) struct Backlog {
     archive: Archive,
     current: SlotSet,
@@ -44,15 +76,16 @@ pub(super) struct Backlog {
     /// For each source. No two are of the same slot.
     giving: [Option<Version>; SOURCES.len()],
     turn: usize,
+    reading: Option<Reading>,
     /// A look-up can see a slot abandoned before the reader of new records comes to its ranges.
     abandoned: SlotSet,
 }
 
 impl Backlog {
     pub fn new(archive: Archive, lowest_slot: u64) -> Self {
-        let (current, old, fetched, giving, abandoned) = Default::default();
+        let (current, old, fetched, giving, reading, abandoned) = Default::default();
         let unlisted_from = Some(lowest_slot);
-        Self { archive, current, old, unlisted_from, fetched, giving, turn: 0, abandoned }
+        Self { archive, current, old, unlisted_from, fetched, giving, turn: 0, reading, abandoned }
     }
 
     pub fn add_current(&mut self, slot: u64) {
@@ -65,6 +98,9 @@ impl Backlog {
 
     pub fn add_all_from(&mut self, slot: u64) {
         (self.unlisted_from, self.old) = (Some(slot), SlotSet::default());
+        if self.reading == Some(Reading::List) {
+            self.reading = Some(Reading::StaleList);
+        }
     }
 
     pub fn add_ancestor(&mut self, ancestor: Ancestor) {
@@ -85,26 +121,66 @@ impl Backlog {
     }
 
     fn is_giving(&self, slot: u64) -> bool {
-        self.giving.iter().flatten().any(|version| version.slot == slot)
+        self.reading == Some(Reading::Slot(slot))
+            || self.giving.iter().flatten().any(|version| version.slot == slot)
     }
 
     pub fn is_empty(&self) -> bool {
-        self.is_idle() && self.giving.iter().all(Option::is_none)
+        self.is_idle() && self.reading.is_none() && self.giving.iter().all(Option::is_none)
     }
 
-    /// Whether it has nothing to do, at least until the next piece of an ancestor comes.
+    /// Whether it has nothing to do, at least until the next piece of an ancestor comes or an [`OldRead`] ends.
     pub fn is_idle(&self) -> bool {
         let starved = self.giving.iter().flatten().find(|it| it.is_starved).map(|it| it.slot);
-        let waits = |slots: &SlotSet| slots.runs().flatten().all(|slot| Some(slot) == starved);
-        self.unlisted_from.is_none()
-            && waits(&self.current)
-            && waits(&self.old)
-            && (self.fetched.is_empty() || starved.is_some())
+        let waits = |slot| Some(slot) == starved || self.reading == Some(Reading::Slot(slot));
+        let has_old = self.unlisted_from.is_some() || !self.old.runs().flatten().all(waits);
+        (!has_old || self.reading.is_some())
+            && self.current.runs().flatten().all(waits)
+            && (self.fetched.iter().all(|it| waits(it.block.slot)) || starved.is_some())
             && self.giving.iter().flatten().all(|it| it.is_starved)
     }
 
     pub fn note_piece(&mut self) {
         self.giving.iter_mut().flatten().for_each(|it| it.is_starved = false);
+    }
+
+    /// The next long read of old slots, unless one is out.
+    pub fn begin_old_read(&mut self) -> Option<OldRead> {
+        if self.reading.is_some() {
+            return None;
+        }
+        let (reading, errand) = match self.giving[Source::Old as usize].take() {
+            Some(version) => (Reading::Slot(version.slot), Errand::Sets(version)),
+            None => {
+                let (from, archive) = (self.listing_due()?, self.archive.clone());
+                (Reading::List, Errand::List { archive, from })
+            }
+        };
+        self.reading = Some(reading);
+        Some(OldRead(errand))
+    }
+
+    /// Gives what was read. It does not wait for the disk.
+    pub fn end_old_read(
+        &mut self,
+        read: OldRead,
+        gate: &mut Gate,
+        now: Duration,
+    ) -> Result<(), Fault> {
+        match (self.reading.take(), read.0) {
+            (Some(Reading::List), Errand::Listed(held)) => self.add_listed(&held?),
+            (_, Errand::Sets(mut version)) => {
+                // A read that found no set has reached the version's end.
+                while version.advance(gate, now)? {
+                    if !version.has_read() {
+                        self.giving[Source::Old as usize] = Some(version);
+                        break;
+                    }
+                }
+            }
+            _ => {}
+        }
+        Ok(())
     }
 
     /// Gives up to one batch, from the next source that has any. It waits for the disk.
@@ -123,6 +199,10 @@ impl Backlog {
     }
 
     fn work_on(&mut self, source: Source, gate: &mut Gate, now: Duration) -> Result<(), Fault> {
+        let is_old = matches!(source, Source::Old);
+        if is_old && self.reading.is_some() {
+            return Ok(());
+        }
         let (mut sets, mut look_ups) = (0, 0);
         while !gate.is_full() && sets < SETS_PER_POLL && look_ups < LOOK_UPS_PER_POLL {
             let Some(version) = &mut self.giving[source as usize] else {
@@ -132,6 +212,10 @@ impl Backlog {
                 look_ups += 1;
                 continue;
             };
+            // A new version's first read is the longest, so the caller gets a chance to make it an `OldRead`.
+            if is_old && look_ups > 0 && version.is_large() {
+                break;
+            }
             sets += 1;
             if !version.advance(gate, now)? {
                 if let (Source::Fetched, Some(block)) = (source, version.name())
@@ -156,11 +240,12 @@ impl Backlog {
                 return Ok(ancestor.map(|ancestor| Version::fetched(gate, ancestor)));
             }
             Source::Current => &self.current,
-            Source::Old => match self.unlisted_from {
-                Some(from) if self.old.first().is_none_or(|first| first >= from) => {
-                    return self.list_from(from).map(|()| None);
+            Source::Old => match self.listing_due() {
+                Some(from) => {
+                    self.add_listed(&list(&self.archive, from)?);
+                    return Ok(None);
                 }
-                _ => &self.old,
+                None => &self.old,
             },
         };
         let Some(slot) = slots.runs().flatten().find(|&slot| !self.is_giving(slot)) else {
@@ -171,15 +256,13 @@ impl Backlog {
         self.look_up(slot, gate)
     }
 
-    /// If not even the slots can be listed, the call ends, since any number of blocks would be left out.
-    fn list_from(&mut self, from: u64) -> Result<(), Fault> {
-        let unlisted = from..u64::MAX;
-        let held = self.archive.held_among(std::slice::from_ref(&unlisted)).map_err(|error| {
-            Fault::Refused(Refusal::Busy(format!("the log's slots can't be listed now: {error}")))
-        })?;
+    fn listing_due(&self) -> Option<u64> {
+        self.unlisted_from.filter(|&from| self.old.first().is_none_or(|first| first >= from))
+    }
+
+    fn add_listed(&mut self, held: &Held) {
         held.slots.keys().chain(&held.damaged).for_each(|&slot| self.old.insert(slot));
         self.unlisted_from = (held.next < u64::MAX).then_some(held.next);
-        Ok(())
     }
 
     fn holdings(&self, slot: u64) -> Result<Holdings, Fault> {
@@ -232,4 +315,11 @@ impl Backlog {
         }
         Ok(())
     }
+}
+
+/// If not even the slots can be listed, the call ends, since any number of blocks would be left out.
+fn list(archive: &Archive, from: u64) -> Result<Held, Fault> {
+    archive.held_among(std::slice::from_ref(&(from..u64::MAX))).map_err(|error| {
+        Fault::Refused(Refusal::Busy(format!("the log's slots can't be listed now: {error}")))
+    })
 }

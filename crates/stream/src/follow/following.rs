@@ -11,7 +11,7 @@ use keelway_proto::{
 };
 use keelway_types::{Event, Record, decode_fragments};
 
-use super::backlog::Backlog;
+use super::backlog::{Backlog, OldRead};
 use super::gate::{Fit, Gate};
 use super::version::{Ancestor, range_of, tolerate_loss};
 use crate::Polled;
@@ -125,6 +125,19 @@ impl Following {
     /// More of an [`Ancestor`]'s pieces can be taken.
     pub fn note_piece(&mut self) {
         self.backlog.note_piece();
+    }
+
+    /// The next long read of old slots, for another thread. Polls leave those slots alone until it has
+    /// [ended](Self::end_old_read). If nobody asks for it, [`Self::poll`] reads them while new ranges wait.
+    pub fn begin_old_read(&mut self) -> Option<OldRead> {
+        self.backlog.begin_old_read()
+    }
+
+    /// Takes back a read that has [run](OldRead::run). The next poll gives its events.
+    pub fn end_old_read(&mut self, read: OldRead, now: Duration) -> Result<(), Refusal> {
+        self.note_move();
+        let outcome = self.backlog.end_old_read(read, &mut self.gate, now);
+        outcome.map_err(|fault| fault.into_refusal(self.archive.reader()))
     }
 
     /// The next events, or `None` until a commit, a preview, a search's end or a later time. It may read the disk.

@@ -13,6 +13,7 @@ mod gate;
 mod searches;
 mod version;
 
+pub use backlog::OldRead;
 pub use following::Following;
 pub use gate::{Fit, Gate};
 pub use searches::{MISSING_AFTER, MOST_SEARCHES, SCAN_PERIOD, Searches};

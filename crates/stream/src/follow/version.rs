@@ -1,5 +1,6 @@
 //! One version of a slot on its way to a follower, from the archive or from a fetch.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
@@ -10,6 +11,7 @@ use super::gate::{Gate, root_of};
 use crate::archive::{Archive, ArchivedSet, Ending, Holdings, has_torn_set};
 use crate::fault::Fault;
 use crate::select::{DIVERGED, LOST, bytes_of};
+use crate::subscription::BATCH_BYTES;
 
 /// A fetched block that has been checked whole, and whose bytes are yet to be read.
 pub struct Ancestor {
@@ -24,10 +26,14 @@ pub struct Ancestor {
     pub pieces: Box<dyn Iterator<Item = Result<Bytes, Refusal>> + Send>,
 }
 
+type Ranges = Box<dyn Iterator<Item = Result<Option<Range>, Fault>> + Send>;
+
 pub(super) struct Version {
     pub slot: u64,
     /// They may start with some that the consumer has. `None` is one that has yet to come.
-    ranges: Box<dyn Iterator<Item = Result<Option<Range>, Fault>> + Send>,
+    ranges: Ranges,
+    /// What has been taken from `ranges` and is still to be offered.
+    read: VecDeque<Result<Option<Range>, Fault>>,
     /// It waits for such a range.
     pub is_starved: bool,
     is_fetched: bool,
@@ -79,7 +85,16 @@ impl Version {
             _ => _ = sets.drain(..had),
         }
         let ranges = Box::new(archive.read_sets(sets).map(|set| Ok(Some(range_of(&set?)))));
-        Ok(Some(Self { slot, ranges, block, counts_bytes, is_starved: false, is_fetched: false }))
+        let read = VecDeque::new();
+        Ok(Some(Self {
+            slot,
+            ranges,
+            read,
+            block,
+            counts_bytes,
+            is_starved: false,
+            is_fetched: false,
+        }))
     }
 
     /// It has the consumer discard any other version that it has begun.
@@ -123,6 +138,7 @@ impl Version {
         Self {
             slot,
             ranges: Box::new(ranges),
+            read: VecDeque::new(),
             block: Some(block),
             counts_bytes: false,
             is_starved: false,
@@ -138,9 +154,29 @@ impl Version {
         self.block.as_ref().map(|block| root_of(&block.id))
     }
 
+    /// Whether its block takes more than one batch.
+    pub fn is_large(&self) -> bool {
+        self.block.as_ref().is_some_and(|block| block.bytes > BATCH_BYTES as u64)
+    }
+
+    /// Waits for the disk until it has a batch, or so many sets.
+    pub fn read_batch(&mut self, most_sets: usize) {
+        let mut bytes = 0;
+        while bytes < BATCH_BYTES && self.read.len() < most_sets {
+            let Some(next) = self.ranges.next() else { break };
+            bytes += if let Ok(Some(range)) = &next { range.data.len() } else { BATCH_BYTES };
+            self.read.push_back(next);
+        }
+    }
+
+    /// Whether it can advance without the disk.
+    pub fn has_read(&self) -> bool {
+        !self.read.is_empty()
+    }
+
     /// Offers the next range, or else the block. Returns whether there is more. It may wait for the disk.
     pub fn advance(&mut self, gate: &mut Gate, now: Duration) -> Result<bool, Fault> {
-        let next = self.ranges.next();
+        let next = self.read.pop_front().or_else(|| self.ranges.next());
         self.is_starved = matches!(next, Some(Ok(None)));
         match next {
             Some(Ok(None)) => return Ok(true),

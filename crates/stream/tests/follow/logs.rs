@@ -53,6 +53,32 @@ fn old_blocks_come_oldest_first_and_a_new_range_waits_for_none_of_them() {
 }
 
 #[test]
+fn new_ranges_come_while_old_slots_are_being_read() {
+    let (mut node, mut consumer) = (TestNode::new(ROOMY_BYTES), Consumer::from_slot(1));
+    (1..4).for_each(|slot| node.send(&block_of(slot, &[(32, 0); 8]).sets));
+    let (mut call, mut slot) = (call(&node, &consumer), 10);
+    while !consumer.verdicts.contains(&"block 3".into()) {
+        let Some(read) = call.begin_old_read() else {
+            assert_eq!(call.poll(NOW).unwrap().unwrap().events, [], "a poll read an old set");
+            continue;
+        };
+        slot += 2;
+        for set in &block(slot).sets {
+            node.send([set]);
+            let Polled::Batch(batch) = call.poll_memory(NOW) else { panic!("a new range waits") };
+            consumer.take(batch.events);
+        }
+        assert_eq!(consumer.verdicts.last(), Some(&format!("block {slot}")));
+        assert!(matches!(call.poll_memory(NOW), Polled::CaughtUp), "it would spin");
+        call.end_old_read(read.run(), NOW).unwrap();
+        while let Polled::Batch(batch) = call.poll_memory(NOW) {
+            consumer.take(batch.events);
+        }
+    }
+    assert!(consumer.blocks.keys().map(|it| it.0).take(3).eq(1..4));
+}
+
+#[test]
 fn a_consumer_that_stalls_during_its_call_gets_the_newest_range_first() {
     let (mut node, mut consumer) = (TestNode::new(ROOMY_BYTES), Consumer::from_slot(1));
     let mut call = call(&node, &consumer);

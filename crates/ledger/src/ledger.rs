@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use keelway_fragment::{Schedule, WholeSet};
 use keelway_log::{Disk, Log, LogError, LogReader, Options, Position, Syncs};
-use keelway_sequencer::{LatePart, Sequencer, Store, WindowTracker};
+use keelway_sequencer::{Arrival, Sequencer, Store, WindowTracker};
 use keelway_types::{
     Event, MemoryLimits, Now, Record, SlotSet, Window, WindowState, decode_fragments,
 };
@@ -338,19 +338,9 @@ impl Ledger {
         self.sequencer.note_fetches(slots);
     }
 
-    /// See [`Sequencer::log_late`]. Commit after about a megabyte of parts.
-    pub fn log_late(&mut self, part: LatePart, now: Now) -> bool {
-        self.sequencer.log_late(part, now, &mut self.journal)
-    }
-
-    /// See [`Sequencer::log_rival`].
-    pub fn log_rival(&mut self, proof: &keelway_types::CheckedProof, now: Now) {
-        self.sequencer.log_rival(proof, now, &mut self.journal);
-    }
-
-    /// See [`Sequencer::hold_against_slot`].
-    pub fn hold_against_slot(&mut self, authentic: keelway_fragment::FragmentBuf, now: Now) {
-        self.sequencer.hold_against_slot(authentic, now, &mut self.journal);
+    /// See [`Sequencer::take`]. Commit after about a megabyte of sets.
+    pub fn take(&mut self, arrival: Arrival, now: Now) -> bool {
+        self.sequencer.take(arrival, now, &mut self.journal)
     }
 
     /// See [`Sequencer::take_unlinked`]. The checks must wait until the log is durable past the position.

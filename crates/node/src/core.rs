@@ -6,11 +6,12 @@ use std::time::{Duration, Instant, SystemTime};
 
 use bytes::Bytes;
 use keelway_api::Feed;
+use keelway_entrance::Forwarder;
 use keelway_fragment::{PublicKey, Schedule, SignedSet, peek_key};
 use keelway_intake::{Counters, Origin, Outcome, Shared};
 use keelway_ledger::Ledger;
 use keelway_log::LogReader;
-use keelway_sequencer::WindowTracker;
+use keelway_sequencer::{Arrival, WindowTracker};
 use keelway_stream::archive::Archive;
 use keelway_types::{Now, SlotLength, SlotSet, Window, WindowState};
 use parking_lot::{Condvar, Mutex};
@@ -20,8 +21,8 @@ use crate::crew::Crew;
 use crate::data_folder::DataFolder;
 use crate::epochs::{EpochWriter, Layers};
 use crate::intake::Intake;
-use crate::ledger_thread::Job;
 use crate::monitor::History;
+use crate::requests::Request;
 use crate::room::Room;
 use crate::rpc::Rpcs;
 use crate::runs::runs;
@@ -71,7 +72,8 @@ pub struct Core {
     pub workers_have_ended: AtomicBool,
 
     pub ledger_thread: Unparker,
-    pub jobs: Channel<Job>,
+    pub jobs: Channel<Request>,
+    pub forwarder: Arc<Forwarder>,
     pub reader: LogReader,
     pub archive: Archive,
     pub history: Mutex<History>,
@@ -170,30 +172,21 @@ impl Core {
         self.tip.lock().for_tick(ledger.sequencer(), &schedule, self.now())
     }
 
-    /// Has the host's tip and root logged now, and not at the next slot.
-    pub fn tick_soon(self: &Arc<Self>) {
-        self.on_ledger(|core, ledger| {
-            ledger.tick_beside(&core.shared, core.window_after(ledger), core.now())
-        });
-    }
-
-    /// Queues a job for the ledger thread, and does not wait for it. Its result is dropped once the
-    /// state that it saw is durable.
-    pub fn on_ledger<R: Send + 'static>(
-        self: &Arc<Self>,
-        job: impl FnOnce(&Self, &mut Ledger) -> R + Send + 'static,
-    ) {
-        let core = self.clone();
-        self.push_job(Box::new(move |ledger| {
-            let result = job(&core, ledger);
-            Box::new(move || drop(result))
-        }));
-    }
-
-    /// The job is dropped if the ledger's thread has ended.
-    pub fn push_job(&self, job: Job) {
-        let _ = self.jobs.sender.try_send(job);
+    /// Does not wait. The request is dropped if the ledger's thread has ended.
+    pub fn ask_ledger(&self, request: Request) {
+        let _ = self.jobs.sender.try_send(request);
         self.ledger_thread.unpark();
+    }
+
+    /// Gives whole blocks' sets or evidence to the ledger. See [`Request::Enter`] for the answer, which need not be read.
+    pub fn enter(&self, arrivals: Vec<Arrival>) -> oneshot::Receiver<bool> {
+        let (answer, answered) = oneshot::channel();
+        self.ask_ledger(Request::Enter(arrivals, answer));
+        answered
+    }
+
+    pub fn tick_soon(&self) {
+        self.ask_ledger(Request::Tick);
     }
 
     pub fn schedule(&self) -> Arc<Schedule> {
@@ -234,13 +227,8 @@ impl Core {
     pub async fn feed_sets(&self, sets: Vec<SignedSet>) {
         self.wait_for_room(sets.first().map_or(0, |set| set.key().slot)).await;
         let (window, now) = (self.window(), self.now());
-        let rivals = self.shared.owner().take_whole(sets, window, now);
+        self.shared.owner().take_whole(sets, window, now);
         self.ledger_thread.unpark();
-        // One is enough to end the slot.
-        if let Some(rival) = rivals.first() {
-            self.feed(vec![Bytes::from_owner(rival.fragments().swap_remove(0))], Origin::Repair)
-                .await;
-        }
     }
 
     /// Whether the sets leave enough of their pool for further connections and blocks side by side.
@@ -264,13 +252,13 @@ impl Core {
     /// sooner behind a long backlog. It resolves once what the job saw is durable, or to `None` if the node stops first.
     pub async fn with_ledger<R: Send + 'static>(
         &self,
-        job: impl FnOnce(&mut Ledger) -> R + Send + 'static,
+        job: impl FnOnce(&Ledger) -> R + Send + 'static,
     ) -> Option<R> {
         let (answer, answered) = oneshot::channel();
-        self.push_job(Box::new(move |ledger| {
+        self.ask_ledger(Request::Look(Box::new(move |ledger| {
             let result = job(ledger);
             Box::new(move || drop(answer.send(result)))
-        }));
+        })));
         answered.await.ok()
     }
 

@@ -11,11 +11,14 @@ use keelway_fragment::{reserve_pages, spare_page_bytes};
 use keelway_ledger::{Audience, Begun, Durable, Ledger, LedgerError, TICK_PERIOD};
 use keelway_log::Position;
 use keelway_pool::{Queue, Task};
+use keelway_relay::Relay;
 use keelway_stream::archive::SummaryWriter;
 use keelway_types::{Record, WindowState};
 
 use crate::core::Core;
 use crate::footprint;
+use crate::forwarding::Forwarding;
+use crate::requests::{Answer, Request};
 use crate::unlinked::LinkChecks;
 
 const FULL_DISK_RETRY: Duration = Duration::from_millis(200);
@@ -24,11 +27,6 @@ const JOB_PATIENCE: Duration = Duration::from_millis(50);
 /// The log keeps its newest sets in memory, so when load begins, the workers need 24 MiB of new pages.
 /// The pool makes this much ready whenever half of it is gone.
 const READY_PAGE_BYTES: usize = 3 << 20;
-
-/// Runs on the ledger thread, just after a commit has begun.
-pub type Job = Box<dyn FnOnce(&mut Ledger) -> Answer + Send>;
-/// What others may learn from a job. It runs once the state that the job saw is durable.
-pub type Answer = Box<dyn FnOnce() + Send>;
 
 pub struct LedgerThread {
     core: Arc<Core>,
@@ -40,12 +38,14 @@ pub struct LedgerThread {
     /// Each waits until the log is durable up to its position.
     answers: VecDeque<(Position, Answer)>,
     oldest_segment: u64,
+    forwarding: Forwarding,
 }
 
 impl LedgerThread {
     /// Gives the owner what earlier runs knew, and logs this start unless the disk is full.
     pub fn new(
         core: Arc<Core>,
+        relay: Relay,
         ledger: Ledger,
         summaries: SummaryWriter,
     ) -> Result<Self, LedgerError> {
@@ -56,8 +56,17 @@ impl LedgerThread {
         let page_supply = (!footprint::is_small(&core.settings)).then(|| Task::new((), supply));
         let unlinked = LinkChecks::new(core.clone());
         let (answers, oldest_segment) = (VecDeque::new(), core.reader.segments().start);
-        let mut this =
-            Self { core, ledger, summaries, page_supply, unlinked, answers, oldest_segment };
+        let forwarding = Forwarding::start(core.clone(), relay);
+        let mut this = Self {
+            core,
+            ledger,
+            summaries,
+            page_supply,
+            unlinked,
+            answers,
+            oldest_segment,
+            forwarding,
+        };
         match this.step() {
             Err(error) if !error.is_disk_full() => Err(error),
             _ => Ok(this),
@@ -98,7 +107,7 @@ impl LedgerThread {
                 while !(self.ledger.commit_is_due() && self.ledger.has_due_records())
                     && let Some(job) = jobs.pop_front()
                 {
-                    self.run_job(job);
+                    self.serve(job);
                 }
                 last_idle = Instant::now();
             }
@@ -126,11 +135,11 @@ impl LedgerThread {
         }
     }
 
-    fn stop_cleanly(&mut self, jobs: VecDeque<Job>) -> Result<(), LedgerError> {
+    fn stop_cleanly(&mut self, jobs: VecDeque<Request>) -> Result<(), LedgerError> {
         self.core.shared.shut_down();
         self.ledger.allow_commits_in_flight(1);
         self.commit()?;
-        jobs.into_iter().for_each(|job| self.run_job(job));
+        jobs.into_iter().for_each(|job| self.serve(job));
         self.core.counters();
         // No `restart` will tell of the last losses, so their event is waited for.
         if let Some(due) = self.ledger.overload_due(&self.core.shared) {
@@ -220,9 +229,27 @@ impl LedgerThread {
         Ok(())
     }
 
-    fn run_job(&mut self, job: Job) {
-        let answer = job(&mut self.ledger);
-        self.once_durable(self.ledger.log().end_in_flight(), answer);
+    fn serve(&mut self, request: Request) {
+        let (core, ledger) = (&self.core, &mut self.ledger);
+        match request {
+            Request::Enter(arrivals, answer) => {
+                let is_taken = arrivals.into_iter().all(|it| ledger.take(it, core.now()));
+                // The caller reads its next step while this one is written.
+                let earlier = ledger.log().end_in_flight();
+                self.once_durable(earlier, Box::new(move || _ = answer.send(is_taken)));
+            }
+            Request::Tick => {
+                _ = ledger.tick_beside(&core.shared, core.window_after(ledger), core.now())
+            }
+            Request::Fetching { coming, whole } => {
+                ledger.hold_open(coming);
+                ledger.note_fetches(whole);
+            }
+            Request::Look(look) => {
+                let (seen, answer) = (ledger.end_of_due_records(), look(ledger));
+                self.once_durable(seen, answer);
+            }
+        }
         self.give_answers();
     }
 
@@ -246,6 +273,7 @@ impl LedgerThread {
                 core.feed.committed();
             }
             core.unread.note_commit(&logged);
+            self.forwarding.note_commit(&logged);
             core.history.lock().note_commit(&logged, &self.ledger, sync_time, now);
             if logged.iter().any(|logged| matches!(logged.record, Record::Started { .. })) {
                 core.change_readiness(|readiness| readiness.mark_is_logged = true);

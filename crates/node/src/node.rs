@@ -36,9 +36,7 @@ use crate::settings::MemoryPlan;
 use crate::udp::{Batch, Port};
 use crate::wake::Channel;
 use crate::worker_thread::WorkerThread;
-use crate::{
-    NodeError, NodeHandle, Settings, footprint, relay_marks, rpc, schedules, slot_timing, unread,
-};
+use crate::{NodeError, NodeHandle, Settings, footprint, rpc, schedules, slot_timing, unread};
 
 /// Room for the signature tables of the host's own key and the base point.
 const HOST_TABLE_BYTES: usize = 512 << 10;
@@ -111,8 +109,7 @@ impl Node {
             metrics_addr: metrics.as_ref().map(TcpListener::local_addr).transpose()?,
             threads: Vec::new(),
         };
-        relay_marks::restore(&node.core);
-        let workers = Arc::new(Workers(node.core.clone(), node.cluster.relay.clone()));
+        let workers = Arc::new(Workers(node.core.clone()));
         node.start_ledger(ledger)?;
         node.start_workers(plan, workers)?;
         node.start_schedule_reader()?;
@@ -212,7 +209,8 @@ impl Node {
             self.core.reader.clone(),
             move |slot| core.upgrade()?.schedule().leader(slot).copied(),
         );
-        let thread = LedgerThread::new(self.core.clone(), ledger, summaries)?;
+        let thread =
+            LedgerThread::new(self.core.clone(), self.cluster.relay.clone(), ledger, summaries)?;
         let own_core = self.core.settings.ledger_core();
         self.spawn_holding("kw-ledger".into(), own_core, (), move || Ok(thread.run()?))
     }
@@ -327,17 +325,12 @@ impl Drop for Node {
 }
 
 /// Shared by the worker threads. The last one to end lets the ledger finish.
-struct Workers(Arc<Core>, keelway_relay::Relay);
+struct Workers(Arc<Core>);
 
 impl Drop for Workers {
     fn drop(&mut self) {
-        // Taken before the ledger ends the sets, and written after it has been let go on.
-        let marks = self.0.shared.owner().relay_marks().filter(|_| !self.1.routes().is_empty());
         self.0.workers_have_ended.store(true, SeqCst);
         self.0.ledger_thread.unpark();
-        if let Some(Err(error)) = marks.map(|marks| relay_marks::save(&self.0, &marks)) {
-            tracing::warn!(%error, "can't store what was relayed; the next run may repeat some");
-        }
         _ = unread::store(&self.0);
         _ = slot_timing::store_pace(&self.0);
     }
@@ -397,6 +390,7 @@ fn open(
     room.note_rows(ledger.sequencer().rows_in_use());
     let mut owner = Owner::new(plan.sets);
     owner.note_memory(room.measure(), now.monotonic);
+    let shared = Shared::new(owner);
 
     let core = Core {
         unread: unread::Unread::restore(&*folder.disk, reader.end()),
@@ -417,7 +411,8 @@ fn open(
         mailbox: Default::default(),
         last_datagram_unix_ms: 0.into(),
         socket_wait: Default::default(),
-        shared: Shared::new(owner),
+        forwarder: keelway_entrance::Forwarder::new(shared.clone(), archive.clone()).into(),
+        shared,
         submissions: Channel::new(MOST_SUBMISSIONS),
         hosts_slots: Mutex::default(),
         crew: Crew::new(workers)?,

@@ -8,11 +8,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use keelway_fragment::{Authentic, Fragment, Root};
-use keelway_relay::Relay;
+use keelway_sequencer::Arrival;
 use parking_lot::Mutex;
+use tokio::sync::oneshot;
 
 use crate::core::Core;
-use crate::evidence::Evidence;
 use crate::log_checks::{Checker, Paced, new_proof};
 
 const MOST_WAITING: usize = 64;
@@ -27,19 +27,18 @@ pub struct OldPackets {
 
 struct PacketChecker {
     core: Arc<Core>,
-    relay: Relay,
     waiting: Waiting,
     /// The last logged sets that packets were of. Of any other set, each packet may show more than the last.
     recent: VecDeque<Root>,
-    /// Each packet that waits for the ledger holds a clone, so that a stalled log keeps few.
-    with_ledger: Arc<()>,
+    /// An answer for each packet that waits for the ledger, so that a stalled log keeps few.
+    with_ledger: Vec<oneshot::Receiver<bool>>,
 }
 
 impl OldPackets {
-    pub fn new(core: Arc<Core>, relay: Relay) -> Self {
+    pub fn new(core: Arc<Core>) -> Self {
         let waiting = Waiting::default();
         let (recent, with_ledger) = Default::default();
-        let checker = PacketChecker { core, relay, waiting: waiting.clone(), recent, with_ledger };
+        let checker = PacketChecker { core, waiting: waiting.clone(), recent, with_ledger };
         Self { waiting, task: Paced::new(checker) }
     }
 
@@ -72,13 +71,9 @@ impl PacketChecker {
             self.core.tip.lock().note_old_fragment(slot, &schedule, self.core.now());
         }
         (!self.recent.contains(&root)).then_some(())?;
-        let evidence = || Evidence::new(&self.core, &self.relay, &[fragment.to_buf()]);
-        if Arc::strong_count(&self.with_ledger) <= MOST_WAITING {
-            let (evidence, copy, place) = (evidence(), fragment.to_buf(), self.with_ledger.clone());
-            self.core.on_ledger(move |_, ledger| {
-                evidence.log_with(ledger, |it, now| it.hold_against_slot(copy, now));
-                drop(place);
-            });
+        self.with_ledger.retain(oneshot::Receiver::is_empty);
+        if self.with_ledger.len() < MOST_WAITING {
+            self.with_ledger.push(self.core.enter(vec![Arrival::OldFragment(fragment.to_buf())]));
         }
         // A slot may have holes, so both neighbours count, and the last set, which may end the block.
         let sets = self.core.archive.sets(slot).ok()?;
@@ -93,10 +88,7 @@ impl PacketChecker {
                 break;
             }
             if let Some(proof) = new_proof(&self.core, fragment, &logged) {
-                let evidence = evidence();
-                self.core.on_ledger(move |_, ledger| {
-                    evidence.log_with(ledger, |it, now| it.log_rival(&proof, now))
-                });
+                self.core.enter(vec![Arrival::Proof(proof)]);
                 break;
             }
         }

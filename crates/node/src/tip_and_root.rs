@@ -10,6 +10,7 @@ use tokio::sync::oneshot;
 
 use crate::NodeHandle;
 use crate::monitor::status;
+use crate::requests::Request;
 
 /// Longer than it takes for a write to count as hung, so that the refusal can name the disk.
 pub const STORE_WAIT: Duration = Duration::from_secs(3);
@@ -73,20 +74,17 @@ impl NodeHandle {
         let delay = is_lower.then(|| core.feed.delay_subscriptions());
         drop(tip);
         core.tick_soon();
-        self.core.on_ledger(move |_, _| {
+        self.core.ask_ledger(Request::Look(Box::new(move |_| {
             if is_lower {
                 let window = core.window();
                 core.feed.expire_below(window.lost_below);
                 core.feed.abandon_below(window.abandon_below);
             }
-            // A job that is queued from another runs after the next commit has begun.
-            core.push_job(Box::new(move |_| {
-                Box::new(move || {
-                    drop(delay);
-                    when_stored();
-                })
-            }));
-        });
+            Box::new(move || {
+                drop(delay);
+                when_stored();
+            })
+        })));
         status::window(&self.core)
     }
 

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use keelway_fragment::Root;
 use keelway_log::Position;
-use keelway_sequencer::Link;
+use keelway_sequencer::{Arrival, Link};
 use keelway_stream::archive::Ending;
 use keelway_types::SlotSet;
 use parking_lot::Mutex;
@@ -85,7 +85,7 @@ impl LinkChecker {
         let data = archive.witnesses_of(first).ok()?.into_iter().find(|it| it.view().is_data())?;
         let last = archive.read_sets(vec![archive.sets(first.parent).ok()?.pop()?]).next()?.ok()?;
         let proof = new_proof(&self.core, data.view(), &last)?;
-        self.core.on_ledger(move |core, ledger| ledger.log_rival(&proof, core.now()));
+        self.core.enter(vec![Arrival::Proof(proof)]);
         Some(())
     }
 

@@ -86,7 +86,7 @@ impl WorkerThread {
     pub fn new(core: Arc<Core>, index: usize, worker: Worker, relay: Relay) -> Self {
         Self {
             batch: Batch::new(core.crew.has_helpers()),
-            old_packets: OldPackets::new(core.clone(), relay.clone()),
+            old_packets: OldPackets::new(core.clone()),
             core,
             index,
             worker,

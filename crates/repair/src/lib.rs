@@ -98,7 +98,7 @@ pub enum Action {
     Ingest(Vec<Bytes>),
     /// Give these to the owner. They are of one slot.
     IngestSets(Vec<SignedSet>),
-    /// Pass this to the ledger, which takes it only if the slot has ended.
+    /// Pass this to the ledger.
     LateProof(CheckedProof),
     /// Run a [transfer](keelway_transfer) for this block, give it to the ledger, and then call
     /// [`Repairer::on_late_done`].
@@ -361,7 +361,9 @@ impl Repairer {
             (Want::Sets(_) | Want::Rival, Answer::Fragments(fragments)) => fragments.into(),
             (&Want::Proofs(kinds), Answer::Proofs(proofs)) => {
                 self.plans.entry(open.slot).and_modify(|plan| plan.note_proofs_fed(kinds));
-                out.extend(proofs.iter().cloned().map(Action::LateProof));
+                // Whether a `parent_root` counts depends on the parent in this node's own log.
+                let abandoning = proofs.iter().filter(|proof| proof.kind().abandons());
+                out.extend(abandoning.cloned().map(Action::LateProof));
                 let fragments = proofs.iter().flat_map(CheckedProof::fragments);
                 fragments.cloned().map(Bytes::from_owner).collect()
             }

@@ -8,7 +8,6 @@ use bytes::Bytes;
 use keelway_fragment::{MAX_SHARDS, PARITY_BYTES, Root, SignedSet, WholeSet};
 use keelway_peers::checked::Page;
 use keelway_peers::{Answer, Holding, Request};
-use keelway_sequencer::LatePart;
 use keelway_types::{CheckedProof, Claim, ConflictKind};
 
 use crate::Leaders;
@@ -107,8 +106,5 @@ fn conflict_with(
     let theirs = SignedSet::check(WholeSet::from_image(image).ok()?, &chain.leader(slot)?)?;
     let is_asked_for = theirs.key().slot == slot && theirs.chain_version() == chain.version;
     let mine = log.chain(slot, &mine, 1).pop().filter(|_| is_asked_for)?;
-    match LatePart::conflict(&theirs, Claim::witnesses_of(&mine))? {
-        LatePart::Conflict(proof) => Some(proof),
-        _ => None,
-    }
+    CheckedProof::between(&theirs, Claim::witnesses_of(&mine))
 }

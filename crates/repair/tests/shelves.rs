@@ -11,6 +11,7 @@ use keelway_peers::Answer;
 use keelway_repair::View;
 use keelway_repair::local::LocalLog;
 use keelway_repair::serve::Store;
+use keelway_sequencer::Arrival;
 use keelway_sequencer::{FarLink, SlotStatus};
 use keelway_signature::Verifier;
 use keelway_stream::archive::{Archive, SlotSummary};
@@ -111,7 +112,7 @@ fn every_late_proof_of_the_log_is_served_and_offered() {
     for slot in SLOTS {
         let fragments = [0, 1].map(|version| rig.fragment(slot, version));
         let proof = CheckedProof::check(kind, slot, &fragments, &rig.schedule, CHAIN).unwrap();
-        rig.pipeline.books.log_rival(&proof, Now::default());
+        rig.pipeline.books.take(Arrival::Proof(proof), Now::default());
         if slot % 50 == 49 {
             rig.commit(&warm);
         }

@@ -10,7 +10,7 @@ mod sequencer;
 mod tracker;
 
 pub use sequencer::{
-    FarLink, IncompleteSet, Lacking, LateBlocks, LatePart, Link, Missed, Named, Sequencer,
+    Arrival, FarLink, IncompleteSet, Lacking, LateBlocks, Link, Missed, Named, Sequencer,
     SequencerCounters, SequencerSnapshot, SlotNeeds, SlotStatus, Store, read_if_present,
 };
 pub use tracker::WindowTracker;

@@ -6,7 +6,7 @@ use keelway_fragment::{
     CELL_BYTES, FRAGMENT_CELL_BYTES, FragmentBuf, Positions, SetKey, SignedSet,
 };
 
-use crate::{Claim, DropReason, SetTable, SlotSet, Tag};
+use crate::{Claim, DropReason, SetTable, SignatureTag, SlotSet, Tag};
 
 /// What the sequencer keeps of an incomplete set, apart from its row and the witnesses' own memory.
 pub const CLAIM_BYTES: usize = 336;
@@ -73,6 +73,8 @@ pub enum Command {
     ParityHint { key: SetKey, first_parity: u32 },
     /// The slot is about to close, and still wants a block. It has logged the sets with these parity and data indices.
     AwaitLate { slot: u64, logged: Vec<[std::ops::Range<u32>; 2]> },
+    /// This set has come whole, so its fragments are duplicates.
+    Finish { key: SetKey, set: KnownSet },
     /// Forget this slot, and take no more packets for it.
     Close { slot: u64 },
     /// The slot's reports have given events that cost a consumer as much as this many bytes.
@@ -93,8 +95,16 @@ pub enum Command {
 pub struct KnownSet {
     /// [`Tag::of`] its root.
     pub root: Tag,
-    /// [`SignatureTag::tag`](crate::SignatureTag::tag) of the signature that it was seen under.
+    /// [`SignatureTag::tag`] of the signature that it was seen under.
     pub signature: Tag,
     /// It was recovered or has failed, and is never worked on again.
     pub finished: bool,
+}
+
+impl KnownSet {
+    /// For a set that has come whole.
+    pub fn whole(set: &SignedSet) -> Self {
+        let signature = SignatureTag::from(set.signature()).tag();
+        Self { root: Tag::of(set.root()), signature, finished: true }
+    }
 }

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use keelway_fragment::{
-    Authentic, Fragment, FragmentBuf, Malformed, PublicKey, Schedule, SetKey, Verifier,
+    Authentic, Fragment, FragmentBuf, Malformed, PublicKey, Schedule, SetKey, SignedSet, Verifier,
     authenticate, climb, hash_leaves, shows_bad_set,
 };
 
@@ -65,6 +65,12 @@ impl CheckedProof {
     pub fn new(kind: ConflictKind, slot: u64, fragments: Vec<FragmentBuf>) -> Option<Self> {
         let keys = fragments.iter().map(|one| one.view().key());
         Some(Self { key: keys.filter(|key| key.slot == slot).max()?, kind, fragments })
+    }
+
+    /// The first conflict, if any, between a set and the authentic fragments of another.
+    pub fn between(set: &SignedSet, other: Vec<FragmentBuf>) -> Option<Self> {
+        let (slot, all) = (set.key().slot, [other, Claim::witnesses_of(set)].concat());
+        ConflictKind::ALL.iter().find_map(|&it| Self::new(it, slot, pick_proof(it, slot, &all)))
     }
 
     /// The set that broke the rule. Of two sets it is the later one.

@@ -2,17 +2,19 @@
 
 use std::cell::RefCell;
 use std::ops::Range;
+use std::time::Duration;
 
 use keelway_fragment::PublicKey;
-use keelway_ledger::Ledger;
 use keelway_peers::{Answer, Request};
 use keelway_repair::Repairer;
 use keelway_repair::local::{Chain, LocalLog};
 use keelway_repair::rivals::{Sides, compare};
-use keelway_types::{CheckedProof, Now};
+use keelway_sequencer::Arrival;
+use keelway_types::CheckedProof;
 
 use crate::Tally;
 use crate::caller::Task;
+use crate::entrance::Entrance;
 use crate::fetch::Fetcher;
 use crate::scenario::CHAIN_VERSION;
 
@@ -39,8 +41,8 @@ impl Comparisons {
     pub fn step(
         &mut self,
         repairer: &mut Repairer,
-        ledger: &mut Ledger,
-        now: Now,
+        entrance: &Entrance,
+        now: Duration,
         tally: &mut Tally,
     ) -> bool {
         let before = self.running.len();
@@ -48,9 +50,9 @@ impl Comparisons {
             let Some((compared, proofs)) = task.poll() else { return true };
             for proof in proofs {
                 tally.note("other version found by comparing");
-                ledger.log_rival(&proof, now);
+                entrance.enter(Arrival::Proof(proof));
             }
-            repairer.on_compared(*peer, compared, now.monotonic);
+            repairer.on_compared(*peer, compared, now);
             false
         });
         self.running.len() < before

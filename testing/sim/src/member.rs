@@ -1,13 +1,14 @@
 //! A running node's part in a cluster: the production relay routes, repairer and server.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use bytes::Bytes;
-use keelway_fragment::{PublicKey, Root, SetKey, SignedSet};
-use keelway_intake::{Origin, RelayFilter, RelaySource};
+use keelway_entrance::{Blocks, Forwarder};
+use keelway_fragment::{PublicKey, Root, SignedSet};
+use keelway_intake::{Origin, RelayFilter, Shared};
 use keelway_ledger::Pipeline;
 use keelway_peers::checked::OpenCalls;
 use keelway_peers::{Answer, Call, Message, PeerList, Reply, Request};
@@ -15,17 +16,18 @@ use keelway_relay::Routes;
 use keelway_repair::local::{Chain, LocalLog};
 use keelway_repair::serve::{Store, answer};
 use keelway_repair::{Action, Readiness, Repairer, View};
-use keelway_sequencer::LatePart;
+use keelway_sequencer::Arrival;
 use keelway_testnet::traffic::Liar;
 use keelway_transfer::fetch::{BlockCheck, proven_sets};
-use keelway_types::{Now, Tag, Window};
+use keelway_types::{Now, Window};
 use rand::Rng;
 
 use crate::compare::Comparisons;
 use crate::conduct::Conduct;
+use crate::entrance::Entrance;
 use crate::epochs::Loaded;
 use crate::fetch::Fetcher;
-use crate::late::LateFetches;
+use crate::forwarding::Forwarding;
 use crate::network::{Delivery, Link};
 use crate::scenario::CHAIN_VERSION;
 use crate::wiretap::{Wiretap, without_false_ids};
@@ -34,6 +36,9 @@ use crate::world::Moment;
 /// A node whose ledger takes this long to give repair its view is congested.
 const CONGESTED_WAIT: Duration = Duration::from_millis(500);
 const TRANSFER_LINKS: u64 = 3;
+const SPARE_ONE_IN: u32 = 3;
+/// A block takes several steps, so that faults can strike in the middle of it.
+const MOST_SETS_A_STEP: usize = 4;
 
 pub(crate) struct Member {
     index: usize,
@@ -41,7 +46,7 @@ pub(crate) struct Member {
     routes: Routes,
     pub repairer: Repairer,
     log: LocalLog,
-    late: LateFetches,
+    entrance: Entrance,
     comparisons: Comparisons,
     /// By peer and number. 0 is for repair, and the others for images.
     links: BTreeMap<(PublicKey, u64), (Link, OpenCalls)>,
@@ -50,8 +55,7 @@ pub(crate) struct Member {
     actions: Vec<Action>,
     due: Duration,
     ledger_idle_at: Duration,
-    /// Each place with the checksum of what went out for it, and once without unless that was evidence.
-    relayed: BTreeSet<(SetKey, u8, Option<Tag>)>,
+    pub forwarding: Forwarding,
     last_served: Vec<Bytes>,
     liar: Liar,
     schedule: Loaded,
@@ -59,9 +63,20 @@ pub(crate) struct Member {
 }
 
 impl Member {
-    pub fn new(index: usize, list: Arc<PeerList>, fetcher: Fetcher, at: &mut Moment<'_>) -> Self {
+    pub fn new(
+        index: usize,
+        list: Arc<PeerList>,
+        fetcher: Fetcher,
+        shared: Arc<Shared>,
+        at: &mut Moment<'_>,
+    ) -> Self {
         let me = at.scenario.seed.identity(index).public();
         let lies = at.scenario.peer_lies.clone();
+        let has_spare = !at.scenario.is_measured && at.rng.random_ratio(1, SPARE_ONE_IN);
+        let forwarding =
+            Forwarding::new(has_spare, Forwarder::new(shared, fetcher.archive.clone()));
+        let step_sets = at.rng.random_range(1..=MOST_SETS_A_STEP);
+        let blocks = Blocks::new(forwarding.forwarder.clone(), step_sets, u64::MAX);
         Self {
             index,
             routes: Routes::new(Some((list.clone(), me)), Vec::new()),
@@ -70,13 +85,13 @@ impl Member {
             log: LocalLog::new(fetcher.archive.clone()),
             schedule: fetcher.schedule.clone(),
             comparisons: Comparisons::new(fetcher.clone()),
-            late: LateFetches::new(fetcher),
+            entrance: Entrance::new(fetcher, blocks),
             links: BTreeMap::new(),
             sets: VecDeque::new(),
             actions: Vec::new(),
             due: at.now,
             ledger_idle_at: at.now,
-            relayed: BTreeSet::new(),
+            forwarding,
             last_served: Vec::new(),
             liar: Liar::new(at.scenario.seed, CHAIN_VERSION, index as u64, lies),
             wiretap: Wiretap::default(),
@@ -97,19 +112,18 @@ impl Member {
 
     pub fn relay_filter(&self, at: &Moment<'_>) -> RelayFilter {
         let (routes, chain, index) = (self.routes.clone(), at.scenario.chain.clone(), self.index);
+        let has_spare = self.forwarding.has_spare;
         Arc::new(move |key, position| {
-            chain.leader_node(key.slot) == Some(index) || routes.wants(key, position)
+            has_spare || chain.leader_node(key.slot) == Some(index) || routes.wants(key, position)
         })
     }
 
     pub fn relay(&mut self, pipeline: &mut Pipeline, tip: u64, at: &mut Moment<'_>) -> Result<()> {
         let mut addresses = Vec::new();
-        for fragment in pipeline.take_relayed() {
+        let mut fragments = pipeline.take_relayed();
+        self.forwarding.pass_on(&mut fragments, &self.schedule.get(), at)?;
+        for fragment in fragments {
             let (key, position) = (fragment.key, fragment.position);
-            let is_evidence = fragment.source == RelaySource::Evidence;
-            let is_new = self.relayed.insert((key, position, Some(Tag::of(&fragment.bytes))))
-                && (is_evidence || self.relayed.insert((key, position, None)));
-            ensure!(is_new, "{key:?} {position} was relayed twice");
             ensure!(
                 at.scenario.is_measured || at.truth.was_signed(key.slot, position, &fragment.bytes),
                 "a forgery was relayed"
@@ -166,27 +180,13 @@ impl Member {
     }
 
     /// Call it after [`Self::repair`], whose view must be of a ledger that has committed all.
-    pub fn log_late_blocks(
-        &mut self,
-        pipeline: &mut Pipeline,
-        window: Window,
-        now: Now,
-        at: &mut Moment<'_>,
-    ) {
-        if self.comparisons.step(&mut self.repairer, &mut pipeline.books, now, at.tally) {
+    pub fn log_late_blocks(&mut self, pipeline: &mut Pipeline, now: Now, at: &mut Moment<'_>) {
+        if self.comparisons.step(&mut self.repairer, &self.entrance, at.now, at.tally) {
             self.due = at.now;
         }
-        if let Some(end) = self.late.step(&mut pipeline.books, window, now, at.rng) {
+        for end in self.entrance.step(&mut pipeline.books, now) {
             self.repairer.on_late_done(end, at.now, &mut self.actions);
             self.due = at.now;
-        }
-        for part in std::mem::take(&mut self.late.unended) {
-            match part {
-                LatePart::RivalOfTorn(_) => {}
-                LatePart::Set { set, .. } => self.sets.push_back(vec![set]),
-                LatePart::Conflict(proof) => self
-                    .ingest(proof.fragments().iter().cloned().map(Bytes::from_owner).collect(), at),
-            }
         }
     }
 
@@ -262,9 +262,9 @@ impl Member {
                     at.tally.note_many("set transferred", sets.len());
                     self.sets.push_back(sets);
                 }
-                Action::LateProof(proof) => self.late.proofs.push(LatePart::Conflict(proof)),
-                Action::FetchLate(block) => self.late.start(block),
-                Action::CancelLate(number) => self.late.cancel(number),
+                Action::LateProof(proof) => self.entrance.enter(Arrival::Proof(proof)),
+                Action::FetchLate(block) => self.entrance.fetch(block),
+                Action::CancelLate(number) => self.entrance.cancel(number),
                 Action::Compare { peer, slots } => {
                     crate::trace(
                         self.index,

@@ -28,7 +28,6 @@ use crate::faults::Ailments;
 use crate::fetch::Fetcher;
 use crate::follower::Follower;
 use crate::history::History;
-use crate::member::Member;
 use crate::network::Delivery;
 use crate::requests::Requests;
 use crate::run::Run;
@@ -179,7 +178,7 @@ impl Node {
             // As in a real node, repair waits for the ledger's thread to take its view.
             if is_logged {
                 member.repair(pipeline, *window, has_news, can_know_tip, at)?;
-                member.log_late_blocks(pipeline, *window, now, at);
+                member.log_late_blocks(pipeline, now, at);
                 self.history.note_restored(&pipeline.books.log().reader(), at.tally);
             }
         }
@@ -360,8 +359,7 @@ impl Node {
             watched: Default::default(),
         };
         self.api = Some((fetcher.clone(), Requests::default()));
-        let join = |list| Member::new(self.index, list, fetcher, at);
-        let member = self.peers.clone().map(join);
+        let member = self.peers.clone().map(|list| (self.index, list, fetcher));
         self.run = Some(Run::new(ledger, settings.mark, tracker, member, schedule, now, at));
         Ok(())
     }
@@ -418,6 +416,9 @@ impl Node {
             }
             Err(error) => return self.fail(error, at).context("committing").map(|()| false),
         };
+        if let Some(member) = &mut run.member {
+            member.forwarding.note_commit(&durable, &run.schedule.get(), at);
+        }
         // A stalled commit was made at an earlier time.
         let was_stalled = std::mem::take(&mut run.was_stalled);
         let segments = run.pipeline.books.log().reader().segments();

@@ -10,6 +10,7 @@ use keelway_fragment::{Fragment, Verifier, peek_key};
 use keelway_intake::{Load, Origin, Packet, Worker};
 use keelway_ledger::{Audience, Ledger, LedgerError, Logged, Pipeline, PipelineSettings};
 use keelway_log::{CommitWrite, SimDisk};
+use keelway_peers::PeerList;
 use keelway_sequencer::{SlotStatus, WindowTracker};
 use keelway_types::{Now, TipSource, Window, WindowState};
 use rand::{Rng, SeedableRng};
@@ -19,6 +20,7 @@ use crate::drops::DropOrder;
 use crate::epochs::Loaded;
 use crate::expiry::Expiry;
 use crate::faults::Fault;
+use crate::fetch::Fetcher;
 use crate::member::Member;
 use crate::scenario::CHAIN_VERSION;
 use crate::world::{Moment, STEP};
@@ -65,10 +67,10 @@ impl Run {
         mut ledger: Ledger,
         mark: u64,
         mut tracker: WindowTracker,
-        member: Option<Member>,
+        member: Option<(usize, Arc<PeerList>, Fetcher)>,
         schedule: Loaded,
         now: Now,
-        at: &Moment<'_>,
+        at: &mut Moment<'_>,
     ) -> Self {
         let scenario = at.scenario;
         let window = tracker.window(now);
@@ -78,10 +80,7 @@ impl Run {
             window,
             memory: scenario.memory,
             verifier: Verifier::new(if scenario.is_measured { KEY_TABLE_BYTES } else { 0 }),
-            relay: match &member {
-                Some(member) => Some(member.relay_filter(at)),
-                None => scenario.is_measured.then(|| Arc::new(|_, _| true) as _),
-            },
+            relay: scenario.is_measured.then(|| Arc::new(|_, _| true) as _),
         };
         // So many that none waits for its time to begin, which does not pass within a step.
         ledger.allow_commits_in_flight(u32::MAX);
@@ -98,6 +97,11 @@ impl Run {
         let is_complete = |&slot: &u64| ledger.sequencer().status(slot) == SlotStatus::Complete;
         let newest_block = ledger.sequencer().tracked_slots().filter(is_complete).max();
         let pipeline = Pipeline::new(settings, ledger);
+        let member = member.map(|(index, list, fetcher)| {
+            let member = Member::new(index, list, fetcher, pipeline.shared.clone(), at);
+            pipeline.shared.owner().relay_filter = Some(member.relay_filter(at));
+            member
+        });
         let mut expiry = Expiry::new(scenario, newest_block, at.now);
         expiry.root = tracker.host().root;
         Self {
@@ -208,10 +212,7 @@ impl Run {
         if self.next_sets_have_room()
             && let Some(sets) = self.member.as_mut().and_then(|member| member.sets.pop_front())
         {
-            let rivals = self.pipeline.shared.owner().take_whole(sets, self.window, now);
-            let witness =
-                rivals.first().map(|set| Bytes::from_owner(set.fragments().swap_remove(0)));
-            self.submitted.extend(witness.map(|bytes| (bytes, Origin::Repair)));
+            self.pipeline.shared.owner().take_whole(sets, self.window, now);
         }
         let is_submission =
             self.next_submission_has_room() && (datagrams.is_empty() || at.rng.random());

@@ -11,6 +11,7 @@ use keelway_types::{Claim, MAX_SETS_PER_SLOT, Pace, Report, SignatureTag, Tag, W
 use super::admission::Effect;
 use super::evidence::Evidence;
 use super::incomplete::{Incomplete, Keep};
+use super::relay_marks::indices_of;
 use super::sets::State;
 use super::shortcut::Shortcut;
 use super::{Owner, RelayFilter, RelaySource, Relayed};
@@ -207,17 +208,20 @@ impl Owner {
         Ok(Offer::Added)
     }
 
-    /// The sequencer must first hear of the version that the owner keeps.
     fn report_rival(&mut self, rival: Authentic<'_>, state: State) {
         let fragment = rival.fragment();
         let claim = Claim::of_fragment(fragment, *rival.root());
         self.forward_evidence(fragment, Evidence::Rival);
-        let kept = self.sets.incomplete(claim.key).and_then(|set| set.new_claim());
-        self.claims.extend(kept.map(Into::into));
         let facts = Witnessed { claim, witnesses: vec![fragment.to_buf()] };
-        let report = Report::Claim { facts, held: Positions::default() };
+        self.queue_rival(claim.key, state, Report::Claim { facts, held: Positions::default() });
+    }
+
+    /// The sequencer must first hear of the version that the owner keeps, which is in this `state`.
+    pub(super) fn queue_rival(&mut self, key: SetKey, state: State, report: Report) {
+        let kept = self.sets.incomplete(key).and_then(|set| set.new_claim());
+        self.claims.extend(kept.map(Into::into));
         match state {
-            State::Recovering => self.rivals_of_recovering.push((claim.key, report)),
+            State::Recovering => self.rivals_of_recovering.push((key, report)),
             State::Unfinished | State::Finished => self.verdicts.push(report),
         }
     }
@@ -301,7 +305,7 @@ impl Owner {
         {
             slot.packets_since_relay.update(|packets| packets + 1);
             let Receipt { origin, permit, .. } = receipt;
-            if !slot.mark_relayed(fragment.is_data(), fragment.index()) {
+            if !slot.marks.mark(fragment.is_data(), fragment.index()) {
                 if self.sets.incomplete(key).is_some_and(|set| !set.is_reopened) {
                     self.forward_evidence(fragment, Evidence::Overlapping);
                 }
@@ -401,17 +405,15 @@ impl Owner {
     }
 
     fn relay_rebuilt(&mut self, whole: &SignedSet, to_relay: Vec<(u8, Vec<u8>)>, repaired: bool) {
-        let (key, coding) = (whole.key(), whole.coding());
+        let key = whole.key();
         if self.relay_filter.is_some()
             && let Some(slot) = self.sets.slots.get_mut(&key.slot)
         {
             let (source, mut to_relay) =
                 (RelaySource::Recovered { repaired }, to_relay.into_iter().peekable());
-            let data = (key.index..whole.end()).map(|index| (true, index));
-            let parity = (coding.first_parity..coding.parity_end()).map(|index| (false, index));
-            for (position, (is_data, index)) in (0..).zip(data.chain(parity)) {
+            for (position, (is_data, index)) in (0..).zip(indices_of(whole)) {
                 let wanted = to_relay.next_if(|(next, _)| *next == position);
-                if slot.mark_relayed(is_data, index)
+                if slot.marks.mark(is_data, index)
                     && let Some((_, bytes)) = wanted
                 {
                     let (packets, permit) = (slot.packets_since_relay.take(), None);

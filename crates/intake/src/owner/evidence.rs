@@ -1,7 +1,7 @@
 //! The fragments that show a conflict to a node that this one forwards to.
 //!
-//! Each index of a slot is passed on once, so a second set's fragment for it would stay behind. Proofs travel
-//! only between peers. So the first such fragment of each kind goes to spares and `forward-to` as well.
+//! Each index of a slot is passed on once, so a second set's fragment for it would stay behind, and the proof
+//! goes only once it is durable. So the first such fragment of each kind goes to spares and `forward-to` at once.
 
 use keelway_fragment::Fragment;
 
@@ -24,13 +24,11 @@ impl Owner {
         let (key, position) = (fragment.key(), fragment.position());
         let kind = 2 * evidence as u8 + u8::from(fragment.is_data());
         if self.relay_filter.as_ref().is_some_and(|wanted| wanted(key, position))
-            && !self.late_marks.has_set_of(fragment)
             && let Some(slot) = self.sets.slots.get_mut(&key.slot)
-            && slot.mark_evidence(kind)
+            && slot.marks.mark_evidence(kind, fragment)
         {
-            let (bytes, source) = (fragment.bytes().to_vec(), RelaySource::Evidence);
             let packets = slot.packets_since_relay.take();
-            self.relayed.push(Relayed { key, position, bytes, source, permit: None, packets });
+            self.relayed.push(Relayed::new(fragment, RelaySource::Evidence, packets));
         }
     }
 }

@@ -14,7 +14,6 @@ mod evidence;
 mod host;
 mod incomplete;
 mod invariants;
-mod late;
 mod relay_marks;
 mod reports;
 mod sets;
@@ -122,7 +121,7 @@ pub struct Owner {
     closed: SlotSet,
     /// Counts the slots whose sets it has forgotten. Workers read it without the lock.
     pub(crate) forgettings: Arc<AtomicU64>,
-    late_marks: late::LateMarks,
+    closed_marks: relay_marks::ClosedMarks,
     pub(crate) sets: Sets,
     pub(crate) relayed: Vec<Relayed>,
     /// Sets that gained a fragment in this batch, and need a timer or a place among the reports.
@@ -202,10 +201,11 @@ impl Owner {
     pub fn command(&mut self, command: Command) {
         match command {
             Command::ParityHint { key, first_parity } => self.hint_parity(key, first_parity),
-            Command::AwaitLate { slot, logged } => self.await_late(slot, &logged),
+            Command::AwaitLate { slot, logged } => self.await_late(slot, logged),
+            Command::Finish { key, set } => _ = self.finish(key, set),
             Command::Close { slot } => {
                 self.closed.insert(slot);
-                self.keep_marks_of(slot);
+                self.close_marks(slot);
                 self.forget_sets(slot);
                 self.searches.forget_slot(slot);
                 self.counters[Outcome::SlotClosed] += self.aside.forget_slot(slot) as u64;

@@ -1,67 +1,314 @@
-//! Carries over a restart which fragments have been offered to the relay. The log tells the next run
-//! of the finished sets, which take no fragment again, so only slots with another set, with evidence or
-//! with [late marks](super::late) matter.
+//! What has been offered to the relay of each slot, so that no fragment goes twice.
+//!
+//! An open slot's [`Marks`] lie with its sets, where the workers use them. Sets, late blocks and proofs are passed on
+//! from the log, perhaps long after their slot has closed. So a closing slot hands its marks to [`ClosedMarks`].
+
+use std::collections::BTreeMap;
+use std::ops::Range;
 
 use borsh::BorshDeserialize;
 use fixedbitset::FixedBitSet;
-use keelway_fragment::PublicKey;
+use keelway_fragment::{Fragment, PublicKey, WholeSet};
+use keelway_types::{MAX_RELAYED_PER_SLOT, Tag};
 
-use super::Owner;
 use super::sets::State;
+use super::{Owner, RelaySource, Relayed};
 
-type Marks = Vec<(u64, [Vec<usize>; 2], u8)>;
-type LateIndices = Vec<(u64, [u8; 32], [Vec<usize>; 2])>;
-/// For each of those: whether workers collected a set, its late sets, and whether it shows a conflict.
-/// What 0.6.0 stored ends before these.
-type Versions = Vec<(bool, Vec<u64>, bool)>;
+/// Enough for 30 full blocks, or 1,500 of a tenth of a megabyte and less. Past it the lowest closed slot's
+/// marks go, which can repeat a fragment but loses none.
+const MOST_BYTES: usize = 1 << 20;
+const SLOT_OVERHEAD_BYTES: usize = 384;
+
+#[derive(Default)]
+pub(crate) struct Marks {
+    /// Parity indices and data indices.
+    indices: [FixedBitSet; 2],
+    /// How many fragments have gone in this run.
+    count: usize,
+    /// A bit for each kind of evidence that the workers have passed on.
+    kinds: u8,
+    /// The [`name_of`] each fragment that has gone as evidence, since an index can't tell it from its rival.
+    evidence: Vec<u64>,
+}
+
+impl Marks {
+    /// Says whether the index is new. Overlapping sets share their bits, which bounds a slot's relaying.
+    pub fn mark(&mut self, is_data: bool, index: u32) -> bool {
+        let marked = &mut self.indices[usize::from(is_data)];
+        marked.grow((index as usize + 1).next_power_of_two());
+        !marked.put(index as usize) && self.count_one()
+    }
+
+    /// Says whether both the kind of evidence and the fragment are new.
+    pub fn mark_evidence(&mut self, kind: u8, fragment: Fragment<'_>) -> bool {
+        let before = self.kinds;
+        self.kinds |= 1 << kind;
+        self.kinds != before && !self.has_named(fragment) && self.name(fragment)
+    }
+
+    fn has_named(&self, fragment: Fragment<'_>) -> bool {
+        self.evidence.contains(&name_of(fragment))
+    }
+
+    fn name(&mut self, fragment: Fragment<'_>) -> bool {
+        self.evidence.push(name_of(fragment));
+        self.count_one()
+    }
+
+    fn count_one(&mut self) -> bool {
+        self.count += 1;
+        self.count <= MAX_RELAYED_PER_SLOT
+    }
+
+    fn words(&self) -> [Vec<usize>; 2] {
+        self.indices.each_ref().map(|it| it.as_slice().to_vec())
+    }
+}
+
+/// A leader who makes two of these alike only keeps a fragment of its own from being forwarded.
+fn name_of(fragment: Fragment<'_>) -> u64 {
+    let (root, place) = (fragment.root(), fragment.index() << 1 | u32::from(fragment.is_data()));
+    u64::from_le_bytes(std::array::from_fn(|byte| root[byte])) ^ u64::from(place)
+}
+
+/// Whether each position of a set is data, and its index.
+pub(super) fn indices_of(set: &WholeSet) -> impl Iterator<Item = (bool, u32)> + use<> {
+    let parity = set.coding().first_parity..set.coding().parity_end();
+    (set.key().index..set.end()).map(|index| (true, index)).chain(parity.map(|it| (false, it)))
+}
+
+/// A set's parity indices and data indices.
+type SetIndices = [Range<u32>; 2];
+
+#[derive(Default)]
+struct Closed {
+    marks: Marks,
+    /// Whose fragments they name, once that is known. A corrected schedule may name another leader.
+    leader: Option<PublicKey>,
+    /// Of the sets that the marks are for. They tell one version from another.
+    roots: Vec<Tag>,
+    /// Tags can't be stored, so a restart loses them.
+    lacks_roots: bool,
+    wants_block: bool,
+    /// See [`Owner::review_marks`].
+    logged: Vec<SetIndices>,
+}
+
+impl Closed {
+    fn bytes(&self) -> usize {
+        SLOT_OVERHEAD_BYTES
+            + self.marks.indices.iter().map(|it| it.len() / 8).sum::<usize>()
+            + self.marks.evidence.capacity() * size_of::<u64>()
+            + self.logged.capacity() * size_of::<SetIndices>()
+            + self.roots.capacity() * size_of::<Tag>()
+    }
+}
+
+#[derive(Default)]
+pub(super) struct ClosedMarks {
+    slots: BTreeMap<u64, Closed>,
+    bytes: usize,
+}
+
+impl ClosedMarks {
+    fn remove(&mut self, slot: u64) -> Option<Closed> {
+        self.slots.remove(&slot).inspect(|it| self.bytes -= it.bytes())
+    }
+
+    /// Changes a slot's marks, which start empty for each leader, and then makes room for them.
+    fn change(&mut self, slot: u64, leader: Option<&PublicKey>, change: impl FnOnce(&mut Closed)) {
+        let is_theirs = |it: &Closed| it.leader.as_ref().zip(leader).is_none_or(|(a, b)| a == b);
+        let mut closed = self.remove(slot).filter(is_theirs).unwrap_or_default();
+        closed.leader = closed.leader.or(leader.copied());
+        change(&mut closed);
+        self.bytes += closed.bytes();
+        while self.bytes > MOST_BYTES
+            && let Some((_, lowest)) = self.slots.pop_first()
+        {
+            self.bytes -= lowest.bytes();
+        }
+        self.slots.insert(slot, closed);
+    }
+}
+
+impl Relayed {
+    /// Every fragment of a set that came whole from a peer, by position. It costs as much as encoding the set.
+    pub fn all_of(set: &WholeSet) -> Vec<Self> {
+        let source = RelaySource::Recovered { repaired: true };
+        set.fragments()
+            .iter()
+            .map(|it| Self::new(it.view(), source, it.view().is_data().into()))
+            .collect()
+    }
+
+    pub(super) fn new(fragment: Fragment<'_>, source: RelaySource, packets: usize) -> Self {
+        let (key, position, bytes) =
+            (fragment.key(), fragment.position(), fragment.bytes().to_vec());
+        Self { key, position, bytes, source, permit: None, packets }
+    }
+}
+
+/// The stored form. What 0.6.0 wrote ends before the evidence.
+type StoredOpen = Vec<(u64, [Vec<usize>; 2], u8)>;
+type StoredClosed = Vec<(u64, [u8; 32], [Vec<usize>; 2])>;
+type StoredEvidence = BTreeMap<u64, Vec<u64>>;
 
 impl Owner {
     /// The most fragments that any slot has offered to the relay in this run, of those not yet closed.
     pub fn most_offered_to_relay(&self) -> usize {
-        self.sets.slots.values().map(|slot| slot.relayed_count).max().unwrap_or(0)
+        self.sets.slots.values().map(|slot| slot.marks.count).max().unwrap_or(0)
     }
 
-    /// For [`Self::restore_relay_marks`]. `None` if nothing could be relayed twice.
-    pub fn relay_marks(&self) -> Option<Vec<u8>> {
-        let words = |marks: &[FixedBitSet; 2]| marks.each_ref().map(|it| it.as_slice().to_vec());
-        let marks = self.sets.slots.iter().filter_map(|(&number, slot)| {
-            let is_open = self.late_marks.slots.contains_key(&number)
-                || slot.rows.from(0).any(|(_, row)| row.state != State::Finished);
-            let has_marks = is_open && slot.relayed.iter().any(|bits| !bits.is_clear());
-            (has_marks || slot.evidence != 0).then(|| (number, words(&slot.relayed), slot.evidence))
-        });
-        let late = &self.late_marks.slots;
-        let indices = late.iter().map(|(&slot, it)| (slot, it.leader.0, words(&it.indices)));
-        let versions = late.values().map(|it| {
-            let has_collected = it.collected.as_ref().is_none_or(|roots| !roots.is_empty());
-            (has_collected, it.late_sets.clone(), it.shows_conflict)
-        });
-        let all = (
-            Marks::from_iter(marks),
-            LateIndices::from_iter(indices),
-            Versions::from_iter(versions),
-        );
-        (!all.0.is_empty() || !all.1.is_empty()).then(|| borsh::to_vec(&all).ok())?
-    }
-
-    /// Call it before the first packet.
-    pub fn restore_relay_marks(&mut self, mut stored: &[u8]) {
-        let bits = |words: Vec<usize>| {
-            FixedBitSet::with_capacity_and_blocks(words.len() * usize::BITS as usize, words)
-        };
-        let (open, late) = <(Marks, LateIndices)>::deserialize(&mut stored).unwrap_or_default();
-        let mut versions = Versions::deserialize(&mut stored).unwrap_or_default().into_iter();
-        for (slot, words, evidence) in open {
-            let slot = self.sets.slots.entry(slot).or_default();
-            (slot.relayed, slot.evidence) = (words.map(bits), evidence);
+    /// Has a slot's marks wait for its block.
+    pub(super) fn await_late(&mut self, slot: u64, logged: Vec<SetIndices>) {
+        if self.relay_filter.is_some() {
+            self.closed_marks.change(slot, None, |it| (it.wants_block, it.logged) = (true, logged));
         }
-        for (slot, leader, words) in late {
-            let (has_collected, late_sets, shows_conflict) =
-                versions.next().unwrap_or((true, Vec::new(), false));
-            self.late_marks.change(slot, PublicKey(leader), |marks| {
-                (marks.indices, marks.collected) =
-                    (words.map(bits), (!has_collected).then(Vec::new));
-                (marks.late_sets, marks.shows_conflict) = (late_sets, shows_conflict);
+    }
+
+    /// Notes, for the slot's late block, that these sets have gone.
+    pub fn mark_sets(&mut self, slot: u64, logged: &[SetIndices]) {
+        self.closed_marks.change(slot, None, |closed| {
+            for set in logged {
+                for (marked, indices) in closed.marks.indices.iter_mut().zip(set) {
+                    marked.grow((indices.end as usize).next_power_of_two());
+                    marked.insert_range(indices.start as usize..indices.end as usize);
+                }
+            }
+        });
+    }
+
+    /// Call it before the slot is forgotten.
+    pub(super) fn close_marks(&mut self, number: u64) {
+        if let Some(slot) = self.relay_filter.as_ref().and(self.sets.slots.get_mut(&number)) {
+            self.closed_marks.change(number, None, |Closed { marks, roots, .. }| {
+                let logged = std::mem::replace(marks, std::mem::take(&mut slot.marks)).indices;
+                marks.indices.iter_mut().zip(&logged).for_each(|(all, more)| all.union_with(more));
+                roots.reserve_exact(slot.rows.len());
+                roots.extend(slot.rows.from(0).map(|(_, row)| row.root));
+            });
+        }
+    }
+
+    /// Call it once a slot's closing is durable, with its leader if the node forwards. The marks stay only if
+    /// something of the slot `is_owed`, or its block may yet come. It then returns the slot's logged sets for
+    /// [`Self::mark_sets`], since the marks lack those of earlier runs.
+    pub fn review_marks(
+        &mut self,
+        slot: u64,
+        leader: Option<&PublicKey>,
+        is_owed: bool,
+    ) -> Vec<SetIndices> {
+        let is_needed =
+            self.closed_marks.slots.get(&slot).is_some_and(|it| is_owed || it.wants_block);
+        let mut logged = Vec::new();
+        match leader.filter(|_| is_needed) {
+            Some(_) => {
+                self.closed_marks.change(slot, leader, |it| logged = std::mem::take(&mut it.logged))
+            }
+            None => drop(self.closed_marks.remove(slot)),
+        }
+        logged
+    }
+
+    /// Keeps those of [`Relayed::all_of`] a logged set that have not gone. `leader` signed it.
+    pub fn relay_set(&mut self, set: &WholeSet, all: &mut Vec<Relayed>, leader: &PublicKey) {
+        let (slot, mut indices) = (set.key().slot, indices_of(set));
+        let mut sift = |marks: &mut Marks| {
+            all.retain(|_| {
+                indices.next().is_some_and(|(is_data, index)| marks.mark(is_data, index))
+            })
+        };
+        match self.sets.slots.get_mut(&slot) {
+            Some(open) => sift(&mut open.marks),
+            None => self.closed_marks.change(slot, Some(leader), |closed| {
+                closed.roots.push(Tag::of(set.root()));
+                sift(&mut closed.marks)
+            }),
+        }
+    }
+
+    /// Whether [`Self::relay_proof`] needs the roots of the sets that the log has only a fragment of.
+    pub fn lacks_roots_of(&self, slot: u64) -> bool {
+        self.closed_marks.slots.get(&slot).is_some_and(|it| it.lacks_roots)
+    }
+
+    /// Those of a logged proof's fragments of one slot that have not gone. It takes the roots that the log has of
+    /// `whole` sets, which go as sets, and of `begun` ones.
+    pub fn relay_proof(
+        &mut self,
+        fragments: &[Fragment<'_>],
+        [whole, begun]: [Vec<Tag>; 2],
+        leader: &PublicKey,
+    ) -> Vec<Relayed> {
+        let (slot, mut unsent) = (fragments[0].slot(), Vec::new());
+        let roots = Vec::from_iter(fragments.iter().map(|it| Tag::of(&it.root())));
+        let mut sift = |marks: &mut Marks, marked: &[Tag], lacks_roots: bool| {
+            let is_known = |root| [&whole, &begun, marked].iter().any(|it| it.contains(root));
+            // If neither version is known any more, a marked index may stand for either.
+            let tells_versions = !lacks_roots || roots.iter().any(is_known);
+            for (&it, root) in fragments.iter().zip(&roots) {
+                let is_rival = tells_versions && !is_known(root);
+                if !whole.contains(root)
+                    && !marks.has_named(it)
+                    && (marks.mark(it.is_data(), it.index()) || is_rival)
+                    && marks.name(it)
+                {
+                    unsent.push(Relayed::new(it, RelaySource::Evidence, 1));
+                }
+            }
+        };
+        match self.sets.slots.get_mut(&slot) {
+            Some(open) => {
+                let rows = fragments.iter().filter_map(|it| open.rows.get(it.key().index));
+                sift(&mut open.marks, &Vec::from_iter(rows.map(|row| row.root)), false)
+            }
+            None => (self.closed_marks)
+                .change(slot, Some(leader), |it| sift(&mut it.marks, &it.roots, it.lacks_roots)),
+        }
+        unsent
+    }
+
+    /// For [`Self::restore_relay_marks`]. A finished set takes no fragment again, so an open slot's marks matter
+    /// only if it has another set or evidence, or something of it `is_owed`.
+    pub fn relay_marks(&self, is_owed: impl Fn(u64) -> bool) -> Vec<u8> {
+        let (mut open, mut closed, mut evidence) =
+            <(StoredOpen, StoredClosed, StoredEvidence)>::default();
+        for (&number, slot) in &self.sets.slots {
+            let (marks, mut rows) = (&slot.marks, slot.rows.from(0));
+            if !marks.evidence.is_empty()
+                || is_owed(number)
+                || rows.any(|it| it.1.state != State::Finished)
+            {
+                open.push((number, marks.words(), marks.kinds));
+                evidence.insert(number, marks.evidence.clone());
+            }
+        }
+        for (&slot, Closed { marks, leader, .. }) in &self.closed_marks.slots {
+            closed.extend(leader.map(|leader| (slot, leader.0, marks.words())));
+            evidence.entry(slot).or_insert_with(|| marks.evidence.clone());
+        }
+        borsh::to_vec(&(open, closed, evidence)).expect("writing to memory")
+    }
+
+    /// Reads them from the start of `stored`. Call it before the first packet.
+    pub fn restore_relay_marks(&mut self, stored: &mut &[u8]) {
+        let (open, closed) = <(StoredOpen, StoredClosed)>::deserialize(stored).unwrap_or_default();
+        let mut evidence = StoredEvidence::deserialize(stored).unwrap_or_default();
+        let mut marks = |slot, words: [Vec<usize>; 2], kinds| Marks {
+            indices: words.map(|it| {
+                FixedBitSet::with_capacity_and_blocks(it.len() * usize::BITS as usize, it)
+            }),
+            count: 0,
+            kinds,
+            evidence: evidence.remove(&slot).unwrap_or_default(),
+        };
+        for (slot, words, kinds) in open {
+            self.sets.slots.entry(slot).or_default().marks = marks(slot, words, kinds);
+        }
+        for (slot, leader, words) in closed {
+            self.closed_marks.change(slot, Some(&PublicKey(leader)), |it| {
+                (it.marks, it.lacks_roots, it.wants_block) = (marks(slot, words, 0), true, true);
             });
         }
     }

@@ -13,18 +13,17 @@ use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use fixedbitset::FixedBitSet;
 use foldhash::{HashMap, HashSet};
 use keelway_fragment::{AuthenticCopy, FRAGMENT_CELL_BYTES, Paged, PartialSet, SetKey};
 use keelway_kernels::prefetch_value;
 use keelway_types::{
-    KnownSet, MAX_RELAYED_PER_SLOT, MAX_SETS_PER_SLOT, MOST_REMNANTS_PER_SLOT, SetTable,
-    SignatureTag, SlotLength, Tag,
+    KnownSet, MAX_SETS_PER_SLOT, MOST_REMNANTS_PER_SLOT, SetTable, SignatureTag, SlotLength, Tag,
 };
 
 use super::account::{DROP, OPENING};
 use super::host::{Brought, Submitted};
 use super::incomplete::{Age, INCOMPLETE_OVERHEAD_BYTES, Incomplete, Keep};
+use super::relay_marks::Marks;
 use crate::Origin;
 
 /// Full load delays packets by up to 100 ms.
@@ -66,12 +65,7 @@ const _: () = assert!(SetTable::<Row>::ROW_BYTES == 16);
 #[derive(Default)]
 pub(crate) struct Slot {
     pub rows: SetTable<Row>,
-    /// The parity indices and the data indices that have been offered to the relay.
-    pub relayed: [FixedBitSet; 2],
-    /// How many fragments that makes, with the evidence.
-    pub relayed_count: usize,
-    /// A bit for each kind of evidence that has been.
-    pub evidence: u8,
+    pub marks: Marks,
     /// Duplicates included. Workers count those while they look at its sets.
     pub packets_since_relay: Cell<usize>,
     /// How many recoveries and searches of its sets workers have taken and not yet finished.
@@ -91,27 +85,6 @@ pub(crate) struct Slot {
     pub last_opened: Duration,
     /// How many of its packets that were put aside have failed their check.
     pub forged_aside: u64,
-}
-
-impl Slot {
-    /// Says whether the index is new. Overlapping sets share their bits, which bounds a slot's relaying.
-    pub fn mark_relayed(&mut self, is_data: bool, index: u32) -> bool {
-        let relayed = &mut self.relayed[usize::from(is_data)];
-        relayed.grow((index as usize + 1).next_power_of_two());
-        !relayed.put(index as usize) && self.count_relayed()
-    }
-
-    /// The same for a kind of evidence.
-    pub fn mark_evidence(&mut self, kind: u8) -> bool {
-        let before = self.evidence;
-        self.evidence |= 1 << kind;
-        self.evidence != before && self.count_relayed()
-    }
-
-    fn count_relayed(&mut self) -> bool {
-        self.relayed_count += 1;
-        self.relayed_count <= MAX_RELAYED_PER_SLOT
-    }
 }
 
 /// The rest of the limit is kept for slots that are within their share.

@@ -1,7 +1,7 @@
 //! Sets that come whole from a peer's log or from the host, and need no worker.
 
-use keelway_fragment::{Fragment, SignedSet};
-use keelway_types::{Now, Report, SignatureTag, Tag, Window};
+use keelway_fragment::{Fragment, SetKey, SignedSet};
+use keelway_types::{KnownSet, Now, Report, Window};
 
 use super::evidence::Evidence;
 use super::sets::{Row, State};
@@ -13,35 +13,48 @@ use crate::{Origin, Outcome};
 const INDICES_PER_PACKET: usize = 2;
 
 impl Owner {
-    /// Files the sets as if they had been recovered. Returns those of which it knows another
-    /// version: a fragment of each must go to a worker, which reports the conflict.
-    pub fn take_whole(&mut self, sets: Vec<SignedSet>, window: Window, now: Now) -> Vec<SignedSet> {
-        let mut rivals = Vec::new();
-        for set in sets {
-            let (key, root) = (set.key(), Tag::of(set.root()));
-            let is_closed = self.is_closed(key.slot);
-            match self.sets.row(key) {
-                _ if !(window.first..=window.last).contains(&key.slot) => continue,
-                None if is_closed => continue,
-                None => self.add_finished_row(&set),
-                Some(row) if row.root != root => {
-                    rivals.extend((!row.rival_reported).then_some(set));
-                    continue;
-                }
-                Some(row) if row.state != State::Unfinished => continue,
-                Some(row) => {
-                    row.state = State::Finished;
-                    self.sets.take(key, State::Finished);
-                }
+    /// Files the sets as if they had been recovered, up to the first of which it knows another version.
+    /// That one is enough to end the slot.
+    pub fn take_whole(&mut self, sets: Vec<SignedSet>, window: Window, now: Now) {
+        let admitted = window.first..=window.last;
+        for set in sets.into_iter().filter(|set| admitted.contains(&set.key().slot)) {
+            let (key, known, repaired) = (set.key(), KnownSet::whole(&set), set.coding().shape.k);
+            let report = Report::Recovered { set, repaired, received_unix: now.unix };
+            if self.finish(key, known) {
+                self.counters.recoveries += 1;
+                self.accepted.push((key.slot, usize::from(repaired).div_ceil(INDICES_PER_PACKET)));
+                self.verdicts.push(report);
+            } else if let Some(row) = self.sets.row(key).filter(|row| row.root != known.root)
+                && !std::mem::replace(&mut row.rival_reported, true)
+            {
+                let state = row.state;
+                self.queue_rival(key, state, report);
+                break;
             }
-            self.counters.recoveries += 1;
-            let repaired = set.coding().shape.k;
-            self.accepted.push((key.slot, usize::from(repaired).div_ceil(INDICES_PER_PACKET)));
-            self.verdicts.push(Report::Recovered { set, repaired, received_unix: now.unix });
         }
         self.advance(now.monotonic);
         self.finish_batch(now.monotonic);
-        rivals
+    }
+
+    /// Notes that a set has come whole, and lets go of its fragments. Returns whether it was still needed.
+    pub(super) fn finish(
+        &mut self,
+        key: SetKey,
+        KnownSet { root, signature, .. }: KnownSet,
+    ) -> bool {
+        let (is_closed, state) = (self.is_closed(key.slot), State::Finished);
+        match self.sets.row(key) {
+            None if !is_closed => {
+                let row = Row { root, signature, state, rival_reported: false };
+                self.sets.slots.entry(key.slot).or_default().rows.insert(key.index, row);
+            }
+            Some(row) if row.root == root && row.state == State::Unfinished => {
+                row.state = state;
+                self.sets.take(key, state);
+            }
+            _ => return false,
+        }
+        true
     }
 
     /// Files a set that the host has given with all its `fragments`, and returns those to pass on.
@@ -59,7 +72,7 @@ impl Owner {
         {
             return None;
         }
-        self.add_finished_row(&set);
+        self.finish(key, KnownSet::whole(&set));
         fragments.iter().for_each(|&fragment| self.relay_submitted(fragment));
         // They count as they would at a worker, which recovers the set from the first k.
         self.counters.recoveries += 1;
@@ -73,31 +86,15 @@ impl Owner {
         Some(std::mem::take(&mut self.relayed))
     }
 
-    fn add_finished_row(&mut self, set: &SignedSet) {
-        let (key, root) = (set.key(), Tag::of(set.root()));
-        let signature = SignatureTag::from(set.signature()).tag();
-        let row = Row { root, signature, state: State::Finished, rival_reported: false };
-        self.sets.slots.entry(key.slot).or_default().rows.insert(key.index, row);
-    }
-
     fn relay_submitted(&mut self, fragment: Fragment<'_>) {
         let (key, position) = (fragment.key(), fragment.position());
         if let Some(wanted) = &self.relay_filter
             && let Some(slot) = self.sets.slots.get_mut(&key.slot)
         {
-            if !slot.mark_relayed(fragment.is_data(), fragment.index()) {
+            if !slot.marks.mark(fragment.is_data(), fragment.index()) {
                 self.forward_evidence(fragment, Evidence::Overlapping);
             } else if wanted(key, position) {
-                let (bytes, source) =
-                    (fragment.bytes().to_vec(), RelaySource::Arrived(Origin::Host));
-                self.relayed.push(Relayed {
-                    key,
-                    position,
-                    bytes,
-                    source,
-                    permit: None,
-                    packets: 1,
-                });
+                self.relayed.push(Relayed::new(fragment, RelaySource::Arrived(Origin::Host), 1));
             }
         }
     }

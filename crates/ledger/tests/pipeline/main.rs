@@ -5,7 +5,6 @@ mod conflicts;
 mod copies;
 mod data_alone;
 mod forgers;
-mod late_marks;
 mod memory;
 mod missed;
 mod old_holes;

@@ -7,7 +7,7 @@ use std::time::Duration;
 use keelway_fragment::{Keypair, Schedule};
 use keelway_ledger::Logged;
 use keelway_log::{Log, Options, SimDisk};
-use keelway_sequencer::{LatePart, WindowTracker};
+use keelway_sequencer::{Arrival, WindowTracker};
 use keelway_types::{
     AbandonReason, Event, HostSlots, Now, Record, SlotSet, TipSource, Window, WindowSettings,
 };
@@ -797,7 +797,7 @@ fn a_gap_wants_its_blocks_after_the_log_has_trimmed_it_and_until_no_block_can_na
         rig.crash_and_start();
     }
     let set = block_on(1_050, &[SMALL], ID, 0)[0].signed();
-    assert!(rig.pipeline.books.log_late(LatePart::Set { set, logged_at: None }, rig.now));
+    assert!(rig.pipeline.books.take(Arrival::Set { set, logged_at: None }, rig.now));
     rig.commit();
     assert_eq!(rig.story(1_050), "L");
 

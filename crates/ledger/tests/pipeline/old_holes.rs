@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use keelway_ledger::Checkpoint;
 use keelway_log::{Log, Options};
-use keelway_sequencer::{Lacking, LatePart};
+use keelway_sequencer::{Arrival, Lacking};
 use keelway_types::{Record, SlotSet, Window};
 
 use crate::missed::gaps;
@@ -58,7 +58,7 @@ fn lacking(rig: &Rig) -> Lacking {
 fn give(rig: &mut Rig, slot: u64, parent: u64) -> bool {
     let set = &block_on(slot, &[SMALL], [1; 32], 0)[0];
     let set = set.edited(|plan| plan.parent_offset = (slot - parent) as u16).signed();
-    let is_taken = rig.pipeline.books.log_late(LatePart::Set { set, logged_at: None }, rig.now);
+    let is_taken = rig.pipeline.books.take(Arrival::Set { set, logged_at: None }, rig.now);
     rig.commit();
     is_taken
 }

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use keelway_fragment::Shape;
 use keelway_intake::{Load, Origin, Packet};
 use keelway_ledger::Logged;
-use keelway_sequencer::LatePart;
+use keelway_sequencer::Arrival;
 use keelway_types::{ConflictKind, DropReason, Event, Record, Window, decode_fragments};
 
 use crate::rig::*;
@@ -142,7 +142,7 @@ fn a_slots_remnants_stay_within_their_part_of_the_log() {
         rig.crash_and_start();
     }
     for set in &sets {
-        assert!(rig.pipeline.books.log_late(whole(set), rig.now));
+        assert!(rig.pipeline.books.take(whole(set), rig.now));
         rig.commit();
     }
     assert!(rig.events().iter().any(|it| matches!(it, Event::Late { slot: SLOT, .. })));
@@ -158,12 +158,12 @@ fn the_last_fragment_that_a_worn_slot_took_still_proves_a_conflict() {
         // Only the fifth piece of this set shows its parity, and it came after 33,900 others.
         let first_parity = sets[6_799].plan.coding.first_parity;
         let rival = sets[9_000].edited(|plan| plan.coding.first_parity = first_parity);
-        rig.pipeline.books.log_late(whole(&rival), rig.now);
+        rig.pipeline.books.take(whole(&rival), rig.now);
         rig.commit();
         assert_eq!(rig.proven_conflicts(), [ConflictKind::ParityOverlap], "restarts: {restarts}");
     }
 }
 
-fn whole(set: &Set) -> LatePart {
-    LatePart::Set { set: set.signed(), logged_at: None }
+fn whole(set: &Set) -> Arrival {
+    Arrival::Set { set: set.signed(), logged_at: None }
 }

@@ -6,7 +6,6 @@ mod last_seen;
 mod member;
 mod records;
 mod relay;
-mod relay_wait;
 mod stakes;
 mod takeover;
 mod tickets;

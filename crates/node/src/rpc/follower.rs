@@ -13,6 +13,7 @@ use tokio::sync::{oneshot, watch};
 
 use crate::NodeHandle;
 use crate::epochs::IfStored;
+use crate::requests::Request;
 
 /// Well within the 3.2 s after which the default window counts its tip as silent.
 const POLL_EVERY: Duration = Duration::from_millis(400);
@@ -291,11 +292,12 @@ impl<'a> Follower<'a> {
     /// Whether the node has a fragment of one of these sorted slots. A node that is stopping says yes.
     async fn has_seen_any(&self, slots: Vec<u64>) -> bool {
         let (answer, answered) = oneshot::channel();
-        self.node.core.on_ledger(move |_, ledger| {
+        self.node.core.ask_ledger(Request::Look(Box::new(move |ledger| {
             let seen = ledger.sequencer().seen_slots_newest_first();
             let mut seen = seen.take_while(|slot| Some(slot) >= slots.first());
             _ = answer.send(seen.any(|slot| slots.binary_search(&slot).is_ok()));
-        });
+            Box::new(|| {})
+        })));
         answered.await.unwrap_or(true)
     }
 

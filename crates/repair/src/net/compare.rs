@@ -31,7 +31,7 @@ impl<H: Host> Sides for NetSides<H> {
     }
 
     fn log_rival(&self, proof: CheckedProof) {
-        self.service.parts.host.log_rival(proof);
+        self.service.parts.host.log_proof(proof);
     }
 }
 

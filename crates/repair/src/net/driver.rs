@@ -252,7 +252,7 @@ impl<H: Host> Driver<H> {
                         drop(room);
                     });
                 }
-                Action::LateProof(proof) => service.parts.host.log_late_proof(proof),
+                Action::LateProof(proof) => service.parts.host.log_proof(proof),
                 Action::FetchLate(block) => self.late.start(service, block),
                 Action::CancelLate(number) => {
                     self.late.by_number.remove(&number).iter().for_each(AbortHandle::abort)

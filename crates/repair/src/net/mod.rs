@@ -56,17 +56,15 @@ pub trait Host: Sized + Send + Sync + 'static {
     fn note_step(&self, _repairer: &Repairer, _now: Duration) {}
     /// What its drafts start from.
     fn drafts(&self) -> Drafts;
-    /// Gives a draft from [`Drafts::for_log`] to the ledger if it is whole, or to the owner if its
-    /// slot has not ended. Returns whether they took it. What found no room comes from the `service` again.
+    /// Gives a draft from [`Drafts::for_log`] to the ledger if it is whole.
+    /// Returns whether that took it. What found no room comes from the `service` again.
     fn log_late(
         &self,
         draft: Arc<Draft>,
         service: &Arc<Service<Self>>,
     ) -> impl Future<Output = bool> + Send;
-    /// Gives the ledger the proof of a conflict in a slot that may have ended.
-    fn log_late_proof(&self, _proof: CheckedProof) {}
-    /// Gives the ledger the proof that a block in its log has another version.
-    fn log_rival(&self, _proof: CheckedProof) {}
+    /// Gives the ledger the proof of a conflict.
+    fn log_proof(&self, _proof: CheckedProof) {}
     /// Changes after each commit.
     fn commits(&self) -> watch::Receiver<()>;
     /// Feeds repaired packets to the owners, waiting for room.

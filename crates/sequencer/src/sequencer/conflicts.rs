@@ -6,8 +6,8 @@ use bytes::Bytes;
 use keelway_fragment::{Fragment, FragmentBuf, SetKey, WholeSet};
 use keelway_log::Position;
 use keelway_types::{
-    AbandonReason, CheckedProof, Claim, Command, ConflictKind, Event, Now, Tag, decode_fragments,
-    encode_fragments, pick_proof,
+    AbandonReason, Claim, Command, ConflictKind, Event, Tag, decode_fragments, encode_fragments,
+    pick_proof,
 };
 
 use super::row::{Logged, TaggedClaim};
@@ -134,40 +134,6 @@ impl Sequencer {
         }
         if kind.abandons() {
             self.abandon(key.slot, AbandonReason::Conflict, turn);
-        }
-    }
-
-    /// Holds a fragment that came too late to be taken against the sets of its slot, if that is still
-    /// tracked. Those need not be complete.
-    pub fn hold_against_slot(&mut self, authentic: FragmentBuf, now: Now, store: &mut dyn Store) {
-        let claim = Claim::of_fragment(authentic.view(), authentic.view().root()).tagged();
-        let key = claim.key;
-        let slot = self.slots.get(&key.slot).filter(|slot| {
-            !self.closing.contains_key(&key.slot) && !slot.conflicts.iter().any(|it| it.abandons())
-        });
-        if let Some((kind, other)) = slot.and_then(|slot| slot.broken_rules(&claim).min()) {
-            self.report_conflict(kind, key, Some(other), vec![authentic], &mut Turn { now, store });
-        }
-    }
-
-    /// Reports that a block in the log has another version, or a `parent_root`. The block stays as it is. For a closed
-    /// slot, the caller has checked that the slot's own records hold no such report.
-    pub fn log_rival(&mut self, proof: &CheckedProof, now: Now, store: &mut dyn Store) {
-        let (SetKey { slot, index: set }, kind) = (proof.key(), proof.kind());
-        let is_new = match self.slots.get(&slot) {
-            _ if !kind.abandons() => self.late.links.is_reported(slot) != Some(true),
-            Some(state) => {
-                state.block_id().is_some() && !state.conflicts.iter().any(|it| it.abandons())
-            }
-            None => self.is_closed(slot),
-        };
-        let reported = &mut self.rivals_reported[usize::from(kind.abandons())];
-        if is_new && !reported.contains(slot) {
-            reported.insert(slot);
-            self.counters.conflicts += 1;
-            let (conflict, blob) =
-                (Event::Conflict { slot, set, kind }, encode_fragments(proof.fragments()));
-            self.emit(conflict, blob, &mut Turn { now, store });
         }
     }
 

@@ -1,26 +1,15 @@
-//! Blocks that come after their slot has ended in a `gap` or has expired.
-//!
-//! The caller has the whole block and has checked it, so its sets need no rows. They are logged in
-//! order, over as many commits as they take, and count only once `late` follows them. After a crash
-//! in between, the slot is still wanted and its block is logged anew.
-//!
-//! An expired slot that is still collecting has rows. It takes the sets as if they had been recovered.
+//! Which ended slots still want a block, and where the late ones lie.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use bytes::Bytes;
-use keelway_fragment::{FragmentBuf, Root, SetKey, SignedSet};
+use keelway_fragment::Root;
 use keelway_log::Position;
-use keelway_types::{
-    ANCHOR_SLOTS, AbandonReason, CheckedProof, Claim, Command, ConflictKind, Event, LoggedSet, Now,
-    Record, SlotSet, encode_fragments, pick_proof,
-};
+use keelway_types::{ANCHOR_SLOTS, AbandonReason, Command, ConflictKind, Event, Record, SlotSet};
 
 use super::links::{Link, Links, cut_older_half};
 use super::old_lists::{FarLinks, Shelf};
-use super::slot::Ending;
-use super::{SET_OVERHEAD_BYTES, Sequencer, SequencerSnapshot, Store, Turn};
+use super::{Sequencer, SequencerSnapshot};
 
 const MOST_FAR_PARENTS: usize = 4096;
 /// Past this, the older half is left to the log's catalog.
@@ -49,33 +38,6 @@ impl FarLink {
         };
         (slot.saturating_sub(parent_slot) > ANCHOR_SLOTS)
             .then_some(Self { parent: (parent_slot, parent_id), child: (slot, id) })
-    }
-}
-
-/// One step in logging a late block.
-#[derive(Debug)]
-pub enum LatePart {
-    /// The block that follows is another version than the one of which this slot has a torn set.
-    RivalOfTorn(u64),
-    /// The block's next set.
-    Set {
-        /// The set, checked against the rest of the block.
-        set: SignedSet,
-        /// An earlier record that holds its bytes, if they are not to be logged again.
-        logged_at: Option<Position>,
-    },
-    /// The block contradicts what the log has of its slot.
-    Conflict(CheckedProof),
-}
-
-impl LatePart {
-    /// The conflict, if any, between a late set and the authentic fragments of a logged one.
-    pub fn conflict(set: &SignedSet, logged: Vec<FragmentBuf>) -> Option<Self> {
-        let (key, fragments) = (set.key(), [logged, Claim::witnesses_of(set)].concat());
-        ConflictKind::ALL.iter().find_map(|&kind| {
-            let proof = pick_proof(kind, key.slot, &fragments);
-            CheckedProof::new(kind, key.slot, proof).map(Self::Conflict)
-        })
     }
 }
 
@@ -213,58 +175,7 @@ impl LateBlocks {
     }
 }
 
-/// The late block whose sets are being logged.
-pub(super) struct Arriving {
-    first: Claim,
-    first_segment: u64,
-    /// The name and the chained root that its next set must have.
-    next: (SetKey, Root),
-}
-
 impl Sequencer {
-    /// Logs one part of a late block. A set at index 0 starts it, and its last set logs `late`.
-    /// Returns false if no further part is of use: the slot wants none, or the part is out of order.
-    pub fn log_late(&mut self, part: LatePart, now: Now, store: &mut dyn Store) -> bool {
-        let turn = &mut Turn { now, store };
-        let key = match &part {
-            &LatePart::RivalOfTorn(slot) => return self.make_way_for_rival(slot, turn),
-            LatePart::Set { set, .. } => set.key(),
-            LatePart::Conflict(proof) => proof.key(),
-        };
-        self.disown_if_doubted(key.slot, turn);
-        match &part {
-            LatePart::Set { set, .. } if self.restore_from_late_block(set, turn) => return true,
-            LatePart::Conflict(proof) if self.report_in_torn_slot(proof, turn) => return false,
-            _ => {}
-        }
-        if !matches!(&part, LatePart::Conflict(proof) if !proof.kind().abandons()) {
-            self.want_if_recalled(key.slot, turn);
-        }
-        match part {
-            LatePart::Set { set, .. } if self.is_collecting_late(set.key().slot) => {
-                self.backlog.credit(set.key().slot, set.coding().shape.k.into());
-                self.take_whole(&set, set.coding().shape.k, now.unix, turn);
-                self.settle(now, turn.store);
-                true
-            }
-            LatePart::Set { set, logged_at } => self.log_late_set(&set, logged_at, turn).is_some(),
-            LatePart::Conflict(proof) => {
-                let (SetKey { slot, index }, kind) = (proof.key(), proof.kind());
-                if kind.abandons() && self.is_collecting_late(slot) {
-                    self.close_now(slot, AbandonReason::Expired, turn);
-                }
-                if kind.abandons() && self.wants_late(slot) {
-                    self.counters.conflicts += 1;
-                    self.end_late(slot, None, turn);
-                    let conflict = Event::Conflict { slot, set: index, kind };
-                    self.emit(conflict, encode_fragments(proof.fragments()), turn);
-                }
-                false
-            }
-            LatePart::RivalOfTorn(_) => unreachable!("it has returned above"),
-        }
-    }
-
     /// The slots and ids of closed blocks of which a child names another version. Whichever peer
     /// holds that version has the evidence of a conflict.
     pub fn disputed_parents(&self) -> BTreeMap<u64, Root> {
@@ -302,76 +213,6 @@ impl Sequencer {
             || self.doubted_closed.contains(slot)
             || self.replacing == Some(slot))
             && !self.slots.contains_key(&slot)
-    }
-
-    fn is_collecting_late(&self, slot: u64) -> bool {
-        let ending = self.slots.get(&slot).map(|state| state.ending);
-        ending == Some(Ending::Expired) && !self.closing.contains_key(&slot)
-    }
-
-    /// Whether the slot's late block is being logged, so that its fragments are of no use.
-    pub(super) fn is_arriving(&self, slot: u64) -> bool {
-        self.arriving_slot() == Some(slot)
-    }
-
-    pub(super) fn arriving_slot(&self) -> Option<u64> {
-        self.arriving.as_ref().map(|it| it.first.key.slot)
-    }
-
-    fn log_late_set(
-        &mut self,
-        whole: &SignedSet,
-        logged_at: Option<Position>,
-        turn: &mut Turn<'_>,
-    ) -> Option<()> {
-        let (claim, slot) = (Claim::of_whole(whole), whole.key().slot);
-        self.wants_late(slot).then_some(())?;
-        let earlier = match claim.key.index {
-            0 => None,
-            _ => Some(self.arriving.take_if(|it| it.next == (claim.key, claim.chained_root))?),
-        };
-        let (bytes, received_unix_us) =
-            (whole.payload_len() as u32, turn.now.unix.as_micros() as u64);
-        let set = LoggedSet { claim, bytes, repaired: claim.least_k, received_unix_us };
-        let image = if logged_at.is_none() { whole.image() } else { Bytes::new() };
-        let position = self.append(Record::LateSet { set, logged_at }, image, turn);
-        self.counters.filled_bytes += u64::from(bytes) + SET_OVERHEAD_BYTES;
-
-        let (first, first_segment) =
-            earlier.map_or((claim, position.segment()), |it| (it.first, it.first_segment));
-        let next = (SetKey { slot, index: claim.end() }, claim.root);
-        self.arriving = (!claim.ends_block).then_some(Arriving { first, first_segment, next });
-        if claim.ends_block {
-            let (parent_slot, parent_id) = (first.parent_slot()?, first.chained_root);
-            self.end_late(slot, Some(first_segment), turn);
-            let late = Event::Late { slot, id: claim.root, parent_slot, parent_id };
-            self.emit(late, self.late_blob(slot, logged_at.unwrap_or(position)), turn);
-            self.want_if_recalled(parent_slot, turn);
-            self.check_parent_root(slot, turn);
-            self.check_children(slot, turn);
-        }
-        Some(())
-    }
-
-    fn end_late(&mut self, slot: u64, first_segment: Option<u64>, turn: &mut Turn<'_>) {
-        if self.replacing.take_if(|it| *it == slot).is_some() || self.doubted_closed.contains(slot)
-        {
-            self.append(Record::NewLeader { slot }, Bytes::new(), turn);
-        }
-        // A slot of a gap has no record yet. Readers of the log find slots among the closed ones.
-        if !self.closed.contains(slot) {
-            self.append(Record::Closed { slot }, Bytes::new(), turn);
-            self.commands.push(Command::Close { slot });
-        }
-        self.append(Record::LateEnd { slot, first_segment }, Bytes::new(), turn);
-    }
-
-    /// A late block that a trim overtakes does not fit in the log, so it is left to History.
-    pub(super) fn release_late(&mut self, segment: u64) {
-        if let Some(arriving) = self.arriving.take_if(|it| it.first_segment <= segment) {
-            let slot = arriving.first.key.slot;
-            self.late.wanted.remove_run(slot..slot + 1);
-        }
     }
 
     /// Notes where the log begins, given its oldest segment and the snapshot that this opens with.

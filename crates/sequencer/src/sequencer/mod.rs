@@ -13,6 +13,7 @@ mod close;
 mod conflicts;
 mod deliver;
 mod disown;
+mod entrance;
 mod invariants;
 mod late;
 mod links;
@@ -42,8 +43,9 @@ use keelway_types::{
     Witnessed,
 };
 
-use self::late::Arriving;
-pub use self::late::{FarLink, LateBlocks, LatePart};
+pub use self::entrance::Arrival;
+use self::entrance::Arriving;
+pub use self::late::{FarLink, LateBlocks};
 pub use self::links::Link;
 pub use self::missed::Missed;
 pub use self::needs::{IncompleteSet, Lacking, SlotNeeds, SlotStatus};
@@ -100,8 +102,6 @@ pub struct SequencerCounters {
     pub abandoned: u64,
     /// Conflicts found, those that were only counted included.
     pub conflicts: u64,
-    /// Conflicts logged with a proof, of the kinds that abandon a slot.
-    pub proofs: u64,
     /// Incomplete sets let go.
     pub drops: u64,
     /// About what the log has taken of slots behind the regular window.
@@ -121,7 +121,7 @@ pub struct Sequencer {
     roots: BTreeMap<Tag, SetKey>,
     /// How many entries it has got since the last sweep.
     unswept: usize,
-    /// The slots that [`Self::log_rival`] has reported in this run, by whether that abandons them.
+    /// The slots that [`Self::take`] has reported a proof of in this run, by whether that abandons them.
     rivals_reported: [SlotSet; 2],
     /// See [`Self::take_unlinked`].
     unlinked: SlotSet,
@@ -207,6 +207,7 @@ impl Sequencer {
                 }
                 Report::SavedUp { .. } => is_saved_up = true,
                 Report::Failed { facts, proof } => self.take_failure(facts, proof, turn),
+                Report::Dropped { key, .. } if self.logged_root(key).is_some() => {}
                 Report::Dropped { key, held, reason } => {
                     self.report_drop(key, held.len() as u8, reason, turn);
                     self.let_go(key, false, turn);
@@ -372,11 +373,14 @@ impl Sequencer {
         true
     }
 
-    /// The owner does not know the sets that a peer's late block has brought.
+    /// The owner hears only afterwards of the sets that a peer's whole block has brought.
+    fn logged_root(&self, key: SetKey) -> Option<Tag> {
+        let row = self.slots.get(&key.slot)?.rows.get(key.index)?;
+        (row.logged == Logged::Whole).then_some(row.root)
+    }
+
     fn is_logged_whole(&self, claim: &Claim) -> bool {
-        let slot = self.slots.get(&claim.key.slot);
-        let row = slot.and_then(|slot| slot.rows.get(claim.key.index));
-        row.is_some_and(|row| row.logged == Logged::Whole && row.root == Tag::of(&claim.root))
+        self.logged_root(claim.key).is_some_and(|root| root == Tag::of(&claim.root))
     }
 
     /// Whether a set would take its slot past the limit, once the earlier ones are settled. A complete
@@ -450,9 +454,6 @@ impl Sequencer {
         {
             self.commands.push(Command::Charge { slot, bytes: self.notice_cost() });
         }
-        self.counters.proofs += u64::from(
-            matches!(event, Event::Conflict { kind, .. } if kind.abandons()) && !blob.is_empty(),
-        );
         if let Event::Range { slot, start, .. } = event {
             keelway_stamps::sequenced(slot, start);
         }

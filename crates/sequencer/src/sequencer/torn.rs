@@ -8,7 +8,7 @@
 
 use bytes::Bytes;
 use keelway_fragment::{FragmentBuf, SetKey, WholeSet};
-use keelway_types::{AbandonReason, CheckedProof, ConflictKind, Record, SlotSet};
+use keelway_types::{AbandonReason, ConflictKind, Record, SlotSet};
 
 use super::{Sequencer, Turn};
 
@@ -93,30 +93,6 @@ impl Sequencer {
     /// The segment in which the slot's latest late block, or the conflict that it showed, starts.
     pub fn late_segment(&self, slot: u64) -> Option<u64> {
         self.late.segment_of(slot)
-    }
-
-    /// Takes a peer's proof, which the node may be unable to make itself. Returns whether it did.
-    pub(super) fn report_in_torn_slot(
-        &mut self,
-        proof: &CheckedProof,
-        turn: &mut Turn<'_>,
-    ) -> bool {
-        let (key, kind) = (proof.key(), proof.kind());
-        if !self.torn.contains(key.slot) || !kind.abandons() || self.closing.contains_key(&key.slot)
-        {
-            return false;
-        }
-        self.replacing.take_if(|slot| *slot == key.slot);
-        match self.slots.get(&key.slot) {
-            Some(state) if !state.conflicts.contains(&kind) => {
-                self.report_conflict(kind, key, None, proof.fragments().to_vec(), turn);
-            }
-            None if self.is_block_torn(key.slot) && !self.wants_late(key.slot) => {
-                self.log_rival(proof, turn.now, turn.store);
-            }
-            _ => return false,
-        }
-        true
     }
 
     /// Whether the slot is complete or closed, has no conflict, and lacks bytes in the log.

@@ -3,8 +3,8 @@
 use keelway_fragment::{Fragment, FragmentBuf, SignedSet, WholeSet};
 use keelway_ledger::{Key, LedgerError, Logged, Order, Signers, split_damage};
 use keelway_log::{BLOCK_BYTES, LogError, LogReader, Position};
-use keelway_sequencer::LatePart;
-use keelway_types::{Claim, MAX_LOG_BYTES_PER_SLOT, Record, Tag};
+use keelway_sequencer::Arrival;
+use keelway_types::{CheckedProof, Claim, MAX_LOG_BYTES_PER_SLOT, Record, Tag};
 
 use super::{Archive, read_fragments, unless_overtaken};
 
@@ -64,7 +64,7 @@ impl LateCheck {
     /// What the ledger must log for the block's next set. It may wait for the disk.
     ///
     /// The block's sets tile the slot, so a logged set that is none of them breaks a rule.
-    pub fn next(&mut self, set: SignedSet) -> Result<LatePart, LedgerError> {
+    pub fn next(&mut self, set: SignedSet) -> Result<Arrival, LedgerError> {
         let (own, mut logged_at) = ((set.key().index, Tag::of(set.root())), None);
         while let Some(other) = self.logged.pop_if(|it| it.index < set.end() || set.ends_block()) {
             if (other.index, other.root) == own {
@@ -75,11 +75,11 @@ impl LateCheck {
                     && (!self.signers.needs_check(other.position)
                         || !self.witnesses(&other)?.is_empty());
                 logged_at = logged_at.max(is_reused.then_some(other.position));
-            } else if let Some(conflict) = LatePart::conflict(&set, self.witnesses(&other)?) {
-                return Ok(conflict);
+            } else if let Some(proof) = CheckedProof::between(&set, self.witnesses(&other)?) {
+                return Ok(Arrival::Proof(proof));
             }
         }
-        Ok(LatePart::Set { set, logged_at })
+        Ok(Arrival::Set { set, logged_at })
     }
 
     fn witnesses(&self, claim: &LoggedClaim) -> Result<Vec<FragmentBuf>, LedgerError> {

@@ -5,7 +5,7 @@ use std::ops::Range;
 use keelway_fragment::{Root, SignedSet};
 use keelway_ledger::{Ledger, decode_record};
 use keelway_log::{Position, RealDisk};
-use keelway_sequencer::LatePart;
+use keelway_sequencer::Arrival;
 use keelway_types::{Event, HostSlots, MAX_LOG_BYTES_PER_SLOT, MAX_SETS_PER_SLOT, Record};
 
 use super::*;
@@ -44,7 +44,7 @@ fn fragments(sets: &[EncodedSet]) -> Vec<Vec<u8>> {
 fn log_late(ledger: &mut Ledger, sets: &[SignedSet]) -> bool {
     let mut check = Archive::new(ledger.log().reader()).check_late(sets[0].key().slot).unwrap();
     sets.iter().all(|set| {
-        let is_taken = ledger.log_late(check.next(set.clone()).unwrap(), Now::default());
+        let is_taken = ledger.take(check.next(set.clone()).unwrap(), Now::default());
         ledger.commit(Now::default()).is_ok() && is_taken
     })
 }
@@ -115,10 +115,8 @@ fn a_conflict_that_is_found_after_its_slot_has_closed_is_found_like_any_other() 
     drop(node.summary_writer(data_dir.path(), 1 << 20));
     assert!(warm.proofs(5).unwrap().is_empty());
     let rival = whole(5, &block(5, 1)).remove(0);
-    let LatePart::Conflict(proof) = warm.check_late(5).unwrap().next(rival).unwrap() else {
-        panic!()
-    };
-    node.pipeline.books.log_rival(&proof, Now::default());
+    let Arrival::Proof(proof) = warm.check_late(5).unwrap().next(rival).unwrap() else { panic!() };
+    node.pipeline.books.take(Arrival::Proof(proof.clone()), Now::default());
     node.send_blocks(20..30);
     drop(node.summary_writer(data_dir.path(), 1 << 20));
 
@@ -143,8 +141,9 @@ fn a_late_block_is_announced_once_and_found_like_any_other() {
     let (warm, summaries) =
         (Archive::new(node.reader()), node.summary_writer(data_dir.path(), 1 << 20));
     assert_eq!(warm.sets(1).unwrap().len(), 1);
-    assert!(!node.log_late(0, &blocks[0]), "it has its block");
-    assert!(!node.log_late(4, &block(4, 0)), "it has not ended");
+    let before = events(&node.reader());
+    node.log_late(0, &blocks[0]);
+    assert_eq!(events(&node.reader()), before, "it has its block");
     for slot in [2, 1] {
         let (sets, parent) = (&blocks[slot as usize], &blocks[slot as usize - 1]);
         assert!(node.log_late(slot, sets) && !node.log_late(slot, sets));
@@ -429,7 +428,7 @@ fn the_largest_slot_and_its_late_block_stay_within_one_slots_limit() {
     let (archive, ledger) = (Archive::new(node.reader()), &mut node.pipeline.books);
     let mut check = archive.check_late(1).unwrap();
     for set in whole(1, &sets) {
-        assert!(ledger.log_late(check.next(set).unwrap(), Now::default()));
+        assert!(ledger.take(check.next(set).unwrap(), Now::default()));
         ledger.commit_is_due().then(|| ledger.commit(Now::default()).unwrap());
     }
     node.send(&[]);

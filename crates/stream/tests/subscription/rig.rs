@@ -160,7 +160,7 @@ impl TestNode {
         for set in theirs.read_sets(theirs.sets(slot).unwrap()) {
             let set = keelway_fragment::SignedSet::check(set.unwrap(), &leader().public());
             let part = check.next(set.unwrap()).unwrap();
-            assert!(self.pipeline.as_mut().unwrap().books.log_late(part, self.now));
+            assert!(self.pipeline.as_mut().unwrap().books.take(part, self.now));
         }
         self.commit();
     }

@@ -12,7 +12,7 @@ use std::sync::Arc;
 use bytes::{Bytes, BytesMut};
 use keelway_fragment::{PublicKey, Root, SignedChecksum, SignedSet, WholeSet};
 use keelway_ledger::{LedgerError, torn_sets};
-use keelway_sequencer::LatePart;
+use keelway_sequencer::Arrival;
 use keelway_stream::archive::Archive;
 use keelway_stream::proto::SetEnd;
 use parking_lot::Mutex;
@@ -181,7 +181,7 @@ impl Draft {
     /// item may wait for the disk.
     pub fn finish_late(
         &self,
-    ) -> Result<impl Iterator<Item = Result<LatePart, Unfound>> + use<>, Unfound> {
+    ) -> Result<impl Iterator<Item = Result<Arrival, Unfound>> + use<>, Unfound> {
         let mut work = self.work.lock().take().ok_or(Unfound::Missing)?;
         let mut checksums = work.to_log.take().ok_or(Unfound::Missing)?.checksums;
         let Found { sets, mut parts, .. } = work.finish(self.source.clone())?;
@@ -190,7 +190,7 @@ impl Draft {
         let is_rival = torn_sets(self.source.drafts.archive.reader()).any(|(_, torn)| {
             torn.key.slot == self.slot() && sets.iter().all(|set| *set.root != torn.root)
         });
-        let first = is_rival.then(|| Ok(LatePart::RivalOfTorn(self.slot())));
+        let first = is_rival.then(|| Ok(Arrival::RivalOfTorn(self.slot())));
         let mut read = BytesMut::new();
         let mut read_set = move || {
             let Some(set) = sets.get(sets.len() - checksums.len()) else { return Ok(None) };

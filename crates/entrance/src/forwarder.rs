@@ -1,0 +1,192 @@
+//! Makes the fragments that spares and `forward-to` are owed of sets and proofs that went round the workers.
+//!
+//! It learns of those from the log and reads them from there, so no way into the log can miss it, and none waits
+//! for it. The owner's relay marks then leave out what has gone already. See journal/one-entrance.md.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use keelway_fragment::{Fragment, Schedule, SetKey};
+use keelway_intake::{Relayed, Shared};
+use keelway_ledger::Logged;
+use keelway_log::Position;
+use keelway_stream::archive::Archive;
+use keelway_types::{ConflictKind, Event, Record, Tag, decode_fragments};
+use parking_lot::Mutex;
+use rangemap::RangeSet;
+
+/// 1,024 fragments in 32:32 sets, which is a sixteenth of the relay's queue.
+const SETS_PER_STEP: usize = 16;
+/// About 1 MB. A block is one run unless its sets come scattered. Past this, the lowest runs are given up.
+const MOST_RUNS: usize = 16_384;
+
+/// See the [module](self).
+pub struct Forwarder {
+    shared: Arc<Shared>,
+    archive: Archive,
+    /// Never held across I/O, and taken before the owner.
+    owed: Mutex<Owed>,
+}
+
+#[derive(Default)]
+struct Owed {
+    is_on: bool,
+    /// Data indices. No run spans two slots.
+    sets: RangeSet<SetKey>,
+    proofs: BTreeMap<(u64, ConflictKind), Position>,
+    given_up: usize,
+}
+
+impl Owed {
+    fn has_any_of(&self, slot: u64) -> bool {
+        let [first, end] = [0, u32::MAX].map(|index| SetKey { slot, index });
+        self.sets.overlaps(&(first..end)) || self.proofs.keys().any(|it| it.0 == slot)
+    }
+}
+
+/// What one step has made.
+pub struct Forwarded {
+    /// For the relay.
+    pub fragments: Vec<Relayed>,
+    /// Data fragments that were owed and will never go, such as those that the log has trimmed.
+    pub lost: usize,
+}
+
+impl Forwarder {
+    /// It owes nothing yet.
+    pub fn new(shared: Arc<Shared>, archive: Archive) -> Self {
+        Self { shared, archive, owed: Mutex::default() }
+    }
+
+    /// Takes every record once it is durable, and the schedule if the node has anyone to forward to.
+    /// Returns whether a [step](Self::step) is due. It never waits for the disk.
+    pub fn note_commit(&self, logged: &[Logged], schedule: Option<&Schedule>) -> bool {
+        let mut owed = self.owed.lock();
+        owed.is_on = schedule.is_some();
+        for &Logged { position, ref record } in logged.iter().filter(|_| schedule.is_some()) {
+            let (claim, first) = match *record {
+                Record::Set(set) if set.repaired >= set.claim.least_k => {
+                    (set.claim, set.claim.key.index)
+                }
+                // A late block counts once it is whole.
+                Record::LateSet { set, .. } if set.claim.ends_block => (set.claim, 0),
+                Record::Event { event: Event::Conflict { slot, kind, .. }, .. }
+                    if kind.abandons() =>
+                {
+                    owed.proofs.entry((slot, kind)).or_insert(position);
+                    continue;
+                }
+                _ => continue,
+            };
+            let [first, end] = [first, claim.end()].map(|index| SetKey { index, ..claim.key });
+            owed.sets.insert(first..end);
+        }
+        while let Some(run) = owed.sets.first().filter(|_| owed.sets.len() > MOST_RUNS).cloned() {
+            owed.given_up += indices(&run).len();
+            owed.sets.remove(run);
+        }
+        for logged in logged {
+            if let Record::Closed { slot } = logged.record {
+                let leader = schedule.and_then(|it| it.leader(slot));
+                let sets = self.shared.owner().review_marks(slot, leader, owed.has_any_of(slot));
+                self.mark_unless_owed(slot, sets, &owed);
+            }
+        }
+        !owed.sets.is_empty() || !owed.proofs.is_empty()
+    }
+
+    /// A late block repeats the sets that the log has of its slot. Those have gone, though a crash may have cost their marks.
+    pub(crate) fn expect_block(&self, slot: u64) {
+        if self.owed.lock().is_on {
+            let sets = self.archive.read_sets(self.archive.sets(slot).unwrap_or_default());
+            let logged = Vec::from_iter(sets.flatten().map(|set| {
+                [set.coding().first_parity..set.coding().parity_end(), set.key().index..set.end()]
+            }));
+            self.mark_unless_owed(slot, logged, &self.owed.lock());
+        }
+    }
+
+    /// Takes the parity and data indices of logged sets. Each has gone, unless it is still owed.
+    fn mark_unless_owed(&self, slot: u64, mut sets: Vec<[Range<u32>; 2]>, owed: &Owed) {
+        sets.retain(|[_, data]| !owed.sets.contains(&SetKey { slot, index: data.start }));
+        if !sets.is_empty() {
+            self.shared.owner().mark_sets(slot, &sets);
+        }
+    }
+
+    /// Takes a proof, or else a few of the oldest sets if the relay `has_room`. `None` if nothing is owed.
+    /// It waits for the disk. Only one thread at a time may call it.
+    pub fn step(&self, schedule: &Schedule, has_room: bool) -> Option<Forwarded> {
+        let mut owed = self.owed.lock();
+        let (mut fragments, mut lost) = (Vec::new(), std::mem::take(&mut owed.given_up));
+        // Each stays owed until it has passed the marks, or its slot could close without keeping those.
+        if let Some((&conflict, &position)) = owed.proofs.first_key_value() {
+            drop(owed);
+            fragments = self.proof_at(position, schedule).unwrap_or_default();
+            self.owed.lock().proofs.remove(&conflict);
+        } else if let mut run = owed.sets.first()?.clone()
+            && has_room
+        {
+            drop(owed);
+            let mut sets = self.archive.sets_in(run.start.slot, indices(&run)).unwrap_or_default();
+            if let Some(next) = sets.drain(sets.len().min(SETS_PER_STEP)..).next() {
+                run.end.index = next.start().max(run.start.index + 1);
+            }
+            let (leader, mut lacking) = (schedule.leader(run.start.slot), indices(&run).len());
+            for (set, leader) in self.archive.read_sets(sets).flatten().zip(leader.iter().cycle()) {
+                lacking = lacking.saturating_sub(set.coding().shape.k.into());
+                let mut unsent = Relayed::all_of(&set);
+                self.shared.owner().relay_set(&set, &mut unsent, leader);
+                fragments.append(&mut unsent);
+            }
+            lost += lacking;
+            self.owed.lock().sets.remove(run);
+        }
+        Some(Forwarded { fragments, lost })
+    }
+
+    /// Only the first conflict of each kind has a proof.
+    fn proof_at(&self, position: Position, schedule: &Schedule) -> Option<Vec<Relayed>> {
+        let (archive, reader) = (&self.archive, self.archive.reader());
+        let (proof, mut unsent) =
+            (decode_fragments(&reader.blob(position).ok()?).ok()?, Vec::new());
+        let parsed = proof.iter().flat_map(|it| Fragment::parse(it, reader.chain_version()));
+        // One root under two names can be in two slots.
+        for fragments in Vec::from_iter(parsed).chunk_by(|a, b| a.slot() == b.slot()) {
+            let (slot, mut whole) = (fragments[0].slot(), archive.sets(fragments[0].slot()).ok()?);
+            whole.retain(|set| fragments.iter().any(|it| it.key().index == set.start()));
+            let whole = archive.read_sets(whole).flatten().map(|set| Tag::of(set.root())).collect();
+            let lacks_roots = self.shared.owner().lacks_roots_of(slot);
+            let begun = lacks_roots.then(|| archive.check_late(slot).ok()).flatten();
+            let logged = [whole, begun.map(|it| it.roots()).unwrap_or_default()];
+            unsent.extend(self.shared.owner().relay_proof(
+                fragments,
+                logged,
+                schedule.leader(slot)?,
+            ));
+        }
+        Some(unsent)
+    }
+
+    /// What is owed and what has gone, for the next run. `None` if that needs neither.
+    pub fn stored(&self) -> Option<Vec<u8>> {
+        let owed = self.owed.lock();
+        let mut stored = self.shared.owner().relay_marks(|slot| owed.has_any_of(slot));
+        Vec::from_iter(owed.sets.iter()).serialize(&mut stored).expect("writing to memory");
+        // An empty list is stored as zeros.
+        stored.iter().any(|&byte| byte != 0).then_some(stored)
+    }
+
+    /// Call it before the first packet.
+    pub fn restore(&self, mut stored: &[u8]) {
+        self.shared.owner().restore_relay_marks(&mut stored);
+        let runs = Vec::<Range<SetKey>>::deserialize(&mut stored).unwrap_or_default();
+        self.owed.lock().sets.extend(runs.into_iter().filter(|run| !run.is_empty()));
+    }
+}
+
+fn indices(run: &Range<SetKey>) -> Range<u32> {
+    run.start.index..run.end.index
+}

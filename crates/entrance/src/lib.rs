@@ -1,0 +1,10 @@
+//! What happens before and after the ledger to sets and proofs that come checked, and so go round the workers.
+//!
+//! [`Blocks`] gives fetched blocks to [`Ledger::take`](keelway_ledger::Ledger::take). The [`Forwarder`] follows the
+//! log, and passes on what has entered it without the workers. The node and the simulator run both.
+
+mod blocks;
+mod forwarder;
+
+pub use blocks::{Blocks, Site};
+pub use forwarder::{Forwarded, Forwarder};

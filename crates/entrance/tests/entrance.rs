@@ -1,0 +1,222 @@
+//! Whole sets, blocks and proofs enter slots in every state, and each fragment of them is passed on exactly once.
+
+#[allow(dead_code)]
+#[path = "../../ledger/tests/pipeline/rig.rs"]
+mod rig;
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use keelway_entrance::Forwarder;
+use keelway_sequencer::{Arrival, SlotStatus};
+use keelway_stream::archive::Archive;
+use keelway_types::{CheckedProof, ConflictKind, Window};
+
+use self::rig::*;
+
+const SLOT: u64 = 9;
+
+/// A node with a spare.
+struct Node {
+    rig: Rig,
+    forwarder: Forwarder,
+    noted_records: usize,
+    gone: BTreeSet<Vec<u8>>,
+}
+
+impl Node {
+    fn new() -> Self {
+        let rig = Rig::with(Setup { relay: Some(Arc::new(|_, _| true)), ..Setup::default() });
+        Self { forwarder: forwarder_of(&rig), rig, noted_records: 0, gone: BTreeSet::new() }
+    }
+
+    fn commit(&mut self) {
+        self.rig.pipeline.tick(self.rig.now);
+        self.rig.commit();
+        let from = std::mem::replace(&mut self.noted_records, self.rig.logged.len());
+        self.forwarder.note_commit(&self.rig.logged[from..], Some(&schedule_of(0..60)));
+        self.gone.extend(self.rig.pipeline.take_relayed().into_iter().map(|it| it.bytes));
+    }
+
+    /// How many fragments the forwarder makes, none of which may have gone before.
+    fn forward(&mut self) -> usize {
+        self.commit();
+        let before = self.gone.len();
+        while let Some(step) = self.forwarder.step(&schedule_of(0..60), true) {
+            assert_eq!(step.lost, 0);
+            assert!(step.fragments.into_iter().all(|it| self.gone.insert(it.bytes)), "a repeat");
+        }
+        self.gone.len() - before
+    }
+
+    fn close_slot(&mut self) {
+        self.rig.move_window(Window { first: 50, expire_below: 50, ..Window::EVERYTHING });
+        self.rig.send(&everything(&block(50, &[SMALL])));
+        assert_eq!(self.rig.pipeline.books.sequencer().status(SLOT), SlotStatus::Closed);
+        self.commit();
+    }
+
+    fn restart(&mut self) {
+        self.commit();
+        let stored = self.forwarder.stored().unwrap_or_default();
+        self.rig.stop_and_start();
+        self.forwarder = forwarder_of(&self.rig);
+        self.forwarder.restore(&stored);
+    }
+
+    fn take_sets(&mut self, sets: &[Set]) {
+        let (sets, rig) = (sets.iter().map(Set::signed).collect(), &self.rig);
+        rig.pipeline.shared.owner().take_whole(sets, rig.setup.window, rig.now);
+        self.commit();
+    }
+
+    /// Returns whether the ledger took these sets of a whole block.
+    fn take_block(&mut self, sets: &[Set]) -> bool {
+        let mut arrivals = sets.iter().map(|it| Arrival::Set { set: it.signed(), logged_at: None });
+        let is_taken = arrivals.all(|it| self.rig.pipeline.books.take(it, self.rig.now));
+        self.commit();
+        is_taken
+    }
+
+    /// The proof has the first fragment of each set.
+    fn take_proof(&mut self, sets: [&Set; 2]) {
+        let (kind, fragments) = (ConflictKind::Equivocation, sets.map(|it| &it.fragments[0]));
+        let proof = CheckedProof::check(kind, SLOT, &fragments, &schedule_of(0..60), CHAIN);
+        self.rig.pipeline.books.take(Arrival::Proof(proof.unwrap()), self.rig.now);
+        self.commit();
+    }
+}
+
+fn forwarder_of(rig: &Rig) -> Forwarder {
+    Forwarder::new(rig.pipeline.shared.clone(), Archive::new(rig.pipeline.books.log().reader()))
+}
+
+fn two_versions() -> [Vec<Set>; 2] {
+    [0, 1].map(|version| block_on(SLOT, &[SMALL; 2], [0; 32], version))
+}
+
+#[test]
+fn fetched_sets_are_logged_while_the_relay_is_full_and_go_later_without_what_the_workers_sent() {
+    for variant in 0..4 {
+        let (mut node, sets) = (Node::new(), block(SLOT, &[SMALL; 40]));
+        node.rig.send(&sets[1].fragments);
+        node.rig.send(&sets[30].fragments[..3]);
+        node.take_sets(&sets);
+        assert!(node.forwarder.step(&schedule_of(0..60), false).unwrap().fragments.is_empty());
+        node.rig.assert_delivered(&sets);
+        assert_eq!(node.rig.pipeline.counters().packets(), 11, "none went through a worker");
+        if variant & 1 > 0 {
+            node.close_slot();
+        }
+        if variant & 2 > 0 {
+            node.restart();
+        }
+        assert_eq!(node.forward(), 40 * 8 - 11, "variant {variant}");
+    }
+}
+
+#[test]
+fn a_block_gives_ranges_in_an_open_slot_and_ends_the_owners_work_on_it() {
+    let (mut node, sets) = (Node::new(), block(SLOT, &[SMALL; 2]));
+    node.rig.send(&sets[1].fragments[..1]);
+    assert!(node.take_block(&sets));
+    assert_eq!(node.forward(), 15);
+    node.rig.send(&everything(&sets));
+    assert_eq!(node.rig.pipeline.take_relayed().len(), 0, "a late fragment is no evidence");
+    node.restart();
+    assert_eq!(node.rig.story(SLOT), "rrB");
+}
+
+#[test]
+fn a_block_whose_slot_closes_halfway_is_refused_and_then_comes_late() {
+    let (mut node, sets) = (Node::new(), block(SLOT, &[SMALL; 3]));
+    assert!(node.take_block(&sets[..1]));
+    node.close_slot();
+    assert!(!node.take_block(&sets[1..]));
+    assert!(node.take_block(&sets));
+    assert_eq!((node.forward(), node.rig.story(SLOT)), (24, "rAL".into()));
+}
+
+#[test]
+fn a_whole_rival_set_is_a_conflict_and_its_proof_is_forwarded() {
+    let (mut node, [one, other]) = (Node::new(), two_versions());
+    node.rig.send(&one[0].fragments[..1]);
+    node.take_sets(&other);
+    assert_eq!(node.rig.proven_conflicts(), [ConflictKind::Equivocation]);
+    assert_eq!(node.forward(), 1);
+    assert!(other[0].fragments.iter().any(|it| node.gone.contains(it)));
+}
+
+/// The log may have trimmed them by the time that the late block comes.
+#[test]
+fn the_owner_knows_that_an_expired_slots_whole_sets_were_passed_on() {
+    for crashes in [false, true] {
+        let (mut node, sets) = (Node::new(), block(SLOT, &[SMALL; 3]));
+        node.rig.send(&sets[1].fragments);
+        if crashes {
+            node.rig.crash_and_start();
+            node.forwarder = forwarder_of(&node.rig);
+        }
+        node.close_slot();
+        assert!(node.take_block(&sets));
+        assert_eq!(node.forward(), 16);
+    }
+}
+
+#[test]
+fn a_late_block_that_is_cut_short_goes_once() {
+    for restarts in [false, true] {
+        let (mut node, sets) = (Node::new(), block(SLOT, &[SMALL; 3]));
+        node.rig.send(&sets[2].fragments[..1]);
+        node.close_slot();
+        assert!(node.take_block(&sets[..1]));
+        let before = node.forward();
+        if restarts {
+            node.restart();
+        }
+        assert!(node.take_block(&sets));
+        assert_eq!(before + node.forward(), 23);
+    }
+}
+
+#[test]
+fn a_late_proof_goes_once_and_without_the_version_that_went_before() {
+    let [one, other] = &two_versions();
+    for variant in 0..8 {
+        let [is_closed, came_whole, restarts] = [1, 2, 4].map(|bit| variant & bit > 0);
+        let mut node = Node::new();
+        node.rig.send(&one[0].fragments[usize::from(came_whole)..][..1]);
+        if restarts {
+            node.restart();
+        }
+        if is_closed {
+            node.close_slot();
+        }
+        if came_whole {
+            assert!(node.take_block(one));
+            assert_eq!(node.forward(), 15);
+        }
+        for new in [1, 0] {
+            if restarts {
+                node.restart();
+            }
+            node.take_proof([&one[0], &other[0]]);
+            assert_eq!(node.forward(), new, "variant {variant}");
+        }
+        assert!(node.gone.contains(&other[0].fragments[0]));
+        node.rig.send(&other[0].fragments[..1]);
+        assert!(node.rig.pipeline.take_relayed().is_empty(), "variant {variant}");
+        assert_eq!(node.rig.story(SLOT).matches('c').count(), 1, "variant {variant}");
+    }
+}
+
+#[test]
+fn the_marks_that_version_0_6_0_stored_still_count() {
+    let (mut node, [one, _]) = (Node::new(), two_versions());
+    node.rig.send(&one[0].fragments[..1]);
+    node.close_slot();
+    let closed = vec![(SLOT, leader().public().0, [vec![0b1_usize], vec![0b11]])];
+    node.forwarder.restore(&borsh::to_vec(&(Vec::<u8>::new(), closed)).unwrap());
+    assert!(node.take_block(&one));
+    assert_eq!(node.forward(), 13);
+}

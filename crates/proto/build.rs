@@ -23,6 +23,7 @@ fn main() -> Result<(), Box<dyn Error>> {
         "ScheduleStatus",
         "EpochStatus",
         "RpcStatus",
+        "FloodStatus",
         "LogStatus",
         "PeerStatus",
         "MemberStatus",

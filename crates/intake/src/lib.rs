@@ -15,4 +15,4 @@ mod worker;
 pub use outcome::{Counters, Outcome};
 pub use owner::{Filling, Owner, RelayFilter, RelaySource, Relayed};
 pub use permit::Permit;
-pub use worker::{Checked, Load, Origin, Packet, Shared, UNVERIFIED_BYTES, Worker};
+pub use worker::{Checked, Load, Origin, Packet, Shared, UNVERIFIED_BYTES, Verdicts, Worker};

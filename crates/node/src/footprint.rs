@@ -1,11 +1,12 @@
 //! The threads and sockets that a node takes at its start. Both cost memory outside `memory-limit`,
 //! so a process with limits of its own has to allow for them.
 
-use std::io;
 use std::num::NonZero;
+use std::path::Path;
+use std::{fs, io};
 
 use crate::Settings;
-use crate::udp::Port;
+use crate::udp::{Layout, Port};
 
 /// One fragment for 2,500 members takes a thread about 8 ms, and should leave within 5.
 const MOST_RELAY_THREADS: usize = 8;
@@ -22,12 +23,17 @@ pub struct Footprint {
 }
 
 impl Footprint {
+    /// The kernel's own records of the process, the buffers of its other sockets, and some page cache.
+    pub const KERNEL_BYTES: u64 = 64 << 20;
+
     /// Fails only if the process can't open a socket.
     pub fn of(settings: &Settings) -> io::Result<Self> {
         let peer_threads = usize::from(settings.has_peers() && !is_small(settings));
         let ledger_threads = 1;
         // One asks, and each RPC may need another to resolve its name.
         let rpc_threads = settings.rpc.len() + usize::from(!settings.rpc.is_empty());
+        let layout = socket_groups(settings);
+        let queues = 1 + u64::from(layout.gets_tickets && layout.has_room_for_tickets);
         Ok(Self {
             threads: settings.owner_count()
                 + pool_threads(settings)
@@ -37,7 +43,7 @@ impl Footprint {
                 + rpc_threads
                 + ledger_threads
                 + settings.remote_threads(),
-            socket_buffer_bytes: Port::most_buffered_bytes(socket_groups(settings))?,
+            socket_buffer_bytes: queues * Port::most_buffered_bytes(layout.groups)?,
         })
     }
 }
@@ -63,7 +69,28 @@ pub(crate) fn relay_threads(settings: &Settings) -> usize {
     if has_duty { cores.min(MOST_RELAY_THREADS) } else { 1 }
 }
 
-/// A node on one or two cores is the likeliest to stall, and needs the buffers most.
-pub(crate) fn socket_groups(settings: &Settings) -> usize {
-    settings.owners.unwrap_or(settings.owner_count().max(4))
+pub(crate) fn socket_groups(settings: &Settings) -> Layout {
+    // A node on one or two cores is the likeliest to stall, and needs the buffers most.
+    let groups = settings.owners.unwrap_or(settings.owner_count().max(4));
+    let buffer_bytes = 2 * Port::most_buffered_bytes(groups).unwrap_or(0);
+    let needed = settings.memory_limit.0.saturating_add(buffer_bytes + Footprint::KERNEL_BYTES);
+    // A container that was sized for one queue must still start.
+    let has_room_for_tickets =
+        cgroup_memory_bytes().is_none_or(|it| it >> 20 >= needed.div_ceil(1 << 20));
+    Layout { groups, gets_tickets: settings.has_peers(), has_room_for_tickets }
+}
+
+/// The lowest limit of the process's control group and those above it, in either version of cgroups.
+pub fn cgroup_memory_bytes() -> Option<u64> {
+    let groups = fs::read_to_string("/proc/self/cgroup").ok()?;
+    let files =
+        groups.lines().filter_map(|line| match line.split_once(':')?.1.split_once(":/")? {
+            ("", group) => Some(("/sys/fs/cgroup", group, "memory.max")),
+            ("memory", group) => Some(("/sys/fs/cgroup/memory", group, "memory.limit_in_bytes")),
+            _ => None,
+        });
+    let files = files.flat_map(|(root, group, name)| {
+        Path::new(group).ancestors().map(move |group| Path::new(root).join(group).join(name))
+    });
+    files.filter_map(|file| fs::read_to_string(file).ok()?.trim().parse().ok()).min()
 }

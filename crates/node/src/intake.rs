@@ -42,7 +42,7 @@ impl Intake {
         now: Duration,
     ) -> io::Result<Read> {
         let before = self.batch.len();
-        let sockets_hold_more = self.batch.receive(port)?;
+        let sockets_hold_more = self.batch.receive(port, now)?;
         let (has_packets, mut has_permit) = (self.batch.len() > before, false);
         let fragments = self.batch.bytes_from(before).filter_map(|bytes| {
             let fragment = Fragment::parse(bytes, self.chain_version).ok()?;

@@ -91,7 +91,7 @@ mod worker_thread;
 
 pub use cluster::{NOT_JOINED, takeover_fault};
 pub use error::NodeError;
-pub use footprint::Footprint;
+pub use footprint::{Footprint, cgroup_memory_bytes};
 pub use handle::NodeHandle;
 pub use history::History;
 pub use keelway_api::{

@@ -19,7 +19,7 @@ use tokio::sync::mpsc;
 use crate::core::Core;
 use crate::crew::CHECKS_PER_VECTOR;
 use crate::old_packets::OldPackets;
-use crate::udp::Batch;
+use crate::udp::{Batch, Queue};
 
 /// Packets that come closer together than this are dense, and no nap is longer.
 const LONGEST_NAP: Duration = Duration::from_micros(300);
@@ -151,10 +151,16 @@ impl WorkerThread {
                 core.crew.nap(nap);
             } else {
                 let since = self.now();
-                core.crew.sleep(&core.port.sockets, core.clock, || {
+                let ration_due = core.port.guard.ration_due(since);
+                let sockets = if ration_due.is_some() {
+                    core.port.ticketed_sockets()
+                } else {
+                    &core.port.sockets
+                };
+                core.crew.sleep(sockets, core.clock, || {
                     self.owner_due = core.reader_due();
                     // Packets that are held may be what the owner's timer is waiting for.
-                    held_until.or(self.owner_due)
+                    held_until.or(self.owner_due).into_iter().chain(ration_due).min()
                 });
                 // A nap after a lone packet would only add a wake-up.
                 is_dense = self.now() - since < longest_nap;
@@ -245,7 +251,7 @@ impl WorkerThread {
                 read.sockets_hold_more
             }
             // Another worker is reading too, or lost its core while it was.
-            None => self.batch.receive(&core.port)?,
+            None => self.batch.receive(&core.port, began)?,
         };
         let mut has_worked = self.batch.len() > 0;
         if has_worked {
@@ -279,31 +285,50 @@ impl WorkerThread {
         Ok(if has_worked { Found::CaughtUp } else { Found::Nothing })
     }
 
+    /// Ticketed packets come first, and their sets and duty go on before any stranger's packet is looked at.
     fn work_on_batch(&mut self, sockets_hold_more: bool) -> io::Result<Load> {
-        let core = &self.core;
+        let (core, now) = (&*self.core, self.core.now());
         (self.worker.window, self.worker.schedule) = (core.window(), core.schedule());
-        let (now, mut load) = (core.now(), Load::Busy);
-        let mut packets = self.batch.packets(now.unix);
-        self.sockets = Some((0.0, Duration::ZERO));
-        if let Some((first, last)) = packets.first().zip(packets.last()) {
+        let queues =
+            [Queue::Ticketed, Queue::Open].map(|it| (it, self.batch.packets(it, now.unix)));
+        let (mut load, mut laggard) = (Load::Busy, None);
+        for (queue, packets) in &queues {
+            let Some((first, last)) = packets.first().zip(packets.last()) else { continue };
             if packets.iter().any(|packet| packet.bytes.len() >= LEAST_TRAFFIC_BYTES) {
                 core.last_datagram_unix_ms.store(last.received_unix.as_millis() as u64, Relaxed);
             }
-            let fullness = if sockets_hold_more { core.port.fullness()? } else { 0.0 };
-            let delay = now.unix.saturating_sub(first.received_unix);
+            let waits = [first, last].map(|it| now.unix.saturating_sub(it.received_unix));
+            core.port.guard.note_wait(*queue, waits[0]);
+            // Rationed strangers wait by design, so their backlog is no sign that the node is behind.
+            let counts = *queue == Queue::Ticketed || !core.port.guard.is_rationing();
+            if counts && laggard.is_none_or(|(_, longest)| waits > longest) {
+                laggard = Some((*queue, waits));
+            }
+        }
+        self.sockets = Some((0.0, Duration::ZERO));
+        if let Some((queue, [delay, last_waited])) = laggard {
+            let fullness = if sockets_hold_more { core.port.fullness(queue)? } else { 0.0 };
             load = self.saturation.load(fullness, delay);
             if !self.has_backlog {
-                let last_waited = now.unix.saturating_sub(last.received_unix);
                 core.crew.note_caught_up(now.monotonic.saturating_sub(last_waited));
             }
             self.sockets = Some((fullness, delay));
             core.socket_wait.note(delay, now.monotonic);
         }
-        let before = packets.len();
-        core.mailbox.get().inspect(|mailbox| packets.retain(|it| !mailbox.offer(it.bytes)));
-        self.worker.count_probes(before - packets.len());
-        self.worker.count_probes(self.relay.inspect(&mut packets, core.settings.chain_version));
-        self.worker.step_and_wake(&packets, now, load, || core.ledger_thread.unpark());
+        let [(_, ticketed), (_, others)] = queues;
+        let is_empty = ticketed.is_empty() && others.is_empty();
+        if !ticketed.is_empty() {
+            work_on(ticketed, load, core, &self.relay, &mut self.worker);
+            if !others.is_empty() {
+                self.relay.pass_on(&mut self.worker.relayed);
+                if std::mem::take(&mut core.shared.owner().has_urgent_report) {
+                    core.ledger_thread.unpark();
+                }
+            }
+        }
+        if is_empty || !others.is_empty() {
+            work_on(others, load, core, &self.relay, &mut self.worker);
+        }
         self.batch.clear();
         Ok(load)
     }
@@ -364,15 +389,38 @@ impl WorkerThread {
         }
         self.relay.pass_on(&mut self.worker.relayed);
         core.crew.call_for_checks(unverified, now);
+        core.port.note_verdicts(&mut self.worker.verdicts, now);
+        core.port.tend(now, || core.shared.counters());
         (self.owner_due, self.unverified) = (deadline, unverified);
         deadline.is_some_and(|due| due <= now)
     }
 }
 
+/// Takes the notes and probes out of one queue's packets, and gives the rest to the `worker`.
+fn work_on(
+    mut packets: Vec<Packet<'_>>,
+    load: Load,
+    core: &Core,
+    relay: &Relay,
+    worker: &mut Worker,
+) {
+    let (now, before, chain_version) = (core.now(), packets.len(), core.settings.chain_version);
+    let is_ticketed = packets.first().is_some_and(|it| it.origin.holder().is_some());
+    if is_ticketed {
+        core.port.sample(&packets, chain_version, now.monotonic);
+    }
+    core.mailbox
+        .get()
+        .inspect(|mailbox| packets.retain(|it| !mailbox.offer_with(it.bytes, is_ticketed)));
+    worker.count_probes(before - packets.len());
+    worker.count_probes(relay.inspect(&mut packets, chain_version));
+    worker.step_and_wake(&packets, now, load, || core.ledger_thread.unpark());
+}
+
 /// The shortest and the longest time from one read to the next, while packets are dense.
 fn nap_limits(core: &Core) -> (Duration, Duration) {
     // A burst that starts between two reads may fill a quarter of the sockets' buffers.
-    let sockets = core.port.sockets.len() as u32;
+    let sockets = core.port.sockets_per_queue as u32;
     let buffer_bytes = u64::from(core.port.buffer_bytes) * u64::from(sockets);
     let safe = Duration::from_micros(buffer_bytes / 4 / BURST_BYTES_PER_US);
     let (shortest, longest) = match core.crew.has_helpers() {

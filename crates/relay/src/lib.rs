@@ -29,12 +29,13 @@ use arc_swap::ArcSwap;
 use keelway_fragment::{Fragment, PARITY_BYTES, SetKey};
 use keelway_intake::{Packet, RelayFilter, Relayed};
 use keelway_signature::PublicKey;
+use keelway_tickets::{Keyring, Ticket};
 use parking_lot::{Condvar, Mutex};
 
 use self::dispatch::Dispatcher;
 pub use self::echoes::ECHO_WAIT;
 pub use self::leading::{DIRECT_BACKLOG, Leading, Own, Turn};
-pub use self::liveness::{Liveness, PROBE_AHEAD, PROBE_INTERVAL, Probe};
+pub use self::liveness::{Liveness, PROBE_AHEAD, PROBE_BYTES, PROBE_INTERVAL, Probe};
 use self::outlet::Outlet;
 pub use self::outlet::{OldKernel, SEND_BUFFER_BYTES, check_kernel};
 pub use self::queue::{LONGEST_ROUND, MAX_WAIT, RelayQueue, Uplink, batching_wait};
@@ -61,6 +62,10 @@ pub trait Slots: Clone + Send + 'static {
     fn is_catching_up(&self) -> bool;
     /// Moves the calling thread, which is new, off the cores that the node keeps for others.
     fn place_thread(&self) {}
+    /// Has the tickets that go on datagrams.
+    fn keyring(&self) -> Arc<Keyring> {
+        Arc::default()
+    }
 }
 
 #[derive(Default)]
@@ -163,6 +168,7 @@ impl Own for Relayed {
 struct Handle {
     shared: Arc<Shared>,
     answers: Mutex<Outlet>,
+    keyring: Arc<Keyring>,
     led: Mutex<BTreeSet<u64>>,
 }
 
@@ -188,7 +194,8 @@ impl Relay {
         counters: Arc<Counters>,
     ) -> io::Result<Self> {
         let stamped = Arc::<departures::Stamped>::default();
-        let new_outlet = || Outlet::new(listen, stamped.clone(), counters.clone());
+        let keyring = slots.keyring();
+        let new_outlet = || Outlet::new(listen, keyring.clone(), stamped.clone(), counters.clone());
         let shared = Arc::new(Shared {
             routes: ArcSwap::from_pointee(routes),
             own_slots: [const { AtomicU64::new(u64::MAX) }; OWN_SLOTS],
@@ -204,6 +211,7 @@ impl Relay {
         let handle = Handle {
             shared: shared.clone(),
             answers: Mutex::new(new_outlet()?),
+            keyring: keyring.clone(),
             led: Mutex::default(),
         };
         let thread = |number| std::thread::Builder::new().name(format!("kw-relay-{number}"));
@@ -281,15 +289,21 @@ impl Relay {
 
     fn on_probe(&self, probe: Probe, answers_left: &mut usize) {
         let routes = self.0.shared.routes.load();
+        let book = self.0.keyring.book();
+        let has_ticket = book.holder(&Ticket(probe.ticket)).is_some();
         let Some(answer) = routes.own_entry().and_then(|me| probe.answer(&me.identity)) else {
             let now = self.0.shared.now();
-            return self.0.shared.leading.lock().liveness.on_answer(&probe, now);
+            if self.0.shared.leading.lock().liveness.on_answer(&probe, now) && !has_ticket {
+                book.pair(&probe.sender()).inspect(|pair| pair.note_plain_answer());
+            }
+            return;
         };
         if let Some(asker) = routes.list.as_ref().and_then(|list| list.find(&probe.sender()))
             && *answers_left > 0
         {
             *answers_left -= 1;
-            self.0.answers.lock().send_probe(answer.to_bytes(), asker.address);
+            let send = if has_ticket { Outlet::send_probe } else { Outlet::send_plain };
+            send(&mut self.0.answers.lock(), answer.to_bytes(), asker.address);
         }
     }
 

@@ -8,6 +8,7 @@ use std::hash::{BuildHasher, RandomState};
 use std::time::Duration;
 
 use keelway_signature::PublicKey;
+use keelway_tickets::TICKET_BYTES;
 
 use keelway_peers::{PeerIndex, PeerList};
 
@@ -25,7 +26,11 @@ const DEAD_AFTER: Duration = Duration::from_millis(600);
 /// What was found out longer ago says nothing.
 const STALE: Duration = Duration::from_secs(2);
 
-const PROBE_BYTES: usize = 64;
+/// So many of the last probes to a peer can still be answered.
+const OPEN_PROBES: usize = 8;
+
+/// The length by which 0.6.0 knows a probe.
+pub const PROBE_BYTES: usize = 64;
 const QUESTION: &[u8; 8] = b"keelway?";
 const ANSWER: &[u8; 8] = b"keelway!";
 
@@ -37,9 +42,11 @@ pub struct Probe {
     from: [u8; 32],
     /// The start of the identity that is meant.
     to: [u8; 8],
-    asked_at_ms: u64,
     /// Only one who has seen the question can know it.
-    tag: u64,
+    tag: u32,
+    /// The sender's ticket, if it has one. 0.6.0 and any node that does not honour the question's ticket
+    /// send that back, so an answer shows what its sender understands.
+    pub(crate) ticket: [u8; TICKET_BYTES],
 }
 
 impl Probe {
@@ -72,6 +79,8 @@ fn short(identity: &PublicKey) -> [u8; 8] {
 
 struct Probed {
     at: Duration,
+    /// When the last probes left, newest first.
+    asked_at_ms: [u64; OPEN_PROBES],
     unanswered_since: Option<Duration>,
     round_trip: Option<Duration>,
 }
@@ -109,10 +118,14 @@ impl Liveness {
             }
             let (unanswered_since, round_trip) =
                 (silent_since.or(Some(now)), last.and_then(|last| last.round_trip));
-            self.probed.insert(*peer, Probed { at: now, unanswered_since, round_trip });
-            let asked_at_ms = now.as_millis() as u64;
-            let tag = self.secret.hash_one((peer, asked_at_ms));
-            let probe = Probe { kind: *QUESTION, from: me.0, to: short(peer), asked_at_ms, tag };
+            let now_ms = now.as_millis() as u64;
+            let mut asked_at_ms = last.map_or([now_ms; _], |last| last.asked_at_ms);
+            asked_at_ms.rotate_right(1);
+            asked_at_ms[0] = now_ms;
+            self.probed
+                .insert(*peer, Probed { at: now, asked_at_ms, unanswered_since, round_trip });
+            let tag = self.secret.hash_one((peer, now_ms)) as u32;
+            let probe = Probe { kind: *QUESTION, from: me.0, to: short(peer), tag, ticket: [0; _] };
             probes.push((index as PeerIndex, probe));
             if probes.len() == burst {
                 break;
@@ -121,18 +134,20 @@ impl Liveness {
         probes
     }
 
-    /// Takes an answer. One that is forged or old changes nothing.
-    pub fn on_answer(&mut self, answer: &Probe, now: Duration) {
+    /// Takes an answer. One that is forged or old changes nothing, and gives false.
+    pub fn on_answer(&mut self, answer: &Probe, now: Duration) -> bool {
         let peer = answer.sender();
+        let is_answered = |ms: &u64| answer.tag == self.secret.hash_one((peer, ms)) as u32;
         if answer.kind == *ANSWER
-            && answer.tag == self.secret.hash_one((peer, answer.asked_at_ms))
             && let Some(probed) = self.probed.get_mut(&peer)
+            && let Some(asked_at_ms) = probed.asked_at_ms.into_iter().find(is_answered)
+            && let asked_at = Duration::from_millis(asked_at_ms + 1)
+            && probed.unanswered_since.take_if(|since| *since <= asked_at).is_some()
         {
-            let asked_at = Duration::from_millis(answer.asked_at_ms + 1);
-            if probed.unanswered_since.take_if(|since| *since <= asked_at).is_some() {
-                probed.round_trip = Some(now.saturating_sub(asked_at));
-            }
+            probed.round_trip = Some(now.saturating_sub(asked_at));
+            return true;
         }
+        false
     }
 
     /// How long the last answer of `peer` took.

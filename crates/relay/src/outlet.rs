@@ -9,6 +9,7 @@ use std::os::fd::AsRawFd;
 use std::sync::{Arc, Once};
 use std::time::{Duration, Instant};
 
+use keelway_tickets::{Book, Keyring, TICKET_BYTES};
 use nix::errno::Errno;
 use nix::sys::socket::{setsockopt, sockopt};
 use socket2::{Domain, SockAddr, Socket, Type};
@@ -51,6 +52,7 @@ struct Line {
 
 pub(crate) struct Outlet {
     listen: IpAddr,
+    keyring: Arc<Keyring>,
     /// By the address that each sends from: `listen`, and whichever the route gives in IPv4 and
     /// IPv6, if the machine has them.
     lines: Vec<(IpAddr, Line)>,
@@ -63,11 +65,16 @@ pub(crate) struct Outlet {
 }
 
 impl Outlet {
-    pub fn new(listen: IpAddr, stamped: Arc<Stamped>, counters: Arc<Counters>) -> io::Result<Self> {
+    pub fn new(
+        listen: IpAddr,
+        keyring: Arc<Keyring>,
+        stamped: Arc<Stamped>,
+        counters: Arc<Counters>,
+    ) -> io::Result<Self> {
         let mut lines = vec![(listen, open(listen)?)];
         let others = [false, true].map(any_address).into_iter().filter(|&any| any != listen);
         lines.extend(others.filter_map(|any| Some((any, open(any).ok()?))));
-        Ok(Self { listen, lines, retired: None, unsampled: 0, stamped, counters })
+        Ok(Self { listen, keyring, lines, retired: None, unsampled: 0, stamped, counters })
     }
 
     /// Datagrams of `listen`'s family come from that address, except for multicast. Linux sends
@@ -82,11 +89,21 @@ impl Outlet {
         self.lines.iter().position(|line| line.0 == source).ok_or(Errno::EAFNOSUPPORT)
     }
 
+    /// As [`Self::send_plain`], but the receiver's ticket takes the place of the last bytes.
+    pub fn send_probe(&mut self, mut bytes: Vec<u8>, to: SocketAddr) {
+        if let Some((end, ticket)) =
+            bytes.last_chunk_mut().zip(self.keyring.book().ticket_to_try(to))
+        {
+            *end = ticket.0;
+        }
+        self.send_plain(bytes, to);
+    }
+
     /// Sends one datagram that is no fragment, or loses it. Never waits.
-    pub fn send_probe(&mut self, bytes: Vec<u8>, to: SocketAddr) {
+    pub fn send_plain(&mut self, bytes: Vec<u8>, to: SocketAddr) {
         let batch = Batch { datagram_bytes: bytes.len(), bytes, is_paced: false };
         for _ in (0..TRIES).filter(|_| to != Peer::UNKNOWN) {
-            match self.try_send(&[(&batch, to)]) {
+            match self.try_send_with(&Book::default(), &[(&batch, to)]) {
                 Ok(_) => return,
                 Err(Errno::EAGAIN) => self.replace_socket(to),
                 Err(_) => {}
@@ -138,7 +155,9 @@ impl Outlet {
         let sent = self.line_for(to).and_then(|at| {
             let Line { socket, departures } = &mut self.lines[at].1;
             let what = (to.ip(), std::mem::take(&mut self.unsampled));
-            departures.sample(socket, what, &self.stamped, || send_batches(socket, sample))
+            departures.sample(socket, what, &self.stamped, || {
+                send_batches(socket, &self.keyring.book(), sample)
+            })
         });
         let (sent, rest) = rest.split_at(sent.unwrap_or(0));
         self.count_sent(sent);
@@ -193,9 +212,13 @@ impl Outlet {
 
     /// Returns how many were sent, which is at least one, or the error of the first.
     fn try_send(&self, sends: &[Send]) -> Result<usize, Errno> {
+        self.try_send_with(&self.keyring.book(), sends)
+    }
+
+    fn try_send_with(&self, tickets: &Book, sends: &[Send]) -> Result<usize, Errno> {
         let (source, line) = (self.source_for(sends[0].1), self.line_for(sends[0].1)?);
         let alike = sends.iter().take_while(|&&(_, to)| self.source_for(to) == source).count();
-        send_batches(&self.lines[line].1.socket, &sends[..alike])
+        send_batches(&self.lines[line].1.socket, tickets, &sends[..alike])
     }
 
     /// A send buffer that does not drain holds datagrams for dead machines on the local network,
@@ -259,30 +282,42 @@ struct SegmentSize {
     bytes: u16,
 }
 
+/// The kernel gathers each datagram and its receiver's ticket, so one batch serves all receivers.
 #[expect(unsafe_code, reason = "no wrapper of sendmmsg gives each message its own UDP_SEGMENT")]
-fn send_batches(socket: &Socket, sends: &[Send]) -> Result<usize, Errno> {
-    let parts = |&(batch, to): &Send<'_>| {
+fn send_batches(socket: &Socket, tickets: &Book, sends: &[Send]) -> Result<usize, Errno> {
+    let (mut parts, mut pieces) =
+        (Vec::with_capacity(sends.len()), Vec::with_capacity(2 * sends.len()));
+    for &(batch, to) in sends {
+        let (first_piece, ticket) = (pieces.len(), tickets.ticket_for(to));
+        match ticket {
+            Some(ticket) => {
+                let datagrams = batch.bytes.chunks(batch.datagram_bytes);
+                pieces.extend(datagrams.flat_map(|it| [it, &ticket.0].map(IoSlice::new)));
+            }
+            None => pieces.push(IoSlice::new(&batch.bytes)),
+        }
         // SAFETY: all fields are integers, and `CMSG_LEN` only adds numbers.
         let (mut size, length) = unsafe { (std::mem::zeroed::<SegmentSize>(), libc::CMSG_LEN(2)) };
         (size.header.cmsg_level, size.header.cmsg_type) = (libc::SOL_UDP, libc::UDP_SEGMENT);
         size.header.cmsg_len = length as _;
-        size.bytes = if batch.datagrams() > 1 { batch.datagram_bytes as u16 } else { 0 };
-        (SockAddr::from(to), size)
-    };
-    let parts: Vec<_> =
-        sends.iter().map(|send| (parts(send), IoSlice::new(&send.0.bytes))).collect();
+        let datagram_bytes = batch.datagram_bytes + ticket.map_or(0, |_| TICKET_BYTES);
+        size.bytes = if batch.datagrams() > 1 { datagram_bytes as u16 } else { 0 };
+        parts.push((SockAddr::from(to), size, first_piece..pieces.len()));
+    }
     let mut headers = Vec::with_capacity(parts.len());
-    for ((to, size), bytes) in &parts {
+    for (to, size, places) in &parts {
+        let pieces = &pieces[places.clone()];
         // SAFETY: all fields are integers or raw pointers.
         let mut header: libc::msghdr = unsafe { std::mem::zeroed() };
         (header.msg_name, header.msg_namelen) = (to.as_ptr().cast_mut().cast(), to.len());
-        (header.msg_iov, header.msg_iovlen) = (std::ptr::from_ref(bytes).cast_mut().cast(), 1);
+        (header.msg_iov, header.msg_iovlen) =
+            (pieces.as_ptr().cast_mut().cast(), pieces.len() as _);
         header.msg_control = std::ptr::from_ref(size).cast_mut().cast();
         header.msg_controllen = size_of::<SegmentSize>() as _;
         headers.push(libc::mmsghdr { msg_hdr: header, msg_len: 0 });
     }
     let (first, count) = (headers.as_mut_ptr(), headers.len() as _);
-    // SAFETY: the headers point into `parts`, which outlives the call and is only read. An
+    // SAFETY: the headers point into `parts` and `pieces`, which outlive the call and are only read. An
     // `IoSlice` has the layout of an `iovec`.
     let sent = unsafe { libc::sendmmsg(socket.as_raw_fd(), first, count, 0) };
     Errno::result(sent).map(|sent| sent as usize)

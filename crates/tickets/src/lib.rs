@@ -6,10 +6,16 @@
 //!
 //! A node keeps all its pairs in one [`Keyring`]. Nothing here does I/O or reads a clock.
 
+mod book;
+mod conduct;
 mod keyring;
+mod pair;
 mod secret;
 mod ticket;
 
-pub use self::keyring::{Book, Circle, Keyring, Pair, Party};
+pub use self::book::Book;
+pub use self::conduct::{Conduct, PACKETS_PER_SAMPLE, Sampler};
+pub use self::keyring::{Circle, Keyring, Party};
+pub use self::pair::Pair;
 pub use self::secret::{Direction, PairSecret, Purpose, TicketKey, TicketSecret};
 pub use self::ticket::{TICKET_BYTES, Ticket};

@@ -253,7 +253,9 @@ impl Sets {
                 Origin::Repair => {
                     slot.is_none_or(|it| it.remnants + it.incomplete_sets < MOST_REMNANTS_PER_SLOT)
                 }
-                Origin::Network(_) => slot.is_none_or(|it| it.openings < MOST_OPENINGS),
+                Origin::Network(_) | Origin::Ticketed(..) => {
+                    slot.is_none_or(|it| it.openings < MOST_OPENINGS)
+                }
             }
     }
 

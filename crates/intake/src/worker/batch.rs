@@ -214,7 +214,11 @@ impl Worker {
         parts.retain_mut(|Part { places, shortcut, .. }| {
             let Some(set) = shortcut.take() else { return true };
             let new = arrivals[places.clone()].iter().map(|it| (it.fragment, it.receipt()));
-            let count = |outcome| self.counters[outcome] += 1;
+            let mut origins = arrivals[places.clone()].iter().map(|it| it.packet.origin);
+            let count = |outcome| {
+                origins.next().map(|origin| self.verdicts.note(origin, outcome));
+                self.counters[outcome] += 1;
+            };
             let finished = owner.finish_shortcut(set.key(), tries.next().flatten(), new, count);
             lent.push(set);
             let Some(set) = finished else { return true };
@@ -243,11 +247,12 @@ impl Worker {
             let arrival = plan.to_hash[place];
             match next {
                 Next::Compare(root) if root != *rooted.root() => {
-                    self.counters[Outcome::BadProof] += 1
+                    self.counters[self.verdicts.note(arrival.packet.origin, Outcome::BadProof)] += 1
                 }
                 Next::Compare(_) => proven.push(at),
                 _ if batch.bundle_of(&arrival).refused == Some(*rooted.root()) => {
-                    self.counters[Outcome::BadSignature] += 1;
+                    self.counters
+                        [self.verdicts.note(arrival.packet.origin, Outcome::BadSignature)] += 1;
                 }
                 Next::Ask => to_ask.push((arrival, rooted)),
                 _ => list_check(arrival, rooted, batch),
@@ -259,8 +264,8 @@ impl Worker {
             let mut owner = self.shared.owner();
             owner.sets.prefetch(arrivals.clone().map(|arrival| arrival.fragment.key()));
             for (arrival, copy) in arrivals.zip(copies.drain(..)) {
-                self.counters[owner.take_known(arrival.fragment, copy, arrival.receipt(), now)] +=
-                    1;
+                let outcome = owner.take_known(arrival.fragment, copy, arrival.receipt(), now);
+                self.counters[self.verdicts.note(arrival.packet.origin, outcome)] += 1;
             }
         }
         if !to_ask.is_empty() {
@@ -305,14 +310,15 @@ impl Worker {
         let (mut copies, mut owner, mut opened) = (copies.into_iter(), None, Vec::new());
         for ((verdict, arrival), (rooted, _)) in verdicts.iter().zip(&*checked).zip(&*checks) {
             let Some(authentic) = verdict.and_then(|it| Some((it, copies.next()?))) else {
-                self.counters[Outcome::BadSignature] += 1;
+                self.counters[self.verdicts.note(arrival.packet.origin, Outcome::BadSignature)] +=
+                    1;
                 batch.bundle_of(arrival).refused = Some(*rooted.root());
                 continue;
             };
             let owner = owner.get_or_insert_with(|| self.shared.owner());
             let was_open = owner.is_collecting(arrival.fragment);
             let outcome = owner.take_authentic(authentic, arrival.receipt(), now);
-            self.counters[outcome] += 1;
+            self.counters[self.verdicts.note(arrival.packet.origin, outcome)] += 1;
             if outcome == Outcome::Accepted && !was_open {
                 opened.push((batch.bundle_of(arrival).id, arrival.fragment));
             }

@@ -28,6 +28,7 @@ impl Arrival<'_> {
         self.fragment.signature() == fragment.signature()
             && self.fragment.key() == fragment.key()
             && self.packet.origin.is_network() == packet.origin.is_network()
+            && self.packet.origin.is_stranger() == packet.origin.is_stranger()
     }
 }
 

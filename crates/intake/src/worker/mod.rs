@@ -13,6 +13,7 @@ mod interleavings;
 mod plan;
 mod shared;
 mod unverified;
+mod verdicts;
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
@@ -29,6 +30,7 @@ use self::plan::Plan;
 pub use self::shared::Shared;
 pub use self::unverified::UNVERIFIED_BYTES;
 use self::unverified::{Buffers, IdHasher};
+pub use self::verdicts::Verdicts;
 use crate::owner::{Brought, Rebuilt};
 use crate::{Counters, Outcome, Permit, RelayFilter, Relayed};
 
@@ -42,6 +44,8 @@ const SEARCH_LEAVES_PER_STEP: u32 = 768;
 pub enum Origin {
     /// The fragment socket. The address may be spoofed.
     Network(SocketAddr),
+    /// The same, under a ticket that has priority, with a number for its holder. It is checked at once.
+    Ticketed(SocketAddr, u32),
     /// A peer's answer.
     Repair,
     /// The host validator.
@@ -49,7 +53,25 @@ pub enum Origin {
 }
 
 impl Origin {
+    /// The address that it claims to come from, if it came to the fragment socket.
+    pub fn source(self) -> Option<SocketAddr> {
+        match self {
+            Self::Network(source) | Self::Ticketed(source, _) => Some(source),
+            Self::Repair | Self::Host => None,
+        }
+    }
+
+    /// The number of its ticket's holder.
+    pub fn holder(self) -> Option<u32> {
+        if let Self::Ticketed(_, holder) = self { Some(holder) } else { None }
+    }
+
     pub(crate) fn is_network(self) -> bool {
+        matches!(self, Self::Network(_) | Self::Ticketed(..))
+    }
+
+    /// Whether anyone may have sent it, so that its check may wait for spare time.
+    fn is_stranger(self) -> bool {
         matches!(self, Self::Network(_))
     }
 }
@@ -124,6 +146,8 @@ pub struct Worker {
     /// A few unchecked fragments of slots behind the window, which may show a second version of a logged
     /// block. The caller may drain it.
     pub too_old: Vec<Vec<u8>>,
+    /// What became of the packets from the network. The caller drains it if any have tickets.
+    pub verdicts: Verdicts,
     shared: Arc<Shared>,
     chain_version: u16,
     /// The owner's, as of the last turn at the lock.
@@ -179,6 +203,7 @@ impl Worker {
             schedule,
             relayed,
             too_old: Vec::new(),
+            verdicts: Verdicts::default(),
             shared,
             chain_version,
             relay_filter: None,
@@ -222,16 +247,17 @@ impl Worker {
             let submitted = self.expect_submitted(batch);
             self.take_batch(batch, now.monotonic, load);
             self.note_submitted(&submitted);
-            // The kernel's stamp on the clock that can't jump. Submissions don't queue in the sockets.
+            // The kernel's stamp on the clock that can't jump. Only strangers' checks are earned by it.
             let waited = now.unix.saturating_sub(batch[0].received_unix);
             let arrived = now.monotonic.saturating_sub(waited);
-            let arrived = if batch[0].origin.is_network() { arrived } else { Duration::ZERO };
+            let arrived = if batch[0].origin.is_stranger() { arrived } else { Duration::ZERO };
             self.settle_taken(now.monotonic);
             has_aside = self.finish_batch(now.monotonic);
             let mut queue = self.shared.queue();
             queue.exchange_buffers(&mut self.buffers, 0);
             queue.pass_time(arrived, load != Load::Saturated);
-            let has_overdue = queue.has_overdue();
+            // Ticketed packets don't wait for strangers' checks.
+            let has_overdue = queue.has_overdue() && batch[0].origin.holder().is_none();
             drop(queue);
             if has_overdue {
                 if std::mem::take(&mut self.shared.owner().has_urgent_report) {

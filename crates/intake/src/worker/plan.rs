@@ -13,7 +13,7 @@ use crate::{Counters, Outcome, RelayFilter};
 
 /// The last round hashes all that is left.
 pub(super) const ROUNDS: usize = 3;
-/// A batch's checks for fragments that this node must pass on, beside those that are earned.
+/// A batch's checks for strangers' fragments that this node must pass on, beside those that are earned.
 const DUTY_CHECKS: usize = 4;
 /// In a larger batch, a live node counts any packet for a held position as a duplicate. Telling a forgery
 /// from a repeat changes only the count, and takes 1.2 kB from another core's cache with the owner locked.
@@ -216,15 +216,17 @@ fn plan_checks<'a>(
     round: usize,
     load: Load,
 ) {
-    let mut duty_checks = DUTY_CHECKS;
+    // Anyone can add a permit's bytes, so such packets must not take the checks of the tree's duty.
+    let mut duty_checks = [DUTY_CHECKS; 2];
     for at in 0..plan.unverified.len() {
         let bundle = plan.unverified[at];
         let first = batch.first(bundle).expect("it was looked up");
-        let must_settle = load == Load::Normal || !first.packet.origin.is_network();
+        let must_settle = load == Load::Normal || !first.packet.origin.is_stranger();
+        let duty_checks = &mut duty_checks[usize::from(first.receipt().permit.is_some())];
         let (is_first_only, next) = match round {
             1 if must_settle || queue.checks_at_once(plan.unverified.len()) => (true, Next::Check),
-            1 if duty_checks > 0 && is_duty(wanted, &first) => {
-                duty_checks -= 1;
+            1 if *duty_checks > 0 && is_duty(wanted, &first) => {
+                *duty_checks -= 1;
                 (true, Next::Check)
             }
             1 => match queue.decide(batch.bundles[bundle].id, batch.bundles[bundle].shown) {

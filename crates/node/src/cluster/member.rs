@@ -42,7 +42,7 @@ pub struct Member {
     takeover: TakeoverFile,
     has_taken_over: Notify,
     last_seen: LastSeenFile,
-    _records: Option<RecordsFile>,
+    _records: RecordsFile,
 }
 
 /// The member's runtime, and what must run on it.
@@ -93,10 +93,7 @@ impl Member {
             list,
             entrypoints: settings.entrypoint.clone(),
             stakes,
-            records: match is_open {
-                true => records::read(&*core.folder.disk, settings.chain_version),
-                false => Vec::new(),
-            },
+            records: records::read(&*core.folder.disk, settings.chain_version),
             upload: settings.upload,
             zone: settings.zone.clone().unwrap_or_default(),
             primary: settings.primary,
@@ -125,9 +122,8 @@ impl Member {
         let takeover = TakeoverFile::new(core, record, configured);
         let last_seen = LastSeenFile::new(core.folder.disk.clone(), directory.clone());
         let room_ahead = Arc::new(tokio::sync::Semaphore::new(super::ahead::MOST_AHEAD));
-        let store_records = || RecordsFile::new(core.folder.disk.clone(), directory.clone());
         let member = Self {
-            _records: is_open.then(store_records),
+            _records: RecordsFile::new(core.folder.disk.clone(), directory.clone()),
             directory,
             service,
             counters,

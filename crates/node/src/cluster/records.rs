@@ -1,4 +1,4 @@
-//! Keeps the members' records in the data folder, so that a restart needs no entrypoint.
+//! Keeps the members' records in the data folder, so that a restart needs no entrypoint, and has its tickets at once.
 //!
 //! Each line is a record in hex, and then `proved` if the member had proved its key at that address.
 //! Signatures are checked again at the start, so a damaged line costs only that record.

@@ -28,6 +28,10 @@ impl Slots for Chain {
         self.0.upgrade().is_some_and(|core| core.readiness.lock().peers.is_err())
     }
 
+    fn keyring(&self) -> Arc<keelway_tickets::Keyring> {
+        self.0.upgrade().map(|core| core.port.keyring.clone()).unwrap_or_default()
+    }
+
     fn place_thread(&self) {
         self.0.upgrade().inspect(|core| core.settings.place_thread(None));
     }

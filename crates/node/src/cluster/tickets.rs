@@ -7,6 +7,7 @@ use crate::core::Core;
 
 /// Call it whenever the placement has changed.
 pub fn follow(core: &Core, directory: &Directory) {
+    directory.keyring.get_or_init(|| core.port.keyring.clone());
     let signer = directory.placement().borrow().signer.clone();
     let (own, parties) =
         ((&*signer, core.settings.chain_version), directory.parties(core.window().tip));

@@ -56,6 +56,7 @@ impl Collector for Snapshot {
     fn encode(&self, encoder: DescriptorEncoder) -> fmt::Result {
         let mut page = Page(encoder);
         self.traffic(&mut page)?;
+        self.floods(&mut page)?;
         self.chain(&mut page)?;
         self.validator(&mut page)?;
         self.resources(&mut page)?;
@@ -79,6 +80,19 @@ impl Snapshot {
         page.histogram("range_latency_seconds", "From a set and all before it being recoverable until its range is durable.", &self.range_latency)?;
         page.histogram("delivery_latency_seconds", "From the same moment until its bytes are written to a subscriber.", &self.delivery_latency)?;
         page.histogram("sync_seconds", "One write and sync of the log.", &self.sync_latency)
+    }
+
+    fn floods(&self, page: &mut Page) -> fmt::Result {
+        let flood = self.status.flood.unwrap_or_default();
+        page.gauge("flooded", "1 while a flood of bad packets is on.", u64::from(flood.is_flooded))?;
+        page.gauge("strangers_rationed", "1 while only some packets without a ticket are read.", u64::from(flood.is_rationing))?;
+        page.counter("flooded_seconds", "How long all floods have lasted.", flood.flooded_ms / 1000)?;
+        page.counter("ticketed_packets", "Packets that were read from the ticketed queue.", flood.ticketed_packets)?;
+        page.counter("ticketed_drops", "Datagrams that the kernel dropped from that queue.", flood.ticketed_drops)?;
+        page.gauge("ticket_holders", "Peers whose tickets the node knows.", u64::from(flood.ticket_holders))?;
+        page.gauge("tickets_suspended", "Peers whose tickets have no priority now.", u64::from(flood.suspended_holders))?;
+        page.counter("ticket_suspensions", "How often a ticket has been suspended.", flood.suspensions)?;
+        page.gauge("tickets_unsteered", "Tickets that the kernel can't steer.", u64::from(flood.unsteered_tickets))
     }
 
     fn chain(&self, page: &mut Page) -> fmt::Result {

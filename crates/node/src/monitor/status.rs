@@ -15,6 +15,7 @@ pub fn of(core: &Core) -> NodeStatus {
     let last_datagram = core.last_datagram_unix_ms.load(Relaxed);
     let incomplete_bytes = core.shared.owner().incomplete_bytes();
     let packets_aside = core.shared.owner().packets_aside() as u64;
+    core.port.tend(now.monotonic, || counters);
     let readiness = readiness(core);
     let stall = core.reader.stall();
     let (disk_stalled, write_hangs) = (stall.is_some(), matches!(stall, Some(Stall::Hung { .. })));
@@ -49,6 +50,7 @@ pub fn of(core: &Core) -> NodeStatus {
         epoch_faults: epochs.faults().cloned().collect(),
         outcomes: owned(counters.outcomes().map(|(outcome, count)| (outcome.name(), count))),
         packets_aside,
+        flood: Some(core.port.flood_status(now.monotonic)),
         recoveries: counters.recoveries,
         repaired_sets: history.repaired_sets,
         blocks: history.blocks,

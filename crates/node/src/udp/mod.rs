@@ -1,15 +1,23 @@
-//! The fragment port: several sockets on one address, which act as one queue.
+//! The fragment port: several sockets on one address, which form one or two queues.
 //!
-//! Where the kernel allows large buffers, a node with several workers has four, and [steers](steering) packets.
+//! Every port has an open queue. A node with peers also has one for packets with a ticket, which the
+//! kernel keeps strangers out of, and which is read first.
 //!
-//! The limit on buffers is for each socket, so elsewhere more sockets ride out a longer stall without root.
-//! The kernel then picks one at random for each datagram, so no sender can aim at a small one.
+//! Where the kernel allows large buffers, a node with several workers has four sockets in each queue, and
+//! [steers](steering) packets. The limit on buffers is for each socket, so elsewhere more sockets ride out a longer stall
+//! without root. The kernel then picks one at random for each datagram, so no sender can aim at a small one.
 
+mod flood;
+mod guard;
+mod program;
 mod steering;
 mod sys;
+#[cfg(test)]
+mod ticket_tests;
 
 use std::io;
 use std::net::{SocketAddr, UdpSocket};
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
@@ -18,6 +26,8 @@ use keelway_tickets::Keyring;
 use parking_lot::Mutex;
 use socket2::{Domain, Socket, Type};
 
+use self::guard::Guard;
+use self::program::Program;
 use self::steering::Steering;
 pub use self::sys::Batch;
 
@@ -29,56 +39,126 @@ const SOCKETS_PER_GROUP: usize = 4;
 /// Fewer workers seldom read at the same time.
 const LEAST_STEERED_GROUPS: usize = 6;
 
+/// Some of a port's sockets, which act as one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Queue {
+    /// For anyone.
+    Open,
+    /// For packets whose tickets have priority.
+    Ticketed,
+}
+
+impl Queue {
+    const BOTH: [Self; 2] = [Self::Open, Self::Ticketed];
+}
+
+/// Which sockets a port has.
+#[derive(Clone, Copy)]
+pub struct Layout {
+    /// Each queue holds as much as so many groups of four ordinary sockets.
+    pub groups: usize,
+    /// Whether the node has peers, which send it tickets.
+    pub gets_tickets: bool,
+    /// Whether the kernel may take memory for a second queue.
+    pub has_room_for_tickets: bool,
+}
+
 pub struct Port {
+    /// Those of the open queue, and then as many of the ticketed one. Any further ones count as open.
     pub sockets: Vec<UdpSocket>,
+    pub sockets_per_queue: usize,
     pub address: SocketAddr,
     /// What the kernel granted to each socket.
     pub buffer_bytes: u32,
     /// The tickets that the node gives and honours.
     pub keyring: Arc<Keyring>,
-    steering: Option<Steering>,
+    pub guard: Guard,
+    /// The places of the ticketed queue's sockets.
+    ticketed: Range<usize>,
+    /// For each queue.
+    steering: Option<[Steering; 2]>,
     /// For each socket, the receive time of the last packet that was read from it, in nanoseconds.
     read_up_to: Vec<AtomicU64>,
-    /// The kernel's wrapping count as last read, and the true total.
-    drops: Mutex<(u32, u64)>,
+    /// For each queue: the kernel's wrapping count as last read, and the true total.
+    drops: [Mutex<(u32, u64)>; 2],
 }
 
 impl Port {
     /// Fails if anything else is bound to the address, another node included.
-    pub fn bind(address: SocketAddr, groups: usize) -> io::Result<Self> {
+    pub fn bind(address: SocketAddr, layout: Layout) -> io::Result<Self> {
         // Bound with SO_REUSEPORT, the first socket would join another node's group and take half
         // of its packets. Set afterwards, the option lets only the later ones join.
-        let Sizes { sockets: count, asked_bytes, is_steered, .. } = Sizes::of(groups)?;
+        let Sizes { sockets: count, asked_bytes, is_steered, .. } = Sizes::of(layout.groups)?;
         let first = bind_socket(address, false, asked_bytes)?;
         let (address, buffer_bytes) = (first.local_addr()?, sys::queue_state(&first)?.limit_bytes);
         socket2::SockRef::from(&first).set_reuse_port(true)?;
+        let queues = 1 + usize::from(layout.gets_tickets && layout.has_room_for_tickets);
         let mut sockets = vec![first];
-        for _ in 1..count {
+        for _ in 1..count * queues {
             sockets.push(bind_socket(address, true, asked_bytes)?);
         }
-        if count > 1
-            && let Err(error) = sys::spread(&sockets, is_steered)
+        let program = Program {
+            prefixes: Vec::new(),
+            by_signature: [is_steered; 2],
+            sockets_per_queue: count,
+        };
+        if sockets.len() > 1
+            && let Err(error) = sys::load_program(&sockets[0], &program.steps())
         {
-            tracing::warn!(%error, "the kernel spreads packets over the sockets by sender");
+            tracing::warn!(%error, "the kernel spreads packets over the sockets by sender, and gives tickets no priority");
+            sockets.truncate(count);
+        } else if layout.gets_tickets && queues == 1 {
+            tracing::warn!(
+                "tickets get no priority, since the container has no memory for their sockets"
+            );
         }
-        let read_up_to = sockets.iter().map(|_| AtomicU64::new(0)).collect();
-        let steering = is_steered.then(Steering::default);
-        let (keyring, drops) = Default::default();
-        Ok(Self { sockets, address, buffer_bytes, keyring, steering, read_up_to, drops })
+        let (keyring, ticketed) = (Arc::<Keyring>::default(), count..sockets.len());
+        Ok(Self {
+            guard: Guard::new(program, keyring.clone(), !ticketed.is_empty()),
+            read_up_to: sockets.iter().map(|_| AtomicU64::new(0)).collect(),
+            steering: is_steered.then(Default::default),
+            sockets,
+            sockets_per_queue: count,
+            address,
+            buffer_bytes,
+            keyring,
+            ticketed,
+            drops: Default::default(),
+        })
     }
 
-    /// What the kernel would let a port of so many groups hold unread.
+    /// What the kernel would let a queue of so many groups hold unread.
     pub fn most_buffered_bytes(groups: usize) -> io::Result<u64> {
         Ok(Sizes::of(groups)?.total_bytes as u64)
     }
 
-    /// How much of the buffers is in use, from 0 to 1. The socket that lags most stands for all.
-    pub fn fullness(&self) -> io::Result<f32> {
+    pub fn ticketed_sockets(&self) -> &[UdpSocket] {
+        &self.sockets[self.ticketed.clone()]
+    }
+
+    fn has_ticketed_queue(&self) -> bool {
+        !self.ticketed.is_empty()
+    }
+
+    /// The places of a queue's sockets.
+    fn places(&self, queue: Queue) -> impl Iterator<Item = usize> {
+        (0..self.sockets.len())
+            .filter(move |at| self.ticketed.contains(at) == (queue == Queue::Ticketed))
+    }
+
+    /// How full a queue is, from 0 to 1. The socket that lags most stands for all.
+    pub fn fullness(&self, queue: Queue) -> io::Result<f32> {
+        let shared = self.places(queue).take(self.sockets_per_queue);
         let state = sys::queue_state(
-            &self.sockets
-                [(0..self.sockets.len()).min_by_key(|&it| self.read_up_to(it)).unwrap_or(0)],
+            &self.sockets[shared.min_by_key(|&it| self.read_up_to(it)).unwrap_or(0)],
         )?;
         Ok(state.queued_bytes as f32 / state.limit_bytes as f32)
+    }
+
+    /// The steering that covers a socket, and the socket's number there.
+    fn steering_of(&self, socket: usize) -> Option<(&Steering, usize)> {
+        let queues = self.steering.as_ref().filter(|_| socket < self.ticketed.end)?;
+        Some((&queues[socket / self.sockets_per_queue], socket % self.sockets_per_queue))
     }
 
     fn read_up_to(&self, socket: usize) -> u64 {
@@ -87,9 +167,13 @@ impl Port {
 
     /// Datagrams that the kernel dropped. Ask at least once for each 2^32 of them.
     pub fn drops(&self) -> u64 {
-        let (seen, total) = &mut *self.drops.lock();
-        let count = self.sockets.iter().try_fold(0u32, |sum, socket| {
-            sys::queue_state(socket).map(|state| sum.wrapping_add(state.drops))
+        Queue::BOTH.into_iter().map(|queue| self.drops_of(queue)).sum()
+    }
+
+    fn drops_of(&self, queue: Queue) -> u64 {
+        let (seen, total) = &mut *self.drops[queue as usize].lock();
+        let count = self.places(queue).try_fold(0u32, |sum, socket| {
+            sys::queue_state(&self.sockets[socket]).map(|state| sum.wrapping_add(state.drops))
         });
         if let Ok(count) = count {
             *total += u64::from(count.wrapping_sub(std::mem::replace(seen, count)));
@@ -98,7 +182,7 @@ impl Port {
     }
 }
 
-/// How a port's buffer is divided among sockets.
+/// How a queue's buffer is divided among sockets.
 struct Sizes {
     sockets: usize,
     /// What to ask for on each. The kernel doubles it.
@@ -156,14 +240,18 @@ mod tests {
 
     use super::*;
 
+    fn lone(groups: usize) -> Layout {
+        Layout { groups, gets_tickets: false, has_room_for_tickets: true }
+    }
+
     fn loopback() -> Port {
-        Port::bind("127.0.0.1:0".parse().unwrap(), 1).unwrap()
+        Port::bind("127.0.0.1:0".parse().unwrap(), lone(1)).unwrap()
     }
 
     fn next_batch(port: &Port) -> Batch {
         crate::wake::EventFd::new().unwrap().wait(&port.sockets, Some(Duration::from_secs(10)));
         let mut batch = Batch::new(false);
-        batch.receive(port).unwrap();
+        batch.receive(port, Duration::ZERO).unwrap();
         batch
     }
 
@@ -176,7 +264,7 @@ mod tests {
     }
 
     fn steered() -> Option<Port> {
-        let port = Port::bind("127.0.0.1:0".parse().unwrap(), LEAST_STEERED_GROUPS).unwrap();
+        let port = Port::bind("127.0.0.1:0".parse().unwrap(), lone(LEAST_STEERED_GROUPS)).unwrap();
         if port.steering.is_none() {
             _ = writeln!(io::stderr(), "SKIPPED: this process may not have large socket buffers");
         }
@@ -208,6 +296,7 @@ mod tests {
             send();
             next_batch(&port);
         }
+        port.tend(Duration::ZERO, Default::default);
         send();
         assert!(port.sockets.iter().all(|it| sys::queue_state(it).unwrap().queued_bytes > 0));
     }
@@ -216,13 +305,15 @@ mod tests {
     fn a_socket_whose_reader_has_lost_its_core_is_read_by_another() {
         let Some(port) = steered() else { return };
         UdpSocket::bind("127.0.0.1:0").unwrap().send_to(&[7; 64], port.address).unwrap();
-        assert!((0..steering::SOCKETS).all(|socket| port.steering.as_ref().unwrap().claim(socket)));
+        assert!(
+            (0..steering::SOCKETS).all(|socket| port.steering.as_ref().unwrap()[0].claim(socket))
+        );
         while next_batch(&port).len() == 0 {}
     }
 
     #[test]
     fn a_datagram_has_its_source_and_receive_time_in_both_families() {
-        let Ok(port) = Port::bind("[::]:0".parse().unwrap(), 1) else {
+        let Ok(port) = Port::bind("[::]:0".parse().unwrap(), lone(1)) else {
             // The test harness would hide `eprintln!` from CI.
             _ = writeln!(io::stderr(), "SKIPPED: this machine has no IPv6");
             return;
@@ -232,7 +323,7 @@ mod tests {
             let Ok(sender) = UdpSocket::bind((host, 0)) else { continue };
             sender.send_to(&[7; 3000], (host, port.address.port())).unwrap();
             let batch = next_batch(port);
-            let packet = batch.packets(Duration::ZERO)[0];
+            let packet = batch.packets(Queue::Open, Duration::ZERO)[0];
             assert_eq!(packet.origin, Origin::Network(sender.local_addr().unwrap()));
             assert_eq!(packet.bytes, [7; sys::DATAGRAM_BYTES]);
             assert!(!packet.received_unix.is_zero());
@@ -247,8 +338,8 @@ mod tests {
         let (mut batch, mut received, mut more) = (Batch::new(false), 0, true);
         while more {
             batch.clear();
-            more = batch.receive(&port).unwrap();
-            received += batch.packets(Duration::ZERO).len() as u64;
+            more = batch.receive(&port, Duration::ZERO).unwrap();
+            received += batch.packets(Queue::Open, Duration::ZERO).len() as u64;
         }
         assert!(received < sent);
         assert_eq!(received + port.drops(), sent);

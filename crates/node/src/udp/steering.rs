@@ -3,12 +3,9 @@
 //! A worker then gets whole sets, and waits for no other in the kernel. It is only a hint: any worker files
 //! any packet. A forger can aim at one socket, so packets are spread at random while one gets over a third of them.
 
-use std::net::UdpSocket;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU64, AtomicUsize};
 use std::time::{Duration, SystemTime};
-
-use super::sys;
 
 /// One worker reads about 700,000 packets a second. Each further socket costs a system call at every read.
 pub const SOCKETS: usize = 4;
@@ -54,8 +51,8 @@ impl Steering {
         self.lanes[socket].claimed_at.store(0, Relaxed);
     }
 
-    /// Counts packets that were read from one of the `sockets`, and turns steering off or on.
-    pub fn note_read(&self, sockets: &[UdpSocket], socket: usize, packets: usize) {
+    /// Counts packets that were read from a socket, and turns steering off or on. The kernel follows at the next review.
+    pub fn note_read(&self, socket: usize, packets: usize) {
         self.lanes[socket].packets.fetch_add(packets, Relaxed);
         let before = self.packets.fetch_add(packets, Relaxed);
         if before % PACKETS_PER_PERIOD + packets < PACKETS_PER_PERIOD {
@@ -66,9 +63,6 @@ impl Steering {
             0 if most > Some(PACKETS_PER_PERIOD / 3) => RANDOM_PERIODS,
             left => left.saturating_sub(1),
         };
-        if (self.random_periods_left.swap(left, Relaxed) == 0) != (left == 0) {
-            // The kernel took such a program at the start. If it fails now, the last one stays.
-            let _ = sys::spread(sockets, left == 0);
-        }
+        self.random_periods_left.store(left, Relaxed);
     }
 }

@@ -9,8 +9,11 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use keelway_intake::{Origin, Packet};
+use keelway_relay::PROBE_BYTES;
+use keelway_tickets::{Book, TICKET_BYTES, Ticket};
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
-use super::Port;
+use super::{Port, Queue};
 
 /// A batch is full once it has this many packets.
 const BATCH: usize = 256;
@@ -36,6 +39,12 @@ struct Place {
     len: u32,
     source: SocketAddr,
     received_unix: Option<Duration>,
+    /// The datagram's last bytes, even if it is too long to keep whole.
+    tail: Option<Ticket>,
+    /// Whether it came in one GRO batch with the packet before it.
+    is_in_train: bool,
+    /// The holder of its ticket, if that has priority.
+    holder: Option<u32>,
 }
 
 /// The packets that were received since [`Batch::clear`]. Only the pages that they touch take memory.
@@ -65,13 +74,40 @@ impl Batch {
         self.places.clear();
     }
 
-    /// Adds what the sockets hold, without waiting, and returns whether they may hold more. The one
-    /// that lags most is read first, or a backlog would scatter each set over many batches. A steered one is read
-    /// until it is empty, and is left to any worker that is reading it.
-    pub fn receive(&mut self, port: &Port) -> io::Result<bool> {
-        let steering = port.steering.as_ref().filter(|it| it.is_on());
-        self.unemptied.clear();
-        self.unemptied.extend(0..port.sockets.len());
+    /// Adds what the sockets hold, without waiting, and returns whether they may hold more. The open
+    /// queue gets the room that the ticketed one leaves, as far as its ration allows.
+    pub fn receive(&mut self, port: &Port, now: Duration) -> io::Result<bool> {
+        // One of two queues is usually empty, and one call for all sockets is cheaper than a read of each.
+        let polled =
+            port.sockets.iter().filter(|_| port.has_ticketed_queue() && port.sockets.len() > 2);
+        let mut polled = Vec::from_iter(polled.map(|it| PollFd::new(it, PollFlags::IN)));
+        if !polled.is_empty() && poll(&mut polled, Some(&Timespec::default())).is_err() {
+            polled.clear();
+        }
+        let has_packets =
+            |socket: &usize| polled.get(*socket).is_none_or(|it| !it.revents().is_empty());
+        for queue in [Queue::Ticketed, Queue::Open] {
+            if queue == Queue::Open && port.guard.ration_due(now).is_some() {
+                break;
+            }
+            self.unemptied.clear();
+            self.unemptied.extend(port.places(queue).filter(has_packets));
+            let before = self.places.len();
+            self.read_unemptied(port)?;
+            if let read @ 1.. = self.places.len() - before {
+                port.guard.note_read(queue, read, now);
+                self.take_tickets(before, (port, queue), &port.keyring.book(), now);
+            }
+            if !self.unemptied.is_empty() {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// The socket that lags most is read first, or a backlog would scatter each set over many batches. A steered
+    /// one is read until it is empty, and is left to any worker that is reading it.
+    fn read_unemptied(&mut self, port: &Port) -> io::Result<()> {
         // SAFETY: both are C structs of integers and pointers, for which zero is a valid value.
         let (mut envelopes, mut headers) = unsafe { zeroed() };
         while self.places.len() < BATCH
@@ -79,7 +115,8 @@ impl Batch {
                 (0..self.unemptied.len()).min_by_key(|&at| port.read_up_to(self.unemptied[at]))
         {
             let (socket, before) = (self.unemptied[at], self.places.len());
-            if steering.is_some_and(|it| !it.claim(socket)) {
+            let steering = port.steering_of(socket).filter(|it| it.0.is_on());
+            if steering.is_some_and(|(it, lane)| !it.claim(lane)) {
                 self.unemptied.swap_remove(at);
                 continue;
             }
@@ -98,18 +135,49 @@ impl Batch {
                     break;
                 }
             }
-            steering.inspect(|it| it.release(socket));
-            if let Some(time) = self.places.last().and_then(|last| last.received_unix) {
+            steering.inspect(|(it, lane)| it.release(*lane));
+            if let Some(time) = self.places[before..].last().and_then(|last| last.received_unix) {
                 port.read_up_to[socket].store(time.as_nanos() as u64, Relaxed);
             }
-            if let (Some(steering), read @ 1..) = (&port.steering, self.places.len() - before) {
-                steering.note_read(&port.sockets, socket, read);
+            if let (Some((steering, lane)), read @ 1..) =
+                (port.steering_of(socket), self.places.len() - before)
+            {
+                steering.note_read(lane, read);
             }
             if !holds_more {
                 self.unemptied.swap_remove(at);
             }
         }
-        Ok(!self.unemptied.is_empty())
+        Ok(())
+    }
+
+    /// Looks up the tickets of all but the `first` few packets, which came from this queue, and cuts them off.
+    fn take_tickets(
+        &mut self,
+        first: usize,
+        (port, queue): (&Port, Queue),
+        book: &Book,
+        now: Duration,
+    ) {
+        let mut last_sender = None;
+        for place in &mut self.places[first..] {
+            let pair = place.tail.and_then(|tail| book.holder(&tail));
+            let sender = pair.map(|it| it.number);
+            if std::mem::replace(&mut last_sender, sender) != sender && place.is_in_train {
+                port.guard.note_mixed_train();
+            }
+            if let Some(pair) = pair {
+                pair.note_ticket();
+                place.holder =
+                    sender.filter(|_| queue == Queue::Ticketed && !pair.conduct.is_suspended());
+                // A probe's ticket is one of its fields.
+                if (PROBE_BYTES + 1..DATAGRAM_BYTES).contains(&(place.len as usize)) {
+                    place.len -= TICKET_BYTES as u32;
+                }
+            } else if let (Queue::Ticketed, Some(guess)) = (queue, &place.tail) {
+                port.guard.note_guess(book, guess, now);
+            }
+        }
     }
 
     pub fn len(&self) -> usize {
@@ -121,15 +189,20 @@ impl Batch {
         self.places[first..].iter().map(|place| self.bytes_at(place))
     }
 
-    /// The packets in the order of arrival. One that the kernel did not stamp came `now`.
-    pub fn packets(&self, now: Duration) -> Vec<Packet<'_>> {
-        let mut packets: Vec<_> = (self.places.iter())
-            .map(|place| Packet {
-                bytes: self.bytes_at(place),
-                origin: Origin::Network(place.source),
-                received_unix: place.received_unix.unwrap_or(now),
-            })
-            .collect();
+    /// The packets that have priority or else the others, in the order of arrival. One that the kernel did
+    /// not stamp came `now`.
+    pub fn packets(&self, queue: Queue, now: Duration) -> Vec<Packet<'_>> {
+        let places =
+            self.places.iter().filter(|it| it.holder.is_some() == (queue == Queue::Ticketed));
+        let mut packets = Vec::with_capacity(places.clone().count());
+        packets.extend(places.map(|place| Packet {
+            bytes: self.bytes_at(place),
+            origin: match place.holder {
+                Some(holder) => Origin::Ticketed(place.source, holder),
+                None => Origin::Network(place.source),
+            },
+            received_unix: place.received_unix.unwrap_or(now),
+        }));
         packets.sort_by_key(|packet| packet.received_unix);
         packets
     }
@@ -199,21 +272,24 @@ impl Batch {
             }
         }
         let source = source_address(&envelope.source);
-        let place = |start: usize, len: usize| {
-            let (start, len) = (start as u32, len.min(DATAGRAM_BYTES) as u32);
-            Place { start, len, source, received_unix }
+        let place = |start: usize, datagram: &[u8], is_in_train| {
+            let (start, len) = (start as u32, datagram.len().min(DATAGRAM_BYTES) as u32);
+            let tail = Ticket::at_end_of(datagram);
+            Place { start, len, source, received_unix, tail, is_in_train, holder: None }
         };
-        // An empty datagram is a packet too.
-        self.places.push(place(start, segment_bytes.min(message_bytes)));
-        if message_bytes > segment_bytes {
-            let whole = &mut self.overflow[message * MESSAGE_BYTES..][..MESSAGE_BYTES];
-            whole[..DATAGRAM_BYTES].copy_from_slice(&self.bytes[start..][..DATAGRAM_BYTES]);
-            for datagram in whole[segment_bytes..message_bytes].chunks(segment_bytes) {
-                let kept = &datagram[..datagram.len().min(DATAGRAM_BYTES)];
-                self.bytes[self.used..][..kept.len()].copy_from_slice(kept);
-                self.places.push(place(self.used, kept.len()));
-                self.used += kept.len();
-            }
+        if message_bytes <= segment_bytes.min(DATAGRAM_BYTES) {
+            // An empty datagram is a packet too.
+            return self.places.push(place(start, &self.bytes[start..][..message_bytes], false));
+        }
+        let whole = &mut self.overflow[message * MESSAGE_BYTES..][..MESSAGE_BYTES];
+        whole[..DATAGRAM_BYTES].copy_from_slice(&self.bytes[start..][..DATAGRAM_BYTES]);
+        let mut datagrams = whole[..message_bytes].chunks(segment_bytes);
+        self.places.extend(datagrams.next().map(|first| place(start, first, false)));
+        for datagram in datagrams {
+            let kept = &datagram[..datagram.len().min(DATAGRAM_BYTES)];
+            self.bytes[self.used..][..kept.len()].copy_from_slice(kept);
+            self.places.push(place(self.used, datagram, true));
+            self.used += kept.len();
         }
     }
 }
@@ -260,23 +336,19 @@ pub fn ask_for_buffer(socket: &UdpSocket, bytes: usize) -> io::Result<()> {
 
 /// Asks for receive times, and for GRO batches whole. A kernel without GRO cuts them itself.
 pub fn enable_control_messages(socket: &UdpSocket) -> io::Result<()> {
-    let _ = set_option(socket, libc::SOL_UDP, libc::UDP_GRO, &1);
+    take_trains(socket, true);
     set_option(socket, libc::SOL_SOCKET, libc::SO_TIMESTAMPNS, &1)
 }
 
-/// Has a classic BPF program pick one of a `SO_REUSEPORT` group's sockets for each datagram: at random,
-/// or by the first two bytes of its signature, which all packets of a set share.
-pub fn spread(group: &[UdpSocket], by_signature: bool) -> io::Result<()> {
-    use libc::{BPF_A, BPF_ABS, BPF_ALU, BPF_H, BPF_K, BPF_LD, BPF_MOD, BPF_RET, BPF_W};
-    let load = match by_signature {
-        // The program sees the UDP payload. A shorter datagram ends it, and goes to the first socket.
-        true => (BPF_LD | BPF_H | BPF_ABS, 0),
-        false => (BPF_LD | BPF_W | BPF_ABS, (libc::SKF_AD_OFF + libc::SKF_AD_RANDOM) as u32),
-    };
-    let mut steps = [load, (BPF_ALU | BPF_MOD | BPF_K, group.len() as u32), (BPF_RET | BPF_A, 0)]
-        .map(|(code, k)| libc::sock_filter { code: code as u16, jt: 0, jf: 0, k });
-    let program = libc::sock_fprog { len: steps.len() as _, filter: steps.as_mut_ptr() };
-    set_option(&group[0], libc::SOL_SOCKET, libc::SO_ATTACH_REUSEPORT_CBPF, &program)
+/// Says whether the kernel may join a sender's datagrams into GRO batches, or *trains*.
+pub fn take_trains(socket: &UdpSocket, takes: bool) {
+    let _ = set_option(socket, libc::SOL_UDP, libc::UDP_GRO, &libc::c_int::from(takes));
+}
+
+/// Replaces the program of the socket's `SO_REUSEPORT` group, in one step.
+pub fn load_program(socket: &UdpSocket, steps: &[libc::sock_filter]) -> io::Result<()> {
+    let program = libc::sock_fprog { len: steps.len() as _, filter: steps.as_ptr().cast_mut() };
+    set_option(socket, libc::SOL_SOCKET, libc::SO_ATTACH_REUSEPORT_CBPF, &program)
 }
 
 fn set_option<T>(socket: &UdpSocket, level: i32, name: i32, value: &T) -> io::Result<()> {

@@ -36,6 +36,8 @@ pub(super) struct Book {
     /// Members whose record may name another address than their location: when to ask next, and the
     /// wait before that.
     unproved: BTreeMap<PublicKey, (Instant, Duration)>,
+    /// The ticket keys of this node's spares, which have no records.
+    pub spares_ticket_keys: BTreeMap<PublicKey, keelway_tickets::TicketKey>,
     /// What this node last signed. It is in `records` only while the node is the member.
     own: Option<Record>,
     /// That of the last record of this node's key that another run had signed.

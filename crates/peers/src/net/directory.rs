@@ -6,11 +6,12 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::net::{IpAddr, SocketAddr};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::SystemTime;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use keelway_signature::{PublicKey, Signer};
+use keelway_tickets::Keyring;
 use parking_lot::{Mutex, MutexGuard};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
@@ -181,6 +182,8 @@ pub struct Directory {
     /// Why the node does not know who the members are, if it does not.
     joined: watch::Sender<Result<(), String>>,
     pub(super) mailbox: Arc<Mailbox>,
+    /// Has the tickets that go on notes.
+    pub keyring: OnceLock<Arc<Keyring>>,
     /// The pages of records that are on their way, in either direction.
     pub(super) pages: Mutex<Permits<PublicKey>>,
     /// Records or locations have changed.
@@ -208,6 +211,7 @@ impl Directory {
         Ok(Arc::new(Self {
             joined: watch::Sender::new(joined),
             mailbox: Arc::default(),
+            keyring: OnceLock::new(),
             pages: Mutex::new(Permits::new(super::exchange::WAITING_BYTES)),
             book_changed: Notify::new(),
             address,

@@ -3,7 +3,6 @@
 //! The caller sends a digest of each part of its book, and gets the callee's records of the parts that
 //! differ. So a new node gets all records in one call, and two nodes that agree send half a kilobyte.
 
-use std::collections::HashSet;
 use std::io;
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
@@ -12,6 +11,7 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 use futures_util::future::join_all;
 use keelway_signature::PublicKey;
+use keelway_tickets::{TicketKey, TicketSecret};
 use rand::Rng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use tokio::task::{JoinSet, yield_now};
@@ -52,6 +52,8 @@ const NO_ADDRESS: &str = "it is behind a NAT, so it can't tell its own address; 
 pub struct Query {
     /// The caller's own record, if it has one.
     pub record: Option<Vec<u8>>,
+    /// A spare has no record, and gives its primary this instead.
+    pub spares_ticket_key: Option<TicketKey>,
     /// Seeds the digests, so that nobody can make records that cancel out.
     pub salt: u64,
     /// Of each part of the caller's book.
@@ -150,6 +152,15 @@ impl Directory {
     }
 }
 
+/// Two nodes have no tickets for each other until they have exchanged keys, so news ends a pause.
+async fn sleep_unless(has_news: impl Fn() -> bool, time: Duration) {
+    let end = Instant::now() + time;
+    sleep(JOINING_ROUND).await;
+    while Instant::now() < end && !has_news() {
+        sleep(JOINING_ROUND).await;
+    }
+}
+
 /// What came of a call that was answered.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Callee {
@@ -195,6 +206,9 @@ impl Greeter {
                 return Err(Denial::Stranger);
             }
         }
+        if let Some(ticket_key) = query.spares_ticket_key {
+            self.directory.update(|state| state.note_spares_ticket_key(peer, ticket_key));
+        }
         match query.record.as_ref().map(|it| self.take_own_word(peer, it)) {
             Some(Err(RecordError::Forged)) => Err(Denial::Forged),
             Some(Err(_)) => Err(Denial::Malformed),
@@ -209,10 +223,12 @@ impl Greeter {
     /// Gets the records that the node at `address` has and this one lacks.
     async fn pull(&self, address: SocketAddr) -> io::Result<Callee> {
         let record = self.directory.own_record().map(|it| it.bytes().to_vec());
+        let spares_signer = self.directory.following().map(|_| self.directory.endpoint().signer);
+        let spares_ticket_key = spares_signer.map(|it| TicketSecret::of(&*it).key());
         let query = {
             let mut state = self.directory.state();
             let salt = state.rng.random();
-            Query { record, salt, digests: state.book.digests(salt) }
+            Query { record, spares_ticket_key, salt, digests: state.book.digests(salt) }
         };
         let (page, ends) = self.wire.query(address, &query).await?;
         let records = page.records.map_err(io::Error::other)?;
@@ -243,26 +259,33 @@ impl Greeter {
             self.directory.set_joined(outcome);
             sleep(JOINING_ROUND).await;
         }
-        let (mut met, mut pulls) = (HashSet::new(), JoinSet::new());
+        let mut pulls = JoinSet::new();
         loop {
-            let (this, unknown) = (self.clone(), self.visits.lock().greeted_without_record.take());
-            // A listed member gives its record to whoever asks. One of 0.6.0 is asked only once.
-            if let Some((peer, address)) = unknown.filter(|it| met.insert(*it)) {
-                tokio::spawn(async move { this.visit(peer, address).await });
+            // A listed member gives its record to whoever asks. A flood can drown the note, but not the call.
+            for (peer, address) in std::mem::take(&mut self.visits.lock().to_ask_for_record) {
+                let this = self.clone();
+                tokio::spawn(async move {
+                    this.visit(peer, address).await || this.pull(address).await.is_ok()
+                });
             }
+            let primarys_run = self.visits.lock().primarys_run;
             for address in self.draw_partners() {
                 let log = move |error: &_| tracing::debug!(%address, %error, "got no records");
                 let this = self.clone();
                 pulls.spawn(async move { this.pull(address).await.inspect_err(log).is_ok() });
             }
-            sleep(ROUND).await;
+            let has_news = || {
+                let visits = self.visits.lock();
+                !visits.to_ask_for_record.is_empty() || visits.primarys_run != primarys_run
+            };
+            sleep_unless(has_news, ROUND).await;
             let failures = std::iter::from_fn(|| pulls.try_join_next()).flatten().filter(|ok| !ok);
             let is_spare = {
                 let state = self.directory.state();
                 state.role == Role::Spare && !state.membership.is_open()
             };
             if failures.count() > 0 && is_spare {
-                sleep(SPARES_PAUSE).await;
+                sleep_unless(has_news, SPARES_PAUSE).await;
             }
         }
     }

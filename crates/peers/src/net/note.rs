@@ -9,6 +9,7 @@ use std::net::SocketAddr;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use keelway_signature::{PublicKey, Signature, verify_strict};
+use keelway_tickets::TICKET_BYTES;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
@@ -46,9 +47,12 @@ impl Note {
         borsh::to_vec(&(MAGIC, self, signature)).expect("a vector takes any write")
     }
 
-    /// Reads a datagram. The signature is not checked yet.
+    /// Reads a datagram. The signature is not checked yet. A ticket that the node does not know may follow it.
     pub fn parse(datagram: &[u8]) -> Option<(Self, Signature)> {
-        borsh::from_slice(Self::after_magic(datagram)?).ok()
+        let mut rest = Self::after_magic(datagram)?;
+        BorshDeserialize::deserialize(&mut rest)
+            .ok()
+            .filter(|_| matches!(rest.len(), 0 | TICKET_BYTES))
     }
 
     /// Whether its sender signed it, on this chain.
@@ -66,11 +70,13 @@ impl Note {
     }
 }
 
+type Notes = VecDeque<Box<[u8]>>;
+
 /// Holds the notes that the workers have found among the fragments, until the greeter reads them.
 #[derive(Default)]
 pub struct Mailbox {
-    /// With the sum of their sizes.
-    waiting: Mutex<(VecDeque<Box<[u8]>>, usize)>,
+    /// Those without a ticket and those with one, each with the sum of their sizes.
+    waiting: Mutex<[(Notes, usize); 2]>,
     has_mail: Notify,
 }
 
@@ -78,28 +84,52 @@ impl Mailbox {
     /// Returns whether the datagram looks like a note. If so it is kept, unless too many wait.
     #[inline]
     pub fn offer(&self, datagram: &[u8]) -> bool {
-        Note::after_magic(datagram).inspect(|_| self.keep(datagram)).is_some()
+        self.offer_with(datagram, false)
     }
 
-    fn keep(&self, datagram: &[u8]) {
-        let (notes, bytes) = &mut *self.waiting.lock();
-        if *bytes + datagram.len() <= MOST_WAITING_BYTES {
-            notes.push_back(datagram.into());
-            *bytes += datagram.len();
-            self.has_mail.notify_one();
+    /// The same for a datagram that may have had a ticket.
+    #[inline]
+    pub fn offer_with(&self, datagram: &[u8], is_ticketed: bool) -> bool {
+        Note::after_magic(datagram).inspect(|_| self.keep(datagram, is_ticketed)).is_some()
+    }
+
+    /// A note with a ticket takes the room of others.
+    fn keep(&self, datagram: &[u8], is_ticketed: bool) {
+        let [others, ticketed] = &mut *self.waiting.lock();
+        while others.1 + ticketed.1 + datagram.len() > MOST_WAITING_BYTES {
+            let Some(dropped) = others.0.pop_back_if(|_| is_ticketed) else { return };
+            others.1 -= dropped.len();
         }
+        let (notes, bytes) = if is_ticketed { ticketed } else { others };
+        notes.push_back(datagram.into());
+        *bytes += datagram.len();
+        self.has_mail.notify_one();
     }
 
-    pub(super) async fn next(&self) -> Box<[u8]> {
+    /// The next note, and whether it had a ticket. Those that had come first.
+    pub(super) async fn next(&self) -> (Box<[u8]>, bool) {
         loop {
-            {
-                let (notes, bytes) = &mut *self.waiting.lock();
+            for is_ticketed in [true, false] {
+                let (notes, bytes) = &mut self.waiting.lock()[usize::from(is_ticketed)];
                 if let Some(note) = notes.pop_front() {
                     *bytes -= note.len();
-                    return note;
+                    return (note, is_ticketed);
                 }
             }
             self.has_mail.notified().await;
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_note_with_a_ticket_goes_ahead_of_a_full_mailbox() {
+        let (mailbox, note) = (Mailbox::default(), |fill| [&MAGIC[..], &[fill; 248]].concat());
+        (0..=MOST_WAITING_BYTES / 256).for_each(|_| assert!(mailbox.offer(&note(0))));
+        mailbox.offer_with(&note(1), true);
+        assert_eq!(mailbox.next().await, (note(1).into(), true));
     }
 }

@@ -153,7 +153,10 @@ impl Greeter {
         self.leave_retired_key().await;
         if let Some((member, address)) = self.directory.following() {
             match self.answers(member, address, Speech::Call).await {
-                Some(reply) => self.take_members_moves(reply.moves),
+                Some(reply) => {
+                    self.visits.lock().primarys_run = reply.instance;
+                    self.take_members_moves(reply.moves);
+                }
                 None => self.look_for(member).await,
             }
             return sleep(SHORT_ROUND).await;
@@ -362,7 +365,10 @@ impl Greeter {
             }
             let reply = reply?;
             if self.directory.record(&peer).is_none() {
-                self.visits.lock().greeted_without_record = Some((peer, at));
+                let visits = &mut *self.visits.lock();
+                if visits.greeted_without_record.insert((peer, at)) {
+                    visits.to_ask_for_record.push((peer, at));
+                }
             }
             self.note_rivals(me, nonce, &reply)?;
             takeover = takeover.max(reply.last_move_of(&me).map_or(0, |it| it.1));

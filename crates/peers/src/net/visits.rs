@@ -52,8 +52,11 @@ pub(super) struct Visits {
     /// A peer has said that it looks for this node's member elsewhere.
     pub is_sought_elsewhere: bool,
     pub last_round: Option<super::announcement::NoteRound>,
-    /// The last voter that answered, of those whose record is lacking.
-    pub greeted_without_record: Option<(PublicKey, SocketAddr)>,
+    /// The voters that answered while their record was lacking. Each is asked once, since it may be of 0.6.0.
+    pub greeted_without_record: HashSet<(PublicKey, SocketAddr)>,
+    pub to_ask_for_record: Vec<(PublicKey, SocketAddr)>,
+    /// On a spare: the instance of the member that last answered. A new one lacks the spare's ticket key.
+    pub primarys_run: u64,
 }
 
 /// Takes its entry out of [`Visits`] however its task ends.
@@ -176,10 +179,11 @@ impl Greeter {
 
     /// Reads the mailbox for as long as it is polled.
     pub(super) async fn read_notes(self: &Arc<Self>) {
-        let (began, mut forgeries) = (Instant::now(), LeakyBucket::default());
+        let (began, mut forgeries) = (Instant::now(), <[LeakyBucket; 2]>::default());
         let mut answers = HashMap::<PublicKey, LeakyBucket>::new();
         loop {
-            let datagram = self.directory.mailbox.next().await;
+            let (datagram, is_ticketed) = self.directory.mailbox.next().await;
+            let forgeries = &mut forgeries[usize::from(is_ticketed)];
             tokio::task::consume_budget().await;
             let Some((note, signature)) = Note::parse(&datagram) else { continue };
             let (peer, now) = (PublicKey(note.from), began.elapsed());

@@ -120,7 +120,9 @@ impl Wire for Sockets {
         let socket = &mut self.udp.lock()[usize::from(address.is_ipv4())];
         *socket = socket.take().or_else(|| self.open_udp(address.is_ipv4()).ok());
         if let Some(socket) = socket.as_ref().filter(|_| address != crate::Peer::UNKNOWN) {
-            _ = socket.send_to(datagram, address);
+            let book = self.directory.keyring.get().map(|it| it.book());
+            let ticket = book.as_ref().and_then(|it| it.ticket_for(address));
+            _ = socket.send_to(&[datagram, ticket.map_or(&[], |it| &it.0)].concat(), address);
         }
     }
 

@@ -42,7 +42,7 @@ pub fn ticket(from: &Keyring, to: u16) -> Ticket {
 
 /// Has `keyring` receive the ticket.
 fn show(keyring: &Keyring, ticket: Ticket) -> Option<PublicKey> {
-    keyring.book().holder(&ticket).inspect(|it| it.note_ticket()).map(|it| it.identity())
+    keyring.book().holder(&ticket).inspect(|it| it.note_ticket()).map(|it| it.identity)
 }
 
 #[test]

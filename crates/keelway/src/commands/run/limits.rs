@@ -1,7 +1,6 @@
 //! Refuses a start if the process's limits would stop the node later.
 
 use std::fs;
-use std::path::Path;
 
 use anyhow::ensure;
 use keelway_node::settings::Size;
@@ -18,8 +17,6 @@ const MOST_FILES_FOR_PEERS: u64 = 1300;
 const ADDRESS_SPACE_PER_THREAD: u64 = 66 << 20;
 /// Its stack, and the part of its buffers and heap that is writable but not resident.
 const DATA_PER_THREAD: u64 = 6 << 20;
-/// The kernel's own records of the process, the buffers of its other sockets, and some page cache.
-const KERNEL_BYTES: u64 = 64 << 20;
 /// A fetched block, which is larger than a segment of the log.
 const LARGEST_FILE_BYTES: u64 = 256 << 20;
 
@@ -55,8 +52,8 @@ pub fn check(settings: &Settings, inherited: usize) -> anyhow::Result<()> {
         ("`ulimit -d`", getrlimit(Resource::Data).current, threads * DATA_PER_THREAD, for_threads),
         (
             "its container or service",
-            cgroup_memory_bytes(),
-            socket_buffer_bytes + KERNEL_BYTES,
+            keelway_node::cgroup_memory_bytes(),
+            socket_buffer_bytes + Footprint::KERNEL_BYTES,
             "socket buffers and the kernel",
         ),
     ];
@@ -89,19 +86,4 @@ fn raise_file_limit() -> u64 {
     let limit = getrlimit(Resource::Nofile);
     _ = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit });
     getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX)
-}
-
-/// The lowest limit of the process's control group and those above it, in either version of cgroups.
-fn cgroup_memory_bytes() -> Option<u64> {
-    let groups = fs::read_to_string("/proc/self/cgroup").ok()?;
-    let files =
-        groups.lines().filter_map(|line| match line.split_once(':')?.1.split_once(":/")? {
-            ("", group) => Some(("/sys/fs/cgroup", group, "memory.max")),
-            ("memory", group) => Some(("/sys/fs/cgroup/memory", group, "memory.limit_in_bytes")),
-            _ => None,
-        });
-    let files = files.flat_map(|(root, group, name)| {
-        Path::new(group).ancestors().map(move |group| Path::new(root).join(group).join(name))
-    });
-    files.filter_map(|file| fs::read_to_string(file).ok()?.trim().parse().ok()).min()
 }

@@ -203,7 +203,12 @@ async fn a_bad_record_is_refused_by_name_and_changes_nothing() {
         (1, &later.bytes()[..100], Denial::Malformed),
         (9, strangers.bytes(), Denial::Stranger),
     ] {
-        let query = Query { record: Some(bytes.to_vec()), salt: 0, digests: [0; 64] };
+        let query = Query {
+            record: Some(bytes.to_vec()),
+            spares_ticket_key: None,
+            salt: 0,
+            digests: [0; 64],
+        };
         assert_eq!(
             node.answer_query(key(caller), address((1, 1)).ip(), &query).records,
             Err(denial)

@@ -1,0 +1,186 @@
+//! Tells from the port's counts whether a flood is on, and what to do about it. It does no I/O.
+//!
+//! Ticketed packets are always read first, and strangers get all the time that is left. That can be every
+//! core, which delays the log and the relay. So strangers are *rationed* while three things hold:
+//! their flood outruns the node, ticketed packets are filling the sets, and their own are not.
+
+use std::time::Duration;
+
+/// How often the counts are looked at while packets come.
+pub const REVIEW_GAP: Duration = Duration::from_millis(10);
+/// Twice the forgeries of full load.
+const LEAST_FLOOD_PER_S: f64 = 100_000.0;
+/// Shorter bursts are no flood, since a pause of the node makes them too.
+const FLOOD_BURST: Duration = Duration::from_millis(100);
+/// A flood is over, and so is its ration, after this long without it. One that pulses gains nothing.
+const FLOOD_LASTS: Duration = Duration::from_secs(5);
+/// A queue in which packets wait for so long is behind.
+const BEHIND: Duration = Duration::from_millis(5);
+/// Ticketed packets count as filling the sets for this long after the last one that did.
+const FILLING_LASTS: Duration = Duration::from_millis(200);
+/// Strangers are needed if they bring over this part of the new fragments, and then count so for a while.
+const NEEDED_PART: f64 = 1.0 / 16.0;
+const NEED_LASTS: Duration = Duration::from_secs(2);
+/// The ration: 50,000 bad packets a second, or a million others. An honest feed thus passes between pulses.
+const BAD_PACKET: Duration = Duration::from_micros(20);
+const OTHER_PACKET: Duration = Duration::from_micros(1);
+/// When the ticketed queue is behind, tickets are suspended until it gets so many packets for each new
+/// fragment, or so many a second. Peak load has under five for each.
+const KEPT_PER_ACCEPTED: f64 = 6.0;
+const KEPT_PER_S: f64 = 500_000.0;
+/// It must have been behind for this long, which is more than a set's packets lie apart.
+const CROWDED_FOR: Duration = Duration::from_millis(150);
+
+/// What has happened since the last review.
+#[derive(Clone, Copy, Default)]
+pub struct Counts {
+    pub ticketed: QueueCounts,
+    pub open: QueueCounts,
+    /// Packets that were forged, malformed, outside the window or turned away.
+    pub bad: u64,
+}
+
+#[derive(Clone, Copy, Default)]
+pub struct QueueCounts {
+    pub read: u64,
+    pub accepted: u64,
+    pub dropped: u64,
+    pub longest_wait: Duration,
+}
+
+/// What the port should do until the next review.
+#[derive(Debug, Default, PartialEq)]
+pub struct Verdict {
+    /// The time from one stranger's packet to the next, if they are rationed.
+    pub ration: Option<Duration>,
+    /// The share of the ticketed packets whose senders should be suspended.
+    pub excess: Option<f32>,
+}
+
+/// Times are monotonic.
+#[derive(Default)]
+pub struct Watch {
+    /// How long all floods have lasted.
+    pub flooded_time: Duration,
+    reviewed_at: Duration,
+    hostile: keelway_types::LeakyBucket,
+    /// The share of the strangers' recent packets that were bad.
+    bad_share: f64,
+    flooded_until: Duration,
+    outrun_until: Duration,
+    filling_until: Duration,
+    needed_until: Duration,
+    /// Since when the ticketed queue is behind, and its packets and new fragments since then.
+    crowding: Option<(Duration, u64, u64)>,
+}
+
+impl Watch {
+    pub fn is_flooded(&self, now: Duration) -> bool {
+        now < self.flooded_until
+    }
+
+    pub fn review(&mut self, Counts { ticketed, open, bad }: Counts, now: Duration) -> Verdict {
+        let since = std::mem::replace(&mut self.reviewed_at, now);
+        self.flooded_time += self.flooded_until.min(now).saturating_sub(since);
+        if open.read > 0 {
+            // A check can come a review later than its packet, so one review's share says little.
+            self.bad_share += ((bad as f64 / open.read as f64).min(1.0) - self.bad_share) / 4.0;
+        }
+        let hostile = bad as f64 + open.dropped as f64 * self.bad_share;
+        self.hostile.charge(Duration::from_secs_f64(hostile / LEAST_FLOOD_PER_S), since);
+        self.hostile.cap(2 * FLOOD_BURST, now);
+        if self.hostile.debt(now) > FLOOD_BURST {
+            self.flooded_until = now + FLOOD_LASTS;
+            if open.dropped > 0 || open.longest_wait > BEHIND {
+                self.outrun_until = self.flooded_until;
+            }
+        }
+        if ticketed.accepted > 0 {
+            self.filling_until = now + FILLING_LASTS;
+        }
+        // Those that the kernel dropped would have been as useful as those that were read.
+        let useful =
+            (open.accepted * (open.read + open.dropped).max(1)) as f64 / open.read.max(1) as f64;
+        if useful > ticketed.accepted as f64 * NEEDED_PART {
+            self.needed_until = now + NEED_LASTS;
+        }
+        let is_rationed =
+            now < self.outrun_until.min(self.filling_until) && now >= self.needed_until;
+        let ration = is_rationed.then(|| BAD_PACKET.mul_f64(self.bad_share).max(OTHER_PACKET));
+        Verdict { ration, excess: self.excess(ticketed, since, now) }
+    }
+
+    fn excess(&mut self, ticketed: QueueCounts, since: Duration, now: Duration) -> Option<f32> {
+        let (began, read, accepted) = self.crowding.take().unwrap_or((since, 0, 0));
+        (ticketed.longest_wait > BEHIND || ticketed.dropped > 0).then_some(())?;
+        let (read, accepted) = (read + ticketed.read, accepted + ticketed.accepted);
+        if now < began + CROWDED_FOR {
+            self.crowding = Some((began, read, accepted));
+            return None;
+        }
+        let kept =
+            (accepted as f64 * KEPT_PER_ACCEPTED).max((now - began).as_secs_f64() * KEPT_PER_S);
+        (read as f64 > kept).then(|| (1.0 - kept / read as f64) as f32)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const LATE: Duration = Duration::from_millis(50);
+    /// The 10 ms of a member at full load, and of a flood of two million forgeries a second.
+    const MEMBERS: QueueCounts =
+        QueueCounts { read: 2500, accepted: 1000, dropped: 0, longest_wait: Duration::ZERO };
+    const FORGERS: QueueCounts =
+        QueueCounts { read: 5000, accepted: 0, dropped: 15_000, longest_wait: LATE };
+    const FLOOD: Counts = Counts { ticketed: MEMBERS, open: FORGERS, bad: 5000 };
+
+    /// The verdicts of so many reviews that all have these counts.
+    fn run(watch: &mut Watch, counts: Counts, reviews: usize) -> Vec<Verdict> {
+        (0..reviews).map(|_| watch.review(counts, watch.reviewed_at + REVIEW_GAP)).collect()
+    }
+
+    fn is_ever_rationed(counts: Counts) -> bool {
+        run(&mut Watch::default(), counts, 100).iter().any(|it| it.ration.is_some())
+    }
+
+    #[test]
+    fn strangers_are_rationed_only_if_they_flood_outrun_the_node_and_are_not_needed() {
+        assert!(is_ever_rationed(FLOOD));
+        let held = QueueCounts { dropped: 0, longest_wait: Duration::ZERO, ..FORGERS };
+        let needed = QueueCounts { accepted: 20, ..FORGERS };
+        assert!(!is_ever_rationed(Counts { bad: 0, ..FLOOD }));
+        assert!(!is_ever_rationed(Counts { open: held, ..FLOOD }));
+        assert!(!is_ever_rationed(Counts { open: needed, ..FLOOD }));
+        assert!(!is_ever_rationed(Counts { ticketed: QueueCounts::default(), ..FLOOD }));
+    }
+
+    #[test]
+    fn a_ration_outlasts_a_pause_of_the_flood_and_meanwhile_lets_honest_feeds_pass() {
+        let (mut watch, feed) = (Watch::default(), QueueCounts { accepted: 0, ..MEMBERS });
+        assert!(run(&mut watch, FLOOD, 50)[49].ration > Some(BAD_PACKET * 9 / 10));
+        let pause = run(&mut watch, Counts { ticketed: MEMBERS, open: feed, bad: 0 }, 600);
+        assert_eq!([pause[20].ration, pause[599].ration], [Some(OTHER_PACKET), None]);
+        assert!(!watch.is_flooded(watch.reviewed_at));
+        assert_eq!(watch.flooded_time.as_secs(), 5);
+    }
+
+    #[test]
+    fn the_forgeries_of_full_load_are_no_flood() {
+        let mut watch = Watch::default();
+        run(&mut watch, Counts { open: MEMBERS, bad: 500, ..Counts::default() }, 1000);
+        assert_eq!(watch.flooded_time, Duration::ZERO);
+    }
+
+    #[test]
+    fn members_are_shed_only_if_their_copies_outrun_the_node_and_pass_those_of_peak_load() {
+        let excess = |read, longest_wait| {
+            let ticketed = QueueCounts { read, accepted: 2000, dropped: 0, longest_wait };
+            let verdicts = run(&mut Watch::default(), Counts { ticketed, ..Counts::default() }, 20);
+            verdicts.iter().find_map(|it| it.excess)
+        };
+        assert_eq!([excess(24_000, Duration::ZERO), excess(10_000, LATE)], [None; 2]);
+        assert_eq!(excess(24_000, LATE), Some(0.5));
+    }
+}

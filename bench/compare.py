@@ -33,9 +33,13 @@ def describe(request: str, report: dict[str, Any]) -> str:
     parts.append(f"{report['blocks_complete']}/{report['blocks_expected']}")
     if member := report["member"]:
         parts.append(f"leave {ms(member['leave_ms']['p99'])} duty {member['duty_done']:.2f}")
+    if (tickets := report["tickets"]).get("dropped") or tickets.get("suspensions"):
+        parts.append(f"ticketed lost {tickets['dropped']} suspended {tickets['suspensions']}")
+    if report["receiving_cores"]:
+        parts.append(f"kernel {report['receiving_cores']:.1f}")
     if report["violations"]:
         parts.append(f"{report['violations']} VIOLATIONS")
-    if "--speed" in request:
+    if any(word in request for word in ("--speed", "flood", "forged")):
         parts.insert(0, f"{report['packets_per_s'] // 1000}k/s")
     if report["sender_lag_ms"] > LATE_SENDER_MS:
         parts.append(f"~{report['sender_lag_ms']:.0f}")

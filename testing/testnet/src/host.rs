@@ -76,6 +76,9 @@ pub fn play(plan: Plan, part: &Part) -> anyhow::Result<Option<Tally>> {
         }
         _ => None,
     };
+    if let Some(network) = network.as_ref().filter(|_| !plan.veth_cores.is_empty()) {
+        network.add_veth(&plan.veth_cores)?;
+    }
     let most = getrlimit(Resource::Nofile).maximum;
     setrlimit(Resource::Nofile, Rlimit { current: most, maximum: most })?;
     if let Some(file) = &plan.content {
@@ -84,7 +87,7 @@ pub fn play(plan: Plan, part: &Part) -> anyhow::Result<Option<Tally>> {
         ensure!(!sample.is_empty(), "--content {}: it is empty", file.display());
         Content::cut_from(sample);
     }
-    set_cores_aside(&plan.pin)?;
+    set_cores_aside(&[&plan.pin[..], &plan.veth_cores].concat())?;
     let consumer_cores = take_cores(plan.consumer_cores)?;
     let roles: Vec<_> = part.roles.iter().map(|role| format!("{role:?}").to_lowercase()).collect();
     let name = part.host.map_or("sender".into(), |host| format!("host{host}"));
@@ -105,6 +108,7 @@ pub fn play(plan: Plan, part: &Part) -> anyhow::Result<Option<Tally>> {
         host: part.host,
         dir: part.dir.clone(),
         peers: plan.peers(&addresses)?,
+        tickets: member::Tickets::new(&plan, addresses[0].into()),
         addresses,
         clock: match &part.records {
             Some(dir) if !plan.is_local() => Clock::kept_in(dir, plan.start_unix_ms)?,

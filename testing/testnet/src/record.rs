@@ -171,6 +171,12 @@ pub(crate) struct MachineUsage {
     pub busy_ms: u64,
     pub idle_ms: u64,
     pub stolen_ms: u64,
+    /// The part of `idle_ms` on the cores of `--veth`.
+    #[serde(default)]
+    pub receivers_idle_ms: u64,
+    /// Not summed.
+    #[serde(default)]
+    pub wall_ms: u64,
 }
 
 impl MachineUsage {
@@ -178,6 +184,8 @@ impl MachineUsage {
         self.cores = other.cores;
         self.busy_ms += other.busy_ms;
         self.idle_ms += other.idle_ms;
+        self.receivers_idle_ms += other.receivers_idle_ms;
+        self.wall_ms += other.wall_ms;
         self.stolen_ms += other.stolen_ms;
     }
 
@@ -204,6 +212,8 @@ pub(crate) struct Status {
     /// How much of the run they cover.
     pub covered_ms: u64,
     pub outcomes: BTreeMap<String, u64>,
+    #[serde(default)]
+    pub tickets: BTreeMap<String, u64>,
     /// The median, p99, p99.9 and longest.
     pub log_us: Option<[u64; 4]>,
     pub sync_us: Option<[u64; 4]>,

@@ -32,6 +32,7 @@ pub(crate) struct Run {
     pub dir: PathBuf,
     pub addresses: Vec<SocketAddrV4>,
     pub peers: PeerList,
+    pub tickets: crate::member::Tickets,
     pub clock: Clock,
     pub blocks: Blocks,
     pub holds: Holds,

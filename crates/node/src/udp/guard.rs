@@ -209,12 +209,22 @@ impl Port {
         let shuns_trains = guard.has_mixed_train.swap(false, Relaxed) || verdict.ration.is_some();
         self.switch_trains(state, shuns_trains, now);
 
-        let suspensions = guard.suspensions.load(Relaxed);
         let has_aged = now >= state.aged_at + AGEING_GAP;
         if has_aged {
             book.age(now);
             state.aged_at = now;
         }
+        self.steer(state, has_aged);
+    }
+
+    /// Has the kernel steer the keyring's present tickets at once, and not only from the next review on.
+    pub fn follow_keyring(&self) {
+        self.steer(&mut self.guard.state.lock(), false);
+    }
+
+    /// Loads a new program if it would differ. Suspensions may have ended if the book `has_aged`.
+    fn steer(&self, state: &mut State, has_aged: bool) {
+        let (book, suspensions) = (self.keyring.book(), self.guard.suspensions.load(Relaxed));
         let by_signature =
             [0, 1].map(|queue| self.steering.as_ref().is_some_and(|it| it[queue].is_on()));
         let made_from = (Arc::as_ptr(&state.book), state.suspensions, state.wanted.by_signature);

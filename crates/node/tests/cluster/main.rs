@@ -16,6 +16,7 @@ mod spares;
 mod substitutes;
 #[path = "../support/mod.rs"]
 mod support;
+mod tickets;
 mod versions;
 
 use std::collections::BTreeSet;

@@ -4,6 +4,7 @@
 //! node sends there, and a firewall rule drops the rest.
 
 mod sink;
+mod tickets;
 
 use std::collections::HashSet;
 use std::net::SocketAddr;
@@ -21,6 +22,7 @@ use crate::record::Record;
 use crate::run::Run;
 use crate::traffic::MEAN_STAKE;
 use sink::Sink;
+pub(crate) use tickets::{Tickets, write_records};
 
 /// Lines in the peer list.
 pub(crate) const MEMBERS: usize = 2500;
@@ -38,6 +40,9 @@ pub struct Member {
     pub stake: f64,
     /// Whether the kernel cuts its batches into datagrams, as it does for a device that can't.
     pub kernel_segments: bool,
+    /// The share of the honest senders that give no ticket, as 0.6.0.
+    #[serde(default)]
+    pub old_senders: f64,
 }
 
 impl Member {

@@ -10,8 +10,8 @@ pub(super) struct Machine {
 }
 
 impl Machine {
-    /// The time since the last call, if there was one.
-    pub fn usage(&mut self) -> Option<MachineUsage> {
+    /// The time since the last call, if there was one. The kernel has the `receiving` cores to itself.
+    pub fn usage(&mut self, receiving: &[usize]) -> Option<MachineUsage> {
         let stats = KernelStats::current().ok()?;
         let cpu = stats.total;
         let interrupts = cpu.irq_ms().unwrap_or(0) + cpu.softirq_ms().unwrap_or(0);
@@ -19,12 +19,19 @@ impl Machine {
             cores: stats.cpu_time.len() as u64,
             busy_ms: cpu.user_ms() + cpu.nice_ms() + cpu.system_ms() + interrupts,
             idle_ms: cpu.idle_ms() + cpu.iowait_ms().unwrap_or(0),
+            receivers_idle_ms: receiving
+                .iter()
+                .filter_map(|&it| Some(stats.cpu_time.get(it)?.idle_ms()))
+                .sum(),
+            wall_ms: crate::clock::unix_now().as_millis() as u64,
             stolen_ms: cpu.steal_ms().unwrap_or(0),
         };
         self.last.replace(now).map(|last| MachineUsage {
             cores: now.cores,
             busy_ms: now.busy_ms.saturating_sub(last.busy_ms),
             idle_ms: now.idle_ms.saturating_sub(last.idle_ms),
+            receivers_idle_ms: now.receivers_idle_ms.saturating_sub(last.receivers_idle_ms),
+            wall_ms: now.wall_ms.saturating_sub(last.wall_ms),
             stolen_ms: now.stolen_ms.saturating_sub(last.stolen_ms),
         })
     }

@@ -17,7 +17,7 @@ use keelway_client::{NodeStatus, proto::Latency};
 use rustix::process::Signal;
 
 use machine::Machine;
-pub(crate) use network::OwnNetwork;
+pub(crate) use network::{OwnNetwork, VETH_INDEX};
 use process::Process;
 
 use crate::clock::micros;
@@ -139,7 +139,7 @@ impl<'a> Group<'a> {
         }
         if !now.is_zero() && now >= self.next_sample {
             self.sample();
-            if let Some((host, usage)) = run.host.zip(self.machine.usage())
+            if let Some((host, usage)) = run.host.zip(self.machine.usage(&run.plan.veth_cores))
                 && now < run.plan.end() + run.plan.slot_time()
             {
                 run.record(Record::Machine { host, at_us: micros(now), usage });
@@ -286,6 +286,9 @@ fn write_shared_files(run: &Run) -> anyhow::Result<()> {
     std::fs::create_dir_all(&run.dir)?;
     plan.schedule().write_file(run.dir.join(SCHEDULE_FILE))?;
     plan.peers(&run.addresses[..plan.nodes])?.write_file(&run.dir.join(PEERS_FILE))?;
+    if plan.member.is_some() {
+        crate::member::write_records(run)?;
+    }
     // In a file, so that flags from the user win.
     let mut config = format!(
         "chain-version = {}\ngenesis-unix-ms = {}\n",
@@ -337,10 +340,17 @@ impl Status {
         let quantiles = |latency: Option<Latency>| {
             latency.filter(|l| l.count > 0).map(|l| [l.p50_us, l.p99_us, l.p999_us, l.max_us])
         };
+        let flood = status.flood.unwrap_or_default();
+        let tickets = [
+            ("packets", flood.ticketed_packets),
+            ("dropped", flood.ticketed_drops),
+            ("suspensions", flood.suspensions),
+        ];
         let peers = status.peers.unwrap_or_default();
         Self {
             covered_ms: run.plan.end().saturating_sub(started).as_millis() as u64,
             outcomes: status.outcomes.into_iter().filter(|(_, count)| *count > 0).collect(),
+            tickets: tickets.map(|(name, count)| (name.into(), count)).into(),
             log_us: quantiles(status.log_latency),
             sync_us: quantiles(status.sync_latency),
             log_bytes: status.log.map_or(0, |log| log.bytes),

@@ -8,6 +8,9 @@ use std::process::Command;
 use anyhow::{Context, ensure};
 use rustix::thread::{UnshareFlags, unshare_unsafe};
 
+/// The interface index of the veth's sending end.
+pub(crate) const VETH_INDEX: i32 = 1000;
+
 /// Proof that this process has left the machine's network.
 pub(crate) struct OwnNetwork {
     first_node: Ipv4Addr,
@@ -30,6 +33,38 @@ impl OwnNetwork {
             ),
         )?;
         Ok(network)
+    }
+
+    /// Adds a veth that leads back into this namespace. The kernel receives from it on these `cores`,
+    /// as it would from a card's queues, and not in the sender's system call.
+    pub fn add_veth(&self, cores: &[usize]) -> anyhow::Result<()> {
+        // Without ARP, a frame is addressed to its own sender.
+        let address = "address 02:00:00:00:00:01";
+        self.run(
+            "ip",
+            &format!("link add out index {VETH_INDEX} {address} type veth peer name in {address}"),
+        )?;
+        for end in ["out", "in"] {
+            self.run("ip", &format!("link set {end} arp off up"))?;
+        }
+        for (setting, value) in [("route_localnet", "1"), ("accept_local", "1"), ("rp_filter", "0")]
+        {
+            for device in ["all", "in"] {
+                std::fs::write(format!("/proc/sys/net/ipv4/conf/{device}/{setting}"), value)?;
+            }
+        }
+        let word = |at| {
+            cores.iter().filter(|&&it| it / 32 == at).fold(0u32, |mask, it| mask | 1 << (it % 32))
+        };
+        let words = (0..=cores.iter().max().unwrap_or(&0) / 32).rev();
+        let mask = Vec::from_iter(words.map(|at| format!("{:x}", word(at)))).join(",");
+        // Only a sysfs that is mounted in this namespace shows its devices.
+        let script = format!(
+            "mount -t sysfs sysfs /sys && echo {mask} > /sys/class/net/in/queues/rx-0/rps_cpus"
+        );
+        let status = Command::new("unshare").args(["--mount", "sh", "-c", &script]).status();
+        ensure!(status.is_ok_and(|it| it.success()), "--veth can't give the kernel those cores");
+        Ok(())
     }
 
     /// Cuts the even nodes off from the odd ones.

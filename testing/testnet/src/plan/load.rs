@@ -37,6 +37,12 @@ pub struct Noise {
     /// Whether bogus keys and siblings name only the current slot.
     #[serde(default)]
     pub aimed_at_tip: bool,
+    /// Unless it is zero, they come for this long and then pause for as long.
+    #[serde(default)]
+    pub pulse: Duration,
+    /// Whether they carry the tickets of a third of the members.
+    #[serde(default)]
+    pub has_tickets: bool,
 }
 
 pub(super) fn traffic(options: &Options, is_cluster: bool) -> anyhow::Result<(Chain, Weather)> {
@@ -105,7 +111,7 @@ pub(super) fn noise(options: &Options, nodes_per_host: usize) -> Noise {
         }
         Load::Burst => [0.0; 5],
     };
-    let [bogus, one_set, tampered, replays, _] = &mut rates;
+    let [bogus, one_set, tampered, replays, garbage] = &mut rates;
     let mut siblings = 0.0;
     let scale = options.flood_scale;
     for attack in &options.attack {
@@ -118,7 +124,15 @@ pub(super) fn noise(options: &Options, nodes_per_host: usize) -> Noise {
                 *tampered += 200_000.0 * scale;
                 *replays += 100_000.0 * scale;
             }
-            Attack::Siblings => siblings = 500_000.0 * scale * options.noise,
+            Attack::PeakFlood => {
+                *bogus += 800_000.0 * scale;
+                *tampered += 200_000.0 * scale;
+                for rate in [&mut *one_set, replays, garbage] {
+                    *rate += 100_000.0 * scale;
+                }
+                siblings += 100_000.0 * scale * options.noise;
+            }
+            Attack::Siblings => siblings += 500_000.0 * scale * options.noise,
             Attack::StalledConsumer
             | Attack::BacklogReader
             | Attack::Followers
@@ -141,5 +155,7 @@ pub(super) fn noise(options: &Options, nodes_per_host: usize) -> Noise {
         siblings,
         siblings_per_root: options.siblings,
         aimed_at_tip: options.aim_at_tip,
+        pulse: options.pulse,
+        has_tickets: options.members_flood,
     }
 }

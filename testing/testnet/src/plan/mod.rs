@@ -99,6 +99,9 @@ pub struct Plan {
     /// Whether honest packets go out in GSO batches, as from relays.
     #[serde(default)]
     pub batches: bool,
+    /// The cores on which the kernel receives, if the senders go through a veth.
+    #[serde(default)]
+    pub veth_cores: Vec<usize>,
     /// Hostile packets.
     pub noise: Noise,
     /// In order of time.
@@ -201,9 +204,11 @@ impl Plan {
             hostile: options.hostile,
             stakes: options.stakes,
             upload: options.upload.clone(),
-            member: options
-                .member
-                .map(|stake| Member { stake, kernel_segments: options.kernel_segments }),
+            member: options.member.map(|stake| Member {
+                stake,
+                kernel_segments: options.kernel_segments,
+                old_senders: options.old_senders.unwrap_or(0.0),
+            }),
             machines,
             port,
             feed,
@@ -218,6 +223,7 @@ impl Plan {
             block_delay: Duration::from_secs(2)
                 * options.attack.contains(&Attack::LateBlocks).into(),
             batches: options.batches,
+            veth_cores: options.veth.iter().map(|&core| core.into()).collect(),
             noise: load::noise(options, nodes.div_ceil(hosts)),
             faults: faults::draw(options, honest)?,
             loss_percent: options.loss,
@@ -316,7 +322,7 @@ impl Plan {
         );
         ensure!(
             self.is_local() || !(self.needs_own_network() || self.changes_addresses()),
-            "--loss, partitions, moves and spares work on one machine only; between hosts, cause them from outside"
+            "--loss, --veth, partitions, moves and spares work on one machine only; between hosts, cause them from outside"
         );
         Ok(())
     }
@@ -374,7 +380,10 @@ impl Plan {
 
     /// Whether packets are to be dropped by firewall rules.
     pub fn needs_own_network(&self) -> bool {
-        self.loss_percent > 0 || self.has_partition() || self.member.is_some()
+        self.loss_percent > 0
+            || self.has_partition()
+            || self.member.is_some()
+            || !self.veth_cores.is_empty()
     }
 
     /// How many machines run nodes.

@@ -72,6 +72,8 @@ pub enum Attack {
     Replays,
     /// 700,000 more packets a second: 400,000 bogus keys, 200,000 forgeries of real sets, 100,000 replays
     Flood,
+    /// 1.4 million more packets a second, of every hostile kind. With peak load that fills 25 Gbit/s
+    PeakFlood,
     /// A second consumer of node 0 stops reading for a minute, or for most of a shorter run
     StalledConsumer,
     /// A second consumer of node 0 reads the whole log, starting halfway through the run
@@ -163,6 +165,18 @@ pub struct Options {
     /// A lone node gets honest packets as relays send them: one position of a run of sets in each GSO batch
     #[arg(long, help_heading = "Traffic")]
     pub batches: bool,
+    /// Hostile packets come for this long, then pause for as long, and so on
+    #[arg(long, default_value = "0", value_name = "S", value_parser = seconds, help_heading = "Traffic")]
+    pub pulse: Duration,
+    /// A third of the 2,500 members send the hostile packets, under their own tickets
+    #[arg(long, requires = "member", help_heading = "Traffic")]
+    pub members_flood: bool,
+    /// This share of the member's honest senders give no ticket, as if they ran 0.6.0
+    #[arg(long, value_name = "X", value_parser = share, requires = "member", help_heading = "Traffic")]
+    pub old_senders: Option<f64>,
+    /// Send through a veth, from which the kernel receives on these cores; needs nft
+    #[arg(long, value_name = "CORES", value_delimiter = ',', help_heading = "Traffic")]
+    pub veth: Vec<u8>,
     /// Multiplies all hostile packet rates
     #[arg(long, default_value_t = 1.0, value_name = "X", value_parser = factor, help_heading = "Traffic")]
     pub noise: f64,

@@ -74,6 +74,7 @@ pub struct Summary {
     pub log_mib: u64,
     pub written_per_byte: f64,
     pub machine_cores: Spread,
+    pub receiving_cores: Option<f64>,
     pub stolen_percent: Spread,
     pub bare_sync_ms: Option<Quantiles>,
     pub faults: usize,
@@ -85,6 +86,7 @@ pub struct Summary {
     pub targets: Targets,
     pub events: BTreeMap<String, u64>,
     pub outcomes: BTreeMap<String, u64>,
+    pub tickets: BTreeMap<String, u64>,
     pub problems: Vec<String>,
 }
 
@@ -246,6 +248,10 @@ impl Tally {
             written_per_byte: Spread::of(self.nodes.iter().map(|node| self.written_per_byte(node)))
                 .max,
             machine_cores: Spread::of(machines().map(|machine| machine.busy_cores())),
+            receiving_cores: machines().next().filter(|_| !plan.veth_cores.is_empty()).map(|it| {
+                plan.veth_cores.len() as f64
+                    - it.receivers_idle_ms as f64 / it.wall_ms.max(1) as f64
+            }),
             stolen_percent: Spread::of(machines().map(|machine| machine.stolen_percent())),
             bare_sync_ms: plan.busy_disk.then(|| Quantiles::of(&self.bare_syncs)),
             faults: catch_ups().count(),
@@ -273,6 +279,7 @@ impl Tally {
             events: totals(
                 self.nodes.iter().flat_map(|node| &node.intervals).map(|(_, seen)| &seen.events),
             ),
+            tickets: totals(statuses().map(|status| &status.tickets)),
             outcomes: totals(statuses().map(|status| &status.outcomes)),
             problems,
         }

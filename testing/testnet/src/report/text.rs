@@ -143,6 +143,12 @@ impl Display for Summary {
         )?;
         row("Targets", self.targets.to_string())?;
         row("Packets", counts(&self.outcomes))?;
+        if self.tickets.values().any(|count| *count > 0) {
+            row("Tickets", counts(&self.tickets))?;
+        }
+        if let Some(cores) = self.receiving_cores {
+            row("Kernel's receiving", format!("{cores:.2} cores"))?;
+        }
         row("Other events", counts(&self.events))?;
         self.problems.iter().try_for_each(|problem| writeln!(f, "  {problem}"))?;
         if self.sender_lag_ms > FULL_SLOT.as_millis() as f64 {

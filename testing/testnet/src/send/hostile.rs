@@ -1,4 +1,4 @@
-//! Sends forged, replayed and malformed packets at steady rates.
+//! Sends forged, replayed and malformed packets at steady rates, or in pulses.
 
 use std::net::SocketAddrV4;
 use std::sync::Arc;
@@ -50,7 +50,7 @@ pub(crate) fn start(run: &Arc<Run>) -> std::io::Result<Vec<JoinHandle<()>>> {
     let total = (bogus + one_set + tampered + replays + garbage + siblings) * victims as f64;
     let lanes = threads_for(plan, total) as u32;
     let start_lane = |lane| {
-        let (mut sender, targets) = (Sender::open(plan.is_local())?, targets.clone());
+        let (mut sender, targets) = (Sender::for_plan(plan)?, targets.clone());
         run.spawn("hostile", move |run| {
             keelway_pool::ask_for_short_slices();
             let chain = &run.plan.chain;
@@ -104,6 +104,11 @@ impl Source<'_> {
                 next = count_by(now);
                 continue;
             }
+            let pulse = count_by(run.plan.noise.pulse);
+            if next.checked_div(pulse).is_some_and(|number| number % 2 == 1) {
+                next = (next / pulse + 1) * pulse;
+                continue;
+            }
             lag.note(now.saturating_sub(due(next)));
             let last = count_by(now).clamp(next, next + BATCH as u64 - 1).min(count - 1);
             while next <= last {
@@ -124,7 +129,9 @@ impl Source<'_> {
                     }
                 };
                 for packet in packets {
-                    sender.push(run.source(self.forger.source()), *to, packet);
+                    let (from, ticket) =
+                        (run.source(self.forger.source()), run.hostile_ticket(next, now));
+                    sender.push_with(from, *to, packet, ticket);
                 }
                 next += packets.len() as u64;
             }

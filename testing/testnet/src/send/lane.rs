@@ -121,7 +121,8 @@ fn send_due(run: &Run, sender: &mut Sender, job: &mut Job, now: Duration) {
             continue;
         }
         let Some(leader) = run.plan.chain.leader_node(slot).map(|node| run.address(node)) else {
-            honest.iter().for_each(|&to| sender.push(run.source(packet.source), to, bytes));
+            let (from, ticket) = (run.source(packet.source), run.honest_ticket(packet.source, now));
+            honest.iter().for_each(|&to| sender.push_with(from, to, bytes, ticket));
             continue;
         };
         // The leader's own node gets everything, since repair falls back on it.

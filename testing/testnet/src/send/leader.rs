@@ -40,7 +40,7 @@ pub(crate) fn start(run: &Arc<Run>, leads: Option<Handle>) -> std::io::Result<Ve
     }
     let (mut threads, mut lanes) = (Vec::new(), Vec::new());
     for _ in 0..if leads.is_some() { lanes_needed(&run.plan) } else { 0 } {
-        let (sender, (jobs, queue)) = (Sender::open(run.plan.is_local())?, mpsc::channel());
+        let (sender, (jobs, queue)) = (Sender::for_plan(&run.plan)?, mpsc::channel());
         threads.push(run.spawn("leader", move |run| lane::send(run, sender, &queue))?);
         lanes.push(jobs);
     }

@@ -5,6 +5,9 @@ use std::io;
 use std::net::{Ipv4Addr, SocketAddrV4, UdpSocket};
 use std::os::fd::AsRawFd;
 
+use crate::nodes::VETH_INDEX;
+use crate::plan::Plan;
+
 pub(super) const BATCH: usize = 32;
 
 /// An `IP_PKTINFO` control message. It sets one datagram's source, where `sendmmsg` wrappers share one.
@@ -29,6 +32,8 @@ struct Options {
 
 struct Datagram {
     bytes: Vec<u8>,
+    /// Where the first segment's ticket is in them.
+    ticket: std::ops::Range<usize>,
     to: libc::sockaddr_in,
     options: Options,
 }
@@ -53,7 +58,15 @@ fn in_addr(ip: Ipv4Addr) -> libc::in_addr {
 
 #[allow(unsafe_code)]
 impl Sender {
-    pub fn open(loopback_only: bool) -> io::Result<Self> {
+    /// One that sends as the plan says.
+    pub fn for_plan(plan: &Plan) -> io::Result<Self> {
+        let mut sender = Self::open(plan.is_local())?;
+        let device = if plan.veth_cores.is_empty() { 0 } else { VETH_INDEX };
+        sender.batch.iter_mut().for_each(|it| it.options.from.info.ipi_ifindex = device);
+        Ok(sender)
+    }
+
+    fn open(loopback_only: bool) -> io::Result<Self> {
         let ip = if loopback_only { Ipv4Addr::LOCALHOST } else { Ipv4Addr::UNSPECIFIED };
         let empty = |_| {
             // SAFETY: all are plain C structures, for which all zeros is a valid value.
@@ -66,7 +79,7 @@ impl Sender {
             segment.header.cmsg_len = (size_of::<libc::cmsghdr>() + size_of::<u16>()) as _;
             (segment.header.cmsg_level, segment.header.cmsg_type) =
                 (libc::SOL_UDP, libc::UDP_SEGMENT);
-            Datagram { bytes: Vec::new(), to, options: Options { from, segment } }
+            Datagram { bytes: Vec::new(), ticket: 0..0, to, options: Options { from, segment } }
         };
         let batch = (0..BATCH).map(empty).collect();
         Ok(Self { socket: UdpSocket::bind((ip, 0))?, batch, queued: 0, sent: 0 })
@@ -74,10 +87,23 @@ impl Sender {
 
     /// Queues a datagram, and sends the batch if it is full. With no `from`, the kernel chooses.
     pub fn push(&mut self, from: Option<Ipv4Addr>, to: SocketAddrV4, bytes: &[u8]) {
+        self.push_with(from, to, bytes, &[]);
+    }
+
+    /// The same, with a `ticket` at the end.
+    pub fn push_with(
+        &mut self,
+        from: Option<Ipv4Addr>,
+        to: SocketAddrV4,
+        bytes: &[u8],
+        ticket: &[u8],
+    ) {
         let datagram = &mut self.batch[self.queued];
         bytes.clone_into(&mut datagram.bytes);
+        datagram.bytes.extend_from_slice(ticket);
+        datagram.ticket = bytes.len()..datagram.bytes.len();
         (datagram.to.sin_addr, datagram.to.sin_port) = (in_addr(*to.ip()), to.port().to_be());
-        datagram.options.segment.bytes = bytes.len() as u16;
+        datagram.options.segment.bytes = datagram.bytes.len() as u16;
         datagram.options.from.info.ipi_spec_dst = in_addr(from.unwrap_or(Ipv4Addr::UNSPECIFIED));
         self.queued += 1;
         if self.queued == BATCH {
@@ -88,8 +114,10 @@ impl Sender {
     /// Adds a datagram to the GSO batch of the last one queued. Returns false if there is none of its size.
     pub fn extend_last(&mut self, bytes: &[u8]) -> bool {
         let last = self.batch[..self.queued].last_mut();
-        let last = last.filter(|last| usize::from(last.options.segment.bytes) == bytes.len());
-        last.map(|last| last.bytes.extend_from_slice(bytes)).is_some()
+        let Some(last) = last.filter(|last| last.ticket.start == bytes.len()) else { return false };
+        last.bytes.extend_from_slice(bytes);
+        last.bytes.extend_from_within(last.ticket.clone());
+        true
     }
 
     /// Sends what is queued. A datagram that the kernel refuses is skipped and not counted.

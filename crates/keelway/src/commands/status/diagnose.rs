@@ -63,7 +63,8 @@ fn of_the_node(interval: &Interval) -> Vec<Finding> {
         filling(status),
         no_consumer(status),
         slow_consumer(status),
-        losses(interval),
+        // A ration drops packets by design, and `flood` tells of that.
+        losses(interval).filter(|_| !status.flood.is_some_and(|it| it.is_rationing)),
         repairs(interval),
         super::duty::finding(interval),
         reload_refused(status),
@@ -75,7 +76,10 @@ fn of_the_node(interval: &Interval) -> Vec<Finding> {
         no_stake(status),
     ];
     let general = [Some(schedule), traffic(interval)].into_iter().chain(troubles).flatten();
-    general.chain(super::validator::findings(status)).collect()
+    general
+        .chain(super::flood::findings(interval))
+        .chain(super::validator::findings(status))
+        .collect()
 }
 
 fn not_ready(status: &NodeStatus) -> Option<Finding> {

@@ -5,6 +5,7 @@
 
 mod diagnose;
 mod duty;
+mod flood;
 mod interval;
 mod machine;
 mod rpc;

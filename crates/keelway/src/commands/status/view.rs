@@ -125,6 +125,7 @@ fn figures(interval: &Interval) -> Vec<String> {
 
     status.peer_reports.iter().take(MOST_PEER_ROWS).for_each(|peer| row("peer", peer_text(peer)));
 
+    super::flood::rows(interval).into_iter().for_each(|(label, text)| row(label, text));
     let rate = |name: &str, per_second: f64, total: u64| {
         format!("{name:<22}{per_second:>9.0}/s {total:>15}")
     };

@@ -310,3 +310,17 @@ fn limits_and_spans_are_times_at_any_slot_length() {
         assert!(text.contains(span), "{span}: {text}");
     }
 }
+
+#[test]
+fn a_flood_is_named_and_is_an_overload_only_if_tickets_do_not_hold_it_off() {
+    let flooded = |is_rationing, unsteered_tickets| {
+        names(&[HONEST, (Outcome::SocketDrop, 9000)], |status| {
+            block_of(TIP)(status);
+            let flood = status.flood.get_or_insert_default();
+            (flood.is_flooded, flood.is_rationing, flood.unsteered_tickets) =
+                (true, is_rationing, unsteered_tickets);
+        })
+    };
+    assert_eq!(flooded(true, 0), ["receiving", "flood"]);
+    assert_eq!(flooded(false, 9), ["receiving", "overloaded", "flood", "tickets_unsteered"]);
+}

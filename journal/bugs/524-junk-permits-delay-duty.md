@@ -1,6 +1,6 @@
 # 524: forgeries that look like permits make relay duty late
 
-Status: open
+Status: fixed
 
 Found by a model that flooded a member of 0.6.0 on one core.
 
@@ -10,6 +10,7 @@ Found by a model that flooded a member of 0.6.0 on one core.
 
 **Cause.** Each batch checks a few fragments at once if the node may have to relay them. Any packet with a permit's length qualifies, so forgeries take those checks.
 
-**Proposed fix.** Give that priority only to packets with a member's ticket.
+**Fix.** A packet with a [ticket](../tickets.md) is always checked at once. Among the others, those with a permit's length have a few checks of their own, so they take none from the tree's duty.
+They were not left without any, since a leader on 0.6.0 has no ticket for its permits.
 
-**Test.** None in CI. The flood must be tuned to just outrun one core of the machine.
+**Test.** `duty_and_ticketed_packets_are_checked_at_once_among_forged_permits`.

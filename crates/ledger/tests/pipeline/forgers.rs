@@ -362,3 +362,29 @@ fn a_flood_that_is_aimed_at_a_live_slot_is_soon_no_longer_put_aside() {
     let checked = rig.pipeline.counters()[Outcome::BadSignature] - before;
     assert!((256..40_000 / 16).contains(&checked), "{checked} checks");
 }
+
+/// Forgeries with a permit's length come first in each batch, and the queue of unverified packets is full.
+#[test]
+fn duty_and_ticketed_packets_are_checked_at_once_among_forged_permits() {
+    let sets = block(9, &[EVEN; 2]);
+    let mut rig =
+        Rig::with(Setup { relay: Some(Arc::new(|_, position| position == 5)), ..Setup::default() });
+    let with_permit = |bytes: &Vec<u8>| [&bytes[..], &[7; 64]].concat();
+    let forged = Vec::from_iter(bogus(40_000, false).iter().map(with_permit));
+    rig.feed(&forged[100..], Load::Saturated);
+    let ticketed = |bytes, holder| {
+        let origin = keelway_intake::Origin::Ticketed(([127, 0, 0, 1], 9).into(), holder);
+        Packet { origin, ..from_network(bytes) }
+    };
+    let permitted = with_permit(&sets[1].fragments[6]);
+    let mut batch = Vec::from_iter(forged[1..100].iter().map(|it| from_network(it)));
+    batch.extend([
+        from_network(&sets[0].fragments[5]),
+        ticketed(&permitted, 1),
+        ticketed(&forged[0], 2),
+    ]);
+    let worker = &mut rig.pipeline.worker;
+    worker.step(&batch, rig.now, Load::Saturated);
+    assert_eq!(Vec::from_iter(worker.relayed.iter().map(|it| it.position)), [5, 6]);
+    assert_eq!([&worker.verdicts.accepted, &worker.verdicts.forged], [&[1], &[2]]);
+}

@@ -97,3 +97,26 @@ fn a_peer_that_answers_plainly_gets_no_ticket_or_keyed_permit_until_it_sends_a_t
     show(&one, ticket(&two, 1)).unwrap();
     assert_eq!(gets(), (true, permit_key));
 }
+
+#[test]
+fn the_senders_that_bring_least_for_their_packets_are_shed_however_much_others_send() {
+    let book = keyring(1, &[2, 3, 4, 5]).book();
+    let conduct = |node| &book.pair(&key(node)).unwrap().conduct;
+    // A large relay, a small one, one that also floods, and an idle member.
+    for (node, samples, accepted) in [(2, 1000, 4000), (3, 10, 30), (4, 500, 40), (5, 0, 0)] {
+        (0..samples).for_each(|_| assert!(!conduct(node).note_sample(false, Duration::ZERO)));
+        (0..accepted).for_each(|_| conduct(node).note_accepted());
+    }
+    assert_eq!(book.shed(0.3, Duration::ZERO), 1);
+    assert!(conduct(4).is_suspended());
+}
+
+#[test]
+fn a_new_ticket_key_does_not_end_a_suspension() {
+    let node = keyring(1, &[2]);
+    while !node.book().pair(&key(2)).unwrap().conduct.note_forgery(Duration::ZERO) {}
+    let party =
+        Party { identity: key(2), ticket_key: TicketSecret::of(&keypair(9)).key(), address: None };
+    node.set((&keypair(1), 7), Circle::Members, vec![party], START);
+    assert!(node.book().prefixes().is_empty());
+}

@@ -14,8 +14,10 @@ use crate::duty::{self, WHOLE};
 use crate::list::{Peer, PeerIndex};
 use crate::upload::Upload;
 
-/// How many members the leader may choose from when a relay is dead.
+/// How many members a signed permit can name in place of a relay.
 pub const SUBSTITUTES: u64 = 4;
+/// How many a leader chooses from with keyed permits. Only the leader needs to know.
+const CANDIDATES: u64 = 16;
 
 /// How often a fragment that its member's upload can't carry is offered to another.
 const HANDOVER_DRAWS: u64 = 32;
@@ -56,6 +58,13 @@ impl FragmentId {
         if self.set_index < SHORT_RUNS_END { SHORT_RUN_INDICES } else { RUN_INDICES }
     }
 
+    /// Where a lane's ring has its candidates for the fragment, as fractions of 2^64. The first
+    /// places of a set's positions lie evenly around it.
+    pub fn places_in_lane(self) -> impl Iterator<Item = u64> {
+        let first = self.place().wrapping_add(GOLDEN_RATIO);
+        [first].into_iter().chain((1..CANDIDATES).map(move |rank| split_mix(first ^ rank)))
+    }
+
     /// A fraction of 2^64. With its bits reversed, the position is even for sets of any size.
     fn place(self) -> u64 {
         let turn = TURN_PER_RUN.wrapping_mul(self.run().into());
@@ -86,6 +95,8 @@ pub struct Tree {
     stretches: Vec<Range<u64>>,
     /// The ends for the ring of substitutes, which is shared by what upload the duty leaves.
     substitute_ends: Vec<u64>,
+    /// The lengths of those stretches, by peer.
+    substitute_shares: Vec<u64>,
     /// Only in a [steady](Self::steady) tree in which some stretch is cut short: for each peer, the share
     /// that it takes over from those, or `None` if its own is cut.
     taken_over: Vec<Option<f64>>,
@@ -105,9 +116,9 @@ impl Tree {
     pub fn steady(peers: &[Peer], slot: u64) -> Self {
         let mut tree = Self::by_uploads(peers, slot, |_| Upload::default());
         let (mut stretches, mut taken_over) = (tree.stretches.clone(), vec![None; peers.len()]);
-        let (mut cut_off, mut start) = (0, 0);
-        for (&member, &end) in tree.members.iter().zip(&tree.substitute_ends) {
-            let (member, room) = (usize::from(member), end - std::mem::replace(&mut start, end));
+        let mut cut_off = 0;
+        for member in tree.members.iter().map(|&it| usize::from(it)) {
+            let room = tree.substitute_shares[member];
             let (stretch, upload) = (&mut stretches[member], peers[member].upload);
             let most = stretch.start.saturating_add(duty::most_for(upload, tree.members.len()));
             match most < stretch.end && upload < Upload::default() {
@@ -142,7 +153,20 @@ impl Tree {
         for (&member, &end) in members.iter().zip(&relay_ends) {
             stretches[usize::from(member)] = std::mem::replace(&mut start, end)..end;
         }
-        Self { members, small, relay_ends, stretches, substitute_ends, taken_over: Vec::new() }
+        let (mut substitute_shares, mut start) = (vec![0; peers.len()], 0);
+        for (&member, &end) in members.iter().zip(&substitute_ends) {
+            substitute_shares[usize::from(member)] = end - std::mem::replace(&mut start, end);
+        }
+        let taken_over = Vec::new();
+        Self {
+            members,
+            small,
+            relay_ends,
+            stretches,
+            substitute_ends,
+            substitute_shares,
+            taken_over,
+        }
     }
 
     /// Everyone who gets the fragments, in rising order of stake.
@@ -193,12 +217,21 @@ impl Tree {
             || !self.taken_over.is_empty() && self.first_hop(fragment) == Some(node)
     }
 
-    /// The only members that the leader may name in place of the relay, in order of preference.
-    /// That bounds the work which a leader can put on any one member.
-    pub fn substitutes(&self, fragment: FragmentId) -> impl Iterator<Item = PeerIndex> {
+    /// The share of all substitutes' fragments for which `peer` is drawn.
+    pub fn share_as_substitute(&self, peer: PeerIndex) -> f64 {
+        self.substitute_shares[usize::from(peer)] as f64 / WHOLE as f64
+    }
+
+    /// The members that the leader tries in place of the relay, in order of preference.
+    pub fn candidates(&self, fragment: FragmentId) -> impl Iterator<Item = PeerIndex> {
         let seed = split_mix(fragment.place());
         let draw = move |rank| self.member_at(&self.substitute_ends, split_mix(seed ^ rank));
-        (0..SUBSTITUTES).filter_map(draw)
+        (0..CANDIDATES).filter_map(draw)
+    }
+
+    /// The first candidates, which are all that a signed permit can name.
+    pub fn substitutes(&self, fragment: FragmentId) -> impl Iterator<Item = PeerIndex> {
+        self.candidates(fragment).take(SUBSTITUTES as usize)
     }
 
     /// Appends the members to which `node` passes `fragment`, unless it is named a substitute.

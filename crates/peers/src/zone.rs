@@ -3,12 +3,37 @@
 use std::fmt;
 use std::str::FromStr;
 
+use keelway_signature::PublicKey;
+
 /// Up to 16 lower-case letters, digits and hyphens, such as `eu-central`. It may be empty.
-#[derive(Clone, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+#[derive(
+    Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, serde::Serialize, serde::Deserialize,
+)]
 #[serde(try_from = "String")]
 pub struct Zone(String);
 
 const MOST_BYTES: usize = 16;
+const FOUND: &str = "near-";
+
+impl Zone {
+    /// That of a member which is in no zone.
+    pub const NONE: Self = Self(String::new());
+
+    /// The zone that a node finds by itself, which is named after the largest member near it.
+    pub fn around(landmark: &PublicKey) -> Self {
+        Self(format!("{FOUND}{}", hex::encode(&landmark.0[..5])))
+    }
+
+    /// Whether it has a name that [`Self::around`] gives.
+    pub fn is_found(&self) -> bool {
+        self.0.starts_with(FOUND)
+    }
+
+    /// The name.
+    pub fn as_str(&self) -> &str {
+        &self.0
+    }
+}
 
 impl TryFrom<String> for Zone {
     type Error = String;

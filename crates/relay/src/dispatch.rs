@@ -8,9 +8,11 @@ use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use keelway_fragment::PARITY_BYTES;
-use keelway_intake::Relayed;
+use keelway_intake::{Permit, Relayed};
+use keelway_peers::duty::WIRE_BYTES;
 use keelway_peers::{Counter, PeerIndex};
 
+use super::duty::{Duty, Quotas};
 use super::leading::{DIRECT_BACKLOG, Turn};
 use super::liveness::{PROBE_AHEAD, PROBE_INTERVAL};
 use super::notary::Notary;
@@ -30,7 +32,7 @@ const IDLE_WAIT: Duration = Duration::from_millis(100);
 struct Routed<'a> {
     /// By hop and slot.
     hops: BTreeMap<(Hop, u64), Vec<&'a Relayed>>,
-    /// To substitutes.
+    /// To substitutes that take only signed permits.
     to_permit: Vec<(PeerIndex, &'a Relayed)>,
     /// To the next leader, by slot.
     direct: Vec<(u64, PeerIndex, Vec<&'a Relayed>)>,
@@ -38,20 +40,28 @@ struct Routed<'a> {
 
 impl<'a> Routed<'a> {
     fn add(&mut self, hop: Hop, fragment: &'a Relayed) {
-        match hop {
-            Hop::Substitute(peer) => self.to_permit.push((peer, fragment)),
-            _ => self.hops.entry((hop, fragment.key.slot)).or_default().push(fragment),
-        }
+        self.hops.entry((hop, fragment.key.slot)).or_default().push(fragment);
     }
 
-    /// Adds all that needs no permit.
-    fn add_to(mut self, round: &mut Round, routes: &Routes) {
-        let direct = self.direct.into_iter().map(|(slot, next, it)| ((Hop::Relay(next), slot), it));
-        // The node's own duty takes longest, so it goes last.
-        let duty = self.hops.split_off(&(Hop::Members, 0));
-        for ((hop, slot), fragments) in self.hops.into_iter().chain(direct).chain(duty) {
-            let to = routes.addresses_of(hop, slot, rand::random());
-            let mut datagrams: Vec<_> = fragments.iter().map(|it| it.bytes.to_vec()).collect();
+    /// Adds all that needs no signed permit.
+    fn add_to(mut self, round: &mut Round, routes: &Routes, slots: &impl Slots) {
+        let direct =
+            self.direct.into_iter().map(|(slot, next, it)| (((Hop::Relay(next), slot), it), false));
+        // The node's own duty takes longest, so it goes behind the first hops. Lanes go last.
+        let later = self.hops.split_off(&(Hop::Members, 0));
+        let [first, later] = [self.hops, later].map(|hops| hops.into_iter().map(|it| (it, true)));
+        for (((hop, slot), fragments), may_name) in first.chain(direct).chain(later) {
+            let mut to = routes.addresses_of(hop, slot, rand::random());
+            if hop == Hop::Zone {
+                // The leader would take it for the echo of another relay.
+                let leader = slots.leader(slot).and_then(|it| routes.list.as_ref()?.find(&it));
+                to.retain(|&to| leader.is_none_or(|leader| to != leader.address));
+            }
+            let datagram = |it: &&Relayed| {
+                let permit = may_name.then(|| routes.permit(hop, fragment_id(it.key, it.position)));
+                [&it.bytes[..], permit.flatten().as_slice().as_flattened()].concat()
+            };
+            let mut datagrams = Vec::from_iter(fragments.iter().map(datagram));
             if to.len() > FEW_MEMBERS && datagrams.iter().any(|it| it.len() == PARITY_BYTES) {
                 // Padding lets data and parity share a batch.
                 datagrams.iter_mut().for_each(|datagram| datagram.resize(PARITY_BYTES, 0));
@@ -68,6 +78,7 @@ pub(super) struct Dispatcher<S> {
     pub helpers: Vec<mpsc::SyncSender<Arc<Round>>>,
     pub permits: Permits,
     pub notary: Notary,
+    pub quotas: Quotas,
 }
 
 impl<S: Slots> Dispatcher<S> {
@@ -80,6 +91,7 @@ impl<S: Slots> Dispatcher<S> {
             }
             let (tip, now) = (self.slots.tip(), self.shared.now());
             if now >= probe_at {
+                self.look_for_zone(&routes, tip, now);
                 probe_at = now + self.probe(&routes, tip, now);
             }
             let round = Arc::new(self.next_round(&routes, tip, now));
@@ -94,6 +106,18 @@ impl<S: Slots> Dispatcher<S> {
     fn next_call(&self, probe_at: Duration) -> Duration {
         let judge_at = self.shared.leading.lock().next_deadline().map(|at| at + PROBE_INTERVAL);
         judge_at.map_or(probe_at, |judge_at| judge_at.min(probe_at))
+    }
+
+    fn look_for_zone(&mut self, routes: &Routes, tip: u64, now: Duration) {
+        let Some((member, on_zone)) = routes.member().zip(routes.on_zone.as_ref()) else { return };
+        let mut compass = self.shared.compass.lock();
+        let (before, probes, zone) =
+            (compass.zone(), compass.due(member, tip, now), compass.zone());
+        drop(compass);
+        for (peer, probe) in probes {
+            self.outlet.send_probe(probe.to_bytes(), member.0.peer(peer).address);
+        }
+        zone.into_iter().filter(|it| Some(it) != before.as_ref()).for_each(&**on_zone);
     }
 
     /// Returns the time until the next call.
@@ -119,28 +143,31 @@ impl<S: Slots> Dispatcher<S> {
         self.shared.counters.add(Counter::RelayDropped, too_old);
 
         // Every other node has what this one fetches to catch up.
-        let is_old_news = fragments.iter().any(is_repaired) && self.slots.is_catching_up();
+        let is_old_news =
+            fragments.iter().any(|it| is_repaired(&it.1)) && self.slots.is_catching_up();
         let is_wanted =
-            |it: &&Relayed| routes.is_fresh(it, tip) && !(is_old_news && is_repaired(it));
+            |(_, it): &&(_, Relayed)| routes.is_fresh(it, tip) && !(is_old_news && is_repaired(it));
         let (own, others): (Vec<_>, Vec<_>) =
-            fragments.iter().filter(is_wanted).partition(|it| self.shared.is_own(it.key.slot));
-        let mut overdue = Vec::new();
+            fragments.iter().filter(is_wanted).partition(|it| self.shared.is_own(it.1.key.slot));
+        let (own, mut overdue) = (own.into_iter().map(|it| &it.1).collect(), Vec::new());
         let mut routed = self.route_own(routes, own, &mut overdue, now);
-        for fragment in others.into_iter().filter(|it| self.is_duty(routes, it)) {
-            routed.add(Hop::Members, fragment);
+        for (duty, fragment) in others {
+            if let Some(hop) = self.hop_of(routes, *duty, fragment) {
+                routed.add(hop, fragment);
+            }
         }
 
         let mut round = Round::new(routes.upload());
         if !routes.forward_to.is_empty() {
             round.add(
-                fragments.iter().map(|it| &it.bytes[..]).collect(),
+                fragments.iter().map(|it| &it.1.bytes[..]).collect(),
                 &routes.forward_to,
                 false,
             );
         }
         let permitted = self.notary.exchange(&self.shared, &self.slots, routes, &routed.to_permit);
         self.add_permitted(&mut round, permitted);
-        routed.add_to(&mut round, routes);
+        routed.add_to(&mut round, routes, &self.slots);
         round
     }
 
@@ -155,7 +182,8 @@ impl<S: Slots> Dispatcher<S> {
         let leader = |slot| self.slots.leader(slot);
         let mut turn =
             Turn::new(routes, &leader, routes.signer.as_ref().map(|_| self.notary.room()));
-        let has_upload = self.shared.uplink.lock().free_at() < now + DIRECT_BACKLOG;
+        let behind = self.shared.uplink.lock().free_at().saturating_sub(now);
+        let has_time = !self.shared.queue.lock().waiting.is_crowded();
         let (mut routed, mut leading) = (Routed::default(), self.shared.leading.lock());
         *overdue = leading.overdue(&mut turn, now);
         let mut first_hops = Vec::new();
@@ -163,10 +191,12 @@ impl<S: Slots> Dispatcher<S> {
         for fragments in own.chunk_by(|a, b| a.key.slot == b.key.slot) {
             let send = |&it| Some((leading.send(it, &mut turn, now)?, it));
             let sent = Vec::from_iter(fragments.iter().filter_map(send));
-            if let Some((next, direct)) =
-                leading.direct(&sent, &mut turn, now).filter(|_| has_upload)
-            {
-                routed.direct.push((fragments[0].key.slot, next, direct));
+            let direct = leading.direct(&sent, &mut turn, now).filter(|_| behind < DIRECT_BACKLOG);
+            let datagrams = sent.len() + direct.as_ref().map_or(0, |it| it.1.len());
+            routed.direct.extend(direct.map(|(next, it)| (fragments[0].key.slot, next, it)));
+            let behind = behind + routes.upload().time_for(datagrams as u64 * WIRE_BYTES);
+            if has_time {
+                first_hops.extend(leading.lanes(&sent, &mut turn, behind, now));
             }
             first_hops.extend(sent);
         }
@@ -174,24 +204,31 @@ impl<S: Slots> Dispatcher<S> {
         drop(leading);
         for (hop, it) in overdue.iter().map(|(hop, it)| (*hop, it)).chain(first_hops) {
             // The leader's node can be the substitute itself, and then needs no permit.
-            let is_substitute =
-                hop == Hop::Members && !routes.relays(fragment_id(it.key, it.position));
+            let is_substitute = match hop {
+                Hop::Members => !routes.relays(fragment_id(it.key, it.position)),
+                Hop::Substitute(peer) if routes.permit_key(peer).is_none() => {
+                    routed.to_permit.push((peer, it));
+                    continue;
+                }
+                _ => matches!(hop, Hop::Substitute(_)),
+            };
             self.shared.counters.add(Counter::RelaySubstituted, is_substitute.into());
             routed.add(hop, it);
         }
         routed
     }
 
-    /// Whether the node is the relay of another leader's fragment, or has a permit for it.
-    fn is_duty(&mut self, routes: &Routes, fragment: &Relayed) -> bool {
-        let id = fragment_id(fragment.key, fragment.position);
-        let mut is_named = || {
-            let permit = fragment.permit.as_ref().filter(|_| routes.may_substitute(id))?;
-            let keelway_intake::Permit::Signed(permit) = permit else { return None };
-            let (me, leader) = (routes.own_entry()?.identity, self.slots.leader(id.slot)?);
-            Some(self.permits.check(id, &me, &leader, permit))
+    /// Where another leader's fragment goes, if its permit holds and the slot's quota lasts.
+    fn hop_of(&mut self, routes: &Routes, duty: Duty, fragment: &Relayed) -> Option<Hop> {
+        let (id, me) = (fragment_id(fragment.key, fragment.position), routes.own_entry()?.identity);
+        let is_duty = match (duty, &fragment.permit) {
+            (Duty::SignedSubstitute, Some(Permit::Signed(permit))) => {
+                self.permits.check(id, &me, &self.slots.leader(id.slot)?, permit)
+            }
+            _ => duty != Duty::None,
         };
-        routes.relays(id) || is_named() == Some(true)
+        let hop = if duty == Duty::Lane { Hop::Zone } else { Hop::Members };
+        (is_duty && self.quotas.spend(routes, id.slot, duty)).then_some(hop)
     }
 
     fn add_permitted(&self, round: &mut Round, mut permitted: Vec<(SocketAddr, Vec<u8>)>) {

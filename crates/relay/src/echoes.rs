@@ -113,6 +113,11 @@ impl<T: Clone> Echoes<T> {
         }
     }
 
+    /// How long the latest set took to come back.
+    pub fn latest_took(&self) -> Duration {
+        self.latest.map_or(Duration::ZERO, |it| it.1)
+    }
+
     /// Whether any set is on its way.
     pub fn is_waiting(&self) -> bool {
         !self.order.is_empty()

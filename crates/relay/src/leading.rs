@@ -1,15 +1,19 @@
 //! Where a leader's node sends its own fragments, and when it sends them again, without I/O.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use keelway_fragment::SetKey;
 use keelway_peers::PeerIndex;
+use keelway_peers::duty::WIRE_BYTES;
 use keelway_signature::PublicKey;
 
 use crate::echoes::{ECHO_WAIT, Echoes};
+use crate::lanes::Lanes;
 use crate::liveness::Liveness;
 use crate::route::{Fitness, Hop, Routes, fragment_id};
 use crate::silence::{Carrier, Silence};
+use crate::trial;
 
 /// The next leader is looked for this many slots ahead, which is a whole turn on Solana.
 const TURN_SLOTS: u64 = 4;
@@ -17,6 +21,9 @@ const TURN_SLOTS: u64 = 4;
 const DIRECT_PARITY_ONE_IN: u8 = 4;
 /// It gets nothing directly while the leader's upload is this far behind, since the tree comes first.
 pub const DIRECT_BACKLOG: Duration = Duration::from_millis(5);
+
+/// Lanes come last, and get only what leaves the upload less far behind than this.
+const LANE_BACKLOG: Duration = Duration::from_millis(3);
 
 /// An overcommitted relay is given more only while its upload is at most this far behind.
 const FULL_BACKLOG: Duration = Duration::from_millis(10);
@@ -35,7 +42,7 @@ pub trait Own: Clone {
 pub struct Turn<'a> {
     routes: &'a Routes,
     leader: &'a dyn Fn(u64) -> Option<PublicKey>,
-    /// How many more fragments can get a permit in time. `None` without a key.
+    /// How many more fragments can get a signed permit in time. `None` without a key.
     permits: Option<usize>,
     /// The slot that the next two fields are of.
     slot: Option<u64>,
@@ -44,7 +51,7 @@ pub struct Turn<'a> {
 }
 
 impl<'a> Turn<'a> {
-    /// `leader` is the schedule. `permits` is how many fragments can get a permit in time, if the node has its key.
+    /// `leader` is the schedule. `permits` is how many fragments can get a signed permit in time, if the node has its key.
     pub fn new(
         routes: &'a Routes,
         leader: &'a dyn Fn(u64) -> Option<PublicKey>,
@@ -69,7 +76,12 @@ impl<'a> Turn<'a> {
         self.permits.filter(|_| self.is_leader)
     }
 
-    fn take_permit(&mut self) -> bool {
+    /// Whether the fragment can take this hop, for which it may use up a signed permit.
+    fn take_permit(&mut self, hop: Hop) -> bool {
+        let Hop::Substitute(peer) = hop else { return true };
+        if self.is_leader && self.routes.permit_key(peer).is_some() {
+            return true;
+        }
         let left = self.permits().and_then(|left| left.checked_sub(1));
         self.permits = left.or(self.permits);
         left.is_some()
@@ -83,12 +95,14 @@ pub struct Leading<T> {
     silence: Silence,
     /// Each fragment with where it went first.
     echoes: Echoes<(Hop, T)>,
+    /// Those of the latest slot.
+    lanes: Option<Lanes>,
 }
 
 impl<T> Default for Leading<T> {
     fn default() -> Self {
         let (liveness, silence, echoes) = Default::default();
-        Self { liveness, silence, echoes }
+        Self { liveness, silence, echoes, lanes: None }
     }
 }
 
@@ -142,6 +156,88 @@ impl<T: Own> Leading<T> {
         Some((next, routed.iter().filter(is_wanted).map(|it| it.1).collect()))
     }
 
+    /// The lanes' copies of these fragments of one slot, which have just been routed. The leader's upload
+    /// is so far `behind`, with what it must send of them already.
+    pub fn lanes<'a>(
+        &mut self,
+        routed: &[(Hop, &'a T)],
+        turn: &mut Turn<'_>,
+        mut behind: Duration,
+        now: Duration,
+    ) -> Vec<(Hop, &'a T)> {
+        let (routes, mut copies) = (turn.routes, Vec::new());
+        let slot = routed.first().map(|it| it.1.place().0.slot);
+        let Some(lanes) = slot.and_then(|slot| self.take_lanes(slot, turn, now)) else {
+            return copies;
+        };
+        let (list, _) = routes.member().expect("only a member has lanes");
+        let slot_length = routes.timing.length_at(lanes.slot).duration();
+        let margin = Duration::from_millis(trial("MARGIN", 25) as u64);
+        let open_for = lanes.detour.max(self.echoes.latest_took()) + margin;
+        let is_open = now + open_for >= lanes.began_at + slot_length;
+        for lane in lanes.lanes.iter().filter(|_| is_open) {
+            let one_in =
+                if lane.is_largest { trial("HUB_ONE_IN", 4) } else { trial("ONE_IN", 4) } as u8;
+            let is_taken = |it: &&(Hop, &T)| it.1.is_data() || it.1.place().1 % one_in == 0;
+            let taken = Vec::from_iter(routed.iter().filter(is_taken).copied());
+            behind += routes.upload().time_for(taken.len() as u64 * WIRE_BYTES);
+            if behind > LANE_BACKLOG {
+                break;
+            }
+            for set in taken.chunk_by(|a, b| a.1.place().0 == b.1.place().0) {
+                let (first, most) = (copies.len(), lane.most_for_one(set.len()));
+                for &(by_tree, fragment) in set {
+                    let (key, position) = fragment.place();
+                    let id = fragment_id(key, position);
+                    // A node passes a fragment on only once.
+                    let others = [by_tree.peer(), list.tree(key.slot).first_hop(id)];
+                    let given = |peer| {
+                        copies[first..].iter().filter(move |it: &&(Hop, _)| it.0 == Hop::Lane(peer))
+                    };
+                    let suits = |&peer: &PeerIndex| {
+                        !others.contains(&Some(peer))
+                            && given(peer).count() < most
+                            && self.silence.backlog(&list.peer(peer).identity, now)
+                                <= Duration::from_millis(trial("RELAY_BACKLOG", 3) as u64)
+                            && self.fitness(peer, turn, now) == Fitness::Good
+                    };
+                    let round_trip =
+                        |&peer: &PeerIndex| self.liveness.round_trip(&list.peer(peer).identity);
+                    let Some(peer) = lane
+                        .candidates(id)
+                        .filter(suits)
+                        .take(trial("NEAREST_OF", 1))
+                        .min_by_key(round_trip)
+                    else {
+                        continue;
+                    };
+                    let (relay, bytes) =
+                        (list.peer(peer), routes.zones.size_around(peer) as u64 * WIRE_BYTES);
+                    self.silence.add_backlog(&relay.identity, relay.upload.time_for(bytes), now);
+                    copies.push((Hop::Lane(peer), fragment));
+                }
+            }
+        }
+        self.lanes = Some(lanes);
+        copies
+    }
+
+    /// `None` unless the node leads `slot`, has begun no later one, and knows of several zones.
+    fn take_lanes(&mut self, slot: u64, turn: &mut Turn<'_>, now: Duration) -> Option<Lanes> {
+        turn.go_to(slot);
+        let (member, zones) = (turn.routes.member()?, &turn.routes.zones);
+        let is_latest = self.lanes.as_ref().is_none_or(|it| it.slot <= slot);
+        (turn.is_leader && is_latest && zones.count() > 1).then(|| {
+            match self.lanes.take().filter(|it| it.slot == slot) {
+                Some(known) if Arc::ptr_eq(&known.zones, zones) => known,
+                stale => {
+                    let began_at = stale.map_or(now, |it| it.began_at);
+                    Lanes::new(member, zones, &self.liveness, (slot, began_at))
+                }
+            }
+        })
+    }
+
     /// The fragments of lost sets, with where they go now.
     pub fn overdue(&mut self, turn: &mut Turn<'_>, now: Duration) -> Vec<(Hop, T)> {
         self.silence.expire(now);
@@ -159,7 +255,7 @@ impl<T: Own> Leading<T> {
             turn.go_to(key.slot);
             let fitness = |peer| self.fitness(peer, turn, now);
             let mut hops = turn.routes.second_hops(fragment_id(key, position), first, &fitness);
-            hops.retain(|_| turn.take_permit());
+            hops.retain(|&hop| turn.take_permit(hop));
             if !hops.is_empty() {
                 self.silence.on_rerouted(key, position);
             }
@@ -178,7 +274,7 @@ impl<T: Own> Leading<T> {
             }
             None => turn.routes.first_hop(id),
         };
-        hop.filter(|hop| !matches!(hop, Hop::Substitute(_)) || turn.take_permit())
+        hop.filter(|&hop| turn.take_permit(hop))
     }
 
     fn fitness(&self, peer: PeerIndex, turn: &Turn<'_>, now: Duration) -> Fitness {

@@ -3,9 +3,12 @@
 //! Slots share one queue fairly. It is bounded in length and in age, and what does not fit is
 //! counted and left to the erasure code and to repair.
 
+mod compass;
 mod departures;
 mod dispatch;
+mod duty;
 mod echoes;
+mod lanes;
 mod leading;
 mod liveness;
 mod notary;
@@ -16,6 +19,7 @@ mod round;
 mod route;
 mod silence;
 mod tap;
+mod zones;
 
 use std::collections::BTreeSet;
 use std::io;
@@ -32,17 +36,20 @@ use keelway_signature::PublicKey;
 use keelway_tickets::{Keyring, Ticket};
 use parking_lot::{Condvar, Mutex};
 
+pub use self::compass::Compass;
 use self::dispatch::Dispatcher;
+pub use self::duty::{Duty, FULL_BLOCK_FRAGMENTS, Quotas, Reassigned};
 pub use self::echoes::ECHO_WAIT;
 pub use self::leading::{DIRECT_BACKLOG, Leading, Own, Turn};
 pub use self::liveness::{Liveness, PROBE_AHEAD, PROBE_BYTES, PROBE_INTERVAL, Probe};
 use self::outlet::Outlet;
 pub use self::outlet::{OldKernel, SEND_BUFFER_BYTES, check_kernel};
+pub use self::permit::PermitKeys;
 pub use self::queue::{LONGEST_ROUND, MAX_WAIT, RelayQueue, Uplink, batching_wait};
 use self::round::Round;
-use self::route::fragment_id;
 pub use self::route::{Hop, Routes};
 pub use self::tap::Tap;
+pub use self::zones::Zones;
 use keelway_peers::{Counter, Counters};
 
 /// How many of the host's own slots are remembered: 12.8 s of the shortest.
@@ -53,7 +60,7 @@ const OWN_SLOTS: usize = 128;
 const ANSWERS_PER_BATCH: usize = 8;
 
 /// What the relay asks of its node.
-pub trait Slots: Clone + Send + 'static {
+pub trait Slots: Clone + Send + Sync + 'static {
     /// The current slot.
     fn tip(&self) -> u64;
     /// The slot's scheduled leader.
@@ -83,6 +90,8 @@ struct Shared {
     queue: Mutex<Queue>,
     changed: Condvar,
     leading: Mutex<Leading<Relayed>>,
+    compass: Mutex<Compass>,
+    leader: Box<dyn Fn(u64) -> Option<PublicKey> + Send + Sync>,
     /// Spares the workers that lock while no echo would count.
     is_watching: AtomicBool,
     uplink: Mutex<Uplink>,
@@ -146,6 +155,16 @@ fn is_echo_of(sent: &Relayed, fragment: Fragment<'_>) -> bool {
     }
 }
 
+/// A trial's setting, from the environment.
+fn trial(name: &'static str, default: usize) -> usize {
+    static ALL: OnceLock<Vec<(String, usize)>> = OnceLock::new();
+    let parse = |(name, value): (String, String)| {
+        Some((name.strip_prefix("TRIAL_")?.to_owned(), value.parse().ok()?))
+    };
+    let all = ALL.get_or_init(|| std::env::vars().filter_map(parse).collect());
+    all.iter().find(|it| it.0 == name).map_or(default, |it| it.1)
+}
+
 fn tag_of(fragment: &[u8]) -> u64 {
     fragment.first_chunk().copied().map_or(0, u64::from_le_bytes)
 }
@@ -196,12 +215,15 @@ impl Relay {
         let stamped = Arc::<departures::Stamped>::default();
         let keyring = slots.keyring();
         let new_outlet = || Outlet::new(listen, keyring.clone(), stamped.clone(), counters.clone());
+        let schedule = slots.clone();
         let shared = Arc::new(Shared {
             routes: ArcSwap::from_pointee(routes),
             own_slots: [const { AtomicU64::new(u64::MAX) }; OWN_SLOTS],
             queue: Mutex::default(),
             changed: Condvar::new(),
             leading: Mutex::default(),
+            compass: Mutex::default(),
+            leader: Box::new(move |slot| schedule.leader(slot)),
             is_watching: AtomicBool::new(false),
             uplink: Mutex::default(),
             started: Instant::now(),
@@ -227,10 +249,10 @@ impl Relay {
             })?;
             helpers.push(helper);
         }
-        let (outlet, (permits, notary)) = (new_outlet()?, Default::default());
+        let (outlet, (permits, notary, quotas)) = (new_outlet()?, Default::default());
         thread(0).spawn(|| {
             slots.place_thread();
-            Dispatcher { shared, slots, outlet, helpers, permits, notary }.run();
+            Dispatcher { shared, slots, outlet, helpers, permits, notary, quotas }.run();
         })?;
         Ok(Self(Arc::new(handle)))
     }
@@ -245,15 +267,13 @@ impl Relay {
     pub fn pass_on(&self, fragments: &mut Vec<Relayed>) {
         let shared = &self.0.shared;
         shared.give_to_tap(fragments);
-        fragments.retain(|it| {
-            it.permit.is_none()
-                || shared.wants(it.key, it.position)
-                || shared.routes.load().may_substitute(fragment_id(it.key, it.position))
-        });
         if fragments.is_empty() {
             return;
         }
-        let (routes, now, mut queue) = (shared.routes.load(), shared.now(), shared.queue.lock());
+        let routes = shared.routes.load();
+        let fragments =
+            fragments.drain(..).map(|it| (routes.duty(&it, &shared.leader), it)).collect();
+        let (now, mut queue) = (shared.now(), shared.queue.lock());
         let was_due_at = queue.waiting.due_at;
         let dropped = queue.waiting.push(fragments, &routes, |slot| shared.is_own(slot), now);
         let is_sooner = queue.waiting.due_at != was_due_at;
@@ -293,6 +313,7 @@ impl Relay {
         let has_ticket = book.holder(&Ticket(probe.ticket)).is_some();
         let Some(answer) = routes.own_entry().and_then(|me| probe.answer(&me.identity)) else {
             let now = self.0.shared.now();
+            self.0.shared.compass.lock().on_answer(&probe, now);
             if self.0.shared.leading.lock().liveness.on_answer(&probe, now) && !has_ticket {
                 book.pair(&probe.sender()).inspect(|pair| pair.note_plain_answer());
             }

@@ -1,16 +1,50 @@
-//! A permit is the leader's signature that names a substitute for one position of one run. It
-//! travels as the 64 bytes after each fragment that the leader sends to the substitute.
+//! A permit names the relay of a fragment, and follows that fragment in its datagram.
+//!
+//! A **keyed** permit is a hash under a key that only the leader and the relay have. It can name any
+//! member, for all members or for its zone. A **signed** permit is for a relay or from a leader of
+//! version 0.6.0. It names one of the four substitutes of a position, for a whole run.
 
 use std::collections::HashMap;
+use std::hash::Hasher;
 
 use keelway_signature::{PublicKey, Signature, Signer, verify_strict};
 
-use keelway_peers::FragmentId;
+use keelway_peers::{FragmentId, Zone};
+use keelway_tickets::{Direction, Keyring};
+use siphasher::sip::SipHasher24;
 
 /// With it a message is longer than a root, so that neither can pass as the other.
 const PREFIX: &[u8] = b"keelway substitute relay\0";
 /// The runs of a few milliseconds are all that is in use at once.
 const REMEMBERED: usize = 1024;
+
+/// The keys of keyed permits. A peer of version 0.6.0 has none.
+pub trait PermitKeys: Send + Sync {
+    /// For the permits that this node gives `relay`.
+    fn outgoing(&self, relay: &PublicKey) -> Option<[u8; 16]>;
+    /// For those that it gets from `leader`.
+    fn incoming(&self, leader: &PublicKey) -> Option<[u8; 16]>;
+}
+
+impl PermitKeys for Keyring {
+    fn outgoing(&self, relay: &PublicKey) -> Option<[u8; 16]> {
+        self.permit_key(relay, Direction::Outgoing)
+    }
+
+    fn incoming(&self, leader: &PublicKey) -> Option<[u8; 16]> {
+        self.permit_key(leader, Direction::Incoming)
+    }
+}
+
+/// The permit to send a fragment to `zone`, or with [`Zone::NONE`] to all members.
+pub fn keyed(key: &[u8; 16], id: FragmentId, zone: &Zone) -> [u8; 8] {
+    let mut hasher = SipHasher24::new_with_key(key);
+    hasher.write(&id.slot.to_le_bytes());
+    hasher.write(&id.set_index.to_le_bytes());
+    hasher.write(&[id.position]);
+    hasher.write(zone.as_str().as_bytes());
+    hasher.finish().to_le_bytes()
+}
 
 /// Signs and checks permits, each only once for the fragments of its run.
 #[derive(Default)]

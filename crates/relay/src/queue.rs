@@ -7,6 +7,7 @@ use keelway_fragment::Shape;
 use keelway_intake::{RelaySource, Relayed};
 use keelway_types::{FairQueue, LeakyBucket};
 
+use super::duty::{Duty, Reassigned};
 use super::route::{Routes, fragment_id};
 use keelway_peers::Upload;
 use keelway_peers::duty::WIRE_BYTES;
@@ -40,11 +41,11 @@ pub fn batching_wait(members: usize) -> Duration {
     Duration::from_nanos(members as u64 * 800).min(Duration::from_millis(2))
 }
 
-/// A slot's two lanes in the fair queue: for the fragments that arrived, and for those rebuilt.
+/// A slot's two flows in the fair queue: for the fragments that arrived, and for those rebuilt.
 ///
 /// The first is charged only for itself, which is one fragment for each packet at most. So what a
 /// leader sent never waits because of what the node added, such as parity that was left out.
-fn lanes(slot: u64) -> [u64; 2] {
+fn flows(slot: u64) -> [u64; 2] {
     [slot << 1, slot << 1 | 1]
 }
 
@@ -52,7 +53,7 @@ fn lanes(slot: u64) -> [u64; 2] {
 #[derive(Default)]
 pub struct RelayQueue {
     /// Each with the time at which it came, at its cost in datagrams.
-    fragments: FairQueue<(Duration, Relayed)>,
+    fragments: FairQueue<(Duration, Duty, Relayed)>,
     /// When the next round starts, if anything waits.
     pub due_at: Option<Duration>,
     last_round_at: Option<Duration>,
@@ -60,6 +61,9 @@ pub struct RelayQueue {
     lacking: BTreeMap<(u64, u32, u8), u32>,
     /// The time that the upload needs for the duty of all rounds so far.
     duty: LeakyBucket,
+    reassigned: Reassigned,
+    /// When a fragment of a slot whose turn it is was last taken.
+    turn_served_at: Option<Duration>,
 }
 
 impl RelayQueue {
@@ -67,29 +71,33 @@ impl RelayQueue {
     /// whether the host submitted a slot.
     pub fn push(
         &mut self,
-        fragments: &mut Vec<Relayed>,
+        fragments: Vec<(Duty, Relayed)>,
         routes: &Routes,
         is_own: impl Fn(u64) -> bool,
         now: Duration,
     ) -> usize {
-        let Some(slot) = fragments.first().map(|first| first.key.slot) else { return 0 };
+        let Some(slot) = fragments.first().map(|first| first.1.key.slot) else { return 0 };
         let wait = batching_wait(if is_own(slot) { 0 } else { routes.members(slot) });
-        let due_at = if self.completes_runs(fragments, wait, now) { now } else { now + wait };
+        let due_at = if self.completes_runs(&fragments, wait, now) { now } else { now + wait };
         self.due_at = Some(self.due_at.map_or(due_at, |known| known.min(due_at)));
         let (waiting, mut dropped) = (&mut self.fragments, 0);
         waiting.advance(now);
-        for fragment in fragments.drain(..) {
+        for (duty, fragment) in fragments {
             let slot = fragment.key.slot;
-            let copies = if is_own(slot) { 1 } else { routes.copies(&fragment) };
-            let [arrived, rebuilt] = lanes(slot);
-            for lane in [arrived, rebuilt] {
-                waiting.credit(lane, fragment.packets);
+            let duty = self.reassigned.judge(routes, slot, duty);
+            let copies = routes.forward_to.len() + routes.audience(duty, slot);
+            let copies = if is_own(slot) { 1 } else { copies };
+            let [arrived, rebuilt] = flows(slot);
+            for flow in [arrived, rebuilt] {
+                waiting.credit(flow, fragment.packets);
             }
-            if matches!(fragment.source, RelaySource::Arrived(_)) {
+            if copies == 0 {
+                continue;
+            } else if matches!(fragment.source, RelaySource::Arrived(_)) && duty != Duty::LeftOut {
                 waiting.charge(rebuilt, copies);
-                waiting.push(arrived, copies, (now, fragment));
+                waiting.push(arrived, copies, (now, duty, fragment));
             } else {
-                waiting.push(rebuilt, copies, (now, fragment));
+                waiting.push(rebuilt, copies, (now, duty, fragment));
             }
             if waiting.items() > QUEUED_FRAGMENTS {
                 waiting.last().map(|dearest| waiting.pop_of(dearest));
@@ -102,20 +110,31 @@ impl RelayQueue {
     /// Whether waiting would gather no more: with these, the relay has its position of every set of
     /// each run that it has begun. One whose runs follow each other closely waits all the same, to
     /// send several in one batch.
-    fn completes_runs(&mut self, fragments: &[Relayed], wait: Duration, now: Duration) -> bool {
+    fn completes_runs(
+        &mut self,
+        fragments: &[(Duty, Relayed)],
+        wait: Duration,
+        now: Duration,
+    ) -> bool {
         if wait.is_zero() || self.last_round_at.is_some_and(|at| now < at + IDLE_WAITS * wait) {
             return false;
         }
-        for id in fragments.iter().map(|it| fragment_id(it.key, it.position)) {
+        let duties = fragments.iter().filter(|it| it.0 != Duty::None);
+        for id in duties.map(|(_, it)| fragment_id(it.key, it.position)) {
             let sets = id.run_indices() / u32::from(Shape::STANDARD.k);
             let lacking = self.lacking.entry((id.slot, id.run(), id.position)).or_insert(sets);
             *lacking = lacking.saturating_sub(1);
         }
-        self.lacking.values().all(|&sets| sets == 0)
+        !self.lacking.is_empty() && self.lacking.values().all(|&sets| sets == 0)
     }
 
     /// Takes a round's worth, once that has had time to fill. Also returns how many were too old.
-    pub fn take(&mut self, routes: &Routes, tip: u64, now: Duration) -> (Vec<Relayed>, usize) {
+    pub fn take(
+        &mut self,
+        routes: &Routes,
+        tip: u64,
+        now: Duration,
+    ) -> (Vec<(Duty, Relayed)>, usize) {
         let datagrams_per_s = routes.upload().bits_per_s() / (WIRE_BYTES * 8);
         let packets_per_s = routes.timing.length_at(tip).scale(PAYING_PACKETS_PER_S);
         let price = datagrams_per_s as f32 / packets_per_s as f32;
@@ -128,26 +147,33 @@ impl RelayQueue {
         self.duty.cap(BURST, now);
         let round_ends = (self.duty.debt(now) + LONGEST_ROUND).min(LONGEST_AHEAD);
         while fragments.len() < FRAGMENTS_PER_ROUND
-            && let Some(lane) = self.fragments.next(|_| true)
+            && let Some(flow) = self.fragments.next(|_| true)
         {
-            let is_dear = self.fragments.cost_per_packet(lane) > price;
+            let is_dear = self.fragments.cost_per_packet(flow) > price;
             if is_dear && !self.fragments.is_shared_turn() && self.duty.debt(now) >= SPARE_BURST {
                 self.due_at = Some(self.duty.due(SPARE_BURST / 2));
                 break;
             } else if !fragments.is_empty() && self.duty.debt(now) + copy_time > round_ends {
                 break;
             }
-            let Some((copies, (queued_at, fragment))) = self.fragments.pop_of(lane) else { break };
+            let Some((copies, (queued_at, mut duty, fragment))) = self.fragments.pop_of(flow)
+            else {
+                break;
+            };
             if now > queued_at + MAX_WAIT {
                 dropped += 1;
                 continue;
             }
-            self.fragments.note_turn(lane, copies);
-            let id = fragment_id(fragment.key, fragment.position);
-            let is_duty = fragment.permit.is_some() || routes.relays(id);
-            self.duty
-                .charge(copy_time * u32::from(is_duty && routes.is_fresh(&fragment, tip)), now);
-            fragments.push(fragment);
+            self.fragments.note_turn(flow, copies);
+            let slot = fragment.key.slot;
+            if self.duty.debt(now) > self.patience(duty, slot, tip, now)
+                || !routes.is_fresh(&fragment, tip)
+            {
+                duty = Duty::None;
+            }
+            let bytes = routes.audience(duty, slot) as u64 * WIRE_BYTES;
+            self.duty.charge(routes.upload().time_for(bytes), now);
+            fragments.push((duty, fragment));
         }
         self.lacking.clear();
         if !fragments.is_empty() {
@@ -159,15 +185,26 @@ impl RelayQueue {
         (fragments, dropped)
     }
 
+    /// What permits add to a slot gets only the upload that is left by the slots whose turn it is: the
+    /// tip's, and the next in case the tip lags.
+    fn patience(&mut self, duty: Duty, slot: u64, tip: u64, now: Duration) -> Duration {
+        if slot.wrapping_sub(tip) <= 1 {
+            self.turn_served_at = Some(now);
+        } else if duty.is_added() && self.turn_served_at.is_some_and(|at| now < at + MAX_WAIT) {
+            return duty.patience().min(SPARE_BURST);
+        }
+        duty.patience()
+    }
+
     pub(super) fn is_crowded(&self) -> bool {
         self.fragments.items() >= QUEUED_FRAGMENTS / 16
     }
 
     /// Whether one of these slots has so much waiting that its host should wait too.
     pub(super) fn is_backed_up(&self, is_own: impl Fn(u64) -> bool) -> bool {
-        let held = |slot| lanes(slot).map(|lane| self.fragments.cost_of(lane));
+        let held = |slot| flows(slot).map(|flow| self.fragments.cost_of(flow));
         let is_long = |slot| held(slot).iter().sum::<usize>() >= QUEUED_FRAGMENTS / 16;
-        self.fragments.next(|lane| is_own(lane >> 1) && is_long(lane >> 1)).is_some()
+        self.fragments.next(|flow| is_own(flow >> 1) && is_long(flow >> 1)).is_some()
     }
 }
 
@@ -231,7 +268,12 @@ mod tests {
                 permit: None,
                 packets: 64,
             };
-            queue.push(&mut sets.iter().map(fragment).collect(), &routes, |_| false, now);
+            queue.push(
+                sets.iter().map(|it| (Duty::Tree, fragment(it))).collect(),
+                &routes,
+                |_| false,
+                now,
+            );
             queue.take(&routes, 1, now).0.len()
         };
         assert_eq!(sent_after(&[0], wait), 1, "a block's first runs have one set");

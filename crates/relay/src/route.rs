@@ -12,7 +12,11 @@ use keelway_types::SlotTiming;
 use keelway_peers::FragmentId;
 use keelway_peers::Upload;
 use keelway_peers::duty::{FULL_LOAD_BITS_PER_S, WIRE_BYTES};
-use keelway_peers::{Peer, PeerIndex, PeerList};
+use keelway_peers::{Peer, PeerIndex, PeerList, SUBSTITUTES, Zone};
+
+use crate::duty::Duty;
+use crate::permit::{PermitKeys, keyed};
+use crate::zones::Zones;
 
 /// Repaired fragments go down the tree only this far behind the tip. Later, whoever lacks
 /// them has asked for them, and a node that is catching up would flood the rest.
@@ -29,14 +33,18 @@ pub enum Hop {
     Substitute(PeerIndex),
     /// To every other member.
     Members,
+    /// From the leader to a relay of a lane, with a permit.
+    Lane(PeerIndex),
+    /// From such a relay to the other members of its zone.
+    Zone,
 }
 
 impl Hop {
-    /// The one member that the fragment goes to, unless it goes to all.
+    /// The one member that the fragment goes to, unless it goes to many.
     pub fn peer(self) -> Option<PeerIndex> {
         match self {
-            Self::Relay(peer) | Self::Substitute(peer) => Some(peer),
-            Self::Members => None,
+            Self::Relay(peer) | Self::Substitute(peer) | Self::Lane(peer) => Some(peer),
+            Self::Members | Self::Zone => None,
         }
     }
 }
@@ -63,6 +71,10 @@ pub struct Routes {
     pub(super) signer: Option<Arc<dyn Signer>>,
     pub(super) forward_to: Vec<SocketAddr>,
     pub(super) timing: SlotTiming,
+    pub(super) permit_keys: Option<Arc<dyn PermitKeys>>,
+    pub(super) zones: Arc<Zones>,
+    /// Is told the zone that the node finds, if it should look for one.
+    pub(super) on_zone: Option<Arc<dyn Fn(Zone) + Send + Sync>>,
 }
 
 pub(super) fn fragment_id(key: SetKey, position: u8) -> FragmentId {
@@ -80,6 +92,21 @@ impl Routes {
     /// With the identity's key, the node can name substitutes in the slots that it leads.
     pub fn with_signer(self, signer: Arc<dyn Signer>) -> Self {
         Self { signer: Some(signer), ..self }
+    }
+
+    /// With these, the node names every relay of its own slots, and can be named for any fragment.
+    pub fn with_permit_keys(self, keys: Arc<dyn PermitKeys>) -> Self {
+        Self { permit_keys: Some(keys), ..self }
+    }
+
+    /// `zones` must be made for the same list.
+    pub fn with_zones(self, zones: Arc<Zones>) -> Self {
+        Self { zones, ..self }
+    }
+
+    /// Has the node look for its zone, and call `on_zone` with each new one.
+    pub fn finding_zone(self, on_zone: impl Fn(Zone) + Send + Sync + 'static) -> Self {
+        Self { on_zone: Some(Arc::new(on_zone)), ..self }
     }
 
     /// For a chain whose slots do not all have the default length. The tree is the same at any length.
@@ -102,9 +129,33 @@ impl Routes {
         !self.forward_to.is_empty() || self.relays(fragment_id(key, position))
     }
 
-    /// Whether the leader may name this node as the fragment's substitute.
+    /// Whether a signed permit can name this node as the fragment's substitute.
     pub fn may_substitute(&self, id: FragmentId) -> bool {
         self.member().is_some_and(|(list, me)| list.tree(id.slot).substitutes(id).any(|s| s == me))
+    }
+
+    /// The key for the permits that this node gives `peer`.
+    pub(super) fn permit_key(&self, peer: PeerIndex) -> Option<[u8; 16]> {
+        self.permit_keys.as_ref()?.outgoing(&self.member()?.0.peer(peer).identity)
+    }
+
+    /// The keyed permit with which the leader's node sends a fragment by `hop`, if that peer takes one.
+    pub fn permit(&self, hop: Hop, id: FragmentId) -> Option<[u8; 8]> {
+        let key = self.permit_key(hop.peer()?)?;
+        Some(match hop {
+            Hop::Lane(peer) => keyed(&key, id, self.zones.name_of(peer)?),
+            _ => keyed(&key, id, &Zone::NONE),
+        })
+    }
+
+    /// The members that can be named in place of the fragment's relay, in order of preference.
+    fn nameable(&self, id: FragmentId, can_sign: bool) -> impl Iterator<Item = PeerIndex> {
+        let candidates = self.list.iter().flat_map(move |list| list.tree(id.slot).candidates(id));
+        let can_name = move |&(rank, peer): &(u64, PeerIndex)| match Some(peer) == self.me {
+            true => rank < SUBSTITUTES,
+            false => can_sign && rank < SUBSTITUTES || self.permit_key(peer).is_some(),
+        };
+        (0..).zip(candidates).filter(can_name).map(|it| it.1)
     }
 
     /// Where a host's fragment goes if its node can name no substitute.
@@ -114,11 +165,11 @@ impl Routes {
     }
 
     /// Where the leader's node sends a fragment: to its relay, or else to the first of its fittest
-    /// substitutes. Unless it `has_permit`, only the node itself can be one.
+    /// substitutes. Unless it `can_sign`, no peer of version 0.6.0 can be one.
     pub(super) fn fittest_hop(
         &self,
         id: FragmentId,
-        has_permit: bool,
+        can_sign: bool,
         fitness: &dyn Fn(PeerIndex) -> Fitness,
     ) -> Option<Hop> {
         let (list, me) = self.member()?;
@@ -133,8 +184,9 @@ impl Routes {
         let chosen = match fitness(relay) {
             Fitness::Good | Fitness::LeadsNext | Fitness::Overcommitted => relay,
             unfit => {
-                let possible = tree.substitutes(id).filter(|&peer| has_permit || peer == me);
-                let best = possible.map(|peer| (fitness(peer), peer)).min_by_key(|it| it.0);
+                let ranked = || self.nameable(id, can_sign).map(|peer| (fitness(peer), peer));
+                let best = ranked().find(|it| it.0 == Fitness::Good);
+                let best = best.or_else(|| ranked().min_by_key(|it| it.0));
                 // Where all uploads are slow, moving duty would only add copies.
                 let bar = if unfit == Fitness::Full { Fitness::Overcommitted } else { unfit };
                 best.filter(|it| it.0 < bar).map_or(relay, |it| it.1)
@@ -155,11 +207,11 @@ impl Routes {
         first: Hop,
         fitness: &dyn Fn(PeerIndex) -> Fitness,
     ) -> Vec<Hop> {
-        let Some((list, me)) = self.member().filter(|_| self.members(id.slot) > FEW_MEMBERS) else {
+        let Some(me) = self.me.filter(|_| self.members(id.slot) > FEW_MEMBERS) else {
             return Vec::new();
         };
         let is_new = |&peer: &_| peer != me && Some(peer) != first.peer();
-        let substitutes = list.tree(id.slot).substitutes(id).filter(is_new);
+        let substitutes = self.nameable(id, true).filter(is_new);
         let mut ranked = Vec::from_iter(substitutes.map(|peer| (fitness(peer), peer)));
         ranked.sort_by_key(|it| it.0);
         let alive = ranked.into_iter().filter(|it| it.0 != Fitness::Dead);
@@ -209,13 +261,16 @@ impl Routes {
     }
 
     /// In the order of sending, for which `random` is drawn anew for each round.
-    pub(super) fn addresses_of(&self, hop: Hop, slot: u64, random: u32) -> Vec<SocketAddr> {
+    pub fn addresses_of(&self, hop: Hop, slot: u64, random: u32) -> Vec<SocketAddr> {
         let Some(list) = &self.list else { return Vec::new() };
         let peers = match hop.peer() {
             Some(peer) => vec![peer],
             None => list.tree(slot).sending_order(random).collect(),
         };
-        let others = peers.iter().filter(|&&peer| Some(peer) != self.me);
+        let own_zone = self.me.and_then(|me| self.zones.of(me));
+        let is_served =
+            |peer| hop != Hop::Zone || own_zone.is_some() && self.zones.of(peer) == own_zone;
+        let others = peers.iter().filter(|&&peer| Some(peer) != self.me && is_served(peer));
         others.map(|&peer| list.peer(peer).address).filter(|&to| to != Peer::UNKNOWN).collect()
     }
 
@@ -223,11 +278,13 @@ impl Routes {
         self.member().is_some_and(|(list, me)| list.tree(id.slot).is_relay(me, id))
     }
 
-    /// About how many datagrams it takes to pass on another leader's fragment.
-    pub(super) fn copies(&self, fragment: &Relayed) -> usize {
-        let id = fragment_id(fragment.key, fragment.position);
-        let is_duty = fragment.permit.is_some() || self.relays(id);
-        self.forward_to.len() + if is_duty { self.members(id.slot) } else { 0 }
+    /// About how many members this duty has the node send a fragment of `slot` to.
+    pub(super) fn audience(&self, duty: Duty, slot: u64) -> usize {
+        match duty {
+            Duty::None => 0,
+            Duty::Lane => self.me.map_or(0, |me| self.zones.size_around(me)),
+            _ => self.members(slot),
+        }
     }
 
     pub(super) fn members(&self, slot: u64) -> usize {

@@ -104,6 +104,14 @@ impl Silence {
         set.positions[position] = Expected { from, due_ms: due_ms.try_into().unwrap_or(u16::MAX) };
     }
 
+    /// Notes that the member's upload has been given work that brings no echo.
+    pub fn add_backlog(&mut self, identity: &PublicKey, time: Duration, now: Duration) {
+        let number = self.number(identity);
+        if let Some(relay) = self.relays.get_mut(usize::from(number)) {
+            relay.busy_until = relay.busy_until.max(now) + time;
+        }
+    }
+
     fn number(&mut self, identity: &PublicKey) -> Number {
         if self.relays.len() == usize::from(NOBODY) {
             return self.numbers.get(identity).copied().unwrap_or(NOBODY);

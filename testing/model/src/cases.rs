@@ -1,12 +1,13 @@
 //! The cases, and what each reports. Spread is always the time above its floor.
 
 use clap::ValueEnum;
+use keelway_peers::Zone;
 use serde_json::{Value, json};
 
 use crate::network::{Network, Node, mix};
 use crate::places::{CONTINENTS, continent};
 use crate::repair::{self, Block};
-use crate::{Fault, NEVER, Options, Run, SET_BYTES, TURN_SLOTS, relays, turbine};
+use crate::{Fault, NEVER, Options, Run, SET_BYTES, TURN_SLOTS, relays, turbine, zones};
 
 /// The blocks of this long after a fault are reported apart.
 const FIRST_MS: f32 = 2000.0;
@@ -33,6 +34,10 @@ pub enum Case {
     ThirdWithholds,
     /// A random third withholds from all but the leader
     ThirdEchoes,
+    /// It also claims to be in the largest zone
+    ThirdLiesAtHub,
+    /// It claims the next four zones instead, where it outweighs the honest nodes
+    ThirdLiesAbroad,
     /// The place with the most stake fails, too late for any leader's probes
     SiteFails,
     /// The tree does not bring one set to one node
@@ -203,15 +208,30 @@ impl Case {
         let faulty = match self {
             Self::Calm | Self::LostSet | Self::Duty => vec![false; count],
             Self::LargestDies => (0..count).map(|node| node == 0).collect(),
-            Self::ThirdCrashes | Self::ThirdWithholds | Self::ThirdEchoes => {
-                network.random_holders(1.0 / 3.0)
-            }
+            Self::ThirdCrashes
+            | Self::ThirdWithholds
+            | Self::ThirdEchoes
+            | Self::ThirdLiesAtHub
+            | Self::ThirdLiesAbroad => network.random_holders(1.0 / 3.0),
             Self::FortyCrashes => network.random_holders(0.4),
             Self::HosterCrashes => network.largest_hoster(),
             Self::SiteFails => network.largest_site(),
             Self::SmallestWithhold => network.holders((0..count).rev(), 0.2),
         };
+        let mut zones =
+            if options.no_zones { vec![Zone::NONE; count] } else { zones::found(network) };
+        let largest = zones::by_stake(network, &zones);
+        for (number, liar) in (0..count).filter(|&node| faulty[node]).enumerate() {
+            match self {
+                Self::ThirdLiesAtHub => zones[liar] = largest[0].clone(),
+                Self::ThirdLiesAbroad => {
+                    zones[liar] = largest[(1 + number % 4) % largest.len()].clone()
+                }
+                _ => {}
+            }
+        }
         let run = Run {
+            zones,
             network,
             leaders: network.leaders(options.blocks.into(), &faulty),
             sets: options.block_bytes.0.div_ceil(SET_BYTES) as usize,
@@ -229,7 +249,9 @@ impl Case {
             Self::SmallestWithhold | Self::ThirdWithholds => {
                 with_fault(&run, Fault::Withhold, options)
             }
-            Self::ThirdEchoes => with_fault(&run, Fault::Echo, options),
+            Self::ThirdEchoes | Self::ThirdLiesAtHub | Self::ThirdLiesAbroad => {
+                with_fault(&run, Fault::Echo, options)
+            }
             Self::SiteFails => with_fault(&run, Fault::Surprise, options),
             _ => with_fault(&run, Fault::Crash, options),
         };

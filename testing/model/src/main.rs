@@ -9,6 +9,7 @@ mod relays;
 mod repair;
 mod tree;
 mod turbine;
+mod zones;
 
 use std::ops::Range;
 use std::path::PathBuf;
@@ -16,7 +17,7 @@ use std::time::Duration;
 
 use bytesize::ByteSize;
 use clap::{Parser, ValueEnum};
-use keelway_peers::Upload;
+use keelway_peers::{Upload, Zone};
 use keelway_signature::PublicKey;
 use rayon::prelude::*;
 
@@ -53,6 +54,9 @@ struct Options {
     /// Also run each fault's blocks without the fault, and the calm ones on a Turbine-shaped tree
     #[arg(long)]
     compare: bool,
+    /// Put no node in a zone, so that there are no lanes
+    #[arg(long)]
+    no_zones: bool,
     /// Print the case's cluster for `keelway-spread`, and run nothing
     #[arg(long)]
     layout: bool,
@@ -109,6 +113,8 @@ struct Run<'a> {
     sets: usize,
     slot_ms: f32,
     faulty: Vec<bool>,
+    /// What each node's record says.
+    zones: Vec<Zone>,
     fault: Fault,
     check_ms: f32,
     log_ms: f32,

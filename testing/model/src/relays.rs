@@ -3,15 +3,17 @@
 
 use std::cmp::Reverse;
 use std::collections::{BinaryHeap, HashMap, VecDeque};
+use std::sync::Arc;
 
 use keelway_fragment::SetKey;
 use keelway_peers::duty::WIRE_BYTES;
 use keelway_peers::{FragmentId, Upload};
 use keelway_relay::{
-    DIRECT_BACKLOG, Hop, LONGEST_ROUND, Leading, MAX_WAIT, Own, PROBE_AHEAD, PROBE_INTERVAL, Probe,
-    Routes, Turn, batching_wait,
+    DIRECT_BACKLOG, Duty, Hop, LONGEST_ROUND, Leading, MAX_WAIT, Own, PROBE_AHEAD, PROBE_INTERVAL,
+    PermitKeys, Probe, Quotas, Reassigned, Routes, Turn, Zones, batching_wait,
 };
 
+use keelway_signature::PublicKey;
 use keelway_types::SlotLength;
 
 use crate::network::{identity, mix};
@@ -53,11 +55,24 @@ enum Event {
     Submit {
         set: u32,
     },
-    Arrive(Fragment),
+    Arrive(Fragment, Duty),
     Recover(Fragment),
     /// The node's machine may start a round.
     Round,
     Echo(Fragment),
+}
+
+/// All nodes share secrets, so every permit is keyed.
+struct AllKeys;
+
+impl PermitKeys for AllKeys {
+    fn outgoing(&self, _: &PublicKey) -> Option<[u8; 16]> {
+        Some([0; 16])
+    }
+
+    fn incoming(&self, _: &PublicKey) -> Option<[u8; 16]> {
+        Some([0; 16])
+    }
 }
 
 struct Leader {
@@ -72,7 +87,7 @@ struct Leader {
 #[derive(Clone, Default)]
 struct Machine {
     /// Each with the time at which it came, and its relay. Those that arrived go before those recovered.
-    waiting: [VecDeque<(f32, usize, Fragment)>; 2],
+    waiting: [VecDeque<(f32, usize, Fragment, Duty)>; 2],
     free_at: f32,
 }
 
@@ -82,6 +97,7 @@ struct World<'a> {
     events: BinaryHeap<Reverse<(u32, u16, Event)>>,
     leaders: HashMap<usize, Leader>,
     machines: Vec<Machine>,
+    relays: Vec<(Routes, Quotas, Reassigned)>,
     /// By set and position, whether the tree's relay has taken the fragment.
     is_taken: Vec<bool>,
     packets: u64,
@@ -92,7 +108,17 @@ fn wire_ms(datagrams: usize, upload: Upload) -> f32 {
 }
 
 pub fn spread<'a>(run: &'a Run<'a>) -> Spread<'a> {
+    let zones = (0..).map(identity).zip(run.zones.iter().cloned()).collect();
+    let zones = Arc::new(Zones::new(&run.network.list, &zones));
+    let routes = |node| {
+        Routes::new(Some((run.network.list.clone(), identity(node))), Vec::new())
+            .with_timing(SlotLength::nearest(duration(run.slot_ms)).into())
+            .with_permit_keys(Arc::new(AllKeys))
+            .with_zones(zones.clone())
+    };
+    let relay = |node| (routes(node), Quotas::default(), Reassigned::default());
     let mut world = World {
+        relays: (0..run.network.nodes.len()).map(relay).collect(),
         run,
         spread: Spread::new(run),
         events: BinaryHeap::new(),
@@ -102,8 +128,7 @@ pub fn spread<'a>(run: &'a Run<'a>) -> Spread<'a> {
         packets: 0,
     };
     for &node in &run.leaders {
-        let routes = Routes::new(Some((run.network.list.clone(), identity(node))), Vec::new());
-        let routes = routes.with_timing(SlotLength::nearest(duration(run.slot_ms)).into());
+        let routes = routes(node);
         let leader =
             Leader { routes, leading: Leading::default(), answers: Vec::new(), free_at: 0.0 };
         if world.leaders.insert(node, leader).is_none() {
@@ -152,11 +177,11 @@ impl World<'_> {
                 }
                 self.leaders.insert(node, leader);
             }
-            Event::Arrive(fragment) => self.hold(node, fragment, false, now),
+            Event::Arrive(fragment, duty) => self.hold(node, fragment, duty, now),
             Event::Recover(fragment) => {
                 let set = self.set_of(fragment);
                 match self.spread.recovered_at(set, node) + run.check_ms {
-                    at if at <= now => self.hold(node, fragment, true, now),
+                    at if at <= now => self.hold(node, fragment, Duty::Tree, now),
                     _ if now > run.sent_at(set) + AFTERMATH_MS => {}
                     at => self.at(at.min(now + RECOVERY_POLL_MS), node, event),
                 }
@@ -216,6 +241,10 @@ impl World<'_> {
         let routed = Vec::from_iter(fragments.iter().filter_map(send));
         let direct =
             leader.leading.direct(&routed, &mut turn, duration(now)).filter(|_| has_upload);
+        let datagrams = routed.len() + direct.as_ref().map_or(0, |it| it.1.len());
+        let behind =
+            (leader.free_at - now).max(0.0) + wire_ms(datagrams, run.network.nodes[node].upload);
+        let lanes = leader.leading.lanes(&routed, &mut turn, duration(behind), duration(now));
         for (hop, &fragment) in routed {
             let is_coming = self.send(node, leader, hop, fragment, now);
             // A relay that does not get its fragment sends it once it has recovered the set.
@@ -232,6 +261,9 @@ impl World<'_> {
                 let at = self.send_one(node, leader, next.into(), now);
                 self.spread.add_direct(set, fragment.position.into(), next.into(), at);
             }
+        }
+        for (hop, &fragment) in lanes {
+            self.send(node, leader, hop, fragment, now);
         }
         if let Some(&next) = run.leaders.get((set + 1) / run.sets) {
             self.at(
@@ -253,16 +285,21 @@ impl World<'_> {
             Some(to) => (to, self.send_one(node, leader, to, now) + self.run.check_ms),
             None => (node, now),
         };
-        self.at(at, to, Event::Arrive(it));
+        let duty = match hop {
+            Hop::Lane(_) => Duty::Lane,
+            Hop::Substitute(_) if self.relay_of(it) != Some(to) => Duty::Substitute,
+            _ => Duty::Named,
+        };
+        self.at(at, to, Event::Arrive(it, duty));
         at < NEVER
     }
 
     /// A relay takes its position once, and a substitute takes none of a set that it has recovered.
-    fn hold(&mut self, node: usize, fragment: Fragment, is_recovered: bool, now: f32) {
+    fn hold(&mut self, node: usize, fragment: Fragment, duty: Duty, now: f32) {
         let (run, set) = (self.run, self.set_of(fragment));
         let leader = run.leaders[usize::from(fragment.slot)];
         if run.is_silent(node, now) {
-            if run.fault == Fault::Echo {
+            if run.fault == Fault::Echo && duty != Duty::Lane {
                 let at = self.carry(node, leader, now);
                 self.at(at, leader, Event::Echo(fragment));
             }
@@ -275,9 +312,11 @@ impl World<'_> {
             ),
             false => node == leader || self.spread.recovered_at(set, node) > now,
         };
-        if is_new {
+        let ((routes, quotas, reassigned), slot) = (&mut self.relays[node], fragment.slot.into());
+        if is_new && quotas.spend(routes, slot, duty) {
+            let waiting = (now, node, fragment, reassigned.judge(routes, slot, duty));
             let machine = &mut self.machines[run.network.nodes[node].machine];
-            machine.waiting[usize::from(is_recovered)].push_back((now, node, fragment));
+            machine.waiting[usize::from(duty == Duty::Tree)].push_back(waiting);
             if machine.waiting.iter().map(VecDeque::len).sum::<usize>() == 1 {
                 self.plan_round(node);
             }
@@ -287,7 +326,7 @@ impl World<'_> {
     fn plan_round(&mut self, node: usize) {
         let nodes = &self.run.network.nodes;
         let machine = &self.machines[nodes[node].machine];
-        if let Some(&(held_at, relay, _)) = machine.waiting.iter().flatten().next() {
+        if let Some(&(held_at, relay, ..)) = machine.waiting.iter().flatten().next() {
             let due_at = machine.free_at.max(held_at + millis(batching_wait(nodes.len())));
             self.at(due_at, relay, Event::Round);
         }
@@ -297,34 +336,44 @@ impl World<'_> {
     fn send_round(&mut self, relay: usize, now: f32) {
         let (run, nodes) = (self.run, &self.run.network.nodes);
         let machine = &mut self.machines[nodes[relay].machine];
-        let copy_ms = wire_ms(nodes.len() - 1, nodes[relay].upload);
-        let most = ((millis(LONGEST_ROUND) / copy_ms) as usize).max(1);
-        let mut round = Vec::new();
+        let copy_ms = |duty| {
+            let members =
+                if duty == Duty::Lane { self.spread.zone_size(relay) } else { nodes.len() };
+            wire_ms(members - 1, nodes[relay].upload)
+        };
+        // To all members, and to the zone.
+        let (mut parts, mut round_ms) = ([(0.0, Vec::new()), (0.0, Vec::new())], 0.0);
         for waiting in &mut machine.waiting {
-            while round.len() < most
-                && let Some(it) = waiting.pop_front_if(|it| it.1 == relay)
-            {
-                round.extend((now <= it.0 + millis(MAX_WAIT)).then_some(it));
+            while let Some((held_at, _, fragment, duty)) = waiting.pop_front_if(|it| {
+                it.1 == relay
+                    && (round_ms == 0.0 || round_ms + copy_ms(it.3) <= millis(LONGEST_ROUND))
+            }) {
+                if now <= held_at + millis(MAX_WAIT) && duration(round_ms) <= duty.patience() {
+                    let part = &mut parts[usize::from(duty == Duty::Lane)];
+                    (part.0, round_ms) = (part.0 + copy_ms(duty), round_ms + copy_ms(duty));
+                    part.1.push((held_at, fragment));
+                }
             }
         }
-        let round_ms = round.len() as f32 * copy_ms;
         machine.free_at = now + round_ms;
-        self.packets += 1;
-        let (order, per_member) =
-            (mix(self.packets, 3) as usize % ORDERS, round_ms / nodes.len() as f32);
-        for (held_at, _, fragment) in round {
-            let it = Broadcast {
-                relay: relay as u16,
-                order: order as u16,
-                held_at,
-                starts_at: now,
-                per_member,
-            };
-            let (set, leader) = (self.set_of(fragment), run.leaders[usize::from(fragment.slot)]);
-            let back_at = self.spread.add(set, fragment.position.into(), it, leader);
-            if relay != leader {
-                self.at(back_at, leader, Event::Echo(fragment));
+        let mut starts_at = now;
+        for (is_lane, (part_ms, fragments)) in [false, true].into_iter().zip(parts) {
+            self.packets += 1;
+            let (order, per_member) =
+                ((mix(self.packets, 3) as usize % ORDERS) as u16, part_ms / nodes.len() as f32);
+            for (held_at, fragment) in fragments {
+                let it = Broadcast { relay: relay as u16, order, held_at, starts_at, per_member };
+                let (set, leader) =
+                    (self.set_of(fragment), run.leaders[usize::from(fragment.slot)]);
+                if is_lane {
+                    self.spread.add_lane(set, fragment.position, it);
+                } else if let back_at = self.spread.add(set, fragment.position.into(), it, leader)
+                    && relay != leader
+                {
+                    self.at(back_at, leader, Event::Echo(fragment));
+                }
             }
+            starts_at += part_ms;
         }
         self.plan_round(relay);
     }

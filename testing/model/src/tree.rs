@@ -1,5 +1,7 @@
 //! When each fragment reaches each node, once [`crate::relays`] has taken the blocks down the tree.
 
+use std::collections::BTreeMap;
+
 use keelway_fragment::Positions;
 
 use crate::network::{REORDER_MS, mix};
@@ -34,6 +36,10 @@ pub struct Spread<'a> {
     repeats: Vec<Vec<(u8, Broadcast)>>,
     /// By set.
     direct: Vec<Option<Box<Direct>>>,
+    /// By set and zone, those of lanes.
+    lanes: Vec<BTreeMap<u16, Vec<(u8, Broadcast)>>>,
+    /// By node, a number for its zone, and how many nodes that has.
+    zones: Vec<(u16, usize)>,
     /// By node and order, how many members a round serves before that node.
     turns: Vec<[u16; ORDERS]>,
 }
@@ -63,7 +69,23 @@ impl<'a> Spread<'a> {
             }
         }
         let (repeats, direct) = (vec![Vec::new(); sets], vec![None; sets]);
-        Self { run, broadcasts: vec![NONE; sets * POSITIONS], repeats, direct, turns }
+        let mut named = BTreeMap::new();
+        (0..)
+            .zip(&run.zones)
+            .for_each(|(node, zone)| named.entry(zone).or_insert((node, 0)).1 += 1);
+        let (lanes, zones) =
+            (vec![BTreeMap::new(); sets], run.zones.iter().map(|it| named[it]).collect());
+        Self { run, broadcasts: vec![NONE; sets * POSITIONS], repeats, direct, lanes, zones, turns }
+    }
+
+    pub fn zone_size(&self, node: usize) -> usize {
+        self.zones[node].1
+    }
+
+    /// It reaches only its relay's zone.
+    pub fn add_lane(&mut self, set: usize, position: u8, it: Broadcast) {
+        let zone = self.zones[usize::from(it.relay)].0;
+        self.lanes[set].entry(zone).or_default().push((position, it));
     }
 
     /// Returns when it reaches `node`.
@@ -84,11 +106,14 @@ impl<'a> Spread<'a> {
             at;
     }
 
-    /// The bytes that relays send a node for each byte of a block, not counting headers.
+    /// The bytes that relays send the mean node for each byte of a block, not counting headers.
     pub fn copies(&self) -> f64 {
         let first = self.broadcasts.iter().filter(|it| it.starts_at < NEVER).count();
         let all = first + self.repeats.iter().map(Vec::len).sum::<usize>();
-        all as f64 / (self.repeats.len() * K) as f64
+        let lanes =
+            self.lanes.iter().flatten().map(|(&zone, it)| self.zone_size(zone.into()) * it.len());
+        (all as f64 + lanes.sum::<usize>() as f64 / self.zones.len() as f64)
+            / (self.repeats.len() * K) as f64
     }
 
     #[inline(always)]
@@ -106,7 +131,8 @@ impl<'a> Spread<'a> {
             let packet = set * POSITIONS + position;
             self.arrival(packet, self.broadcasts[packet], node)
         });
-        for (number, &(position, it)) in self.repeats[set].iter().enumerate() {
+        let lane = (1 << 12..).zip(self.lanes[set].get(&self.zones[node].0).into_iter().flatten());
+        for (number, &(position, it)) in self.repeats[set].iter().enumerate().chain(lane) {
             let time = &mut times[usize::from(position)];
             *time = time.min(self.arrival(repeat_number(set, number), it, node));
         }

@@ -185,7 +185,8 @@ impl Relay {
             let passage = Passage { since, own_wait, left_at: None };
             self.honest.insert((fragment.key, fragment.position), passage);
         }
-        self.queue.push(fragments, &self.routes, |_| false, now);
+        let duties = fragments.drain(..).map(|it| (self.routes.duty(&it, |_| None), it)).collect();
+        self.queue.push(duties, &self.routes, |_| false, now);
     }
 
     /// Sends a round, if one is due and the last has been handed to the kernel.
@@ -196,7 +197,7 @@ impl Relay {
         let ((round, _), upload) = (self.queue.take(&self.routes, tip, now), self.routes.upload());
         self.uplink.reserve(round.len() as u64 * self.copies, upload, now);
         self.free_at = now + self.uplink.reserve(0, upload, now);
-        for fragment in round {
+        for (_, fragment) in round {
             if let Some(passage) = self.honest.get_mut(&(fragment.key, fragment.position)) {
                 passage.left_at = Some(self.uplink.free_at());
             }

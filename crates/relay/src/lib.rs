@@ -49,7 +49,6 @@ pub use self::queue::{LONGEST_ROUND, MAX_WAIT, RelayQueue, Uplink, batching_wait
 use self::round::Round;
 pub use self::route::{Hop, Routes};
 pub use self::tap::Tap;
-pub use self::zones::Zones;
 use keelway_peers::{Counter, Counters};
 
 /// How many of the host's own slots are remembered: 12.8 s of the shortest.

@@ -56,6 +56,15 @@ impl Probe {
         borsh::from_slice(bytes).ok().filter(|it: &Self| [QUESTION, ANSWER].contains(&&it.kind))
     }
 
+    /// A question whose answer shows `tag`, which should be random.
+    pub(crate) fn question(me: &PublicKey, peer: &PublicKey, tag: u64) -> Self {
+        Self { kind: *QUESTION, from: me.0, to: short(peer), asked_at_ms: 0, tag }
+    }
+
+    pub(crate) fn answers(&self, tag: u64) -> bool {
+        self.kind == *ANSWER && self.tag == tag
+    }
+
     /// The datagram.
     pub fn to_bytes(self) -> Vec<u8> {
         borsh::to_vec(&self).expect("a vector takes any write")

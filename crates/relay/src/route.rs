@@ -1,5 +1,6 @@
 //! Where one node sends each fragment, without I/O.
 
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
@@ -99,9 +100,15 @@ impl Routes {
         Self { permit_keys: Some(keys), ..self }
     }
 
-    /// `zones` must be made for the same list.
-    pub fn with_zones(self, zones: Arc<Zones>) -> Self {
-        Self { zones, ..self }
+    /// With the members' zones, the node opens lanes in its own slots, and serves its own zone's.
+    pub fn with_zones(self, zones: &BTreeMap<PublicKey, Zone>) -> Self {
+        let zones = self.list.as_ref().map(|list| Zones::new(list, zones));
+        Self { zones: Arc::new(zones.unwrap_or_default()), ..self }
+    }
+
+    /// The routes of another member that knows the same of the cluster.
+    pub fn of_member(&self, me: PeerIndex) -> Self {
+        Self { me: Some(me), ..self.clone() }
     }
 
     /// Has the node look for its zone, and call `on_zone` with each new one.

@@ -13,7 +13,7 @@ pub(crate) type ZoneIndex = u16;
 
 /// The zones of one list's peers.
 #[derive(Default)]
-pub struct Zones {
+pub(crate) struct Zones {
     names: Vec<Zone>,
     sizes: Vec<usize>,
     /// By peer.
@@ -33,25 +33,25 @@ impl Zones {
         Self { names: names.into_iter().cloned().collect(), sizes, numbers }
     }
 
-    pub(crate) fn count(&self) -> usize {
+    pub fn count(&self) -> usize {
         self.names.len()
     }
 
-    pub(crate) fn of(&self, peer: PeerIndex) -> Option<ZoneIndex> {
+    pub fn of(&self, peer: PeerIndex) -> Option<ZoneIndex> {
         *self.numbers.get(usize::from(peer))?
     }
 
-    pub(crate) fn name_of(&self, peer: PeerIndex) -> Option<&Zone> {
+    pub fn name_of(&self, peer: PeerIndex) -> Option<&Zone> {
         Some(&self.names[usize::from(self.of(peer)?)])
     }
 
     /// How many peers the zone of `peer` has.
-    pub(crate) fn size_around(&self, peer: PeerIndex) -> usize {
+    pub fn size_around(&self, peer: PeerIndex) -> usize {
         self.of(peer).map_or(0, |zone| self.sizes[usize::from(zone)])
     }
 
     /// Each zone's members, in rising order of stake.
-    pub(crate) fn members(&self, tree: &Tree) -> Vec<Vec<PeerIndex>> {
+    pub fn members(&self, tree: &Tree) -> Vec<Vec<PeerIndex>> {
         let mut members = vec![Vec::new(); self.count()];
         for &member in tree.members() {
             self.of(member).inspect(|&zone| members[usize::from(zone)].push(member));
@@ -59,7 +59,7 @@ impl Zones {
         members
     }
 
-    pub(crate) fn share_of_lane(&self, peer: PeerIndex, tree: &Tree) -> f64 {
+    pub fn share_of_lane(&self, peer: PeerIndex, tree: &Tree) -> f64 {
         let Some(zone) = self.of(peer) else { return 0.0 };
         let shares = lane_shares(&self.members(tree)[usize::from(zone)], tree);
         shares.into_iter().find(|it| it.0 == peer).map_or(0.0, |it| it.1)

@@ -10,7 +10,7 @@ use keelway_peers::duty::WIRE_BYTES;
 use keelway_peers::{FragmentId, Upload};
 use keelway_relay::{
     DIRECT_BACKLOG, Duty, Hop, LONGEST_ROUND, Leading, MAX_WAIT, Own, PROBE_AHEAD, PROBE_INTERVAL,
-    PermitKeys, Probe, Quotas, Reassigned, Routes, Turn, Zones, batching_wait,
+    PermitKeys, Probe, Quotas, Reassigned, Routes, Turn, batching_wait,
 };
 
 use keelway_signature::PublicKey;
@@ -109,13 +109,11 @@ fn wire_ms(datagrams: usize, upload: Upload) -> f32 {
 
 pub fn spread<'a>(run: &'a Run<'a>) -> Spread<'a> {
     let zones = (0..).map(identity).zip(run.zones.iter().cloned()).collect();
-    let zones = Arc::new(Zones::new(&run.network.list, &zones));
-    let routes = |node| {
-        Routes::new(Some((run.network.list.clone(), identity(node))), Vec::new())
-            .with_timing(SlotLength::nearest(duration(run.slot_ms)).into())
-            .with_permit_keys(Arc::new(AllKeys))
-            .with_zones(zones.clone())
-    };
+    let routes = Routes::new(Some((run.network.list.clone(), identity(0))), Vec::new())
+        .with_timing(SlotLength::nearest(duration(run.slot_ms)).into())
+        .with_permit_keys(Arc::new(AllKeys))
+        .with_zones(&zones);
+    let routes = |node: usize| routes.of_member(node as u16);
     let relay = |node| (routes(node), Quotas::default(), Reassigned::default());
     let mut world = World {
         relays: (0..run.network.nodes.len()).map(relay).collect(),

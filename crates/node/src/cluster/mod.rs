@@ -291,7 +291,8 @@ impl Cluster {
             Some(placement) => routes.with_signer(placement.signer),
             None => routes.without_duty(),
         };
-        self.relay.set_routes(routes);
+        let directory = self.member.as_ref().map(|it| &it.directory);
+        self.relay.set_routes(relay::with_records(routes, &self.core, directory));
         self.member.iter().for_each(|it| tickets::follow(&self.core, &it.directory));
     }
 }

@@ -5,7 +5,8 @@ use std::sync::{Arc, Weak};
 
 use keelway_api::proto::RelayStatus;
 use keelway_fragment::PublicKey;
-use keelway_peers::{Counter, Counters};
+use keelway_peers::net::Directory;
+use keelway_peers::{Counter, Counters, Zone};
 use keelway_relay::{Relay, Routes, Slots};
 
 use crate::core::Core;
@@ -41,6 +42,17 @@ pub fn start(core: &Arc<Core>, counters: Arc<Counters>) -> io::Result<Relay> {
     let threads = footprint::relay_threads(&core.settings);
     let (listen, chain) = (core.port.address.ip(), Chain(Arc::downgrade(core)));
     Relay::start(Routes::default(), threads, listen, chain, counters)
+}
+
+/// Adds what comes from members' records: their zones, and the keys of permits.
+pub fn with_records(routes: Routes, core: &Core, directory: Option<&Arc<Directory>>) -> Routes {
+    let Some(directory) = directory else { return routes };
+    let routes = routes.with_permit_keys(core.port.keyring.clone()).with_zones(&directory.zones());
+    if core.settings.zone.as_ref().is_some_and(|it| *it != Zone::NONE) {
+        return routes;
+    }
+    let directory = Arc::downgrade(directory);
+    routes.finding_zone(move |zone| _ = directory.upgrade().map(|it| it.set_zone(zone)))
 }
 
 /// `None` if the node has nobody to pass fragments to.

@@ -15,6 +15,7 @@ use tokio::time::Instant;
 use super::directory::{Membership, Role};
 use super::record::{Contact, Record, RecordError, UncheckedRecord};
 use super::state::{Location, State};
+use crate::Zone;
 use crate::list::{Peer, PeerList};
 
 /// The wait before an address that has not proved its key is asked again. It doubles each time.
@@ -40,7 +41,7 @@ pub(super) struct Book {
     pub spares_ticket_keys: BTreeMap<PublicKey, keelway_tickets::TicketKey>,
     /// What this node last signed. It is in `records` only while the node is the member.
     own: Option<Record>,
-    /// That of the last record of this node's key that another run had signed.
+    /// That of the last record of this node's key that another run had signed, or that had another zone.
     replaced_contact: Option<Contact>,
     /// The IP address of a node that listens on every interface, once it has learnt that.
     pub own_ip: Option<IpAddr>,
@@ -197,10 +198,9 @@ impl State {
         self.check_is_wanted(&record)?;
         let (member, upload) = (record.identity, record.contact.upload);
         let was_reached_at = self.reach(&member);
-        let ticket_key = record.contact.ticket_key;
+        let contact = record.contact.clone();
         let before = self.book.records.insert(member, record);
-        self.book.has_unpublished |=
-            before.as_ref().is_none_or(|it| it.contact.ticket_key != ticket_key);
+        self.book.has_unpublished |= before.as_ref().is_none_or(|it| it.contact != contact);
         self.book.is_list_stale |=
             self.membership.is_open() && before.is_none_or(|it| it.contact.upload != upload);
         self.book.has_unpublished |=
@@ -245,15 +245,19 @@ impl State {
         let own = self.book.own.clone().filter(|own| own.identity == me);
         let filed = self.book.records.get(&me).cloned();
         let is_member = self.shown_role() != Role::Joining;
+        // Until it has found its zone, a node that restarts keeps the one that it found last.
+        let found = filed.iter().map(|it| &it.contact.zone).find(|it| it.is_found());
+        let zone = found.filter(|_| self.membership.zone == Zone::NONE);
+        let zone = zone.unwrap_or(&self.membership.zone).clone();
         // The record of a node that has since given way must not stay the newest.
         let is_current = |own: &Record| {
-            (own.rank, own.contact.address) == (rank, address)
+            (own.rank, own.contact.address, &own.contact.zone) == (rank, address, &zone)
                 && !(is_member && filed.as_ref().is_some_and(|it| it.is_newer_than(own)))
         };
         let record = match own.clone().filter(is_current) {
             Some(own) => own,
             None => {
-                let Membership { endpoint, upload, zone, .. } = &self.membership;
+                let Membership { endpoint, upload, .. } = &self.membership;
                 let contact = Contact::new(address, *upload, zone.clone(), &*endpoint.signer);
                 let known = own.iter().chain(&filed).map(|it| it.issued.saturating_add(1));
                 let issue = (known.fold(now, u64::max), rank);
@@ -262,7 +266,8 @@ impl State {
         };
         self.book.own = Some(record.clone());
         if is_member {
-            let replaced = filed.filter(|it| it.rank.instance != rank.instance);
+            let replaced =
+                filed.filter(|it| it.rank.instance != rank.instance || it.contact.zone != zone);
             replaced.inspect(|it| self.book.replaced_contact = Some(it.contact.clone()));
             _ = self.file(record.clone());
         }

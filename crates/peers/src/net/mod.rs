@@ -26,6 +26,7 @@ mod takeover;
 mod tls;
 mod visits;
 mod wire;
+mod zones;
 
 pub use self::admission::Admission;
 pub use self::book::StoredRecord;

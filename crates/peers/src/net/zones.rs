@@ -1,0 +1,22 @@
+//! The zones that members' records name.
+
+use std::collections::BTreeMap;
+
+use keelway_signature::PublicKey;
+
+use super::Directory;
+use crate::Zone;
+
+impl Directory {
+    /// The zone of each member that has a record.
+    pub fn zones(&self) -> BTreeMap<PublicKey, Zone> {
+        let records = &self.state().book.records;
+        records.iter().map(|(&member, record)| (member, record.contact.zone.clone())).collect()
+    }
+
+    /// Puts the zone that this node has found into its record. If that is news, all members are told.
+    pub fn set_zone(&self, zone: Zone) {
+        self.state().membership.zone = zone;
+        self.book_changed.notify_one();
+    }
+}

@@ -4,6 +4,7 @@ mod cuttable;
 mod fetch;
 mod hostile;
 mod joining;
+mod lanes;
 mod links;
 mod moves;
 mod outages;

@@ -1,6 +1,6 @@
 # 740: nodes pick different relays while only some have a new member's record
 
-Status: open
+Status: fixed
 
 Found by a model reading its own change to [records](../records.md).
 
@@ -10,6 +10,8 @@ by estimate in about 20 s among 2,500. Each key can do that once while it has st
 **How it shows.** The member's stretch shifts all others on the ring. A key with 0.01% of the stake changed the relays of 813 of 6,400 fragments among 2,500 members, and one of average stake would change about half.
 A node passes on only what it takes for its own duty, so those blocks can need repair. No block is lost or wrong.
 
-**Test.** `a_record_that_only_some_nodes_have_changes_few_relays` is expected to fail.
+**Fix.** The leader's node names every relay with a [keyed permit](../lanes.md#permits), and a relay does what it is named for, whatever its own tree says. The trees still differ, but that costs no fragment its relay.
+It covers lists that differ in a stake or an upload too.
 
-**What would fix it.** Permits that cost no signature, by which the leader's node names every relay. Nodes would then need no common tree.
+**Tests.** `a_record_that_only_some_nodes_have_costs_no_fragment_its_relay`, and on running nodes `relays_whose_lists_differ_from_the_leaders_pass_on_what_it_names`.
+They replace a test that compared the two trees, and was expected to fail.

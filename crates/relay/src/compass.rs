@@ -10,8 +10,9 @@ use keelway_peers::{PeerIndex, PeerList, Zone};
 use keelway_signature::PublicKey;
 
 use crate::liveness::Probe;
-use crate::trial;
 
+/// The longest round trip to a landmark. It makes one zone of Europe, and two of the United States.
+const NEAR: Duration = Duration::from_millis(40);
 /// In a smaller cluster, zones would have too few members for a lane.
 const LEAST_MEMBERS: usize = 32;
 const STEP: Duration = Duration::from_millis(100);
@@ -77,8 +78,7 @@ impl Compass {
 
     /// A new zone costs a note to every member, so the present landmark may be a quarter further away.
     fn nearby(&self) -> Option<PublicKey> {
-        let near = Duration::from_millis(trial("NEAR", 40) as u64);
-        let limit = |key| if self.landmark == Some(key) { near * 5 / 4 } else { near };
+        let limit = |key| if self.landmark == Some(key) { NEAR * 5 / 4 } else { NEAR };
         self.asked.iter().find(|it| it.1 <= limit(it.0)).map(|it| it.0)
     }
 

@@ -88,9 +88,14 @@ impl Routes {
         let to_all = BLOCKS_BY_DUTY * tree.duty(me)
             + BLOCKS_AS_SUBSTITUTE * tree.share_as_substitute(me)
             + BLOCKS_EQUALLY / list.peers().len() as f64;
-        let to_zone = BLOCKS_IN_LANE * self.zones.share_of_lane(me, tree);
-        [to_all, to_zone].map(|blocks| (blocks * f64::from(FULL_BLOCK_FRAGMENTS)) as u32)
+        let to_all = (to_all * f64::from(FULL_BLOCK_FRAGMENTS)) as u32;
+        [to_all, lane_quota(self.zones.share_of_lane(me, tree))]
     }
+}
+
+/// How many fragments of a slot a relay with this share of its zone's lane sends there.
+pub(crate) fn lane_quota(share: f64) -> u32 {
+    (BLOCKS_IN_LANE * share * f64::from(FULL_BLOCK_FRAGMENTS)) as u32
 }
 
 /// The recent slots whose leader gives this node other duty than its own tree does, as when their

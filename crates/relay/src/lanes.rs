@@ -3,6 +3,7 @@
 //! The tree takes a block to where most relays are and back, even for the leader's neighbours. A
 //! **lane** is a second copy of a set, from the leader to relays that serve only their own zone.
 //! Only the end of a block needs one: the tree has brought the rest by the time the lane brings that.
+//! journal/lanes.md has the trials behind these numbers.
 
 use std::cmp::Reverse;
 use std::sync::Arc;
@@ -10,30 +11,64 @@ use std::time::Duration;
 
 use keelway_peers::{FragmentId, PeerIndex, PeerList};
 
+use crate::duty::lane_quota;
+use crate::echoes::ECHO_WAIT;
 use crate::liveness::Liveness;
-use crate::trial;
 use crate::zones::{Zones, lane_shares};
 
-/// One zone's relays.
+const MOST_LANES: usize = 10;
+/// Lanes open this much earlier than the tree's detour asks for, since relays queue.
+const MARGIN: Duration = Duration::from_millis(25);
+/// A fragment goes to the nearest of so many relays.
+const NEAREST_OF: usize = 3;
+/// A zone with so many relays gives none of them more than its part of a set.
+const LEAST_RELAYS_OF_A_SET: usize = 3;
+
+struct LaneRelay {
+    peer: PeerIndex,
+    /// Where its stretch of the lane's ring ends.
+    end: f64,
+    round_trip: Duration,
+    /// How many more fragments of the slot it takes.
+    quota: u32,
+    /// The last set of which it got any, and how many.
+    given: (u32, usize),
+}
+
+/// One zone's live relays. It has at least one.
 pub(crate) struct Lane {
-    /// Each with where its stretch of a ring from 0 to 1 ends.
-    relays: Vec<(PeerIndex, f64)>,
+    relays: Vec<LaneRelay>,
+    stake: u128,
     pub is_largest: bool,
 }
 
 impl Lane {
-    /// Members that could take the fragment, in order of preference.
-    pub fn candidates(&self, id: FragmentId) -> impl Iterator<Item = PeerIndex> {
-        let last = self.relays.len() - 1;
-        id.places_in_lane().map(move |place| {
-            let place = place as f64 / u64::MAX as f64 * self.relays[last].1;
-            self.relays[self.relays[..last].partition_point(|it| it.1 <= place)].0
-        })
+    /// The relay for one of a set's so many `positions`, among those that `suits`.
+    pub fn choose(
+        &mut self,
+        id: FragmentId,
+        positions: usize,
+        suits: impl Fn(PeerIndex) -> bool,
+    ) -> Option<PeerIndex> {
+        let (relays, last) = (&self.relays, self.relays.len() - 1);
+        let most = positions.div_ceil(relays.len().min(LEAST_RELAYS_OF_A_SET));
+        let given = |it: &LaneRelay| if it.given.0 == id.set_index { it.given.1 } else { 0 };
+        let drawn = id.places_in_lane().map(|place| {
+            let place = place as f64 / u64::MAX as f64 * relays[last].end;
+            relays[..last].partition_point(|it| it.end <= place)
+        });
+        let has_room = |it: &LaneRelay| it.quota > 0 && given(it) < most && suits(it.peer);
+        let fit = drawn.filter(|&at| has_room(&relays[at])).take(NEAREST_OF);
+        let nearest = fit.min_by_key(|&at| relays[at].round_trip)?;
+        let relay = &mut self.relays[nearest];
+        (relay.quota, relay.given) = (relay.quota - 1, (id.set_index, given(relay) + 1));
+        Some(relay.peer)
     }
 
-    /// How many of a set's `positions` one relay may get, so that the lane outlasts a few losses of each.
-    pub fn most_for_one(&self, positions: usize) -> usize {
-        positions.div_ceil(self.relays.len().min(3))
+    /// A lane gains the more, the nearer its zone is. Stake counts, since cheap keys could make many zones.
+    fn worth(&self) -> u128 {
+        let mut round_trips = Vec::from_iter(self.relays.iter().map(|it| it.round_trip));
+        self.stake / (round_trips.select_nth_unstable(self.relays.len() / 2).1.as_millis() + 5)
     }
 }
 
@@ -44,10 +79,10 @@ pub(crate) struct Lanes {
     pub zones: Arc<Zones>,
     /// When the host submitted the slot's first set.
     pub began_at: Duration,
-    /// The round trip within which two thirds of the duty are. No way through the tree is longer
+    /// The round trip within which two thirds of the duty are. No way through those relays is longer
     /// than the direct one by more than that.
-    pub detour: Duration,
-    /// The most useful first.
+    detour: Duration,
+    /// In the order in which they get the leader's upload.
     pub lanes: Vec<Lane>,
 }
 
@@ -58,48 +93,41 @@ impl Lanes {
         liveness: &Liveness,
         (slot, began_at): (u64, Duration),
     ) -> Self {
-        let tree = list.tree(slot);
-        let stake = |members: &Vec<PeerIndex>| -> u128 {
-            members.iter().filter_map(|&it| list.peer(it).stake_at(slot)).map(u128::from).sum()
+        let (tree, round_trip) =
+            (list.tree(slot), |peer| liveness.round_trip(&list.peer(peer).identity));
+        let lane = |members: Vec<PeerIndex>| {
+            let (mut relays, mut end, mut stake) = (Vec::new(), 0.0, 0);
+            for (peer, share) in lane_shares(&members, tree) {
+                if peer != me && !liveness.is_dead(&list.peer(peer).identity, began_at) {
+                    end += share;
+                    stake += u128::from(list.peer(peer).stake_at(slot).unwrap_or(0));
+                    let (round_trip, quota) =
+                        (round_trip(peer).unwrap_or(ECHO_WAIT), lane_quota(share));
+                    relays.push(LaneRelay { peer, end, round_trip, quota, given: (0, 0) });
+                }
+            }
+            (!relays.is_empty()).then_some(Lane { relays, stake, is_largest: false })
         };
-        let mut members = zones.members(tree);
-        for members in &mut members {
-            members.retain(|&it| it != me && !liveness.is_dead(&list.peer(it).identity, began_at));
-        }
-        // By stake, since zones of cheap keys must not crowd out the others.
-        members.sort_by_cached_key(|members| Reverse(stake(members)));
-        if trial("BY_NEARNESS", 0) > 0 && !members.is_empty() {
-            let round_trip = |members: &Vec<PeerIndex>| {
-                let mut all = Vec::from_iter(
-                    members.iter().filter_map(|&it| liveness.round_trip(&list.peer(it).identity)),
-                );
-                all.sort();
-                all.get(all.len() / 2).map_or(300, Duration::as_millis)
-            };
-            members[1..].sort_by_cached_key(|it| {
-                Reverse(stake(it) / (round_trip(it) + trial("BY_NEARNESS", 0) as u128))
-            });
-        }
-        members.truncate(trial("MOST_LANES", 8));
-        let lane = |(number, members): (usize, &Vec<_>)| {
-            let (mut relays, mut end) = (lane_shares(members, tree), 0.0);
-            relays.iter_mut().for_each(|it| (end, it.1) = (end + it.1, end + it.1));
-            (!relays.is_empty()).then_some(Lane { relays, is_largest: number == 0 })
-        };
-        let mut lanes = Vec::from_iter(members.iter().enumerate().filter_map(lane));
-        // The tree serves the largest zone nearly as well.
-        if !lanes.is_empty() {
-            lanes.rotate_left(trial("HUB_LAST", 1));
-        }
-        lanes.retain(|it| !it.is_largest || trial("HUB_LANE", 1) == 1);
+        let mut lanes = Vec::from_iter(zones.members(tree).into_iter().filter_map(lane));
+        lanes.sort_by_key(|it| it.stake);
+        // The tree serves the largest zone nearly as well, so its lane comes last.
+        let largest = lanes.pop().map(|lane| Lane { is_largest: true, ..lane });
+        lanes.sort_by_cached_key(|it| Reverse(it.worth()));
+        lanes.truncate(MOST_LANES - 1);
+        lanes.extend(largest);
 
-        let round_trip =
-            |(peer, duty)| Some((liveness.round_trip(&list.peer(peer).identity)?, duty));
-        let mut round_trips = Vec::from_iter(tree.duties().filter_map(round_trip));
-        round_trips.sort_by_key(|it| it.0);
-        let mut left = round_trips.iter().map(|it| it.1).sum::<f64>() * 2.0 / 3.0;
-        let detour = round_trips.iter().find(|it| (left -= it.1, left <= 0.0).1);
+        let timed = tree.duties().filter_map(|(peer, duty)| Some((round_trip(peer)?, duty)));
+        let mut timed = Vec::from_iter(timed);
+        timed.sort_by_key(|it| it.0);
+        let mut left = timed.iter().map(|it| it.1).sum::<f64>() * 2.0 / 3.0;
+        let detour = timed.iter().find(|it| (left -= it.1, left <= 0.0).1);
         let detour = detour.map_or(Duration::ZERO, |it| it.0);
         Self { slot, zones: zones.clone(), began_at, detour, lanes }
+    }
+
+    /// Whether the slot's last set is so near that the tree could bring a set after that one's lane.
+    /// The latest set `took` so long to come back.
+    pub fn are_open(&self, slot_length: Duration, took: Duration, now: Duration) -> bool {
+        now + self.detour.max(took) + MARGIN >= self.began_at + slot_length
     }
 }

@@ -9,20 +9,19 @@ use keelway_peers::duty::WIRE_BYTES;
 use keelway_signature::PublicKey;
 
 use crate::echoes::{ECHO_WAIT, Echoes};
-use crate::lanes::Lanes;
+use crate::lanes::{Lane, Lanes};
 use crate::liveness::Liveness;
 use crate::route::{Fitness, Hop, Routes, fragment_id};
 use crate::silence::{Carrier, Silence};
-use crate::trial;
 
 /// The next leader is looked for this many slots ahead, which is a whole turn on Solana.
 const TURN_SLOTS: u64 = 4;
-/// The next leader gets every data fragment directly, and one in so many of the parity.
-const DIRECT_PARITY_ONE_IN: u8 = 4;
-/// It gets nothing directly while the leader's upload is this far behind, since the tree comes first.
+/// The next leader and most lanes get every data fragment, and one in so many of the parity.
+const COPIED_PARITY_ONE_IN: u8 = 4;
+/// The next leader gets nothing directly while the leader's upload is this far behind, since the tree comes first.
 pub const DIRECT_BACKLOG: Duration = Duration::from_millis(5);
 
-/// Lanes come last, and get only what leaves the upload less far behind than this.
+/// Lanes come last, and get only what leaves the leader's or a relay's upload less far behind than this.
 const LANE_BACKLOG: Duration = Duration::from_millis(3);
 
 /// An overcommitted relay is given more only while its upload is at most this far behind.
@@ -36,6 +35,11 @@ pub trait Own: Clone {
     fn is_data(&self) -> bool;
     /// A part of its set's signature, which a stranger can't guess.
     fn tag(&self) -> u64;
+}
+
+/// Whether a second copy of its set needs it. That has no faulty relays to outlast, only lost packets.
+fn is_copied(fragment: &impl Own) -> bool {
+    fragment.is_data() || fragment.place().1.is_multiple_of(COPIED_PARITY_ONE_IN)
 }
 
 /// What a leader's choices depend on, for the fragments that leave together.
@@ -148,10 +152,9 @@ impl<T: Own> Leading<T> {
         let permitted = routed.iter().filter(|it| it.0 == Hop::Substitute(next));
         let permitted = Vec::from_iter(permitted.map(|it| it.1.place().0));
         let is_wanted = |&&(hop, it): &&(Hop, &T)| {
-            let (key, position) = it.place();
             hop.peer().is_some_and(|peer| peer != next)
-                && (it.is_data() || position % DIRECT_PARITY_ONE_IN == 0)
-                && !permitted.contains(&key)
+                && is_copied(it)
+                && !permitted.contains(&it.place().0)
         };
         Some((next, routed.iter().filter(is_wanted).map(|it| it.1).collect()))
     }
@@ -167,59 +170,52 @@ impl<T: Own> Leading<T> {
     ) -> Vec<(Hop, &'a T)> {
         let (routes, mut copies) = (turn.routes, Vec::new());
         let slot = routed.first().map(|it| it.1.place().0.slot);
-        let Some(lanes) = slot.and_then(|slot| self.take_lanes(slot, turn, now)) else {
+        let Some(mut lanes) = slot.and_then(|slot| self.take_lanes(slot, turn, now)) else {
             return copies;
         };
-        let (list, _) = routes.member().expect("only a member has lanes");
         let slot_length = routes.timing.length_at(lanes.slot).duration();
-        let margin = Duration::from_millis(trial("MARGIN", 25) as u64);
-        let open_for = lanes.detour.max(self.echoes.latest_took()) + margin;
-        let is_open = now + open_for >= lanes.began_at + slot_length;
-        for lane in lanes.lanes.iter().filter(|_| is_open) {
-            let one_in =
-                if lane.is_largest { trial("HUB_ONE_IN", 4) } else { trial("ONE_IN", 4) } as u8;
-            let is_taken = |it: &&(Hop, &T)| it.1.is_data() || it.1.place().1 % one_in == 0;
-            let taken = Vec::from_iter(routed.iter().filter(is_taken).copied());
+        let are_open = lanes.are_open(slot_length, self.echoes.latest_took(), now);
+        for lane in lanes.lanes.iter_mut().filter(|_| are_open) {
+            let taken = routed.iter().filter(|it| lane.is_largest || is_copied(it.1));
+            let taken = Vec::from_iter(taken.copied());
             behind += routes.upload().time_for(taken.len() as u64 * WIRE_BYTES);
             if behind > LANE_BACKLOG {
                 break;
             }
             for set in taken.chunk_by(|a, b| a.1.place().0 == b.1.place().0) {
-                let (first, most) = (copies.len(), lane.most_for_one(set.len()));
-                for &(by_tree, fragment) in set {
-                    let (key, position) = fragment.place();
-                    let id = fragment_id(key, position);
-                    // A node passes a fragment on only once.
-                    let others = [by_tree.peer(), list.tree(key.slot).first_hop(id)];
-                    let given = |peer| {
-                        copies[first..].iter().filter(move |it: &&(Hop, _)| it.0 == Hop::Lane(peer))
-                    };
-                    let suits = |&peer: &PeerIndex| {
-                        !others.contains(&Some(peer))
-                            && given(peer).count() < most
-                            && self.silence.backlog(&list.peer(peer).identity, now)
-                                <= Duration::from_millis(trial("RELAY_BACKLOG", 3) as u64)
-                            && self.fitness(peer, turn, now) == Fitness::Good
-                    };
-                    let round_trip =
-                        |&peer: &PeerIndex| self.liveness.round_trip(&list.peer(peer).identity);
-                    let Some(peer) = lane
-                        .candidates(id)
-                        .filter(suits)
-                        .take(trial("NEAREST_OF", 1))
-                        .min_by_key(round_trip)
-                    else {
-                        continue;
-                    };
-                    let (relay, bytes) =
-                        (list.peer(peer), routes.zones.size_around(peer) as u64 * WIRE_BYTES);
-                    self.silence.add_backlog(&relay.identity, relay.upload.time_for(bytes), now);
-                    copies.push((Hop::Lane(peer), fragment));
-                }
+                let send = |it: &(Hop, &'a T)| {
+                    Some((self.lane_hop(lane, *it, set.len(), turn, now)?, it.1))
+                };
+                copies.extend(set.iter().filter_map(send));
             }
         }
         self.lanes = Some(lanes);
         copies
+    }
+
+    /// Where `lane` takes one of a set's so many `positions`, which has also left `by_tree`.
+    fn lane_hop(
+        &mut self,
+        lane: &mut Lane,
+        (by_tree, fragment): (Hop, &T),
+        positions: usize,
+        turn: &Turn<'_>,
+        now: Duration,
+    ) -> Option<Hop> {
+        let ((key, position), list) = (fragment.place(), turn.routes.list.as_ref()?);
+        let id = fragment_id(key, position);
+        // A node passes a fragment on only once.
+        let in_tree = [by_tree.peer(), list.tree(key.slot).first_hop(id)];
+        let suits = |peer| {
+            !in_tree.contains(&Some(peer))
+                && self.silence.backlog(&list.peer(peer).identity, now) <= LANE_BACKLOG
+                && self.fitness(peer, turn, now) == Fitness::Good
+                && turn.routes.permit_key(peer).is_some()
+        };
+        let peer = lane.choose(id, positions, suits)?;
+        let (relay, members) = (list.peer(peer), turn.routes.zones.size_around(peer) as u64);
+        self.silence.add_backlog(&relay.identity, relay.upload.time_for(members * WIRE_BYTES), now);
+        Some(Hop::Lane(peer))
     }
 
     /// `None` unless the node leads `slot`, has begun no later one, and knows of several zones.

@@ -154,16 +154,6 @@ fn is_echo_of(sent: &Relayed, fragment: Fragment<'_>) -> bool {
     }
 }
 
-/// A trial's setting, from the environment.
-fn trial(name: &'static str, default: usize) -> usize {
-    static ALL: OnceLock<Vec<(String, usize)>> = OnceLock::new();
-    let parse = |(name, value): (String, String)| {
-        Some((name.strip_prefix("TRIAL_")?.to_owned(), value.parse().ok()?))
-    };
-    let all = ALL.get_or_init(|| std::env::vars().filter_map(parse).collect());
-    all.iter().find(|it| it.0 == name).map_or(default, |it| it.1)
-}
-
 fn tag_of(fragment: &[u8]) -> u64 {
     fragment.first_chunk().copied().map_or(0, u64::from_le_bytes)
 }

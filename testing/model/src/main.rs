@@ -24,9 +24,9 @@ use rayon::prelude::*;
 use crate::cases::Case;
 use crate::network::Network;
 
-/// Every set is 32:48.
+/// Every set is 32:32.
 const K: usize = 32;
-const POSITIONS: usize = 80;
+const POSITIONS: usize = 64;
 const SET_BYTES: u64 = 30_816;
 /// A leader has this many slots in a row.
 const TURN_SLOTS: usize = 4;

@@ -411,15 +411,6 @@ fn liars_that_give_nodes_different_uploads_change_only_their_own_fragments_relay
     assert!((32..128).contains(&differing), "{differing} fragments have another relay");
 }
 
-/// A known fault: nodes must agree on who has a record.
-#[test]
-#[should_panic(expected = "have another relay")]
-fn a_record_that_only_some_nodes_have_changes_few_relays() {
-    let without = list_with(|it| (it != 0).then_some(10_000));
-    let differing = count_other_relays(&without, &list_with(|_| Some(10_000)));
-    assert!(differing < 128, "{differing} fragments have another relay");
-}
-
 /// Above 128 members, a node sends its notes only once and waits longer for a member without a record.
 #[tokio::test(start_paused = true)]
 async fn in_a_large_cluster_a_second_node_keeps_nothing_unless_the_member_has_gone() {

@@ -99,7 +99,7 @@ impl Compass {
         }
     }
 
-    fn tag(&self, peer: &PublicKey, asked_at: Duration) -> u64 {
-        self.secret.hash_one((peer, asked_at))
+    fn tag(&self, peer: &PublicKey, asked_at: Duration) -> u32 {
+        self.secret.hash_one((peer, asked_at)) as u32
     }
 }

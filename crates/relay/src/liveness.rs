@@ -57,11 +57,11 @@ impl Probe {
     }
 
     /// A question whose answer shows `tag`, which should be random.
-    pub(crate) fn question(me: &PublicKey, peer: &PublicKey, tag: u64) -> Self {
-        Self { kind: *QUESTION, from: me.0, to: short(peer), asked_at_ms: 0, tag }
+    pub(crate) fn question(me: &PublicKey, peer: &PublicKey, tag: u32) -> Self {
+        Self { kind: *QUESTION, from: me.0, to: short(peer), tag, ticket: [0; _] }
     }
 
-    pub(crate) fn answers(&self, tag: u64) -> bool {
+    pub(crate) fn answers(&self, tag: u32) -> bool {
         self.kind == *ANSWER && self.tag == tag
     }
 

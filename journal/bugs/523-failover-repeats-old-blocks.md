@@ -1,6 +1,6 @@
 # 523: after a long run, a failover names most of the other log as `late`
 
-Status: open
+Status: fixed
 
 Found by a model that ran 0.6.0 on a chain with skipped turns.
 
@@ -10,7 +10,18 @@ Found by a model that ran 0.6.0 on a chain with skipped turns.
 
 **Cause.** A cursor is bounded, so it joins its oldest runs of ended slots. Below them it can't tell a slot that it had from one that was skipped.
 
-**Proposed fix.** The consumer has had every ancestor of its newest block, so only the other blocks are in doubt. The stream reads the log forwards, and can't tell which those are. It needs an index of the log's blocks by parent.
-A larger cursor would only move the limit. `Follow` has no cursor, and does not have this bug.
+**Fix.** Before a subscription reads a new log, it follows that log's chain down from the blocks that the cursor remembers, and gives none of those ancestors again (`crates/stream/src/ancestors.rs`). The script's consumer is now told again of none.
 
-**Test.** `failover_after_long_run.py`. CI runs it and expects it to fail.
+The first idea was that a consumer has had every ancestor of its newest block. That is wrong in three ways, and each would have hidden a block that it lacks:
+
+| Case | Rule |
+| --- | --- |
+| An ancestor ended in a gap that the cursor has forgotten too, or had another leader | The cursor has one more number: the slot below which it has forgotten anything but plain holes. The search ends there. A cursor without it, as from 0.6.0, is in doubt everywhere. |
+| The consumer had another version of a block, with another parent | A chain counts only after 32 blocks that the cursor remembers. It ends at a block with a conflict or with a parent over 32 slots below it. |
+| A long fork lies in the forgotten holes | A chain can begin only among the remembered slots. |
+
+Below such a break, blocks still come with `maybe_had`, since the doubt is then real. A digest of the forgotten slots was the other way. It can't be compared with a log that has trimmed some of them.
+
+**Tests.** `failover_after_long_run.py`, and those of `crates/stream/tests/subscription/ancestors.rs`.
+
+**Cost.** Such a subscription reads the log's indexes twice. It is sent empty batches meanwhile.

@@ -1,5 +1,6 @@
 //! Subscriptions over logs that the production pipeline wrote.
 
+mod ancestors;
 mod changed_log;
 mod gaps;
 mod late;

@@ -1,6 +1,6 @@
 # 95: a start is slow if the window has many sets
 
-Status: open
+Status: fixed
 
 It was a known limit of 0.5.0, and a model showed it on real nodes.
 
@@ -10,12 +10,16 @@ It was a known limit of 0.5.0, and a model showed it on real nodes.
 
 **Cause, by reading.** The start replays each set of the window before it listens, at about 1.4 µs each.
 
-**Why it is open.** These ways were worked through, and none was built.
+**Fix.** A checkpoint that is written with over 262,144 sets in the window lists the complete slots. A start keeps only the first and last set of each, and the threads that read the indexes pass over the rest.
+When a fragment of such a slot comes, the owner opens no set and relays nothing. It reports the fragment, and the ledger reads that slot's sets through the [catalog](../table-of-slots.md) before it judges it.
 
-| Option | What goes wrong |
+| Other option | What goes wrong |
 | --- | --- |
 | Answer on the API and the metrics port while the log is read | It would pass the script. But the UDP port is already bound by then, and the harm is that nobody reads it. |
 | Make the replay faster | A full window has 2.4 million such sets, so it would need over three times the speed on any machine. |
-| Read a complete slot's sets only when a fragment of it comes | This is the fix, but a large one. The owner and the sequencer both need those sets to refuse repeats and to find conflicts, and neither may wait for the disk. |
+| Close those slots, for good or until they are read in the background | A fragment that came meanwhile would show no conflict. |
 
-**Test.** `slow_start_on_many_sets.py`, in testing/known-issues/scripts. CI runs it and expects it to fail.
+**Tests.** `slow_start_on_many_sets.py`, and those of `crates/ledger/tests/pipeline/unloaded.rs`. With the limit lowered to one set, so that nearly every restart takes this way, the simulator passed 2,000 seeds.
+
+**Cost.** The ledger's thread waits for that read, once for each slot, and someone who replays old fragments can ask for all of them. That is at most the time that the start used to take.
+The start still reads and decodes the window's indexes, 350 bytes a set. Slots without a block are loaded as before, and a third of a window's leaders can put 0.9 million sets in those.

@@ -1,5 +1,7 @@
 //! What each segment opens with, so that the segments before it can go.
 
+use std::collections::BTreeMap;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use keelway_log::{Entry, LogError, LogReader, Position};
 use keelway_sequencer::{Sequencer, SequencerSnapshot};
@@ -29,6 +31,9 @@ pub struct Checkpoint {
     /// Where the earlier records are. It is empty before format 4.
     #[borsh(deserialize_with = "keelway_sequencer::read_if_present")]
     pub catalog: Catalog,
+    /// See [`Sequencer::slots_to_leave`]. It is empty before format 4.
+    #[borsh(deserialize_with = "keelway_sequencer::read_if_present")]
+    pub slots_to_leave: BTreeMap<u64, u64>,
 }
 
 impl Checkpoint {
@@ -90,7 +95,7 @@ impl Checkpoint {
         catalog: Catalog,
     ) -> Self {
         marks.drain(..marks.len().saturating_sub(MARKS_KEPT));
-        Self { marks: marks.clone(), sequencer, catalog }
+        Self { marks: marks.clone(), sequencer, catalog, slots_to_leave: BTreeMap::new() }
     }
 }
 

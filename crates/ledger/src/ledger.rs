@@ -152,6 +152,7 @@ pub struct Ledger {
     pub(crate) sequencer: Sequencer,
     pub(crate) journal: Journal,
     marks: Vec<Mark>,
+    pub(crate) catalog_at_start: Catalog,
     pub(crate) log_options: Options,
     syncs_per_commit: u64,
     /// A commit has found the disk full, and no other begins until it is durable.
@@ -210,7 +211,8 @@ impl Ledger {
             !log.reader().segments().is_empty() && last_record != Some(Record::Stopped);
         let mut ledger = Self {
             sequencer,
-            journal: Journal::new(log, catalog),
+            journal: Journal::new(log, catalog.clone()),
+            catalog_at_start: catalog,
             marks,
             log_options: settings.log,
             syncs_per_commit: 1,
@@ -276,7 +278,9 @@ impl Ledger {
         self.read_old_segments(OLD_RECORDS_PER_TICK);
         self.read_page_of_holes(now);
         self.forget_closed_notices();
-        self.sequencer.note_torn(self.journal.torn_slots());
+        let torn = self.journal.torn_slots();
+        torn.runs().flatten().for_each(|slot| self.load(slot, now));
+        self.sequencer.note_torn(torn);
         self.sequencer.doubt_closed(self.journal.signers.lacking());
         self.sequencer.tick(window.into(), now, &mut self.journal);
     }
@@ -340,6 +344,7 @@ impl Ledger {
 
     /// See [`Sequencer::take`]. Commit after about a megabyte of sets.
     pub fn take(&mut self, arrival: Arrival, now: Now) -> bool {
+        self.load(arrival.slot(), now);
         self.sequencer.take(arrival, now, &mut self.journal)
     }
 
@@ -433,6 +438,8 @@ impl Ledger {
             self.sequencer.page_out_holes(self.log().next_segment().max(1));
             let catalog = self.journal.catalog.before(self.journal.log.next_segment());
             let checkpoint = Checkpoint::new(&mut self.marks, self.sequencer.snapshot(), catalog);
+            let checkpoint =
+                Checkpoint { slots_to_leave: self.sequencer.slots_to_leave(), ..checkpoint };
             let stored = borsh::to_vec(&checkpoint).expect("writing to memory");
             self.journal.log.start_segment(stored.into());
         }

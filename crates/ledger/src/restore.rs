@@ -1,10 +1,10 @@
 //! What a start reads of the log.
 
-use keelway_log::LogReader;
+use keelway_log::{Entry, LogReader};
 use keelway_sequencer::{LateBlocks, Sequencer};
-use keelway_types::{MemoryLimits, Record};
+use keelway_types::{MemoryLimits, Now, Record, SlotSet};
 
-use crate::{Catalog, Checkpoint, LedgerError, Mark, decode_record};
+use crate::{Catalog, Checkpoint, Key, Ledger, LedgerError, Mark, Order, decode_record};
 
 pub(crate) struct Restored {
     pub sequencer: Sequencer,
@@ -22,7 +22,7 @@ pub(crate) fn restore(reader: &LogReader, memory: MemoryLimits) -> Result<Restor
         None => Checkpoint::default(),
     };
     let mut catalog = newest.map(|it| Catalog::at(it, &checkpoint)).unwrap_or_default();
-    let Checkpoint { mut marks, sequencer: mut snapshot, .. } = checkpoint;
+    let Checkpoint { mut marks, sequencer: mut snapshot, slots_to_leave, .. } = checkpoint;
     // This checkpoint does not list the slots that ended without a block, so the segments are read for
     // them.
     if snapshot.late.is_none() {
@@ -30,18 +30,52 @@ pub(crate) fn restore(reader: &LogReader, memory: MemoryLimits) -> Result<Restor
     }
     let first = snapshot.replay_from_segment.or(newest).map(|first| first.max(segments.start));
     let mut sequencer = Sequencer::new(reader.chain_version(), memory, snapshot);
+    slots_to_leave.iter().for_each(|(&slot, &segment)| sequencer.leave_unloaded(slot, segment));
     let mut last_record = None;
-    reader.visit_entries(first.unwrap_or_default(), |entry| {
-        let record = decode_record(entry)?;
-        if let Record::Started { mark } = record
-            && Some(entry.position.segment()) == newest
-        {
-            marks.push(Mark { mark, first_seq: sequencer.next_seq() });
+    let needed = |entries: Vec<Entry>| {
+        let mut records = Vec::new();
+        for entry in &entries {
+            let record = decode_record(entry)?;
+            let is_left = Sequencer::slot_if_needless(&record)
+                .is_some_and(|it| slots_to_leave.contains_key(&it));
+            if !is_left || Some(entry.position.segment()) == newest {
+                records.push((record, entry.position));
+            }
         }
-        sequencer.replay(&record, entry.position);
-        catalog.note(&record, entry.position);
-        last_record = Some(record);
+        Ok::<_, LedgerError>(records)
+    };
+    reader.visit_segments(first.unwrap_or_default(), needed, |records| {
+        for (record, position) in &records? {
+            if let Record::Started { mark } = *record
+                && Some(position.segment()) == newest
+            {
+                marks.push(Mark { mark, first_seq: sequencer.next_seq() });
+            }
+            sequencer.replay(record, *position);
+            catalog.note(record, *position);
+            last_record = Some(*record);
+        }
         Ok::<_, LedgerError>(())
     })?;
     Ok(Restored { sequencer, marks, catalog, last_record })
+}
+
+impl Ledger {
+    /// Reads a slot's sets, if the start has left them in the log.
+    pub(crate) fn load(&mut self, slot: u64, now: Now) {
+        if self.sequencer.is_unloaded(slot) {
+            let has_all = self.read_sets_of(slot).is_ok();
+            self.sequencer.end_loading(slot, has_all, now, &mut self.journal);
+        }
+    }
+
+    fn read_sets_of(&mut self, slot: u64) -> Result<(), LedgerError> {
+        let (reader, wanted) = (self.log().reader(), SlotSet::from_iter([slot]));
+        // The journal's catalog may need a checkpoint that is not durable yet.
+        let mut search = self.catalog_at_start.search(&reader, Key::Slot, &wanted, Order::Log);
+        while let Some(found) = search.next_segment()? {
+            found.records?.iter().for_each(|it| self.sequencer.load(&it.record, it.position));
+        }
+        Ok(())
+    }
 }

@@ -70,6 +70,7 @@ pub trait Books {
 
 impl Books for Ledger {
     fn apply(&mut self, batch: Vec<Report>, now: Now) {
+        batch.iter().for_each(|report| self.load(report.slot(), now));
         self.sequencer.apply(batch, now, &mut self.journal);
     }
 

@@ -84,8 +84,15 @@ pub enum Command {
     /// At a start: what earlier runs relayed of this slot was not its present leader's.
     Forget { slot: u64 },
     /// At a start: the sets that earlier runs finished or dropped, and how many `drop` events and
-    /// fragments of evidence they logged.
-    RestoreSets { slot: u64, sets: SetTable<KnownSet>, drops: usize, remnants: usize },
+    /// fragments of evidence they logged. An unloaded slot is complete, and has more sets. It is restored again
+    /// once the owner has reported any fragment of it.
+    RestoreSets {
+        slot: u64,
+        sets: SetTable<KnownSet>,
+        drops: usize,
+        remnants: usize,
+        is_unloaded: bool,
+    },
     /// One of the slot's drops has logged no evidence, since the log already had it.
     NoRemnant { slot: u64 },
 }

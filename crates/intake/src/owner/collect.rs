@@ -12,7 +12,7 @@ use super::admission::Effect;
 use super::evidence::Evidence;
 use super::incomplete::{Incomplete, Keep};
 use super::relay_marks::indices_of;
-use super::sets::State;
+use super::sets::{Row, State};
 use super::shortcut::Shortcut;
 use super::{Owner, RelayFilter, RelaySource, Relayed};
 use crate::worker::Receipt;
@@ -200,12 +200,30 @@ impl Owner {
             Some(row) if row.state != State::Unfinished => return Ok(Offer::Duplicate),
             _ => {}
         }
+        if self.is_unloaded(key.slot) {
+            self.report_in_unloaded_slot(authentic);
+            return Ok(Offer::Duplicate);
+        }
         if self.turns_away(key, origin) || self.sets.is_incomplete(key) {
             return Err(Outcome::TurnedAway);
         }
         self.sets.open(copy, now);
         self.note_duty_opening(authentic.fragment(), receipt);
         Ok(Offer::Added)
+    }
+
+    pub(super) fn is_unloaded(&self, slot: u64) -> bool {
+        self.sets.slots.get(&slot).is_some_and(|slot| slot.is_unloaded)
+    }
+
+    /// The fragment is a repeat or shows a conflict. Only the sequencer can find out which, so no set is opened.
+    fn report_in_unloaded_slot(&mut self, authentic: Authentic<'_>) {
+        let claim = Claim::of_fragment(authentic.fragment(), *authentic.root());
+        let (root, signature) = (Tag::of(&claim.root), claim.signature.tag());
+        let row = Row { root, signature, state: State::Finished, rival_reported: false };
+        self.sets.slots.entry(claim.key.slot).or_default().rows.insert(claim.key.index, row);
+        let facts = Witnessed { claim, witnesses: vec![authentic.fragment().to_buf()] };
+        self.verdicts.push(Report::Claim { facts, held: Positions::default() });
     }
 
     fn report_rival(&mut self, rival: Authentic<'_>, state: State) {

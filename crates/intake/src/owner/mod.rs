@@ -218,8 +218,9 @@ impl Owner {
                 self.closed = slots;
             }
             Command::Forget { slot } => self.forget_sets(slot),
-            Command::RestoreSets { slot, sets, drops, remnants } => {
+            Command::RestoreSets { slot, sets, drops, remnants, is_unloaded } => {
                 self.sets.restore(slot, &sets, drops, remnants);
+                self.sets.slots.entry(slot).or_default().is_unloaded = is_unloaded;
             }
             Command::NoRemnant { slot } => {
                 let state = self.sets.slots.get_mut(&slot);

@@ -65,6 +65,8 @@ const _: () = assert!(SetTable::<Row>::ROW_BYTES == 16);
 #[derive(Default)]
 pub(crate) struct Slot {
     pub rows: SetTable<Row>,
+    /// It is complete, and a start has left most of its rows in the log.
+    pub is_unloaded: bool,
     pub marks: Marks,
     /// Duplicates included. Workers count those while they look at its sets.
     pub packets_since_relay: Cell<usize>,

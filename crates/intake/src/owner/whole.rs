@@ -68,6 +68,7 @@ impl Owner {
         let (key, shape) = (set.key(), set.coding().shape);
         if self.sets.row(key).is_some()
             || self.is_closed(key.slot)
+            || self.is_unloaded(key.slot)
             || self.turns_away(key, Origin::Host)
         {
             return None;

@@ -22,4 +22,5 @@ mod slot_lengths;
 mod stalls;
 mod start;
 mod timers;
+mod unloaded;
 mod window;

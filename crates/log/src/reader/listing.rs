@@ -20,6 +20,17 @@ impl LogReader {
         first: u64,
         mut visit: impl FnMut(&Entry) -> Result<(), E>,
     ) -> Result<(), E> {
+        self.visit_segments(first, |entries| entries, |it| it.iter().try_for_each(&mut visit))
+    }
+
+    /// The same, a segment at a time. The threads also `digest` each one's entries.
+    pub fn visit_segments<T: Send, E: From<LogError>>(
+        &self,
+        first: u64,
+        digest: impl Fn(Vec<Entry>) -> T + Sync,
+        mut visit: impl FnMut(T) -> Result<(), E>,
+    ) -> Result<(), E> {
+        let read = &|segment| self.entries_of(segment).map(&digest);
         let end = self.segments().end;
         let threads = match self.shared.folder.disk.allows_threads() {
             true => (end.saturating_sub(first) / LEAST_SEGMENTS_PER_THREAD).min(MOST_THREADS),
@@ -29,7 +40,7 @@ impl LogReader {
             let start_thread = |number| {
                 let (sender, listings) = mpsc::sync_channel(0);
                 let mut own = (first + number..end).step_by(threads as usize);
-                let list = move || own.try_for_each(|it| sender.send(self.entries_of(it)));
+                let list = move || own.try_for_each(|it| sender.send(read(it)));
                 // Without the thread, the caller lists its segments.
                 _ = std::thread::Builder::new()
                     .name("log-listing".into())
@@ -40,7 +51,7 @@ impl LogReader {
             let mut turns = listings.iter().cycle();
             (first..end).try_for_each(|segment| {
                 let listed = turns.next().and_then(|listings| listings.recv().ok());
-                listed.unwrap_or_else(|| self.entries_of(segment))?.iter().try_for_each(&mut visit)
+                visit(listed.unwrap_or_else(|| read(segment))?)
             })
         })
     }

@@ -82,6 +82,7 @@ impl Sequencer {
     pub(super) fn forget_sets(&mut self, slot: u64) {
         self.doubted_closed.remove_slots(slot..=slot);
         self.restored.remove(&slot);
+        self.unloaded.remove(&slot);
         let Some(state) = self.slots.get_mut(&slot) else { return };
         let old = std::mem::replace(state, Slot::new(slot));
         state.first_segment = old.first_segment;

@@ -40,6 +40,18 @@ pub enum Arrival {
     OldFragment(FragmentBuf),
 }
 
+impl Arrival {
+    /// The slot that it is about.
+    pub fn slot(&self) -> u64 {
+        match self {
+            Self::RivalOfTorn(slot) => *slot,
+            Self::Set { set, .. } => set.key().slot,
+            Self::Proof(proof) => proof.key().slot,
+            Self::OldFragment(fragment) => fragment.view().slot(),
+        }
+    }
+}
+
 /// The late block whose sets are being logged.
 pub(super) struct Arriving {
     first: Claim,

@@ -29,6 +29,7 @@ mod roots;
 mod row;
 mod slot;
 mod torn;
+mod unloaded;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -138,8 +139,10 @@ pub struct Sequencer {
     window: Option<Window>,
     /// Records taken on since the start, which times the looks at memory.
     records: u64,
-    /// During a restart: what the owner will be told.
+    /// During a restart, and for slots that are not loaded: what the owner will be told.
     restored: BTreeMap<u64, SetTable<KnownSet>>,
+    /// See [`Self::is_unloaded`].
+    unloaded: BTreeSet<u64>,
     /// The slots that have a `Parked` record and no `Resumed`.
     parked: BTreeSet<u64>,
     /// See [`Self::doubt_unsigned`].

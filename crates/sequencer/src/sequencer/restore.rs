@@ -127,7 +127,6 @@ impl Sequencer {
         match *record {
             Record::Set(LoggedSet { claim, .. }) => self.restore_set(&claim, true),
             Record::Remnant { claim, failed } => self.restore_set(&claim, failed),
-            Record::Closed { slot } => _ = self.restored.remove(&slot),
             Record::Timer { slot, is_owed, ran_ms } => self.restore_timer(slot, is_owed, ran_ms),
             Record::Resumed { slot } => _ = self.parked.remove(&slot),
             _ => {}
@@ -165,6 +164,8 @@ impl Sequencer {
                 self.forget_root(row.root, SetKey { slot, index });
             }
             self.closed.insert(slot);
+            self.restored.remove(&slot);
+            self.unloaded.remove(&slot);
             self.doubted.remove(&slot);
             self.parked.remove(&slot);
             return;
@@ -189,14 +190,11 @@ impl Sequencer {
     /// that those left undone.
     pub fn restore_owners(&mut self) {
         self.commands.push(Command::RestoreClosed(self.closed.clone()));
-        let mut restored = std::mem::take(&mut self.restored);
         for (&slot, state) in &self.slots {
-            self.commands.extend(restored.remove(&slot).map(|sets| Command::RestoreSets {
-                slot,
-                sets,
-                drops: state.drops,
-                remnants: state.remnant_fragments,
-            }));
+            self.commands.extend(self.restored_sets(slot, state));
+            if !self.is_unloaded(slot) {
+                self.restored.remove(&slot);
+            }
             // The sets of a parked slot were logged unchecked.
             if self.parked.contains(&slot) {
                 self.unsettled.extend(state.claims_from(state.next_index).map(|claim| claim.key));

@@ -319,9 +319,8 @@ impl Slot {
                 self.ready_unix_us = ready_unix_us;
                 self.undelivered.remove(start);
             }
-            Event::Block { .. } => self.end(Ending::Complete),
-            Event::Late { id, .. } => {
-                self.last_delivered = Some((self.next_index, id));
+            Event::Block { .. } | Event::Late { .. } => {
+                self.last_delivered = self.logged_end;
                 self.end(Ending::Complete);
             }
             Event::Abandoned {

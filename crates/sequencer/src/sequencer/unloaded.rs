@@ -1,0 +1,78 @@
+//! Complete slots whose sets a start has left in the log, because the window had too many to read in time.
+//!
+//! Such a slot has rows only for its first and last set, which link it to other blocks. The rest are needed only
+//! to judge a further fragment, which seldom comes. The caller loads them before it hands over anything of the slot.
+
+use std::collections::BTreeMap;
+
+use keelway_log::Position;
+use keelway_types::{AbandonReason, Command, Event, Now, Record};
+
+use super::slot::Slot;
+use super::{Sequencer, Store, Turn};
+
+/// A start reads this many in about a third of a second. A default window of full blocks has fewer.
+const MOST_SETS_AT_A_START: usize = 256 << 10;
+
+impl Sequencer {
+    /// The slots that a start from the present snapshot should not load, each with the segment of its first record.
+    pub fn slots_to_leave(&self) -> BTreeMap<u64, u64> {
+        let most_sets = MOST_SETS_AT_A_START.min(self.limits.rows / 4);
+        let is_crowded = self.tracked_sets() > most_sets;
+        let left = self.slots.iter().filter(|&(&slot, state)| {
+            (is_crowded || self.is_unloaded(slot))
+                && state.block_id().is_some()
+                && self.late.new_leader_at(slot).is_none()
+        });
+        left.filter_map(|(&slot, state)| Some((slot, state.first_segment?))).collect()
+    }
+
+    /// Call it before any [`Self::replay`], with one of the [`Self::slots_to_leave`].
+    pub fn leave_unloaded(&mut self, slot: u64, first_segment: u64) {
+        self.track(slot).first_segment = Some(first_segment);
+        self.unloaded.insert(slot);
+    }
+
+    /// Whether the slot needs [`Self::load`] before anything more of it is taken.
+    pub fn is_unloaded(&self, slot: u64) -> bool {
+        self.unloaded.contains(&slot)
+    }
+
+    /// The record's slot, if a start passes over that record in a slot that it leaves unloaded.
+    pub fn slot_if_needless(record: &Record) -> Option<u64> {
+        match record {
+            Record::Set(set) if set.claim.key.index > 0 && !set.claim.ends_block => record.slot(),
+            Record::Event { event: Event::Range { slot, .. }, .. } => Some(*slot),
+            _ => None,
+        }
+    }
+
+    /// Takes on those of an unloaded slot's records that the start has left out.
+    pub fn load(&mut self, record: &Record, position: Position) {
+        let was_left = Self::slot_if_needless(record).is_some_and(|slot| self.is_unloaded(slot));
+        if was_left && matches!(record, Record::Set(_)) {
+            self.replay(record, position);
+        }
+    }
+
+    /// Tells the owner of the sets that were loaded. If some could not be read, the slot is closed.
+    pub fn end_loading(&mut self, slot: u64, has_all: bool, now: Now, store: &mut dyn Store) {
+        self.unloaded.remove(&slot);
+        let told = self.slots.get(&slot).and_then(|state| self.restored_sets(slot, state));
+        self.commands.extend(told);
+        self.restored.remove(&slot);
+        if !has_all {
+            self.close_now(slot, AbandonReason::Expired, &mut Turn { now, store });
+        }
+    }
+
+    pub(super) fn restored_sets(&self, slot: u64, state: &Slot) -> Option<Command> {
+        Some(Command::RestoreSets {
+            slot,
+            sets: self.restored.get(&slot).filter(|_| !self.doubted.contains(&slot))?.clone(),
+            drops: state.drops,
+            remnants: state.remnant_fragments,
+            is_unloaded: self.is_unloaded(slot),
+        })
+    }
+}

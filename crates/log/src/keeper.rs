@@ -196,7 +196,8 @@ impl Worker {
             return Some(pause);
         }
         let chore = self.work.chores.lock().pop_front()?;
-        match self.run(chore) {
+        crate::trace("K", 0); let r = self.run(chore); crate::trace("K", 1);
+        match r {
             Ok(()) => {}
             // Damage is named to whoever reads that part.
             Err(LogError::Damaged { .. }) => {}

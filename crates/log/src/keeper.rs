@@ -196,8 +196,7 @@ impl Worker {
             return Some(pause);
         }
         let chore = self.work.chores.lock().pop_front()?;
-        crate::trace("K", 0); let r = self.run(chore); crate::trace("K", 1);
-        match r {
+        match self.run(chore) {
             Ok(()) => {}
             // Damage is named to whoever reads that part.
             Err(LogError::Damaged { .. }) => {}

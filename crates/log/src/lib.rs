@@ -64,12 +64,3 @@ pub use stall::Stall;
 pub use temporary::TemporaryFile;
 pub use witness::{KEPT_BLOB_BYTES, Syncs};
 pub use writer::{Finished, Log};
-
-/// Trial.
-pub fn knob(name: &str) -> Option<u64> { std::env::var(name).ok()?.parse().ok() }
-/// Trial.
-pub fn trace(tag: &str, value: u64) {
-    use std::io::Write;
-    static OUT: std::sync::LazyLock<Option<(std::time::Instant, parking_lot::Mutex<std::io::BufWriter<std::fs::File>>)>> = std::sync::LazyLock::new(|| Some((std::time::Instant::now(), std::io::BufWriter::new(std::fs::File::create(std::env::var("KW_TRACE").ok()?).ok()?).into())));
-    if let Some((t, out)) = &*OUT { _ = writeln!(out.lock(), "{} {tag} {value}", t.elapsed().as_micros()); }
-}

@@ -37,7 +37,6 @@ impl Options {
     /// Picks sizes to suit the limit.
     pub fn new(chain_version: u16, limit_bytes: u64) -> Self {
         let segment_bytes = (limit_bytes / 16).clamp(LEAST_SEGMENT_BYTES, MOST_SEGMENT_BYTES);
- let segment_bytes = crate::knob("KW_SEG").map_or(segment_bytes, |it| it << 20);
         let (least_kept_bytes, cache_bytes) = (LEAST_KEPT_BYTES, segment_bytes as usize / 2);
         Self {
             chain_version,

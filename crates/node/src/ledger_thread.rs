@@ -182,7 +182,6 @@ impl LedgerThread {
     }
 
     fn step(&mut self) -> Result<(), LedgerError> {
-        keelway_log::trace("idle", 0);
         self.sequence();
         if self.ledger.log().commits_in_flight() > 0 {
             self.finish()?;
@@ -190,7 +189,6 @@ impl LedgerThread {
         let core = &self.core;
         let Begun { write, overlaps, ticked } =
             self.ledger.begin(&core.shared, |ledger| core.window_after(ledger), core.now())?;
-        keelway_log::trace("begin", ticked.is_some() as u64);
         match write {
             Some(write) if overlaps => {
                 let core = Arc::downgrade(core);
@@ -203,7 +201,6 @@ impl LedgerThread {
             Some(write) => write.run(),
             None => {}
         }
- keelway_log::trace("sync", 0);
         self.show_previews();
         let core = &self.core;
         core.room.note_cache_loan(self.ledger.cache_loan_bytes());
@@ -223,7 +220,7 @@ impl LedgerThread {
                 }),
             );
         }
-        let r = self.finish(); keelway_log::trace("finish", 0); r
+        self.finish()
     }
 
     fn finish(&mut self) -> Result<(), LedgerError> {

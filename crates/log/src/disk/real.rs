@@ -411,7 +411,6 @@ impl DiskFile for RealFile {
 
     /// `RWF_DSYNC` on one would not cover the other, and on both it could cost two flushes in turn.
     fn write_both_durably(&self, writes: [(u64, &Blocks); 2]) -> io::Result<()> {
-        crate::trace("encode", 0);
         let writes = writes.map(|(offset, blocks)| (offset, &blocks[..]));
         self.or_buffered(|| {
             let is_direct = self.direct.load(Relaxed);
@@ -420,7 +419,6 @@ impl DiskFile for RealFile {
                 self.file.write_all_at(&bytes[done..], offset + done as u64)
             })
         })?;
- crate::trace("write", 0); if crate::knob("KW_DSYNC").is_some() { return Ok(()); }
         self.sync_data()
     }
 

@@ -48,7 +48,6 @@ pub fn write(file: &File, writes: [(u64, &[u8]); 2]) -> io::Result<[usize; 2]> {
     }
     let requests = [0, 1].map(|number: usize| Iocb {
         data: number as u64,
-        key_and_flags: [0, if crate::knob("KW_DSYNC").is_some() {2} else {0}],
         opcode: IOCB_CMD_PWRITE,
         file: file.as_raw_fd() as u32,
         buffer: writes[number].1.as_ptr().expose_provenance() as u64,
@@ -60,13 +59,12 @@ pub fn write(file: &File, writes: [(u64, &[u8]); 2]) -> io::Result<[usize; 2]> {
     // SAFETY: the kernel only reads the buffers, and this function waits below for every write that it took.
     let begun = unsafe { libc::syscall(libc::SYS_io_submit, context, 2_i64, list.as_ptr()) };
     let (mut events, begun, mut ended) = ([IoEvent::default(); 2], begun.max(0) as usize, 0);
-    let spins = crate::knob("KW_SPIN").is_some();
     while ended < begun {
         let (rest, no_timeout) = (&mut events[ended..begun], std::ptr::null::<libc::timespec>());
         let (count, rest) = (rest.len(), rest.as_mut_ptr());
         // SAFETY: `rest` has room for `count` events.
         match unsafe {
-            libc::syscall(libc::SYS_io_getevents, context, if spins {0} else {count}, count, rest, no_timeout)
+            libc::syscall(libc::SYS_io_getevents, context, count, count, rest, no_timeout)
         } {
             count @ 0.. => ended += count as usize,
             _ if io::Error::last_os_error().kind() == io::ErrorKind::Interrupted => {}

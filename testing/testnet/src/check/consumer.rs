@@ -148,7 +148,7 @@ impl Consumer<'_> {
             match (event.kind, set) {
                 (Some(Kind::Range(range)), Some((set, known))) => {
                     if known.plan.lie.is_none()
-                        && plan.slot_start(range.slot) >= plan.consumer_delay.max(std::time::Duration::from_secs(std::env::var("KW_FROM").map_or(0, |it| it.parse().unwrap())))
+                        && plan.slot_start(range.slot) >= plan.consumer_delay
                     {
                         let own_us =
                             if times_sends { known.ready_us(set) } else { range.ready_unix_us };

@@ -46,6 +46,7 @@ CASES = {
     "16-cores": f"{APART} --node-cores 16",
     "8-cores-small-sets": f"{APART} --node-cores 8 --shapes small",
     "follow": f"{APART} --stream follow",
+    "follow-wrapped": f"{APART} --stream follow --warm-up 6 --node-arg=--log-limit=512MiB",
     "follow-slow-disk": f"{APART} --stream follow --flush-ms 10",
     "follow-behind": f"{APART} --stream follow --consumer-delay 30 --node-arg=--log-limit=8GiB",
     "early": EARLY,

@@ -85,7 +85,9 @@ My first version counted every set, so a liar's one-packet sets raised the pace.
 
 The durable runs are from before new files lost their zeros. There the ledger's thread is in a write for four fifths of the time, so a set waits for half of one write and then for its own.
 
-The tail of a follower that is behind is not traced. Two suspects: the pool holds the whole call while it looks up an old slot, and up to 2 MiB of old ranges wait in the socket.
+A follower that is behind waited because the pool held its whole call during each read: 88 ms to list the log's slots, and then 2 to 6 ms about 25 times a second. Those reads are now an `OldRead`, which runs beside the call.
+With 1 GB to read, and timed over the call's first 3 s, p99 is 19 to 24 ms and p99.9 40 to 48. That still misses 5 ms. By reading, what is left is the slot under way as the call starts: its first sets must be looked up,
+which waits until the archive has read the log's newest records. On a busy machine, a call that began in mid-slot, so that this slot was not timed, had 15 ms, of which the log's own commits beside the reads took 9.
 
 Overlapping commits on a fast disk, through the pool, made durable ranges slower: 1.26; 2.7 against 1.18; 2.1, for 0.6 cores more. That was with two syncs.
 

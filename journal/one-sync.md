@@ -41,9 +41,34 @@ Then the zeros went, which [costs the median](log-writes.md#without-zeros) until
 
 So p99 is 0.4 to 0.8 of 0.6.0's, and about three times the quiet floor. The aim of twice the floor is missed. With 10 ms flushes and a young log it was 39 to 41 ms against 63 to 66, which misses the aim of 30.
 We guessed that overlapping had stopped there, since a sync that waits out another's flush takes up to twice as long, and so raised that limit from 1.5 to 1.875 times. It gained nothing in those runs, and nor did 2.5 times on a busy machine.
-At half load, commits do overlap after the first segment, and p99 was 25 ms in one run. Why they don't at full load is open.
+At half load, commits do overlap after the first segment, and p99 was 25 ms in one run.
+
+A trace of each sync showed why. The time of a lone sync was a moving average, which had only reached 3.8 ms of its 11 when overlapping began. So every overlapped sync seemed slowed, and after 70 ms overlapping stopped for 38 s.
+It is now the median of the last nine. By itself, that took p99 from 38–39 ms to 28, 31 and 28. A set waits for the flush under way and then its own, so the limit is 20 ms and the write.
 
 The log alone, by `cargo bench -p keelway-log -- DIR write --mb-per-s 400`, keeps up with 400 MB/s on 0.35 cores. From arrival to durable, p99 was 1.1 to 1.9 ms in a young log, and 0.8 to 1.4 ms in a wrapped one.
+
+## Where a commit's time goes
+
+The commit "Trial: trace the ledger's steps, and try larger segments, spinning and RWF_DSYNC" has the trace and the variants. These are three rounds at full load on an idle VM, whose floor had a p99 of 0.69 to 0.82 ms.
+
+| µs: mean / slowest 1% of steps | Sequence | Encode | Both writes | Sync | Tell consumers |
+| --- | --- | --- | --- | --- | --- |
+| A young log | 17–21 / 33–59 | 10–18 / 19–97 | 191–219 / 447–650 | 289–339 / 357–480 | 65–79 / 122–198 |
+| A wrapped log | 15–16 / 26–34 | 7–11 / 16–20 | 159–172 / 281–352 | 116–127 / 251–270 | 60–65 / 95–114 |
+
+So the disk has four fifths of a step. I had suspected ticks and the making of files, but ticks were in under 6% of the slowest steps, and the keeper worked during 10 to 24% of them.
+
+| Each by itself, in ms | p50 | p99 | Cores | Verdict |
+| --- | --- | --- | --- | --- |
+| A young log | 1.18–1.28 | 1.95–2.2 | 1.70–1.73 | |
+| Segments of 128 MiB | 1.22–1.25 | 1.89–2.2 | 1.64–1.74 | No gain, and a start reads four times as much |
+| Both writes with `RWF_DSYNC`, and no sync after | 1.05–1.09 | 1.95–3.2 | 1.65–1.70 | A worse tail, and it can cost two flushes |
+| Spinning while the writes run | 1.12–1.22 | 1.79–2.4 | 1.91–1.97 | Too little for a quarter of a core |
+| A wrapped log | 0.77–0.81 | **1.25–1.38** | 1.76–1.79 | Within twice the floor |
+| That, spinning | 0.72–0.80 | 1.22–1.34 | 1.91–2.05 | |
+
+A log of the default size wraps after under three minutes of full load. Until then each sync also writes the file's extents, and the aim is missed.
 
 ## Where the witness goes
 

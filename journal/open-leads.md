@@ -59,7 +59,6 @@ Models that tested or wrote these parts named the following. None has a script.
 Models that tested or wrote these parts named the following. None has a script.
 
 - If making a segment's file hangs for over 2 s, early ranges wait too.
-- With 10 ms flushes at full load, commits seem not to overlap. At half load the p99 was 25 ms, and not 40.
 - Once, a lone node's fill got `late` but never the block, for two torn slots. Thirteen more runs did not repeat it.
 - In one run of bug 792's script, the member proved a conflict that the script did not expect, and its followers never got the other version.
 - The audit's `splits`, mixed with 0.6.0, once broke its check `fetch`. Three later runs did not.

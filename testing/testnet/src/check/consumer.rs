@@ -147,9 +147,7 @@ impl Consumer<'_> {
             };
             match (event.kind, set) {
                 (Some(Kind::Range(range)), Some((set, known))) => {
-                    if known.plan.lie.is_none()
-                        && plan.slot_start(range.slot) >= plan.consumer_delay
-                    {
+                    if known.plan.lie.is_none() && plan.slot_start(range.slot) >= plan.timed_from {
                         let own_us =
                             if times_sends { known.ready_us(set) } else { range.ready_unix_us };
                         let ready_us = self.ready_us.entry(range.slot).or_default();

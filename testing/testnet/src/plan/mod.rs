@@ -121,6 +121,9 @@ pub struct Plan {
     /// When the consumers start.
     #[serde(default)]
     pub consumer_delay: Duration,
+    /// Slots that begin sooner are not timed.
+    #[serde(default)]
+    pub timed_from: Duration,
     /// What is added to each of a node's syncs.
     #[serde(default)]
     pub flush_time: Duration,
@@ -238,6 +241,7 @@ impl Plan {
             .collect(),
             stream: options.stream,
             consumer_delay: options.consumer_delay,
+            timed_from: options.warm_up.max(options.consumer_delay),
             flush_time: Duration::from_millis(options.flush_ms.into()),
             busy_disk: options.attack.contains(&Attack::BusyDisk),
             spinners: options.spinners,
@@ -295,6 +299,7 @@ impl Plan {
             "--consumers, --stream and --consumer-delay need a lone node on this machine"
         );
         ensure!(self.consumer_delay < self.end(), "--consumer-delay must be less than --seconds");
+        ensure!(self.timed_from < self.end(), "--warm-up must be less than --seconds");
         ensure!(
             self.speed.is_none() || (is_lone && !lies.iter().any(|lie| lie.is_flood())),
             "--speed needs a lone node on this machine, and no flood"

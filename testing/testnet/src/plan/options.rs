@@ -227,6 +227,9 @@ pub struct Options {
     /// A lone node's consumer starts this late, reads all that it missed, and is timed on new slots
     #[arg(long, default_value = "0", value_name = "S", value_parser = seconds, conflicts_with = "consumers", help_heading = "Nodes")]
     pub consumer_delay: Duration,
+    /// Time the delivery only of slots that begin after this many seconds, such as once the log has wrapped
+    #[arg(long, default_value = "0", value_name = "S", value_parser = seconds, conflicts_with = "consumers", help_heading = "Nodes")]
+    pub warm_up: Duration,
     /// Each sync of a node first waits for a flush of this length, as on a slow disk
     #[arg(long, default_value_t = 0, value_name = "MS", help_heading = "Nodes")]
     pub flush_ms: u16,

@@ -17,6 +17,8 @@ use crate::file::{self, Content};
 /// Who gave an epoch. The greater wins.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Source {
+    /// An observer's upstream. It gives no stakes.
+    Upstream,
     /// A Solana RPC.
     Rpc {
         /// The hash of its chain's genesis.
@@ -28,7 +30,11 @@ pub enum Source {
 
 impl Source {
     pub(crate) fn name(self) -> &'static str {
-        if self == Self::Host { "host" } else { "rpc" }
+        match self {
+            Self::Upstream => "upstream",
+            Self::Rpc { .. } => "rpc",
+            Self::Host => "host",
+        }
     }
 }
 
@@ -77,6 +83,7 @@ impl Epoch {
         Ok(Self {
             source: match content.rpc_genesis.as_deref() {
                 Some(hash) => Source::Rpc { genesis: hash.try_into().or(Err("a bad genesis"))? },
+                None if content.is_from_upstream => Source::Upstream,
                 None => Source::Host,
             },
             slots: first_slot..=end - 1,

@@ -17,7 +17,7 @@ const MOST_BYTES: usize = 8 << 20;
 pub struct Content {
     #[prost(uint32, tag = 1)]
     pub chain_version: u32,
-    /// Unset if the host gave the epoch.
+    /// Set if an RPC gave the epoch.
     #[prost(bytes = "vec", optional, tag = 2)]
     pub rpc_genesis: Option<Vec<u8>>,
     #[prost(message, required, tag = 3)]
@@ -25,6 +25,8 @@ pub struct Content {
     /// The changes of slot length that deleted epochs made, by slot. The clock's tip rests on all of them.
     #[prost(btree_map = "uint64, uint64", tag = 4)]
     pub inherited_slot_ms: BTreeMap<u64, u64>,
+    #[prost(bool, tag = 5)]
+    pub is_from_upstream: bool,
 }
 
 pub fn write(disk: &dyn Disk, name: &str, content: &Content) -> io::Result<()> {

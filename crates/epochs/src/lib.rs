@@ -1,4 +1,4 @@
-//! The epochs that a node gets from its host or from an RPC: leaders, stakes and slot lengths.
+//! The epochs that a node gets from its host, an RPC or an upstream: leaders, stakes and slot lengths.
 //!
 //! Each is one file in the data folder's `epochs/`. [`Epochs`] is what those files hold, as a value.
 //! [`Epochs::plan`] checks a new epoch against it, and [`Addition::store`] makes that epoch durable.

@@ -58,7 +58,10 @@ impl Epochs {
         };
         let listed = disk.list(&mut |name| {
             names.extend(
-                (name.ends_with(".host") || name.ends_with(".rpc")).then(|| name.to_owned()),
+                [".host", ".rpc", ".upstream"]
+                    .iter()
+                    .any(|it| name.ends_with(it))
+                    .then(|| name.to_owned()),
             )
         });
         all.faults.extend(listed.err().map(|error| fault("", error)));
@@ -90,7 +93,7 @@ impl Epochs {
         self.epochs.sort_by_key(|epoch| (epoch.source, *epoch.slots.start()));
     }
 
-    /// The RPC's epochs and then the host's, each in the order of their slots.
+    /// The upstreams' epochs, the RPC's and then the host's, each in the order of their slots.
     pub fn iter(&self) -> impl Iterator<Item = &Epoch> {
         self.epochs.iter()
     }
@@ -128,7 +131,8 @@ impl Epochs {
     }
 
     /// Checks a new epoch, and gives `None` if it is stored already. To make room, it picks the
-    /// oldest epochs that end before the slot `needed_from`.
+    /// oldest epochs that end before the slot `needed_from`. An upstream's epoch replaces those that
+    /// upstreams gave for its slots, since their bounds move as the upstream's schedule grows.
     pub fn plan(
         &self,
         source: Source,
@@ -145,15 +149,22 @@ impl Epochs {
             },
             request,
             inherited_slot_ms: BTreeMap::new(),
+            is_from_upstream: source == Source::Upstream,
         };
         let mut new = Epoch::check(&content)?;
-        if self.has_already(&new)? {
+        if source != Source::Upstream && self.has_already(&new)? {
             return Ok(None);
         }
         let (mut after, name) = (self.clone(), new.file_name());
         after.epochs.retain(|epoch| epoch.file_name() != name);
         after.faults.remove(&name);
-        let deleted = after.make_room(&new, needed_from)?;
+        let is_replaced = |old: &mut Epoch| {
+            old.source == Source::Upstream
+                && new.slots.contains(old.slots.start())
+                && new.slots.contains(old.slots.end())
+        };
+        let mut deleted = Vec::from_iter(after.epochs.extract_if(.., is_replaced));
+        deleted.extend(after.make_room(&new, needed_from)?);
 
         // A host may state the same length in every epoch. Only real changes are handed on.
         let timing = self.timing(settings);

@@ -68,6 +68,7 @@ async fn the_tables_of_metrics_have_every_series() {
     let settings = Settings {
         listen: own_address(1),
         metrics: Some(own_address(2)),
+        observers: 1,
         data_dir: folder.path().join("data"),
         peers: Some(folder.path().join("peers")),
         ..Settings::default()

@@ -22,8 +22,8 @@ pub enum NodeError {
     /// A schedule file can't be used.
     #[error(transparent)]
     Schedule(#[from] ScheduleError),
-    /// A node that has no log yet needs one answer from an RPC, so a later start may work. Holds the causes.
-    #[error("no RPC has given the chain version: {0}")]
+    /// A node that has no log yet needs one answer from an RPC or an upstream, so a later start may work. Holds the causes.
+    #[error("{0}")]
     NoChainVersion(String),
     /// The identity file can't be used.
     #[error(transparent)]
@@ -32,10 +32,14 @@ pub enum NodeError {
     #[error(transparent)]
     Peers(#[from] PeerListError),
     /// There are peers, but no key to prove to the peers.
-    #[error("`entrypoint` or `peers` is set, so `identity` must name this node's keypair file")]
+    #[error(
+        "`peers`, `primary` or `observers` is set, so `identity` must name this node's keypair file"
+    )]
     NoIdentity,
-    /// A node that stands alone has no identity to switch.
-    #[error("the node must be started with `entrypoint` or `peers` for that")]
+    /// An observer or a node that stands alone has no identity to switch.
+    #[error(
+        "the node must be started as a member or a spare, with `entrypoint` or `peers`, for that"
+    )]
     NoPeers,
     /// A switch of identity was not forced, and the node could not do a member's work. Holds the cause.
     #[error("it has not caught up since it started: {0}; wait, or switch anyway with `--force`")]

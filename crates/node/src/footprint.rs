@@ -10,6 +10,8 @@ use crate::udp::{Layout, Port};
 
 /// One fragment for 2,500 members takes a thread about 8 ms, and should leave within 5.
 const MOST_RELAY_THREADS: usize = 8;
+/// So many copies of a full load leave a thread half of its time.
+const OBSERVERS_PER_THREAD: usize = 3;
 /// Each takes about ten consumers at full load.
 const MOST_API_THREADS: usize = 3;
 
@@ -28,7 +30,7 @@ impl Footprint {
 
     /// Fails only if the process can't open a socket.
     pub fn of(settings: &Settings) -> io::Result<Self> {
-        let peer_threads = usize::from(settings.has_peers() && !is_small(settings));
+        let peer_threads = usize::from(settings.serves_peers() && !is_small(settings));
         let ledger_threads = 1;
         // One asks, and each RPC may need another to resolve its name.
         let rpc_threads = settings.rpc.len() + usize::from(!settings.rpc.is_empty());
@@ -38,6 +40,7 @@ impl Footprint {
             threads: settings.owner_count()
                 + pool_threads(settings)
                 + relay_threads(settings)
+                + feed_threads(settings)
                 + peer_threads
                 + api_threads(settings)
                 + rpc_threads
@@ -67,6 +70,12 @@ pub(crate) fn relay_threads(settings: &Settings) -> usize {
     let cores = std::thread::available_parallelism().map_or(1, NonZero::get);
     let has_duty = settings.has_peers() && settings.owner_count() > 1;
     if has_duty { cores.min(MOST_RELAY_THREADS) } else { 1 }
+}
+
+pub(crate) fn feed_threads(settings: &Settings) -> usize {
+    let cores = std::thread::available_parallelism().map_or(1, NonZero::get);
+    let most = if is_small(settings) { 1 } else { cores.min(MOST_RELAY_THREADS) };
+    settings.observers.div_ceil(OBSERVERS_PER_THREAD).min(most)
 }
 
 pub(crate) fn socket_groups(settings: &Settings) -> Layout {

@@ -70,6 +70,7 @@ mod ledger_thread;
 mod log_checks;
 mod monitor;
 mod node;
+mod observing;
 mod old_packets;
 mod reload;
 mod remote;

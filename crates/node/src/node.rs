@@ -36,7 +36,9 @@ use crate::settings::MemoryPlan;
 use crate::udp::{Batch, Port};
 use crate::wake::Channel;
 use crate::worker_thread::WorkerThread;
-use crate::{NodeError, NodeHandle, Settings, footprint, rpc, schedules, slot_timing, unread};
+use crate::{
+    NodeError, NodeHandle, Settings, footprint, observing, rpc, schedules, slot_timing, unread,
+};
 
 /// Room for the signature tables of the host's own key and the base point.
 const HOST_TABLE_BYTES: usize = 512 << 10;
@@ -79,22 +81,28 @@ impl Node {
         let mut settings = settings.scaled_to_slots();
         settings.validate()?;
         settings.check_machine()?;
-        let plan = MemoryPlan::new(&settings)?;
         keelway_relay::check_kernel()?;
         let is_small = footprint::is_small(&settings);
         keelway_pool::reserve(footprint::pool_threads(&settings)).map_err(NodeError::Thread)?;
-        let signer = match (&host.signer, &settings.identity) {
+        let mut signer = match (&host.signer, &settings.identity) {
             (None, Some(path)) => Some(Arc::new(Keypair::read(path)?) as Arc<dyn Signer>),
             (signer, _) => signer.clone(),
         };
+        let is_observer = settings.is_observer(signer.is_some());
+        if is_observer {
+            let key = signer.map_or_else(|| observing::start::own_key(&settings), Ok)?;
+            settings = observing::start::adopt_chain(settings, key.clone(), host.disk.clone())?;
+            signer = Some(key);
+        }
         settings.chain_version = rpc::chain_version(&settings, host.disk.clone())?;
+        let plan = MemoryPlan::new(&settings)?;
         let metrics = settings.metrics.map(|address| listen_on("metrics", address)).transpose()?;
         let remote = crate::remote::bind(&settings)?;
         let identity = signer.as_ref().map(|signer| signer.public());
         let identity_source = host.settings.clone().filter(|_| host.signer.is_none());
         let reloads = Arc::new(Reloads::new(&host));
         let (core, ledger) = open(settings, plan, identity, host)?;
-        let (cluster, serve_peers) = Cluster::new(core.clone(), signer)?;
+        let (cluster, serve_peers) = Cluster::new(core.clone(), signer, is_observer)?;
         identity_source.into_iter().for_each(|source| cluster.watch_identity(source));
         let server = data_folder::bind_api(&core)?;
 
@@ -117,6 +125,7 @@ impl Node {
             let handle = node.handle();
             node.spawn("kw-rpc".into(), move || rpc::follow(&handle))?;
         }
+        node.cluster.start_observing(node.handle());
         if let Some(server) = remote {
             let handle = node.handle();
             node.spawn("kw-remote".into(), move || crate::remote::serve(server, handle))?;
@@ -348,6 +357,9 @@ fn open(
     let layers = Layers { filed, ..stored };
     let schedule = layers.schedule();
     let folder = DataFolder::open(&settings.data_dir).map_err(LedgerError::from)?;
+    if settings.slot_ms_from_upstream {
+        observing::start::store_timing(&*folder.disk, &settings.slot_timing());
+    }
     let disk = match host.disk {
         Some(disk) => disk,
         None => Arc::new(folder.disk.subfolder(LOG_FOLDER).map_err(LedgerError::from)?),
@@ -372,6 +384,9 @@ fn open(
         .with_timing(layers.timing())
         .with_host_pace(stored_pace)
         .with_peers(settings.has_peers());
+    if settings.takes_tip_from_upstream() {
+        tracker.doubt_tips(true);
+    }
     let log_limit = limit - summary_limit_bytes(limit);
     let mut log = keelway_log::Options::new(settings.chain_version, log_limit);
     log.headroom_bytes = Ledger::headroom_bytes(log);

@@ -18,7 +18,7 @@ use crate::schedules::ScheduleFiles;
 use crate::{Host, NodeError, NodeHandle, Settings, SettingsError};
 
 /// The settings that a reload applies.
-const RELOADED: [&str; 4] = ["schedule", "primary", "spares", "forward-to"];
+const RELOADED: [&str; 5] = ["schedule", "observer-keys", "primary", "spares", "forward-to"];
 const HUNG_AFTER: Duration = Duration::from_secs(4);
 /// The fewest of which the host's queue may have two.
 const RELIEVED_THREADS: usize = 3;
@@ -191,7 +191,10 @@ impl NodeHandle {
         let keeps_peers = old.joins_like(new);
         let mut need_restart = old.differences(new);
         need_restart.retain(|name| name != "slot-ms");
-        if reloads.source.is_some() && self.set_slot_timing(new.slot_timing()).is_err() {
+        if reloads.source.is_some()
+            && !new.slot_ms_from_upstream
+            && self.set_slot_timing(new.slot_timing()).is_err()
+        {
             need_restart.push("slot-ms".into());
         }
         need_restart
@@ -217,7 +220,7 @@ impl NodeHandle {
             return Ok(());
         }
         let key = new.identity.as_ref().map(Keypair::read).transpose()?;
-        if new.has_peers() && key.is_none() {
+        if new.needs_identity() && key.is_none() {
             return Err(NodeError::NoIdentity.into());
         }
         let Some(path) = &new.peers else { return Ok(()) };
@@ -230,9 +233,13 @@ impl NodeHandle {
     /// Fails where a start would.
     fn read_files(&self, known: &ScheduleFiles) -> Result<(Settings, ScheduleFiles), NodeError> {
         let source = self.reloads.source.as_ref();
-        let settings = source.map_or_else(|| Ok(self.core.settings.clone()), |read| read())?;
+        let mut settings = source.map_or_else(|| Ok(self.core.settings.clone()), |read| read())?;
+        if settings.takes_timing_from_upstream() {
+            settings.slot_ms.clone_from(&self.core.settings.slot_ms);
+            settings.slot_ms_from_upstream = true;
+        }
         let mut settings = settings.scaled_to_slots();
-        if settings.leaves_version_to_rpc() {
+        if settings.leaves_version_open() {
             settings.chain_version = self.core.settings.chain_version;
         }
         // A member's list is read when it is applied.

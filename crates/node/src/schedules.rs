@@ -44,7 +44,7 @@ pub(crate) fn start(
 ) -> Result<(Schedule, ScheduleFiles), ScheduleError> {
     let now = Clock::start().now();
     let last_slot = match settings.tip {
-        TipSource::Clock if settings.rpc.is_empty() => {
+        TipSource::Clock if settings.has_clock() => {
             let tracker = WindowTracker::new(settings.window(), settings.clock_tip(), now);
             tracker.with_timing(timing).window(now).last
         }

@@ -19,7 +19,7 @@ impl NodeHandle {
     /// Sets the window's tip. `None` hands it back to the clock or the RPC. It never waits for the disk,
     /// so a crash may leave an earlier tip.
     pub fn set_tip(&self, slot: Option<u64>) -> proto::Window {
-        if slot.is_none() && !self.core.settings.rpc.is_empty() {
+        if slot.is_none() && !self.core.settings.has_clock() {
             // Such a node has no clock to go by.
             return status::window(&self.core);
         }

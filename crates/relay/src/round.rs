@@ -10,7 +10,7 @@ use keelway_peers::Upload;
 use crate::Uplink;
 
 /// A batch must fit in 64 KiB.
-const BATCH_DATAGRAMS: usize = 48;
+pub(super) const BATCH_DATAGRAMS: usize = 48;
 const SENDS_PER_SHARE: usize = 32;
 /// A send costs about as much as copying this many datagrams.
 const DATAGRAMS_PER_SEND: usize = 16;
@@ -24,6 +24,16 @@ pub(super) struct Batch {
 }
 
 impl Batch {
+    /// Puts `datagrams` into as few batches of up to `most` as their lengths allow.
+    pub fn gather(mut datagrams: Vec<&[u8]>, most: usize, is_paced: bool) -> Vec<Self> {
+        datagrams.sort_by_key(|datagram| datagram.len());
+        let batches =
+            datagrams.chunk_by(|a, b| a.len() == b.len()).flat_map(|same| same.chunks(most));
+        batches
+            .map(|it| Self { bytes: it.concat(), datagram_bytes: it[0].len(), is_paced })
+            .collect()
+    }
+
     pub fn datagrams(&self) -> usize {
         self.bytes.len() / self.datagram_bytes
     }
@@ -48,14 +58,11 @@ impl Round {
     }
 
     /// Sends each of `datagrams` to each address.
-    pub fn add(&mut self, mut datagrams: Vec<&[u8]>, to: &[SocketAddr], is_paced: bool) {
-        datagrams.sort_by_key(|datagram| datagram.len());
-        let lengths = datagrams.chunk_by(|a, b| a.len() == b.len());
+    pub fn add(&mut self, datagrams: Vec<&[u8]>, to: &[SocketAddr], is_paced: bool) {
         let most = if is_paced { self.paced_batch } else { BATCH_DATAGRAMS };
-        for batch in lengths.flat_map(|same| same.chunks(most)) {
+        for batch in Batch::gather(datagrams, most, is_paced) {
             self.sends.extend(to.iter().map(|&to| (self.batches.len(), to)));
-            let (bytes, datagram_bytes) = (batch.concat(), batch[0].len());
-            self.batches.push(Batch { bytes, datagram_bytes, is_paced });
+            self.batches.push(batch);
         }
     }
 

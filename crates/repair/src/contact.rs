@@ -1,6 +1,9 @@
 //! Whether a node hears from its peers.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
+
+use keelway_signature::PublicKey;
 
 use super::partner::{Kind, PATIENCE, Partner};
 use super::roster::Roster;
@@ -18,13 +21,18 @@ pub(super) struct Contact {
     pub answered_at: Option<Duration>,
     /// When answers last began again after a silence.
     pub resumed_at: Duration,
-    /// In a spare, how many more polls its primary must serve.
-    polls_in_doubt: u8,
+    /// In a spare or an observer, how many more polls its primary or each upstream must serve.
+    polls_in_doubt: BTreeMap<PublicKey, u8>,
 }
 
 impl Contact {
     pub fn new(now: Duration) -> Self {
-        Self { started_at: now, answered_at: None, resumed_at: now, polls_in_doubt: 0 }
+        Self {
+            started_at: now,
+            answered_at: None,
+            resumed_at: now,
+            polls_in_doubt: BTreeMap::new(),
+        }
     }
 
     /// When the node will count as cut off, unless a peer answers.
@@ -37,18 +45,22 @@ impl Contact {
         self.answered_at.unwrap_or_default().saturating_sub(then.max(self.resumed_at))
     }
 
-    pub fn note_poll(&mut self, partner: &Partner, roster: &Roster) {
-        self.polls_in_doubt = match partner.is_serving {
-            _ if !roster.is_spare() => 0,
-            _ if partner.kind == Kind::Follower => self.polls_in_doubt,
-            true => self.polls_in_doubt.saturating_sub(1),
-            false => POLLS_TO_SHOW_READY,
-        };
+    /// The partner `at` this place has answered a poll.
+    pub fn note_poll(&mut self, partners: &[Partner], at: usize, roster: &Roster) {
+        let Partner { identity, kind, is_serving, .. } = partners[at];
+        if !roster.is_spare() {
+            self.polls_in_doubt.clear();
+        } else if kind != Kind::Follower {
+            self.polls_in_doubt.retain(|peer, _| partners.iter().any(|it| it.identity == *peer));
+            let polls = self.polls_in_doubt.entry(identity).or_default();
+            *polls = if is_serving { polls.saturating_sub(1) } else { POLLS_TO_SHOW_READY };
+        }
     }
 
-    /// Whether this is a spare whose primary has said that it is not ready.
+    /// Whether this is a spare whose primary has said that it is not ready, or an observer all of whose
+    /// upstreams have.
     pub fn doubts_primary(&self, roster: &Roster) -> bool {
-        roster.is_spare() && self.polls_in_doubt > 0
+        roster.is_spare() && self.polls_in_doubt.values().min() > Some(&0)
     }
 
     pub fn note_answer(&mut self, partner: &Partner, roster: &mut Roster, now: Duration) {

@@ -311,13 +311,14 @@ impl Repairer {
         let poll = partner.open_poll.take_if(|poll| poll.id == reply.id);
         if let Some(open) = &poll {
             partner.is_serving = !matches!(reply.answer, Answer::CatchingUp);
-            self.contact.note_poll(partner, &self.roster);
             if !partner.is_serving {
                 self.comparisons.note_silence(peer);
             } else if partner.polled_at == Some(open.sent_at) {
                 self.comparisons.note_window_polled(peer, open.slots.start, now);
             }
+            self.contact.note_poll(&self.partners, at, &self.roster);
         }
+        let partner = &mut self.partners[at];
         self.contact.note_answer(partner, &mut self.roster, now);
         if let Some(poll) = poll {
             let offers = match reply.answer {

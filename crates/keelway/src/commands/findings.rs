@@ -97,7 +97,13 @@ pub fn schedule(schedule: &ScheduleStatus, tip: u64, timing: &SlotTiming) -> Fin
 pub fn not_joined(status: &keelway_node::NodeStatus) -> Option<Finding> {
     let why = status.not_ready_reason.strip_prefix(keelway_node::NOT_JOINED)?;
     let fix = "it goes on trying; it needs stake for its key, the present epoch, and a running entrypoint with an open TCP port";
-    Some(Finding::fail("not_joined", why, fix))
+    Some(Finding::fail("not_joined", why, if is_observer(status) { UPSTREAM_FIX } else { fix }))
+}
+
+pub const UPSTREAM_FIX: &str = "the node goes on trying; an upstream must be ready and have a place free in `observers`, and this node's UDP port must be open";
+
+pub fn is_observer(status: &keelway_node::NodeStatus) -> bool {
+    status.observing.is_some_and(|it| it.is_observer)
 }
 
 pub fn bad_epoch(fault: &String) -> Finding {

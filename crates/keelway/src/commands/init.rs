@@ -39,7 +39,10 @@ pub fn run(Args { folder, settings }: Args) -> anyhow::Result<ExitCode> {
     // The paths chosen here are relative to the config, so the folder can be moved.
     let mut new_folders = vec![folder.clone()];
     // A node that joins by entrypoint gets its leaders with its stakes, from an RPC or its host.
-    if settings.schedule.is_empty() && settings.rpc.is_empty() && settings.entrypoint.is_empty() {
+    if settings.schedule.is_empty()
+        && !settings.is_told_of_chain()
+        && settings.entrypoint.is_empty()
+    {
         settings.schedule.push("schedules".into());
         new_folders.push(folder.join("schedules"));
     }

@@ -10,7 +10,7 @@ use tokio::sync::{OwnedSemaphorePermit, oneshot};
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 
-use super::member::Member;
+use super::peering::Peering;
 
 /// For all calls together. Each takes up to 128 KiB.
 pub const MOST_AHEAD: usize = 24;
@@ -27,14 +27,14 @@ pub struct Ahead {
 
 impl Ahead {
     pub(super) fn begin(
-        member: &Member,
+        peering: &Peering,
         make_draft: impl FnOnce() -> Draft + Send + 'static,
         plan: Plan,
     ) -> Option<Self> {
-        let _room = member.room_ahead.clone().try_acquire_owned().ok()?;
+        let _room = peering.room_ahead.clone().try_acquire_owned().ok()?;
         let (draft, (has_turn, turn)) = (Arc::<OnceLock<_>>::default(), oneshot::channel());
         let made = draft.clone();
-        let task = member.spawn(async move |service| {
+        let task = peering.spawn(async move |service| {
             let draft = Arc::new(run(Queue::Host, make_draft).await);
             let time_is_up = async {
                 let _ = turn.await;

@@ -38,7 +38,7 @@ impl LastSeen {
 }
 
 /// Empty if the file can't be read.
-pub(super) fn read_text(folder: &dyn Disk, name: &str) -> String {
+pub fn read_text(folder: &dyn Disk, name: &str) -> String {
     let read = || {
         let file = folder.open(name)?;
         file.read(0, (file.size()?.min(MOST_BYTES) as usize).next_multiple_of(BLOCK_BYTES))
@@ -47,7 +47,7 @@ pub(super) fn read_text(folder: &dyn Disk, name: &str) -> String {
 }
 
 /// A crash leaves the old text or the new. Empty lines fill the last block.
-pub(super) fn replace_text(folder: &dyn Disk, name: &str, mut text: String) -> io::Result<()> {
+pub fn replace_text(folder: &dyn Disk, name: &str, mut text: String) -> io::Result<()> {
     text += &"\n".repeat(BLOCK_BYTES - text.len() % BLOCK_BYTES);
     let next = format!("{name}.next");
     let file = folder.open_or_create(&next)?;

@@ -1,9 +1,10 @@
-//! Joins a node to its peers. Without a peer list or an entrypoint it only forwards.
+//! Joins a node to its peers. Without a peer list, an entrypoint, upstreams or observers it only forwards.
 
 mod ahead;
 mod host;
 mod last_seen;
 mod member;
+mod peering;
 mod records;
 mod relay;
 mod stakes;
@@ -19,6 +20,7 @@ use bytes::Bytes;
 use keelway_api::proto::{MemberStatus, NodeStatus};
 use keelway_fragment::{PublicKey, Signer, peek_key};
 use keelway_intake::Origin;
+use keelway_observers::net::Observing;
 use keelway_peers::net::{Placement, Role};
 use keelway_peers::{Counters, Peer};
 use keelway_relay::{Relay, Routes};
@@ -29,13 +31,15 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 
 pub use self::ahead::Ahead;
-use self::member::{Member, Run};
-pub use self::member::{NOT_JOINED, listen_on};
+pub use self::last_seen::{read_text, replace_text};
+use self::member::Member;
+pub use self::peering::{NOT_JOINED, listen_on};
+use self::peering::{Peering, Run, Standing};
 use self::takeover::Receipt;
 pub use self::takeover::takeover_fault;
 use crate::core::Core;
 use crate::runs::runs;
-use crate::{NodeError, Settings, SettingsSource};
+use crate::{NodeError, NodeHandle, Settings, SettingsSource, observing};
 
 /// The host's fragments are fed in runs of this many, so that the relay's queue can't overflow.
 const SUBMIT_RUN: usize = 2048;
@@ -45,6 +49,8 @@ pub struct Cluster {
     core: Arc<Core>,
     pub relay: Relay,
     member: Option<Member>,
+    /// A lone node has these too, if it feeds observers.
+    serving: Option<(Peering, Arc<Observing>)>,
     forward_to: Mutex<Vec<SocketAddr>>,
     /// Has seen the placement that the routes were last made from.
     routed: Option<Mutex<watch::Receiver<Placement>>>,
@@ -55,6 +61,7 @@ impl Cluster {
     pub fn new(
         core: Arc<Core>,
         signer: Option<Arc<dyn Signer>>,
+        is_observer: bool,
     ) -> Result<(Arc<Self>, Option<Run>), NodeError> {
         let relay = relay::start(&core, Arc::<Counters>::default()).map_err(|error| match error
             .kind()
@@ -62,15 +69,30 @@ impl Cluster {
             std::io::ErrorKind::WouldBlock => NodeError::Thread(error),
             _ => error.into(),
         })?;
-        let join = || Member::new(&core, signer.ok_or(NodeError::NoIdentity)?, relay.clone());
-        let (member, run) = core.settings.has_peers().then(join).transpose()?.unzip();
+        let (mut member, mut serving, mut run) = (None, None, None);
+        if core.settings.serves_peers() {
+            let signer = signer.ok_or(NodeError::NoIdentity)?;
+            let standing = match is_observer {
+                true => Standing::Observer,
+                false if core.settings.has_peers() => Standing::Member,
+                false => Standing::Alone,
+            };
+            let directory = match standing {
+                Standing::Member => member.insert(Member::new(&core, signer)?).directory.clone(),
+                _ => peering::lone_directory(&core, signer)?,
+            };
+            let chain = relay::Chain(Arc::downgrade(&core));
+            let observing = observing::open(&core, is_observer, &directory, &relay, chain)?;
+            let (peering, thread) = Peering::new(&core, standing, directory, relay.clone())?;
+            (serving, run) = (Some((peering, observing)), Some(thread));
+        }
         let forward_to = Mutex::new(core.settings.forward_to.clone());
         let routed = member.as_ref().map(|it| Mutex::new(it.directory.placement()));
-        let cluster = Arc::new(Self { core, relay, member, forward_to, routed });
+        let cluster = Arc::new(Self { core, relay, member, serving, forward_to, routed });
         cluster.set_routes();
-        if let Some(member) = &cluster.member {
-            let (cluster, mut placement) = (cluster.clone(), member.directory.placement());
-            member.runtime.spawn(async move {
+        if let Some(peering) = cluster.peering().filter(|_| cluster.member.is_some()) {
+            let (cluster, mut placement) = (cluster.clone(), peering.directory.placement());
+            peering.runtime.spawn(async move {
                 while placement.changed().await.is_ok() {
                     cluster.follow_placement();
                     cluster.member.iter().for_each(Member::note_placement);
@@ -80,8 +102,21 @@ impl Cluster {
         Ok((cluster, run))
     }
 
+    /// Begins to follow upstreams, and to answer observers.
+    pub fn start_observing(&self, node: NodeHandle) {
+        if let Some((peering, observing)) = &self.serving {
+            peering.runtime.spawn(observing.clone().run(node, peering.directory.clone()));
+        }
+    }
+
+    /// `None` if the node has nobody to ask for blocks.
+    fn peering(&self) -> Option<&Peering> {
+        self.serving.as_ref().map(|it| &it.0).filter(|it| it.standing != Standing::Alone)
+    }
+
     pub fn stop(&self) {
-        self.member.iter().for_each(Member::stop);
+        self.member.iter().for_each(Member::note_placement);
+        self.serving.iter().for_each(|(peering, _)| peering.stop());
     }
 
     /// Takes reloaded settings, and returns how many other peers are listed. A bad list changes nothing.
@@ -93,15 +128,20 @@ impl Cluster {
         }
         self.forward_to.lock().clone_from(&settings.forward_to);
         self.set_routes();
-        Ok(self.member.as_ref().map_or(0, |member| member.status().listed))
+        let places = self.serving.as_ref().and_then(|it| it.1.places.as_ref());
+        // Only a restart can stop the feeding, and until then it must not be open to everyone.
+        places
+            .filter(|_| settings.observers > 0)
+            .inspect(|it| it.allow(settings.observer_keys.clone()));
+        Ok(self.peering().map_or(0, |peering| peering.status().listed))
     }
 
     /// For a node whose key comes from the `identity` file: see [`Member::watch_identity`].
     pub fn watch_identity(self: &Arc<Self>, source: SettingsSource) {
-        let Some(member) = &self.member else { return };
+        let Some((member, peering)) = self.member.as_ref().zip(self.peering()) else { return };
         let cluster = self.clone();
         member.await_config();
-        member.runtime.spawn(async move {
+        peering.runtime.spawn(async move {
             if let Some(member) = &cluster.member {
                 member.watch_identity(source).await;
             }
@@ -141,12 +181,14 @@ impl Cluster {
     pub fn status(&self, status: NodeStatus) -> NodeStatus {
         let tip = status.window.unwrap_or_default().tip;
         let status = NodeStatus { relay: relay::status(&self.relay, tip), ..status };
-        let Some(member) = &self.member else { return status };
+        let Some((_, observing)) = &self.serving else { return status };
+        let status = observing::status(&self.core, observing, status);
+        let Some(peering) = self.peering() else { return status };
         NodeStatus {
-            identity: member.directory.identity().to_string(),
-            member: Some(self.place(member, tip)),
-            peers: Some(member.status()),
-            peer_reports: member.peer_reports(),
+            identity: peering.directory.identity().to_string(),
+            member: self.member.as_ref().map(|member| self.place(member, tip)),
+            peers: Some(peering.status()),
+            peer_reports: peering.peer_reports(),
             ..status
         }
     }
@@ -172,44 +214,44 @@ impl Cluster {
 
     /// Adds to `draft` what peers have of it.
     pub async fn fetch(&self, draft: Arc<Draft>, plan: Plan) -> Report {
-        let Some(member) = &self.member else { return Report::default() };
-        member.run(|service| service.fetch(draft, plan)).await.unwrap_or_default()
+        let Some(peering) = self.peering() else { return Report::default() };
+        peering.run(|service| service.fetch(draft, plan)).await.unwrap_or_default()
     }
 
     /// Adds to the draft of a stretch that found no room on the disk.
     pub async fn fetch_again(&self, draft: Arc<Draft>) {
-        if let Some(member) = &self.member {
-            member.run(|service| service.fetch_again(draft)).await;
+        if let Some(peering) = self.peering() {
+            peering.run(|service| service.fetch_again(draft)).await;
         }
     }
 
     /// Logs a whole draft, as repair does with a block that it has fetched.
     pub async fn log_fetched(&self, draft: Arc<Draft>) {
-        if let Some(member) = &self.member {
-            member.run(|service| service.log_fetched(draft)).await;
+        if let Some(peering) = self.peering() {
+            peering.run(|service| service.log_fetched(draft)).await;
         }
     }
 
     /// Begins a draft for a caller, if there is room for one more.
     pub fn fetch_ahead(&self, block: BlockName, leader: PublicKey, plan: Plan) -> Option<Ahead> {
-        let (member, drafts) = (self.member.as_ref()?, crate::fetch::drafts(&self.core));
+        let (peering, drafts) = (self.peering()?, crate::fetch::drafts(&self.core));
         self.core.can_lend_to_transfers().then_some(())?;
-        Ahead::begin(member, move || drafts.for_caller(block, leader), plan)
+        Ahead::begin(peering, move || drafts.for_caller(block, leader), plan)
     }
 
     /// The other members, likeliest to answer first.
     pub fn peers_to_ask(&self) -> Vec<PublicKey> {
-        self.member.as_ref().map(Member::peers_to_ask).unwrap_or_default()
+        self.peering().map(Peering::peers_to_ask).unwrap_or_default()
     }
 
     /// Whether the node has met no other member, and can't know that there is none.
     pub fn may_have_unmet_members(&self) -> bool {
-        self.member.as_ref().is_some_and(|it| it.directory.may_have_unmet_members())
+        self.peering().is_some_and(|it| it.directory.may_have_unmet_members())
     }
 
     /// The other nodes of this member, such as its spares.
     pub fn relatives(&self) -> Vec<PublicKey> {
-        self.member.as_ref().map(Member::relatives).unwrap_or_default()
+        self.peering().map(Peering::relatives).unwrap_or_default()
     }
 
     /// The first blocks that a peer holds of these runs of slots, if it answers.
@@ -219,8 +261,8 @@ impl Cluster {
         slots: Vec<Range<u64>>,
         patience: Duration,
     ) -> std::io::Result<Result<Listing, Miss>> {
-        let Some(member) = &self.member else { return Ok(Err(Miss::Refused)) };
-        let listing = member.run(|service| service.list_blocks(peer, slots, patience)).await;
+        let Some(peering) = self.peering() else { return Ok(Err(Miss::Refused)) };
+        let listing = peering.run(|service| service.list_blocks(peer, slots, patience)).await;
         listing.unwrap_or(Ok(Err(Miss::Refused)))
     }
 
@@ -230,7 +272,7 @@ impl Cluster {
         peer: PublicKey,
         conflict: (u64, keelway_types::ConflictKind),
     ) -> Option<keelway_types::CheckedProof> {
-        self.member.as_ref()?.run(|service| service.fetch_proof(peer, conflict)).await?
+        self.peering()?.run(|service| service.fetch_proof(peer, conflict)).await?
     }
 
     /// The far links that a peer claims to parents from this slot on, if it answers.
@@ -240,26 +282,27 @@ impl Cluster {
         first_slot: u64,
         patience: Duration,
     ) -> std::io::Result<Result<Vec<keelway_sequencer::FarLink>, Miss>> {
-        let Some(member) = &self.member else { return Ok(Err(Miss::Refused)) };
-        let links = member.run(|service| service.far_links(peer, first_slot, patience)).await;
+        let Some(peering) = self.peering() else { return Ok(Err(Miss::Refused)) };
+        let links = peering.run(|service| service.far_links(peer, first_slot, patience)).await;
         links.unwrap_or(Ok(Err(Miss::Refused)))
     }
 
-    /// Whether the node follows a member, and is none itself.
+    /// Whether the node reaches the cluster only through others, as a spare or an observer does.
     pub fn is_spare(&self) -> bool {
         let role = |member: &Member| member.directory.placement().borrow().role;
-        self.member.as_ref().map(role) == Some(keelway_peers::net::Role::Spare)
+        self.member.as_ref().map(role) == Some(Role::Spare)
+            || self.peering().is_some_and(|it| it.standing == Standing::Observer)
     }
 
     /// Whether many peers have been slow to answer lately.
     pub fn is_overloaded(&self) -> bool {
-        self.member.as_ref().is_some_and(Member::is_overloaded)
+        self.peering().is_some_and(Peering::is_overloaded)
     }
 
     /// Waits until one more peer may be called in a search of the whole cluster.
     pub async fn pace_search(&self) {
-        if let Some(member) = &self.member {
-            member.run(|service| service.pace_search()).await;
+        if let Some(peering) = self.peering() {
+            peering.run(|service| service.pace_search()).await;
         }
     }
 

@@ -14,7 +14,7 @@ use crate::footprint;
 
 /// Weak, so that the relay's threads do not keep the node's port taken.
 #[derive(Clone)]
-struct Chain(Weak<Core>);
+pub struct Chain(pub Weak<Core>);
 
 impl Slots for Chain {
     fn tip(&self) -> u64 {

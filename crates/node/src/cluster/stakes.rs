@@ -35,7 +35,9 @@ impl Around {
         // Without a tip the node can't tell, and the last epochs are the likeliest.
         let tip = if core.tip.lock().is_tip_known() { tip } else { u64::MAX };
         // The host's epochs come last, and so replace the RPC's.
-        let by_slot = BTreeMap::from_iter(all.iter().map(|it| (*it.slots.start(), it)));
+        let by_slot = BTreeMap::from_iter(
+            all.iter().filter(|it| it.source != Source::Upstream).map(|it| (*it.slots.start(), it)),
+        );
         let begun = by_slot.range(..=tip).count();
         let first = if tip == u64::MAX {
             begun.saturating_sub(MOST_EPOCHS)

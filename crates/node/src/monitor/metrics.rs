@@ -61,6 +61,7 @@ impl Collector for Snapshot {
         self.validator(&mut page)?;
         self.resources(&mut page)?;
         self.relay(&mut page)?;
+        self.observers(&mut page)?;
         self.peers(&mut page)
     }
 }
@@ -157,6 +158,16 @@ impl Snapshot {
         page.counter("relay_substituted", "Own fragments that went to a substitute relay.", relay.substituted)?;
         page.gauge("relay_duty_bytes_per_second", "What relay duty takes at full load.", relay.duty_bits_per_s / 8)?;
         page.gauge("relay_upload_bytes_per_second", "The upload in the peer list.", relay.upload_bits_per_s / 8)
+    }
+
+    fn observers(&self, page: &mut Page) -> fmt::Result {
+        let Some(observing) = &self.status.observing else { return Ok(()) };
+        page.gauge("upstreams_feeding", "Upstreams that have stripes and no trouble.", self.status.upstreams.iter().filter(|it| it.stripes > 0 && it.trouble.is_empty()).count() as u64)?;
+        page.gauge("observers", "Observers that have a place at this node.", self.status.observers.len() as u64)?;
+        page.counter("observers_refused", "Callers that got no place.", observing.refused)?;
+        page.counter("observer_packets", "Datagrams sent to observers.", observing.packets)?;
+        page.counter("observer_bytes", "Their size.", observing.bytes)?;
+        page.counter("observer_dropped", "Datagrams that were left to observers' repair.", observing.dropped)
     }
 
     fn peers(&self, page: &mut Page) -> fmt::Result {

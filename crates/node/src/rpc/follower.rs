@@ -184,7 +184,7 @@ impl<'a> Follower<'a> {
         }
         let stored = core.epochs().iter().find_map(|epoch| match epoch.source {
             Source::Rpc { genesis } => Some(genesis),
-            Source::Host => None,
+            Source::Host | Source::Upstream => None,
         });
         let own = *core.rpcs.genesis.get_or_init(|| stored.unwrap_or(chain.genesis));
         match [genesis, chain.genesis].into_iter().find(|&other| other != own) {

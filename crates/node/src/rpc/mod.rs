@@ -15,7 +15,7 @@ use keelway_rpc::{Rpc, RpcUrl};
 use parking_lot::Mutex;
 
 use self::follower::Follower;
-pub use self::version::{chain_version, logged_chain_version};
+pub use self::version::{block_on_own_thread, chain_version, lacks_log, logged_chain_version};
 use crate::{NodeError, NodeHandle};
 
 const STOP_POLL: Duration = Duration::from_millis(50);
@@ -52,7 +52,7 @@ pub fn follow(node: &NodeHandle) -> Result<(), NodeError> {
             tokio::time::sleep(STOP_POLL).await;
         }
     };
-    block_on(urls, async {
+    block_on(urls.len(), async {
         tokio::select! {
             _ = join_all(followers) => {}
             () = stop => {}
@@ -65,10 +65,10 @@ fn clients(urls: &[RpcUrl]) -> impl Iterator<Item = Rpc> {
 }
 
 /// Names are resolved on further threads. One that hangs is not waited for.
-fn block_on<T>(urls: &[RpcUrl], work: impl Future<Output = T>) -> Result<T, NodeError> {
+fn block_on<T>(names: usize, work: impl Future<Output = T>) -> Result<T, NodeError> {
     let mut builder = tokio::runtime::Builder::new_current_thread();
     let runtime =
-        builder.enable_all().thread_name("kw-dns").max_blocking_threads(urls.len()).build()?;
+        builder.enable_all().thread_name("kw-dns").max_blocking_threads(names.max(1)).build()?;
     let output = runtime.block_on(work);
     runtime.shutdown_background();
     Ok(output)

@@ -15,9 +15,17 @@ pub fn logged_chain_version(settings: &Settings) -> Option<u16> {
 }
 
 fn known(settings: &Settings, hosts_disk: Option<Arc<dyn Disk>>) -> Result<u16, LogError> {
-    if !settings.leaves_version_to_rpc() {
+    if !settings.leaves_version_open() {
         return Ok(settings.chain_version);
     }
+    logged(settings, hosts_disk)
+}
+
+pub fn lacks_log(settings: &Settings, hosts_disk: Option<Arc<dyn Disk>>) -> bool {
+    matches!(logged(settings, hosts_disk), Err(LogError::NoLog { .. }))
+}
+
+fn logged(settings: &Settings, hosts_disk: Option<Arc<dyn Disk>>) -> Result<u16, LogError> {
     LogReader::chain_version_on(match hosts_disk {
         Some(disk) => disk,
         None => Arc::new(RealDisk::open_read_only(settings.data_dir.join(LOG_FOLDER))?),
@@ -30,14 +38,22 @@ pub fn chain_version(
     hosts_disk: Option<Arc<dyn Disk>>,
 ) -> Result<u16, NodeError> {
     match known(settings, hosts_disk) {
+        // An upstream has given it already.
+        Err(LogError::NoLog { .. }) if settings.rpc.is_empty() => return Ok(settings.chain_version),
         Err(LogError::NoLog { .. }) => {}
         known => return Ok(known.map_err(LedgerError::from)?),
     }
-    // On another thread, since the caller's may be running a runtime already.
+    block_on_own_thread(settings.rpc.len(), || ask(&settings.rpc))?
+}
+
+/// The caller's thread may be running a runtime already. The work may resolve so many `names` at once.
+pub fn block_on_own_thread<F: Future<Output: Send>>(
+    names: usize,
+    work: impl FnOnce() -> F + Send,
+) -> Result<F::Output, NodeError> {
     std::thread::scope(|scope| {
         let thread = std::thread::Builder::new().name("kw-rpc".into());
-        let asking =
-            thread.spawn_scoped(scope, || super::block_on(&settings.rpc, ask(&settings.rpc))?);
+        let asking = thread.spawn_scoped(scope, || super::block_on(names, work()));
         asking.map_err(NodeError::Thread)?.join().unwrap_or(Err(NodeError::Panic("kw-rpc".into())))
     })
 }
@@ -52,5 +68,8 @@ async fn ask(urls: &[RpcUrl]) -> Result<u16, NodeError> {
             Err(error) => failures.push(format!("{}: {error}", urls[failures.len()])),
         }
     }
-    Err(NodeError::NoChainVersion(failures.join("; ")))
+    Err(NodeError::NoChainVersion(format!(
+        "no RPC has given the chain version: {}",
+        failures.join("; ")
+    )))
 }

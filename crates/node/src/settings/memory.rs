@@ -22,6 +22,10 @@ const ECHO_BYTES: usize = 20_000_000;
 const REPAIR_BYTES: usize = 36_000_000;
 /// Four late blocks that are being fetched to the disk, and the sets of one commit.
 const LATE_BYTES: usize = 6_000_000;
+/// Fragments and answers that wait for observers, and their connections.
+const OBSERVER_BYTES: usize = 46_000_000;
+/// A trusted upstream's largest piece of the schedule, and what is made of it.
+const UPSTREAM_BYTES: usize = 4 * MIB;
 /// One RPC's largest reply, and what is parsed from a real one.
 const RPC_BYTES: usize = 12 * MIB;
 /// A table for the leader of each slot, and for the base point its share of 240 KiB.
@@ -89,6 +93,8 @@ fn least_bytes(settings: &Settings, owners: usize) -> usize {
         + owners * OWNER_BYTES
         + tables
         + settings.rpc.len() * RPC_BYTES
+        + settings.upstream.iter().filter(|it| it.key.is_some()).count() * UPSTREAM_BYTES
+        + usize::from(settings.observers > 0) * OBSERVER_BYTES
         + cluster
         + record_bytes(settings)
         + parts

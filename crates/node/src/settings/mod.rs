@@ -4,6 +4,7 @@
 mod cores;
 mod machine;
 mod memory;
+mod observing;
 mod size;
 mod slots;
 mod sources;
@@ -16,6 +17,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use keelway_fragment::PublicKey;
+pub use keelway_observers::Upstream;
 pub use keelway_peers::{Upload, Zone};
 use keelway_rpc::RpcUrl;
 use keelway_types::{self as reassembly, SlotChange, SlotTiming};
@@ -35,7 +37,7 @@ const MIN_LOG_LIMIT: Size = Size::mib(1);
 const MIN_SERVE_RATE: Size = Size(8000);
 
 /// How a node runs. Start from [`Settings::default`], and give at least `data_dir`,
-/// and either `rpc` or both `chain_version` and `genesis_unix_ms`.
+/// and either `rpc`, an `upstream` with its key, or both `chain_version` and `genesis_unix_ms`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, clap::Args)]
 #[serde(default, deny_unknown_fields, rename_all = "kebab-case")]
 #[command(about = None, long_about = None)]
@@ -43,6 +45,8 @@ pub struct Settings {
     /// UDP address for fragments; `[::]:PORT` takes both IPv6 and IPv4
     #[arg(long, value_name = "ADDR")]
     pub listen: SocketAddr,
+    // It spares the host every call and file. It is off because it needs an RPC that you trust; turn it on
+    // unless the host calls SetEpoch. See journal/epochs.md.
     /// Solana RPCs that give the chain version, tip, leaders and stakes, so that only slot-ms is needed besides
     #[arg(long, value_name = "URL")]
     #[serde(deserialize_with = "sources::one_or_many")]
@@ -110,10 +114,12 @@ pub struct Settings {
     /// What moves the tip: clock (or the RPC, if there is one), or host (the validator sets it)
     #[arg(long, value_name = "SOURCE")]
     pub tip: TipSource,
-    /// This node's Solana keypair file; needed with an entrypoint or a peer list
+    /// This node's Solana keypair file; needed to be a member; an observer makes its own key if unset
     #[arg(long, value_name = "FILE")]
     pub identity: Option<PathBuf>,
-    /// A member's address, through which the node joins the validators that have stake; the first node names itself
+    // It spares the operator a peer list. It is off because only the operator knows a member; turn it on
+    // for a node with stake. See journal/records.md.
+    /// A member's address, through which the node joins the validators that have stake; the first node names itself; without an identity, the node finds upstreams there as an observer
     #[arg(long, value_name = "ADDR")]
     #[serde(deserialize_with = "sources::one_or_many")]
     pub entrypoint: Vec<SocketAddr>,
@@ -133,6 +139,19 @@ pub struct Settings {
     #[arg(long, value_name = "IDENTITY")]
     #[serde(deserialize_with = "sources::one_or_many")]
     pub spares: Vec<PublicKey>,
+    /// Makes this node an observer of these nodes; one with a key also gives the chain's settings, tip and schedules
+    #[arg(long, value_name = "[KEY@]ADDR")]
+    #[serde(deserialize_with = "sources::one_or_many")]
+    pub upstream: Vec<Upstream>,
+    // It lets nodes without stake follow this one. It is off because each can take 2.2 Gbit/s at full load;
+    // turn it on if you have upload to give. See journal/observers.md.
+    /// How many observers this node feeds at most, with the upload that its duty leaves
+    #[arg(long, value_name = "N")]
+    pub observers: usize,
+    /// Keys of the only observers that it feeds; anyone if unset; read again on reload
+    #[arg(long, value_name = "IDENTITY")]
+    #[serde(deserialize_with = "sources::one_or_many")]
+    pub observer_keys: Vec<PublicKey>,
     /// TCP address to bind for repair and catching up; the same as `listen` if unset
     #[arg(long, value_name = "ADDR")]
     pub peer_listen: Option<SocketAddr>,
@@ -154,6 +173,10 @@ pub struct Settings {
     #[arg(skip)]
     #[serde(skip)]
     pub pinned: BTreeSet<Scaled>,
+    /// A start sets this when it has taken `slot_ms` from an upstream, which may then change it again.
+    #[arg(skip)]
+    #[serde(skip)]
+    pub slot_ms_from_upstream: bool,
 }
 
 /// What moves the window's tip. No packet ever does.
@@ -221,12 +244,16 @@ impl Default for Settings {
             peers: None,
             primary: None,
             spares: Vec::new(),
+            upstream: Vec::new(),
+            observers: 0,
+            observer_keys: Vec::new(),
             peer_listen: None,
             serve_rate: Size::mib(1024),
             advertise: None,
             forward_to: Vec::new(),
             metrics: None,
             pinned: BTreeSet::new(),
+            slot_ms_from_upstream: false,
         }
     }
 }
@@ -247,9 +274,9 @@ impl Settings {
         self.owners.or_else(most_that_fit).unwrap_or(1)
     }
 
-    /// Whether the node is in a cluster, by an entrypoint or a peer list.
+    /// Whether the node has others to repair from: by an entrypoint, a peer list or upstreams.
     pub fn has_peers(&self) -> bool {
-        self.peers.is_some() || !self.entrypoint.is_empty()
+        self.peers.is_some() || !self.entrypoint.is_empty() || !self.upstream.is_empty()
     }
 
     /// Whether both stand alone, both have a list, or both have entrypoints.
@@ -262,8 +289,8 @@ impl Settings {
     }
 
     /// No Solana chain has the version 0, which is the setting's default.
-    pub(crate) fn leaves_version_to_rpc(&self) -> bool {
-        !self.rpc.is_empty() && self.chain_version == 0
+    pub(crate) fn leaves_version_open(&self) -> bool {
+        self.is_told_of_chain() && self.chain_version == 0
     }
 
     pub(crate) fn clock_tip(&self) -> reassembly::TipSource {
@@ -272,7 +299,7 @@ impl Settings {
 
     pub(crate) fn first_tip(&self) -> reassembly::TipSource {
         match self.tip {
-            TipSource::Clock if self.rpc.is_empty() => self.clock_tip(),
+            TipSource::Clock if self.has_clock() => self.clock_tip(),
             _ => reassembly::TipSource::AwaitingHost,
         }
     }
@@ -309,6 +336,7 @@ impl Settings {
                 format!("{address} is no address that a node is reached at"),
             );
         }
+        self.validate_observing()?;
         if !(1..=MAX_OWNERS).contains(&self.owner_count()) {
             return invalid("owners", format!("must be from 1 to {MAX_OWNERS}"));
         }

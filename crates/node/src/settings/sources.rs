@@ -12,7 +12,7 @@ use serde::{Deserialize, Deserializer};
 use super::{Settings, SettingsError};
 
 const REQUIRED: [&str; 3] = ["chain-version", "genesis-unix-ms", "data-dir"];
-const REQUIRED_WITH_RPC: [&str; 1] = ["data-dir"];
+const REQUIRED_IF_TOLD: [&str; 1] = ["data-dir"];
 
 /// `--config FILE` and one flag for each setting. Flatten it into a `clap` command.
 #[derive(Clone, Debug)]
@@ -146,7 +146,7 @@ impl Settings {
     }
 
     fn required(&self) -> &'static [&'static str] {
-        if self.rpc.is_empty() { &REQUIRED } else { &REQUIRED_WITH_RPC }
+        if self.is_told_of_chain() { &REQUIRED_IF_TOLD } else { &REQUIRED }
     }
 
     /// The names of the settings that `other` has differently.

@@ -80,7 +80,7 @@ fn is_same_file(one: &Path, other: &Path) -> bool {
 
 impl Settings {
     fn tcp_addresses(&self) -> impl Iterator<Item = (&'static str, SocketAddr)> {
-        let for_peers = self.has_peers().then(|| self.peer_listen.unwrap_or(self.listen));
+        let for_peers = self.serves_peers().then(|| self.peer_listen.unwrap_or(self.listen));
         let all = [("peer-listen", for_peers), ("metrics", self.metrics)];
         all.into_iter().filter_map(|(setting, address)| Some((setting, address?)))
     }

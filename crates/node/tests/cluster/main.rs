@@ -7,6 +7,7 @@ mod joining;
 mod lanes;
 mod links;
 mod moves;
+mod observers;
 mod outages;
 mod promises;
 mod rig;

@@ -177,7 +177,7 @@ pub struct Directory {
     /// The node's key or role was changed from outside the greeter's own rounds.
     pub(super) role_changed: Notify,
     /// The peers that repair may ask. A move does not change it, but ends the links to the old address.
-    sources: watch::Sender<Arc<PeerList>>,
+    pub(super) sources: watch::Sender<Arc<PeerList>>,
     placement: watch::Sender<Placement>,
     /// Why the node does not know who the members are, if it does not.
     joined: watch::Sender<Result<(), String>>,

@@ -255,6 +255,8 @@ impl Greeter {
     pub async fn welcome(self: &Arc<Self>, connection: Connection) -> io::Result<()> {
         if connection.protocol == super::Protocol::Records {
             return self.serve_records(connection).await;
+        } else if connection.protocol == super::Protocol::Upstream {
+            return self.directory.welcome_observer(connection).await;
         }
         let (peer, ends) = (connection.key, connection.ends);
         let (mut sender, mut receiver) = connection.split::<Greeting, Greeting>();

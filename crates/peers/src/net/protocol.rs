@@ -17,6 +17,8 @@ const GREETING_SUFFIXES: [&str; 2] = ["/rank/postscript/greeting", GREETING_SUFF
 const TRANSFER_SUFFIX: &str = "/transfer";
 const RECORDS_VERSION: u16 = 1;
 const RECORDS_SUFFIX: &str = "/records";
+/// It has no chain version, since a new observer calls to find that out.
+const UPSTREAM_NAME: &str = "keelway/1/upstream";
 
 /// What a connection is for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -29,10 +31,13 @@ pub enum Protocol {
     Transfer,
     /// A [`Query`](super::Query) for records, and its [`Page`](super::Page).
     Records,
+    /// An observer's place at its upstream, for the [`ObserverDesk`](super::ObserverDesk).
+    Upstream,
 }
 
 impl Protocol {
-    pub(super) const ALL: [Self; 4] = [Self::Repair, Self::Greeting, Self::Transfer, Self::Records];
+    pub(super) const ALL: [Self; 5] =
+        [Self::Repair, Self::Greeting, Self::Transfer, Self::Records, Self::Upstream];
 
     /// Whether it carries [`Call`](crate::Call)s. The others are for the [`Greeter`](super::Greeter).
     pub fn is_for_blocks(self) -> bool {
@@ -50,6 +55,7 @@ impl Protocol {
             Self::Transfer => versions.rev().map(|it| name(it, TRANSFER_SUFFIX)).collect(),
             Self::Greeting => GREETING_SUFFIXES.map(|it| name(GREETING_VERSION, it)).into(),
             Self::Records => vec![name(RECORDS_VERSION, RECORDS_SUFFIX)],
+            Self::Upstream => vec![UPSTREAM_NAME.into()],
         }
     }
 
@@ -64,6 +70,7 @@ impl Protocol {
     pub(super) fn parse(name: &[u8]) -> Option<(Self, u16)> {
         let name = str::from_utf8(name).ok()?;
         let protocol = match name {
+            UPSTREAM_NAME => Self::Upstream,
             _ if name.ends_with(GREETING_SUFFIX) => Self::Greeting,
             _ if name.ends_with(TRANSFER_SUFFIX) => Self::Transfer,
             _ if name.ends_with(RECORDS_SUFFIX) => Self::Records,

@@ -14,6 +14,7 @@ use tokio::time::Instant;
 use super::book::Book;
 use super::directory::{LaterTakeover, Membership, Placement, Role};
 use super::followers::{Followers, Holder};
+use super::observers::Outsiders;
 use super::rank::{BY_A_MINORITY, NOT_ELECTED, Rank, UNINHERITED};
 use super::standing::VOTERS;
 use super::tls::Tie;
@@ -87,6 +88,7 @@ pub(super) struct State {
     /// Peers whose last greeting had another fingerprint of the stakes.
     pub differing: BTreeSet<PublicKey>,
     pub book: Book,
+    pub outsiders: Outsiders,
     pub rng: StdRng,
     followers: Followers,
     links: Vec<Link>,
@@ -113,6 +115,7 @@ impl State {
             displaced: BTreeMap::new(),
             differing: BTreeSet::new(),
             book,
+            outsiders: Outsiders::default(),
             rng,
             followers: Followers::default(),
             links: Vec::new(),
@@ -264,6 +267,9 @@ impl State {
 
     /// The node that a listed key or an [alias](Holder::alias) stands for now.
     pub fn node_named(&self, name: &PublicKey) -> Option<Holder> {
+        if let Some(upstreams) = &self.outsiders.upstreams {
+            return upstreams.find(name).map(|it| Holder { key: *name, address: it.address });
+        }
         let member = self.reach(name).map(|address| Holder { key: *name, address });
         member.or_else(|| self.relatives().find(|it| it.alias() == *name))
     }
@@ -554,6 +560,9 @@ impl State {
     }
 
     pub fn sources(&self) -> Arc<PeerList> {
+        if let Some(upstreams) = &self.outsiders.upstreams {
+            return upstreams.clone();
+        }
         let list = &self.membership.list;
         let member = list.find(&self.member).filter(|_| self.repair_role().1);
         let only_member = member.and_then(|member| PeerList::new(vec![member.clone()]).ok());

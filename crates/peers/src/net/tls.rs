@@ -94,6 +94,11 @@ impl Connection {
         Ok(Self { key, protocol, version, ends, tie: None, stream })
     }
 
+    /// The address that the other end has shown to be its own, by TCP's handshake.
+    pub fn remote_ip(&self) -> IpAddr {
+        self.ends.remote
+    }
+
     /// Its two halves.
     pub fn split<Out: Message, In: Message>(self) -> (Sender<Out>, Receiver<In>) {
         let (read, write) = tokio::io::split(self.stream);
@@ -220,7 +225,7 @@ impl Endpoint {
     }
 
     /// Runs the caller's handshake with whoever is there.
-    pub(super) async fn open_to_any(
+    pub async fn open_to_any(
         &self,
         stream: TcpStream,
         protocol: Protocol,
@@ -230,7 +235,7 @@ impl Endpoint {
         let buffer = if protocol == Protocol::Transfer { TRANSFER_READ_BYTES } else { UNBUFFERED };
         let stream = BufReader::with_capacity(buffer, stream);
         let handshake = self.connectors[protocol as usize].connect(name, stream);
-        Connection::new(handshake.await.map_err(in_plain_words)?.into())
+        Connection::new(handshake.await.map_err(|error| in_plain_words(error, protocol))?.into())
     }
 
     /// Runs the handshake on an incoming connection. The caller decides whether to serve the key
@@ -258,10 +263,13 @@ impl Endpoint {
 type Stream = TlsStream<BufReader<TcpStream>>;
 
 /// Operators see this error in `keelway status`, where TLS's name for it would tell them nothing.
-fn in_plain_words(error: io::Error) -> io::Error {
+fn in_plain_words(error: io::Error, protocol: Protocol) -> io::Error {
     match error.get_ref().and_then(|cause| cause.downcast_ref()) {
         Some(rustls::Error::AlertReceived(rustls::AlertDescription::NoApplicationProtocol)) => {
-            io::Error::other("it has another chain version, or is of a much older or newer release")
+            io::Error::other(match protocol {
+                Protocol::Upstream => "it is of a release that feeds no observers, such as 0.6.0",
+                _ => "it has another chain version, or is of a much older or newer release",
+            })
         }
         _ => error,
     }

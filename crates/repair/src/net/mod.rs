@@ -124,6 +124,15 @@ impl<H: Host> Service<H> {
 
     /// Serves peers, catches up and repairs, until the host stops or the future is dropped.
     pub async fn run(self: Arc<Self>, listener: TcpListener) {
+        tokio::select! {
+            () = self.greeter.run() => {}
+            () = self.retry_spares() => {}
+            () = self.clone().run_unlisted(listener) => {}
+        }
+    }
+
+    /// The same for an observer or a lone node, which greets nobody and has no spares.
+    pub async fn run_unlisted(self: Arc<Self>, listener: TcpListener) {
         // A node that knows of no peer yet would call itself ready.
         let repair = async {
             self.parts.directory.until_joined().await;
@@ -131,8 +140,6 @@ impl<H: Host> Service<H> {
         };
         tokio::select! {
             () = server::accept_peers(self.clone(), listener) => {}
-            () = self.greeter.run() => {}
-            () = self.retry_spares() => {}
             () = repair => {}
         }
     }

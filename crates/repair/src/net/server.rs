@@ -1,4 +1,4 @@
-//! Serves listed peers, one request at a time on each connection.
+//! Serves listed peers and observers, one request at a time on each connection.
 //!
 //! A peer that is over its rate limit is not refused: its next request is read later, so TCP holds
 //! it back. Whatever reads the log or rebuilds fragments runs on the blocking pool.
@@ -64,8 +64,10 @@ struct Party {
     is_transfer: bool,
 }
 
+/// Observers have one of their own, so that they take no connection, memory or worker from members.
 struct Server<H> {
     service: Arc<Service<H>>,
+    is_for_observers: bool,
     connections: Mutex<Permits<Party>>,
     waiting: Mutex<Permits<Party>>,
     accounts: Mutex<HashMap<PublicKey, Account>>,
@@ -92,16 +94,20 @@ struct Account {
 
 pub(super) async fn accept_peers<H: Host>(service: Arc<Service<H>>, listener: TcpListener) {
     prefer_bbr(&listener);
-    let server = Arc::new(Server {
-        service,
-        connections: Mutex::new(Permits::new(CONNECTIONS)),
-        waiting: Mutex::new(Permits::new(WAITING_BYTES)),
-        accounts: Mutex::default(),
-        workers: [WORKERS; 2].map(|count| Arc::new(Semaphore::new(count))),
-        upload: Mutex::default(),
-        polls: Arc::new(Semaphore::new(POLLS_TAKEN)),
-        proofs: Arc::new(Semaphore::new(PROOFS_TAKEN)),
-    });
+    let new_server = |is_for_observers| {
+        Arc::new(Server {
+            service: service.clone(),
+            is_for_observers,
+            connections: Mutex::new(Permits::new(CONNECTIONS)),
+            waiting: Mutex::new(Permits::new(WAITING_BYTES)),
+            accounts: Mutex::default(),
+            workers: [WORKERS; 2].map(|count| Arc::new(Semaphore::new(count))),
+            upload: Mutex::default(),
+            polls: Arc::new(Semaphore::new(POLLS_TAKEN)),
+            proofs: Arc::new(Semaphore::new(PROOFS_TAKEN)),
+        })
+    };
+    let [server, for_observers] = [false, true].map(new_server);
     let mut admission = Admission::default();
     let placement = server.service.parts.directory.placement();
     let mut tasks = JoinSet::new();
@@ -118,16 +124,19 @@ pub(super) async fn accept_peers<H: Host>(service: Arc<Service<H>>, listener: Tc
             server.service.count(Counter::RefusedConnections, 1);
             continue;
         };
-        let server = server.clone();
+        let (server, for_observers) = (server.clone(), for_observers.clone());
         tasks.spawn(async move {
             let admitted = tokio::select! {
                 admitted = timeout(HANDSHAKE_TIME, server.admit(stream)) => admitted.ok().flatten(),
                 _ = permit => None,
             };
             match admitted {
-                Some(Admitted::Repair(connection)) => server.attend(*connection).await,
+                Some(Admitted::Repair(it)) if server.admits(&it.key) => server.attend(*it).await,
+                Some(Admitted::Repair(it)) if for_observers.admits(&it.key) => {
+                    for_observers.attend(*it).await
+                }
                 Some(Admitted::Greeted) => {}
-                None => server.service.count(Counter::RefusedConnections, 1),
+                _ => server.service.count(Counter::RefusedConnections, 1),
             }
         });
     }
@@ -147,14 +156,22 @@ fn prefer_bbr(listener: &TcpListener) {
 }
 
 impl<H: Host> Server<H> {
+    fn admits(&self, peer: &PublicKey) -> bool {
+        let directory = &self.service.parts.directory;
+        if self.is_for_observers { directory.has_observer(peer) } else { directory.admits(peer) }
+    }
+
+    /// Whether a request must keep within the node's spare upload. Only members' live repair need not.
+    fn yields_to_duty(&self, request: &Request, is_transfer: bool) -> bool {
+        is_transfer || self.is_for_observers && request.slot().is_some()
+    }
+
     /// A greeting or a call for records is answered under the handshake's permit, and never takes repair's place.
     async fn admit(&self, stream: TcpStream) -> Option<Admitted> {
         let directory = &self.service.parts.directory;
         let connection = directory.answer(stream).await.ok()?;
         if connection.protocol.is_for_blocks() {
-            return directory
-                .admits(&connection.key)
-                .then(|| Admitted::Repair(Box::new(connection)));
+            return Some(Admitted::Repair(Box::new(connection)));
         }
         self.service.greeter.welcome(connection).await.ok().map(|()| Admitted::Greeted)
     }
@@ -196,7 +213,7 @@ impl<H: Host> Server<H> {
         let service = &self.service;
         loop {
             let bytes = timeout(IDLE_TIME, receiver.next_size()).await??;
-            if !service.parts.directory.admits(&peer) {
+            if !self.admits(&peer) {
                 return Ok(());
             }
             let turn = acquire(&turns).await?;
@@ -250,7 +267,7 @@ impl<H: Host> Server<H> {
             Err(error) = receiver.next_size(), if is_transfer => return Err(error),
         };
         let opens_at = self.upload.lock().opens_at();
-        if is_transfer && opens_at > self.service.now() {
+        if self.yields_to_duty(&call.request, is_transfer) && opens_at > self.service.now() {
             sleep_until(self.service.started + opens_at).await;
         }
         Ok((call, room))
@@ -266,7 +283,7 @@ impl<H: Host> Server<H> {
         let request = Arc::new(request);
         let (mut answer, work) = self.answer(&request).await;
         let spares = self.service.spares_for(&peer);
-        if !spares.is_empty() {
+        if !spares.is_empty() && !self.is_for_observers {
             // Other peers must not wait for a spare too.
             drop(room);
             answer = self.service.add_spares(spares, (&request, is_transfer), answer).await;
@@ -283,12 +300,13 @@ impl<H: Host> Server<H> {
         self.with_limit(&peer, |limit| {
             limit.charge((&request, is_transfer), frame.len(), work, rate, now)
         });
-        if is_transfer {
-            let (parts, list) = (&self.service.parts, self.service.list());
-            let upload = list.find(&parts.directory.identity()).map(|me| me.upload);
+        if self.yields_to_duty(&request, is_transfer) {
+            let parts = &self.service.parts;
+            // Members may take half of the spare upload, and observers a quarter.
+            let bytes = frame.len() as u64 * if self.is_for_observers { 2 } else { 1 };
             let mut share = self.upload.lock();
             let relayed = parts.counters.get(Counter::RelayBytes);
-            share.charge(frame.len() as u64, relayed, upload.unwrap_or_default(), now);
+            share.charge(bytes, relayed, parts.directory.upload(), now);
         }
         frame
     }
@@ -305,15 +323,16 @@ impl<H: Host> Server<H> {
             && self.service.now() >= awaited
     }
 
-    /// A spare is not ready while its primary is cut off, behind or stalled. The only way to tell it
+    /// A spare or an observer is not ready while all that it follows are cut off, behind or stalled. The only way to tell it
     /// is to answer a poll with "catching up". If there are offers, only every other poll gets that.
     fn must_warn(&self, peer: &PublicKey, request: &Request, answer: &Answer) -> bool {
         let (Request::Holdings { first_slot, .. }, Answer::Holdings(offers)) = (request, answer)
         else {
             return false;
         };
-        let is_unready =
-            self.service.is_lagging.load(Relaxed) || self.service.parts.host.is_stalled();
+        let is_unready = self.service.is_lagging.load(Relaxed)
+            || self.service.parts.host.is_stalled()
+            || self.service.parts.directory.is_orphaned();
         if !is_unready || self.service.list().index_of(peer).is_some() {
             return false;
         }
@@ -335,7 +354,9 @@ impl<H: Host> Server<H> {
     /// Also returns the time that a worker spent on it.
     async fn answer(&self, request: &Arc<Request>) -> (Answer, Duration) {
         let parts = &self.service.parts;
-        if let Request::TakeProof(proof) = &**request {
+        if let Request::TakeProof(proof) = &**request
+            && !self.is_for_observers
+        {
             parts.host.ingest(proof.fragments.clone()).await;
         }
         if *parts.readiness.borrow() != Readiness::Ready

@@ -58,15 +58,15 @@ pub fn schedule(settings: &Settings, epochs: &Epochs) -> Finding {
         Err(error) => return Finding::fail("schedule", error, findings::SCHEDULE_FIX),
     };
     let (Some(first_slot), Some(last_slot)) = (schedule.first_slot(), schedule.last_slot()) else {
-        if !settings.rpc.is_empty() {
+        if settings.is_told_of_chain() {
             return Finding::ok(
                 "schedule",
-                "the node will ask the RPC; `keelway status` shows how that goes",
+                "the node will ask the RPC or upstream; `keelway status` shows how that goes",
             );
         }
         return Finding::warn("schedule", "no leader is known yet", findings::NO_SCHEDULE_FIX);
     };
-    if settings.tip == TipSource::Host || !settings.rpc.is_empty() {
+    if settings.tip == TipSource::Host || !settings.has_clock() {
         return Finding::ok("schedule", format!("slots {first_slot} to {last_slot}"));
     }
     let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
@@ -90,13 +90,15 @@ pub fn identity_and_peers(settings: &Settings) -> Vec<Finding> {
 
 /// A running node knows best why it has not joined. Otherwise it only tries the TCP ports.
 fn entrypoint(settings: &Settings) -> Finding {
-    if settings.identity.is_none() {
+    let is_observer = settings.is_observer(settings.identity.is_some());
+    if settings.identity.is_none() && !is_observer {
         let fix = "set identity to your validator's keypair file";
         return Finding::fail("entrypoint", "joining needs an identity", fix);
     }
     if let Some(status) = status_of_running(settings) {
         let others = status.peers.unwrap_or_default().listed;
-        let joined = || Finding::ok("entrypoint", format!("joined, with {others} other members"));
+        let whom = if is_observer { "upstreams, as an observer" } else { "other members" };
+        let joined = || Finding::ok("entrypoint", format!("joined, with {others} {whom}"));
         return findings::not_joined(&status).unwrap_or_else(joined);
     }
     let own = settings.advertise.unwrap_or(settings.listen);
@@ -113,6 +115,14 @@ fn entrypoint(settings: &Settings) -> Finding {
             );
         }
         match TcpStream::connect_timeout(address, STATUS_PATIENCE) {
+            Ok(_) if is_observer => {
+                return Finding::ok(
+                    "entrypoint",
+                    format!(
+                        "{address} takes connections; this node will be an observer, and no member"
+                    ),
+                );
+            }
             Ok(_) => return Finding::ok("entrypoint", format!("{address} takes connections")),
             Err(error) => failure = format!("{address} can't be reached: {error}"),
         }

@@ -10,7 +10,7 @@ use keelway_node::Settings;
 pub fn first_missing(settings: &Settings) -> Option<(&'static str, SocketAddr)> {
     let addresses = [
         ("listen", Some(settings.listen)),
-        ("peer-listen", settings.peer_listen.filter(|_| settings.has_peers())),
+        ("peer-listen", settings.peer_listen.filter(|_| settings.serves_peers())),
         ("api-listen", settings.api_listen),
         ("entries-listen", settings.entries_listen),
         ("metrics", settings.metrics),

@@ -77,9 +77,11 @@ fn files_needed(settings: &Settings, inherited: usize) -> u64 {
     // Any number may join a cluster that has no list.
     let members = if settings.entrypoint.is_empty() { members } else { MOST_FILES_FOR_PEERS };
     let for_peers = (members * FILES_PER_MEMBER).min(MOST_FILES_FOR_PEERS);
+    let for_observers = (settings.observers + settings.upstream.len()) as u64 * FILES_PER_MEMBER;
     OWN_FILES
         + (inherited + keelway_node::MOST_API_FILES + settings.remote_files()) as u64
         + for_peers
+        + for_observers
 }
 
 fn raise_file_limit() -> u64 {

@@ -22,6 +22,7 @@ pub fn findings(interval: &Interval) -> Vec<Finding> {
         all.push(not_joined);
     }
     all.extend(super::rpc::findings(&interval.after));
+    all.extend(super::observers::findings(interval));
     all
 }
 
@@ -35,6 +36,10 @@ fn of_the_node(interval: &Interval) -> Vec<Finding> {
             "mend an RPC",
         )];
     }
+    if tip == 0 && status.observing.is_some_and(|it| it.tip_from_upstream) {
+        let detail = "no upstream with a key has given a tip, so no slot is taken";
+        return vec![Finding::fail("no_tip", detail, findings::UPSTREAM_FIX)];
+    }
     if tip == 0 && status.window.unwrap_or_default().tip_from_host {
         // All else that looks wrong follows from this.
         let fix = "have the host validator set the tip, or set tip = \"clock\"";
@@ -46,6 +51,9 @@ fn of_the_node(interval: &Interval) -> Vec<Finding> {
         schedule.fix = schedule
             .fix
             .and(Some("have an RPC that works; the node asks it for each epoch".into()));
+    } else if status.upstreams.iter().any(|it| it.trusted) {
+        schedule.fix =
+            schedule.fix.and(Some("have the upstream's operator give it the next epoch".into()));
     } else if !status.epochs.is_empty() {
         schedule.fix = schedule.fix.and(Some("have the host validator call SetEpoch".into()));
     }
@@ -85,6 +93,8 @@ fn of_the_node(interval: &Interval) -> Vec<Finding> {
 fn not_ready(status: &NodeStatus) -> Option<Finding> {
     let fix = if status.not_ready_reason.contains("no longer leads") {
         "have the service start after the mount, with RequiresMountsFor"
+    } else if findings::is_observer(status) {
+        findings::UPSTREAM_FIX
     } else if is_spare(status) {
         "check that the primary runs and has this key in `spares`; if it is dead, run `keelway set-identity --force`"
     } else {
@@ -158,6 +168,9 @@ fn repairs(interval: &Interval) -> Option<Finding> {
     let detail = format!("{repaired} of {all} sets needed repair");
     let fix = match is_spare(&interval.after) {
         true => &format!("{ASK_THE_PRIMARY}; if it feeds this one, check for UDP loss"),
+        false if findings::is_observer(&interval.after) => {
+            "check for UDP loss, or name a further upstream"
+        }
         false => "check for UDP loss, and that `stakes` is the same on other nodes",
     };
     let is_filling = slots_to_fill(&interval.before) + slots_to_fill(&interval.after) > 0;

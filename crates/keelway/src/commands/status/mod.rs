@@ -8,6 +8,7 @@ mod duty;
 mod flood;
 mod interval;
 mod machine;
+mod observers;
 mod rpc;
 mod traffic;
 mod validator;

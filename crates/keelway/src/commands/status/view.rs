@@ -51,9 +51,12 @@ fn figures(interval: &Interval) -> Vec<String> {
         let (fingerprint, moved) = (&member.stakes_fingerprint, member.moved_members);
         row("stakes", format!("fingerprint {fingerprint}; members that have moved: {moved}"));
     }
+    super::observers::rows(interval).into_iter().for_each(|(label, text)| row(label, text));
     let (first, tip, last) = (window.first, window.tip, window.last);
     let source = if status.tip_from_rpc {
         "RPC"
+    } else if status.observing.is_some_and(|it| it.tip_from_upstream) {
+        "upstream"
     } else if window.tip_from_host {
         "host"
     } else {

@@ -1,0 +1,89 @@
+//! What the node tells its observers, and what it takes from a trusted upstream.
+
+use std::sync::Arc;
+
+use keelway_api::proto::SetEpochRequest;
+use keelway_epochs::Source;
+use keelway_fragment::Schedule;
+use keelway_observers::leaders::Piece;
+use keelway_observers::net::Host;
+use keelway_pool::Queue;
+use keelway_types::SlotTiming;
+
+use super::start;
+use crate::NodeHandle;
+use crate::epochs::IfStored;
+
+impl Host for NodeHandle {
+    fn chain_version(&self) -> u16 {
+        self.core.settings.chain_version
+    }
+
+    fn timing(&self) -> SlotTiming {
+        self.core.tip.lock().timing().clone()
+    }
+
+    fn tip(&self) -> Option<u64> {
+        let is_known = self.core.tip.lock().is_tip_known();
+        is_known.then(|| self.core.window().least_tip)
+    }
+
+    fn is_ready(&self) -> bool {
+        self.readiness().is_ok()
+    }
+
+    fn schedule(&self) -> Arc<Schedule> {
+        self.core.schedule()
+    }
+
+    fn take_timing(&self, timing: SlotTiming) {
+        if self.core.settings.takes_timing_from_upstream()
+            && self.set_slot_timing(timing.clone()).is_ok()
+        {
+            let folder = self.core.folder.disk.clone();
+            keelway_pool::spawn(Queue::Upkeep, move || start::store_timing(&*folder, &timing));
+        }
+    }
+
+    fn take_tip(&self, slot: u64) {
+        let core = &self.core;
+        if !core.settings.takes_tip_from_upstream() {
+            return;
+        }
+        let mut tracker = core.tip.lock();
+        let before = tracker.host();
+        if tracker.refuse_far_tip(slot, core.now()).is_none() {
+            tracker.offer_tip(slot, core.now());
+        }
+        if tracker.host() != before {
+            drop(tracker);
+            core.tick_soon();
+        }
+    }
+
+    async fn take_leaders(&self, leaders: Schedule, corrects: bool) -> Result<(), String> {
+        let epochs = self.core.epochs();
+        let merge = move || {
+            let given = epochs.iter().filter(|it| it.source == Source::Upstream);
+            let stored = given.fold(Schedule::default(), |all, it| all.corrected_by(&it.leaders));
+            grown_piece(&stored, &leaders, corrects)
+        };
+        let Some(epoch) = keelway_pool::run(Queue::Upkeep, merge).await else { return Ok(()) };
+        let added = self.add_epoch_async(Source::Upstream, epoch, IfStored::Keep).await;
+        added.map(drop).map_err(|refusal| refusal.to_string())
+    }
+}
+
+/// The `new` leaders together with the `stored` ones that adjoin them in their epoch. `None` if that is
+/// no change.
+fn grown_piece(stored: &Schedule, new: &Schedule, corrects: bool) -> Option<SetEpochRequest> {
+    let (slot, all) = (
+        new.first_slot()?,
+        if corrects { stored.corrected_by(new) } else { new.corrected_by(stored) },
+    );
+    let in_epoch = all.since(slot - slot % Schedule::SLOTS_PER_EPOCH);
+    let piece = Piece::all_of(&in_epoch).find(|it| it.slots().contains(&slot))?;
+    let leaders = piece.slots().filter_map(|slot| Some(all.leader(slot)?.0));
+    let is_news = Piece::of(stored, piece.slots()).as_ref() != Some(&piece);
+    is_news.then(|| SetEpochRequest::new(piece.first_slot, leaders, []))
+}

@@ -1,0 +1,97 @@
+//! What an observer needs before it can open its log: a key, the chain version and the slot lengths.
+
+use std::sync::Arc;
+
+use futures_util::{StreamExt, stream::FuturesOrdered};
+use keelway_fragment::{Keypair, Signer};
+use keelway_ledger::LedgerError;
+use keelway_log::{Disk, RealDisk};
+use keelway_observers::message::Welcome;
+use keelway_observers::net::ask_chain;
+use keelway_peers::net::Endpoint;
+use keelway_types::SlotTiming;
+
+use crate::cluster::{read_text, replace_text};
+use crate::{NodeError, Settings, rpc};
+
+const KEY_FILE: &str = "observer-key.json";
+/// The slot lengths that an upstream gave last, so that a restart needs none to answer.
+const TIMING_FILE: &str = "upstream-slot-ms";
+
+/// The key in the data folder, which is made if it is missing.
+pub fn own_key(settings: &Settings) -> Result<Arc<dyn Signer>, NodeError> {
+    let folder = RealDisk::open_unlocked(&settings.data_dir).map_err(LedgerError::from)?;
+    let path = settings.data_dir.join(KEY_FILE);
+    if !path.try_exists()? {
+        // A crash must not leave half a key, on which every later start would fail.
+        let unfinished = format!("{KEY_FILE}.next");
+        _ = folder.remove(&unfinished);
+        let key = Keypair::generate();
+        key.write_new(settings.data_dir.join(&unfinished))?;
+        folder.rename(&unfinished, KEY_FILE).and_then(|()| folder.sync_folder())?;
+        tracing::info!(identity = %key.public(), "made a key for this observer");
+    }
+    Ok(Arc::new(Keypair::read(path)?))
+}
+
+/// Fills in what the settings leave to a trusted upstream. Only a node that has no log yet asks.
+pub fn adopt_chain(
+    mut settings: Settings,
+    signer: Arc<dyn Signer>,
+    hosts_disk: Option<Arc<dyn Disk>>,
+) -> Result<Settings, NodeError> {
+    let is_new = rpc::lacks_log(&settings, hosts_disk);
+    let needs_version = is_new && settings.leaves_version_open() && settings.rpc.is_empty();
+    let takes_timing = settings.takes_timing_from_upstream();
+    let mut timing = stored_timing(&settings);
+    if needs_version || is_new && takes_timing {
+        match rpc::block_on_own_thread(0, || ask(&settings, signer))? {
+            Ok(welcome) if needs_version => {
+                (settings.chain_version, timing) = (welcome.chain_version, welcome.timing());
+            }
+            Ok(welcome) if [0, welcome.chain_version].contains(&settings.chain_version) => {
+                timing = welcome.timing();
+            }
+            Err(causes) if needs_version => return Err(NodeError::NoChainVersion(causes)),
+            _ => {}
+        }
+    }
+    if takes_timing {
+        settings.slot_ms = timing.unwrap_or_default().changes().to_vec();
+        settings.slot_ms_from_upstream = true;
+    }
+    Ok(settings.scaled_to_slots())
+}
+
+/// All are asked at once. Of those that answer, the first in the setting counts.
+async fn ask(settings: &Settings, signer: Arc<dyn Signer>) -> Result<Welcome, String> {
+    let source = settings.peer_listen.unwrap_or(settings.listen).ip();
+    let endpoint = &Endpoint::new(signer, settings.chain_version).with_source(source);
+    let trusted = settings.upstream.iter().filter(|it| it.key.is_some());
+    let calls = trusted.map(async |it| {
+        ask_chain(endpoint, *it).await.map_err(|error| format!("{}: {error}", it.address))
+    });
+    let (mut answers, mut failures) = (FuturesOrdered::from_iter(calls), Vec::new());
+    while let Some(answer) = answers.next().await {
+        match answer {
+            Ok(welcome) => return Ok(welcome),
+            Err(cause) => failures.push(cause),
+        }
+    }
+    let key = endpoint.identity();
+    Err(format!("no upstream has given the chain version to {key}: {}", failures.join("; ")))
+}
+
+fn stored_timing(settings: &Settings) -> Option<SlotTiming> {
+    let text = read_text(&RealDisk::open_read_only(&settings.data_dir).ok()?, TIMING_FILE);
+    let changes = text.split_whitespace().map(|word| word.parse().ok());
+    SlotTiming::new(changes.collect::<Option<Vec<_>>>()?).ok()
+}
+
+/// If it fails, the next start has the old lengths until an upstream answers.
+pub fn store_timing(folder: &dyn Disk, timing: &SlotTiming) {
+    let text = String::from_iter(timing.changes().iter().map(|change| format!("{change}\n")));
+    if read_text(folder, TIMING_FILE).trim_end() != text.trim_end() {
+        _ = replace_text(folder, TIMING_FILE, text);
+    }
+}

@@ -1,0 +1,349 @@
+//! Whom an observer follows, and for which stripes, without I/O.
+//!
+//! It takes each stripe from one upstream, and spreads them over up to eight. With an entrypoint it keeps
+//! trying the nodes that others name, and keeps those that would deliver soonest.
+//!
+//! Observers that took their stripes from each other could all wait for each other. So each has a rank,
+//! the time of its start, and takes stripes only from a lower one. Members have the rank 0.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use keelway_relay::Stripes;
+use rand::seq::{IndexedRandom, SliceRandom};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use crate::address::may_refer;
+use crate::audit::{Audit, Tally};
+
+/// Four stripes recover a set only if nothing is lost.
+const STRIPES_NEEDED: usize = 5;
+/// About what a node takes to check, recover and send on.
+const HOP: Duration = Duration::from_millis(1);
+/// A node is cut off if no member's word has reached it for this long, through any number of observers.
+const CUT_OFF_AFTER: Duration = Duration::from_secs(4);
+const NAMED_PAUSE: Duration = Duration::from_millis(200);
+/// The wait before another node is called again, and the shorter one of an observer without upstreams.
+const PAUSE: Duration = Duration::from_secs(30);
+const LONELY_PAUSE: Duration = Duration::from_secs(1);
+const CALLS_AT_ONCE: usize = 12;
+/// An observer tries this many nodes at its start, so many more for each upstream that it loses, and one
+/// in each period.
+const FIRST_TRIES: usize = 128;
+const TRIES_PER_LOSS: usize = 8;
+const TRY_PERIOD: Duration = Duration::from_secs(2);
+const MOST_CANDIDATES: usize = 256;
+/// A newcomer replaces an upstream only if it would be this much sooner.
+const LEAST_GAIN: Duration = Duration::from_millis(2);
+/// Anyone can claim to be near. So an upstream that is seen to deliver is replaced only while more than
+/// this many are.
+const LEAST_PROVEN: usize = 6;
+/// An audit counts for an upstream if it has this many samples, and so many bad ones in a row put it in doubt.
+const LEAST_SAMPLES: u32 = 4;
+const STRIKES: u8 = 2;
+const DOUBT_LASTS: Duration = Duration::from_secs(30);
+/// If no upstream has delivered for this long, all may be withholding, and any newcomer gets a place.
+const STARVED_AFTER: Duration = Duration::from_secs(4);
+
+/// What a node says of itself as an upstream. Nothing proves it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Quality {
+    /// It takes its stripes only from lower ranks.
+    pub rank: u64,
+    /// About how long after a member it has a set.
+    pub delay_us: u32,
+    /// The age of its newest word from a ready node that is no observer. In a loop, that only grows.
+    pub source_age_ms: u32,
+}
+
+impl Quality {
+    /// Of a node that is no observer.
+    pub fn of_source(is_ready: bool) -> Self {
+        Self { source_age_ms: if is_ready { 0 } else { u32::MAX }, ..Self::default() }
+    }
+
+    /// Whether it has lost touch with all members.
+    pub fn is_cut_off(self) -> bool {
+        Duration::from_millis(self.source_age_ms.into()) > CUT_OFF_AFTER
+    }
+}
+
+/// An upstream that has given this observer a place.
+#[derive(Clone, Debug)]
+pub struct Link {
+    /// Where it is.
+    pub address: SocketAddr,
+    /// What to ask of it.
+    pub stripes: Stripes,
+    /// The shortest that an answer has taken.
+    pub round_trip: Duration,
+    quality: Quality,
+    heard_at: Duration,
+    /// When it last got a further stripe.
+    dealt_at: Duration,
+    is_proven: bool,
+    strikes: u8,
+    doubted_until: Option<Duration>,
+}
+
+impl Link {
+    /// Why it would get no stripes from an observer that has a choice.
+    pub fn trouble(&self) -> Option<&'static str> {
+        let doubt = self.doubted_until.map(|_| "its fragments did not come");
+        doubt.or(self.quality.is_cut_off().then_some("it is not ready, or is cut off"))
+    }
+
+    fn delay(&self) -> Duration {
+        Duration::from_micros(self.quality.delay_us.into()) + self.round_trip / 2 + HOP
+    }
+}
+
+/// One observer's upstreams. Time is monotonic, from any origin.
+pub struct Chooser {
+    rank: u64,
+    named: Vec<SocketAddr>,
+    entrypoints: Vec<SocketAddr>,
+    /// Oldest first.
+    links: Vec<Link>,
+    calling: BTreeSet<SocketAddr>,
+    /// When each node that is not to be called yet last failed or was dropped.
+    resting: BTreeMap<SocketAddr, Duration>,
+    /// Nodes that others have named, each with the round trip to the one that did. A near node's
+    /// neighbours are likely to be near too, so the last is tried first.
+    candidates: Vec<(Duration, SocketAddr)>,
+    tries: usize,
+    next_try: Duration,
+    delivered_at: Duration,
+    rng: ChaCha8Rng,
+}
+
+impl Chooser {
+    /// The most upstreams.
+    pub const MOST_LINKS: usize = Stripes::COUNT;
+
+    /// The `named` upstreams are always kept. `rank` is the Unix time in microseconds.
+    pub fn new(
+        named: Vec<SocketAddr>,
+        entrypoints: Vec<SocketAddr>,
+        (rank, seed): (u64, u64),
+        now: Duration,
+    ) -> Self {
+        Self {
+            rank,
+            named,
+            entrypoints,
+            links: Vec::new(),
+            calling: BTreeSet::new(),
+            resting: BTreeMap::new(),
+            candidates: Vec::new(),
+            tries: FIRST_TRIES,
+            next_try: now,
+            delivered_at: now,
+            rng: ChaCha8Rng::seed_from_u64(seed),
+        }
+    }
+
+    /// The driver must hang up on a node that has answered and is not among these.
+    pub fn links(&self) -> &[Link] {
+        &self.links
+    }
+
+    /// The link to the node at `address`.
+    pub fn link(&self, address: SocketAddr) -> Option<&Link> {
+        self.links.iter().find(|it| it.address == address)
+    }
+
+    /// What to tell this node's own observers.
+    pub fn quality(&self, now: Duration) -> Quality {
+        let each_stripe = |it: &Link| std::iter::repeat_n(it.delay(), it.stripes.count());
+        let mut delays = Vec::from_iter(self.links.iter().flat_map(each_stripe));
+        delays.sort_unstable();
+        let delay = delays.get(STRIPES_NEEDED - 1).map_or(u128::MAX, Duration::as_micros);
+        let age = |it: &Link| {
+            let since = now.saturating_sub(it.heard_at) + it.round_trip + HOP;
+            u128::from(it.quality.source_age_ms) + since.as_millis()
+        };
+        let age = self.links.iter().map(age).min().unwrap_or(u128::MAX);
+        let [delay_us, source_age_ms] = [delay, age].map(|it| it.try_into().unwrap_or(u32::MAX));
+        Quality { rank: self.rank, delay_us, source_age_ms }
+    }
+
+    /// The nodes to call now. Each call must end in [`Self::on_answer`] or [`Self::on_failure`].
+    pub fn calls(&mut self, now: Duration) -> Vec<SocketAddr> {
+        let is_lonely = self.links.iter().all(|it| it.trouble().is_some());
+        let pause = if is_lonely { LONELY_PAUSE } else { PAUSE };
+        let pause_of = |address: &_| if self.named.contains(address) { NAMED_PAUSE } else { pause };
+        self.resting.retain(|address, since| now < *since + pause_of(address));
+        let mut calls = Vec::from_iter(self.named.iter().copied().filter(|it| self.is_free(it)));
+        self.calling.extend(&calls);
+        let Some(&entrypoint) = self.entrypoints.choose(&mut self.rng) else { return calls };
+        if now >= self.next_try {
+            self.next_try = now + TRY_PERIOD;
+            self.tries = self.tries.max(if is_lonely { FIRST_TRIES } else { 1 });
+            // Only an entrypoint leads out of a group that names nobody else.
+            if self.candidates.is_empty() || is_lonely || self.is_starved(now) {
+                self.candidates.push((Duration::ZERO, entrypoint));
+            }
+        }
+        while self.tries > 0
+            && self.calling.len() < CALLS_AT_ONCE
+            && let Some((_, address)) = self.candidates.pop()
+        {
+            if self.is_free(&address) {
+                self.tries -= 1;
+                self.calling.insert(address);
+                calls.push(address);
+            }
+        }
+        calls
+    }
+
+    /// Takes the nodes that the one at `from` has named, in an answer that took `round_trip`.
+    pub fn on_referrals(&mut self, from: SocketAddr, round_trip: Duration, others: &[SocketAddr]) {
+        for &other in others.iter().filter(|it| may_refer(from.ip(), **it)) {
+            if self.is_free(&other) && self.candidates.iter().all(|it| it.1 != other) {
+                // The jitter keeps one near liar from filling the whole list.
+                let distance = (round_trip + HOP).mul_f32(self.rng.random_range(0.5..2.0));
+                let place = self.candidates.partition_point(|it| it.0 > distance);
+                self.candidates.insert(place, (distance, other));
+            }
+        }
+        self.candidates.drain(..self.candidates.len().saturating_sub(MOST_CANDIDATES));
+    }
+
+    /// The node at `address` has given this observer a place, or has renewed it.
+    pub fn on_answer(
+        &mut self,
+        address: SocketAddr,
+        quality: Quality,
+        round_trip: Duration,
+        now: Duration,
+    ) {
+        if let Some(link) = self.links.iter_mut().find(|it| it.address == address) {
+            (link.quality, link.heard_at) = (quality, now);
+            link.round_trip = link.round_trip.min(round_trip);
+        } else if self.calling.remove(&address) {
+            self.links.push(Link {
+                address,
+                stripes: Stripes::default(),
+                round_trip,
+                quality,
+                heard_at: now,
+                dealt_at: now,
+                is_proven: false,
+                strikes: 0,
+                doubted_until: None,
+            });
+            if self.links.len() > Self::MOST_LINKS {
+                let dropped = self.least_useful(now);
+                self.resting.insert(self.links.remove(dropped).address, now);
+            }
+        }
+        self.deal(now);
+    }
+
+    /// A call has failed or was refused, or an upstream's connection has ended.
+    pub fn on_failure(&mut self, address: SocketAddr, now: Duration) {
+        self.calling.remove(&address);
+        self.resting.insert(address, now);
+        if self.links.extract_if(.., |it| it.address == address).count() > 0 {
+            self.tries = self.tries.max(TRIES_PER_LOSS);
+            self.deal(now);
+        }
+    }
+
+    /// Takes [`Audit::end_period`].
+    pub fn on_audit(&mut self, tallies: &[Tally; Stripes::COUNT], now: Duration) {
+        let passes = |link: &Link| {
+            let own = (0..Stripes::COUNT).filter(|&it| link.stripes.has(it)).map(|it| tallies[it]);
+            let (authentic, arrived) =
+                own.fold((0, 0), |sum, it| (sum.0 + it.authentic, sum.1 + it.arrived));
+            // The samples are up to two periods old, and a new upstream first has the port proved.
+            let has_had_time = now >= link.dealt_at + 2 * Audit::PERIOD + 2 * link.round_trip;
+            (has_had_time && authentic >= LEAST_SAMPLES).then_some(2 * arrived >= authentic)
+        };
+        let verdicts = Vec::from_iter(self.links.iter().map(passes));
+        // If nothing comes at all, the fault may be the leader's or this node's own.
+        let any_passes = verdicts.contains(&Some(true));
+        let is_telling = any_passes || self.is_starved(now);
+        if any_passes {
+            self.delivered_at = now;
+        }
+        for (link, verdict) in self.links.iter_mut().zip(verdicts) {
+            link.doubted_until.take_if(|until| *until <= now);
+            let Some(passes) = verdict.filter(|_| is_telling) else { continue };
+            (link.is_proven, link.strikes) = (passes, if passes { 0 } else { link.strikes + 1 });
+            if link.strikes >= STRIKES {
+                (link.strikes, link.doubted_until) = (0, Some(now + DOUBT_LASTS));
+                self.tries = self.tries.max(usize::from(any_passes) * TRIES_PER_LOSS);
+            }
+        }
+        self.deal(now);
+    }
+
+    fn is_free(&self, address: &SocketAddr) -> bool {
+        !self.calling.contains(address)
+            && !self.resting.contains_key(address)
+            && self.link(*address).is_none()
+    }
+
+    fn is_starved(&self, now: Duration) -> bool {
+        now > self.delivered_at + STARVED_AFTER
+    }
+
+    fn is_usable(&self, link: &Link) -> bool {
+        link.trouble().is_none() && link.quality.rank < self.rank
+    }
+
+    /// The place of the link to drop. The last is the newcomer.
+    fn least_useful(&mut self, now: Duration) -> usize {
+        let newcomer = self.links.len() - 1;
+        let found = self.links.iter().enumerate().filter(|it| !self.named.contains(&it.1.address));
+        if self.is_starved(now) && self.links.iter().all(|it| self.is_usable(it)) {
+            self.delivered_at = now - STARVED_AFTER + TRY_PERIOD;
+            return found.map(|it| it.0).next().unwrap_or(newcomer);
+        }
+        let has_plenty = self.links.iter().filter(|it| it.is_proven).count() > LEAST_PROVEN;
+        let uselessness = |&(at, link): &(usize, &Link)| {
+            let handicap = if at == newcomer { LEAST_GAIN } else { Duration::ZERO };
+            (!self.is_usable(link), has_plenty || !link.is_proven, link.delay() + handicap)
+        };
+        found.max_by_key(uselessness).map_or(newcomer, |it| it.0)
+    }
+
+    /// Spreads the stripes evenly over the usable links, and moves as few as it can.
+    fn deal(&mut self, now: Duration) {
+        let sound = self.links.iter().filter(|it| it.trouble().is_none());
+        let lowest_rank = sound.map(|it| it.quality.rank).min();
+        // An only upstream may have restarted, and then has the later start.
+        self.rank = self.rank.max(lowest_rank.unwrap_or(0).saturating_add(1));
+        let mut takers =
+            Vec::from_iter((0..self.links.len()).filter(|&at| self.is_usable(&self.links[at])));
+        if takers.is_empty() {
+            takers.extend(0..self.links.len());
+        }
+        takers.sort_by_key(|&at| (!self.links[at].stripes.count(), self.links[at].delay()));
+        let share = |at| {
+            let turn = takers.iter().position(|&it| it == at);
+            turn.map_or(0, |turn| (Stripes::COUNT - turn).div_ceil(takers.len()))
+        };
+        let mut taken = Stripes::default();
+        for (at, link) in self.links.iter_mut().enumerate() {
+            while link.stripes.count() > share(at) {
+                link.stripes.0 &= link.stripes.0 - 1;
+            }
+            link.is_proven &= link.stripes.count() > 0;
+            taken.0 |= link.stripes.0;
+        }
+        let mut free = Vec::from_iter((0..Stripes::COUNT).filter(|&it| !taken.has(it)));
+        free.shuffle(&mut self.rng);
+        for (at, link) in self.links.iter_mut().enumerate() {
+            for stripe in free.drain(..share(at) - link.stripes.count()) {
+                (link.stripes.0, link.dealt_at) = (link.stripes.0 | 1 << stripe, now);
+            }
+        }
+    }
+}

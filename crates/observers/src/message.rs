@@ -1,0 +1,174 @@
+//! What an observer and its upstream say. The observer asks, and the upstream answers each question in turn.
+
+use std::net::SocketAddr;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use keelway_peers::Message;
+use keelway_relay::Stripes;
+use keelway_types::{SlotChange, SlotLength, SlotTiming};
+
+use crate::Quality;
+use crate::leaders::{Leaders, MOST_PIECES, Piece};
+
+/// The most other nodes that one answer names.
+pub const MOST_REFERRALS: usize = 24;
+/// The most among them that are its observers and have no place free.
+pub const FULL_REFERRALS: usize = 4;
+const MOST_SLOT_CHANGES: usize = 1024;
+const CHALLENGE_MAGIC: &[u8; 8] = b"keelway#";
+
+/// An observer's question.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Ask {
+    /// Takes or keeps a place. It must be the first.
+    Follow(Follow),
+    /// For the list of the schedule's pieces.
+    Pieces,
+    /// For one of them.
+    Leaders(Piece),
+}
+
+/// What an observer wants.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Follow {
+    /// `None` if it calls to find that out.
+    pub chain_version: Option<u16>,
+    /// Its UDP port, at the IP address that it calls from. With 0 it gets no datagram.
+    pub port: u16,
+    /// What it wants sent there.
+    pub stripes: Stripes,
+    /// Names this connection in the [`Challenge`].
+    pub token: u64,
+    /// The secret of that challenge, once it has come.
+    pub secret: Option<u64>,
+    /// Its [rank](Quality::rank).
+    pub rank: u64,
+    /// Whether it feeds anyone who asks, and so may be named to others.
+    pub feeds: bool,
+    /// Whether it has a place free.
+    pub has_room: bool,
+    /// Whether it wants to hear of other nodes.
+    pub wants_referrals: bool,
+    /// Its X25519 key for tickets.
+    pub ticket_key: [u8; 32],
+}
+
+/// An upstream's answer.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Told {
+    /// It gives no place, and names other nodes that may.
+    Refused(Refusal, Vec<SocketAddr>),
+    /// For [`Ask::Follow`].
+    Welcome(Welcome),
+    /// For [`Ask::Pieces`].
+    Pieces(Vec<Piece>),
+    /// For [`Ask::Leaders`]. `None` if it no longer has them all.
+    Leaders(Option<Leaders>),
+}
+
+/// What an upstream says of itself and the chain.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Welcome {
+    /// The chain's version.
+    pub chain_version: u16,
+    /// Each slot from which slots have another length, with that length in milliseconds.
+    pub slot_ms: Vec<(u64, u64)>,
+    /// The tip as its own clock, host, RPC or upstream has last given it.
+    pub tip: Option<u64>,
+    /// Changes when the schedule does.
+    pub schedule_revision: u64,
+    /// How good an upstream it is.
+    pub quality: Quality,
+    /// Other nodes that may have a place.
+    pub referrals: Vec<SocketAddr>,
+    /// Its X25519 key for tickets.
+    pub ticket_key: [u8; 32],
+}
+
+impl Welcome {
+    /// `None` if no chain can have those slot lengths.
+    pub fn timing(&self) -> Option<SlotTiming> {
+        let change = |&(from_slot, ms)| {
+            Some(SlotChange { from_slot, length: SlotLength::from_ms(ms).ok()? })
+        };
+        SlotTiming::new(self.slot_ms.iter().map(change).collect::<Option<Vec<_>>>()?).ok()
+    }
+}
+
+/// Why a node gives an observer no place.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, thiserror::Error)]
+pub enum Refusal {
+    /// It is not set to feed any.
+    #[error("it feeds no observers; its `observers` setting is 0")]
+    FeedsNone,
+    /// It feeds only certain keys.
+    #[error("its `observer-keys` does not name this node's key")]
+    NotNamed,
+    /// Holds how many places it has.
+    #[error("all of its {0} places for observers are taken")]
+    Full(u32),
+    /// Many have come in the last second.
+    #[error("too many observers are calling it just now")]
+    Busy,
+    /// Holds its version.
+    #[error("it is on another chain, with version {0}")]
+    OtherChain(u16),
+    /// The caller has the callee's key.
+    #[error("it has this node's own key")]
+    SameKey,
+}
+
+impl Message for Ask {
+    const MAX_BYTES: usize = 128;
+
+    fn is_valid(&self) -> bool {
+        if let Self::Leaders(piece) = self { piece.is_valid() } else { true }
+    }
+}
+
+impl Told {
+    /// The largest that is no [`Told::Leaders`].
+    pub const MAX_SHORT_BYTES: usize = 20 << 10;
+}
+
+impl Message for Told {
+    /// The most keys, and another leader for each slot.
+    const MAX_BYTES: usize = 1792 << 10;
+
+    fn is_valid(&self) -> bool {
+        match self {
+            Self::Refused(_, referrals) => referrals.len() <= MOST_REFERRALS,
+            Self::Welcome(it) => {
+                it.referrals.len() <= MOST_REFERRALS
+                    && it.slot_ms.len() <= MOST_SLOT_CHANGES
+                    && it.timing().is_some()
+            }
+            Self::Pieces(pieces) => {
+                pieces.len() <= MOST_PIECES && pieces.iter().all(Piece::is_valid)
+            }
+            Self::Leaders(_) => true,
+        }
+    }
+}
+
+/// A datagram to the port that an observer has named. Fragments follow only once the observer has repeated
+/// its secret, so nobody can aim them at another program on a shared address.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Challenge {
+    /// [`Follow::token`].
+    pub token: u64,
+    /// Drawn for each connection.
+    pub secret: u64,
+}
+
+impl Challenge {
+    /// The datagram.
+    pub fn to_bytes(self) -> Vec<u8> {
+        borsh::to_vec(&(CHALLENGE_MAGIC, self)).expect("a vector takes any write")
+    }
+
+    /// Reads a datagram.
+    pub fn parse(datagram: &[u8]) -> Option<Self> {
+        borsh::from_slice(datagram.strip_prefix(CHALLENGE_MAGIC)?).ok()
+    }
+}

@@ -1,0 +1,77 @@
+//! One connection to an upstream.
+
+use std::io;
+use std::time::Duration;
+
+use keelway_peers::net::{Endpoint, Protocol, Receiver, Sender};
+use keelway_signature::PublicKey;
+use tokio::time::timeout;
+
+use super::desk::PIECE_TIME;
+use crate::Upstream;
+use crate::message::{Ask, Follow, Told, Welcome};
+
+const OPEN_TIME: Duration = Duration::from_secs(3);
+const ANSWER_TIME: Duration = Duration::from_secs(2);
+
+pub(super) struct Call {
+    /// The key that the upstream has proved.
+    pub key: PublicKey,
+    sender: Sender<Ask>,
+    receiver: Receiver<Told>,
+}
+
+/// Asks an upstream what chain it is on. The `endpoint`'s own chain version plays no part.
+pub async fn ask_chain(endpoint: &Endpoint, upstream: Upstream) -> io::Result<Welcome> {
+    welcome_in(Call::open(endpoint, upstream).await?.ask(&Ask::Follow(Follow::default())).await?)
+}
+
+pub(super) fn welcome_in(told: Told) -> io::Result<Welcome> {
+    match told {
+        Told::Welcome(welcome) => Ok(welcome),
+        Told::Refused(refusal, _) => Err(io::Error::other(refusal)),
+        _ => Err(wrong_answer()),
+    }
+}
+
+pub(super) fn wrong_answer() -> io::Error {
+    io::Error::other("it answered what was not asked")
+}
+
+impl Call {
+    pub async fn open(
+        endpoint: &Endpoint,
+        Upstream { key, address }: Upstream,
+    ) -> io::Result<Self> {
+        let open = async {
+            let stream = endpoint.dial(address).await?;
+            match key {
+                Some(key) => endpoint.open(stream, key, Protocol::Upstream).await,
+                None => endpoint.open_to_any(stream, Protocol::Upstream).await,
+            }
+        };
+        let connection = within(OPEN_TIME, open).await?;
+        let (key, (sender, receiver)) = (connection.key, connection.split());
+        Ok(Self { key, sender, receiver })
+    }
+
+    pub async fn ask(&mut self, ask: &Ask) -> io::Result<Told> {
+        let patience = if matches!(ask, Ask::Follow(_)) { ANSWER_TIME } else { PIECE_TIME };
+        let exchange = async {
+            self.sender.send(ask).await?;
+            let is_long = self.receiver.next_size().await? > Told::MAX_SHORT_BYTES;
+            if is_long && !matches!(ask, Ask::Leaders(_)) {
+                return Err(wrong_answer());
+            }
+            Ok(self.receiver.receive().await?.0)
+        };
+        within(patience, exchange).await.map_err(|error| match error.kind() {
+            io::ErrorKind::UnexpectedEof => io::Error::other("it closed the connection"),
+            _ => error,
+        })
+    }
+}
+
+async fn within<T>(time: Duration, work: impl Future<Output = io::Result<T>>) -> io::Result<T> {
+    timeout(time, work).await.map_err(|_| io::Error::other(format!("no answer within {time:?}")))?
+}

@@ -1,0 +1,191 @@
+//! The upstream's end of the connection.
+
+use std::io;
+use std::net::SocketAddr;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use futures_util::future::BoxFuture;
+use keelway_fragment::Schedule;
+use keelway_peers::Message;
+use keelway_peers::net::{Connection, Directory, ObserverDesk, Permits, Receiver, Sender};
+use keelway_pool::Queue;
+use keelway_signature::PublicKey;
+use parking_lot::Mutex;
+use rand::seq::{IndexedRandom, SliceRandom};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
+
+use super::places::Lease;
+use super::{Host, Observing};
+use crate::Quality;
+use crate::address::may_refer;
+use crate::leaders::{Leaders, MOST_PIECES, Piece};
+use crate::message::{Ask, Follow, MOST_REFERRALS, Refusal, Told, Welcome};
+
+/// An observer that asks nothing for this long loses its place.
+const IDLE_TIME: Duration = Duration::from_secs(5);
+/// A piece of the schedule may take this long to cross a slow link and be stored.
+pub(super) const PIECE_TIME: Duration = Duration::from_secs(60);
+/// The least time between two answers on one connection.
+const ANSWER_GAP: Duration = Duration::from_millis(20);
+/// Work on the schedule takes one part in this many of one thread, for all observers together.
+const SCHEDULE_WORK_ONE_IN: u32 = 4;
+const WAITING_BYTES: usize = 2 * Told::MAX_BYTES;
+
+pub(super) struct Desk<H> {
+    node: Arc<Observing>,
+    host: H,
+    directory: Arc<Directory>,
+    /// The schedule that was last seen, and how many there have been.
+    revision: Mutex<(Weak<Schedule>, u64)>,
+    /// The pieces of one revision. It is held during all work on the schedule.
+    pieces: tokio::sync::Mutex<(u64, Vec<Piece>)>,
+    /// For answers that wait to be read.
+    waiting: Mutex<Permits<PublicKey>>,
+}
+
+impl<H: Host> ObserverDesk for Desk<H> {
+    fn welcome(self: Arc<Self>, connection: Connection) -> BoxFuture<'static, io::Result<()>> {
+        Box::pin(async move {
+            let (key, ip) = (connection.key, connection.remote_ip());
+            let (mut sender, mut receiver) = connection.split::<Told, Ask>();
+            let Ask::Follow(follow) = receiver.receive().await?.0 else {
+                return Err(io::ErrorKind::InvalidData.into());
+            };
+            let (address, version) = (SocketAddr::new(ip, follow.port), self.host.chain_version());
+            let admitted = match &self.node.places {
+                _ if key == self.directory.identity() => Err(Refusal::SameKey),
+                _ if follow.chain_version.is_some_and(|it| it != version) => {
+                    Err(Refusal::OtherChain(version))
+                }
+                Some(places) => places.admit(key, address, follow.ticket_key),
+                None => Err(Refusal::FeedsNone),
+            };
+            match admitted {
+                Ok((lease, lost)) => drop(tokio::spawn(async move {
+                    tokio::select! {
+                        _ = self.attend((key, address), lease, follow, (sender, receiver)) => {}
+                        _ = lost => {}
+                    }
+                })),
+                Err(refusal) => {
+                    self.node.places.iter().for_each(|it| _ = it.refused.fetch_add(1, Relaxed));
+                    sender.send(&Told::Refused(refusal, self.referrals(&follow, address))).await?;
+                }
+            }
+            Ok(())
+        })
+    }
+}
+
+impl<H: Host> Desk<H> {
+    /// It gets the directory's calls from observers until it is dropped.
+    pub fn open(node: Arc<Observing>, host: H, directory: Arc<Directory>) -> Arc<Self> {
+        let (revision, pieces) = Default::default();
+        let waiting = Mutex::new(Permits::new(WAITING_BYTES));
+        let desk = Arc::new(Self { node, host, directory, revision, pieces, waiting });
+        desk.directory.set_observer_desk(Arc::downgrade(&desk) as _);
+        desk
+    }
+
+    async fn attend(
+        self: Arc<Self>,
+        (key, address): (PublicKey, SocketAddr),
+        lease: Lease,
+        first: Follow,
+        (mut sender, mut receiver): (Sender<Told>, Receiver<Ask>),
+    ) -> io::Result<()> {
+        let mut ask = Ask::Follow(first);
+        loop {
+            let (next_answer, mut patience) = (Instant::now() + ANSWER_GAP, IDLE_TIME);
+            if let Ask::Follow(follow) = ask {
+                lease.renew(&follow);
+                timeout(patience, sender.send(&Told::Welcome(self.news(&follow, address))))
+                    .await??;
+            } else {
+                // A task of its own, so that hanging up makes the work no cheaper.
+                let frame = tokio::spawn(self.clone().tell_of_schedule(ask)).await?.encode();
+                let permit = self.waiting.lock().take(key, frame.len());
+                patience = PIECE_TIME;
+                tokio::select! {
+                    sent = timeout(patience, sender.send_frame(frame)) => sent??,
+                    _ = permit => return Ok(()),
+                }
+            }
+            ask = timeout(patience, receiver.receive()).await??.0;
+            sleep_until(next_answer).await;
+        }
+    }
+
+    fn news(&self, follow: &Follow, asker: SocketAddr) -> Welcome {
+        let (host, following) = (&self.host, self.node.following.as_ref());
+        let timing = host.timing();
+        Welcome {
+            chain_version: host.chain_version(),
+            slot_ms: timing.changes().iter().map(|it| (it.from_slot, it.length.ms())).collect(),
+            tip: host.tip(),
+            schedule_revision: self.schedule().1,
+            quality: following
+                .map_or_else(|| Quality::of_source(host.is_ready()), |it| it.quality()),
+            referrals: self.referrals(follow, asker),
+            ticket_key: self
+                .node
+                .places
+                .as_ref()
+                .map(|it| it.tickets.own_key())
+                .unwrap_or_default(),
+        }
+    }
+
+    /// A node that feeds only certain keys names none of its neighbours. One with a peer list names its
+    /// members only if it feeds anyone who asks.
+    fn referrals(&self, follow: &Follow, asker: SocketAddr) -> Vec<SocketAddr> {
+        if !follow.wants_referrals {
+            return Vec::new();
+        }
+        let public = self.node.places.as_ref().filter(|it| it.are_public());
+        let (mut others, rng) = (Vec::new(), &mut rand::rng());
+        if let Some(places) = public {
+            others.extend(self.node.following.iter().flat_map(|it| it.sound_upstreams()));
+            others.extend(places.feeders_below(follow.rank));
+        }
+        if self.node.following.is_none() && (public.is_some() || self.directory.is_open()) {
+            let list = self.directory.placement().borrow().list.clone();
+            let members = list.peers().choose_multiple(rng, MOST_REFERRALS / 2);
+            others.extend(members.map(|it| it.address));
+        }
+        others.retain(|&it| it != asker && may_refer(asker.ip(), it));
+        others.shuffle(rng);
+        others.truncate(MOST_REFERRALS);
+        others
+    }
+
+    /// With its revision.
+    fn schedule(&self) -> (Arc<Schedule>, u64) {
+        let (schedule, mut last) = (self.host.schedule(), self.revision.lock());
+        if last.0.as_ptr() != Arc::as_ptr(&schedule) {
+            *last = (Arc::downgrade(&schedule), last.1 + 1);
+        }
+        (schedule, last.1)
+    }
+
+    async fn tell_of_schedule(self: Arc<Self>, ask: Ask) -> Told {
+        let mut known = self.pieces.lock().await;
+        let ((schedule, revision), began) = (self.schedule(), Instant::now());
+        let told = if let Ask::Leaders(piece) = ask {
+            let encode = move || Leaders::of(&schedule, piece.slots());
+            Told::Leaders(keelway_pool::run(Queue::Upkeep, encode).await)
+        } else {
+            if known.0 != revision {
+                let cut = move || Piece::all_of(&schedule).collect();
+                *known = (revision, keelway_pool::run(Queue::Upkeep, cut).await);
+            }
+            let tip = self.host.tip().unwrap_or(u64::MAX);
+            known.1.sort_by_key(|piece| piece.distance_to(tip));
+            Told::Pieces(known.1.iter().take(MOST_PIECES).cloned().collect())
+        };
+        sleep(began.elapsed() * (SCHEDULE_WORK_ONE_IN - 1)).await;
+        told
+    }
+}

@@ -1,0 +1,340 @@
+//! The observer's end of the connections: it runs the [`Chooser`] against real upstreams.
+
+use std::collections::{BTreeMap, HashMap};
+use std::io;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use keelway_fragment::{Fragment, SetKey, Signature, peek_key};
+use keelway_intake::{Packet, Relayed};
+use keelway_peers::net::Directory;
+use keelway_relay::Stripes;
+use keelway_signature::PublicKey;
+use keelway_tickets::{Circle, Party};
+use parking_lot::Mutex;
+use tokio::sync::watch;
+use tokio::task::JoinSet;
+use tokio::time::{Instant, MissedTickBehavior, interval, sleep_until};
+use twox_hash::XxHash3_64;
+
+use super::call::{Call, welcome_in};
+use super::trust::Trust;
+use super::{Host, Places, Tickets};
+use crate::message::{Ask, Challenge, Follow, Told, Welcome};
+use crate::{Audit, Chooser, Quality, Upstream};
+
+const RENEW_EVERY: Duration = Duration::from_millis(200);
+/// An observer asks for referrals in one of so many renewals.
+const REFERRALS_ONE_IN: u64 = 50;
+/// After so many renewals, five challenges have been sent.
+const UNREACHED_AFTER: u64 = 20;
+/// Catching up goes by the upstreams that are known when it begins, so it waits this long for slow ones.
+const FIRST_CALLS_TIME: Duration = Duration::from_secs(1);
+
+/// One upstream, as the status shows it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct UpstreamReport {
+    /// Its key, once that is known.
+    pub key: Option<PublicKey>,
+    /// Where it is.
+    pub address: SocketAddr,
+    /// Whether the operator has named it with its key.
+    pub is_trusted: bool,
+    /// What it is asked for.
+    pub stripes: Stripes,
+    /// Zero while it gives no place.
+    pub round_trip: Duration,
+    /// What is wrong with it.
+    pub trouble: Option<String>,
+}
+
+/// An observer's upstreams.
+pub struct Following {
+    named: Vec<Upstream>,
+    entrypoints: Vec<SocketAddr>,
+    /// The node's UDP port, as upstreams reach it.
+    port: u16,
+    directory: Arc<Directory>,
+    tickets: Tickets,
+    chooser: Mutex<Chooser>,
+    /// The keys of each of the chooser's links.
+    keys: Mutex<BTreeMap<SocketAddr, Party>>,
+    /// Only of named upstreams and entrypoints.
+    troubles: Mutex<BTreeMap<SocketAddr, String>>,
+    /// Each connection's token, with the secret of its challenge once that has come.
+    secrets: Mutex<HashMap<u64, Option<u64>>>,
+    /// Tells the connections that they may have something new to say.
+    changed: watch::Sender<()>,
+    store_turn: tokio::sync::Mutex<()>,
+    audit: Mutex<Audit>,
+    /// Keeps upstreams from knowing which sets are sampled, and from forging hashes.
+    salt: u64,
+    started: Instant,
+}
+
+impl Following {
+    /// With `entrypoints` it looks for upstreams besides the `named` ones.
+    pub fn new(
+        named: Vec<Upstream>,
+        entrypoints: Vec<SocketAddr>,
+        port: u16,
+        tickets: Tickets,
+    ) -> Self {
+        // Until it has an upstream, repair would find nobody to catch up with, and call the node ready.
+        tickets.directory.note_no_upstream("no upstream has answered yet".into());
+        let rank = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64;
+        let addresses = named.iter().map(|it| it.address).collect();
+        let chooser =
+            Chooser::new(addresses, entrypoints.clone(), (rank, rand::random()), Duration::ZERO);
+        Self {
+            named,
+            entrypoints,
+            port,
+            directory: tickets.directory.clone(),
+            tickets,
+            chooser: Mutex::new(chooser),
+            keys: Mutex::default(),
+            troubles: Mutex::default(),
+            secrets: Mutex::default(),
+            changed: watch::Sender::default(),
+            store_turn: Default::default(),
+            audit: Mutex::default(),
+            salt: rand::random(),
+            started: Instant::now(),
+        }
+    }
+
+    /// The named upstreams, and then those that were found.
+    pub fn upstreams(&self) -> Vec<UpstreamReport> {
+        let (chooser, keys, troubles) =
+            (self.chooser.lock(), self.keys.lock(), self.troubles.lock());
+        let linked = chooser.links().iter().map(|it| self.upstream_at(it.address));
+        let report = |Upstream { key, address }| {
+            let link = chooser.link(address);
+            let trouble = link.map_or(Some("it has not answered yet"), |it| it.trouble());
+            UpstreamReport {
+                key: key.or(keys.get(&address).map(|it| it.identity)),
+                address,
+                is_trusted: key.is_some(),
+                stripes: link.map(|it| it.stripes).unwrap_or_default(),
+                round_trip: link.map(|it| it.round_trip).unwrap_or_default(),
+                trouble: troubles.get(&address).cloned().or(trouble.map(Into::into)),
+            }
+        };
+        let found = linked.filter(|it| !self.named.contains(it));
+        self.named.iter().copied().chain(found).map(report).collect()
+    }
+
+    pub(super) fn quality(&self) -> Quality {
+        self.chooser.lock().quality(self.started.elapsed())
+    }
+
+    pub(super) fn sound_upstreams(&self) -> Vec<SocketAddr> {
+        let chooser = self.chooser.lock();
+        chooser.links().iter().filter(|it| it.trouble().is_none()).map(|it| it.address).collect()
+    }
+
+    /// Each block's first set is audited too, so that a quiet chain has enough samples.
+    pub(super) fn samples(&self, key: SetKey) -> bool {
+        let place = key.slot << 16 ^ u64::from(key.index);
+        key.index == 0 || self.hash(&place.to_le_bytes()).is_multiple_of(Audit::SETS_ONE_IN)
+    }
+
+    pub(super) fn note_authentic(&self, fragments: &[Relayed]) {
+        for it in fragments.iter().filter(|it| self.samples(it.key)) {
+            self.signed_hash(&it.bytes)
+                .inspect(|&hash| self.audit.lock().note_authentic(it.position, hash));
+        }
+    }
+
+    pub(super) fn inspect(&self, packets: &mut Vec<Packet>) {
+        packets.retain(|packet| match peek_key(packet.bytes) {
+            Some(key) => {
+                if self.samples(key)
+                    && let Some(hash) = self.signed_hash(packet.bytes)
+                {
+                    self.audit.lock().note_arrival(hash);
+                }
+                true
+            }
+            None => Challenge::parse(packet.bytes).map(|it| self.take_challenge(it)).is_none(),
+        });
+    }
+
+    fn take_challenge(&self, Challenge { token, secret }: Challenge) {
+        if let Some(known @ None) = self.secrets.lock().get_mut(&token) {
+            *known = Some(secret);
+            self.changed.send_replace(());
+        }
+    }
+
+    /// Of all that a recovery gives back as it was, which a retransmitter's signature is not.
+    fn signed_hash(&self, datagram: &[u8]) -> Option<u64> {
+        let fragment = Fragment::parse(datagram, self.tickets.chain_version).ok()?;
+        let unsigned = size_of::<Signature>() * usize::from(fragment.resigned());
+        Some(self.hash(&datagram[..fragment.bytes().len() - unsigned]))
+    }
+
+    fn hash(&self, bytes: &[u8]) -> u64 {
+        XxHash3_64::oneshot_with_seed(self.salt, bytes)
+    }
+
+    fn upstream_at(&self, address: SocketAddr) -> Upstream {
+        let named = self.named.iter().find(|it| it.address == address);
+        named.copied().unwrap_or(Upstream { key: None, address })
+    }
+
+    pub(super) async fn run(self: Arc<Self>, host: impl Host, places: Option<Arc<Places>>) {
+        let (mut connections, mut audits) = (JoinSet::new(), interval(Audit::PERIOD));
+        audits.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let mut changes = self.changed.subscribe();
+        loop {
+            for address in self.chooser.lock().calls(self.started.elapsed()) {
+                connections.spawn(self.clone().follow(address, host.clone(), places.clone()));
+            }
+            while connections.try_join_next().is_some() {}
+            self.publish(connections.len());
+            tokio::select! {
+                _ = audits.tick() => {
+                    let tallies = self.audit.lock().end_period();
+                    self.choose(|chooser, now| chooser.on_audit(&tallies, now));
+                }
+                _ = changes.changed() => {}
+            }
+        }
+    }
+
+    fn choose(&self, change: impl FnOnce(&mut Chooser, Duration)) {
+        change(&mut self.chooser.lock(), self.started.elapsed());
+        self.changed.send_replace(());
+    }
+
+    /// Tells repair whom it may ask.
+    fn publish(&self, connections: usize) {
+        let links = {
+            let chooser = self.chooser.lock();
+            self.keys.lock().retain(|address, _| chooser.link(*address).is_some());
+            chooser.links().len()
+        };
+        self.tickets.set(Circle::Upstreams, self.keys.lock().values().copied().collect());
+        self.directory.set_orphaned(self.quality().is_cut_off());
+        if links == 0 {
+            let say = |(address, why): (&_, &_)| format!("{address}: {why}");
+            let troubles = Vec::from_iter(self.troubles.lock().iter().map(say));
+            if !troubles.is_empty() {
+                self.directory
+                    .note_no_upstream(format!("no upstream feeds it ({})", troubles.join("; ")));
+            }
+        } else if connections == links || self.started.elapsed() >= FIRST_CALLS_TIME {
+            let known = self.upstreams().into_iter().filter_map(|it| Some((it.key?, it.address)));
+            let mut sources = BTreeMap::from_iter(known);
+            // One key may be named at two addresses, as a member and its spare are. The live one counts.
+            sources.extend(self.keys.lock().iter().map(|(address, it)| (it.identity, *address)));
+            self.directory.set_upstreams(sources);
+        }
+    }
+
+    async fn follow(
+        self: Arc<Self>,
+        address: SocketAddr,
+        host: impl Host,
+        places: Option<Arc<Places>>,
+    ) {
+        let token = rand::random();
+        self.secrets.lock().insert(token, None);
+        let outcome = self.converse(self.upstream_at(address), token, &host, places).await;
+        self.secrets.lock().remove(&token);
+        if let Err(error) = outcome {
+            self.report(address, Some(error.to_string()));
+            self.choose(|chooser, now| chooser.on_failure(address, now));
+        }
+    }
+
+    /// Keeps a place at one upstream, until that fails or the chooser drops it.
+    async fn converse(
+        &self,
+        upstream @ Upstream { address, .. }: Upstream,
+        token: u64,
+        host: &impl Host,
+        places: Option<Arc<Places>>,
+    ) -> io::Result<()> {
+        let mut call = Call::open(&self.directory.endpoint(), upstream).await?;
+        let is_first = self.named.iter().find(|it| it.key.is_some()) == Some(&upstream);
+        let (mut trust, mut changes) = (
+            upstream.key.map(|_| Trust::new(is_first, &self.store_turn)),
+            self.changed.subscribe(),
+        );
+        let wish = || {
+            let stripes = self.chooser.lock().link(address)?.stripes;
+            Some((stripes, self.secrets.lock().get(&token).copied().flatten()))
+        };
+        let mut wished = Default::default();
+        for renewals in 0u64.. {
+            let ((stripes, secret), asked_at) = (wished, Instant::now());
+            let follow = Follow {
+                chain_version: Some(self.tickets.chain_version),
+                port: self.port,
+                stripes,
+                token,
+                secret,
+                rank: self.quality().rank,
+                feeds: places.as_ref().is_some_and(|it| it.are_public()),
+                has_room: places.as_ref().is_some_and(|it| it.have_room()),
+                wants_referrals: !self.entrypoints.is_empty()
+                    && renewals.is_multiple_of(REFERRALS_ONE_IN),
+                ticket_key: self.tickets.own_key(),
+            };
+            let (wants_referrals, told) =
+                (follow.wants_referrals, call.ask(&Ask::Follow(follow)).await?);
+            let round_trip = asked_at.elapsed();
+            if let Told::Refused(_, referrals) | Told::Welcome(Welcome { referrals, .. }) = &told
+                && wants_referrals
+            {
+                self.chooser.lock().on_referrals(address, round_trip, referrals);
+            }
+            let welcome = welcome_in(told)?;
+            let party = Party { identity: call.key, ticket_key: welcome.ticket_key, address: None };
+            self.choose(|chooser, now| {
+                self.keys.lock().insert(address, party);
+                chooser.on_answer(address, welcome.quality, round_trip, now);
+            });
+            let trouble = match &mut trust {
+                Some(trust) => trust.take(&welcome, &mut call, host).await?,
+                None => None,
+            };
+            let is_unreached = secret.is_none() && renewals > UNREACHED_AFTER;
+            let unreached =
+                || format!("its datagrams do not reach this node's UDP port, {}", self.port);
+            self.report(address, trouble.or(is_unreached.then(unreached)));
+
+            let is_hurried = trust.as_ref().is_some_and(Trust::has_more_to_fetch);
+            while !is_hurried && wish() == Some(wished) {
+                tokio::select! {
+                    () = sleep_until(asked_at + RENEW_EVERY) => break,
+                    _ = changes.changed() => {}
+                }
+            }
+            let Some(wish) = wish() else { break };
+            wished = wish;
+        }
+        Ok(())
+    }
+
+    /// Logs only changes. Most of the nodes that an observer merely tries will refuse, which is no trouble.
+    fn report(&self, address: SocketAddr, trouble: Option<String>) {
+        let is_named = self.named.iter().any(|it| it.address == address);
+        if !is_named && !self.entrypoints.contains(&address) {
+            return;
+        }
+        let mut troubles = self.troubles.lock();
+        match (troubles.remove(&address), &trouble) {
+            (None, Some(trouble)) if is_named => {
+                tracing::warn!(%address, trouble, "an upstream has trouble")
+            }
+            (Some(_), None) if is_named => tracing::info!(%address, "an upstream works again"),
+            _ => {}
+        }
+        troubles.extend(trouble.map(|it| (address, it)));
+    }
+}

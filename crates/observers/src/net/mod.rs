@@ -1,0 +1,112 @@
+//! Both ends of the connection between an observer and its upstream, as tokio tasks.
+
+mod call;
+mod desk;
+mod following;
+mod places;
+mod tickets;
+mod trust;
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use futures_util::future::OptionFuture;
+use keelway_fragment::{Schedule, SetKey};
+use keelway_intake::{Origin, Packet, RelaySource, Relayed};
+use keelway_peers::net::Directory;
+use keelway_relay::Tap;
+use keelway_types::SlotTiming;
+
+pub use self::call::ask_chain;
+use self::desk::Desk;
+pub use self::following::{Following, UpstreamReport};
+pub use self::places::{ObserverReport, Places};
+pub use self::tickets::Tickets;
+
+/// Repaired fragments go on only this far behind the tip. Observers fetch older ones at their own pace.
+const FRESH_TIME: Duration = Duration::from_millis(3200);
+const LOOK_PERIOD: Duration = Duration::from_millis(100);
+
+/// The node that follows upstreams or feeds observers.
+pub trait Host: Clone + Send + Sync + 'static {
+    /// Its chain's version.
+    fn chain_version(&self) -> u16;
+    /// Its slot lengths.
+    fn timing(&self) -> SlotTiming;
+    /// The tip that it was last given, which no packet has moved.
+    fn tip(&self) -> Option<u64>;
+    /// Whether it is up to date, and can log.
+    fn is_ready(&self) -> bool;
+    /// Its schedule as it is now.
+    fn schedule(&self) -> Arc<Schedule>;
+    /// Takes a trusted upstream's slot lengths, unless it has its own.
+    fn take_timing(&self, timing: SlotTiming);
+    /// Likewise for the tip.
+    fn take_tip(&self, tip: u64);
+    /// Stores a piece of a trusted upstream's schedule. Only if it `corrects` does it replace the leaders
+    /// that upstreams gave earlier. After an error it is offered again.
+    fn take_leaders(
+        &self,
+        leaders: Schedule,
+        corrects: bool,
+    ) -> impl Future<Output = Result<(), String>> + Send;
+}
+
+/// One node's part as an observer, an upstream, or both.
+pub struct Observing {
+    /// Its upstreams, if it is an observer.
+    pub following: Option<Arc<Following>>,
+    /// Its observers, if it may have any.
+    pub places: Option<Arc<Places>>,
+    /// The first slot whose repaired fragments go on to observers.
+    fresh_from: AtomicU64,
+}
+
+impl Observing {
+    /// Does nothing until [`Self::run`]. If either part is given, it must be made the relay's tap.
+    pub fn new(following: Option<Following>, places: Option<Places>) -> Arc<Self> {
+        let (following, places) = (following.map(Arc::new), places.map(Arc::new));
+        Arc::new(Self { following, places, fresh_from: AtomicU64::new(u64::MAX) })
+    }
+
+    /// Follows upstreams and answers observers, for as long as it is polled.
+    pub async fn run(self: Arc<Self>, host: impl Host, directory: Arc<Directory>) {
+        let _desk = Desk::open(self.clone(), host.clone(), directory);
+        let follow = self.following.clone().map(|it| it.run(host.clone(), self.places.clone()));
+        let keep_fresh = async {
+            loop {
+                let tip = host.tip().filter(|_| host.is_ready());
+                let from = tip.map_or(u64::MAX, |tip| host.timing().slot_before(tip, FRESH_TIME));
+                self.fresh_from.store(from, Relaxed);
+                tokio::time::sleep(LOOK_PERIOD).await;
+            }
+        };
+        let keep_fresh = OptionFuture::from(self.places.is_some().then_some(keep_fresh));
+        tokio::join!(OptionFuture::from(follow), keep_fresh, std::future::pending::<()>());
+    }
+}
+
+impl Tap for Observing {
+    fn wants(&self, key: SetKey, position: u8) -> bool {
+        self.places.as_ref().is_some_and(|it| it.feed.wants(position))
+            || self.following.as_ref().is_some_and(|it| it.samples(key))
+    }
+
+    fn take(&self, mut fragments: Vec<Relayed>) {
+        self.following.iter().for_each(|it| it.note_authentic(&fragments));
+        let Some(places) = &self.places else { return };
+        let fresh_from = self.fresh_from.load(Relaxed);
+        fragments.retain(|it| match it.source {
+            RelaySource::Arrived(Origin::Repair) | RelaySource::Recovered { repaired: true } => {
+                it.key.slot >= fresh_from
+            }
+            _ => true,
+        });
+        places.feed.pass_on(fragments);
+    }
+
+    fn inspect(&self, packets: &mut Vec<Packet>, _: u16) {
+        self.following.iter().for_each(|it| it.inspect(packets));
+    }
+}

@@ -1,0 +1,95 @@
+//! What a directory knows of observers and upstreams. They are kept apart from the members, so that
+//! neither can ever count in a vote, a tree or a sample.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::net::SocketAddr;
+use std::sync::{Arc, Weak};
+
+use futures_util::future::BoxFuture;
+use keelway_signature::PublicKey;
+
+use super::{Connection, Directory, Membership};
+use crate::{Peer, PeerList, Upload};
+
+/// Takes the connections of [`Protocol::Upstream`](super::Protocol::Upstream).
+pub trait ObserverDesk: Send + Sync {
+    /// Ends once the caller has been given a place or refused.
+    fn welcome(self: Arc<Self>, connection: Connection) -> BoxFuture<'static, io::Result<()>>;
+}
+
+#[derive(Default)]
+pub(super) struct Outsiders {
+    /// In an observer, the only nodes that repair asks.
+    pub upstreams: Option<Arc<PeerList>>,
+    observers: BTreeSet<PublicKey>,
+    is_orphaned: bool,
+    desk: Option<Weak<dyn ObserverDesk>>,
+}
+
+impl Directory {
+    /// Makes these the only nodes that repair asks. From the first call on, the node has joined.
+    pub fn set_upstreams(&self, upstreams: BTreeMap<PublicKey, SocketAddr>) {
+        let peers = Vec::from_iter(upstreams.into_iter().map(|(key, at)| Peer::new(key, at, 1)));
+        if self.state().outsiders.upstreams.as_ref().is_some_and(|it| it.peers() == peers) {
+            return;
+        }
+        let Ok(list) = PeerList::new(peers).map(Arc::new) else { return };
+        self.update(|state| {
+            (state.outsiders.upstreams, state.is_changed) = (Some(list.clone()), true);
+            self.sources.send_replace(list);
+        });
+        self.set_joined(Ok(()));
+    }
+
+    /// Says why an observer has not joined, unless it has had an upstream in this run.
+    pub fn note_no_upstream(&self, why: String) {
+        if self.state().outsiders.upstreams.is_none() {
+            self.set_joined(Err(why));
+        }
+    }
+
+    /// Says whether all of an observer's upstreams are cut off, even if they still answer each other.
+    pub fn set_orphaned(&self, is_orphaned: bool) {
+        self.state().outsiders.is_orphaned = is_orphaned;
+    }
+
+    /// See [`Self::set_orphaned`].
+    pub fn is_orphaned(&self) -> bool {
+        self.state().outsiders.is_orphaned
+    }
+
+    /// Names the observers that have a place at this node.
+    pub fn set_observers(&self, observers: BTreeSet<PublicKey>) {
+        self.state().outsiders.observers = observers;
+    }
+
+    /// Whether `key` is served as an observer.
+    pub fn has_observer(&self, key: &PublicKey) -> bool {
+        self.state().outsiders.observers.contains(key)
+    }
+
+    /// What the node can send. A peer list's figure wins over the setting.
+    pub fn upload(&self) -> Upload {
+        let Membership { list, upload, endpoint, .. } = &self.state().membership;
+        let listed = list
+            .find(&endpoint.identity())
+            .filter(|me| list.peers().len() > 1 || me.address != Peer::UNKNOWN);
+        listed.map_or(*upload, |me| me.upload)
+    }
+
+    /// Whether anyone with stake may join, so that the members' addresses are no secret.
+    pub fn is_open(&self) -> bool {
+        self.state().membership.is_open()
+    }
+
+    /// Without a desk, observers are hung up on.
+    pub fn set_observer_desk(&self, desk: Weak<dyn ObserverDesk>) {
+        self.state().outsiders.desk = Some(desk);
+    }
+
+    pub(super) async fn welcome_observer(&self, connection: Connection) -> io::Result<()> {
+        let desk = self.state().outsiders.desk.as_ref().and_then(Weak::upgrade);
+        desk.ok_or(io::ErrorKind::Unsupported)?.welcome(connection).await
+    }
+}

@@ -7,9 +7,11 @@
 //! Nothing here reads a clock, starts a thread or does I/O, so a node, a replay, a benchmark and the
 //! simulator all run the same code.
 
+mod lock;
 mod outcome;
 mod owner;
 mod permit;
+mod shard;
 mod worker;
 
 pub use outcome::{Counters, Outcome};

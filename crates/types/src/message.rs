@@ -41,11 +41,16 @@ pub enum Report {
 impl Report {
     /// The slot that the report is about.
     pub fn slot(&self) -> u64 {
+        self.key().slot
+    }
+
+    /// The set that it is about, or else its slot's first.
+    pub fn key(&self) -> SetKey {
         match self {
-            Self::Claim { facts, .. } | Self::Failed { facts, .. } => facts.claim.key.slot,
-            Self::Stalled { key, .. } | Self::Dropped { key, .. } => key.slot,
-            Self::Recovered { set, .. } => set.key().slot,
-            Self::SavedUp { slot } => *slot,
+            Self::Claim { facts, .. } | Self::Failed { facts, .. } => facts.claim.key,
+            Self::Stalled { key, .. } | Self::Dropped { key, .. } => *key,
+            Self::Recovered { set, .. } => set.key(),
+            Self::SavedUp { slot } => SetKey { slot: *slot, index: 0 },
         }
     }
 

@@ -3,25 +3,24 @@
 //! A tree or a hash table can be half empty. Here a row costs its own size and two bytes, and in
 //! whatever order the sets come, adding one moves at most a page of rows.
 
-/// How many set indices share one sorted vector.
-const PAGE_INDICES: usize = 1024;
 /// A page grows by this many rows, which bounds the unused room.
 const GROWTH_ROWS: usize = 4;
 
 /// A map from set index to `R`. Give `R` an alignment of 1 or 2, or its rows are padded.
+/// `PAGE_INDICES` of them share one sorted vector.
 #[derive(Clone, Debug)]
-pub struct SetTable<R> {
+pub struct SetTable<R, const PAGE_INDICES: usize = 1024> {
     pages: Vec<Vec<(u16, R)>>,
     len: usize,
 }
 
-impl<R> Default for SetTable<R> {
+impl<R, const PAGE_INDICES: usize> Default for SetTable<R, PAGE_INDICES> {
     fn default() -> Self {
         Self { pages: Vec::new(), len: 0 }
     }
 }
 
-impl<R> SetTable<R> {
+impl<R, const PAGE_INDICES: usize> SetTable<R, PAGE_INDICES> {
     /// The memory that each row takes.
     pub const ROW_BYTES: usize = size_of::<(u16, R)>();
 

@@ -104,7 +104,7 @@ fn each_slot_keeps_its_order_and_the_dearest_is_last() {
 #[test]
 fn a_set_table_agrees_with_a_tree() {
     let mut rng = ChaCha8Rng::seed_from_u64(1);
-    let (mut table, mut tree) = (SetTable::default(), BTreeMap::new());
+    let (mut table, mut tree) = (SetTable::<_>::default(), BTreeMap::new());
     for row in 0..5_000u16 {
         let index = rng.random_range(0..65_536) >> rng.random_range(0..8);
         table.insert(index, row);

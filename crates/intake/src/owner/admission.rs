@@ -2,18 +2,19 @@
 //!
 //! The host and repair wait for room before they bring fragments, so none of this applies to them.
 
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use keelway_fragment::{Fragment, PublicKey};
+use keelway_fragment::{CELL_BYTES, PublicKey, SetKey};
 use keelway_types::MAX_RELAYED_PER_SLOT;
 
 use super::account::{Account, Shares};
 use super::aside::{Bunch, Lane};
-use super::collect::PRICE;
+use super::recovery::PRICE;
 use super::sets::Slot;
 use super::{Owner, Released};
-use crate::worker::Receipt;
-use crate::{Outcome, Packet};
+use crate::shard::{Effect, Gate};
+use crate::{Origin, Outcome, Packet};
 
 /// So many of a slot's packets may fail their check after they were put aside, and one more for each of
 /// its sets. Full load's forgeries, spread over the window, give a slot 300 a second.
@@ -28,35 +29,58 @@ const LEAST_PART: f32 = 0.125;
 const MOST_PART: f32 = 0.875;
 /// What a packet of a 32:32 set costs in bytes of reports, if the whole set arrives.
 const USUAL_COST: f32 = 512.0;
-
-/// What some packets would do, if they are authentic.
-#[derive(Clone, Copy, PartialEq)]
-pub(super) enum Effect {
-    OpenSet,
-    GrowSet,
-    /// Their set is known under another signature.
-    ShowRival,
-}
+/// A shortcut's packet adds at most this to the reports, since a batch must bring a quarter of its set.
+const MOST_REPORTED_BYTES: usize = 4 * CELL_BYTES;
 
 impl Owner {
-    /// Whether such packets must wait, since their slot is out of time or room.
-    pub(super) fn must_wait(&self, slot: u64, effect: Effect, is_duty: impl Fn() -> bool) -> bool {
-        // The whole cluster waits for a fragment that this node must relay.
-        let is_spared = || self.has_time_for_duty(slot) && is_duty();
-        !self.has_plenty()
-            && ((effect == Effect::OpenSet && self.is_out_of_time(slot) && !is_spared())
-                || !self.has_room_for(slot, effect))
+    /// Makes the gates for a batch of so many packets. Only those from the network that `may_wait` are put aside.
+    pub(crate) fn gates(
+        &self,
+        packets: usize,
+        may_wait: bool,
+    ) -> impl FnMut(SetKey, Origin) -> Gate {
+        let coming_bytes = self.coming_bytes + packets * MOST_REPORTED_BYTES;
+        let may_lack_time = may_wait && self.may_lack_time();
+        let may_lack_room = may_wait && self.may_lack_room();
+        let gate = move |key @ SetKey { slot, .. }, origin: Origin| {
+            let lacks_time = may_lack_time && origin.is_network() && self.is_out_of_time(slot);
+            Gate {
+                is_closed: self.is_closed(slot),
+                turns_away: self.turns_away(key, origin),
+                limits_openings: origin.is_network() && !self.sets.least_life.is_zero(),
+                lacks_room: [Effect::OpenSet, Effect::GrowSet, Effect::ShowRival]
+                    .map(|it| may_lack_room && origin.is_network() && !self.has_room_for(slot, it)),
+                lacks_time,
+                // The whole cluster waits for a fragment that this node must relay.
+                spares_duty: lacks_time && self.has_time_for_duty(slot),
+                allows_shortcut: self.reports.has_room(slot, coming_bytes) && !self.is_paced(slot),
+            }
+        };
+        // Most of a batch is of one or two slots, and the network's gates go by the slot alone.
+        let mut known = [None; 16];
+        move |key, origin| match &mut known[key.slot as usize % 16] {
+            _ if !origin.is_network() => gate(key, origin),
+            Some((slot, gate)) if *slot == key.slot => *gate,
+            place => place.insert((key.slot, gate(key, origin))).1,
+        }
     }
 
-    /// Whether no slot has to wait, as is usual. It spares looking at each one's account.
-    fn has_plenty(&self) -> bool {
-        !self.sockets.is_late
-            && self.aside.packets()
-                + self.reports.forced
-                + self.sets.waiting_bytes()
-                + self.sets.hosts_bytes()
-                == 0
-            && self.sets.bytes() < self.sets.limit_bytes / 2
+    /// These two are usually false, which spares looking at each slot's account.
+    fn may_lack_time(&self) -> bool {
+        self.sockets.is_late || self.aside.packets() > 0
+    }
+
+    fn may_lack_room(&self) -> bool {
+        self.reports.forced > 0
+            || !self.sets.is_roomy()
+            || self.recoverable.cost() > MAX_RELAYED_PER_SLOT
+    }
+
+    /// Whether a fragment that can't wait may not open its set. Those from the network have waited for room.
+    pub(super) fn turns_away(&self, key: SetKey, origin: Origin) -> bool {
+        // Repair brings whole sets, unless a peer lies.
+        !self.sets.may_open(key, origin)
+            || (origin == Origin::Repair && self.holds_unpaid(key.slot))
     }
 
     /// Putting packets aside costs time too, so it begins only when it helps another slot, or the slot's sets are tiny.
@@ -78,16 +102,6 @@ impl Owner {
         opened * self.shares.exceeding_slots.max(1) < DUTY_OPENINGS
     }
 
-    /// Counts a set that has just been opened, if only its fragment's duty let it in.
-    pub(super) fn note_duty_opening(&mut self, fragment: Fragment<'_>, receipt: Receipt) {
-        if !self.has_plenty()
-            && self.is_out_of_time(fragment.slot())
-            && receipt.is_duty(fragment, self.relay_filter.as_ref())
-        {
-            self.sets.slots.entry(fragment.slot()).and_modify(|it| it.recent_duty_openings += 1);
-        }
-    }
-
     /// Takes how full a batch has left the sockets, from 0 to 1, and how long it had waited there.
     pub fn note_sockets(&mut self, fullness: f32, delay: Duration) {
         self.sockets.note(fullness, delay);
@@ -97,16 +111,15 @@ impl Owner {
 
     pub(super) fn review_shares(&mut self) {
         // Nobody asks while there is plenty.
-        if !self.has_plenty() {
+        if self.may_lack_time() || self.may_lack_room() {
             self.shares = Shares::of(self.sets.fading.iter().map(|&slot| self.account(slot)));
         }
     }
 
     fn account(&self, slot: u64) -> Account {
-        let packets = self.reports.queue.arrivals(slot);
         self.sets.slots.get(&slot).map_or_else(Account::default, |it| Account {
             cost: it.recent_cost,
-            packets,
+            packets: self.reports.queue.arrivals(slot),
             held_bytes: it.incomplete_bytes - it.waiting_bytes,
             is_sending: it.last_opened + SENDING_LASTS > self.sets.batch_ended,
         })
@@ -134,7 +147,8 @@ impl Owner {
     /// Whether a slot's packets are put aside when the queue of unverified ones has no room for them:
     /// its leader is sending now, and no forger has aimed at it.
     pub(crate) fn is_likely_authentic(&self, slot: u64) -> bool {
-        let is_trusted = |it: &Slot| it.forged_aside < FEW_FORGED + it.rows.len() as u64;
+        let is_trusted =
+            |it: &Slot| it.forged_aside < FEW_FORGED + it.counts.rows.load(Relaxed) as u64;
         self.reports.queue.packets(slot).0 > 0 && self.sets.slots.get(&slot).is_some_and(is_trusted)
     }
 

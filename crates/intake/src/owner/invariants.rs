@@ -1,31 +1,41 @@
 //! What holds of the owner's accounts and indexes whenever no worker is in a step.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::Ordering::Relaxed;
 
-use keelway_types::{SignatureTag, Tag};
+use keelway_types::{MAX_SETS_PER_SLOT, SignatureTag, Tag};
 
 use super::Owner;
-use super::incomplete::Keep;
 use super::reports::{Queued, drops_in, forced_bytes};
-use super::sets::State;
-use super::shortcut::Shortcut;
+use crate::shard::{Keep, SHARDS, Shard, Shortcut, State, shard_of};
 
 impl Owner {
     /// For tests: works out every account and index anew, and panics if the owner's own differ.
     /// No worker may be in a step.
     pub fn check_invariants(&self) {
-        assert!(self.touched.is_empty() && self.claims.is_empty() && self.verdicts.is_empty());
-        assert!(self.rivals_of_recovering.is_empty());
-        self.check_rows();
-        self.check_memory();
-        self.check_nothing_is_stranded();
+        assert!(self.claims.is_empty() && self.verdicts.is_empty());
+        let mut shards: [_; SHARDS] = std::array::from_fn(|number| self.shards.lock(number));
+        for (number, shard) in shards.iter_mut().enumerate() {
+            assert!(shard.changes.is_empty(), "shard {number} was not gathered");
+            assert!(shard.touched.is_empty() && shard.rivals_of_recovering.is_empty());
+            assert_eq!(shard.summarize(), self.sets.summaries[number]);
+            assert!(shard.incomplete.keys().all(|&key| shard_of(key) == number));
+            assert!(shard.slots.keys().all(|slot| self.sets.slots.contains_key(slot)));
+            assert!(shard.quiet_timers.iter().is_sorted_by_key(|(due, _)| due));
+            let by_age = shard.by_age.iter().map(BTreeMap::len);
+            assert_eq!(by_age.sum::<usize>(), shard.incomplete.len());
+        }
+        let shards = shards.each_ref().map(|shard| &**shard);
+        self.check_rows(&shards);
+        self.check_memory(&shards);
+        self.check_nothing_is_stranded(&shards);
         self.check_reports();
         self.check_aside();
     }
 
-    fn check_rows(&self) {
-        for (key, set) in &self.sets.incomplete {
-            let row = self.sets.slots.get(&key.slot).and_then(|slot| slot.rows.get(key.index));
+    fn check_rows(&self, shards: &[&Shard]) {
+        for (key, set) in shards.iter().flat_map(|shard| &shard.incomplete) {
+            let row = shards[shard_of(*key)].row(*key);
             let row = row.unwrap_or_else(|| panic!("{key:?} has no row"));
             assert_eq!(set.partial.key(), *key);
             assert!(row.state == State::Unfinished, "{key:?} is collected though it is finished");
@@ -33,24 +43,26 @@ impl Owner {
             assert_eq!(row.signature, SignatureTag::from(set.partial.signature()).tag(), "{key:?}");
         }
         for (number, slot) in &self.sets.slots {
-            let is_recovering = slot.rows.from(0).any(|(_, row)| row.state == State::Recovering);
+            let parts = || shards.iter().filter_map(|shard| shard.slots.get(number));
+            let rows = || parts().flat_map(|part| part.rows.from(0));
+            let is_recovering = rows().any(|(_, row)| row.state == State::Recovering);
             assert!(slot.with_workers == 0 && !is_recovering, "slot {number} waits for a worker");
+            assert_eq!(rows().count(), slot.counts.rows.load(Relaxed).min(MAX_SETS_PER_SLOT + 1));
         }
     }
 
-    fn check_memory(&self) {
+    fn check_memory(&self, shards: &[&Shard]) {
         let sets = &self.sets;
         let (mut by_keep, mut by_slot) = ([0; 3], BTreeMap::<u64, [usize; 3]>::new());
-        for (key, set) in &sets.incomplete {
+        for (key, set) in shards.iter().flat_map(|shard| &shard.incomplete) {
             assert_eq!(set.charged_bytes, set.bytes(), "{key:?}");
-            assert_eq!(sets.by_age[set.keep as usize].get(&set.age), Some(key));
+            assert_eq!(shards[shard_of(*key)].by_age[set.keep as usize].get(&set.age), Some(key));
             by_keep[set.keep as usize] += set.bytes();
             let [count, held, waiting] = by_slot.entry(key.slot).or_default();
             *count += 1;
             *held += set.bytes();
             *waiting += if set.keep == Keep::UntilRecovered { set.bytes() } else { 0 };
         }
-        assert_eq!(sets.by_age.iter().map(BTreeMap::len).sum::<usize>(), sets.incomplete.len());
         assert_eq!((sets.bytes, sets.holders), (by_keep, by_slot.len()));
         for (number, slot) in &sets.slots {
             let own = [slot.incomplete_sets, slot.incomplete_bytes, slot.waiting_bytes];
@@ -60,16 +72,16 @@ impl Owner {
     }
 
     /// Each set that waits for something is in the queue that will bring it.
-    fn check_nothing_is_stranded(&self) {
-        assert!(self.quiet_timers.iter().is_sorted_by_key(|(due, _)| due));
-        let timers = BTreeSet::from_iter(self.quiet_timers.iter().map(|(_, key)| key));
-        let turns = BTreeSet::from_iter(self.recoverable.iter().map(|(slot, _, at)| (slot, *at)));
+    fn check_nothing_is_stranded(&self, shards: &[&Shard]) {
+        let timers = shards.iter().flat_map(|shard| shard.quiet_timers.iter());
+        let timers = BTreeSet::from_iter(timers.map(|(_, key)| key));
+        let turns = BTreeSet::from_iter(self.recoverable.iter().map(|(slot, _, at)| (slot, at.0)));
         let queued = self.reports.queue.iter().flat_map(|(_, _, batch)| batch);
         let places = BTreeSet::from_iter(queued.filter_map(|queued| match queued {
             Queued::Place { key, ticket } => Some((key, ticket)),
             Queued::Report(_) => None,
         }));
-        for (key, set) in &self.sets.incomplete {
+        for (key, set) in shards.iter().flat_map(|shard| &shard.incomplete) {
             assert!(!set.touched && set.shortcut != Shortcut::Running, "{key:?} is with a worker");
             assert!(!set.has_urgent_news(), "the sequencer will not hear of {key:?}");
             assert!(!set.timer_armed || timers.contains(key), "{key:?} has lost its timer");

@@ -1,35 +1,33 @@
-//! The one owner of all sets: it collects and drops them, and queues what the sequencer
-//! must hear.
+//! The owner of all sets: it keeps each slot's accounts, admits and drops sets, and queues what the
+//! sequencer must hear.
 //!
-//! It keeps nothing lasting of a packet before its signature is known to be good, and has each set recovered at
-//! most once. [`Worker`](crate::Worker)s hash, check signatures and recover, and lock the owner
-//! only to file what comes of it.
+//! The sets themselves lie in [shards](crate::shard). A [`Worker`](crate::Worker) locks the owner when a batch
+//! begins, to learn what it may do, and when it ends, to have that gathered.
 
 mod account;
 mod admission;
 mod aside;
 mod backlog;
-mod collect;
-mod evidence;
+mod gather;
 mod host;
-mod incomplete;
 mod invariants;
+mod recovery;
 mod relay_marks;
+mod relaying;
 mod reports;
 mod sets;
 mod shape_search;
-mod shortcut;
 mod taken;
-mod timers;
 mod whole;
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Release};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed, Ordering::Release};
 use std::time::Duration;
 
 use keelway_fragment::{Paged, SetKey};
 use keelway_types::{
-    Command, DropReason, FairQueue, MemoryLimits, Pace, Report, SetMemory, SlotLength, SlotSet,
+    Command, DropReason, FairQueue, KnownSet, MemoryLimits, Pace, Report, SetMemory, SetTable,
+    SlotLength, SlotSet,
 };
 
 use self::account::Shares;
@@ -37,13 +35,12 @@ use self::aside::Aside;
 pub(crate) use self::aside::{Bunch, PACKETS_PER_BUNCH};
 pub use self::backlog::Filling;
 use self::backlog::SocketBacklog;
-pub(crate) use self::collect::{Rebuilt, Standing};
 pub(crate) use self::host::Brought;
-use self::incomplete::Incomplete;
-use self::reports::{Queued, Reports};
+pub(crate) use self::reports::Queued;
+use self::reports::Reports;
 use self::sets::Sets;
 use self::shape_search::SearchQueue;
-use self::timers::QuietTimers;
+use crate::shard::{Changes, Incomplete, Row, Rows, SHARDS, ShardSet, Shards, State, shard_of};
 use crate::{Counters, Origin, Outcome};
 
 /// Packets that are put aside leave this part of the pool free for the sets of the next batches.
@@ -122,28 +119,26 @@ pub struct Owner {
     /// Counts the slots whose sets it has forgotten. Workers read it without the lock.
     pub(crate) forgettings: Arc<AtomicU64>,
     closed_marks: relay_marks::ClosedMarks,
+    pub(crate) shards: Arc<Shards>,
     pub(crate) sets: Sets,
+    /// Empty, and kept for its memory.
+    no_changes: Changes,
     pub(crate) relayed: Vec<Relayed>,
-    /// Sets that gained a fragment in this batch, and need a timer or a place among the reports.
-    touched: Vec<SetKey>,
     /// This batch's reports. Verdicts come after all claims.
     claims: Vec<Queued>,
-    verdicts: Vec<Report>,
+    verdicts: Vec<Queued>,
     reports: Reports,
     /// The slots of this batch's accepted packets, each with a count.
     accepted: Vec<(u64, usize)>,
-    /// Reports that must follow the verdict on a set that a worker is recovering.
-    rivals_of_recovering: Vec<(SetKey, Report)>,
-    /// The indices of sets that have k positions, at their cost in leaves. A leader can leave any
+    /// The index and the bytes of sets that have k positions, at their cost in leaves. A leader can leave any
     /// number of sets one fragment short, so even cheap ones take turns.
-    recoverable: FairQueue<u32>,
+    recoverable: FairQueue<(u32, u32)>,
     /// For the slots whose recoveries cost more than their packets pay for.
     recovery_pace: Pace,
     /// What this batch's fragments add to the leaves that its step may recover.
     leaves_earned: usize,
     /// About what this batch's recoveries will add to the reports.
     coming_bytes: usize,
-    quiet_timers: QuietTimers,
     searches: SearchQueue,
     sockets: SocketBacklog,
     shares: Shares,
@@ -205,8 +200,9 @@ impl Owner {
             Command::Finish { key, set } => _ = self.finish(key, set),
             Command::Close { slot } => {
                 self.closed.insert(slot);
-                self.close_marks(slot);
-                self.forget_sets(slot);
+                if let Some((state, rows)) = self.forget_sets(slot) {
+                    self.close_marks(slot, state.marks, &rows);
+                }
                 self.searches.forget_slot(slot);
                 self.counters[Outcome::SlotClosed] += self.aside.forget_slot(slot) as u64;
                 while self.recoverable.pop_of(slot).is_some() {}
@@ -217,10 +213,10 @@ impl Owner {
                 self.closed.runs().for_each(|run| slots.insert_slots(run));
                 self.closed = slots;
             }
-            Command::Forget { slot } => self.forget_sets(slot),
+            Command::Forget { slot } => drop(self.forget_sets(slot)),
             Command::RestoreSets { slot, sets, drops, remnants, is_unloaded } => {
-                self.sets.restore(slot, &sets, drops, remnants);
-                self.sets.slots.entry(slot).or_default().is_unloaded = is_unloaded;
+                self.restore(slot, &sets, drops, remnants);
+                self.sets.slots[&slot].counts.is_unloaded.store(is_unloaded, Relaxed);
             }
             Command::NoRemnant { slot } => {
                 let state = self.sets.slots.get_mut(&slot);
@@ -229,9 +225,28 @@ impl Owner {
         }
     }
 
-    fn forget_sets(&mut self, slot: u64) {
-        self.sets.forget_slot(slot);
+    fn restore(&mut self, slot: u64, sets: &SetTable<KnownSet>, drops: usize, remnants: usize) {
+        let state = self.sets.slots.entry(slot).or_default();
+        // The limit on a slot's `drop` events spans restarts, so the one on its openings must too.
+        state.counts.openings.store(drops, Relaxed);
+        state.remnants = remnants;
+        for (index, &KnownSet { root, signature, finished }) in sets.from(0) {
+            let key = SetKey { slot, index };
+            let mut shard = self.shards.of(key);
+            shard.add_slot(slot, &state.counts);
+            let state = if finished { State::Finished } else { State::Unfinished };
+            shard.put_row(key, Row { root, signature, state, rival_reported: false });
+        }
+    }
+
+    fn forget_sets(&mut self, slot: u64) -> Option<(sets::Slot, [Rows; SHARDS])> {
+        self.sets.slots.get(&slot)?;
+        let mut forgotten = std::mem::take(&mut self.sets.forgotten);
+        let forget = |number| self.change_shard(number, |it| it.forget_slot(slot, &mut forgotten));
+        let rows = std::array::from_fn(forget);
+        self.sets.forgotten = forgotten;
         self.forgettings.fetch_add(1, Release);
+        Some((self.sets.slots.remove(&slot)?, rows))
     }
 
     /// The reports whose turn it is, until they reach `bytes`, in batches. Each batch is about one
@@ -240,7 +255,7 @@ impl Owner {
         // Halve each slot's past packets and past costs at the same moment, or its cost per packet would
         // seem to double.
         paced_at.inspect(|&now| self.advance(now));
-        self.reports.take(bytes, paced_at, &mut self.sets)
+        self.reports.take(bytes, paced_at, &self.shards)
     }
 
     /// The monotonic time from which there is another report to take. It may be past.
@@ -260,11 +275,17 @@ impl Owner {
                 > 0
                 || self.searches.is_waiting(slot)
         };
-        // A set without parity starts its search only once it has gone quiet.
-        let fresh = self.quiet_timers.iter().map(|(_, key)| key.slot);
+        let mut slots = Vec::from_iter(self.sets.slots.iter().filter(has_work).map(|it| *it.0));
         // A worker queues its batch's verdicts only at the batch's end.
-        let fresh = fresh.chain(self.verdicts.iter().map(Report::slot));
-        self.sets.slots.iter().filter(has_work).map(|(&slot, _)| slot).chain(fresh).collect()
+        slots.extend(self.verdicts.iter().map(Queued::slot));
+        for shard in ShardSet::ALL.iter().map(|number| self.shards.lock(number)) {
+            slots.extend(shard.changes.slots.iter().map(|change| change.slot));
+            // A set without parity starts its search only once it has gone quiet.
+            let quiet = shard.quiet_timers.iter().map(|(_, key)| key);
+            slots.extend(quiet.chain(shard.changes.searches.iter().copied()).map(|key| key.slot));
+            slots.extend(shard.changes.verdicts.iter().map(Queued::slot));
+        }
+        slots
     }
 
     /// Whether the slot's reports are within their share of the queue. If not, its sets wait to be
@@ -295,7 +316,7 @@ impl Owner {
 
     /// The monotonic time by which a worker must take a step, even with no packet. It may be past.
     pub fn next_deadline(&self) -> Option<Duration> {
-        let quiet = self.quiet_timers.next_due();
+        let quiet = self.sets.summaries.iter().filter_map(|shard| shard.next_timer).min();
         let searches = self.searches.next(|slot| self.has_room(slot)).map(|(due, _)| due);
         let at_once = self.sets.forgotten.first().map(|_| Duration::ZERO);
         let recovery = self.next_recovery(0, Duration::ZERO).map(|(due, _)| due);
@@ -308,7 +329,7 @@ impl Owner {
     /// Drops every incomplete set, for a clean stop.
     pub(crate) fn shut_down(&mut self) {
         self.shrink_aside_to(0, &mut Released::default());
-        while self.drop_oldest(DropReason::Shutdown).is_some() {}
+        while self.drop_oldest(DropReason::Shutdown, &mut Released::default()) {}
     }
 
     /// Credits each slot with the packets that this batch has accepted.
@@ -331,7 +352,6 @@ impl Owner {
 
     /// Queues the batch's reports, and drops sets if memory is short.
     pub(crate) fn finish_batch(&mut self, now: Duration) -> Released {
-        self.quiet_timers.skip_finished(&self.sets);
         self.queue_reports();
         let mut released = Released::default();
         self.keep_within_pool(now, &mut released);
@@ -344,11 +364,7 @@ impl Owner {
     /// Drops the oldest incomplete sets until they fit in what the reports leave of the pool.
     fn keep_within_pool(&mut self, now: Duration, released: &mut Released) {
         self.sets.limit_bytes = self.pool_bytes.saturating_sub(self.report_bytes());
-        while self.must_drop(now)
-            && let Some(set) = self.drop_oldest(DropReason::Pressure)
-        {
-            released.sets.push(set);
-        }
+        while self.must_drop(now) && self.drop_oldest(DropReason::Pressure, released) {}
         self.reports.leave_for_host(self.sets.hosts_bytes(), self.pool_bytes);
         let usable = self.sets.unpinned_bytes() - self.sets.unpinned_bytes() / ASIDE_MARGIN_ONE_IN;
         self.reports.holds_up_drops =
@@ -373,19 +389,31 @@ impl Owner {
         self.sets.bytes() + self.report_bytes() + self.aside.bytes()
     }
 
-    fn drop_oldest(&mut self, reason: DropReason) -> Option<Paged<Incomplete>> {
-        let mut set = self.sets.drop_oldest()?;
-        let (key, held) = (set.partial.key(), set.partial.held());
+    /// Returns false if there is no set. It drops none if a worker has just finished the oldest, or brought it to k positions.
+    fn drop_oldest(&mut self, reason: DropReason, released: &mut Released) -> bool {
+        let Some((keep, (age, key))) = self.sets.next_to_drop() else { return false };
+        let set = self.change_shard(shard_of(key), |shard| {
+            shard.by_age[keep as usize].contains_key(&age).then(|| shard.remove(key))?
+        });
+        let Some(mut set) = set else { return true };
+        // The set's earlier reports may have been gathered only now.
+        self.queue_reports();
+        self.sets.note_drop(key.slot);
+        let held = set.partial.held();
         let reports = set.new_claim().into_iter().chain([Report::Dropped { key, held, reason }]);
         self.reports.push(key.slot, reports.map(Queued::from).collect());
         self.has_urgent_report = true;
-        Some(set)
+        released.sets.push(set);
+        true
     }
 
     fn queue_reports(&mut self) {
         self.coming_bytes = 0;
         self.has_urgent_report |= !self.verdicts.is_empty();
-        self.claims.extend(self.verdicts.drain(..).map(Queued::from));
+        // The shards have shuffled the sets, and the sequencer is quickest if they come in order.
+        self.claims.sort_by_key(Queued::key);
+        self.verdicts.sort_by_key(Queued::key);
+        self.claims.append(&mut self.verdicts);
         self.claims.sort_by_key(Queued::slot);
         let mut reports = self.claims.drain(..).peekable();
         while let Some(slot) = reports.peek().map(Queued::slot) {

@@ -8,11 +8,11 @@ use std::ops::Range;
 
 use borsh::BorshDeserialize;
 use fixedbitset::FixedBitSet;
-use keelway_fragment::{Fragment, PublicKey, WholeSet};
+use keelway_fragment::{Coding, Fragment, PublicKey, SetKey, WholeSet};
 use keelway_types::{MAX_RELAYED_PER_SLOT, Tag};
 
-use super::sets::State;
 use super::{Owner, RelaySource, Relayed};
+use crate::shard::{Rows, SHARDS, State};
 
 /// Enough for 30 full blocks, or 1,500 of a tenth of a megabyte and less. Past it the lowest closed slot's
 /// marks go, which can repeat a fragment but loses none.
@@ -72,9 +72,12 @@ fn name_of(fragment: Fragment<'_>) -> u64 {
 }
 
 /// Whether each position of a set is data, and its index.
-pub(super) fn indices_of(set: &WholeSet) -> impl Iterator<Item = (bool, u32)> + use<> {
-    let parity = set.coding().first_parity..set.coding().parity_end();
-    (set.key().index..set.end()).map(|index| (true, index)).chain(parity.map(|it| (false, it)))
+pub(super) fn indices_of(key: SetKey, coding: Coding) -> impl Iterator<Item = (bool, u32)> {
+    let (data, parity) = (
+        key.index..key.index + u32::from(coding.shape.k),
+        coding.first_parity..coding.parity_end(),
+    );
+    data.map(|index| (true, index)).chain(parity.map(|it| (false, it)))
 }
 
 /// A set's parity indices and data indices.
@@ -141,7 +144,7 @@ impl Relayed {
             .collect()
     }
 
-    pub(super) fn new(fragment: Fragment<'_>, source: RelaySource, packets: usize) -> Self {
+    pub(crate) fn new(fragment: Fragment<'_>, source: RelaySource, packets: usize) -> Self {
         let (key, position, bytes) =
             (fragment.key(), fragment.position(), fragment.bytes().to_vec());
         Self { key, position, bytes, source, permit: None, packets }
@@ -178,14 +181,14 @@ impl Owner {
         });
     }
 
-    /// Call it before the slot is forgotten.
-    pub(super) fn close_marks(&mut self, number: u64) {
-        if let Some(slot) = self.relay_filter.as_ref().and(self.sets.slots.get_mut(&number)) {
+    /// Takes the marks and the rows of a slot that has just been forgotten.
+    pub(super) fn close_marks(&mut self, number: u64, open: Marks, rows: &[Rows]) {
+        if self.relay_filter.is_some() {
             self.closed_marks.change(number, None, |Closed { marks, roots, .. }| {
-                let logged = std::mem::replace(marks, std::mem::take(&mut slot.marks)).indices;
+                let logged = std::mem::replace(marks, open).indices;
                 marks.indices.iter_mut().zip(&logged).for_each(|(all, more)| all.union_with(more));
-                roots.reserve_exact(slot.rows.len());
-                roots.extend(slot.rows.from(0).map(|(_, row)| row.root));
+                roots.reserve_exact(rows.iter().map(Rows::len).sum());
+                roots.extend(rows.iter().flat_map(|it| it.from(0)).map(|(_, row)| row.root));
             });
         }
     }
@@ -213,7 +216,7 @@ impl Owner {
 
     /// Keeps those of [`Relayed::all_of`] a logged set that have not gone. `leader` signed it.
     pub fn relay_set(&mut self, set: &WholeSet, all: &mut Vec<Relayed>, leader: &PublicKey) {
-        let (slot, mut indices) = (set.key().slot, indices_of(set));
+        let (slot, mut indices) = (set.key().slot, indices_of(set.key(), set.coding()));
         let mut sift = |marks: &mut Marks| {
             all.retain(|_| {
                 indices.next().is_some_and(|(is_data, index)| marks.mark(is_data, index))
@@ -260,7 +263,7 @@ impl Owner {
         };
         match self.sets.slots.get_mut(&slot) {
             Some(open) => {
-                let rows = fragments.iter().filter_map(|it| open.rows.get(it.key().index));
+                let rows = fragments.iter().filter_map(|it| self.shards.of(it.key()).row(it.key()));
                 sift(&mut open.marks, &Vec::from_iter(rows.map(|row| row.root)), false)
             }
             None => (self.closed_marks)
@@ -275,11 +278,13 @@ impl Owner {
         let (mut open, mut closed, mut evidence) =
             <(StoredOpen, StoredClosed, StoredEvidence)>::default();
         for (&number, slot) in &self.sets.slots {
-            let (marks, mut rows) = (&slot.marks, slot.rows.from(0));
-            if !marks.evidence.is_empty()
-                || is_owed(number)
-                || rows.any(|it| it.1.state != State::Finished)
-            {
+            let has_unfinished = |shard| {
+                let shard = self.shards.lock(shard);
+                let mut rows = shard.slots.get(&number).into_iter().flat_map(|it| it.rows.from(0));
+                rows.any(|(_, row)| row.state != State::Finished)
+            };
+            let marks = &slot.marks;
+            if !marks.evidence.is_empty() || is_owed(number) || (0..SHARDS).any(has_unfinished) {
                 open.push((number, marks.words(), marks.kinds));
                 evidence.insert(number, marks.evidence.clone());
             }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use keelway_fragment::SetKey;
 use keelway_types::{FairQueue, Pace, Report};
 
-use super::sets::Sets;
+use crate::shard::{ShardSet, Shards, shard_of};
 
 /// What a packet pays for, in bytes of reports. One of a 32:32 set costs about half of it.
 const PRICE: f32 = 2560.0;
@@ -39,9 +39,13 @@ impl From<Report> for Queued {
 
 impl Queued {
     pub fn slot(&self) -> u64 {
+        self.key().slot
+    }
+
+    pub fn key(&self) -> SetKey {
         match self {
-            Self::Place { key, .. } => key.slot,
-            Self::Report(report) => report.slot(),
+            Self::Place { key, .. } => *key,
+            Self::Report(report) => report.key(),
         }
     }
 
@@ -170,12 +174,12 @@ impl Reports {
             && self.queue.cost_per_packet(slot) > PRICE
     }
 
-    /// Takes batches until they reach `bytes`, and fills their places with the news of `sets`.
+    /// Takes batches until they reach `bytes`, and fills their places with the news of their sets.
     pub fn take(
         &mut self,
         bytes: usize,
         paced_at: Option<Duration>,
-        sets: &mut Sets,
+        shards: &Shards,
     ) -> Vec<Vec<Report>> {
         let (now, mut taken) = (paced_at.unwrap_or_default(), 0);
         self.paced_at = paced_at;
@@ -186,10 +190,15 @@ impl Reports {
             let charged = queued_bytes + filing_cost(reports_in(&batch));
             self.note_forced(slot, -forced_bytes(&batch).cast_signed());
             self.drops -= drops_in(&batch);
-            sets.prefetch_news(batch.iter().filter_map(Queued::place));
+            let places = batch.iter().filter_map(Queued::place);
+            for number in ShardSet::from_iter(places.clone().map(shard_of)).iter() {
+                shards
+                    .lock(number)
+                    .prefetch_news(places.clone().filter(|&it| shard_of(it) == number));
+            }
             let mut reports = Vec::with_capacity(batch.len());
             reports.extend(batch.into_iter().filter_map(|queued| match queued {
-                Queued::Place { key, ticket } => sets.incomplete(key)?.news(ticket),
+                Queued::Place { key, ticket } => shards.of(key).incomplete(key)?.news(ticket),
                 Queued::Report(report) => Some(*report),
             }));
             let report_bytes = reports.iter().map(Report::bytes).sum::<usize>();
@@ -243,7 +252,7 @@ mod tests {
             reports.charge(slot, 500_000);
         }
         assert_eq!([dear, cheap].map(|slot| reports.has_room_for_claims(slot)), [false, true]);
-        reports.take(usize::MAX, None, &mut Sets::default());
+        reports.take(usize::MAX, None, &Shards::default());
         assert!(reports.has_room_for_claims(dear));
     }
 }

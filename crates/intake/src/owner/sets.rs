@@ -1,4 +1,4 @@
-//! One row for every set, the fragments of the incomplete ones, and the bound on their memory.
+//! What each slot's incomplete sets hold, as of the last gathering, and the bound on their memory.
 //!
 //! When memory is short, the oldest incomplete set goes. A leader who opens sets fast enough could
 //! make every set die young in that way. So while even the oldest is young, a slot that holds more
@@ -10,21 +10,22 @@
 //! The host's sets are not dropped either. They come off the pool first, and the rules above share the rest.
 
 use std::cell::Cell;
-use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use foldhash::{HashMap, HashSet};
-use keelway_fragment::{AuthenticCopy, FRAGMENT_CELL_BYTES, Paged, PartialSet, SetKey};
-use keelway_kernels::prefetch_value;
-use keelway_types::{
-    KnownSet, MAX_SETS_PER_SLOT, MOST_REMNANTS_PER_SLOT, SetTable, SignatureTag, SlotLength, Tag,
-};
+use keelway_fragment::{FRAGMENT_CELL_BYTES, Paged, SetKey};
+use keelway_types::{MOST_REMNANTS_PER_SLOT, SlotLength};
 
 use super::account::{DROP, OPENING};
-use super::host::{Brought, Submitted};
-use super::incomplete::{Age, INCOMPLETE_OVERHEAD_BYTES, Incomplete, Keep};
+use super::host::Submitted;
 use super::relay_marks::Marks;
 use crate::Origin;
+use crate::shard::{
+    Age, INCOMPLETE_OVERHEAD_BYTES, Incomplete, Keep, MOST_OPENINGS, SHARDS, SlotChange,
+    SlotCounts, Summary,
+};
 
 /// Full load delays packets by up to 100 ms.
 const LEAST_LIFE: Duration = Duration::from_millis(150);
@@ -35,38 +36,13 @@ const SAFE_LIFE: Duration = Duration::from_millis(175);
 const BYTES_PER_PACKET: usize = 1920;
 /// A third of a window's slots can't fill the last eighth of the limit if each holds only this part of it.
 const FEW_ONE_IN: u64 = 640;
-/// Each opening may end in a drop, which is logged. Past this, only repair opens a slot's sets.
-const MOST_OPENINGS: usize = 2 * MAX_SETS_PER_SLOT;
 
 /// As many sets as a batch can open.
 const SETS_PER_BATCH: usize = 256;
 
-/// All that is kept of a set that is finished or dropped, until its slot is closed.
-pub(crate) struct Row {
-    pub root: Tag,
-    pub signature: Tag,
-    pub state: State,
-    /// One rival version is proof enough. Further ones are only counted.
-    pub rival_reported: bool,
-}
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum State {
-    /// Incomplete, or dropped.
-    Unfinished,
-    /// A worker has its fragments.
-    Recovering,
-    /// Recovered or failed. Either way it is never worked on again.
-    Finished,
-}
-
-const _: () = assert!(SetTable::<Row>::ROW_BYTES == 16);
-
 #[derive(Default)]
 pub(crate) struct Slot {
-    pub rows: SetTable<Row>,
-    /// It is complete, and a start has left most of its rows in the log.
-    pub is_unloaded: bool,
+    pub counts: Arc<SlotCounts>,
     pub marks: Marks,
     /// Duplicates included. Workers count those while they look at its sets.
     pub packets_since_relay: Cell<usize>,
@@ -76,9 +52,7 @@ pub(crate) struct Slot {
     pub(super) incomplete_bytes: usize,
     /// The part of those in sets that have k positions.
     pub waiting_bytes: usize,
-    /// How often a set was opened, those that had been dropped included.
-    openings: usize,
-    /// How many of those ended in a drop that has logged evidence, or may yet.
+    /// How many of its openings ended in a drop that has logged evidence, or may yet.
     pub(super) remnants: usize,
     /// See [`Account`](super::account::Account).
     pub recent_cost: usize,
@@ -101,13 +75,12 @@ pub(crate) struct Sets {
     pub(super) fading: HashSet<u64>,
     pub least_life: Duration,
     pub slot_length: SlotLength,
-    pub(super) incomplete: HashMap<SetKey, Paged<Incomplete>>,
-    /// For each [`Keep`]: its incomplete sets, oldest first, and their bytes.
-    pub(super) by_age: [BTreeMap<Age, SetKey>; 3],
+    pub(super) summaries: [Summary; SHARDS],
+    /// By [`Keep`].
     pub(super) bytes: [usize; 3],
     /// The sets of closed slots. Freeing a whole slot's at once would hold up packets for 20 ms.
     pub forgotten: Vec<Paged<Incomplete>>,
-    submitted: Submitted,
+    pub(super) submitted: Submitted,
     /// How many slots have an incomplete set.
     pub(super) holders: usize,
     /// When the last batch ended.
@@ -150,10 +123,6 @@ impl Sets {
         self.limit_bytes.saturating_sub(self.pinned_bytes)
     }
 
-    pub fn row(&mut self, key: SetKey) -> Option<&mut Row> {
-        self.slots.get_mut(&key.slot)?.rows.get_mut(key.index)
-    }
-
     /// Counts a recovery or a search that a worker takes (1) or finishes (-1), unless its slot has closed.
     pub fn count_with_workers(&mut self, slot: u64, change: isize) {
         if let Some(slot) = self.slots.get_mut(&slot) {
@@ -161,40 +130,22 @@ impl Sets {
         }
     }
 
-    pub fn is_incomplete(&self, key: SetKey) -> bool {
-        self.incomplete.contains_key(&key)
-    }
-
-    pub fn partial(&self, key: SetKey) -> Option<&PartialSet> {
-        self.incomplete.get(&key).map(|set| &set.partial)
-    }
-
-    pub fn incomplete(&mut self, key: SetKey) -> Option<&mut Incomplete> {
-        self.incomplete.get_mut(&key).map(|set| &mut **set)
-    }
-
-    /// Starts to load these sets into the cache. A batch in random order meets a cold set with each
-    /// packet, and would otherwise wait for them one after another, with the owner locked.
-    pub fn prefetch(&self, keys: impl Iterator<Item = SetKey>) {
-        keys.filter_map(|key| self.incomplete.get(&key)).for_each(|set| prefetch_value(&**set));
-    }
-
-    /// The same for all that [`Incomplete::news`] reads.
-    pub fn prefetch_news(&self, keys: impl Iterator<Item = SetKey> + Clone) {
-        self.prefetch(keys.clone());
-        let sets = keys.filter_map(|key| self.incomplete.get(&key));
-        let sets = sets.filter(|set| set.has_waiting_claim());
-        sets.clone().for_each(|set| set.partial.prefetch_list());
-        sets.for_each(|set| set.partial.prefetch_witnesses());
-    }
-
-    pub fn restore(&mut self, slot: u64, sets: &SetTable<KnownSet>, drops: usize, remnants: usize) {
-        let Slot { rows, openings, remnants: logged, .. } = self.slots.entry(slot).or_default();
-        // The limit on a slot's `drop` events spans restarts, so the one on its openings must too.
-        (*openings, *logged) = (drops, remnants);
-        for (index, &KnownSet { root, signature, finished }) in sets.from(0) {
-            let state = if finished { State::Finished } else { State::Unfinished };
-            rows.insert(index, Row { root, signature, state, rival_reported: false });
+    pub fn apply(&mut self, change: &SlotChange) {
+        self.opened += change.openings as u64;
+        self.count_with_workers(change.slot, change.with_workers);
+        // A slot is forgotten only once its sets have gone, but a worker may finish one later.
+        let Some(slot) = self.slots.get_mut(&change.slot) else { return };
+        let add = |sum: &mut usize, more| *sum = sum.strict_add_signed(more);
+        self.holders -= usize::from(slot.incomplete_bytes > 0);
+        add(&mut slot.incomplete_sets, change.incomplete_sets);
+        add(&mut slot.incomplete_bytes, change.bytes.iter().sum());
+        add(&mut slot.waiting_bytes, change.bytes[Keep::UntilRecovered as usize]);
+        self.bytes.iter_mut().zip(change.bytes).for_each(|(sum, more)| add(sum, more));
+        self.holders += usize::from(slot.incomplete_bytes > 0);
+        if change.openings > 0 {
+            slot.last_opened = slot.last_opened.max(change.last_opened);
+            slot.recent_duty_openings += change.duty_openings;
+            self.add_cost(change.slot, change.openings * OPENING);
         }
     }
 
@@ -204,7 +155,13 @@ impl Sets {
         others > short_from(limit) && self.are_all_under(self.least_life)
     }
 
-    /// Whether they soon will.
+    /// Whether the sets take so little that no slot can lack room for their sake.
+    pub fn is_roomy(&self) -> bool {
+        let (others, limit) = self.others_within(self.limit_bytes);
+        others < limit / 2 && self.waiting_bytes() < limit / 16
+    }
+
+    /// Whether young sets will soon fill the memory.
     pub fn is_crowded(&self) -> bool {
         let (others, limit) = self.others_within(self.limit_bytes);
         others > limit / 8 * 5 && self.are_all_under(SAFE_LIFE)
@@ -212,7 +169,7 @@ impl Sets {
 
     /// The monotonic time at which the oldest set's age ends [`Sets::is_crowded`].
     pub fn crowded_until(&self) -> Option<Duration> {
-        let (&(opened, _), _) = self.by_age[Keep::WhileYoung as usize].first_key_value()?;
+        let ((opened, _), _) = self.oldest(Keep::WhileYoung as usize)?;
         self.is_crowded().then_some(opened + SAFE_LIFE + self.socket_delay)
     }
 
@@ -256,7 +213,7 @@ impl Sets {
                     slot.is_none_or(|it| it.remnants + it.incomplete_sets < MOST_REMNANTS_PER_SLOT)
                 }
                 Origin::Network(_) | Origin::Ticketed(..) => {
-                    slot.is_none_or(|it| it.openings < MOST_OPENINGS)
+                    slot.is_none_or(|it| it.counts.openings.load(Relaxed) < MOST_OPENINGS)
                 }
             }
     }
@@ -269,27 +226,12 @@ impl Sets {
     /// Whether there are so many sets that their first fragments alone fill `bytes`. Until then, an honest
     /// slot with one early fragment in each set is not mistaken for a liar's.
     fn is_flooded(&self, bytes: usize) -> bool {
-        let sets = self.by_age[Keep::WhileYoung as usize].len();
+        let sets: usize = self.summaries.iter().map(|shard| shard.young_sets).sum();
         sets * (INCOMPLETE_OVERHEAD_BYTES + FRAGMENT_CELL_BYTES) > bytes
     }
 
     fn host_may_open(&self, key: SetKey) -> bool {
         self.hosts_bytes() <= self.submitted.most_bytes(key, self.limit_bytes)
-    }
-
-    /// Notes what a batch of the host's is about to bring to a set, if it would open it.
-    pub fn expect_submitted(&mut self, key: SetKey, brought: &Brought) {
-        let is_done = self.row(key).is_some_and(|row| row.state != State::Unfinished);
-        if !is_done && !self.is_incomplete(key) {
-            self.submitted.expect(key, brought);
-        }
-    }
-
-    /// Notes how a batch of the host's has left a set. One with data alone may be whole, and only wait for its search.
-    pub fn note_submitted(&mut self, key: SetKey) {
-        let is_short = |set: &PartialSet| !set.is_recoverable() && set.data_prefix().is_none();
-        let is_unfinished = self.partial(key).is_some_and(is_short);
-        self.submitted.note(key, is_unfinished);
     }
 
     /// Halves each slot's recent cost so many times.
@@ -302,55 +244,10 @@ impl Sets {
         });
     }
 
-    /// Starts collecting a set that is new, or that was dropped under this same root.
-    pub fn open(&mut self, first: AuthenticCopy, now: Duration) {
-        let partial = PartialSet::new(first);
-        let (key, age) = (partial.key(), (now, self.opened));
-        self.opened += 1;
-        self.by_age[Keep::WhileYoung as usize].insert(age, key);
-        let (root, signature) =
-            (Tag::of(partial.root()), SignatureTag::from(partial.signature()).tag());
-        let row = Row { root, signature, state: State::Unfinished, rival_reported: false };
-        let slot = self.slots.entry(key.slot).or_default();
-        let is_reopened = slot.rows.get(key.index).is_some();
-        slot.rows.insert(key.index, row);
-        slot.openings += 1;
-        slot.last_opened = now;
-        self.add_cost(key.slot, OPENING);
-        self.incomplete.insert(key, Paged::new(Incomplete::new(partial, age, is_reopened)));
-        self.recharge(key);
-    }
-
     fn add_cost(&mut self, number: u64, cost: usize) {
         let slot = self.slots.entry(number).or_default();
         self.fading.extend((slot.recent_cost == 0).then_some(number));
         slot.recent_cost += cost;
-    }
-
-    /// Keeps an incomplete set at least so firmly.
-    pub fn keep(&mut self, key: SetKey, keep: Keep) {
-        let Some(set) = self.incomplete(key).filter(|set| set.keep < keep) else { return };
-        let (before, age, bytes) =
-            (std::mem::replace(&mut set.keep, keep), set.age, set.charged_bytes);
-        self.by_age[before as usize].remove(&age);
-        self.by_age[keep as usize].insert(age, key);
-        self.charge(key.slot, before, bytes, 0);
-        self.charge(key.slot, keep, 0, bytes);
-    }
-
-    /// Brings the accounts up to date with what an incomplete set holds.
-    pub fn recharge(&mut self, key: SetKey) {
-        let Some(set) = self.incomplete(key) else { return };
-        let after = set.bytes();
-        let (before, keep) = (std::mem::replace(&mut set.charged_bytes, after), set.keep);
-        self.charge(key.slot, keep, before, after);
-    }
-
-    /// Ends a set's collection for good, and hands over what it had.
-    pub fn take(&mut self, key: SetKey, state: State) -> Option<Paged<Incomplete>> {
-        let set = self.remove(key)?;
-        self.row(key).expect("an incomplete set has a row").state = state;
-        Some(set)
     }
 
     /// As many of the forgotten sets as one batch frees.
@@ -368,53 +265,23 @@ impl Sets {
     /// A set's other packets may still wait in the sockets, so its life lasts that much longer.
     fn has_set_of_age(&self, age: Duration, now: Duration) -> bool {
         let now = now.saturating_sub(self.socket_delay);
-        let oldest = self.by_age[Keep::WhileYoung as usize].first_key_value();
-        oldest.is_some_and(|(&(opened, _), _)| opened + age <= now)
+        self.oldest(Keep::WhileYoung as usize).is_some_and(|((opened, _), _)| opened + age <= now)
     }
 
-    /// Drops the oldest incomplete set, and hands over what it had. It can still be completed.
-    pub fn drop_oldest(&mut self) -> Option<Paged<Incomplete>> {
-        let (_, &key) = self.next_to_drop()?;
-        self.slots.entry(key.slot).or_default().remnants += 1;
-        self.add_cost(key.slot, DROP);
-        self.remove(key)
-    }
-
-    pub fn forget_slot(&mut self, slot: u64) {
-        let rows = self.slots.get(&slot).into_iter().flat_map(|it| it.rows.from(0));
-        let unfinished: Vec<_> =
-            rows.filter(|(_, row)| row.state == State::Unfinished).map(|(at, _)| at).collect();
-        for index in unfinished {
-            let set = self.remove(SetKey { slot, index });
-            self.forgotten.extend(set);
-        }
-        self.slots.remove(&slot);
+    fn oldest(&self, keep: usize) -> Option<(Age, SetKey)> {
+        self.summaries.iter().filter_map(|shard| shard.oldest[keep]).min()
     }
 
     /// Sets that are kept more firmly go only at a stop, or if the pool has shrunk below what they alone hold.
-    fn next_to_drop(&self) -> Option<(&Age, &SetKey)> {
+    pub fn next_to_drop(&self) -> Option<(Keep, (Age, SetKey))> {
         let is_hosts_turn = self.hosts_bytes() > self.limit_bytes;
         let first = if is_hosts_turn { Keep::ForHost } else { Keep::WhileYoung };
-        self.by_age[first as usize..].iter().find_map(BTreeMap::first_key_value)
+        let keeps = &[Keep::WhileYoung, Keep::UntilRecovered, Keep::ForHost][first as usize..];
+        keeps.iter().find_map(|&keep| Some((keep, self.oldest(keep as usize)?)))
     }
 
-    fn remove(&mut self, key: SetKey) -> Option<Paged<Incomplete>> {
-        let set = self.incomplete.remove(&key)?;
-        self.by_age[set.keep as usize].remove(&set.age);
-        self.charge(key.slot, set.keep, set.charged_bytes, 0);
-        self.submitted.note(key, false);
-        Some(set)
-    }
-
-    fn charge(&mut self, slot: u64, keep: Keep, before: usize, after: usize) {
-        let Slot { incomplete_sets, incomplete_bytes: held, waiting_bytes, .. } =
-            self.slots.entry(slot).or_default();
-        *incomplete_sets = *incomplete_sets + usize::from(after > 0) - usize::from(before > 0);
-        self.holders -= usize::from(*held > 0);
-        let waiting = (keep == Keep::UntilRecovered).then_some(waiting_bytes);
-        for bytes in [&mut *held, &mut self.bytes[keep as usize]].into_iter().chain(waiting) {
-            *bytes = *bytes - before + after;
-        }
-        self.holders += usize::from(*held > 0);
+    pub fn note_drop(&mut self, slot: u64) {
+        self.slots.entry(slot).or_default().remnants += 1;
+        self.add_cost(slot, DROP);
     }
 }

@@ -10,7 +10,8 @@ use std::time::Duration;
 use keelway_fragment::{Coding, PartialSet, SetKey, Shape, Workspace, candidate_shapes};
 use keelway_types::LeakyBucket;
 
-use super::{Owner, Rebuilt, RelayFilter};
+use super::{Owner, RelayFilter};
+use crate::shard::{Rebuilt, shard_of};
 
 /// Hashing a leaf takes about 0.3 µs, so one slot gets about a third of a core, and all three quarters.
 const SLOT_TIME_PER_LEAF: Duration = Duration::from_micros(1);
@@ -62,6 +63,10 @@ impl SearchQueue {
         }
     }
 
+    pub fn begin(&mut self, key: SetKey) {
+        self.push(key, Depth::Fresh);
+    }
+
     fn push(&mut self, key: SetKey, depth: Depth) {
         self.update(key.slot, |searches| searches.waiting.insert((depth, key.index)));
     }
@@ -84,17 +89,7 @@ impl SearchQueue {
 
 impl Owner {
     pub(super) fn hint_parity(&mut self, key: SetKey, first_parity: u32) {
-        let Some(set) = self.sets.incomplete(key) else { return };
-        // A set that is still arriving starts its search when it goes quiet.
-        if set.parity_hint.replace(first_parity) != Some(first_parity) && !set.timer_armed {
-            self.begin_search(key);
-        }
-    }
-
-    pub(super) fn begin_search(&mut self, key: SetKey) {
-        if self.sets.incomplete(key).is_some_and(|set| set.partial.data_prefix().is_some()) {
-            self.searches.push(key, Depth::Fresh);
-        }
+        self.change_shard(shard_of(key), |shard| shard.hint_parity(key, first_parity));
     }
 
     /// Hands out the search whose turn it is. It must come back to [`Owner::finish_search`].
@@ -103,19 +98,21 @@ impl Owner {
             let next = self.searches.next(|it| self.reports.has_room(it, self.coming_bytes));
             let (_, slot) = next.filter(|&(due, _)| due <= now)?;
             let (depth, index) = self.searches.update(slot, |it| it.waiting.pop_first())?;
-            let key = SetKey { slot, index };
-            // A set that has grown since will come back when it goes quiet again.
-            let Some(set) = self.sets.incomplete(key).filter(|set| !set.timer_armed) else {
-                continue;
-            };
-            let Some(k) = set.partial.data_prefix() else { continue };
-            let untried = std::mem::take(&mut set.untried);
-            let last_found = self.searches.slots[&slot].last_found;
-            let fresh = (depth == Depth::Fresh).then_some((k, last_found));
-            let (set, hint) = (set.partial.clone(), set.parity_hint);
-            self.sets.recharge(key);
-            self.sets.count_with_workers(slot, 1);
-            return Some(Search { set, hint, untried, fresh, failed: 0, leaves: 0, found: None });
+            let (key, last_found) = (SetKey { slot, index }, self.searches.slots[&slot].last_found);
+            let search = self.change_shard(shard_of(key), |shard| {
+                // A set that has grown since will come back when it goes quiet again.
+                let set = shard.incomplete(key).filter(|set| !set.timer_armed)?;
+                let fresh =
+                    (depth == Depth::Fresh).then_some((set.partial.data_prefix()?, last_found));
+                let untried = std::mem::take(&mut set.untried);
+                let (set, hint) = (set.partial.clone(), set.parity_hint);
+                shard.recharge(key);
+                Some(Search { set, hint, untried, fresh, failed: 0, leaves: 0, found: None })
+            });
+            if search.is_some() {
+                self.sets.count_with_workers(slot, 1);
+                return search;
+            }
         }
     }
 
@@ -123,28 +120,39 @@ impl Owner {
     pub(crate) fn finish_search(&mut self, search: &mut Search, now: Duration) {
         let key = search.set.key();
         self.counters.failed_shape_tries += search.failed;
-        self.sets.count_with_workers(key.slot, -1);
-        let Some(set) = self.sets.incomplete(key) else { return };
+        let found =
+            search.found.as_ref().map(|it| (it.set.end(), it.set.coding(), it.set.ends_block()));
+        // `None` if the set has gone meanwhile.
+        let goes_on = self.change_shard(shard_of(key), |shard| {
+            if let Some(rebuilt) = search.found.take()
+                && let Some(set) = shard.remove(key)
+            {
+                shard.finish_recovery(&set, Ok(rebuilt));
+                return Some(false);
+            }
+            shard.changes.of(key.slot).with_workers -= 1;
+            let set = shard.incomplete(key)?;
+            // If the set or its hint has changed meanwhile, its search begins again.
+            let goes_on = !search.untried.is_empty()
+                && set.partial.held() == search.set.held()
+                && set.parity_hint == search.hint;
+            if goes_on {
+                set.untried = std::mem::take(&mut search.untried);
+                shard.recharge(key);
+            }
+            Some(goes_on)
+        });
+        let Some(goes_on) = goes_on else { return };
         if search.leaves > 0 {
             self.searches.charge(key.slot, search.leaves, now);
         }
-        if let Some(rebuilt) = search.found.take() {
-            let whole = &rebuilt.set;
-            let (index, coding) = (whole.end(), whole.coding());
+        if let Some((index, coding, ends_block)) = found {
             self.searches.update(key.slot, |searches| searches.last_found = Some(coding.shape));
             // The sequencer would say so too, but a run of such sets would wait for it each time.
-            if coding.parity_end() != index && !whole.ends_block() {
+            if coding.parity_end() != index && !ends_block {
                 self.hint_parity(SetKey { index, ..key }, coding.parity_end());
             }
-            let set = self.take_to_recover(key);
-            self.finish_recovery(&set, Ok(rebuilt));
-        } else if !search.untried.is_empty()
-            && set.partial.held() == search.set.held()
-            && set.parity_hint == search.hint
-        {
-            // Otherwise the set or its hint has changed meanwhile, and its search begins again.
-            set.untried = std::mem::take(&mut search.untried);
-            self.sets.recharge(key);
+        } else if goes_on {
             self.searches.push(key, Depth::Long);
         }
     }
@@ -218,11 +226,17 @@ mod tests {
     use keelway_types::MemoryLimits;
 
     use super::*;
+    use crate::shard::{Filing, Gate, Opening};
     use crate::worker::Receipt;
     use crate::{Origin, Outcome};
 
     #[test]
     fn a_search_goes_on_after_packets_that_add_nothing_to_its_set() {
+        // In this crate's tests, locks work only under a scheduler.
+        crate::worker::run_alone(search_beside_duplicates);
+    }
+
+    fn search_beside_duplicates() {
         let (leader, shape) = (Keypair::from_seed([1; 32]), Shape { k: 41, m: 66 });
         let block = BlockPlan { chain_version: 7, slot: 9, parent_offset: 1, parent_id: [0; 32] };
         let packets = encode_set(&leader, &BlockEncoder::new(block).plan(shape, 0), &[]).fragments;
@@ -230,17 +244,25 @@ mod tests {
         let receipt =
             Receipt { origin: Origin::Repair, permit: None, received_unix: Duration::ZERO };
         let (mut owner, now) = (Owner::new(MemoryLimits::default()), Duration::from_secs(1));
+        let (shard, filing) = (shard_of(fragment(0).key()), Filing::default());
         for at in 0..41 {
             let authentic = Authentic::check(fragment(at), &leader.public()).unwrap();
-            owner.take_authentic((authentic, authentic.into()), receipt, Duration::ZERO);
+            owner.open(
+                Opening::new(authentic, receipt, Gate::default(), (Duration::ZERO, 0)),
+                filing,
+            );
         }
-        [Duration::ZERO, now].into_iter().for_each(|now| owner.run_timers(now));
+        for now in [Duration::ZERO, now] {
+            owner.change_shard(shard, |it| it.run_timers(now));
+        }
 
         let (workspace, mut turns) = (&mut Workspace::default(), 1);
         while let Some(mut search) = owner.next_search(now * turns) {
             search.run(None, workspace);
             let copy = Copied::new(&Hashed::new(fragment(3)).climb());
-            assert_eq!(owner.take_known(fragment(3), copy, receipt, now), Outcome::Duplicate);
+            let outcome =
+                owner.change_shard(shard, |it| it.take_known(fragment(3), copy, receipt, filing));
+            assert_eq!(outcome, Outcome::Duplicate);
             owner.finish_search(&mut search, now * turns);
             turns += 1;
         }

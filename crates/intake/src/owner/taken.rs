@@ -1,20 +1,47 @@
 //! What the owner can tell a host of its own fragments, since a count of outcomes tells it nothing.
 
-use keelway_fragment::Fragment;
+use keelway_fragment::{Fragment, PartialSet, SetKey};
 
+use super::Brought;
 use super::Owner;
-use super::sets::State;
+use crate::shard::{State, shard_of};
 
 impl Owner {
     /// Whether the owner holds an authentic fragment, or has no use for it because it has enough of
     /// the set or has reported a second version of it.
     pub fn has_taken(&self, fragment: Fragment<'_>) -> bool {
         let key = fragment.key();
-        let row = self.sets.slots.get(&key.slot).and_then(|slot| slot.rows.get(key.index));
-        let set = self.sets.partial(key);
+        let shard = self.shards.of(key);
+        let (row, set) = (shard.row(key), shard.partial(key));
         row.is_some_and(|row| row.state != State::Unfinished || row.rival_reported)
             || set
                 .is_some_and(|set| set.is_recoverable() || set.held().contains(fragment.position()))
+    }
+
+    /// Whether a set has k positions, and only waits for its turn to be recovered.
+    pub fn awaits_recovery(&self, key: SetKey) -> bool {
+        self.shards.of(key).partial(key).is_some_and(PartialSet::is_recoverable)
+    }
+
+    /// Notes what a batch of the host's is about to bring to a set, if it would open it.
+    pub(crate) fn expect_submitted(&mut self, key: SetKey, brought: &Brought) {
+        let shard = self.shards.of(key);
+        let is_done = shard.row(key).is_some_and(|row| row.state != State::Unfinished);
+        if !is_done && shard.partial(key).is_none() {
+            self.sets.submitted.expect(key, brought);
+        }
+    }
+
+    /// Notes how a batch of the host's has left a set. One with data alone may be whole, and only wait for its search.
+    pub(crate) fn note_submitted(&mut self, key: SetKey) {
+        let is_unfinished = self.change_shard(shard_of(key), |shard| {
+            shard.incomplete(key).is_some_and(|set| {
+                set.is_submitted =
+                    !set.partial.is_recoverable() && set.partial.data_prefix().is_none();
+                set.is_submitted
+            })
+        });
+        self.sets.submitted.note(key, is_unfinished);
     }
 
     /// Whether the fragment would be discarded because its slot is closed.

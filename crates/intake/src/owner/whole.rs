@@ -1,11 +1,10 @@
 //! Sets that come whole from a peer's log or from the host, and need no worker.
 
 use keelway_fragment::{Fragment, SetKey, SignedSet};
-use keelway_types::{KnownSet, Now, Report, Window};
+use keelway_types::{KnownSet, Now, Report, Tag, Window};
 
-use super::evidence::Evidence;
-use super::sets::{Row, State};
 use super::{Owner, RelaySource, Relayed};
+use crate::shard::{Evidence, Row, State, shard_of};
 use crate::{Origin, Outcome};
 
 /// Each set counts as one packet for so many data indices. A live one counts about one for each, so
@@ -22,18 +21,26 @@ impl Owner {
             let report = Report::Recovered { set, repaired, received_unix: now.unix };
             if self.finish(key, known) {
                 self.counters.recoveries += 1;
-                self.accepted.push((key.slot, usize::from(repaired).div_ceil(INDICES_PER_PACKET)));
-                self.verdicts.push(report);
-            } else if let Some(row) = self.sets.row(key).filter(|row| row.root != known.root)
-                && !std::mem::replace(&mut row.rival_reported, true)
-            {
-                let state = row.state;
-                self.queue_rival(key, state, report);
+                self.note_accepted(key.slot, usize::from(repaired).div_ceil(INDICES_PER_PACKET));
+                self.verdicts.push(report.into());
+            } else if self.report_if_rival(key, known.root, report) {
                 break;
             }
         }
         self.advance(now.monotonic);
         self.finish_batch(now.monotonic);
+    }
+
+    /// Queues the report if the set is the first rival of a known version.
+    fn report_if_rival(&mut self, key: SetKey, root: Tag, report: Report) -> bool {
+        self.change_shard(shard_of(key), |shard| {
+            let other = shard.row_mut(key).filter(|row| row.root != root);
+            let is_first = other.is_some_and(|it| !std::mem::replace(&mut it.rival_reported, true));
+            if is_first {
+                shard.queue_rival(key, report);
+            }
+            is_first
+        })
     }
 
     /// Notes that a set has come whole, and lets go of its fragments. Returns whether it was still needed.
@@ -42,19 +49,17 @@ impl Owner {
         key: SetKey,
         KnownSet { root, signature, .. }: KnownSet,
     ) -> bool {
-        let (is_closed, state) = (self.is_closed(key.slot), State::Finished);
-        match self.sets.row(key) {
-            None if !is_closed => {
-                let row = Row { root, signature, state, rival_reported: false };
-                self.sets.slots.entry(key.slot).or_default().rows.insert(key.index, row);
-            }
-            Some(row) if row.root == root && row.state == State::Unfinished => {
-                row.state = state;
-                self.sets.take(key, state);
-            }
-            _ => return false,
-        }
-        true
+        let state = State::Finished;
+        (self.sets.slots.contains_key(&key.slot) || !self.is_closed(key.slot))
+            && self.add_to_shard(key, |shard| match shard.row_mut(key) {
+                None => shard.put_row(key, Row { root, signature, state, rival_reported: false }),
+                Some(row) if row.root == root && row.state == State::Unfinished => {
+                    row.state = state;
+                    shard.remove(key);
+                    true
+                }
+                Some(_) => false,
+            })
     }
 
     /// Files a set that the host has given with all its `fragments`, and returns those to pass on.
@@ -66,22 +71,22 @@ impl Owner {
         now: Now,
     ) -> Option<Vec<Relayed>> {
         let (key, shape) = (set.key(), set.coding().shape);
-        if self.sets.row(key).is_some()
+        if self.shards.of(key).row(key).is_some()
             || self.is_closed(key.slot)
             || self.is_unloaded(key.slot)
             || self.turns_away(key, Origin::Host)
+            || !self.finish(key, KnownSet::whole(&set))
         {
             return None;
         }
-        self.finish(key, KnownSet::whole(&set));
         fragments.iter().for_each(|&fragment| self.relay_submitted(fragment));
         // They count as they would at a worker, which recovers the set from the first k.
         self.counters.recoveries += 1;
         self.counters[Outcome::Accepted] += u64::from(shape.k);
         self.counters[Outcome::Duplicate] += u64::from(shape.m);
-        self.accepted.push((key.slot, shape.total()));
+        self.note_accepted(key.slot, shape.total());
         keelway_stamps::recovered(key.slot, key.index);
-        self.verdicts.push(Report::Recovered { set, repaired: 0, received_unix: now.unix });
+        self.verdicts.push(Report::Recovered { set, repaired: 0, received_unix: now.unix }.into());
         self.advance(now.monotonic);
         self.finish_batch(now.monotonic);
         Some(std::mem::take(&mut self.relayed))

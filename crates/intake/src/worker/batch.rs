@@ -6,20 +6,21 @@
 //! 2. The set is now open, so proofs alone decide. Only as many are hashed as recovery needs.
 //! 3. The rest are duplicates. If forgeries have left the set short, all are hashed, so none is starved.
 
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use foldhash::HashMap;
 use keelway_fragment::{
-    Authentic, AuthenticCopy, CELL_BYTES, Copied, Fragment, Hashed, PublicKey, Rooted,
-    authenticate, climb, climb_related, hash_leaves, prefetch_header, reserve_pages,
+    Authentic, CELL_BYTES, Copied, Fragment, Hashed, PublicKey, Rooted, authenticate, climb,
+    climb_related, hash_leaves, prefetch_header, reserve_pages,
 };
 
-use super::bundle::{Arrival, Batch};
+use super::bundle::{Arrival, Batch, Bundle};
 use super::plan::{Next, Part, Plan, ROUNDS};
 use super::unverified::{Shown, Waiting};
-use super::{BATCH, Load, Packet, Worker, reuse};
+use super::{BATCH, Load, Packet, Receipt, Worker, reuse};
 use crate::Outcome;
-use crate::owner::Rebuilt;
+use crate::shard::{Filing, Opening, Rebuilt, shard_of};
 
 const HEADERS_AHEAD: usize = 10;
 /// So few packets of a set share few nodes. Their whole proofs are hashed, in vector lanes beside other sets'.
@@ -137,14 +138,17 @@ impl Worker {
         may_wait: bool,
     ) -> usize {
         let mut unverified = 0;
-        // Pages cost less in one call than in a fault for each, and some faults would hold the owner's lock.
+        // Pages cost less in one call than in a fault for each.
         reserve_pages(2 * batch.len() * CELL_BYTES);
+        if batch.len() > 0 {
+            self.ask_for_gates(&mut batch, may_wait);
+        }
         for round in 1..=ROUNDS {
             self.skip_finished(&mut batch);
             if batch.bundles.iter().all(|bundle| bundle.pending == 0) {
                 break;
             }
-            let mut plan = self.plan_round(&mut batch, round, load, may_wait);
+            let mut plan = self.plan_round(&mut batch, round, load);
             unverified = unverified.max(plan.unverified.len());
             self.put_aside(std::mem::take(&mut plan.to_put_aside));
             if !plan.to_hash.is_empty() {
@@ -210,7 +214,7 @@ impl Worker {
         // The sets are freed after the lock.
         let (mut collected, mut lent) =
             (Vec::with_capacity(tries.len()), Vec::with_capacity(tries.len()));
-        let (mut tries, mut owner) = (tries.into_iter(), self.shared.owner());
+        let (mut tries, wanted) = (tries.into_iter(), self.relay_filter.as_ref());
         parts.retain_mut(|Part { places, shortcut, .. }| {
             let Some(set) = shortcut.take() else { return true };
             let new = arrivals[places.clone()].iter().map(|it| (it.fragment, it.receipt()));
@@ -219,14 +223,16 @@ impl Worker {
                 origins.next().map(|origin| self.verdicts.note(origin, outcome));
                 self.counters[outcome] += 1;
             };
-            let finished = owner.finish_shortcut(set.key(), tries.next().flatten(), new, count);
+            let (key, whole) = (set.key(), tries.next().flatten());
+            let finished =
+                self.shared.shards.of(key).finish_shortcut(key, whole, new, wanted, count);
+            self.changed.insert(shard_of(key));
             lent.push(set);
             let Some(set) = finished else { return true };
             self.finished.insert(arrivals[places.start].fragment);
             collected.push(set);
             false
         });
-        drop(owner);
     }
 
     /// Settles the packets for which their roots are enough, and lists the checks to make.
@@ -258,14 +264,17 @@ impl Worker {
                 _ => list_check(arrival, rooted, batch),
             }
         }
-        if !proven.is_empty() {
+        let arrival = |&at: &usize| &plan.to_hash[climbing[at].0];
+        let filing = Filing { now, wanted: self.relay_filter.as_ref() };
+        self.by_shard.sort(proven.iter().map(|at| (*at, batch.bundle_of(arrival(at)).shard)));
+        for (number, proven) in self.by_shard.iter() {
             copies.extend(Copied::each(proven.iter().map(|&at| &rooted[at])));
-            let arrivals = proven.iter().map(|&at| &plan.to_hash[climbing[at].0]);
-            let mut owner = self.shared.owner();
-            owner.sets.prefetch(arrivals.clone().map(|arrival| arrival.fragment.key()));
-            for (arrival, copy) in arrivals.zip(copies.drain(..)) {
-                let outcome = owner.take_known(arrival.fragment, copy, arrival.receipt(), now);
-                self.counters[self.verdicts.note(arrival.packet.origin, outcome)] += 1;
+            let mut shard = self.shared.shards.lock(number);
+            self.changed.insert(number);
+            shard.prefetch(proven.iter().map(|at| arrival(at).fragment.key()));
+            for (it, copy) in proven.iter().map(arrival).zip(copies.drain(..)) {
+                let outcome = shard.take_known(it.fragment, copy, it.receipt(), filing);
+                self.counters[self.verdicts.note(it.packet.origin, outcome)] += 1;
             }
         }
         if !to_ask.is_empty() {
@@ -299,35 +308,65 @@ impl Worker {
         answers.collect()
     }
 
-    /// Checks signatures, gives the owner the fragments that pass, and takes their siblings from the queue.
+    /// Checks signatures, files the fragments that pass, and takes their siblings from the queue.
     fn check<'a>(&mut self, lists: &mut Lists<'a>, batch: &mut Batch<'a>, now: Duration) {
         let Lists { checked, checks, verdicts, .. } = lists;
         if checks.is_empty() {
             return;
         }
         authenticate(checks, &mut self.verifier, verdicts);
-        let copies = Vec::from_iter(verdicts.iter().flatten().map(|&it| AuthenticCopy::from(it)));
-        let (mut copies, mut owner, mut opened) = (copies.into_iter(), None, Vec::new());
+        let mut opened = Vec::new();
         for ((verdict, arrival), (rooted, _)) in verdicts.iter().zip(&*checked).zip(&*checks) {
-            let Some(authentic) = verdict.and_then(|it| Some((it, copies.next()?))) else {
+            let bundle = batch.bundle_of(arrival);
+            let Some(authentic) = *verdict else {
                 self.counters[self.verdicts.note(arrival.packet.origin, Outcome::BadSignature)] +=
                     1;
-                batch.bundle_of(arrival).refused = Some(*rooted.root());
+                bundle.refused = Some(*rooted.root());
                 continue;
             };
-            let owner = owner.get_or_insert_with(|| self.shared.owner());
-            let was_open = owner.is_collecting(arrival.fragment);
-            let outcome = owner.take_authentic(authentic, arrival.receipt(), now);
-            self.counters[self.verdicts.note(arrival.packet.origin, outcome)] += 1;
-            if outcome == Outcome::Accepted && !was_open {
-                opened.push((batch.bundle_of(arrival).id, arrival.fragment));
+            if self.file_authentic(authentic, arrival.receipt(), bundle, now) {
+                opened.push((bundle.id, arrival.fragment));
             }
         }
-        drop(owner);
         if !opened.is_empty() {
             let mut queue = self.shared.queue();
             opened.into_iter().for_each(|(id, it)| queue.take_siblings(id, it, &mut self.taken));
         }
+    }
+
+    /// Returns whether the fragment has opened its set.
+    fn file_authentic(
+        &mut self,
+        authentic: Authentic<'_>,
+        receipt: Receipt,
+        bundle: &mut Bundle,
+        now: Duration,
+    ) -> bool {
+        let (key, shards) = (authentic.fragment().key(), &self.shared.shards);
+        let filing = Filing { now, wanted: self.relay_filter.as_ref() };
+        let is_first = !std::mem::replace(&mut bundle.has_passed, true);
+        let age = || (now, shards.next_number.fetch_add(1, Relaxed));
+        let new_opening = || Opening::new(authentic, receipt, bundle.gate, age());
+        // A bundle's first nearly always opens its set, and its others hardly ever.
+        let mut made = is_first.then(new_opening);
+        let mut opening = || made.take().unwrap_or_else(new_opening);
+        let mut shard = shards.of(key);
+        let was_open = shard.is_collecting(authentic.fragment());
+        let outcome = match shard.take_authentic(authentic, receipt, filing) {
+            Some(outcome) => outcome,
+            None if receipt.origin.is_network() && shard.slots.contains_key(&key.slot) => {
+                shard.open(opening(), filing)
+            }
+            None => {
+                drop(shard);
+                let mut owner = self.shared.owner();
+                owner.gather(self.changed);
+                owner.open(opening(), filing)
+            }
+        };
+        self.changed.insert(shard_of(key));
+        self.counters[self.verdicts.note(receipt.origin, outcome)] += 1;
+        outcome == Outcome::Accepted && !was_open
     }
 
     fn queue(&mut self, arrivals: &[Arrival<'_>], batch: &mut Batch<'_>) {
@@ -351,16 +390,22 @@ impl Worker {
         drop(queue);
         // A worker searches the queue after it opens a set, and this one looks for open sets after it has
         // queued. So in any order, one of the two finds the packet.
-        let owner = self.shared.owner();
-        let is_open = |it: &&Arrival<'_>| owner.is_collecting(it.fragment);
-        let mut opened =
-            Vec::from_iter(arrivals.iter().filter(is_open).map(|it| batch.bundle_of(it).id));
-        let refused = overflow.extract_if(.., |(slot, _)| !owner.is_likely_authentic(*slot));
-        for (_, buffer) in refused {
-            self.counters[Outcome::TurnedAway] += 1;
-            self.buffers.push(buffer);
+        let mut opened = Vec::new();
+        self.by_shard.sort(arrivals.iter().map(|it| batch.bundle_of(it).shard).enumerate());
+        for (number, places) in self.by_shard.iter() {
+            let shard = self.shared.shards.lock(number);
+            let own = places.iter().map(|&at| &arrivals[at]);
+            let open = own.filter(|it| shard.is_collecting(it.fragment));
+            opened.extend(open.map(|it| batch.bundle_of(it).id));
         }
-        drop(owner);
+        if !overflow.is_empty() {
+            let owner = self.shared.owner();
+            let refused = overflow.extract_if(.., |(slot, _)| !owner.is_likely_authentic(*slot));
+            for (_, buffer) in refused {
+                self.counters[Outcome::TurnedAway] += 1;
+                self.buffers.push(buffer);
+            }
+        }
         opened.dedup();
         opened.into_iter().for_each(|id| self.shared.queue().take_all(id, &mut self.taken));
         self.put_aside(

@@ -5,6 +5,7 @@ use keelway_fragment::{Fragment, Malformed, PublicKey, Root, offset};
 
 use super::unverified::{Id, IdHasher, Shown};
 use super::{BATCH, Packet, Receipt, Worker, reuse};
+use crate::shard::{Gate, shard_of};
 use crate::{Outcome, Permit};
 
 /// A well-formed fragment in the window.
@@ -37,8 +38,12 @@ pub(super) struct Bundle {
     pub leader: Option<PublicKey>,
     pub shown: Shown,
     pub id: Id,
+    pub shard: usize,
+    pub gate: Gate,
     /// A root that has failed its check with this signature.
     pub refused: Option<Root>,
+    /// Whether one has passed.
+    pub has_passed: bool,
     /// How many of its arrivals are neither settled nor queued yet. They form a list, in order of arrival.
     pub pending: usize,
     first: u16,
@@ -85,9 +90,21 @@ impl<'a> Batch<'a> {
                 if self.bundles.get(usize::from(number)).is_some_and(is_member) {
                     number
                 } else {
-                    let (shown, refused, pending) = Default::default();
+                    let (shown, gate, refused, has_passed, pending) = Default::default();
                     let (leader, first, last) = (leader(), place, place);
-                    self.bundles.push(Bundle { leader, shown, id, refused, pending, first, last });
+                    let shard = shard_of(fragment.key());
+                    self.bundles.push(Bundle {
+                        leader,
+                        shown,
+                        id,
+                        shard,
+                        gate,
+                        refused,
+                        has_passed,
+                        pending,
+                        first,
+                        last,
+                    });
                     new
                 }
             }

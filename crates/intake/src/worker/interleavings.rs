@@ -1,16 +1,20 @@
-//! Workers and a ledger on threads that `shuttle` switches between at every turn at the lock.
+//! Workers and a ledger on threads that `shuttle` switches between at every turn at a lock.
 
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
-use keelway_fragment::{BlockEncoder, BlockPlan, Keypair, Schedule, Shape, Verifier, encode_set};
+use keelway_fragment::{
+    BlockEncoder, BlockPlan, Fragment, Keypair, Schedule, SetKey, Shape, Verifier, encode_set,
+};
 use keelway_types::{Command, MemoryLimits, Now, Report, Window};
 use shuttle::scheduler::{PctScheduler, RandomScheduler};
 use shuttle::{Config, Runner, thread};
 
 use super::{Load, Origin, Packet, Shared, Worker};
-use crate::{Counters, Outcome, Owner};
+use crate::shard::{MOST_OPENINGS, shard_of};
+use crate::{Counters, Outcome, Owner, RelaySource, Relayed};
 
 const CHAIN: u16 = 7;
 const SLOT: u64 = 9;
@@ -24,30 +28,54 @@ fn leader() -> Keypair {
 
 /// The fragments of a version of one set, data first.
 fn set(shape: Shape, version: u8) -> Packets {
+    set_at(shape, 0, 0, version)
+}
+
+fn set_at(shape: Shape, index: u32, first_parity: u32, version: u8) -> Packets {
     let block =
         BlockPlan { chain_version: CHAIN, slot: SLOT, parent_offset: 1, parent_id: [0; 32] };
-    encode_set(&leader(), &BlockEncoder::new(block).plan(shape, 0), &[version]).fragments
+    let mut plan = BlockEncoder::new(block).plan(shape, 0);
+    (plan.key.index, plan.coding.first_parity) = (index, first_parity);
+    encode_set(&leader(), &plan, &[version]).fragments
+}
+
+fn config() -> Config {
+    let mut config = Config::new();
+    config.stack_size = 1 << 20;
+    config
+}
+
+/// Runs a test that takes locks, and starts no thread.
+pub(crate) fn run_alone(test: fn()) {
+    Runner::new(RandomScheduler::new_from_seed(1, 1), config()).run(test);
 }
 
 /// Runs `test` in random orders, and in orders that hold one thread back at a few points.
 fn explore(test: impl Fn() + Clone + Send + Sync + 'static) {
-    let mut config = Config::new();
-    config.stack_size = 1 << 20;
-    Runner::new(RandomScheduler::new_from_seed(1, SCHEDULES), config.clone()).run(test.clone());
-    Runner::new(PctScheduler::new_from_seed(1, 4, SCHEDULES), config).run(test);
+    Runner::new(RandomScheduler::new_from_seed(1, SCHEDULES), config()).run(test.clone());
+    Runner::new(PctScheduler::new_from_seed(1, 4, SCHEDULES), config()).run(test);
 }
 
 /// What came of one order.
 struct Run {
     reports: Vec<Report>,
     counters: Counters,
-    /// The positions that were passed on, sorted.
-    relayed: Vec<u8>,
+    /// By position.
+    relayed: Vec<Relayed>,
 }
 
 /// Gives each worker its batches, while a ledger takes the reports and then gives the `commands`.
 fn run(workers: &[Vec<Packets>], load: Load, commands: Vec<Command>, verifier: &Verifier) -> Run {
-    let mut owner = Owner::new(MemoryLimits::default());
+    run_with(Owner::new(MemoryLimits::default()), workers, load, commands, verifier)
+}
+
+fn run_with(
+    mut owner: Owner,
+    workers: &[Vec<Packets>],
+    load: Load,
+    commands: Vec<Command>,
+    verifier: &Verifier,
+) -> Run {
     owner.relay_filter = Some(Arc::new(|_, _| true));
     let (shared, now) = (Shared::new(owner), Now::default());
     let schedule = Arc::new(Schedule::from_leaders([(SLOT, leader().public())]));
@@ -73,8 +101,8 @@ fn run(workers: &[Vec<Packets>], load: Load, commands: Vec<Command>, verifier: &
     let mut reports = Vec::from_iter((0..8).flat_map(|_| take()));
     shared.command(commands);
     let relayed = threads.into_iter().flat_map(|thread| thread.join().unwrap());
-    let mut relayed = Vec::from_iter(relayed.map(|it| it.position));
-    relayed.sort_unstable();
+    let mut relayed = Vec::from_iter(relayed);
+    relayed.sort_by_key(|it| it.position);
     shared.owner().check_invariants();
     reports.extend(take());
     let counters = shared.counters();
@@ -95,7 +123,7 @@ fn assert_recovered_once(workers: Vec<Vec<Packets>>, positions: u8) {
                 counters[Outcome::Accepted] + counters[Outcome::Duplicate],
                 counters.packets()
             );
-            assert!(relayed.into_iter().eq(0..positions));
+            assert!(relayed.iter().map(|it| it.position).eq(0..positions));
         });
     }
 }
@@ -138,5 +166,80 @@ fn a_slot_that_closes_while_workers_have_its_set_leaves_nothing_behind() {
     explore(move || {
         let commands = vec![Command::Close { slot: SLOT }];
         assert!(run(&workers, Load::Normal, commands, &verifier).counters.recoveries <= 1);
+    });
+}
+
+#[test]
+fn sets_of_different_shards_that_overlap_relay_each_index_once_and_show_their_conflict() {
+    let (indices, verifier) = ([0, 2, 4], Verifier::new(1 << 20));
+    let [a, b, c] = indices.map(|index| shard_of(SetKey { slot: SLOT, index }));
+    assert!(a != b && b != c && a != c);
+    let workers =
+        indices.map(|index| vec![set_at(Shape { k: 2, m: 2 }, index, 0, 0)[2..].to_vec()]);
+    explore(move || {
+        let mut relayed = run(&workers, Load::Normal, Vec::new(), &verifier).relayed;
+        assert_eq!(relayed.extract_if(.., |it| it.source == RelaySource::Evidence).count(), 1);
+        let fragments = relayed.iter().map(|it| Fragment::parse(&it.bytes, CHAIN).unwrap());
+        let mut places = Vec::from_iter(fragments.map(|it| (it.is_data(), it.index())));
+        places.sort_unstable();
+        assert!(
+            places.into_iter().eq((0..2).map(|it| (false, it)).chain((0..6).map(|it| (true, it))))
+        );
+    });
+}
+
+/// The pool is tiny, so each worker's batches drop the sets that the others are filling.
+#[test]
+fn a_set_that_is_dropped_while_workers_fill_it_is_claimed_first_and_recovered_once_at_most() {
+    let indices = [0, 2, 4, 6, 8];
+    let sets = indices.map(|index| set_at(Shape { k: 2, m: 2 }, index, index, 0));
+    let batches = |position: usize| sets.iter().map(|set| vec![set[position].clone()]).collect();
+    let (workers, verifier) = ([1, 2, 3].map(batches), Verifier::new(1 << 20));
+    let limits = MemoryLimits { set_bytes: 12 << 10, ..MemoryLimits::default() };
+    static HAD_BOTH: AtomicBool = AtomicBool::new(false);
+    explore(move || {
+        let mut owner = Owner::new(limits);
+        owner.admit_every_set();
+        let reports = run_with(owner, &workers, Load::Normal, Vec::new(), &verifier).reports;
+        for index in indices {
+            let letters = reports.iter().filter(|it| it.key().index == index).map(|it| match it {
+                Report::Claim { .. } => "c",
+                Report::Dropped { .. } => "d",
+                Report::Recovered { .. } => "r",
+                _ => "",
+            });
+            let story = String::from_iter(letters);
+            assert!(!story.starts_with('d') && !story.contains("dd"), "{story}");
+            assert!(story.find('r').is_none_or(|at| at == story.len() - 1), "{story}");
+            HAD_BOTH.fetch_or(
+                story.contains('d')
+                    && reports.iter().any(|it| matches!(it, Report::Recovered { .. })),
+                Relaxed,
+            );
+        }
+    });
+    assert!(HAD_BOTH.load(Relaxed));
+}
+
+#[test]
+fn workers_in_different_shards_open_no_set_past_a_slots_limit() {
+    let workers = [0, 2, 4].map(|first| {
+        Vec::from_iter(
+            [first, first + 34].map(|it| set_at(Shape { k: 2, m: 2 }, it, it, 0)[3..].to_vec()),
+        )
+    });
+    let verifier = Verifier::new(1 << 20);
+    explore(move || {
+        let mut owner = Owner::new(MemoryLimits::default());
+        let (sets, drops) = (Default::default(), MOST_OPENINGS - 4);
+        owner.command(Command::RestoreSets {
+            slot: SLOT,
+            sets,
+            drops,
+            remnants: 0,
+            is_unloaded: false,
+        });
+        let counters = run_with(owner, &workers, Load::Normal, Vec::new(), &verifier).counters;
+        assert_eq!([counters[Outcome::Accepted], counters[Outcome::TurnedAway]], [4, 2]);
     });
 }

@@ -2,11 +2,12 @@
 //!
 //! Any number of workers can share one [`Owner`](crate::Owner), and each may get any packet. A worker counts each
 //! packet under one [`Outcome`], or leaves it for any worker to check: in the queue of unverified
-//! packets, or put aside until its slot has time and room. It hashes, checks and recovers without the owner's lock, which is all that it waits for.
+//! packets, or put aside until its slot has time and room. It hashes, checks and recovers without any lock, and waits for nothing else.
 
 mod aside;
 mod batch;
 mod bundle;
+mod by_shard;
 mod finished;
 #[cfg(test)]
 mod interleavings;
@@ -25,14 +26,18 @@ use keelway_types::{Now, Window};
 
 use self::batch::Lists;
 use self::bundle::Batch;
+use self::by_shard::ByShard;
 use self::finished::Finished;
+#[cfg(test)]
+pub(crate) use self::interleavings::run_alone;
 use self::plan::Plan;
 pub use self::shared::Shared;
 pub use self::unverified::UNVERIFIED_BYTES;
 use self::unverified::{Buffers, IdHasher};
 pub use self::verdicts::Verdicts;
-use crate::owner::{Brought, Rebuilt};
-use crate::{Counters, Outcome, Permit, RelayFilter, Relayed};
+use crate::owner::Brought;
+use crate::shard::{Rebuilt, ShardSet, shard_of};
+use crate::{Counters, Outcome, Owner, Permit, RelayFilter, Relayed};
 
 /// Packets worked on together: enough to fill the lanes, few enough to stay in cache.
 const BATCH: usize = 256;
@@ -156,8 +161,9 @@ pub struct Worker {
     workspace: Workspace,
     /// Not yet added to the owner's.
     counters: Counters,
-    /// Those of its duplicates that the owner has not heard of, by slot.
-    duplicates: Vec<(u64, usize)>,
+    duplicates: Duplicates,
+    /// The shards that it has changed in this batch.
+    changed: ShardSet,
     finished: Finished,
     /// For copies of packets that have to wait.
     buffers: Buffers,
@@ -168,6 +174,24 @@ pub struct Worker {
     batch: Batch<'static>,
     plan: Plan<'static>,
     lists: Lists<'static>,
+    by_shard: ByShard,
+}
+
+/// A worker's duplicates that the owner has not heard of, by slot.
+#[derive(Default)]
+struct Duplicates(Vec<(u64, usize)>);
+
+impl Duplicates {
+    fn add(&mut self, slot: u64, count: usize) {
+        match self.0.iter_mut().rev().take(4).find(|(other, _)| *other == slot) {
+            Some((_, sum)) => *sum += count,
+            None => self.0.push((slot, count)),
+        }
+    }
+
+    fn tell(&mut self, owner: &Owner) {
+        self.0.drain(..).for_each(|(slot, count)| owner.note_duplicates(slot, count));
+    }
 }
 
 /// Empties a list, and keeps its memory for items that differ only in what they borrow.
@@ -210,7 +234,8 @@ impl Worker {
             verifier,
             workspace,
             counters,
-            duplicates: Vec::new(),
+            duplicates: Duplicates::default(),
+            changed: ShardSet::default(),
             finished,
             buffers,
             taken,
@@ -218,6 +243,7 @@ impl Worker {
             batch,
             plan,
             lists,
+            by_shard: ByShard::default(),
         }
     }
 
@@ -284,7 +310,7 @@ impl Worker {
         }
         if !sets.is_empty() {
             let mut owner = self.shared.owner();
-            sets.iter().for_each(|(&key, brought)| owner.sets.expect_submitted(key, brought));
+            sets.iter().for_each(|(&key, brought)| owner.expect_submitted(key, brought));
         }
         sets.into_keys().collect()
     }
@@ -292,8 +318,8 @@ impl Worker {
     /// Only the worker that has a batch knows when that has brought its sets all that it will.
     fn note_submitted(&self, keys: &[SetKey]) {
         if !keys.is_empty() {
-            let sets = &mut self.shared.owner().sets;
-            keys.iter().for_each(|&key| sets.note_submitted(key));
+            let mut owner = self.shared.owner();
+            keys.iter().for_each(|&key| owner.note_submitted(key));
         }
     }
 
@@ -349,33 +375,39 @@ impl Worker {
 
     fn count_duplicates(&mut self, slot: u64, count: usize) {
         self.counters[Outcome::Duplicate] += count as u64;
-        match self.duplicates.iter_mut().rev().take(4).find(|(other, _)| *other == slot) {
-            Some((_, sum)) => *sum += count,
-            None => self.duplicates.push((slot, count)),
-        }
+        self.duplicates.add(slot, count);
+    }
+
+    /// Recovers a set whose turn the owner has named.
+    fn recover(&mut self, key: SetKey) {
+        self.changed.insert(shard_of(key));
+        // It is freed after the lock, since pages may go back to the system.
+        let Some(set) = self.shared.shards.of(key).take_to_recover(key) else { return };
+        let (wanted, workspace) = (self.relay_filter.as_ref(), &mut self.workspace);
+        let verdict = set.partial.recover(workspace).map(|it| Rebuilt::new(it, wanted, workspace));
+        self.shared.shards.of(key).finish_recovery(&set, verdict);
     }
 
     /// Reports are queued with the counts, so whoever sees a packet counted can wait for its effects.
     /// Returns whether any packets are aside.
     fn finish_batch(&mut self, now: Duration) -> bool {
         let mut owner = self.shared.owner();
-        self.duplicates.drain(..).for_each(|(slot, count)| owner.note_duplicates(slot, count));
+        owner.gather(self.changed);
+        self.duplicates.tell(&owner);
         owner.set_slot_length(self.window.slot_length);
         owner.advance(now);
-        // These are freed after the lock, since pages may go back to the system.
-        let recovered = owner.take_recoverable(now);
         owner.share_relay_filter(&mut self.relay_filter);
-        let wanted = self.relay_filter.as_ref();
-        if !recovered.is_empty() {
+        let recoverable = owner.take_recoverable(now);
+        self.changed = owner.timers_due(self.changed, now);
+        if !(recoverable.is_empty() && self.changed.is_empty()) {
             drop(owner);
-            let verdicts = Vec::from_iter(recovered.iter().map(|set| {
-                let verdict = set.partial.recover(&mut self.workspace);
-                verdict.map(|whole| Rebuilt::new(whole, wanted, &mut self.workspace))
-            }));
+            let timers = self.changed;
+            recoverable.into_iter().for_each(|key| self.recover(key));
+            timers.iter().for_each(|number| self.shared.shards.lock(number).run_timers(now));
             owner = self.shared.owner();
-            recovered.iter().zip(verdicts).for_each(|(set, it)| owner.finish_recovery(set, it));
+            owner.gather(std::mem::take(&mut self.changed));
         }
-        owner.run_timers(now);
+        let wanted = self.relay_filter.as_ref();
         let (mut leaves, mut finished) = (0, None);
         while leaves < SEARCH_LEAVES_PER_STEP
             && let Some(search) = owner.next_search(now)

@@ -1,4 +1,4 @@
-//! Choosing what one round does with each bundle. This is the look-up, for which the owner is locked.
+//! Choosing what one round does with each bundle. This is the look-up, for which each shard is locked in turn.
 
 use std::ops::Range;
 
@@ -8,7 +8,7 @@ use super::aside::Deferred;
 use super::bundle::{Arrival, Batch};
 use super::unverified::{Decision, Unverified};
 use super::{Load, Origin, Worker, reuse};
-use crate::owner::Standing;
+use crate::shard::Standing;
 use crate::{Counters, Outcome, RelayFilter};
 
 /// The last round hashes all that is left.
@@ -16,7 +16,7 @@ pub(super) const ROUNDS: usize = 3;
 /// A batch's checks for strangers' fragments that this node must pass on, beside those that are earned.
 const DUTY_CHECKS: usize = 4;
 /// In a larger batch, a live node counts any packet for a held position as a duplicate. Telling a forgery
-/// from a repeat changes only the count, and takes 1.2 kB from another core's cache with the owner locked.
+/// from a repeat changes only the count, and takes 1.2 kB from another core's cache with the shard locked.
 const MOST_COMPARED: usize = 16;
 
 /// What follows once a packet's leaf is hashed.
@@ -34,7 +34,7 @@ pub(super) enum Next {
 pub(super) struct Part {
     pub places: Range<usize>,
     pub next: Next,
-    /// The set, if these packets seem to complete it and the owner has lent it for that.
+    /// The set, if these packets seem to complete it and its shard has lent it for that.
     pub shortcut: Option<Box<PartialSet>>,
 }
 
@@ -104,73 +104,86 @@ impl Needs {
 }
 
 impl Worker {
+    /// Asks the owner what each bundle may do.
+    pub(super) fn ask_for_gates(&mut self, batch: &mut Batch<'_>, may_wait: bool) {
+        let mut owner = self.shared.owner();
+        owner.gather(self.changed);
+        owner.share_relay_filter(&mut self.relay_filter);
+        self.duplicates.tell(&owner);
+        let mut gate = owner.gates(batch.len(), may_wait);
+        for bundle in 0..batch.bundles.len() {
+            let first = batch.first(bundle).expect("no round has run");
+            batch.bundles[bundle].gate = gate(first.fragment.key(), first.packet.origin);
+        }
+    }
+
     /// Settles what needs no hashing, takes out this round's work, and leaves the rest in the batch.
     pub(super) fn plan_round<'a>(
         &mut self,
         batch: &mut Batch<'a>,
         round: usize,
         load: Load,
-        may_wait: bool,
     ) -> Plan<'a> {
         let mut plan: Plan<'a> = std::mem::take(&mut self.plan);
         let compares = load == Load::Normal || batch.len() <= MOST_COMPARED;
-        let mut owner = self.shared.owner();
-        owner.share_relay_filter(&mut self.relay_filter);
-        let firsts = (0..batch.bundles.len()).filter_map(|at| Some(batch.first(at)?.fragment));
-        owner.sets.prefetch(firsts.map(|it| it.key()));
-        self.duplicates.drain(..).for_each(|(slot, count)| owner.note_duplicates(slot, count));
-        for bundle in 0..batch.bundles.len() {
-            let Some(first @ Arrival { fragment, packet, .. }) = batch.first(bundle) else {
-                continue;
-            };
-            let may_wait = may_wait && packet.origin.is_network();
-            let is_duty = || is_duty(self.relay_filter.as_ref(), &first);
-            let outcome = match owner.standing(fragment, packet.origin, may_wait, is_duty) {
-                Standing::Settled(outcome) => outcome,
-                Standing::Finished => {
-                    self.finished.insert(fragment);
-                    Outcome::Duplicate
-                }
-                Standing::Known(set) => {
-                    let (key, root, held) = (set.key(), *set.root(), set.held().len());
-                    let needs = pick_for(
-                        (set, compares),
-                        batch,
-                        bundle,
-                        round,
-                        &mut plan,
-                        &mut self.counters,
-                    );
-                    let shape = needs.complete_shape();
-                    let lent = shape
-                        .and_then(|shape| owner.begin_shortcut(key, shape, needs.count - held));
-                    plan.end_part(Next::Compare(root), lent.map(Box::new));
-                    continue;
-                }
-                Standing::Unverified | Standing::MustWait
-                    if batch.bundles[bundle].leader.is_none() =>
-                {
-                    Outcome::Unscheduled
-                }
-                Standing::Unverified => {
-                    plan.unverified.push(bundle);
-                    continue;
-                }
-                Standing::MustWait => {
-                    let signer = (fragment.slot(), batch.bundles[bundle].leader());
-                    while let Some(Arrival { fragment, packet, .. }) = batch.take_first(bundle) {
-                        plan.to_put_aside.push((signer, packet.without_junk(fragment)));
+        let pending = batch.bundles.iter().enumerate().filter(|(_, it)| it.pending > 0);
+        self.by_shard.sort(pending.map(|(at, it)| (at, it.shard)));
+        for (number, bundles) in self.by_shard.iter() {
+            let mut shard = self.shared.shards.lock(number);
+            shard.prefetch(bundles.iter().filter_map(|&at| Some(batch.first(at)?.fragment.key())));
+            for &bundle in bundles {
+                let first @ Arrival { fragment, .. } = batch.first(bundle).expect("it is pending");
+                let gate = batch.bundles[bundle].gate;
+                let is_duty = || is_duty(self.relay_filter.as_ref(), &first);
+                let outcome = match shard.standing(fragment, gate, is_duty) {
+                    Standing::Settled(outcome) => outcome,
+                    Standing::Finished => {
+                        self.finished.insert(fragment);
+                        Outcome::Duplicate
                     }
-                    continue;
+                    Standing::Known(set) => {
+                        let (key, root, held) = (set.key(), *set.root(), set.held().len());
+                        let needs = pick_for(
+                            (set, compares),
+                            batch,
+                            bundle,
+                            round,
+                            &mut plan,
+                            &mut self.counters,
+                        );
+                        let shape = needs.complete_shape().filter(|_| gate.allows_shortcut);
+                        let lent = shape
+                            .and_then(|shape| shard.begin_shortcut(key, shape, needs.count - held));
+                        plan.end_part(Next::Compare(root), lent.map(Box::new));
+                        continue;
+                    }
+                    Standing::Unverified | Standing::MustWait
+                        if batch.bundles[bundle].leader.is_none() =>
+                    {
+                        Outcome::Unscheduled
+                    }
+                    Standing::Unverified => {
+                        plan.unverified.push(bundle);
+                        continue;
+                    }
+                    Standing::MustWait => {
+                        let signer = (fragment.slot(), batch.bundles[bundle].leader());
+                        while let Some(Arrival { fragment, packet, .. }) = batch.take_first(bundle)
+                        {
+                            plan.to_put_aside.push((signer, packet.without_junk(fragment)));
+                        }
+                        continue;
+                    }
+                };
+                let packets = std::mem::take(&mut batch.bundles[bundle].pending);
+                self.counters[outcome] += packets as u64;
+                if outcome == Outcome::Duplicate {
+                    self.duplicates.add(fragment.slot(), packets);
                 }
-            };
-            let packets = std::mem::take(&mut batch.bundles[bundle].pending);
-            self.counters[outcome] += packets as u64;
-            if outcome == Outcome::Duplicate {
-                owner.note_duplicates(fragment.slot(), packets);
             }
         }
-        drop(owner);
+        // Checks are granted in order of arrival.
+        plan.unverified.sort_unstable();
         if !plan.unverified.is_empty() {
             let mut queue = self.shared.queue();
             plan_checks(&mut queue, self.relay_filter.as_ref(), batch, &mut plan, round, load);

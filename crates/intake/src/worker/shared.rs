@@ -1,34 +1,31 @@
 //! The owner's lock, and that of the unverified packets. No thread holds both.
 
-use std::sync::{Arc, PoisonError, TryLockError};
-#[cfg(not(test))]
-use std::sync::{Mutex, MutexGuard};
+use std::sync::Arc;
 use std::time::Duration;
 
 use keelway_fragment::reserve_pages;
 use keelway_types::{Command, Report};
-#[cfg(test)]
-use shuttle::sync::{Mutex, MutexGuard};
 
 use super::unverified::Unverified;
+use crate::lock::{Mutex, MutexGuard, lock};
+use crate::shard::Shards;
 use crate::{Counters, Outcome, Owner};
 
 /// For the sets' fragments, and as much again for unverified packets.
 const RESERVED_BYTES: usize = 2 << 20;
-/// About 50 µs.
-const SPINS: usize = 128;
-const LOCK_NAP: Duration = Duration::from_micros(200);
 
 /// What a node's workers and its ledger share.
 pub struct Shared {
     owner: Mutex<Owner>,
+    pub(super) shards: Arc<Shards>,
     queue: Mutex<Unverified>,
 }
 
 impl Shared {
     /// Puts `owner` behind a lock.
     pub fn new(owner: Owner) -> Arc<Self> {
-        Arc::new(Self { owner: Mutex::new(owner), queue: Mutex::default() })
+        let shards = owner.shards.clone();
+        Arc::new(Self { owner: Mutex::new(owner), shards, queue: Mutex::default() })
     }
 
     /// Locks the owner. Packets wait meanwhile, so do no I/O with it.
@@ -90,26 +87,5 @@ impl Shared {
         let mut owner = self.owner();
         owner.counters[Outcome::TurnedAway] += unverified as u64;
         owner.shut_down();
-    }
-}
-
-/// It spins first, since sleeping and waking cost more than the lock is held for. If the holder has
-/// lost its core, it then naps and tries again. Waiting in the kernel would form a queue in which
-/// each thread is woken only once the one before it has had a core.
-fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
-    if cfg!(test) {
-        // The test's scheduler picks who goes next, and must know who waits.
-        return mutex.lock().unwrap_or_else(PoisonError::into_inner);
-    }
-    loop {
-        for _ in 0..SPINS {
-            match mutex.try_lock() {
-                Ok(guard) => return guard,
-                // A panic stops the node, so poisoning tells nothing new.
-                Err(TryLockError::Poisoned(poisoned)) => return poisoned.into_inner(),
-                Err(TryLockError::WouldBlock) => (0..16).for_each(|_| std::hint::spin_loop()),
-            }
-        }
-        std::thread::sleep(LOCK_NAP);
     }
 }

@@ -5,12 +5,12 @@ use std::time::Duration;
 use keelway_fragment::{Coding, Paged, PartialSet};
 use keelway_types::{CLAIM_BYTES, Claim, Report, Witnessed};
 
-use super::reports::Queued;
-use super::shortcut::Shortcut;
+use super::Shortcut;
+use crate::owner::Queued;
 
 /// Charged for each incomplete set beside its fragments, which the sequencer's witnesses share. The last
 /// part is its entries in the table, the order of age and the timers, and the allocator's headers.
-pub(super) const INCOMPLETE_OVERHEAD_BYTES: usize = Paged::<Incomplete>::BYTES + CLAIM_BYTES + 160;
+pub(crate) const INCOMPLETE_OVERHEAD_BYTES: usize = Paged::<Incomplete>::BYTES + CLAIM_BYTES + 160;
 
 /// How firmly an incomplete set is kept when memory is short.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -31,6 +31,8 @@ pub(crate) struct Incomplete {
     pub touched: bool,
     /// It was dropped before, so some of its fragments may have been passed on.
     pub is_reopened: bool,
+    /// A batch of the host's has left it unfinished.
+    pub is_submitted: bool,
     pub timer_armed: bool,
     /// It has gone quiet before, so its fragments come far apart.
     pub is_slow: bool,
@@ -48,8 +50,8 @@ pub(crate) struct Incomplete {
     pub charged_bytes: usize,
 }
 
-/// When a set was opened, and how many were before it.
-pub(super) type Age = (Duration, u64);
+/// When a set was opened, and a number that grows with each opening.
+pub(crate) type Age = (Duration, u64);
 
 /// All of a set's claim that a further fragment can change. It is known without reading any fragment,
 /// since those have left the cache if a set's packets come far apart.
@@ -63,14 +65,15 @@ struct Outline {
 }
 
 impl Incomplete {
-    pub fn new(partial: PartialSet, age: Age, is_reopened: bool) -> Self {
+    pub fn new(partial: PartialSet, age: Age) -> Self {
         Self {
             partial,
             repaired: 0,
             received_unix: Duration::ZERO,
             last_added: Duration::ZERO,
             touched: false,
-            is_reopened,
+            is_reopened: false,
+            is_submitted: false,
             timer_armed: false,
             is_slow: false,
             shortcut: Shortcut::Untried,

@@ -1,16 +1,15 @@
 //! Recovering a set straight from the batch that brings it to k positions.
 //!
-//! The usual way checks each proof, copies each fragment, and files it with the owner. The shortcut does
+//! The usual way checks each proof, copies each fragment, and files it in its shard. The shortcut does
 //! none of that: the worker rebuilds the set from the batch, and the whole tree vouches for the new fragments.
 //!
 //! One forgery among them spoils the try. Each set therefore gets only one, and then goes the usual way.
 
 use keelway_fragment::{Fragment, Paged, PartialSet, SetKey, Shape};
 
-use super::incomplete::Incomplete;
-use super::{Owner, Rebuilt};
-use crate::Outcome;
+use super::{Incomplete, Rebuilt, Shard};
 use crate::worker::Receipt;
+use crate::{Outcome, RelayFilter};
 
 /// A shortcut is worth its risk if the batch has at least this part of the k positions.
 const LEAST_NEW_ONE_IN: usize = 4;
@@ -25,9 +24,9 @@ pub(crate) enum Shortcut {
     Failed,
 }
 
-impl Owner {
+impl Shard {
     /// Lends a set to a worker that has `new` fragments, which seem to be all that it lacks for this
-    /// `shape`. The worker must then call [`Owner::finish_shortcut`].
+    /// `shape`. The worker must then call [`Shard::finish_shortcut`].
     pub(crate) fn begin_shortcut(
         &mut self,
         key: SetKey,
@@ -36,16 +35,11 @@ impl Owner {
     ) -> Option<PartialSet> {
         // Sets that cost more to rebuild than their packets have paid for must wait for their turn.
         let is_cheap = shape.m <= shape.k && new * LEAST_NEW_ONE_IN >= shape.k.into();
-        let has_room =
-            self.reports.has_room(key.slot, self.coming_bytes) && !self.is_paced(key.slot);
-        let set = self.sets.incomplete(key).filter(|set| set.shortcut == Shortcut::Untried)?;
-        let lent = (is_cheap && has_room).then(|| {
-            set.shortcut = Shortcut::Running;
-            self.coming_bytes += shape.capacity(false);
-            set.partial.clone()
-        });
-        self.sets.count_with_workers(key.slot, lent.is_some().into());
-        lent
+        let set = self.incomplete.get_mut(&key);
+        let set = set.filter(|set| is_cheap && set.shortcut == Shortcut::Untried)?;
+        set.shortcut = Shortcut::Running;
+        self.changes.of(key.slot).with_workers += 1;
+        Some(set.partial.clone())
     }
 
     /// Takes the set that was rebuilt with the `new` fragments, and counts those. Returns what was collected
@@ -55,14 +49,13 @@ impl Owner {
         key: SetKey,
         whole: Option<Rebuilt>,
         new: impl Iterator<Item = (Fragment<'a>, Receipt)>,
+        wanted: Option<&RelayFilter>,
         mut count: impl FnMut(Outcome),
     ) -> Option<Paged<Incomplete>> {
-        self.sets.count_with_workers(key.slot, -1);
-        let set = self.sets.incomplete(key)?;
-        let held = set.partial.held();
-        let Some(whole) = whole else {
-            set.shortcut = Shortcut::Failed;
-            self.leaves_earned += self.queue_if_recoverable(key);
+        let Some((whole, held)) = whole.zip(self.partial(key).map(PartialSet::held)) else {
+            self.changes.of(key.slot).with_workers -= 1;
+            self.incomplete(key)?.shortcut = Shortcut::Failed;
+            self.queue_if_recoverable(key, None);
             return None;
         };
         // Another worker may have brought the same position meanwhile.
@@ -71,9 +64,11 @@ impl Owner {
             count(if is_held { Outcome::Duplicate } else { Outcome::Accepted });
             !is_held
         };
-        self.note_accepted(key, new.filter(is_new));
-        self.note_enough(key.slot, whole.set.coding().shape);
-        let set = self.take_to_recover(key);
+        self.note_accepted(key, new.filter(is_new), wanted);
+        let (change, shape) = (self.changes.of(key.slot), whole.set.coding().shape);
+        change.spare += usize::from(shape.m);
+        change.coming_bytes += shape.capacity(false);
+        let set = self.remove(key).expect("it is incomplete");
         self.finish_recovery(&set, Ok(whole));
         Some(set)
     }
@@ -86,10 +81,10 @@ mod tests {
     use keelway_fragment::{
         Authentic, BlockEncoder, BlockPlan, Copied, Hashed, Keypair, encode_set,
     };
-    use keelway_types::MemoryLimits;
 
     use super::*;
     use crate::Origin;
+    use crate::shard::{Filing, Gate, Opening};
 
     #[test]
     fn a_set_that_others_complete_during_its_shortcut_waits_for_it_and_gets_no_second_try() {
@@ -100,24 +95,20 @@ mod tests {
         let fragment = |at: usize| Fragment::parse(&packets[at], 7).unwrap();
         let receipt =
             Receipt { origin: Origin::Repair, permit: None, received_unix: Duration::ZERO };
-        let mut owner = Owner::new(MemoryLimits::default());
+        let (mut shard, filing) = (Shard::default(), Filing::default());
         let first = Authentic::check(fragment(0), &leader.public()).unwrap();
-        owner.take_authentic((first, first.into()), receipt, Duration::ZERO);
+        shard.add_slot(9, &Default::default());
+        shard.open(Opening::new(first, receipt, Gate::default(), (Duration::ZERO, 0)), filing);
 
-        assert!(owner.begin_shortcut(plan.key, shape, 31).is_some());
+        assert!(shard.begin_shortcut(plan.key, shape, 31).is_some());
         for other in (32..63).map(fragment) {
-            owner.take_known(
-                other,
-                Copied::new(&Hashed::new(other).climb()),
-                receipt,
-                Duration::ZERO,
-            );
+            shard.take_known(other, Copied::new(&Hashed::new(other).climb()), receipt, filing);
         }
-        assert!(owner.begin_shortcut(plan.key, shape, 31).is_none());
-        assert!(owner.take_recoverable(Duration::ZERO).is_empty());
+        assert!(shard.begin_shortcut(plan.key, shape, 31).is_none());
+        assert!(shard.changes.recoverable.is_empty());
 
-        assert!(owner.finish_shortcut(plan.key, None, std::iter::empty(), |_| {}).is_none());
-        assert!(owner.begin_shortcut(plan.key, shape, 31).is_none());
-        assert_eq!(owner.take_recoverable(Duration::ZERO).len(), 1);
+        assert!(shard.finish_shortcut(plan.key, None, std::iter::empty(), None, |_| {}).is_none());
+        assert!(shard.begin_shortcut(plan.key, shape, 31).is_none());
+        assert_eq!(shard.changes.recoverable.len(), 1);
     }
 }

@@ -6,9 +6,7 @@ use std::time::Duration;
 
 use keelway_fragment::SetKey;
 
-use super::Owner;
-use super::incomplete::Incomplete;
-use super::sets::Sets;
+use super::{Incomplete, Shard};
 
 /// A set that gets nothing for this long is reported as stalled.
 const QUIET: Duration = Duration::from_millis(2);
@@ -22,7 +20,7 @@ const QUIET_WITH_DATA_ALONE: Duration = Duration::from_micros(400);
 /// Sets by the time at which to look at them again, earliest first. The sets of one batch share their
 /// time, so thousands of timers make a short list.
 #[derive(Default)]
-pub(super) struct QuietTimers(VecDeque<(Duration, Vec<SetKey>)>);
+pub(crate) struct QuietTimers(VecDeque<(Duration, Vec<SetKey>)>);
 
 impl QuietTimers {
     pub fn next_due(&self) -> Option<Duration> {
@@ -34,9 +32,9 @@ impl QuietTimers {
     }
 
     /// Drops the earliest timers while their sets are finished, so that they cause no wake-up.
-    pub fn skip_finished(&mut self, sets: &Sets) {
+    pub(super) fn skip(&mut self, is_finished: impl Fn(&mut SetKey) -> bool) {
         while let Some((_, keys)) = self.0.front_mut() {
-            while keys.pop_if(|key| !sets.is_incomplete(*key)).is_some() {}
+            while keys.pop_if(&is_finished).is_some() {}
             if !keys.is_empty() {
                 return;
             }
@@ -52,14 +50,14 @@ impl QuietTimers {
     }
 }
 
-impl Owner {
+impl Shard {
     /// Notes what the batch has added to sets that stay incomplete, and which others have gone quiet.
-    pub(crate) fn run_timers(&mut self, now: Duration) {
+    pub fn run_timers(&mut self, now: Duration) {
         for key in self.touched.drain(..) {
-            let Some(set) = self.sets.incomplete(key) else { continue };
+            let Some(set) = self.incomplete.get_mut(&key) else { continue };
             set.touched = false;
             if set.has_urgent_news() {
-                self.claims.extend(set.announce());
+                self.changes.claims.extend(set.announce());
             }
             if !std::mem::replace(&mut set.timer_armed, true) || set.partial.data_prefix().is_some()
             {
@@ -67,28 +65,37 @@ impl Owner {
             }
         }
         while let Some((_, keys)) = self.quiet_timers.0.pop_front_if(|(due, _)| *due <= now) {
-            self.sets.prefetch(keys.iter().copied());
+            self.prefetch(keys.iter().copied());
             keys.into_iter().for_each(|key| self.check_quiet(key, now));
         }
     }
 
     fn check_quiet(&mut self, key: SetKey, now: Duration) {
-        let Some(set) = self.sets.incomplete(key).filter(|set| set.timer_armed) else { return };
+        let Some(set) = self.incomplete.get_mut(&key).filter(|set| set.timer_armed) else { return };
         let due = quiet_at(set);
         set.timer_armed = due > now;
         set.is_slow |= due <= now;
-        self.claims.extend((due <= now).then(|| set.announce()).flatten());
+        self.changes.claims.extend((due <= now).then(|| set.announce()).flatten());
         // A claim wakes the ledger only now, since most sets are recovered first and wake it anyway.
-        self.has_urgent_report |= set.has_waiting_claim();
+        self.changes.has_urgent_claim |= set.has_waiting_claim();
         match set.timer_armed {
             true => self.quiet_timers.arm(due, key),
-            false => self.begin_search(key),
+            false => self.changes.searches.extend(set.partial.data_prefix().map(|_| key)),
+        }
+    }
+
+    /// Notes where the parity indices of the set before this one end.
+    pub fn hint_parity(&mut self, key: SetKey, first_parity: u32) {
+        let Some(set) = self.incomplete.get_mut(&key) else { return };
+        // A set that is still arriving starts its search when it goes quiet.
+        if set.parity_hint.replace(first_parity) != Some(first_parity) && !set.timer_armed {
+            self.changes.searches.extend(set.partial.data_prefix().map(|_| key));
         }
     }
 }
 
 impl Incomplete {
-    /// Whether a set that has just grown needs [`Owner::run_timers`] at the end of its batch.
+    /// Whether a set that has just grown needs [`Shard::run_timers`] at the end of its batch.
     pub(super) fn needs_timer_or_place(&self) -> bool {
         !self.timer_armed || self.has_urgent_news() || self.partial.data_prefix().is_some()
     }

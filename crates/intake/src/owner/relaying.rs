@@ -1,0 +1,73 @@
+//! Which of the fragments that the shards offer go to the relay.
+//!
+//! Each index of a slot is passed on once, so a second set's fragment for it would stay behind, and the proof
+//! goes only once it is durable. So the first such fragment of each kind goes to spares and `forward-to` at once.
+
+use keelway_fragment::{Fragment, offset};
+
+use super::relay_marks::indices_of;
+use super::{Owner, RelaySource, Relayed};
+use crate::shard::{Evidence, Offered};
+
+impl Relayed {
+    fn fragment(&self) -> Option<Fragment<'_>> {
+        let chain_version = u16::from_le_bytes(*self.bytes[offset::CHAIN_VERSION..].first_chunk()?);
+        Fragment::parse(&self.bytes, chain_version).ok()
+    }
+}
+
+impl Owner {
+    pub(super) fn relay(&mut self, offered: Offered) {
+        match offered {
+            Offered::Arrived { slot, is_data, index, is_reopened, copy } => {
+                let Some(slot) = self.sets.slots.get_mut(&slot) else { return };
+                slot.packets_since_relay.update(|packets| packets + 1);
+                if slot.marks.mark(is_data, index) {
+                    let paid =
+                        |it: Box<_>| Relayed { packets: slot.packets_since_relay.take(), ..*it };
+                    self.relayed.extend(copy.map(paid));
+                } else if !is_reopened && let Some(it) = copy.as_deref().and_then(Relayed::fragment)
+                {
+                    self.forward_evidence(it, Evidence::Overlapping);
+                }
+            }
+            Offered::Rebuilt { key, coding, repaired, copies } => {
+                let Some(slot) = self.sets.slots.get_mut(&key.slot) else { return };
+                let (source, mut copies) =
+                    (RelaySource::Recovered { repaired }, copies.into_iter().peekable());
+                for (position, (is_data, index)) in (0..).zip(indices_of(key, coding)) {
+                    let wanted = copies.next_if(|(next, _)| *next == position);
+                    if slot.marks.mark(is_data, index)
+                        && let Some((_, bytes)) = wanted
+                    {
+                        let (packets, permit) = (slot.packets_since_relay.take(), None);
+                        self.relayed.push(Relayed {
+                            key,
+                            position,
+                            bytes,
+                            source,
+                            permit,
+                            packets,
+                        });
+                    }
+                }
+            }
+            Offered::Evidence(fragment, evidence) => {
+                self.forward_evidence(fragment.view(), evidence)
+            }
+        }
+    }
+
+    /// No worker must have passed the fragment on before.
+    pub(super) fn forward_evidence(&mut self, fragment: Fragment<'_>, evidence: Evidence) {
+        let (key, position) = (fragment.key(), fragment.position());
+        let kind = 2 * evidence as u8 + u8::from(fragment.is_data());
+        if self.relay_filter.as_ref().is_some_and(|wanted| wanted(key, position))
+            && let Some(slot) = self.sets.slots.get_mut(&key.slot)
+            && slot.marks.mark_evidence(kind, fragment)
+        {
+            let packets = slot.packets_since_relay.take();
+            self.relayed.push(Relayed::new(fragment, RelaySource::Evidence, packets));
+        }
+    }
+}

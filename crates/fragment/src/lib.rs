@@ -43,14 +43,3 @@ pub use shape::{Coding, MAX_POSITIONS, MAX_SHARDS, Shape, candidate_shapes};
 pub use signed::{SignedChecksum, SignedSet};
 pub use verify::{Authentic, Hashed, Rooted, authenticate, climb, climb_related, hash_leaves};
 pub use whole::{BadImage, WholeSet};
-
-/// A trial switch, read once from the environment.
-#[macro_export]
-macro_rules! trial {
-    ($name:literal, $default:expr) => {{
-        static VALUE: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| {
-            std::env::var($name).map_or($default, |it| it.parse().unwrap())
-        });
-        *VALUE
-    }};
-}

@@ -95,11 +95,6 @@ impl Pages {
         Self { in_use: Slab::new(), with_room: BTreeSet::new(), spare: Vec::new(), idle_bytes: 0 }
     }
 
-    fn most_spare(&self) -> usize {
-        let floor = (crate::trial!("FLOOR", 0) << 20) / PAGE_BYTES;
-        MOST_SPARE_PAGES.max(floor.saturating_sub(self.in_use.len()))
-    }
-
     /// `None` if it needs a spare page first.
     fn take(&mut self, cut: Cut) -> Option<(Place, *mut u8)> {
         let page = match self.with_room.range((cut, 0)..).next() {
@@ -145,7 +140,7 @@ impl Pages {
             self.with_room.remove(&(cut, page));
             self.spare.push(self.in_use.remove(page as usize).memory);
         }
-        if self.spare.len() > self.most_spare() { self.spare.pop() } else { None }
+        if self.spare.len() > MOST_SPARE_PAGES { self.spare.pop() } else { None }
     }
 }
 
@@ -166,8 +161,7 @@ pub fn idle_fragment_bytes() -> usize {
 
 /// Makes spare pages ready, so that nobody waits for the system later, while holding a lock.
 pub fn reserve_pages(bytes: usize) {
-    let is_short = |pages: &Pages| pages.spare.len() < (bytes / PAGE_BYTES).min(pages.most_spare());
-    while is_short(&PAGES.lock()) {
+    while PAGES.lock().spare.len() < (bytes / PAGE_BYTES).min(MOST_SPARE_PAGES) {
         let page = map_page(MmapOptions::new().populate());
         PAGES.lock().spare.push(page.into());
     }

@@ -29,7 +29,6 @@ pub(crate) struct Overlap {
     lone_sync: Duration,
     /// A moving average of all syncs.
     usual_sync: Duration,
-    usual_bytes: usize,
     slowed: u32,
     stopped_until: Duration,
     pub last_begun: Duration,
@@ -41,7 +40,6 @@ impl Overlap {
         // One stall does not make a disk slow.
         let most = 2 * self.usual_sync.max(self.lone_sync).max(SLOW_SYNC);
         self.usual_sync = (self.usual_sync * 7 + sync_time.min(most)) / 8;
-        self.usual_bytes = (self.usual_bytes + bytes) / 2;
         if is_alone {
             self.lone_syncs.rotate_right(1);
             self.lone_syncs[0] = sync_time;
@@ -57,28 +55,14 @@ impl Overlap {
 
     /// Whether commits may overlap at `now`.
     pub fn is_on(&self, now: Duration) -> bool {
-        self.most_commits > 1 && (self.is_busy() || self.is_slow(now))
-    }
-
-    fn is_slow(&self, now: Duration) -> bool {
-        self.lone_sync >= SLOW_SYNC && now >= self.stopped_until
-    }
-
-    fn is_busy(&self) -> bool {
-        self.usual_bytes >> 10 >= keelway_fragment::trial!("LARGE", 1 << 30)
+        self.most_commits > 1 && self.lone_sync >= SLOW_SYNC && now >= self.stopped_until
     }
 
     /// When a commit may join so many in flight, or `None` if one of them must end first. Commits
     /// are spread over a sync's time, since a set waits for the next to begin.
     pub fn next_begin(&self, in_flight: usize) -> Option<Duration> {
-        let few = keelway_fragment::trial!("FLIGHT", 2) as u32;
-        let most = if self.is_slow(self.last_begun) {
-            self.most_commits
-        } else {
-            few.min(self.most_commits)
-        };
-        (self.is_on(self.last_begun) && in_flight < most as usize)
-            .then(|| self.last_begun + self.usual_sync / most)
+        (self.is_on(self.last_begun) && in_flight < self.most_commits as usize)
+            .then(|| self.last_begun + self.usual_sync / self.most_commits)
     }
 }
 

@@ -59,10 +59,6 @@ pub struct Crew {
     checkers: usize,
 }
 
-fn step_us() -> usize {
-    keelway_fragment::trial!("STEP", 600)
-}
-
 fn micros(time: Duration) -> u64 {
     time.as_micros() as u64
 }
@@ -73,10 +69,7 @@ impl Crew {
             Default::default();
         let helpers = (1..workers).map(|_| Helper::default()).collect();
         let cores = std::thread::available_parallelism().map_or(1, NonZero::get);
-        let (reader, checkers) = (
-            EventFd::new()?,
-            cores.div_ceil(keelway_fragment::trial!("PER_CHECKER", CORES_PER_CHECKER)),
-        );
+        let (reader, checkers) = (EventFd::new()?, cores.div_ceil(CORES_PER_CHECKER));
         Ok(Self {
             reader,
             sleeps_until_us,
@@ -152,8 +145,7 @@ impl Crew {
     pub fn rest(&self, helper: usize, now: Duration) {
         match micros(now) < self.helpers[helper].on_watch_until_us.load(Relaxed) {
             true => {
-                let late_at_us =
-                    self.caught_up_us.load(Relaxed) + LATE_US + (helper * step_us()) as u64;
+                let late_at_us = self.caught_up_us.load(Relaxed) + LATE_US * (helper + 1) as u64;
                 std::thread::park_timeout(Duration::from_micros(late_at_us).saturating_sub(now));
             }
             false => std::thread::park(),
@@ -227,8 +219,7 @@ impl Crew {
     }
 
     fn helpers_needed(&self, now: Duration) -> usize {
-        let late_at_us = self.caught_up_us.load(Relaxed) + LATE_US;
-        micros(now).checked_sub(late_at_us).map_or(0, |us| 1 + us as usize / step_us())
+        (micros(now).saturating_sub(self.caught_up_us.load(Relaxed)) / LATE_US) as usize
     }
 }
 

@@ -42,7 +42,7 @@ impl Shared {
     /// enough that they would need many more.
     pub fn reserve_buffers(&self) {
         self.queue().reserve(RESERVED_BYTES);
-        reserve_pages(RESERVED_BYTES.max(keelway_fragment::trial!("FLOOR", 0) << 20));
+        reserve_pages(RESERVED_BYTES);
     }
 
     /// The reports whose turn it is, until they reach `bytes`, in batches, and when the next is due. Each

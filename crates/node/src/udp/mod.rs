@@ -206,7 +206,7 @@ impl Sizes {
         let largest = sys::queue_state(&socket)?.limit_bytes as usize;
         let is_steered =
             groups >= LEAST_STEERED_GROUPS && total_bytes / steering::SOCKETS <= largest;
-        let least = if is_steered { keelway_fragment::trial!("SOCKETS", 4) } else { 1 };
+        let least = if is_steered { steering::SOCKETS } else { 1 };
         let fits =
             |&count: &usize| ordinary.is_multiple_of(count) && total_bytes / count <= largest;
         let sockets = (least..ordinary).find(fits).unwrap_or(ordinary);

@@ -53,6 +53,10 @@ const CHECKED: u64 = u64::MAX;
 /// The same for one that had it at first sight, and has not come since. None of its packets is in the queue.
 const CHECKED_AT_ONCE: u64 = u64::MAX - 1;
 
+fn price(is_dear: bool) -> Duration {
+    Duration::from_micros(if is_dear { FLOOD_PRICE } else { CHECK_PRICE } as u64)
+}
+
 /// A copy of an admitted packet.
 pub(super) struct Waiting {
     /// The fragment, and a relay's permit if it has one.
@@ -249,10 +253,11 @@ impl Unverified {
     /// Takes the packets with the signature of `id`, whose set has just been opened. Its check is paid
     /// back, or small honest sets and full load's forgeries together would use up the savings.
     pub(super) fn take_siblings(&mut self, id: Id, opener: Fragment<'_>, taken: &mut Buffers) {
-        self.earned += Duration::from_micros(CHECK_PRICE as u64);
+        let shown = self.shown[0].get(&id);
+        self.earned += price(self.is_flooded() && shown.is_some_and(|&it| it >= CHECKED_AT_ONCE));
         // Small sets, and a leader who sends one packet of each, must not cause a search of the queue for each.
         let is_all = |&shown| shown == CHECKED_AT_ONCE || shown == 1 << (opener.position() % 64);
-        if self.shown[0].get(&id).is_some_and(is_all) {
+        if shown.is_some_and(is_all) {
             return;
         }
         self.take_all(id, taken);
@@ -303,15 +308,19 @@ impl Unverified {
         std::mem::replace(positions, *positions | shown.positions)
     }
 
+    /// Whether the queue has just overflowed.
+    fn is_flooded(&self) -> bool {
+        self.last_arrival < self.earns_from
+    }
+
     /// Pays for one check, if so many positions may.
     fn spend(&mut self, positions: u64) -> bool {
         let positions = positions.count_ones() as usize;
         let spent = self.spent.debt(self.earned).as_micros() as usize;
         let may = FULL_SAVINGS - spent > FULL_SAVINGS / (positions + 1);
-        let is_dear = positions < CHECK_PRICE && self.last_arrival < self.earns_from;
+        let is_dear = positions < CHECK_PRICE && self.is_flooded();
         if may {
-            let price = if is_dear { FLOOD_PRICE } else { CHECK_PRICE };
-            self.spent.charge(Duration::from_micros(price as u64), self.earned);
+            self.spent.charge(price(is_dear), self.earned);
         }
         may
     }

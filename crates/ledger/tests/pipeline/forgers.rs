@@ -209,6 +209,20 @@ fn small_sets_and_full_loads_forgeries_do_not_use_up_the_saved_checks() {
 }
 
 #[test]
+fn small_sets_get_their_dear_checks_paid_back_while_a_flood_overflows_the_queue() {
+    let (sets, forged) = (block(11, &[Shape { k: 2, m: 2 }; 4_000]), bogus(42_000, true));
+    let (mut rig, (first, later)) = (Rig::new(), forged.split_at(30_000));
+    feed_backlog(&mut rig, first, Duration::from_micros(2), Load::Busy);
+    let mixed =
+        sets.iter().zip(later.chunks(3)).flat_map(|(set, it)| set.parity().iter().chain(it));
+    for batch in mixed.cloned().collect::<Vec<_>>().chunks(250) {
+        feed_backlog(&mut rig, batch, Duration::from_micros(2), Load::Busy);
+        rig.commit();
+    }
+    assert_eq!(rig.pipeline.counters().recoveries, 4_000);
+}
+
+#[test]
 fn a_flood_that_overflows_the_queue_gets_one_check_for_128_packets_however_long_it_takes() {
     let (forged, mut rig) = (bogus_groups(62_000, 2, 1), Rig::new());
     let [start, rest] = [&forged[..30_000], &forged[30_000..]].map(|packets| {

@@ -23,8 +23,10 @@ use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 use crate::core::Clock;
 use crate::wake::{EventFd, Unparker};
 
-/// The work is late after this long, and one more helper is called each time that it passes again.
+/// The work is late after this long, and the first helper is called.
 const LATE_US: u64 = 600;
+/// One more is called each time that this passes. A load that needs n helpers is always that much later.
+const NEXT_HELPER_US: u64 = 150;
 /// How long a helper stays on watch after it was last called.
 const WATCH_US: u64 = 20_000;
 /// Checks that can wait are left this long, since they are cheaper when many are made together.
@@ -33,7 +35,10 @@ const CHECK_INTERVAL_US: u64 = 3000;
 const UNVERIFIED_PER_HELPER: usize = 512;
 /// Fewer checks don't fill a vector, so under load they wait for more.
 pub const CHECKS_PER_VECTOR: usize = 8;
-const CORES_PER_CHECKER: usize = 4;
+/// Checks that mostly fail leave a core each to the reader, the ledger and the consumers' threads.
+const CORES_WITHOUT_CHECKER: usize = 3;
+/// The other cores of a large machine are its validator's.
+const MOST_CHECKERS: usize = 5;
 
 #[derive(Default)]
 struct Helper {
@@ -69,9 +74,9 @@ impl Crew {
             Default::default();
         let helpers = (1..workers).map(|_| Helper::default()).collect();
         let cores = std::thread::available_parallelism().map_or(1, NonZero::get);
-        let (reader, checkers) = (EventFd::new()?, cores.div_ceil(CORES_PER_CHECKER));
+        let checkers = cores.saturating_sub(CORES_WITHOUT_CHECKER).clamp(1, MOST_CHECKERS);
         Ok(Self {
-            reader,
+            reader: EventFd::new()?,
             sleeps_until_us,
             caught_up_us,
             next_checks_us,
@@ -145,7 +150,8 @@ impl Crew {
     pub fn rest(&self, helper: usize, now: Duration) {
         match micros(now) < self.helpers[helper].on_watch_until_us.load(Relaxed) {
             true => {
-                let late_at_us = self.caught_up_us.load(Relaxed) + LATE_US * (helper + 1) as u64;
+                let late_at_us =
+                    self.caught_up_us.load(Relaxed) + LATE_US + NEXT_HELPER_US * helper as u64;
                 std::thread::park_timeout(Duration::from_micros(late_at_us).saturating_sub(now));
             }
             false => std::thread::park(),
@@ -219,7 +225,8 @@ impl Crew {
     }
 
     fn helpers_needed(&self, now: Duration) -> usize {
-        (micros(now).saturating_sub(self.caught_up_us.load(Relaxed)) / LATE_US) as usize
+        let late_at_us = self.caught_up_us.load(Relaxed) + LATE_US;
+        micros(now).checked_sub(late_at_us).map_or(0, |us| 1 + (us / NEXT_HELPER_US) as usize)
     }
 }
 
@@ -260,7 +267,7 @@ mod tests {
 
     #[test]
     fn a_helper_joins_only_when_those_before_it_are_not_enough() {
-        let (crew, now) = (Crew::new(4).unwrap(), Duration::from_micros(2 * LATE_US));
+        let (crew, now) = (Crew::new(4).unwrap(), Duration::from_micros(LATE_US + NEXT_HELPER_US));
         assert_eq!([0, 1, 2].map(|helper| crew.is_late(helper, now)), [true, true, false]);
     }
 
@@ -286,6 +293,9 @@ mod tests {
                 .filter(|it| it.on_watch_until_us.load(Relaxed) > micros(now))
                 .count()
         };
-        assert_eq!([LATE_US - 1, LATE_US, 2 * LATE_US, 9 * LATE_US].map(on_watch), [0, 1, 2, 3]);
+        assert_eq!(
+            [LATE_US - 1, LATE_US, LATE_US + NEXT_HELPER_US, 9 * LATE_US].map(on_watch),
+            [0, 1, 2, 3]
+        );
     }
 }

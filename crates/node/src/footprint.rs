@@ -6,6 +6,7 @@ use std::path::Path;
 use std::{fs, io};
 
 use crate::Settings;
+use crate::settings::USUAL_OWNERS;
 use crate::udp::{Layout, Port};
 
 /// One fragment for 2,500 members takes a thread about 8 ms, and should leave within 5.
@@ -80,7 +81,7 @@ pub(crate) fn feed_threads(settings: &Settings) -> usize {
 
 pub(crate) fn socket_groups(settings: &Settings) -> Layout {
     // A node on one or two cores is the likeliest to stall, and needs the buffers most.
-    let groups = settings.owners.unwrap_or(settings.owner_count().max(4));
+    let groups = settings.owners.unwrap_or(settings.owner_count().clamp(4, USUAL_OWNERS));
     let buffer_bytes = 2 * Port::most_buffered_bytes(groups).unwrap_or(0);
     let needed = settings.memory_limit.0.saturating_add(buffer_bytes + Footprint::KERNEL_BYTES);
     // A container that was sized for one queue must still start.

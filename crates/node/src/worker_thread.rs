@@ -446,9 +446,15 @@ impl Saturation {
     /// More than the waits of batches differ by while a backlog shrinks.
     const GROWTH: Duration = Duration::from_millis(20);
 
+    /// At a million packets a second, sockets that are nearly full overflow before the wait has grown by that.
+    const SOON: Duration = Duration::from_millis(60);
+
     /// For a batch that waited for `delay`, and left the sockets this full.
     fn load(&mut self, fullness: f32, delay: Duration) -> Load {
-        if self.0.note(fullness > NEARLY_FULL, delay) > Self::GROWTH {
+        // The packets of `delay` have filled that part, which gives the time until the rest is full.
+        let is_soon_full =
+            delay.as_secs_f32() * (1.0 - fullness) < Self::SOON.as_secs_f32() * fullness;
+        if self.0.note(fullness > NEARLY_FULL || is_soon_full, delay) > Self::GROWTH {
             Load::Saturated
         } else {
             Load::Busy
@@ -469,5 +475,7 @@ mod tests {
         assert_eq!([load(0.1, 10), load(0.6, 120), load(0.7, 140)], [Load::Busy; 3]);
         assert_eq!([load(0.8, 170), load(0.7, 165)], [Load::Saturated; 2]);
         assert_eq!(load(0.6, 165), Load::Busy);
+        let at_a_high_rate = [load(0.1, 6), load(0.3, 18), load(0.5, 30)];
+        assert_eq!(at_a_high_rate, [Load::Busy, Load::Busy, Load::Saturated]);
     }
 }

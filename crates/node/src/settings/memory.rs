@@ -116,7 +116,11 @@ impl MemoryPlan {
                 format!("must be at least {least} for {owners} owners and {slots} slots of window");
             return Err(SettingsError::Invalid { name: "memory-limit", cause });
         };
-        let [api, row_bytes, caches, sets, more_api, _] = parts(settings).map(|[least, most]| {
+        let mut parts = parts(settings);
+        let [_, _, _, [_, most_sets], ..] = &mut parts;
+        *most_sets -=
+            settings.owners.map_or(owners.saturating_sub(super::USUAL_OWNERS), |_| 0) * OWNER_BYTES;
+        let [api, row_bytes, caches, sets, more_api, _] = parts.map(|[least, most]| {
             let more = most.saturating_sub(least).min(free);
             free -= more;
             least + more

@@ -30,6 +30,9 @@ pub use slots::Scaled;
 pub use sources::SettingsArgs;
 
 const MAX_OWNERS: usize = 256;
+/// Unless `owners` is set, workers past these get no socket buffers, and their memory comes out of the sets' part.
+pub(crate) const USUAL_OWNERS: usize = 6;
+const DEFAULT_MEMORY_LIMIT: Size = Size::mib(512);
 const MOST_RPCS: usize = 8;
 const MOST_ENTRYPOINTS: usize = 8;
 const MIN_LOG_LIMIT: Size = Size::mib(1);
@@ -232,7 +235,7 @@ impl Default for Settings {
             entries_listen: None,
             owners: None,
             dedicated_cores: None,
-            memory_limit: Size::mib(512),
+            memory_limit: DEFAULT_MEMORY_LIMIT,
             log_limit: Size::mib(16 * 1024),
             window_behind: 150,
             window_ahead: 16,
@@ -264,11 +267,19 @@ impl Settings {
         self.api_socket.clone().unwrap_or_else(|| self.data_dir.join("api.sock"))
     }
 
-    /// How many workers run: the setting, or three for every two cores, up to 6 and as memory allows.
+    /// How many workers run: the setting, or else as many as the cores call for and the memory allows.
     pub fn owner_count(&self) -> usize {
         // Beside busy programs, the node's share of the cores grows with its number of threads.
-        let wanted =
-            || (std::thread::available_parallelism().map_or(1, NonZero::get) * 3 / 2).min(6);
+        let wanted = || {
+            let cores = std::thread::available_parallelism().map_or(1, NonZero::get);
+            // Only loads past peak load need more, and a node with little memory is not meant for those.
+            let most = if self.memory_limit.0 < DEFAULT_MEMORY_LIMIT.0 {
+                USUAL_OWNERS
+            } else {
+                2 * USUAL_OWNERS
+            };
+            (cores * 3 / 2).min(USUAL_OWNERS).max(cores - 1).min(most)
+        };
         // A config that starts on a small machine must not be refused on a larger one.
         let most_that_fit = || (1..=wanted()).rfind(|&count| MemoryPlan::has_room_for(self, count));
         self.owners.or_else(most_that_fit).unwrap_or(1)

@@ -312,6 +312,17 @@ mod tests {
     }
 
     #[test]
+    fn a_backlog_that_another_worker_is_reading_does_not_pass_for_an_empty_socket() {
+        let Some(port) = steered() else { return };
+        let sender = UdpSocket::bind("127.0.0.1:0").unwrap();
+        (0..2000).for_each(|_| _ = sender.send_to(&[7; 64], port.address).unwrap());
+        next_batch(&port);
+        let mut batch = Batch::new(false);
+        (0..steering::SOCKETS).for_each(|it| _ = port.steering.as_ref().unwrap()[0].claim(it));
+        assert!(batch.receive(&port, Duration::ZERO).unwrap() && batch.len() > 0);
+    }
+
+    #[test]
     fn a_datagram_has_its_source_and_receive_time_in_both_families() {
         let Ok(port) = Port::bind("[::]:0".parse().unwrap(), lone(1)) else {
             // The test harness would hide `eprintln!` from CI.

@@ -4,7 +4,7 @@
 //! any packet. A forger can aim at one socket, so packets are spread at random while one gets over a third of them.
 
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicU64, AtomicUsize};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 use std::time::{Duration, SystemTime};
 
 /// One worker reads about 700,000 packets a second. Each further socket costs a system call at every read.
@@ -22,6 +22,8 @@ const RANDOM_PERIODS: usize = 128;
 struct Lane {
     /// When a worker began to read the socket, in microseconds since 1970. 0 if none is reading.
     claimed_at: AtomicU64,
+    /// Whether its last reader left packets behind.
+    has_backlog: AtomicBool,
     /// In this period.
     packets: AtomicUsize,
 }
@@ -47,7 +49,12 @@ impl Steering {
         claimed_at.fetch_update(Relaxed, Relaxed, |since| is_over(since).then_some(now)).is_ok()
     }
 
-    pub fn release(&self, socket: usize) {
+    pub fn has_backlog(&self, socket: usize) -> bool {
+        self.lanes[socket].has_backlog.load(Relaxed)
+    }
+
+    pub fn release(&self, socket: usize, holds_more: bool) {
+        self.lanes[socket].has_backlog.store(holds_more, Relaxed);
         self.lanes[socket].claimed_at.store(0, Relaxed);
     }
 

@@ -93,7 +93,11 @@ impl Batch {
             self.unemptied.clear();
             self.unemptied.extend(port.places(queue).filter(has_packets));
             let before = self.places.len();
-            self.read_unemptied(port)?;
+            self.read_unemptied(port, false)?;
+            if self.places.is_empty() && !self.unemptied.is_empty() {
+                // Two readers of a socket slow each other down, but that beats having nothing to do.
+                self.read_unemptied(port, true)?;
+            }
             if let read @ 1.. = self.places.len() - before {
                 port.guard.note_read(queue, read, now);
                 self.take_tickets(before, (port, queue), &port.keyring.book(), now);
@@ -106,8 +110,9 @@ impl Batch {
     }
 
     /// The socket that lags most is read first, or a backlog would scatter each set over many batches. A steered
-    /// one is read until it is empty, and is left to any worker that is reading it.
-    fn read_unemptied(&mut self, port: &Port) -> io::Result<()> {
+    /// one is read until it is empty, and is left to any worker that is reading it, unless this one `joins` in.
+    fn read_unemptied(&mut self, port: &Port, joins: bool) -> io::Result<()> {
+        let mut backlogged = Vec::new();
         // SAFETY: both are C structs of integers and pointers, for which zero is a valid value.
         let (mut envelopes, mut headers) = unsafe { zeroed() };
         while self.places.len() < BATCH
@@ -116,7 +121,9 @@ impl Batch {
         {
             let (socket, before) = (self.unemptied[at], self.places.len());
             let steering = port.steering_of(socket).filter(|it| it.0.is_on());
-            if steering.is_some_and(|(it, lane)| !it.claim(lane)) {
+            if let Some((it, lane)) = steering.filter(|(it, lane)| !it.claim(*lane) && !joins) {
+                // If it passed for empty, the helpers would go to sleep just when they are needed.
+                backlogged.extend(it.has_backlog(lane).then_some(socket));
                 self.unemptied.swap_remove(at);
                 continue;
             }
@@ -135,7 +142,7 @@ impl Batch {
                     break;
                 }
             }
-            steering.inspect(|(it, lane)| it.release(*lane));
+            steering.inspect(|(it, lane)| it.release(*lane, holds_more));
             if let Some(time) = self.places[before..].last().and_then(|last| last.received_unix) {
                 port.read_up_to[socket].store(time.as_nanos() as u64, Relaxed);
             }
@@ -148,6 +155,7 @@ impl Batch {
                 self.unemptied.swap_remove(at);
             }
         }
+        self.unemptied.append(&mut backlogged);
         Ok(())
     }
 

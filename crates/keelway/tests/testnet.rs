@@ -57,6 +57,14 @@ fn a_cluster_completes_every_block_and_reports_every_lie_through_faults() {
 }
 
 #[test]
+fn a_cluster_completes_every_block_in_pulses_of_a_small_peak_flood_and_suspends_nobody() {
+    let summary =
+        run("--nodes 4 --seconds 4 --attack peak-flood --flood-scale 0.02 --pulse 0.3", 0);
+    assert!(summary["tickets"]["packets"].as_u64() > Some(4000), "{summary}");
+    assert_eq!(summary["tickets"]["suspensions"], 0);
+}
+
+#[test]
 fn a_spare_takes_over_from_a_dead_member_and_gives_the_identity_back() {
     let summary = run("--nodes 4 --seconds 8 --faults failover,takeover --fault-seconds 1", 0);
     assert!(summary["takeover_ms"]["max"].is_f64(), "{summary}");

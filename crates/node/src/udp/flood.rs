@@ -2,7 +2,7 @@
 //!
 //! Ticketed packets are always read first, and strangers get all the time that is left. That can be every
 //! core, which delays the log and the relay. So strangers are *rationed* while three things hold:
-//! their flood outruns the node, ticketed packets are filling the sets, and their own are not.
+//! their flood overflows the open queue, ticketed packets are filling the sets, and their own are not.
 
 use std::time::Duration;
 
@@ -10,16 +10,16 @@ use std::time::Duration;
 pub const REVIEW_GAP: Duration = Duration::from_millis(10);
 /// Twice the forgeries of full load.
 const LEAST_FLOOD_PER_S: f64 = 100_000.0;
-/// Shorter bursts are no flood, since a pause of the node makes them too.
+/// Shorter bursts are no flood.
 const FLOOD_BURST: Duration = Duration::from_millis(100);
 /// A flood is over, and so is its ration, after this long without it. One that pulses gains nothing.
 const FLOOD_LASTS: Duration = Duration::from_secs(5);
 /// A queue in which packets wait for so long is behind.
-const BEHIND: Duration = Duration::from_millis(5);
+pub const BEHIND: Duration = Duration::from_millis(5);
 /// Ticketed packets count as filling the sets for this long after the last one that did.
 const FILLING_LASTS: Duration = Duration::from_millis(200);
-/// Strangers are needed if they bring over this part of the new fragments, and then count so for a while.
-const NEEDED_PART: f64 = 1.0 / 16.0;
+/// Strangers count as needed for this long after any new fragment from one. No share is too small, since
+/// one set that lacks one fragment holds up its block.
 const NEED_LASTS: Duration = Duration::from_secs(2);
 /// The ration: 50,000 bad packets a second, or a million others. An honest feed thus passes between pulses.
 const BAD_PACKET: Duration = Duration::from_micros(20);
@@ -63,6 +63,8 @@ pub struct Watch {
     /// How long all floods have lasted.
     pub flooded_time: Duration,
     reviewed_at: Duration,
+    /// When the last strangers' packets that were read had come.
+    read_up_to: Duration,
     hostile: keelway_types::LeakyBucket,
     /// The share of the strangers' recent packets that were bad.
     bad_share: f64,
@@ -86,22 +88,24 @@ impl Watch {
             // A check can come a review later than its packet, so one review's share says little.
             self.bad_share += ((bad as f64 / open.read as f64).min(1.0) - self.bad_share) / 4.0;
         }
-        let hostile = bad as f64 + open.dropped as f64 * self.bad_share;
-        self.hostile.charge(Duration::from_secs_f64(hostile / LEAST_FLOOD_PER_S), since);
-        self.hostile.cap(2 * FLOOD_BURST, now);
-        if self.hostile.debt(now) > FLOOD_BURST {
+        // Packets count at the time when they came, or the backlog after a pause would pass for a flood.
+        let read_up_to = self.read_up_to.max(now.saturating_sub(open.longest_wait));
+        let came_from = std::mem::replace(&mut self.read_up_to, read_up_to);
+        self.hostile.charge(Duration::from_secs_f64(bad as f64 / LEAST_FLOOD_PER_S), came_from);
+        self.hostile.cap(2 * FLOOD_BURST, read_up_to);
+        let bad_drops = open.dropped as f64 * self.bad_share;
+        if self.hostile.debt(read_up_to) > FLOOD_BURST
+            || bad_drops > LEAST_FLOOD_PER_S * (now - since).as_secs_f64()
+        {
             self.flooded_until = now + FLOOD_LASTS;
-            if open.dropped > 0 || open.longest_wait > BEHIND {
+            if open.dropped > 0 {
                 self.outrun_until = self.flooded_until;
             }
         }
         if ticketed.accepted > 0 {
             self.filling_until = now + FILLING_LASTS;
         }
-        // Those that the kernel dropped would have been as useful as those that were read.
-        let useful =
-            (open.accepted * (open.read + open.dropped).max(1)) as f64 / open.read.max(1) as f64;
-        if useful > ticketed.accepted as f64 * NEEDED_PART {
+        if open.accepted > 0 {
             self.needed_until = now + NEED_LASTS;
         }
         let is_rationed =
@@ -148,8 +152,8 @@ mod tests {
     #[test]
     fn strangers_are_rationed_only_if_they_flood_outrun_the_node_and_are_not_needed() {
         assert!(is_ever_rationed(FLOOD));
-        let held = QueueCounts { dropped: 0, longest_wait: Duration::ZERO, ..FORGERS };
-        let needed = QueueCounts { accepted: 20, ..FORGERS };
+        let held = QueueCounts { dropped: 0, ..FORGERS };
+        let needed = QueueCounts { accepted: 1, ..FORGERS };
         assert!(!is_ever_rationed(Counts { bad: 0, ..FLOOD }));
         assert!(!is_ever_rationed(Counts { open: held, ..FLOOD }));
         assert!(!is_ever_rationed(Counts { open: needed, ..FLOOD }));
@@ -167,9 +171,18 @@ mod tests {
     }
 
     #[test]
-    fn the_forgeries_of_full_load_are_no_flood() {
+    fn the_forgeries_of_full_load_are_no_flood_even_after_a_pause() {
         let mut watch = Watch::default();
         run(&mut watch, Counts { open: MEMBERS, bad: 500, ..Counts::default() }, 1000);
+        // A pause of 3 s. The queue holds the first second, which is then read in 100 ms.
+        let mut now = watch.reviewed_at + Duration::from_secs(3);
+        for tenth in 0..10 {
+            let (dropped, longest_wait) =
+                (100_000 * u64::from(tenth == 0), Duration::from_millis(3000 - 90 * tenth));
+            let open = QueueCounts { dropped, longest_wait, ..FORGERS };
+            watch.review(Counts { open, ..FLOOD }, now);
+            now += REVIEW_GAP;
+        }
         assert_eq!(watch.flooded_time, Duration::ZERO);
     }
 

@@ -13,7 +13,7 @@ use keelway_pool::Task;
 use keelway_tickets::{Book, Keyring, Sampler, Ticket};
 use parking_lot::Mutex;
 
-use super::flood::{Counts, QueueCounts, REVIEW_GAP, Watch};
+use super::flood::{BEHIND, Counts, QueueCounts, REVIEW_GAP, Watch};
 use super::program::{MOST_PREFIXES, Program};
 use super::{Port, Queue, sys};
 
@@ -51,6 +51,7 @@ pub struct Guard {
     ration_due_ns: AtomicU64,
     suspensions: AtomicU64,
     has_mixed_train: AtomicBool,
+    is_open_queue_behind: AtomicBool,
     state: Mutex<State>,
 }
 
@@ -137,8 +138,12 @@ impl Guard {
     }
 
     /// Charges the ticket whose prefix has brought a stranger's packet into the ticketed queue.
-    pub(super) fn note_guess(&self, book: &Book, guess: &Ticket, now: Duration) {
+    ///
+    /// Returns whether the packet may be worked on. It must not overtake other strangers', or a quick
+    /// answer would tell its sender that the guess was right.
+    pub(super) fn note_guess(&self, book: &Book, guess: &Ticket, now: Duration) -> bool {
         self.count(book.conduct_by_prefix(guess).is_some_and(|it| it.note_guess(now)).into());
+        !self.is_open_queue_behind.load(Relaxed)
     }
 
     fn count(&self, suspensions: usize) {
@@ -198,6 +203,9 @@ impl Port {
         let (guard, book) = (&self.guard, self.keyring.book());
         let counts = self.take_counts(state, counters);
         let verdict = state.watch.review(counts, now);
+        guard
+            .is_open_queue_behind
+            .store(counts.open.longest_wait > BEHIND || counts.open.dropped > 0, Relaxed);
         guard.ration_ns.store(verdict.ration.map_or(0, nanos), Relaxed);
         guard.count(verdict.excess.map_or(0, |share| book.shed(share, now)));
         let is_flooded = state.watch.is_flooded(now);

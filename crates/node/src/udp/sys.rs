@@ -182,8 +182,11 @@ impl Batch {
                 if (PROBE_BYTES + 1..DATAGRAM_BYTES).contains(&(place.len as usize)) {
                     place.len -= TICKET_BYTES as u32;
                 }
-            } else if let (Queue::Ticketed, Some(guess)) = (queue, &place.tail) {
-                port.guard.note_guess(book, guess, now);
+            } else if let (Queue::Ticketed, Some(guess)) = (queue, &place.tail)
+                && !port.guard.note_guess(book, guess, now)
+            {
+                // It counts as malformed.
+                place.len = 0;
             }
         }
     }

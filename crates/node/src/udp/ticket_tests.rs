@@ -197,3 +197,13 @@ fn a_forgery_inside_a_members_train_turns_gro_off_for_a_minute() {
     rig.pass(60);
     assert!(takes_trains(&rig));
 }
+
+#[test]
+fn a_right_prefix_does_not_take_a_packet_past_strangers_who_wait() {
+    let mut rig = Rig::new(1, 1);
+    let mut guess = rig.ticketed(1, &[0; 52]);
+    guess[63] ^= 1;
+    rig.port.guard.note_wait(Queue::Open, Duration::from_millis(50));
+    rig.pass(1);
+    assert_eq!(rig.deliver(&guess), (Queue::Ticketed, None, 0));
+}

@@ -20,6 +20,8 @@ fn main() -> Result<(), Box<dyn Error>> {
     for message in [
         "NodeStatus",
         "Window",
+        "SourceStatus",
+        "SlotStatus",
         "ScheduleStatus",
         "EpochStatus",
         "RpcStatus",

@@ -1,6 +1,6 @@
 # 525: a node can forward to a multicast group, but can't receive from one
 
-Status: open
+Status: fixed
 
 Found by a model that used 0.6.0 as an operator with a multicast feed would.
 
@@ -10,6 +10,6 @@ Found by a model that used 0.6.0 as an operator with a multicast feed would.
 
 **Cause.** The node never joins.
 
-**Proposed fix.** A setting that names the groups to join.
+**Fix.** The setting `join-group`. See [sources and groups](../sources-and-groups.md).
 
-**Test.** `multicast_never_joined.py`. CI runs it and expects it to fail.
+**Test.** `multicast_never_joined.py`, whose receiver now names the group, and `multicast_groups.py`.

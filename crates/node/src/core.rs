@@ -52,6 +52,7 @@ pub struct Core {
     pub layers: Mutex<Layers>,
     pub epoch_writer: EpochWriter,
     pub rpcs: Rpcs,
+    pub sources: crate::sources::Sources,
     /// Held while the next schedule is worked out, so that two changes can't undo each other.
     pub schedule_files: Mutex<ScheduleFiles>,
     /// Set once the files that the start left are read, or the node stops.

@@ -47,7 +47,8 @@ impl Footprint {
                 + rpc_threads
                 + ledger_threads
                 + settings.remote_threads(),
-            socket_buffer_bytes: queues * Port::most_buffered_bytes(layout.groups)?,
+            socket_buffer_bytes: queues * Port::most_buffered_bytes(layout.groups)?
+                + (settings.join_group.len() * 2 * crate::SOCKET_BUFFER_BYTES) as u64,
         })
     }
 }

@@ -82,6 +82,7 @@ mod schedules;
 pub mod settings;
 mod slot_timing;
 mod socket_wait;
+mod sources;
 mod submit;
 mod tip_and_root;
 mod udp;

@@ -371,11 +371,18 @@ fn open(
     let limit = settings.log_limit.0.min(share.max(peak + summary_limit_bytes(peak + peak / 32)));
     let workers = settings.owner_count();
     let socket_groups = footprint::socket_groups(&settings);
-    let port = Port::bind(settings.listen, socket_groups).map_err(|cause| NodeError::Bind {
+    let mut port = Port::bind(settings.listen, socket_groups).map_err(|cause| NodeError::Bind {
         setting: "listen",
         address: settings.listen,
         cause,
     })?;
+    for &address in &settings.join_group {
+        port.join(address).map_err(|cause| NodeError::Bind {
+            setting: "join-group",
+            address,
+            cause,
+        })?;
+    }
 
     let clock = Clock::start();
     let now = clock.now();
@@ -419,6 +426,7 @@ fn open(
         layers: Mutex::new(layers),
         rpcs: rpc::Rpcs::new(&settings.rpc),
         epoch_writer: Default::default(),
+        sources: Default::default(),
         schedule_files: Mutex::new(schedule_files),
         has_read_schedules: Default::default(),
         port,
@@ -479,6 +487,7 @@ async fn serve(
     }
     tokio::spawn(monitor::summary::run(node.core.clone()));
     tokio::spawn(node.reloads.clone().relieve_pool());
+    tokio::spawn(crate::sources::keep_counting(node.core.clone()));
     tokio::spawn(data_folder::watch(node.core.clone()));
     tokio::spawn(slot_timing::keep_pace_stored(node.core.clone()));
     tokio::spawn(unread::keep_stored(node.core.clone()));

@@ -415,6 +415,8 @@ fn work_on(
     worker.count_probes(before - packets.len());
     worker.count_probes(relay.inspect(&mut packets, chain_version));
     worker.step_and_wake(&packets, now, load, || core.ledger_thread.unpark());
+    // Afterwards, since the step has brought the headers into the cache.
+    core.sources.sampler.offer(&packets);
 }
 
 /// The shortest and the longest time from one read to the next, while packets are dense.

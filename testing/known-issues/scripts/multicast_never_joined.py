@@ -21,7 +21,7 @@ async def case(net):
         subprocess.run(["ip", *words.split()], check=True)
     hub.flags = dict(forward_to=f"{behind.host}:8002" if CONTROL else GROUP)
     if not CONTROL:
-        behind.flags = dict(listen="0.0.0.0:9000")
+        behind.flags = dict(listen="0.0.0.0:9000", join_group=GROUP)
     await net.start(nodes)
     at_hub, tail = (Consumer(node, "--from-slot", net.tip() + 1) for node in nodes)
     for _ in range(8):

@@ -10,6 +10,7 @@ use keelway_types::{AbandonReason, ConflictKind, DropReason, Event, Now, Record,
 use parking_lot::Mutex;
 
 use super::chain::Chain;
+use super::slots::RecentSlots;
 use super::turn::NextTurn;
 
 /// Counts by reason or kind. Every name is there from the start, so that a first count shows as a rise.
@@ -30,6 +31,7 @@ pub struct History {
     pub range_latency: Arc<Latencies>,
     pub sync_latency: Arc<Latencies>,
     pub chain: Arc<Mutex<Chain>>,
+    pub slots: Arc<Mutex<RecentSlots>>,
     pub next_turn: Arc<Mutex<NextTurn>>,
 }
 
@@ -62,6 +64,7 @@ impl History {
         let mut chain = chain.lock();
         for Logged { record, .. } in logged {
             chain.note(record, ledger.sequencer(), now);
+            self.slots.lock().note(record, ledger.sequencer(), now);
             match record {
                 Record::Set(set) => {
                     self.repaired_sets += u64::from(set.repaired > 0);

@@ -1,4 +1,4 @@
-//! The status, as Prometheus metrics. Label values are fixed names, or consumers' names of plain letters.
+//! The status, as Prometheus metrics. Label values are fixed names, addresses, or consumers' names of plain letters.
 //!
 //! The page is in Prometheus's text format, which every scraper and `promtool` read. The library
 //! writes OpenMetrics, which differs here only in leaving `_total` off a counter's `TYPE` line. So
@@ -9,7 +9,7 @@ use std::fmt;
 use std::sync::Arc;
 use std::time::Duration;
 
-use keelway_api::proto::{ConsumerStatus, Window};
+use keelway_api::proto::{ConsumerStatus, SourceStatus, Window};
 use keelway_api::{Latencies, NodeStatus};
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric, text};
@@ -71,6 +71,9 @@ impl Snapshot {
     fn traffic(&self, page: &mut Page) -> fmt::Result {
         let status = &self.status;
         page.counters("packets", "Packets, each under one outcome.", "outcome", &status.outcomes)?;
+        page.by_source("source_first_fragments", "Authentic fragments that came from it first.", status, |it| it.first as f64)?;
+        page.by_source("source_repeats", "Those that had come before.", status, |it| it.repeats as f64)?;
+        page.by_source("source_trailed_seconds", "By how much those trailed, in all.", status, |it| it.trailed_us as f64 / 1e6)?;
         page.counter("recoveries", "Sets recovered.", status.recoveries)?;
         page.counter("repaired_sets", "Sets that needed a fragment from repair.", status.repaired_sets)?;
         page.counter("blocks", "Blocks completed.", status.blocks)?;
@@ -273,6 +276,25 @@ impl Page<'_> {
         let mut family = self.0.encode_descriptor(&name, help, None, MetricType::Gauge)?;
         largest.into_iter().try_for_each(|(consumer, value)| {
             family.encode_family(&[("consumer", consumer)])?.encode_gauge(&value)
+        })
+    }
+
+    /// Leaves out sources with under 1% of the largest one's fragments, or thousands of relays would each
+    /// get a series in turn.
+    fn by_source(
+        &mut self,
+        name: &str,
+        help: &str,
+        status: &NodeStatus,
+        count: fn(&SourceStatus) -> f64,
+    ) -> fmt::Result {
+        let (name, all) = (full_name(name) + "_total", |it: &SourceStatus| it.first + it.repeats);
+        let least = status.sources.iter().map(all).max().unwrap_or(0) / 100;
+        let mut family = self.0.encode_descriptor(&name, help, None, MetricType::Counter)?;
+        status.sources.iter().filter(|it| all(it) >= least).try_for_each(|source| {
+            family
+                .encode_family(&[("source", source.address.as_str())])?
+                .encode_gauge(&count(source))
         })
     }
 

@@ -5,6 +5,7 @@ mod descent;
 mod history;
 pub mod http;
 mod metrics;
+mod slots;
 pub mod status;
 pub mod summary;
 mod turn;

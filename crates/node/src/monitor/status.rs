@@ -17,6 +17,8 @@ pub fn of(core: &Core) -> NodeStatus {
     let packets_aside = core.shared.owner().packets_aside() as u64;
     core.port.tend(now.monotonic, || counters);
     let readiness = readiness(core);
+    let slots = super::slots::status(core);
+    let sources = core.sources.table.lock().status();
     let stall = core.reader.stall();
     let (disk_stalled, write_hangs) = (stall.is_some(), matches!(stall, Some(Stall::Hung { .. })));
     let lacks_room = core.reader.room().is_lacking();
@@ -51,6 +53,8 @@ pub fn of(core: &Core) -> NodeStatus {
         outcomes: owned(counters.outcomes().map(|(outcome, count)| (outcome.name(), count))),
         packets_aside,
         flood: Some(core.port.flood_status(now.monotonic)),
+        sources,
+        slots,
         recoveries: counters.recoveries,
         repaired_sets: history.repaired_sets,
         blocks: history.blocks,

@@ -30,6 +30,7 @@ pub use slots::Scaled;
 pub use sources::SettingsArgs;
 
 const MAX_OWNERS: usize = 256;
+const MOST_GROUPS: usize = 8;
 /// Unless `owners` is set, workers past these get no socket buffers, and their memory comes out of the sets' part.
 pub(crate) const USUAL_OWNERS: usize = 6;
 const DEFAULT_MEMORY_LIMIT: Size = Size::mib(512);
@@ -48,6 +49,10 @@ pub struct Settings {
     /// UDP address for fragments; `[::]:PORT` takes both IPv6 and IPv4
     #[arg(long, value_name = "ADDR")]
     pub listen: SocketAddr,
+    /// Multicast groups to take fragments from too, each on the link that its route gives
+    #[arg(long, value_name = "GROUP:PORT")]
+    #[serde(deserialize_with = "sources::one_or_many")]
+    pub join_group: Vec<SocketAddr>,
     // It spares the host every call and file. It is off because it needs an RPC that you trust; turn it on
     // unless the host calls SetEpoch. See journal/epochs.md.
     /// Solana RPCs that give the chain version, tip, leaders and stakes, so that only slot-ms is needed besides
@@ -220,6 +225,7 @@ impl Default for Settings {
     fn default() -> Self {
         Self {
             listen: (Ipv4Addr::UNSPECIFIED, 8002).into(),
+            join_group: Vec::new(),
             rpc: Vec::new(),
             schedule: Vec::new(),
             chain_version: 0,
@@ -358,9 +364,21 @@ impl Settings {
             return invalid("serve-rate", format!("must be at least {} bytes", MIN_SERVE_RATE.0));
         }
         if self.listen.ip().to_canonical().is_multicast() {
-            let why =
-                "is a multicast group, which can't be listened on; use this machine's address";
+            let why = "is a multicast group, which can't be listened on; name it in `join-group`";
             return invalid("listen", why.into());
+        }
+        if self.join_group.len() > MOST_GROUPS {
+            return invalid("join-group", format!("may name at most {MOST_GROUPS} groups"));
+        }
+        for (place, group) in self.join_group.iter().enumerate() {
+            if !group.ip().is_multicast() || group.port() == 0 {
+                return invalid(
+                    "join-group",
+                    format!("{group} is not a multicast group with a port, such as 239.1.1.1:9000"),
+                );
+            } else if self.join_group[..place].contains(group) {
+                return invalid("join-group", format!("names {group} twice"));
+            }
         }
         if self.window_behind == 0 {
             return invalid("window-behind", "must be at least 1".into());

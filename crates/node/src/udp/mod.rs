@@ -8,6 +8,7 @@
 //! without root. The kernel then picks one at random for each datagram, so no sender can aim at a small one.
 
 mod flood;
+mod groups;
 mod guard;
 mod program;
 mod steering;
@@ -77,6 +78,8 @@ pub struct Port {
     ticketed: Range<usize>,
     /// For each queue.
     steering: Option<[Steering; 2]>,
+    /// Each multicast group, and the place of the socket that has joined it.
+    groups: Vec<(std::net::IpAddr, usize)>,
     /// For each socket, the receive time of the last packet that was read from it, in nanoseconds.
     read_up_to: Vec<AtomicU64>,
     /// For each queue: the kernel's wrapping count as last read, and the true total.
@@ -123,6 +126,7 @@ impl Port {
             buffer_bytes,
             keyring,
             ticketed,
+            groups: Vec::new(),
             drops: Default::default(),
         })
     }

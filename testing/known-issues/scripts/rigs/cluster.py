@@ -57,7 +57,8 @@ class Node:
             str(w)
             for k, v in flags.items()
             if v is not None
-            for w in ("--" + k.replace("_", "-"), v)
+            for item in (v if isinstance(v, list) else [v])
+            for w in ("--" + k.replace("_", "-"), item)
         ]
         self.process, self.started = (
             subprocess.Popen([net.binary, "run", *words], stderr=(self.folder / "log").open("a")),

@@ -7,6 +7,7 @@ use keelway_intake::Outcome;
 use keelway_node::paced_timing;
 use keelway_types::SlotLength;
 
+#[derive(Default)]
 pub struct Interval {
     pub before: NodeStatus,
     pub after: NodeStatus,

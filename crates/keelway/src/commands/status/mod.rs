@@ -7,9 +7,11 @@ mod diagnose;
 mod duty;
 mod flood;
 mod interval;
+mod live;
 mod machine;
 mod observers;
 mod rpc;
+mod sources;
 mod traffic;
 mod validator;
 mod view;
@@ -30,13 +32,12 @@ use interval::Interval;
 
 const INTERVAL: Duration = Duration::from_secs(1);
 const ANSWER_TIME_LIMIT: Duration = Duration::from_secs(3);
-const CLEAR_SCREEN: &str = "\x1b[H\x1b[2J";
 
 #[derive(clap::Args)]
 pub struct Args {
     #[command(flatten)]
     node: NodeArgs,
-    /// Keep the view up to date, once a second, until Ctrl-C
+    /// Go on once a second until Ctrl-C; a terminal gets a live view of the newest slots
     #[arg(long, short)]
     watch: bool,
     /// Print one JSON object for each view
@@ -54,30 +55,38 @@ struct Report<'a> {
 pub fn run(Args { node, watch, json }: Args) -> anyhow::Result<ExitCode> {
     let (is_local, client) = (node.is_local(), node.client()?);
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    let mut out = io::stdout().lock();
-    loop {
-        let (interval, findings) = match runtime.block_on(observe(&client, is_local)) {
-            Ok(interval) => {
-                let findings = diagnose::findings(&interval);
-                (Some(interval), findings)
-            }
-            Err(finding) => (None, vec![finding]),
-        };
+    let next_view = move || match runtime.block_on(observe(&client, is_local)) {
+        Ok(interval) => {
+            let findings = diagnose::findings(&interval);
+            (Some(interval), findings)
+        }
+        Err(finding) => (None, vec![finding]),
+    };
+    let mut out = io::stdout();
+    let views = std::iter::repeat(()).scan(false, move |was_away, ()| {
+        if *was_away {
+            std::thread::sleep(INTERVAL);
+        }
+        Some(next_view()).inspect(|view| *was_away = view.0.is_none())
+    });
+    if watch && !json && out.is_terminal() {
+        let (sender, receiver) = std::sync::mpsc::channel();
+        std::thread::spawn(move || views.map_while(|view| sender.send(view).ok()).count());
+        live::run(&receiver)?;
+        return Ok(ExitCode::SUCCESS);
+    }
+    let mut has_passed = true;
+    for (interval, findings) in views.take(if watch { usize::MAX } else { 1 }) {
         if json {
             let report =
                 Report { findings: &findings, status: interval.as_ref().map(|i| &i.after) };
             writeln!(out, "{}", serde_json::to_string(&report)?)?;
         } else {
-            let clear = if watch && out.is_terminal() { CLEAR_SCREEN } else { "" };
-            write!(out, "{clear}{}", view::render(interval.as_ref(), &findings))?;
+            write!(out, "{}", view::render(interval.as_ref(), &findings))?;
         }
-        if !watch {
-            return Ok(super::verdict(findings.iter().all(Finding::passed)));
-        }
-        if interval.is_none() {
-            std::thread::sleep(INTERVAL);
-        }
+        has_passed = findings.iter().all(Finding::passed);
     }
+    Ok(super::verdict(has_passed))
 }
 
 /// This machine's counters, port and clock say nothing about a remote node.

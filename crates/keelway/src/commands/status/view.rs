@@ -129,6 +129,7 @@ fn figures(interval: &Interval) -> Vec<String> {
     status.peer_reports.iter().take(MOST_PEER_ROWS).for_each(|peer| row("peer", peer_text(peer)));
 
     super::flood::rows(interval).into_iter().for_each(|(label, text)| row(label, text));
+    super::sources::rows(status).into_iter().for_each(|text| row("source", text));
     let rate = |name: &str, per_second: f64, total: u64| {
         format!("{name:<22}{per_second:>9.0}/s {total:>15}")
     };
@@ -193,7 +194,7 @@ fn not_zero<'a>(
 }
 
 /// Of the last seconds only, so that it shows how things are now.
-fn latency(latency: Option<Latency>) -> String {
+pub fn latency(latency: Option<Latency>) -> String {
     let Some(latency) = latency.filter(|latency| latency.recent_count > 0) else {
         return "none lately".into();
     };

@@ -1,0 +1,67 @@
+//! Which address each fragment comes from first, and by how much the others trail.
+//!
+//! The workers can't tell: they never check a repeat, and they call half of a set's first copies
+//! duplicates. So they only copy a [sample](sample), which is checked and [counted](table) on the pool.
+//! See journal/sources-and-groups.md.
+
+mod sample;
+mod table;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use keelway_fragment::{Fragment, Hashed, Schedule, Verifier, authenticate};
+use keelway_pool::Queue;
+use parking_lot::Mutex;
+
+use self::sample::{Copied, Sampler};
+use self::table::{Sighting, Table};
+use crate::core::Core;
+
+const ROUND: Duration = Duration::from_millis(200);
+
+#[derive(Default)]
+pub struct Sources {
+    pub sampler: Sampler,
+    pub table: Mutex<Table>,
+}
+
+/// Counts each round's sample, for as long as the node runs.
+pub async fn keep_counting(core: Arc<Core>) {
+    // Without tables, since it has few checks to make.
+    let verifier = Verifier::new(0);
+    loop {
+        tokio::time::sleep(ROUND).await;
+        let (copies, level) = core.sources.sampler.end_round();
+        if copies.is_empty() {
+            continue;
+        }
+        let (schedule, chain_version, mut verifier) =
+            (core.schedule(), core.settings.chain_version, verifier.clone());
+        let check = move || authentic(&copies, &schedule, chain_version, &mut verifier);
+        let (sightings, window) = (keelway_pool::run(Queue::Upkeep, check).await, core.window());
+        core.sources.table.lock().count(sightings, level, window.first..=window.last);
+    }
+}
+
+fn authentic(
+    copies: &[Copied],
+    schedule: &Schedule,
+    chain_version: u16,
+    verifier: &mut Verifier,
+) -> Vec<Sighting> {
+    let scheduled = copies.iter().filter_map(|copy| {
+        let fragment = Fragment::parse(&copy.bytes, chain_version).ok()?;
+        let leader = *schedule.leader(fragment.slot())?;
+        Some((copy, (Hashed::new(fragment).climb(), leader)))
+    });
+    let ((copies, candidates), mut verdicts): ((Vec<_>, Vec<_>), _) =
+        (scheduled.unzip(), Vec::new());
+    authenticate(&candidates, verifier, &mut verdicts);
+    let sightings = copies.into_iter().zip(verdicts).filter_map(|(copy, verdict)| {
+        let (&Copied { source, received_unix, rank, .. }, fragment) = (copy, verdict?.fragment());
+        let (slot, name) = (fragment.slot(), (fragment.is_data(), fragment.index()));
+        Some(Sighting { slot, name, source, received_unix, rank })
+    });
+    sightings.collect()
+}

@@ -29,6 +29,19 @@ These were decided by argument. Only the chosen one was built.
 
 `cargo bench -p keelway --bench remote`: one node takes 80 MB/s, and the time runs from a range's being recoverable until the consumer has it.
 
-Not timed yet.
+Three alternating rounds on 16 cores that compilers were also using, with the log in memory and no LTO. The load fell from round to round, so compare within a column of rounds, and trust the p99 little.
+
+| Timed consumer | Remote clients beside it | p50, µs | p99, ms |
+| --- | --- | --- | --- |
+| Unix socket | none | 374, 335, 293 | 4.6, 3.3, 0.9 |
+| Unix socket | 20 that are stalled | 418, 319, 315 | 5.6, 2.3, 0.8 |
+| Unix socket | 1 that reads | 386, 345, 344 | 4.2, 4.1, 1.3 |
+| Unix socket | 8 that read | 389, 311, 416 | 4.8, 2.1, 2.0 |
+| Unix socket | 1 client of entries | 468, 374, 463 | 4.1, 1.0, 2.7 |
+| TLS over loopback | none | 395, 341, 374 | 3.9, 0.7, 1.3 |
+| TLS over loopback | 7 that read | 549, 417, 470 | 5.4, 0.8, 2.1 |
+
+Stalled clients cost nothing that this noise would show. TLS adds 6 to 81 µs at the median. A client of entries adds 40 to 170 µs for a local consumer, because it is an early follower.
+A backlog came at 990 to 1,540 MB/s over TLS, and at 1,100 to 2,460 MB/s over the Unix socket.
 
 **Not done.** Certificates and tokens are not read again on reload.

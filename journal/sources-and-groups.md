@@ -18,7 +18,7 @@ The sample halves itself whenever it is full, so a flood makes the figures coars
 
 A table that is ranked by first copies alone would lose a feed that is always second, which is the very one to learn of. Ranked by all copies, replays could push out the best feed. So it keeps 32 by each.
 
-Not timed yet.
+In a loop over 3 million packets, with rounds as at 300,000 a second, the sampler took 3.0 ns a packet, copies included. That is 0.1% of a core at full load. A whole node was not timed with and without it.
 
 ## Groups
 

@@ -14,10 +14,11 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
+use keelway_fragment::Fragment;
 use nix::sched::{CloneFlags, unshare};
 use parking_lot::{Condvar, Mutex};
 
-use crate::Layout;
+use crate::{CHAIN_VERSION, Layout};
 
 const FIRST_ADDRESS: Ipv4Addr = Ipv4Addr::new(10, 0, 1, 0);
 /// What Ethernet adds to an IP packet.
@@ -25,10 +26,11 @@ const FRAME_BYTES: usize = 38;
 /// An uplink drops what would wait longer.
 const UPLINK_QUEUE: Duration = Duration::from_millis(100);
 /// Packets are handed over this much late at most, so that one wake-up serves several.
-const TICK: Duration = Duration::from_micros(500);
+const TICK: Duration = Duration::from_micros(150);
 const UDP: u8 = 17;
-/// A longer UDP packet is a fragment.
-const LONGEST_PROBE: usize = 200;
+/// IPv4 and UDP.
+const HEADER_BYTES: usize = 28;
+const LATE: Duration = Duration::from_millis(5);
 
 pub fn address(node: usize) -> Ipv4Addr {
     Ipv4Addr::from_bits(FIRST_ADDRESS.to_bits() + node as u32)
@@ -95,10 +97,11 @@ impl Links {
             let (packet, now) = (&buffer[..length], Instant::now());
             let to = u32::from_be_bytes([16, 17, 18, 19].map(|at| buffer[at]));
             let to = to.wrapping_sub(FIRST_ADDRESS.to_bits()) as usize;
-            let is_fragment = buffer[9] == UDP && length > LONGEST_PROBE;
+            let datagram = packet.get(HEADER_BYTES..).filter(|_| buffer[9] == UDP);
+            let fragment = datagram.and_then(|it| Fragment::parse(it, CHAIN_VERSION).ok());
             if buffer[0] >> 4 != 4
                 || to >= self.downlinks.len()
-                || is_fragment && from.withholds
+                || fragment.is_some_and(|it| self.layout.is_withheld(node, to, it.slot()))
                 || free_at > now + UPLINK_QUEUE
             {
                 continue;
@@ -108,7 +111,7 @@ impl Links {
             if rand::random_bool(self.layout.loss_percent / 100.0) {
                 continue;
             }
-            self.fragments.fetch_add(is_fragment.into(), Relaxed);
+            self.fragments.fetch_add(fragment.is_some().into(), Relaxed);
             let (at, downlink) = (free_at + self.layout.delay(node, to), &self.downlinks[to]);
             let mut packets = downlink.packets.lock();
             if packets.peek().is_none_or(|first| at + TICK < first.0.0) {
@@ -130,7 +133,7 @@ impl Links {
                     drop(waiting);
                     _ = device.write(&packet);
                     self.handed_over[0].fetch_add(1, Relaxed);
-                    self.handed_over[1].fetch_add((at.elapsed() > 10 * TICK).into(), Relaxed);
+                    self.handed_over[1].fetch_add((at.elapsed() > LATE).into(), Relaxed);
                 }
             }
         }

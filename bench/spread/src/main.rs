@@ -57,6 +57,8 @@ struct Layout {
     leaders: Vec<usize>,
     block_bytes: usize,
     loss_percent: f64,
+    /// Whether the faulty nodes still send to the leader.
+    faulty_echo: bool,
 }
 
 #[derive(serde::Deserialize)]
@@ -69,6 +71,11 @@ struct Node {
 }
 
 impl Layout {
+    fn is_withheld(&self, from: usize, to: usize, slot: u64) -> bool {
+        let leader = self.leaders.get(slot.wrapping_sub(FIRST_SLOT) as usize);
+        self.nodes[from].withholds && !(self.faulty_echo && leader == Some(&to))
+    }
+
     fn delay(&self, from: usize, to: usize) -> Duration {
         Duration::from_secs_f64(self.delays_ms[self.nodes[from].place][self.nodes[to].place] / 1e3)
     }

@@ -12,7 +12,7 @@ use keelway_signature::PublicKey;
 use crate::liveness::Probe;
 
 /// The longest round trip to a landmark. It makes one zone of Europe, and two of the United States.
-const NEAR: Duration = Duration::from_millis(40);
+pub(crate) const NEAR: Duration = Duration::from_millis(40);
 /// In a smaller cluster, zones would have too few members for a lane.
 const LEAST_MEMBERS: usize = 32;
 const STEP: Duration = Duration::from_millis(100);

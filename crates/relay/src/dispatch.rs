@@ -20,7 +20,7 @@ use super::outlet::Outlet;
 use super::permit::Permits;
 use super::round::Round;
 use super::route::{FEW_MEMBERS, Hop, Routes, fragment_id, is_repaired};
-use super::{Shared, Slots};
+use super::{Shared, Slots, Testimony};
 
 /// A helper is woken for each so much of a round's cost: about a millisecond of CPU.
 const COST_PER_THREAD: usize = 400;
@@ -34,6 +34,7 @@ struct Routed<'a> {
     hops: BTreeMap<(Hop, u64), Vec<&'a Relayed>>,
     /// To substitutes that take only signed permits.
     to_permit: Vec<(PeerIndex, &'a Relayed)>,
+    summonses: Vec<(PeerIndex, Testimony)>,
     /// To the next leader, by slot.
     direct: Vec<(u64, PeerIndex, Vec<&'a Relayed>)>,
 }
@@ -45,6 +46,12 @@ impl<'a> Routed<'a> {
 
     /// Adds all that needs no signed permit.
     fn add_to(mut self, round: &mut Round, routes: &Routes, slots: &impl Slots) {
+        for (witness, summons) in self.summonses {
+            let to = routes.addresses_of(Hop::Relay(witness), summons.slot, 0);
+            routes
+                .permit_key(witness)
+                .inspect(|key| round.add(vec![&summons.seal(key)], &to, false));
+        }
         let direct =
             self.direct.into_iter().map(|(slot, next, it)| (((Hop::Relay(next), slot), it), false));
         // The node's own duty takes longest, so it goes behind the first hops. Lanes go last.
@@ -158,6 +165,7 @@ impl<S: Slots> Dispatcher<S> {
         }
 
         let mut round = Round::new(routes.upload());
+        self.shared.add_reports(&mut round, routes, now);
         if !routes.forward_to.is_empty() {
             round.add(
                 fragments.iter().map(|it| &it.1.bytes[..]).collect(),
@@ -189,16 +197,27 @@ impl<S: Slots> Dispatcher<S> {
         let mut first_hops = Vec::new();
         own.sort_by_key(|it| it.key.slot);
         for fragments in own.chunk_by(|a, b| a.key.slot == b.key.slot) {
+            routed.summonses.extend(leading.summon(
+                fragments[0].key.slot,
+                &mut turn,
+                &mut rand::rng(),
+                now,
+            ));
             let send = |&it| Some((leading.send(it, &mut turn, now)?, it));
             let sent = Vec::from_iter(fragments.iter().filter_map(send));
             let direct = leading.direct(&sent, &mut turn, now).filter(|_| behind < DIRECT_BACKLOG);
-            let datagrams = sent.len() + direct.as_ref().map_or(0, |it| it.1.len());
+            let understudies = match behind < DIRECT_BACKLOG {
+                true => leading.understudies(&sent, &turn, now),
+                false => Vec::new(),
+            };
+            let datagrams =
+                sent.len() + understudies.len() + direct.as_ref().map_or(0, |it| it.1.len());
             routed.direct.extend(direct.map(|(next, it)| (fragments[0].key.slot, next, it)));
             let behind = behind + routes.upload().time_for(datagrams as u64 * WIRE_BYTES);
             if has_time {
                 first_hops.extend(leading.lanes(&sent, &mut turn, behind, now));
             }
-            first_hops.extend(sent);
+            first_hops.extend([sent, understudies].concat());
         }
         self.shared.is_watching.store(leading.is_watching(), Relaxed);
         drop(leading);

@@ -1,5 +1,6 @@
 //! Where a leader's node sends its own fragments, and when it sends them again, without I/O.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -7,12 +8,16 @@ use keelway_fragment::SetKey;
 use keelway_peers::PeerIndex;
 use keelway_peers::duty::WIRE_BYTES;
 use keelway_signature::PublicKey;
+use rand::Rng;
 
+use crate::compass::NEAR;
 use crate::echoes::{ECHO_WAIT, Echoes};
+use crate::hearing::{Hearing, SEATS, Verdict};
 use crate::lanes::{Lane, Lanes};
 use crate::liveness::Liveness;
-use crate::route::{Fitness, Hop, Routes, fragment_id};
+use crate::route::{FEW_MEMBERS, Fitness, Hop, Routes, fragment_id};
 use crate::silence::{Carrier, Silence};
+use crate::witness::Testimony;
 
 /// The next leader is looked for this many slots ahead, which is a whole turn on Solana.
 const TURN_SLOTS: u64 = 4;
@@ -26,6 +31,15 @@ const LANE_BACKLOG: Duration = Duration::from_millis(3);
 
 /// An overcommitted relay is given more only while its upload is at most this far behind.
 const FULL_BACKLOG: Duration = Duration::from_millis(10);
+
+/// A member that is further behind than this is not the first choice as a substitute.
+const BUSY_BACKLOG: Duration = Duration::from_millis(4);
+/// In a smaller cluster, every member can repair a hidden set from the leader.
+const LEAST_MEMBERS_FOR_WITNESSES: usize = 16;
+/// Each witness is the first near one of so many draws by stake, or else the nearest. Verdicts wait for the furthest.
+const WITNESS_DRAWS: usize = 4;
+/// The slots whose witnesses are still heard.
+const HEARINGS: usize = 3;
 
 /// One of the leader's own fragments.
 pub trait Own: Clone {
@@ -101,16 +115,118 @@ pub struct Leading<T> {
     echoes: Echoes<(Hop, T)>,
     /// Those of the latest slot.
     lanes: Option<Lanes>,
+    /// By slot.
+    hearings: BTreeMap<u64, Option<Hearing>>,
 }
 
 impl<T> Default for Leading<T> {
     fn default() -> Self {
         let (liveness, silence, echoes) = Default::default();
-        Self { liveness, silence, echoes, lanes: None }
+        Self { liveness, silence, echoes, lanes: None, hearings: BTreeMap::new() }
     }
 }
 
 impl<T: Own> Leading<T> {
+    /// Call it before a slot's fragments are sent. The first time, it draws the slot's witnesses.
+    pub fn summon(
+        &mut self,
+        slot: u64,
+        turn: &mut Turn<'_>,
+        rng: &mut impl Rng,
+        now: Duration,
+    ) -> Vec<(PeerIndex, Testimony)> {
+        turn.go_to(slot);
+        let is_new = self.hearings.last_key_value().is_none_or(|(&last, _)| last < slot);
+        let is_needed = turn.is_leader && turn.routes.members(slot) >= LEAST_MEMBERS_FOR_WITNESSES;
+        let Some((list, me)) = turn.routes.member().filter(|_| is_new && is_needed) else {
+            return Vec::new();
+        };
+        // The next leader has its fragments from the leader.
+        let suits = |&peer: &PeerIndex| {
+            ![Some(me), turn.next_leader].contains(&Some(peer))
+                && self.fitness(peer, turn, now) < Fitness::Silent
+                && turn.routes.permit_key(peer).is_some()
+        };
+        let round_trip =
+            |peer| self.liveness.round_trip(&list.peer(peer).identity).unwrap_or(ECHO_WAIT);
+        let mut draw = || {
+            let draws =
+                (0..WITNESS_DRAWS).filter_map(|_| list.tree(slot).draw_by_stake(rng.random()));
+            draws.filter(suits).min_by_key(|&peer| round_trip(peer).max(NEAR))
+        };
+        let seats = Vec::from_iter((0..4 * SEATS).filter_map(|_| draw()).take(SEATS));
+        let seats = <[_; SEATS]>::try_from(seats).ok();
+        let hearing = seats.map(|seats| {
+            let longest = seats.map(round_trip).into_iter().max().unwrap_or_default();
+            Hearing::new(seats.map(|it| list.peer(it).identity), longest.min(ECHO_WAIT))
+        });
+        self.hearings.insert(slot, hearing);
+        if self.hearings.len() > HEARINGS {
+            self.hearings.pop_first();
+        }
+        seats
+            .into_iter()
+            .flatten()
+            .zip(0..)
+            .map(|(to, seat)| (to, Testimony::summons(slot, seat)))
+            .collect()
+    }
+
+    fn hearing(&mut self, slot: u64) -> Option<&mut Hearing> {
+        self.hearings.get_mut(&slot)?.as_mut()
+    }
+
+    /// Who must have sealed `report`.
+    pub fn witness(&mut self, report: &Testimony) -> Option<PublicKey> {
+        self.hearing(report.slot)?.witnesses.get(usize::from(report.seat)).copied()
+    }
+
+    /// Takes a report that its [witness](Self::witness) has sealed.
+    pub fn on_report(
+        &mut self,
+        &Testimony { slot, seat, ref sets, .. }: &Testimony,
+        now: Duration,
+    ) {
+        for &(index, positions) in sets {
+            let seen = self.hearing(slot).map(|it| it.on_report(seat.into(), index, positions));
+            for position in seen.unwrap_or_default().iter() {
+                self.on_verdict(SetKey { slot, index }, position, Verdict::Seen, now);
+            }
+        }
+    }
+
+    fn on_verdict(&mut self, key: SetKey, position: u8, verdict: Verdict, now: Duration) {
+        self.silence.on_verdict(key, position, verdict == Verdict::Hidden, now);
+        if verdict == Verdict::Seen {
+            self.echoes.on_echo(key, position, now);
+        }
+    }
+
+    /// Second hops for those of these fragments that have just left for relays that hide theirs.
+    pub fn understudies<'a>(
+        &mut self,
+        routed: &[(Hop, &'a T)],
+        turn: &Turn<'_>,
+        now: Duration,
+    ) -> Vec<(Hop, &'a T)> {
+        let understudy = |&(hop, fragment): &(Hop, &'a T)| {
+            let ((key, position), list) = (fragment.place(), turn.routes.list.as_ref()?);
+            let hides = |peer| self.silence.hides(&list.peer(peer).identity, now);
+            let (carrier, fitness) =
+                (hop.peer().filter(|&it| hides(it))?, |it| self.fitness(it, turn, now));
+            let hop =
+                turn.routes.understudy(fragment_id(key, position), carrier, &fitness, &hides)?;
+            let peer = list.peer(hop.peer()?);
+            self.silence.add_backlog(
+                &peer.identity,
+                turn.routes.copy_time(peer.upload, key.slot),
+                now,
+            );
+            Some((hop, fragment))
+        };
+        routed.iter().filter_map(understudy).collect()
+    }
+
     /// Chooses the fragment's first hop, and from now on waits for its echo.
     pub fn send(&mut self, fragment: &T, turn: &mut Turn<'_>, now: Duration) -> Option<Hop> {
         let ((key, position), routes) = (fragment.place(), turn.routes);
@@ -122,6 +238,11 @@ impl<T: Own> Leading<T> {
             _ => {
                 self.echoes.on_sent(key, position, fragment.is_data(), (hop, fragment.clone()), now)
             }
+        }
+        if let Some(hearing) = self.hearing(key.slot) {
+            // Witnesses see only what has a ticket, which nothing from a relay of 0.6.0 has.
+            let is_judged = hop.peer().is_some_and(|peer| routes.permit_key(peer).is_some());
+            hearing.on_sent(key.index, position, is_judged);
         }
         let carrier = hop.peer().map(|peer| list.peer(peer)).map(|peer| Carrier {
             identity: &peer.identity,
@@ -237,6 +358,13 @@ impl<T: Own> Leading<T> {
     /// The fragments of lost sets, with where they go now.
     pub fn overdue(&mut self, turn: &mut Turn<'_>, now: Duration) -> Vec<(Hop, T)> {
         self.silence.expire(now);
+        for slot in Vec::from_iter(self.hearings.keys().copied()) {
+            for (index, position, verdict) in
+                self.hearing(slot).map(|it| it.take_due(now)).unwrap_or_default()
+            {
+                self.on_verdict(SetKey { slot, index }, position, verdict, now);
+            }
+        }
         let mut overdue = Vec::new();
         for (first, fragment) in self.echoes.take_repeats(now) {
             let (key, position) = fragment.place();
@@ -244,6 +372,8 @@ impl<T: Own> Leading<T> {
             if hop != first {
                 self.silence.on_rerouted(key, position);
             }
+            let second = self.understudies(&[(hop, &fragment)], turn, now);
+            overdue.extend(second.into_iter().map(|it| (it.0, fragment.clone())));
             overdue.push((hop, fragment));
         }
         for (first, fragment) in self.echoes.take_reroutes(now) {
@@ -278,13 +408,23 @@ impl<T: Own> Leading<T> {
         match &list.peer(peer).identity {
             identity if self.liveness.is_dead(identity, now) => Fitness::Dead,
             identity if self.silence.is_silent(identity, now) => Fitness::Silent,
-            identity if turn.slot.is_some_and(|slot| turn.routes.is_overcommitted(peer, slot)) => {
-                let is_full = self.silence.backlog(identity, now) > FULL_BACKLOG;
-                if is_full { Fitness::Full } else { Fitness::Overcommitted }
-            }
-            _ if turn.next_leader == Some(peer) => Fitness::LeadsNext,
-            _ => Fitness::Good,
+            _ => self.fitness_by_load(peer, turn, now).unwrap_or(match turn.next_leader {
+                Some(next) if next == peer => Fitness::LeadsNext,
+                _ => Fitness::Good,
+            }),
         }
+    }
+
+    /// `None` if the member has room. In a small cluster, only a burst gives all members a backlog at once.
+    fn fitness_by_load(&self, peer: PeerIndex, turn: &Turn<'_>, now: Duration) -> Option<Fitness> {
+        let (routes, slot) = (turn.routes, turn.slot?);
+        let member = routes.list.as_ref()?.peer(peer);
+        let backlog = self.silence.backlog(&member.identity, now);
+        if routes.is_overcommitted(peer, slot) {
+            return Some(if backlog > FULL_BACKLOG { Fitness::Full } else { Fitness::Busy });
+        }
+        let is_busy = routes.members(slot) > FEW_MEMBERS && backlog > BUSY_BACKLOG;
+        is_busy.then_some(Fitness::Busy)
     }
 
     /// The fragment that left at this position if it is still kept, or else another of its set.
@@ -294,8 +434,11 @@ impl<T: Own> Leading<T> {
 
     /// Notes that a fragment with this [`Own::tag`] has come back.
     pub fn on_echo(&mut self, key: SetKey, position: u8, tag: u64, now: Duration) {
-        self.echoes.on_echo(key, position, now);
-        self.silence.on_echo((key, position, tag), now);
+        if self.silence.on_echo((key, position, tag), now)
+            && self.hearing(key.slot).is_none_or(|it| it.on_echo(key.index, position, now))
+        {
+            self.on_verdict(key, position, Verdict::Seen, now);
+        }
     }
 
     /// Whether any echo would count.
@@ -305,6 +448,7 @@ impl<T: Own> Leading<T> {
 
     /// When [`Self::overdue`] may next have anything.
     pub fn next_deadline(&self) -> Option<Duration> {
-        self.echoes.next_deadline()
+        let verdicts = self.hearings.values().flatten().filter_map(Hearing::next_deadline);
+        verdicts.chain(self.echoes.next_deadline()).min()
     }
 }

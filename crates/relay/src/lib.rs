@@ -9,6 +9,7 @@ mod dispatch;
 mod duty;
 mod echoes;
 mod feed;
+mod hearing;
 mod lanes;
 mod leading;
 mod liveness;
@@ -20,6 +21,8 @@ mod round;
 mod route;
 mod silence;
 mod tap;
+mod testimony;
+mod witness;
 mod zones;
 
 use std::collections::BTreeSet;
@@ -51,6 +54,7 @@ pub use self::queue::{LONGEST_ROUND, MAX_WAIT, RelayQueue, Uplink, batching_wait
 use self::round::Round;
 pub use self::route::{Hop, Routes};
 pub use self::tap::Tap;
+pub use self::witness::{REPORT_GAP, Testimony, Witness};
 use keelway_peers::{Counter, Counters};
 
 /// How many of the host's own slots are remembered: 12.8 s of the shortest.
@@ -81,6 +85,8 @@ struct Queue {
     waiting: RelayQueue,
     /// Datagrams for substitutes, which the notary has given their permits.
     permitted: Vec<(SocketAddr, Vec<u8>)>,
+    /// When the node next reports as a witness.
+    report_at: Option<Duration>,
     is_closed: bool,
 }
 
@@ -91,10 +97,15 @@ struct Shared {
     queue: Mutex<Queue>,
     changed: Condvar,
     leading: Mutex<Leading<Relayed>>,
-    compass: Mutex<Compass>,
-    leader: Box<dyn Fn(u64) -> Option<PublicKey> + Send + Sync>,
     /// Spares the workers that lock while no echo would count.
     is_watching: AtomicBool,
+    witness: Mutex<Witness>,
+    /// Likewise.
+    is_summoned: AtomicBool,
+    compass: Mutex<Compass>,
+    /// [`Slots::leader`] and [`Slots::tip`], for the workers.
+    leader: Box<dyn Fn(u64) -> Option<PublicKey> + Send + Sync>,
+    tip: Box<dyn Fn() -> u64 + Send + Sync>,
     uplink: Mutex<Uplink>,
     started: Instant,
     counters: Arc<Counters>,
@@ -122,7 +133,7 @@ impl Shared {
     /// Waits for a change, a due round or `deadline`. Returns whether the relay is still open.
     fn wait(&self, deadline: Option<Duration>) -> bool {
         let mut queue = self.queue.lock();
-        match deadline.into_iter().chain(queue.waiting.due_at).min() {
+        match deadline.into_iter().chain(queue.waiting.due_at).chain(queue.report_at).min() {
             _ if queue.is_closed || !queue.permitted.is_empty() => {}
             Some(until) if until <= self.now() => {}
             Some(until) => _ = self.changed.wait_until(&mut queue, self.started + until),
@@ -206,13 +217,16 @@ impl Relay {
         let stamped = Arc::<departures::Stamped>::default();
         let keyring = slots.keyring();
         let new_outlet = || Outlet::new(listen, keyring.clone(), stamped.clone(), counters.clone());
-        let schedule = slots.clone();
+        let (schedule, clock) = (slots.clone(), slots.clone());
         let shared = Arc::new(Shared {
             routes: ArcSwap::from_pointee(routes),
             own_slots: [const { AtomicU64::new(u64::MAX) }; OWN_SLOTS],
             queue: Mutex::default(),
             changed: Condvar::new(),
             leading: Mutex::default(),
+            witness: Mutex::default(),
+            is_summoned: AtomicBool::new(false),
+            tip: Box::new(move || clock.tip()),
             compass: Mutex::default(),
             leader: Box::new(move |slot| schedule.leader(slot)),
             is_watching: AtomicBool::new(false),
@@ -281,8 +295,11 @@ impl Relay {
         let (shared, before) = (&self.0.shared, packets.len());
         let mut answers_left = ANSWERS_PER_BATCH;
         let mut take = |probe| self.on_probe(probe, &mut answers_left);
-        packets.retain(|it| Probe::parse(it.bytes).map(&mut take).is_none());
+        packets.retain(|it| {
+            Probe::parse(it.bytes).map(&mut take).is_none() && !shared.take_testimony(it.bytes)
+        });
         shared.tap.get().inspect(|tap| tap.inspect(packets, chain_version));
+        shared.note_as_witness(packets, chain_version);
         if shared.is_watching.load(Relaxed) {
             let fragments =
                 packets.iter().filter_map(|it| Fragment::parse(it.bytes, chain_version).ok());

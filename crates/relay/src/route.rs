@@ -56,9 +56,9 @@ pub(super) enum Fitness {
     Good,
     /// It gets sets directly, and would have recovered one before its permit came.
     LeadsNext,
-    /// It is [overcommitted](Routes::is_overcommitted), and keeps up with what it has been given.
-    Overcommitted,
-    /// It is overcommitted, and has been given all that its upload carries.
+    /// It keeps up with its own duty, but has no room for another's.
+    Busy,
+    /// It has been given all that its upload carries.
     Full,
     Silent,
     Dead,
@@ -189,13 +189,13 @@ impl Routes {
         };
         let relay = tree.first_hop(id)?;
         let chosen = match fitness(relay) {
-            Fitness::Good | Fitness::LeadsNext | Fitness::Overcommitted => relay,
+            Fitness::Good | Fitness::LeadsNext | Fitness::Busy => relay,
             unfit => {
                 let ranked = || self.nameable(id, can_sign).map(|peer| (fitness(peer), peer));
                 let best = ranked().find(|it| it.0 == Fitness::Good);
                 let best = best.or_else(|| ranked().min_by_key(|it| it.0));
                 // Where all uploads are slow, moving duty would only add copies.
-                let bar = if unfit == Fitness::Full { Fitness::Overcommitted } else { unfit };
+                let bar = if unfit == Fitness::Full { Fitness::Busy } else { unfit };
                 best.filter(|it| it.0 < bar).map_or(relay, |it| it.1)
             }
         };
@@ -204,6 +204,19 @@ impl Routes {
             peer if peer == relay => Hop::Relay(peer),
             peer => Hop::Substitute(peer),
         })
+    }
+
+    /// The substitute that gets a fragment as well as its `carrier`, which may hide it. So may all others.
+    pub(super) fn understudy(
+        &self,
+        id: FragmentId,
+        carrier: PeerIndex,
+        fitness: &dyn Fn(PeerIndex) -> Fitness,
+        hides: &dyn Fn(PeerIndex) -> bool,
+    ) -> Option<Hop> {
+        let suits = |&it: &_| it != carrier && Some(it) != self.me && fitness(it) == Fitness::Good;
+        let fit = || self.nameable(id, false).filter(suits);
+        fit().find(|&it| !hides(it)).or_else(|| fit().next()).map(Hop::Substitute)
     }
 
     /// Where the leader's node sends a fragment that did not come back by its `first` hop. It takes two

@@ -22,6 +22,9 @@ const MOST_WATCHED: usize = 16_384;
 /// A node forgets who was silent once it has not led for this long.
 const REMEMBERED_FOR: Duration = Duration::from_secs(600);
 
+/// Nothing can clear a relay while another sends its fragments too, so an accusation lasts for about a turn.
+const HIDES_FOR: Duration = Duration::from_secs(2);
+
 /// A place in [`Silence::relays`].
 type Number = u16;
 const NOBODY: Number = Number::MAX;
@@ -40,17 +43,21 @@ struct Relay {
     busy_until: Duration,
     /// Of its first fragment since its last echo: when that was sent, and when its echo is due.
     unanswered: Option<(Duration, Duration)>,
+    /// Whether the witnesses lacked the last of its fragments that they judged.
+    has_hidden: bool,
+    hides_until: Duration,
 }
 
 #[derive(Clone, Copy)]
 struct Expected {
     /// Whose the position's first echo will be, and whose the second.
     from: [Number; 2],
+    carrier: Number,
     /// When the first is due, after the set's first send.
     due_ms: u16,
 }
 
-const UNEXPECTED: Expected = Expected { from: [NOBODY; 2], due_ms: 0 };
+const UNEXPECTED: Expected = Expected { from: [NOBODY; 2], carrier: NOBODY, due_ms: 0 };
 
 struct Watched {
     /// Tells the set's echoes from a stranger's guess.
@@ -101,7 +108,8 @@ impl Silence {
         });
         let (position, due_ms) = (usize::from(position), (due - set.sent_at).as_millis());
         set.positions.resize(set.positions.len().max(position + 1), UNEXPECTED);
-        set.positions[position] = Expected { from, due_ms: due_ms.try_into().unwrap_or(u16::MAX) };
+        set.positions[position] =
+            Expected { from, carrier: from[0], due_ms: due_ms.try_into().unwrap_or(u16::MAX) };
     }
 
     /// Notes that the member's upload has been given work that brings no echo.
@@ -130,11 +138,11 @@ impl Silence {
         }
     }
 
-    /// Notes that a fragment has come back.
-    pub fn on_echo(&mut self, (key, position, tag): (SetKey, u8, u64), now: Duration) {
-        let Some(set) = self.sets.get_mut(&key).filter(|set| set.tag == tag) else { return };
-        let Some(expected) = set.positions.get_mut(usize::from(position)) else { return };
-        let Expected { from: [from, next], due_ms } = *expected;
+    /// Notes that a fragment has come back. Returns false if the tag is not its set's.
+    pub fn on_echo(&mut self, (key, position, tag): (SetKey, u8, u64), now: Duration) -> bool {
+        let Some(set) = self.sets.get_mut(&key).filter(|set| set.tag == tag) else { return false };
+        let Some(expected) = set.positions.get_mut(usize::from(position)) else { return true };
+        let Expected { from: [from, next], due_ms, .. } = *expected;
         expected.from = [next, NOBODY];
         if let Some(relay) = self.relays.get_mut(usize::from(from)) {
             relay.unanswered = None;
@@ -143,6 +151,23 @@ impl Silence {
             let (sent, heard) = self.heard.unwrap_or_default();
             self.heard = Some((sent.max(set.sent_at), heard.max(due)));
         }
+        true
+    }
+
+    /// Notes what the witnesses say of a fragment. One that they lack may be chance, but two in a row are not.
+    pub fn on_verdict(&mut self, key: SetKey, position: u8, is_hidden: bool, now: Duration) {
+        let expected = self.sets.get(&key).and_then(|set| set.positions.get(usize::from(position)));
+        if let Some(relay) = expected.and_then(|it| self.relays.get_mut(usize::from(it.carrier)))
+            && std::mem::replace(&mut relay.has_hidden, is_hidden)
+            && is_hidden
+        {
+            relay.hides_until = now + HIDES_FOR;
+        }
+    }
+
+    /// Whether the member has lately sent fragments to the leader that the witnesses lacked.
+    pub fn hides(&self, identity: &PublicKey, now: Duration) -> bool {
+        self.relay(identity).is_some_and(|it| now < it.hides_until)
     }
 
     /// Whether the member's echoes are overdue.

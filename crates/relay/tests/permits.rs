@@ -10,9 +10,11 @@ use keelway_peers::duty::WIRE_BYTES;
 use keelway_peers::{FragmentId, Peer, PeerIndex, PeerList, Upload, Zone};
 use keelway_relay::{
     Compass, Duty, FULL_BLOCK_FRAGMENTS, Hop, Leading, PermitKeys, Quotas, RelayQueue, Routes,
-    Turn, Uplink,
+    Testimony, Turn, Uplink, Witness,
 };
 use keelway_signature::PublicKey;
+use rand::SeedableRng;
+use rand::rngs::StdRng;
 
 const MS: Duration = Duration::from_millis(1);
 const LEADER: PeerIndex = 0;
@@ -266,4 +268,67 @@ fn a_node_names_its_zone_after_the_largest_stake_near_it() {
     assert_eq!(zone_with(&|member| if member >= 70 { 30 } else { 45 }), around(70));
     assert_eq!(zone_with(&|member| if member > 70 { 30 } else { 45 }), around(70));
     assert_eq!(zone_with(&|member| if member > 70 { 30 } else { 90 }), around(71));
+}
+
+/// Leads a set each millisecond among 100 members. Every fragment comes back after 10 ms, and the
+/// witness in a seat gets it then if it `sees` its relay's. Returns all relays of each set's positions.
+fn lead_before_witnesses(sees: fn(u8, PeerIndex) -> bool) -> Vec<[Vec<PeerIndex>; 64]> {
+    let (leader, mut leading) = (node(&view(100, zone), LEADER), Leading::default());
+    let (mut turn, mut rng) = (Turn::new(&leader, &schedule, Some(0)), StdRng::seed_from_u64(1));
+    let summon = |(_, summons): (_, Testimony)| {
+        let mut witness = Witness::default();
+        witness.on_summons(&summons, Duration::ZERO);
+        (summons.seat, witness)
+    };
+    let summonses = leading.summon(SLOT, &mut turn, &mut rng, Duration::ZERO);
+    let mut witnesses = Vec::from_iter(summonses.into_iter().map(summon));
+    let (mut relays, mut flying) = (vec![[const { Vec::new() }; 64]; 100], Vec::new());
+    for ms in 0..500 {
+        let set = Vec::from_iter(
+            (0..64).filter(|_| ms < 100).map(|it| fragment(id(SLOT, 64 * ms + it), None)),
+        );
+        let mut hops = leading.overdue(&mut turn, ms * MS);
+        let tree = Vec::from_iter(
+            set.iter().map(|it| (leading.send(it, &mut turn, ms * MS).unwrap(), it)),
+        );
+        let understudies = leading.understudies(&tree, &turn, ms * MS);
+        hops.extend([tree, understudies].concat().into_iter().map(|(hop, it)| (hop, it.clone())));
+        for (relay, it) in hops.into_iter().filter_map(|(hop, it)| Some((hop.peer()?, it))) {
+            relays[it.key.index as usize / 32][usize::from(it.position)].push(relay);
+            flying.push((ms + 10, relay, it.key, it.position));
+        }
+        for (_, relay, key, position) in flying.extract_if(.., |it| it.0 <= ms) {
+            leading.on_echo(key, position, 0, ms * MS);
+            let seeing = witnesses.iter_mut().filter(|it| sees(it.0, relay));
+            seeing.for_each(|it| _ = it.1.on_fragment(key, position));
+        }
+        let reports = witnesses.iter_mut().flat_map(|it| it.1.take_reports());
+        reports.for_each(|it| leading.on_report(&it, ms * MS));
+    }
+    relays
+}
+
+#[test]
+fn relays_that_send_only_to_the_leader_hide_no_set_though_most_witnesses_cover_for_them() {
+    let sets = lead_before_witnesses(|seat, relay| seat < 6 || relay % 2 == 0);
+    let by_honest =
+        |set: &[Vec<_>; 64]| set.iter().filter(|it| it.iter().any(|relay| relay % 2 == 0)).count();
+    let positions = Vec::from_iter(sets.iter().map(by_honest));
+    assert!(positions.iter().all(|&it| it >= 36) && positions[99] >= 60, "{positions:?}");
+}
+
+#[test]
+fn witnesses_that_lie_take_no_fragment_from_a_relay_and_a_few_or_silent_ones_add_no_copy() {
+    let calm = lead_before_witnesses(|_, _| true);
+    assert!(calm.as_flattened().iter().all(|relays| relays.len() == 1));
+    assert!(lead_before_witnesses(|seat, relay| seat >= 2 || relay % 2 == 0) == calm);
+    assert!(lead_before_witnesses(|seat, _| seat >= 5) == calm);
+    let framed = lead_before_witnesses(|_, relay| relay % 3 == 0);
+    assert!(
+        framed
+            .as_flattened()
+            .iter()
+            .zip(calm.as_flattened())
+            .all(|(framed, calm)| framed[0] == calm[0])
+    );
 }

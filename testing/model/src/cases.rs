@@ -188,7 +188,7 @@ fn duty(network: &Network) -> Value {
     json!({"smallest_first": ([0.05, 0.1, 0.2, 0.25, 0.333].map(row))})
 }
 
-fn layout(run: &Run, options: &Options) -> Value {
+fn layout(run: &Run, echoes: bool, options: &Options) -> Value {
     let node = |(it, is_faulty): (&Node, &bool)| {
         let upload_mbit = it.upload.bits_per_s() / 1_000_000;
         json!({"stake": it.stake, "place": it.place, "upload_mbit": upload_mbit, "is_faulty": is_faulty})
@@ -196,6 +196,7 @@ fn layout(run: &Run, options: &Options) -> Value {
     json!({
         "nodes": Vec::from_iter(run.network.nodes.iter().zip(&run.faulty).map(node)),
         "delays_ms": run.network.delays,
+        "faulty_echo": echoes,
         "leaders": run.leaders,
         "block_bytes": options.block_bytes.0,
         "loss_percent": options.loss,
@@ -242,7 +243,7 @@ impl Case {
             log_ms: options.log_ms,
         };
         let mut report = match self {
-            _ if options.layout => layout(&run, options),
+            _ if options.layout => layout(&run, matches!(self, Self::ThirdEchoes), options),
             Self::Calm => calm(&run, options),
             Self::LostSet => lost_set(&run),
             Self::Duty => duty(network),

@@ -2,7 +2,7 @@
 //! production [`Leading`], and relays queue on their uplinks.
 
 use std::cmp::Reverse;
-use std::collections::{BinaryHeap, HashMap, VecDeque};
+use std::collections::{BTreeMap, BinaryHeap, HashMap, VecDeque};
 use std::sync::Arc;
 
 use keelway_fragment::SetKey;
@@ -10,11 +10,14 @@ use keelway_peers::duty::WIRE_BYTES;
 use keelway_peers::{FragmentId, Upload};
 use keelway_relay::{
     DIRECT_BACKLOG, Duty, Hop, LONGEST_ROUND, Leading, MAX_WAIT, Own, PROBE_AHEAD, PROBE_INTERVAL,
-    PermitKeys, Probe, Quotas, Reassigned, Routes, Turn, batching_wait,
+    PermitKeys, Probe, Quotas, REPORT_GAP, Reassigned, Routes, Testimony, Turn, Witness,
+    batching_wait,
 };
 
 use keelway_signature::PublicKey;
 use keelway_types::SlotLength;
+use rand::SeedableRng;
+use rand_chacha::ChaCha8Rng;
 
 use crate::network::{identity, mix};
 use crate::tree::{Broadcast, ORDERS, Spread};
@@ -47,6 +50,9 @@ impl Own for Fragment {
     }
 }
 
+/// A slot, a seat among its witnesses, and the number of a gap between reports.
+type ReportId = (u16, u8, u32);
+
 /// Each happens at one node.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Event {
@@ -60,6 +66,7 @@ enum Event {
     /// The node's machine may start a round.
     Round,
     Echo(Fragment),
+    Report(ReportId),
 }
 
 /// All nodes share secrets, so every permit is keyed.
@@ -101,6 +108,10 @@ struct World<'a> {
     /// By set and position, whether the tree's relay has taken the fragment.
     is_taken: Vec<bool>,
     packets: u64,
+    /// By slot and seat.
+    witnesses: Vec<Vec<Option<usize>>>,
+    reports: BTreeMap<ReportId, Witness>,
+    rng: ChaCha8Rng,
 }
 
 fn wire_ms(datagrams: usize, upload: Upload) -> f32 {
@@ -124,6 +135,9 @@ pub fn spread<'a>(run: &'a Run<'a>) -> Spread<'a> {
         machines: vec![Machine::default(); run.network.nodes.len()],
         is_taken: vec![false; run.leaders.len() * run.sets * POSITIONS],
         packets: 0,
+        witnesses: vec![Vec::new(); run.leaders.len()],
+        reports: BTreeMap::new(),
+        rng: ChaCha8Rng::seed_from_u64(run.network.seed),
     };
     for &node in &run.leaders {
         let routes = routes(node);
@@ -184,6 +198,11 @@ impl World<'_> {
                     at => self.at(at.min(now + RECOVERY_POLL_MS), node, event),
                 }
             }
+            Event::Report(id) => {
+                let reports = self.reports.remove(&id).unwrap_or_default().take_reports();
+                let leader = self.leaders.get_mut(&node).expect("only leaders summon");
+                reports.iter().for_each(|it| leader.leading.on_report(it, duration(now)));
+            }
             Event::Round => self.send_round(node, now),
             Event::Echo(fragment) => {
                 let ((key, position), leader) = (fragment.place(), self.leaders.get_mut(&node));
@@ -235,11 +254,22 @@ impl World<'_> {
         let (schedule, has_upload) =
             (|slot| run.leader(slot), leader.free_at < now + millis(DIRECT_BACKLOG));
         let mut turn = Turn::new(&leader.routes, &schedule, Some(usize::MAX));
+        for (witness, _) in
+            leader.leading.summon(slot.into(), &mut turn, &mut self.rng, duration(now))
+        {
+            let has_come = self.carry(node, witness.into(), now) < NEVER;
+            self.witnesses[usize::from(slot)].push(has_come.then_some(witness.into()));
+        }
         let send = |it| Some((leader.leading.send(it, &mut turn, duration(now))?, it));
         let routed = Vec::from_iter(fragments.iter().filter_map(send));
         let direct =
             leader.leading.direct(&routed, &mut turn, duration(now)).filter(|_| has_upload);
-        let datagrams = routed.len() + direct.as_ref().map_or(0, |it| it.1.len());
+        let understudies = match has_upload {
+            true => leader.leading.understudies(&routed, &turn, duration(now)),
+            false => Vec::new(),
+        };
+        let datagrams =
+            routed.len() + understudies.len() + direct.as_ref().map_or(0, |it| it.1.len());
         let behind =
             (leader.free_at - now).max(0.0) + wire_ms(datagrams, run.network.nodes[node].upload);
         let lanes = leader.leading.lanes(&routed, &mut turn, duration(behind), duration(now));
@@ -260,7 +290,7 @@ impl World<'_> {
                 self.spread.add_direct(set, fragment.position.into(), next.into(), at);
             }
         }
-        for (hop, &fragment) in lanes {
+        for (hop, &fragment) in [understudies, lanes].concat() {
             self.send(node, leader, hop, fragment, now);
         }
         if let Some(&next) = run.leaders.get((set + 1) / run.sets) {
@@ -300,6 +330,7 @@ impl World<'_> {
             if run.fault == Fault::Echo && duty != Duty::Lane {
                 let at = self.carry(node, leader, now);
                 self.at(at, leader, Event::Echo(fragment));
+                self.testify(fragment, |_, witness| if run.faulty[witness] { now } else { NEVER });
             }
             return;
         }
@@ -318,6 +349,27 @@ impl World<'_> {
             if machine.waiting.iter().map(VecDeque::len).sum::<usize>() == 1 {
                 self.plan_round(node);
             }
+        }
+    }
+
+    /// Has each of the slot's witnesses report a fragment that reaches it at the time `arrival`.
+    fn testify(&mut self, fragment: Fragment, arrival: impl Fn(&Spread, usize) -> f32) {
+        let (slot, gap) = (usize::from(fragment.slot), millis(REPORT_GAP));
+        for seat in 0..self.witnesses[slot].len() {
+            let Some(node) = self.witnesses[slot][seat] else { continue };
+            let at = arrival(&self.spread, node);
+            let id = (fragment.slot, seat as u8, (at / gap) as u32 + 1);
+            if at == NEVER || self.run.is_down(node, at) {
+                continue;
+            } else if !self.reports.contains_key(&id) {
+                let (leader, summons) =
+                    (self.run.leaders[slot], Testimony::summons(slot as u64, id.1));
+                let back_at = self.carry(node, leader, id.2 as f32 * gap);
+                self.at(back_at, leader, Event::Report(id));
+                self.reports.entry(id).or_default().on_summons(&summons, duration(at));
+            }
+            let (key, position) = fragment.place();
+            self.reports.entry(id).or_default().on_fragment(key, position);
         }
     }
 
@@ -365,11 +417,17 @@ impl World<'_> {
                     (self.set_of(fragment), run.leaders[usize::from(fragment.slot)]);
                 if is_lane {
                     self.spread.add_lane(set, fragment.position, it);
-                } else if let back_at = self.spread.add(set, fragment.position.into(), it, leader)
-                    && relay != leader
-                {
-                    self.at(back_at, leader, Event::Echo(fragment));
+                    continue;
                 }
+                let packet = self.spread.add(set, fragment.position.into(), it);
+                if relay != leader {
+                    self.at(self.spread.arrival(packet, it, leader), leader, Event::Echo(fragment));
+                }
+                // As witnesses, liars cover for each other and accuse all the rest.
+                self.testify(fragment, |spread, witness| match run.fault {
+                    Fault::Echo if run.faulty[witness] => NEVER,
+                    _ => spread.arrival(packet, it, witness),
+                });
             }
             starts_at += part_ms;
         }

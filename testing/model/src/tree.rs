@@ -88,8 +88,8 @@ impl<'a> Spread<'a> {
         self.lanes[set].entry(zone).or_default().push((position, it));
     }
 
-    /// Returns when it reaches `node`.
-    pub fn add(&mut self, set: usize, position: usize, it: Broadcast, node: usize) -> f32 {
+    /// Returns its number for [`Self::arrival`].
+    pub fn add(&mut self, set: usize, position: usize, it: Broadcast) -> usize {
         let mut packet = set * POSITIONS + position;
         match &mut self.broadcasts[packet] {
             first if first.starts_at == NEVER => *first = it,
@@ -98,7 +98,7 @@ impl<'a> Spread<'a> {
                 self.repeats[set].push((position as u8, it));
             }
         }
-        self.arrival(packet, it, node)
+        packet
     }
 
     pub fn add_direct(&mut self, set: usize, position: usize, node: usize, at: f32) {
@@ -117,7 +117,7 @@ impl<'a> Spread<'a> {
     }
 
     #[inline(always)]
-    fn arrival(&self, packet: usize, it: Broadcast, node: usize) -> f32 {
+    pub fn arrival(&self, packet: usize, it: Broadcast, node: usize) -> f32 {
         if usize::from(it.relay) == node || it.starts_at == NEVER {
             return it.held_at;
         }

@@ -1,9 +1,9 @@
-//! The decoders of the peer protocol, of probes and of a stored takeover.
+//! The decoders of the peer protocol, of probes, of testimony and of a stored takeover.
 #![no_main]
 
 use keelway_peers::net::{Greeting, Takeover};
 use keelway_peers::{Call, Message, Reply};
-use keelway_relay::Probe;
+use keelway_relay::{Probe, Testimony};
 
 libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
     if let Some(call) = Call::decode(bytes) {
@@ -19,6 +19,12 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
     }
     if let Some(probe) = Probe::parse(bytes) {
         assert_eq!(probe.to_bytes(), bytes);
+    }
+    for kind in [b"keelway+", b"keelway="] {
+        let datagram = [kind, bytes, &[0; 8]].concat();
+        if let Some(testimony) = Testimony::parse(&datagram) {
+            assert_eq!(testimony.seal(&[0; 16])[..8 + bytes.len()], datagram[..8 + bytes.len()]);
+        }
     }
     if let Some(reply) = Reply::decode(bytes) {
         assert_eq!(reply.encode(), bytes);

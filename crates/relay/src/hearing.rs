@@ -1,7 +1,7 @@
 //! How a leader finds relays that send only to itself, without I/O.
 //!
 //! An echo counts only once the slot's [witnesses](crate::witness) have the fragment too. If a third of
-//! them lack it, it is *hidden*. Liars among them can thus seldom cover for a relay, but can often
+//! them lack it, its relay is accused. Liars among them can thus seldom cover for a relay, but can often
 //! accuse one. So an accused relay loses no fragment: another member gets a copy as well.
 
 use std::collections::{HashMap, VecDeque};
@@ -22,6 +22,9 @@ const MOST_SETS: usize = 3584;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Verdict {
     Seen,
+    /// A third of them lack it, which may be chance.
+    Doubted,
+    /// Most of them lack it.
     Hidden,
 }
 
@@ -95,12 +98,20 @@ impl Hearing {
 
     /// The verdicts whose time has come, each with its set's index and its position.
     pub fn take_due(&mut self, now: Duration) -> Vec<(u32, u8, Verdict)> {
-        let mut verdicts = Vec::new();
+        let (mut verdicts, mut excuses_more) = (Vec::new(), false);
         while let Some(Echo { index, position, frontier, .. }) =
             self.echoes.pop_front_if(|it| it.due_at <= now)
         {
-            self.is_excused = self.reached.map(|reached| reached < Some(frontier));
+            let is_excused = self.reached.map(|reached| reached < Some(frontier));
+            excuses_more |= is_excused.iter().zip(self.is_excused).any(|(&is, was)| is && !was);
+            self.is_excused = is_excused;
             verdicts.extend(self.close(index, position, true).map(|it| (index, position, it)));
+        }
+        if excuses_more {
+            // Otherwise later echoes would count before these, and their sets would look lost.
+            let waiting = Vec::from_iter(self.echoes.iter().map(|it| (it.index, it.position)));
+            let close = |(index, at)| Some((index, at, self.close(index, at, false)?));
+            verdicts.extend(waiting.into_iter().filter_map(close));
         }
         verdicts
     }
@@ -112,7 +123,9 @@ impl Hearing {
         let accuses = |&seat: &usize| !self.is_excused[seat] && !set.seen[seat].contains(position);
         let verdict = match (0..SEATS).filter(accuses).count() {
             ..LEAST_ACCUSERS => Verdict::Seen,
-            _ => is_due.then_some(Verdict::Hidden)?,
+            _ if !is_due => return None,
+            accusers if accusers > SEATS / 2 => Verdict::Hidden,
+            _ => Verdict::Doubted,
         };
         set.open.swap_remove(place);
         Some(verdict)

@@ -196,7 +196,7 @@ impl<T: Own> Leading<T> {
     }
 
     fn on_verdict(&mut self, key: SetKey, position: u8, verdict: Verdict, now: Duration) {
-        self.silence.on_verdict(key, position, verdict == Verdict::Hidden, now);
+        self.silence.on_verdict(key, position, verdict, now);
         if verdict == Verdict::Seen {
             self.echoes.on_echo(key, position, now);
         }

@@ -12,6 +12,9 @@ use std::time::Duration;
 use keelway_fragment::SetKey;
 use keelway_signature::PublicKey;
 
+use crate::hearing::Verdict;
+use crate::route::fragment_id;
+
 /// An echo may be this late: a relay gathers a run, and may first have to end a round.
 const MARGIN: Duration = Duration::from_millis(30);
 /// The same when no echo that was due later has come, as after a small block.
@@ -43,8 +46,8 @@ struct Relay {
     busy_until: Duration,
     /// Of its first fragment since its last echo: when that was sent, and when its echo is due.
     unanswered: Option<(Duration, Duration)>,
-    /// Whether the witnesses lacked the last of its fragments that they judged.
-    has_hidden: bool,
+    /// The slot and run of its last fragment with a verdict, if witnesses lacked that.
+    doubted: Option<(u64, u32)>,
     hides_until: Duration,
 }
 
@@ -154,13 +157,17 @@ impl Silence {
         true
     }
 
-    /// Notes what the witnesses say of a fragment. One that they lack may be chance, but two in a row are not.
-    pub fn on_verdict(&mut self, key: SetKey, position: u8, is_hidden: bool, now: Duration) {
+    /// Notes what the witnesses say of a fragment. A run leaves in one batch and may be lost as one, so
+    /// doubts count only if they are of two runs in a row.
+    pub fn on_verdict(&mut self, key: SetKey, position: u8, verdict: Verdict, now: Duration) {
         let expected = self.sets.get(&key).and_then(|set| set.positions.get(usize::from(position)));
-        if let Some(relay) = expected.and_then(|it| self.relays.get_mut(usize::from(it.carrier)))
-            && std::mem::replace(&mut relay.has_hidden, is_hidden)
-            && is_hidden
-        {
+        let Some(relay) = expected.and_then(|it| self.relays.get_mut(usize::from(it.carrier)))
+        else {
+            return;
+        };
+        let run = (verdict != Verdict::Seen).then(|| (key.slot, fragment_id(key, position).run()));
+        let runs = std::mem::replace(&mut relay.doubted, run).zip(run);
+        if verdict == Verdict::Hidden || runs.is_some_and(|(last, this)| last != this) {
             relay.hides_until = now + HIDES_FOR;
         }
     }

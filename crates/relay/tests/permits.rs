@@ -275,6 +275,12 @@ fn a_node_names_its_zone_after_the_largest_stake_near_it() {
 fn lead_before_witnesses(sees: fn(u8, PeerIndex) -> bool) -> Vec<[Vec<PeerIndex>; 64]> {
     let (leader, mut leading) = (node(&view(100, zone), LEADER), Leading::default());
     let (mut turn, mut rng) = (Turn::new(&leader, &schedule, Some(0)), StdRng::seed_from_u64(1));
+    for (to, probe) in (0..2)
+        .flat_map(|_| leading.liveness.due(&list(100), &identity(LEADER), Duration::ZERO))
+        .collect::<Vec<_>>()
+    {
+        leading.liveness.on_answer(&probe.answer(&identity(to)).unwrap(), 10 * MS);
+    }
     let summon = |(_, summons): (_, Testimony)| {
         let mut witness = Witness::default();
         witness.on_summons(&summons, Duration::ZERO);

@@ -244,14 +244,18 @@ impl<T: Own> Leading<T> {
             let is_judged = hop.peer().is_some_and(|peer| routes.permit_key(peer).is_some());
             hearing.on_sent(key.index, position, is_judged);
         }
-        let carrier = hop.peer().map(|peer| list.peer(peer)).map(|peer| Carrier {
+        let carrier = hop.peer().map(|it| (it, list.peer(it))).map(|(index, peer)| Carrier {
             identity: &peer.identity,
             round_trip: self
                 .liveness
                 .round_trip(&peer.identity)
                 .unwrap_or(ECHO_WAIT)
                 .min(ECHO_WAIT),
-            copy_time: routes.copy_time(peer.upload, key.slot),
+            // A quarter stays free, or the backlog that the last leader has left would never shrink.
+            copy_time: match routes.copy_time(peer.upload, key.slot) {
+                time if routes.is_overcommitted(index, key.slot) => time * 4 / 3,
+                time => time,
+            },
         });
         let relay = list.tree(key.slot).first_hop(fragment_id(key, position));
         let replaced = relay.filter(|&relay| relay != me && Some(relay) != hop.peer());

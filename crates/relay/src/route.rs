@@ -257,11 +257,11 @@ impl Routes {
         self.me.map_or(0, |me| self.bits_per_s_of(me, slot))
     }
 
-    /// Whether full load in `slot` is more than the member's upload carries. The tree is made for
+    /// Whether full load in `slot` takes over five sixths of the member's upload. The tree is made for
     /// slots of 400 ms, so in shorter ones that is true of the largest stakes.
     pub(super) fn is_overcommitted(&self, peer: PeerIndex, slot: u64) -> bool {
         let upload = self.list.as_ref().map(|list| list.peer(peer).upload.bits_per_s());
-        upload.is_some_and(|upload| self.bits_per_s_of(peer, slot) > upload)
+        upload.is_some_and(|upload| self.bits_per_s_of(peer, slot) > upload / 6 * 5)
     }
 
     fn bits_per_s_of(&self, peer: PeerIndex, slot: u64) -> u64 {

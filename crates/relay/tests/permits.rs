@@ -329,12 +329,10 @@ fn witnesses_that_lie_take_no_fragment_from_a_relay_and_a_few_or_silent_ones_add
     assert!(calm.as_flattened().iter().all(|relays| relays.len() == 1));
     assert!(lead_before_witnesses(|seat, relay| seat >= 2 || relay % 2 == 0) == calm);
     assert!(lead_before_witnesses(|seat, _| seat >= 5) == calm);
-    let framed = lead_before_witnesses(|_, relay| relay % 3 == 0);
-    assert!(
-        framed
-            .as_flattened()
-            .iter()
-            .zip(calm.as_flattened())
-            .all(|(framed, calm)| framed[0] == calm[0])
-    );
+    let (framed, list) = (lead_before_witnesses(|_, relay| relay % 3 == 0), list(100));
+    for (number, relays) in (0..).zip(framed.as_flattened()) {
+        assert!(
+            [LEADER, relays[0]].contains(&list.tree(SLOT).first_hop(id(SLOT, number)).unwrap())
+        );
+    }
 }

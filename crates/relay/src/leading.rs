@@ -9,6 +9,8 @@ use keelway_peers::PeerIndex;
 use keelway_peers::duty::WIRE_BYTES;
 use keelway_signature::PublicKey;
 use rand::Rng;
+use rand::distr::Distribution;
+use rand::distr::weighted::WeightedIndex;
 
 use crate::compass::NEAR;
 use crate::echoes::{ECHO_WAIT, Echoes};
@@ -149,9 +151,11 @@ impl<T: Own> Leading<T> {
         };
         let round_trip =
             |peer| self.liveness.round_trip(&list.peer(peer).identity).unwrap_or(ECHO_WAIT);
+        let stakes = list.peers().iter().map(|peer| peer.stake_at(slot).unwrap_or(0) as f64);
+        let by_stake = WeightedIndex::new(stakes).ok();
         let mut draw = || {
-            let draws =
-                (0..WITNESS_DRAWS).filter_map(|_| list.tree(slot).draw_by_stake(rng.random()));
+            let draws = by_stake.as_ref()?.sample_iter(&mut *rng).take(WITNESS_DRAWS);
+            let draws = draws.map(|peer| peer as PeerIndex);
             draws.filter(suits).min_by_key(|&peer| round_trip(peer).max(NEAR))
         };
         let seats = Vec::from_iter((0..4 * SEATS).filter_map(|_| draw()).take(SEATS));

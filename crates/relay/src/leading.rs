@@ -335,15 +335,19 @@ impl<T: Own> Leading<T> {
         let id = fragment_id(key, position);
         // A node passes a fragment on only once.
         let in_tree = [by_tree.peer(), list.tree(key.slot).first_hop(id)];
+        let copy_time = |peer| {
+            list.peer(peer).upload.time_for(turn.routes.zones.size_around(peer) as u64 * WIRE_BYTES)
+        };
         let suits = |peer| {
             !in_tree.contains(&Some(peer))
-                && self.silence.backlog(&list.peer(peer).identity, now) <= LANE_BACKLOG
-                && self.fitness(peer, turn, now) == Fitness::Good
+                && self.silence.backlog(&list.peer(peer).identity, now).max(copy_time(peer))
+                    <= LANE_BACKLOG
+                && matches!(self.fitness(peer, turn, now), Fitness::Good | Fitness::Busy)
+                && turn.next_leader != Some(peer)
                 && turn.routes.permit_key(peer).is_some()
         };
         let peer = lane.choose(id, positions, suits)?;
-        let (relay, members) = (list.peer(peer), turn.routes.zones.size_around(peer) as u64);
-        self.silence.add_backlog(&relay.identity, relay.upload.time_for(members * WIRE_BYTES), now);
+        self.silence.add_backlog(&list.peer(peer).identity, copy_time(peer), now);
         Some(Hop::Lane(peer))
     }
 

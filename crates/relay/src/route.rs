@@ -214,9 +214,12 @@ impl Routes {
         fitness: &dyn Fn(PeerIndex) -> Fitness,
         hides: &dyn Fn(PeerIndex) -> bool,
     ) -> Option<Hop> {
-        let suits = |&it: &_| it != carrier && Some(it) != self.me && fitness(it) == Fitness::Good;
-        let fit = || self.nameable(id, false).filter(suits);
-        fit().find(|&it| !hides(it)).or_else(|| fit().next()).map(Hop::Substitute)
+        let others = || self.nameable(id, false).filter(|&it| it != carrier && Some(it) != self.me);
+        let ranked = || {
+            others().map(|it| ((hides(it), fitness(it)), it)).filter(|it| it.0.1 < Fitness::Full)
+        };
+        let best = ranked().find(|it| it.0 == (false, Fitness::Good));
+        best.or_else(|| ranked().min_by_key(|it| it.0)).map(|it| Hop::Substitute(it.1))
     }
 
     /// Where the leader's node sends a fragment that did not come back by its `first` hop. It takes two

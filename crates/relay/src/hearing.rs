@@ -10,7 +10,7 @@ use std::time::Duration;
 use keelway_fragment::Positions;
 use keelway_signature::PublicKey;
 
-/// The witnesses of a slot. A large stake may have several of the seats.
+/// The witnesses of a slot.
 pub(crate) const SEATS: usize = 9;
 const LEAST_ACCUSERS: usize = SEATS / 3;
 /// A witness may be the last of a relay's round, gather a report, and then have to end its own round.

@@ -153,12 +153,13 @@ impl<T: Own> Leading<T> {
             |peer| self.liveness.round_trip(&list.peer(peer).identity).unwrap_or(ECHO_WAIT);
         let stakes = list.peers().iter().map(|peer| peer.stake_at(slot).unwrap_or(0) as f64);
         let by_stake = WeightedIndex::new(stakes).ok();
-        let mut draw = || {
-            let draws = by_stake.as_ref()?.sample_iter(&mut *rng).take(WITNESS_DRAWS);
-            let draws = draws.map(|peer| peer as PeerIndex);
-            draws.filter(suits).min_by_key(|&peer| round_trip(peer).max(NEAR))
-        };
-        let seats = Vec::from_iter((0..4 * SEATS).filter_map(|_| draw()).take(SEATS));
+        let mut seats = Vec::new();
+        for by_stake in by_stake.iter().cycle().take(16 * SEATS) {
+            let draws =
+                by_stake.sample_iter(&mut *rng).take(WITNESS_DRAWS).map(|it| it as PeerIndex);
+            let new = draws.filter(|it| seats.len() < SEATS && !seats.contains(it) && suits(it));
+            seats.extend(new.min_by_key(|&peer| round_trip(peer).max(NEAR)));
+        }
         let seats = <[_; SEATS]>::try_from(seats).ok();
         let hearing = seats.map(|seats| {
             let longest = seats.map(round_trip).into_iter().max().unwrap_or_default();
@@ -221,6 +222,7 @@ impl<T: Own> Leading<T> {
             let hop =
                 turn.routes.understudy(fragment_id(key, position), carrier, &fitness, &hides)?;
             let peer = list.peer(hop.peer()?);
+            self.silence.on_doubled(key, position);
             self.silence.add_backlog(
                 &peer.identity,
                 turn.routes.copy_time(peer.upload, key.slot),

@@ -135,10 +135,20 @@ impl Silence {
 
     /// Notes that a fragment has gone to further members, so that its echo may be anyone's.
     pub fn on_rerouted(&mut self, key: SetKey, position: u8) {
-        let positions = self.sets.get_mut(&key).map(|set| &mut set.positions);
-        if let Some(expected) = positions.and_then(|it| it.get_mut(usize::from(position))) {
+        if let Some(expected) = self.expected(key, position) {
             *expected = UNEXPECTED;
         }
+    }
+
+    /// Notes that a fragment has also gone to an understudy, so that a second echo may be that one's.
+    pub fn on_doubled(&mut self, key: SetKey, position: u8) {
+        if let Some(expected) = self.expected(key, position) {
+            expected.from[1] = NOBODY;
+        }
+    }
+
+    fn expected(&mut self, key: SetKey, position: u8) -> Option<&mut Expected> {
+        self.sets.get_mut(&key)?.positions.get_mut(usize::from(position))
     }
 
     /// Notes that a fragment has come back. Returns false if the tag is not its set's.

@@ -35,7 +35,8 @@ pub struct Testimony {
 impl Testimony {
     /// Asks a member to report on `slot`.
     pub fn summons(slot: u64, seat: u8) -> Self {
-        Self { kind: SUMMONS, slot, seat, sets: Vec::new() }
+        // Only a datagram that is longer than a probe has its ticket cut off.
+        Self { kind: SUMMONS, slot, seat, sets: vec![Default::default()] }
     }
 
     /// Whether it is a summons, and not a report.

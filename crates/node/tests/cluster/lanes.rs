@@ -1,6 +1,6 @@
-//! Keyed permits and lanes, on running nodes.
+//! Keyed permits, lanes and witnesses, on running nodes.
 
-use keelway_peers::Peer;
+use keelway_peers::{Peer, PeerList};
 
 use crate::rig::{Block, Rig, TIP, key};
 
@@ -55,4 +55,21 @@ async fn relays_whose_lists_differ_from_the_leaders_pass_on_what_it_names() {
     (1..5).for_each(|node| rig.start(node));
     rig.until_ready().await;
     lead_until(&rig, 1, |datagrams, _| datagrams >= 32 * 4).await;
+}
+
+/// Four of 16 members list only the leader and themselves, so they send to nobody else.
+#[tokio::test]
+async fn a_relay_that_sends_only_to_the_leader_gets_an_understudy() {
+    let mut rig = Rig::new(16);
+    rig.settings.owners = Some(1);
+    (0..12).for_each(|node| rig.start(node));
+    for node in 12..16 {
+        let list = PeerList::new(vec![rig.peers[0].clone(), rig.peers[node].clone()]).unwrap();
+        list.write_file(&rig.folder.path().join("peers")).unwrap();
+        rig.start(node);
+    }
+    rig.until_ready().await;
+    // They relay 16 positions of each set.
+    let substituted = || rig.nodes[&0].status().relay.unwrap().substituted;
+    lead_until(&rig, 1, |_, blocks| blocks >= 6 && substituted() >= 8 * blocks).await;
 }

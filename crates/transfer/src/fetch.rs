@@ -6,29 +6,22 @@
 use bytes::Bytes;
 use keelway_fragment::{Root, SignedSet, WholeSet};
 use keelway_signature::PublicKey;
-use keelway_types::MAX_SETS_PER_SLOT;
+use keelway_types::{Claim, ConflictKind, MAX_SETS_PER_SLOT};
 use rangemap::RangeSet;
 
-/// The rules between the sets of a block. It keeps none of their bytes.
+/// Holds the sets of a block to the [rules](ConflictKind) between them. It keeps none of their bytes.
 #[derive(Debug)]
 pub struct BlockCheck {
     chain_version: u16,
     slot: u64,
     id: Root,
     /// The set that was added last.
-    front: Option<Front>,
+    front: Option<Claim>,
     sets: usize,
     parity: RangeSet<u32>,
     is_broken: bool,
     /// How many sets are wanted, if it checks only a stretch of a block.
     stretch: Option<usize>,
-}
-
-#[derive(Debug)]
-struct Front {
-    index: u32,
-    chained_root: Root,
-    parent_offset: u16,
 }
 
 impl BlockCheck {
@@ -57,7 +50,7 @@ impl BlockCheck {
         match &self.front {
             _ if self.is_broken || self.stretch == Some(self.sets) => None,
             None => Some(self.id),
-            Some(front) => (front.index > 0).then_some(front.chained_root),
+            Some(front) => (front.key.index > 0).then_some(front.chained_root),
         }
     }
 
@@ -68,12 +61,11 @@ impl BlockCheck {
             return false;
         }
         let parity = set.coding().first_parity..set.coding().parity_end();
+        let claim = Claim::of_whole(set);
         let joins = match &self.front {
             None => set.ends_block() || self.stretch.is_some(),
             Some(next) => {
-                !set.ends_block()
-                    && set.end() == next.index
-                    && set.parent_offset() == next.parent_offset
+                claim.end() == next.key.index && ConflictKind::between(&claim, next).is_none()
             }
         };
         self.is_broken = !joins
@@ -83,11 +75,7 @@ impl BlockCheck {
         if !self.is_broken {
             self.sets += 1;
             self.parity.insert(parity);
-            self.front = Some(Front {
-                index: set.key().index,
-                chained_root: *set.chained_root(),
-                parent_offset: set.parent_offset(),
-            });
+            self.front = Some(claim);
         }
         !self.is_broken
     }
@@ -99,8 +87,8 @@ impl BlockCheck {
 
     /// The slot and id of the block's parent, if the block is whole.
     pub fn parent(&self) -> Option<(u64, Root)> {
-        let first = self.front.as_ref().filter(|front| front.index == 0)?;
-        Some((self.slot - u64::from(first.parent_offset), first.chained_root))
+        let first = self.front.as_ref().filter(|front| front.key.index == 0)?;
+        Some((first.parent_slot()?, first.chained_root))
     }
 }
 

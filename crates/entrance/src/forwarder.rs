@@ -7,10 +7,10 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
-use borsh::{BorshDeserialize, BorshSerialize};
+use borsh::BorshDeserialize;
 use keelway_fragment::{Fragment, Schedule, SetKey};
-use keelway_intake::{Relayed, Shared};
-use keelway_ledger::Logged;
+use keelway_intake::{Relayed, Shared, StoredMarks};
+use keelway_ledger::{Logged, decode_record};
 use keelway_log::Position;
 use keelway_stream::archive::Archive;
 use keelway_types::{ConflictKind, Event, Record, Tag, decode_fragments};
@@ -21,6 +21,9 @@ use rangemap::RangeSet;
 const SETS_PER_STEP: usize = 16;
 /// About 1 MB. A block is one run unless its sets come scattered. Past this, the lowest runs are given up.
 const MOST_RUNS: usize = 16_384;
+
+/// A backlog of fewer data indices is no more than a crash loses of the relay's own queue.
+const LEAST_BACKLOG: usize = 8192;
 
 /// See the [module](self).
 pub struct Forwarder {
@@ -37,9 +40,15 @@ struct Owed {
     sets: RangeSet<SetKey>,
     proofs: BTreeMap<(u64, ConflictKind), Position>,
     given_up: usize,
+    /// The last record that it has taken.
+    noted: Position,
 }
 
 impl Owed {
+    fn stored(&self, marks: StoredMarks, noted: Option<Position>) -> Vec<u8> {
+        borsh::to_vec(&(marks, Vec::from_iter(self.sets.iter()), noted)).expect("writing to memory")
+    }
+
     fn has_any_of(&self, slot: u64) -> bool {
         let [first, end] = [0, u32::MAX].map(|index| SetKey { slot, index });
         self.sets.overlaps(&(first..end)) || self.proofs.keys().any(|it| it.0 == slot)
@@ -65,23 +74,14 @@ impl Forwarder {
     pub fn note_commit(&self, logged: &[Logged], schedule: Option<&Schedule>) -> bool {
         let mut owed = self.owed.lock();
         owed.is_on = schedule.is_some();
+        owed.noted = logged.last().map_or(owed.noted, |last| last.position);
         for &Logged { position, ref record } in logged.iter().filter(|_| schedule.is_some()) {
-            let (claim, first) = match *record {
-                Record::Set(set) if set.repaired >= set.claim.least_k => {
-                    (set.claim, set.claim.key.index)
-                }
-                // A late block counts once it is whole.
-                Record::LateSet { set, .. } if set.claim.ends_block => (set.claim, 0),
-                Record::Event { event: Event::Conflict { slot, kind, .. }, .. }
-                    if kind.abandons() =>
-                {
-                    owed.proofs.entry((slot, kind)).or_insert(position);
-                    continue;
-                }
-                _ => continue,
-            };
-            let [first, end] = [first, claim.end()].map(|index| SetKey { index, ..claim.key });
-            owed.sets.insert(first..end);
+            owed.sets.extend(owed_by(record));
+            if let Record::Event { event: Event::Conflict { slot, kind, .. }, .. } = *record
+                && kind.abandons()
+            {
+                owed.proofs.entry((slot, kind)).or_insert(position);
+            }
         }
         while let Some(run) = owed.sets.first().filter(|_| owed.sets.len() > MOST_RUNS).cloned() {
             owed.given_up += indices(&run).len();
@@ -170,21 +170,44 @@ impl Forwarder {
         Some(unsent)
     }
 
-    /// What is owed and what has gone, for the next run. `None` if that needs neither.
+    /// What is owed and what has gone, for the run after a stop. `None` if that needs neither.
     pub fn stored(&self) -> Option<Vec<u8>> {
         let owed = self.owed.lock();
-        let mut stored = self.shared.owner().relay_marks(|slot| owed.has_any_of(slot));
-        Vec::from_iter(owed.sets.iter()).serialize(&mut stored).expect("writing to memory");
-        // An empty list is stored as zeros.
-        stored.iter().any(|&byte| byte != 0).then_some(stored)
+        let marks = self.shared.owner().relay_marks(|slot| owed.has_any_of(slot));
+        (marks != StoredMarks::default() || !owed.sets.is_empty()).then(|| owed.stored(marks, None))
     }
 
-    /// Call it before the first packet.
+    /// What is owed, if that is much, for the run after a crash. That repeats what has gone since this call.
+    pub fn backlog(&self) -> Option<Vec<u8>> {
+        let owed = self.owed.lock();
+        let is_large = owed.sets.iter().flat_map(indices).nth(LEAST_BACKLOG).is_some();
+        is_large.then(|| owed.stored(StoredMarks::default(), Some(owed.noted)))
+    }
+
+    /// Takes either. Call it before the first packet. After a crash, it reads the records that came later.
     pub fn restore(&self, mut stored: &[u8]) {
         self.shared.owner().restore_relay_marks(&mut stored);
-        let runs = Vec::<Range<SetKey>>::deserialize(&mut stored).unwrap_or_default();
-        self.owed.lock().sets.extend(runs.into_iter().filter(|run| !run.is_empty()));
+        let (runs, noted) =
+            <(Vec<Range<SetKey>>, Option<Position>)>::deserialize(&mut stored).unwrap_or_default();
+        let mut sets = RangeSet::from_iter(runs.into_iter().filter(|run| !run.is_empty()));
+        if let Some(noted) = noted {
+            _ = self.archive.reader().visit_entries(noted.segment(), |entry| {
+                let run = decode_record(entry).map(|record| owed_by(&record));
+                run.map(|run| sets.extend(run.filter(|_| entry.position > noted)))
+            });
+        }
+        self.owed.lock().sets = sets;
     }
+}
+
+/// The data indices that a record shows to have come without the workers. A late block counts once it is whole.
+fn owed_by(record: &Record) -> Option<Range<SetKey>> {
+    let (claim, first) = match *record {
+        Record::Set(set) if set.repaired >= set.claim.least_k => (set.claim, set.claim.key.index),
+        Record::LateSet { set, .. } if set.claim.ends_block => (set.claim, 0),
+        _ => return None,
+    };
+    Some(SetKey { index: first, ..claim.key }..SetKey { index: claim.end(), ..claim.key })
 }
 
 fn indices(run: &Range<SetKey>) -> Range<u32> {

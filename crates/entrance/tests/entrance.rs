@@ -4,12 +4,16 @@
 #[path = "../../ledger/tests/pipeline/rig.rs"]
 mod rig;
 
+use std::cell::RefCell;
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
-use keelway_entrance::Forwarder;
+use futures_util::FutureExt;
+use keelway_entrance::{Blocks, Forwarder, Site};
 use keelway_sequencer::{Arrival, SlotStatus};
 use keelway_stream::archive::Archive;
+use keelway_transfer::draft::{Draft, Drafts};
 use keelway_types::{CheckedProof, ConflictKind, Window};
 
 use self::rig::*;
@@ -19,7 +23,7 @@ const SLOT: u64 = 9;
 /// A node with a spare.
 struct Node {
     rig: Rig,
-    forwarder: Forwarder,
+    forwarder: Arc<Forwarder>,
     noted_records: usize,
     gone: BTreeSet<Vec<u8>>,
 }
@@ -64,6 +68,11 @@ impl Node {
         self.forwarder.restore(&stored);
     }
 
+    fn crash(&mut self) {
+        self.rig.crash_and_start();
+        self.forwarder = forwarder_of(&self.rig);
+    }
+
     fn take_sets(&mut self, sets: &[Set]) {
         let (sets, rig) = (sets.iter().map(Set::signed).collect(), &self.rig);
         rig.pipeline.shared.owner().take_whole(sets, rig.setup.window, rig.now);
@@ -87,8 +96,9 @@ impl Node {
     }
 }
 
-fn forwarder_of(rig: &Rig) -> Forwarder {
+fn forwarder_of(rig: &Rig) -> Arc<Forwarder> {
     Forwarder::new(rig.pipeline.shared.clone(), Archive::new(rig.pipeline.books.log().reader()))
+        .into()
 }
 
 fn two_versions() -> [Vec<Set>; 2] {
@@ -154,8 +164,7 @@ fn the_owner_knows_that_an_expired_slots_whole_sets_were_passed_on() {
         let (mut node, sets) = (Node::new(), block(SLOT, &[SMALL; 3]));
         node.rig.send(&sets[1].fragments);
         if crashes {
-            node.rig.crash_and_start();
-            node.forwarder = forwarder_of(&node.rig);
+            node.crash();
         }
         node.close_slot();
         assert!(node.take_block(&sets));
@@ -219,4 +228,54 @@ fn the_marks_that_version_0_6_0_stored_still_count() {
     node.forwarder.restore(&borsh::to_vec(&(Vec::<u8>::new(), closed)).unwrap());
     assert!(node.take_block(&one));
     assert_eq!(node.forward(), 13);
+}
+
+#[test]
+fn a_crash_loses_neither_a_stored_backlog_nor_what_was_logged_after_it() {
+    let (mut node, sets) = (Node::new(), block(SLOT, &[EVEN; 300]));
+    node.take_sets(&sets[..10]);
+    assert_eq!((node.forwarder.backlog(), node.forward()), (None, 640));
+    node.take_sets(&sets[10..280]);
+    let stored = node.forwarder.backlog().unwrap();
+    node.take_sets(&sets[280..]);
+    node.crash();
+    node.forwarder.restore(&stored);
+    assert_eq!(node.forward(), 290 * 64);
+}
+
+struct AtOnce<'a>(RefCell<&'a mut Rig>);
+
+impl Site for AtOnce<'_> {
+    async fn run<T>(&self, work: impl FnOnce() -> T) -> T {
+        work()
+    }
+
+    async fn enter(&self, arrivals: Vec<Arrival>) -> bool {
+        let rig = &mut **self.0.borrow_mut();
+        arrivals.into_iter().all(|it| rig.pipeline.books.take(it, rig.now))
+    }
+
+    async fn fetch_again(&self, _: Arc<Draft>) {
+        unreachable!("the disk has room")
+    }
+
+    async fn sleep(&self, _: Duration) {
+        std::future::pending().await
+    }
+}
+
+#[test]
+fn a_late_block_repeats_no_logged_set_though_a_crash_has_cost_its_slots_marks() {
+    let (mut node, sets) = (Node::new(), block(SLOT, &[SMALL; 3]));
+    node.rig.send(&sets[1].fragments);
+    node.close_slot();
+    node.crash();
+    node.commit();
+    let (archive, id) = (Archive::new(node.rig.pipeline.books.log().reader()), sets[2].root);
+    let draft = Drafts { archive, chain_version: CHAIN }.for_log((SLOT, id), leader().public());
+    draft.add_images(sets.iter().rev().map(|set| set.signed().image()).collect(), id);
+    let (blocks, site) =
+        (Blocks::new(node.forwarder.clone(), 2, u64::MAX), AtOnce(RefCell::new(&mut node.rig)));
+    assert!(blocks.log(draft.into(), &site).now_or_never().unwrap().unwrap());
+    assert_eq!(node.forward(), 16);
 }

@@ -15,6 +15,6 @@ mod shard;
 mod worker;
 
 pub use outcome::{Counters, Outcome};
-pub use owner::{Filling, Owner, RelayFilter, RelaySource, Relayed};
+pub use owner::{Filling, Owner, RelayFilter, RelaySource, Relayed, StoredMarks};
 pub use permit::Permit;
 pub use worker::{Checked, Load, Origin, Packet, Shared, UNVERIFIED_BYTES, Verdicts, Worker};

@@ -1,11 +1,11 @@
-//! Runs the [`Forwarder`] on the pool, and keeps what it knows in the data folder from a stop to the next start.
+//! Runs the [forwarder](keelway_entrance::Forwarder) on the pool, and keeps what it knows in the data folder from a stop to the next start.
 //! Without that file, the node may pass some fragments on a second time.
 
 use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use keelway_entrance::{Forwarded, Forwarder};
+use keelway_entrance::Forwarded;
 use keelway_ledger::Logged;
 use keelway_log::{BLOCK_BYTES, Blocks, Disk};
 use keelway_peers::Counter;
@@ -19,6 +19,8 @@ use crate::core::Core;
 /// window moves, and that receiver's sockets can still take it beside the live load.
 const FRAGMENTS_PER_S: u64 = 400_000;
 const RELAY_WAIT: Duration = Duration::from_millis(1);
+/// A large backlog is stored this often. So a crash loses none of it, and repeats what went in this time.
+const STORE_EVERY: Duration = Duration::from_secs(1);
 const FILE_NAME: &str = "relayed";
 /// Twice what a window of the largest slots needs.
 const MOST_BYTES: usize = 16 << 20;
@@ -26,15 +28,22 @@ const MOST_BYTES: usize = 16 << 20;
 pub struct Forwarding {
     core: Arc<Core>,
     relay: Relay,
-    /// With the time from which it may take its next step.
-    task: Option<Task<(Arc<Core>, Relay, Instant)>>,
+    task: Option<Task<Steps>>,
 }
 
 impl Forwarding {
     /// Call it before the first packet.
     pub fn start(core: Arc<Core>, relay: Relay) -> Self {
-        restore(&core, &core.forwarder);
-        let task = Some(Task::new((core.clone(), relay.clone(), Instant::now()), step));
+        restore(&core);
+        let (step_due, store_due) = (Instant::now(), Instant::now());
+        let steps = Steps {
+            core: core.clone(),
+            relay: relay.clone(),
+            step_due,
+            store_due,
+            has_file: false,
+        };
+        let task = Some(Task::new(steps, Steps::step));
         Self { core, relay, task }
     }
 
@@ -57,20 +66,47 @@ impl Drop for Forwarding {
     }
 }
 
-fn step((core, relay, due): &mut (Arc<Core>, Relay, Instant)) -> Option<Duration> {
-    let began = Instant::now();
-    // What the relay has queued at a stop is lost.
-    (!core.is_stopping()).then_some(())?;
-    if began >= *due {
-        let has_room = !relay.is_crowded();
+struct Steps {
+    core: Arc<Core>,
+    relay: Relay,
+    step_due: Instant,
+    store_due: Instant,
+    has_file: bool,
+}
+
+impl Steps {
+    fn step(&mut self) -> Option<Duration> {
+        // What the relay has queued at a stop is lost.
+        (!self.core.is_stopping()).then_some(())?;
+        let now = Instant::now();
+        let owes = now < self.step_due || self.pass_on(now).is_some();
+        if now >= self.store_due || !owes {
+            if let Some(backlog) = self.core.forwarder.backlog() {
+                (self.store_due, self.has_file) = (now + STORE_EVERY, true);
+                _ = save(&self.core, &backlog);
+            } else if std::mem::take(&mut self.has_file) {
+                _ = remove(&self.core);
+            }
+        }
+        owes.then(|| self.step_due.saturating_duration_since(Instant::now()))
+    }
+
+    fn pass_on(&mut self, now: Instant) -> Option<()> {
+        let (core, has_room) = (&self.core, !self.relay.is_crowded());
         let Forwarded { mut fragments, lost } = core.forwarder.step(&core.schedule(), has_room)?;
         let rate = core.window().slot_length.scale(FRAGMENTS_PER_S);
         let pause = Duration::from_secs(fragments.len() as u64) / rate as u32;
-        *due = began + if has_room { pause } else { RELAY_WAIT };
-        relay.counters().add(Counter::RelayDropped, lost);
-        relay.pass_on(&mut fragments);
+        self.step_due = now + if has_room { pause } else { RELAY_WAIT };
+        self.relay.counters().add(Counter::RelayDropped, lost);
+        self.relay.pass_on(&mut fragments);
+        Some(())
     }
-    Some(due.saturating_duration_since(Instant::now()))
+}
+
+/// An old backlog that a power cut brought back would go out again.
+fn remove(core: &Core) -> io::Result<()> {
+    core.folder.disk.remove(FILE_NAME)?;
+    core.folder.disk.sync_folder()
 }
 
 /// A wrong mark would keep a fragment back, so damage and another chain's marks must not pass.
@@ -87,7 +123,7 @@ fn save(core: &Core, marks: &[u8]) -> io::Result<()> {
     disk.sync_folder()
 }
 
-fn restore(core: &Core, forwarder: &Forwarder) {
+fn restore(core: &Core) {
     let Ok(file) = core.folder.disk.open(FILE_NAME) else { return };
     let size = (file.size().unwrap_or(0) as usize).min(MOST_BYTES);
     let bytes = file.read(0, size.next_multiple_of(BLOCK_BYTES)).unwrap_or_default();
@@ -96,6 +132,6 @@ fn restore(core: &Core, forwarder: &Forwarder) {
         let (length, rest) = rest.split_first_chunk()?;
         rest.get(..u64::from_le_bytes(*length) as usize).filter(|it| checksum(core, it) == *stated)
     };
-    sound().inspect(|stored| forwarder.restore(stored));
+    sound().inspect(|stored| core.forwarder.restore(stored));
     _ = core.folder.disk.remove(FILE_NAME);
 }

@@ -2,7 +2,8 @@
 then fetches it. It gets SIGTERM once a quarter has been forwarded, and is started again.
 
 Exit 1 if that address gets a fragment twice, or under nine tenths of them, or if the block never
-comes. control=1 stops the member only after the `late`.
+comes. control=1 stops the member only after the `late`. how=kill sends SIGKILL, after which
+repeats are bug 97 and are not judged here.
 """
 
 import asyncio
@@ -12,11 +13,12 @@ import socket
 import struct
 import threading
 
-from rigs.basics import CONTROL, now, sleep, until
+from rigs.basics import CONTROL, now, opt, sleep, until
 from rigs.big_blocks import Big
 from rigs.chains import TINY, leaders, send
 from rigs.cluster import User, main
 
+KILLS = opt("how", "stop") == "kill"
 SETS = 1000
 FRAGMENTS = 64 * SETS
 SO_RCVBUFFORCE = 33
@@ -66,7 +68,7 @@ async def case(net):
     while len(seen) < FRAGMENTS // 4:
         await sleep(0.001)
         assert now() < deadline
-    await node.stop(signal.SIGTERM)
+    await node.stop(signal.SIGKILL if KILLS else signal.SIGTERM)
     await sleep(1)
     before = len(seen)
     assert not net.crashes
@@ -77,7 +79,7 @@ async def case(net):
     twice = sum(count > 1 for count in seen.values())
     net.say(f"of {FRAGMENTS}, {before} came before the stop, {len(seen)} in all, and {twice} twice")
     assert twice or CONTROL or before < FRAGMENTS, "the stop came too late to cut the block short"
-    return twice or len(seen) < 0.9 * FRAGMENTS or not came
+    return (twice and not KILLS) or len(seen) < 0.9 * FRAGMENTS or not came
 
 
 main(case)

@@ -36,6 +36,7 @@ pub(crate) use self::aside::{Bunch, PACKETS_PER_BUNCH};
 pub use self::backlog::Filling;
 use self::backlog::SocketBacklog;
 pub(crate) use self::host::Brought;
+pub use self::relay_marks::StoredMarks;
 pub(crate) use self::reports::Queued;
 use self::reports::Reports;
 use self::sets::Sets;

@@ -151,7 +151,8 @@ impl Relayed {
     }
 }
 
-/// The stored form. What 0.6.0 wrote ends before the evidence.
+/// The relay marks as a stop stores them. What 0.6.0 wrote ends before the evidence.
+pub type StoredMarks = (StoredOpen, StoredClosed, StoredEvidence);
 type StoredOpen = Vec<(u64, [Vec<usize>; 2], u8)>;
 type StoredClosed = Vec<(u64, [u8; 32], [Vec<usize>; 2])>;
 type StoredEvidence = BTreeMap<u64, Vec<u64>>;
@@ -274,9 +275,8 @@ impl Owner {
 
     /// For [`Self::restore_relay_marks`]. A finished set takes no fragment again, so an open slot's marks matter
     /// only if it has another set or evidence, or something of it `is_owed`.
-    pub fn relay_marks(&self, is_owed: impl Fn(u64) -> bool) -> Vec<u8> {
-        let (mut open, mut closed, mut evidence) =
-            <(StoredOpen, StoredClosed, StoredEvidence)>::default();
+    pub fn relay_marks(&self, is_owed: impl Fn(u64) -> bool) -> StoredMarks {
+        let (mut open, mut closed, mut evidence) = StoredMarks::default();
         for (&number, slot) in &self.sets.slots {
             let has_unfinished = |shard| {
                 let shard = self.shards.lock(shard);
@@ -293,7 +293,7 @@ impl Owner {
             closed.extend(leader.map(|leader| (slot, leader.0, marks.words())));
             evidence.entry(slot).or_insert_with(|| marks.evidence.clone());
         }
-        borsh::to_vec(&(open, closed, evidence)).expect("writing to memory")
+        (open, closed, evidence)
     }
 
     /// Reads them from the start of `stored`. Call it before the first packet.

@@ -76,7 +76,8 @@ impl Forwarder {
         owed.is_on = schedule.is_some();
         owed.noted = logged.last().map_or(owed.noted, |last| last.position);
         for &Logged { position, ref record } in logged.iter().filter(|_| schedule.is_some()) {
-            owed.sets.extend(owed_by(record));
+            let has_gone = || matches!(record, Record::Set(set) if self.shared.owner().has_relayed(&set.claim));
+            owed.sets.extend(owed_by(record).filter(|_| !has_gone()));
             if let Record::Event { event: Event::Conflict { slot, kind, .. }, .. } = *record
                 && kind.abandons()
             {
@@ -200,10 +201,10 @@ impl Forwarder {
     }
 }
 
-/// The data indices that a record shows to have come without the workers. A late block counts once it is whole.
+/// The data indices of a record that the workers may not have passed on. A late block counts once it is whole.
 fn owed_by(record: &Record) -> Option<Range<SetKey>> {
     let (claim, first) = match *record {
-        Record::Set(set) if set.repaired >= set.claim.least_k => (set.claim, set.claim.key.index),
+        Record::Set(set) if set.repaired > 0 => (set.claim, set.claim.key.index),
         Record::LateSet { set, .. } if set.claim.ends_block => (set.claim, 0),
         _ => return None,
     };

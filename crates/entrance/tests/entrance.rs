@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use futures_util::FutureExt;
 use keelway_entrance::{Blocks, Forwarder, Site};
+use keelway_intake::{Load, Origin, Packet};
 use keelway_sequencer::{Arrival, SlotStatus};
 use keelway_stream::archive::Archive;
 use keelway_transfer::draft::{Draft, Drafts};
@@ -241,6 +242,20 @@ fn a_crash_loses_neither_a_stored_backlog_nor_what_was_logged_after_it() {
     node.crash();
     node.forwarder.restore(&stored);
     assert_eq!(node.forward(), 290 * 64);
+}
+
+#[test]
+fn repaired_sets_stay_out_of_a_filling_queue_and_go_from_the_log() {
+    let (mut node, sets) = (Node::new(), block(SLOT, &[SMALL; 2]));
+    for (set, is_filling, later) in [(&sets[0], false, 0), (&sets[1], true, 7)] {
+        node.rig.pipeline.shared.owner().defers_repaired = is_filling;
+        node.rig.send(&set.fragments[..1]);
+        let repaired =
+            set.parity().iter().map(|it| Packet { origin: Origin::Repair, ..from_network(it) });
+        node.rig.pipeline.ingest(&Vec::from_iter(repaired), node.rig.now, Load::Normal);
+        assert_eq!(node.forward(), later);
+    }
+    assert_eq!(node.gone.len(), 16);
 }
 
 struct AtOnce<'a>(RefCell<&'a mut Rig>);

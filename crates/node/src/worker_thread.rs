@@ -371,7 +371,9 @@ impl WorkerThread {
     fn publish(&mut self) -> bool {
         self.old_packets.offer(&mut self.worker.too_old);
         let (core, now) = (&self.core, self.now());
+        let is_relay_filling = self.relay.is_filling();
         let mut owner = core.shared.owner();
+        owner.defers_repaired = is_relay_filling;
         if let Some((fullness, delay)) = self.sockets.take() {
             owner.note_sockets(fullness, delay);
         }

@@ -363,6 +363,11 @@ impl Relay {
         !self.0.shared.routes.load().forward_to.is_empty()
     }
 
+    /// Whether it [forwards](Self::forwards), and even repaired fragments should wait.
+    pub fn is_filling(&self) -> bool {
+        self.forwards() && self.0.shared.queue.lock().waiting.is_filling()
+    }
+
     /// Whether fragments that can wait should, so that the queue loses none.
     pub fn is_crowded(&self) -> bool {
         self.0.shared.queue.lock().waiting.is_crowded()

@@ -196,6 +196,10 @@ impl RelayQueue {
         duty.patience()
     }
 
+    pub(super) fn is_filling(&self) -> bool {
+        self.fragments.items() >= QUEUED_FRAGMENTS / 4
+    }
+
     pub(super) fn is_crowded(&self) -> bool {
         self.fragments.items() >= QUEUED_FRAGMENTS / 16
     }

@@ -120,6 +120,8 @@ impl Member {
 
     pub fn relay(&mut self, pipeline: &mut Pipeline, tip: u64, at: &mut Moment<'_>) -> Result<()> {
         let mut addresses = Vec::new();
+        // As if the relay's queue were filling.
+        pipeline.shared.owner().defers_repaired = self.forwarding.has_spare && at.rng.random();
         let mut fragments = pipeline.take_relayed();
         self.forwarding.pass_on(&mut fragments, &self.schedule.get(), at)?;
         for fragment in fragments {

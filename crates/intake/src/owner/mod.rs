@@ -106,6 +106,9 @@ pub struct Owner {
     pub counters: Counters,
     /// `None` on a node that passes nothing on.
     pub relay_filter: Option<RelayFilter>,
+    /// Whether what repair brings stays unmarked, for the forwarder to pass on once its set is logged. Repair can bring
+    /// seconds of the chain at once, which would push live fragments out of the relay's queue.
+    pub defers_repaired: bool,
     /// Set when a report is queued that can't wait for the ledger's next step. Whoever wakes it clears this.
     pub has_urgent_report: bool,
     /// The one pool, for incomplete sets and reports together.

@@ -9,7 +9,7 @@ use std::ops::Range;
 use borsh::BorshDeserialize;
 use fixedbitset::FixedBitSet;
 use keelway_fragment::{Coding, Fragment, PublicKey, SetKey, WholeSet};
-use keelway_types::{MAX_RELAYED_PER_SLOT, Tag};
+use keelway_types::{Claim, MAX_RELAYED_PER_SLOT, Tag};
 
 use super::{Owner, RelaySource, Relayed};
 use crate::shard::{Rows, SHARDS, State};
@@ -213,6 +213,14 @@ impl Owner {
             None => drop(self.closed_marks.remove(slot)),
         }
         logged
+    }
+
+    /// Whether a whole set's slot is open, and all of its indices have gone.
+    pub fn has_relayed(&self, set: &Claim) -> bool {
+        self.sets.slots.get(&set.key.slot).zip(set.parity()).is_some_and(|(slot, parity)| {
+            let mut kinds = slot.marks.indices.iter().zip([parity, set.key.index..set.end()]);
+            kinds.all(|(marked, mut indices)| indices.all(|it| marked.contains(it as usize)))
+        })
     }
 
     /// Keeps those of [`Relayed::all_of`] a logged set that have not gone. `leader` signed it.

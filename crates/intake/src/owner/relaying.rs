@@ -7,6 +7,7 @@ use keelway_fragment::{Fragment, offset};
 
 use super::relay_marks::indices_of;
 use super::{Owner, RelaySource, Relayed};
+use crate::Origin;
 use crate::shard::{Evidence, Offered};
 
 impl Relayed {
@@ -19,6 +20,9 @@ impl Relayed {
 impl Owner {
     pub(super) fn relay(&mut self, offered: Offered) {
         match offered {
+            Offered::Arrived { copy: Some(it), .. }
+                if self.defers_repaired && it.source == RelaySource::Arrived(Origin::Repair) => {}
+            Offered::Rebuilt { repaired: true, .. } if self.defers_repaired => {}
             Offered::Arrived { slot, is_data, index, is_reopened, copy } => {
                 let Some(slot) = self.sets.slots.get_mut(&slot) else { return };
                 slot.packets_since_relay.update(|packets| packets + 1);
@@ -37,8 +41,8 @@ impl Owner {
                     (RelaySource::Recovered { repaired }, copies.into_iter().peekable());
                 for (position, (is_data, index)) in (0..).zip(indices_of(key, coding)) {
                     let wanted = copies.next_if(|(next, _)| *next == position);
-                    if slot.marks.mark(is_data, index)
-                        && let Some((_, bytes)) = wanted
+                    if let Some((_, bytes)) = wanted
+                        && slot.marks.mark(is_data, index)
                     {
                         let (packets, permit) = (slot.packets_since_relay.take(), None);
                         self.relayed.push(Relayed {

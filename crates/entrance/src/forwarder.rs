@@ -90,8 +90,7 @@ impl Forwarder {
         }
         for logged in logged {
             if let Record::Closed { slot } = logged.record {
-                let leader = schedule.and_then(|it| it.leader(slot));
-                let sets = self.shared.owner().review_marks(slot, leader, owed.has_any_of(slot));
+                let sets = self.shared.owner().review_marks(slot, schedule, owed.has_any_of(slot));
                 self.mark_unless_owed(slot, sets, &owed);
             }
         }

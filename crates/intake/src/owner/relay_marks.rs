@@ -8,7 +8,7 @@ use std::ops::Range;
 
 use borsh::BorshDeserialize;
 use fixedbitset::FixedBitSet;
-use keelway_fragment::{Coding, Fragment, PublicKey, SetKey, WholeSet};
+use keelway_fragment::{Coding, Fragment, PublicKey, Schedule, SetKey, WholeSet};
 use keelway_types::{Claim, MAX_RELAYED_PER_SLOT, Tag};
 
 use super::{Owner, RelaySource, Relayed};
@@ -153,6 +153,8 @@ impl Relayed {
 
 /// The relay marks as a stop stores them. What 0.6.0 wrote ends before the evidence.
 pub type StoredMarks = (StoredOpen, StoredClosed, StoredEvidence);
+/// For a slot whose epoch was let go before it closed.
+const NO_LEADER: [u8; 32] = [0; 32];
 type StoredOpen = Vec<(u64, [Vec<usize>; 2], u8)>;
 type StoredClosed = Vec<(u64, [u8; 32], [Vec<usize>; 2])>;
 type StoredEvidence = BTreeMap<u64, Vec<u64>>;
@@ -194,20 +196,20 @@ impl Owner {
         }
     }
 
-    /// Call it once a slot's closing is durable, with its leader if the node forwards. The marks stay only if
+    /// Call it once a slot's closing is durable, with the schedule if the node forwards. The marks stay only if
     /// something of the slot `is_owed`, or its block may yet come. It then returns the slot's logged sets for
     /// [`Self::mark_sets`], since the marks lack those of earlier runs.
     pub fn review_marks(
         &mut self,
         slot: u64,
-        leader: Option<&PublicKey>,
+        schedule: Option<&Schedule>,
         is_owed: bool,
     ) -> Vec<SetIndices> {
         let is_needed =
             self.closed_marks.slots.get(&slot).is_some_and(|it| is_owed || it.wants_block);
         let mut logged = Vec::new();
-        match leader.filter(|_| is_needed) {
-            Some(_) => {
+        match schedule.filter(|_| is_needed).map(|it| it.leader(slot)) {
+            Some(leader) => {
                 self.closed_marks.change(slot, leader, |it| logged = std::mem::take(&mut it.logged))
             }
             None => drop(self.closed_marks.remove(slot)),
@@ -298,7 +300,7 @@ impl Owner {
             }
         }
         for (&slot, Closed { marks, leader, .. }) in &self.closed_marks.slots {
-            closed.extend(leader.map(|leader| (slot, leader.0, marks.words())));
+            closed.push((slot, leader.map_or(NO_LEADER, |it| it.0), marks.words()));
             evidence.entry(slot).or_insert_with(|| marks.evidence.clone());
         }
         (open, closed, evidence)
@@ -320,9 +322,14 @@ impl Owner {
             self.sets.slots.entry(slot).or_default().marks = marks(slot, words, kinds);
         }
         for (slot, leader, words) in closed {
-            self.closed_marks.change(slot, Some(&PublicKey(leader)), |it| {
-                (it.marks, it.lacks_roots, it.wants_block) = (marks(slot, words, 0), true, true);
-            });
+            self.closed_marks.change(
+                slot,
+                (leader != NO_LEADER).then_some(&PublicKey(leader)),
+                |it| {
+                    (it.marks, it.lacks_roots, it.wants_block) =
+                        (marks(slot, words, 0), true, true);
+                },
+            );
         }
     }
 }

@@ -1,5 +1,7 @@
 # What a node remembers having forwarded of old slots
 
+[One entrance](one-entrance.md) has since merged these marks with the workers', and dropped the flag for a conflict.
+
 ## The problem
 
 Each fragment goes to spares and `forward-to` at most once. The workers keep a bit for each index of a slot until it closes. Late blocks and late proofs go round the workers, often after that.

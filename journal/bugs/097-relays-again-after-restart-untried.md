@@ -22,6 +22,10 @@ To know after a power cut what it has sent, a node must make that durable before
 | --- | --- |
 | Sync the marks before each round | Every hop would wait for the disk, and a stalled disk would stop the node's duty |
 | After a crash, pass on nothing of the sets or slots that may have been open | A `forward-to` address would lose those blocks |
+| Write the marks before each round, without a sync | A stalled file system still stops the duty, and a power cut still loses them |
+| Keep the marks in shared memory | It outlasts a kill, but not a power cut or a new container, and it is state outside the data folder |
+
+The [forwarder](../one-entrance.md) makes the same choice. After a crash it repeats up to a second of a large backlog, and does not lose the rest.
 
 Each run still passes an index on at most once, so loops die out.
 

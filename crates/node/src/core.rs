@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
-use std::time::{Duration, Instant, SystemTime};
+use std::time::Duration;
 
 use bytes::Bytes;
 use keelway_api::Feed;
@@ -17,20 +17,20 @@ use keelway_types::{Now, SlotLength, SlotSet, Window, WindowState};
 use parking_lot::{Condvar, Mutex};
 use tokio::sync::{SetOnce, mpsc, oneshot, watch};
 
+use crate::clock::Clock;
 use crate::crew::Crew;
 use crate::data_folder::DataFolder;
-use crate::epochs::{EpochWriter, Layers};
 use crate::intake::Intake;
+use crate::layers::{EpochWriter, Layers};
 use crate::monitor::History;
-use crate::requests::Request;
+use crate::requests::{Request, Submission};
 use crate::room::Room;
-use crate::rpc::Rpcs;
+use crate::rpc::shared::Rpcs;
 use crate::runs::runs;
 use crate::schedules::ScheduleFiles;
 use crate::udp::Port;
 use crate::unread::Unread;
 use crate::wake::{Channel, Unparker};
-use crate::worker_thread::Submission;
 use crate::{NodeError, Settings};
 
 /// Fragments from the host or from repair that a worker takes between two reads of the sockets.
@@ -85,24 +85,6 @@ pub struct Core {
 
     pub readiness: Mutex<Readiness>,
     pub ending: Ending,
-}
-
-#[derive(Clone, Copy)]
-pub struct Clock(Instant);
-
-impl Clock {
-    pub fn start() -> Self {
-        Self(Instant::now())
-    }
-
-    pub fn monotonic(self) -> Duration {
-        self.0.elapsed()
-    }
-
-    pub fn now(self) -> Now {
-        let unix = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-        Now { monotonic: self.0.elapsed(), unix }
-    }
 }
 
 /// What has to hold before consumers are served.

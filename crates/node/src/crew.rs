@@ -20,7 +20,7 @@ use keelway_intake::Checked;
 use keelway_pool::share_of;
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 
-use crate::core::Clock;
+use crate::clock::Clock;
 use crate::wake::{EventFd, Unparker};
 
 /// The work is late after this long, and the first helper is called.

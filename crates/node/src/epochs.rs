@@ -1,4 +1,4 @@
-//! Epochs from the host or an RPC, and how they rank below the node's files and settings.
+//! Epochs from the host or an RPC.
 
 use std::io;
 use std::sync::Arc;
@@ -10,63 +10,21 @@ use keelway_epochs::{EPOCH_FOLDER, Epochs, Source};
 use keelway_fragment::Schedule;
 use keelway_log::{LogError, RealDisk, WriteError};
 use keelway_pool::Queue;
-use keelway_types::SlotTiming;
-use parking_lot::Mutex;
-use tokio::sync::Semaphore;
 
+use crate::NodeHandle;
 use crate::core::Core;
+use crate::layers::Layers;
 use crate::monitor::status;
 use crate::tip_and_root::STORE_WAIT;
-use crate::{NodeHandle, Settings};
 
 /// How long a write to a full disk waits for the log to make room.
 const ROOM_WAIT: Duration = Duration::from_secs(1);
-
-/// What the node's schedule and slot lengths are made of.
-#[derive(Clone)]
-pub struct Layers {
-    /// From schedule files and `add_schedule`. They win over the epochs' leaders.
-    pub filed: Schedule,
-    /// From the settings.
-    pub set_timing: SlotTiming,
-    pub epochs: Arc<Epochs>,
-}
-
-impl Layers {
-    /// With no file read yet.
-    pub fn stored(settings: &Settings) -> Self {
-        let epochs = Arc::new(Epochs::in_data_dir(&settings.data_dir, settings.chain_version));
-        epochs.faults().for_each(|fault| tracing::error!(fault, "a stored epoch is left out"));
-        Self { filed: Schedule::default(), set_timing: settings.slot_timing(), epochs }
-    }
-
-    pub fn schedule(&self) -> Schedule {
-        self.epochs.leaders().corrected_by(&self.filed)
-    }
-
-    pub fn timing(&self) -> SlotTiming {
-        self.epochs.timing(&self.set_timing)
-    }
-}
 
 /// What to do if an epoch contradicts the one that its source gave earlier.
 #[derive(Clone, Copy)]
 pub enum IfStored {
     Keep,
     Replace,
-}
-
-pub struct EpochWriter {
-    /// Made for the first epoch. It is held from an epoch's check until that epoch is in force.
-    folder: Mutex<Option<RealDisk>>,
-    /// Lets one job into the pool, so that a disk that hangs gathers no queue of epochs.
-    turn: Arc<Semaphore>,
-}
-
-impl Default for EpochWriter {
-    fn default() -> Self {
-        Self { folder: Mutex::default(), turn: Arc::new(Semaphore::new(1)) }
-    }
 }
 
 impl Core {

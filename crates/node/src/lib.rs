@@ -52,6 +52,7 @@
 //! sockets ──► worker threads ──► ledger thread ──► log ──► subscribers, gRPC
 //! ```
 
+mod clock;
 mod cluster;
 mod core;
 mod crew;
@@ -66,6 +67,7 @@ mod forwarding;
 mod handle;
 mod history;
 mod intake;
+mod layers;
 mod ledger_thread;
 mod log_checks;
 mod monitor;
@@ -103,7 +105,7 @@ pub use keelway_api::{
 pub use keelway_fragment::{Keypair, PublicKey, Schedule, Signer};
 pub use keelway_rpc::RpcUrl;
 pub use keelway_types::{SlotChange, SlotLength, SlotTiming};
-pub use monitor::status::paced_timing;
+pub use monitor::paced_timing;
 pub use monitor::{LOST_LOG_LINES, WAIT_PAST_SLOT};
 pub use node::{Host, Node};
 pub use reload::{SettingsSource, StartCheck};

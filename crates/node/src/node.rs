@@ -21,13 +21,14 @@ use keelway_stream::archive::{Archive, SummaryWriter, summary_limit_bytes};
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, watch};
 
+use crate::clock::Clock;
 use crate::cluster::{Cluster, listen_on};
-use crate::core::{Clock, Core, Readiness};
+use crate::core::{Core, Readiness};
 use crate::crew::Crew;
 use crate::data_folder::{self, DataFolder};
-use crate::epochs::Layers;
 use crate::handle::ApiBackend;
 use crate::intake::Intake;
+use crate::layers::Layers;
 use crate::ledger_thread::LedgerThread;
 use crate::monitor::{self, History};
 use crate::reload::{Reloads, SettingsSource, StartCheck};
@@ -104,7 +105,7 @@ impl Node {
         let (core, ledger) = open(settings, plan, identity, host)?;
         let (cluster, serve_peers) = Cluster::new(core.clone(), signer, is_observer)?;
         identity_source.into_iter().for_each(|source| cluster.watch_identity(source));
-        let server = data_folder::bind_api(&core)?;
+        let server = data_folder::upkeep::bind_api(&core)?;
 
         // From here on, an early return drops the node, which stops what has started.
         let mut node = Self {
@@ -340,7 +341,7 @@ impl Drop for Workers {
     fn drop(&mut self) {
         self.0.workers_have_ended.store(true, SeqCst);
         self.0.ledger_thread.unpark();
-        _ = unread::store(&self.0);
+        _ = unread::upkeep::store(&self.0);
         _ = slot_timing::store_pace(&self.0);
     }
 }
@@ -424,7 +425,7 @@ fn open(
         stored_pace: Mutex::new(stored_pace),
         schedule,
         layers: Mutex::new(layers),
-        rpcs: rpc::Rpcs::new(&settings.rpc),
+        rpcs: rpc::shared::Rpcs::new(&settings.rpc),
         epoch_writer: Default::default(),
         sources: Default::default(),
         schedule_files: Mutex::new(schedule_files),
@@ -488,10 +489,12 @@ async fn serve(
     tokio::spawn(monitor::summary::run(node.core.clone()));
     tokio::spawn(node.reloads.clone().relieve_pool());
     tokio::spawn(crate::sources::keep_counting(node.core.clone()));
-    tokio::spawn(data_folder::watch(node.core.clone()));
+    tokio::spawn(data_folder::upkeep::watch(node.core.clone()));
     tokio::spawn(slot_timing::keep_pace_stored(node.core.clone()));
-    tokio::spawn(unread::keep_stored(node.core.clone()));
-    let Some(server) = data_folder::wait_for_api(&node.core, server).await? else { return Ok(()) };
+    tokio::spawn(unread::upkeep::keep_stored(node.core.clone()));
+    let Some(server) = data_folder::upkeep::wait_for_api(&node.core, server).await? else {
+        return Ok(());
+    };
     let feed = node.core.feed.clone();
     let server = server.with_memory(plan.api_bytes).with_threads(threads);
     Ok(server.serve(Arc::new(ApiBackend(node)), feed).await?)

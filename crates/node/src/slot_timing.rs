@@ -15,7 +15,7 @@ use parking_lot::MutexGuard;
 
 use crate::NodeHandle;
 use crate::core::Core;
-use crate::epochs::Layers;
+use crate::layers::Layers;
 
 const FILE_NAME: &str = "host-pace";
 const STORE_EVERY: Duration = Duration::from_millis(500);

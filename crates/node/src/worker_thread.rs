@@ -14,11 +14,11 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use keelway_intake::{Filling, Load, Origin, Packet, RelayFilter, Worker};
 use keelway_relay::Relay;
-use tokio::sync::mpsc;
 
 use crate::core::Core;
 use crate::crew::CHECKS_PER_VECTOR;
 use crate::old_packets::OldPackets;
+use crate::requests::Submission;
 use crate::udp::{Batch, Queue};
 
 /// Packets that come closer together than this are dense, and no nap is longer.
@@ -44,15 +44,6 @@ const SUBMISSIONS_PER_STEP: usize = 4;
 const LEAST_TRAFFIC_BYTES: usize = 64;
 /// How long a stop goes on reading packets that have already come.
 const LAST_READS: Duration = Duration::from_millis(200);
-
-/// Fragments from the host or from repair. Dropping it tells the sender that they are settled.
-pub struct Submission {
-    pub fragments: Vec<Bytes>,
-    pub origin: Origin,
-    pub received_unix: Duration,
-    /// Gets those of the host's fragments that the owner has not taken.
-    pub untaken: mpsc::UnboundedSender<Bytes>,
-}
 
 pub struct WorkerThread {
     core: Arc<Core>,

@@ -7,7 +7,6 @@ use bytes::Bytes;
 use keelway_entrance::{Blocks, Site};
 use keelway_fragment::SignedSet;
 use keelway_intake::Origin;
-use keelway_log::{Options, Position};
 use keelway_pool::{Queue, run};
 use keelway_relay::Relay;
 use keelway_repair::local::{Chain, LocalLog};
@@ -18,15 +17,12 @@ use keelway_transfer::draft::{Draft, Drafts, Unfound};
 use keelway_types::{CheckedProof, SlotSet};
 use tokio::sync::watch;
 
-use crate::Settings;
+use super::log_room::{LogRoom, segment_bytes};
 use crate::core::Core;
 use crate::requests::Request;
 
 /// A ledger that takes this long to answer has a slow or full disk.
 const CONGESTED_WAIT: Duration = Duration::from_millis(500);
-const MOST_CONSUMER_LAG: Duration = Duration::from_secs(1);
-/// This part of the log is left for the live blocks that come before a far consumer reads on.
-const CONSUMER_MARGIN_ONE_IN: u64 = 8;
 const TIP_WAIT: Duration = Duration::from_millis(50);
 /// The most sets of a late block that go into one commit: 1 MB in 32:32 sets, and 2 MB at most.
 const LATE_SETS_AT_ONCE: usize = 32;
@@ -36,19 +32,13 @@ pub struct PeerHost {
     log: Arc<LocalLog>,
     relay: Relay,
     blocks: Blocks,
-    /// The log's oldest segment and its end, as of the start.
-    log_at_start: (u64, Position),
-    /// The oldest place that consumers have been kept from reading.
-    unread_from: parking_lot::Mutex<Position>,
+    log_room: LogRoom,
     /// The slots whose blocks were being fetched whole at repair's last step.
     late_slots: parking_lot::Mutex<SlotSet>,
-    /// When it was last asked whether consumers keep up, and the answer.
-    consumers: parking_lot::Mutex<(Instant, bool)>,
 }
 
 impl PeerHost {
     pub fn new(core: Arc<Core>, relay: Relay) -> Self {
-        core.unread.stored_places().into_iter().for_each(|it| core.feed.places().remember(it));
         Self {
             log: LocalLog::new(core.archive.clone()).into(),
             relay,
@@ -58,64 +48,11 @@ impl PeerHost {
                 LATE_SETS_AT_ONCE,
                 segment_bytes(&core.settings) / 4,
             ),
-            log_at_start: (core.reader.segments().start, core.reader.end()),
-            unread_from: core.reader.end().into(),
+            log_room: LogRoom::new(core.clone()),
             late_slots: Default::default(),
-            consumers: (Instant::now(), false).into(),
             core,
         }
     }
-
-    /// Asks the kernel about each consumer's socket, so the answer is kept for a while.
-    fn consumers_keep_up(&self) -> bool {
-        let mut last = self.consumers.lock();
-        if last.0.elapsed() >= MOST_CONSUMER_LAG {
-            let next_seq = self.core.history.lock().log.next_seq;
-            let consumers = self.core.feed.steering_consumers(next_seq);
-            let most_lag = consumers.iter().map(|it| Duration::from_millis(it.lag_ms)).max();
-            *last = (Instant::now(), most_lag.is_some_and(|lag| lag < MOST_CONSUMER_LAG));
-        }
-        last.1
-    }
-
-    /// About how much was ever logged before this position.
-    fn bytes_before(&self, at: Position) -> u64 {
-        at.segment() * segment_bytes(&self.core.settings) + u64::from(at.offset())
-    }
-
-    fn grown_since(&self, at: Position) -> u64 {
-        self.bytes_before(self.core.reader.end()).saturating_sub(self.bytes_before(at))
-    }
-
-    fn kept_and_grown_bytes(&self) -> (u64, u64) {
-        let (oldest, end) = self.log_at_start;
-        let kept =
-            self.bytes_before(end).saturating_sub(oldest * segment_bytes(&self.core.settings));
-        (kept, self.grown_since(end))
-    }
-
-    /// How much may be logged before a trim comes near the consumer that is furthest behind. It may be
-    /// a segment behind what it was sent, and the spare file and the newest one take two more.
-    fn room_before_consumer_bytes(&self) -> Option<u64> {
-        let reader = &self.core.reader;
-        let segment = *self.core.feed.places().since(reader.segments().start).first()?;
-        let capacity = reader.room().capacity_bytes();
-        let margin =
-            (capacity / CONSUMER_MARGIN_ONE_IN).max(3 * segment_bytes(&self.core.settings));
-        Some(capacity.saturating_sub(margin + self.grown_since(Position::start_of(segment))))
-    }
-
-    /// About how much the log has grown since consumers were last able to read it.
-    fn logged_bytes(&self) -> u64 {
-        let mut from = self.unread_from.lock();
-        let places = [self.core.unread.from(), self.core.feed.take_refused_place()];
-        *from = places.into_iter().flatten().fold(*from, Position::min);
-        self.grown_since(*from)
-    }
-}
-
-fn segment_bytes(settings: &Settings) -> u64 {
-    Options::new(settings.chain_version, settings.log_limit.0).segment_bytes
 }
 
 struct NodeSite<'a>(&'a Core, &'a Arc<Service<PeerHost>>);
@@ -166,10 +103,7 @@ impl Host for PeerHost {
             .await?;
         view.congested = asked_at.elapsed() > CONGESTED_WAIT;
         view.root = self.core.tip.lock().host().root;
-        view.logged_bytes = Some(self.logged_bytes());
-        view.kept_and_grown_bytes = Some(self.kept_and_grown_bytes());
-        view.room_before_consumer_bytes = self.room_before_consumer_bytes();
-        view.consumers_keep_up = self.consumers_keep_up();
+        self.log_room.complete(&mut view);
         view.is_memory_short = !self.core.can_lend_to_transfers();
         view.full_slots = {
             let owner = self.core.shared.owner();

@@ -3,6 +3,7 @@
 mod ahead;
 mod host;
 mod last_seen;
+mod log_room;
 mod member;
 mod peering;
 mod records;

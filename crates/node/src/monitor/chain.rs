@@ -1,21 +1,16 @@
 //! The chain as a validator gets it: whether it can follow, how long it waits, and for which leaders.
 
-use std::cmp::Reverse;
+pub mod report;
+
 use std::collections::BTreeMap;
-use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use keelway_api::Latencies;
-use keelway_api::proto::{ChainStatus, LeaderReport};
-use keelway_fragment::{PublicKey, Schedule};
-use keelway_pool::Queue;
 use keelway_sequencer::Sequencer;
-use keelway_stream::archive::{Archive, Ending};
-use keelway_types::{Block, Event, Now, Record, SlotTiming};
+use keelway_types::{Block, Event, Now, Record};
 
-use super::descent::{Descent, MOST_BLOCKS};
-use crate::core::Core;
+use super::descent::Descent;
 
 /// Enough for 256 turns.
 const SLOTS_REMEMBERED: usize = 1024;
@@ -97,86 +92,4 @@ impl Chain {
         self.missing_ancestor = self.descent.common_end(last).filter(is_lacking).map(|it| it.slot);
         self.owed_slots = sequencer.owed_slots().count() as u64;
     }
-}
-
-/// The lock is held only for copies, since the ledger's thread needs it after each commit.
-pub fn status(core: &Core, root: Option<u64>, timing: &SlotTiming) -> ChainStatus {
-    let schedule = core.schedule();
-    let chain = core.history.lock().chain.clone();
-    let chain = chain.lock();
-    let Chain { owed_slots, gaps, late_blocks, .. } = *chain;
-    let missing_ancestor = chain.missing_ancestor.filter(|&slot| Some(slot) > root);
-    let outcomes = Vec::from_iter(chain.outcomes.iter().map(|(&slot, &it)| (slot, it)));
-    let waits = chain.waits.clone();
-    drop(chain);
-    let missing_leader = missing_ancestor.and_then(|slot| schedule.leader(slot));
-    ChainStatus {
-        missing_ancestor,
-        missing_leader: missing_leader.map(ToString::to_string).unwrap_or_default(),
-        owed_slots,
-        gaps,
-        late_blocks,
-        block_wait: Some(waits[0].quantiles()),
-        repaired_block_wait: Some(waits[1].quantiles()),
-        leaders: troubled_leaders(outcomes, &schedule, timing),
-    }
-}
-
-fn troubled_leaders(
-    outcomes: Vec<(u64, Outcome)>,
-    schedule: &Schedule,
-    timing: &SlotTiming,
-) -> Vec<LeaderReport> {
-    let mut reports = BTreeMap::<PublicKey, (LeaderReport, Duration)>::new();
-    for (slot, outcome) in outcomes {
-        let Some(&leader) = schedule.leader(slot) else { continue };
-        let (report, overrun) = reports.entry(leader).or_default();
-        let usual = timing.length_at(slot).duration() + WAIT_PAST_SLOT;
-        *overrun = outcome.wait.saturating_sub(usual).max(*overrun);
-        report.blocks += u32::from(outcome.has_block);
-        report.repaired += u32::from(outcome.has_block && outcome.is_repaired);
-        report.abandoned += u32::from(outcome.is_abandoned);
-        report.conflicts += u32::from(outcome.has_conflict);
-        report.longest_wait_ms = report.longest_wait_ms.max(outcome.wait.as_millis() as u64);
-    }
-    let trouble = |(it, overrun): &(LeaderReport, Duration)| {
-        (it.abandoned + it.conflicts, overrun.as_millis(), it.repaired)
-    };
-    let mut troubled = Vec::from_iter(reports.into_iter().filter(|it| trouble(&it.1) > (0, 0, 0)));
-    troubled.sort_by_key(|(_, report)| Reverse(trouble(report)));
-    let named =
-        |(key, (report, _)): (PublicKey, _)| LeaderReport { identity: key.to_string(), ..report };
-    troubled.into_iter().take(MOST_LEADERS_NAMED).map(named).collect()
-}
-
-/// Reads the links of earlier runs' blocks, so that a restart does not hide a missing ancestor.
-pub async fn recall(core: &Core) -> Option<()> {
-    let slots = core.with_ledger(|ledger| {
-        let newest = ledger.sequencer().tracked_slots().last()?;
-        Some(newest.saturating_sub(MOST_BLOCKS as u64)..newest.saturating_add(1))
-    });
-    let (mut slots, chain) = (slots.await??, core.history.lock().chain.clone());
-    while !slots.is_empty() {
-        let (archive, asked) = (core.archive.clone(), slots.clone());
-        let page = keelway_pool::run(Queue::Upkeep, move || links_in(&archive, asked));
-        let (links, next) = page.await?;
-        links
-            .into_iter()
-            .for_each(|(block, parent)| chain.lock().descent.note_block(block, parent));
-        slots.start = next;
-    }
-    core.with_ledger(move |ledger| chain.lock().review(ledger.sequencer())).await
-}
-
-/// A block and its parent.
-type Link = (Block, Block);
-
-/// The first blocks of these slots with their parents, and where to ask on from.
-fn links_in(archive: &Archive, slots: Range<u64>) -> Option<(Vec<Link>, u64)> {
-    let held = archive.held_among(std::slice::from_ref(&slots)).ok()?;
-    let links = held.slots.iter().filter_map(|(&slot, it)| {
-        let Ending::Complete { id } = it.ending? else { return None };
-        Some((Block::new(slot, &id), Block::parent(it.parent_slot?, &it.parent_id?)))
-    });
-    Some((links.collect(), held.next))
 }

@@ -16,7 +16,7 @@ use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric, text};
 use prometheus_client::metrics::MetricType;
 use prometheus_client::registry::Registry;
 
-use super::status::paced_timing;
+use super::turn::paced_timing;
 use crate::NodeHandle;
 
 pub fn render(node: &NodeHandle) -> String {

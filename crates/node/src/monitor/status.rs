@@ -6,7 +6,6 @@ use std::sync::atomic::Ordering::Relaxed;
 use keelway_api::{NodeStatus, Refusal, proto};
 use keelway_kernels::CpuPath;
 use keelway_log::Stall;
-use keelway_types::{SlotChange, SlotLength, SlotTiming};
 
 use crate::core::Core;
 
@@ -44,7 +43,7 @@ pub fn of(core: &Core) -> NodeStatus {
             .iter()
             .map(|it| (it.from_slot, it.length.ms()))
             .collect(),
-        chain: Some(super::chain::status(core, window.root, &timing)),
+        chain: Some(super::chain::report::status(core, window.root, &timing)),
         schedule: Some(schedule(core)),
         epochs: current_epochs.map(|epoch| epoch.status()).collect(),
         rpcs: core.rpcs.statuses.lock().clone(),
@@ -80,14 +79,6 @@ pub fn of(core: &Core) -> NodeStatus {
         subscribers: core.feed.subscribers() as u32,
         ..NodeStatus::default()
     }
-}
-
-/// How long slots take by a node's status, which goes by the pace at which its host's tip has really moved.
-pub fn paced_timing(status: &NodeStatus) -> SlotTiming {
-    let changes = status.pace_ms_from_slot.iter().filter_map(|(&from_slot, &ms)| {
-        Some(SlotChange { from_slot, length: SlotLength::from_ms(ms).ok()? })
-    });
-    SlotTiming::new(changes).expect("a map has each slot once")
 }
 
 /// Adds when the node leads next, and whether it may restart. `status` must have the cluster's part.

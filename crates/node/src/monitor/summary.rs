@@ -24,7 +24,7 @@ pub fn note_trim(core: &Arc<Core>) {
 
 pub async fn run(core: Arc<Core>) {
     let recalling = core.clone();
-    tokio::spawn(async move { super::chain::recall(&recalling).await });
+    tokio::spawn(async move { super::chain::report::recall(&recalling).await });
     let (mut told, mut was_stalled, mut dated_segment) = (Troubles::default(), false, None);
     let mut _memberships;
     loop {

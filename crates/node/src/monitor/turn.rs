@@ -5,8 +5,7 @@ use std::time::Duration;
 
 use keelway_api::NodeStatus;
 use keelway_fragment::{PublicKey, Schedule};
-
-use super::status::paced_timing;
+use keelway_types::{SlotChange, SlotLength, SlotTiming};
 
 /// A restart and its catching up take seconds. The rest is a margin for one that goes wrong.
 const RESTART_TIME: Duration = Duration::from_secs(120);
@@ -56,6 +55,14 @@ pub fn restart_risk(
     } else {
         None
     }
+}
+
+/// How long slots take by a node's status, which goes by the pace at which its host's tip has really moved.
+pub fn paced_timing(status: &NodeStatus) -> SlotTiming {
+    let changes = status.pace_ms_from_slot.iter().filter_map(|(&from_slot, &ms)| {
+        Some(SlotChange { from_slot, length: SlotLength::from_ms(ms).ok()? })
+    });
+    SlotTiming::new(changes).expect("a map has each slot once")
 }
 
 #[cfg(test)]

@@ -4,40 +4,19 @@
 //! and an epoch comes from whichever gives it first.
 
 mod follower;
+pub mod shared;
 mod version;
 
-use std::sync::OnceLock;
 use std::time::Duration;
 
 use futures_util::future::join_all;
-use keelway_api::proto::RpcStatus;
 use keelway_rpc::{Rpc, RpcUrl};
-use parking_lot::Mutex;
 
 use self::follower::Follower;
 pub use self::version::{block_on_own_thread, chain_version, lacks_log, logged_chain_version};
 use crate::{NodeError, NodeHandle};
 
 const STOP_POLL: Duration = Duration::from_millis(50);
-
-/// What the followers of a node's RPCs share.
-pub struct Rpcs {
-    /// In the order of the setting.
-    pub statuses: Mutex<Vec<RpcStatus>>,
-    /// That of the first RPC with the right chain version, for a node that has stored no epoch from one.
-    genesis: OnceLock<[u8; 32]>,
-}
-
-impl Rpcs {
-    pub fn new(urls: &[RpcUrl]) -> Self {
-        let unheard = |url: &RpcUrl| RpcStatus {
-            url: url.to_string(),
-            trouble: "it has not answered yet".into(),
-            ..RpcStatus::default()
-        };
-        Self { statuses: Mutex::new(urls.iter().map(unheard).collect()), genesis: OnceLock::new() }
-    }
-}
 
 /// Follows every RPC until the node stops.
 pub fn follow(node: &NodeHandle) -> Result<(), NodeError> {

@@ -1,0 +1,94 @@
+//! How much catching up may log before it trims what consumers have yet to read.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use keelway_log::{Options, Position};
+use keelway_repair::View;
+
+use crate::Settings;
+use crate::core::Core;
+
+const MOST_CONSUMER_LAG: Duration = Duration::from_secs(1);
+/// This part of the log is left for the live blocks that come before a far consumer reads on.
+const CONSUMER_MARGIN_ONE_IN: u64 = 8;
+
+pub struct LogRoom {
+    core: Arc<Core>,
+    /// The log's oldest segment and its end, as of the start.
+    log_at_start: (u64, Position),
+    /// The oldest place that consumers have been kept from reading.
+    unread_from: parking_lot::Mutex<Position>,
+    /// When it was last asked whether consumers keep up, and the answer.
+    consumers: parking_lot::Mutex<(Instant, bool)>,
+}
+
+impl LogRoom {
+    pub fn new(core: Arc<Core>) -> Self {
+        core.unread.stored_places().into_iter().for_each(|it| core.feed.places().remember(it));
+        Self {
+            log_at_start: (core.reader.segments().start, core.reader.end()),
+            unread_from: core.reader.end().into(),
+            consumers: (Instant::now(), false).into(),
+            core,
+        }
+    }
+
+    pub fn complete(&self, view: &mut View) {
+        view.logged_bytes = Some(self.logged_bytes());
+        view.kept_and_grown_bytes = Some(self.kept_and_grown_bytes());
+        view.room_before_consumer_bytes = self.room_before_consumer_bytes();
+        view.consumers_keep_up = self.consumers_keep_up();
+    }
+
+    /// Asks the kernel about each consumer's socket, so the answer is kept for a while.
+    fn consumers_keep_up(&self) -> bool {
+        let mut last = self.consumers.lock();
+        if last.0.elapsed() >= MOST_CONSUMER_LAG {
+            let next_seq = self.core.history.lock().log.next_seq;
+            let consumers = self.core.feed.steering_consumers(next_seq);
+            let most_lag = consumers.iter().map(|it| Duration::from_millis(it.lag_ms)).max();
+            *last = (Instant::now(), most_lag.is_some_and(|lag| lag < MOST_CONSUMER_LAG));
+        }
+        last.1
+    }
+
+    /// About how much was ever logged before this position.
+    fn bytes_before(&self, at: Position) -> u64 {
+        at.segment() * segment_bytes(&self.core.settings) + u64::from(at.offset())
+    }
+
+    fn grown_since(&self, at: Position) -> u64 {
+        self.bytes_before(self.core.reader.end()).saturating_sub(self.bytes_before(at))
+    }
+
+    fn kept_and_grown_bytes(&self) -> (u64, u64) {
+        let (oldest, end) = self.log_at_start;
+        let kept =
+            self.bytes_before(end).saturating_sub(oldest * segment_bytes(&self.core.settings));
+        (kept, self.grown_since(end))
+    }
+
+    /// How much may be logged before a trim comes near the consumer that is furthest behind. It may be
+    /// a segment behind what it was sent, and the spare file and the newest one take two more.
+    fn room_before_consumer_bytes(&self) -> Option<u64> {
+        let reader = &self.core.reader;
+        let segment = *self.core.feed.places().since(reader.segments().start).first()?;
+        let capacity = reader.room().capacity_bytes();
+        let margin =
+            (capacity / CONSUMER_MARGIN_ONE_IN).max(3 * segment_bytes(&self.core.settings));
+        Some(capacity.saturating_sub(margin + self.grown_since(Position::start_of(segment))))
+    }
+
+    /// About how much the log has grown since consumers were last able to read it.
+    fn logged_bytes(&self) -> u64 {
+        let mut from = self.unread_from.lock();
+        let places = [self.core.unread.from(), self.core.feed.take_refused_place()];
+        *from = places.into_iter().flatten().fold(*from, Position::min);
+        self.grown_since(*from)
+    }
+}
+
+pub fn segment_bytes(settings: &Settings) -> u64 {
+    Options::new(settings.chain_version, settings.log_limit.0).segment_bytes
+}

@@ -1,0 +1,52 @@
+//! The sources of the node's leaders and slot lengths, and how they rank.
+
+use std::sync::Arc;
+
+use keelway_epochs::Epochs;
+use keelway_fragment::Schedule;
+use keelway_log::RealDisk;
+use keelway_types::SlotTiming;
+use parking_lot::Mutex;
+use tokio::sync::Semaphore;
+
+use crate::Settings;
+
+/// What the node's schedule and slot lengths are made of.
+#[derive(Clone)]
+pub struct Layers {
+    /// From schedule files and `add_schedule`. They win over the epochs' leaders.
+    pub filed: Schedule,
+    /// From the settings.
+    pub set_timing: SlotTiming,
+    pub epochs: Arc<Epochs>,
+}
+
+impl Layers {
+    /// With no file read yet.
+    pub fn stored(settings: &Settings) -> Self {
+        let epochs = Arc::new(Epochs::in_data_dir(&settings.data_dir, settings.chain_version));
+        epochs.faults().for_each(|fault| tracing::error!(fault, "a stored epoch is left out"));
+        Self { filed: Schedule::default(), set_timing: settings.slot_timing(), epochs }
+    }
+
+    pub fn schedule(&self) -> Schedule {
+        self.epochs.leaders().corrected_by(&self.filed)
+    }
+
+    pub fn timing(&self) -> SlotTiming {
+        self.epochs.timing(&self.set_timing)
+    }
+}
+
+pub struct EpochWriter {
+    /// Made for the first epoch. It is held from an epoch's check until that epoch is in force.
+    pub folder: Mutex<Option<RealDisk>>,
+    /// Lets one job into the pool, so that a disk that hangs gathers no queue of epochs.
+    pub turn: Arc<Semaphore>,
+}
+
+impl Default for EpochWriter {
+    fn default() -> Self {
+        Self { folder: Mutex::default(), turn: Arc::new(Semaphore::new(1)) }
+    }
+}

@@ -43,6 +43,8 @@ Forwarding costs one more read and one encoding of each fetched set. The price o
 
 ## Wrong guesses
 
+- The product's source was expected to shrink by about 500 lines. It grew by 271. The entrance and the forwarder added 87, deferring repaired fragments 27, the backlog's outlasting a crash 60, and splitting the files around the node's core 97.
+  The estimate had the records for late sets go, and had no forwarder.
 - Fetched sets were thought to cause all of the dropped duty. Row 2 shows that they did not. The last eight slots of a catching up come as fragments, all at once, and the workers passed those on.
   They now leave them unmarked while the relay's queue is a quarter full, and the forwarder finds them.
 - A recovery marked all of a set's indices, also those that it did not send. That lost deferred fragments in 7 of 600 seeds.

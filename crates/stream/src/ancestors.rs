@@ -46,6 +46,9 @@ impl Ancestors {
 
     /// Looks at one page of slots, and may wait for the disk. An error only ends the search.
     pub fn read_on(&mut self, archive: &Archive, cursor: &Cursor) {
+        if !archive.oldest_slot().ok().flatten().is_some_and(|slot| cursor.has_forgotten(slot)) {
+            return self.unread = 0..0;
+        }
         let Range { start, end } = self.unread;
         let first = end.saturating_sub(MOST_SLOTS_PER_LOOK_UP as u64).max(start);
         let (page, with_versions) = (archive.held_in(first..end), archive.slots_with_versions());

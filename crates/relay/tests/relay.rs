@@ -6,10 +6,10 @@ use std::process::Command;
 use std::sync::{Arc, RwLock};
 use std::time::{Duration, Instant};
 
-use keelway_fragment::{DATA_BYTES, PARITY_BYTES, SetKey};
+use keelway_fragment::{BlockEncoder, BlockPlan, DATA_BYTES, PARITY_BYTES, SetKey, Shape};
 use keelway_intake::{Origin, Packet, RelaySource, Relayed};
 use keelway_peers::{Counter, Counters, Peer, PeerList};
-use keelway_relay::{Liveness, Relay, Routes, Slots};
+use keelway_relay::{Liveness, PermitKeys, Relay, Routes, Slots, Testimony};
 use keelway_signature::{Keypair, PublicKey, Signature, Signer};
 
 const TIP: u64 = 100;
@@ -340,4 +340,41 @@ fn a_signer_that_hangs_holds_up_only_the_fragments_that_need_a_permit() {
     assert_eq!(counters.get(Counter::RelaySubstituted), 0);
     drop(held);
     wait_until("a permit is sent", || counters.get(Counter::RelaySubstituted) > 0);
+}
+
+struct OneKey;
+
+impl PermitKeys for OneKey {
+    fn outgoing(&self, _: &PublicKey) -> Option<[u8; 16]> {
+        Some([1; 16])
+    }
+
+    fn incoming(&self, _: &PublicKey) -> Option<[u8; 16]> {
+        Some([1; 16])
+    }
+}
+
+#[test]
+fn a_witness_reports_only_ticketed_fragments_of_a_near_slot_whose_leader_has_summoned_it() {
+    let (leader, address) = listener("127.0.0.1:0");
+    let (relay, _) = start(one_of_two(1, address).with_permit_keys(Arc::new(OneKey)));
+    let mut datagrams = Vec::new();
+    for (slot, permit_key) in [(TIP - 20, [1; 16]), (TIP - 1, [2; 16]), (TIP, [1; 16])] {
+        let plan = BlockPlan { chain_version: 1, slot, parent_offset: 1, parent_id: [0; 32] };
+        let mut sets = BlockEncoder::new(plan)
+            .finish(&key(0), Shape::STANDARD, &[0; 100])
+            .into_iter()
+            .collect::<Vec<_>>();
+        let (fragments, ticketed) = (sets.remove(0).fragments, Origin::Ticketed(address, 0));
+        datagrams.push((Testimony::summons(slot, 3).seal(&permit_key), ticketed));
+        datagrams.push((fragments[5].to_vec(), ticketed));
+        datagrams.push((fragments[6].to_vec(), Origin::Network(address)));
+    }
+    let received_unix = Duration::ZERO;
+    let packets =
+        datagrams.iter().map(|&(ref bytes, origin)| Packet { bytes, origin, received_unix });
+    assert_eq!(relay.inspect(&mut packets.collect(), 1), 3);
+    let report = Testimony::parse(&receive(&leader)).unwrap();
+    assert_eq!((report.slot, report.seat), (TIP, 3));
+    assert_eq!(report.sets, [(0, [5].into_iter().collect())]);
 }

@@ -402,3 +402,14 @@ fn duty_and_ticketed_packets_are_checked_at_once_among_forged_permits() {
     assert_eq!(Vec::from_iter(worker.relayed.iter().map(|it| it.position)), [5, 6]);
     assert_eq!([&worker.verdicts.accepted, &worker.verdicts.forged], [&[1], &[2]]);
 }
+
+#[test]
+fn a_fragment_is_passed_on_once_however_many_permits_follow_it() {
+    let sets = block(9, &[EVEN]);
+    let mut rig = Rig::with(Setup { relay: Some(Arc::new(|_, _| false)), ..Setup::default() });
+    for permit in [&[1; 8][..], &[2; 8], &[3; 64]] {
+        rig.send(&[[&sets[0].fragments[3], permit].concat()]);
+    }
+    let permits = Vec::from_iter(rig.pipeline.take_relayed().into_iter().map(|it| it.permit));
+    assert_eq!(permits, [Some(keelway_intake::Permit::Keyed([1; 8]))]);
+}

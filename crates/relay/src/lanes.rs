@@ -43,12 +43,14 @@ pub(crate) struct Lane {
 }
 
 impl Lane {
-    /// The relay for one of a set's so many `positions`, among those that `suits`.
+    /// The relay for one of a set's so many `positions`, among those that `suits`. A lane brings no echo,
+    /// so it prefers one that `has_echoed` in the tree.
     pub fn choose(
         &mut self,
         id: FragmentId,
         positions: usize,
         suits: impl Fn(PeerIndex) -> bool,
+        has_echoed: impl Fn(PeerIndex) -> bool,
     ) -> Option<PeerIndex> {
         let (relays, last) = (&self.relays, self.relays.len() - 1);
         let most = positions.div_ceil(relays.len().min(LEAST_RELAYS_OF_A_SET));
@@ -59,7 +61,8 @@ impl Lane {
         });
         let has_room = |it: &LaneRelay| it.quota > 0 && given(it) < most && suits(it.peer);
         let fit = drawn.filter(|&at| has_room(&relays[at])).take(NEAREST_OF);
-        let nearest = fit.min_by_key(|&at| relays[at].round_trip)?;
+        let nearest =
+            fit.min_by_key(|&at| (!has_echoed(relays[at].peer), relays[at].round_trip))?;
         let relay = &mut self.relays[nearest];
         (relay.quota, relay.given) = (relay.quota - 1, (id.set_index, given(relay) + 1));
         Some(relay.peer)

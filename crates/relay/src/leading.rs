@@ -348,7 +348,8 @@ impl<T: Own> Leading<T> {
                 && turn.next_leader != Some(peer)
                 && turn.routes.permit_key(peer).is_some()
         };
-        let peer = lane.choose(id, positions, suits)?;
+        let has_echoed = |peer| self.silence.has_echoed(&list.peer(peer).identity);
+        let peer = lane.choose(id, positions, suits, has_echoed)?;
         self.silence.add_backlog(&list.peer(peer).identity, copy_time(peer), now);
         Some(Hop::Lane(peer))
     }

@@ -54,10 +54,10 @@ impl Hop {
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Fitness {
     Good,
-    /// It gets sets directly, and would have recovered one before its permit came.
-    LeadsNext,
     /// It keeps up with its own duty, but has no room for another's.
     Busy,
+    /// It gets sets directly, and would have recovered one before its permit came.
+    LeadsNext,
     /// It has been given all that its upload carries.
     Full,
     Silent,

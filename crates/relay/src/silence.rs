@@ -46,6 +46,7 @@ struct Relay {
     busy_until: Duration,
     /// Of its first fragment since its last echo: when that was sent, and when its echo is due.
     unanswered: Option<(Duration, Duration)>,
+    has_echoed: bool,
     /// The slot and run of its last fragment with a verdict, if witnesses lacked that.
     doubted: Option<(u64, u32)>,
     hides_until: Duration,
@@ -158,7 +159,7 @@ impl Silence {
         let Expected { from: [from, next], due_ms, .. } = *expected;
         expected.from = [next, NOBODY];
         if let Some(relay) = self.relays.get_mut(usize::from(from)) {
-            relay.unanswered = None;
+            (relay.unanswered, relay.has_echoed) = (None, true);
             // A relay that is early must not make the others look late.
             let due = now.min(set.sent_at + Duration::from_millis(due_ms.into()));
             let (sent, heard) = self.heard.unwrap_or_default();
@@ -185,6 +186,11 @@ impl Silence {
     /// Whether the member has lately sent fragments to the leader that the witnesses lacked.
     pub fn hides(&self, identity: &PublicKey, now: Duration) -> bool {
         self.relay(identity).is_some_and(|it| now < it.hides_until)
+    }
+
+    /// Whether any fragment has come back from the member.
+    pub fn has_echoed(&self, identity: &PublicKey) -> bool {
+        self.relay(identity).is_some_and(|it| it.has_echoed)
     }
 
     /// Whether the member's echoes are overdue.

@@ -87,8 +87,8 @@ struct Leader {
     leading: Leading<Fragment>,
     /// Answers to probes, each with its time of arrival.
     answers: Vec<(f32, Probe)>,
-    /// When its uplink has carried its own fragments.
-    free_at: f32,
+    /// When its uplink has carried its own fragments. An `f32` would round one datagram's time away.
+    free_at: f64,
 }
 
 #[derive(Clone, Default)]
@@ -252,7 +252,7 @@ impl World<'_> {
             position,
         }));
         let (schedule, has_upload) =
-            (|slot| run.leader(slot), leader.free_at < now + millis(DIRECT_BACKLOG));
+            (|slot| run.leader(slot), (leader.free_at as f32) < now + millis(DIRECT_BACKLOG));
         let mut turn = Turn::new(&leader.routes, &schedule, Some(usize::MAX));
         for (witness, _) in
             leader.leading.summon(slot.into(), &mut turn, &mut self.rng, duration(now))
@@ -270,8 +270,8 @@ impl World<'_> {
         };
         let datagrams =
             routed.len() + understudies.len() + direct.as_ref().map_or(0, |it| it.1.len());
-        let behind =
-            (leader.free_at - now).max(0.0) + wire_ms(datagrams, run.network.nodes[node].upload);
+        let behind = (leader.free_at as f32 - now).max(0.0)
+            + wire_ms(datagrams, run.network.nodes[node].upload);
         let lanes = leader.leading.lanes(&routed, &mut turn, duration(behind), duration(now));
         for (hop, &fragment) in routed {
             let is_coming = self.send(node, leader, hop, fragment, now);
@@ -303,8 +303,9 @@ impl World<'_> {
     }
 
     fn send_one(&mut self, node: usize, leader: &mut Leader, to: usize, now: f32) -> f32 {
-        leader.free_at = leader.free_at.max(now) + wire_ms(1, self.run.network.nodes[node].upload);
-        self.carry(node, to, leader.free_at)
+        leader.free_at = leader.free_at.max(now.into())
+            + f64::from(wire_ms(1, self.run.network.nodes[node].upload));
+        self.carry(node, to, leader.free_at as f32)
     }
 
     /// Returns whether it will arrive.

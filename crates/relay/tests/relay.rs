@@ -361,10 +361,8 @@ fn a_witness_reports_only_ticketed_fragments_of_a_near_slot_whose_leader_has_sum
     let mut datagrams = Vec::new();
     for (slot, permit_key) in [(TIP - 20, [1; 16]), (TIP - 1, [2; 16]), (TIP, [1; 16])] {
         let plan = BlockPlan { chain_version: 1, slot, parent_offset: 1, parent_id: [0; 32] };
-        let mut sets = BlockEncoder::new(plan)
-            .finish(&key(0), Shape::STANDARD, &[0; 100])
-            .into_iter()
-            .collect::<Vec<_>>();
+        let mut sets =
+            BlockEncoder::new(plan).finish(&key(0), Shape::STANDARD, &[0; 100]).collect::<Vec<_>>();
         let (fragments, ticketed) = (sets.remove(0).fragments, Origin::Ticketed(address, 0));
         datagrams.push((Testimony::summons(slot, 3).seal(&permit_key), ticketed));
         datagrams.push((fragments[5].to_vec(), ticketed));

@@ -1,6 +1,5 @@
 """One of eight members is dead. In each block, the members get the first set's authentic fragments
-with 64 bytes of junk after them, just before the leader submits that block. The block's two
-sets share a run.
+with junk as long as either kind of permit, just before the leader submits that block.
 
 Exit 1 if the substitutes then pass on under nine tenths of the second set's fragments that the
 leader gave them with a real permit. control=1 sends the same fragments without the junk.
@@ -13,6 +12,9 @@ import socket
 
 from rigs.basics import opt, sleep
 from rigs.cluster import User, main
+
+# A signed permit, and a keyed one with a ticket.
+TRAILERS = (64, 8 + 12)
 
 
 async def case(net):
@@ -38,7 +40,8 @@ async def case(net):
             for fragment in second if packet[9] == 17 else []:
                 if fragment not in data:
                     continue
-                if source == leader.host and len(data) % (len(fragment) + 64) == 0:
+                has_permit = any(len(data) % (len(fragment) + it) == 0 for it in TRAILERS)
+                if source == leader.host and has_permit:
                     permitted.add(fragment)
                 elif source in {n.host for n in others}:
                     passed_on.add(fragment)
@@ -47,9 +50,8 @@ async def case(net):
         await net.at(slot)
         block = net.block(slot, sets=2)
         second = block.sets[1].fragments
-        net.send(
-            [f + os.urandom(64) * (not opt("control", 0)) for f in block.sets[0].fragments], others
-        )
+        junk = 0 if opt("control", 0) else (8, 64)[slot % 2]
+        net.send([f + os.urandom(junk) for f in block.sets[0].fragments], others)
         await sleep(0.05)
         for one in block.sets:
             assert await leader.submit(one.fragments)
@@ -57,13 +59,15 @@ async def case(net):
         read()
     net.say(
         (
-            f"the substitutes passed on {len(permitted & passed_on)} of {len(permitted)} "
+            f"members passed on {len(permitted & passed_on)} of {len(permitted)} "
             "fragments with a real permit |"
         ),
         tail.account(net.signed),
     )
     assert len(permitted) >= 8
-    return len(permitted & passed_on) < 0.9 * len(permitted)
+    # Keyed permits go to relays too. Of a set, about seven go to other members as substitutes.
+    to_substitutes = min(len(permitted), 7 * opt("blocks", 8))
+    return len(permitted - passed_on) > 0.1 * to_substitutes
 
 
 main(case)

@@ -359,7 +359,7 @@ impl World<'_> {
         for seat in 0..self.witnesses[slot].len() {
             let Some(node) = self.witnesses[slot][seat] else { continue };
             let at = arrival(&self.spread, node);
-            let id = (fragment.slot, seat as u8, (at / gap) as u32 + 1);
+            let id = (fragment.slot, seat as u8, (at / gap + 1.0) as u32);
             if at == NEVER || self.run.is_down(node, at) {
                 continue;
             } else if !self.reports.contains_key(&id) {

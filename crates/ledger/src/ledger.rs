@@ -281,6 +281,7 @@ impl Ledger {
         let torn = self.journal.torn_slots();
         torn.runs().flatten().for_each(|slot| self.load(slot, now));
         self.sequencer.note_torn(torn);
+        self.sequencer.settle(now, &mut self.journal);
         self.sequencer.doubt_closed(self.journal.signers.lacking());
         self.sequencer.tick(window.into(), now, &mut self.journal);
     }

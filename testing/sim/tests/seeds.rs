@@ -134,3 +134,8 @@ fn a_block_that_was_refused_for_memory_comes_once_the_host_submits_it_again() {
 fn a_closed_commit_with_only_a_checkpoint_does_not_stall_the_ledger() {
     keelway_sim::run(5_683).unwrap();
 }
+
+#[test]
+fn a_parked_slot_is_judged_as_soon_as_a_peers_block_has_mended_it() {
+    keelway_sim::run(3_860).unwrap();
+}

@@ -84,6 +84,8 @@ impl Sequencer {
         let key = set.key();
         self.disown_if_doubted(key.slot, turn);
         if self.restore_from_late_block(&set, turn) {
+            // A parked slot that is whole again is judged now, or a tick could close it without its conflict.
+            self.settle(turn.now, turn.store);
             return true;
         }
         self.want_if_recalled(key.slot, turn);

@@ -51,3 +51,24 @@ Each segment's index already has every record's meta. All that was missing was w
 | The sequencer's latest links and conflicts | A `parent_root` shares a commit with the block that shows it, and the sequencer may not wait for the disk. They are now caches: what they let go is found through the catalog |
 | Pages of old holes | A hole has no record. Finding old holes from the catalog would read every segment's index |
 | The monitor's descent | It answers on the ledger's thread after each block, from memory |
+
+## What it gained, and what it did not
+
+The review expected 1,300 lines to go. The product's source grew by 29. The catalog, and reading old checkpoints in its place, take as much as the lists and searches did, and the four parts above stayed.
+It did make room for the fixes of bugs [95](bugs/095-slow-start-on-many-sets-untried.md) and [523](bugs/523-failover-repeats-old-blocks.md), which add about 175 lines each.
+
+We expected look-ups to get faster. Among tiny blocks they got slower. These are three alternating runs of the `archive` bench with 30,000 slots, in memory, on a machine with a load of about 100. Only 0.6.0 was built with LTO.
+
+| Written by, and read by | One old slot, median | History of all slots |
+| --- | --- | --- |
+| 0.6.0, 0.6.0 | 4.0, 4.4, 3.5 ms | 7.7, 10.2, 11.3 s |
+| the catalog, the catalog | 6.2, 6.6, 6.6 ms | 6.2, 12.5, 9.9 s |
+| 0.6.0, the catalog | 8.7, 88.3, 9.2 ms | 14.9 s, cut off by the run's limit of 70 s, 14.7 s |
+
+The cause of the one very slow run was not found. For the rest, the likely cause is that a look-up decodes a whole index where the old one stopped at the block, but it was not profiled.
+Among full blocks, a listing should read a slot's one or two indexes in place of the 200 or so up to its `Closed`. That is arithmetic, and was not timed.
+
+| A start with 1.2 million sets in the window, three runs each | Until it listens | CPU time |
+| --- | --- | --- |
+| Complete slots left unloaded | 0.41 to 0.47 s | 0.62 to 0.70 s |
+| And the indexes decoded on the threads that read them | 0.26 to 0.38 s | 0.59 to 0.64 s |

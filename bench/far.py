@@ -1,10 +1,12 @@
 #!/usr/bin/env python3
 """Times an empty node that catches up with its peers over a long link which loses packets.
 
-    bench/far.py target/release/keelway 1:0 200:2
+    bench/far.py target/release/keelway 1:0 200:2 20:0:200
 
-Each case is ROUND_TRIP_MS:LOSS_PERCENT. A link with loss also holds back 5% of its packets for
-10 ms. The peers and the node run in two network namespaces of their own, joined by TUN devices with
+Each case is ROUND_TRIP_MS:LOSS_PERCENT[:MBIT]. A link with loss also holds back 5% of its packets
+for 10 ms. With a rate, the kernel shapes the node's download to it, with a queue of 1 s. A datagram
+every 5 ms shows how long a live packet would wait there.
+The peers and the node run in network namespaces of their own, joined by TUN devices with
 an MTU of 1,500. Times can be up to 1 s too long, since that is what a status takes.
 With `--loopback` they share one, and the cases only count the runs. Needs root and iproute2.
 """
@@ -19,17 +21,19 @@ import random
 import select
 import shutil
 import signal
+import socket
 import struct
 import subprocess
 import sys
 import tempfile
+import threading
 import time
 from collections import deque
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
-PEERS_IP, NODE_IP, FIRST_PORT = "10.0.0.1", "10.0.0.2", 8100
+PEERS_IP, NODE_IP, ROUTER_IP, FIRST_PORT = "10.0.0.1", "10.0.0.2", "10.0.0.3", 8100
 CHAIN = ("--chain-version", "4242")
 FIRST_SLOT = 1000
 # From linux/if_tun.h: IFF_TUN, IFF_NO_PI and IFF_MULTI_QUEUE.
@@ -37,6 +41,13 @@ TUNSETIFF, TUN_FLAGS = 0x400454CA, 0x1101
 # One process carries about 150 MB/s, so connections are spread over several.
 QUEUES = max(2, len(os.sched_getaffinity(0)) // 4)
 PATIENCE_S = 60
+ECHO_PORT = 7
+ECHO = f"""import socket
+it = socket.socket(type=socket.SOCK_DGRAM)
+it.bind(("{NODE_IP}", {ECHO_PORT}))
+while True:
+    it.sendto(*it.recvfrom(8))
+"""
 
 
 def run(*words: object) -> str:
@@ -79,7 +90,7 @@ def carry(source: int, sink: int, delay: float, loss: float) -> None:
 
 @contextlib.contextmanager
 def linked(ends: list[tuple[int, int]], case: str) -> Iterator[None]:
-    round_trip_ms, loss_percent = map(float, case.split(":"))
+    round_trip_ms, loss_percent = map(float, case.split(":")[:2])
     carriers = [
         multiprocessing.Process(target=carry, args=(*way, round_trip_ms / 2e3, loss_percent / 100))
         for pair in ends
@@ -92,6 +103,54 @@ def linked(ends: list[tuple[int, int]], case: str) -> Iterator[None]:
     finally:
         for carrier in carriers:
             carrier.kill()
+
+
+@contextlib.contextmanager
+def echoed() -> Iterator[list[float]]:
+    """Gives the round trips of datagrams to the node, in ms. They are sorted at the end."""
+    times: list[float] = []
+    is_over = threading.Event()
+
+    def ping() -> None:
+        with socket.socket(type=socket.SOCK_DGRAM) as it:
+            while not is_over.is_set():
+                it.sendto(struct.pack("d", sent := time.monotonic()), (NODE_IP, ECHO_PORT))
+                while select.select([it], [], [], max(0, sent + 0.005 - time.monotonic()))[0]:
+                    times.append(1e3 * (time.monotonic() - struct.unpack("d", it.recv(8))[0]))
+
+    (thread := threading.Thread(target=ping)).start()
+    try:
+        yield times
+    finally:
+        is_over.set()
+        thread.join()
+        times.sort()
+
+
+@contextlib.contextmanager
+def namespace() -> Iterator[tuple[object, ...]]:
+    """Gives the words that run a command in a new network namespace. The last is its process."""
+    with running("unshare", "--net", "sleep", "1h") as holder:
+        while os.readlink(f"/proc/{holder.pid}/ns/net") == os.readlink("/proc/self/ns/net"):
+            time.sleep(0.01)
+        yield ("nsenter", "--net", "--target", holder.pid)
+
+
+def lay_out(router: tuple[object, ...], far_away: tuple[object, ...], is_loopback: bool) -> None:
+    """The link is shaped on a router, since TCP keeps a queue on its own machine short."""
+    run("ip", "link", "set", "lo", "up")
+    run("ip", "link", "set", "node", "netns", router[-1])
+    run(*router, *"ip link add shaped type veth peer name own netns".split(), far_away[-1])
+    run(*router, "sysctl", "net.ipv4.ip_forward=1")
+    run(*router, "ip", "link", "set", "node", "txqueuelen", 10_000, "up")
+    ends = [((), "peers", PEERS_IP), (router, "shaped", ROUTER_IP), (far_away, "own", NODE_IP)]
+    for where, device, ip in ends:
+        run(*where, "ip", "address", "add", f"{ip}/24", "dev", device)
+        run(*where, "ip", "link", "set", device, "txqueuelen", 10_000, "up")
+    run(*router, "ip", "route", "add", PEERS_IP, "dev", "node")
+    run(*far_away, "ip", "route", "add", PEERS_IP, "via", ROUTER_IP)
+    if is_loopback:
+        run("ip", "address", "add", NODE_IP, "dev", "lo")
 
 
 def make_cluster(keelway: str, folder: Path, peers: int, blocks: int) -> int:
@@ -161,17 +220,8 @@ def main() -> None:
         folder = Path(stack.enter_context(tempfile.TemporaryDirectory()))
         size = make_cluster(args.keelway, folder, args.peers, args.blocks)
         ends = [(open_queue("peers"), open_queue("node")) for _ in range(QUEUES)]
-        other = stack.enter_context(running("unshare", "--net", "sleep", "1h")).pid
-        while os.readlink(f"/proc/{other}/ns/net") == os.readlink("/proc/self/ns/net"):
-            time.sleep(0.01)
-        far_away: tuple[object, ...] = ("nsenter", "--net", "--target", other)
-        run("ip", "link", "set", "node", "netns", other)
-        run("ip", "link", "set", "lo", "up")
-        for where, device, ip in [((), "peers", PEERS_IP), (far_away, "node", NODE_IP)]:
-            if args.loopback:
-                where, device = (), "lo"
-            run(*where, "ip", "address", "add", f"{ip}/24", "dev", device)
-            run(*where, "ip", "link", "set", device, "txqueuelen", 10_000, "up")
+        router, far_away = (stack.enter_context(namespace()) for _ in range(2))
+        lay_out(router, far_away, args.loopback)
 
         def node(n: int) -> tuple[object, ...]:
             flags = ("--window-behind", 1000, "--memory-limit", "2GiB", "--log-level", "error")
@@ -181,18 +231,23 @@ def main() -> None:
         peers = [stack.enter_context(running(*node(n))).pid for n in range(1, args.peers + 1)]
         for n in range(1, args.peers + 1):
             wait_until_ready(args.keelway, folder / str(n))
+        where = () if args.loopback else far_away
+        stack.enter_context(running(*where, sys.executable, "-c", ECHO))
         os.sync()
         for case in args.cases:
             shutil.rmtree(folder / "0" / "data", ignore_errors=True)
+            rates = [f"tbf rate {mbit}mbit burst 64k latency 1s" for mbit in case.split(":")[2:]]
+            run(*router, *f"tc qdisc replace dev shaped root {(rates or ['pfifo'])[0]}".split())
             began, before = time.monotonic(), sum(map(cpu_seconds, peers))
-            where = () if args.loopback else far_away
-            with linked(ends, case), running(*where, *node(0)) as fetcher:
+            with linked(ends, case), echoed() as echoes, running(*where, *node(0)) as fetcher:
                 status = wait_until_ready(args.keelway, folder / "0", args.blocks)
                 took = time.monotonic() - began
                 spent = cpu_seconds(fetcher.pid), sum(map(cpu_seconds, peers)) - before
             per_gb = (seconds * 1e9 / size for seconds in spent)
             print(f"{case}: {size / 1e6:.0f} MB in {took:.1f} s, {size / 1e6 / took:.0f} MB/s")
             print("    core-seconds a GB: {:.1f} to fetch, {:.1f} to serve".format(*per_gb))
+            waits = (echoes[int(part * (len(echoes) - 1))] - echoes[0] for part in (0.5, 0.9, 1))
+            print("    the link's queue: median {:.0f}, p90 {:.0f}, most {:.0f} ms".format(*waits))
             print(f"    {status['peers']}", flush=True)
 
 

@@ -13,3 +13,4 @@ Each ancestor is found as a fetch by id or a follower finds one, by `fetch::find
 A large block still takes a round trip for each 512 indices, one block at a time, so from far peers this is slower than catching up. Neither choice for speed was measured by itself.
 
 With 2,500 members listed, of which four ran on loopback, a new node gave a single block in 0.03 s. It gave a chain of 1,000 one-set blocks, with every tenth slot skipped, in 1.42, 1.40 and 1.35 s. A peer serves 1,000 such requests a second, which is probably the bound.
+A later run on a busy machine gave 0.02 s for one block, and 1.36 and 1.48 s for the chain.

@@ -1,6 +1,6 @@
 # 89: new blocks wait behind a consumer's backlog
 
-Status: open
+Status: fixed
 
 It was a known limit of 0.5.0, and a model showed it on real nodes.
 
@@ -24,4 +24,7 @@ The promise of 30 s therefore needs T ≤ 18 s. That is not impossible, but the 
 So a higher rate keeps the 30 s, and neither keeps the peers' 50 ms. The default was left, since one run on one shared disk says too little about real links.
 Three peers at the default should give 3 GB in 10 s, and why they took 32 was not traced.
 
-**Test.** `live_blocks_wait_behind_backlog.py`, in testing/known-issues/scripts. CI runs it and expects it to fail.
+**Fix.** `Follow` gives new ranges ahead of its backlog, and the default `serve-rate` is now 1GiB. With logs in memory, the node was ready after 9 s, and its follower's new ranges had a p99 of 14 ms or less from then on.
+The peers' p99 was 5 ms. `Subscribe` keeps its one order: its new ranges were 7 s late at first, and on time 19 s after the restart, which is within the promised 30.
+
+**Test.** `live_blocks_wait_behind_backlog.py`, in testing/known-issues/scripts. Four logs on one disk can fail it, so give it a `TMPDIR` in memory.

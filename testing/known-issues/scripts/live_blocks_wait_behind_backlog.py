@@ -1,10 +1,9 @@
 """Four members at full load, with default settings but for log-limit. One is down for 30 s. Its
-consumer resumes from its cursor, and a second one starts `--live` once it is ready. Control: it
-is down for 1 s.
+subscriber and its follower resume. Control: it is down for 1 s.
 
-Exit 1 if a range that comes 30 s or more after the restart is over 400 ms late there, or the
-peers' p99 passes 50 ms while it catches up. It prints how late new blocks are at both consumers
-once the node is ready. Needs 16 cores and 22 GB of disk.
+Exit 1 if the follower's new blocks are over 400 ms late once the node is ready, or the subscriber's
+30 s after the restart, or if the peers' p99 passes 50 ms while the node catches up.
+Needs 16 cores and 22 GB of disk.
 """
 
 import os
@@ -28,6 +27,7 @@ OPT["bare"] = 1
 peers = [n.tail() for n in net.nodes[:3]]
 OPT["bare"] = 0
 v.tail()
+v.tail("--from-slot", "1000", command="follow")
 
 
 def outage():
@@ -42,7 +42,6 @@ def outage():
     net.down.clear()
     v.ready()
     at["ready"] = net.tip()
-    v.tail("--live")
 
 
 bg(outage)
@@ -70,9 +69,11 @@ print(
     f"{[lateness(t, 1010, at['start']) for t in peers]} ms before, {theirs} meanwhile; "
     f"lacks [{runs(r.lacks)}]; lag={net.lag * 1000:.0f} ms load={os.getloadavg()[0]:.0f}"
 )
-for name, t in zip(("resumed", "--live"), v.tails, strict=False):
+for name, t in zip(("subscriber", "follower"), v.tails, strict=False):
     print(
-        f"{name} consumer, p99 of new blocks for each 2 s after ready:",
+        f"{name}, p99 of new blocks for each 2 s after ready:",
         [lateness(t, x, x + 5) for x in range(ready, max(net.blocks), 5)],
     )
-verdict(net, r.bad or r.lacks or max(theirs) > 50 or not 0 <= after <= 400, lag=0.4)
+followed = {e["slot"] for e in events(v.tails[1]) if e["event"] == "block"}
+is_late = not all(0 <= it <= 400 for it in (after, lateness(v.tails[1], ready, ready + 10)))
+verdict(net, r.bad or r.lacks or set(net.blocks) - followed or max(theirs) > 50 or is_late, lag=0.4)

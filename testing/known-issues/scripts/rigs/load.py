@@ -436,7 +436,7 @@ class Node:
                 assert self.p.poll() is None, open(f"{self.net.dir}/n{self.i}.log").read()
             time.sleep(0.05)
 
-    def tail(self, *a):
+    def tail(self, *a, command="tail"):
         path = f"{self.net.dir}/tail{self.i}-{len(self.tails)}"
         if opt("bare", 0):
             p = self.net.spawn([TOOL + ".stamp", self.sock], stdout=open(path, "w"))
@@ -444,7 +444,7 @@ class Node:
             self.tails.append(p)
             return p
         p = self.net.spawn(
-            [BIN, "tail", "--json", "--api-socket", self.sock, *a],
+            [BIN, command, "--json", "--api-socket", self.sock, *a],
             stdout=subprocess.PIPE,
             stderr=open(path + ".err", "w"),
         )

@@ -140,7 +140,11 @@ def lay_out(router: tuple[object, ...], far_away: tuple[object, ...], is_loopbac
     """The link is shaped on a router, since TCP keeps a queue on its own machine short."""
     run("ip", "link", "set", "lo", "up")
     run("ip", "link", "set", "node", "netns", router[-1])
-    run(*router, *"ip link add shaped type veth peer name own netns".split(), far_away[-1])
+    run(
+        *router,
+        *["ip", "link", "add", "shaped", "type", "veth", "peer", "name", "own", "netns"],
+        far_away[-1],
+    )
     run(*router, "sysctl", "net.ipv4.ip_forward=1")
     run(*router, "ip", "link", "set", "node", "txqueuelen", 10_000, "up")
     ends = [((), "peers", PEERS_IP), (router, "shaped", ROUTER_IP), (far_away, "own", NODE_IP)]

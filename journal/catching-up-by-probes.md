@@ -29,6 +29,7 @@ One of three seeds of the lossy model still had a queue of 555 ms, which was not
 | 200 ms, 2% loss, not shaped | 34; 21, 157, 362 | 41; 2, 12, 101 |
 
 At 200 Mbit/s and 80 ms, the pace by the best rate had 16; 132, 232, 254, and probes 18; 4, 28, 128. A fast far link was not run. There the start takes about seven doublings of 160 ms.
+On loopback, with all nodes on four crowded cores, probes had 186 to 279 MB/s and the best rate 281 to 386. Only the second build had link-time optimization, so the pace's own cost is not known.
 A first rig shaped the peers' own device and showed no queue for any build, because TCP keeps a local queue short. The link must be shaped on a router.
 
 ## The CPU

@@ -54,8 +54,6 @@ pub struct Counters {
     outcomes: [u64; Outcome::COUNT],
     /// Sets rebuilt and held against their root, whatever the verdict.
     pub recoveries: u64,
-    /// The data indices of the sets that came whole from a peer's log.
-    pub fetched_indices: u64,
     /// Shapes tried in vain for sets that have only data.
     pub failed_shape_tries: u64,
     /// The chain version of the last packet that was made for another chain.
@@ -94,7 +92,6 @@ impl AddAssign for Counters {
     fn add_assign(&mut self, other: Self) {
         other.outcomes().for_each(|(outcome, count)| self[outcome] += count);
         self.recoveries += other.recoveries;
-        self.fetched_indices += other.fetched_indices;
         self.failed_shape_tries += other.failed_shape_tries;
         self.other_chain_version = other.other_chain_version.or(self.other_chain_version);
         self.outside_window_slot = other.outside_window_slot.or(self.outside_window_slot);

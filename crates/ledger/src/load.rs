@@ -2,7 +2,6 @@
 //!
 //! The size of a step and the pace of backlogs are set for full load, so that no leader can put much ahead
 //! of another. A faster chain would never catch up with its own sets at those limits, so they rise with it.
-//! They do the same while a node catches up.
 
 use std::time::Duration;
 
@@ -13,8 +12,6 @@ const MEASURE_EVERY: Duration = Duration::from_millis(20);
 const LEAST_PACKETS_PER_MS: u64 = 300;
 /// The limits are this many times what arrives.
 const SLACK: u64 = 2;
-/// A set that is fetched whole counts as the packets that it would have had.
-const PACKETS_PER_INDEX: u64 = 2;
 
 #[derive(Default)]
 pub(crate) struct Load {
@@ -30,9 +27,7 @@ impl Load {
         let (then, packets_then, cost_then) = self.last;
         if now >= then + MEASURE_EVERY {
             let counters = shared.counters();
-            let packets = counters[Outcome::Accepted]
-                + counters[Outcome::Duplicate]
-                + PACKETS_PER_INDEX * counters.fetched_indices;
+            let packets = counters[Outcome::Accepted] + counters[Outcome::Duplicate];
             let us = (now - then).as_micros() as u64;
             let is_past_full_load = (packets - packets_then) * 1000 / us > LEAST_PACKETS_PER_MS;
             let measured = u64::from(is_past_full_load) * SLACK * (cost_bytes - cost_then) / us;

@@ -21,7 +21,6 @@ impl Owner {
             let report = Report::Recovered { set, repaired, received_unix: now.unix };
             if self.finish(key, known) {
                 self.counters.recoveries += 1;
-                self.counters.fetched_indices += u64::from(repaired);
                 self.note_accepted(key.slot, usize::from(repaired).div_ceil(INDICES_PER_PACKET));
                 self.verdicts.push(report.into());
             } else if self.report_if_rival(key, known.root, report) {

@@ -47,3 +47,11 @@ The last three changes were not tried apart.
 | --- | --- |
 | `late_workers_put_off_only_lone_parity_that_finishes_no_set_and_is_no_duty` | Its rule is gone. Its promise, that such a block is not lost, is `late_workers_lose_no_block_whose_sets_are_opened_by_lone_parity` |
 | `a_slot_whose_young_sets_wait_for_late_halves_opens_more_while_memory_is_short`, `a_slot_that_may_open_no_set_still_has_its_rival_version_reported` | They checked that memory was short by packets being turned away. Those now wait aside, so they check that fewer were accepted than sent |
+
+## Relay duty
+
+The rule for lone parity had spared a fragment that the node must relay, and the account did not. So an honest slot of small sets had its duty put aside once the workers were 2 ms late beside a cheaper slot.
+A test showed 900 of 1,000 such fragments aside. Duty now passes the rule for time. A liar can send nothing but one node's duty, and all is duty on a node with a spare, so the slots
+that are over their share get 1,024 recent openings between them. Only authentic fragments use those up.
+`late_workers_put_off_no_relay_duty_of_a_dear_slot_until_the_dear_slots_pass_one_bound` failed without the exemption, and without the bound.
+The old test also asserted that lone data, 1:1 sets and whole parity were never put off. The account treats those like any other opening, on purpose.

@@ -48,6 +48,7 @@ Models that tested or wrote these parts named the following. None has a script.
   A consumer can read the event after a later trim. It still needs the id to ask peers, and the manual says so. The records were not looked at again.
 - A reload to shorter slots enlarges the window on the old plan of memory.
 - Attack 12.29 of the search delays the relay by 477 ms, before the smaller sets and after.
+- Attack 21.30 of the search delays the consumer by 57 ms, against a bound of 50, before the shards and after.
 - No test always sees a job that is answered before its state is durable.
 
 ## After repair began to yield
@@ -65,6 +66,5 @@ Models that tested or wrote these parts named the following. None has a script.
 - A member whose inbound TCP port is closed calls itself `member`, with no warning. A wrong `advertise` shows only as the role `joining`.
 - A new member whose first RPC is far ahead gives gaps for blocks from just before its start, although peers hold them (two runs).
 - The book of records is not in the memory plan. It is a few MB at 2,500 members, by estimate.
-- By reading, an honest slot's relay duty can now be put aside once the workers are 2 ms late beside a cheaper slot. The rule that spared duty is gone, and so is its assertion in `shares.rs`. Exempt duty from `is_out_of_time`, within a bound, and restore that.
 - The first 200 seeds no longer catch the planted fault `dropped-set-counts-as-done`. Its test in the ledger does.
 - Bug 415's script with `late=3` fails if its sender stalls. Its consumer is under a segment from the trim.

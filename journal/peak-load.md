@@ -78,7 +78,7 @@ Under the first four loads the workers also nap for the lock, so they leave core
 
 ### How to divide the owner
 
-Not built. Steering gives each socket its own sets, so an owner for each would keep them in one cache.
+[shards.md](shards.md) has what was built later, and the present figures. The plan was this. Steering gives each socket its own sets, so an owner for each would keep them in one cache.
 
 1. **An owner** has what is keyed by set: `Sets::incomplete`, `by_age`, the rows, `quiet_timers`, `touched`, `claims`, `verdicts` and `rivals_of_recovering`. Pick it by a keyed hash of slot and set index, so that two versions meet.
    Steer by the same hash, in place of the signature. Rows get an owner's own small `SetTable`, so `SLOT_ROWS` must grow.

@@ -13,5 +13,6 @@ A second of full load is also more than the log's cache holds, so those sets are
 
 **Tried.** The loan to the cache of bug 82 took `190` from 2.1 s to 1.7, and left `2` as it was.
 The mending of bug 244 can't help, since the search's workers never wait for the lock.
+With [shards](../shards.md), which also sort a batch's reports by set, `2` went from 1.39 s to 0.85 and is within its bound. `190` stayed at 1.8 s.
 
 **Test.** `a_sync_of_a_second_at_full_load_in_tiny_sets_with_parity_last` is an expected failure, and the search prints such attacks as expected failures.

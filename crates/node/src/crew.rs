@@ -25,7 +25,8 @@ use crate::wake::{EventFd, Unparker};
 
 /// The work is late after this long, and the first helper is called.
 const LATE_US: u64 = 600;
-/// One more is called each time that this passes. A load that needs n helpers is always that much later.
+/// One more is called each time that this passes, while each has a core. A load that needs n helpers is always
+/// that much later. Further ones wait for [`LATE_US`] each, since they take time from the ledger.
 const NEXT_HELPER_US: u64 = 150;
 /// How long a helper stays on watch after it was last called.
 const WATCH_US: u64 = 20_000;
@@ -35,8 +36,8 @@ const CHECK_INTERVAL_US: u64 = 3000;
 const UNVERIFIED_PER_HELPER: usize = 512;
 /// Fewer checks don't fill a vector, so under load they wait for more.
 pub const CHECKS_PER_VECTOR: usize = 8;
-/// Checks that mostly fail leave a core each to the reader, the ledger and the consumers' threads.
-const CORES_WITHOUT_CHECKER: usize = 3;
+/// The reader, the ledger and one more thread need a core each. Any others are spare.
+const BUSY_CORES: usize = 3;
 /// The other cores of a large machine are its validator's.
 const MOST_CHECKERS: usize = 5;
 
@@ -44,6 +45,16 @@ const MOST_CHECKERS: usize = 5;
 struct Helper {
     unparker: Unparker,
     on_watch_until_us: AtomicU64,
+    /// How late the work must be.
+    joins_after_us: u64,
+}
+
+impl Helper {
+    fn new(number: usize, spare_cores: usize) -> Self {
+        let (quick, slow) =
+            (number.min(spare_cores) as u64, number.saturating_sub(spare_cores) as u64);
+        Self { joins_after_us: NEXT_HELPER_US * quick + LATE_US * (1 + slow), ..Self::default() }
+    }
 }
 
 /// What the workers know of each other. Times are monotonic.
@@ -70,11 +81,15 @@ fn micros(time: Duration) -> u64 {
 
 impl Crew {
     pub fn new(workers: usize) -> io::Result<Self> {
+        Self::on_cores(workers, std::thread::available_parallelism().map_or(1, NonZero::get))
+    }
+
+    fn on_cores(workers: usize, cores: usize) -> io::Result<Self> {
         let (sleeps_until_us, caught_up_us, next_checks_us, check_ns, checks_pass) =
             Default::default();
-        let helpers = (1..workers).map(|_| Helper::default()).collect();
-        let cores = std::thread::available_parallelism().map_or(1, NonZero::get);
-        let checkers = cores.saturating_sub(CORES_WITHOUT_CHECKER).clamp(1, MOST_CHECKERS);
+        let spare_cores = cores.saturating_sub(BUSY_CORES);
+        let helpers = (0..workers - 1).map(|number| Helper::new(number, spare_cores)).collect();
+        let checkers = spare_cores.clamp(1, MOST_CHECKERS);
         Ok(Self {
             reader: EventFd::new()?,
             sleeps_until_us,
@@ -151,7 +166,7 @@ impl Crew {
         match micros(now) < self.helpers[helper].on_watch_until_us.load(Relaxed) {
             true => {
                 let late_at_us =
-                    self.caught_up_us.load(Relaxed) + LATE_US + NEXT_HELPER_US * helper as u64;
+                    self.caught_up_us.load(Relaxed) + self.helpers[helper].joins_after_us;
                 std::thread::park_timeout(Duration::from_micros(late_at_us).saturating_sub(now));
             }
             false => std::thread::park(),
@@ -225,8 +240,8 @@ impl Crew {
     }
 
     fn helpers_needed(&self, now: Duration) -> usize {
-        let late_at_us = self.caught_up_us.load(Relaxed) + LATE_US;
-        micros(now).checked_sub(late_at_us).map_or(0, |us| 1 + (us / NEXT_HELPER_US) as usize)
+        let late_us = micros(now).saturating_sub(self.caught_up_us.load(Relaxed));
+        self.helpers.iter().take_while(|helper| helper.joins_after_us <= late_us).count()
     }
 }
 
@@ -267,7 +282,8 @@ mod tests {
 
     #[test]
     fn a_helper_joins_only_when_those_before_it_are_not_enough() {
-        let (crew, now) = (Crew::new(4).unwrap(), Duration::from_micros(LATE_US + NEXT_HELPER_US));
+        let (crew, now) =
+            (Crew::on_cores(4, 8).unwrap(), Duration::from_micros(LATE_US + NEXT_HELPER_US));
         assert_eq!([0, 1, 2].map(|helper| crew.is_late(helper, now)), [true, true, false]);
     }
 
@@ -283,7 +299,7 @@ mod tests {
 
     #[test]
     fn more_helpers_go_on_watch_the_longer_the_work_is_late() {
-        let (crew, start) = (Crew::new(4).unwrap(), Duration::from_secs(1));
+        let (crew, start) = (Crew::on_cores(4, 4).unwrap(), Duration::from_secs(1));
         crew.note_caught_up(start);
         let on_watch = |late_us| {
             let now = start + Duration::from_micros(late_us);
@@ -294,8 +310,9 @@ mod tests {
                 .count()
         };
         assert_eq!(
-            [LATE_US - 1, LATE_US, LATE_US + NEXT_HELPER_US, 9 * LATE_US].map(on_watch),
-            [0, 1, 2, 3]
+            [LATE_US - 1, LATE_US, LATE_US + NEXT_HELPER_US, 2 * LATE_US, 9 * LATE_US]
+                .map(on_watch),
+            [0, 1, 2, 2, 3]
         );
     }
 }

@@ -86,7 +86,7 @@ The simulator passed 2,000 seeds. Of 52 attacks of the search, two pass their bo
 
 | Load | Delivery | With early ranges, which skip the disk | So |
 | --- | --- | --- | --- |
-| Bursts | 17 to 35 | 7.4 | The senders were at most 21 ms late. The wait is in the ledger, which sequences, writes and syncs in turn |
+| Bursts | 17 to 35 | 7.4 | The workers keep up. The wait is in the ledger, which sequences, writes and syncs in turn |
 | 60 MB blocks | 7.7 to 18 | 5.4 | The same |
 | Small bursts | 10 to 14 | 10.2, and 6.4 with the log in memory | Both: the first sync after a rest takes 5 ms, and sleeping helpers meet 2 million packets a second |
 | The mix at 1.9 million | loses blocks | | Sets wait seconds for the ledger at 620 MB/s, and from 1.65 million the senders are 100 ms late or more |

@@ -4,6 +4,7 @@
 
 mod cases;
 mod network;
+mod observers;
 mod places;
 mod relays;
 mod repair;
@@ -90,6 +91,8 @@ struct Options {
     /// Gives the places, the leaders and the losses
     #[arg(long, default_value_t = 1)]
     seed: u64,
+    #[command(flatten)]
+    observing: observers::Options,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -169,7 +172,13 @@ fn main() -> anyhow::Result<()> {
     );
     let network = Network::new(&options)?;
     let cases = if options.cases.is_empty() { Case::value_variants() } else { &options.cases };
-    let reports: Vec<_> = cases.par_iter().map(|case| case.report(&network, &options)).collect();
+    let reports: Vec<_> = match options.observing.observers {
+        Some(_) => observers::Case::value_variants()
+            .par_iter()
+            .map(|case| case.report(&network, &options))
+            .collect(),
+        None => cases.par_iter().map(|case| case.report(&network, &options)).collect(),
+    };
     reports.iter().for_each(|report| println!("{report}"));
     Ok(())
 }

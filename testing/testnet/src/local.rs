@@ -60,7 +60,10 @@ fn start_up_time(options: &Options) -> std::io::Result<Duration> {
         });
     let each_node = Duration::from_millis(10) + Duration::from_millis(150) / cores;
     let members_keys = Duration::from_secs(2) * options.member.is_some().into();
-    Ok(Duration::from_secs(3) + members_keys + absent_peers + each_node * options.nodes.into())
+    Ok(Duration::from_secs(3)
+        + members_keys
+        + absent_peers
+        + each_node * (options.nodes + options.observers).into())
 }
 
 /// A random /16 of loopback and a port that is free in it, so that tests can run side by side. The port is

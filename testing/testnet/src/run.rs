@@ -80,9 +80,14 @@ impl Run {
 
     /// Where `node` listens now.
     pub fn address(&self, node: usize) -> SocketAddrV4 {
+        self.both_addresses(node)[usize::from(self.plan.has_moved(node, self.clock.now()))]
+    }
+
+    /// Where `node` is listed, and where it moves to.
+    pub fn both_addresses(&self, node: usize) -> [SocketAddrV4; 2] {
         let listed = self.addresses[node];
-        let shift = if self.plan.has_moved(node, self.clock.now()) { MOVED_BY } else { 0 };
-        SocketAddrV4::new((listed.ip().to_bits() + shift).into(), listed.port())
+        [0, MOVED_BY]
+            .map(|shift| SocketAddrV4::new((listed.ip().to_bits() + shift).into(), listed.port()))
     }
 
     /// The address from which a source sends. Only on loopback can a sender choose it.

@@ -120,7 +120,7 @@ impl Impostor {
     }
 
     fn honest_node(&self) -> usize {
-        self.state.lock().rng.random_range(0..self.run.plan.honest)
+        self.state.lock().rng.random_range(0..self.run.plan.members())
     }
 
     async fn relay(self: Arc<Self>, socket: UdpSocket) -> io::Result<()> {

@@ -87,14 +87,33 @@ impl<'a> Group<'a> {
         let older = plan.upgrade_from.as_ref().filter(|_| self.fault_steps_done == 0);
         let mut command = Launch::command(older.unwrap_or(&self.program), plan.cores_of(node));
         command.arg("run").arg("--config").arg(run.dir.join(CONFIG_FILE));
-        command.arg("--schedule").arg(run.dir.join(SCHEDULE_FILE));
+        let upstreams = plan.upstreams(node);
+        // An observer takes all that it knows of the chain from its upstreams, unless those may move away.
+        if upstreams.is_empty() || plan.changes_addresses() {
+            command.arg("--schedule").arg(run.dir.join(SCHEDULE_FILE));
+        } else {
+            command.args(["--chain-version=0", "--genesis-unix-ms=0", "--slot-ms=400"]);
+        }
         command.arg("--data-dir").arg(run.data_dir(node)).arg(format!("--listen={listen}"));
         if plan.is_cluster() || plan.member.is_some() {
             let identity = run.data_dir(node).with_extension("key");
             // A power cut may have left half of one.
             let _ = std::fs::remove_file(&identity);
             plan.chain.seed.identity(node).write_new(&identity)?;
-            command.arg("--identity").arg(identity).arg("--peers").arg(run.dir.join(PEERS_FILE));
+            command.arg("--identity").arg(identity);
+            if upstreams.is_empty() {
+                command.arg("--peers").arg(run.dir.join(PEERS_FILE));
+            }
+        }
+        command.args((plan.observers > 0).then(|| format!("--observers={}", plan.observers)));
+        for upstream in upstreams {
+            let key = plan.chain.seed.identity(upstream).public();
+            match plan.changes_addresses() {
+                true => {
+                    command.args(run.both_addresses(upstream).map(|at| format!("--upstream={at}")))
+                }
+                false => command.arg(format!("--upstream={key}@{}", run.address(upstream))),
+            };
         }
         if let Some(spare) = plan.spare() {
             let key = |node| plan.chain.seed.identity(node).public();

@@ -33,7 +33,7 @@ async fn set_identity_and_wait(run: &Run, node: usize) -> anyhow::Result<()> {
     run.client(node).set_identity(run.plan.chain.seed.identity_seed(0)).await?;
     until(run, node, |status| relayed(status) > relayed_before).await?;
     let moved = u32::from(node != 0);
-    for peer in (1..run.plan.honest).filter(|&peer| Some(peer) != run.plan.spare()) {
+    for peer in (1..run.plan.members()).filter(|&peer| Some(peer) != run.plan.spare()) {
         until(run, peer, |it| it.member.as_ref().is_some_and(|it| it.moved_members == moved))
             .await?;
     }

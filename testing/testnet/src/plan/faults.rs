@@ -65,13 +65,14 @@ pub struct Fault {
 pub(super) fn draw(options: &Options, honest: usize) -> anyhow::Result<Vec<Fault>> {
     let (length, gap) = (options.fault_seconds, options.fault_gap);
     let hit = options.fault_nodes.unwrap_or(honest / 10).clamp(1, honest);
+    let members = honest - usize::from(options.observers);
     let mut rng = Seed(options.seed).rng("faults", 0);
     let mut faults = Vec::new();
     let mut from = gap;
     ensure!(length + gap >= Duration::from_millis(100), "faults must be at least 0.1 s apart");
     let with_spare = options.faults.iter().filter(|kind| kind.needs_spare()).count();
     ensure!(
-        with_spare == 0 || (with_spare == options.faults.len() && honest >= 3),
+        with_spare == 0 || (with_spare == options.faults.len() && members >= 3),
         "failover and takeover need 3 honest nodes, and don't mix with other faults"
     );
     for &kind in options.faults.iter().cycle() {
@@ -81,7 +82,7 @@ pub(super) fn draw(options: &Options, honest: usize) -> anyhow::Result<Vec<Fault
         let nodes = match kind {
             FaultKind::KillAll | FaultKind::Partition => (0..honest).collect(),
             // Node 0 and its spare take turns as the member.
-            FaultKind::Failover | FaultKind::Takeover => vec![faults.len() % 2 * (honest - 1)],
+            FaultKind::Failover | FaultKind::Takeover => vec![faults.len() % 2 * (members - 1)],
             _ if options.fault_largest => (0..hit).collect(),
             _ if options.upgrade_from.is_some() => {
                 (0..hit).map(|nth| (faults.len() * hit + nth) % honest).collect()

@@ -57,10 +57,13 @@ pub struct Plan {
     pub settle: Duration,
     /// The time between samples.
     pub interval: Duration,
-    /// Listed nodes: first the honest ones, then the hostile, then the dead.
+    /// All nodes: first the honest ones, then the hostile, then the dead.
     pub nodes: usize,
     /// Nodes that run the product.
     pub honest: usize,
+    /// So many of those, the last ones, are observers.
+    #[serde(default)]
+    pub observers: usize,
     /// Nodes that misbehave.
     pub hostile: usize,
     /// How they share the stake.
@@ -163,9 +166,10 @@ impl Plan {
         port: u16,
         start_unix_ms: u64,
     ) -> anyhow::Result<Self> {
-        let nodes = usize::from(options.nodes);
+        let observers = usize::from(options.observers);
+        let nodes = usize::from(options.nodes) + observers;
         let honest = nodes.saturating_sub(options.dead.saturating_add(options.hostile));
-        ensure!(honest > 0, "--dead and --hostile leave no honest node");
+        ensure!(honest > observers, "--dead and --hostile leave no honest node");
         let feed = options.feed.unwrap_or(if nodes == 1 { Feed::Direct } else { Feed::Submit });
         let is_cluster = feed != Feed::Direct;
         ensure!(!options.batches || honest == 1 && !is_cluster, "--batches needs --nodes 1");
@@ -204,6 +208,7 @@ impl Plan {
             })),
             nodes,
             honest,
+            observers,
             hostile: options.hostile,
             stakes: options.stakes,
             upload: options.upload.clone(),
@@ -305,8 +310,12 @@ impl Plan {
             "--speed needs a lone node on this machine, and no flood"
         );
         ensure!(
-            self.honest > 0 && self.honest + self.hostile <= self.nodes,
+            self.honest > self.observers && self.honest + self.hostile <= self.nodes,
             "the node counts don't add up"
+        );
+        ensure!(
+            self.observers == 0 || self.is_cluster() && self.upgrade_from.is_none(),
+            "--observers needs a cluster of this release"
         );
         let ports = if self.is_local() { 1 } else { self.nodes.div_ceil(self.hosts()) };
         ensure!(usize::from(self.port) + ports <= 1 << 16, "the nodes' ports would pass 65535");
@@ -340,12 +349,30 @@ impl Plan {
                 |fault: &Fault| fault.kind != FaultKind::Partition && fault.nodes.contains(node);
             self.faults.iter().filter(|f| f.from < at + margin && at < f.to + margin).any(hits)
         };
+        let members = self.members();
         // Between machines a prime stride spreads the turns over all sites, in a run of any length.
-        let stride = if self.is_local() || self.honest.is_multiple_of(7919) { 1 } else { 7919 };
+        let stride = if self.is_local() || members.is_multiple_of(7919) { 1 } else { 7919 };
         let turn = (slot - self.chain.slots.start) as usize * stride;
-        let mut in_turn = (turn..turn + self.honest).map(|node| node % self.honest);
+        let mut in_turn = (turn..turn + members).map(|node| node % members);
         let swaps_keys = |node| self.spare().is_some_and(|spare| [0, spare].contains(&node));
-        in_turn.find(|node| !is_down(node) && !swaps_keys(*node)).unwrap_or(turn % self.honest)
+        in_turn.find(|node| !is_down(node) && !swaps_keys(*node)).unwrap_or(turn % members)
+    }
+
+    /// The honest nodes that are no observers. A spare is among them.
+    pub fn members(&self) -> usize {
+        self.honest - self.observers
+    }
+
+    /// The nodes that `node` follows, if it is an observer: a member, and by turns another member or the
+    /// observer before it. A lone member feeds all by itself.
+    pub fn upstreams(&self, node: usize) -> Vec<usize> {
+        let members = self.members();
+        match node.checked_sub(members) {
+            None => Vec::new(),
+            Some(_) if members == 1 => vec![0],
+            Some(nth) if nth.is_multiple_of(2) => vec![nth % members, (nth + 1) % members],
+            Some(nth) => vec![nth % members, node - 1],
+        }
     }
 
     /// Whether the nodes have peers.
@@ -362,13 +389,14 @@ impl Plan {
         self.faults.iter().any(|fault| fault.kind == FaultKind::Partition)
     }
 
-    fn changes_addresses(&self) -> bool {
+    /// Whether a key is ever at another address than at the start.
+    pub fn changes_addresses(&self) -> bool {
         self.spare().is_some() || self.faults.iter().any(|fault| fault.kind == FaultKind::Move)
     }
 
     /// The honest node that is not listed, and starts as the spare of node 0.
     pub fn spare(&self) -> Option<usize> {
-        self.faults.iter().any(|fault| fault.kind.needs_spare()).then(|| self.honest - 1)
+        self.faults.iter().any(|fault| fault.kind.needs_spare()).then(|| self.members() - 1)
     }
 
     /// The node that is the spare at the end. It and node 0 swap places at each fault.
@@ -461,8 +489,12 @@ impl Plan {
             format!("{} {address} {stake}{upload}\n", self.chain.seed.identity(node).public())
         };
         let nodes = addresses.iter().zip(self.stakes()).enumerate();
-        let text: String =
-            nodes.filter(|(node, _)| Some(*node) != self.spare()).map(line).collect();
+        let text: String = nodes
+            .filter(|(node, _)| {
+                Some(*node) != self.spare() && !(self.members()..self.honest).contains(node)
+            })
+            .map(line)
+            .collect();
         Ok(PeerList::parse(&text)?)
     }
 

@@ -100,6 +100,9 @@ pub struct Options {
     /// Node processes; more than one form a cluster
     #[arg(long, default_value_t = 4, default_value_if("member", ArgPredicate::IsPresent, "1"), value_name = "N", value_parser = value_parser!(u16).range(1..=10_000))]
     pub nodes: u16,
+    /// Further nodes that have no stake, and follow two others each. They get the same checks and faults
+    #[arg(long, default_value_t = 0, value_name = "N", value_parser = value_parser!(u16).range(..=128))]
+    pub observers: u16,
     /// How long leaders send
     #[arg(long, default_value = "14", value_name = "S", value_parser = seconds)]
     pub seconds: Duration,

@@ -43,7 +43,12 @@ impl Tally {
         let holds =
             |node: &NodeTally| node.blocks.get(&slot).is_some_and(|&(_, set)| set == last_set);
         let spare = self.plan.last_spare();
-        let mut members = self.nodes.iter().enumerate().filter(|(node, _)| Some(*node) != spare);
+        let mut members = self
+            .nodes
+            .iter()
+            .take(self.plan.members())
+            .enumerate()
+            .filter(|(node, _)| Some(*node) != spare);
         members.any(|(_, node)| holds(node) && !node.lost_its_log())
     }
 }

@@ -1,0 +1,71 @@
+//! One feeder's link at full load, shared between its duty and its observers.
+
+use std::time::Duration;
+
+use keelway_peers::Upload;
+use keelway_peers::duty::WIRE_BYTES;
+use keelway_relay::{SpareUpload, Stripes, Uplink};
+use rand::Rng;
+
+use crate::{NEVER, POSITIONS};
+
+const SETS: u32 = 2000;
+
+/// What a feeder has to send.
+pub struct Load {
+    pub upload: Upload,
+    pub set_time: Duration,
+    /// The datagrams of one run for all members, and the share of its upload that those take.
+    pub duty: (u64, f64),
+    pub stripes: usize,
+}
+
+/// How long things wait at one feeder, in milliseconds.
+pub struct Waits {
+    /// Of a random stripe of each set. `NEVER` if it was dropped.
+    pub stripes: Vec<f32>,
+    /// The longest that any duty was held up by what observers were sent.
+    pub duty: f32,
+}
+
+impl Load {
+    pub fn waits(&self, rng: &mut impl Rng) -> Waits {
+        let (upload, (run, duty_share)) = (self.upload, self.duty);
+        let (run_time, datagrams) = (upload.time_for(run * WIRE_BYTES), POSITIONS / Stripes::COUNT);
+        let sampled = Vec::from_iter((0..SETS).map(|_| rng.random_range(0..self.stripes)));
+        let mut gap = || run_time.mul_f64(-(1.0 - rng.random::<f64>()).ln() / duty_share.max(1e-9));
+        let (mut spare, mut uplink) = (SpareUpload::default(), Uplink::default());
+        // When the wire has carried everything. The uplink knows only of duty.
+        let (mut now, mut wire_free, mut next_run) = (Duration::ZERO, Duration::ZERO, gap());
+        let mut waits = Waits { stripes: Vec::new(), duty: 0.0 };
+        for (set, sampled) in (0..SETS).zip(sampled) {
+            let came_at = self.set_time * set;
+            now = now.max(came_at);
+            for stripe in 0..self.stripes {
+                let wait = loop {
+                    while next_run <= now {
+                        uplink.reserve(run, upload, next_run);
+                        wire_free = wire_free.max(next_run) + run_time;
+                        waits.duty = waits.duty.max(millis(wire_free - uplink.free_at()));
+                        next_run += gap();
+                    }
+                    match spare.take(datagrams as u64, upload, uplink.free_at(), now) {
+                        Ok(()) => {
+                            wire_free =
+                                wire_free.max(now) + upload.time_for(datagrams as u64 * WIRE_BYTES);
+                            break millis(wire_free - came_at);
+                        }
+                        Err(at) if at < came_at + SpareUpload::MAX_WAIT => now = at,
+                        Err(_) => break NEVER,
+                    }
+                };
+                waits.stripes.extend((stripe == sampled).then_some(wait));
+            }
+        }
+        waits
+    }
+}
+
+fn millis(time: Duration) -> f32 {
+    time.as_secs_f32() * 1000.0
+}

@@ -3,8 +3,9 @@
 //! It takes each stripe from one upstream, and spreads them over up to eight. With an entrypoint it keeps
 //! trying the nodes that others name, and keeps those that would deliver soonest.
 //!
-//! Observers that took their stripes from each other could all wait for each other. So each has a rank,
-//! the time of its start, and takes stripes only from a lower one. Members have the rank 0.
+//! Observers that take their stripes from each other could all wait for each other. But each tells its
+//! delay, which is that of its fifth stripe, and in such a loop the delays keep rising. An observer whose
+//! delay would be far above its best upstream's takes stripes only from the quick ones, which ends the loop.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
@@ -23,6 +24,8 @@ use crate::audit::{Audit, Tally};
 const STRIPES_NEEDED: usize = 5;
 /// About what a node takes to check, recover and send on.
 const HOP: Duration = Duration::from_millis(1);
+/// How much later than from its best upstream alone an observer accepts to be, for having several.
+const SLACK: Duration = Duration::from_millis(25);
 /// A node is cut off if no member's word has reached it for this long, through any number of observers.
 const CUT_OFF_AFTER: Duration = Duration::from_secs(4);
 const NAMED_PAUSE: Duration = Duration::from_millis(200);
@@ -33,7 +36,7 @@ const CALLS_AT_ONCE: usize = 12;
 /// An observer tries this many nodes at its start, so many more for each upstream that it loses, and one
 /// in each period.
 const FIRST_TRIES: usize = 128;
-const TRIES_PER_LOSS: usize = 8;
+const TRIES_PER_LOSS: usize = 16;
 const TRY_PERIOD: Duration = Duration::from_secs(2);
 const MOST_CANDIDATES: usize = 256;
 /// A newcomer replaces an upstream only if it would be this much sooner.
@@ -51,8 +54,6 @@ const STARVED_AFTER: Duration = Duration::from_secs(4);
 /// What a node says of itself as an upstream. Nothing proves it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Quality {
-    /// It takes its stripes only from lower ranks.
-    pub rank: u64,
     /// About how long after a member it has a set.
     pub delay_us: u32,
     /// The age of its newest word from a ready node that is no observer. In a loop, that only grows.
@@ -63,6 +64,11 @@ impl Quality {
     /// Of a node that is no observer.
     pub fn of_source(is_ready: bool) -> Self {
         Self { source_age_ms: if is_ready { 0 } else { u32::MAX }, ..Self::default() }
+    }
+
+    /// With the time that fragments wait for the node's upload.
+    pub fn after(self, wait: Duration) -> Self {
+        Self { delay_us: self.delay_us.saturating_add(wait.as_micros() as u32), ..self }
     }
 
     /// Whether it has lost touch with all members.
@@ -103,7 +109,8 @@ impl Link {
 
 /// One observer's upstreams. Time is monotonic, from any origin.
 pub struct Chooser {
-    rank: u64,
+    /// About how long after a member it has a set. It never depends on who has which stripe.
+    delay: Duration,
     named: Vec<SocketAddr>,
     entrypoints: Vec<SocketAddr>,
     /// Oldest first.
@@ -124,15 +131,15 @@ impl Chooser {
     /// The most upstreams.
     pub const MOST_LINKS: usize = Stripes::COUNT;
 
-    /// The `named` upstreams are always kept. `rank` is the Unix time in microseconds.
+    /// The `named` upstreams are always kept.
     pub fn new(
         named: Vec<SocketAddr>,
         entrypoints: Vec<SocketAddr>,
-        (rank, seed): (u64, u64),
+        seed: u64,
         now: Duration,
     ) -> Self {
         Self {
-            rank,
+            delay: Duration::MAX,
             named,
             entrypoints,
             links: Vec::new(),
@@ -158,17 +165,14 @@ impl Chooser {
 
     /// What to tell this node's own observers.
     pub fn quality(&self, now: Duration) -> Quality {
-        let each_stripe = |it: &Link| std::iter::repeat_n(it.delay(), it.stripes.count());
-        let mut delays = Vec::from_iter(self.links.iter().flat_map(each_stripe));
-        delays.sort_unstable();
-        let delay = delays.get(STRIPES_NEEDED - 1).map_or(u128::MAX, Duration::as_micros);
         let age = |it: &Link| {
             let since = now.saturating_sub(it.heard_at) + it.round_trip + HOP;
             u128::from(it.quality.source_age_ms) + since.as_millis()
         };
         let age = self.links.iter().map(age).min().unwrap_or(u128::MAX);
-        let [delay_us, source_age_ms] = [delay, age].map(|it| it.try_into().unwrap_or(u32::MAX));
-        Quality { rank: self.rank, delay_us, source_age_ms }
+        let [delay_us, source_age_ms] =
+            [self.delay.as_micros(), age].map(|it| it.try_into().unwrap_or(u32::MAX));
+        Quality { delay_us, source_age_ms }
     }
 
     /// The nodes to call now. Each call must end in [`Self::on_answer`] or [`Self::on_failure`].
@@ -182,7 +186,13 @@ impl Chooser {
         let Some(&entrypoint) = self.entrypoints.choose(&mut self.rng) else { return calls };
         if now >= self.next_try {
             self.next_try = now + TRY_PERIOD;
-            self.tries = self.tries.max(if is_lonely { FIRST_TRIES } else { 1 });
+            self.tries = self.tries.max(if is_lonely {
+                FIRST_TRIES
+            } else if self.is_starved(now) || self.links.len() < Self::MOST_LINKS {
+                TRIES_PER_LOSS
+            } else {
+                1
+            });
             // Only an entrypoint leads out of a group that names nobody else.
             if self.candidates.is_empty() || is_lonely || self.is_starved(now) {
                 self.candidates.push((Duration::ZERO, entrypoint));
@@ -294,42 +304,50 @@ impl Chooser {
         now > self.delivered_at + STARVED_AFTER
     }
 
-    fn is_usable(&self, link: &Link) -> bool {
-        link.trouble().is_none() && link.quality.rank < self.rank
-    }
-
     /// The place of the link to drop. The last is the newcomer.
     fn least_useful(&mut self, now: Duration) -> usize {
         let newcomer = self.links.len() - 1;
         let found = self.links.iter().enumerate().filter(|it| !self.named.contains(&it.1.address));
-        if self.is_starved(now) && self.links.iter().all(|it| self.is_usable(it)) {
+        if self.is_starved(now) && self.links.iter().all(|it| it.trouble().is_none()) {
             self.delivered_at = now - STARVED_AFTER + TRY_PERIOD;
             return found.map(|it| it.0).next().unwrap_or(newcomer);
         }
         let has_plenty = self.links.iter().filter(|it| it.is_proven).count() > LEAST_PROVEN;
         let uselessness = |&(at, link): &(usize, &Link)| {
             let handicap = if at == newcomer { LEAST_GAIN } else { Duration::ZERO };
-            (!self.is_usable(link), has_plenty || !link.is_proven, link.delay() + handicap)
+            (link.trouble().is_some(), has_plenty || !link.is_proven, link.delay() + handicap)
         };
         found.max_by_key(uselessness).map_or(newcomer, |it| it.0)
     }
 
-    /// Spreads the stripes evenly over the usable links, and moves as few as it can.
-    fn deal(&mut self, now: Duration) {
-        let sound = self.links.iter().filter(|it| it.trouble().is_none());
-        let lowest_rank = sound.map(|it| it.quality.rank).min();
-        // An only upstream may have restarted, and then has the later start.
-        self.rank = self.rank.max(lowest_rank.unwrap_or(0).saturating_add(1));
+    /// The places of the links that should have stripes, and the delay to tell with them.
+    fn takers(&self) -> (Vec<usize>, Duration) {
+        let (all, delay) = (0..self.links.len(), |at: &usize| self.links[*at].delay());
         let mut takers =
-            Vec::from_iter((0..self.links.len()).filter(|&at| self.is_usable(&self.links[at])));
+            Vec::from_iter(all.clone().filter(|&at| self.links[at].trouble().is_none()));
         if takers.is_empty() {
-            takers.extend(0..self.links.len());
+            takers.extend(all);
         }
-        takers.sort_by_key(|&at| (!self.links[at].stripes.count(), self.links[at].delay()));
-        let share = |at| {
-            let turn = takers.iter().position(|&it| it == at);
-            turn.map_or(0, |turn| (Stripes::COUNT - turn).div_ceil(takers.len()))
+        takers.sort_by_key(delay);
+        let mut stripes = 0;
+        let has_enough = |(turn, _): &(usize, _)| {
+            stripes += share(*turn, takers.len());
+            stripes >= STRIPES_NEEDED
         };
+        let Some((_, last_needed)) = takers.iter().enumerate().find(has_enough) else {
+            return (takers, Duration::MAX);
+        };
+        let (with_all, limit) = (delay(last_needed), delay(&takers[0]) + SLACK);
+        takers.retain(|at| with_all < limit || delay(at) < limit);
+        (takers, with_all.min(limit))
+    }
+
+    /// Spreads the stripes evenly over the takers, and moves as few as it can.
+    fn deal(&mut self, now: Duration) {
+        let takers;
+        (takers, self.delay) = self.takers();
+        let share =
+            |at| takers.iter().position(|&it| it == at).map_or(0, |turn| share(turn, takers.len()));
         let mut taken = Stripes::default();
         for (at, link) in self.links.iter_mut().enumerate() {
             while link.stripes.count() > share(at) {
@@ -346,4 +364,9 @@ impl Chooser {
             }
         }
     }
+}
+
+/// The stripes of the taker that has this turn among so many. The first get what is left over.
+fn share(turn: usize, takers: usize) -> usize {
+    (Stripes::COUNT - turn).div_ceil(takers)
 }

@@ -41,8 +41,6 @@ pub struct Follow {
     pub token: u64,
     /// The secret of that challenge, once it has come.
     pub secret: Option<u64>,
-    /// Its [rank](Quality::rank).
-    pub rank: u64,
     /// Whether it feeds anyone who asks, and so may be named to others.
     pub feeds: bool,
     /// Whether it has a place free.

@@ -12,14 +12,14 @@ use std::time::{Duration, Instant};
 use arc_swap::ArcSwap;
 use borsh::{BorshDeserialize, BorshSerialize};
 use keelway_intake::Relayed;
-use keelway_peers::duty::WIRE_BYTES;
+use keelway_peers::duty::{FULL_LOAD_BITS_PER_S, WIRE_BYTES};
 use keelway_peers::{Counter, Counters, Upload};
 use keelway_types::LeakyBucket;
 use parking_lot::Mutex;
 
 use crate::outlet::Outlet;
 use crate::round::{BATCH_DATAGRAMS, Batch};
-use crate::{Relay, Slots};
+use crate::{Relay, Slots, Uplink};
 
 /// 20 MB, or 80 ms of a full load.
 const QUEUED_FRAGMENTS: usize = 16_384;
@@ -56,7 +56,13 @@ impl Stripes {
 
 /// What duty leaves of a node's upload, without I/O.
 #[derive(Default)]
-pub struct SpareUpload(LeakyBucket);
+pub struct SpareUpload {
+    /// Holds duty too, or observers would get a fresh burst after each run of it.
+    bucket: LeakyBucket,
+    /// When it was last asked, and the duty up to then.
+    asked_at: Duration,
+    duty: Duration,
+}
 
 impl SpareUpload {
     /// No send to an observer starts while the upload is filled further ahead than this. So duty waits at
@@ -65,20 +71,29 @@ impl SpareUpload {
     /// A fragment that has waited this long is left to repair.
     pub const MAX_WAIT: Duration = Duration::from_millis(60);
 
-    /// Takes on `datagrams`, or says when to ask again. Duty has filled the upload until `duty_ends`.
+    /// Takes on `datagrams`, or says when to ask again.
     pub fn take(
         &mut self,
         datagrams: u64,
         upload: Upload,
-        duty_ends: Duration,
+        duty: &Uplink,
         now: Duration,
     ) -> Result<(), Duration> {
-        let opens_at = self.0.due(Self::AHEAD).max(duty_ends);
+        self.bucket.charge(duty.used.saturating_sub(self.duty), self.asked_at);
+        (self.asked_at, self.duty) = (now, duty.used.max(self.duty));
+        let opens_at = self.bucket.due(Self::AHEAD).max(duty.free_at());
         if opens_at > now {
             return Err(opens_at);
         }
-        self.0.charge(upload.time_for(datagrams * WIRE_BYTES), now);
+        self.bucket.charge(upload.time_for(datagrams * WIRE_BYTES), now);
         Ok(())
+    }
+
+    /// About the longest that fragments wait at full load, if duty takes the first of these shares of the
+    /// upload and observers the second. A run for thousands of members takes 10 ms, and runs queue up.
+    pub fn usual_wait(duty: f64, observers: f64) -> Duration {
+        let idle = (1.0 - duty - observers).max(0.001);
+        Self::MAX_WAIT.min(Duration::from_secs_f64((0.05 * duty + 0.0002) / idle))
     }
 
     /// The most datagrams that should leave at once.
@@ -158,9 +173,8 @@ impl Shared {
     fn wait_for_upload(&self, batch: &Batch, round: &FeedRound) -> bool {
         let Some(relay) = self.relay.upgrade() else { return false };
         loop {
-            let (duty_ends, now) = (relay.uplink.lock().free_at(), relay.now());
-            let turn =
-                self.spare.lock().take(batch.datagrams() as u64, round.upload, duty_ends, now);
+            let (duty, now) = (*relay.uplink.lock(), relay.now());
+            let turn = self.spare.lock().take(batch.datagrams() as u64, round.upload, &duty, now);
             match turn {
                 Err(at) if relay.started + at < round.gives_up_at => std::thread::sleep(at - now),
                 turn => return turn.is_ok(),
@@ -223,6 +237,24 @@ impl Feed {
         let wanted = observers.iter().fold(0, |all, it| all | it.1.0);
         self.shared.observers.store(Arc::new(observers));
         self.shared.wanted.store(wanted, Relaxed);
+    }
+
+    /// See [`SpareUpload::usual_wait`].
+    pub fn usual_wait(&self, tip: u64) -> Duration {
+        let Some(routes) = self.shared.relay.upgrade().map(|it| it.routes.load_full()) else {
+            return Duration::ZERO;
+        };
+        let upload =
+            routes.own_entry().map_or(self.shared.upload, |me| me.upload).bits_per_s() as f64;
+        let observers = self.shared.observers.load();
+        let stripes: usize =
+            observers.iter().filter(|it| !it.0.ip().is_loopback()).map(|it| it.1.count()).sum();
+        let stripe =
+            routes.timing.length_at(tip).scale(FULL_LOAD_BITS_PER_S) / Stripes::COUNT as u64;
+        SpareUpload::usual_wait(
+            routes.duty_bits_per_s(tip) as f64 / upload,
+            (stripes as u64 * stripe) as f64 / upload,
+        )
     }
 
     /// Whether any observer takes this position.

@@ -213,14 +213,20 @@ impl RelayQueue {
 }
 
 /// Keeps a member's sends within its listed upload.
-#[derive(Default)]
-pub struct Uplink(LeakyBucket);
+#[derive(Clone, Copy, Default)]
+pub struct Uplink {
+    bucket: LeakyBucket,
+    /// The time that all sends so far take on the upload.
+    pub(super) used: Duration,
+}
 
 impl Uplink {
     /// Takes on `datagrams`, and returns how long their sender must wait first.
     pub fn reserve(&mut self, datagrams: u64, upload: Upload, now: Duration) -> Duration {
-        let wait = self.0.due(BURST).saturating_sub(now);
-        self.0.charge(upload.time_for(datagrams * WIRE_BYTES), now);
+        let wait = self.bucket.due(BURST).saturating_sub(now);
+        let time = upload.time_for(datagrams * WIRE_BYTES);
+        self.bucket.charge(time, now);
+        self.used += time;
         wait
     }
 
@@ -242,7 +248,7 @@ impl Uplink {
 
     /// When it will have carried all that was sent.
     pub fn free_at(&self) -> Duration {
-        self.0.due(Duration::ZERO)
+        self.bucket.due(Duration::ZERO)
     }
 }
 

@@ -52,3 +52,16 @@ fn every_block_arrives_when_a_third_of_the_stake_withholds() {
     assert_eq!(number(&report, "/faulty/missing"), 0.0, "{report}");
     assert!(number(&report, "/faulty/ms/p50") < 50.0, "{report}");
 }
+
+#[test]
+fn observers_lose_no_set_and_hold_up_no_duty_whoever_leaves_or_withholds() {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_keelway-model"));
+    let output =
+        command.args("--nodes 200 --observers 100 --observed-seconds 10".split(' ')).output();
+    let reports = String::from_utf8(output.unwrap().stdout).unwrap();
+    assert_eq!(reports.lines().count(), 4);
+    for report in reports.lines().map(|line| line.parse().unwrap()) {
+        assert_eq!(number(&report, "/lost_sets"), 0.0, "{report}");
+        assert!(number(&report, "/longest_duty_wait_ms") < 2.5, "{report}");
+    }
+}

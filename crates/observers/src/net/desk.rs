@@ -127,7 +127,14 @@ impl<H: Host> Desk<H> {
             tip: host.tip(),
             schedule_revision: self.schedule().1,
             quality: following
-                .map_or_else(|| Quality::of_source(host.is_ready()), |it| it.quality()),
+                .map_or_else(|| Quality::of_source(host.is_ready()), |it| it.quality())
+                .after(
+                    self.node
+                        .places
+                        .as_ref()
+                        .map(|it| it.feed.usual_wait(host.tip().unwrap_or(0)))
+                        .unwrap_or_default(),
+                ),
             referrals: self.referrals(follow, asker),
             ticket_key: self
                 .node
@@ -148,7 +155,7 @@ impl<H: Host> Desk<H> {
         let (mut others, rng) = (Vec::new(), &mut rand::rng());
         if let Some(places) = public {
             others.extend(self.node.following.iter().flat_map(|it| it.sound_upstreams()));
-            others.extend(places.feeders_below(follow.rank));
+            others.extend(places.feeders());
         }
         if self.node.following.is_none() && (public.is_some() || self.directory.is_open()) {
             let list = self.directory.placement().borrow().list.clone();

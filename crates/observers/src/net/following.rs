@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, HashMap};
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use keelway_fragment::{Fragment, SetKey, Signature, peek_key};
 use keelway_intake::{Packet, Relayed};
@@ -83,10 +83,8 @@ impl Following {
     ) -> Self {
         // Until it has an upstream, repair would find nobody to catch up with, and call the node ready.
         tickets.directory.note_no_upstream("no upstream has answered yet".into());
-        let rank = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64;
         let addresses = named.iter().map(|it| it.address).collect();
-        let chooser =
-            Chooser::new(addresses, entrypoints.clone(), (rank, rand::random()), Duration::ZERO);
+        let chooser = Chooser::new(addresses, entrypoints.clone(), rand::random(), Duration::ZERO);
         Self {
             named,
             entrypoints,
@@ -269,7 +267,7 @@ impl Following {
             let stripes = self.chooser.lock().link(address)?.stripes;
             Some((stripes, self.secrets.lock().get(&token).copied().flatten()))
         };
-        let mut wished = Default::default();
+        let (mut wished, mut delay_us) = (Default::default(), u32::MAX);
         for renewals in 0u64.. {
             let ((stripes, secret), asked_at) = (wished, Instant::now());
             let follow = Follow {
@@ -278,7 +276,6 @@ impl Following {
                 stripes,
                 token,
                 secret,
-                rank: self.quality().rank,
                 feeds: places.as_ref().is_some_and(|it| it.are_public()),
                 has_room: places.as_ref().is_some_and(|it| it.have_room()),
                 wants_referrals: !self.entrypoints.is_empty()
@@ -308,7 +305,9 @@ impl Following {
                 || format!("its datagrams do not reach this node's UDP port, {}", self.port);
             self.report(address, trouble.or(is_unreached.then(unreached)));
 
-            let is_hurried = trust.as_ref().is_some_and(Trust::has_more_to_fetch);
+            // A delay that rises may be that of a loop, which ends the sooner the faster it rises.
+            let has_risen = std::mem::replace(&mut delay_us, welcome.quality.delay_us) < delay_us;
+            let is_hurried = has_risen || trust.as_ref().is_some_and(Trust::has_more_to_fetch);
             while !is_hurried && wish() == Some(wished) {
                 tokio::select! {
                     () = sleep_until(asked_at + RENEW_EVERY) => break,

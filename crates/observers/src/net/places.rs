@@ -40,8 +40,8 @@ struct Place {
     secret: u64,
     renewals: u64,
     ticket_key: TicketKey,
-    /// Its rank, if it feeds anyone who asks.
-    offered_rank: Option<u64>,
+    /// Whether it feeds anyone who asks.
+    feeds: bool,
     has_room: bool,
     /// Dropping it ends the connection.
     _tie: oneshot::Sender<()>,
@@ -104,11 +104,10 @@ impl Places {
         self.state.lock().taken.len() < self.most
     }
 
-    /// The observers that one of this rank could take stripes from, and a few full ones, which lead to theirs.
-    pub(super) fn feeders_below(&self, rank: u64) -> Vec<SocketAddr> {
+    /// The observers that have a place for anyone, and a few full ones, which lead to theirs.
+    pub(super) fn feeders(&self) -> Vec<SocketAddr> {
         let state = self.state.lock();
-        let is_feeder =
-            |it: &&Place| it.observer.is_proved && it.offered_rank.is_some_and(|it| it < rank);
+        let is_feeder = |it: &&Place| it.observer.is_proved && it.feeds;
         let feeders = state.taken.iter().filter(is_feeder);
         let full = feeders
             .clone()
@@ -143,7 +142,7 @@ impl Places {
             secret,
             renewals: 0,
             ticket_key,
-            offered_rank: None,
+            feeds: false,
             has_room: false,
             _tie,
         });
@@ -175,7 +174,7 @@ impl Lease {
         let before = place.observer;
         place.observer.stripes = follow.stripes;
         place.observer.is_proved |= follow.secret == Some(secret);
-        place.offered_rank = follow.feeds.then_some(follow.rank);
+        place.feeds = follow.feeds;
         place.has_room = follow.has_room;
         place.renewals += 1;
         // A port that has not asked gets a few dozen small datagrams at most.

@@ -30,7 +30,7 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
         }
         Told::Welcome(welcome) => {
             let (from, now) = (SocketAddr::from(([192, 0, 2, 1], 1)), Duration::ZERO);
-            let mut chooser = Chooser::new(Vec::new(), vec![from], (1, 1), now);
+            let mut chooser = Chooser::new(Vec::new(), vec![from], 1, now);
             assert_eq!(chooser.calls(now), [from]);
             chooser.on_referrals(from, now, &welcome.referrals);
             chooser.on_answer(from, welcome.quality, now, now);

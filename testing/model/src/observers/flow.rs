@@ -22,7 +22,17 @@ const COUNTS_AFTER_MS: f32 = 1000.0;
 /// Repair takes this long to notice a hole, and then a poll and a request.
 const REPAIR_WAIT_MS: f32 = 250.0;
 
+const PASSES: usize = 2;
+
 type Times = [f32; POSITIONS];
+
+/// What one honest upstream sends of one set.
+struct Feed {
+    from: usize,
+    stripes: Stripes,
+    delay: f32,
+    wait: f32,
+}
 
 pub struct Flow<'a> {
     network: &'a Network,
@@ -73,25 +83,40 @@ impl<'a> Flow<'a> {
 
         let (mut sent, mut all_tallies) = (vec![0; overlay.nodes.len()], Vec::new());
         let mut observers = Vec::from_iter(overlay.observers());
-        observers.sort_by_cached_key(|it| it.1.quality(Duration::ZERO).rank);
+        observers.sort_by_cached_key(|it| it.1.quality(Duration::ZERO).delay_us);
         for link in observers.iter().flat_map(|it| it.1.links()) {
             sent[node_at(link.address)] += link.stripes.count();
         }
-        for (node, chooser) in observers {
+        let mut feeds = Vec::new();
+        for &(node, chooser) in &observers {
+            let links = chooser.links().iter().map(|it| (node_at(it.address), it.stripes));
+            let feed = |(from, stripes): (usize, _)| {
+                let wait = self.wait_at(from, sent[from]).0;
+                Feed { from, stripes, delay: overlay.delay(from, node), wait }
+            };
+            feeds.push((
+                node,
+                Vec::from_iter(links.filter(|it| !overlay.nodes[it.0].withholds).map(feed)),
+            ));
+        }
+        let receive = |node, feeds: &[Feed], has: &[(f32, Times)]| {
             let (mut arrivals, mut repaired_at) = ([NEVER; POSITIONS], NEVER);
-            for (link, from) in chooser.links().iter().map(|it| (it, node_at(it.address))) {
-                if overlay.nodes[from].withholds {
-                    continue;
-                }
-                let delay = overlay.delay(from, node);
+            for &Feed { from, stripes, delay, wait } in feeds {
                 repaired_at = repaired_at.min(has[from].0 + REPAIR_WAIT_MS + 4.0 * delay);
-                let way = delay + self.wait_at(from, sent[from].max(1));
-                for position in (0..POSITIONS).filter(|&it| link.stripes.has(Stripes::of(it as u8)))
-                {
-                    arrivals[position] = has[from].1[position] + way + mishap(position, node);
+                for position in (0..POSITIONS).filter(|&it| stripes.has(Stripes::of(it as u8))) {
+                    arrivals[position] =
+                        has[from].1[position] + wait + delay + mishap(position, node);
                 }
             }
-            let at = kth(arrivals).min(repaired_at);
+            (arrivals, repaired_at, kth(arrivals).min(repaired_at))
+        };
+        // Observers feed each other in loops. Each pass can only lower the times, so stopping errs late.
+        for (node, feeds) in feeds.iter().cycle().take(PASSES * feeds.len()) {
+            let (arrivals, _, at) = receive(*node, feeds, &has);
+            has[*node] = take(arrivals, at);
+        }
+        for (node, feeds) in feeds {
+            let (arrivals, repaired_at, at) = receive(node, &feeds, &has);
             has[node] = take(arrivals, at);
             all_tallies.extend((at < NEVER).then_some((node, arrivals)));
             let observer = &overlay.nodes[node];
@@ -104,6 +129,9 @@ impl<'a> Flow<'a> {
                 self.trails.push(at - has[observer.beside].0);
                 self.repaired += usize::from(at == repaired_at);
             }
+        }
+        for (feeder, node) in overlay.nodes.iter_mut().enumerate().filter(|it| it.1.places > 0) {
+            node.usual_wait = self.wait_at(feeder, sent[feeder]).1;
         }
         self.sent_at.extend(is_measured.then_some(now));
         for (node, arrivals) in all_tallies {
@@ -137,7 +165,10 @@ impl<'a> Flow<'a> {
         }
     }
 
-    fn wait_at(&mut self, feeder: usize, stripes: usize) -> f32 {
+    /// One stripe's wait for the feeder's upload, and the wait that the feeder tells.
+    fn wait_at(&mut self, feeder: usize, stripes: usize) -> (f32, Duration) {
+        // Rounded up, so that few loads need to be worked out.
+        let stripes = stripes.max(1).next_multiple_of(4);
         let (network, options) = (self.network, self.options);
         let member = (feeder < network.nodes.len()).then_some(feeder);
         let waits = self.waits.entry((member, stripes)).or_insert_with(|| {
@@ -153,7 +184,7 @@ impl<'a> Flow<'a> {
             let duty = ((run_sets * network.nodes.len()) as u64, share);
             Load { upload, set_time, duty, stripes }.waits(&mut self.rng)
         });
-        waits.stripes.choose(&mut self.rng).copied().unwrap_or(NEVER)
+        (waits.stripes.choose(&mut self.rng).copied().unwrap_or(NEVER), waits.told)
     }
 
     pub fn report(mut self, overlay: &Overlay) -> Value {

@@ -11,7 +11,7 @@ use rand::seq::{IteratorRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use super::{Case, Options, STARTING_MS, TICK_MS};
+use super::{Case, Options, STARTING_MS};
 use crate::network::Network;
 
 /// TCP, TLS and the question.
@@ -34,8 +34,9 @@ pub struct Node {
     pub chooser: Option<Chooser>,
     /// What its next audit finds.
     pub tallies: [Tally; Stripes::COUNT],
+    pub usual_wait: Duration,
     quality: Quality,
-    places: usize,
+    pub places: usize,
     observers: Vec<usize>,
 }
 
@@ -87,6 +88,7 @@ impl<'a> Overlay<'a> {
             chooser,
             tallies: Default::default(),
             places,
+            usual_wait: Duration::ZERO,
             observers: Vec::new(),
         });
     }
@@ -142,9 +144,8 @@ impl<'a> Overlay<'a> {
         while self.nodes.len() - members - self.left
             < (count * (now / STARTING_MS).min(1.0)) as usize
         {
-            let (rank, entrypoint) = (self.nodes.len() as u64, vec![address(0)]);
-            let chooser =
-                Chooser::new(Vec::new(), entrypoint, (rank, self.rng.random()), time(now));
+            let entrypoint = vec![address(0)];
+            let chooser = Chooser::new(Vec::new(), entrypoint, self.rng.random(), time(now));
             let beside = self.rng.random_range(0..members);
             self.add(beside, self.options.places, Some(chooser), now);
         }
@@ -168,11 +169,7 @@ impl<'a> Overlay<'a> {
     }
 
     fn call(&mut self, node: usize, now: f32) {
-        self.nodes[node].quality = match self.nodes[node].withholds && self.case == Case::ThirdLies
-        {
-            true => Quality::of_source(true),
-            false => self.chooser(node).quality(time(now)),
-        };
+        self.nodes[node].quality = self.chooser(node).quality(time(now));
         for callee in self.chooser(node).calls(time(now)).into_iter().map(node_at) {
             let takes = match self.nodes[callee].left_at {
                 Some(_) => CALL_TIMEOUT_MS,
@@ -180,6 +177,15 @@ impl<'a> Overlay<'a> {
             };
             self.calls.push(Reverse((((now + takes) * 1000.0) as u64, node, callee)));
             self.calls_made += 1;
+        }
+    }
+
+    fn told_by(&self, node: usize) -> Quality {
+        let Node { withholds, quality, usual_wait, .. } = self.nodes[node];
+        if withholds && self.case == Case::ThirdLies {
+            Quality::of_source(true)
+        } else {
+            quality.after(usual_wait)
         }
     }
 
@@ -213,17 +219,17 @@ impl<'a> Overlay<'a> {
     }
 
     fn answer(&mut self, node: usize, upstream: usize, now: f32) {
-        let (quality, round_trip) = (self.nodes[upstream].quality, self.round_trip(node, upstream));
+        let (quality, round_trip) = (self.told_by(upstream), self.round_trip(node, upstream));
         self.chooser(node).on_answer(address(upstream), quality, time(round_trip), time(now));
     }
 
     /// As the production desk does.
     fn refer(&mut self, asker: usize, node: usize) {
-        let (rank, mut rng) = (self.chooser(asker).quality(Duration::ZERO).rank, self.rng.clone());
+        let mut rng = self.rng.clone();
         let Node { chooser, observers, .. } = &self.nodes[node];
         let sound = chooser.iter().flat_map(Chooser::links).filter(|it| it.trouble().is_none());
         let mut others = Vec::from_iter(sound.map(|it| node_at(it.address)));
-        let feeders = observers.iter().copied().filter(|&it| self.nodes[it].quality.rank < rank);
+        let feeders = observers.iter().copied();
         others.extend(feeders.clone().filter(|&it| self.has_room(it)));
         others.extend(
             feeders.filter(|&it| !self.has_room(it)).choose_multiple(&mut rng, FULL_REFERRALS),

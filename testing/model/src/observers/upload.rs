@@ -26,6 +26,8 @@ pub struct Waits {
     pub stripes: Vec<f32>,
     /// The longest that any duty was held up by what observers were sent.
     pub duty: f32,
+    /// What the feeder tells its observers.
+    pub told: Duration,
 }
 
 impl Load {
@@ -37,7 +39,9 @@ impl Load {
         let (mut spare, mut uplink) = (SpareUpload::default(), Uplink::default());
         // When the wire has carried everything. The uplink knows only of duty.
         let (mut now, mut wire_free, mut next_run) = (Duration::ZERO, Duration::ZERO, gap());
-        let mut waits = Waits { stripes: Vec::new(), duty: 0.0 };
+        let fed = upload.time_for((self.stripes * datagrams) as u64 * WIRE_BYTES);
+        let told = SpareUpload::usual_wait(duty_share, fed.div_duration_f64(self.set_time));
+        let mut waits = Waits { stripes: Vec::new(), duty: 0.0, told };
         for (set, sampled) in (0..SETS).zip(sampled) {
             let came_at = self.set_time * set;
             now = now.max(came_at);
@@ -49,7 +53,7 @@ impl Load {
                         waits.duty = waits.duty.max(millis(wire_free - uplink.free_at()));
                         next_run += gap();
                     }
-                    match spare.take(datagrams as u64, upload, uplink.free_at(), now) {
+                    match spare.take(datagrams as u64, upload, &uplink, now) {
                         Ok(()) => {
                             wire_free =
                                 wire_free.max(now) + upload.time_for(datagrams as u64 * WIRE_BYTES);

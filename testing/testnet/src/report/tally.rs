@@ -296,6 +296,12 @@ impl Tally {
         (0..2).any(|first| self.nodes.iter().skip(first).step_by(2).all(was_down))
     }
 
+    /// Whether a lie went to the only member while that was down, so that no observer could hear of it.
+    fn missed_only_member(&self, slot: u64) -> bool {
+        (self.plan.members() == 1 && self.plan.observers > 0 && !self.is_proven_sent(slot))
+            && self.nodes[0].disturbances.iter().any(|it| self.was_sent_during(slot, it))
+    }
+
     fn is_proven_sent(&self, slot: u64) -> bool {
         if self.plan.chain.is_honest(slot) {
             self.completed.contains(&slot)
@@ -326,7 +332,7 @@ impl Tally {
                 Lie::Split => self.is_proven_sent(slot) || !self.half_was_down(slot),
                 _ => lie.conflict_kind().is_some() || lie == Lie::TooManySets,
             };
-            (is_reportable && self.owes(node, slot))
+            (is_reportable && self.owes(node, slot) && !self.missed_only_member(slot))
                 .then(|| (slot, lie, node.exposed.contains(&slot)))
         })
     }

@@ -7,11 +7,12 @@
 //! delay, which is that of its fifth stripe, and in such a loop the delays keep rising. An observer whose
 //! delay would be far above its best upstream's takes stripes only from the quick ones, which ends the loop.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use foldhash::HashMap;
 use keelway_relay::Stripes;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
@@ -25,11 +26,12 @@ const STRIPES_NEEDED: usize = 5;
 /// About what a node takes to check, recover and send on.
 const HOP: Duration = Duration::from_millis(1);
 /// How much later than from its best upstream alone an observer accepts to be, for having several.
-const SLACK: Duration = Duration::from_millis(25);
+const SLACK: Duration = Duration::from_millis(100);
 /// A node is cut off if no member's word has reached it for this long, through any number of observers.
 const CUT_OFF_AFTER: Duration = Duration::from_secs(4);
 const NAMED_PAUSE: Duration = Duration::from_millis(200);
-/// The wait before another node is called again, and the shorter one of an observer without upstreams.
+/// The wait before another node is called again, and the shorter one of an observer that has neither an
+/// upstream nor a new node to try.
 const PAUSE: Duration = Duration::from_secs(30);
 const LONELY_PAUSE: Duration = Duration::from_secs(1);
 const CALLS_AT_ONCE: usize = 12;
@@ -44,12 +46,14 @@ const LEAST_GAIN: Duration = Duration::from_millis(2);
 /// Anyone can claim to be near. So an upstream that is seen to deliver is replaced only while more than
 /// this many are.
 const LEAST_PROVEN: usize = 6;
+/// A new upstream has this long to be seen delivering. After that its claims count for nothing.
+const TRIAL: Duration = Duration::from_secs(2);
 /// An audit counts for an upstream if it has this many samples, and so many bad ones in a row put it in doubt.
 const LEAST_SAMPLES: u32 = 4;
 const STRIKES: u8 = 2;
 const DOUBT_LASTS: Duration = Duration::from_secs(30);
 /// If no upstream has delivered for this long, all may be withholding, and any newcomer gets a place.
-const STARVED_AFTER: Duration = Duration::from_secs(4);
+const STARVED_AFTER: Duration = Duration::from_secs(2);
 
 /// What a node says of itself as an upstream. Nothing proves it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -116,14 +120,16 @@ pub struct Chooser {
     /// Oldest first.
     links: Vec<Link>,
     calling: BTreeSet<SocketAddr>,
-    /// When each node that is not to be called yet last failed or was dropped.
-    resting: BTreeMap<SocketAddr, Duration>,
+    /// When each node last failed or was dropped.
+    resting: HashMap<SocketAddr, Duration>,
     /// Nodes that others have named, each with the round trip to the one that did. A near node's
     /// neighbours are likely to be near too, so the last is tried first.
     candidates: Vec<(Duration, SocketAddr)>,
     tries: usize,
     next_try: Duration,
     delivered_at: Duration,
+    /// Until then, no claim displaces an upstream that is on trial, since one has lately been false.
+    wary_until: Duration,
     rng: ChaCha8Rng,
 }
 
@@ -144,11 +150,12 @@ impl Chooser {
             entrypoints,
             links: Vec::new(),
             calling: BTreeSet::new(),
-            resting: BTreeMap::new(),
+            resting: HashMap::default(),
             candidates: Vec::new(),
             tries: FIRST_TRIES,
             next_try: now,
             delivered_at: now,
+            wary_until: now,
             rng: ChaCha8Rng::seed_from_u64(seed),
         }
     }
@@ -178,9 +185,15 @@ impl Chooser {
     /// The nodes to call now. Each call must end in [`Self::on_answer`] or [`Self::on_failure`].
     pub fn calls(&mut self, now: Duration) -> Vec<SocketAddr> {
         let is_lonely = self.links.iter().all(|it| it.trouble().is_some());
-        let pause = if is_lonely { LONELY_PAUSE } else { PAUSE };
-        let pause_of = |address: &_| if self.named.contains(address) { NAMED_PAUSE } else { pause };
-        self.resting.retain(|address, since| now < *since + pause_of(address));
+        let pause = if is_lonely && self.candidates.is_empty() { LONELY_PAUSE } else { PAUSE };
+        if now >= self.next_try {
+            self.resting.retain(|_, since| now < *since + pause);
+        }
+        for address in &self.named {
+            if self.resting.get(address).is_some_and(|since| now >= *since + NAMED_PAUSE) {
+                self.resting.remove(address);
+            }
+        }
         let mut calls = Vec::from_iter(self.named.iter().copied().filter(|it| self.is_free(it)));
         self.calling.extend(&calls);
         let Some(&entrypoint) = self.entrypoints.choose(&mut self.rng) else { return calls };
@@ -308,14 +321,22 @@ impl Chooser {
     fn least_useful(&mut self, now: Duration) -> usize {
         let newcomer = self.links.len() - 1;
         let found = self.links.iter().enumerate().filter(|it| !self.named.contains(&it.1.address));
-        if self.is_starved(now) && self.links.iter().all(|it| it.trouble().is_none()) {
-            self.delivered_at = now - STARVED_AFTER + TRY_PERIOD;
+        if self.is_starved(now) && self.links[..newcomer].iter().all(|it| it.is_proven) {
+            self.delivered_at = now;
             return found.map(|it| it.0).next().unwrap_or(newcomer);
         }
         let has_plenty = self.links.iter().filter(|it| it.is_proven).count() > LEAST_PROVEN;
+        let has_failed = |link: &Link| {
+            link.trouble().is_some() || !link.is_proven && now > link.dealt_at + TRIAL
+        };
+        if self.links.iter().any(has_failed) {
+            self.wary_until = now + DOUBT_LASTS;
+        }
         let uselessness = |&(at, link): &(usize, &Link)| {
             let handicap = if at == newcomer { LEAST_GAIN } else { Duration::ZERO };
-            (link.trouble().is_some(), has_plenty || !link.is_proven, link.delay() + handicap)
+            let may_go =
+                if link.is_proven { has_plenty } else { at == newcomer || now >= self.wary_until };
+            (has_failed(link), may_go, link.delay() + handicap)
         };
         found.max_by_key(uselessness).map_or(newcomer, |it| it.0)
     }
@@ -337,7 +358,9 @@ impl Chooser {
         let Some((_, last_needed)) = takers.iter().enumerate().find(has_enough) else {
             return (takers, Duration::MAX);
         };
-        let (with_all, limit) = (delay(last_needed), delay(&takers[0]) + SLACK);
+        // Anyone can claim to be quick, and would then get all the stripes.
+        let best = takers.iter().find(|&&at| self.links[at].is_proven).unwrap_or(&takers[0]);
+        let (with_all, limit) = (delay(last_needed), delay(best) + SLACK);
         takers.retain(|at| with_all < limit || delay(at) < limit);
         (takers, with_all.min(limit))
     }

@@ -39,16 +39,19 @@ impl Stripes {
     pub const COUNT: usize = 8;
 
     /// The stripe that has this position.
+    #[inline]
     pub fn of(position: u8) -> usize {
         usize::from(position) % Self::COUNT
     }
 
     /// Whether this stripe is among them.
+    #[inline]
     pub fn has(self, stripe: usize) -> bool {
         self.0 >> stripe & 1 == 1
     }
 
     /// How many they are.
+    #[inline]
     pub fn count(self) -> usize {
         self.0.count_ones() as usize
     }

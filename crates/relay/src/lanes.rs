@@ -38,6 +38,9 @@ struct LaneRelay {
 /// One zone's live relays. It has at least one.
 pub(crate) struct Lane {
     relays: Vec<LaneRelay>,
+    /// By position, its last run and that run's place in `relays`. A run keeps its relays, so that the
+    /// leader chooses a quarter as often, and can send in batches.
+    chosen: [Option<(u32, usize)>; 256],
     stake: u128,
     pub is_largest: bool,
 }
@@ -59,11 +62,15 @@ impl Lane {
             let place = place as f64 / u64::MAX as f64 * relays[last].end;
             relays[..last].partition_point(|it| it.end <= place)
         });
-        let has_room = |it: &LaneRelay| it.quota > 0 && given(it) < most && suits(it.peer);
-        let fit = drawn.filter(|&at| has_room(&relays[at])).take(NEAREST_OF);
+        let has_room = |&at: &usize| relays[at].quota > 0 && given(&relays[at]) < most;
+        let fit = drawn.filter(|at| has_room(at) && suits(relays[*at].peer)).take(NEAREST_OF);
         let nearest =
-            fit.min_by_key(|&at| (!has_echoed(relays[at].peer), relays[at].round_trip))?;
-        let relay = &mut self.relays[nearest];
+            || fit.min_by_key(|&at| (!has_echoed(relays[at].peer), relays[at].round_trip));
+        let chosen = &mut self.chosen[usize::from(id.position)];
+        let kept = chosen.filter(|it| it.0 == id.run()).map(|it| it.1).filter(has_room);
+        let relay = kept.or_else(nearest)?;
+        *chosen = Some((id.run(), relay));
+        let relay = &mut self.relays[relay];
         (relay.quota, relay.given) = (relay.quota - 1, (id.set_index, given(relay) + 1));
         Some(relay.peer)
     }
@@ -109,7 +116,12 @@ impl Lanes {
                     relays.push(LaneRelay { peer, end, round_trip, quota, given: (0, 0) });
                 }
             }
-            (!relays.is_empty()).then_some(Lane { relays, stake, is_largest: false })
+            (!relays.is_empty()).then_some(Lane {
+                relays,
+                chosen: [None; _],
+                stake,
+                is_largest: false,
+            })
         };
         let mut lanes = Vec::from_iter(zones.members(tree).into_iter().filter_map(lane));
         lanes.sort_by_key(|it| it.stake);

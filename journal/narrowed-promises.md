@@ -19,7 +19,7 @@ Worst first. None has a row in the README or a test that shows it, and none was 
 
 | | What | Harm | What a fix would take |
 | --- | --- | --- | --- |
-| N7 | A hostile relay that sends only to the leader or the substitutes hides a lost set, which then spreads by repair. | Seconds | Acknowledgements from other members (bug 92). |
+| N7 | [Witnesses](lanes.md#witnesses) now find a relay that sends only to the leader. Left: liars with over half of the duty, liars that serve only the leader's zone or pose as 0.6.0, and clusters under 16. | Over a second | Witnesses in every zone, who report hashes and so need no tickets. |
 | N8 | Catching up can fill a slow link, and so delay live blocks. | Time | Pace transfers by the growth of their round trips. |
 
 ## The exceptions

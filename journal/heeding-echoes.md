@@ -63,7 +63,7 @@ on links that are all slow, or after a burst, every relay has a backlog, and mov
 
 ## What is left
 
-- The calm tail is geography, and did not move. It needs relays by zone.
+- The calm tail is geography, and did not move. [Lanes and witnesses](lanes.md) took up this point and the next.
 - A relay that sends only to the leader is not replaced. That case is as bad as before, and in the one turn led from Asia it was worse: 475; 1,185 against 395; 1,068.
 - A withholder that answers probes late gets up to 300 ms before it is judged.
 - A turn starts with no knowledge in a large cluster, so its first block can still need repair.

@@ -1,4 +1,4 @@
-"""Checks read_blocks.py against a real node's `api-listen`, with files that `openssl` has made."""
+"""Checks both examples against a real node's `api-listen`, with files that `openssl` has made."""
 
 import json
 import socket
@@ -36,10 +36,10 @@ def check(keelway: Path, folder: Path) -> None:
     ]
     tls = [f"--api-cert-file={folder}/api.pem", f"--api-key-file={folder}/api.key"]
 
-    def first_word(scheme: str, token_file: str) -> str:
-        example = [sys.executable, str(Path(__file__).with_name("read_blocks.py").resolve())]
+    def first_word(scheme: str, token_file: str, program: str, start: str) -> str:
+        example = [sys.executable, str(Path(__file__).with_name(program).resolve())]
         flags = [f"--api={scheme}://{address}", f"--token-file={token_file}", "--ca-file=api.pem"]
-        command = ["timeout", str(PATIENCE_SECONDS), *example, *flags, f"{scheme}.db"]
+        command = ["timeout", str(PATIENCE_SECONDS), *example, *flags, start]
         with subprocess.Popen(
             command, cwd=folder, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True
         ) as reader:
@@ -51,11 +51,14 @@ def check(keelway: Path, folder: Path) -> None:
     for scheme, more in [("https", tls), ("http", [])]:
         with running(keelway, "run", *settings, *more, "--data-dir", folder / scheme):
             submit(folder / scheme, slot, fragments)
-            said = [first_word(scheme, name) for name in ("wrong.token", "read.token")]
+            tokens = "wrong.token", "read.token"
+            said = [first_word(scheme, name, "read_blocks.py", f"{scheme}.db") for name in tokens]
             assert said == ["bad_token", f"block {slot}"], (scheme, said)
+            said = [first_word(scheme, name, "follow.py", str(slot)).split()[0] for name in tokens]
+            assert said == ["bad_token", str(slot)], (scheme, said)
 
 
 if __name__ == "__main__":
     with tempfile.TemporaryDirectory() as temporary:
         check(Path(sys.argv[1]).resolve(), Path(temporary))
-    print("the Python reader got its block over TCP, and only with the right token")
+    print("the Python examples got their block over TCP, and only with the right token")

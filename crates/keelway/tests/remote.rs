@@ -131,6 +131,15 @@ async fn a_client_refuses_a_certificate_that_is_anothers_or_expired_or_for_anoth
     assert!(refusal(&other, 2).await.contains("expired"));
 }
 
+#[tokio::test]
+async fn a_client_without_tls_is_told_so_and_gets_nothing_even_with_a_token() {
+    let folder = folder();
+    let (_node, token) = (start(folder.path(), 1).await, Token::read(folder.path().join("host")));
+    let client = Client::remote(&format!("http://{}", own_address(1)), token.ok(), None).unwrap();
+    let error = client.status().await.unwrap_err();
+    assert!(error.to_string().contains("https") && !error.is_temporary(), "{error}");
+}
+
 #[test]
 fn a_node_does_not_start_exposed_or_with_bad_files_and_never_prints_a_secret() {
     let folder = folder();

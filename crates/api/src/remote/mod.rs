@@ -19,6 +19,7 @@ use std::time::Duration;
 use futures_util::future::try_join_all;
 use hyper::Request;
 use hyper_util::server::graceful::{GracefulShutdown, Watcher};
+use keelway_proto::Refusal;
 use keelway_proto::shredstream::shredstream_proxy_server::ShredstreamProxyServer;
 use socket2::{SockRef, TcpKeepalive};
 use tokio::net::TcpStream;
@@ -152,7 +153,10 @@ impl Port {
     ) -> io::Result<()> {
         stream.set_nodelay(true)?;
         SockRef::from(&stream).set_tcp_keepalive(&KEEPALIVE)?;
-        let stream = match &self.tls {
+        // Plain HTTP/2 begins with "PRI". Its client could make nothing of a TLS alert.
+        let mut first = [0];
+        let lacks_tls = self.tls.is_some() && stream.peek(&mut first).await? == 1 && first == *b"P";
+        let stream = match self.tls.as_ref().filter(|_| !lacks_tls) {
             Some(Tls(acceptor)) => Either::Left(acceptor.accept(stream).await?),
             None => Either::Right(stream),
         };
@@ -161,6 +165,9 @@ impl Port {
         let seat = Arc::<SetOnce<Arc<Seat>>>::default();
         let own_seat = seat.clone();
         let admit = move |request: Request<RequestBody>| {
+            if lacks_tls {
+                return Err(Refusal::Forbidden("this port needs TLS: use an https URL".into()));
+            }
             let headers = request.headers();
             let role = self.tokens.as_ref().map_or(Ok(Role::Entries), |it| it.role_of(headers))?;
             role.check_call(request.uri().path())?;

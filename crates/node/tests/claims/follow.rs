@@ -3,6 +3,7 @@
 #[path = "../../../stream/tests/follow/consumer.rs"]
 mod consumer;
 
+use keelway_client::{Client, Token};
 use keelway_node::{Follower, Schedule, proto};
 use keelway_peers::Request;
 use proto::{Inventory, Kind};
@@ -68,6 +69,36 @@ async fn an_ancestor_in_a_gap_is_logged_as_late() {
     read_until(&mut follower, &mut consumer, "block 950").await;
     drop(follower);
     within(60, || subject.late_slots().contains(&950)).await.expect("it was not logged");
+}
+
+#[tokio::test]
+async fn an_ancestor_is_logged_for_a_remote_host_but_not_for_a_reader() {
+    let mut rig = Rig::new(2);
+    let parents = [950, 960].map(|slot| Served::honest(slot, [0; 32], 5, b"parent"));
+    serve_only_by_id(&rig, parents.to_vec()).await;
+    let tokens = ["read", "host"].map(|role| rig.folder.path().join(role));
+    tokens.iter().zip(["r", "h"]).for_each(|(to, it)| std::fs::write(to, it.repeat(16)).unwrap());
+    let address = (rig.address(0).ip(), 16_901).into();
+    rig.settings.api_listen = Some(address);
+    [rig.settings.api_read_token_file, rig.settings.api_host_token_file] = tokens.clone().map(Some);
+    let subject = Subject::owing(&rig, schedule(0..3000));
+    within(60, || subject.has_gap(950) && subject.has_gap(960)).await.expect("a gap");
+    for ((parent_slot, parent), token) in [950, 960].into_iter().zip(parents).zip(tokens) {
+        let (id, parent_id) = (vec![1; 32].into(), parent.id.to_vec().into());
+        let listed = proto::Block { slot: parent_slot + 1, id, parent_slot, parent_id, bytes: 0 };
+        let mut list = Inventory::from_slot(parent_slot);
+        list.note(&proto::FollowKind::Block(listed)).unwrap();
+        let client = Client::remote(&format!("http://{address}"), Token::read(token).ok(), None);
+        let mut follower = client.unwrap().follow(list);
+        let is_parent = |it| matches!(it, proto::FollowKind::Block(it) if it.slot == parent_slot);
+        let reading = async {
+            let mut next = async || follower.next_batch().await.unwrap().events;
+            while !next().await.into_iter().filter_map(|it| it.kind).any(is_parent) {}
+        };
+        tokio::time::timeout(PATIENCE, reading).await.expect("the ancestor");
+    }
+    within(60, || subject.late_slots().contains(&960)).await.expect("it was not logged");
+    assert_eq!(subject.late_slots(), [960]);
 }
 
 #[tokio::test]

@@ -15,6 +15,15 @@ impl Permit {
     /// `trailer` is all of a datagram that follows its fragment.
     #[inline]
     pub fn after(trailer: &[u8]) -> Option<Self> {
-        trailer.try_into().map(Self::Keyed).or_else(|_| trailer.try_into().map(Self::Signed)).ok()
+        only(trailer).map(Self::Keyed).or_else(|| only(trailer).map(Self::Signed))
     }
+}
+
+/// The first bytes of `trailer`, if at most a ticket follows them. The port cuts off only the tickets that
+/// it knows, which takes the sender's record and a right clock.
+#[inline]
+fn only<const BYTES: usize>(trailer: &[u8]) -> Option<[u8; BYTES]> {
+    const TICKET_BYTES: usize = 12;
+    let (permit, rest) = trailer.split_first_chunk()?;
+    matches!(rest.len(), 0 | TICKET_BYTES).then_some(*permit)
 }

@@ -318,21 +318,25 @@ impl Relay {
     fn on_probe(&self, probe: Probe, answers_left: &mut usize) {
         let routes = self.0.shared.routes.load();
         let book = self.0.keyring.book();
-        let has_ticket = book.holder(&Ticket(probe.ticket)).is_some();
+        let holder = book.holder(&Ticket(probe.ticket));
         let Some(answer) = routes.own_entry().and_then(|me| probe.answer(&me.identity)) else {
             let now = self.0.shared.now();
             self.0.shared.compass.lock().on_answer(&probe, now);
-            if self.0.shared.leading.lock().liveness.on_answer(&probe, now) && !has_ticket {
+            if self.0.shared.leading.lock().liveness.on_answer(&probe, now) && holder.is_none() {
                 book.pair(&probe.sender()).inspect(|pair| pair.note_plain_answer());
             }
             return;
         };
-        if let Some(asker) = routes.list.as_ref().and_then(|list| list.find(&probe.sender()))
+        let address_of = |key| Some(routes.list.as_ref()?.find(&key)?.address);
+        if let Some(asker) = address_of(probe.sender())
             && *answers_left > 0
         {
             *answers_left -= 1;
-            let send = if has_ticket { Outlet::send_probe } else { Outlet::send_plain };
-            send(&mut self.0.answers.lock(), answer.to_bytes(), asker.address);
+            // Or a member could ask in another's name until that one suspends this node's ticket.
+            // Addresses are compared, since an asker with a new key still sends the old one's ticket.
+            let is_askers = holder.and_then(|it| address_of(it.identity)) == Some(asker);
+            let send = if is_askers { Outlet::send_probe } else { Outlet::send_plain };
+            send(&mut self.0.answers.lock(), answer.to_bytes(), asker);
         }
     }
 

@@ -79,7 +79,13 @@ impl Book {
         (!outgoing.pair.has_shown(Shown::LacksIt)).then(|| outgoing.ticket())
     }
 
-    /// The same, even if the peer is not known to honour it. A probe has room for one that 0.6.0 ignores.
+    /// The same for a datagram to `peer`, which may have named another's address as its own.
+    pub fn ticket_for_peer(&self, peer: &PublicKey, address: SocketAddr) -> Option<&Ticket> {
+        self.outgoing.get(&address).filter(|it| it.pair.identity == *peer)?;
+        self.ticket_for(address)
+    }
+
+    /// The ticket for `address`, even if its peer is not known to honour it. A probe has room for one that 0.6.0 ignores.
     pub fn ticket_to_try(&self, address: SocketAddr) -> Option<&Ticket> {
         self.outgoing.get(&address).map(Outgoing::ticket)
     }

@@ -11,6 +11,7 @@ mod conduct;
 mod keyring;
 mod pair;
 mod secret;
+mod steady;
 mod ticket;
 
 pub use self::book::Book;
@@ -18,4 +19,5 @@ pub use self::conduct::{Conduct, PACKETS_PER_SAMPLE, Sampler};
 pub use self::keyring::{Circle, Keyring, Party};
 pub use self::pair::Pair;
 pub use self::secret::{Direction, PairSecret, Purpose, TicketKey, TicketSecret};
+pub use self::steady::SteadySigner;
 pub use self::ticket::{TICKET_BYTES, Ticket};

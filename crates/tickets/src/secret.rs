@@ -8,7 +8,7 @@ use sha2::{Digest, Sha256};
 use zeroize::Zeroizing;
 
 /// With the key it is longer than a Merkle root, and it begins like nothing else that a node signs.
-const SECRET_PREFIX: &[u8] = b"keelway secret for tickets 1";
+pub(crate) const SECRET_PREFIX: &[u8] = b"keelway secret for tickets 1";
 const PAIR_SALT: &[u8] = b"keelway secret of a pair 1";
 
 /// The X25519 public key of a [`TicketSecret`].

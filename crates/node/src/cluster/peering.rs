@@ -247,5 +247,6 @@ pub fn lone_directory(core: &Core, signer: Arc<dyn Signer>) -> Result<Arc<Direct
 
 pub fn endpoint(core: &Core, signer: Arc<dyn Signer>) -> Endpoint {
     let source = core.settings.peer_listen.unwrap_or(core.port.address);
+    let signer = Arc::new(keelway_tickets::SteadySigner::new(signer));
     Endpoint::new(signer, core.settings.chain_version).with_source(source.ip())
 }

@@ -10,6 +10,7 @@ use keelway_api::proto::FloodStatus;
 use keelway_fragment::Fragment;
 use keelway_intake::{Counters, Outcome, Packet, Verdicts};
 use keelway_pool::Task;
+use keelway_relay::Testimony;
 use keelway_tickets::{Book, Keyring, Sampler, Ticket};
 use parking_lot::Mutex;
 
@@ -160,9 +161,14 @@ impl Port {
         for packet in sampler.pick(ticketed, now) {
             let (holder, book) =
                 (packet.origin.holder(), book.get_or_insert_with(|| self.keyring.book()));
-            let is_waste = Fragment::parse(packet.bytes, chain_version).ok().is_none_or(|it| {
-                sampler.is_repeat((holder, it.key(), it.position(), it.signature()))
-            });
+            let is_waste = match Fragment::parse(packet.bytes, chain_version) {
+                Ok(it) => sampler.is_repeat((holder, it.key(), it.position(), it.signature())),
+                // An honest witness may send far more reports than fragments.
+                Err(_) if Testimony::parse(packet.bytes).is_some() => {
+                    sampler.is_repeat((holder, packet.bytes))
+                }
+                Err(_) => true,
+            };
             let conduct = holder.and_then(|holder| book.conduct(holder));
             self.guard.count(conduct.is_some_and(|it| it.note_sample(is_waste, now)).into());
         }

@@ -8,6 +8,7 @@ use std::os::fd::AsRawFd;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use keelway_fragment::{DATA_BYTES, PARITY_BYTES};
 use keelway_intake::{Origin, Packet};
 use keelway_relay::PROBE_BYTES;
 use keelway_tickets::{Book, TICKET_BYTES, Ticket};
@@ -178,8 +179,12 @@ impl Batch {
                 pair.note_ticket();
                 place.holder =
                     sender.filter(|_| queue == Queue::Ticketed && !pair.conduct.is_suspended());
-                // A probe's ticket is one of its fields.
-                if (PROBE_BYTES + 1..DATAGRAM_BYTES).contains(&(place.len as usize)) {
+                // A probe's ticket is one of its fields, and a fragment's own end may look like one.
+                let len = place.len as usize;
+                let would_cut = |whole| (whole..whole + TICKET_BYTES).contains(&len);
+                if (PROBE_BYTES + 1..DATAGRAM_BYTES).contains(&len)
+                    && ![DATA_BYTES, PARITY_BYTES].into_iter().any(would_cut)
+                {
                     place.len -= TICKET_BYTES as u32;
                 }
             } else if let (Queue::Ticketed, Some(guess)) = (queue, &place.tail)

@@ -90,7 +90,7 @@ impl Greeter {
         let _cleanup = Cleanup(self, |visits| _ = visits.questions.remove(&nonce));
         let question = self.note_to(peer, nonce, false);
         for wait in WAITS {
-            self.wire.post(address, &question);
+            self.wire.post(peer, address, &question);
             if let Ok(answer) = timeout(wait, &mut answer).await {
                 return answer.ok();
             }
@@ -231,7 +231,7 @@ impl Greeter {
         // Never to the datagram's source, which anyone can forge.
         let named = record.as_ref().map(|it| it.contact.address);
         let address = named.or_else(|| self.directory.state().reach(&peer));
-        address.inspect(|at| self.wire.post(*at, &self.note_to(peer, note.nonce, true)));
+        address.inspect(|at| self.wire.post(peer, *at, &self.note_to(peer, note.nonce, true)));
         record.inspect(|record| self.take_record_as_claim(record));
     }
 

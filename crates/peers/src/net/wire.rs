@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::future::{BoxFuture, select_ok};
+use keelway_signature::PublicKey;
 use parking_lot::Mutex;
 use tokio::net::TcpStream;
 use tokio::time::{Instant, sleep, timeout};
@@ -60,8 +61,8 @@ pub(super) trait Wire: Send + Sync {
         query: &'a Query,
     ) -> BoxFuture<'a, io::Result<(Page, Ends)>>;
 
-    /// Sends a datagram, which may be lost.
-    fn post(&self, address: SocketAddr, datagram: &[u8]);
+    /// Sends `peer` a datagram, which may be lost.
+    fn post(&self, peer: PublicKey, address: SocketAddr, datagram: &[u8]);
 }
 
 pub(super) struct Sockets {
@@ -116,12 +117,12 @@ impl Wire for Sockets {
         })
     }
 
-    fn post(&self, address: SocketAddr, datagram: &[u8]) {
+    fn post(&self, peer: PublicKey, address: SocketAddr, datagram: &[u8]) {
         let socket = &mut self.udp.lock()[usize::from(address.is_ipv4())];
         *socket = socket.take().or_else(|| self.open_udp(address.is_ipv4()).ok());
         if let Some(socket) = socket.as_ref().filter(|_| address != crate::Peer::UNKNOWN) {
             let book = self.directory.keyring.get().map(|it| it.book());
-            let ticket = book.as_ref().and_then(|it| it.ticket_for(address));
+            let ticket = book.as_ref().and_then(|it| it.ticket_for_peer(&peer, address));
             _ = socket.send_to(&[datagram, ticket.map_or(&[], |it| &it.0)].concat(), address);
         }
     }

@@ -1,11 +1,13 @@
 //! Who can work out a pair's keys.
 
 use std::collections::HashSet;
+use std::sync::Arc;
 
 use curve25519_dalek::constants::EIGHT_TORSION;
-use keelway_signature::{Keypair, PublicKey};
+use keelway_signature::{Keypair, PublicKey, Signature, Signer};
 use keelway_tickets::Direction::{Incoming, Outgoing};
-use keelway_tickets::{PairSecret, Purpose, TicketSecret};
+use keelway_tickets::{PairSecret, Purpose, SteadySigner, TicketSecret};
+use parking_lot::Mutex;
 
 const PURPOSES: [Purpose; 4] =
     [Purpose::Ticket(0), Purpose::Ticket(1), Purpose::Phase, Purpose::Permit];
@@ -50,4 +52,26 @@ fn keys_of_low_order_are_refused_in_any_encoding() {
         key[31] |= 0x80;
         assert!(secret(1).pair_with(PublicKey([2; 32]), key, 7).is_none());
     }
+}
+
+/// Gives these signatures in turn.
+struct Fickle(Mutex<Vec<Signature>>);
+
+impl Signer for Fickle {
+    fn public(&self) -> PublicKey {
+        secret(1).identity()
+    }
+
+    fn sign(&self, _: &[u8]) -> Signature {
+        self.0.lock().pop().unwrap()
+    }
+}
+
+#[test]
+fn a_signer_that_varies_or_fails_gives_one_secret_for_each_run_which_nobody_can_guess() {
+    let run = || SteadySigner::new(Arc::new(Fickle(vec![[1; 64], [0; 64]].into())));
+    let (first, key) = (run(), |signer: &SteadySigner| TicketSecret::of(signer).key());
+    assert_eq!(key(&first), key(&first));
+    assert_ne!(key(&first), key(&run()));
+    assert_eq!(key(&SteadySigner::new(Arc::new(Keypair::from_seed([1; 32])))), secret(1).key());
 }

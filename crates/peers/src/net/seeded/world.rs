@@ -214,7 +214,7 @@ impl Wire for Cable {
     }
 
     /// A note to a machine that hangs waits in its socket.
-    fn post(&self, to: SocketAddr, datagram: &[u8]) {
+    fn post(&self, _: PublicKey, to: SocketAddr, datagram: &[u8]) {
         let Some(network) = self.network.upgrade() else { return };
         let (from, datagram) = (self.directory.address, datagram.to_vec());
         let (delay, is_lost) = {

@@ -1,6 +1,6 @@
 # 523: after a long run, a failover names most of the other log as `late`
 
-Status: fixed
+Status: open
 
 Found by a model that ran 0.6.0 on a chain with skipped turns.
 
@@ -10,18 +10,11 @@ Found by a model that ran 0.6.0 on a chain with skipped turns.
 
 **Cause.** A cursor is bounded, so it joins its oldest runs of ended slots. Below them it can't tell a slot that it had from one that was skipped.
 
-**Fix.** Before a subscription reads a new log, it follows that log's chain down from the blocks that the cursor remembers, and gives none of those ancestors again (`crates/stream/src/ancestors.rs`). The script's consumer is now told again of none.
+**A fix that was taken back.** The commit "Give no ancestor of a consumer's chain again after a move (bug 523)" (02a77196) followed the new log's chain down from the blocks that the cursor remembers, and left those ancestors out.
+It stopped at forgotten gaps, at conflicts in the new log and at far parents. The script's consumer was told again of no block.
+But it could hide a block that the consumer never had, which is [bug 910](910-failover-hides-an-ancestor.md). A repeat costs a look-up, and a hidden block is lost.
 
-The first idea was that a consumer has had every ancestor of its newest block. That is wrong in three ways, and each would have hidden a block that it lacks:
+**Proposed fix.** Compare, and infer nothing. The cursor would keep digests of the slots that it has had, over spans that double in length with age. A span is left out only if the new log's blocks give the same digest.
+A span that the log has partly trimmed, or in which it has one more fork, would still come again. A larger cursor would only move the limit. `Follow` has no cursor, and does not have this bug.
 
-| Case | Rule |
-| --- | --- |
-| An ancestor ended in a gap that the cursor has forgotten too, or had another leader | The cursor has one more number: the slot below which it has forgotten anything but plain holes. The search ends there. A cursor without it, as from 0.6.0, is in doubt everywhere. |
-| The consumer had another version of a block, with another parent | A chain counts only after 32 blocks that the cursor remembers. It ends at a block with a conflict or with a parent over 32 slots below it. |
-| A long fork lies in the forgotten holes | A chain can begin only among the remembered slots. |
-
-Below such a break, blocks still come with `maybe_had`, since the doubt is then real. A digest of the forgotten slots was the other way. It can't be compared with a log that has trimmed some of them.
-
-**Tests.** `failover_after_long_run.py`, and those of `crates/stream/tests/subscription/ancestors.rs`.
-
-**Cost.** Such a subscription reads the log's indexes twice. It is sent empty batches meanwhile.
+**Test.** `failover_after_long_run.py`. CI runs it and expects it to fail.

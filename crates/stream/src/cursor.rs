@@ -8,7 +8,6 @@
 //! 30 for each open slot. The first two are capped here. The node's window caps the third.
 
 mod blockless;
-mod forgotten;
 mod invariants;
 mod leaders;
 mod moves;

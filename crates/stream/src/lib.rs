@@ -3,7 +3,6 @@
 //! A [`Subscription`] turns the log's records into one consumer's events. All of its state is in the
 //! [`Cursor`] that comes with each event. It uses no socket, thread or clock. [`follow`] is the stream without a cursor.
 
-mod ancestors;
 pub mod archive;
 mod cursor;
 mod fault;

@@ -5,13 +5,12 @@ use std::time::Duration;
 use keelway_ancestry::SlotSet;
 use keelway_ledger::{Checkpoint, LedgerError};
 use keelway_log::{LogError, LogReader, Position};
-use keelway_proto::{Event, EventBatch, Kind, Refusal, Start};
+use keelway_proto::{Event, EventBatch, Refusal, Start};
 use keelway_sequencer::SequencerSnapshot;
 use keelway_types::{Record, SlotLength, Window};
 use prost::Message;
 
 use crate::{
-    ancestors::Ancestors,
     archive::Archive,
     cursor::{Cursor, CursorWriter, Loss, Wait, finished_runs},
     fault::{Fault, oldest_checkpoint},
@@ -31,7 +30,6 @@ pub(crate) const BATCH_BYTES: usize = 96 << 10;
 const LISTINGS_PER_POLL: usize = 4;
 /// Each can take a search of the log, during which live events wait.
 const RECHECKS_PER_POLL: usize = 4;
-const ANCESTOR_PAGES_PER_POLL: usize = 4;
 
 /// What a poll of memory alone found.
 #[derive(Debug)]
@@ -73,7 +71,6 @@ impl From<Window> for ParentTimer {
 pub struct Subscription {
     log: LogReader,
     recheck: Recheck,
-    ancestors: Ancestors,
     /// The schedule that the cursor's leaders were last compared with.
     schedule_number: u64,
     cursor: Cursor,
@@ -206,7 +203,6 @@ impl Subscription {
         Ok(Self {
             log: log.reading_ahead(),
             recheck: Recheck::new(archive),
-            ancestors: Ancestors::of(&cursor),
             schedule_number,
             cursor,
             lookahead: Lookahead::starting_at(position),
@@ -281,11 +277,6 @@ impl Subscription {
     ///
     /// A batch is empty if it is the first, or if the consumer wanted none of the events read.
     pub fn poll(&mut self) -> Result<Option<EventBatch>, Refusal> {
-        for _ in 0..ANCESTOR_PAGES_PER_POLL {
-            if !self.ancestors.is_done() {
-                self.ancestors.read_on(&self.recheck.archive, &self.cursor);
-            }
-        }
         let log = self.log.clone();
         let (mut read, mut skipped_to) = (self.read_batch(&log), None);
         // A second skip can help only after a further trim.
@@ -351,9 +342,6 @@ impl Subscription {
 
     /// As [`poll`](Self::poll), without ever waiting for the disk. It leaves errors to that too.
     pub fn poll_memory(&mut self) -> Polled {
-        if !self.ancestors.is_done() {
-            return Polled::NeedsDisk;
-        }
         match self.read_batch(&self.log.memory_only()) {
             Ok(Some(batch)) => Polled::Batch(batch),
             Ok(None) if self.recheck.next_slot(&self.cursor).is_none() => Polled::CaughtUp,
@@ -368,8 +356,7 @@ impl Subscription {
     fn read_batch(&mut self, log: &LogReader) -> Result<Option<EventBatch>, Fault> {
         let (mut batch, first_seq) = (Filling::default(), self.cursor.next_seq);
         let is_greeting = std::mem::take(&mut self.is_starting_live);
-        let must_wait = is_greeting || !self.ancestors.is_done();
-        let read = if must_wait { Ok(false) } else { self.fill(log, &mut batch) };
+        let read = if is_greeting { Ok(false) } else { self.fill(log, &mut batch) };
         let has_news = self.greeting.is_some()
             || !batch.events.is_empty()
             || self.cursor.next_seq != first_seq;
@@ -474,15 +461,8 @@ impl Subscription {
                     }
                 }
                 event.slot().inspect(|&slot| self.recheck.look_again(slot));
-                let was_had = event.slot().is_some_and(|slot| {
-                    self.ancestors.contains(slot) && self.cursor.slots_to_trace().contains(&slot)
-                });
-                let is_repeat = |it: &Event| {
-                    was_had && matches!(&it.kind, Some(Kind::Late(late)) if late.maybe_had)
-                };
                 let signers = &self.recheck.archive.signers;
-                let selected = select(log, self.run, signers, &mut self.cursor, &logged)?;
-                if let Some(event) = selected.filter(|it| !is_repeat(it)) {
+                if let Some(event) = select(log, self.run, signers, &mut self.cursor, &logged)? {
                     if let Some(slot) = event.kind.as_ref().and_then(slot_of_verdict) {
                         self.note_leader(slot);
                     }

@@ -25,8 +25,6 @@ pub(super) struct Blockless {
     pub lacked_at_start: SlotSet,
     /// A hole below this slot may have had a gap that the cursor's text did not list.
     pub unlisted_below: u64,
-    /// From this slot on, the cursor has forgotten only holes that no block has named as its parent.
-    pub broken_below: u64,
 }
 
 impl Cursor {
@@ -43,8 +41,8 @@ impl Cursor {
         } else {
             blockless.remove(slots)
         }
-        while let Some(lowest) = runs::pop_beyond(&mut self.blockless.slots, most_runs) {
-            self.distrust_below(lowest.end().saturating_add(1));
+        while let Some(lowest) = runs::pop_beyond(blockless, most_runs) {
+            self.ancestry.distrust_below(lowest.end().saturating_add(1));
         }
     }
 

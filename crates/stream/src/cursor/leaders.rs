@@ -90,7 +90,7 @@ impl Cursor {
             let digest = digest_of(span.first..span.end(), schedule).unwrap_or(span.digest);
             if digest != span.digest {
                 self.leaders.0[at].digest = digest;
-                self.distrust_below(span.end());
+                self.ancestry.distrust_below(span.end());
                 self.forget_logs_left();
             }
         }

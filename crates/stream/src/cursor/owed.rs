@@ -50,9 +50,6 @@ impl Cursor {
 
     /// Notes that the consumer was given a block, as ranges or as `late`.
     pub(crate) fn note_block(&mut self, slot: u64, parent: Option<u64>) {
-        if let Some(parent) = parent.filter(|&parent| self.has_forgotten(parent)) {
-            self.note_break(parent);
-        }
         // Even where the cursor has forgotten the holes, a gap shows that its slots and the one below have ended.
         let is_told = |parent: u64| {
             self.blockless.slots.overlaps(&(parent..=parent.saturating_add(1)))
@@ -71,9 +68,6 @@ impl Cursor {
         // Such a gap only announces a late block. The consumer is owed nothing around it.
         if !was_open && may_come_late && self.is_past(&slots) {
             return self.note_told(slots, true);
-        }
-        if self.has_forgotten(*slots.start()) {
-            self.note_break(*slots.end());
         }
         self.owe_from(*slots.start());
         self.ancestry.note_ended(slots.clone());

@@ -93,9 +93,7 @@ impl Cursor {
         );
         let mut bytes = postcard::to_extend(&parts, bytes).expect("every length is known");
         let (lacked, reread) = (&blockless.lacked_at_start, self.moves.reread_until_unix_us);
-        let is_traceable = blockless.broken_below < chain.forgotten_below();
-        let has_last_part =
-            is_traceable || !lacked.is_empty() || reread > 0 || blockless.unlisted_below > 0;
+        let has_last_part = !lacked.is_empty() || reread > 0 || blockless.unlisted_below > 0;
         if has_last_part
             || self.refused.iter().any(|slots| !slots.is_empty())
             || !self.leaders.is_empty()
@@ -107,10 +105,6 @@ impl Cursor {
         if has_last_part {
             let part = (RunsOf(|| lacked.runs()), reread, blockless.unlisted_below);
             bytes = postcard::to_extend(&part, bytes).expect("every length is known");
-        }
-        if is_traceable {
-            bytes =
-                postcard::to_extend(&blockless.broken_below, bytes).expect("its length is known");
         }
         bytes.extend(self.unfilled_from.into_iter().flat_map(unfilled::part));
         bytes
@@ -155,7 +149,6 @@ impl Cursor {
         *it.refused = take::<[Slots; 3]>(rest)?.unwrap_or_default().map(|slots| slots.set());
         *it.leaders = Some(take(rest)?.unwrap_or_default()).filter(Leaders::is_valid)?;
         let (lacked, reread, unlisted_below): (Slots, u64, u64) = take(rest)?.unwrap_or_default();
-        let broken_below: Option<u64> = take(rest)?;
         it.blockless.unlisted_below =
             if owed.is_some() { unlisted_below } else { newest.unwrap_or(0) };
         (it.blockless.lacked_at_start, it.moves.reread_until_unix_us) = (lacked.set(), reread);
@@ -188,8 +181,6 @@ impl Cursor {
             it.ancestry.distrust_below(newest.map_or(0, |slot| slot.saturating_add(1)));
             it.start_after(owed_from.and_then(|slot| slot.checked_sub(1)));
         }
-        it.blockless.broken_below =
-            it.ancestry.forgotten_below().min(broken_below.unwrap_or(u64::MAX));
         Some(it)
     }
 

@@ -14,7 +14,7 @@ fn add_child(chain: &mut Chain, parent: u64, slot: u64) {
 }
 
 #[test]
-fn only_the_forgotten_blocks_outside_the_consumers_chain_come_again() {
+fn a_fork_in_the_forgotten_holes_is_not_hidden() {
     let mut chain = sparse_chain();
     let (mut node, mut consumer) = with_slots(&chain, &[1..=590]);
     // A long fork that the first log never had.
@@ -22,7 +22,7 @@ fn only_the_forgotten_blocks_outside_the_consumers_chain_come_again() {
     (14..200).step_by(3).for_each(|slot| add_child(&mut chain, slot - 3, slot));
     chain.after_a_wipe(&mut node, 1..=599);
     step_through(&mut consumer, &node);
-    assert_eq!(consumer.maybe_had, Vec::from_iter((11..200).step_by(3)));
+    assert!((11..200).step_by(3).all(|slot| consumer.maybe_had.contains(&slot)));
     assert!(consumer.ended[&598].is_ok());
 }
 
@@ -53,5 +53,53 @@ fn another_version_of_a_remembered_block_does_not_hide_its_parent() {
     add_child(&mut chain, 299, 322);
     chain.after_a_wipe(&mut node, 1..=599);
     consumer.catch_up(&node);
-    assert!(consumer.maybe_had.contains(&299) && !consumer.maybe_had.contains(&322));
+    assert!(consumer.maybe_had.contains(&299));
+}
+
+/// The chain runs through slots 10 and 13. The consumer has had all below them, and `rivals` come next.
+fn before_a_lie(rivals: &[&[(u8, u8)]]) -> (Chain, TestNode, Consumer) {
+    let chain = Chain::of((1..1_000).step_by(3));
+    let (mut node, mut consumer) = with_slots(&chain, &[1..=7]);
+    for shape in rivals {
+        node.send(&child_of((7, chain.0[&7].sets[1].root), 13, shape).sets[..1]);
+    }
+    consumer.catch_up(&node);
+    (chain, node, consumer)
+}
+
+/// The log goes on waiting for slot 10, while further lies make the cursor fill in the holes under the first.
+fn assert_a_move_names_slot_10(
+    chain: &Chain,
+    mut node: TestNode,
+    mut consumer: Consumer,
+    lies: u64,
+) {
+    chain.send(&mut node, 16..=599);
+    for slot in (0..lies).map(|lie| 599 - 3 * lie) {
+        [2, 3].iter().for_each(|&k| node.send(&block_of(slot, &[(k, 0); 2]).sets[..1]));
+    }
+    chain.send(&mut node, 600..=999);
+    consumer.catch_up(&node);
+    assert!(!consumer.ended.contains_key(&10) && consumer.gaps.is_empty());
+
+    chain.after_a_wipe(&mut node, 1..=999);
+    consumer.catch_up(&node);
+    assert!(consumer.maybe_had.contains(&10) || consumer.ended.contains_key(&10), "{lies} lies");
+}
+
+#[test]
+fn a_conflict_that_only_the_earlier_log_has_does_not_hide_a_parent() {
+    let (abandoned, whole): (&[&[_]], &[&[_]]) = (&[&[(2, 0); 2], &[(3, 0); 2]], &[&[(2, 0)]]);
+    for (rivals, lies) in [(abandoned, 1), (abandoned, 40), (whole, 1), (whole, 40)] {
+        let (chain, node, consumer) = before_a_lie(rivals);
+        assert_a_move_names_slot_10(&chain, node, consumer, lies);
+    }
+}
+
+#[test]
+fn two_versions_that_no_one_log_has_seen_do_not_hide_a_parent() {
+    let (chain, mut node, consumer) = before_a_lie(&[&[(2, 0)]]);
+    chain.after_a_wipe(&mut node, 1..=7);
+    chain.send(&mut node, 13..=13);
+    assert_a_move_names_slot_10(&chain, node, consumer, 0);
 }

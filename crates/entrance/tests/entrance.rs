@@ -214,6 +214,9 @@ fn a_late_proof_goes_once_and_without_the_version_that_went_before() {
             assert_eq!(node.forward(), new, "variant {variant}");
         }
         assert!(node.gone.contains(&other[0].fragments[0]));
+        node.take_block(&other[..1]);
+        node.take_sets(&other[..1]);
+        assert_eq!(node.forward(), 0, "variant {variant}: the rival set follows its proof");
         node.rig.send(&other[0].fragments[..1]);
         assert!(node.rig.pipeline.take_relayed().is_empty(), "variant {variant}");
         assert_eq!(node.rig.story(SLOT).matches('c').count(), 1, "variant {variant}");

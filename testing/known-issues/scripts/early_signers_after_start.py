@@ -61,13 +61,13 @@ async def case(net: Net) -> bool:
         alarms = [it for it in report["findings"] if it["level"] != "ok"]
         return {it["detail"] for it in alarms if it["name"] in ALARMS}
 
-    alarms = await false_alarms()
+    alarms, settled = await false_alarms(), errors[-len(nodes) :]
     await nodes[0].stop()
     await net.start(nodes[:1])
     await lead(WINDOW_BEHIND)
     alarms |= await false_alarms()
     net.say(f"tips were up to {max(errors)} slots ahead, and {errors[-1]} at the end; {alarms=}")
-    return max(errors) > 4 or errors[-1] < -4 or bool(alarms)
+    return max(errors) > 4 or min(settled + errors[-len(nodes) :]) < -4 or bool(alarms)
 
 
 main(case)

@@ -141,9 +141,9 @@ fn a_late_block_is_announced_once_and_found_like_any_other() {
     let (warm, summaries) =
         (Archive::new(node.reader()), node.summary_writer(data_dir.path(), 1 << 20));
     assert_eq!(warm.sets(1).unwrap().len(), 1);
-    let before = events(&node.reader());
+    let before = node.reader().end();
     node.log_late(0, &blocks[0]);
-    assert_eq!(events(&node.reader()), before, "it has its block");
+    assert_eq!(node.reader().end(), before, "it has its block");
     for slot in [2, 1] {
         let (sets, parent) = (&blocks[slot as usize], &blocks[slot as usize - 1]);
         assert!(node.log_late(slot, sets) && !node.log_late(slot, sets));

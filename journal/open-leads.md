@@ -66,5 +66,4 @@ Models that tested or wrote these parts named the following. None has a script.
 - A member whose inbound TCP port is closed calls itself `member`, with no warning. A wrong `advertise` shows only as the role `joining`.
 - A new member whose first RPC is far ahead gives gaps for blocks from just before its start, although peers hold them (two runs).
 - The book of records is not in the memory plan. It is a few MB at 2,500 members, by estimate.
-- The first 200 seeds no longer catch the planted fault `dropped-set-counts-as-done`. Its test in the ledger does.
 - Bug 415's script with `late=3` fails if its sender stalls. Its consumer is under a segment from the trim.

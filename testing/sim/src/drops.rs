@@ -17,6 +17,8 @@ pub(crate) struct DropOrder {
     youngest_dropped: u64,
     /// Sets that the host has submitted fragments of, which outlast all others.
     hosts_sets: BTreeSet<SetKey>,
+    /// Since the last check.
+    dropped: Vec<SetKey>,
 }
 
 impl DropOrder {
@@ -27,6 +29,7 @@ impl DropOrder {
 
     /// Takes a `drop` event.
     pub fn note_drop(&mut self, key: SetKey, is_for_memory: bool) {
+        self.dropped.push(key);
         let age =
             self.ages.remove(&key).filter(|_| is_for_memory && !self.hosts_sets.contains(&key));
         self.youngest_dropped = self.youngest_dropped.max(age.unwrap_or(0));
@@ -40,6 +43,9 @@ impl DropOrder {
         };
         let unreported: Vec<_> = self.ages.keys().filter(is_gone).collect();
         ensure!(unreported.is_empty(), "unreported drops: {unreported:?}");
+        for &key in std::mem::take(&mut self.dropped).iter().filter(is_gone) {
+            ensure!(!owner.counts_as_finished(key), "the dropped set {key:?} can never complete");
+        }
 
         self.checks += 1;
         let mut ages = BTreeMap::new();

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::Ordering::Relaxed;
 
+use keelway_fragment::SetKey;
 use keelway_types::{MAX_SETS_PER_SLOT, SignatureTag, Tag};
 
 use super::Owner;
@@ -10,6 +11,11 @@ use super::reports::{Queued, drops_in, forced_bytes};
 use crate::shard::{Keep, SHARDS, Shard, Shortcut, State, shard_of};
 
 impl Owner {
+    /// For tests: whether the set's further fragments would be discarded.
+    pub fn counts_as_finished(&self, key: SetKey) -> bool {
+        self.shards.lock(shard_of(key)).row(key).is_some_and(|row| row.state == State::Finished)
+    }
+
     /// For tests: works out every account and index anew, and panics if the owner's own differ.
     /// No worker may be in a step.
     pub fn check_invariants(&self) {

@@ -25,7 +25,7 @@ const MOST_RUNS: usize = 16_384;
 /// A backlog of fewer data indices is no more than a crash loses of the relay's own queue.
 const LEAST_BACKLOG: usize = 8192;
 
-/// See the [module](self).
+/// Makes the fragments of logged sets and proofs that the workers have not passed on.
 pub struct Forwarder {
     shared: Arc<Shared>,
     archive: Archive,

@@ -1,7 +1,7 @@
 //! The API and the feed of entries over TCP, for other machines.
 //!
 //! They share nothing with local clients but the log: they have a thread of their own, and each
-//! [`Role`] has its own seats, calls and memory. A connection waits in its port's [`Lobby`] until a call
+//! role has its own seats, calls and memory. A connection waits in its port's lobby until a call
 //! shows what it is.
 
 mod access;

@@ -6,7 +6,10 @@ use std::time::Duration;
 use keelway_fragment::{Keypair, PublicKey};
 use keelway_tickets::{Circle, Keyring, Party, Ticket};
 
-libfuzzer_sys::fuzz_target!(|input: ([(u8, [u8; 32]); 2], u32, &[u8])| {
+/// A name and a ticket key.
+type Peer = (u8, [u8; 32]);
+
+libfuzzer_sys::fuzz_target!(|input: ([Peer; 2], u32, &[u8])| {
     let (peers, unix_s, datagram) = input;
     let (keyring, address) = (Keyring::default(), ([192, 0, 2, 1], 1).into());
     let parties = peers.map(|(name, ticket_key)| Party {

@@ -64,8 +64,9 @@ impl Batch {
     /// With `touch`, the pages that single datagrams need are taken now.
     pub fn new(touch: bool) -> Self {
         let overflow = vec![0; MESSAGES_PER_CALL * MESSAGE_BYTES];
-        // The last call may start just short of a full batch, and bring only whole GRO batches.
-        let mut bytes = vec![0; (BATCH + MESSAGES_PER_CALL) * DATAGRAM_BYTES + overflow.len()];
+        // Each queue's last call may go past a full batch, and bring only whole GRO batches.
+        let mut bytes =
+            vec![0; (BATCH + 2 * MESSAGES_PER_CALL) * DATAGRAM_BYTES + 2 * overflow.len()];
         bytes[..usize::from(touch) * BATCH * DATAGRAM_BYTES].fill(1);
         Self { bytes, used: 0, places: Vec::new(), overflow, unemptied: Vec::new() }
     }
@@ -87,6 +88,7 @@ impl Batch {
         }
         let has_packets =
             |socket: &usize| polled.get(*socket).is_none_or(|it| !it.revents().is_empty());
+        let (had_room, mut holds_more) = (self.places.len() < BATCH, false);
         for queue in [Queue::Ticketed, Queue::Open] {
             if queue == Queue::Open && port.guard.ration_due(now).is_some() {
                 break;
@@ -94,29 +96,30 @@ impl Batch {
             self.unemptied.clear();
             self.unemptied.extend(port.places(queue).filter(has_packets));
             let before = self.places.len();
-            self.read_unemptied(port, false)?;
+            // The open queue gets one call even if the batch has just filled. Its wait would otherwise
+            // never be seen, and no helper would be called for it.
+            let most = if queue == Queue::Open && had_room { BATCH.max(before + 1) } else { BATCH };
+            self.read_unemptied(port, most, false)?;
             if self.places.is_empty() && !self.unemptied.is_empty() {
                 // Two readers of a socket slow each other down, but that beats having nothing to do.
-                self.read_unemptied(port, true)?;
+                self.read_unemptied(port, most, true)?;
             }
             if let read @ 1.. = self.places.len() - before {
                 port.guard.note_read(queue, read, now);
                 self.take_tickets(before, (port, queue), &port.keyring.book(), now);
             }
-            if !self.unemptied.is_empty() {
-                return Ok(true);
-            }
+            holds_more |= !self.unemptied.is_empty();
         }
-        Ok(false)
+        Ok(holds_more)
     }
 
     /// The socket that lags most is read first, or a backlog would scatter each set over many batches. A steered
     /// one is read until it is empty, and is left to any worker that is reading it, unless this one `joins` in.
-    fn read_unemptied(&mut self, port: &Port, joins: bool) -> io::Result<()> {
+    fn read_unemptied(&mut self, port: &Port, most: usize, joins: bool) -> io::Result<()> {
         let mut backlogged = Vec::new();
         // SAFETY: both are C structs of integers and pointers, for which zero is a valid value.
         let (mut envelopes, mut headers) = unsafe { zeroed() };
-        while self.places.len() < BATCH
+        while self.places.len() < most
             && let Some(at) =
                 (0..self.unemptied.len()).min_by_key(|&at| port.read_up_to(self.unemptied[at]))
         {
@@ -129,7 +132,7 @@ impl Batch {
                 continue;
             }
             let mut holds_more = true;
-            while holds_more && self.places.len() < BATCH {
+            while holds_more && self.places.len() < most {
                 let first = self.used;
                 let count = self.read(&port.sockets[socket], &mut envelopes, &mut headers)?;
                 self.used += count * DATAGRAM_BYTES;

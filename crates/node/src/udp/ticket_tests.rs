@@ -128,6 +128,17 @@ fn strangers_who_fill_their_queue_cost_no_ticketed_packet_and_are_read_later() {
 }
 
 #[test]
+fn a_batch_that_ticketed_packets_fill_still_shows_how_long_strangers_wait() {
+    let rig = Rig::new(1, 1);
+    let ticketed = rig.ticketed(1, &[0; 100]);
+    (0..600).for_each(|_| _ = rig.sender.send(&ticketed).unwrap());
+    rig.sender.send(&[0; 100]).unwrap();
+    let open = &rig.port.sockets[..rig.port.sockets_per_queue];
+    crate::wake::EventFd::new().unwrap().wait(open, None);
+    assert_eq!(rig.receive(1).packets(Queue::Open, Duration::ZERO).len(), 1);
+}
+
+#[test]
 fn tickets_that_the_kernel_cannot_steer_count_as_strangers_and_are_reported() {
     let rig = Rig::new(1, 5000);
     assert_eq!([1, 5000].map(|it| rig.has_priority(it)), [true, false]);

@@ -32,7 +32,7 @@ The switches are in the commit "Trial: switches for the ration, shedding and sen
 The member did all its duty in each run on loopback. In the run with 48 ms, the senders were up to 520 ms late.
 Four nodes with `--attack peak-flood` delivered all 32 blocks, but the machine could send each only 817,000 packets a second.
 
-**The two cores behind a veth fail.** The node falls behind its ticketed packets, with little to spare even on loopback. The cause is not known; reading buffers that other cores have filled and must free may be it.
+Two cores behind a veth fail, which is [bug 821](bugs/821-two-cores-behind-a-veth.md).
 
 | What each part does by itself | Figure |
 | --- | --- |

@@ -10,6 +10,6 @@ Found in the counts of a benchmark, before any release had it.
 
 **Cause.** Helpers are called by how long the packets that were read have waited. The open queue was read only if the batch had room left, so its wait was never seen.
 
-**Fix.** Each read makes at least one call on the open queue, unless its ration is used up.
+**Fix.** Each read makes at least one call on the open queue, unless its ration is used up. The same load then lost no packet, also with 30% of the senders giving no ticket.
 
 **Test.** `a_batch_that_ticketed_packets_fill_still_shows_how_long_strangers_wait`.

@@ -1,0 +1,16 @@
+# 821: a member on two cores falls behind its ticketed packets in the largest flood
+
+Status: open
+
+Found by `keelway testnet --member 1 --node-cores 2 --consumer-cores 1 --attack bogus-wide --noise 4.8 --veth 2,3,4`.
+
+**Trigger.** Full load on two cores, and senders that offer 2.4 million forgeries a second to a veth whose three receiving cores are nearly full.
+
+**How it showed.** In three runs the node completed 4 of 12 blocks, and its ticketed queue dropped over 100,000 packets. 0.6.0 completed none.
+The same flood on loopback cost nothing, and nor did a million a second through the veth, on another machine.
+
+**Cause.** Not known. Full load and duty alone take 1.8 of the two cores, so any rise in the cost of a read is too much. The node reads buffers that the busy receiving cores have filled and must free.
+
+**Proposed fix.** Profile the reads in that run. Until then, give a member four cores.
+
+**Test.** None in CI. The senders need over 20 quiet cores.

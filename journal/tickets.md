@@ -10,7 +10,7 @@ which is more than two cores. So no rule inside the node is enough: the kernel h
 ## Figures
 
 Runs of 5 s on 32 cores of an AMD EPYC, by `keelway testnet`, in turn with 0.6.0. The flood begins with the first block, so its start is in the p99. A single figure is a single run.
-The switches are in the commit "Trial: switches for the ration, shedding and sending tickets".
+The parts were turned off by two trial lines, which were not kept.
 
 **All were taken before [bug 820](bugs/820-strangers-starve-at-peak-load.md) was fixed**, which they showed. At peak load the member read almost no stranger's packet, so those rows leave out the ration's 50,000 checks a second and the time before it begins.
 

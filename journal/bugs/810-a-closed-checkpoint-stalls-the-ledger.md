@@ -12,4 +12,4 @@ It came with early ranges, and was in no release. Seed 5683 of the simulator nev
 
 **Fix.** Any closed commit counts as unwritten.
 
-**Tests.** `a_closed_commit_with_only_a_checkpoint_does_not_stall_the_ledger`. The simulator now fails a run whose ledger stays due for a million steps, which is how that seed fails without the fix.
+**Tests.** `a_closed_commit_is_written_though_it_holds_only_a_checkpoint` fails without the fix. The simulator now fails a run whose ledger stays due for a million steps. Seed 5683 failed so at first, but later changes have shifted its timing.

@@ -101,3 +101,20 @@ fn an_idle_log_is_sealed_once_and_by_another_thread() {
     }
     assert_eq!(seals, 1);
 }
+
+#[test]
+fn a_closed_commit_is_written_though_it_holds_only_a_checkpoint() {
+    // Any checkpoint is then as large as a commit may be.
+    let mut rig = Rig::with(Setup { segment_bytes: Some(512), ..Setup::default() });
+    step(&mut rig);
+    arrive(&mut rig, &block(SLOT, &[EVEN])[0]);
+    let (books, shared) = (&mut rig.pipeline.books, &rig.pipeline.shared);
+    books.set_audience(Audience::Mixed, usize::MAX);
+    let write = books.begin(shared, |_| rig.setup.window, rig.now).unwrap().write.unwrap();
+    books.sequence(shared, rig.now);
+    write.run();
+    books.finish(rig.now).unwrap();
+    assert!(books.log().has_closed_commit());
+    step(&mut rig);
+    assert!(!rig.pipeline.books.log().has_closed_commit());
+}

@@ -23,7 +23,7 @@ const REPAIR_BYTES: usize = 36_000_000;
 /// Four late blocks that are being fetched to the disk, and the sets of one commit.
 const LATE_BYTES: usize = 6_000_000;
 /// Fragments and answers that wait for observers, and their connections.
-const OBSERVER_BYTES: usize = 46_000_000;
+const OBSERVER_BYTES: usize = 49_000_000;
 /// A trusted upstream's largest piece of the schedule, and what is made of it.
 const UPSTREAM_BYTES: usize = 4 * MIB;
 /// One RPC's largest reply, and what is parsed from a real one.

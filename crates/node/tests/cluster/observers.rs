@@ -128,6 +128,29 @@ async fn one_upstream_with_its_key_makes_a_whole_node() {
 }
 
 #[tokio::test]
+async fn observers_get_a_version_that_no_upstream_has_logged() {
+    let mut rig = Rig::new(2);
+    rig.settings.observers = 2;
+    let versions = [0, 1].map(|version| Block::new(600, 12, version));
+    for (member, version) in versions.iter().enumerate() {
+        rig.preload(member, &[version]).await;
+    }
+    (0..2).for_each(|node| rig.start(node));
+    rig.until_ready().await;
+    // Only node 2 follows a member, and the three make a loop.
+    for (node, upstreams) in [(2, &[1, 4][..]), (3, &[2]), (4, &[3])] {
+        rig.observe(node, upstreams);
+        rig.until_ready().await;
+    }
+    for observer in [4, 3, 2] {
+        let fetched = rig.nodes[&observer].fetch_block(600, versions[0].id()).await.unwrap();
+        assert!(fetched.pieces.concat() == versions[0].bytes);
+    }
+    let unknown = rig.nodes[&4].fetch_block(600, Block::new(600, 1, 2).id()).await;
+    assert!(matches!(unknown, Err(Refusal::NotFound(_))));
+}
+
+#[tokio::test]
 async fn no_restart_of_an_observer_or_of_its_lone_upstream_costs_a_block() {
     let mut rig = Rig::new(1);
     (rig.settings.observers, rig.settings.peers) = (1, None);

@@ -3,6 +3,7 @@
 mod compare;
 mod driver;
 mod fetcher;
+mod lookups;
 mod server;
 mod spares;
 
@@ -101,6 +102,7 @@ pub struct Service<H> {
     searches: Semaphore,
     links: Links,
     silent_spares: spares::SilentSpares,
+    lookups: lookups::Lookups,
 }
 
 impl<H: Host> Service<H> {
@@ -119,6 +121,7 @@ impl<H: Host> Service<H> {
             searches: Semaphore::new(CONCURRENT_SEARCHES),
             links,
             silent_spares: spares::SilentSpares::default(),
+            lookups: lookups::Lookups::default(),
         })
     }
 

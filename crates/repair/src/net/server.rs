@@ -287,6 +287,12 @@ impl<H: Host> Server<H> {
             // Other peers must not wait for a spare too.
             drop(room);
             answer = self.service.add_spares(spares, (&request, is_transfer), answer).await;
+        } else if let Request::Chain { slot, root, indices } = *request
+            && self.is_for_observers
+            && answer == Answer::Chain(Vec::new())
+        {
+            drop(room);
+            answer = self.service.look_up(peer, (slot, root), indices).await;
         }
         if self.must_warn(&peer, &request, &answer) {
             answer = Answer::CatchingUp;

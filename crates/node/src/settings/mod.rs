@@ -134,7 +134,7 @@ pub struct Settings {
     /// What this node can send, which caps its relay duty; a peer list's figure wins
     #[arg(long, value_name = "RATE")]
     pub upload: Upload,
-    /// Where in the world this node is, such as eu-central, for its record; none if unset
+    /// Where in the world this node is, such as eu-central, for its record; the node finds one by itself if unset
     #[arg(long, value_name = "NAME")]
     pub zone: Option<Zone>,
     /// Peer list, in place of an entrypoint; with neither the node stands alone; read again on reload

@@ -13,7 +13,7 @@ use keelway_peers::net::{Connection, Directory, ObserverDesk, Permits, Receiver,
 use keelway_pool::Queue;
 use keelway_signature::PublicKey;
 use parking_lot::Mutex;
-use rand::seq::SliceRandom;
+use rand::seq::{IndexedRandom, SliceRandom};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::places::Lease;
@@ -158,7 +158,9 @@ impl<H: Host> Desk<H> {
             others.extend(places.feeders());
         }
         if self.node.following.is_none() && (public.is_some() || self.directory.is_open()) {
-            others.extend(self.directory.draw_members(MOST_REFERRALS / 2));
+            let list = self.directory.placement().borrow().list.clone();
+            let members = list.peers().choose_multiple(rng, MOST_REFERRALS / 2);
+            others.extend(members.map(|it| it.address));
         }
         others.retain(|&it| it != asker && may_refer(asker.ip(), it));
         others.shuffle(rng);

@@ -8,7 +8,6 @@ use std::sync::{Arc, Weak};
 
 use futures_util::future::BoxFuture;
 use keelway_signature::PublicKey;
-use rand::seq::{IndexedRandom, IteratorRandom};
 
 use super::{Connection, Directory, Membership};
 use crate::{Peer, PeerList, Upload};
@@ -77,17 +76,6 @@ impl Directory {
             .find(&endpoint.identity())
             .filter(|me| list.peers().len() > 1 || me.address != Peer::UNKNOWN);
         listed.map_or(*upload, |me| me.upload)
-    }
-
-    /// The addresses of up to `count` members of this node's zone, and of as many from anywhere.
-    pub fn draw_members(&self, count: usize) -> Vec<SocketAddr> {
-        let (list, rng) = (self.placement().borrow().list.clone(), &mut rand::rng());
-        let state = self.state();
-        let near =
-            state.book.records.values().filter(|it| it.contact.zone == state.membership.zone);
-        let near =
-            near.choose_multiple(rng, count).into_iter().filter_map(|it| list.find(&it.identity));
-        near.chain(list.peers().choose_multiple(rng, count)).map(|it| it.address).collect()
     }
 
     /// Whether anyone with stake may join, so that the members' addresses are no secret.

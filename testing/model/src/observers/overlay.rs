@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use keelway_observers::message::{FULL_REFERRALS, MOST_REFERRALS};
 use keelway_observers::{Chooser, Quality, Stripes, Tally};
-use rand::seq::{IndexedRandom, IteratorRandom, SliceRandom};
+use rand::seq::{IteratorRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -46,8 +46,6 @@ pub struct Overlay<'a> {
     network: &'a Network,
     options: &'a Options,
     case: Case,
-    /// For each member, those of its zone.
-    neighbours: Vec<Vec<usize>>,
     /// When each call ends, in microseconds, with its caller and callee.
     calls: BinaryHeap<Reverse<(u64, usize, usize)>>,
     left: usize,
@@ -71,11 +69,7 @@ impl<'a> Overlay<'a> {
     pub fn new(network: &'a Network, options: &'a Options, case: Case) -> Self {
         let (nodes, calls_made, calls, left) = Default::default();
         let rng = ChaCha8Rng::seed_from_u64(network.seed);
-        let zones = crate::zones::found(network);
-        let in_zone = |zone| (0..zones.len()).filter(|&it| &zones[it] == zone).collect();
-        let neighbours = zones.iter().map(in_zone).collect();
-        let mut overlay =
-            Self { nodes, calls_made, network, options, case, neighbours, calls, left, rng };
+        let mut overlay = Self { nodes, calls_made, network, options, case, calls, left, rng };
         for member in 0..network.nodes.len() {
             let feeds = overlay.rng.random_ratio(1, options.feeding_one_in);
             overlay.add(member, if feeds { options.places } else { 0 }, None, 0.0);
@@ -241,7 +235,6 @@ impl<'a> Overlay<'a> {
             feeders.filter(|&it| !self.has_room(it)).choose_multiple(&mut rng, FULL_REFERRALS),
         );
         if chooser.is_none() {
-            others.extend(self.neighbours[node].choose_multiple(&mut rng, MOST_REFERRALS / 2));
             others.extend(
                 (0..MOST_REFERRALS / 2).map(|_| rng.random_range(0..self.network.nodes.len())),
             );

@@ -165,7 +165,10 @@ impl Peering {
     pub fn status(&self) -> PeerStatus {
         let count = |counter| self.counters.get(counter);
         PeerStatus {
-            listed: self.directory.summary().other_members as u32,
+            listed: match self.standing {
+                Standing::Observer => self.peers_to_ask().len() as u32,
+                _ => self.directory.summary().other_members as u32,
+            },
             connected: self.service.partner_count() as u32,
             relay_packets: count(Counter::RelayPackets),
             relay_bytes: count(Counter::RelayBytes),

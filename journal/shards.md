@@ -90,3 +90,30 @@ The simulator passed 2,000 seeds. Of 52 attacks of the search, two pass their bo
 | 60 MB blocks | 7.7 to 18 | 5.4 | The same |
 | Small bursts | 10 to 14 | 10.2, and 6.4 with the log in memory | Both: the first sync after a rest takes 5 ms, and sleeping helpers meet 2 million packets a second |
 | The mix at 1.9 million | loses blocks | | Sets wait seconds for the ledger at 620 MB/s, and from 1.65 million the senders are 100 ms late or more |
+
+## What is left
+
+These runs had the changes behind switches, and seven or eight workers on eight cores. [Performance](../docs/performance.md) has the figures of the finished build.
+
+| Load | Target | Runs | The limit |
+| --- | --- | --- | --- |
+| The mix on four cores | 900,000 | every block at 976,000, twice | |
+| On eight | 1.4 million | every block at 1.43 million in two runs of three, with a p99 of 52 and 176 | CPU, with nothing to spare. The roofline of [peak-load.md](peak-load.md) comes to 7.4 cores if every forgery is checked. The node turns most of those away, and takes 6.5 |
+| On 16 | 2 million | every block at 1.65 million, once, with a p99 of 623. Twelve cores lost blocks at 1.88 | The ledger would need 670 MB/s in synced commits, one at a time, and the four sockets take over half of their readers' time. The senders can't keep up either |
+| 4:4 sets | 900,000 within 25 ms | 785,000 within 22 and 28. At 928,000, every block in two runs of three, but 2 s late | CPU: about 49 µs a set, where the kernel, the signature and the hashes need about 30 |
+| Peak load | 5 ms | 4.4 to 4.9 | |
+| With loops | 10 ms | 4.6, once | |
+| With 60 MB blocks; in bursts | 10 ms | 7.7 to 18; 17 to 35 | The ledger, as above |
+| With liars | 10 ms | 12 to 15, from 47 | Their first sets take 70 MB of fresh pages, and some turns at a lock then last over 50 µs |
+| Small bursts | 3 ms | 10 to 14 | The disk's first sync alone is over the target |
+| Full load | 1.2 cores | 1.6 to 1.7 | Unchanged. The stages' best times add up to 0.96. Forgeries take 0.3 cores on AVX2, and switching tasks and kicking the disk 0.24 |
+
+`bench core` was not worked on or timed again.
+
+### A lone node under a flood
+
+At peak load, eight cores kept every block beside 750,000 hostile packets a second, with a p99 of 12 to 15 ms. No rate between that and the peak flood's 1.4 million was tried.
+Under the peak flood they kept 0 and 5 blocks of 15. They read about 1.9 million packets a second then, where the node before had read 1.2.
+
+Garbage, repeats of held positions and packets of finished sets were already settled by their headers. A forgery is still copied into the queue, and with its look-ups that costs about as much as reading it.
+We did not skip that copy while the queue is full. A forgery looks just like the first packet of a new honest slot, and a block without parity can't spare that packet.

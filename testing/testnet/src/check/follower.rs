@@ -53,9 +53,7 @@ impl Follower {
         // A spare can ask only its primary.
         let is_member = run.plan.spare().is_none_or(|spare| ![0, spare].contains(&self.node));
         let mut parents = rules.missing_parents(&run.plan.chain).filter(|_| is_member);
-        if let Some((slot, _)) =
-            parents.find(|&(slot, last_set)| tally.is_held(self.node, slot, last_set))
-        {
+        if let Some((slot, _)) = parents.find(|&(slot, last_set)| tally.is_held(slot, last_set)) {
             return Some(format!("the ancestor in slot {slot} never came"));
         }
         let slot = tally.honest_blocks(self.node).find(|&slot| !rules.has_block_in(slot))?;

@@ -339,12 +339,7 @@ impl Tally {
                 count(status) as f64 / unit * 1000.0 / status.covered_ms.max(1) as f64
             }))
         };
-        let fetches = || {
-            self.nodes
-                .iter()
-                .enumerate()
-                .flat_map(|(asker, node)| node.fetches.iter().map(move |it| (asker, it)))
-        };
+        let fetches = || self.nodes.iter().flat_map(|node| &node.fetches);
         let from_leader = |calm| {
             Quantiles::worst(figures.iter().map(|node| {
                 let mut all = Histogram::default();
@@ -370,11 +365,9 @@ impl Tally {
             cores: Spread::of(figures.iter().map(|node| node.cores)),
             rss_mib: Spread::of(figures.iter().map(|node| node.peak_rss_kib as f64 / 1024.0)),
             fetches_expected: fetches()
-                .filter(|(asker, (slot, set, error))| {
-                    error.is_none() || self.is_held(*asker, *slot, *set)
-                })
+                .filter(|(slot, set, error)| error.is_none() || self.is_held(*slot, *set))
                 .count(),
-            fetches_complete: fetches().filter(|(_, (.., error))| error.is_none()).count(),
+            fetches_complete: fetches().filter(|(.., error)| error.is_none()).count(),
         }
     }
 }

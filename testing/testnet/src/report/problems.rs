@@ -23,7 +23,7 @@ impl Tally {
                 add(&format!("slot {slot}: the lie {lie:?} was not reported"));
             }
             for (slot, _, error) in
-                node.fetches.iter().filter(|(slot, set, _)| self.is_held(number, *slot, *set))
+                node.fetches.iter().filter(|(slot, set, _)| self.is_held(*slot, *set))
             {
                 error.iter().for_each(|error| {
                     add(&format!(
@@ -38,18 +38,13 @@ impl Tally {
         violations
     }
 
-    /// Whether a member that still has its log delivered this version of the slot. An observer can
-    /// ask only its upstreams.
-    pub(crate) fn is_held(&self, asker: usize, slot: u64, last_set: usize) -> bool {
+    /// Whether a member that still has its log delivered this version of the slot.
+    pub(crate) fn is_held(&self, slot: u64, last_set: usize) -> bool {
         let holds =
             |node: &NodeTally| node.blocks.get(&slot).is_some_and(|&(_, set)| set == last_set);
         let spare = self.plan.last_spare();
-        let upstreams = self.plan.upstreams(asker);
-        let is_asked = |node: usize| match upstreams.is_empty() {
-            true => node < self.plan.members() && Some(node) != spare,
-            false => upstreams.contains(&node),
-        };
-        let mut members = self.nodes.iter().enumerate().filter(|(node, _)| is_asked(*node));
+        let is_member = |node: usize| node < self.plan.members() && Some(node) != spare;
+        let mut members = self.nodes.iter().enumerate().filter(|(node, _)| is_member(*node));
         members.any(|(_, node)| holds(node) && !node.lost_its_log())
     }
 }

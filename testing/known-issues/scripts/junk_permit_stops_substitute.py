@@ -3,6 +3,7 @@ with junk as long as either kind of permit, just before the leader submits that 
 
 Exit 1 if the substitutes then pass on under nine tenths of the second set's fragments that the
 leader gave them with a real permit. control=1 sends the same fragments without the junk.
+leader=old runs the leader on 0.6.0, whose permits are signed.
 
 Options: blocks=8
 """
@@ -11,20 +12,27 @@ import os
 import socket
 
 from rigs.basics import opt, sleep
+from rigs.builds import release
 from rigs.cluster import User, main
+from rigs.overrides import run_as
 
 # A signed permit, and a keyed one with a ticket.
 TRAILERS = (64, 8 + 12)
+OLD = release("0.6.0") if opt("leader", "new") == "old" else None
 
 
 async def case(net):
     net.flags = dict(log_limit="64MiB", owners=1)
     leader, dead, *others = nodes = net.members(8)
     net.schedule(lambda slot: leader.key)
+    if OLD:
+        run_as(leader, OLD)
     await net.start(nodes)
     tail = User(others[0])
     await dead.stop()
     await sleep(4)
+    # A member that completes a set from the others' fragments has no use for a late permit.
+    net.rules("apart", net.way(others, others) + " udp length > 1200 drop")
     wire = socket.socket(socket.AF_PACKET, socket.SOCK_DGRAM, socket.htons(0x800))
     wire.setsockopt(socket.SOL_SOCKET, 33, 64 << 20)
     wire.setblocking(False)
@@ -50,7 +58,7 @@ async def case(net):
         await net.at(slot)
         block = net.block(slot, sets=2)
         second = block.sets[1].fragments
-        junk = 0 if opt("control", 0) else (8, 64)[slot % 2]
+        junk = 0 if opt("control", 0) else 64 if OLD or slot % 2 else 8
         net.send([f + os.urandom(junk) for f in block.sets[0].fragments], others)
         await sleep(0.05)
         for one in block.sets:

@@ -64,6 +64,10 @@ async def metrics(node):
 Datagram = collections.namedtuple("Datagram", "at source to size head")
 
 
+# A fragment, then any keyed or signed permit, then any ticket.
+DATAGRAM_SIZES = [a + b + c for a in (1203, 1228) for b in (0, 8, 64) for c in (0, 12)]
+
+
 class Capture:
     """Each UDP datagram that leaves for port 8002, with the kernel's time. Batches are cut
     apart."""
@@ -90,7 +94,7 @@ class Capture:
                 continue
             seconds, nanos = struct.unpack("qq", control[0][2])
             body = data[28:]
-            size = next((s for s in (1203, 1228, 1267, 1292) if len(body) % s == 0), len(body) or 1)
+            size = next((s for s in DATAGRAM_SIZES if len(body) % s == 0), len(body) or 1)
             for at in range(0, len(body), size):
                 self.seen.append(
                     Datagram(

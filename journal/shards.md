@@ -80,6 +80,8 @@ Three rounds in turn, or two for the liars. Helpers without a core still joined 
 | Beside a liar who churns sets | 14.3; 10.5 | 11.5; 11.0 |
 | Beside shuffled sets | 5.9; 5.2 | **8.4; 5.9** |
 
+Bug 244's script with eight spinners failed in two runs, on a machine at a load of 100 to 400. So did the build before the shards, twice. It still needs a quiet run.
+
 The simulator passed 2,000 seeds. Of 52 attacks of the search, two pass their bounds, by exactly as much as before: `12.29` and `21.30`. Its model of costs was not measured anew.
 
 ## Is the limit the sender, the disk or the node?

@@ -88,8 +88,15 @@ What went wrong on the way:
 
 A far leader's last sets reach the relays during the next turn. The next leader knows nothing of that backlog, and while it filled those uploads to the brim, the backlog never shrank.
 
+## Real nodes
+
+Before lanes, one cluster alone on a quiet 32-core machine was within 3 ms of the model: 14.5 to 14.8 and 21.7 to 22.4, against 11.7; 19.5, with under 0.1% of its packets late.
+To save time, the final check ran three clusters side by side there. That was a mistake: they starved each other, and [its figures](../docs/relay.md#the-model-against-real-nodes) mostly show CPU.
+The new version lost more to that than 0.6.0. Tickets and the witnesses' reports are the suspects, and neither was timed by itself.
+
 ## What is left
 
+- The check on real nodes, with one cluster at a time on a quiet machine.
 - When the largest site fails unannounced, the p99 is just over half of 0.6.0's.
 - Small withholders are found slowly, since each relays seldom, and a lane of 40 positions does not outlast them.
 - At peak load a leader in Asia has lanes open for the whole slot, and upload for only some.

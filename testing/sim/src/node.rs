@@ -457,7 +457,12 @@ impl Node {
                     ..
                 } if !was_stalled && !self.history.may_have_been_trimmed(slot, &segments) => {
                     let later = self.block_times.range(slot + 1..).map(|(_, &at)| at).min();
-                    run.expiry.check(slot, later, &self.earlier_runs)?;
+                    // A liar's torn version ends at once, to make way for a peer's whole one.
+                    let may_be_replaced = !at.scenario.chain.is_honest(slot)
+                        && self.history.slots_torn_now().any(|it| it == slot);
+                    if !may_be_replaced {
+                        run.expiry.check(slot, later, &self.earlier_runs)?;
+                    }
                 }
                 Record::Host { slots, .. } => run.expiry.root = slots.root,
                 // A conflict that a late block shows is logged after its slot's closing.

@@ -139,3 +139,8 @@ fn a_closed_commit_with_only_a_checkpoint_does_not_stall_the_ledger() {
 fn a_parked_slot_is_judged_as_soon_as_a_peers_block_has_mended_it() {
     keelway_sim::run(3_860).unwrap();
 }
+
+#[test]
+fn a_liars_torn_version_gives_way_to_a_peers_within_the_window() {
+    keelway_sim::run(4_340).unwrap();
+}

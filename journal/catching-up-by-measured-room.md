@@ -39,7 +39,7 @@ The last row is what ended it. A busy machine delays polls as a queue does, and 
 
 **By the best rate** needs no further message. It asks at 85% of the best rate, and tries more in one period of six. Noise only raises a maximum, so it errs towards the old behaviour.
 Without a pause to drain, the queue from the start stayed at up to 600 ms for over 8 s. The table's figures are from the sixth second on: at the fourth, the slow far link still had 593 ms.
-It costs 13 to 19% of a link. It was not run on a real shaped link. [Probes](catching-up-by-probes.md) have since replaced it.
+It costs 13 to 19% of a link. It was not run on a real shaped link. [Probes](catching-up-by-probes.md) were tried in its place.
 
 ## Overload
 

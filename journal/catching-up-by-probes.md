@@ -32,6 +32,18 @@ At 200 Mbit/s and 80 ms, the pace by the best rate had 16; 132, 232, 254, and pr
 On loopback, with all nodes on four crowded cores, probes had 186 to 279 MB/s and the best rate 281 to 386. Only the second build had link-time optimization, so the pace's own cost is not known.
 A first rig shaped the peers' own device and showed no queue for any build, because TCP keeps a local queue short. The link must be shaped on a router.
 
+## Why it was taken back
+
+The pace is the commit "Pace catching up by probes from its start, and close bug 89". One build then ran with and without it, in turn, on an idle 32-core AVX2 VM: `peak.py do=kill:15`, four members on four cores each, full load, logs in memory.
+
+| After 15 s down | Ready after, s | Current after, s | The peers' p99, ms |
+| --- | --- | --- | --- |
+| By probes | **not within 13**, 5.2, 5.9 | not within 13, 6.7, 7.4 | 25–330, 19–20, 13–15 |
+| No pace | 3.7, 4.7, 4.1 | 5.2, 6.6, 5.5 | 15–18, 28–32, 14–16 |
+
+So it slowed every run on a link with no limit, and stalled one. We guess that a node whose CPU is full takes its own late probes for a queue; that was not traced. The senders were up to 0.9 s late.
+A node that stays unready is worse than a full link, so the pace by the best rate is back, and its first seconds are [bug 860](bugs/860-catching-up-fills-the-link-at-first.md). That pace was not in these runs.
+
 ## The CPU
 
 Thirty seconds of full load are 97,000 sets. A profile of the fetcher, with AVX-512 on a crowded machine, gave about these µs for each:

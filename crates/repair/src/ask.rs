@@ -15,6 +15,8 @@ use super::view::{SlotView, View};
 use super::{Action, Leaders, Repairer};
 use keelway_peers::{Holding, Request};
 
+/// A partner with this many indices of a slot open is getting through it quickly.
+const STREAMING_INDICES: u32 = 2048;
 /// Repaired fragments of older slots than this are not relayed, so whole sets will do.
 const FRESH_TIME: Duration = Duration::from_millis(3200);
 /// Each stretch of an offer costs about as much work as this many indices.
@@ -26,7 +28,9 @@ const MANY_STRETCHES: usize = 64;
 /// before has left room.
 #[derive(Clone, Copy, PartialEq)]
 enum Sharing {
-    /// In other sets of the same slot.
+    /// Not in a slot that another is streaming. Partners that take turns within a slot each read all
+    /// of it from disk, because their logs read ahead.
+    Avoided,
     Allowed,
     /// Even in the same sets, once the other's reservation has run out.
     Repeating,
@@ -60,7 +64,7 @@ impl Repairer {
         let past_lead: i64 =
             open.map(|(is_past, n)| i64::from(n) * if is_past { 1 } else { -1 }).sum();
         let lanes = if past_lead < 0 { [&past, &window] } else { [&window, &past] };
-        let order = [Sharing::Allowed, Sharing::Repeating];
+        let order = [Sharing::Avoided, Sharing::Allowed, Sharing::Repeating];
         for &slot in &window {
             if self.plans.get(&slot).is_some_and(|plan| plan.is_live(now)) {
                 order
@@ -133,25 +137,15 @@ impl Repairer {
         let partial_sets = if plan.has_failures() { &[][..] } else { &mine.partial_sets };
         let is_live = plan.is_live(now);
 
-        let need = match is_live {
-            true => Need::Live,
-            // A node that has just started is too late for its part in relaying a past slot.
-            false if self.catch_up.is_some() && slot < view.past_below() => Need::Images,
-            false if slot < view.slot_before_tip(FRESH_TIME) => Need::Images,
-            false => Need::Fragments,
-        };
-        if need == Need::Images && self.downlink.as_ref().is_some_and(|it| now < it.opens_at()) {
-            return;
-        }
-
         let mut nearest_first: Vec<usize> = (0..self.partners.len()).collect();
         nearest_first.sort_by_key(|&at| self.partners[at].round_trip);
-        if need == Need::Images && self.downlink.is_some() {
-            // A pace would otherwise all go to the nearest, whose own live blocks would then be late.
-            nearest_first.sort_by_key(|&at| self.partners[at].images_asked_at);
-        }
         for at in nearest_first {
             let partner = &self.partners[at];
+            let need = match is_live {
+                true => Need::Live,
+                false if slot < view.slot_before_tip(FRESH_TIME) => Need::Images,
+                false => Need::Fragments,
+            };
             if !partner.offers.contains_key(&slot)
                 || partner.room(need).is_none()
                 || now < partner.asked_from
@@ -170,18 +164,22 @@ impl Repairer {
                 continue;
             }
             let mut taken = Taken::held_in(mine);
+            let mut is_streamed = false;
             for (other, partner) in self.partners.iter().enumerate() {
                 let binds = |open: &&OpenRequest| {
                     other == at || sharing != Sharing::Repeating || now < open.reserved_until()
                 };
                 let open = partner.requests.iter().filter(|open| open.slot == slot).filter(binds);
-                open.for_each(|it| taken.add(&it.want));
+                let indices: u32 =
+                    open.inspect(|it| taken.add(&it.want)).map(|it| it.indices()).sum();
+                is_streamed |= other != at && indices >= STREAMING_INDICES;
+            }
+            if is_streamed && sharing == Sharing::Avoided {
+                continue;
             }
             let partner = &mut self.partners[at];
-            let mut link = self.downlink.as_mut().filter(|_| need == Need::Images);
             while let Some(room) = partner.room(need)
-                && link.as_ref().is_none_or(|link| now >= link.opens_at())
-                && let room = link.as_ref().map_or(room, |it| room.min(it.most_request_indices()))
+                && (need != Need::Images || now >= self.downlink.opens_at())
                 && let Some(want) = taken.next_want(mine, &partner.offers[&slot], room)
                 && (matches!(want, Want::Sets(_))
                     || need != Need::Images
@@ -215,8 +213,7 @@ impl Repairer {
                     is_junk: false,
                 };
                 if is_whole {
-                    link.iter_mut().for_each(|link| link.note_request(open.indices(), now));
-                    partner.images_asked_at = Some(now);
+                    self.downlink.note_request(open.indices(), now);
                 }
                 partner.requests.push(open);
             }

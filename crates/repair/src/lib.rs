@@ -159,8 +159,7 @@ pub struct Repairer {
     holds: Holds,
     comparisons: Comparisons,
     pace: Pace,
-    /// `None` until the driver has called [`Repairer::probes`].
-    downlink: Option<Downlink>,
+    downlink: Downlink,
     sweep: Sweep,
     late: LateFetches,
     budget: FillBudget,
@@ -186,7 +185,7 @@ impl Repairer {
             holds: Holds::default(),
             comparisons: Comparisons::default(),
             pace: Pace::new(now),
-            downlink: None,
+            downlink: Downlink::default(),
             late: LateFetches::default(),
             budget: FillBudget::new(now),
             known_proofs: None,
@@ -298,18 +297,6 @@ impl Repairer {
         }
     }
 
-    /// The partners to send an empty poll now, whose answers go to [`Self::on_probe_answer`]. Call it after each step.
-    /// A driver that never does gets a backlog at whatever pace the partners allow.
-    pub fn probes(&mut self, now: Duration) -> Vec<PublicKey> {
-        let givers = self.partners.iter().filter(|it| it.gives_images(now)).map(|it| it.identity);
-        self.downlink.get_or_insert_with(|| Downlink::new(now)).probes(&Vec::from_iter(givers), now)
-    }
-
-    /// See [`Self::probes`].
-    pub fn on_probe_answer(&mut self, peer: PublicKey, now: Duration) {
-        self.downlink.iter_mut().for_each(|link| link.note_probe_answer(&peer, now));
-    }
-
     /// Takes a reply.
     pub fn on_reply(
         &mut self,
@@ -363,9 +350,6 @@ impl Repairer {
         let mut awaited = partner.requests.iter_mut().filter(|open| open.answered_at.is_none());
         let open = awaited.find(|open| if is_whole { open.id == reply.id } else { !open.is_whole });
         let Some(open) = open.filter(|open| open.id == reply.id) else { return };
-        if let Some(link) = self.downlink.as_mut().filter(|_| is_whole) {
-            link.note_answer(open.indices(), now);
-        }
         if let Answer::Sets(sets) = &reply.answer
             && !sets.is_empty()
         {
@@ -460,7 +444,7 @@ impl Repairer {
         let recheck = is_busy.then_some(now + PICK_PAUSE).into_iter().chain(self.late.next_start());
         let timers = [
             self.pace.next_pick,
-            self.downlink.as_ref().map_or(now, Downlink::opens_at),
+            self.downlink.opens_at(),
             self.sweep.next_visit(),
             self.witnesses.next_visit,
             self.contact.cut_off_at(),
@@ -475,7 +459,8 @@ impl Repairer {
     }
 
     fn settle_requests(&mut self, view: &View, leaders: &impl Leaders, now: Duration) {
-        self.downlink.iter_mut().for_each(|link| link.step(now));
+        let images = self.open_requests().filter(|open| open.is_whole).map(OpenRequest::indices);
+        self.downlink.measure(images.sum(), self.farthest_round_trip(), now);
         let window_from = self.window_from(view);
         for partner in &mut self.partners {
             for (&slot, offer) in &partner.offers {
@@ -484,6 +469,7 @@ impl Repairer {
                 }
             }
             for (slot, indices) in partner.settle(view, leaders, now) {
+                self.downlink.note_delivery(indices);
                 self.roster.forgive(&partner.identity);
                 self.budget.note_delivery((slot, indices as usize), window_from, view, now);
                 self.records.note_delivery(partner.identity, indices, now);

@@ -169,8 +169,6 @@ pub(super) struct Partner {
     /// Its newest block, if that lay below the poll and the true window may too. `None` once polled.
     pub below_poll: Option<u64>,
     pub requests: Vec<OpenRequest>,
-    /// When it was last asked for images.
-    pub images_asked_at: Option<Duration>,
     pub survey: Survey,
     pub allowance: Allowance,
 }
@@ -203,7 +201,6 @@ impl Partner {
             beyond_poll: None,
             below_poll: None,
             requests: Vec::new(),
-            images_asked_at: None,
             survey: Survey::default(),
             allowance: Allowance::new(),
         }
@@ -217,10 +214,6 @@ impl Partner {
 
     pub fn has_answered(&self) -> bool {
         self.debt.is_some()
-    }
-
-    pub fn gives_images(&self, now: Duration) -> bool {
-        self.images_asked_at.is_some_and(|at| now < at + PATIENCE) || self.open(true).0 > 0
     }
 
     pub fn owes(&self, slot: u64) -> bool {

@@ -46,7 +46,6 @@ struct Node {
     delay: Box<dyn FnMut(PublicKey, Duration) -> Duration>,
     link_free_at: Duration,
     calls: Vec<(Duration, PublicKey, Call)>,
-    probes: Vec<(Duration, PublicKey)>,
     called: BTreeSet<PublicKey>,
     indices: u32,
     now: Duration,
@@ -58,7 +57,6 @@ struct Figures {
     megabytes_per_s: f64,
     /// The wait in the link's queue that nine of ten live packets would stay under.
     queue: Duration,
-    longest_queue: Duration,
 }
 
 impl Node {
@@ -76,7 +74,6 @@ impl Node {
             delay: Box::new(|_, _| Duration::ZERO),
             link_free_at: Duration::ZERO,
             calls: Vec::new(),
-            probes: Vec::new(),
             called: BTreeSet::new(),
             indices: 0,
             now: Duration::ZERO,
@@ -103,16 +100,7 @@ impl Node {
                 self.calls.push((due, peer, call));
             }
             queues.push(self.link_free_at.saturating_sub(self.now));
-            for peer in self.repairer.probes(self.now) {
-                let took = self.round_trip + (self.delay)(peer, self.now);
-                let before =
-                    self.probes.iter().rfind(|it| it.1 == peer).map_or(self.now, |it| it.0);
-                self.probes.push((before.max(self.link_free_at.max(self.now) + took), peer));
-            }
             self.now += STEP;
-            for (_, peer) in self.probes.extract_if(.., |it| it.0 <= self.now) {
-                self.repairer.on_probe_answer(peer, self.now);
-            }
             for (_, peer, call) in Vec::from_iter(self.calls.extract_if(.., |it| it.0 <= self.now))
             {
                 let reply =
@@ -125,7 +113,6 @@ impl Node {
         Figures {
             megabytes_per_s: megabytes / time.as_secs_f64(),
             queue: queues[queues.len() * 9 / 10],
-            longest_queue: queues[queues.len() - 1],
         }
     }
 
@@ -174,39 +161,16 @@ fn catching_up_uses_a_link_of_any_rate_and_keeps_its_queue_short() {
 }
 
 #[test]
-fn catching_up_builds_no_long_queue_while_it_finds_its_pace() {
-    for (rate, round_trip) in [(12.0, 2), (12.0, 80), (125.0, 2), (125.0, 80), (500.0, 10)] {
-        let figures = Node::new(rate, round_trip).run(ms(5000));
-        println!("the first 5 s of {rate} MB/s at {round_trip} ms: {figures:?}");
-        assert!(
-            figures.queue < ms(25) && figures.longest_queue < ms(60 + round_trip),
-            "{figures:?}"
-        );
-        assert!(figures.megabytes_per_s > 0.6 * rate, "{figures:?}");
-    }
-}
-
-#[test]
 fn a_partner_that_delays_its_answers_slows_no_other() {
     let mut node = Node::new(125.0, 20);
     node.delay = Box::new(|peer, now| ms(100) * u32::from(peer.0[0] == 1 && now > ms(300)));
     assert!(node.settled().megabytes_per_s > 110.0);
 }
 
-#[test]
-fn lost_packets_on_a_long_link_are_not_taken_for_a_queue() {
-    let rates = [0, 1, 2].map(|seed| {
-        let (mut node, mut rng) = (Node::new(125.0, 200), StdRng::seed_from_u64(seed));
-        node.delay = Box::new(move |_, _| ms(if rng.random_bool(0.04) { 250 } else { 0 }));
-        node.settled().megabytes_per_s
-    });
-    assert!(rates.iter().all(|&rate| rate > 90.0), "{rates:?}");
-}
-
 /// As on a machine whose cores are busy with other programs.
 #[test]
 fn delays_that_no_queue_causes_do_not_starve_catching_up() {
-    let rates = [0, 1, 2, 3, 4, 5].map(|seed| {
+    let rates = [0, 1, 2].map(|seed| {
         let (mut node, mut rng) = (Node::new(200.0, 2), StdRng::seed_from_u64(seed));
         node.delay =
             Box::new(move |_, now| ms(if now < ms(10) { 0 } else { rng.random_range(20..80) }));

@@ -556,8 +556,7 @@ fn a_partner_that_leaves_one_call_open_is_replaced_whatever_else_it_answers() {
         node.step(|_, request| {
             let is_survey = matches!(request, Request::Blocks { .. });
             requests += usize::from(matches!(request, Request::Sets { .. }));
-            // It has so much to give that it answers something at every step.
-            serve(TIP - 10..TIP, 500_000, request).filter(|_| !is_survey)
+            serve(TIP - 10..TIP, 65_536, request).filter(|_| !is_survey)
         });
     }
     assert!(requests > 100);

@@ -31,8 +31,6 @@ const QUIET_STEP: Duration = Duration::from_millis(15);
 const PROGRESS_PERIOD: Duration = Duration::from_secs(1);
 /// Repair's own calls always fit; proofs to pass on may not, and are then left to polls.
 const CALLS_QUEUED: usize = 3 * MAX_OPEN_REQUESTS;
-/// No call of the repairer's gets this far.
-const PROBE_ID: u64 = u64::MAX;
 const EVENTS_QUEUED: usize = 8;
 /// With this many answers waiting for the owners, nothing more is asked for.
 const ANSWERS_QUEUED: usize = 64;
@@ -165,10 +163,6 @@ pub(super) async fn repair<H: Host>(service: Arc<Service<H>>) {
         drop(view);
         host.note_step(&driver.repairer, service.now());
         driver.act(None);
-        for peer in driver.repairer.probes(service.now()) {
-            let request = Request::Holdings { first_slot: 0, salt: 0, fingerprints: Vec::new() };
-            driver.call(peer, Call { id: PROBE_ID, request });
-        }
         driver.publish();
 
         let soon = now + if driver.repairer.is_fetching() { FETCHING_STEP } else { QUIET_STEP };
@@ -209,10 +203,6 @@ impl<H: Host> Driver<H> {
         }
         let (host, now) = (&self.service.parts.host, self.service.now());
         match what {
-            Ok((reply, _)) if reply.id == PROBE_ID => {
-                self.repairer.on_probe_answer(peer, now);
-                return false;
-            }
             Ok((reply, room)) => {
                 self.repairer.on_reply(peer, reply, &host.chain(), now, &mut self.actions);
                 self.act(Some(room));

@@ -332,16 +332,14 @@ impl<H: Host> Server<H> {
     /// A spare or an observer is not ready while all that it follows are cut off, behind or stalled. The only way to tell it
     /// is to answer a poll with "catching up". If there are offers, only every other poll gets that.
     fn must_warn(&self, peer: &PublicKey, request: &Request, answer: &Answer) -> bool {
-        let (Request::Holdings { first_slot, fingerprints, .. }, Answer::Holdings(offers)) =
-            (request, answer)
+        let (Request::Holdings { first_slot, .. }, Answer::Holdings(offers)) = (request, answer)
         else {
             return false;
         };
         let is_unready = self.service.is_lagging.load(Relaxed)
             || self.service.parts.host.is_stalled()
             || self.service.parts.directory.is_orphaned();
-        // An empty poll is a probe, whose answer nobody reads.
-        if !is_unready || fingerprints.is_empty() || self.service.list().index_of(peer).is_some() {
+        if !is_unready || self.service.list().index_of(peer).is_some() {
             return false;
         }
         let has_offers = offers.iter().any(|(slot, _)| slot >= first_slot);

@@ -106,6 +106,8 @@ pub struct Owner {
     pub counters: Counters,
     /// `None` on a node that passes nothing on.
     pub relay_filter: Option<RelayFilter>,
+    /// See [`Self::most_offered_to_relay`].
+    offers: Option<std::collections::BTreeMap<u64, relay_marks::Marks>>,
     /// Whether what repair brings stays unmarked, for the forwarder to pass on once its set is logged. Repair can bring
     /// seconds of the chain at once, which would push live fragments out of the relay's queue.
     pub defers_repaired: bool,

@@ -12,6 +12,7 @@ use keelway_fragment::{Coding, Fragment, PublicKey, Schedule, SetKey, WholeSet};
 use keelway_types::{Claim, MAX_RELAYED_PER_SLOT, Tag};
 
 use super::{Owner, RelaySource, Relayed};
+use crate::shard::Offered;
 use crate::shard::{Rows, SHARDS, State};
 
 /// Enough for 30 full blocks, or 1,500 of a tenth of a megabyte and less. Past it the lowest closed slot's
@@ -160,9 +161,28 @@ type StoredClosed = Vec<(u64, [u8; 32], [Vec<usize>; 2])>;
 type StoredEvidence = BTreeMap<u64, Vec<u64>>;
 
 impl Owner {
-    /// The most fragments that any slot has offered to the relay in this run, of those not yet closed.
-    pub fn most_offered_to_relay(&self) -> usize {
-        self.sets.slots.values().map(|slot| slot.marks.count).max().unwrap_or(0)
+    /// For tests: the most fragments of one slot that a relay with all duty would have passed on. A slot's own
+    /// marks have only the rebuilt ones that this node's relay wanted, so the first call starts a second count.
+    pub fn most_offered_to_relay(&mut self) -> usize {
+        let own = self.sets.slots.values().map(|slot| &slot.marks);
+        own.chain(self.offers.get_or_insert_default().values())
+            .map(|it| it.count)
+            .max()
+            .unwrap_or(0)
+    }
+
+    pub(super) fn count_offer(&mut self, offered: &Offered) {
+        let Some(offers) = &mut self.offers else { return };
+        match *offered {
+            Offered::Arrived { slot, is_data, index, .. } => {
+                offers.entry(slot).or_default().mark(is_data, index);
+            }
+            Offered::Rebuilt { key, coding, .. } => {
+                let marks = offers.entry(key.slot).or_default();
+                indices_of(key, coding).for_each(|(is_data, index)| _ = marks.mark(is_data, index));
+            }
+            Offered::Evidence(..) => {}
+        }
     }
 
     /// Has a slot's marks wait for its block.

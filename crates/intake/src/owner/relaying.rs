@@ -19,6 +19,7 @@ impl Relayed {
 
 impl Owner {
     pub(super) fn relay(&mut self, offered: Offered) {
+        self.count_offer(&offered);
         match offered {
             Offered::Arrived { copy: Some(it), .. }
                 if self.defers_repaired && it.source == RelaySource::Arrived(Origin::Repair) => {}

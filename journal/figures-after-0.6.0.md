@@ -140,6 +140,49 @@ Submitting 40 MB, in ms: each round's median (and the range of all blocks).
 | full_block_overruns_slot.py calls=1x1 (four nodes) | 941, 890, 923 (857-1005) | 570, 548, 670 (529-681) |
 1x1 is over 400 ms, so bug 520 stays open.
 
+## With shards and tickets, at 753b232c
+
+The method is the same. The host held back 1 to 6 s of CPU time from each run of 0.6.0, and 4 to 11 s from the longer ones of 753b232c. The third `follow` of 0.6.0 had a disturbed floor; a filter lost the floors' figures.
+
+| Case | Build | Round 1 | 2 | 3 |
+| --- | --- | --- | --- | --- |
+| `follow:4` | 0.6.0 | 1.25 2.8 6.7 1.78 64 2.22 10/10 | 1.18 2.5 5.2 1.67 62 2.30 10/10 | 1.31 18.9 47 1.78 67 2.20 10/10 |
+| | now | 1.15 2.4 5.5 1.75 70 1.13 10/10 | 1.25 2.7 5.1 1.72 70 1.12 10/10 | 1.22 3.5 6.8 1.74 71 1.12 10/10 |
+| `follow-wrapped:9` | 0.6.0 | 1.15 1.82 2.2 1.75 65 1.66 22/22 | 1.12 1.79 2.2 1.60 65 1.67 22/22 | 1.28 2.2 3.1 1.74 67 1.65 22/22 |
+| | now | 1.05 3.1 4.5 1.87 75 1.14 22/22 | 0.81 1.60 3.0 1.78 74 1.15 22/22 | 0.80 2.4 5.4 1.74 76 1.15 22/22 |
+| `follow-slow-disk:4` | 0.6.0 | 42 66 72 1.41 78 2.09 10/10 | 40 62 68 1.38 73 2.04 10/10 | 42 65 68 1.55 74 2.10 10/10 |
+| | now | 20 29 37 1.66 87 1.05 10/10 | 20 30 40 1.74 86 1.05 10/10 | 20 28 35 1.70 86 1.05 10/10 |
+| `early:4` | 0.6.0 | 1.15 2.5 4.6 1.67 64 2.30 10/10 | 1.15 2.3 5.1 1.63 63 2.30 10/10 | 1.53 2.8 4.0 1.89 64 2.19 10/10 |
+| | now | 0.35 1.34 3.4 1.77 72 1.05 10/10 | 0.37 1.41 4.2 1.70 71 1.05 10/10 | 0.37 1.22 3.5 1.80 74 1.05 10/10 |
+| `peak:5` | 0.6.0 | 4.0 10.2 11.5 4.67 81 1.89 25/25 | 3.5 6.7 9.2 4.03 80 1.92 25/25 | 3.1 8.7 16.9 3.86 82 1.91 25/25 |
+| | now | 2.7 5.0 7.8 3.40 83 1.06 25/25 | 2.9 4.7 8.2 3.75 83 1.06 25/25 | 2.8 5.5 11.3 3.62 84 1.06 25/25 |
+| `peak-member:4` | 0.6.0 | 47 inf inf 6.18 113 2.07 18/20 | 5.1 51 53 5.23 64 1.82 20/20 | 51 111 117 5.42 70 1.92 20/20 |
+| | now | 3.0 6.9 8.7 4.58 95 1.06 20/20 | 3.1 8.2 13.1 4.57 95 1.06 20/20 | 3.0 7.4 13.1 4.47 94 1.06 20/20 |
+| `peak-bursts:4` | 0.6.0 | 43 inf inf 5.38 128 2.23 15/20 | 35 inf inf 5.46 86 1.99 18/20 | 45 inf inf 5.50 121 2.75 13/20 |
+| | now | 6.4 33 38 3.93 141 1.04 20/20 | 6.5 27 32 3.95 143 1.04 20/20 | 5.8 25 29 3.96 109 1.04 20/20 |
+| `peak-uneven:4` | 0.6.0 | 5.2 68 88 4.15 82 1.66 20/20 | inf inf inf 5.62 141 7.28 8/20 | 40 inf inf 5.41 122 2.37 17/20 |
+| | now | 3.3 9.7 11.8 3.60 84 1.06 20/20 | 3.2 8.7 10.5 3.56 84 1.06 20/20 | 3.4 11.3 14.8 3.63 91 1.06 20/20 |
+| `peak-liars:5` | 0.6.0 | 4.9 70 70 4.22 341 2.20 17/17 | 34 inf inf 4.51 323 2.53 15/17 | 5.1 37 38 4.27 337 2.18 17/17 |
+| | now | 4.0 13.8 17.9 4.04 254 1.20 17/17 | 4.0 16.9 23 3.98 246 1.20 17/17 | 3.6 11.3 13.6 3.78 243 1.21 17/17 |
+| `peak-loops:5` | 0.6.0 | 50 inf inf 5.34 128 2.02 24/25 | 94 inf inf 5.76 130 3.47 14/25 | 82 inf inf 5.29 131 2.82 17/25 |
+| | now | 3.1 6.1 9.5 4.36 83 1.06 25/25 | 3.0 6.4 9.7 4.34 86 1.06 25/25 | 2.8 5.0 8.1 4.07 83 1.06 25/25 |
+| `small-bursts:3` | 0.6.0 | 6.5 13.1 14.1 0.56 67 2.72 15/15 | 6.8 11.8 12.0 0.61 67 2.72 15/15 | 6.4 12.0 12.5 0.55 67 2.72 15/15 |
+| | now | 6.9 15.6 16.4 0.62 76 1.05 15/15 | 7.4 16.4 17.4 0.59 77 1.05 15/15 | 6.0 12.8 13.3 0.55 76 1.05 15/15 |
+| `peak-flood-member:5` | now | 3.8 11.5 14.8 5.12 110 1.06 25/25 ~53 | 3.5 16.1 23 5.26 142 1.06 25/25 ~138 | 3.5 11.3 15.9 5.17 141 1.06 25/25 ~182 |
+| `peak-flood-member:5 --members-flood` | now | 3.7 36 51 5.33 145 1.06 25/25 ~317 | 3.6 20 37 5.34 140 1.06 25/25 ~240 | 3.1 29 49 5.02 142 1.06 25/25 ~151 |
+
+The tails at full load were worse than [earlier](one-sync.md#where-a-commits-time-goes), so four builds then ran in turn, on a host that held back under 0.4 s. A cell has the p99 of three rounds.
+
+| Build | `follow-wrapped:9` | `early:4` |
+| --- | --- | --- |
+| 755ac2aa | 1.60, 1.28, 3.6 | 0.83, 0.93, 1.12 |
+| 0a9028a5, with tickets and the one entrance | 1.57, 1.47, 2.1 | 1.05, 0.91, 1.18 |
+| c07f56a8, with shards and more helpers | 1.82, 1.66, 1.47 | 1.25, 2.2, 1.09 |
+| After e067956c, with counts by source | 1.53, 1.73, 1.73 | 1.18, 1.53, 1.44 |
+| That, with six workers in place of seven | 1.50, 3.4, 2.4 | |
+
+So early ranges have lost about 0.4 ms at p99, most likely with the shards. That is not traced. Durable ones differ by less than the runs do.
+
 ## Figures that left the performance page
 
 ### Of 0.6.0

@@ -69,6 +69,7 @@ So the disk has four fifths of a step. I had suspected ticks and the making of f
 | That, spinning | 0.72–0.80 | 1.22–1.34 | 1.91–2.05 | |
 
 A log of the default size wraps after under three minutes of full load. Until then each sync also writes the file's extents, and the aim is missed.
+[Later runs](figures-after-0.6.0.md#with-shards-and-tickets-at-753b232c) of a wrapped log had 1.3 to 3.6 ms, so it does not meet the aim reliably either.
 
 ## Where the witness goes
 

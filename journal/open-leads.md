@@ -67,3 +67,18 @@ Models that tested or wrote these parts named the following. None has a script.
 - A new member whose first RPC is far ahead gives gaps for blocks from just before its start, although peers hold them (two runs).
 - The book of records is not in the memory plan. It is a few MB at 2,500 members, by estimate.
 - Bug 415's script with `late=3` fails if its sender stalls. Its consumer is under a segment from the trim.
+
+## After tickets, lanes, observers and the one entrance
+
+Models that tested or wrote these parts named the following. None has a script. [The review of keys](review-of-keys.md) has more.
+
+- Five of the simulator's pinned seeds pass without the fixes that they were pinned for, and the other nine are unchecked. Any change of behaviour moves a seed's course, so each needs a direct test.
+- `a_flood_that_is_aimed_at_one_steered_socket` now calls `tend` itself, so it no longer shows that reading starts the spread.
+- Bug 528 was closed by measurement, with no traced cause. Bug 89 was closed with logs in memory, and not tried again on one shared disk.
+- No test checks that observers can't use up the members' permits for repair. A named upstream is not followed to a new address or key.
+- An observer's status can use a spare's or a member's words, such as "peers 1 of 0 connected".
+- In the model, 30 sampled sets never reached honest observers while a third passed nothing on.
+- In a mixed cluster, nodes of 0.6.0 count about two `malformed` packets a second.
+- Looking up one old slot among tiny blocks took 6 ms, against 4 on 0.6.0, on a busy machine.
+- `Status.next_seq` once trailed an event that had been read 2 ms before.
+- Nothing tests a crash between giving up a torn set and the commit that replaces it.

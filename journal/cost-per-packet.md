@@ -24,7 +24,7 @@ Each slot gets 16 packets for free, so that a new one is cheap. With 64, 55 new 
 ## The pace
 
 Order alone does not protect a consumer, which reads in log order, or the workers' cores. So a slot that costs more than its packets pay for goes at a fixed pace.
-[Architecture](../docs/architecture.md#sharing-between-slots) has the prices.
+[Architecture](../docs/internals/architecture.md#sharing-between-slots) has the prices.
 
 ## Wrong guesses
 

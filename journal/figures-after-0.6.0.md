@@ -1,5 +1,7 @@
 # The figures after 0.6.0
 
+The series are in order of time, and end with [those of 0.7.0](#the-figures-of-070).
+
 432e531b ran in turn with 0.6.0 (5aab8417), three times each, under the testnet of 432e531b.
 The machine was a fresh 32-core VM: AMD EPYC of family 25, model 1 (Zen 3, no AVX-512), Linux 6.18, ext4, `rmem_max` of 4 MiB. Both were release builds without `stamps`.
 A round ran every case on 0.6.0, and then every case on 432e531b, so two minutes lie between the runs of a pair. Each run was
@@ -181,7 +183,94 @@ The tails at full load were worse than [earlier](one-sync.md#where-a-commits-tim
 | After e067956c, with counts by source | 1.53, 1.73, 1.73 | 1.18, 1.53, 1.44 |
 | That, with six workers in place of seven | 1.50, 3.4, 2.4 | |
 
-So early ranges have lost about 0.4 ms at p99, most likely with the shards. That is not traced. Durable ones differ by less than the runs do.
+So early ranges have lost about 0.4 ms at p99, most likely with the shards, we thought. [A trace](waiting-for-a-core.md) later pointed at the counts by source. Durable ones differ by less than the runs do.
+
+## Rates, floods and catching up, at 6c29d806
+
+Only this summary of these runs was kept. Times without a unit are p99 in ms, on AVX2.
+
+| Case | Target | 0.6.0 | 6c29d806 |
+| --- | --- | --- | --- |
+| 0.9 million packets a second on 4 cores | held | 1 run of 3 | 3 of 3 |
+| 1.43 million on 8; 1.65 million on 16 | 1.4; 2.0 million | none | **2 of 3; 2 of 3** |
+| Sets of 4:4 at 784,000 | 900,000; 25 | lost blocks | **22, 27, 475** |
+| A lone node under half the peak flood | the whole flood; 10 | not run | every block; **21–36** |
+| Down for 30 s; wiped | 5 s; 10 s | 12 s or more; 17–20 s | **8.4–11.2 s; 13.5–15 s** |
+| Its peers meanwhile | 10 | 9–14 when quiet | **15–19** |
+| One node feeds 20 observers at full load | every block | | 210 of 210; 11 |
+| `testnet --nodes 4 --attack peak-flood` | every block | | 40 of 40; the rate reached was not recorded |
+
+## The figures of 0.7.0
+
+Two series ran, each on a fresh VM of the same kind, with `--flags='--start-in=2 --settle=0.7'`. Cells are as [above](#every-run), and end with the slowest delivery. No run had a violation, and no floor was disturbed.
+
+### In turn with 0.6.0, at 0e58e420
+
+The host held back under 0.2 s of CPU time from each run of 60 s. This build still had the rules for a node that is short of CPU, which 340ec638 took back, so the next series repeats its cases.
+
+| Case | Build | Round 1 | 2 | 3 |
+| --- | --- | --- | --- | --- |
+| The floor, before | 0.6.0 | 0.34 0.52 0.64 0.84 | 0.35 0.55 0.88 0.82 | 0.37 0.90 11.7 0.80 |
+| | 0e58e420 | 0.35 0.55 2.3 0.83 | 0.37 0.56 2.2 0.83 | 0.36 0.58 2.9 0.81 |
+| `follow:4` | 0.6.0 | 1.12 2.2 4.2 1.64 63 2.31 10/10 max 5.9 | 1.15 2.6 7.0 1.72 64 2.30 10/10 max 9.0 | 1.22 2.6 6.0 1.74 63 2.30 10/10 max 8.4 |
+| | 0e58e420 | 1.15 2.3 3.3 1.83 82 1.13 10/10 max 3.9 | 1.15 2.1 3.8 1.80 82 1.13 10/10 max 5.8 | 1.25 2.3 5.6 1.82 82 1.12 10/10 max 8.2 |
+| `follow-wrapped:9` | 0.6.0 | 1.12 1.85 2.2 1.64 67 1.67 22/22 max 2.8 | 1.02 1.63 2.1 1.64 67 1.67 22/22 max 3.2 | 1.05 1.60 1.82 1.65 67 1.67 22/22 max 2.0 |
+| | 0e58e420 | 0.73 1.28 1.76 1.80 87 1.16 22/22 max 3.1 | 0.77 1.31 1.60 1.81 86 1.16 22/22 max 1.95 | 0.78 1.38 1.85 1.84 87 1.16 22/22 max 2.5 |
+| `early:4` | 0.6.0 | 1.12 2.0 5.2 1.61 63 2.31 10/10 max 6.3 | 1.02 2.1 5.6 1.63 64 2.32 10/10 max 7.7 | 1.02 2.1 5.4 1.63 62 2.31 10/10 max 7.3 |
+| | 0e58e420 | 0.38 0.77 1.34 1.89 83 1.05 10/10 max 2.3 | 0.37 0.91 1.79 1.82 83 1.05 10/10 max 3.3 | 0.34 0.73 1.50 1.72 82 1.05 10/10 max 3.9 |
+| `follow-slow-disk:3` | 0.6.0 | 41 62 66 1.37 74 2.11 7/7 max 68 | 40 62 68 1.31 74 2.11 7/7 max 70 | 40 62 66 1.32 75 2.11 7/7 max 68 |
+| | 0e58e420 | 20 29 40 1.79 92 1.05 7/7 max 43 | 20 29 38 1.81 93 1.05 7/7 max 40 | 20 28 39 1.72 90 1.05 7/7 max 42 |
+| `peak:3` | 0.6.0 | 3.0 6.7 8.1 3.70 78 1.92 15/15 max 8.7 | 2.4 6.9 9.5 3.33 79 1.95 15/15 max 10.8 | 3.3 7.7 9.0 4.02 79 1.91 15/15 max 10.0 |
+| | 0e58e420 | 1.92 3.1 4.7 3.52 90 1.07 15/15 max 5.8 | 1.92 3.1 4.0 3.76 91 1.07 15/15 max 4.9 | 1.92 3.5 5.2 3.64 90 1.07 15/15 max 6.3 |
+| `small-bursts:3` | 0.6.0 | 6.8 14.1 15.1 0.55 68 2.72 15/15 max 15.1 | 6.1 12.5 13.8 0.55 68 2.72 15/15 max 13.8 | 6.9 13.6 14.8 0.58 68 2.72 15/15 max 14.8 |
+| | 0e58e420 | 3.9 7.4 8.7 0.65 88 1.05 15/15 max 8.7 | 3.7 7.9 9.0 0.68 88 1.05 15/15 max 9.0 | 3.7 6.9 7.7 0.67 89 1.05 15/15 max 7.7 |
+| `churn:9` | 0.6.0 | 1.34 19.5 28 1.58 228 2.42 15/15 max 29 | 1.25 14.1 21 1.53 230 2.41 15/15 max 23 | 1.31 15.4 21 1.60 231 2.42 15/15 max 24 |
+| | 0e58e420 | 1.44 96 121 1.78 262 1.22 15/15 max 125 | 1.50 66 82 1.83 246 1.19 15/15 max 86 | 1.41 49 56 1.75 250 1.21 15/15 max 58 |
+| `busier-cores:3` | 0.6.0 | 2.9 9.2 12.5 1.43 67 2.12 7/7 max 13.3 | 2.9 12.8 17.9 1.42 71 2.14 7/7 max 20.0 | 3.5 13.3 17.9 1.62 67 2.15 7/7 max 18.9 |
+| | 0e58e420 | 2.7 9.2 12.3 1.68 81 1.08 7/7 max 12.8 | 2.9 16.4 23 1.73 83 1.08 7/7 max 23 | 2.3 9.2 13.1 1.57 82 1.08 7/7 max 13.8 |
+
+### Alone, at faee98f1
+
+[Performance](../docs/performance.md) gives this series. Later commits were not timed for it. The host held back 3.0, 2.3 and **41.6 s** from the three rounds of 222 s.
+
+| Case | Round 1 | 2 | 3 |
+| --- | --- | --- | --- |
+| The floor | 0.35 0.58 3.1 0.78 | 0.36 0.52 0.83 0.81 | 0.39 0.63 1.08 0.83 |
+| `follow:4` | 1.28 2.2 4.4 1.97 83 1.12 10/10 max 6.0 | 1.18 2.0 3.8 1.77 82 1.13 10/10 max 5.6 | 1.31 2.4 3.1 2.02 82 1.12 10/10 max 4.0 |
+| `follow-wrapped:9` | 0.83 1.41 1.85 1.94 86 1.15 22/22 max 2.5 | 0.81 1.44 3.1 1.90 87 1.15 22/22 max 4.0 | 0.86 1.41 1.76 1.90 88 1.15 22/22 max 2.4 |
+| `early:4` | 0.35 0.77 1.47 1.78 83 1.05 10/10 max 4.4 | 0.38 0.75 1.70 1.87 82 1.05 10/10 max 3.1 | 0.38 0.91 1.47 1.86 82 1.05 10/10 max 2.6 |
+| `follow-slow-disk:3` | 20 30 40 1.86 92 1.05 7/7 max 41 | 20 29 41 1.86 92 1.05 7/7 max 44 | 20 30 41 1.94 92 1.05 7/7 max 43 |
+| `peak:3` | 2.1 4.0 5.6 3.99 90 1.07 15/15 max 6.8 | 2.1 3.7 4.9 3.96 91 1.06 15/15 max 5.5 | 2.6 7.8 12.8 4.14 98 1.06 15/15 max 13.6 |
+| `small-bursts:3` | 4.5 8.4 9.2 0.71 88 1.05 15/15 max 9.2 | 4.5 8.4 9.0 0.69 88 1.05 15/15 max 9.0 | 4.4 7.9 9.7 0.73 88 1.05 15/15 max 10.0 |
+| `churn:9` | 1.34 86 109 1.80 246 1.20 15/15 max 113 | 1.66 100 106 1.95 250 1.19 15/15 max 111 | 1.63 125 147 1.96 254 1.21 15/15 max 152 |
+| `busier-cores:3` | 3.2 11.8 15.4 1.68 83 1.08 7/7 max 16.9 | 3.1 10.8 13.1 1.71 84 1.08 7/7 max 13.6 | 3.8 16.1 24 1.86 88 1.08 7/7 max 26 |
+| `early-peak:3` | 0.94 1.79 3.1 4.00 91 1.04 15/15 max 3.8 | 0.88 1.85 6.0 3.72 91 1.04 15/15 max 7.6 | 1.22 4.7 7.8 4.13 91 1.04 15/15 max 9.2 |
+| `early-slow-disk:3` | 0.43 0.93 1.63 2.06 98 1.05 7/7 max 2.9 | 0.47 1.02 2.0 2.04 97 1.05 7/7 max 3.0 | 0.46 1.02 2.6 2.07 99 1.05 7/7 max 4.9 |
+| `early-dedicated:3` | 0.20 1.02 1.60 2.65 78 1.05 7/7 max 1.95 | 0.21 0.94 1.60 2.59 77 1.05 7/7 max 2.2 | 0.43 1.57 4.2 2.63 77 1.05 7/7 max 5.4 |
+| `early-hung-sync:7` | 0.38 1.70 8.4 1.88 178 1.04 17/17 max 13.6 | 0.41 1.92 6.4 1.93 177 1.04 17/17 max 10.2 | 0.41 1.34 4.2 2.00 178 1.04 17/17 max 9.2 |
+| `peak-member:3` | 2.2 6.3 10.2 4.80 102 1.06 15/15 leave 7.3 duty 1.00 max 11.3 | 2.2 6.0 8.4 4.77 103 1.06 15/15 leave 8.4 duty 1.00 max 9.2 | 2.3 6.0 7.9 4.92 103 1.06 15/15 leave 8.4 duty 1.00 max 9.2 |
+| `peak-uneven:3` | 2.2 4.1 5.6 3.86 91 1.07 15/15 max 6.7 | 2.4 5.0 7.3 4.04 91 1.06 15/15 max 8.7 | 2.6 6.3 10.8 4.11 92 1.06 15/15 max 12.3 |
+| `peak-short-slots:3` | 1.85 3.3 4.4 3.63 105 1.07 30/30 max 5.9 | 2.0 3.6 6.9 3.82 108 1.06 30/30 max 7.8 | 2.0 4.5 15.9 3.96 107 1.06 30/30 max 17.4 |
+| `peak-bursts:3` | 3.2 5.4 6.4 3.80 91 1.05 15/15 max 7.3 | 3.5 10.0 11.5 3.85 93 1.05 15/15 max 11.8 | 4.5 13.3 15.1 3.99 101 1.04 15/15 max 15.9 |
+| `peak-loops:4` | 2.1 3.7 5.5 4.25 90 1.06 20/20 max 6.4 | 2.0 3.3 5.6 4.20 92 1.07 20/20 max 6.8 | 2.2 5.6 10.8 4.34 91 1.06 20/20 max 12.5 |
+| `peak-liars:4` | 2.7 8.7 10.2 4.05 206 1.19 14/14 max 11.0 | 2.6 9.7 14.8 3.98 208 1.19 14/14 max 15.9 | 2.9 9.7 12.0 4.18 207 1.19 14/14 max 13.1 |
+| `peak-flood-member:3` | 2.5 18.9 29 5.34 142 1.06 15/15 leave 10.0 duty 1.00 ~127 max 32 | 2.3 6.8 13.6 5.26 141 1.06 15/15 leave 9.0 duty 1.00 ~126 max 14.8 | 8.4 37 43 5.92 160 1.06 15/15 leave 16.9 duty 1.00 ~221 max 43 |
+| `peak-flood-member:3 --members-flood` | 2.4 27 32 5.19 144 1.06 15/15 leave 22 duty 1.00 ~305 max 34 | 2.3 19.5 30 5.16 114 1.07 15/15 leave 18.9 duty 1.00 ~62 max 31 | 6.5 27 43 5.73 147 1.05 15/15 leave 22 duty 1.00 ~110 max 51 |
+| `large-member:3` | 1.18 3.3 6.0 7.93 101 1.14 7/7 leave 4.5 duty 1.00 max 7.9 | 0.99 2.8 6.9 7.47 101 1.16 7/7 leave 4.2 duty 1.00 max 8.7 | 1.12 3.1 5.0 8.02 101 1.15 7/7 leave 4.4 duty 1.00 max 5.8 |
+| `groups:3 --siblings 16` | 2.7 19.5 23 3.56 84 1.10 7/7 max 24 | 1.92 7.6 10.5 3.30 84 1.11 7/7 max 11.3 | 1.82 5.6 8.7 3.26 85 1.11 7/7 max 10.2 |
+| `unfinished-sets:6` | 1.38 3.3 7.3 1.89 114 1.12 14/14 max 11.5 | 1.28 2.9 6.3 1.76 116 1.12 14/14 max 10.5 | 1.34 3.3 20 1.92 116 1.12 14/14 max 24 |
+| `shuffled-sets:4` | 1.76 6.8 11.0 2.08 131 1.50 7/7 max 12.8 | 1.76 9.7 17.9 2.02 127 1.50 7/7 max 19.5 | 1.79 13.6 17.4 2.07 133 1.50 7/7 max 19.5 |
+| `follow-behind:33` | inf inf inf 1.85 99 1.29 73/82 max inf | inf inf inf 1.87 99 1.36 69/82 max inf | inf inf inf 1.86 100 1.34 70/82 max inf |
+| `4-cores:3 --speed 3` | 2.9 47 52 3.60 93 1.05 22/22 max 54 | 2.4 36 43 3.53 91 1.05 22/22 max 45 | 2.9 26 36 3.54 101 1.05 22/22 max 38 |
+| `8-cores:3 --speed 4.75` | 3.6 inf inf 6.84 154 1.16 31/35 max inf | 3.5 15.1 18.9 7.22 121 1.04 35/35 ~52 max 20.0 | 4.0 61 90 7.09 180 1.04 35/35 max 92 |
+| `light:3` | 0.91 1.47 1.47 0.09 85 1.53 7/7 max 1.47 | 1.22 1.76 1.76 0.11 85 1.52 7/7 max 1.76 | 1.25 2.0 2.0 0.10 85 1.53 7/7 max 2.0 |
+| `early-consumers:3` | 0.67 2.8 7.6 3.49 87 1.05 7/7 max 14.1 | 0.73 2.6 5.4 3.83 87 1.05 7/7 max 11.3 | 0.69 2.5 5.0 3.54 88 1.05 7/7 max 11.3 |
+
+The senders reached 2.42 million packets a second in the floods, 900,000 in `4-cores` and 1.43 million in `8-cores`. With `--members-flood` there were 833 suspensions, and no ticketed packet was lost.
+
+- **`churn` misses the promised 50 ms, and is far worse than on 0.6.0:** 86–125, and 49–96 before 340ec638, against 14–20. The cause was not traced.
+- **Full load costs more than on 0.6.0:** in turn, `follow` took 1.80–1.83 cores against 1.64–1.74, and 82 MiB against 63–64. On a new log its p99 is about the same.
+- **`follow-behind` failed in all three rounds, and has no figure.** Its consumer had 3.7 s to read 3 GB, where the runs at 87390f62 gave it 5 s. We think that the run ended too soon, but this series does not show it.
 
 ## Figures that left the performance page
 
@@ -219,3 +308,27 @@ The node has eight cores, or three with `dedicated-cores`, and the consumer has 
 Both members did all of their relay duty. At p99, a fragment left the first within 4.7–5.5 ms and the second within 6.5–6.9.
 
 With 20 live consumers (`consumers:8`), the p99 over all of them was 2.9–3.2 ms, on 3.1–3.2 cores.
+
+### Of 0.5.0, in other cases
+
+[The figures of 0.5.0](figures-of-0.5.0.md) has the runs, but lacks these.
+
+- Peak MiB: `parity-overlaps` 73–79, `wide-sets` 102–106, `overlaps` 64–65, `shuffled-sets` 88–98, `closing-sets` 139–146, `multiplied-sets` 71, and at most 77 in `groups`.
+- In `backlog:8`, the second consumer read 0.96–1.33 GB/s.
+- Three later runs of `late-set:5`, on another machine, had a p99 of 29–41 ms on 1.6–1.7 cores.
+- Four nodes on one disk delayed each other while one caught up. The advice for such nodes was a `serve-rate` of 100MiB, and they have not been timed on 0.7.0.
+
+An empty node fetched 3 GB on six virtual machines with eight AVX-512 cores each, with `serve-rate` at 2GiB and no live traffic. Rates are in MB/s of blocks, from the start of the process until it was ready ([method](catching-up-on-logged-sets.md)).
+The machines' tunnels use their cores, and at an MTU of 1,500 they are the limit. There the node fetched 1 GB. `bench/far.py` runs such cases on one machine.
+
+| Case | MTU | Bare TCP | 0.4.0 | 0.5.0 |
+| --- | --- | --- | --- | --- |
+| From three near peers | 60,000 | 775 | 427 | 664, 702 and 749 |
+| | 1,500 | 138 | 81 | 173 |
+| From five peers at 200 ms with 2% loss | 60,000 | 520 once started | 20 in its first 15 s | 233 and 236, and 390 from the fifth second on |
+| | 1,500 | 125 once started | 16 in its first 12 s | 72, and 140 from the sixth second on |
+| Core-seconds a GB from near peers: fetcher; server | 60,000 | | 4.1; 5.0 | 2.1 to 2.4; 1.9 |
+
+In the three middle rows, the fetcher of 0.4.0 had peers of 0.5.0. From peers of 0.4.0, 0.5.0 got 449 MB/s in the first row.
+
+The manual's row for `churn` is of a later build. [Bug 993](bugs/993-dropped-sets-raise-a-liars-share.md) has its runs.

@@ -18,7 +18,7 @@ Figures are of version 0.2.0 on an otherwise idle machine, unless they say other
 ## The whole node
 
 These figures run from the send that completes a set until another process holds its bytes, and include the sync.
-[Testnet](../docs/testnet.md) defines the loads and measures. Each range covers three runs, and every run starts a fresh node.
+[Testnet](../docs/internals/testnet.md) defines the loads and measures. Each range covers three runs, and every run starts a fresh node.
 No run had a violation.
 
 `bench/node.py` turns each case into a `keelway testnet` command. The number after the colon is the run's length in seconds.
@@ -153,7 +153,7 @@ completed every block.
 | 2,500 | 193–209 | 209–225 | 209–225 | 160 | 193, 563 | 5.5 | 14.1 MiB |
 
 At 2,500 the nodes take most of the machine's cores, which sets the times. With 200 kB blocks, lies and faults, nodes of a 50-node testnet peak at 16 to 25 MiB.
-[Fleet](../docs/fleet.md) has figures across machines.
+[Fleet](fleet-of-0.5.0.md) has figures across machines.
 
 ```sh
 keelway testnet --dir TMPFS --nodes 2500 --seconds 12 --noise 0 --lies --block-bytes 20kB --start-in 29 --interval 4 \
@@ -204,7 +204,7 @@ five runs each.
 
 ## The network model, for 0.3.0
 
-These are the figures of 0.3.0, beside the targets that we had set. [Relay](../docs/relay.md#modelled) has the method and the current figures.
+These are the figures of 0.3.0, beside the targets that we had set. [Relay](../docs/internals/relay.md#modelled) has the method and the current figures.
 
 | Case | p50, ms | p99, ms | Target | Verdict |
 | --- | --- | --- | --- | --- |
@@ -241,7 +241,7 @@ Times are in milliseconds unless a unit is given. Each **miss** of a target is i
 The machines are idle Linux VMs with 32 AMD EPYC cores (family 25: AVX2 and SHA-NI, no AVX-512), ext4 on a virtual disk, and `net.core.rmem_max`
 at 4 MiB. Version 0.3.0 is commit 12f80a4, or 35b7dfc where a case has a †. It ran alternately with 0.2.0 (27597a1), under the same testnet. No run had a violation.
 
-Delivery is timed from the send that completes a set until another process holds its bytes, with the sync. [Testnet](../docs/testnet.md) defines the loads and measures.
+Delivery is timed from the send that completes a set until another process holds its bytes, with the sync. [Testnet](../docs/internals/testnet.md) defines the loads and measures.
 `bench/node.py` turns each case into a `keelway testnet` command, and the number after the colon is its length in seconds. The member cases need `nft`.
 
 ```sh
@@ -283,7 +283,7 @@ Every block completed in these too, but for the last row.
 ### Lying leaders †
 
 Each node has four cores, and `wide-sets` has four nodes. Honest blocks shrink to keep the total near full load. Every honest block completed.
-The target is an honest p99 of 50, and the aim is 10. [Worst cases](../docs/worst-cases.md) has the most that one leader can cost.
+The target is an honest p99 of 50, and the aim is 10. [Worst cases](../docs/internals/worst-cases.md) has the most that one leader can cost.
 
 | Case | Honest p99 | The same with `CASE:6 --lie-every 3` | Cores, both | Peak MiB, both |
 | --- | --- | --- | --- | --- |
@@ -320,8 +320,8 @@ One real node relays full load to a peer list of 2,500 addresses. It completed e
 | `large-member:5` | 32 | 6.6 million | **6.6–7.3** | 5.1 | **4.9–5.5** | **5.1–5.9** |
 | `large-member:4 --kernel-segments` | 32 | 6.6 million | 9.7–9.9 | | 6.1–6.8 | 18–25 |
 
-The targets for cores are 0.45 and 1.35 times what 0.2.0 takes at the mean stake. [Relay](../docs/relay.md#modelled) has modelled figures for a whole network,
-and [Fleet](../docs/fleet.md) has real machines.
+The targets for cores are 0.45 and 1.35 times what 0.2.0 takes at the mean stake. [Relay](../docs/internals/relay.md#modelled) has modelled figures for a whole network,
+and [Fleet](fleet-of-0.5.0.md) has real machines.
 
 #### Faults at full load
 

@@ -62,6 +62,29 @@ Each command started 1 GB or more behind, and printed JSON for 7 s.
 
 `follow --live` had 14 and 78 ms in the same run, so the backlog added nothing that this could show. The target of 5 ms needs a quiet machine.
 
+## What a new range waits behind
+
+With the [old reads beside the call](early-ranges.md#results), p99 was still 19 to 24 ms. Two waits were left.
+
+| Wait | Fix |
+| --- | --- |
+| The slot under way as a call starts comes from the archive. On a node without peers nobody had used that, so it first read the whole window's records, and held the call meanwhile. | The pool refreshes the archive within 100 ms of a commit. |
+| Old batches filled the socket's 2 MiB. A consumer that replays 200 MB/s needs 10 ms for those. | While a follower has old slots to come, its socket takes 256 KiB. |
+
+HTTP/2 holds one batch, and the Rust client reads nothing ahead. A stock client's own window, and TCP's buffers, are not bounded by this.
+
+These are three rounds of `lone:7 --stream follow --consumer-delay 5.6`, with the switches of "Trial: submit on connections that the caller's task drives". The log was in memory, and all shared four cores of a busy machine.
+
+| | p99 in ms | The backlog's MB/s |
+| --- | --- | --- |
+| Before | 52; 53; 56 | 250; 233; 329 |
+| A fresh archive | 11.8; 14.8; 9.2 | 210; 259; 263 |
+| And the small socket | 8.4; 7.4; **156**, not traced | 268; 268; 299 |
+| A follower with no backlog | 8.7; 6.9; 13.1 | |
+
+On 16 cores that other tests were using, with a call that began in mid-slot so that this slot was not timed, all three had 8 to 21 ms.
+Fewer long reads at once, 256 KiB in place of 1 MiB, showed nothing there. Nor did the small socket for a slowed consumer: 26 and 56 ms against 20 and 28.
+
 ## Left open
 
 - Early ranges, and History along a chain.

@@ -1,7 +1,7 @@
 # Handshakes in a large cluster
 
 Two faults showed only with 2,500 nodes on machines that had no CPU to spare. In both, every node did a cheap thing at once, and the handshakes crowded out catching up.
-All runs used the same 120 two-core machines, plan and faults as [the manual](../docs/fleet.md). Each is one run, and the hypervisor took 8 to 11% of the median machine.
+All runs used the same 120 two-core machines, plan and faults as [the fleet of 0.5.0](fleet-of-0.5.0.md). Each is one run, and the hypervisor took 8 to 11% of the median machine.
 
 | | 0.4.0 | 98ac3db | with paced moves (7803e21) | and paced comparisons (63e069b) |
 | --- | --- | --- | --- | --- |

@@ -6,7 +6,7 @@ With the real stakes and round trips, a third of the stake that answers probes a
 to send lost sets again after 300 ms. The old model could not have shown a cure: it routed a whole block before any echo came, and each leader had one slot. It now runs the production `Leading` in the order of time.
 
 "0.6.0" in the model is today's code with the changes switched off. The commits "Let the model leave out each change of routing, for the journal" and "Let the model leave out the shedding of duty too, for the journal" have those switches.
-[Relay](../docs/relay.md#modelled) has the method and the full tables.
+[Relay](../docs/internals/relay.md#modelled) has the method and the full tables.
 
 ## What each change gains by itself
 
@@ -54,7 +54,7 @@ on links that are all slow, or after a burst, every relay has a backlog, and mov
 
 ## Real nodes
 
-[Relay](../docs/relay.md#the-model-against-real-nodes) has the rig's figures. What went wrong on the way:
+[Relay](../docs/internals/relay.md#the-model-against-real-nodes) has the rig's figures. What went wrong on the way:
 
 - The kernel at hand has no `netem`, so the rig carries packets between TUN devices. On four cores, 8% of 60 nodes' packets were over 5 ms late, and the runs were useless. It now prints that share.
 - Thinning the real stakes to 60 keeps the largest, which then has most of the stake. The rig's runs use the fitted stakes.

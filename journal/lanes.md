@@ -5,7 +5,7 @@
 After [heeding echoes](heeding-echoes.md), three things were left. The calm excess was 116 ms at p99, because a block from Asia or America reached the leader's neighbours by way of Europe.
 Nodes whose lists differed picked different relays ([bug 740](bugs/740-a-record-that-only-some-have.md)). And a third of the stake that sent only to the leader still cost 334 ms at the median.
 
-All figures here are modelled, as p50; p99 in ms, for 2,500 members at full load. [Relay](../docs/relay.md#modelled) has the method, the final tables and the check on real nodes.
+All figures here are modelled, as p50; p99 in ms, for 2,500 members at full load. [Relay](../docs/internals/relay.md#modelled) has the method, the final tables and the check on real nodes.
 
 ## Permits
 
@@ -90,14 +90,55 @@ A far leader's last sets reach the relays during the next turn. The next leader 
 
 ## Real nodes
 
-Before lanes, one cluster alone on a quiet 32-core machine was within 3 ms of the model: 14.5 to 14.8 and 21.7 to 22.4, against 11.7; 19.5, with under 0.1% of its packets late.
-To save time, the final check ran three clusters side by side there. That was a mistake: they starved each other, and [its figures](../docs/relay.md#the-model-against-real-nodes) mostly show CPU.
-The new version lost more to that than 0.6.0. Tickets and the witnesses' reports are the suspects, and neither was timed by itself.
+A first check ran three clusters side by side, to save time. They starved each other, and gave 21 to 33; 66 to 79 where the model had 6; 20.
+With one cluster at a time on a quiet 32-core machine, the rig was late with no packet. These are three runs of each version, in turn. [Relay](../docs/internals/relay.md#the-model-against-real-nodes) has the command.
+
+| Excess | 0.6.0 | Its model | Now | Its model |
+| --- | --- | --- | --- | --- |
+| Calm | 12.7 to 13.1; 99 to 103 | 13; 98 | 8.1 to 8.7; 21 to 22 | 5.9; 20 |
+| A third withholds | 215 to 233; 1,524 to 1,556 | 212; 1,435 | 10.6 to 10.8; 170 to 222 | 7.0; 164 to 567 |
+
+So the model is within 15% for 0.6.0 and for today's calm p99, and misses today's medians by 2 to 4 ms, which is 37 to 54%. That is the model's error: its sends take no CPU, and a hop takes 0.5 ms.
+The next leader, which is one hop away, was 1.1 ms later than modelled, and the others 2.3. With hops of 1.5 ms the medians are off by 3 to 10% and by 20%.
+The default stays, since that figure includes the rig's own two threads in each hop. The whole run, with the rig, took 19% more CPU than 0.6.0's.
+
+## The largest site
+
+When it failed, a third of the turns had a median of 80 ms. The tree alone then no longer gives Europe a set, and Europe's lane came last, so those leaders had no upload left for it.
+The switches are in the commit "Try seven changes to lanes for the loss of the largest site, for the journal". Each row is one run of 48 blocks.
+
+| | Excess | Quorum | Bytes for each byte |
+| --- | --- | --- | --- |
+| Before | 14; 95 | 86; 120 | 2.32 |
+| With [late permits](bugs/930-a-late-permit-is-ignored.md), as are all rows below | 14; 94 | 85; 120 | 2.38 |
+| Lanes while the leader's upload is 15 ms behind, not 3 | 17; 106 | 92; 121 | 2.42 |
+| **B:** the largest zone takes its turn by worth | 13; 80 | 70; 120 | 2.50 |
+| B, and substitutes that have echoed come first | 13; 82 | 70; 121 | 2.50 |
+| **Kept:** B, with 40 positions there in place of 64 | 13; 77 | 71; 119 | 2.36 |
+
+Opening lanes 50 ms earlier, the nearest of eight relays, and a longer backlog at a lane's relay gained nothing, in a model that still sent repeats of late permits twice.
+
+It is a trade. The calm p99 went from 41 to 37, and at peak load a third that crashes or withholds from over 310 to 164.
+Liars who claim the largest zone went from 291 to 502, and those who claim others from 516 to 310. Three more p99s rose: the crash of the largest stake from 51 to 88, in one American turn, relays that send only to the leader from 359 to 478, and calm peak load from 77 to 92, whose median fell from 23 to 13.
+
+## What tickets cost the relay
+
+A mean member's relay took 6 to 11% more CPU with tickets, against a target of 5. A bare `sendmmsg` loop to 2,496 addresses behind a veth, best of 300 rounds in turn, took this for each batch:
+
+| µs | 1 datagram | 4 | 8 |
+| --- | --- | --- | --- |
+| No tickets | 3.76 | 3.78 | 3.72 |
+| The kernel gathers datagrams and tickets, as now | 3.86 | 3.87 | 3.95 |
+| The batch is copied for each member | 3.91 | 3.89 | 3.91 |
+| 32 copies are kept, and only their tickets are changed | 3.82 | 3.80 | 3.74 |
+
+A mean member's batches have four. So gathering is only 2.4% of the sends, and the last row would win back 1.8%, or 0.005 cores. It was not built into the relay.
+The rest is likely each member's look-up, which misses the cache twice. That was not timed.
 
 ## What is left
 
-- The check on real nodes, with one cluster at a time on a quiet machine.
-- When the largest site fails unannounced, the p99 is just over half of 0.6.0's.
+- Tickets' cost to the relay is still over its target.
+- The mixed cluster was compared only on the starved rig, where it was no slower than 0.6.0.
 - Small withholders are found slowly, since each relays seldom, and a lane of 40 positions does not outlast them.
 - At peak load a leader in Asia has lanes open for the whole slot, and upload for only some.
 - No real leader has run lanes at full load for thousands of members. The model gives their sends no CPU time.

@@ -3,7 +3,7 @@
 ## The problem
 
 Over three sites with 8 MB blocks, 0.4.0's spread had a p99 of 447 ms in the calm and 1,234 ms after the largest stake lost power, on a floor of 130. The targets were 200 and 400.
-docs/relay.md has the rig. Every figure here is from it, with 60 blocks a calm run, so a p99 is about the worst block.
+docs/internals/relay.md has the rig. Every figure here is from it, with 60 blocks a calm run, so a p99 is about the worst block.
 
 ## The cause
 

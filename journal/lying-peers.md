@@ -9,7 +9,7 @@ consumers got, and never what was logged.
 ## Decisions
 
 **A liar twists an honest answer.** It needs no model of the protocol, and its lies are near the truth, where checks are weakest. The same
-code serves the testnet, where a hostile member first puts the request to an honest node. The seven kinds are in [the manual](../docs/contributing.md#lying-peers).
+code serves the testnet, where a hostile member first puts the request to an honest node. The seven kinds are in [the manual](../docs/internals/contributing.md#lying-peers).
 
 **Some liars never tell the truth.** At first each gave one true answer in eight. One true answer is enough to count as caught up with, so now
 half of the liars give none.

@@ -36,8 +36,49 @@ Each row adds one change to the row above. They are of one seed.
 
 The first design is in the commit "Check observers in the testnet, the model and a fuzz target", and the referrals in "Have members refer observers to their own zone".
 
-**The target of 30 ms is missed** if one member in ten feeds. If one in three does, the four figures are 27, 28, 37 and 38 ms, and no set is lacking. In the smaller model, observers outside Europe tell delays of 55 to 110 ms although most of their upstreams are near. The likely cause is that a region's few
-member places go one each to many observers, so that none has five stripes from nearby members. Giving a near member several stripes has not been tried.
+That missed the target of 30 ms, unless one member in three fed.
+
+## Reaching 30 ms
+
+Wrong guess: that regions outside Europe lacked members' places. A list of the slowest observers' upstreams showed mostly Europeans that were fed from America, with free places next door. They had spent their tries on members that feed nobody,
+since those name further members, and a near one's names were tried first.
+
+The switches are in the commit "Try six changes to the choice of upstreams, for the journal". These runs have the real stakes and round trips, and one seed. Each cell is the p99 in ms, and in brackets the longest wait in s.
+A p99 near 260 means that about 1% of the sets waited for repair.
+
+| 2,000 observers, 1,000 members | Calm | Churn | A third withholds | And claims to be members |
+| --- | --- | --- | --- | --- |
+| Before | 53 | 49 | 77 (16) | 259 (14) |
+| Only: names from a node that feeds nobody are tried last | 24 | 24 | 47 (15) | 291 (6) |
+| Only: more tries for an observer that lags its best upstream | 27 | 28 | 257 (5) | 266 (8) |
+| Only: a delay for each stripe | 31 | 32 | 259 (4) | 267 (4) |
+| Only: a starved observer gives its upstreams up ever faster | 37 | 52 | 162 (16) | 256 (8) |
+| Only: one trial at a time after a false claim | 32 | 32 | 121 (12) | 97 (8) |
+| Only: a member tells its distance from most of the stake | 37 | 41 | 90 (12) | 263 (14) |
+| **Kept:** the first five | 21 | 22 | 45 (2.5) | 73 (3.5) |
+| All six | 15 | 16 | 43 (3.3) | 259 (4) |
+
+Single changes below 40 are within the noise of a seed, which the calm cells of the fourth and fifth show. The sixth was modelled with the true distances. Members would have to measure them, and it favours liars who claim none, so it was not kept.
+[The manual](../docs/internals/membership.md#modelled) has the figures for 5,000, where churn gives 15 ms. The sets that never came were [bug 970](bugs/970-an-observer-stays-among-withholders.md).
+
+## Following a named upstream
+
+| Option | Verdict |
+| --- | --- |
+| The upstream calls its observers after a move | Not built. A new machine does not know them |
+| Members answer anyone who shows a pass that the upstream signed | Not built. It would be one more thing that an identity signs |
+| The upstream names its next keys and a few contacts, each second | Kept. The price is that observers learn its spares' addresses |
+
+## A second reading of changed tests
+
+| Change | Verdict |
+| --- | --- |
+| `tally.rs` excuses a lie that went to the only member while that was down | Sound, since any node's report of the lie ends the excuse. It also excused a partition, in which the member does get the lie. It no longer does |
+| The loop test let its last link send a whole block, where it had asserted nothing sent | Looser than needed. That link may hold four stripes until the loop dies out, so it now allows half |
+| `in_short_slots_a_relay_gets…` went from 200..215 to 150..165 | Three quarters of the old range end at 162, as it now does |
+| `junk_permit_stops_substitute.py` cut the members off from each other | That hid bug 930. It is undone, and the script passes with both kinds of leader |
+
+Each of 20 defences of observers, their tickets and late permits was then switched off in turn, and its test failed.
 
 ## Wrong guesses
 

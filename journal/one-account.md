@@ -53,5 +53,5 @@ The last three changes were not tried apart.
 The rule for lone parity had spared a fragment that the node must relay, and the account did not. So an honest slot of small sets had its duty put aside once the workers were 2 ms late beside a cheaper slot.
 A test showed 900 of 1,000 such fragments aside. Duty now passes the rule for time. A liar can send nothing but one node's duty, and all is duty on a node with a spare, so the slots
 that are over their share get 1,024 recent openings between them. Only authentic fragments use those up.
-`late_workers_put_off_no_relay_duty_of_a_dear_slot_until_the_dear_slots_pass_one_bound` failed without the exemption, and without the bound.
+`late_workers_put_off_no_relay_duty_of_an_expensive_slot_until_the_expensive_slots_pass_one_bound` failed without the exemption, and without the bound.
 The old test also asserted that lone data, 1:1 sets and whole parity were never put off. The account treats those like any other opening, on purpose.

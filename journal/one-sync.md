@@ -88,7 +88,7 @@ The ring takes 1.2% of a full-sized segment. Its zeros are written only while th
 
 A plain power cut can now leave a commit with its events and without a set's bytes. In 1,500 seeds of the simulator, 149 sets were torn.
 
-The first idea was to treat the slot like one that [another key signed](../docs/storage.md#whose-sets-are-served), and to log a second version. But a second version forgets the slot's conflicts, and tells consumers `maybe_had`.
+The first idea was to treat the slot like one that [another key signed](../docs/internals/storage.md#whose-sets-are-served), and to log a second version. But a second version forgets the slot's conflicts, and tells consumers `maybe_had`.
 Instead the bytes go **back in their place**, checked by the record's own checksum. The sequencer's state then needs no change at all, and only readers see a difference:
 
 - The archive leaves the set out of what it holds, so ordinary repair asks for it, and catching up waits for it. Once the slot is closed, the path for late blocks brings it.
@@ -110,4 +110,4 @@ The simulator also ran 3,000 seeds on a disk that was changed to tear a set at n
 
 ## Not built
 
-Compressing sets would halve the wear on real blocks. A record gets its position when it is appended, which is on the early path, so its length must be known by then. Either the workers compress, and early ranges wait for that, or commits get holes that are never written.
+Compressing sets would halve the wear on real blocks. A record gets its position when it is appended, which is on the early path, so its length must be known by then. Either the workers compress, and early ranges wait for that, or commits get holes that are never written. [A trial](compression.md) has the figures.

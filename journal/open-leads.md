@@ -53,18 +53,16 @@ Models that tested or wrote these parts named the following. None has a script.
 
 ## After repair began to yield
 
-- Members whose cores are nearly full stay late for over 12 s after losing them for 4 s, even with almost no repair. [The runs](catching-up-by-measured-room.md#overload) had no control at a lower load.
+- Two members that share two full cores had a p99 of 140 ms with no fault, against 20 to 50 ms on 0.6.0 ([one run](where-catching-up-takes-its-time.md#near-the-cpus-limit)).
 
 ## After one sync, early ranges and records
 
 Models that tested or wrote these parts named the following. None has a script.
 
 - If making a segment's file hangs for over 2 s, early ranges wait too.
-- Once, a lone node's fill got `late` but never the block, for two torn slots. Thirteen more runs did not repeat it.
 - In one run of bug 792's script, the member proved a conflict that the script did not expect, and its followers never got the other version.
 - The audit's `splits`, mixed with 0.6.0, once broke its check `fetch`. Three later runs did not.
-- A member whose inbound TCP port is closed calls itself `member`, with no warning. A wrong `advertise` shows only as the role `joining`.
-- A new member whose first RPC is far ahead gives gaps for blocks from just before its start, although peers hold them (two runs).
+- A wrong `advertise` shows only as the role `joining`.
 - The book of records is not in the memory plan. It is a few MB at 2,500 members, by estimate.
 - Bug 415's script with `late=3` fails if its sender stalls. Its consumer is under a segment from the trim.
 
@@ -73,12 +71,20 @@ Models that tested or wrote these parts named the following. None has a script.
 Models that tested or wrote these parts named the following. None has a script. [The review of keys](review-of-keys.md) has more.
 
 - Five of the simulator's pinned seeds pass without the fixes that they were pinned for, and the other nine are unchecked. Any change of behaviour moves a seed's course, so each needs a direct test.
-- `a_flood_that_is_aimed_at_one_steered_socket` now calls `tend` itself, so it no longer shows that reading starts the spread.
 - Bug 528 was closed by measurement, with no traced cause. Bug 89 was closed with logs in memory, and not tried again on one shared disk.
-- No test checks that observers can't use up the members' permits for repair. A named upstream is not followed to a new address or key.
-- An observer's status can use a spare's or a member's words, such as "peers 1 of 0 connected".
-- In the model, 30 sampled sets never reached honest observers while a third passed nothing on.
-- In a mixed cluster, nodes of 0.6.0 count about two `malformed` packets a second.
 - Looking up one old slot among tiny blocks took 6 ms, against 4 on 0.6.0, on a busy machine.
-- `Status.next_seq` once trailed an event that had been read 2 ms before.
-- Nothing tests a crash between giving up a torn set and the commit that replaces it.
+
+## Before 0.7.0
+
+Models that tested or wrote these parts named the following. None has a script.
+
+- An observer that was 3 s old said "slots take 369 ms, but slot-ms is 400" on a chain of 400 ms.
+- A node that was catching up waited 10 s for a liar, and did not call again an honest peer that had been down for a second (seed 14953 at 6c29d806).
+- Observers got their first blocks up to 9 s late while the RPCs of all members lagged.
+- By reading, the marks of late permits (bug 930) don't outlast a restart, so a permit that is sent again could repeat a fragment.
+- Bug 540's script with `k=2 rate=100000 sets=1200` lost blocks in three of five runs of 6c29d806, on a machine so busy that its senders were 96 to 184 ms late. That is probably bug 932.
+- Seed 44941 at 5f579f6f gave a spare one fragment twice, after a crash had cost the marks of its slot. That looks like bug 97.
+- Eight of 27,000 seeds fail at 892251a8. In 65697, a subscriber that had lost a torn slot got no `late` after a wipe and a rollback. Seeds 60029, 69382 and 75472 relay a fragment twice, and in 61064 and 68518 a fill gives a needless `maybe_had`. The others are 55027 and 65239.
+- At eed8c2cf, the audit's `cluster`, `big-blocks` and `sized-log` fail `caught-up`: a node serves streams before it has caught up, apparently during bug 994's wait. `sized-log` had 28 such violations, and one on 0.6.0.
+  The last two and `load-wipes` had fetches refused as `busy`, and `load` failed on speed on a busy machine.
+- There, four scripts of bugs 82, 244 and 540 failed beside the simulator. They were not run again on a quiet machine.

@@ -33,7 +33,7 @@ The consumers are `tail`, `tail --fill`, `follow` and `follow --early`, on one n
 
 - One `seq` is a `block` for one consumer and `late` for another that had `lost` for that slot.
 - A follower that is away for longer than any peer's log lasts gets `missing`.
-- Damage to a commit that is too large for a witness is refused by a start, as [the manual](../docs/storage.md#a-crash-during-a-commit) says. In a 32 MiB log that is a commit of about ten sets.
+- Damage to a commit that is too large for a witness is refused by a start, as [the manual](../docs/internals/storage.md#a-crash-during-a-commit) says. In a 32 MiB log that is a commit of about ten sets.
 
 ## Not tried
 

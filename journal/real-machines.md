@@ -1,6 +1,6 @@
 # What real machines showed
 
-docs/fleet.md has the [latest runs](#version-040), and its text at 27597a1 has the method and all figures of the older ones. For version 0.1.0 the order was a rehearsal with 200 nodes on 20 machines, 2,500 nodes on 2-core
+docs/internals/fleet.md has the [latest runs](#version-040), and its text at 27597a1 has the method and all figures of the older ones. For version 0.1.0 the order was a rehearsal with 200 nodes on 20 machines, 2,500 nodes on 2-core
 machines, the peak test, and 2,500 nodes again on 3-core machines.
 
 | Version 0.1.0, 2,500 nodes on 230 machines, 60 kB blocks, stakes within a factor of four, no hostile members | 2 cores | 3 cores |
@@ -106,7 +106,7 @@ Open for such a run: one hop sends from every machine to every other, which 20 m
 
 ## Version 0.4.0
 
-docs/fleet.md has the final runs: the peak at 8defb9c, and 2,500 nodes at 824855f. Its text at 8374647 has the runs of 0.3.0. The aim was 1,000 machines and a few dozen for the peak.
+docs/internals/fleet.md has the final runs: the peak at 8defb9c, and 2,500 nodes at 824855f. Its text at 8374647 has the runs of 0.3.0. The aim was 1,000 machines and a few dozen for the peak.
 Of 150 small machines that were asked for, 117 came up, and then no more could be had. Of 26 large ones, 16 came up.
 
 ### The rehearsal

@@ -39,5 +39,5 @@ None of these costs a right answer, and none was run.
 - **Nodes whose schedules differ** take each other's fragments for forgeries, and suspend each other's tickets.
 - **After a downgrade to 0.6.0**, or while a relay's new record spreads, a leader's keyed permits to it fail until the next probe or a missing echo.
 - **Crowding** suspends those who least often bring a new fragment. Liars who are nearer to the leader can thus put a distant honest relay ahead of themselves.
-- **Each observer that comes or goes** has the whole book of tickets made anew. Admissions are paced to 50 a second.
-- **A change of keys can race** with an observer's arrival, since each caller reads the signer before it locks the keyring. The old key then stays until the next update of the keyring.
+
+Two more were mended later. Each observer that came or went had the whole book of tickets made anew, and its arrival could undo a change of keys.

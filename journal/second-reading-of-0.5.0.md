@@ -38,7 +38,7 @@ Renames and changed signatures are not listed. No planted fault was removed. Eac
 | The search's memory meter | Fragments' pages are taken from the node's own accounts | The allocator never sees them. Tests of real processes' resident size are now the only outside check |
 | The search's `OwnWaitMs` | Twice a block's wait for itself is taken off its delay, for shapes other than 32:32. That includes two kinds of block that 0.4.0 drew and held to 50 ms in full | No order can shorten that wait. But the factor of two is a judgement, and the wait itself has no bound |
 | The search's `SmallSetDelayMs` | No bound for sets of four data fragments or fewer | They were not drawn before, and must still lose no block |
-| `2009.2108` | It asserts that rebuilt parity is late | It is a known miss of the new bound, and docs/worst-cases.md says so |
+| `2009.2108` | It asserts that rebuilt parity is late | It is a known miss of the new bound, and docs/internals/worst-cases.md says so |
 
 ## Checks that this reading changed
 
@@ -75,7 +75,7 @@ The check stays, and docs/guarantees.md now states the limit. The check is also 
 | Seed 742 | The old check was wrong. It excused slots that a leader had ended early only until the log changed. The new one adds just the run of such slots at the consumer's start. |
 | Seed 13262 | The old check was wrong. A run that never took a step has read no tip. Every other run still fixes where the log begins. |
 | Seed 25131 | Within the contract, which lets liars make a block `late`. It still needs a liar in the cluster, and lost blocks are checked as before. |
-| The audit's `conflicts` | The old check was wrong: section 3 defines `parent_root` by a parent that is complete here. A parent that is wrongly missing still fails `complete`. docs/cluster.md now has the exception to "proofs included". |
+| The audit's `conflicts` | The old check was wrong: section 3 defines `parent_root` by a parent that is complete here. A parent that is wrongly missing still fails `complete`. docs/internals/cluster.md now has the exception to "proofs included". |
 | Four bounds on events in `pace.rs` | As strict, in a consumer's time. With their 50 open slots an event's charge fell by 2.08 times, and three bounds rose by 2.08, 2.08 and 1.44. With none open it fell by 1.43, and that bound rose by 1.32. |
 | The search's cost of an event | Supported: 5 µs and 1.5 ns a byte of cursor, where [3.4 to 4.2 µs and 0.9 ns](durable-to-consumer.md) were measured. But 6.6 µs fell by a quarter, and the measured cost by a tenth. The product's charge moved with it, so only runs of real consumers check either. cbcec09 only adds a case. |
 | The scattered backlog | Its rate bounds hold, and a busy disk is a new case. Looser than needed: all four cases get 3 s to finish, and the three old ones had 0.5 s. Nothing else bounds the scattered case from below. |

@@ -19,7 +19,7 @@ That was also why steering had made bursts worse. The lock was the limit for sma
 
 ## The design
 
-[Architecture](../docs/architecture.md#workers-and-the-owner) describes it. It is simpler than the seven steps that were planned:
+[Architecture](../docs/internals/architecture.md#workers-and-the-owner) describes it. It is simpler than the seven steps that were planned:
 
 - **A gate for each batch, and no atomic copies of the owner's state.** That is one more turn at the owner, and the same path whether or not the node is short of anything.
 - **The hash has no key, and steering does not follow it.** A forger can always aim at one set, and then gets the single lock that he had before. A key would make the simulator's runs differ.

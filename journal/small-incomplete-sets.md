@@ -88,6 +88,6 @@ Each of these first fills a pool with sets, and checks that it did. Smaller sets
 | `a_slot_whose_young_sets_wait_for_late_halves_opens_more_while_memory_is_short` | 2,000 lone fragments | 6,000 |
 | `the_oldest_sets_go_first_whatever_their_slots` | 40 sets for each slot. Only 76 were now dropped, and it asks for 80 | 44 |
 | `a_stall_puts_no_honest_slots_tail_aside_while_its_sets_have_room` | over 24 MiB held in 56 | over 19 in 44, since its sets are 22% smaller |
-| `a_dear_slot_that_pushes_out_another_slots_sets_runs_out_of_room_and_a_cheap_one_does_not` | drops of sets with no fragment, each charged for two witnesses | sets with two, since a drop is charged for those that it has |
+| `a_expensive_slot_that_pushes_out_another_slots_sets_runs_out_of_room_and_a_cheap_one_does_not` | drops of sets with no fragment, each charged for two witnesses | sets with two, since a drop is charged for those that it has |
 
 `packets_that_come_scattered_leave_no_hashing_or_copying_for_the_lock` is gone. It checked the choice between two ways into a set, and only the one outside the lock is left.

@@ -41,3 +41,38 @@ Each is one argument of the HTTP/2 server, timed with change 1 and without chang
 
 The second check looked like half of the time, and the window like the rest. But a check is 30 µs of a call's 700. With calls side by side, the API's thread is the limit, at about 150 µs a set:
 a quarter is waking the sender, a sixth is page faults because the allocator gives each request's buffers back, and a seventh is copies. Only memory that the host and the node share would remove all three.
+
+## A second attempt: the client
+
+A profile showed the Rust client busy with copies and page faults, and a plain call still opened a connection. Three changes stayed:
+
+4. **The caller's task drives the connection,** as it does for `Follow`. A request is encoded once, into a buffer of the right size. Calls side by side each have a connection, and so a window of 128 KiB.
+5. **The client keeps up to three connections,** with their buffers. One that the node has closed is dropped. If one breaks during a request, the request is sent once more.
+6. **The node decodes a request where it was read.** The gRPC library had copied it again.
+
+The commit "Trial: submit on connections that the caller's task drives" has a switch for each row. The lone node's log was in memory, and it shared four cores of a busy machine with the client.
+A figure is the median of 33 or 36 blocks of 8 MB, times five, with the quartiles. The rows ran in turn, three blocks at a time.
+
+| ms for 40 MB | A call for each set | `submit_sets` | Verdict |
+| --- | --- | --- | --- |
+| Change 4 | 715 (633–894) | 365 (326–419) | |
+| And 5 | 480 (414–590) | 310 (255–340) | |
+| And 6 | 465 (383–603) | 265 (205–295) | kept |
+| And a request's frames in one write | 470 (340–508) | 255 (223–290) | no gain |
+| That, and the check's scratch memory is kept | 420 (350–545) | 265 (220–288) | within the noise |
+| Or: the ledger and the relay are woken after the answer | 425 (380–535) | 260 (223–275) | the same, and an embedding host's runtime might never wake them |
+| Or: the API's thread polls for 300 µs after each call | 445 (415–503) | 250 (230–288) | too little for a core |
+| Or: three threads check a large call | 430 (338–538) | 230 (198–275) | it can't touch the first column, which shows the noise |
+| Or: frames of 96 KiB | 360 (263–493) | 220 (185–268) | each connection would be charged for them, so a small node would take fewer |
+| Or: frames of 256 KiB and a window of 1 MiB | 445 (328–530) | 210 (180–263) | the same |
+
+Change 4 was not timed by itself. These are five rounds of the old and the new client and node in turn, on the same busy cores, without LTO. Each figure is the median of three blocks of 40 MB. No quiet machine has timed them.
+
+| ms | A call for each set | `submit_sets` |
+| --- | --- | --- |
+| Before | 776; 874; 834; 1,066; 970 | 349; 402; 366; 427; 367 |
+| Changes 4 to 6 | 378; 368; 486; 510; 486 | 224; 241; 274; 310; 279 |
+
+The late waking was the fix that bug 520 had proposed. On a member whose host is Python it showed no gain either, with or without polling: 0.7 to 1.0 s in all variants.
+There no item had over a seventh of the API's thread. Waking and sleeping took 14%, the allocator 12% (the relay takes a copy of each fragment), the check 11% and copies 9%.
+A member also answers only as fast as its relay sends, so 0.1 s would need an upload of 8 Gbit/s.

@@ -5,7 +5,7 @@
 Each forgery costs a signature check, so 0.6.0 holds about 125,000 a second for each core. A link of 25 Gbit/s carries 2.4 million. Even reading and discarding them takes about 1 µs each,
 which is more than two cores. So no rule inside the node is enough: the kernel has to tell members from strangers before the socket, and drop only strangers.
 
-[The manual](../docs/floods.md) describes what was built. This file has the choices.
+[The manual](../docs/internals/floods.md) describes what was built. This file has the choices.
 
 ## Figures
 
@@ -77,3 +77,14 @@ Senders without tickets, at full load on 4 cores with 500,000 forgeries a second
 - A primary that restarts has its spares' ticket keys only once they have called, within about a second.
 - A member whose record names a new ticket key, after a change of keys, works out 2,500 secrets at 60 µs each. Its packets meanwhile carry the old key's tickets, and a spare's none.
 - The pairs and their book take about 3 MB for 2,500 members, by their sizes. Like the peer list, they have no part in the memory plan.
+
+## The tests were seen failing
+
+Two builds each had several defences taken out, so some tests may have failed for a neighbour's fault.
+
+| Taken out | Tests that failed |
+| --- | --- |
+| The charges for forgeries, waste and guesses, the switch of GRO, the rule against overtaking, the strangers' read in a full batch, the need for strangers, shedding and its order, and the clocks' slack | 11, and one never ended |
+| The kernel's prefixes, a ticket's dependence on its pair, the former key, and keeping a peer's conduct | 17 |
+
+That covers every test in `udp/ticket_tests.rs` and `tests/cluster/tickets.rs`. Those of `tests/tickets/secrets.rs` were not tried.

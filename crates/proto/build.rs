@@ -29,6 +29,7 @@ fn main() -> Result<(), Box<dyn Error>> {
         "LogStatus",
         "PeerStatus",
         "MemberStatus",
+        "DelegationStatus",
         "ObserverStatus",
         "ObservingStatus",
         "UpstreamStatus",

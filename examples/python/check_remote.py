@@ -9,7 +9,7 @@ from pathlib import Path
 
 from check import PATIENCE_SECONDS, running, slot_of, submit, udp_payloads
 
-# The commands of docs/remote.md.
+# The commands of docs/api.md.
 MAKE_FILES = """
 openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -days 3650 -subj /CN=keelway \
     -addext subjectAltName=IP:127.0.0.1 -keyout api.key -out api.pem

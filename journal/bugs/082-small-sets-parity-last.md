@@ -46,3 +46,5 @@ A worker now lists a set's shapes, and frees the set, without the lock. With tha
 
 The lock is not the only limit there. The data of 16,384 sets comes in 222 ms, which is 13.5 µs for each set, or 54 µs of four cores. Without their spinning, the workers took 47 µs for each, the API 7, and the ledger's one thread 21.
 So such cores can't keep 50 ms until a set costs the ledger a third less. The idle machine above just could.
+
+**With the shards** it still shows. Three runs of 6c29d806 beside three other scripts had a p99 of 53 and 154 ms, and one lost a block while the VM's host was busy.

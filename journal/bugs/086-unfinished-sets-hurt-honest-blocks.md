@@ -25,7 +25,7 @@ Found by a model testing full load.
 | Put small sets aside whenever the wait grows | Honest small sets alone would move from the sockets into a pool that may be smaller. |
 | Compare with the mean of all slots | The liars are most of the mean: 7 against 8.4. |
 
-**Tests.** `workers_that_fall_behind_put_off_dear_slots_for_a_cheap_one_until_they_have_caught_up`, `the_spare_packets_of_a_set_pay_for_its_turn_and_repeats_of_an_unfinished_one_do_not`
+**Tests.** `workers_that_fall_behind_put_off_expensive_slots_for_a_cheap_one_until_they_have_caught_up`, `the_spare_packets_of_a_set_pay_for_its_turn_and_repeats_of_an_unfinished_one_do_not`
 and `wide_sets_that_come_whole_are_recovered_before_narrower_ones_that_come_as_one_packet`. Each fails with its planted fault.
 
 **Runs.** Honest p99 in ms on an idle machine, with the node on four cores. Every block came.

@@ -19,5 +19,7 @@ No round now fills the link over 36 ms ahead. `396` is within its bound again, a
   To forgive each slot one run, which takes 10 ms there, would let 55 liars put 570 ms ahead of it.
 - In `50`, honest 2:2 sets are dear by themselves, and share what is spare with a liar's 2:1. They wait 107 ms beyond twice their own wait.
 
+**Before 0.7.0,** one run of the script on 16 cores did not show it: the p99 was 14 ms beside the liar, and 9 without. Nothing has changed for the three attacks above, so it stays open.
+
 **Test.** `relay_duty_beside_liar.py`, in testing/known-issues/scripts. CI runs it and expects it to fail. It shows the bug only on a busy machine: an idle one gave a p99 of 14 and 40 ms, and a most of 53 and 64.
 `small_sets_that_cost_the_relay_less_than_blocks_without_parity` runs `2009.2108` as an expected failure. No script shows the slow relay.

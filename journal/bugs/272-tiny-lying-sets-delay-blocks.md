@@ -11,6 +11,7 @@ Found by a model that measured a narrowed promise again.
 **Cause.** Not traced. It is not the work that bug 244 took out of the lock, since each of these packets opens a set. On these cores a small set costs [about 75 µs](082-small-sets-parity-last.md), so four of them can take under a quarter of this flood.
 The rest is put aside, but only once the wait in the sockets has grown, and honest packets wait there too. The honest p50 was 23 to 35 ms, which fits that.
 [Shards](../shards.md) did not change it: one run each on a busy machine gave 28 ms before and 31 after.
+At 6c29d806, three runs on a quiet machine had a p99 of 32 to 34 ms, and one on a busy machine 74.
 
 **Proposed fix.** Trace the wait. If it is in the sockets, put a dear slot's packets aside by what its sets cost in all, before any wait grows.
 

@@ -9,6 +9,6 @@ Status: open
 **Cause.** Each call was checked twice, on two threads, and was read 8 KiB at a time. That is mended. What is left is mostly the waking of threads, which a virtual machine makes dear:
 the host, the API's thread, the ledger and the relay each sleep between two sets. [The journal](../submitting.md) has the figures.
 
-**Proposed fix.** Wake the ledger and the relay after the answer has gone, or let them nap while a host submits.
+**Proposed fix.** Memory that the host and the node share. Waking the ledger and the relay after the answer was tried, and so was polling between calls. Neither showed a gain.
 
 **Test.** `submit_overruns_slot.py`. CI runs it and expects it to fail.

@@ -9,8 +9,8 @@ Found by `keelway testnet --member 1 --node-cores 2 --consumer-cores 1 --attack 
 **How it showed.** In three runs the node completed 4 of 12 blocks, and its ticketed queue dropped over 100,000 packets. 0.6.0 completed none.
 The same flood on loopback cost nothing, and nor did a million a second through the veth, on another machine.
 
-**Cause.** Not known. Full load and duty alone take 1.8 of the two cores, so any rise in the cost of a read is too much. The node reads buffers that the busy receiving cores have filled and must free.
+**Cause.** Full load and duty alone take 1.8 of the two cores, and a profile shows no further cost that stands out. Whenever the machine is a little slower, the sockets overflow. They drop long runs, so 5% of the packets cost half of the blocks.
 
-**Proposed fix.** Profile the reads in that run. Until then, give a member four cores.
+**Tried.** Three changes in [short-of-cpu.md](../short-of-cpu.md#why-two-cores-behind-a-veth-lose-packets) gained nothing. Give a member four cores.
 
 **Test.** None in CI. The senders need over 20 quiet cores.

@@ -10,4 +10,4 @@ Status: open
 
 **What was tried.** [A pace by the delay of probes](../catching-up-by-probes.md) kept the queue short from the start, but slowed or stalled a node whose CPU was full.
 
-**A fix to try.** Time the probes by the kernel's receive stamps, or use TCP's own round trip, so that neither node's CPU is in the figure.
+**A fix to try.** Time the probes by the kernel's receive stamps, so that neither node's CPU is in the figure. TCP's own round trip [probably won't do](../where-catching-up-takes-its-time.md#the-targets).

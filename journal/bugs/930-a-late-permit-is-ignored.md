@@ -1,6 +1,6 @@
 # 930: a permit that comes after its set is complete is ignored
 
-Status: open
+Status: fixed
 
 Found by a model that asked why `junk_permit_stops_substitute.py` missed a few fragments on a busy machine, also without junk.
 
@@ -14,6 +14,9 @@ The likely reason is that the other relays' ticketed packets are now read ahead 
 
 **Cause.** A packet of a finished set counts as a duplicate before its permit is looked at. At recovery a member passes on only what its own tree gives it.
 
-**Proposed fix.** Hash such a packet if it has a permit, compare it with the finished set's root, and give it to the relay, which checks the permit. Each index must still be passed on only once, and junk permits must not buy unbounded hashing.
+**Fix.** After each batch, the relay looks at the packets with a permit that the worker did not hand over. That also covers a position that had come from another sender, or with a junk permit, before.
+It checks the leader's signature on the pool, for 1,024 keyed permits and 256 signed ones in a slot at most, and marks each index so that it goes only once. Junk can use up only the checks for signed permits.
 
-**Test.** `late_permit_ignored.py`, in testing/known-issues/scripts.
+**Not chosen.** To compare the packet with the finished set's root is 30 times cheaper. But a set's row keeps only 20 bytes of its signature, so a leader could have had a member pass on a bad one, and lose its ticket.
+
+**Test.** `late_permit_ignored.py`, in testing/known-issues/scripts, which now sees 149 of 149, and `a_late_permit_sends_an_authentic_fragment_once_and_only_to_members`.

@@ -14,6 +14,8 @@ Found by a model that ran the scripts of fixed bugs on a busy machine. It is wha
 | With them (3b1c21fd) | 12, 12, 3 | 10, 6, 12 |
 | Later, with helpers called more slowly (5f8e8c6b) | 5, 4, 10, 12 | 12, 12 |
 
-**Cause.** Not traced. The newest build did worse with 8:8 sets and better with 16:16, but these runs are too few and too noisy to show either.
+**Cause.** The node lacks CPU: such a block takes about 1 s of a slow core. The sockets then overflow while memory is still free, and their drops spoil every slot.
+
+**Tried.** [short-of-cpu.md](../short-of-cpu.md) has the trace, and a design that lost fewer, whole blocks. It cost other loads blocks and time, so it was taken back.
 
 **Test.** `shuffled_blocks_lost.py spin=8 k=8`.

@@ -1,4 +1,4 @@
-"""The list of bugs and their scripts. The README and the journal must agree with it."""
+"""The list of bugs and their scripts. The known issues and the journal must agree with it."""
 
 import re
 import tomllib
@@ -9,9 +9,9 @@ from pathlib import Path
 HERE = Path(__file__).resolve().parent
 LIST = HERE / "bugs.toml"
 SCRIPTS = HERE / "scripts"
-README = HERE.parents[1] / "README.md"
-JOURNAL = HERE.parents[1] / "journal/bugs"
-SECTION = re.compile(r"^## Known issues\n.*?(?=^## |\Z)", re.MULTILINE | re.DOTALL)
+ROOT = HERE.parents[1]
+KNOWN_ISSUES = ROOT / "docs/known-issues.md"
+JOURNAL = ROOT / "journal/bugs"
 ROW = re.compile(r"^\| (\d+) \|.*\n", re.MULTILINE)
 
 
@@ -67,15 +67,14 @@ def disagreements() -> list[str]:
     """What is wrong with the list. None of it depends on timing or on the machine."""
     bugs, journal = read_list(), journal_files()
     still_open = journal.keys() - fixed_bugs()
-    section = SECTION.search(README.read_text())
-    rows = {int(it) for it in ROW.findall(section[0] if section else "")}
+    rows = {int(it) for it in ROW.findall(KNOWN_ISSUES.read_text())}
     untested = {number for number, bug in bugs.items() if bug.untested}
     tested = {number for number, bug in bugs.items() if bug.tests}
     faults = {
         "has several journal files": {number for number, files in journal.items() if files[1:]},
         f"is in {LIST.name}, but has no journal file": bugs.keys() - journal.keys(),
-        "is open, but not in the README's known issues": still_open - rows,
-        "is in the README's known issues, but is not open": rows - still_open,
+        "is open, but not in the known issues": still_open - rows,
+        "is in the known issues, but is not open": rows - still_open,
         f"is open, but has no test and no reason in {LIST.name}": still_open - tested - untested,
         f"is not open, but {LIST.name} calls it untested": untested - still_open,
     }

@@ -179,12 +179,12 @@ def main() -> int:
     add("-j", "--jobs", type=int, help="scripts at a time; the default is two for each core")
     add("--limit", type=int, default=3600, help="seconds for the whole run")
     add("--script-limit", type=int, default=900, help="seconds for each script")
-    add("--logs", type=Path, default=bugs.README.with_name("target") / "known-issues/logs")
+    add("--logs", type=Path, default=bugs.ROOT / "target/known-issues/logs")
     args = parser.parse_intermixed_args()
 
     if not args.binary:
         wrong = bugs.disagreements()
-        print(*wrong or ["The list, the README and the journal agree."], sep="\n")
+        print(*wrong or ["The list, the known issues and the journal agree."], sep="\n")
         return int(bool(wrong))
     if not args.binary.is_file():
         parser.error(f"there is no {args.binary}")

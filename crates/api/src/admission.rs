@@ -35,6 +35,10 @@ pub(crate) const REQUEST_TIME: Duration = Duration::from_secs(10);
 
 pub(crate) type Answer = BoxFuture<'static, Result<Response<Body>, Refusal>>;
 
+/// A large request, which goes past the gRPC library since that would copy it. The library gets an empty one.
+#[derive(Clone, Default)]
+pub(crate) struct Undecoded(pub Bytes);
+
 pub(crate) struct Admission {
     routes: Routes,
     method_bytes: Arc<Quota>,
@@ -85,8 +89,12 @@ impl Admission {
         let (body, more_bytes) = if service.get(1..) == Some(keelway_server::SERVICE_NAME) {
             let read = tokio::time::timeout(REQUEST_TIME, read_whole(body, &mut bytes)).await;
             let late = |_| Refusal::Busy(format!("the request took over {REQUEST_TIME:?} to send"));
-            let whole = read.map_err(late)??;
+            let mut whole = read.map_err(late)??;
             let more_bytes = method_bytes(method, whole.get(PREFIX_BYTES..).unwrap_or_default());
+            if method == "SubmitFragments" && is_one_plain_message(&whole) {
+                head.extensions.insert(Undecoded(whole.slice(PREFIX_BYTES..)));
+                whole = Bytes::from_static(&[0; PREFIX_BYTES]);
+            }
             (Body::new(Full::new(whole)), more_bytes)
         } else {
             (Body::new(Limited::new(body, SMALL_REQUEST_BYTES)), method_bytes(method, &[]))
@@ -123,6 +131,11 @@ impl Admission {
             }
         }))
     }
+}
+
+/// Anything else is for the library to refuse.
+fn is_one_plain_message(mut body: &[u8]) -> bool {
+    body.try_get_u8() == Ok(0) && body.try_get_u32() == Ok(body.len() as u32)
 }
 
 /// Reads on after a refusal, since a client that is cut off while it sends may never see the answer.

@@ -27,6 +27,8 @@ pub(crate) const LARGEST_READ_BYTES: usize = 8 << 10;
 const FEW_FRAMES: usize = 2;
 /// Lets a batch go out in one write. The kernel may grant less.
 const SEND_BUFFER_BYTES: usize = 1 << 20;
+/// Two or three batches, which is enough to keep a consumer busy.
+const SMALL_SEND_BUFFER_BYTES: usize = 128 << 10;
 /// Linux doubles the size that it is asked for.
 pub(crate) const MOST_UNREAD_BYTES: usize = 2 * SEND_BUFFER_BYTES;
 
@@ -46,6 +48,12 @@ pub(crate) fn holding(bytes: Bytes, held: impl Send + 'static) -> Bytes {
 pub(crate) struct Unread(Weak<UnixStream>);
 
 impl Unread {
+    /// Keeps it small, or allows the usual again.
+    pub fn keep_small(&self, is_small: bool) {
+        let bytes = if is_small { SMALL_SEND_BUFFER_BYTES } else { SEND_BUFFER_BYTES };
+        self.0.upgrade().inspect(|it| _ = SockRef::from(it).set_send_buffer_size(bytes));
+    }
+
     /// It includes the kernel's own overhead for each write.
     #[expect(unsafe_code, reason = "no library has this ioctl")]
     pub fn bytes(&self) -> usize {

@@ -108,7 +108,12 @@ impl Feed {
     /// The caller itself writes the events to one caught-up consumer's socket, which takes up to about 0.1 ms.
     /// It never waits for a consumer or for the disk.
     pub fn committed(&self) {
-        wake_here(|| self.ended_below.send_modify(|_| {}));
+        wake_here(|| self.committed_in_bulk());
+    }
+
+    /// Like [`Self::committed`], but it leaves all writing to the API's threads.
+    pub fn committed_in_bulk(&self) {
+        self.ended_below.send_modify(|_| {});
     }
 
     /// Gives a batch to each subscriber that wants heartbeats. Call it at each tick, while the log can be written.
@@ -179,6 +184,12 @@ impl Feed {
     /// How many subscriptions are open.
     pub fn subscribers(&self) -> usize {
         self.consumers(0).len()
+    }
+
+    /// The number of the highest event that a subscription has been given. One can read a commit as soon as
+    /// it is durable, which is before the node has counted it.
+    pub fn last_given(&self) -> u64 {
+        self.consumers.last_given()
     }
 
     /// How far each subscription is behind a log whose next event will be `next_seq`.

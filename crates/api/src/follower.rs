@@ -48,6 +48,7 @@ pub struct Follower {
     inventory_memory: Permit,
     /// The last heartbeat that it was given.
     heartbeat: u64,
+    is_behind: bool,
 }
 
 /// Dropping it ends them all.
@@ -147,6 +148,7 @@ impl Follower {
             serving,
             consumer,
             heartbeat,
+            is_behind: false,
         })
     }
 
@@ -180,6 +182,10 @@ impl Follower {
             if let Some(read) = self.old_read.as_mut().and_then(FutureExt::now_or_never) {
                 self.old_read = None;
                 following.end_old_read(read, now)?;
+            }
+            // Old ranges would fill the socket, and each new one wait behind them all.
+            if std::mem::replace(&mut self.is_behind, following.is_behind()) != self.is_behind {
+                self.consumer.caller.unread.keep_small(self.is_behind);
             }
             match following.poll_memory(now) {
                 Polled::Batch(batch) => return Ok((batch, following.progress())),

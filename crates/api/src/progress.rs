@@ -1,6 +1,7 @@
 //! How far each consumer has got. Only what it has read from its socket counts.
 
 use std::collections::{HashMap, VecDeque};
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::sync::{Arc, Weak};
 
 use keelway_proto::{ConsumerStatus, Refusal};
@@ -25,6 +26,8 @@ pub(crate) struct Consumers {
     audience: [Arc<()>; 2],
     open: Mutex<Vec<Weak<Consumer>>>,
     pub latency: Arc<Latencies>,
+    /// The highest event that any of them has been given.
+    last_given: Arc<AtomicU64>,
 }
 
 /// Counts as a subscriber until it is dropped.
@@ -35,6 +38,7 @@ pub(crate) struct Consumer {
     /// The last batches, oldest first: all that the socket may still hold, and one more.
     written: Mutex<VecDeque<Written>>,
     latency: Arc<Latencies>,
+    last_given: Arc<AtomicU64>,
 }
 
 #[derive(Clone, Copy)]
@@ -73,9 +77,14 @@ impl Consumers {
             _in_audience,
             written: Mutex::default(),
             latency,
+            last_given: self.last_given.clone(),
         });
         open.push(Arc::downgrade(&consumer));
         Ok(consumer)
+    }
+
+    pub fn last_given(&self) -> u64 {
+        self.last_given.load(SeqCst)
     }
 
     pub fn early_and_other(&self) -> (usize, usize) {
@@ -103,6 +112,10 @@ impl Consumers {
 }
 
 impl Consumer {
+    pub fn note_given(&self, seq: u64) {
+        self.last_given.fetch_max(seq, SeqCst);
+    }
+
     /// The next event that it lacks, and since about when. `None` before its first batch.
     fn progress(&self) -> Option<(u64, u64)> {
         // Asked first, so that a batch which is written meanwhile counts as read.

@@ -15,8 +15,10 @@ use keelway_proto::{
     SubmitFragmentsRequest, SubscribeRequest, Window, block_id, history_part,
     keelway_server::Keelway,
 };
+use prost::Message;
 use tonic::{Request, Response, Status};
 
+use crate::admission::Undecoded;
 use crate::client::Caller;
 use crate::follower::SearchTasks;
 use crate::frames::Opened;
@@ -132,7 +134,10 @@ impl<B: Backend> Keelway for Service<B> {
         &self,
         request: Request<SubmitFragmentsRequest>,
     ) -> Reply<SubmitFragmentsReply> {
-        self.backend.submit_fragments(request.into_inner().fragments).await?;
+        let (_, mut extensions, mut request) = request.into_parts();
+        let Undecoded(message) = extensions.remove().unwrap_or_default();
+        request.merge(message).map_err(|why| Refusal::Invalid(why.to_string()))?;
+        self.backend.submit_fragments(request.fragments).await?;
         Ok(Response::new(SubmitFragmentsReply {}))
     }
 

@@ -122,6 +122,7 @@ impl Batches for Subscriber {
                 keelway_stamps::handed(range.slot, range.start);
             }
         }
+        self.consumer.note_given(batch.events.iter().map(|it| it.seq).max().unwrap_or(0));
         let ready = |event: &Event| match &event.kind {
             Some(Kind::Range(range)) if self.has_caught_up => Some(range.ready_unix_us),
             _ => None,

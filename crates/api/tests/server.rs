@@ -262,6 +262,31 @@ async fn a_stalled_consumer_holds_up_no_one_and_misses_nothing() {
 }
 
 #[tokio::test]
+async fn a_new_range_waits_behind_little_of_a_slow_followers_backlog() {
+    let ((_folder, socket, client), mut node) = (socket(), TestNode::new(ROOMY_BYTES));
+    (1..=5).for_each(|slot| node.send(&block_of(slot, &[(32, 0); 64]).sets));
+    let running = Running::ready(&socket, &node);
+    let mut follower = client.follow(proto::Inventory::from_slot(1));
+    for _ in 0..40 {
+        follower.next_batch().await.unwrap();
+        tokio::time::sleep(Duration::from_millis(5)).await;
+    }
+    node.send_blocks([6]);
+    running.feed.committed();
+    let mut old_bytes = 0;
+    loop {
+        for event in follower.next_batch().await.unwrap().events {
+            match event.kind {
+                Some(proto::FollowKind::Range(it)) if it.slot == 6 => return,
+                Some(proto::FollowKind::Range(it)) => old_bytes += it.data.len(),
+                _ => {}
+            }
+            assert!(old_bytes < 1 << 20);
+        }
+    }
+}
+
+#[tokio::test]
 async fn a_caught_up_consumer_gets_a_commit_from_the_thread_that_made_it() {
     let (_folder, socket, client) = socket();
     let mut node = TestNode::new(ROOMY_BYTES);
@@ -665,6 +690,40 @@ async fn a_stream_of_sets_arrives_whole_and_a_bad_one_makes_it_partly_taken() {
     assert!(taken.into_iter().eq(sets.clone().flatten()));
     let with_bad = futures_util::stream::iter(sets.chain([vec![Bytes::new()]]));
     assert_eq!(refusal(client.submit_sets(with_bad).await).name(), "partly_taken");
+}
+
+#[tokio::test]
+async fn a_leader_keeps_its_connection_and_outlasts_a_restart() {
+    let ((_folder, path, client), node) = (socket(), TestNode::new(ROOMY_BYTES));
+    let running = Running::ready(&path, &node);
+    let set = [Bytes::from_static(b"fragment")];
+    client.submit_fragments(&set).await.unwrap();
+    std::fs::remove_file(&path).unwrap();
+    client.submit_fragments(&set).await.unwrap();
+
+    // This runtime has had no turn in which to see the old connection end.
+    drop(running);
+    let running = Running::ready(&path, &node);
+    client.submit_fragments(&set).await.unwrap();
+
+    drop(running);
+    let _running = Running::ready(&path, &node);
+    client.status().await.unwrap();
+    assert_eq!(refusal(client.submit_fragments(&[Bytes::new()]).await).name(), "invalid");
+}
+
+#[test]
+fn a_leader_may_change_its_runtime() {
+    let ((_folder, path, client), node) = (socket(), TestNode::new(ROOMY_BYTES));
+    let _running = Running::ready(&path, &node);
+    let runtime = |()| tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    for runtime in &[(); 2].map(runtime) {
+        runtime.block_on(async {
+            let set = [Bytes::from_static(b"fragment")];
+            let answer = tokio::time::timeout(PATIENCE, client.submit_fragments(&set));
+            answer.await.unwrap().unwrap();
+        });
+    }
 }
 
 fn fragments_of(bytes: usize) -> proto::SubmitFragmentsRequest {

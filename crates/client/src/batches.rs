@@ -1,26 +1,19 @@
-//! One `Subscribe` or `Follow` call, on a connection that the caller's own task reads.
+//! One `Subscribe`, `Follow` or `SubmitFragments` call, on a connection that the caller's own task reads.
 //!
 //! A stock gRPC client reads the socket in a task of its own, and copies each message once more.
 //! Here a range's bytes stay in the buffer that the kernel wrote them to. Nothing is read ahead
 //! either, so a backlog needs no fresh memory, and the node sees when its consumer is stuck.
 
-use std::future::poll_fn;
-use std::io;
-use std::pin::Pin;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::task::{Context, Poll, Waker, ready};
-
 use bytes::{Buf, Bytes, BytesMut};
 use futures_util::FutureExt;
 use keelway_proto::{HEARTBEAT_HEADER, LARGEST_MESSAGE_BYTES, PREFIX_BYTES, Refusal};
 use prost::Message;
-use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tonic::codegen::http::{HeaderMap, Request, header};
 use tonic::{Code, Status};
 
-use crate::address::{Address, Stream};
-use crate::{Error, LARGEST_FRAME_BYTES, RECEIVE_WINDOW_BYTES, user_agent};
+use crate::address::Address;
+use crate::connection::Connection;
+use crate::{Error, user_agent};
 
 /// The batches of one call. Dropping a pending [`next`](Self::next) loses none.
 pub(crate) struct Batches {
@@ -33,14 +26,15 @@ pub(crate) struct Batches {
 
 impl Batches {
     pub async fn open(address: &Address, method: &str, request: Bytes) -> Result<Self, Error> {
-        let (stream, has_read) = (address.connect().await?, Arc::new(AtomicBool::new(false)));
-        let (mut calls, http2) = h2::client::Builder::new()
-            .initial_window_size(RECEIVE_WINDOW_BYTES)
-            .initial_connection_window_size(RECEIVE_WINDOW_BYTES)
-            .max_frame_size(LARGEST_FRAME_BYTES)
-            .handshake(Socket { stream, has_read: has_read.clone() })
-            .await
-            .map_err(disconnected)?;
+        Self::open_on(Connection::open(address).await?, address, method, request).await
+    }
+
+    pub async fn open_on(
+        mut connection: Connection,
+        address: &Address,
+        method: &str,
+        request: Bytes,
+    ) -> Result<Self, Error> {
         let mut head = Request::post(format!("{}keelway.v1.Keelway/{method}", address.origin()))
             .header(header::CONTENT_TYPE, "application/grpc")
             .header(header::TE, "trailers")
@@ -48,10 +42,10 @@ impl Batches {
             .map(|head| address.with_token(head))
             .map_err(disconnected)?;
         head.headers_mut().extend(user_agent().map(|name| (header::USER_AGENT, name)));
-        let (mut response, mut sending) = calls.send_request(head, false).map_err(disconnected)?;
+        let (mut response, mut sending) =
+            connection.calls.send_request(head, false).map_err(disconnected)?;
         sending.send_data(request, true).map_err(disconnected)?;
 
-        let mut connection = Connection { http2: Some(http2), has_read };
         let response = connection.read_until(|cx| response.poll_unpin(cx)).await;
         let (head, body) = response.map_err(disconnected)?.into_parts();
         match error_in(&head.headers) {
@@ -64,15 +58,26 @@ impl Batches {
     }
 
     pub async fn next<B: Message + Default>(&mut self) -> Result<B, Error> {
+        let message = self.next_message().await?;
+        B::decode(message.ok_or_else(|| disconnected("the stream ended"))?).map_err(disconnected)
+    }
+
+    /// Reads the call to its end, after which its connection can take another.
+    pub async fn finish(mut self) -> Result<Connection, Error> {
+        while self.next_message().await?.is_some() {}
+        Ok(self.connection)
+    }
+
+    async fn next_message(&mut self) -> Result<Option<Bytes>, Error> {
         let Self { connection, body, messages, .. } = self;
         loop {
             if let Some(message) = messages.next()? {
-                return B::decode(message).map_err(disconnected);
+                return Ok(Some(message));
             }
             let Some(frame) = connection.read_until(|cx| body.poll_data(cx)).await else {
                 let trailers = connection.read_until(|cx| body.poll_trailers(cx)).await;
                 let error = trailers.map_err(disconnected)?.as_ref().and_then(error_in);
-                return Err(error.unwrap_or_else(|| disconnected("the stream ended")));
+                return error.map_or(Ok(None), Err);
             };
             messages.frame = frame.map_err(disconnected)?;
             body.flow_control().release_capacity(messages.frame.len()).map_err(disconnected)?;
@@ -91,7 +96,7 @@ fn error_in(headers: &HeaderMap) -> Option<Error> {
     }
 }
 
-fn disconnected(cause: impl ToString) -> Error {
+pub(crate) fn disconnected(cause: impl ToString) -> Error {
     Error::Disconnected(cause.to_string())
 }
 
@@ -121,72 +126,6 @@ impl Messages {
         }
         self.begun.extend_from_slice(&part);
         Ok(is_whole.then(|| self.begun.split().freeze().slice(PREFIX_BYTES..)))
-    }
-}
-
-struct Connection {
-    /// `None` once it has ended. Its call then gives what has come, and an error.
-    http2: Option<h2::client::Connection<Socket>>,
-    has_read: Arc<AtomicBool>,
-}
-
-impl Connection {
-    /// Reads the socket, a piece at a time, until the call has what `poll` waits for.
-    async fn read_until<T>(&mut self, mut poll: impl FnMut(&mut Context<'_>) -> Poll<T>) -> T {
-        // The call can only get further when this function reads the socket, so it needs no waker.
-        let mut poll = || poll(&mut Context::from_waker(Waker::noop()));
-        poll_fn(|cx| {
-            let mut may_have_more = true;
-            loop {
-                match poll() {
-                    Poll::Pending if may_have_more => {}
-                    polled => return polled,
-                }
-                self.has_read.store(false, Relaxed);
-                self.http2.take_if(|http2| http2.poll_unpin(cx).is_ready());
-                may_have_more = self.has_read.load(Relaxed);
-            }
-        })
-        .await
-    }
-}
-
-/// Reads once, and again only when `has_read` has been cleared. HTTP/2 would read all that has come.
-struct Socket {
-    stream: Box<dyn Stream>,
-    has_read: Arc<AtomicBool>,
-}
-
-impl AsyncRead for Socket {
-    fn poll_read(
-        mut self: Pin<&mut Self>,
-        cx: &mut Context<'_>,
-        buf: &mut ReadBuf<'_>,
-    ) -> Poll<io::Result<()>> {
-        if self.has_read.load(Relaxed) {
-            return Poll::Pending;
-        }
-        let read = ready!(Pin::new(&mut self.stream).poll_read(cx, buf));
-        self.has_read.store(true, Relaxed);
-        Poll::Ready(read)
-    }
-}
-
-impl AsyncWrite for Socket {
-    fn poll_write(
-        mut self: Pin<&mut Self>,
-        cx: &mut Context<'_>,
-        bytes: &[u8],
-    ) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.stream).poll_write(cx, bytes)
-    }
-
-    fn poll_flush(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.stream).poll_flush(cx)
-    }
-
-    fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.stream).poll_shutdown(cx)
     }
 }
 

@@ -20,12 +20,14 @@
 
 mod address;
 mod batches;
+mod connection;
 mod events;
 mod failover;
 pub mod fill;
 mod follower;
 mod history;
 mod node_stream;
+mod submit;
 mod trust;
 
 use std::{
@@ -39,7 +41,6 @@ pub use events::Events;
 pub use follower::Follower;
 /// Makes what [`Client::submit_sets`] takes.
 pub use futures_util::stream;
-use futures_util::{Stream, StreamExt, TryStreamExt};
 pub use history::History;
 use history::{Assembly, cut_short};
 use hyper_util::rt::TokioIo;
@@ -55,16 +56,8 @@ use tower::util::MapRequest;
 
 /// How much the node may send ahead of the reader: 80 ms of the largest blocks.
 const RECEIVE_WINDOW_BYTES: u32 = 8 << 20;
-/// Sets that are ready together share a request of up to about 1 MB.
-const SETS_PER_REQUEST: usize = 12;
-/// One is being sent, one checked and one filed.
-const REQUESTS_IN_FLIGHT: usize = 3;
 /// Lets a whole batch travel as one HTTP/2 frame.
 const LARGEST_FRAME_BYTES: u32 = 2 << 20;
-/// For a submission that takes several requests. Each stays well under 4 MB.
-const FRAGMENTS_PER_REQUEST: usize = 1024;
-/// The tag and the length before each fragment in a request.
-const FIELD_HEAD_BYTES: usize = 3;
 
 /// Why a call failed.
 #[derive(Debug, thiserror::Error)]
@@ -107,12 +100,13 @@ impl From<tonic::Status> for Error {
 }
 
 /// The way to one node. Each call has its own connection, so none waits behind another, and the node
-/// may restart between them.
+/// may restart between them. Up to three that have submitted stay open until its last clone is dropped.
 #[derive(Clone, Debug)]
 pub struct Client {
     address: Address,
     /// Where subscriptions go when that node fails.
     fallbacks: Vec<Address>,
+    idle: submit::IdleConnections,
 }
 
 impl Client {
@@ -130,7 +124,7 @@ impl Client {
     }
 
     fn at(address: Address) -> Self {
-        Self { address, fallbacks: Vec::new() }
+        Self { address, fallbacks: Vec::new(), idle: Default::default() }
     }
 
     /// A client of the node that runs on `data_dir`, with its socket in the default place.
@@ -151,6 +145,7 @@ impl Client {
         if !self.fallbacks.is_empty() {
             let next = self.fallbacks.remove(0);
             self.fallbacks.push(std::mem::replace(&mut self.address, next));
+            self.idle = Default::default();
         }
     }
 
@@ -211,53 +206,6 @@ impl Client {
             return Err(Error::Refused(Refusal::Invalid(why.into())));
         }
         Ok(History { parts: answer.into_inner(), assembly: Assembly::default() })
-    }
-
-    /// Hands the node fragments of the host's own block, to verify, log, deliver and relay.
-    ///
-    /// Those that fit one request, about 3,400, are refused whole if one is bad. More take several
-    /// requests, and a bad one after the first gives [`Refusal::PartlyTaken`].
-    pub async fn submit_fragments(&self, fragments: &[Bytes]) -> Result<(), Error> {
-        let mut node = self.connect().await?;
-        let bytes: usize = fragments.iter().map(|it| it.len() + FIELD_HEAD_BYTES).sum();
-        let fits =
-            bytes <= proto::LARGEST_MESSAGE_BYTES && fragments.len() <= proto::MOST_FRAGMENTS;
-        let at_once = if fits { proto::MOST_FRAGMENTS } else { FRAGMENTS_PER_REQUEST };
-        for (taken, part) in (0..).step_by(at_once).zip(fragments.chunks(at_once)) {
-            let request = proto::SubmitFragmentsRequest { fragments: part.to_vec() };
-            node.submit_fragments(request).await.map_err(|status| match status.into() {
-                Error::Refused(Refusal::Invalid(why)) if taken > 0 => {
-                    Error::Refused(Refusal::PartlyTaken(format!(
-                        "the node took {taken} fragments; of the rest, {why}"
-                    )))
-                }
-                error => error,
-            })?;
-        }
-        Ok(())
-    }
-
-    /// The same for a block that is still being made. Each item is a set's fragments.
-    ///
-    /// It sends each set as it comes, and does not wait for the node's answer to the last. That is several
-    /// times as fast as a call for each. A bad fragment gives [`Refusal::PartlyTaken`], since other sets
-    /// may have been taken.
-    pub async fn submit_sets(&self, sets: impl Stream<Item = Vec<Bytes>>) -> Result<(), Error> {
-        let node = self.connect().await?;
-        let requests = sets.ready_chunks(SETS_PER_REQUEST).flat_map(|sets| {
-            let fragments = sets.concat();
-            let parts = fragments.chunks(FRAGMENTS_PER_REQUEST).map(<[_]>::to_vec);
-            stream::iter(Vec::from_iter(parts))
-        });
-        let answers = requests.map(|fragments| {
-            let mut node = node.clone();
-            async move { node.submit_fragments(proto::SubmitFragmentsRequest { fragments }).await }
-        });
-        let answers = answers.buffer_unordered(REQUESTS_IN_FLIGHT).map_ok(drop);
-        answers.try_collect().await.map_err(|status: tonic::Status| match status.into() {
-            Error::Refused(Refusal::Invalid(why)) => Error::Refused(Refusal::PartlyTaken(why)),
-            error => error,
-        })
     }
 
     /// Sets the window's tip. `None` hands it back to the clock.

@@ -797,3 +797,77 @@ fn the_node_is_told_of_a_filled_blocks_parent_that_is_named_by_zeros() {
     fill.on_history(Ok(Some(HistoryItem::Block(fetched))), TICK);
     assert_eq!(fill.report(TICK).unwrap()[0].parent_slot, Some(5));
 }
+
+/// Runs a fill of these gaps for two minutes. Every slot has a block, and each History call takes `time`
+/// over it, from when it gets there. Returns when each block came, and the time for which a bypass ran.
+fn fill_with_delays(
+    gaps: &[(u64, u64)],
+    time: impl Fn(u64, Duration) -> Duration,
+) -> (BTreeMap<u64, Duration>, Duration) {
+    let (mut fill, _) = Fill::new(Start::Live).unwrap();
+    pass(&mut fill, gaps.iter().map(|&(first, last)| gap(first, last)));
+    let (mut came_at, mut bypass_time, mut calls) = (BTreeMap::new(), Duration::ZERO, [None, None]);
+    for now in (1..12_000).map(|tick| tick * TICK) {
+        for (is_bypass, call) in [false, true].into_iter().zip(&mut calls) {
+            for event in std::iter::from_fn(|| fill.poll(now)).flat_map(|batch| batch.events) {
+                if let Some(Kind::Block(block)) = event.kind {
+                    assert_eq!(came_at.insert(block.slot, now), None, "it comes twice");
+                }
+            }
+            let wanted = if is_bypass { fill.bypass_request() } else { fill.history_request() };
+            call.take_if(|(running, _, _)| Some(&*running) != wanted);
+            let Some(request) = wanted else { continue };
+            bypass_time += TICK * u32::from(is_bypass);
+            let (_, slots, since) = call.get_or_insert_with(|| {
+                let again = request.again.iter().flat_map(|it| it.first_slot..=it.last_slot);
+                let slots = again.chain(request.first_slot..=request.last_slot);
+                (request.clone(), BTreeSet::from_iter(slots), now)
+            });
+            if slots.first().is_none_or(|&slot| now - *since >= time(slot, *since)) {
+                *since = now;
+                let item = slots.pop_first().map(|slot| HistoryItem::Block(block(slot, slot - 1)));
+                call.take_if(|_| item.is_none());
+                let take = if is_bypass { Fill::on_bypass } else { Fill::on_history };
+                take(&mut fill, Ok(item), now);
+            }
+        }
+        fill.report(now).inspect(|_| fill.on_batch(EventBatch::default()));
+    }
+    (came_at, bypass_time)
+}
+
+#[test]
+fn a_liar_that_holds_every_call_at_its_slots_holds_up_no_other_block_of_a_fill() {
+    let many = Vec::from_iter((1..40).map(|run| (10 * run, 10 * run + 3)));
+    let cases: [(&[_], &[u64], u64); 4] = [
+        (&[(13, 13), (34, 34)], &[13], 8),
+        (&[(13, 16), (34, 34)], &[13], 20),
+        (&[(1, 100)], &[7], 45),
+        (&many, &[10, 201], 70),
+    ];
+    for (gaps, held, seconds) in cases {
+        let time = |slot, _| if held.contains(&slot) { Duration::MAX } else { Duration::ZERO };
+        let (came_at, _) = fill_with_delays(gaps, time);
+        let others = gaps.iter().flat_map(|it| it.0..=it.1).filter(|slot| !held.contains(slot));
+        assert_eq!(Vec::from_iter(came_at.keys().copied()), Vec::from_iter(others));
+        let last = came_at.values().max().unwrap();
+        assert!(last.as_secs() < seconds, "{last:?} behind {held:?}");
+    }
+}
+
+#[test]
+fn a_large_block_and_one_whose_holder_recovers_come_past_a_call_that_is_held() {
+    let (came_at, _) = fill_with_delays(&[(1, 1), (3, 3), (5, 5)], |slot, now| match slot {
+        3 => Duration::from_secs(5),
+        5 if now.as_secs() >= 40 => Duration::ZERO,
+        _ => Duration::MAX,
+    });
+    assert_eq!(Vec::from_iter(came_at.into_keys()), [3, 5]);
+}
+
+#[test]
+fn a_slow_call_is_never_cut_short_and_the_looks_beside_it_become_rare() {
+    let (came_at, bypass_time) = fill_with_delays(&[(1, 100)], |_, _| Duration::from_secs(25));
+    assert_eq!(Vec::from_iter(came_at.values().map(Duration::as_secs)), [25, 50, 75, 100]);
+    assert!(bypass_time < Duration::from_secs(40), "{bypass_time:?}");
+}

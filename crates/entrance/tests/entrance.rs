@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use futures_util::FutureExt;
 use keelway_entrance::{Blocks, Forwarder, Site};
+use keelway_fragment::Fragment;
 use keelway_intake::{Load, Origin, Packet};
 use keelway_sequencer::{Arrival, SlotStatus};
 use keelway_stream::archive::Archive;
@@ -296,4 +297,18 @@ fn a_late_block_repeats_no_logged_set_though_a_crash_has_cost_its_slots_marks() 
         (Blocks::new(node.forwarder.clone(), 2, u64::MAX), AtOnce(RefCell::new(&mut node.rig)));
     assert!(blocks.log(draft.into(), &site).now_or_never().unwrap().unwrap());
     assert_eq!(node.forward(), 16);
+}
+
+#[test]
+fn a_proof_that_comes_again_after_its_slot_has_closed_repeats_no_fragment() {
+    let (mut node, [one, other]) = (Node::new(), two_versions());
+    node.rig.send(&everything(&one));
+    node.rig.send(&other[0].fragments[..1]);
+    node.forward();
+    assert!(node.gone.contains(&other[0].fragments[0]));
+    node.close_slot();
+    // The log takes a second proof once it has trimmed the first.
+    let rival = Fragment::parse(&other[0].fragments[0], CHAIN).unwrap();
+    let mut owner = node.rig.pipeline.shared.owner();
+    assert!(owner.relay_proof(&[rival], Default::default(), &leader().public()).is_empty());
 }

@@ -32,7 +32,8 @@ pub use keelway_signature::{Keypair, PublicKey, Signature, Signer, Verifier};
 pub use merkle::Root;
 pub use paged::Paged;
 pub use pages::{
-    Buffer, CELL_BYTES, FRAGMENT_CELL_BYTES, idle_fragment_bytes, reserve_pages, spare_page_bytes,
+    Buffer, CELL_BYTES, FRAGMENT_CELL_BYTES, idle_fragment_bytes, keep_pages, reserve_pages,
+    spare_page_bytes,
 };
 pub use partial::{AuthenticCopy, Copied, Offer, PartialSet};
 pub use positions::Positions;

@@ -1,8 +1,8 @@
 //! The memory of all sets, incomplete or recovered: one kind of page that every thread takes and returns.
 //!
 //! An allocator keeps freed memory in the heap of the thread that took it, where no other part of
-//! the node can use it. Pages come straight from the system instead, and all but a few go back as
-//! soon as they are empty. So sets can borrow whatever memory is free, and really give it back.
+//! the node can use it. Pages come straight from the system instead, and those past the [usual need](keep_pages)
+//! go back as soon as they are empty. So sets can borrow whatever memory is free, and really give it back.
 //!
 //! While a page is in use, it is cut into [`Buffer`]s of one size. Unless that is smaller than a
 //! [cell](CELL_BYTES), each is a whole number of sectors at a sector's address, so a socket can be read into it
@@ -88,11 +88,23 @@ struct Pages {
     spare: Vec<MmapRaw>,
     /// What is free in the pages of fragments and of small values.
     idle_bytes: usize,
+    /// None goes back to the system while there are only so many in all.
+    kept: usize,
 }
 
 impl Pages {
     const fn new() -> Self {
-        Self { in_use: Slab::new(), with_room: BTreeSet::new(), spare: Vec::new(), idle_bytes: 0 }
+        Self {
+            in_use: Slab::new(),
+            with_room: BTreeSet::new(),
+            spare: Vec::new(),
+            idle_bytes: 0,
+            kept: 0,
+        }
+    }
+
+    fn count(&self) -> usize {
+        self.in_use.len() + self.spare.len()
     }
 
     /// `None` if it needs a spare page first.
@@ -140,7 +152,8 @@ impl Pages {
             self.with_room.remove(&(cut, page));
             self.spare.push(self.in_use.remove(page as usize).memory);
         }
-        if self.spare.len() > MOST_SPARE_PAGES { self.spare.pop() } else { None }
+        let is_excess = self.spare.len() > MOST_SPARE_PAGES && self.count() > self.kept;
+        if is_excess { self.spare.pop() } else { None }
     }
 }
 
@@ -161,7 +174,18 @@ pub fn idle_fragment_bytes() -> usize {
 
 /// Makes spare pages ready, so that nobody waits for the system later, while holding a lock.
 pub fn reserve_pages(bytes: usize) {
-    while PAGES.lock().spare.len() < (bytes / PAGE_BYTES).min(MOST_SPARE_PAGES) {
+    add_pages_while(|pages| pages.spare.len() < (bytes / PAGE_BYTES).min(MOST_SPARE_PAGES));
+}
+
+/// Takes so many bytes of pages now, and keeps them for as long as the process runs. A new page costs 48 faults, which
+/// a burst can't wait for.
+pub fn keep_pages(bytes: usize) {
+    PAGES.lock().kept = bytes / PAGE_BYTES;
+    add_pages_while(|pages| pages.count() < pages.kept);
+}
+
+fn add_pages_while(lacks: impl Fn(&Pages) -> bool) {
+    while lacks(&PAGES.lock()) {
         let page = map_page(MmapOptions::new().populate());
         PAGES.lock().spare.push(page.into());
     }
@@ -384,6 +408,15 @@ mod tests {
         assert_eq!((pages.in_use.len(), pages.spare.len()), (0, MOST_SPARE_PAGES));
         let sets = Cut::of_cells(21);
         assert_eq!(std::iter::from_fn(|| pages.take(sets)).count(), MOST_SPARE_PAGES * 6);
+    }
+
+    #[test]
+    fn kept_pages_stay_and_those_past_them_go_back() {
+        let mut pages = Pages { kept: 60, ..Pages::new() };
+        pages.spare.extend((0..100).map(|_| map_page(&mut MmapOptions::new()).into()));
+        let fragments: Vec<_> = std::iter::from_fn(|| pages.take(FRAGMENTS)).collect();
+        fragments.into_iter().for_each(|(place, _)| drop(pages.give_back(place)));
+        assert_eq!((pages.in_use.len(), pages.spare.len()), (0, 60));
     }
 
     #[test]

@@ -6,35 +6,38 @@ use std::ops::ControlFlow;
 use std::time::Duration;
 
 use anyhow::Context;
-use keelway_node::proto::{Block, Kind};
-use keelway_node::{Node, Settings, Start};
+use keelway_node::proto::{Block, FollowKind, Inventory};
+use keelway_node::{Node, Settings};
 
-/// Calls `on_block` for each block in the log and each later one, late ones included, until it breaks.
+/// A follower's list has a limit, so it is cut back to the root after this many new entries.
+const ENTRIES_PER_CALL: usize = 1000;
+
+/// Calls `on_block` for each block of the window and each later one, until it breaks.
 pub async fn follow(
     node: &Node,
     mut on_block: impl FnMut(Block) -> ControlFlow<()>,
 ) -> anyhow::Result<()> {
-    // A node with peers serves nobody until it has caught up.
-    let mut events = loop {
-        match node.subscribe(Start::Oldest).await {
+    let mut has = Inventory::default();
+    loop {
+        // A validator would give the slot after its root.
+        has.forget_below(node.status().window.unwrap_or_default().first);
+        let mut chain = match node.follow(has.clone()) {
+            // A node with peers serves nobody until it has caught up.
             Err(why) if why.is_temporary() && !node.is_stopping() => {
                 tokio::time::sleep(Duration::from_millis(100)).await;
+                continue;
             }
-            subscribed => break subscribed?,
-        }
-    };
-    loop {
-        for event in events.next_batch().await?.events {
-            let block = match event.kind {
-                Some(Kind::Block(block)) => block,
-                // Its slot had ended without it, so no ranges came.
-                Some(Kind::Late(late)) => {
-                    node.fetch_block(late.slot, late.id[..].try_into()?).await?.block
+            following => following?,
+        };
+        let most_entries = has.entries() + ENTRIES_PER_CALL;
+        while has.entries() < most_entries {
+            for event in chain.next_batch().await?.events.into_iter().filter_map(|it| it.kind) {
+                has.note(&event)?;
+                if let FollowKind::Block(block) = event
+                    && on_block(block).is_break()
+                {
+                    return Ok(());
                 }
-                _ => continue,
-            };
-            if on_block(block).is_break() {
-                return Ok(());
             }
         }
     }

@@ -13,11 +13,13 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, bail};
 use keelway_client::proto::SetEpochRequest;
-use keelway_client::{Client, Kind, Start};
+use keelway_client::{Client, FollowKind, Inventory};
 use keelway_fragment::{Keypair, PublicKey, Root};
 
 /// Short, so that a trial crosses several.
 pub const EPOCH_SLOTS: u64 = 32;
+/// The toy has no votes, so it takes a slot for final once it is this old.
+const FINAL_SLOTS: u64 = 1000;
 const SLOT_MS: u128 = 400;
 const LOOK_GAP: Duration = Duration::from_millis(10);
 
@@ -51,15 +53,16 @@ pub async fn validate(
 ) -> anyhow::Result<()> {
     let newest = Cell::new((0, [0; 32]));
     let follow = async {
-        let mut events = node.subscribe(Start::Oldest);
+        let lowest_slot = || slot_now().saturating_sub(FINAL_SLOTS);
+        let mut follower = node.follow(Inventory::from_slot(lowest_slot()));
         loop {
-            let (slot, id) = match events.next().await?.kind {
-                Some(Kind::Block(block)) => (block.slot, block.id[..].try_into()?),
-                Some(Kind::Late(late)) => (late.slot, late.id[..].try_into()?),
-                _ => continue,
-            };
-            newest.set(newest.get().max((slot, id)));
-            on_block(slot, id);
+            for event in follower.next_batch().await?.events {
+                let Some(FollowKind::Block(block)) = event.kind else { continue };
+                let id = block.id[..].try_into()?;
+                newest.set(newest.get().max((block.slot, id)));
+                on_block(block.slot, id);
+            }
+            follower.forget_below(lowest_slot());
         }
     };
     let drive = async {
@@ -94,7 +97,7 @@ pub async fn validate(
 }
 
 /// The same epoch again changes nothing, so a node that has lost its disk is mended within a slot.
-async fn tell(node: &Client, chain: &Chain, slot: u64) -> Result<(), keelway_client::Error> {
+pub async fn tell(node: &Client, chain: &Chain, slot: u64) -> Result<(), keelway_client::Error> {
     let epoch = slot / EPOCH_SLOTS;
     // The one before lets a new node check the blocks that are still in its window.
     for number in epoch.saturating_sub(1)..=epoch + 1 {

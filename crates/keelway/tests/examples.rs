@@ -12,11 +12,11 @@ use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
-use keelway_client::Client;
+use keelway_client::{Client, Kind, Start};
 use keelway_node::{Host, Keypair, Node, Schedule, Settings};
 use keelway_peers::{Peer, PeerList};
 use support::leader;
-use support::member::own_address;
+use support::member::{own_address, until};
 
 #[tokio::test]
 async fn a_slot_led_at_one_node_reaches_an_embedded_one_that_was_catching_up() {
@@ -51,6 +51,8 @@ async fn a_slot_led_at_one_node_reaches_an_embedded_one_that_was_catching_up() {
         let (node, client) = (start(1), Client::for_data_dir(folder.path().join("1")));
         let first =
             lead::lead(&client, &leader(), 100, (99, [0; 32]), &[1; 100_000]).await.unwrap();
+        // Once it has a child, the follower would fetch it.
+        until(async || embedded.status().blocks == 1).await;
         let second = lead::lead(&client, &leader(), 102, (100, first), b"").await.unwrap();
         let refusal = lead::lead(&client, &key(9), 103, (102, second), b"").await;
         (node, first, second, refusal)
@@ -66,6 +68,15 @@ async fn a_slot_led_at_one_node_reaches_an_embedded_one_that_was_catching_up() {
         expected.map(|(slot, id, parent, bytes)| (slot, id.into(), parent.into(), bytes))
     );
     assert!(refusal.is_err());
+
+    // `Follow` would hide a repeat.
+    let (mut events, mut slots) = (embedded.subscribe(Start::Oldest).await.unwrap(), Vec::new());
+    while !slots.contains(&102) {
+        let kinds = events.next_batch().await.unwrap().events.into_iter().filter_map(|it| it.kind);
+        let whole = kinds.filter(|it| matches!(it, Kind::Block(_) | Kind::Late(_)));
+        slots.extend(whole.filter_map(|it| it.slot()));
+    }
+    assert_eq!(slots, [100, 102]);
 }
 
 #[tokio::test]

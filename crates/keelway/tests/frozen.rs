@@ -14,8 +14,8 @@ use std::sync::{Arc, mpsc};
 use bytes::Bytes;
 use keelway_ledger::{Catalog, Key, Order, decode_record};
 use keelway_log::{LogReader, RealDisk};
-use serde_json::Value;
-use support::member::{Node, own_address};
+use serde_json::{Value, json};
+use support::member::{Node, own_address, until};
 use support::set_up::PATIENCE;
 use support::{Running, keelway};
 use tempfile::TempDir;
@@ -73,11 +73,15 @@ fn unpack(name: &str) -> TempDir {
 
 impl Frozen {
     async fn open(name: &str, address: u8) -> Self {
+        Self::open_with(name, address, "").await
+    }
+
+    async fn open_with(name: &str, address: u8, more: &str) -> Self {
         let folder = unpack(name);
         assert_undamaged(&folder);
 
         let (about, listen) = (&lines_of(&folder, "about.json")[0], own_address(address));
-        let mut flags = "--chain-version 4242 --window-behind 10 --log-limit 1GiB".to_owned();
+        let mut flags = format!("--chain-version 4242 --window-behind 10 --log-limit 1GiB {more}");
         let taken_over = about["member"].as_str();
         if let Some(member) = taken_over {
             std::fs::write(folder.path().join("peers.txt"), format!("{member} {listen} 1\n"))
@@ -185,6 +189,50 @@ impl Frozen {
 }
 
 #[tokio::test]
+async fn a_folder_of_0_7_0_opens_whole_and_each_cursor_resumes_exactly() {
+    Frozen::open("0.7.0.tar.xz", 5).await.assert_whole();
+}
+
+#[tokio::test]
+async fn a_joined_member_of_0_7_0_keeps_its_epoch_and_its_peer_and_mends_its_torn_set() {
+    const NAME: &str = "0.7.0-joined.tar.xz";
+    let has_torn_set = |folder: &TempDir| {
+        let verified = command(folder, "log verify").output().unwrap();
+        String::from_utf8_lossy(&verified.stdout).contains("Torn sets: 1")
+    };
+    assert!(has_torn_set(&unpack(NAME)));
+    let member =
+        Frozen::open_with(NAME, 6, "--identity identity.json --entrypoint 127.77.60.2:8002").await;
+    let status = member.node.client.status().await.unwrap();
+    assert_eq!((status.epochs.len(), status.epoch_faults.len()), (1, 0));
+    assert_eq!(
+        status.peers.unwrap().listed,
+        1,
+        "its entrypoint is down, so only `records` can tell"
+    );
+
+    // A member that reaches no peer serves nobody, so the log is read on a lone node.
+    let frozen = Frozen::open(NAME, 9).await;
+    until(async || !has_torn_set(&frozen.folder)).await;
+    let read = lines_of(&frozen.folder, "plain.jsonl");
+    let unread = [json!({"event": "restart"}), json!({"event": "drop", "reason": "shutdown"})];
+    for (at, event) in read.iter().enumerate() {
+        frozen.assert_gives(&after(event), &[&read[at + 1..], &unread].concat());
+    }
+    assert_undamaged(&frozen.folder);
+}
+
+#[tokio::test]
+async fn folders_of_0_2_0_and_0_3_0_open_and_each_cursor_resumes_exactly() {
+    for (name, address) in [("0.2.0.tar.xz", 7), ("0.3.0.tar.xz", 8)] {
+        let frozen = Frozen::open(name, address).await;
+        frozen.assert_gives("", &lines_of(&frozen.folder, "plain.jsonl"));
+        frozen.assert_plain_cursors_resume("plain.jsonl");
+        assert_undamaged(&frozen.folder);
+    }
+}
+
+#[tokio::test]
 async fn a_folder_of_0_6_0_opens_whole_and_each_cursor_resumes_exactly() {
     Frozen::open("0.6.0.tar.xz", 1).await.assert_whole();
 }
@@ -195,7 +243,7 @@ async fn a_folder_of_0_5_0_opens_whole_and_each_cursor_resumes_exactly() {
 }
 
 #[tokio::test]
-async fn a_checkpoint_of_0_6_0_with_shelves_and_a_page_of_holes_opens() {
+async fn a_checkpoint_of_0_6_0_with_overflow_lists_and_a_page_of_holes_opens() {
     let frozen = Frozen::open("0.6.0-crowded.tar.xz", 3).await;
     frozen.assert_plain_cursors_resume("plain.jsonl");
     assert_undamaged(&frozen.folder);

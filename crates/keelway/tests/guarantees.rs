@@ -16,7 +16,7 @@ fn sources_under(path: &Path) -> String {
 #[test]
 fn every_test_that_the_guarantees_name_exists() {
     let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("../..");
-    let page = fs::read_to_string(root.join("docs/promises.md")).unwrap();
+    let page = fs::read_to_string(root.join("docs/internals/promises.md")).unwrap();
     let in_testing = ["model", "sim", "testnet"].map(|name| root.join("testing").join(name));
     let sources =
         sources_under(&root.join("crates")) + &in_testing.map(|it| sources_under(&it)).concat();

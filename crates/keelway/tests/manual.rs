@@ -11,7 +11,7 @@ use std::path::{Path, PathBuf};
 use clap::Args;
 use keelway_fragment::{BlockEncoder, BlockPlan, Shape};
 use keelway_intake::Outcome;
-use keelway_node::{Host, Node, Schedule, Settings, SettingsArgs, Start};
+use keelway_node::{Grant, Host, Keypair, Node, Schedule, Settings, SettingsArgs, Start};
 use keelway_peers::{Peer, PeerList};
 use keelway_types::VariantArray;
 use support::leader;
@@ -59,14 +59,26 @@ fn the_table_of_outcomes_has_every_outcome() {
     assert_eq!(names("metrics.md", "Outcome"), all);
 }
 
-/// A gauge is left out until it has a value, so the node has a peer, a block and a consumer.
+/// A gauge is left out until it has a value, so the node has a delegation, a peer, a block and a consumer.
 #[tokio::test]
 async fn the_tables_of_metrics_have_every_series() {
     let folder = tempfile::tempdir().unwrap();
     let list = PeerList::new(vec![Peer::new(leader().public(), own_address(1), 1)]).unwrap();
     list.write_file(&folder.path().join("peers")).unwrap();
+    let (own, delegation) = (Keypair::generate(), folder.path().join("delegation"));
+    let (identity, delegate) = (leader().public(), own.public());
+    let grant = Grant {
+        identity,
+        delegate,
+        chain_version: 0,
+        first_slot: 0,
+        last_slot: u64::MAX,
+        issued_unix_ms: 0,
+    };
+    fs::write(&delegation, grant.sign(&leader()).unwrap().to_json()).unwrap();
     let settings = Settings {
         listen: own_address(1),
+        delegation: Some(delegation),
         metrics: Some(own_address(2)),
         observers: 1,
         data_dir: folder.path().join("data"),
@@ -74,7 +86,7 @@ async fn the_tables_of_metrics_have_every_series() {
         ..Settings::default()
     };
     let schedule = Some(Schedule::from_leaders([(100, leader().public())]));
-    let host = Host { signer: Some(std::sync::Arc::new(leader())), schedule, ..Host::default() };
+    let host = Host { signer: Some(std::sync::Arc::new(own)), schedule, ..Host::default() };
     let node = Node::start_with(settings, host).unwrap();
     node.set_tip(Some(100));
     let plan = BlockPlan { chain_version: 0, slot: 100, parent_offset: 1, parent_id: [0; 32] };
@@ -99,7 +111,8 @@ async fn the_tables_of_metrics_have_every_series() {
 
 #[test]
 fn every_link_between_pages_leads_to_a_heading() {
-    let docs = fs::read_dir(root().join("docs")).unwrap().map(|entry| entry.unwrap().path());
+    let folders = ["docs", "docs/internals"].map(|name| fs::read_dir(root().join(name)).unwrap());
+    let docs = folders.into_iter().flatten().map(|entry| entry.unwrap().path());
     let pages = docs.chain(["README.md", "CHANGELOG.md"].map(|name| root().join(name)));
     let anchor_of = |heading: &str| {
         let words = heading.trim_start_matches('#').trim().to_lowercase().replace(' ', "-");

@@ -285,6 +285,7 @@ fn no_command_prints_a_key_that_is_given_in_place_of_another_file() {
             "log verify --config=key".into(),
             format!("run {node} --schedule=key"),
             format!("run {node} {schedule} --identity=own.json --peers=key"),
+            format!("run {node} --identity=own.json --entrypoint=127.0.0.1:1 --delegation=key"),
             "peers import key".into(),
             format!("proof verify key {chain}"),
         ] {

@@ -27,7 +27,7 @@ fn good_reply() -> String {
 }
 
 fn run_recipe(folder: &Path, first: u64, response: String) -> Output {
-    let page = include_str!("../../../docs/peer-lists.md");
+    let page = include_str!("../../../docs/epochs.md");
     let section = page.split_once("### Schedules from the RPC").unwrap().1;
     let recipe = section.split("```").nth(1).unwrap().trim_start_matches("sh");
 

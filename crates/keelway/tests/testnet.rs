@@ -72,6 +72,16 @@ fn a_spare_takes_over_from_a_dead_member_and_gives_the_identity_back() {
 }
 
 #[test]
+fn members_and_observers_join_by_records_and_outlast_withholders_and_a_change_of_slot_length() {
+    let summary = run(
+        "--nodes 4 --observers 2 --entrypoints 2 --seconds 4 --slot-ms 200 --slot-change 2 --lies \
+         --block-bytes 60kB --faults withhold --fault-largest --fault-seconds 2 --fault-gap 1",
+        0,
+    );
+    assert_eq!(summary["blocks_complete"], (5 + 10) * 6);
+}
+
+#[test]
 fn the_largest_stake_moves_and_misses_nothing() {
     let summary = run("--nodes 4 --seconds 6 --faults move --fault-largest", 0);
     assert_eq!((&summary["faults"], &summary["blocks_complete"]), (&1.into(), &40.into()));

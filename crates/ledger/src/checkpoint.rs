@@ -109,7 +109,7 @@ pub fn split_damage<T>(
     read: Result<T, LedgerError>,
 ) -> Result<Result<T, LedgerError>, LedgerError> {
     match read {
-        Err(error) if error.is_disk_full() => Err(error),
+        Err(error) if error.is_temporary() => Err(error),
         Err(error @ LedgerError::Log(LogError::Trimmed { .. } | LogError::NotInMemory)) => {
             Err(error)
         }

@@ -13,7 +13,7 @@ impl Ledger {
     /// Makes everything durable, trims the log to its limit, and returns the new records. It is for
     /// callers that can wait.
     ///
-    /// After an error that [is a full disk](LedgerError::is_disk_full), call it again later, and
+    /// After an error that [is temporary](LedgerError::is_temporary), call it again later, and
     /// apply no more than [`Ledger::commit_is_due`] allows meanwhile. Any other error is final.
     pub fn commit(&mut self, now: Now) -> Result<Vec<Logged>, LedgerError> {
         self.commit_and_read(now, || Ok(()))

@@ -45,7 +45,7 @@ impl LedgerError {
     }
 
     /// A lack of room or of descriptors is the only error after which [`Ledger::commit`] may be called again.
-    pub fn is_disk_full(&self) -> bool {
+    pub fn is_temporary(&self) -> bool {
         matches!(self, Self::Log(error) if error.is_temporary())
     }
 }
@@ -100,7 +100,7 @@ impl Store for Journal {
         if let Record::LateEnd { slot, .. } = record {
             let reader = self.log.reader();
             let replaced = torn_sets(&reader).filter(|(_, claim)| claim.key.slot == slot);
-            replaced.for_each(|(position, _)| reader.give_up_torn(position));
+            replaced.for_each(|(torn, _)| reader.give_up_torn(torn, position));
         }
         self.catalog.note(&record, position);
         self.previews.add(&record, position, &blob);
@@ -229,7 +229,6 @@ impl Ledger {
             ledger.sequencer.announce(Event::Restart, now, &mut ledger.journal);
         }
         let reader = ledger.log().reader();
-        torn::want_unreplaced(&reader, &ledger.sequencer);
         if let Ok(oldest) = Checkpoint::read(&reader, reader.segments().start) {
             ledger.sequencer.close_trimmed(&oldest.sequencer, now, &mut ledger.journal);
         }

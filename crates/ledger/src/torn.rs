@@ -5,7 +5,6 @@
 
 use keelway_fragment::WholeSet;
 use keelway_log::{Entry, LogReader, Position};
-use keelway_sequencer::Sequencer;
 use keelway_types::{Claim, Record};
 
 use crate::decode_record;
@@ -24,16 +23,6 @@ fn set_of(entry: &Entry) -> Option<(Position, Claim)> {
     match decode_record(entry).ok()? {
         Record::Set(set) | Record::LateSet { set, .. } => Some((entry.position, set.claim)),
         _ => None,
-    }
-}
-
-/// A set is given up just before the commit that replaces it, and a crash may have taken that commit.
-pub(crate) fn want_unreplaced(log: &LogReader, sequencer: &Sequencer) {
-    for entry in log.given_up() {
-        let replaced_in = set_of(&entry).and_then(|(_, set)| sequencer.late_segment(set.key.slot));
-        if replaced_in < Some(entry.position.segment()) {
-            log.want_torn_again(entry);
-        }
     }
 }
 

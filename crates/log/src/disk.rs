@@ -17,7 +17,6 @@ mod together;
 
 pub use access::check_writable_folder;
 pub use blocks::Blocks;
-pub(crate) use blocks::HUGE_PAGE_BYTES;
 pub(crate) use bulk::{BULK_READ_BYTES, memory_for_read};
 pub use real::RealDisk;
 pub use sim::{SimDisk, Snapshot};

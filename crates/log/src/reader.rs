@@ -301,7 +301,9 @@ impl LogReader {
         {
             return Ok(blob);
         }
-        self.read_blob(position, most_bytes, durable_end)
+        let read = |reader: &Self| reader.read_blob(position, most_bytes, durable_end).transpose();
+        (read(self).or_else(|| read(&Self { held: None, ..self.clone() })))
+            .unwrap_or_else(|| Err(self.damaged(position)))
             .map_err(|error| self.unless_trimmed(position, error))
     }
 
@@ -343,12 +345,13 @@ impl LogReader {
         check().map_err(|error| self.unless_trimmed(Position::start_of(segment), error))
     }
 
+    /// `None` if it read a torn blob that has been restored since.
     fn read_blob(
         &self,
         position: Position,
         most_bytes: Option<usize>,
         durable_end: Position,
-    ) -> Result<Bytes, LogError> {
+    ) -> Result<Option<Bytes>, LogError> {
         let secret = self.shared.folder.secret;
         let read = |blob_bytes| match self.held_from(position) {
             Some(rest) => Ok(rest),
@@ -366,9 +369,11 @@ impl LogReader {
         let range = head.blob_range();
         let record = if range.end <= start.len() { start.clone() } else { read(range.len())? };
         match record.get(range.clone()) {
-            Some(blob) if head.matches(secret, position, blob) => Ok(record.slice(range)),
+            Some(blob) if head.matches(secret, position, blob) => Ok(Some(record.slice(range))),
             _ if head.kind == RecordKind::Torn => {
-                self.shared.folder.torn.note(position, head.meta);
+                if !self.shared.folder.torn.note(position, head.meta) {
+                    return Ok(None);
+                }
                 let file = self.shared.folder.path(position.segment());
                 Err(LogError::Torn { file, offset: position.offset().into() })
             }

@@ -4,7 +4,7 @@
 //! [restores](LogReader::restore) it. The file `torn` lists them for later starts, and is written before any commit
 //! vouches for theirs. If that file is lost, a read still finds each.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 
 use borsh::BorshDeserialize;
@@ -25,16 +25,24 @@ pub struct Torn {
     known: Mutex<BTreeMap<Position, Bytes>>,
     /// These stay torn, and no read lists them again.
     given_up: Mutex<BTreeMap<Position, Bytes>>,
-    restored: AtomicU64,
+    /// The record that took the place of each of those.
+    replaced_by: Mutex<BTreeMap<Position, Position>>,
+    /// A read that began before one of these was written back must not list it again.
+    restored: Mutex<BTreeSet<Position>>,
+    ended: AtomicU64,
     /// Whether the file is out of date.
     is_unsaved: AtomicBool,
 }
 
 impl Torn {
-    pub fn note(&self, position: Position, meta: &[u8]) {
-        if !self.given_up.lock().contains_key(&position) {
+    /// Lists a blob that a read has found torn. Returns false if it has been restored since.
+    pub fn note(&self, position: Position, meta: &[u8]) -> bool {
+        let restored = self.restored.lock();
+        let is_torn = !restored.contains(&position);
+        if is_torn && !self.given_up.lock().contains_key(&position) {
             self.known.lock().insert(position, Bytes::copy_from_slice(meta));
         }
+        is_torn
     }
 }
 
@@ -57,7 +65,7 @@ impl LogReader {
 
     /// How many torn blobs have been restored or given up since the log was opened.
     pub fn torn_blobs_ended(&self) -> u64 {
-        self.folder().torn.restored.load(SeqCst)
+        self.folder().torn.ended.load(SeqCst)
     }
 
     /// Writes a torn blob back durably, and returns false if `blob` is not the one that was appended there.
@@ -91,26 +99,20 @@ impl LogReader {
             return Ok(false);
         }
         file.write_durably(start, &blocks)?;
+        folder.torn.restored.lock().insert(position);
         folder.torn.known.lock().remove(&position);
-        folder.torn.restored.fetch_add(1, SeqCst);
+        folder.torn.ended.fetch_add(1, SeqCst);
         Ok(true)
     }
 
-    /// Takes a torn blob that nobody needs any more off the list. The next commit makes that last.
-    pub fn give_up_torn(&self, position: Position) {
+    /// Takes a torn blob off the list. A start lists it again if a crash has taken the record `replaced_by`.
+    pub fn give_up_torn(&self, position: Position, replaced_by: Position) {
         let torn = &self.folder().torn;
         let Some(meta) = torn.known.lock().get(&position).cloned() else { return };
         torn.given_up.lock().insert(position, meta);
+        torn.replaced_by.lock().insert(position, replaced_by);
         torn.known.lock().remove(&position);
-        torn.restored.fetch_add(1, SeqCst);
-        torn.is_unsaved.store(true, SeqCst);
-    }
-
-    /// Undoes [`Self::give_up_torn`].
-    pub fn want_torn_again(&self, Entry { position, meta }: Entry) {
-        let torn = &self.folder().torn;
-        torn.known.lock().insert(position, meta);
-        torn.given_up.lock().remove(&position);
+        torn.ended.fetch_add(1, SeqCst);
         torn.is_unsaved.store(true, SeqCst);
     }
 
@@ -119,16 +121,22 @@ impl LogReader {
         let (torn, saved) = (&self.folder().torn, saved(self.folder()).unwrap_or_default());
         // After a rollback, another record may come to lie there.
         torn.known.lock().clear();
-        saved[1].iter().for_each(|&position| _ = self.blob(position));
+        // The file is written before the commit that replaces a blob.
+        let (mut replaced_by, unreplaced): (BTreeMap<Position, Position>, _) =
+            saved.1.iter().partition(|(_, by)| **by < self.end());
+        replaced_by.keys().for_each(|&position| _ = self.blob(position));
         let given_up = std::mem::take(&mut *torn.known.lock());
+        replaced_by.retain(|position, _| given_up.contains_key(position));
         *torn.given_up.lock() = given_up;
-        saved[0].iter().chain(&found).for_each(|&position| _ = self.blob(position));
+        *torn.replaced_by.lock() = replaced_by;
+        let wanted = saved.0.iter().chain(unreplaced.keys()).chain(&found);
+        wanted.for_each(|&position| _ = self.blob(position));
         torn.is_unsaved.store(self.torn_lists() != saved, SeqCst);
     }
 
     fn torn_lists(&self) -> Lists {
-        let given_up = self.folder().torn.given_up.lock().keys().copied().collect();
-        [self.torn().into_iter().map(|it| it.position).collect(), given_up]
+        let replaced_by = self.folder().torn.replaced_by.lock().clone();
+        (self.torn().into_iter().map(|it| it.position).collect(), replaced_by)
     }
 
     /// Writes the file, if it is out of date.
@@ -151,8 +159,8 @@ impl LogReader {
     }
 }
 
-/// The torn blobs that are wanted, and those that were given up.
-type Lists = [Vec<Position>; 2];
+/// The torn blobs that are wanted, and those that were given up, each with the record that replaced it.
+type Lists = (Vec<Position>, BTreeMap<Position, Position>);
 
 fn saved(folder: &Folder) -> Option<Lists> {
     let file = folder.disk.open(NAME).ok()?;

@@ -16,7 +16,6 @@ use std::time::Duration;
 use bytes::Bytes;
 
 use crate::commit::{CommitWrite, Layout, Records};
-use crate::disk::HUGE_PAGE_BYTES;
 use crate::folder::Folder;
 use crate::format::{Extent, FOLLOWS_UNSYNCED, MAX_META_BYTES};
 use crate::index::Index;
@@ -541,8 +540,8 @@ impl Log {
     /// Takes the memory that a busy log writes from. Its first touch can take milliseconds on a virtual
     /// machine, so a caller that expects load should not leave it to the first commits.
     pub fn reserve_buffer(&mut self) {
-        if self.buffer.capacity() != HUGE_PAGE_BYTES && self.options.segment_bytes >= 8 << 20 {
-            self.buffer = Blocks::of_huge_page(HUGE_PAGE_BYTES).swap_remove(0);
+        if self.buffer.capacity() != KEPT_BUFFER_BYTES && self.options.segment_bytes >= 8 << 20 {
+            self.buffer = Blocks::of_huge_page(KEPT_BUFFER_BYTES).swap_remove(0);
             self.buffer.fill(0);
         }
     }

@@ -30,6 +30,7 @@ use crate::runs::runs;
 use crate::schedules::ScheduleFiles;
 use crate::udp::Port;
 use crate::unread::Unread;
+use crate::vain_searches::VainSearches;
 use crate::wake::{Channel, Unparker};
 use crate::{NodeError, Settings};
 
@@ -85,6 +86,7 @@ pub struct Core {
 
     pub readiness: Mutex<Readiness>,
     pub ending: Ending,
+    pub vain_searches: VainSearches,
 }
 
 /// What has to hold before consumers are served.

@@ -24,10 +24,11 @@ use crate::clock::Clock;
 use crate::wake::{EventFd, Unparker};
 
 /// The work is late after this long, and the first helper is called.
-const LATE_US: u64 = 600;
-/// One more is called each time that this passes, while each has a core. A load that needs n helpers is always
-/// that much later. Further ones wait for [`LATE_US`] each, since they take time from the ledger.
-const NEXT_HELPER_US: u64 = 150;
+const LATE_US: u64 = 300;
+/// One more is called each time that this passes, while each has a core.
+const NEXT_HELPER_US: u64 = 75;
+/// A helper without a core of its own waits this much longer instead, since it takes time from the ledger.
+const CROWDED_HELPER_US: u64 = 600;
 /// How long a helper stays on watch after it was last called.
 const WATCH_US: u64 = 20_000;
 /// Checks that can wait are left this long, since they are cheaper when many are made together.
@@ -53,7 +54,9 @@ impl Helper {
     fn new(number: usize, spare_cores: usize) -> Self {
         let (quick, slow) =
             (number.min(spare_cores) as u64, number.saturating_sub(spare_cores) as u64);
-        Self { joins_after_us: NEXT_HELPER_US * quick + LATE_US * (1 + slow), ..Self::default() }
+        let first_us = if spare_cores > 0 { LATE_US } else { CROWDED_HELPER_US };
+        let joins_after_us = first_us + NEXT_HELPER_US * quick + CROWDED_HELPER_US * slow;
+        Self { joins_after_us, ..Self::default() }
     }
 }
 

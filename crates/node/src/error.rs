@@ -2,11 +2,12 @@
 
 use std::io;
 use std::net::SocketAddr;
+use std::path::PathBuf;
 
 use keelway_fragment::ScheduleError;
 use keelway_ledger::LedgerError;
 use keelway_log::LogError;
-use keelway_peers::PeerListError;
+use keelway_peers::{DelegationError, PeerListError};
 use keelway_relay::OldKernel;
 use keelway_signature::KeypairError;
 
@@ -28,12 +29,20 @@ pub enum NodeError {
     /// The identity file can't be used.
     #[error(transparent)]
     Identity(#[from] KeypairError),
+    /// The delegation can't be used.
+    #[error("the delegation {} {cause}", path.display())]
+    Delegation {
+        /// Its file.
+        path: PathBuf,
+        /// What is wrong with it.
+        cause: DelegationError,
+    },
     /// The peer list can't be used.
     #[error(transparent)]
     Peers(#[from] PeerListError),
     /// There are peers, but no key to prove to the peers.
     #[error(
-        "`peers`, `primary` or `observers` is set, so `identity` must name this node's keypair file"
+        "`peers`, `primary`, `delegation` or `observers` is set, so `identity` must name this node's keypair file"
     )]
     NoIdentity,
     /// An observer or a node that stands alone has no identity to switch.

@@ -95,7 +95,7 @@ pub fn cannot_ask(error: std::io::Error) -> Refusal {
 
 /// The refusal for a log that can't be read, for now or for good.
 pub fn unreadable(error: LedgerError) -> Refusal {
-    match error.is_disk_full() {
+    match error.is_temporary() {
         true => Refusal::Busy(error.to_string()),
         false => Refusal::DamagedLog(error.to_string()),
     }

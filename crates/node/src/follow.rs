@@ -7,7 +7,7 @@ use futures_util::FutureExt;
 use keelway_api::proto::{BlockName, Inventory};
 use keelway_api::{Follower, Refusal, Turn, WaitingBlock};
 use keelway_pool::{Queue, run};
-use keelway_transfer::Plan;
+use keelway_transfer::{Plan, Report};
 
 use crate::{NodeHandle, fetch};
 
@@ -34,13 +34,14 @@ pub fn check_caught_up(node: &NodeHandle) -> Result<(), Refusal> {
 /// the follower gets it from there once it is durable.
 pub async fn find_ancestor(node: NodeHandle, (slot, id): BlockName) -> Option<WaitingBlock> {
     if !can_log(&node, (slot, id)).await? {
-        let found = fetch::find_anywhere(&node, (slot, id), None, &Turn::default()).await;
-        return found.inspect_err(|why| tracing::debug!(%why, "a follower lacks an ancestor")).ok();
+        return search(&node, (slot, id)).await;
     }
     tokio::time::sleep(HEAD_START_OF_REPAIR).await;
     let (leader, drafts) = (*node.core.schedule().leader(slot)?, fetch::drafts(&node.core));
     let draft = run(Queue::Host, move || Arc::new(drafts.for_log((slot, id), leader))).await;
-    node.cluster.fetch(draft.clone(), Plan::ANYWHERE).await;
+    let search = node.cluster.fetch(draft.clone(), Plan::ANYWHERE);
+    let is_vain = |report: &Report| report.is_answered && draft.wanted().is_some();
+    node.core.vain_searches.run((slot, id), search, is_vain).await;
     if draft.wanted().is_none() {
         node.cluster.log_fetched(draft).await;
     }
@@ -52,7 +53,15 @@ pub async fn read_ancestor(node: &NodeHandle, block: BlockName) -> Option<Waitin
     if node.core.window().first <= block.0 {
         tokio::time::sleep(HEAD_START_OF_REPAIR).await;
     }
-    fetch::find_anywhere(node, block, None, &Turn::default()).await.ok()
+    search(node, block).await
+}
+
+async fn search(node: &NodeHandle, block: BlockName) -> Option<WaitingBlock> {
+    let turn = Turn::default();
+    let search = fetch::find_anywhere(node, block, None, &turn);
+    let is_vain = |found: &Result<_, _>| matches!(found, Err(Refusal::NotFound(_)));
+    let found = node.core.vain_searches.run(block, search, is_vain).await?;
+    found.inspect_err(|why| tracing::debug!(%why, "a follower lacks an ancestor")).ok()
 }
 
 /// It answers once all that it saw is durable, or with `None` if the node stops first.

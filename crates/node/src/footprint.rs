@@ -58,6 +58,14 @@ pub(crate) fn is_small(settings: &Settings) -> bool {
     settings.owners == Some(1)
 }
 
+/// Has the allocator take 1 MiB for this thread now. A thread's heap otherwise grows during the first burst, by a
+/// system call and a fault for each page. Keep the result, or the allocator gives the memory back.
+pub(crate) fn touch_heap() -> impl Sized {
+    // Larger pieces would each get a mapping of their own.
+    let [.., top] = std::hint::black_box([(); 16].map(|()| vec![1_u8; 64 << 10]));
+    top
+}
+
 pub(crate) fn pool_threads(settings: &Settings) -> usize {
     if is_small(settings) { 1 } else { keelway_pool::USUAL_THREADS }
 }

@@ -9,8 +9,9 @@ use keelway_intake::{Permit, RelayFilter};
 use crate::forecast::Forecast;
 use crate::udp::{Batch, Port};
 
-/// The longest that a packet is held. At full load, a set is complete every 0.3 ms.
-const LONGEST_HOLD: Duration = Duration::from_micros(500);
+/// The longest that a packet is held. At full load, a set is complete every 0.3 ms, so most of its
+/// packets are filed before its last one comes.
+const LONGEST_HOLD: Duration = Duration::from_micros(200);
 
 /// All workers share one, so a helper can take what the reader has left before it lost its core.
 pub struct Intake {

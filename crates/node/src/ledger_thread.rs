@@ -12,7 +12,7 @@ use keelway_ledger::{Audience, Begun, Durable, Ledger, LedgerError, TICK_PERIOD}
 use keelway_log::Position;
 use keelway_pool::{Queue, Task};
 use keelway_relay::Relay;
-use keelway_stream::archive::SummaryWriter;
+use keelway_stream::archive::{Archive, SummaryWriter};
 use keelway_types::{Record, WindowState};
 
 use crate::core::Core;
@@ -24,9 +24,12 @@ use crate::unlinked::LinkChecks;
 const FULL_DISK_RETRY: Duration = Duration::from_millis(200);
 /// A job waits for the reports that came before it, but no longer than this for one slot's backlog.
 const JOB_PATIENCE: Duration = Duration::from_millis(50);
-/// The log keeps its newest sets in memory, so when load begins, the workers need 24 MiB of new pages.
-/// The pool makes this much ready whenever half of it is gone.
+/// The next commit waits while this thread writes to a consumer. Past one batch, waking the API's thread costs less.
+const MOST_SETS_SENT_HERE: usize = 3;
+/// For sets that outgrow the pages that the node keeps. The pool makes this much ready whenever half of it is gone.
 const READY_PAGE_BYTES: usize = 3 << 20;
+/// A new follower gets the slot under way from the archive, which must first read all that it lags by.
+const ARCHIVE_LAG: Duration = Duration::from_millis(100);
 
 pub struct LedgerThread {
     core: Arc<Core>,
@@ -34,6 +37,7 @@ pub struct LedgerThread {
     summaries: SummaryWriter,
     /// A small node has none, and takes its pages as it needs them.
     page_supply: Option<Task<()>>,
+    archive_refresh: Task<Archive>,
     unlinked: LinkChecks,
     /// Each waits until the log is durable up to its position.
     answers: VecDeque<(Position, Answer)>,
@@ -54,6 +58,8 @@ impl LedgerThread {
             None
         };
         let page_supply = (!footprint::is_small(&core.settings)).then(|| Task::new((), supply));
+        // An error is left to the next reader, which meets it too.
+        let archive_refresh = Task::new(core.archive.clone(), |it| it.refresh().ok().and(None));
         let unlinked = LinkChecks::new(core.clone());
         let (answers, oldest_segment) = (VecDeque::new(), core.reader.segments().start);
         let forwarding = Forwarding::start(core.clone(), relay);
@@ -62,13 +68,14 @@ impl LedgerThread {
             ledger,
             summaries,
             page_supply,
+            archive_refresh,
             unlinked,
             answers,
             oldest_segment,
             forwarding,
         };
         match this.step() {
-            Err(error) if !error.is_disk_full() => Err(error),
+            Err(error) if !error.is_temporary() => Err(error),
             _ => Ok(this),
         }
     }
@@ -84,6 +91,7 @@ impl LedgerThread {
         if !footprint::is_small(&core.settings) {
             self.ledger.reserve_buffer();
         }
+        let _heap_top = (!footprint::is_small(&core.settings)).then(footprint::touch_heap);
         let spins = core.settings.ledger_core().is_some();
         while !core.workers_have_ended.load(SeqCst) {
             jobs.extend(std::iter::from_fn(|| core.jobs.try_recv()));
@@ -94,7 +102,7 @@ impl LedgerThread {
             }
             match self.step() {
                 // Meanwhile the reports' queue fills, and the workers turn packets away.
-                Err(error) if error.is_disk_full() => {
+                Err(error) if error.is_temporary() => {
                     core.feed.note_stall();
                     self.wait_for_full_disk();
                     continue;
@@ -270,7 +278,12 @@ impl LedgerThread {
             let (core, now) = (&self.core, self.core.now());
             // Consumers come first.
             if logged.iter().any(|logged| concerns_consumers(&logged.record)) {
-                core.feed.committed();
+                let sets = logged.iter().filter(|it| matches!(it.record, Record::Set(_))).count();
+                if sets <= MOST_SETS_SENT_HERE {
+                    core.feed.committed()
+                } else {
+                    core.feed.committed_in_bulk()
+                }
             }
             core.unread.note_commit(&logged);
             self.forwarding.note_commit(&logged);
@@ -282,6 +295,7 @@ impl LedgerThread {
                 self.page_supply.iter().for_each(|supply| supply.wake_after(Duration::ZERO));
             }
             self.summaries.note_commit();
+            self.archive_refresh.wake_after(ARCHIVE_LAG);
             core.commits.send_replace(());
         }
         let oldest = self.core.reader.segments().start;
@@ -308,14 +322,21 @@ impl Drop for LedgerThread {
 
 #[cfg(test)]
 mod tests {
+    use std::time::{Duration, Instant};
+
+    use keelway_fragment::{BlockEncoder, BlockPlan, Keypair, Shape};
     use keelway_intake::Outcome;
 
     use crate::proto::Kind;
     use crate::{Host, Node, NodeError, Schedule, Settings, Start};
 
     fn start(folder: &std::path::Path) -> Node {
+        start_under(folder, Schedule::from_leaders([]))
+    }
+
+    fn start_under(folder: &std::path::Path, schedule: Schedule) -> Node {
         let (listen, data_dir) = ("127.0.0.1:0".parse().unwrap(), folder.into());
-        let host = Host { schedule: Some(Schedule::from_leaders([])), ..Host::default() };
+        let host = Host { schedule: Some(schedule), ..Host::default() };
         Node::start_with(Settings { listen, data_dir, ..Settings::default() }, host).unwrap()
     }
 
@@ -330,6 +351,27 @@ mod tests {
         node.stop().unwrap();
         let first = events.next_batch().await.unwrap().events.remove(0);
         assert!(matches!(first.kind, Some(Kind::Restart(_))));
+    }
+
+    #[tokio::test]
+    async fn the_archive_keeps_up_though_nobody_reads_it() {
+        let (folder, leader) = (tempfile::tempdir().unwrap(), Keypair::from_seed([1; 32]));
+        let schedule = Schedule::from_leaders((0..10).map(|slot| (slot, leader.public())));
+        let (node, mut parent_id) = (start_under(folder.path(), schedule), [0; 32]);
+        node.set_tip(Some(9));
+        // Several, since the start and a block without its parent may each have it read once.
+        for slot in 5..=9 {
+            let chain_version = node.core.settings.chain_version;
+            let plan = BlockPlan { chain_version, slot, parent_offset: 1, parent_id };
+            let sets = BlockEncoder::new(plan).finish(&leader, Shape::STANDARD, b"block");
+            let fragments = sets.inspect(|set| parent_id = set.root).flat_map(|set| set.fragments);
+            node.submit_fragments(fragments.map(Into::into).collect()).await.unwrap();
+            let since = Instant::now();
+            while node.core.archive.holdings(slot).is_none() {
+                assert!(since.elapsed() < Duration::from_secs(30));
+                tokio::time::sleep(Duration::from_millis(5)).await;
+            }
+        }
     }
 
     #[tokio::test]

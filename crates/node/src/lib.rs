@@ -90,10 +90,11 @@ mod tip_and_root;
 mod udp;
 mod unlinked;
 mod unread;
+mod vain_searches;
 mod wake;
 mod worker_thread;
 
-pub use cluster::{NOT_JOINED, takeover_fault};
+pub use cluster::{NOT_JOINED, delegation_status, takeover_fault};
 pub use error::NodeError;
 pub use footprint::{Footprint, cgroup_memory_bytes};
 pub use handle::NodeHandle;
@@ -103,6 +104,7 @@ pub use keelway_api::{
     Subscriber, proto,
 };
 pub use keelway_fragment::{Keypair, PublicKey, Schedule, Signer};
+pub use keelway_peers::{Delegation, DelegationError, Grant};
 pub use keelway_rpc::RpcUrl;
 pub use keelway_types::{SlotChange, SlotLength, SlotTiming};
 pub use monitor::paced_timing;

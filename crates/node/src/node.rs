@@ -96,6 +96,8 @@ impl Node {
             signer = Some(key);
         }
         settings.chain_version = rpc::chain_version(&settings, host.disk.clone())?;
+        let delegation = signer.as_ref().map(|it| settings.read_delegation(it.public()));
+        let delegation = delegation.transpose()?.flatten();
         let plan = MemoryPlan::new(&settings)?;
         let metrics = settings.metrics.map(|address| listen_on("metrics", address)).transpose()?;
         let remote = crate::remote::bind(&settings)?;
@@ -103,7 +105,7 @@ impl Node {
         let identity_source = host.settings.clone().filter(|_| host.signer.is_none());
         let reloads = Arc::new(Reloads::new(&host));
         let (core, ledger) = open(settings, plan, identity, host)?;
-        let (cluster, serve_peers) = Cluster::new(core.clone(), signer, is_observer)?;
+        let (cluster, serve_peers) = Cluster::new(core.clone(), signer, delegation, is_observer)?;
         identity_source.into_iter().for_each(|source| cluster.watch_identity(source));
         let server = data_folder::upkeep::bind_api(&core)?;
 
@@ -245,6 +247,11 @@ impl Node {
             })?;
         }
         self.prepare_tables(verifier);
+        if !footprint::is_small(&self.core.settings) {
+            // Any load fills the log's caches with sets.
+            let keep = move || keelway_fragment::keep_pages(2 * plan.log_cache_bytes);
+            keelway_pool::spawn(keelway_pool::Queue::Upkeep, keep);
+        }
         Ok(())
     }
 
@@ -416,6 +423,7 @@ fn open(
     let shared = Shared::new(owner);
 
     let core = Core {
+        vain_searches: Default::default(),
         unread: unread::Unread::restore(&*folder.disk, reader.end()),
         folder,
         room,

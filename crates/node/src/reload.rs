@@ -199,6 +199,8 @@ impl NodeHandle {
         }
         need_restart
             .retain(|name| !(RELOADED.contains(&&**name) || name == "peers" && keeps_peers));
+        let renews = old.delegation.is_some() && new.delegation.is_some() && keeps_peers;
+        need_restart.retain(|name| !(name == "delegation" && renews));
         let schedule = status::schedule(&self.core);
         tracing::info!(schedule.last_slot, ?need_restart, "reloaded");
         Ok(ReloadReply { schedule: Some(schedule), peers, need_restart })
@@ -223,8 +225,10 @@ impl NodeHandle {
         if new.needs_identity() && key.is_none() {
             return Err(NodeError::NoIdentity.into());
         }
+        let Some(key) = key.map(|it| it.public()) else { return Ok(()) };
+        let delegation = new.read_delegation(key)?.filter(|it| it.delegate == key);
         let Some(path) = &new.peers else { return Ok(()) };
-        let (key, list) = (key.ok_or(NodeError::NoIdentity)?.public(), PeerList::from_file(path)?);
+        let (key, list) = (delegation.map_or(key, |it| it.identity), PeerList::from_file(path)?);
         let mut names = [Some(key), new.primary, self.cluster.taken_key()].into_iter().flatten();
         let is_listed = names.any(|name| list.find(&name).is_some());
         Ok(is_listed.then_some(()).ok_or(format!("`peers` has no line for {key} or a primary"))?)

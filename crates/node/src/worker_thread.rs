@@ -22,7 +22,8 @@ use crate::requests::Submission;
 use crate::udp::{Batch, Queue};
 
 /// Packets that come closer together than this are dense, and no nap is longer.
-const LONGEST_NAP: Duration = Duration::from_micros(300);
+/// It must end well before the work counts as late, or each nap would call helpers.
+const LONGEST_NAP: Duration = Duration::from_micros(200);
 /// The same without helpers. Such a node is short of CPU or meant to be small, so it always naps this long.
 const NAP_ALONE: Duration = Duration::from_micros(500);
 /// Reads are at least this far apart for each socket after the first, which costs a system call.
@@ -96,6 +97,7 @@ impl WorkerThread {
         if self.core.crew.has_helpers() {
             keelway_pool::ask_for_short_slices();
         }
+        let _heap_top = self.core.crew.has_helpers().then(crate::footprint::touch_heap);
         match self.index.checked_sub(1) {
             Some(helper) => self.help(helper),
             None => self.read(),
@@ -201,11 +203,9 @@ impl WorkerThread {
             }
             pinning.lifted(|| -> io::Result<()> {
                 if is_late {
-                    // Pinning it again between two batches would take three system calls.
-                    while self.step(false)? == Found::MoreToDo
-                        && core.crew.is_late(helper, self.now())
-                        && !core.is_stopping()
-                    {}
+                    // It stays until the backlog is gone. If it left once the work was no longer late, the work
+                    // would always be nearly late.
+                    while self.step(false)? == Found::MoreToDo && !core.is_stopping() {}
                 } else if self.check_unverified() {
                     // Yield, or a thread that is woken on this core would wait for all the checks.
                     std::thread::yield_now();
@@ -270,6 +270,9 @@ impl WorkerThread {
         self.has_backlog = is_due || submissions == SUBMISSIONS_PER_STEP;
         if sockets_hold_more || self.has_backlog {
             core.crew.call_if_late(self.now());
+            if core.crew.has_helpers() {
+                keelway_pool::give_way();
+            }
             return Ok(Found::MoreToDo);
         }
         core.crew.note_caught_up(began);
@@ -410,6 +413,7 @@ fn work_on(
     worker.step_and_wake(&packets, now, load, || core.ledger_thread.unpark());
     // Afterwards, since the step has brought the headers into the cache.
     core.sources.sampler.offer(&packets);
+    relay.take_late_permits(&packets, &worker.relayed, chain_version);
 }
 
 /// The shortest and the longest time from one read to the next, while packets are dense.

@@ -1,7 +1,8 @@
 //! Whom an observer follows, and for which stripes, without I/O.
 //!
 //! It takes each stripe from one upstream, and spreads them over up to eight. With an entrypoint it keeps
-//! trying the nodes that others name, and keeps those that would deliver soonest.
+//! trying the nodes that others name, and keeps those that would deliver soonest. A node passes a stripe on
+//! before it has the set, so each stripe spreads down a tree of its own.
 //!
 //! Observers that take their stripes from each other could all wait for each other. But each tells its
 //! delay, which is that of its fifth stripe, and in such a loop the delays keep rising. An observer whose
@@ -29,45 +30,58 @@ const HOP: Duration = Duration::from_millis(1);
 const SLACK: Duration = Duration::from_millis(100);
 /// A node is cut off if no member's word has reached it for this long, through any number of observers.
 const CUT_OFF_AFTER: Duration = Duration::from_secs(4);
+const LEAD_UNIT: Duration = Duration::from_micros(100);
 const NAMED_PAUSE: Duration = Duration::from_millis(200);
-/// The wait before another node is called again, and the shorter one of an observer that has neither an
-/// upstream nor a new node to try.
+/// The wait before another node is called again, and the shorter one of an observer that gets nothing and
+/// has no new node to try.
 const PAUSE: Duration = Duration::from_secs(30);
 const LONELY_PAUSE: Duration = Duration::from_secs(1);
 const CALLS_AT_ONCE: usize = 12;
-/// An observer tries this many nodes at its start, so many more for each upstream that it loses, and one
-/// in each period.
+/// An observer tries this many nodes at its start, so many more for each upstream that it loses, and at least
+/// one in each period.
 const FIRST_TRIES: usize = 128;
 const TRIES_PER_LOSS: usize = 16;
 const TRY_PERIOD: Duration = Duration::from_secs(2);
+/// It tries one in each period for so much that it is later than its best upstream alone would make it.
+const LAG_PER_TRY: Duration = Duration::from_millis(4);
 const MOST_CANDIDATES: usize = 256;
 /// A newcomer replaces an upstream only if it would be this much sooner.
 const LEAST_GAIN: Duration = Duration::from_millis(2);
-/// Anyone can claim to be near. So an upstream that is seen to deliver is replaced only while more than
-/// this many are.
-const LEAST_PROVEN: usize = 6;
+/// Anyone can claim to be near. So only this many newcomers at a time replace upstreams that are seen to
+/// deliver, and one fewer after a false claim.
+const MOST_TRIALS: u32 = 2;
 /// A new upstream has this long to be seen delivering. After that its claims count for nothing.
 const TRIAL: Duration = Duration::from_secs(2);
 /// An audit counts for an upstream if it has this many samples, and so many bad ones in a row put it in doubt.
 const LEAST_SAMPLES: u32 = 4;
 const STRIKES: u8 = 2;
 const DOUBT_LASTS: Duration = Duration::from_secs(30);
-/// If no upstream has delivered for this long, all may be withholding, and any newcomer gets a place.
+/// If no upstream has delivered for this long, either the chain is idle or all are withholding.
 const STARVED_AFTER: Duration = Duration::from_secs(2);
+/// Once others say that sets come, a starved observer gives up one more of its upstreams after each such
+/// time. Giving up all at once would undo its choices after every pause of the chain.
+const DOUBT_STEP: Duration = Duration::from_millis(500);
 
 /// What a node says of itself as an upstream. Nothing proves it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Quality {
     /// About how long after a member it has a set.
     pub delay_us: u32,
+    /// How much sooner than that it passes on each stripe, in tenths of a millisecond.
+    pub leads: [u16; Stripes::COUNT],
     /// The age of its newest word from a ready node that is no observer. In a loop, that only grows.
     pub source_age_ms: u32,
+    /// Whether fragments have come to it lately. It tells an idle chain from upstreams that withhold.
+    pub is_receiving: bool,
 }
 
 impl Quality {
+    /// How long [`Self::is_receiving`] holds after the last fragment.
+    pub const RECENT: Duration = Duration::from_secs(1);
+
     /// Of a node that is no observer.
-    pub fn of_source(is_ready: bool) -> Self {
-        Self { source_age_ms: if is_ready { 0 } else { u32::MAX }, ..Self::default() }
+    pub fn of_source(is_ready: bool, is_receiving: bool) -> Self {
+        Self { source_age_ms: if is_ready { 0 } else { u32::MAX }, is_receiving, ..Self::default() }
     }
 
     /// With the time that fragments wait for the node's upload.
@@ -106,8 +120,20 @@ impl Link {
         doubt.or(self.quality.is_cut_off().then_some("it is not ready, or is cut off"))
     }
 
-    fn delay(&self) -> Duration {
+    /// When it would bring a whole set.
+    fn set_delay(&self) -> Duration {
         Duration::from_micros(self.quality.delay_us.into()) + self.round_trip / 2 + HOP
+    }
+
+    /// When it would bring the last of these.
+    fn delay_of(&self, stripes: Stripes) -> Duration {
+        let leads = (0..Stripes::COUNT).filter(|&it| stripes.has(it));
+        let lead = LEAD_UNIT * leads.map(|it| self.quality.leads[it].into()).min().unwrap_or(0);
+        self.set_delay() - lead.min(Duration::from_micros(self.quality.delay_us.into()))
+    }
+
+    fn delay(&self) -> Duration {
+        self.delay_of(self.stripes)
     }
 }
 
@@ -128,6 +154,8 @@ pub struct Chooser {
     tries: usize,
     next_try: Duration,
     delivered_at: Duration,
+    /// Since when others have been receiving while this observer was starved.
+    missing_since: Option<Duration>,
     /// Until then, no claim displaces an upstream that is on trial, since one has lately been false.
     wary_until: Duration,
     rng: ChaCha8Rng,
@@ -136,6 +164,10 @@ pub struct Chooser {
 impl Chooser {
     /// The most upstreams.
     pub const MOST_LINKS: usize = Stripes::COUNT;
+
+    /// The round trip to give [`Self::on_referrals`] for a node that feeds nobody. That names members at
+    /// random, however near it is, and most of them feed nobody either.
+    pub const FAR: Duration = Duration::from_millis(300);
 
     /// The `named` upstreams are always kept.
     pub fn new(
@@ -155,6 +187,7 @@ impl Chooser {
             tries: FIRST_TRIES,
             next_try: now,
             delivered_at: now,
+            missing_since: None,
             wary_until: now,
             rng: ChaCha8Rng::seed_from_u64(seed),
         }
@@ -179,13 +212,22 @@ impl Chooser {
         let age = self.links.iter().map(age).min().unwrap_or(u128::MAX);
         let [delay_us, source_age_ms] =
             [self.delay.as_micros(), age].map(|it| it.try_into().unwrap_or(u32::MAX));
-        Quality { delay_us, source_age_ms }
+        let lead = |stripe| {
+            let link = self.links.iter().find(|it| it.stripes.has(stripe) && it.is_proven)?;
+            let lead = self.delay.saturating_sub(link.delay_of(Stripes(1 << stripe)));
+            Some(lead.div_duration_f32(LEAD_UNIT) as u16)
+        };
+        let leads = std::array::from_fn(|it| lead(it).unwrap_or(0));
+        let is_receiving =
+            self.links.iter().any(|it| it.is_proven) && now < self.delivered_at + Quality::RECENT;
+        Quality { delay_us, leads, source_age_ms, is_receiving }
     }
 
     /// The nodes to call now. Each call must end in [`Self::on_answer`] or [`Self::on_failure`].
     pub fn calls(&mut self, now: Duration) -> Vec<SocketAddr> {
         let is_lonely = self.links.iter().all(|it| it.trouble().is_some());
-        let pause = if is_lonely && self.candidates.is_empty() { LONELY_PAUSE } else { PAUSE };
+        let is_stuck = (is_lonely || self.is_starved(now)) && self.candidates.is_empty();
+        let pause = if is_stuck { LONELY_PAUSE } else { PAUSE };
         if now >= self.next_try {
             self.resting.retain(|_, since| now < *since + pause);
         }
@@ -199,13 +241,7 @@ impl Chooser {
         let Some(&entrypoint) = self.entrypoints.choose(&mut self.rng) else { return calls };
         if now >= self.next_try {
             self.next_try = now + TRY_PERIOD;
-            self.tries = self.tries.max(if is_lonely {
-                FIRST_TRIES
-            } else if self.is_starved(now) || self.links.len() < Self::MOST_LINKS {
-                TRIES_PER_LOSS
-            } else {
-                1
-            });
+            self.tries = self.tries.max(self.tries_needed(is_lonely, now));
             // Only an entrypoint leads out of a group that names nobody else.
             if self.candidates.is_empty() || is_lonely || self.is_starved(now) {
                 self.candidates.push((Duration::ZERO, entrypoint));
@@ -293,7 +329,7 @@ impl Chooser {
         let any_passes = verdicts.contains(&Some(true));
         let is_telling = any_passes || self.is_starved(now);
         if any_passes {
-            self.delivered_at = now;
+            (self.delivered_at, self.missing_since) = (now, None);
         }
         for (link, verdict) in self.links.iter_mut().zip(verdicts) {
             link.doubted_until.take_if(|until| *until <= now);
@@ -317,27 +353,49 @@ impl Chooser {
         now > self.delivered_at + STARVED_AFTER
     }
 
-    /// The place of the link to drop. The last is the newcomer.
+    /// Whether sets come to others and not to this observer.
+    fn is_missing_out(&self, now: Duration) -> bool {
+        self.is_starved(now) && self.links.iter().any(|it| it.quality.is_receiving)
+    }
+
+    /// How many nodes to try in the next period.
+    fn tries_needed(&self, is_lonely: bool, now: Duration) -> usize {
+        if is_lonely || self.missing_since.is_some() && self.is_missing_out(now) {
+            return FIRST_TRIES;
+        } else if self.is_starved(now) || self.links.len() < Self::MOST_LINKS {
+            return TRIES_PER_LOSS;
+        }
+        let best = self.links.iter().map(Link::set_delay).min().unwrap_or_default();
+        let tries = self.delay.saturating_sub(best).div_duration_f32(LAG_PER_TRY);
+        (tries as usize).clamp(1, TRIES_PER_LOSS)
+    }
+
+    /// The place of the link to drop. The last is the newcomer, which would take that link's stripes.
     fn least_useful(&mut self, now: Duration) -> usize {
         let newcomer = self.links.len() - 1;
-        let found = self.links.iter().enumerate().filter(|it| !self.named.contains(&it.1.address));
-        if self.is_starved(now) && self.links[..newcomer].iter().all(|it| it.is_proven) {
-            self.delivered_at = now;
-            return found.map(|it| it.0).next().unwrap_or(newcomer);
-        }
-        let has_plenty = self.links.iter().filter(|it| it.is_proven).count() > LEAST_PROVEN;
+        let on_trial = self.links[..newcomer].iter().filter(|it| !it.is_proven).count() as u32;
+        let is_chain_live = !self.is_starved(now) || self.is_missing_out(now);
+        let doubts_proven = self.is_missing_out(now)
+            && now >= *self.missing_since.get_or_insert(now) + DOUBT_STEP * on_trial;
         let has_failed = |link: &Link| {
-            link.trouble().is_some() || !link.is_proven && now > link.dealt_at + TRIAL
+            let is_overdue = (!link.is_proven || doubts_proven) && now > link.dealt_at + TRIAL;
+            let has_nothing = !link.is_proven && !link.quality.is_receiving;
+            link.trouble().is_some() || is_chain_live && (is_overdue || has_nothing)
         };
         if self.links.iter().any(has_failed) {
             self.wary_until = now + DOUBT_LASTS;
         }
+        let is_wary = now < self.wary_until;
         let uselessness = |&(at, link): &(usize, &Link)| {
-            let handicap = if at == newcomer { LEAST_GAIN } else { Duration::ZERO };
-            let may_go =
-                if link.is_proven { has_plenty } else { at == newcomer || now >= self.wary_until };
-            (has_failed(link), may_go, link.delay() + handicap)
+            let may_go = match link.is_proven {
+                true => on_trial < MOST_TRIALS - u32::from(is_wary),
+                false => at == newcomer || !is_wary,
+            };
+            let instead = self.links[newcomer].delay_of(link.stripes) + LEAST_GAIN;
+            let gain = link.delay().as_micros() as i128 - instead.as_micros() as i128;
+            (has_failed(link), may_go, if at == newcomer { 0 } else { gain })
         };
+        let found = self.links.iter().enumerate().filter(|it| !self.named.contains(&it.1.address));
         found.max_by_key(uselessness).map_or(newcomer, |it| it.0)
     }
 
@@ -360,7 +418,7 @@ impl Chooser {
         };
         // Anyone can claim to be quick, and would then get all the stripes.
         let best = takers.iter().find(|&&at| self.links[at].is_proven).unwrap_or(&takers[0]);
-        let (with_all, limit) = (delay(last_needed), delay(best) + SLACK);
+        let (with_all, limit) = (delay(last_needed), self.links[*best].set_delay() + SLACK);
         takers.retain(|at| with_all < limit || delay(at) < limit);
         (takers, with_all.min(limit))
     }

@@ -14,6 +14,10 @@ use crate::leaders::{Leaders, MOST_PIECES, Piece};
 pub const MOST_REFERRALS: usize = 24;
 /// The most among them that are its observers and have no place free.
 pub const FULL_REFERRALS: usize = 4;
+/// The most keys and the most contacts in a [`Trail`].
+pub const TRAIL_KEYS: usize = 3;
+/// See [`TRAIL_KEYS`].
+pub const TRAIL_CONTACTS: usize = 8;
 const MOST_SLOT_CHANGES: usize = 1024;
 const CHALLENGE_MAGIC: &[u8; 8] = b"keelway#";
 
@@ -26,6 +30,8 @@ pub enum Ask {
     Pieces,
     /// For one of them.
     Leaders(Piece),
+    /// For the address of a member that has one of these keys. It is a call of its own, and takes no place.
+    Way(Vec<[u8; 32]>),
 }
 
 /// What an observer wants.
@@ -47,6 +53,8 @@ pub struct Follow {
     pub has_room: bool,
     /// Whether it wants to hear of other nodes.
     pub wants_referrals: bool,
+    /// Whether it wants a [`Trail`].
+    pub wants_trail: bool,
     /// Its X25519 key for tickets.
     pub ticket_key: [u8; 32],
 }
@@ -62,6 +70,17 @@ pub enum Told {
     Pieces(Vec<Piece>),
     /// For [`Ask::Leaders`]. `None` if it no longer has them all.
     Leaders(Option<Leaders>),
+    /// For [`Ask::Way`]. `None` if it does not know, or does not tell this caller.
+    Way(Option<SocketAddr>),
+}
+
+/// How to find an upstream again, once it has another address or key.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Trail {
+    /// The key that it has now, and then those under which it or its member may go on.
+    pub keys: Vec<[u8; 32]>,
+    /// Its spares or its primary, and a few other members.
+    pub contacts: Vec<SocketAddr>,
 }
 
 /// What an upstream says of itself and the chain.
@@ -79,6 +98,8 @@ pub struct Welcome {
     pub quality: Quality,
     /// Other nodes that may have a place.
     pub referrals: Vec<SocketAddr>,
+    /// If the observer wants one.
+    pub trail: Option<Trail>,
     /// Its X25519 key for tickets.
     pub ticket_key: [u8; 32],
 }
@@ -117,7 +138,7 @@ pub enum Refusal {
 }
 
 impl Message for Ask {
-    const MAX_BYTES: usize = 128;
+    const MAX_BYTES: usize = 192;
 
     fn is_valid(&self) -> bool {
         if let Self::Leaders(piece) = self { piece.is_valid() } else { true }
@@ -138,13 +159,16 @@ impl Message for Told {
             Self::Refused(_, referrals) => referrals.len() <= MOST_REFERRALS,
             Self::Welcome(it) => {
                 it.referrals.len() <= MOST_REFERRALS
+                    && it.trail.as_ref().is_none_or(|it| {
+                        it.keys.len() <= TRAIL_KEYS && it.contacts.len() <= TRAIL_CONTACTS
+                    })
                     && it.slot_ms.len() <= MOST_SLOT_CHANGES
                     && it.timing().is_some()
             }
             Self::Pieces(pieces) => {
                 pieces.len() <= MOST_PIECES && pieces.iter().all(Piece::is_valid)
             }
-            Self::Leaders(_) => true,
+            Self::Leaders(_) | Self::Way(_) => true,
         }
     }
 }

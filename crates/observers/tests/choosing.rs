@@ -20,7 +20,7 @@ fn at(host: usize) -> SocketAddr {
 fn observers_that_all_name_each_other_end_up_with_five_stripes_from_quicker_nodes() {
     let others = |me| (0..6).filter(|it| *it != me).map(at).collect();
     let mut all = Vec::from_iter((1..6).map(|me| Chooser::new(others(me), Vec::new(), 1, MS)));
-    let mut told = [Quality::of_source(true); 6];
+    let mut told = [Quality::of_source(true, true); 6];
     for now in (1..200).map(|round| 20 * MS * round) {
         for (me, chooser) in (1..).zip(&mut all) {
             chooser.calls(now);
@@ -109,4 +109,56 @@ fn a_bad_upstream_is_refused_by_name_and_its_key_is_not_repeated() {
         let refusal = text.parse::<Upstream>().unwrap_err();
         assert!(refusal.contains(cause) && !refusal.contains(&secret), "{refusal}");
     }
+}
+
+/// Runs an observer among 200 members, of which `delivers` says who does at a time. Returns the times of
+/// the audits in which any did, and its upstreams after 10 s and after 30 s.
+fn observe(
+    seed: u64,
+    is_chain_live: impl Fn(Duration) -> bool,
+    delivers: impl Fn(SocketAddr, Duration) -> bool,
+) -> (Vec<Duration>, Vec<Vec<SocketAddr>>) {
+    let mut chooser = Chooser::new(Vec::new(), vec![at(0)], seed, Duration::ZERO);
+    let (all, mut fed, mut upstreams) = (Vec::from_iter((0..200).map(at)), Vec::new(), Vec::new());
+    for now in (0..=120).map(|audit| Audit::PERIOD * audit) {
+        let linked = Vec::from_iter(chooser.links().iter().map(|it| it.address));
+        upstreams.extend([10_000, 30_000].contains(&now.as_millis()).then(|| linked.clone()));
+        for address in chooser.calls(now).into_iter().chain(linked) {
+            let round_trip = if address < at(160) { MS } else { 50 * MS };
+            chooser.on_answer(
+                address,
+                Quality::of_source(true, is_chain_live(now)),
+                round_trip,
+                now,
+            );
+        }
+        chooser.on_referrals(at(0), MS, &all);
+        let comes = |stripe| {
+            let mut links = chooser.links().iter();
+            is_chain_live(now)
+                && links.any(|it| it.stripes.has(stripe) && delivers(it.address, now))
+        };
+        // With one honest upstream it has the set by repair, and with none it has nothing to audit.
+        let authentic = 8 * u32::from((0..8).any(comes));
+        let tallies =
+            std::array::from_fn(|it| Tally { authentic, arrived: 8 * u32::from(comes(it)) });
+        chooser.on_audit(&tallies, now);
+        fed.extend((authentic > 0).then_some(now));
+    }
+    (fed, upstreams)
+}
+
+/// Bug 970. All the near nodes begin to withhold at once, which is four in five.
+#[test]
+fn an_observer_whose_upstreams_all_withhold_soon_finds_one_that_does_not() {
+    for seed in 0..30 {
+        let (fed, _) = observe(seed, |_| true, |it, now| now.as_secs() < 10 || it >= at(160));
+        assert!(fed.iter().any(|at| (10..20).contains(&at.as_secs())), "seed {seed}");
+    }
+}
+
+#[test]
+fn an_idle_chain_costs_an_observer_none_of_its_upstreams() {
+    let (_, upstreams) = observe(1, |now| now.as_secs() < 10, |_, _| true);
+    assert_eq!((upstreams[0].len(), &upstreams[0]), (8, &upstreams[1]));
 }

@@ -1,7 +1,8 @@
 //! Times a move among members that have real sockets and run only the greeter.
 //!
-//! `cargo bench -p keelway-peers --bench moves -- [MEMBERS] [no-notes]`. The node that moves has a thread
+//! `cargo bench -p keelway-peers --bench moves -- [MEMBERS] [no-notes] [delegates]`. The node that moves has a thread
 //! of its own, as in a real node. With `no-notes` no node reads any, so the move goes by greetings as in 0.6.0.
+//! With `delegates`, every node has a delegation.
 
 use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::Arc;
@@ -9,7 +10,7 @@ use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use keelway_peers::net::{Admission, Directory, Endpoint, Greeter, Membership, Protocol, Role};
-use keelway_peers::{Peer, PeerList};
+use keelway_peers::{Grant, Peer, PeerList};
 use keelway_signature::Keypair;
 use socket2::{Domain, SockRef, Socket, Type};
 use tokio::net::{TcpListener, UdpSocket};
@@ -23,6 +24,23 @@ const START_GAP: Duration = Duration::from_millis(3);
 
 fn key(member: u32) -> Keypair {
     Keypair::from_seed(std::array::from_fn(|byte| member.to_le_bytes()[byte % 4]))
+}
+
+fn endpoint(member: u32) -> Endpoint {
+    if std::env::args().all(|word| word != "delegates") {
+        return Endpoint::new(Arc::new(key(member)), 1);
+    }
+    let (member, own) = (key(member), key(!member));
+    let (identity, delegate) = (member.public(), own.public());
+    let grant = Grant {
+        identity,
+        delegate,
+        chain_version: 1,
+        first_slot: 0,
+        last_slot: 1,
+        issued_unix_ms: 0,
+    };
+    Endpoint::new(Arc::new(own), 1).with_delegation(grant.sign(&member).unwrap())
 }
 
 fn address(machine: u32) -> SocketAddr {
@@ -65,7 +83,7 @@ fn start(
     list: &Arc<PeerList>,
 ) -> Arc<Directory> {
     let at = address(machine);
-    let endpoint = Endpoint::new(Arc::new(key(member)), 1).with_source(at.ip());
+    let endpoint = endpoint(member).with_source(at.ip());
     let directory = Directory::new(Membership::new(endpoint, list.clone()), at).unwrap();
     let (greeter, mailbox) = (Arc::new(Greeter::new(directory.clone(), || 0)), directory.mailbox());
     let read = async move {

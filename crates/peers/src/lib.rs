@@ -4,6 +4,7 @@
 
 pub mod checked;
 mod counters;
+mod delegation;
 pub mod duty;
 mod list;
 mod message;
@@ -14,6 +15,7 @@ mod upload;
 mod zone;
 
 pub use counters::{Counter, Counters};
+pub use delegation::{Delegation, DelegationError, Grant, Lapse};
 pub use list::{Peer, PeerIndex, PeerList, PeerListError, StakeChange};
 pub use message::*;
 pub use stakes::Stakes;

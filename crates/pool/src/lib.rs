@@ -17,7 +17,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use queues::Pool;
-pub use scheduling::{ask_for_short_slices, keep_to_own_cores, share_of};
+pub use scheduling::{ask_for_short_slices, give_way, keep_to_own_cores, share_of};
 pub use task::Task;
 use tokio::sync::oneshot;
 

@@ -1,11 +1,17 @@
 //! Asks the kernel to run a thread promptly when it wakes, on cores that other programs keep busy.
 
-use std::time::Duration;
+use std::cell::Cell;
+use std::time::{Duration, Instant};
 
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 
 /// The shortest slice that Linux grants.
 const SHORT_SLICE: Duration = Duration::from_micros(100);
+/// The node's threads give a core back sooner than this. Another program keeps it for a whole slice.
+const LONGEST_TURN: Duration = Duration::from_millis(2);
+/// After such a loss, a thread does not give way for this many times as long.
+const PAUSE_PER_LOSS: u32 = 50;
+const LONGEST_PAUSE: Duration = Duration::from_millis(400);
 
 /// Asks for short scheduler slices for the calling thread. Threads that it starts later inherit them.
 ///
@@ -20,6 +26,23 @@ pub fn ask_for_short_slices() {
         attributes.sched_runtime = SHORT_SLICE.as_nanos() as u64;
         set_own_attributes(&attributes);
     }
+}
+
+/// Lets a thread that waits for the caller's core run. Call it between the parts of long work, with no lock held.
+///
+/// The kernel may queue a woken thread behind a running one, and ends even a short slice only at its next tick,
+/// up to 4 ms later. See journal/waiting-for-a-core.md.
+pub fn give_way() {
+    thread_local!(static PAUSED_UNTIL: Cell<Option<Instant>> = const { Cell::new(None) });
+    let began = Instant::now();
+    if PAUSED_UNTIL.get() <= Some(began) {
+        std::thread::yield_now();
+        PAUSED_UNTIL.set(pause_after(began.elapsed()).map(|pause| began + pause));
+    }
+}
+
+fn pause_after(lost: Duration) -> Option<Duration> {
+    (lost > LONGEST_TURN).then(|| LONGEST_PAUSE.min(lost * PAUSE_PER_LOSS))
 }
 
 /// Keeps the calling thread, one of so many `threads`, to its part of the cores that it may use.
@@ -60,6 +83,12 @@ fn set_own_attributes(attributes: &libc::sched_attr) {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn giving_way_pauses_only_after_a_long_loss_and_never_for_long() {
+        let ms = Duration::from_millis;
+        assert_eq!([1, 4, 60_000].map(ms).map(pause_after), [None, Some(ms(200)), Some(ms(400))]);
+    }
 
     #[test]
     fn a_thread_gets_short_slices_and_keeps_its_nice_value() {

@@ -13,8 +13,6 @@ use crate::liveness::Probe;
 
 /// The longest round trip to a landmark. It makes one zone of Europe, and two of the United States.
 pub(crate) const NEAR: Duration = Duration::from_millis(40);
-/// In a smaller cluster, zones would have too few members for a lane.
-const LEAST_MEMBERS: usize = 32;
 const STEP: Duration = Duration::from_millis(100);
 /// Each member is asked this often, since a probe may be lost or held up.
 const TRIES: usize = 3;
@@ -22,6 +20,10 @@ const TRIES: usize = 3;
 const GROUP: [usize; 2] = [8, 64];
 /// The pause between searches doubles from the first to the second, as members may start after this one.
 const PAUSE: [Duration; 2] = [Duration::from_secs(2), Duration::from_secs(600)];
+/// A busy machine looks far away, at either end. So a landmark stays until so many searches in a row have
+/// missed it, which takes a minute.
+const MISSES_TO_LEAVE: u32 = 3;
+const PAUSE_PER_MISS: Duration = Duration::from_secs(20);
 
 /// One node's search for its zone.
 #[derive(Default)]
@@ -33,14 +35,24 @@ pub struct Compass {
     /// That group, each with its shortest round trip.
     asked: Vec<(PublicKey, Duration)>,
     landmark: Option<PublicKey>,
+    misses: u32,
     due_at: Duration,
     pause: Duration,
 }
 
 impl Compass {
+    /// In a smaller cluster, zones would have too few members for a lane.
+    pub const LEAST_MEMBERS: usize = 32;
+
     /// The zone, once a search has ended.
     pub fn zone(&self) -> Option<Zone> {
         self.landmark.as_ref().map(Zone::around)
+    }
+
+    /// Starts from the zone that an earlier run found.
+    pub fn resume(&mut self, list: &PeerList, zone: &Zone) {
+        let mut members = list.peers().iter().map(|it| it.identity);
+        self.landmark = self.landmark.or_else(|| members.find(|it| Zone::around(it) == *zone));
     }
 
     /// The probes that `me` should send now, by the stakes of `slot`. Call it about ten times a second.
@@ -51,11 +63,15 @@ impl Compass {
         now: Duration,
     ) -> Vec<(PeerIndex, Probe)> {
         let (members, own_key) = (list.tree(slot).members(), list.peer(me).identity);
-        if now < self.due_at || members.len() < LEAST_MEMBERS {
+        if now < self.due_at || members.len() < Self::LEAST_MEMBERS {
             return Vec::new();
         }
         if self.tries.len() == TRIES {
-            if let Some(landmark) = self.nearby() {
+            let is_missed = |it: &(_, _)| self.landmark == Some(it.0) && !self.is_near(it);
+            if self.asked.iter().any(is_missed) && self.misses + 1 < MISSES_TO_LEAVE {
+                self.misses += 1;
+                return self.rest(PAUSE_PER_MISS * self.misses, now);
+            } else if let Some(&(landmark, _)) = self.asked.iter().find(|it| self.is_near(it)) {
                 return self.end_search(landmark, now);
             }
             (self.ruled_out, self.tries) = (self.ruled_out + self.asked.len(), Vec::new());
@@ -76,16 +92,19 @@ impl Compass {
         self.asked.iter().filter_map(ask).collect()
     }
 
-    /// A new zone costs a note to every member, so the present landmark may be a quarter further away.
-    fn nearby(&self) -> Option<PublicKey> {
-        let limit = |key| if self.landmark == Some(key) { NEAR * 5 / 4 } else { NEAR };
-        self.asked.iter().find(|it| it.1 <= limit(it.0)).map(|it| it.0)
+    /// A new zone costs every member new routes, so the present landmark may be a quarter further away.
+    fn is_near(&self, &(member, round_trip): &(PublicKey, Duration)) -> bool {
+        round_trip <= if self.landmark == Some(member) { NEAR * 5 / 4 } else { NEAR }
     }
 
     fn end_search(&mut self, landmark: PublicKey, now: Duration) -> Vec<(PeerIndex, Probe)> {
-        self.pause = (2 * self.pause).clamp(PAUSE[0], PAUSE[1]);
+        (self.landmark, self.misses) = (Some(landmark), 0);
+        self.rest((2 * self.pause).clamp(PAUSE[0], PAUSE[1]), now)
+    }
+
+    fn rest(&mut self, pause: Duration, now: Duration) -> Vec<(PeerIndex, Probe)> {
         (self.ruled_out, self.tries, self.asked) = Default::default();
-        (self.landmark, self.due_at) = (Some(landmark), now + self.pause);
+        (self.pause, self.due_at) = (pause, now + pause);
         Vec::new()
     }
 

@@ -118,6 +118,7 @@ impl<S: Slots> Dispatcher<S> {
     fn look_for_zone(&mut self, routes: &Routes, tip: u64, now: Duration) {
         let Some((member, on_zone)) = routes.member().zip(routes.on_zone.as_ref()) else { return };
         let mut compass = self.shared.compass.lock();
+        routes.zones.name_of(member.1).inspect(|zone| compass.resume(member.0, zone));
         let (before, probes, zone) =
             (compass.zone(), compass.due(member, tip, now), compass.zone());
         drop(compass);
@@ -168,7 +169,11 @@ impl<S: Slots> Dispatcher<S> {
         self.shared.add_reports(&mut round, routes, now);
         if !routes.forward_to.is_empty() {
             round.add(
-                fragments.iter().map(|it| &it.1.bytes[..]).collect(),
+                fragments
+                    .iter()
+                    .filter(|it| it.0 != Duty::Late)
+                    .map(|it| &it.1.bytes[..])
+                    .collect(),
                 &routes.forward_to,
                 false,
             );
@@ -188,8 +193,10 @@ impl<S: Slots> Dispatcher<S> {
         now: Duration,
     ) -> Routed<'a> {
         let leader = |slot| self.slots.leader(slot);
-        let mut turn =
-            Turn::new(routes, &leader, routes.signer.as_ref().map(|_| self.notary.room()));
+        // A signed permit holds only under the leader's own key, so a delegate gives keyed ones alone.
+        let is_delegate = routes.signer.as_ref().map(|it| it.public() != it.identity());
+        let room = is_delegate.map(|is_delegate| if is_delegate { 0 } else { self.notary.room() });
+        let mut turn = Turn::new(routes, &leader, room);
         let behind = self.shared.uplink.lock().free_at().saturating_sub(now);
         let has_time = !self.shared.queue.lock().waiting.is_crowded();
         let (mut routed, mut leading) = (Routed::default(), self.shared.leading.lock());
@@ -243,6 +250,7 @@ impl<S: Slots> Dispatcher<S> {
         let is_duty = match (duty, &fragment.permit) {
             (Duty::SignedSubstitute, Some(Permit::Signed(permit))) => {
                 self.permits.check(id, &me, &self.slots.leader(id.slot)?, permit)
+                    && self.shared.permitted.lock().take(fragment, self.slots.tip())
             }
             _ => duty != Duty::None,
         };

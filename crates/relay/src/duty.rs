@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use keelway_intake::{Permit, Relayed};
-use keelway_peers::Zone;
+use keelway_peers::{FragmentId, Zone};
 use keelway_signature::PublicKey;
 
 use crate::permit::keyed;
@@ -35,6 +35,8 @@ pub enum Duty {
     Substitute,
     /// The same, by a signature that is not checked yet.
     SignedSubstitute,
+    /// The leader has named it, but it had the fragment before. So only members still need that.
+    Late,
     /// The leader has named it for its own zone.
     Lane,
     /// It is the relay in its own tree, but the leader has probably named another.
@@ -53,14 +55,22 @@ impl Duty {
 
     /// Whether a permit has added it to what the tree asks of the node.
     pub fn is_added(self) -> bool {
-        matches!(self, Self::Substitute | Self::SignedSubstitute | Self::Lane)
+        matches!(self, Self::Substitute | Self::SignedSubstitute | Self::Late | Self::Lane)
     }
 }
 
 impl Routes {
     /// Checks the fragment's permit, if that is keyed. `leader` is the schedule.
     pub fn duty(&self, fragment: &Relayed, leader: impl Fn(u64) -> Option<PublicKey>) -> Duty {
-        let id = fragment_id(fragment.key, fragment.position);
+        self.duty_by(fragment_id(fragment.key, fragment.position), fragment.permit, leader)
+    }
+
+    pub(crate) fn duty_by(
+        &self,
+        id: FragmentId,
+        permit: Option<Permit>,
+        leader: impl Fn(u64) -> Option<PublicKey>,
+    ) -> Duty {
         let keyed_duty = |permit| {
             let (me, key) = (self.me?, self.permit_keys.as_ref()?.incoming(&leader(id.slot)?)?);
             let is_for = |zone| keyed(&key, id, zone) == permit;
@@ -69,7 +79,7 @@ impl Routes {
                 false => is_for(self.zones.name_of(me)?).then_some(Duty::Lane),
             }
         };
-        let permitted = match fragment.permit {
+        let permitted = match permit {
             Some(Permit::Keyed(permit)) => keyed_duty(permit),
             Some(Permit::Signed(_)) => self.may_substitute(id).then_some(Duty::SignedSubstitute),
             None => None,

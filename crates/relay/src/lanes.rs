@@ -42,7 +42,6 @@ pub(crate) struct Lane {
     /// leader chooses a quarter as often, and can send in batches.
     chosen: [Option<(u32, usize)>; 256],
     stake: u128,
-    pub is_largest: bool,
 }
 
 impl Lane {
@@ -116,20 +115,16 @@ impl Lanes {
                     relays.push(LaneRelay { peer, end, round_trip, quota, given: (0, 0) });
                 }
             }
-            (!relays.is_empty()).then_some(Lane {
-                relays,
-                chosen: [None; _],
-                stake,
-                is_largest: false,
-            })
+            (!relays.is_empty()).then_some(Lane { relays, chosen: [None; _], stake })
         };
         let mut lanes = Vec::from_iter(zones.members(tree).into_iter().filter_map(lane));
         lanes.sort_by_key(|it| it.stake);
-        // The tree serves the largest zone nearly as well, so its lane comes last.
-        let largest = lanes.pop().map(|lane| Lane { is_largest: true, ..lane });
+        // The largest zone always has a place. Once a site there fails, the tree no longer serves it alone.
+        let largest = lanes.pop();
         lanes.sort_by_cached_key(|it| Reverse(it.worth()));
         lanes.truncate(MOST_LANES - 1);
         lanes.extend(largest);
+        lanes.sort_by_cached_key(|it| Reverse(it.worth()));
 
         let timed = tree.duties().filter_map(|(peer, duty)| Some((round_trip(peer)?, duty)));
         let mut timed = Vec::from_iter(timed);

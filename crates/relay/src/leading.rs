@@ -23,7 +23,7 @@ use crate::witness::Testimony;
 
 /// The next leader is looked for this many slots ahead, which is a whole turn on Solana.
 const TURN_SLOTS: u64 = 4;
-/// The next leader and most lanes get every data fragment, and one in so many of the parity.
+/// The next leader and lanes get every data fragment, and one in so many of the parity.
 const COPIED_PARITY_ONE_IN: u8 = 4;
 /// The next leader gets nothing directly while the leader's upload is this far behind, since the tree comes first.
 pub const DIRECT_BACKLOG: Duration = Duration::from_millis(5);
@@ -307,7 +307,7 @@ impl<T: Own> Leading<T> {
         let slot_length = routes.timing.length_at(lanes.slot).duration();
         let are_open = lanes.are_open(slot_length, self.echoes.latest_took(), now);
         for lane in lanes.lanes.iter_mut().filter(|_| are_open) {
-            let taken = routed.iter().filter(|it| lane.is_largest || is_copied(it.1));
+            let taken = routed.iter().filter(|it| is_copied(it.1));
             let taken = Vec::from_iter(taken.copied());
             behind += routes.upload().time_for(taken.len() as u64 * WIRE_BYTES);
             if behind > LANE_BACKLOG {

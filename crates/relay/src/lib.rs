@@ -11,6 +11,7 @@ mod echoes;
 mod feed;
 mod hearing;
 mod lanes;
+mod late;
 mod leading;
 mod liveness;
 mod notary;
@@ -106,6 +107,7 @@ struct Shared {
     /// [`Slots::leader`] and [`Slots::tip`], for the workers.
     leader: Box<dyn Fn(u64) -> Option<PublicKey> + Send + Sync>,
     tip: Box<dyn Fn() -> u64 + Send + Sync>,
+    permitted: Mutex<late::Permitted>,
     uplink: Mutex<Uplink>,
     started: Instant,
     counters: Arc<Counters>,
@@ -128,6 +130,18 @@ impl Shared {
     fn wants(&self, key: SetKey, position: u8) -> bool {
         let routes = self.routes.load();
         routes.wants(key, position) || routes.list.is_some() && self.is_own(key.slot)
+    }
+
+    fn push(&self, fragments: Vec<(Duty, Relayed)>) {
+        let (routes, now, mut queue) = (self.routes.load(), self.now(), self.queue.lock());
+        let was_due_at = queue.waiting.due_at;
+        let dropped = queue.waiting.push(fragments, &routes, |slot| self.is_own(slot), now);
+        let is_sooner = queue.waiting.due_at != was_due_at;
+        drop(queue);
+        self.counters.add(Counter::RelayDropped, dropped);
+        if is_sooner {
+            self.changed.notify_one();
+        }
     }
 
     /// Waits for a change, a due round or `deadline`. Returns whether the relay is still open.
@@ -230,6 +244,7 @@ impl Relay {
             compass: Mutex::default(),
             leader: Box::new(move |slot| schedule.leader(slot)),
             is_watching: AtomicBool::new(false),
+            permitted: Mutex::default(),
             uplink: Mutex::default(),
             started: Instant::now(),
             counters: counters.clone(),
@@ -276,17 +291,12 @@ impl Relay {
             return;
         }
         let routes = shared.routes.load();
-        let fragments =
-            fragments.drain(..).map(|it| (routes.duty(&it, &shared.leader), it)).collect();
-        let (now, mut queue) = (shared.now(), shared.queue.lock());
-        let was_due_at = queue.waiting.due_at;
-        let dropped = queue.waiting.push(fragments, &routes, |slot| shared.is_own(slot), now);
-        let is_sooner = queue.waiting.due_at != was_due_at;
-        drop(queue);
-        shared.counters.add(Counter::RelayDropped, dropped);
-        if is_sooner {
-            shared.changed.notify_one();
-        }
+        let is_new = |it: &Relayed| shared.permitted.lock().take(it, (shared.tip)());
+        let with_duty = |it| match routes.duty(&it, &shared.leader) {
+            Duty::Substitute | Duty::Lane if !is_new(&it) => (Duty::None, it),
+            duty => (duty, it),
+        };
+        shared.push(fragments.drain(..).map(with_duty).collect());
     }
 
     /// Sees what came from the network before the owner does. It notes the echoes of the node's own

@@ -27,10 +27,10 @@ const BURST: Duration = Duration::from_millis(25);
 /// still holds a run for 2,500 members.
 const LONGEST_AHEAD: Duration = Duration::from_millis(36);
 
-/// A slot is dear if the upload could not carry full load's packets at its cost for each. So the
+/// A slot is expensive if the upload could not carry full load's packets at its cost for each. So the
 /// others can't fill it.
 const PAYING_PACKETS_PER_S: u64 = 300_000;
-/// Dear slots may fill the uplink only this far ahead, since others' fragments then wait behind them.
+/// Expensive slots may fill the uplink only this far ahead, since others' fragments then wait behind them.
 const SPARE_BURST: Duration = Duration::from_millis(10);
 
 /// A relay is idle if it has sent nothing for this many times its [`batching_wait`].
@@ -100,7 +100,7 @@ impl RelayQueue {
                 waiting.push(rebuilt, copies, (now, duty, fragment));
             }
             if waiting.items() > QUEUED_FRAGMENTS {
-                waiting.last().map(|dearest| waiting.pop_of(dearest));
+                waiting.last().map(|costliest| waiting.pop_of(costliest));
                 dropped += 1;
             }
         }
@@ -149,8 +149,11 @@ impl RelayQueue {
         while fragments.len() < FRAGMENTS_PER_ROUND
             && let Some(flow) = self.fragments.next(|_| true)
         {
-            let is_dear = self.fragments.cost_per_packet(flow) > price;
-            if is_dear && !self.fragments.is_shared_turn() && self.duty.debt(now) >= SPARE_BURST {
+            let is_expensive = self.fragments.cost_per_packet(flow) > price;
+            if is_expensive
+                && !self.fragments.is_shared_turn()
+                && self.duty.debt(now) >= SPARE_BURST
+            {
                 self.due_at = Some(self.duty.due(SPARE_BURST / 2));
                 break;
             } else if !fragments.is_empty() && self.duty.debt(now) + copy_time > round_ends {
@@ -169,6 +172,9 @@ impl RelayQueue {
             if self.duty.debt(now) > self.patience(duty, slot, tip, now)
                 || !routes.is_fresh(&fragment, tip)
             {
+                if duty == Duty::Late {
+                    continue;
+                }
                 duty = Duty::None;
             }
             let bytes = routes.audience(duty, slot) as u64 * WIRE_BYTES;

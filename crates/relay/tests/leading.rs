@@ -162,7 +162,7 @@ fn in_short_slots_a_relay_gets_what_its_upload_carries_and_substitutes_the_rest(
         (Upload::default().time_for(given * 30 * WIRE_BYTES).as_millis(), substituted > 0)
     };
     assert!(matches!(busy_ms(400, 100_000), (300..400, false)));
-    assert!(matches!(busy_ms(200, 100_000), (150..165, true)));
+    assert!(matches!(busy_ms(200, 100_000), (150..162, true)));
     assert!(matches!(busy_ms(200, 100), (1000.., false)), "nobody else has room");
 }
 

@@ -245,6 +245,20 @@ fn a_leader_whose_upload_is_behind_opens_no_lane() {
 }
 
 #[test]
+fn a_node_that_restarts_into_a_busy_minute_keeps_its_zone() {
+    let (list, mut compass, zone) = (list(300), Compass::default(), Zone::around(&identity(70)));
+    compass.resume(&list, &zone);
+    for now in (0..2000).map(|step| step * 100 * MS) {
+        for (to, probe) in compass.due((&list, 200), SLOT, now) {
+            let is_near = to >= if now.as_secs() < 55 { 100 } else { 70 };
+            let round_trip = if is_near { 10 * MS } else { 90 * MS };
+            compass.on_answer(&probe.answer(&identity(to)).unwrap(), now + round_trip);
+        }
+        assert_eq!(compass.zone().as_ref(), Some(&zone), "after {now:?}");
+    }
+}
+
+#[test]
 fn a_node_names_its_zone_after_the_largest_stake_near_it() {
     let (list, mut compass, mut now) = (list(300), Compass::default(), Duration::ZERO);
     let mut zone_with = |round_trip_ms: &dyn Fn(PeerIndex) -> u32| {

@@ -7,9 +7,9 @@ use std::sync::{Arc, RwLock};
 use std::time::{Duration, Instant};
 
 use keelway_fragment::{BlockEncoder, BlockPlan, DATA_BYTES, PARITY_BYTES, SetKey, Shape};
-use keelway_intake::{Origin, Packet, RelaySource, Relayed};
-use keelway_peers::{Counter, Counters, Peer, PeerList};
-use keelway_relay::{Liveness, PermitKeys, Relay, Routes, Slots, Testimony};
+use keelway_intake::{Origin, Packet, Permit, RelaySource, Relayed};
+use keelway_peers::{Counter, Counters, FragmentId, Peer, PeerList};
+use keelway_relay::{Hop, Liveness, PermitKeys, Relay, Routes, Slots, Testimony};
 use keelway_signature::{Keypair, PublicKey, Signature, Signer};
 
 const TIP: u64 = 100;
@@ -342,6 +342,46 @@ fn a_signer_that_hangs_holds_up_only_the_fragments_that_need_a_permit() {
     wait_until("a permit is sent", || counters.get(Counter::RelaySubstituted) > 0);
 }
 
+/// Acts for node 0 with another key.
+struct Delegate;
+
+impl Signer for Delegate {
+    fn public(&self) -> PublicKey {
+        key(200).public()
+    }
+
+    fn sign(&self, message: &[u8]) -> Signature {
+        key(200).sign(message)
+    }
+
+    fn identity(&self) -> PublicKey {
+        key(0).public()
+    }
+}
+
+/// A substitute would refuse its signature, and then nobody would pass the fragment on.
+#[test]
+fn a_delegate_keeps_the_duty_that_would_take_a_signed_permit() {
+    let members = Vec::from_iter((0..80).map(|_| listener("127.0.0.1:0")));
+    let peer = |(node, (_, at)): (u8, &(_, _))| {
+        Peer::new(key(node).public(), *at, if node == 0 { 10 } else { 1 })
+    };
+    let list = Arc::new(PeerList::new((0..).zip(&members).map(peer).collect()).unwrap());
+    let routes = Routes::new(Some((list.clone(), key(0).public())), Vec::new());
+    let (relay, counters) = start(routes.with_signer(Arc::new(Delegate)));
+    relay.lead(TIP);
+    relay.pass_on(&mut set(TIP, 0));
+    let is_own = |&position: &u8| {
+        let id = keelway_peers::FragmentId { slot: TIP, set_index: 0, position };
+        list.tree(TIP).first_hop(id) == list.index_of(&key(0).public())
+    };
+    let own = &set(TIP, 0)[usize::from((0..64).find(is_own).unwrap())];
+    for (socket, _) in &members[1..] {
+        wait_until("it comes from the leader", || receive(socket).starts_with(&own.bytes));
+    }
+    assert_eq!(counters.get(Counter::RelaySubstituted), 0);
+}
+
 struct OneKey;
 
 impl PermitKeys for OneKey {
@@ -375,4 +415,48 @@ fn a_witness_reports_only_ticketed_fragments_of_a_near_slot_whose_leader_has_sum
     let report = Testimony::parse(&receive(&leader)).unwrap();
     assert_eq!((report.slot, report.seat), (TIP, 3));
     assert_eq!(report.sets, [(0, [5].into_iter().collect())]);
+}
+
+/// Bug 930.
+#[test]
+fn a_late_permit_sends_an_authentic_fragment_once_and_only_to_members() {
+    let [(member, address), (spare, forward_to)] = [(); 2].map(|()| listener("127.0.0.1:0"));
+    let peers = [(0, address), (1, on_link(1))].map(|(it, at)| Peer::new(key(it).public(), at, 1));
+    let list = Arc::new(PeerList::new(peers.into()).unwrap());
+    let hop = Hop::Substitute(list.index_of(&key(1).public()).unwrap());
+    let routes = Routes::new(Some((list, key(1).public())), vec![forward_to])
+        .with_permit_keys(Arc::new(OneKey));
+    let (relay, _) = start(routes.clone());
+    let plan = BlockPlan { chain_version: 1, slot: TIP, parent_offset: 1, parent_id: [0; 32] };
+    let sets = BlockEncoder::new(plan).finish(&key(0), Shape::STANDARD, &[0; 100]).next();
+    let fragments = set(TIP, 0).into_iter().zip(sets.unwrap().fragments).map(|(it, real)| {
+        let permit =
+            routes.permit(hop, FragmentId { slot: TIP, set_index: 0, position: it.position });
+        let datagram = [&real.to_vec()[..], &permit.unwrap()].concat();
+        (Relayed { bytes: real.to_vec(), permit: permit.map(Permit::Keyed), ..it }, datagram)
+    });
+    let (named, late): (Vec<_>, Vec<_>) =
+        fragments.filter(|it| routes.duty(&it.0, |_| Some(key(0).public())).is_added()).unzip();
+    let take_late = |datagrams: &[&[u8]]| {
+        let (origin, received_unix) = (Origin::Network(address), Duration::ZERO);
+        let packets = datagrams.iter().map(|bytes| Packet { bytes, origin, received_unix });
+        relay.take_late_permits(&Vec::from_iter(packets), &[], 1);
+    };
+    let spoiled = [40, 500, late[1].len() - 1].map(|at| {
+        let mut datagram = late[1].clone();
+        datagram[at] ^= 1;
+        datagram
+    });
+    let junk_signed = [&named[1].bytes[..], &[9; 64]].concat();
+
+    relay.pass_on(&mut vec![named[0].clone()]);
+    assert_eq!(receive(&member), named[0].bytes);
+    take_late(&[&junk_signed[..]; 2000]);
+    take_late(&[&late[0], &spoiled[0], &spoiled[1], &spoiled[2], &late[2], &late[2]]);
+    assert_eq!(receive(&member), named[2].bytes);
+    relay.pass_on(&mut named[2..4].to_vec());
+    assert_eq!(receive(&member), named[3].bytes);
+    for at in [0, 2, 3] {
+        assert_eq!(receive(&spare), named[at].bytes);
+    }
 }

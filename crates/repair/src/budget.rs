@@ -33,8 +33,8 @@ const CONSUMERS_HEAD_START: Duration = Duration::from_secs(1);
 /// half. That is 256 MiB by default, so a usual start does not wait.
 const FIRST_GROWTH_ONE_IN: u64 = 32;
 /// For this long after a start, a known consumer's place is spared. It may never call again, or have
-/// stalled, and the other consumers need their blocks.
-const KNOWN_CONSUMERS_TIME: Duration = Duration::from_secs(30);
+/// stalled, and the other consumers need their blocks (bug 994).
+const KNOWN_CONSUMERS_TIME: Duration = Duration::from_secs(6);
 
 #[derive(Debug)]
 struct Outage {

@@ -80,6 +80,8 @@ pub(super) struct CatchUp {
     tip: u64,
     /// The lowest slot that was polled.
     polled_from: u64,
+    /// Where the peers' window began, if all of it lay below the one that an RPC gave.
+    peers_tail: Option<u64>,
     /// Set once every peer has been tried.
     gives_up_at: Option<Duration>,
     started_at: Duration,
@@ -99,6 +101,7 @@ impl CatchUp {
             fetched,
             tip,
             polled_from,
+            peers_tail: None,
             gives_up_at,
             started_at,
         }
@@ -106,6 +109,11 @@ impl CatchUp {
 
     pub fn owed_from(&self) -> Option<u64> {
         self.owed.as_ref().map(|owed| owed.start)
+    }
+
+    /// The lowest that the true window may start.
+    pub fn doubted_from(&self, view: &View) -> u64 {
+        (view.polled.start - view.doubted_slots).min(self.peers_tail.unwrap_or(u64::MAX))
     }
 
     pub fn has_tried(&self, peer: &PublicKey) -> bool {
@@ -286,6 +294,27 @@ impl Repairer {
         }
     }
 
+    /// A node whose RPC is far ahead has caught up with nothing, since its window is empty. Partners then
+    /// owe the window that ends at their newest block. One that is stale or lies can't cause that alone.
+    fn doubt_empty_window(&mut self, view: &View, now: Duration) {
+        let is_due = |it: &CatchUp| it.readiness == Readiness::Ready && it.peers_tail.is_none();
+        if !view.is_tip_unproven || !self.catch_up.as_ref().is_some_and(is_due) {
+            return;
+        }
+        let newest = self.partners_newest_block();
+        if let Some(catch_up) = &mut self.catch_up
+            && (1..catch_up.polled_from).contains(&newest)
+        {
+            catch_up.polled_from = newest.saturating_sub(view.polled.end - view.polled.start);
+            (catch_up.peers_tail, catch_up.gives_up_at) = (Some(catch_up.polled_from), None);
+            for partner in self.partners.iter_mut().filter(|partner| partner.is_serving) {
+                partner.below_poll = Some(newest);
+                catch_up.matched.remove(&partner.identity);
+            }
+            catch_up.readiness = catch_up.judge(&self.roster, (&self.partners, 0), now);
+        }
+    }
+
     /// Whether readiness waits for this slot.
     pub(super) fn is_owed(&self, slot: u64) -> bool {
         self.catch_up.is_some() && self.partners.iter().any(|partner| partner.owes(slot))
@@ -328,6 +357,7 @@ impl Repairer {
             }
         }
         catch_up.readiness = catch_up.judge(&self.roster, (&self.partners, slots_behind), now);
+        self.doubt_empty_window(view, now);
         self.catch_up.take_if(|catch_up| catch_up.readiness == Readiness::Ready);
         self.budget.judge_serving(self.catch_up.is_none(), view, now);
         self.budget.window_indices = self.catch_up.as_ref().map(|_| self.window_indices(view));

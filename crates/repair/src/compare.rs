@@ -11,13 +11,14 @@
 //!
 //! A node names the conflicts of old slots in its answers to polls, so each proof spreads.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
 use keelway_signature::PublicKey;
 use rangemap::RangeSet;
 
+use super::partner::Partner;
 use super::sweep::{MOST_COVERED, SLOWEST};
 use super::{Action, Leaders, Repairer, View};
 
@@ -73,6 +74,8 @@ pub(super) struct Comparisons {
     unscheduled: Option<u64>,
     /// The last peer that was called only for a comparison, and when another may be.
     called: Option<(PublicKey, Duration)>,
+    /// The closed slots of the window that have been offered, by whom, and whether with a conflict.
+    closed_offers: BTreeSet<(u64, PublicKey, bool)>,
 }
 
 impl Comparisons {
@@ -116,6 +119,19 @@ impl Comparisons {
         }
     }
 
+    /// A late block may close a slot inside the window. It then takes no packets, so only a comparison shows
+    /// the `partner`'s proof or other version.
+    pub fn note_closed_offers(&mut self, partner: &Partner, view: &View, now: Duration) {
+        for (&slot, offer) in partner.offers.range(view.polled.clone()) {
+            if (offer.id.is_some() || offer.is_conflicted())
+                && view.closed.contains(slot)
+                && self.closed_offers.insert((slot, partner.identity, offer.is_conflicted()))
+            {
+                self.add(partner.identity, slot..slot + 1, now);
+            }
+        }
+    }
+
     /// `peer` has supplied `slot`, which had left the window.
     pub fn note_old_block(&mut self, peer: PublicKey, slot: u64, now: Duration) {
         let Range { start: window_from, end } = self.window;
@@ -139,10 +155,13 @@ impl Repairer {
         now: Duration,
         out: &mut Vec<Action>,
     ) {
-        let Comparisons { due, window, of_earlier_runs, unscheduled, called } =
+        let Comparisons { due, window, of_earlier_runs, unscheduled, called, closed_offers } =
             &mut self.comparisons;
+        closed_offers.retain(|(slot, ..)| view.polled.contains(slot));
         let before = std::mem::replace(window, view.polled.clone());
-        let has_jumped = before.end < window.start || window.end < before.start;
+        // Past the schedule's end the window is empty, and each new slot would look like a jump.
+        let is_apart = before.is_empty() || before.end < window.start || window.end < before.start;
+        let has_jumped = is_apart && !window.is_empty();
         let has_schedule = unscheduled.take_if(|slot| leaders.leader(*slot).is_some()).is_some();
         of_earlier_runs.take_if(|_| has_jumped);
         if self.catch_up.is_some() || has_jumped || has_schedule {

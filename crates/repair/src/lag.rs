@@ -35,8 +35,8 @@ pub enum Lag {
     /// Holds the latest failure, with the peer's address.
     #[error("cut off: no peer has answered for 4 s (last try: {})", .0.as_deref().unwrap_or("none"))]
     CutOff(Option<String>),
-    /// A spare reaches the cluster only through its primary.
-    #[error("cut off: its primary is not ready")]
+    /// A spare reaches the cluster only through its primary, and an observer through its upstreams.
+    #[error("cut off: its primary is not ready, or none of its upstreams is")]
     PrimaryUnready,
     /// Peers answer again, and the status does not yet count what is left to fill.
     #[error("finding out what it missed while it was cut off")]

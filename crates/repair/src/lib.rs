@@ -468,6 +468,7 @@ impl Repairer {
                     self.comparisons.add(partner.identity, slot..slot + 1, now);
                 }
             }
+            self.comparisons.note_closed_offers(partner, view, now);
             for (slot, indices) in partner.settle(view, leaders, now) {
                 self.downlink.note_delivery(indices);
                 self.roster.forgive(&partner.identity);

@@ -9,7 +9,7 @@ use keelway_ledger::LedgerError;
 use keelway_log::LogError;
 use keelway_sequencer::{Lacking, Sequencer, SlotStatus};
 use keelway_signature::PublicKey;
-use keelway_stream::archive::{Archive, Conflicts, Ending, Holdings, MOST_SLOTS_PER_LOOK_UP};
+use keelway_stream::archive::{Archive, Conflicts, Holdings, MOST_SLOTS_PER_LOOK_UP};
 use keelway_types::{CheckedProof, ConflictKind, SlotSet, Window};
 use parking_lot::Mutex;
 use rangemap::RangeSet;
@@ -87,7 +87,9 @@ impl LocalLog {
             mine.ended |= mine.holding.id.is_some();
         }
         let newest_where = |holds: fn(&Holding) -> bool| {
-            view.slots.iter().rfind(|(_, mine)| holds(&mine.holding)).map(|(&slot, _)| slot)
+            // Peers would take a block that was signed early for a sign that they are behind.
+            let mut slots = view.slots.iter().filter(|(slot, _)| !view.on_trial.contains(slot));
+            slots.rfind(|(_, mine)| holds(&mine.holding)).map(|(&slot, _)| slot)
         };
         // A slot with a conflict is offered without its id, so it can't stand for the newest block.
         let block = newest_where(|held| held.id.is_some() && !held.is_conflicted());
@@ -136,11 +138,7 @@ impl LocalLog {
 }
 
 fn to_wire(held: Holdings) -> Holding {
-    let is_whole = held.end.is_some_and(|end| held.ranges.first() == Some(&(0..end)));
-    let id = match held.ending {
-        Some(Ending::Complete { id }) if is_whole => Some(id),
-        _ => None,
-    };
+    let id = held.block_id();
     let proof_kinds = held.proof_kinds.iter().fold(0, |all, &kind| all | 1 << kind as u8);
     Holding { ranges: held.ranges, id, proof_kinds }
 }
@@ -247,12 +245,15 @@ impl View {
         let scheduled = polled.clone().filter(|&slot| schedule.leader(slot).is_some());
         let outside = sequencer.tracked_slots().filter(|slot| !polled.contains(slot));
         let lacking = sequencer.lacking(window);
+        let is_closed =
+            |&slot: &u64| sequencer.status(slot) == SlotStatus::Closed && !lacking.has_ended(slot);
+        let closed = scheduled.clone().filter(is_closed).collect();
         let slots =
             scheduled.chain(outside).filter(|&slot| !lacking.has_ended(slot)).filter_map(|slot| {
                 let ended = match sequencer.status(slot) {
                     SlotStatus::Unseen | SlotStatus::Open => false,
                     SlotStatus::Complete | SlotStatus::Abandoned => !sequencer.is_block_torn(slot),
-                    // It takes no more packets, not even a proof.
+                    // It takes no more packets. Its proof comes by a comparison.
                     SlotStatus::Closed => return None,
                 };
                 (slot <= window.last).then(|| (slot, SlotView { ended, ..SlotView::default() }))
@@ -266,8 +267,11 @@ impl View {
             tip: window.tip,
             slot_length: window.slot_length,
             slots: slots.collect(),
+            closed,
             polled,
             doubted_slots,
+            on_trial: window.on_trial(),
+            is_tip_unproven: window.first_doubt > 0,
             lacking,
             disputed_parents: sequencer.disputed_parents(),
             filled_bytes: sequencer.counters().filled_bytes,

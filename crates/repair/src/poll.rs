@@ -220,8 +220,8 @@ impl Repairer {
         let slots = if partner.has_answered() { slots.clone() } else { view.polled.clone() };
         let is_whole = slots == view.polled;
         // Two leaders who sign early can move a silent host's tip, so the true window may lie lower.
-        let doubted = if is_whole && self.catch_up.is_some() { view.doubted_slots } else { 0 };
-        let doubted_from = slots.start - doubted;
+        let catch_up = self.catch_up.as_ref().filter(|_| is_whole);
+        let doubted_from = catch_up.map_or(slots.start, |it| it.doubted_from(view));
         let first_slot = doubted_from.max(slots.end.saturating_sub(MAX_POLL_SLOTS as u64));
         let recent_slots = view.slot_length.slots_covering(RECENT);
         let is_tip_unsure = view.doubted_slots > 0

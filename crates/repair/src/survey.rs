@@ -83,15 +83,19 @@ impl Repairer {
     /// the partners' newest block. Of several partners, one alone can't move it.
     pub(super) fn window_from(&self, view: &View) -> u64 {
         let Some(catch_up) = &self.catch_up else { return view.polled.start };
-        let serving = self.partners.iter().filter(|partner| partner.is_serving);
-        let mut newest = Vec::from_iter(serving.map(|partner| partner.newest_block));
-        newest.sort_unstable_by(|a, b| b.cmp(a));
-        let newest = newest.get(1).or(newest.first()).map_or(0, |&it| it);
-        let newest = newest.min(view.lacking.slots.end);
+        let newest = self.partners_newest_block().min(view.lacking.slots.end);
         if view.lacking.slots.end > view.polled.end && newest >= view.polled.end {
             return newest - view.tip.min(view.polled.end).saturating_sub(view.polled.start);
         }
         catch_up.owed_from().map_or(view.polled.start, |from| from.min(view.polled.start))
+    }
+
+    /// The newest block that two partners have reached, or the only one. It is 0 if there is none.
+    pub(super) fn partners_newest_block(&self) -> u64 {
+        let serving = self.partners.iter().filter(|partner| partner.is_serving);
+        let mut newest = Vec::from_iter(serving.map(|partner| partner.newest_block));
+        newest.sort_unstable_by(|a, b| b.cmp(a));
+        newest.get(1).or(newest.first()).map_or(0, |&it| it)
     }
 
     pub(super) fn survey(&mut self, view: &View, now: Duration, out: &mut Vec<Action>) {

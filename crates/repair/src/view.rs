@@ -31,8 +31,14 @@ pub struct View {
     pub polled: Range<u64>,
     /// While the host is silent, the true window may start this many slots lower.
     pub doubted_slots: u64,
+    /// See [`Window::on_trial`](keelway_types::Window::on_trial).
+    pub on_trial: Range<u64>,
+    /// The tip is an RPC's, and no signatures bear it out. It may be too high by any amount.
+    pub is_tip_unproven: bool,
     /// Each scheduled slot of `polled` that takes packets, and each other slot that is tracked.
     pub slots: BTreeMap<u64, SlotView>,
+    /// The scheduled slots of `polled` that take none, and want no block.
+    pub closed: SlotSet,
     /// The node can't take more now. Nothing is asked for, and no peer is blamed for the wait.
     pub congested: bool,
     /// How long packets wait in the node's own sockets, if those are backed up. It then asks for less.

@@ -262,6 +262,31 @@ fn a_node_whose_tip_is_in_doubt_is_owed_its_peers_own_window_and_no_more() {
 }
 
 #[test]
+fn a_node_whose_rpc_is_far_ahead_is_owed_its_peers_window_but_not_that_of_one_stale_peer() {
+    for are_all_below in [true, false] {
+        let mut node = Node::new(0, 4, 0, 800);
+        node.view.slots.clear();
+        node.set_tip(50_000);
+        (node.view.is_tip_unproven, node.view.fill_limit_bytes) = (true, 0);
+        let (mut asked, stale) = (BTreeSet::new(), std::cell::OnceCell::new());
+        while !node.is_ready() {
+            assert!(node.now.as_secs() < 5);
+            asked.extend(node.asked.drain(..));
+            node.step(|peer, request| match request {
+                _ if !are_all_below && peer != *stale.get_or_init(|| peer) => {
+                    serve(49_995..50_000, 32, request)
+                }
+                Request::Holdings { first_slot: 900.., .. } => {
+                    Some(Answer::Holdings(vec![(899, block(32))]))
+                }
+                _ => serve(800..900, 32, request),
+            });
+        }
+        assert_eq!(asked, if are_all_below { 887..900 } else { 49_995..50_000 }.collect());
+    }
+}
+
+#[test]
 fn a_node_whose_tip_is_in_doubt_by_more_than_one_poll_is_owed_its_peers_window() {
     let mut node = Node::new(0, 4, 0, 800);
     node.view.slots.clear();
@@ -427,6 +452,22 @@ fn the_blocks_of_an_earlier_run_are_compared_again_once_their_schedule_has_come(
     node.run(60, |_, request| hold_nothing(request));
     node.compared.sort_by_key(|(peer, _)| *peer);
     assert_eq!(node.compared, [1, 2, 3].map(|peer| (peer, 900..TIP - 10)));
+}
+
+#[test]
+fn a_window_that_moves_on_past_the_schedules_end_has_nothing_compared_until_the_next_comes() {
+    let mut node = Node::new(0, 4, 0, 800);
+    node.view.lacking = Lacking::new(800..TIP + 2, (900..950).collect(), SlotSet::default());
+    node.run(20, |_, request| hold_nothing(request));
+    node.compared.clear();
+    for start in TIP..TIP + 20 {
+        node.view.polled = start..start.max(TIP + 2);
+        node.run(1, |_, request| hold_nothing(request));
+    }
+    assert_eq!(node.compared, []);
+    node.set_tip(TIP + 29);
+    node.run(10, |_, request| hold_nothing(request));
+    assert!(node.compared.contains(&(1, 900..TIP + 19)), "{:?}", node.compared);
 }
 
 #[test]

@@ -28,8 +28,12 @@ struct Limits {
 }
 
 const SMALL: Limits = Limits { time: Duration::from_secs(5), bytes: 64 << 10 };
+/// The tip waits for this call, but can do without it.
+const BRIEF: Limits = Limits { time: Duration::from_secs(1), ..SMALL };
 /// An epoch's leaders take 3 MB, and so do 6,000 nodes.
 const LARGE: Limits = Limits { time: Duration::from_secs(30), bytes: 8 << 20 };
+/// Unlike `getBlockTime`, this account can be read from an RPC that keeps no transactions.
+const CLOCK_ACCOUNT: &str = "SysvarC1ock11111111111111111111111111111111";
 
 /// The chain that an RPC is on.
 #[derive(Clone, Copy, Debug)]
@@ -96,6 +100,13 @@ impl Rpc {
     /// The newest slot that it has processed.
     pub async fn slot(&self) -> Result<u64, Error> {
         self.call("getSlot", json!([{ "commitment": "processed" }]), SMALL, Ok).await
+    }
+
+    /// Its newest slot, and the Unix time by which the chain had made that slot.
+    pub async fn clock(&self) -> Result<(u64, Duration), Error> {
+        let params =
+            json!([CLOCK_ACCOUNT, { "commitment": "processed", "encoding": "jsonParsed" }]);
+        self.call("getAccountInfo", params, BRIEF, |account| replies::clock(&account)).await
     }
 
     /// The epoch of these slots, with each leader's count of slots for its stake.

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::time::Duration;
 
 use keelway_proto::{MOST_EPOCH_SLOTS, MOST_VALIDATORS, SetEpochRequest, Validator};
 use keelway_signature::PublicKey;
@@ -35,6 +36,13 @@ pub fn result<T: DeserializeOwned>(body: &[u8]) -> Result<T, Fault> {
         Some(code) => Err(Fault::Code(code)),
         None => reply.result.ok_or(Fault::Null),
     }
+}
+
+/// The slot of the clock's `account`, and the end of the second that it shows.
+pub fn clock(account: &serde_json::Value) -> Result<(u64, Duration), Fault> {
+    let field = |name| account["value"]["data"]["parsed"]["info"][name].as_u64();
+    let seconds = field("unixTimestamp").and_then(|seconds| seconds.checked_add(1));
+    field("slot").zip(seconds.map(Duration::from_secs)).ok_or(Malformed("it is no clock"))
 }
 
 /// The result of `getEpochSchedule`.
@@ -159,6 +167,18 @@ mod tests {
 
     fn key(byte: u8) -> String {
         PublicKey([byte; 32]).to_string()
+    }
+
+    #[test]
+    fn a_clock_gives_the_end_of_its_second_and_nothing_else_passes_for_one() {
+        let account = |info| json!({ "value": { "data": { "parsed": { "info": info } } } });
+        let shown = account(json!({ "slot": 7, "epoch": 0, "unixTimestamp": 100 }));
+        assert_eq!(clock(&shown), Ok((7, Duration::from_secs(101))));
+        let times = [json!(-1), json!(u64::MAX), json!("100")];
+        let bad = times.map(|time| account(json!({ "slot": 7, "unixTimestamp": time })));
+        for account in bad.into_iter().chain([json!({ "value": null }), json!([])]) {
+            assert_eq!(clock(&account), Err(Malformed("it is no clock")));
+        }
     }
 
     #[test]

@@ -281,7 +281,8 @@ impl WindowTracker {
         }
     }
 
-    /// The clock's `tip`, or where it would be without a jump of a window or more since the chain was at `pace`.
+    /// Keeps a clock that jumps ahead from ending slots. `pace` is a slot that the chain had reached, and when.
+    /// If the clock's `tip` is a window or more past where the chain can be since then, that slot is used instead.
     /// A smaller jump does no harm, because a slot's timer runs for a window from the slot's own time.
     fn without_jump(&self, tip: u64, now: Now, pace: Option<(u64, Duration)>) -> u64 {
         let Some(expected) = pace.map(|_| self.by_pace(pace, now) + 1) else { return tip };
@@ -412,6 +413,11 @@ impl WindowTracker {
         by_host.max(self.timing.slot_after(tip, time) - tip)
     }
 
+    fn most_slots_made(&self, tip: u64, time: Duration) -> u64 {
+        let slots = self.slots_made(tip, time);
+        slots + slots / CHAIN_SLACK_ONE_IN
+    }
+
     fn note_host_tip(&mut self, tip: u64, now: Duration) {
         let last = self.host_pace.last_tip().unwrap_or(tip);
         if self.timing.length_at(last) != self.timing.length_at(tip) {
@@ -439,8 +445,8 @@ impl WindowTracker {
                 // During a shorter silence, the window's slots ahead of the tip still cover the chain.
                 let is_silent =
                     self.slots_made(tip, silence.saturating_mul(2)) >= self.ahead_of(tip);
-                let slots = if is_silent { self.slots_made(tip, silence) } else { 0 };
-                (tip, tip.saturating_add(slots + slots / CHAIN_SLACK_ONE_IN))
+                let slots = if is_silent { self.most_slots_made(tip, silence) } else { 0 };
+                (tip, tip.saturating_add(slots))
             }
         }
     }

@@ -23,6 +23,10 @@ pub trait Signer: Send + Sync {
     fn public(&self) -> PublicKey;
     /// Signs `message` with plain Ed25519.
     fn sign(&self, message: &[u8]) -> Signature;
+    /// The member that it acts for. A host leaves this alone: the node sets it from a delegation.
+    fn identity(&self) -> PublicKey {
+        self.public()
+    }
 }
 
 /// A secret key held in memory, and wiped when dropped.

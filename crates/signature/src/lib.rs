@@ -11,7 +11,7 @@ mod verifier;
 
 pub use keypair::{Keypair, KeypairError, Signer};
 pub use public_key::{ParseKeyError, PublicKey};
-pub use secrets::without_secrets;
+pub use secrets::{path_without_secret, without_secrets};
 pub use verifier::{Check, Verifier};
 
 /// An Ed25519 signature: the point R, then the scalar S.

@@ -32,9 +32,9 @@ pub fn without_secrets(message: impl ToString) -> String {
     shown
 }
 
-/// A keypair file's path as an error may show it. What does not exist of it may be the key itself,
+/// The path of a keypair file or a delegation, as an error may show it. What does not exist of it may be the key itself,
 /// pasted in the path's place. No form of a key has a dot.
-pub(crate) fn path_without_secret(path: &Path) -> PathBuf {
+pub fn path_without_secret(path: &Path) -> PathBuf {
     let found = path.ancestors().find(|it| it.symlink_metadata().is_ok()).unwrap_or(Path::new(""));
     match path.strip_prefix(found).unwrap_or(path).to_string_lossy() {
         rest if rest.is_empty() => path.into(),

@@ -220,9 +220,12 @@ impl Archive {
     fn untorn(&self, slot: u64, version: &Version) -> Holdings {
         let mut held = version.holdings();
         let replaced = replaced_sets(&self.reader).filter(|_| !version.is_late);
-        for (_, claim) in
+        for (position, claim) in
             torn_sets(&self.reader).chain(replaced).filter(|(_, claim)| claim.key.slot == slot)
         {
+            if version.is_beside_block(position) {
+                continue;
+            }
             let mut ranges = rangemap::RangeSet::from_iter(held.ranges);
             ranges.remove(claim.key.index..claim.end());
             held.ranges = ranges.into_iter().collect();
@@ -230,10 +233,17 @@ impl Archive {
         held
     }
 
+    /// Whether the slot has a torn set, and no block that is whole without it. It may wait for the disk.
+    pub(crate) fn is_torn(&self, slot: u64) -> Result<bool, LedgerError> {
+        let held = || self.held_in(slot..slot.saturating_add(1));
+        Ok(has_torn_set(&self.reader, slot)
+            && held()?.slots.get(&slot).and_then(Holdings::block_id).is_none())
+    }
+
     /// Whether the slot's logged block has a torn set, and another id than this. It may wait for the disk.
     pub fn has_torn_rival(&self, slot: u64, id: Root) -> bool {
         let ending = || self.held_in(slot..slot.saturating_add(1)).ok()?.slots.get(&slot)?.ending;
-        has_torn_set(&self.reader, slot)
+        self.is_torn(slot).unwrap_or_default()
             && matches!(ending(), Some(Ending::Complete { id: logged }) if logged != id)
     }
 

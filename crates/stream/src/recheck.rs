@@ -6,7 +6,7 @@ use keelway_fragment::Fragment;
 use keelway_ledger::LedgerError;
 use keelway_proto::{self as proto, Kind};
 
-use crate::archive::{Archive, Ending, Holdings, Proof, has_torn_set};
+use crate::archive::{Archive, Holdings, Proof};
 use crate::cursor::{Cursor, Refused};
 use crate::select::{bytes_of, conflict, own_event};
 
@@ -47,7 +47,7 @@ impl Recheck {
         mut give: impl FnMut(proto::Event, &mut Cursor),
     ) -> Result<(), LedgerError> {
         self.passed.insert(slot);
-        if has_torn_set(self.archive.reader(), slot) {
+        if self.archive.is_torn(slot)? {
             return Ok(());
         }
         let (proofs, signed) = (self.archive.proofs(slot)?, self.archive.signed(slot)?);
@@ -59,7 +59,9 @@ impl Recheck {
             true => cursor.wants_another_block(slot),
             false => cursor.wants_refused_block(slot),
         };
-        let wanted = wanted.filter(|_| cursor.was_refused(what, slot));
+        // No block follows its slot's conflict.
+        let has_had_conflict = !was_proof_refused && proofs.iter().any(|it| it.kind.abandons());
+        let wanted = wanted.filter(|_| cursor.was_refused(what, slot) && !has_had_conflict);
         if signed.held.is_some() {
             cursor.clear_refused(what, slot);
         }
@@ -90,8 +92,7 @@ impl Recheck {
 }
 
 fn late(slot: u64, held: &Holdings, maybe_had: bool) -> Option<Kind> {
-    let Some(Ending::Complete { id }) = held.ending else { return None };
-    (*held.ranges.first()? == (0..held.end?)).then_some(())?;
+    let id = held.block_id()?;
     let (parent_slot, parent_id) = (held.parent_slot?, bytes_of(held.parent_id?));
     Some(Kind::Late(proto::Late { slot, id: bytes_of(id), parent_slot, parent_id, maybe_had }))
 }

@@ -328,17 +328,7 @@ fn choose(
                 return Ok(Choice::Abandon { slot, reason: DIVERGED });
             }
             cursor.open.put(slot, OpenSlot::after(end, &root));
-            Kind::Range(proto::Range {
-                slot,
-                start,
-                end,
-                root: bytes_of(root),
-                chained_root: bytes_of(chained_root),
-                parent_slot,
-                batch_ends: whole.batch_ends(),
-                ready_unix_us,
-                data: whole.payload(),
-            })
+            Kind::Range(proto::Range { parent_slot, ready_unix_us, ..range_of(&whole) })
         }
         Event::Abandoned { slot, .. } if is_for_strangers_fault(signers, cursor, logged) => {
             cursor.note_refused(Refused::Range, slot);
@@ -447,4 +437,20 @@ fn is_another_block_signed(
 
 pub(crate) fn bytes_of(root: Root) -> Bytes {
     Bytes::copy_from_slice(&root)
+}
+
+/// A set's bytes as a range. The caller adds when it was ready.
+pub(crate) fn range_of(set: &WholeSet) -> proto::Range {
+    let slot = set.key().slot;
+    proto::Range {
+        slot,
+        start: set.key().index,
+        end: set.end(),
+        root: bytes_of(*set.root()),
+        chained_root: bytes_of(*set.chained_root()),
+        parent_slot: slot.saturating_sub(set.parent_offset().into()),
+        batch_ends: set.batch_ends(),
+        ready_unix_us: 0,
+        data: set.payload(),
+    }
 }

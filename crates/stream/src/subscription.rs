@@ -93,8 +93,7 @@ pub struct Subscription {
     if_too_old: IfTooOld,
     /// The latest slot that the chain is known to have reached.
     tip: Option<u64>,
-    /// `None` if cursors are left empty.
-    writer: Option<CursorWriter>,
+    writer: CursorWriter,
 }
 
 /// The consumer's holes whose endings were trimmed before it came to them.
@@ -155,8 +154,7 @@ impl Filling {
     }
 }
 
-fn text_of(writer: &mut Option<CursorWriter>, cursor: &mut Cursor) -> String {
-    let Some(writer) = writer else { return String::new() };
+fn text_of(writer: &mut CursorWriter, cursor: &mut Cursor) -> String {
     let text = writer.text_of(cursor);
     debug_assert_eq!(text, cursor.to_string());
     text.into()
@@ -218,13 +216,8 @@ impl Subscription {
             is_starting_live: *start == Start::Live,
             if_too_old,
             tip: now.tip,
-            writer: Some(CursorWriter::default()),
+            writer: CursorWriter::default(),
         })
-    }
-
-    /// Leaves every cursor empty, for a reader that never resumes. A cursor grows with each open slot.
-    pub fn without_cursors(self) -> Self {
-        Self { writer: None, ..self }
     }
 
     /// Says that the consumer has got this block elsewhere, after its slot had ended for it. Call it

@@ -13,6 +13,7 @@ use keelway_proto::{self as proto, Kind};
 use keelway_sequencer::SequencerSnapshot;
 use keelway_types::{Event, Record, SlotSet, decode_fragments};
 
+use crate::select::{bytes_of, range_of};
 use crate::walk::{replay_start, walk};
 
 /// About 512 KiB of ranges.
@@ -72,32 +73,11 @@ impl Transcript {
 }
 
 fn kind_of(log: &LogReader, position: Position, event: Event) -> Result<Kind, LogError> {
-    let bytes_of = |root: [u8; 32]| Bytes::copy_from_slice(&root);
     Ok(match event {
-        Event::Range {
-            slot,
-            start,
-            end,
-            root,
-            chained_root,
-            parent_slot,
-            set,
-            ready_unix_us,
-            ..
-        } => {
+        Event::Range { root, parent_slot, set, ready_unix_us, .. } => {
             let whole = WholeSet::from_image(log.blob(set)?).ok().filter(|it| *it.root() == root);
             let whole = whole.ok_or_else(|| log.damaged(set))?;
-            Kind::Range(proto::Range {
-                slot,
-                start,
-                end,
-                root: bytes_of(root),
-                chained_root: bytes_of(chained_root),
-                parent_slot,
-                batch_ends: whole.batch_ends(),
-                ready_unix_us,
-                data: whole.payload(),
-            })
+            Kind::Range(proto::Range { parent_slot, ready_unix_us, ..range_of(&whole) })
         }
         Event::Block { slot, id, parent_slot, parent_id, bytes, .. } => {
             let (id, parent_id) = (bytes_of(id), bytes_of(parent_id));

@@ -30,6 +30,14 @@ impl Outgoing {
 /// The tickets that a node sends and honours at one time.
 #[derive(Default)]
 pub struct Book {
+    pub(crate) peers: Arc<Peers>,
+    /// They come and go many times a second, so they are apart from the thousands of members.
+    pub(crate) observers: HashMap<SocketAddr, Ticket>,
+}
+
+/// The part of a book that is for members, spares and upstreams.
+#[derive(Default)]
+pub(crate) struct Peers {
     pairs: HashMap<PublicKey, Arc<Pair>>,
     outgoing: HashMap<SocketAddr, Outgoing>,
     incoming: HashMap<Ticket, Arc<Pair>>,
@@ -41,13 +49,12 @@ pub struct Book {
     pub(crate) has_former_key: bool,
 }
 
-impl Book {
+impl Peers {
     /// Adds a peer's pair with this node's key, and the one with its `former` key.
     pub(crate) fn add(
         &mut self,
         (pair, former): (&Arc<Pair>, Option<&Arc<Pair>>),
         address: Option<SocketAddr>,
-        is_honoured: bool,
         unix: Duration,
     ) {
         self.pairs.entry(pair.identity).or_insert_with(|| pair.clone());
@@ -56,7 +63,7 @@ impl Book {
             let (ticket, former) = (ticket(pair), former.map(ticket));
             self.outgoing.entry(address).or_insert(Outgoing { pair: pair.clone(), ticket, former });
         }
-        for pair in [pair].into_iter().chain(former).filter(|_| is_honoured) {
+        for pair in [pair].into_iter().chain(former) {
             self.by_number.insert(pair.number, pair.conduct.clone());
             for ticket in Series::new(&pair.secret, Direction::Incoming).around(unix) {
                 if self.incoming.insert(ticket, pair.clone()).is_none() {
@@ -66,54 +73,58 @@ impl Book {
             }
         }
     }
+}
 
+impl Book {
     /// The pair of this node's present key and `peer`.
     pub fn pair(&self, peer: &PublicKey) -> Option<&Pair> {
-        self.pairs.get(peer).map(Arc::as_ref)
+        self.peers.pairs.get(peer).map(Arc::as_ref)
     }
 
     /// What to add to a datagram for `address`.
     #[inline]
     pub fn ticket_for(&self, address: SocketAddr) -> Option<&Ticket> {
-        let outgoing = self.outgoing.get(&address)?;
+        let Some(outgoing) = self.peers.outgoing.get(&address) else {
+            return self.observers.get(&address);
+        };
         (!outgoing.pair.has_shown(Shown::LacksIt)).then(|| outgoing.ticket())
     }
 
     /// The same for a datagram to `peer`, which may have named another's address as its own.
     pub fn ticket_for_peer(&self, peer: &PublicKey, address: SocketAddr) -> Option<&Ticket> {
-        self.outgoing.get(&address).filter(|it| it.pair.identity == *peer)?;
+        self.peers.outgoing.get(&address).filter(|it| it.pair.identity == *peer)?;
         self.ticket_for(address)
     }
 
     /// The ticket for `address`, even if its peer is not known to honour it. A probe has room for one that 0.6.0 ignores.
     pub fn ticket_to_try(&self, address: SocketAddr) -> Option<&Ticket> {
-        self.outgoing.get(&address).map(Outgoing::ticket)
+        self.peers.outgoing.get(&address).map(Outgoing::ticket)
     }
 
     /// Whose ticket this is.
     #[inline]
     pub fn holder(&self, ticket: &Ticket) -> Option<&Pair> {
-        self.incoming.get(ticket).map(Arc::as_ref)
+        self.peers.incoming.get(ticket).map(Arc::as_ref)
     }
 
     /// The conduct of the pair with this [number](Pair::number).
     pub fn conduct(&self, number: u32) -> Option<&Conduct> {
-        self.by_number.get(&number).map(Arc::as_ref)
+        self.peers.by_number.get(&number).map(Arc::as_ref)
     }
 
     /// The conduct of a ticket that begins like this one.
     pub fn conduct_by_prefix(&self, guess: &Ticket) -> Option<&Conduct> {
-        self.by_prefix.get(&guess.prefix()).map(Arc::as_ref)
+        self.peers.by_prefix.get(&guess.prefix()).map(Arc::as_ref)
     }
 
     /// The prefixes of the tickets that have priority, the most important first.
     pub fn prefixes(&self) -> Vec<u32> {
-        self.prefixes.iter().filter(|it| !it.1.is_suspended()).map(|it| it.0).collect()
+        self.peers.prefixes.iter().filter(|it| !it.1.is_suspended()).map(|it| it.0).collect()
     }
 
     /// Each peer whose tickets are honoured, once.
     pub fn conducts(&self) -> impl Iterator<Item = &Conduct> {
-        self.pairs.values().filter_map(|pair| self.conduct(pair.number))
+        self.peers.pairs.values().filter_map(|pair| self.conduct(pair.number))
     }
 
     /// Ends the suspensions that are over, and lets older packets count half. Call it each second.
@@ -131,11 +142,11 @@ impl Book {
         let price = |it: &Yield| it.packets / (it.accepted + 1.0);
         senders.sort_by(|a, b| price(&b.0).total_cmp(&price(&a.0)));
         let mut left = share * senders.iter().map(|it| it.0.packets).sum::<f32>();
-        let dearest = senders.iter().take_while(|(recent, _)| {
+        let costliest = senders.iter().take_while(|(recent, _)| {
             let is_needed = left > 0.0;
             left -= recent.packets;
             is_needed
         });
-        dearest.filter(|(_, conduct)| conduct.suspend(now)).count()
+        costliest.filter(|(_, conduct)| conduct.suspend(now)).count()
     }
 }

@@ -10,8 +10,10 @@ use foldhash::HashMap;
 use keelway_signature::{PublicKey, Signer};
 use parking_lot::Mutex;
 
+use crate::book::Peers;
 use crate::pair::Shown;
-use crate::{Book, Conduct, Direction, Pair, TicketKey, TicketSecret};
+use crate::ticket::Series;
+use crate::{Book, Conduct, Direction, Pair, PairSecret, TicketKey, TicketSecret};
 
 /// After a change of keys, the old key's tickets last this long, while the new record spreads.
 const FORMER_KEY_LASTS: Duration = Duration::from_secs(60);
@@ -41,8 +43,11 @@ pub enum Circle {
 /// One of this node's keys, and its pairs. A ticket key of low order has `None`.
 struct OwnKey {
     secret: TicketSecret,
+    /// The key that signed for the secret, which may be a delegate's.
+    signed_by: PublicKey,
     chain_version: u16,
     pairs: HashMap<(PublicKey, TicketKey), Option<Arc<Pair>>>,
+    observers: HashMap<(PublicKey, TicketKey), Option<PairSecret>>,
 }
 
 impl OwnKey {
@@ -63,11 +68,17 @@ struct Keys {
 }
 
 impl Keys {
+    fn peers(&self) -> impl Iterator<Item = &Party> {
+        self.circles.range(..Circle::Observers).flat_map(|it| it.1)
+    }
+
     /// Keeps the pairs of the present parties alone, and works out the new ones.
     fn make_pairs(&mut self) {
-        let Some(OwnKey { secret, chain_version, pairs }) = &mut self.own else { return };
+        let Some(OwnKey { secret, chain_version, pairs, .. }) = &mut self.own else { return };
         let (mut known, mut conducts) = (std::mem::take(pairs), std::mem::take(&mut self.conducts));
-        for &Party { identity, ticket_key, .. } in self.circles.values().flatten() {
+        for &Party { identity, ticket_key, .. } in
+            self.circles.range(..Circle::Observers).flat_map(|it| it.1)
+        {
             let conduct = self.conducts.entry(identity);
             let conduct = conduct.or_insert_with(|| conducts.remove(&identity).unwrap_or_default());
             let new = || {
@@ -80,17 +91,31 @@ impl Keys {
         }
     }
 
-    fn book(&self, unix: Duration) -> Arc<Book> {
-        let mut book = Book::default();
-        book.has_former_key = self.former.is_some();
-        for (circle, parties) in &self.circles {
-            for party in parties {
-                let Some(pair) = self.own.as_ref().and_then(|own| own.pair(party)) else {
-                    continue;
-                };
-                let former = self.former.as_ref().and_then(|(former, _)| former.pair(party));
-                let former = former.filter(|it| it.has_shown(Shown::HasIt));
-                book.add((pair, former), party.address, *circle != Circle::Observers, unix);
+    fn peers_tickets(&self, unix: Duration) -> Arc<Peers> {
+        let mut peers = Peers::default();
+        peers.has_former_key = self.former.is_some();
+        for party in self.peers() {
+            let Some(pair) = self.own.as_ref().and_then(|own| own.pair(party)) else { continue };
+            let former = self.former.as_ref().and_then(|(former, _)| former.pair(party));
+            peers.add((pair, former.filter(|it| it.has_shown(Shown::HasIt))), party.address, unix);
+        }
+        Arc::new(peers)
+    }
+
+    /// Adds the observers, and works out the secrets of the new ones.
+    fn book(&mut self, peers: Arc<Peers>, unix: Duration) -> Arc<Book> {
+        let mut book = Book { peers, ..Book::default() };
+        if let Some((own, parties)) = self.own.as_mut().zip(self.circles.get(&Circle::Observers)) {
+            let mut known = std::mem::take(&mut own.observers);
+            for &Party { identity, ticket_key, address } in parties {
+                let name = (identity, ticket_key);
+                let new = || own.secret.pair_with(identity, ticket_key, own.chain_version);
+                let secret = known.remove(&name).unwrap_or_else(new);
+                if let Some((address, secret)) = address.zip(secret.as_ref()) {
+                    let ticket = Series::new(secret, Direction::Outgoing).at(unix);
+                    book.observers.entry(address).or_insert(ticket);
+                }
+                own.observers.insert(name, secret);
             }
         }
         Arc::new(book)
@@ -105,8 +130,11 @@ pub struct Keyring {
 }
 
 impl Keyring {
-    /// Replaces a circle, and takes the node's key if that is new. Those who matter most come first in
-    /// `parties`, and the first one at an address gets the datagrams to it. Each new pair takes 60 µs.
+    /// Replaces a circle. Those who matter most come first in `parties`, and the first one at an address
+    /// gets the datagrams to it. Each new pair takes 60 µs.
+    ///
+    /// The node's key changes only with the members. The caller for another circle may have read it just
+    /// before a change, and would undo that.
     pub fn set(
         &self,
         (signer, chain_version): (&dyn Signer, u16),
@@ -115,24 +143,38 @@ impl Keyring {
         unix: Duration,
     ) {
         let keys = &mut *self.keys.lock();
-        let former = keys.own.take_if(|own| own.secret.identity() != signer.public());
+        let (identity, signed_by) = (signer.identity(), signer.public());
+        let former = keys.own.take_if(|own| {
+            circle == Circle::Members
+                && (own.secret.identity(), own.signed_by) != (identity, signed_by)
+        });
         if keys.own.is_some() && keys.circles.get(&circle) == Some(&parties) {
             return;
         }
         keys.former = former.map(|former| (former, unix)).or(keys.former.take());
         keys.circles.insert(circle, parties);
-        let new =
-            || OwnKey { secret: TicketSecret::of(signer), chain_version, pairs: <_>::default() };
+        let new = || OwnKey {
+            secret: TicketSecret::of(signer),
+            signed_by,
+            chain_version,
+            pairs: <_>::default(),
+            observers: <_>::default(),
+        };
         keys.own.get_or_insert_with(new);
-        keys.make_pairs();
-        self.book.store(keys.book(unix));
+        let peers = if circle == Circle::Observers {
+            self.book.load().peers.clone()
+        } else {
+            keys.make_pairs();
+            keys.peers_tickets(unix)
+        };
+        self.book.store(keys.book(peers, unix));
     }
 
     /// Brings the tickets up to date. Call it every few seconds.
     pub fn renew(&self, unix: Duration) {
         let keys = &mut *self.keys.lock();
         keys.former.take_if(|(_, since)| since.abs_diff(unix) > FORMER_KEY_LASTS);
-        self.book.store(keys.book(unix));
+        self.book.store(keys.book(keys.peers_tickets(unix), unix));
     }
 
     /// The present tickets. Never waits.
@@ -145,8 +187,8 @@ impl Keyring {
     pub fn permit_key(&self, peer: &PublicKey, direction: Direction) -> Option<[u8; 16]> {
         let book = self.book.load();
         let pair = book.pair(peer)?;
-        let understands =
-            pair.has_shown(Shown::HasIt) || pair.has_shown(Shown::Nothing) && !book.has_former_key;
+        let understands = pair.has_shown(Shown::HasIt)
+            || pair.has_shown(Shown::Nothing) && !book.peers.has_former_key;
         match direction {
             Direction::Outgoing => understands.then_some(pair.permit_keys[0]),
             Direction::Incoming => Some(pair.permit_keys[1]),

@@ -25,13 +25,13 @@ pub struct TicketSecret {
 impl TicketSecret {
     /// Asks `signer` for one signature.
     pub fn of(signer: &dyn Signer) -> Self {
-        let identity = signer.public();
+        let identity = signer.identity();
         let signature = Zeroizing::new(signer.sign(&[SECRET_PREFIX, &identity.0].concat()));
         let secret = Zeroizing::new(Sha256::digest(&signature[..]).into());
         Self { identity, key: MontgomeryPoint::mul_base_clamped(*secret).0, secret }
     }
 
-    /// The key that signed for it.
+    /// The member that it belongs to.
     pub fn identity(&self) -> PublicKey {
         self.identity
     }

@@ -14,7 +14,7 @@ use rangemap::RangeSet;
 pub struct BlockCheck {
     chain_version: u16,
     slot: u64,
-    id: Root,
+    pub(crate) id: Root,
     /// The set that was added last.
     front: Option<Claim>,
     sets: usize,

@@ -8,7 +8,7 @@
 //! An honest leader sends more of a set than it takes, so those packets count for its slot's place too.
 //! Anyone can send repeats, so they count only up to the positions that its sets did not need.
 //!
-//! Costs are only a model, and an honest slot can look a little dearer than a liar's. So an eighth
+//! Costs are only a model, and an honest slot can look a little costlier than a liar's. So an eighth
 //! of all service goes to the waiting slot that has lately had the least, and none is starved.
 
 use std::cell::Cell;
@@ -53,7 +53,7 @@ impl<T> Lane<T> {
         self.recent_cost.max(self.held) as f32 / (packets + FREE_PACKETS) as f32
     }
 
-    /// What is held does not count, or a slow sync would make an honest slot dear as its packets fade.
+    /// What is held does not count, or a slow sync would make an honest slot expensive as its packets fade.
     fn cost_per_arrival(&self) -> f32 {
         self.recent_cost as f32 / (self.arrivals() + FREE_PACKETS) as f32
     }
@@ -181,12 +181,12 @@ impl<T> FairQueue<T> {
         self.owed_to_least_served += if self.items > 0 { cost as isize } else { 0 };
     }
 
-    /// Whether the next turn goes to the slot that has had the least, however dear it is.
+    /// Whether the next turn goes to the slot that has had the least, however expensive it is.
     pub fn is_shared_turn(&self) -> bool {
         self.owed_to_least_served > 0
     }
 
-    /// The dearest slot that has anything waiting.
+    /// The costliest slot that has anything waiting.
     pub fn last(&self) -> Option<u64> {
         let costs = self.waiting().map(|(slot, lane)| (slot, lane.cost_per_packet()));
         costs.max_by(|a, b| a.1.total_cmp(&b.1)).map(|(slot, _)| slot)
@@ -224,7 +224,7 @@ impl<T> FairQueue<T> {
     /// Whether a slot may add to a queue of items that can't be dropped, once `coming` is in it.
     ///
     /// A slot that costs `price` for each packet that arrives has room until half of `limit` is taken,
-    /// a cheaper one up to seven eighths, and a dearer one down to a quarter. So only slots that fill
+    /// a cheaper one up to seven eighths, and a costlier one down to a quarter. So only slots that fill
     /// the queue no faster than honest ones can take those ones' room. None may hold more than is free.
     pub fn has_room(&self, slot: u64, coming: usize, limit: usize, price: f32) -> bool {
         self.has_room_beside(0, slot, coming, limit, price)

@@ -1,5 +1,6 @@
 //! Time, and the slots that a node takes packets for.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -130,6 +131,12 @@ impl Window {
     /// The oldest slot that the node looks for.
     pub fn sought_from(&self) -> u64 {
         self.first + self.first_doubt
+    }
+
+    /// The slots that are admitted only in case an RPC lags. Nothing shows yet that the chain has reached them.
+    pub fn on_trial(&self) -> Range<u64> {
+        let end = if self.is_host_silent { 0 } else { self.last.saturating_add(1) };
+        self.held_above.saturating_add(1)..end
     }
 
     /// Whether the slot is in the regular window.

@@ -53,7 +53,7 @@ fn work_that_the_next_leader_multiplies_does_not_delay_a_block() {
 }
 
 #[test]
-fn a_slot_that_is_a_little_dearer_than_a_flood_is_not_starved() {
+fn a_slot_that_is_a_little_costlier_than_a_flood_is_not_starved() {
     let (mut queue, mut served) = (FairQueue::default(), 0);
     for ms in 0..1_000 {
         queue.advance(Duration::from_millis(ms));
@@ -88,7 +88,7 @@ fn slots_that_fill_up_in_turn_leave_room_for_one_whose_packets_pay() {
 }
 
 #[test]
-fn each_slot_keeps_its_order_and_the_dearest_is_last() {
+fn each_slot_keeps_its_order_and_the_costliest_is_last() {
     let mut queue = FairQueue::default();
     for item in 0..10 {
         [(1, 5), (2, 9), (3, 1)].into_iter().for_each(|(slot, cost)| queue.push(slot, cost, item));

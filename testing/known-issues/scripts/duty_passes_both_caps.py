@@ -1,6 +1,6 @@
-"""docs/relay.md: "No member relays more than a third of a set", and "duty takes at most four
-fifths of the member's upload". The manual excepts only lists whose uploads together can't carry
-a full load.
+"""docs/internals/relay.md: "No member relays more than a third of a set", and "duty takes at most
+four fifths of the member's upload". The manual excepts only lists whose uploads together can't
+carry a full load.
 
 Input: four equal stakes. One lists 25Gbit and three list 200Mbit. Full load needs 6.6 Gbit/s in
 all. The duty is read from the metrics.

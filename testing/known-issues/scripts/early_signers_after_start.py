@@ -4,8 +4,10 @@ They lead a ninth of the slots, but three fifths of one far stretch.
 judge=stream: exit 1 if a consumer lacks a block or gets a false gap, or if a node is not ready.
 judge=tip: exit 1 if a node's tip ever leaves the chain, or if `status` blames the RPC or names a
 missing ancestor. That is tried again after a restart.
+With `slow`, the chain's clock is so many seconds slow, and the liars send before any honest leader.
+The last `by_clock` members have no RPC.
 
-Options: nodes=3 judge=stream|tip control=1
+Options: nodes=3 judge=stream|tip slow=0 by_clock=0 control=1
 """
 
 from rigs.basics import CONTROL, opt, sleep, until
@@ -27,9 +29,15 @@ async def case(net: Net) -> bool:
 
     net.schedule(leader_of)
     net.flags |= dict(schedule=None, genesis_unix_ms=None, log_limit="64MiB", owners=1)
-    net.flags |= dict(rpc=MockRpc(net).url, window_behind=WINDOW_BEHIND)
+    rpc = MockRpc(net)
+    rpc.slow_s = opt("slow", 0)
+    net.flags |= dict(rpc=rpc.url, window_behind=WINDOW_BEHIND)
     count = opt("nodes", 3)
     nodes = net.members(count) if count > 1 else [Node(net, "node")]
+    for node in nodes[count - opt("by_clock", 0) :]:
+        node.flags = dict(
+            rpc=None, schedule=net.folder / "schedule.json", genesis_unix_ms=net.genesis_ms
+        )
     await net.start(nodes)
     await sleep(1)
     tails = [Consumer(node, "--from-slot", net.tip()) for node in nodes]
@@ -44,7 +52,7 @@ async def case(net: Net) -> bool:
             if leader_of(slot) in honest:
                 net.send(flat(net.block(slot, sets=1, k=2)), nodes)
 
-    await lead(4)
+    await lead(0 if rpc.slow_s else 4)
     for slot in range(FAR - 100, FAR):
         if leader_of(slot) in liars and not CONTROL:
             net.send(flat(Block(leader_of(slot), slot, None, sets=1, k=2)), nodes)

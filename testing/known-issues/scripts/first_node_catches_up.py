@@ -7,7 +7,7 @@ get every block afterwards. The control is not cut off.
 
 import asyncio
 
-from rigs.api import varint
+from rigs.api import epoch_led_by_last
 from rigs.basics import CONTROL, sleep, spans, until
 from rigs.blocks import Key
 from rigs.chains import TINY, broadcast
@@ -16,14 +16,9 @@ from rigs.cluster import Net, Node, User, main
 EPOCH_SLOTS = 4000
 
 
-def field(number: int, value: bytes) -> bytes:
-    return varint(number << 3 | 2) + varint(len(value)) + value
-
-
 async def start(nodes: list[Node], staked: list[Key]) -> None:
     """As their host, gives them one epoch that the last key leads."""
-    epoch = b"".join(field(2, field(1, key.public) + b"\x10\x01") for key in staked)
-    epoch += field(3, varint(len(staked) - 1) * EPOCH_SLOTS)
+    epoch = epoch_led_by_last(staked, EPOCH_SLOTS)
     await asyncio.gather(*(node.start() for node in nodes))
     for node in nodes:
         assert await node.call("SetEpoch", epoch)

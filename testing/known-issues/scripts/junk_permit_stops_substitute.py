@@ -31,8 +31,6 @@ async def case(net):
     tail = User(others[0])
     await dead.stop()
     await sleep(4)
-    # A member that completes a set from the others' fragments has no use for a late permit.
-    net.rules("apart", net.way(others, others) + " udp length > 1200 drop")
     wire = socket.socket(socket.AF_PACKET, socket.SOCK_DGRAM, socket.htons(0x800))
     wire.setsockopt(socket.SOL_SOCKET, 33, 64 << 20)
     wire.setblocking(False)

@@ -1,5 +1,5 @@
-"""docs/relay.md: "A node sends to members no faster than its listed upload, except for bursts of
-25 ms."
+"""docs/internals/relay.md: "A node sends to members no faster than its listed upload, except for
+bursts of 25 ms."
 
 Input: eight members. One is listed with upload=20Mbit, and its host submits a block of 8 sets
 of 32:32 (250 kB) in one call. The loopback device is captured.

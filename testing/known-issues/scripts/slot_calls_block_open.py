@@ -1,5 +1,5 @@
 """A lone node fills a log of 16 MiB with whole blocks. It is stopped, `slots/` is deleted, as
-docs/storage.md allows, and it is started again.
+docs/internals/storage.md allows, and it is started again.
 
 Exit 1 if `keelway slot` then says `open` or `abandoned` of a slot whose block the consumer got.
 The control keeps `slots/`.

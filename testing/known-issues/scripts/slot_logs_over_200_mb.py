@@ -11,9 +11,9 @@ node drop them, which logs those fragments.
 3. One fragment of a second version of each set comes, 1.2 ms apart. Each `conflict` has a
 commit of 4 KiB.
 
-Right: the slot takes at most 200 MB of the log (docs/storage.md, "Size"). The script counts the
-log's 4 KiB blocks that are not zero, less 8 KiB for each event of another slot. control=1:
-steps 1 and 3 are left out.
+Right: the slot takes at most 200 MB of the log (docs/internals/storage.md, "Size"). The script
+counts the log's 4 KiB blocks that are not zero, less 8 KiB for each event of another slot.
+control=1: steps 1 and 3 are left out.
 """
 
 import atexit

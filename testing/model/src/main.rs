@@ -1,4 +1,5 @@
-//! A model of a large cluster's network, in virtual time. docs/relay.md says what it simplifies.
+//! A model of a large cluster's network, in virtual time. docs/internals/relay.md says what it
+//! simplifies.
 //!
 //! Routing, probes, substitutes and repair are the production code. Times are `f32` milliseconds.
 

@@ -2,7 +2,7 @@
 //! production [`Leading`], and relays queue on their uplinks.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BinaryHeap, HashMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, BinaryHeap, HashMap, VecDeque};
 use std::sync::Arc;
 
 use keelway_fragment::SetKey;
@@ -107,6 +107,8 @@ struct World<'a> {
     relays: Vec<(Routes, Quotas, Reassigned)>,
     /// By set and position, whether the tree's relay has taken the fragment.
     is_taken: Vec<bool>,
+    /// The fragments that substitutes have taken, each with its substitute.
+    substituted: BTreeSet<(Fragment, u16)>,
     packets: u64,
     /// By slot and seat.
     witnesses: Vec<Vec<Option<usize>>>,
@@ -134,6 +136,7 @@ pub fn spread<'a>(run: &'a Run<'a>) -> Spread<'a> {
         leaders: HashMap::new(),
         machines: vec![Machine::default(); run.network.nodes.len()],
         is_taken: vec![false; run.leaders.len() * run.sets * POSITIONS],
+        substituted: BTreeSet::new(),
         packets: 0,
         witnesses: vec![Vec::new(); run.leaders.len()],
         reports: BTreeMap::new(),
@@ -323,7 +326,7 @@ impl World<'_> {
         at < NEVER
     }
 
-    /// A relay takes its position once, and a substitute takes none of a set that it has recovered.
+    /// A relay or a substitute takes its position once, and a lane's relay takes none of a set that it has recovered.
     fn hold(&mut self, node: usize, fragment: Fragment, duty: Duty, now: f32) {
         let (run, set) = (self.run, self.set_of(fragment));
         let leader = run.leaders[usize::from(fragment.slot)];
@@ -340,7 +343,8 @@ impl World<'_> {
                 &mut self.is_taken[set * POSITIONS + usize::from(fragment.position)],
                 true,
             ),
-            false => node == leader || self.spread.recovered_at(set, node) > now,
+            false if duty == Duty::Lane => self.spread.recovered_at(set, node) > now,
+            false => self.substituted.insert((fragment, node as u16)),
         };
         let ((routes, quotas, reassigned), slot) = (&mut self.relays[node], fragment.slot.into());
         if is_new && quotas.spend(routes, slot, duty) {

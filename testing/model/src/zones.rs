@@ -11,6 +11,9 @@ use crate::{NEVER, duration};
 
 /// Each node's zone, after its first search.
 pub fn found(network: &Network) -> Vec<Zone> {
+    if network.nodes.len() < Compass::LEAST_MEMBERS {
+        return vec![Zone::NONE; network.nodes.len()];
+    }
     let find = |node: usize| {
         let (mut compass, mut now) = (Compass::default(), Duration::ZERO);
         loop {

@@ -22,7 +22,8 @@ pub(crate) struct Filler {
     fill: Fill,
     /// After the subscription's last batch.
     resume: Start,
-    history: Option<(HistoryRequest, HistoryCall)>,
+    /// The first call, and the bypass.
+    histories: [Option<(HistoryRequest, HistoryCall)>; 2],
     fetch: Option<((u64, Bytes), FetchCall)>,
     polled_at: Duration,
     /// When it last gave a block, or held none of the node's events.
@@ -31,7 +32,7 @@ pub(crate) struct Filler {
 
 impl Filler {
     pub fn new(fill: Fill, resume: Start, now: Duration) -> Self {
-        Self { fill, resume, history: None, fetch: None, polled_at: now, flowed_at: now }
+        Self { fill, resume, histories: [None, None], fetch: None, polled_at: now, flowed_at: now }
     }
 
     /// The consumer's next batch, if one is ready. The outer error is a broken promise.
@@ -76,7 +77,11 @@ impl Filler {
         let was_stalled = at.now > std::mem::replace(&mut self.polled_at, at.now) + STALL;
         let batch = loop {
             let batch = self.fill.poll(at.now);
-            if batch.is_some() || !(self.poll_fetch(at)? || self.poll_history(at)?) {
+            if batch.is_some()
+                || !(self.poll_fetch(at)?
+                    || self.poll_history(false, at)?
+                    || self.poll_history(true, at)?)
+            {
                 break batch;
             }
         };
@@ -108,23 +113,24 @@ impl Filler {
     }
 
     /// Returns whether the fill was told anything.
-    fn poll_history(&mut self, at: &mut Surroundings<'_>) -> Result<bool> {
-        let wanted = self.fill.history_request();
-        self.history.take_if(|(running, _)| Some(&*running) != wanted);
+    fn poll_history(&mut self, is_bypass: bool, at: &mut Surroundings<'_>) -> Result<bool> {
+        let (fill, history) = (&mut self.fill, &mut self.histories[usize::from(is_bypass)]);
+        let wanted = if is_bypass { fill.bypass_request() } else { fill.history_request() };
+        history.take_if(|(running, _)| Some(&*running) != wanted);
         let Some(request) = wanted else { return Ok(false) };
-        if self.history.is_none() {
+        if history.is_none() {
             crate::trace(
                 at.node,
                 at.now,
                 format_args!("fill {} asks History: {request:?}", at.consumer),
             );
         }
-        let (_, call) = self
-            .history
-            .get_or_insert_with(|| (request.clone(), HistoryCall::of(at.fetcher, request)));
+        let (_, call) =
+            history.get_or_insert_with(|| (request.clone(), HistoryCall::of(at.fetcher, request)));
         let Some(item) = call.poll(at)? else { return Ok(false) };
-        self.history.take_if(|_| !matches!(item, Ok(Some(_))));
-        self.fill.on_history(item.map_err(Into::into), at.now);
+        history.take_if(|_| !matches!(item, Ok(Some(_))));
+        let take = if is_bypass { Fill::on_bypass } else { Fill::on_history };
+        take(fill, item.map_err(Into::into), at.now);
         Ok(true)
     }
 }

@@ -28,6 +28,8 @@ pub(crate) struct History {
     torn: BTreeMap<keelway_log::Position, Claim>,
     /// The slots that have had one.
     pub torn_slots: BTreeSet<u64>,
+    /// Where each event lies, and the slot that it gives or ends. Unlike `slot_events`, it outlasts rot.
+    events: BTreeMap<u64, (keelway_log::Position, Option<u64>)>,
     started_in: Option<u64>,
     next_index: BTreeMap<u64, u32>,
     first_segments: BTreeMap<u64, u64>,
@@ -88,6 +90,7 @@ impl History {
                 );
                 self.last_seq = Some(seq);
                 self.note_event(seq, event, tally)?;
+                self.events.insert(seq, (position, self.slot_events.get(&seq).copied().flatten()));
             }
             _ => {}
         }
@@ -98,7 +101,10 @@ impl History {
     pub fn catch_up(&mut self, log: &LogReader, tally: &mut Tally) -> Result<()> {
         if self.has_rotted {
             // Rot in the last commit and in its witness looks like a torn tail, and it is only now that the commit goes.
-            *self = Self::fresh(self.lineage + 1, true);
+            // A slot that consumers lost to a torn set stays ended for them.
+            let Self { torn_slots, mut events, lineage, .. } = std::mem::take(self);
+            events.retain(|_, (position, _)| *position < log.end());
+            *self = Self { torn_slots, events, ..Self::fresh(lineage + 1, true) };
             return self.note_torn(log, tally);
         }
         ensure!(log.end() >= self.read_to, "a commit that had returned was lost");
@@ -139,10 +145,11 @@ impl History {
         self.torn.values().map(|claim| claim.key.slot)
     }
 
-    /// Whether this event gives or ends a slot that has had a torn set. Rot erases what the older events were of.
+    /// Whether this event gives or ends a slot that has had a torn set. After rot, the events of a commit that a
+    /// crash cut off are not known.
     pub fn may_be_of_torn_slot(&self, seq: u64) -> bool {
-        match self.slot_events.range(..=seq).next_back() {
-            Some((&at, slot)) => at == seq && slot.is_some_and(|it| self.torn_slots.contains(&it)),
+        match self.events.get(&seq) {
+            Some((_, slot)) => slot.is_some_and(|it| self.torn_slots.contains(&it)),
             None => self.has_rotted && !self.torn_slots.is_empty(),
         }
     }

@@ -57,6 +57,8 @@ pub(crate) struct Node {
     pub first_logged_in: Option<u64>,
     /// When it was first ready, and so began to serve its peers.
     pub first_ready_at: Option<Duration>,
+    /// The same, after the storm.
+    pub ready_in_calm_at: Option<Duration>,
     /// When it first logged each block, late or not.
     pub block_times: BTreeMap<u64, Duration>,
     /// The runs that wrote this log, in which the slots' timers have run too.
@@ -84,6 +86,7 @@ impl Node {
             api: None,
             first_logged_in: None,
             first_ready_at: None,
+            ready_in_calm_at: None,
             block_times: BTreeMap::new(),
             earlier_runs: Vec::new(),
             largest_commit_bytes: 0,
@@ -409,7 +412,7 @@ impl Node {
         let Some(run) = &mut self.run else { return Ok(false) };
         let durable = match committed {
             Ok(durable) => durable,
-            Err(error) if error.is_disk_full() && at.now < self.ailments.full_until => {
+            Err(error) if error.is_temporary() && at.now < self.ailments.full_until => {
                 at.tally.note("commit stalled by a full disk");
                 run.was_stalled = true;
                 return Ok(false);
@@ -497,7 +500,7 @@ impl Node {
             } else {
                 self.cut_power(until);
             }
-        } else if error.is_disk_full() && at.now < self.ailments.full_until {
+        } else if error.is_temporary() && at.now < self.ailments.full_until {
             self.kill(until);
         } else if self.ailments.sync_may_fail > 0
             && matches!(&error, LedgerError::Log(LogError::Io { cause, .. }) if cause.to_string() == "simulated sync failure")
@@ -523,6 +526,9 @@ impl Node {
         let (fetcher, requests) = self.api.as_mut().context("a running node has an API")?;
         let (log, tip) = (run.pipeline.books.log().reader(), at.scenario.tip(at.now));
         self.first_ready_at.get_or_insert(at.now);
+        if at.now >= at.scenario.start_of(at.scenario.storm_ends) {
+            self.ready_in_calm_at.get_or_insert(at.now);
+        }
         self.history.note_restored(&log, at.tally);
         fetcher.tip.store(tip, std::sync::atomic::Ordering::Relaxed);
         let mut surroundings = Surroundings {

@@ -94,6 +94,16 @@ fn looks_for(node: &Node, slot: u64, at: &Moment<'_>) -> bool {
     node.peers.is_some() && has_room && first.is_some_and(|first| first <= slot)
 }
 
+/// Whether a hostile peer kept all honest holders of a block of the calm catching up until it had left the window.
+fn is_held_up(slot: u64, honest: &[Node], at: &Moment<'_>) -> bool {
+    let left_at = at.scenario.start_of(slot + u64::from(at.scenario.window.behind));
+    let had_it = |node: &&Node| node.block_times.get(&slot).is_some_and(|at| *at < left_at);
+    let served_from = honest.iter().filter(had_it).map(|node| node.ready_in_calm_at).min();
+    honest.len() < at.scenario.conduct.len()
+        && at.scenario.calm_slots().contains(&slot)
+        && served_from.flatten() > Some(left_at)
+}
+
 /// An ordinary outage still comes as ranges, and so does every block of the calm.
 /// The calm is excused if honest nodes `were_held_up` in catching up, since they serve nobody meanwhile.
 pub(crate) fn check_ranges(
@@ -110,6 +120,11 @@ pub(crate) fn check_ranges(
             continue;
         }
         for (number, consumer) in node.consumers.iter().enumerate() {
+            // A subscriber that comes to a torn set before a peer has given it back gets the block as `late`.
+            let may_be_late = consumer.rules.has_met_torn_set(slot) || is_held_up(slot, honest, at);
+            if may_be_late && consumer.has_late(slot) {
+                continue;
+            }
             ensure!(
                 consumer.has_block(slot) || !(is_calm || consumer.rules.is_owed(slot)),
                 "outage not filled with ranges: consumer {number} lacks block {slot}, which had {}",

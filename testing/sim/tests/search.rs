@@ -63,7 +63,7 @@ fn small_sets_that_are_released_in_the_order_of_the_log() {
 }
 
 #[test]
-fn sets_that_are_not_dear_but_together_fill_the_relays_upload() {
+fn sets_that_are_not_expensive_but_together_fill_the_relays_upload() {
     assert_within_bounds("2009.2108.2130", Cost::Relayed, 83_136);
 }
 

@@ -48,6 +48,14 @@ impl Histogram {
     }
 }
 
+impl<'a> std::iter::Sum<&'a Self> for Histogram {
+    fn sum<I: Iterator<Item = &'a Self>>(parts: I) -> Self {
+        let mut all = Self::default();
+        parts.for_each(|part| all.merge(part));
+        all
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

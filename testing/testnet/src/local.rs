@@ -59,9 +59,13 @@ fn start_up_time(options: &Options) -> std::io::Result<Duration> {
             0
         });
     let each_node = Duration::from_millis(10) + Duration::from_millis(150) / cores;
+    // The first node waits 3 s for members that know it.
+    let joining = Duration::from_secs(7) * (options.entrypoints > 0).into();
     let members_keys = Duration::from_secs(2) * options.member.is_some().into();
     Ok(Duration::from_secs(3)
         + members_keys
+        + joining
+        + options.start_over
         + absent_peers
         + each_node * (options.nodes + options.observers).into())
 }

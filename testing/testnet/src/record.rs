@@ -218,6 +218,9 @@ pub(crate) struct Status {
     pub log_us: Option<[u64; 4]>,
     pub sync_us: Option<[u64; 4]>,
     pub log_bytes: u64,
+    /// The other members, or an observer's upstreams.
+    #[serde(default)]
+    pub peers_known: u32,
     pub relay_packets: u64,
     pub relay_bytes: u64,
     pub repair_requests: u64,

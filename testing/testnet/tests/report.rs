@@ -1,7 +1,9 @@
 //! The verdict on records in which something is missing.
 
+use std::time::Duration;
+
 use clap::Parser;
-use keelway_testnet::plan::{Machines, Options, Plan};
+use keelway_testnet::plan::{Fault, FaultKind, Machines, Options, Plan};
 use keelway_testnet::report::{Summary, Tally};
 use serde_json::{Value, json};
 
@@ -231,4 +233,21 @@ fn a_report_of_the_first_seconds_leaves_out_later_slots_and_faults() {
 fn records_of_another_test_are_refused() {
     let error = judge(&[json!({"test": {"seed": 2, "start_unix_ms": 5000}})]).unwrap_err();
     assert!(format!("{error:#}").ends_with("host.jsonl: they are not from this plan"), "{error:#}");
+}
+
+#[test]
+fn the_time_to_quorum_goes_by_stake_and_leaves_out_withholders() {
+    let quorum_ms = |late_node: usize, withholders: &[usize]| {
+        let (mut plan, mut records) = (plan("chain"), perfect_records());
+        let (from, to) = (Duration::ZERO, plan.end());
+        plan.faults =
+            vec![Fault { kind: FaultKind::Withhold, from, to, nodes: withholders.into() }];
+        records.retain(|record| record["block"][0] != late_node || record["block"][1] != 1001);
+        records.push(json!({"block": [late_node, 1001, 2_000_000, 6]}));
+        judge_in(Tally::new(plan), &records).unwrap().cluster.unwrap().to_quorum_ms.max
+    };
+    // Node 0 has 87% of the stake.
+    assert!(quorum_ms(1, &[]) < 830.0);
+    assert!(quorum_ms(0, &[]) >= 2000.0);
+    assert!(quorum_ms(0, &[0]) < 830.0);
 }

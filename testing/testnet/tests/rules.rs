@@ -337,3 +337,26 @@ fn a_follower_with_the_other_version_of_a_parent_still_misses_it() {
     let (without, with) = ([&other[..], &child], [&other[..], &child, &parent]);
     assert_eq!([missing(&without), missing(&with)], [vec![(LYING, 2)], vec![]]);
 }
+
+#[test]
+fn a_power_cut_excuses_the_events_of_a_slot_that_it_tore_and_no_more() {
+    let chain = chain(Lie::Chain);
+    let passes = |cut: std::ops::Range<u64>, reason: &str, next_seq: u64| {
+        let mut rules = StreamRules::default();
+        rules.note_power_cut(cut);
+        let restart = Kind::Restart(Default::default());
+        let end = Kind::Abandoned(Abandoned {
+            slot: HONEST,
+            reason: reason.into(),
+            ..Abandoned::default()
+        });
+        let events = [(1, restart.clone()), (0, end), (next_seq, restart)];
+        let events = events.map(|(seq, kind)| Event { seq, kind: Some(kind), ..Event::default() });
+        check(&chain, &mut rules, &events).is_ok()
+    };
+    // The slot has three ranges and a block.
+    assert!(passes(11..12, "lost", 6));
+    assert!(!passes(11..12, "lost", 7));
+    assert!(!passes(11..12, "expired", 2));
+    assert!(!passes(12..14, "lost", 2));
+}

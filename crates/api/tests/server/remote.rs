@@ -95,7 +95,7 @@ async fn readers_that_take_all_they_can_and_stall_leave_the_host_and_local_clien
     while let Some((events, _)) = try_subscribe(&ports.client(READ), Start::Oldest).await {
         open.push(events);
     }
-    assert_eq!(open.len(), 25, "as docs/remote.md says");
+    assert_eq!(open.len(), 25, "as docs/api.md says");
     for client in std::iter::once(&ports.client(HOST)).chain([&local; MOST_SUBSCRIBERS]) {
         open.push(try_subscribe(client, Start::Oldest).await.expect("it has room").0);
     }

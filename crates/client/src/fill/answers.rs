@@ -22,6 +22,7 @@ impl Fill {
         let (first, last) = search.slots.clone().into_inner();
         let is_over = !matches!(item, Ok(Some(_)));
         let has_failed = item.is_err();
+        self.bypass.note_call_moved();
         if !search.only_looks() {
             self.note_passed(&item);
         }
@@ -51,6 +52,20 @@ impl Fill {
         if is_over || !search.is_of_use(&self.progress.wanted) {
             self.turns.end(&search, has_failed, &self.progress.wanted, now);
             self.search = None;
+        }
+    }
+
+    /// The same for the [second call](Self::bypass_request).
+    pub fn on_bypass(&mut self, item: Result<Option<HistoryItem>, Error>, now: Duration) {
+        let Some(look) = self.bypass.look.clone() else { return };
+        match item {
+            Ok(Some(HistoryItem::Block(fetched))) => {
+                self.bypass.note_look_moved(fetched.block.slot);
+                self.on_history_block(fetched, &look, now);
+                self.forget_excess();
+            }
+            Ok(Some(HistoryItem::Gap(gap))) => self.bypass.note_look_moved(gap.last_slot),
+            Ok(None) | Err(_) => self.bypass.note_look_ended(item.is_err(), now),
         }
     }
 

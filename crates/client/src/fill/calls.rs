@@ -21,12 +21,13 @@ pub(crate) struct Calls {
     client: Client,
     began: Instant,
     history: Option<(HistoryRequest, HistoryCall)>,
+    bypass: Option<(HistoryRequest, HistoryCall)>,
     fetch: Option<((u64, Bytes), FetchCall)>,
 }
 
 impl Calls {
     pub fn new(fill: Fill, client: Client) -> Self {
-        Self { fill, client, began: Instant::now(), history: None, fetch: None }
+        Self { fill, client, began: Instant::now(), history: None, bypass: None, fetch: None }
     }
 
     /// Sends later calls to this node. Those that run on another fail, and the fill makes them again.
@@ -36,6 +37,9 @@ impl Calls {
             let moved = || Error::Disconnected("the subscription has moved to another node".into());
             if self.fetch.take().is_some() {
                 self.fill.on_fetch(Err(moved()), self.began.elapsed());
+            }
+            if self.bypass.take().is_some() {
+                self.fill.on_bypass(Err(moved()), self.began.elapsed());
             }
             if self.history.take().is_some() {
                 self.fill.on_history(Err(moved()), self.began.elapsed());
@@ -53,15 +57,20 @@ impl Calls {
 
     /// Returns once the fill has something new to go on. Dropping a pending call loses nothing.
     pub async fn work(&mut self) {
-        let (request, block) = (self.fill.history_request(), self.fill.fetch());
-        if self.history.as_ref().map(|(running, _)| running) != request {
-            // The node at this socket may be on a restarted chain by now, and the cursor lets it tell.
-            let call = |it: &HistoryRequest| {
-                let cursor = self.fill.node_cursor.clone();
-                history(self.client.clone(), HistoryRequest { cursor, ..it.clone() })
-            };
-            self.history = request.map(|it| (it.clone(), call(it)));
+        // The node at this socket may be on a restarted chain by now, and the cursor lets it tell.
+        let call = |it: &HistoryRequest| {
+            let cursor = self.fill.node_cursor.clone();
+            history(self.client.clone(), HistoryRequest { cursor, ..it.clone() })
+        };
+        for (running, request) in [
+            (&mut self.history, self.fill.history_request()),
+            (&mut self.bypass, self.fill.bypass_request()),
+        ] {
+            if running.as_ref().map(|(running, _)| running) != request {
+                *running = request.map(|it| (it.clone(), call(it)));
+            }
         }
+        let block = self.fill.fetch();
         if self.fetch.as_ref().map(|(running, _)| running) != block.as_ref() {
             let call = |block| fetch(self.client.clone(), block, self.fill.wants_conflict());
             self.fetch = block.map(|block| (block.clone(), call(block)));
@@ -76,6 +85,10 @@ impl Calls {
             item = if_any(self.history.as_mut().map(|(_, call)| call.next())) => {
                 self.history.take_if(|_| !matches!(item, Some(Ok(_))));
                 self.fill.on_history(item.transpose(), self.began.elapsed());
+            }
+            item = if_any(self.bypass.as_mut().map(|(_, call)| call.next())) => {
+                self.bypass.take_if(|_| !matches!(item, Some(Ok(_))));
+                self.fill.on_bypass(item.transpose(), self.began.elapsed());
             }
             () = if_any(deadline) => {}
         }

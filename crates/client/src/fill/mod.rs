@@ -17,6 +17,7 @@
 //! Timers decide only when to ask, and whether a block comes before or after its slot's ending.
 
 mod answers;
+mod bypass;
 pub(crate) mod calls;
 mod conflicts;
 mod earlier_gaps;
@@ -33,6 +34,7 @@ use keelway_proto::{
     Abandoned, Event, EventBatch, FilledBlock, Gap, HistoryRequest, Kind, Late, Refusal, Start,
 };
 
+use self::bypass::Bypass;
 use self::progress::{Fetch, OpenSlot, Progress};
 use self::wanted::{Prospect, Search, Turns, within};
 
@@ -73,6 +75,7 @@ pub struct Fill {
     takes_no_more: bool,
     /// The History call that is running.
     search: Option<Search>,
+    bypass: Bypass,
     turns: Turns,
     /// Wanted slots that surely have a block. The cursor does not say which, so a resumed fill takes all missing ones.
     named: Runs,
@@ -149,7 +152,12 @@ impl Fill {
         self.search.as_ref().map(|search| &*search.request)
     }
 
-    /// That call's range. If it names many runs, this is one of them.
+    /// A second History call that should be running, while that one is slow. Any other is to be dropped.
+    pub fn bypass_request(&self) -> Option<&HistoryRequest> {
+        self.bypass.look.as_ref().map(|look| &*look.request)
+    }
+
+    /// The first call's range. If it names many runs, this is one of them.
     pub fn history(&self) -> Option<RangeInclusive<u64>> {
         self.search.as_ref().map(|search| search.slots.clone())
     }
@@ -176,7 +184,7 @@ impl Fill {
         let turn = self.turns.deadline(&self.progress.wanted, self.is_awaiting_history());
         let turn = turn.filter(|_| may_search);
         let fetch = self.fetch_retry_at.or(self.slow_at.map(|(_, at)| at));
-        [hold_end, turn, fetch, self.report_at()].into_iter().flatten().min()
+        [hold_end, turn, self.bypass.due, fetch, self.report_at()].into_iter().flatten().min()
     }
 
     /// The consumer's next events, if there is any news. Each cursor resumes a fill.
@@ -195,8 +203,14 @@ impl Fill {
         let is_in_the_way =
             |search: &Search| is_awaited && !search.runs().any(|run| untold.overlaps(&run));
         self.search.take_if(|it| is_paused || is_in_the_way(it) || !it.is_of_use(wanted));
+        if self.search.is_none() {
+            self.bypass = Bypass::default();
+        }
         if self.search.is_none() && !is_paused {
             self.search = self.turns.next(wanted, untold, !self.takes_no_more, now);
+        }
+        if self.search.is_some() && self.ready.is_none() {
+            self.bypass.step(wanted, now);
         }
         let batch = self.ready.take()?;
         Some(EventBatch { cursor: self.progress.cursor(&self.node_cursor), ..batch })

@@ -85,9 +85,13 @@ impl Wanted {
         self.all().iter().any(|runs| runs.overlaps(slots))
     }
 
+    /// The wanted ones of these slots.
+    pub fn among(&self, slots: &RangeInclusive<u64>) -> Runs {
+        self.all().into_iter().flat_map(|runs| within(runs, slots.clone())).collect()
+    }
+
     pub fn covers(&self, slots: &RangeInclusive<u64>) -> bool {
-        let wanted = self.all().into_iter().flat_map(|runs| within(runs, slots.clone()));
-        Runs::from_iter(wanted).gaps(slots).next().is_none()
+        self.among(slots).gaps(slots).next().is_none()
     }
 
     pub fn remove(&mut self, slots: RangeInclusive<u64>) {
@@ -173,7 +177,7 @@ pub(super) struct Search {
 }
 
 impl Search {
-    fn new<'a>(
+    pub fn new<'a>(
         slots: &RangeInclusive<u64>,
         again: impl IntoIterator<Item = &'a RangeInclusive<u64>>,
         prospect: Prospect,

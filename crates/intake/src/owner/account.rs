@@ -2,14 +2,14 @@
 //! **while the node is short of anything, the new sets of a slot that is over its share wait [aside](super::aside).**
 //!
 //! A slot is charged for each set that it opens, and far more for each that is dropped unfinished. If its
-//! packets don't pay for that, it is *dear*, and is also charged for what its unfinished sets hold.
+//! packets don't pay for that, it is *expensive*, and is also charged for what its unfinished sets hold.
 //! Its *price* is all that, divided by its *weight*: its own recent packets, plus those of the average
 //! slot. So half of the node is shared by packets, and half equally:
 //!
 //! - By packets, 55 lying slots get no more than one would, and leave a full block of small sets its part.
 //! - Equally, a few honest tiny sets get through beside a flood of larger ones.
 //!
-//! A dear slot is over its share if its price is near the node's average or above it.
+//! An expensive slot is over its share if its price is near the node's average or above it.
 
 /// Opening a set costs a worker as much as this many packets of an open one. That is the unit of cost.
 pub(super) const OPENING: usize = 24;
@@ -37,7 +37,7 @@ pub(super) struct Account {
 
 impl Account {
     /// Whether it has cost more than its packets pay for. A slot of 32:32 sets never has.
-    pub fn is_dear(self) -> bool {
+    pub fn is_expensive(self) -> bool {
         self.cost > FREE + self.packets
     }
 
@@ -58,7 +58,7 @@ impl Account {
     }
 
     fn charges(self) -> usize {
-        self.cost + usize::from(self.is_dear()) * self.held_bytes / BYTES_PER_COST
+        self.cost + usize::from(self.is_expensive()) * self.held_bytes / BYTES_PER_COST
     }
 }
 
@@ -96,7 +96,7 @@ impl Shares {
     }
 
     pub fn is_exceeded_by(self, account: Account) -> bool {
-        account.is_dear() && self.price(account) > PART_OF_AVERAGE * self.average_price
+        account.is_expensive() && self.price(account) > PART_OF_AVERAGE * self.average_price
     }
 }
 

@@ -9,7 +9,7 @@ use keelway_fragment::{CELL_BYTES, PublicKey, SetKey};
 use keelway_types::MAX_RELAYED_PER_SLOT;
 
 use super::account::{Account, Shares};
-use super::aside::{Bunch, Lane};
+use super::aside::{Chunk, Lane};
 use super::recovery::PRICE;
 use super::sets::Slot;
 use super::{Owner, Released};
@@ -24,7 +24,7 @@ const SENDING_LASTS: Duration = Duration::from_millis(100);
 /// The slots that are over their share may together have lately opened so many sets with relay duty.
 /// That is 5,000 a second, and a member with 32 times the mean stake relays 3,200 of full load's packets.
 const DUTY_OPENINGS: usize = 1024;
-/// The parts of the sets' memory up to which the dearest and the cheapest slots may add waiting sets.
+/// The parts of the sets' memory up to which the costliest and the cheapest slots may add waiting sets.
 const LEAST_PART: f32 = 0.125;
 const MOST_PART: f32 = 0.875;
 /// What a packet of a 32:32 set costs in bytes of reports, if the whole set arrives.
@@ -47,7 +47,7 @@ impl Owner {
             Gate {
                 is_closed: self.is_closed(slot),
                 turns_away: self.turns_away(key, origin),
-                limits_openings: origin.is_network() && !self.sets.least_life.is_zero(),
+                limits_openings: origin.is_network() && !self.sets.is_replay,
                 lacks_room: [Effect::OpenSet, Effect::GrowSet, Effect::ShowRival]
                     .map(|it| may_lack_room && origin.is_network() && !self.has_room_for(slot, it)),
                 lacks_time,
@@ -89,14 +89,15 @@ impl Owner {
             (self.shares, &self.sockets);
         // A slot with packets aside stays behind them, or it would fill the sockets again at once.
         let is_short = sockets.is_short_of_time || self.aside.has(slot);
-        self.is_over_share(slot)
-            && match self.account(slot).is_bearable() {
-                true => is_short && (has_cheap_slot || (sockets.is_half_full && has_modest_slot)),
-                false => is_short || (sockets.is_late && has_cheap_slot),
-            }
+        let is_to_blame = is_short && self.is_over_share(slot);
+        match self.account(slot).is_bearable() {
+            true => is_to_blame && (has_cheap_slot || (sockets.is_half_full && has_modest_slot)),
+            // Its share is no excuse here, since a liar raises that by having its earlier sets dropped.
+            false => is_to_blame || (sockets.is_late && has_cheap_slot),
+        }
     }
 
-    /// A liar can send nothing but this node's duty, so the dear slots share a bound equally.
+    /// A liar can send nothing but this node's duty, so the expensive slots share a bound equally.
     fn has_time_for_duty(&self, slot: u64) -> bool {
         let opened = self.sets.slots.get(&slot).map_or(0, |it| it.recent_duty_openings);
         opened * self.shares.exceeding_slots.max(1) < DUTY_OPENINGS
@@ -140,8 +141,8 @@ impl Owner {
     }
 
     /// The same for packets that are copied already.
-    pub(crate) fn put_bunch_aside(&mut self, bunch: Bunch) {
-        self.aside.push_bunch(self.account(bunch.slot).cost_per_packet(), bunch);
+    pub(crate) fn put_chunk_aside(&mut self, chunk: Chunk) {
+        self.aside.push_chunk(self.account(chunk.slot).cost_per_packet(), chunk);
     }
 
     /// Whether a slot's packets are put aside when the queue of unverified ones has no room for them:
@@ -166,19 +167,20 @@ impl Owner {
     /// would otherwise grow old while their other packets wait here.
     fn turn_due(&self, slot: u64) -> Duration {
         let is_cheap = !self.is_over_share(slot)
+            && !self.is_out_of_time(slot)
             && self.price(slot, &self.aside.lanes[&slot]) < self.shares.average_price;
         if is_cheap { Duration::ZERO } else { self.sockets.spare_time_from() }
     }
 
     /// Hands out the packets whose turn it is. They must not be put aside again.
-    pub(crate) fn take_aside(&mut self, now: Duration) -> Option<Bunch> {
+    pub(crate) fn take_aside(&mut self, now: Duration) -> Option<Chunk> {
         let slot = self.next_aside().filter(|&slot| self.turn_due(slot) <= now)?;
         self.sockets.note_spare_work(now);
         self.aside.take_turn(slot)
     }
 
     /// The same for a worker whose turn has begun.
-    pub(crate) fn take_more_aside(&mut self) -> Option<Bunch> {
+    pub(crate) fn take_more_aside(&mut self) -> Option<Chunk> {
         self.aside.take_turn(self.next_aside()?)
     }
 
@@ -188,7 +190,7 @@ impl Owner {
         })
     }
 
-    fn dearest_aside(&self) -> Option<u64> {
+    fn costliest_aside(&self) -> Option<u64> {
         let prices = self.aside.lanes.iter().map(|(&slot, lane)| (slot, self.price(slot, lane)));
         prices.max_by(|a, b| a.1.total_cmp(&b.1)).map(|(slot, _)| slot)
     }
@@ -196,10 +198,10 @@ impl Owner {
     /// Turns away what was put aside, until the rest takes no more than `bytes`.
     pub(super) fn shrink_aside_to(&mut self, bytes: usize, released: &mut Released) {
         while self.aside.bytes() > bytes
-            && let Some(bunch) = self.dearest_aside().and_then(|slot| self.aside.take_last(slot))
+            && let Some(chunk) = self.costliest_aside().and_then(|slot| self.aside.take_last(slot))
         {
-            self.counters[Outcome::TurnedAway] += bunch.len() as u64;
-            released.bunches.push(bunch);
+            self.counters[Outcome::TurnedAway] += chunk.len() as u64;
+            released.chunks.push(chunk);
         }
     }
 
@@ -230,7 +232,7 @@ impl Owner {
         match self.sets.relative_bytes(slot) {
             ..0.5 => false,
             ..1.0 => self.is_over_share(slot),
-            _ => self.account(slot).is_dear(),
+            _ => self.account(slot).is_expensive(),
         }
     }
 
@@ -239,7 +241,7 @@ impl Owner {
         self.sets.is_short() && self.sets.holds_unpaid(slot, self.reports.queue.packets(slot).0)
     }
 
-    /// Whether more of a slot's sets may reach k positions, and wait to be recovered. The dearer its
+    /// Whether more of a slot's sets may reach k positions, and wait to be recovered. The costlier its
     /// packets are, the smaller the part of the memory that all such sets may have taken. So a liar runs
     /// out of room before an honest slot does. A replay refuses no set.
     fn has_room_to_wait(&self, slot: u64) -> bool {
@@ -248,15 +250,15 @@ impl Owner {
             self.sets.limit_bytes.saturating_sub(self.sets.hosts_bytes()),
         );
         let is_within = |part: f32| all as f32 <= part * limit as f32;
-        if is_within(LEAST_PART) || self.sets.least_life.is_zero() {
+        if is_within(LEAST_PART) || self.sets.is_replay {
             return true;
         }
         let own = self.sets.slots.get(&slot).map_or(0, |it| it.waiting_bytes);
-        // What waits does not count, or a stall would make an honest slot dear as its packets fade.
-        let is_dear_to_recover = self.recoverable.cost_per_arrival(slot) > PRICE as f32;
+        // What waits does not count, or a stall would make an honest slot expensive as its packets fade.
+        let is_expensive_to_recover = self.recoverable.cost_per_arrival(slot) > PRICE as f32;
         is_within(match self.reports.queue.cost_per_arrival(slot) {
             _ if own <= self.sets.few_of(limit) => MOST_PART,
-            _ if is_dear_to_recover => LEAST_PART,
+            _ if is_expensive_to_recover => LEAST_PART,
             cost => (USUAL_COST / cost).clamp(LEAST_PART, MOST_PART),
         })
     }

@@ -11,14 +11,14 @@ use keelway_fragment::{Buffer, CELL_BYTES, PARITY_BYTES, PublicKey, Signature};
 
 use crate::{Origin, Packet};
 
-/// No fragment lies in a page that is cut to this size, so freed bunches really go back to the system.
-const BUNCH_BYTES: usize = 32 * CELL_BYTES;
+/// No fragment lies in a page that is cut to this size, so freed chunks really go back to the system.
+const CHUNK_BYTES: usize = 32 * CELL_BYTES;
 /// A fragment, and a relay's permit.
 const MOST_PACKET_BYTES: usize = PARITY_BYTES + size_of::<Signature>();
-pub(crate) const PACKETS_PER_BUNCH: usize = BUNCH_BYTES / MOST_PACKET_BYTES;
-/// What a bunch is charged.
-const CHARGED_BYTES: usize = BUNCH_BYTES + PACKETS_PER_BUNCH * size_of::<Entry>();
-/// This part of the turns goes to the bunch that has waited longest, so that no slot is starved.
+pub(crate) const PACKETS_PER_CHUNK: usize = CHUNK_BYTES / MOST_PACKET_BYTES;
+/// What a chunk is charged.
+const CHARGED_BYTES: usize = CHUNK_BYTES + PACKETS_PER_CHUNK * size_of::<Entry>();
+/// This part of the turns goes to the chunk that has waited longest, so that no slot is starved.
 const OLDEST_ONE_IN: u64 = 8;
 
 struct Entry {
@@ -28,20 +28,20 @@ struct Entry {
 }
 
 /// Packets of one slot that a worker takes together, in order of arrival.
-pub(crate) struct Bunch {
+pub(crate) struct Chunk {
     pub slot: u64,
     /// Who should have signed them.
     pub leader: PublicKey,
     bytes: Buffer,
     entries: Vec<Entry>,
-    /// How many bunches were begun before it.
+    /// How many chunks were begun before it.
     number: u64,
 }
 
-impl Bunch {
+impl Chunk {
     pub fn new(slot: u64, leader: PublicKey) -> Self {
-        let bytes = Buffer::with_capacity(BUNCH_BYTES);
-        Self { slot, leader, bytes, entries: Vec::with_capacity(PACKETS_PER_BUNCH), number: 0 }
+        let bytes = Buffer::with_capacity(CHUNK_BYTES);
+        Self { slot, leader, bytes, entries: Vec::with_capacity(PACKETS_PER_CHUNK), number: 0 }
     }
 
     pub fn push(&mut self, Packet { bytes, origin, received_unix }: Packet<'_>) {
@@ -54,7 +54,7 @@ impl Bunch {
     }
 
     fn is_full(&self) -> bool {
-        self.entries.len() == PACKETS_PER_BUNCH
+        self.entries.len() == PACKETS_PER_CHUNK
     }
 
     pub fn packets(&self) -> Vec<Packet<'_>> {
@@ -70,21 +70,21 @@ impl Bunch {
 #[derive(Default)]
 pub(super) struct Lane {
     /// Never empty.
-    pub bunches: VecDeque<Bunch>,
+    pub chunks: VecDeque<Chunk>,
     /// The most that a packet of the slot has cost, since its first one was put aside.
     pub cost_per_packet: f32,
 }
 
 impl Lane {
     pub fn packets(&self) -> usize {
-        self.bunches.len() * PACKETS_PER_BUNCH
+        self.chunks.len() * PACKETS_PER_CHUNK
     }
 }
 
 #[derive(Default)]
 pub(super) struct Aside {
     pub lanes: BTreeMap<u64, Lane>,
-    pub bunches: usize,
+    pub chunks: usize,
     packets: usize,
     begun: u64,
     turns: u64,
@@ -92,7 +92,7 @@ pub(super) struct Aside {
 
 impl Aside {
     pub fn bytes(&self) -> usize {
-        self.bunches * CHARGED_BYTES
+        self.chunks * CHARGED_BYTES
     }
 
     pub fn packets(&self) -> usize {
@@ -109,25 +109,25 @@ impl Aside {
 
     /// Copies a packet of a slot whose packets have lately cost `cost` each.
     pub fn push(&mut self, slot: u64, cost: f32, leader: PublicKey, packet: Packet<'_>) {
-        let last = self.lanes.get(&slot).and_then(|lane| lane.bunches.back());
+        let last = self.lanes.get(&slot).and_then(|lane| lane.chunks.back());
         if last.is_none_or(|last| last.is_full() || last.leader != leader) {
-            self.push_bunch(cost, Bunch::new(slot, leader));
+            self.push_chunk(cost, Chunk::new(slot, leader));
         }
         let lane = self.lanes.entry(slot).or_default();
         lane.cost_per_packet = lane.cost_per_packet.max(cost);
-        lane.bunches.back_mut().expect("it has one with room").push(packet);
+        lane.chunks.back_mut().expect("it has one with room").push(packet);
         self.packets += 1;
     }
 
-    /// Takes a bunch of such packets. A full one goes ahead of the one that is being filled, so that no
+    /// Takes a chunk of such packets. A full one goes ahead of the one that is being filled, so that no
     /// memory is left unused.
-    pub fn push_bunch(&mut self, cost: f32, bunch: Bunch) {
-        let lane = self.lanes.entry(bunch.slot).or_default();
+    pub fn push_chunk(&mut self, cost: f32, chunk: Chunk) {
+        let lane = self.lanes.entry(chunk.slot).or_default();
         lane.cost_per_packet = lane.cost_per_packet.max(cost);
-        (self.bunches, self.packets) = (self.bunches + 1, self.packets + bunch.entries.len());
-        let unfilled = lane.bunches.pop_back_if(|last| bunch.is_full() && !last.is_full());
-        lane.bunches.push_back(Bunch { number: self.begun, ..bunch });
-        lane.bunches.extend(unfilled);
+        (self.chunks, self.packets) = (self.chunks + 1, self.packets + chunk.entries.len());
+        let unfilled = lane.chunks.pop_back_if(|last| chunk.is_full() && !last.is_full());
+        lane.chunks.push_back(Chunk { number: self.begun, ..chunk });
+        lane.chunks.extend(unfilled);
         self.begun += 1;
     }
 
@@ -136,19 +136,19 @@ impl Aside {
         let is_oldests_turn = self.turns % OLDEST_ONE_IN == OLDEST_ONE_IN - 1;
         let ranked = self.lanes.iter().filter_map(|(&slot, lane)| {
             let price = price(slot, lane).map(|price| if is_oldests_turn { 0.0 } else { price })?;
-            Some((price, lane.bunches[0].number, slot))
+            Some((price, lane.chunks[0].number, slot))
         });
         ranked.min_by(|a, b| a.0.total_cmp(&b.0).then(a.1.cmp(&b.1))).map(|(_, _, slot)| slot)
     }
 
     /// Takes a slot's oldest packets.
-    pub fn take_turn(&mut self, slot: u64) -> Option<Bunch> {
+    pub fn take_turn(&mut self, slot: u64) -> Option<Chunk> {
         self.turns += 1;
         self.pop(slot, VecDeque::pop_front)
     }
 
     /// Takes out a slot's newest packets.
-    pub fn take_last(&mut self, slot: u64) -> Option<Bunch> {
+    pub fn take_last(&mut self, slot: u64) -> Option<Chunk> {
         self.pop(slot, VecDeque::pop_back)
     }
 
@@ -159,13 +159,13 @@ impl Aside {
         before - self.packets
     }
 
-    fn pop(&mut self, slot: u64, end: fn(&mut VecDeque<Bunch>) -> Option<Bunch>) -> Option<Bunch> {
-        let bunches = &mut self.lanes.get_mut(&slot)?.bunches;
-        let bunch = end(bunches)?;
-        if bunches.is_empty() {
+    fn pop(&mut self, slot: u64, end: fn(&mut VecDeque<Chunk>) -> Option<Chunk>) -> Option<Chunk> {
+        let chunks = &mut self.lanes.get_mut(&slot)?.chunks;
+        let chunk = end(chunks)?;
+        if chunks.is_empty() {
             self.lanes.remove(&slot);
         }
-        (self.bunches, self.packets) = (self.bunches - 1, self.packets - bunch.entries.len());
-        Some(bunch)
+        (self.chunks, self.packets) = (self.chunks - 1, self.packets - chunk.entries.len());
+        Some(chunk)
     }
 }

@@ -114,12 +114,12 @@ impl Owner {
     }
 
     fn check_aside(&self) {
-        let (mut bunches, mut packets) = (0, 0);
+        let (mut chunks, mut packets) = (0, 0);
         for (slot, lane) in &self.aside.lanes {
-            assert!(!lane.bunches.is_empty() && lane.bunches.iter().all(|it| it.slot == *slot));
-            bunches += lane.bunches.len();
-            packets += lane.bunches.iter().map(|bunch| bunch.len()).sum::<usize>();
+            assert!(!lane.chunks.is_empty() && lane.chunks.iter().all(|it| it.slot == *slot));
+            chunks += lane.chunks.len();
+            packets += lane.chunks.iter().map(|chunk| chunk.len()).sum::<usize>();
         }
-        assert_eq!((self.aside.bunches, self.aside.packets()), (bunches, packets));
+        assert_eq!((self.aside.chunks, self.aside.packets()), (chunks, packets));
     }
 }

@@ -32,7 +32,7 @@ use keelway_types::{
 
 use self::account::Shares;
 use self::aside::Aside;
-pub(crate) use self::aside::{Bunch, PACKETS_PER_BUNCH};
+pub(crate) use self::aside::{Chunk, PACKETS_PER_CHUNK};
 pub use self::backlog::Filling;
 use self::backlog::SocketBacklog;
 pub(crate) use self::host::Brought;
@@ -94,7 +94,7 @@ pub struct Relayed {
 #[derive(Default)]
 pub(crate) struct Released {
     sets: Vec<Paged<Incomplete>>,
-    bunches: Vec<Bunch>,
+    chunks: Vec<Chunk>,
 }
 
 /// Every set of a node. See the [crate] docs.
@@ -195,7 +195,7 @@ impl Owner {
 
     /// For a replay: when memory is short, always drop the oldest set and never refuse a new one.
     pub fn admit_every_set(&mut self) {
-        self.sets.least_life = Duration::ZERO;
+        self.sets.is_replay = true;
     }
 
     /// Takes the sequencer's word.

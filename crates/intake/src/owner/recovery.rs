@@ -56,9 +56,8 @@ impl Owner {
         self.leaves_earned += leaves * usize::from(origin.is_none_or(|it| it == Origin::Host));
     }
 
-    /// A replay, which refuses no set, has no pace either.
     pub(super) fn is_paced(&self, slot: u64) -> bool {
-        self.recoverable.cost_per_packet(slot) > PRICE as f32 && !self.sets.least_life.is_zero()
+        self.recoverable.cost_per_packet(slot) > PRICE as f32 && !self.sets.is_replay
     }
 
     /// When the next recovery is due, and its slot.

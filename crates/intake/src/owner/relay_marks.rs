@@ -94,6 +94,8 @@ struct Closed {
     /// Tags can't be stored, so a restart loses them.
     lacks_roots: bool,
     wants_block: bool,
+    /// Fragments have gone that are in no logged set, so only the marks can tell if a later proof repeats one.
+    has_loose_fragments: bool,
     /// See [`Owner::review_marks`].
     logged: Vec<SetIndices>,
 }
@@ -207,7 +209,11 @@ impl Owner {
     /// Takes the marks and the rows of a slot that has just been forgotten.
     pub(super) fn close_marks(&mut self, number: u64, open: Marks, rows: &[Rows]) {
         if self.relay_filter.is_some() {
-            self.closed_marks.change(number, None, |Closed { marks, roots, .. }| {
+            self.closed_marks.change(number, None, |closed| {
+                let Closed { marks, roots, has_loose_fragments, .. } = closed;
+                let mut states = rows.iter().flat_map(|it| it.from(0)).map(|(_, row)| row.state);
+                *has_loose_fragments |=
+                    !open.evidence.is_empty() || states.any(|state| state != State::Finished);
                 let logged = std::mem::replace(marks, open).indices;
                 marks.indices.iter_mut().zip(&logged).for_each(|(all, more)| all.union_with(more));
                 roots.reserve_exact(rows.iter().map(Rows::len).sum());
@@ -217,7 +223,7 @@ impl Owner {
     }
 
     /// Call it once a slot's closing is durable, with the schedule if the node forwards. The marks stay only if
-    /// something of the slot `is_owed`, or its block may yet come. It then returns the slot's logged sets for
+    /// something of the slot `is_owed`, or a block or proof that is yet to come needs them. It then returns the slot's logged sets for
     /// [`Self::mark_sets`], since the marks lack those of earlier runs.
     pub fn review_marks(
         &mut self,
@@ -225,8 +231,11 @@ impl Owner {
         schedule: Option<&Schedule>,
         is_owed: bool,
     ) -> Vec<SetIndices> {
-        let is_needed =
-            self.closed_marks.slots.get(&slot).is_some_and(|it| is_owed || it.wants_block);
+        let is_needed = self
+            .closed_marks
+            .slots
+            .get(&slot)
+            .is_some_and(|it| is_owed || it.wants_block || it.has_loose_fragments);
         let mut logged = Vec::new();
         match schedule.filter(|_| is_needed).map(|it| it.leader(slot)) {
             Some(leader) => {

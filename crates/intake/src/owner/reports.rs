@@ -134,16 +134,16 @@ impl Reports {
         self.queue.has_room_beside(drops, slot, coming_bytes, limit / 16 * 15, PRICE)
     }
 
-    /// A slot whose sets wait to be recovered still collects others, in borrowed memory. That adds next
-    /// to nothing to the queue until its leader lies or sets are dropped, so only then does it need room.
-    /// Any slot's drops count, since a new set pushes out the oldest, whoever's that is.
+    /// Whether the queue has room for the claims that further sets of this slot may cause. Those are next to
+    /// none unless its leader lies or sets are being dropped, so only then does the slot need room.
+    /// Drops of any slot count, since a new set pushes out the oldest one, whichever slot that is in.
     pub fn has_room_for_claims(&self, slot: u64) -> bool {
         self.forced < self.limit / FORCED_ONE_IN
             || (self.drops == 0 && !self.forced_by.contains_key(&slot))
             || self.queue.has_room(slot, 0, self.limit, PRICE)
     }
 
-    /// Whether drops take a quarter of the limit, so that the dearest slots have no room for more sets.
+    /// Whether drops take a quarter of the limit, so that the costliest slots have no room for more sets.
     pub fn is_behind_with_drops(&self) -> bool {
         self.drops > 0 && self.forced >= self.limit / 4
     }
@@ -237,8 +237,9 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_dear_slot_that_pushes_out_another_slots_sets_runs_out_of_room_and_a_cheap_one_does_not() {
-        let (mut reports, [old, dear, cheap]) =
+    fn an_expensive_slot_that_pushes_out_another_slots_sets_runs_out_of_room_and_a_cheap_one_does_not()
+     {
+        let (mut reports, [old, expensive, cheap]) =
             (Reports { limit: 1 << 20, ..Reports::default() }, [1, 2, 3]);
         for index in 0..150 {
             let (key, held) = (SetKey { slot: old, index }, Positions::from_iter([0, 1]));
@@ -247,12 +248,12 @@ mod tests {
                 vec![Report::Dropped { key, held, reason: DropReason::Pressure }.into()],
             );
         }
-        for (slot, packets) in [(dear, 100), (cheap, 1_000)] {
+        for (slot, packets) in [(expensive, 100), (cheap, 1_000)] {
             reports.queue.credit(slot, packets);
             reports.charge(slot, 500_000);
         }
-        assert_eq!([dear, cheap].map(|slot| reports.has_room_for_claims(slot)), [false, true]);
+        assert_eq!([expensive, cheap].map(|slot| reports.has_room_for_claims(slot)), [false, true]);
         reports.take(usize::MAX, None, &Shards::default());
-        assert!(reports.has_room_for_claims(dear));
+        assert!(reports.has_room_for_claims(expensive));
     }
 }

@@ -73,7 +73,8 @@ pub(crate) struct Sets {
     pub slots: HashMap<u64, Slot>,
     /// The slots with a recent cost. A replay keeps all slots, too many to go through.
     pub(super) fading: HashSet<u64>,
-    pub least_life: Duration,
+    /// A replay refuses no set and has no pace. When memory is short, it drops the oldest set, however young.
+    pub is_replay: bool,
     pub slot_length: SlotLength,
     pub(super) summaries: [Summary; SHARDS],
     /// By [`Keep`].
@@ -97,7 +98,7 @@ pub(crate) struct Sets {
 
 impl Sets {
     pub fn new(limit_bytes: usize) -> Self {
-        Self { limit_bytes, least_life: LEAST_LIFE, ..Self::default() }
+        Self { limit_bytes, ..Self::default() }
     }
 
     pub fn bytes(&self) -> usize {
@@ -152,7 +153,7 @@ impl Sets {
     /// Whether young sets nearly fill the memory. Otherwise the end of the batch makes room by dropping old ones.
     pub fn is_short(&self) -> bool {
         let (others, limit) = self.others_within(self.limit_bytes);
-        others > short_from(limit) && self.are_all_under(self.least_life)
+        others > short_from(limit) && self.are_all_under(LEAST_LIFE)
     }
 
     /// Whether the sets take so little that no slot can lack room for their sake.
@@ -175,7 +176,7 @@ impl Sets {
 
     /// A replay refuses no set, so none is too young for it.
     fn are_all_under(&self, age: Duration) -> bool {
-        !self.least_life.is_zero() && !self.has_set_of_age(age, self.batch_ended)
+        !self.is_replay && !self.has_set_of_age(age, self.batch_ended)
     }
 
     /// Whether a slot holds as much as the average one, and as its `own` part of `all` recent packets earns.
@@ -206,7 +207,7 @@ impl Sets {
     /// Whether the host, repair or the network has not yet opened all the sets that it may.
     pub fn may_open(&self, key: SetKey, origin: Origin) -> bool {
         let slot = self.slots.get(&key.slot);
-        self.least_life.is_zero()
+        self.is_replay
             || match origin {
                 Origin::Host => self.host_may_open(key),
                 Origin::Repair => {
@@ -258,8 +259,9 @@ impl Sets {
     /// Whether the oldest incomplete set has to go.
     pub fn must_drop(&self, now: Duration) -> bool {
         let (others, unpinned) = self.others_within(self.unpinned_bytes());
+        let least_life = if self.is_replay { Duration::ZERO } else { LEAST_LIFE };
         self.bytes() > self.limit_bytes
-            || (others > short_from(unpinned) && self.has_set_of_age(self.least_life, now))
+            || (others > short_from(unpinned) && self.has_set_of_age(least_life, now))
     }
 
     /// A set's other packets may still wait in the sockets, so its life lasts that much longer.

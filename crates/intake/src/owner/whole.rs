@@ -8,7 +8,7 @@ use crate::shard::{Evidence, Row, State, shard_of};
 use crate::{Origin, Outcome};
 
 /// Each set counts as one packet for so many data indices. A live one counts about one for each, so
-/// live slots go first in the queue of reports, and these are still not held to a dear slot's pace.
+/// live slots go first in the queue of reports, and these are still not held to an expensive slot's pace.
 const INDICES_PER_PACKET: usize = 2;
 
 impl Owner {

@@ -132,8 +132,8 @@ impl Incomplete {
         self.is_announced && self.reported != Some(self.outline())
     }
 
-    /// What takes the place that the set announced, unless a claim has been made since, as for a
-    /// rival or a drop. That one is further back in the queue, and a newer one must not pass it.
+    /// The report for the place in the queue that this set reserved under `ticket`. `None` if the set has
+    /// queued a claim since, as for a rival or a drop: that is further back, and newer news must not pass it.
     pub fn news(&mut self, ticket: u64) -> Option<Report> {
         (ticket == self.ticket).then(|| {
             self.is_announced = false;

@@ -53,8 +53,8 @@ const CHECKED: u64 = u64::MAX;
 /// The same for one that had it at first sight, and has not come since. None of its packets is in the queue.
 const CHECKED_AT_ONCE: u64 = u64::MAX - 1;
 
-fn price(is_dear: bool) -> Duration {
-    Duration::from_micros(if is_dear { FLOOD_PRICE } else { CHECK_PRICE } as u64)
+fn price(is_expensive: bool) -> Duration {
+    Duration::from_micros(if is_expensive { FLOOD_PRICE } else { CHECK_PRICE } as u64)
 }
 
 /// A copy of an admitted packet.
@@ -318,9 +318,9 @@ impl Unverified {
         let positions = positions.count_ones() as usize;
         let spent = self.spent.debt(self.earned).as_micros() as usize;
         let may = FULL_SAVINGS - spent > FULL_SAVINGS / (positions + 1);
-        let is_dear = positions < CHECK_PRICE && self.is_flooded();
+        let is_expensive = positions < CHECK_PRICE && self.is_flooded();
         if may {
-            self.spent.charge(price(is_dear), self.earned);
+            self.spent.charge(price(is_expensive), self.earned);
         }
         may
     }

@@ -3,7 +3,7 @@
 use std::fmt;
 use std::time::Duration;
 
-use keelway_client::proto::ScheduleStatus;
+use keelway_client::proto::{DelegationStatus, ScheduleStatus};
 use keelway_types::SlotTiming;
 use serde::Serialize;
 
@@ -17,6 +17,9 @@ pub const EPOCH_FIX: &str =
     "have the host or the RPC give that epoch again, or delete the file and restart";
 /// As in the alert rules.
 const LITTLE_TIME_LEFT: Duration = Duration::from_secs(2 * 3600);
+/// Likewise. It spans a weekend, since a renewal may need a key that is kept offline.
+const RENEWAL_TIME: Duration = Duration::from_secs(3 * 24 * 3600);
+pub const DELEGATION_FIX: &str = "make a new one with `keelway delegate`, and run `keelway reload`";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(rename_all = "snake_case")]
@@ -91,6 +94,28 @@ pub fn schedule(schedule: &ScheduleStatus, tip: u64, timing: &SlotTiming) -> Fin
         "{SCHEDULE_FIX}; if the chain is not at slot {tip}, check the clock, slot-ms and genesis-unix-ms"
     );
     Finding::fail("schedule", format!("{lacks} the tip, slot {tip}"), fix)
+}
+
+/// Whether a delegation holds, and for how long after the tip, if that is known.
+pub fn delegation(it: &DelegationStatus, tip: Option<u64>, timing: &SlotTiming) -> Finding {
+    let DelegationStatus { identity, last_slot, lapse, .. } = it;
+    let left = tip.map(|tip| timing.time_between(tip, tip.max(*last_slot)));
+    let lasts = left.map(|left| format!(", in {}", span(left))).unwrap_or_default();
+    if !lapse.is_empty() {
+        let level = if it.in_use { Level::Fail } else { Level::Warn };
+        Finding { level, ..Finding::warn("delegation", format!("it {lapse}"), DELEGATION_FIX) }
+    } else if left.is_some_and(|left| left < RENEWAL_TIME) {
+        Finding::warn("delegation", format!("it ends with slot {last_slot}{lasts}"), DELEGATION_FIX)
+    } else {
+        Finding::ok("delegation", format!("from {identity} until slot {last_slot}{lasts}"))
+    }
+}
+
+/// The same for a running node.
+pub fn delegation_of(status: &keelway_node::NodeStatus) -> Option<Finding> {
+    let tip = status.window.map(|it| it.tip).filter(|tip| *tip > 0);
+    let held = status.member.as_ref()?.delegation.as_ref()?;
+    Some(delegation(held, tip, &keelway_node::paced_timing(status)))
 }
 
 /// The node has an entrypoint, and does not know yet who the members are.

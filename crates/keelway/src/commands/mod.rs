@@ -9,6 +9,7 @@ mod bench;
 mod chain;
 mod completions;
 mod control;
+mod delegate;
 mod doctor;
 mod fetch;
 mod findings;
@@ -41,10 +42,12 @@ pub enum Command {
     Doctor(doctor::Args),
     /// Show what a running node is doing
     Status(status::Args),
-    /// Have a running node read its config, schedules and peer list again
+    /// Have a running node read its config, schedules, peer list and delegation again
     Reload(control::ReloadArgs),
     /// Switch a running node's key; a listed key makes it that member
     SetIdentity(control::SetIdentityArgs),
+    /// Let a node's own key act for a validator, whose key then stays elsewhere
+    Delegate(delegate::Args),
     /// Check a leader schedule and save it
     Schedule(schedule::Args),
     /// Make a peer list
@@ -82,6 +85,7 @@ impl Command {
             Self::Status(args) => status::run(args),
             Self::Reload(args) => control::reload(args),
             Self::SetIdentity(args) => control::set_identity(args),
+            Self::Delegate(args) => delegate::run(args),
             Self::Schedule(args) => schedule::run(args),
             Self::Peers(args) => peers::run(args),
             Self::Follow(args) => follow::run(args),

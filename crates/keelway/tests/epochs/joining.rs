@@ -9,11 +9,11 @@ use std::collections::BTreeMap;
 use std::process::Stdio;
 use std::rc::Rc;
 
-use keelway_client::{Client, NodeStatus};
+use keelway_client::{Client, Kind, NodeStatus, Start};
 use keelway_fragment::Root;
 use tempfile::TempDir;
 use tokio::task::{JoinHandle, LocalSet, spawn_local};
-use validator::{Chain, EPOCH_SLOTS, validate};
+use validator::{Chain, EPOCH_SLOTS, tell, validate};
 
 use crate::mock_rpc::MockRpc;
 use crate::rig::key;
@@ -91,10 +91,34 @@ async fn members_agree_on_the_tree_whether_or_not_their_rpc_has_exact_stakes() {
     assert!(members[1].output_of(&format!("doctor {}", members[1].flags)).contains("with 2 other"));
 }
 
+type Blocks = RefCell<BTreeMap<u64, Root>>;
+
+fn note_once(blocks: &Blocks, slot: u64, id: Root) {
+    assert_eq!(blocks.borrow_mut().insert(slot, id), None);
+}
+
+fn has_all_up_to(blocks: &Blocks, last: u64) -> bool {
+    (2..=last).all(|slot| blocks.borrow().contains_key(&slot))
+}
+
+/// Unlike `Follow`, this fetches no ancestor and hides no repeat.
+async fn note_logged(client: &Client, blocks: &Blocks) {
+    let mut events = client.subscribe(Start::Oldest);
+    loop {
+        let (slot, id) = match events.next().await.unwrap().kind {
+            Some(Kind::Block(block)) => (block.slot, block.id),
+            Some(Kind::Late(late)) => (late.slot, late.id),
+            _ => continue,
+        };
+        note_once(blocks, slot, id[..].try_into().unwrap());
+    }
+}
+
 /// A node with the toy validator beside it.
 struct Validator {
     member: Member,
-    blocks: Rc<RefCell<BTreeMap<u64, Root>>>,
+    /// By `Subscribe`, and as the toy got them.
+    blocks: Rc<[Blocks; 2]>,
     task: JoinHandle<()>,
 }
 
@@ -112,12 +136,24 @@ async fn toy_validators_cross_three_epochs_with_a_joiner_a_leaver_and_a_move() {
     let start = |machine: u8, identity: u64| {
         let by_host = "--tip host --chain-version 7 --genesis-unix-ms 0";
         let member = Member::start(machine, identity, by_host);
-        let blocks = Rc::<RefCell<BTreeMap<_, _>>>::default();
+        let blocks = Rc::<[Blocks; 2]>::default();
         let (client, chain, slot, seen) =
             (member.client.clone(), chain.clone(), slot.clone(), blocks.clone());
         let task = spawn_local(async move {
-            let note = |slot, id| assert_eq!(seen.borrow_mut().insert(slot, id), None);
-            validate(&client, (&key(identity), &chain), || slot.get(), note).await.unwrap();
+            let [logged, followed] = &*seen;
+            let toy = async {
+                // A new node must catch up with no follower to ask for the blocks.
+                until(async || {
+                    has_all_up_to(logged, slot.get() - 1) || {
+                        _ = tell(&client, &chain, slot.get()).await;
+                        false
+                    }
+                })
+                .await;
+                let note = |slot, id| note_once(followed, slot, id);
+                validate(&client, (&key(identity), &chain), || slot.get(), note).await.unwrap();
+            };
+            tokio::join!(toy, note_logged(&client, logged));
         });
         Validator { member, blocks, task }
     };
@@ -133,14 +169,14 @@ async fn toy_validators_cross_three_epochs_with_a_joiner_a_leaver_and_a_move() {
                 64 => _ = running.remove(&4),
                 _ => {}
             }
-            let has_all = |it: &Validator| {
-                (2..=slot.get()).all(|slot| it.blocks.borrow().contains_key(&slot))
-            };
+            let has_all =
+                |it: &Validator| it.blocks.iter().all(|blocks| has_all_up_to(blocks, slot.get()));
             until(async || running.values().all(has_all)).await;
             for validator in running.values() {
                 let others = if slot.get() < 20 { 3 } else { 4 };
                 validator.member.until(|it| has_settled_among(it, others)).await;
                 assert_eq!(validator.blocks, running[&1].blocks);
+                assert_eq!(validator.blocks[0], validator.blocks[1]);
             }
             slot.set(slot.get() + 1);
         }

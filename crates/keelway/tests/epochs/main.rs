@@ -1,5 +1,6 @@
 //! Node processes that have no schedule file, and get their epochs from a host or an RPC.
 
+mod delegates;
 mod joining;
 mod mock_rpc;
 mod rig;

@@ -5,6 +5,7 @@ use std::io::{self, BufRead, BufReader, Read, Write};
 use std::net::{SocketAddr, TcpListener};
 use std::ops::Range;
 use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::{Duration, UNIX_EPOCH};
 
 use keelway_fragment::{Keypair, PublicKey};
 use rustls::{ServerConfig, ServerConnection, StreamOwned};
@@ -40,6 +41,8 @@ pub struct State {
     pub slot: u64,
     /// The answer to one `getSlot`.
     pub stray_slot: Option<u64>,
+    /// How long ago the chain made that slot. Without it, the clock can't be read.
+    pub lag: Option<Duration>,
     pub version: u16,
     pub genesis: u8,
     pub has_exact_stakes: bool,
@@ -66,6 +69,7 @@ impl MockRpc {
         let state = State {
             slot,
             stray_slot: None,
+            lag: None,
             version: CHAIN,
             genesis: 1,
             has_exact_stakes: true,
@@ -147,6 +151,11 @@ impl State {
                 self.polls += 1;
                 json!(self.stray_slot.take().unwrap_or(self.slot))
             }
+            "getAccountInfo" => json!(self.lag.map(|lag| {
+                let made = (UNIX_EPOCH.elapsed().unwrap() - lag).as_secs();
+                let info = json!({ "slot": self.slot, "unixTimestamp": made });
+                json!({ "value": { "data": { "parsed": { "type": "clock", "info": info } } } })
+            })),
             "getLeaderSchedule" => json!(known_epoch.map(|slots| {
                 self.schedules_given += 1;
                 let mut offsets = BTreeMap::<_, Vec<_>>::new();

@@ -1,6 +1,7 @@
 //! `keelway run --rpc`.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use keelway_client::proto::SetEpochRequest;
 use keelway_client::{Kind, NodeStatus, Start};
@@ -84,6 +85,15 @@ async fn a_lone_node_follows_its_rpc_through_the_warm_up_and_restarts_without_it
     assert_no_secret(&rig);
     assert_eq!(rig.stop(), Some(0));
     assert!(rig.output_of("log verify").contains("Signatures are good on 9 sets"));
+}
+
+#[tokio::test]
+async fn status_shows_the_slots_that_are_sought_while_the_first_tip_is_on_trial() {
+    let rpc = MockRpc::at(1000);
+    let rig = start_with(&rpc, "--window-behind=20");
+    assert_eq!(rig.until(|it| tip(it) == 1000).await.window.unwrap().first, 0);
+    let shown = rig.output_of("status");
+    assert!(shown.contains("window 980 to "), "{shown}");
 }
 
 /// While the fault lasts, the RPC is in an epoch that the node has not stored.
@@ -315,6 +325,20 @@ async fn a_first_tip_that_is_far_off_costs_no_block() {
         // The tip's trial ends, and the window still has the chain.
         let window = rig.until(|it| it.window.unwrap().last < 2000).await.window.unwrap();
         assert!(window.first <= 400 && window.last >= 420, "{window:?}");
+    }
+}
+
+#[tokio::test]
+async fn the_trial_of_a_first_tip_reaches_as_far_as_the_chains_clock_says_that_it_lags() {
+    let rpc = MockRpc::at(230);
+    rpc.state().lag = Some(Duration::from_secs(2000));
+    let mut rig = start(&[&rpc]);
+    rig.until(|it| tip(it) == 230).await;
+    let slots = 10_230..10_236;
+    let leaders = slots.clone().map(|slot| leader_of(slot).public().0);
+    rig.client.set_epoch(SetEpochRequest::new(slots.start, leaders, [])).await.unwrap();
+    for slot in slots {
+        rig.deliver(&leader_of(slot), slot).await;
     }
 }
 

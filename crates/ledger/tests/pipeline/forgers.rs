@@ -209,7 +209,7 @@ fn small_sets_and_full_loads_forgeries_do_not_use_up_the_saved_checks() {
 }
 
 #[test]
-fn small_sets_get_their_dear_checks_paid_back_while_a_flood_overflows_the_queue() {
+fn small_sets_get_their_expensive_checks_paid_back_while_a_flood_overflows_the_queue() {
     let (sets, forged) = (block(11, &[Shape { k: 2, m: 2 }; 4_000]), bogus(42_000, true));
     let (mut rig, (first, later)) = (Rig::new(), forged.split_at(30_000));
     feed_backlog(&mut rig, first, Duration::from_micros(2), Load::Busy);

@@ -158,13 +158,13 @@ fn a_commit_that_found_room_is_announced_though_the_next_finds_none() {
     let (books, shared) = (&mut rig.pipeline.books, &rig.pipeline.shared);
     books.note_overload(1, 0, rig.now);
     books.begin(shared, |_| rig.setup.window, rig.now).unwrap().write.unwrap().run();
-    assert!(books.finish(rig.now).unwrap_err().is_disk_full());
+    assert!(books.finish(rig.now).unwrap_err().is_temporary());
 
     books.note_overload(2, 0, rig.now);
     rig.disk.set_capacity(Some(rig.disk.used_bytes() + keelway_log::BLOCK_BYTES as u64));
     let logged = books.finish(rig.now).unwrap().logged;
     assert!(matches!(logged.last().unwrap().record, Record::Event { seq: 1, .. }));
-    assert!(books.finish(rig.now).unwrap_err().is_disk_full());
+    assert!(books.finish(rig.now).unwrap_err().is_temporary());
 }
 
 #[test]

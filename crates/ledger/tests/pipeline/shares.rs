@@ -161,7 +161,7 @@ fn filling_sockets_put_off_the_smallest_sets_first_and_a_pause_puts_off_none() {
 }
 
 #[test]
-fn workers_that_fall_behind_put_off_dear_slots_for_a_cheap_one_until_they_have_caught_up() {
+fn workers_that_fall_behind_put_off_expensive_slots_for_a_cheap_one_until_they_have_caught_up() {
     let (honest, lies) = (block(9, &[EVEN; 8]), block(20, &[Shape { k: 8, m: 8 }; 400]));
     let lies: Vec<_> = lies.iter().flat_map(|set| set.parity()[1..].to_vec()).collect();
     let note = |rig: &Rig, ms| {
@@ -183,6 +183,24 @@ fn workers_that_fall_behind_put_off_dear_slots_for_a_cheap_one_until_they_have_c
         rig.send(&[]);
         assert_eq!(rig.pipeline.shared.owner().sets_opened(), 408);
     }
+}
+
+#[test]
+fn tiny_sets_wait_for_a_cheap_slot_though_a_costlier_one_has_raised_their_share() {
+    let (honest, lies) = (block(9, &[EVEN; 4]), block(21, &[Shape { k: 2, m: 2 }; 500]));
+    let note = |rig: &Rig, ms| {
+        rig.pipeline.shared.owner().note_sockets(0.0, Duration::from_millis(ms));
+    };
+    let mut rig = Rig::new();
+    step(&mut rig, &first_parity(&block(20, &[SMALL; 2_000])));
+    step(&mut rig, &everything(&lies[..400]));
+    step(&mut rig, &everything(&honest));
+    note(&rig, 3);
+    step(&mut rig, &everything(&lies[400..]));
+    assert_eq!(packets_aside(&rig), 400);
+    note(&rig, 0);
+    rig.send(&[]);
+    rig.assert_delivered(&lies);
 }
 
 #[test]
@@ -228,7 +246,8 @@ fn late_workers_lose_no_block_whose_sets_are_opened_by_lone_parity() {
 }
 
 #[test]
-fn late_workers_put_off_no_relay_duty_of_a_dear_slot_until_the_dear_slots_pass_one_bound() {
+fn late_workers_put_off_no_relay_duty_of_an_expensive_slot_until_the_expensive_slots_pass_one_bound()
+ {
     let (pairs, cheap) = (Shape { k: 2, m: 2 }, everything(&block(8, &[EVEN; 4])));
     // How many of each slot's lone parity fragments are put aside, and how many are relayed.
     let send = |slots: u64, sets: usize, waited_ms, is_duty| {
@@ -253,14 +272,15 @@ fn late_workers_put_off_no_relay_duty_of_a_dear_slot_until_the_dear_slots_pass_o
 }
 
 #[test]
-fn sets_that_are_cheap_to_send_and_dear_to_recover_take_turns_by_slot() {
-    let (honest, dear, mut rig) = (block(9, &[WIDE; 2]), block(20, &[WIDE; 1_000]), Rig::new());
-    rig.feed(&first_parity(&dear), Load::Normal);
+fn sets_that_are_cheap_to_send_and_expensive_to_recover_take_turns_by_slot() {
+    let (honest, expensive, mut rig) =
+        (block(9, &[WIDE; 2]), block(20, &[WIDE; 1_000]), Rig::new());
+    rig.feed(&first_parity(&expensive), Load::Normal);
     rig.feed(&first_parity(&honest), Load::Normal);
     rig.assert_delivered(&honest);
     assert!(rig.pipeline.counters().recoveries < 200);
     rig.send(&[]);
-    rig.assert_delivered(&dear);
+    rig.assert_delivered(&expensive);
 }
 
 #[test]

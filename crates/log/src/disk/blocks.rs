@@ -10,7 +10,7 @@ use memmap2::{Advice, MmapMut, MmapRaw};
 
 use super::BLOCK_BYTES;
 
-pub const HUGE_PAGE_BYTES: usize = 2 << 20;
+const HUGE_PAGE_BYTES: usize = 2 << 20;
 
 /// Whole blocks at a block-aligned address, as direct I/O needs them.
 #[derive(Default)]
@@ -48,20 +48,21 @@ impl Blocks {
         blocks
     }
 
-    /// One or more zeroed parts of `len` bytes, which fill a huge page if the system gives one.
-    /// It is freed with the last of them.
+    /// One or more zeroed parts of `len` bytes, which fill the fewest huge pages, if the system gives such.
+    /// Those are freed with the last part.
     pub(crate) fn of_huge_page(len: usize) -> Vec<Self> {
-        assert!(len.is_multiple_of(BLOCK_BYTES) && len <= HUGE_PAGE_BYTES);
-        // Twice the size, so that an aligned page lies within. The rest is never touched.
-        let Ok(map) = MmapMut::map_anon(2 * HUGE_PAGE_BYTES) else {
+        assert!(len.is_multiple_of(BLOCK_BYTES));
+        let total = len.next_multiple_of(HUGE_PAGE_BYTES);
+        // One page more, so that aligned ones lie within. The rest is never touched.
+        let Ok(map) = MmapMut::map_anon(total + HUGE_PAGE_BYTES) else {
             return vec![Self::zeroed(len)];
         };
         let page = map.as_ptr().addr().wrapping_neg() % HUGE_PAGE_BYTES;
-        _ = map.advise_range(Advice::HugePage, page, HUGE_PAGE_BYTES);
+        _ = map.advise_range(Advice::HugePage, page, total);
         let map = Arc::new(MmapRaw::from(map));
         let part =
             |start| Self { memory: Memory::Mapped(map.clone()), own: start..start + len, len };
-        (0..HUGE_PAGE_BYTES / len).map(|number| part(page + number * len)).collect()
+        (0..total / len).map(|number| part(page + number * len)).collect()
     }
 
     /// Becomes enough blocks for `len` bytes, with any contents, in the same memory if it is enough.

@@ -92,6 +92,16 @@ fn a_commit_that_was_shown_keeps_its_records_whichever_of_its_blocks_are_lost() 
 }
 
 #[test]
+fn a_read_from_before_a_blob_was_restored_does_not_list_it_as_torn_again() {
+    let it = crashed(0);
+    it.lose_commit();
+    let log = start(&it.disk);
+    let (reader, slow_reader) = (log.reader(), log.reader().holding(it.set.segment()));
+    assert!(reader.restore(it.set, SET).unwrap());
+    assert!(slow_reader.blob(it.set).unwrap() == SET && reader.torn().is_empty());
+}
+
+#[test]
 fn a_torn_blob_stays_listed_through_later_segments_and_starts() {
     let it = crashed(0);
     it.lose_commit();
@@ -131,13 +141,35 @@ fn a_torn_blob_that_was_given_up_is_listed_by_no_later_read_or_start() {
     let it = crashed(0);
     it.lose_commit();
     let mut log = start(&it.disk);
-    log.reader().give_up_torn(it.set);
-    log.seal().unwrap();
+    log.reader().give_up_torn(it.set, log.append(b"rival", Bytes::new()));
+    log.commit().unwrap();
     let first_run = log.reader();
     assert!(first_run.blob(it.set).is_err() && first_run.torn().is_empty());
     it.disk.power_loss();
     let reader = open(&it.disk).unwrap().reader();
     assert!(matches!(reader.blob(it.set), Err(LogError::Torn { .. })) && reader.torn().is_empty());
+}
+
+#[test]
+fn a_torn_blob_is_wanted_again_if_a_crash_takes_the_record_that_replaced_it() {
+    let mut outcomes = [0; 2];
+    for steps in 0..24 {
+        let it = crashed(0);
+        it.lose_commit();
+        let mut log = start(&it.disk);
+        log.seal().unwrap();
+        let rival = log.append(b"rival", Bytes::new());
+        log.reader().give_up_torn(it.set, rival);
+        it.disk.crash_after(steps);
+        _ = log.commit();
+        it.disk.power_loss();
+        let reader = open(&it.disk).unwrap().reader();
+        let later = reader.entries(it.set.after(), 9).unwrap().entries;
+        let is_replaced = later.iter().any(|entry| entry.position == rival);
+        assert_eq!(reader.torn().is_empty(), is_replaced, "{steps} steps");
+        outcomes[usize::from(is_replaced)] += 1;
+    }
+    assert!(!outcomes.contains(&0), "{outcomes:?}");
 }
 
 #[test]

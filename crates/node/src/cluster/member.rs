@@ -6,10 +6,11 @@ use std::time::Duration;
 use keelway_api::proto::MemberStatus;
 use keelway_fragment::{Keypair, PublicKey, Signer};
 use keelway_peers::net::{Directory, Membership, Placement, Role, Takeover};
-use keelway_peers::{PeerList, PeerListError};
+use keelway_peers::{Delegation, PeerList, PeerListError};
 use keelway_pool::Queue;
 use tokio::sync::Notify;
 
+use super::delegation::HeldDelegation;
 use super::last_seen::{self, LastSeenFile};
 use super::peering::{NO_TIP, endpoint};
 use super::records::{self, RecordsFile};
@@ -23,6 +24,7 @@ const IDENTITY_READ_EVERY: Duration = Duration::from_secs(1);
 
 pub struct Member {
     pub directory: Arc<Directory>,
+    delegation: HeldDelegation,
     takeover: TakeoverFile,
     has_taken_over: Notify,
     last_seen: LastSeenFile,
@@ -31,9 +33,14 @@ pub struct Member {
 
 impl Member {
     /// Reads the list, and what earlier runs have stored.
-    pub fn new(core: &Arc<Core>, configured: Arc<dyn Signer>) -> Result<Self, NodeError> {
+    pub fn new(
+        core: &Arc<Core>,
+        configured: Arc<dyn Signer>,
+        delegation: Option<Delegation>,
+    ) -> Result<Self, NodeError> {
         let settings = &core.settings;
         let (list, record) = (read_list(settings, &*configured)?, Record::read(&*core.folder.disk));
+        let delegation = HeldDelegation::new(delegation, configured.public());
         let is_open = !settings.entrypoint.is_empty();
         // If they can't be read, `stakes::follow` says so and tries again.
         let stakes = is_open.then(|| Around::tip_of(core).read(core).ok()).flatten();
@@ -48,7 +55,7 @@ impl Member {
                 "the key in the file `takeover` is damaged, or was sealed under another `identity`"
             );
         }
-        let signer = match taken.filter(|it| is_member(it.public())) {
+        let signer = match taken.filter(|it| is_member(delegation.identity_of(it.public()))) {
             Some(taken) => {
                 tracing::info!(identity = %taken.public(), "keeping the key that it took over");
                 Arc::new(taken)
@@ -65,7 +72,7 @@ impl Member {
             is_new: matches!(record, Record::NewFolder),
             last_seen: seen.addresses,
             later_takeover: seen.later_takeover,
-            endpoint: endpoint(core, signer),
+            endpoint: delegation.apply(endpoint(core, signer)),
             list,
             entrypoints: settings.entrypoint.clone(),
             stakes,
@@ -85,6 +92,7 @@ impl Member {
         let member = Self {
             _records: RecordsFile::new(core.folder.disk.clone(), directory.clone()),
             directory,
+            delegation,
             takeover,
             has_taken_over: Notify::new(),
             last_seen,
@@ -93,13 +101,15 @@ impl Member {
         Ok(member)
     }
 
-    /// A bad list changes nothing.
-    pub fn reload(&self, settings: &Settings) -> Result<(), NodeError> {
+    /// A bad list or delegation changes nothing.
+    pub fn reload(&self, core: &Core, settings: &Settings) -> Result<(), NodeError> {
         let signer = self.directory.placement().borrow().signer.clone();
         let list = read_list(settings, &*signer)?;
-        self.directory
-            .reload(list, settings.primary, settings.spares.clone())
-            .map_err(in_list(settings))
+        self.delegation.reload((core, &self.directory), settings, || {
+            self.directory
+                .reload(list, settings.primary, settings.spares.clone())
+                .map_err(in_list(settings))
+        })
     }
 
     /// A node that has no tip, or has not caught up, would take the member's duty and do none of it.
@@ -117,7 +127,8 @@ impl Member {
                 .map_err(NodeError::NotCaughtUp)?;
         }
         let key = (signer.public(), seed);
-        let endpoint = endpoint(core, signer);
+        self.delegation.check_takeover(key.0, core, &self.directory)?;
+        let endpoint = self.delegation.apply(endpoint(core, signer));
         let take_over = || self.directory.take_over(endpoint).map_err(in_list(&core.settings));
         self.takeover.store(key, take_over).inspect(|_| self.has_taken_over.notify_one())
     }
@@ -166,12 +177,14 @@ impl Member {
             role: it.role.to_string(),
             member_identity: it.member.to_string(),
             stands_in: it.stands_in,
+            uncalled: it.is_uncalled,
             member_address: it.member_address.to_string(),
             listed_address: it.listed_address.to_string(),
             spares: placement.spares.iter().map(ToString::to_string).collect(),
             unreached_spares: it.unreached_spares.iter().map(ToString::to_string).collect(),
             unfed_spares: it.unfed_spares.iter().map(ToString::to_string).collect(),
             lacks_stake: placement.list.find(&it.member).and_then(|it| it.stake_at(tip)).is_none(),
+            delegation: self.delegation.status(&self.directory),
             moved_members: it.moved_members as u32,
             stakes_fingerprint: format!("{:016x}", placement.list.fingerprint(tip..=tip)),
             differing_peers: it.differing_peers.iter().map(ToString::to_string).collect(),

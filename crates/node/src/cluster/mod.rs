@@ -1,6 +1,7 @@
 //! Joins a node to its peers. Without a peer list, an entrypoint, upstreams or observers it only forwards.
 
 mod ahead;
+mod delegation;
 mod host;
 mod last_seen;
 mod log_room;
@@ -23,7 +24,7 @@ use keelway_fragment::{PublicKey, Signer, peek_key};
 use keelway_intake::Origin;
 use keelway_observers::net::Observing;
 use keelway_peers::net::{Placement, Role};
-use keelway_peers::{Counters, Peer};
+use keelway_peers::{Counters, Delegation, Peer};
 use keelway_relay::{Relay, Routes};
 use keelway_transfer::draft::Draft;
 use keelway_transfer::history::{BlockName, Listing};
@@ -32,6 +33,7 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 
 pub use self::ahead::Ahead;
+pub use self::delegation::delegation_status;
 pub use self::last_seen::{read_text, replace_text};
 use self::member::Member;
 pub use self::peering::{NOT_JOINED, listen_on};
@@ -62,6 +64,7 @@ impl Cluster {
     pub fn new(
         core: Arc<Core>,
         signer: Option<Arc<dyn Signer>>,
+        delegation: Option<Delegation>,
         is_observer: bool,
     ) -> Result<(Arc<Self>, Option<Run>), NodeError> {
         let relay = relay::start(&core, Arc::<Counters>::default()).map_err(|error| match error
@@ -79,7 +82,9 @@ impl Cluster {
                 false => Standing::Alone,
             };
             let directory = match standing {
-                Standing::Member => member.insert(Member::new(&core, signer)?).directory.clone(),
+                Standing::Member => {
+                    member.insert(Member::new(&core, signer, delegation)?).directory.clone()
+                }
                 _ => peering::lone_directory(&core, signer)?,
             };
             let chain = relay::Chain(Arc::downgrade(&core));
@@ -125,7 +130,7 @@ impl Cluster {
         if let Some(member) =
             self.member.as_ref().filter(|_| self.core.settings.joins_like(settings))
         {
-            member.reload(settings)?;
+            member.reload(&self.core, settings)?;
         }
         self.forward_to.lock().clone_from(&settings.forward_to);
         self.set_routes();
@@ -328,7 +333,7 @@ impl Cluster {
         let placement = self.member.as_ref().map(|it| it.directory.placement().borrow().clone());
         let spares = placement.iter().flat_map(|placement| &placement.spares);
         let addresses = forward_to.iter().chain(spares).copied().collect();
-        let member = placement.as_ref().map(|it| (it.list.clone(), it.signer.public()));
+        let member = placement.as_ref().map(|it| (it.list.clone(), it.signer.identity()));
         let routes =
             Routes::new(member, addresses).with_timing(self.core.tip.lock().timing().clone());
         let routes = match placement.filter(|it| it.role != Role::Spare) {

@@ -17,7 +17,7 @@ use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::sync::{Notify, Semaphore, watch};
 
 use super::host::PeerHost;
-use super::stakes;
+use super::{delegation, stakes};
 use crate::NodeError;
 use crate::core::Core;
 
@@ -71,6 +71,8 @@ impl Peering {
         let tip_core = core.clone();
         let service = Service::new(parts, move || tip_core.window().tip);
         let runtime = Builder::new_current_thread().enable_all().build()?;
+        delegation::give_tip(core, &directory);
+        runtime.spawn(delegation::follow_tip(Arc::downgrade(core), directory.clone()));
         if directory.is_open() {
             runtime.spawn(stakes::follow(core.clone(), directory.clone()));
         }

@@ -15,6 +15,9 @@ use super::last_seen::{read_text, replace_text};
 const FILE_NAME: &str = "records";
 const PROVED: &str = " proved";
 const LOOK_GAP: Duration = Duration::from_secs(1);
+/// Among thousands some record is often new, and each write of the file delays the log's syncs.
+/// What a crash loses of it comes back with the first exchange.
+const WRITE_GAP_PER_RECORD: Duration = Duration::from_millis(10);
 
 pub fn read(folder: &dyn Disk, chain_version: u16) -> Vec<StoredRecord> {
     let parse = |line: &str| {
@@ -60,6 +63,7 @@ impl Writer {
                 || replace_text(&*self.folder, FILE_NAME, records.iter().map(line).collect());
             if records == self.stored || write().is_ok() {
                 (self.stored, self.revision) = (records, revision);
+                return Some(LOOK_GAP.max(WRITE_GAP_PER_RECORD * self.stored.len() as u32));
             }
         }
         Some(LOOK_GAP)

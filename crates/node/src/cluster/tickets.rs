@@ -12,5 +12,5 @@ pub fn follow(core: &Core, directory: &Directory) {
     let (own, parties) =
         ((&*signer, core.settings.chain_version), directory.parties(core.window().tip));
     core.port.keyring.set(own, Circle::Members, parties, core.now().unix);
-    core.port.follow_keyring();
+    core.port.update_program();
 }

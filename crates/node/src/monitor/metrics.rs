@@ -181,6 +181,9 @@ impl Snapshot {
             page.gauge("spares_following", "Spares that follow this node.", member.spares.len() as u64)?;
             page.gauge("peers_moved", "Members that are not at their listed address.", u64::from(member.moved_members))?;
             page.gauge("peers_with_other_stakes", "Peers whose list had other stakes when last met.", member.differing_peers.len() as u64)?;
+            let (tip, timing) = (self.status.window.unwrap_or_default().tip, paced_timing(&self.status));
+            let end = member.delegation.as_ref().map(|it| if it.lapse.is_empty() { it.last_slot.max(tip) } else { tip });
+            page.seconds("delegation_left_seconds", "How long the node's delegation still holds.", end.map(|end| timing.time_between(tip, end)))?;
         }
         page.gauge("slots_to_fill", "Past slots that are still to come from peers.", peers.slots_to_fill)?;
         page.gauge("peers_listed", "Peers in the list.", u64::from(peers.listed))?;

@@ -10,7 +10,8 @@ use keelway_log::Stall;
 use crate::core::Core;
 
 pub fn of(core: &Core) -> NodeStatus {
-    let (now, counters, history) = (core.now(), core.counters(), core.history.lock().clone());
+    let (now, counters, mut history) = (core.now(), core.counters(), core.history.lock().clone());
+    history.log.next_seq = history.log.next_seq.max(core.feed.last_given() + 1);
     let last_datagram = core.last_datagram_unix_ms.load(Relaxed);
     let incomplete_bytes = core.shared.owner().incomplete_bytes();
     let packets_aside = core.shared.owner().packets_aside() as u64;
@@ -24,8 +25,7 @@ pub fn of(core: &Core) -> NodeStatus {
     let window = window(core);
     let timing = core.tip.lock().paced_timing();
     let epochs = core.epochs();
-    let sought_from = core.window().sought_from();
-    let current_epochs = epochs.iter().filter(|epoch| *epoch.slots.end() >= sought_from);
+    let current_epochs = epochs.iter().filter(|epoch| *epoch.slots.end() >= window.sought_from);
     NodeStatus {
         version: env!("CARGO_PKG_VERSION").into(),
         ready: readiness.is_ok(),
@@ -116,6 +116,7 @@ pub fn window(core: &Core) -> proto::Window {
     let (window, tip) = (core.window(), core.tip.lock());
     proto::Window {
         first: window.first,
+        sought_from: window.sought_from(),
         tip: window.tip,
         last: window.last,
         tip_from_host: tip.host().tip.is_some() || !tip.is_tip_known(),

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use keelway_api::proto::SetEpochRequest;
 use keelway_epochs::Source;
 use keelway_fragment::Schedule;
+use keelway_observers::Upstream;
 use keelway_observers::leaders::Piece;
 use keelway_observers::net::Host;
 use keelway_pool::Queue;
@@ -59,6 +60,11 @@ impl Host for NodeHandle {
             drop(tracker);
             core.tick_soon();
         }
+    }
+
+    async fn store_moves(&self, moves: Vec<[Upstream; 2]>) {
+        let folder = self.core.folder.disk.clone();
+        keelway_pool::run(Queue::Upkeep, move || start::store_moves(&*folder, &moves)).await;
     }
 
     async fn take_leaders(&self, leaders: Schedule, corrects: bool) -> Result<(), String> {

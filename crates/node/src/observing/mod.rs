@@ -31,7 +31,13 @@ pub fn open(
     let following = is_observer.then(|| {
         let (named, entrypoints) = (settings.upstream.clone(), settings.entrypoint.clone());
         let port = settings.advertise.unwrap_or(listen).port();
-        Following::new(named, entrypoints, port, tickets())
+        Following::new(
+            named,
+            &start::stored_moves(&*core.folder.disk),
+            entrypoints,
+            port,
+            tickets(),
+        )
     });
     let places = (settings.observers > 0).then(|| {
         let threads = footprint::feed_threads(settings);

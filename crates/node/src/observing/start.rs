@@ -6,6 +6,7 @@ use futures_util::{StreamExt, stream::FuturesOrdered};
 use keelway_fragment::{Keypair, Signer};
 use keelway_ledger::LedgerError;
 use keelway_log::{Disk, RealDisk};
+use keelway_observers::Upstream;
 use keelway_observers::message::Welcome;
 use keelway_observers::net::ask_chain;
 use keelway_peers::net::Endpoint;
@@ -17,6 +18,8 @@ use crate::{NodeError, Settings, rpc};
 const KEY_FILE: &str = "observer-key.json";
 /// The slot lengths that an upstream gave last, so that a restart needs none to answer.
 const TIMING_FILE: &str = "upstream-slot-ms";
+/// A line for each named upstream that has a new address or key: as the setting has it, and as it is now.
+const MOVES_FILE: &str = "upstream-moves";
 
 /// The key in the data folder, which is made if it is missing.
 pub fn own_key(settings: &Settings) -> Result<Arc<dyn Signer>, NodeError> {
@@ -93,5 +96,20 @@ pub fn store_timing(folder: &dyn Disk, timing: &SlotTiming) {
     let text = String::from_iter(timing.changes().iter().map(|change| format!("{change}\n")));
     if read_text(folder, TIMING_FILE).trim_end() != text.trim_end() {
         _ = replace_text(folder, TIMING_FILE, text);
+    }
+}
+
+pub fn stored_moves(folder: &dyn Disk) -> Vec<[Upstream; 2]> {
+    let parse = |line: &str| {
+        let (named, present) = line.split_once(' ')?;
+        Some([named.parse().ok()?, present.trim().parse().ok()?])
+    };
+    read_text(folder, MOVES_FILE).lines().filter_map(parse).collect()
+}
+
+pub fn store_moves(folder: &dyn Disk, moves: &[[Upstream; 2]]) {
+    let text = String::from_iter(moves.iter().map(|[named, now]| format!("{named} {now}\n")));
+    if let Err(error) = replace_text(folder, MOVES_FILE, text) {
+        tracing::warn!(%error, "could not store where an upstream is now; put that into `upstream`");
     }
 }

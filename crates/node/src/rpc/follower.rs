@@ -168,7 +168,10 @@ impl<'a> Follower<'a> {
             return Ok(Some(Trouble::Ahead(slot, live)));
         }
         present.send_replace(Some(Present { chain, epoch, slot }));
-        Ok(self.offer_tip(slot))
+        let is_untested = core.tip.lock().is_tip_untested(core.now());
+        // The tip must move even if an RPC leaves this call out.
+        let clock = if is_untested { self.rpc.clock().await.ok() } else { None };
+        Ok(self.offer_tip(slot, clock))
     }
 
     /// The genesis is asked for after each reply that the node would act on, since one URL can lead to many servers.
@@ -203,10 +206,13 @@ impl<'a> Follower<'a> {
         self.checked_chain().await.map(drop)
     }
 
-    fn offer_tip(&self, slot: u64) -> Option<Trouble> {
+    fn offer_tip(&self, slot: u64, clock: Option<(u64, Duration)>) -> Option<Trouble> {
         let core = Some(&self.node.core).filter(|core| core.settings.takes_tip_from_rpc())?;
         let mut tracker = core.tip.lock();
         let (before, chain_at) = (tracker.host(), tracker.offer_tip(slot, core.now()));
+        if let Some((slot, made_unix)) = clock {
+            tracker.date_tip(slot, made_unix, core.now());
+        }
         let has_moved = tracker.host() != before;
         drop(tracker);
         if has_moved {

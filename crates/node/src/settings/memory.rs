@@ -23,7 +23,9 @@ const REPAIR_BYTES: usize = 36_000_000;
 /// Four late blocks that are being fetched to the disk, and the sets of one commit.
 const LATE_BYTES: usize = 6_000_000;
 /// Fragments and answers that wait for observers, and their connections.
-const OBSERVER_BYTES: usize = 49_000_000;
+const OBSERVER_BYTES: usize = 46_000_000;
+/// The sets that a node gets from its peers for observers and spares.
+const LOOKUP_BYTES: usize = 3_000_000;
 /// A trusted upstream's largest piece of the schedule, and what is made of it.
 const UPSTREAM_BYTES: usize = 4 * MIB;
 /// One RPC's largest reply, and what is parsed from a real one.
@@ -95,6 +97,7 @@ fn least_bytes(settings: &Settings, owners: usize) -> usize {
         + settings.rpc.len() * RPC_BYTES
         + settings.upstream.iter().filter(|it| it.key.is_some()).count() * UPSTREAM_BYTES
         + usize::from(settings.observers > 0) * OBSERVER_BYTES
+        + usize::from(settings.observers > 0 || !settings.spares.is_empty()) * LOOKUP_BYTES
         + cluster
         + record_bytes(settings)
         + parts

@@ -49,6 +49,8 @@ pub struct Settings {
     /// UDP address for fragments; `[::]:PORT` takes both IPv6 and IPv4
     #[arg(long, value_name = "ADDR")]
     pub listen: SocketAddr,
+    // It takes fragments from a multicast feed, which may be sooner than the tree. It is off because most networks
+    // carry none; turn it on if your provider names a group. See journal/sources-and-groups.md.
     /// Multicast groups to take fragments from too, each on the link that its route gives
     #[arg(long, value_name = "GROUP:PORT")]
     #[serde(deserialize_with = "sources::one_or_many")]
@@ -125,6 +127,11 @@ pub struct Settings {
     /// This node's Solana keypair file; needed to be a member; an observer makes its own key if unset
     #[arg(long, value_name = "FILE")]
     pub identity: Option<PathBuf>,
+    // It keeps the validator's key off this machine. It is off because it must be renewed, and 0.6.0 can't read
+    // it; turn it on once your peers have upgraded. See journal/delegation.md.
+    /// A file from `keelway delegate`, by which the key in `identity` acts for a validator; read again on reload
+    #[arg(long, value_name = "FILE")]
+    pub delegation: Option<PathBuf>,
     // It spares the operator a peer list. It is off because only the operator knows a member; turn it on
     // for a node with stake. See journal/records.md.
     /// A member's address, through which the node joins the validators that have stake; the first node names itself; without an identity, the node finds upstreams there as an observer
@@ -147,6 +154,8 @@ pub struct Settings {
     #[arg(long, value_name = "IDENTITY")]
     #[serde(deserialize_with = "sources::one_or_many")]
     pub spares: Vec<PublicKey>,
+    // It gives a node without stake every block. It is off because only the operator knows a node that will feed it,
+    // and an observer is no member; turn it on for a node without stake. See journal/observers.md.
     /// Makes this node an observer of these nodes; one with a key also gives the chain's settings, tip and schedules
     #[arg(long, value_name = "[KEY@]ADDR")]
     #[serde(deserialize_with = "sources::one_or_many")]
@@ -247,6 +256,7 @@ impl Default for Settings {
             window_ahead: 16,
             tip: TipSource::Clock,
             identity: None,
+            delegation: None,
             entrypoint: Vec::new(),
             upload: Upload::default(),
             zone: None,
@@ -354,6 +364,11 @@ impl Settings {
             );
         }
         self.validate_observing()?;
+        if self.delegation.is_some() && (!self.has_peers() || self.is_observer(true)) {
+            let why =
+                "is for a member or a spare, which has `entrypoint` or `peers` and no `upstream`";
+            return invalid("delegation", why.into());
+        }
         if !(1..=MAX_OWNERS).contains(&self.owner_count()) {
             return invalid("owners", format!("must be from 1 to {MAX_OWNERS}"));
         }

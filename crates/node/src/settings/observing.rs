@@ -9,7 +9,10 @@ const MOST_OBSERVERS: usize = 128;
 impl Settings {
     /// Whether the node follows upstreams. With an entrypoint and a key of its own, it means to be a member.
     pub fn is_observer(&self, has_key: bool) -> bool {
-        let would_be_member = has_key || self.primary.is_some() || !self.spares.is_empty();
+        let would_be_member = has_key
+            || self.delegation.is_some()
+            || self.primary.is_some()
+            || !self.spares.is_empty();
         !self.upstream.is_empty() || !self.entrypoint.is_empty() && !would_be_member
     }
 

@@ -161,6 +161,7 @@ impl Settings {
         let optional = [
             &mut self.api_socket,
             &mut self.identity,
+            &mut self.delegation,
             &mut self.peers,
             &mut self.api_cert_file,
             &mut self.api_key_file,

@@ -19,6 +19,8 @@ use self::table::{Sighting, Table};
 use crate::core::Core;
 
 const ROUND: Duration = Duration::from_millis(200);
+/// About 0.2 ms. A whole round takes several, and the ledger's thread may be waiting for the same core.
+const CHECKS_PER_TURN: usize = 4;
 
 #[derive(Default)]
 pub struct Sources {
@@ -38,7 +40,12 @@ pub async fn keep_counting(core: Arc<Core>) {
         }
         let (schedule, chain_version, mut verifier) =
             (core.schedule(), core.settings.chain_version, verifier.clone());
-        let check = move || authentic(&copies, &schedule, chain_version, &mut verifier);
+        let check = move || {
+            Vec::from_iter(copies.chunks(CHECKS_PER_TURN).flat_map(|copies| {
+                keelway_pool::give_way();
+                authentic(copies, &schedule, chain_version, &mut verifier)
+            }))
+        };
         let (sightings, window) = (keelway_pool::run(Queue::Upkeep, check).await, core.window());
         core.sources.table.lock().count(sightings, level, window.first..=window.last);
     }

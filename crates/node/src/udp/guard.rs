@@ -231,8 +231,8 @@ impl Port {
         self.steer(state, has_aged);
     }
 
-    /// Has the kernel steer the keyring's present tickets at once, and not only from the next review on.
-    pub fn follow_keyring(&self) {
+    /// Has the kernel follow the present tickets and steering at once, and not only from the next review on.
+    pub fn update_program(&self) {
         self.steer(&mut self.guard.state.lock(), false);
     }
 

@@ -300,7 +300,6 @@ mod tests {
             send();
             next_batch(&port);
         }
-        port.tend(Duration::ZERO, Default::default);
         send();
         assert!(port.sockets.iter().all(|it| sys::queue_state(it).unwrap().queued_bytes > 0));
     }

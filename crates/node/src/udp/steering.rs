@@ -58,18 +58,18 @@ impl Steering {
         self.lanes[socket].claimed_at.store(0, Relaxed);
     }
 
-    /// Counts packets that were read from a socket, and turns steering off or on. The kernel follows at the next review.
-    pub fn note_read(&self, socket: usize, packets: usize) {
+    /// Counts packets that were read from a socket, and turns steering off or on. Returns whether it did.
+    pub fn note_read(&self, socket: usize, packets: usize) -> bool {
         self.lanes[socket].packets.fetch_add(packets, Relaxed);
         let before = self.packets.fetch_add(packets, Relaxed);
         if before % PACKETS_PER_PERIOD + packets < PACKETS_PER_PERIOD {
-            return;
+            return false;
         }
         let most = self.lanes.iter().map(|it| it.packets.swap(0, Relaxed)).max();
         let left = match self.random_periods_left.load(Relaxed) {
             0 if most > Some(PACKETS_PER_PERIOD / 3) => RANDOM_PERIODS,
             left => left.saturating_sub(1),
         };
-        self.random_periods_left.store(left, Relaxed);
+        (self.random_periods_left.swap(left, Relaxed) == 0) != (left == 0)
     }
 }

@@ -152,8 +152,9 @@ impl Batch {
             }
             if let (Some((steering, lane)), read @ 1..) =
                 (port.steering_of(socket), self.places.len() - before)
+                && steering.note_read(lane, read)
             {
-                steering.note_read(lane, read);
+                port.update_program();
             }
             if !holds_more {
                 self.unemptied.swap_remove(at);

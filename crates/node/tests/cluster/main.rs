@@ -1,6 +1,7 @@
 //! Relay, repair, catching up and fetch by id between running nodes.
 
 mod cuttable;
+mod delegates;
 mod fetch;
 mod hostile;
 mod joining;

@@ -3,13 +3,16 @@
 use std::net::UdpSocket;
 use std::sync::Arc;
 
+use futures_util::FutureExt;
+use futures_util::future::select_all;
 use keelway_node::proto::{ObservingStatus, SetEpochRequest};
 use keelway_node::settings::Upstream;
 use keelway_node::{HistoryItem, Host, Node, NodeError, Refusal, Schedule, Settings};
 use keelway_observers::Stripes;
 use keelway_observers::message::{Ask, Challenge, Follow, Refusal as NoPlace, Told};
 use keelway_peers::net::{Protocol, Receiver, Sender};
-use keelway_peers::{Call, Request};
+use keelway_peers::{Call, Peer, Request, StakeChange};
+use tokio::net::TcpListener;
 
 use crate::rig::{Block, CHAIN, PATIENCE, Rig, TIP, endpoint, key, until};
 
@@ -151,6 +154,53 @@ async fn observers_get_a_version_that_no_upstream_has_logged() {
 }
 
 #[tokio::test]
+async fn searches_in_vain_hold_up_no_block_that_a_near_peer_has() {
+    const SILENT: usize = 2;
+    let (mut rig, block) = (Rig::new(3), Block::new(600, 12, 0));
+    rig.preload(0, &[&block]).await;
+    (rig.settings.spares, rig.settings.primary) = (vec![key(3).public()], Some(key(0).public()));
+    rig.settings.observers = 1;
+    rig.start(0);
+    rig.start(3);
+    rig.start(1);
+    rig.observe(4, &[0]);
+    rig.until_ready().await;
+
+    // This member takes requests and answers none, so each search and each lookup lasts for seconds.
+    let listener = TcpListener::bind(rig.address(SILENT)).await.unwrap();
+    let (tell, mut asked_for) = tokio::sync::mpsc::unbounded_channel();
+    tokio::spawn(async move {
+        while let Ok((stream, _)) = listener.accept().await {
+            let tell = tell.clone();
+            tokio::spawn(async move {
+                let (_, _replies, mut calls) = endpoint(SILENT).accept(stream).await.ok()?;
+                while let Ok((call, _)) = calls.receive().await {
+                    if let Request::Chain { root, .. } = call.request {
+                        tell.send(root).ok()?;
+                    }
+                }
+                Some(())
+            });
+        }
+    });
+    for (name, number) in [("member", 1), ("spare", 3), ("observer", 4)] {
+        let node = &rig.nodes[&usize::from(number)];
+        let vain = select_all([601, 602].map(|slot| node.fetch_block(slot, [number; 32]).boxed()));
+        let fetch = async {
+            for _ in 0..2 {
+                while asked_for.recv().await != Some([number; 32]) {}
+            }
+            node.fetch_block(600, block.id()).await.unwrap()
+        };
+        tokio::select! {
+            biased;
+            _ = vain => panic!("the {name}'s fetch waited for a search in vain"),
+            fetched = fetch => assert!(fetched.pieces.concat() == block.bytes),
+        }
+    }
+}
+
+#[tokio::test]
 async fn no_restart_of_an_observer_or_of_its_lone_upstream_costs_a_block() {
     let mut rig = Rig::new(1);
     (rig.settings.observers, rig.settings.peers) = (1, None);
@@ -278,7 +328,10 @@ async fn a_loop_of_observers_sends_nothing_twice_and_knows_when_it_is_cut_off() 
     until("each fragment is sent", || (1..3).all(|it| rig.observing(it).packets >= 3 * 64)).await;
     rig.stop(0);
     until("all are cut off", || rig.nodes.values().all(|it| it.readiness().is_err())).await;
-    assert!((1..=3).all(|it| rig.observing(it).packets <= 3 * 64));
+    // Until the loop dies out, node 1 takes half of its stripes from node 3.
+    let [first, second, third] = [1, 2, 3].map(|it| rig.observing(it).packets);
+    assert_eq!([first, second], [3 * 64; 2]);
+    assert!(third <= 3 * 32, "{third}");
     rig.start(0);
     rig.until_ready().await;
     rig.spread(TIP + 1).await;
@@ -323,4 +376,121 @@ async fn an_entrypoint_with_one_place_leads_any_number_of_observers_to_upstreams
         until("it is fed", || (0..node).map(|it| rig.stripes(it, node)).sum::<u32>() == 8).await;
     }
     rig.spread(TIP).await;
+}
+
+#[tokio::test]
+async fn observers_that_take_all_their_connections_for_repair_cost_a_member_none() {
+    let mut rig = Rig::new(2);
+    rig.settings.observers = 70;
+    rig.start(0);
+    let is_served = async |link: &mut (Sender<Call>, Receiver<_>)| {
+        _ = link.0.send(&Call { id: 1, request: Request::FarLinks { first_slot: 0 } }).await;
+        link.1.receive().await.is_ok()
+    };
+    let (mut links, mut places) = (Vec::new(), Vec::new());
+    // The first is the other member. Each has the most connections that one key can.
+    for caller in 1..72 {
+        if caller > 1 {
+            let mut place = Caller::of(&rig, 0, caller).await;
+            assert!(matches!(place.follow(&Follow::default()).await, Told::Welcome(_)));
+            places.push(place);
+        }
+        let endpoint = endpoint(caller).with_source(rig.address(caller).ip());
+        for _ in 0..3 {
+            let mut link = endpoint.connect(key(0).public(), rig.address(0)).await.unwrap();
+            assert!(is_served(&mut link).await);
+            links.push(link);
+        }
+    }
+    assert!(!is_served(&mut links[3]).await, "the observers must displace each other");
+    for link in &mut links[..3] {
+        assert!(is_served(link).await);
+    }
+}
+
+impl Rig {
+    /// Waits until `observer` is fed by, and repairs from, its upstream at `node` with the key of `identity`.
+    async fn until_followed(&self, observer: usize, node: usize, identity: usize) {
+        let wanted = (key(identity).public().to_string(), self.address(node).to_string());
+        until("the observer has followed its upstream", || {
+            let status = self.nodes[&observer].status();
+            let named = status.upstreams.into_iter().map(|it| (it.identity, it.address));
+            let mut asked = status.peer_reports.into_iter().filter(|it| it.answers > 0);
+            named.eq([wanted.clone()])
+                && asked.any(|it| (it.identity, it.address) == wanted)
+                && status.ready
+                && self.stripes(node, observer) == 8
+        })
+        .await;
+    }
+}
+
+#[tokio::test]
+async fn a_named_upstream_is_followed_to_a_new_address_also_after_a_restart() {
+    let mut rig = Rig::feeding(3, 1).await;
+    rig.observe(5, &[1]);
+    rig.until_followed(5, 1, 1).await;
+    rig.stop(1);
+    // A stranger at the old address is not taken for it.
+    let lone = Settings { peers: None, ..rig.settings.clone() };
+    let stranger = rig.try_start_as(1, 9, lone).unwrap();
+    rig.start_as(6, 1, rig.settings.clone());
+    rig.until_followed(5, 6, 1).await;
+    rig.spread(TIP).await;
+    rig.stop(5);
+    rig.observe(5, &[1]);
+    rig.until_followed(5, 6, 1).await;
+    rig.spread(TIP + 1).await;
+    assert_eq!(stranger.status().observers, []);
+}
+
+#[tokio::test]
+async fn a_named_upstream_is_followed_to_the_spare_that_takes_its_key() {
+    let mut rig = Rig::new(1);
+    (rig.settings.observers, rig.settings.spares) = (1, vec![key(1).public()]);
+    rig.start(0);
+    let primary = Some(key(0).public());
+    rig.start_as(1, 1, Settings { primary, spares: Vec::new(), ..rig.settings.clone() });
+    until("the spare follows", || rig.member(0).spares.len() == 1).await;
+    rig.observe(5, &[0]);
+    rig.until_followed(5, 0, 0).await;
+    rig.stop(0);
+    rig.force_takeover(1, 0);
+    rig.until_followed(5, 1, 0).await;
+}
+
+#[tokio::test]
+async fn a_named_upstream_is_followed_to_its_next_keys_with_or_without_a_restart() {
+    let mut rig = Rig::new(2);
+    let line = |identity, from_slot, until_slot| {
+        let stakes = [(from_slot, Some(1)), (until_slot, None)];
+        let stakes = stakes.map(|(from_slot, stake)| StakeChange { from_slot, stake }).into();
+        Peer { stakes, ..Peer::new(key(identity).public(), rig.address(1), 1) }
+    };
+    let lines = [line(1, 0, TIP + 5), line(7, TIP + 5, TIP + 9), line(8, TIP + 9, 2 * TIP)];
+    rig.peers.splice(1.., lines);
+    rig.write_list();
+    rig.settings.observers = 1;
+    (0..2).for_each(|node| rig.start(node));
+    rig.until_ready().await;
+    rig.observe(5, &[1]);
+    rig.until_followed(5, 1, 1).await;
+    rig.take_over(1, 7);
+    rig.until_followed(5, 1, 7).await;
+    rig.stop(1);
+    rig.start_as(1, 8, rig.settings.clone());
+    rig.until_followed(5, 1, 8).await;
+}
+
+#[tokio::test]
+async fn a_listed_member_tells_the_way_to_another_only_to_those_whom_it_would_feed() {
+    let mut rig = Rig::new(2);
+    rig.start(0);
+    (rig.settings.observers, rig.settings.observer_keys) = (1, vec![key(2).public()]);
+    rig.start(1);
+    for (asked, asker, way) in [(1, 2, Some(rig.address(0))), (1, 3, None), (0, 2, None)] {
+        let mut caller = Caller::of(&rig, asked, asker).await;
+        caller.0.send(&Ask::Way(vec![key(1 - asked).public().0])).await.unwrap();
+        assert_eq!(caller.1.receive().await.unwrap().0, Told::Way(way));
+    }
 }

@@ -158,6 +158,38 @@ async fn a_block_whose_slot_has_ended_comes_late_and_is_passed_on() {
     }
 }
 
+/// Bug 986. A late block closes its slot, which a longer window then covers again.
+#[tokio::test]
+async fn a_peers_proof_reaches_a_slot_that_is_closed_inside_the_window() {
+    let (mut rig, blocks) = (Rig::new(3), chain(TIP - 9..=TIP, 1));
+    let (one, other) = (&blocks[1], Block::new(blocks[1].slot, 1, 1));
+    rig.settings.window_behind = 5;
+    rig.preload(2, &[one]).await;
+    for node in 0..2 {
+        live_through(&rig, node, &blocks[..2], 0).await;
+        live_through(&rig, node, &blocks[2..], usize::MAX).await;
+        rig.start(node);
+    }
+    rig.until_ready().await;
+    events_until(&rig.nodes[&0], |it| matches!(it, Kind::Gap(it) if it.last_slot == one.slot))
+        .await;
+    rig.settings.window_behind = 150;
+    rig.start(2);
+    events_until(&rig.nodes[&0], |it| matches!(it, Kind::Late(_))).await;
+    rig.until_ready().await;
+    rig.stop(0);
+
+    rig.nodes[&2].submit_fragments(other.fragments()).await.unwrap();
+    let is_proof =
+        |it: &Kind| matches!(it, Kind::Conflict(it) if it.slot == one.slot && it.proof.len() == 2);
+    events_until(&rig.nodes[&2], is_proof).await;
+    // A proof is sent unasked only once, and not after a restart.
+    (1..3).for_each(|node| rig.stop(node));
+    [2, 0].into_iter().for_each(|node| rig.start(node));
+    rig.until_ready().await;
+    events_until(&rig.nodes[&0], is_proof).await;
+}
+
 #[tokio::test]
 async fn a_late_blocks_commits_are_as_small_as_a_small_log_needs() {
     use keelway_log::Disk;

@@ -61,6 +61,27 @@ async fn a_demoted_primarys_block_spreads_past_a_member_whose_log_begins_later()
 }
 
 #[tokio::test]
+async fn spares_get_a_version_that_their_primary_has_not_logged() {
+    let mut rig = Rig::new(2);
+    let versions = [0, 1].map(|version| Block::new(OLD, 12, version));
+    for (member, version) in versions.iter().enumerate() {
+        rig.preload(member, &[version]).await;
+    }
+    (rig.settings.spares, rig.settings.primary) = (vec![key(2).public()], Some(key(1).public()));
+    (0..3).for_each(|node| rig.start(node));
+    rig.until_ready().await;
+    rig.start_as(3, 1, rig.settings.clone());
+    until("both follow", || rig.member(1).spares.len() == 2).await;
+    rig.until_ready().await;
+    for spare in [2, 3] {
+        let fetched = rig.nodes[&spare].fetch_block(OLD, versions[0].id()).await.unwrap();
+        assert!(fetched.pieces.concat() == versions[0].bytes);
+    }
+    let unknown = rig.nodes[&2].fetch_block(OLD, Block::new(OLD, 1, 2).id()).await;
+    assert!(matches!(unknown, Err(Refusal::NotFound(_))));
+}
+
+#[tokio::test]
 async fn a_member_that_reaches_only_its_spare_calls_no_slot_empty() {
     let block = Block::new(OLD, 1, 0);
     let mut rig = with_demoted_holder(Rig::new(3), &[&block]).await;

@@ -1,7 +1,9 @@
 //! Disks that fill up, fail or are slow.
 
-use std::sync::Arc;
+use std::pin::pin;
 use std::sync::atomic::Ordering::SeqCst;
+use std::sync::{Arc, mpsc};
+use std::task::{Context, Poll, Wake, Waker};
 use std::time::Duration;
 
 use keelway_log::SimDisk;
@@ -73,6 +75,43 @@ async fn the_status_describes_the_log_before_a_start_has_written_to_it() {
     disk.set_capacity(Some(0));
     let log = rig.start().status().log.unwrap();
     assert!(log.next_seq >= before.next_seq && log.bytes > 0, "{log:?}");
+}
+
+/// Holds up each thread that wakes it, until what it has sent is dropped.
+struct Holding(mpsc::Sender<mpsc::Sender<()>>);
+
+impl Wake for Holding {
+    fn wake(self: Arc<Self>) {
+        let (hold, release) = mpsc::channel();
+        _ = self.0.send(hold);
+        _ = release.recv();
+    }
+}
+
+#[tokio::test]
+async fn the_status_counts_an_event_as_soon_as_a_consumer_has_it() {
+    let (rig, _) = rig_with_disk();
+    let node = rig.start();
+    let mut subscriber = node.subscribe(Start::Oldest).await.unwrap();
+    wait_for(&node, |status| status.ready);
+    let mut first_seq = pin!(tokio::task::unconstrained(async {
+        loop {
+            if let Some(event) = subscriber.next_batch().await.unwrap().events.first() {
+                return event.seq;
+            }
+        }
+    }));
+    let (sender, holds) = mpsc::channel();
+    let waker = Waker::from(Arc::new(Holding(sender)));
+    let mut context = Context::from_waker(&waker);
+    assert!(first_seq.as_mut().poll(&mut context).is_pending());
+    rig.send(&node, &rig.block(TIP, 1).fragments());
+    loop {
+        let _hold = holds.recv_timeout(PATIENCE).unwrap();
+        if let Poll::Ready(seq) = first_seq.as_mut().poll(&mut context) {
+            return assert!(node.status().log.unwrap().next_seq > seq);
+        }
+    }
 }
 
 #[test]

@@ -1,6 +1,7 @@
 //! One connection to an upstream.
 
 use std::io;
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use keelway_peers::net::{Endpoint, Protocol, Receiver, Sender};
@@ -17,13 +18,17 @@ const ANSWER_TIME: Duration = Duration::from_secs(2);
 pub(super) struct Call {
     /// The key that the upstream has proved.
     pub key: PublicKey,
+    /// It has done so by a delegation.
+    pub is_delegate: bool,
+    pub address: SocketAddr,
     sender: Sender<Ask>,
     receiver: Receiver<Told>,
 }
 
 /// Asks an upstream what chain it is on. The `endpoint`'s own chain version plays no part.
 pub async fn ask_chain(endpoint: &Endpoint, upstream: Upstream) -> io::Result<Welcome> {
-    welcome_in(Call::open(endpoint, upstream).await?.ask(&Ask::Follow(Follow::default())).await?)
+    let mut call = Call::open(endpoint, upstream.address, upstream.key.as_slice()).await?;
+    welcome_in(call.ask(&Ask::Follow(Follow::default())).await?)
 }
 
 pub(super) fn welcome_in(told: Told) -> io::Result<Welcome> {
@@ -39,20 +44,25 @@ pub(super) fn wrong_answer() -> io::Error {
 }
 
 impl Call {
+    /// If there are any `keys`, the callee must have one of them.
     pub async fn open(
         endpoint: &Endpoint,
-        Upstream { key, address }: Upstream,
+        address: SocketAddr,
+        keys: &[PublicKey],
     ) -> io::Result<Self> {
         let open = async {
             let stream = endpoint.dial(address).await?;
-            match key {
-                Some(key) => endpoint.open(stream, key, Protocol::Upstream).await,
-                None => endpoint.open_to_any(stream, Protocol::Upstream).await,
-            }
+            endpoint.open_to_any(stream, Protocol::Upstream).await
         };
         let connection = within(OPEN_TIME, open).await?;
+        let is_delegate = connection.is_with_delegate();
         let (key, (sender, receiver)) = (connection.key, connection.split());
-        Ok(Self { key, sender, receiver })
+        match keys.first().filter(|_| !keys.contains(&key)) {
+            Some(wanted) => {
+                Err(io::Error::other(format!("it has the identity {key}, not {wanted}")))
+            }
+            None => Ok(Self { key, is_delegate, address, sender, receiver }),
+        }
     }
 
     pub async fn ask(&mut self, ask: &Ask) -> io::Result<Told> {

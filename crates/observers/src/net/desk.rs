@@ -21,7 +21,9 @@ use super::{Host, Observing};
 use crate::Quality;
 use crate::address::may_refer;
 use crate::leaders::{Leaders, MOST_PIECES, Piece};
-use crate::message::{Ask, Follow, MOST_REFERRALS, Refusal, Told, Welcome};
+use crate::message::{
+    Ask, Follow, MOST_REFERRALS, Refusal, TRAIL_CONTACTS, TRAIL_KEYS, Told, Trail, Welcome,
+};
 
 /// An observer that asks nothing for this long loses its place.
 const IDLE_TIME: Duration = Duration::from_secs(5);
@@ -50,8 +52,13 @@ impl<H: Host> ObserverDesk for Desk<H> {
         Box::pin(async move {
             let (key, ip) = (connection.key, connection.remote_ip());
             let (mut sender, mut receiver) = connection.split::<Told, Ask>();
-            let Ask::Follow(follow) = receiver.receive().await?.0 else {
-                return Err(io::ErrorKind::InvalidData.into());
+            let follow = match receiver.receive().await?.0 {
+                Ask::Follow(follow) => follow,
+                Ask::Way(keys) => {
+                    let way = self.way_to(&keys, &key).filter(|&it| may_refer(ip, it));
+                    return sender.send(&Told::Way(way)).await.map(drop);
+                }
+                _ => return Err(io::ErrorKind::InvalidData.into()),
             };
             let (address, version) = (SocketAddr::new(ip, follow.port), self.host.chain_version());
             let admitted = match &self.node.places {
@@ -127,7 +134,10 @@ impl<H: Host> Desk<H> {
             tip: host.tip(),
             schedule_revision: self.schedule().1,
             quality: following
-                .map_or_else(|| Quality::of_source(host.is_ready()), |it| it.quality())
+                .map_or_else(
+                    || Quality::of_source(host.is_ready(), self.node.is_receiving()),
+                    |it| it.quality(),
+                )
                 .after(
                     self.node
                         .places
@@ -136,6 +146,7 @@ impl<H: Host> Desk<H> {
                         .unwrap_or_default(),
                 ),
             referrals: self.referrals(follow, asker),
+            trail: follow.wants_trail.then(|| self.trail(asker)),
             ticket_key: self
                 .node
                 .places
@@ -166,6 +177,24 @@ impl<H: Host> Desk<H> {
         others.shuffle(rng);
         others.truncate(MOST_REFERRALS);
         others
+    }
+
+    fn trail(&self, asker: SocketAddr) -> Trail {
+        let (keys, mut contacts) = self.directory.successors(self.host.tip().unwrap_or(0));
+        let list = self.directory.placement().borrow().list.clone();
+        let members = list.peers().choose_multiple(&mut rand::rng(), TRAIL_CONTACTS);
+        contacts.extend(members.filter(|it| !keys.contains(&it.identity)).map(|it| it.address));
+        contacts.retain(|&it| may_refer(asker.ip(), it));
+        contacts.truncate(TRAIL_CONTACTS);
+        Trail { keys: keys.iter().take(TRAIL_KEYS).map(|it| it.0).collect(), contacts }
+    }
+
+    /// With a peer list, only those whom this node would feed are told where a member is.
+    fn way_to(&self, keys: &[[u8; 32]], asker: &PublicKey) -> Option<SocketAddr> {
+        let would_feed = self.node.places.as_ref().is_some_and(|it| it.allow_key(asker));
+        let list = self.directory.placement().borrow().list.clone();
+        let found = keys.iter().find_map(|&it| list.find(&PublicKey(it)));
+        found.filter(|_| would_feed || self.directory.is_open()).map(|it| it.address)
     }
 
     /// With its revision.

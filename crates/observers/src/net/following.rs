@@ -18,15 +18,19 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep_until};
 use twox_hash::XxHash3_64;
 
-use super::call::{Call, welcome_in};
+use super::call::welcome_in;
 use super::trust::Trust;
+use super::whereabouts::Whereabouts;
 use super::{Host, Places, Tickets};
-use crate::message::{Ask, Challenge, Follow, Told, Welcome};
+use crate::address::may_refer;
+use crate::message::{Ask, Challenge, Follow, Refusal, Told, Welcome};
 use crate::{Audit, Chooser, Quality, Upstream};
 
 const RENEW_EVERY: Duration = Duration::from_millis(200);
 /// An observer asks for referrals in one of so many renewals.
 const REFERRALS_ONE_IN: u64 = 50;
+/// Likewise for the trail, which also shows that an upstream has changed its key.
+const TRAILS_ONE_IN: u64 = 5;
 /// After so many renewals, five challenges have been sent.
 const UNREACHED_AFTER: u64 = 20;
 /// Catching up goes by the upstreams that are known when it begins, so it waits this long for slow ones.
@@ -51,7 +55,9 @@ pub struct UpstreamReport {
 
 /// An observer's upstreams.
 pub struct Following {
+    /// The chooser and the maps below know each by this address, wherever it is now.
     named: Vec<Upstream>,
+    whereabouts: Whereabouts,
     entrypoints: Vec<SocketAddr>,
     /// The node's UDP port, as upstreams reach it.
     port: u16,
@@ -74,9 +80,10 @@ pub struct Following {
 }
 
 impl Following {
-    /// With `entrypoints` it looks for upstreams besides the `named` ones.
+    /// With `entrypoints` it looks for upstreams besides the `named` ones. `moves` are from [`Host::store_moves`].
     pub fn new(
         named: Vec<Upstream>,
+        moves: &[[Upstream; 2]],
         entrypoints: Vec<SocketAddr>,
         port: u16,
         tickets: Tickets,
@@ -86,6 +93,7 @@ impl Following {
         let addresses = named.iter().map(|it| it.address).collect();
         let chooser = Chooser::new(addresses, entrypoints.clone(), rand::random(), Duration::ZERO);
         Self {
+            whereabouts: Whereabouts::new(&named, moves),
             named,
             entrypoints,
             port,
@@ -108,12 +116,13 @@ impl Following {
         let (chooser, keys, troubles) =
             (self.chooser.lock(), self.keys.lock(), self.troubles.lock());
         let linked = chooser.links().iter().map(|it| self.upstream_at(it.address));
-        let report = |Upstream { key, address }| {
+        let report = |upstream @ Upstream { address, .. }| {
+            let present @ Upstream { key, .. } = self.whereabouts.of(upstream);
             let link = chooser.link(address);
             let trouble = link.map_or(Some("it has not answered yet"), |it| it.trouble());
             UpstreamReport {
                 key: key.or(keys.get(&address).map(|it| it.identity)),
-                address,
+                address: present.address,
                 is_trusted: key.is_some(),
                 stripes: link.map(|it| it.stripes).unwrap_or_default(),
                 round_trip: link.map(|it| it.round_trip).unwrap_or_default(),
@@ -228,7 +237,8 @@ impl Following {
             let known = self.upstreams().into_iter().filter_map(|it| Some((it.key?, it.address)));
             let mut sources = BTreeMap::from_iter(known);
             // One key may be named at two addresses, as a member and its spare are. The live one counts.
-            sources.extend(self.keys.lock().iter().map(|(address, it)| (it.identity, *address)));
+            let present = |address| self.whereabouts.of(self.upstream_at(address)).address;
+            sources.extend(self.keys.lock().iter().map(|(at, it)| (it.identity, present(*at))));
             self.directory.set_upstreams(sources);
         }
     }
@@ -257,7 +267,12 @@ impl Following {
         host: &impl Host,
         places: Option<Arc<Places>>,
     ) -> io::Result<()> {
-        let mut call = Call::open(&self.directory.endpoint(), upstream).await?;
+        let last = self.whereabouts.of(upstream);
+        let mut call = self.whereabouts.call(&self.directory.endpoint(), upstream).await?;
+        if self.whereabouts.of(upstream) != last {
+            let _turn = self.store_turn.lock().await;
+            host.store_moves(self.whereabouts.moves()).await;
+        }
         let is_first = self.named.iter().find(|it| it.key.is_some()) == Some(&upstream);
         let (mut trust, mut changes) = (
             upstream.key.map(|_| Trust::new(is_first, &self.store_turn)),
@@ -280,6 +295,7 @@ impl Following {
                 has_room: places.as_ref().is_some_and(|it| it.have_room()),
                 wants_referrals: !self.entrypoints.is_empty()
                     && renewals.is_multiple_of(REFERRALS_ONE_IN),
+                wants_trail: renewals.is_multiple_of(TRAILS_ONE_IN),
                 ticket_key: self.tickets.own_key(),
             };
             let (wants_referrals, told) =
@@ -288,9 +304,21 @@ impl Following {
             if let Told::Refused(_, referrals) | Told::Welcome(Welcome { referrals, .. }) = &told
                 && wants_referrals
             {
-                self.chooser.lock().on_referrals(address, round_trip, referrals);
+                let feeds_none = matches!(told, Told::Refused(Refusal::FeedsNone, _));
+                let distance = if feeds_none { Chooser::FAR } else { round_trip };
+                self.chooser.lock().on_referrals(address, distance, referrals);
             }
-            let welcome = welcome_in(told)?;
+            let mut welcome = welcome_in(told)?;
+            if let Some(mut trail) = welcome.trail.take() {
+                let has_new_key = trail.keys.first() != Some(&call.key.0);
+                trail.contacts.retain(|&it| may_refer(call.address.ip(), it));
+                // A further key would outlast the delegation, so only the member's own may name one.
+                trail.keys.retain(|key| !call.is_delegate || *key == call.key.0);
+                self.whereabouts.note_trail(upstream, trail);
+                if has_new_key {
+                    return Err(io::Error::other("it has changed its key"));
+                }
+            }
             let party = Party { identity: call.key, ticket_key: welcome.ticket_key, address: None };
             self.choose(|chooser, now| {
                 self.keys.lock().insert(address, party);

@@ -6,9 +6,10 @@ mod following;
 mod places;
 mod tickets;
 mod trust;
+mod whereabouts;
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures_util::future::OptionFuture;
@@ -23,6 +24,7 @@ use self::desk::Desk;
 pub use self::following::{Following, UpstreamReport};
 pub use self::places::{ObserverReport, Places};
 pub use self::tickets::Tickets;
+use crate::{Quality, Upstream};
 
 /// Repaired fragments go on only this far behind the tip. Observers fetch older ones at their own pace.
 const FRESH_TIME: Duration = Duration::from_millis(3200);
@@ -44,6 +46,8 @@ pub trait Host: Clone + Send + Sync + 'static {
     fn take_timing(&self, timing: SlotTiming);
     /// Likewise for the tip.
     fn take_tip(&self, tip: u64);
+    /// Stores, for [`Following::new`], the named upstreams that have moved: each as it is named, and as it is now.
+    fn store_moves(&self, moves: Vec<[Upstream; 2]>) -> impl Future<Output = ()> + Send;
     /// Stores a piece of a trusted upstream's schedule. Only if it `corrects` does it replace the leaders
     /// that upstreams gave earlier. After an error it is offered again.
     fn take_leaders(
@@ -61,13 +65,24 @@ pub struct Observing {
     pub places: Option<Arc<Places>>,
     /// The first slot whose repaired fragments go on to observers.
     fresh_from: AtomicU64,
+    /// How many times [`LOOK_PERIOD`] has passed since the last fragment.
+    quiet_looks: AtomicU32,
 }
 
 impl Observing {
     /// Does nothing until [`Self::run`]. If either part is given, it must be made the relay's tap.
     pub fn new(following: Option<Following>, places: Option<Places>) -> Arc<Self> {
         let (following, places) = (following.map(Arc::new), places.map(Arc::new));
-        Arc::new(Self { following, places, fresh_from: AtomicU64::new(u64::MAX) })
+        Arc::new(Self {
+            following,
+            places,
+            fresh_from: AtomicU64::new(u64::MAX),
+            quiet_looks: AtomicU32::new(u32::MAX),
+        })
+    }
+
+    fn is_receiving(&self) -> bool {
+        LOOK_PERIOD * self.quiet_looks.load(Relaxed) < Quality::RECENT
     }
 
     /// Follows upstreams and answers observers, for as long as it is polled.
@@ -79,6 +94,7 @@ impl Observing {
                 let tip = host.tip().filter(|_| host.is_ready());
                 let from = tip.map_or(u64::MAX, |tip| host.timing().slot_before(tip, FRESH_TIME));
                 self.fresh_from.store(from, Relaxed);
+                _ = self.quiet_looks.fetch_update(Relaxed, Relaxed, |it| it.checked_add(1));
                 tokio::time::sleep(LOOK_PERIOD).await;
             }
         };
@@ -89,6 +105,9 @@ impl Observing {
 
 impl Tap for Observing {
     fn wants(&self, key: SetKey, position: u8) -> bool {
+        if self.quiet_looks.load(Relaxed) > 0 {
+            self.quiet_looks.store(0, Relaxed);
+        }
         self.places.as_ref().is_some_and(|it| it.feed.wants(position))
             || self.following.as_ref().is_some_and(|it| it.samples(key))
     }

@@ -56,6 +56,12 @@ struct State {
     admissions: LeakyBucket,
 }
 
+impl State {
+    fn allows(&self, key: &PublicKey) -> bool {
+        self.allowed.is_empty() || self.allowed.contains(key)
+    }
+}
+
 /// A node's places for observers.
 pub struct Places {
     /// Sends them their fragments.
@@ -100,6 +106,10 @@ impl Places {
         self.state.lock().allowed.is_empty()
     }
 
+    pub(super) fn allow_key(&self, key: &PublicKey) -> bool {
+        self.state.lock().allows(key)
+    }
+
     pub(super) fn have_room(&self) -> bool {
         self.state.lock().taken.len() < self.most
     }
@@ -125,7 +135,7 @@ impl Places {
         ticket_key: TicketKey,
     ) -> Result<(Lease, oneshot::Receiver<()>), Refusal> {
         let (mut state, now) = (self.state.lock(), self.started.elapsed());
-        if !state.allowed.is_empty() && !state.allowed.contains(&key) {
+        if !state.allows(&key) {
             return Err(Refusal::NotNamed);
         } else if state.taken.iter().filter(|it| it.observer.key != key).count() >= self.most {
             return Err(Refusal::Full(self.most as u32));

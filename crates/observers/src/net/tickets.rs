@@ -14,7 +14,7 @@ pub struct Tickets {
     pub(super) directory: Arc<Directory>,
     pub(super) chain_version: u16,
     /// It takes a signature to make.
-    own_key: Mutex<Option<(PublicKey, TicketKey)>>,
+    own_key: Mutex<Option<([PublicKey; 2], TicketKey)>>,
 }
 
 impl Tickets {
@@ -26,8 +26,9 @@ impl Tickets {
     pub(super) fn own_key(&self) -> TicketKey {
         let (signer, mut own) =
             (self.directory.placement().borrow().signer.clone(), self.own_key.lock());
-        own.take_if(|it| it.0 != signer.public());
-        own.get_or_insert_with(|| (signer.public(), TicketSecret::of(&*signer).key())).1
+        let keys = [signer.identity(), signer.public()];
+        own.take_if(|it| it.0 != keys);
+        own.get_or_insert_with(|| (keys, TicketSecret::of(&*signer).key())).1
     }
 
     pub(super) fn set(&self, circle: Circle, parties: Vec<Party>) {

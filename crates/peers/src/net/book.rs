@@ -4,7 +4,7 @@
 //! record wins wherever it came from, so they agree on who has duty. But a record only says where to
 //! ask: a location changes once the key is proved there, by the rule in [`super::greeter`].
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::{IpAddr, SocketAddr, UdpSocket};
 use std::sync::Arc;
 use std::time::Duration;
@@ -15,12 +15,14 @@ use tokio::time::Instant;
 use super::directory::{Membership, Role};
 use super::record::{Contact, Record, RecordError, UncheckedRecord};
 use super::state::{Location, State};
-use crate::Zone;
 use crate::list::{Peer, PeerList};
+use crate::{Lapse, Zone};
 
 /// The wait before an address that has not proved its key is asked again. It doubles each time.
 const FIRST_WAIT: Duration = Duration::from_secs(2);
 const LONGEST_WAIT: Duration = Duration::from_secs(120);
+/// Exchanges take a record to all members in this time.
+const SPREAD_TIME: Duration = Duration::from_secs(30);
 
 /// A record as a node stores it.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -39,6 +41,9 @@ pub(super) struct Book {
     unproved: BTreeMap<PublicKey, (Instant, Duration)>,
     /// The ticket keys of this node's spares, which have no records.
     pub spares_ticket_keys: BTreeMap<PublicKey, keelway_tickets::TicketKey>,
+    /// Members whose record is of a delegation that does not hold. They keep their duty, so that all trees
+    /// stay the same, but have no tickets.
+    pub lapsed: BTreeSet<PublicKey>,
     /// What this node last signed. It is in `records` only while the node is the member.
     own: Option<Record>,
     /// That of the last record of this node's key that another run had signed, or that had another zone.
@@ -49,6 +54,8 @@ pub(super) struct Book {
     pub revision: u64,
     /// A member has come, or changed its upload, since the list was made.
     is_list_stale: bool,
+    /// When records last changed the list.
+    list_changed_at: Option<Instant>,
     /// The placement is out of date. Thousands of members can prove their keys in a second, so those
     /// changes are published together.
     pub has_unpublished: bool,
@@ -84,10 +91,9 @@ impl Book {
         self.records.get(member).map(|record| record.contact.address)
     }
 
-    /// Whether peers may have another upload, zone or the like for this node than `own` has.
-    pub fn has_other_contact(&self, own: &Record) -> bool {
-        self.replaced_contact.as_ref().is_some_and(|it| *it != own.contact)
-            || self.records.get(&own.identity).is_some_and(|it| it.contact != own.contact)
+    /// The contacts that peers may have for this node, whose key is `me`.
+    pub fn known_contacts(&self, me: &PublicKey) -> impl Iterator<Item = &Contact> {
+        self.replaced_contact.iter().chain(self.records.get(me).map(|it| &it.contact))
     }
 
     /// Notes that the member's record or location has changed, so that the two may differ.
@@ -105,6 +111,7 @@ impl State {
     pub fn restore_locations(&mut self, stored: &[StoredRecord]) {
         for StoredRecord { record, is_proved } in stored {
             let (member, address) = (record.identity, record.contact.address);
+            self.note_signatory(record.signatory(), record.issued, Some(record));
             if *is_proved && self.listed_address(&member) == Some(Peer::UNKNOWN) {
                 self.moves.insert(member, Location { address, takeover: 0 });
             } else {
@@ -147,6 +154,7 @@ impl State {
         if self.membership.is_open() && self.membership.stakes.is_empty() {
             return;
         }
+        self.forget_strangers_delegates();
         let mut records = std::mem::take(&mut self.book.records);
         records.retain(|key, _| self.may_be_member(key));
         self.book.records = records.clone();
@@ -157,7 +165,7 @@ impl State {
     pub fn take_record(&mut self, bytes: &[u8]) -> Result<(), RecordError> {
         let record = UncheckedRecord::parse(bytes)?;
         self.check_is_wanted(&record)?;
-        self.file(record.check(self.membership.endpoint.chain_version)?)
+        self.file(self.membership.endpoint.check_record(record)?)
     }
 
     /// Checks the record that a node with the key `from` gives as its own. It may be older than the
@@ -167,7 +175,7 @@ impl State {
             Some(known) => Ok(known.clone()),
             None => match UncheckedRecord::parse(bytes)? {
                 record if record.identity != from => Err(RecordError::Forged),
-                record => record.check(self.membership.endpoint.chain_version),
+                record => self.membership.endpoint.check_record(record),
             },
         }
     }
@@ -184,10 +192,20 @@ impl State {
     }
 
     fn check_is_wanted(&self, record: &UncheckedRecord) -> Result<(), RecordError> {
+        let delegates = self.membership.endpoint.delegates.lock();
+        let is_early = record
+            .delegation()
+            .is_some_and(|it| matches!(delegates.check(it), Err(Lapse::Early(_))));
+        // Between two keys only the member's own word counts, since a thief may sign any time.
+        let word = |it: &UncheckedRecord| (it.authorized_at(), it.signatory().key());
+        let replaces = |known: &Record| match known.signatory().key() == record.signatory().key() {
+            true => record.is_newer_than(known),
+            false => !is_early && word(record) > word(known),
+        };
         let known = self.book.records.get(&record.identity);
         if !self.may_be_member(&record.identity) {
             Err(RecordError::Stranger)
-        } else if known.is_some_and(|known| !record.is_newer_than(known)) {
+        } else if delegates.is_replaced(record) || !known.is_none_or(replaces) {
             Err(RecordError::Stale)
         } else {
             Ok(())
@@ -196,6 +214,7 @@ impl State {
 
     fn file(&mut self, record: Record) -> Result<(), RecordError> {
         self.check_is_wanted(&record)?;
+        self.note_signatory(record.signatory(), record.issued, Some(&record));
         let (member, upload) = (record.identity, record.contact.upload);
         let was_reached_at = self.reach(&member);
         let contact = record.contact.clone();
@@ -215,8 +234,16 @@ impl State {
         let members = self.membership.list.peers().len();
         if std::mem::take(&mut self.book.is_list_stale) {
             self.membership.derive_list(&self.book);
+            self.book.list_changed_at = Some(Instant::now());
+            self.differing.clear();
         }
         self.membership.list.peers().len() != members
+    }
+
+    /// Whether a peer may have another list just because a new record has yet to reach it. In a large
+    /// cluster it would stay blamed for an hour, until the two next meet.
+    pub fn is_list_in_flux(&self) -> bool {
+        self.is_large() && self.book.list_changed_at.is_some_and(|at| at.elapsed() < SPREAD_TIME)
     }
 
     /// The members that are due to be asked at their record's address, each with whether it was before.
@@ -236,32 +263,41 @@ impl State {
     }
 
     /// This node's record, signed anew if anything in it has changed. `None` for a spare, and for a
-    /// node that does not know its address.
+    /// node that does not know its address or whose delegation does not hold.
     pub fn own_record(&mut self, bound: SocketAddr, now: u64) -> Option<Record> {
-        (self.role != Role::Spare).then_some(())?;
+        (self.role != Role::Spare && self.membership.endpoint.lapse().is_none()).then_some(())?;
         let ip = Some(bound.ip()).filter(|ip| !ip.is_unspecified()).or(self.book.own_ip)?;
         let (me, rank, address) =
             (self.identity(), self.rank(), (ip.to_canonical(), bound.port()).into());
         let own = self.book.own.clone().filter(|own| own.identity == me);
+        let by = self.membership.endpoint.signatory();
         let filed = self.book.records.get(&me).cloned();
         let is_member = self.shown_role() != Role::Joining;
         // Until it has found its zone, a node that restarts keeps the one that it found last.
         let found = filed.iter().map(|it| &it.contact.zone).find(|it| it.is_found());
         let zone = found.filter(|_| self.membership.zone == Zone::NONE);
         let zone = zone.unwrap_or(&self.membership.zone).clone();
+        // Another delegate's record is beaten by its delegation's time, since its own may be a thief's.
+        let time_to_beat = |it: &Record| {
+            if it.signatory().key() == by.key() { it.issued } else { it.authorized_at() }
+        };
+        let is_ahead =
+            |it: &Record, own: &Record| (time_to_beat(it), it.bytes()) > (own.issued, own.bytes());
         // The record of a node that has since given way must not stay the newest.
         let is_current = |own: &Record| {
             (own.rank, own.contact.address, &own.contact.zone) == (rank, address, &zone)
-                && !(is_member && filed.as_ref().is_some_and(|it| it.is_newer_than(own)))
+                && own.signatory() == by
+                && !(is_member && filed.as_ref().is_some_and(|it| is_ahead(it, own)))
         };
         let record = match own.clone().filter(is_current) {
             Some(own) => own,
             None => {
                 let Membership { endpoint, upload, .. } = &self.membership;
                 let contact = Contact::new(address, *upload, zone.clone(), &*endpoint.signer);
-                let known = own.iter().chain(&filed).map(|it| it.issued.saturating_add(1));
+                let known = own.iter().chain(&filed).map(|it| time_to_beat(it).saturating_add(1));
                 let issue = (known.fold(now, u64::max), rank);
-                Record::sign(contact, issue, &*endpoint.signer, endpoint.chain_version).ok()?
+                let (signer, chain) = (&*endpoint.signer, endpoint.chain_version);
+                Record::sign_under(by.delegation, contact, issue, signer, chain).ok()?
             }
         };
         self.book.own = Some(record.clone());

@@ -25,6 +25,9 @@ use super::{Connection, Endpoint, Mailbox, Protocol, Record, StoredRecord};
 use crate::list::{Peer, PeerList, PeerListError};
 use crate::{Stakes, Upload, Zone};
 
+/// Peers call a member at least as often as it calls them, so this many in a row have odds of one in a million.
+const MOST_UNRETURNED_CALLS: u32 = 20;
+
 /// What the operator says of this node's place in the cluster.
 #[derive(Clone)]
 pub struct Membership {
@@ -142,6 +145,8 @@ pub struct Summary {
     pub listed_address: SocketAddr,
     /// It is the member, but a peer has reported a later takeover, which wins if it runs again.
     pub stands_in: bool,
+    /// It is the member and peers answer it, but none calls it, so its TCP port seems closed.
+    pub is_uncalled: bool,
     /// Spares that ask to follow this node, but do not answer when it calls them back.
     pub unreached_spares: Vec<SocketAddr>,
     /// Spares that follow this node, but get no fragments because it feeds enough others.
@@ -205,7 +210,8 @@ impl Directory {
         rng: StdRng,
         clock: Clock,
     ) -> Result<Arc<Self>, PeerListError> {
-        let state = State::new(membership, rng)?;
+        let mut state = State::new(membership, rng)?;
+        state.note_own_signatory(clock());
         let is_joined = !state.membership.is_open() || state.has_record_of_a_peer();
         let joined = is_joined.then_some(()).ok_or("it has not reached an entrypoint yet".into());
         Ok(Arc::new(Self {
@@ -243,8 +249,9 @@ impl Directory {
 
     /// Takes a new key. If it is listed, this node takes the identity over from any other, and the
     /// takeover's number is returned. Otherwise that is 0.
-    pub fn take_over(&self, endpoint: Endpoint) -> Result<u64, PeerListError> {
+    pub fn take_over(&self, mut endpoint: Endpoint) -> Result<u64, PeerListError> {
         let change = |it: &mut Membership| {
+            endpoint.delegates = it.endpoint.delegates.clone();
             (it.endpoint, it.takeover, it.doubtful_takeover, it.is_new) = (endpoint, 0, 0, false);
         };
         self.replace(change, Some((self.clock)()))
@@ -265,6 +272,7 @@ impl Directory {
             let mut new = state.membership.clone();
             change(&mut new);
             state.replace(new, takes_over_at)?;
+            takes_over_at.inspect(|now| state.note_own_signatory(*now));
             self.sources.send_replace(state.sources());
             self.role_changed.notify_one();
             self.book_changed.notify_one();
@@ -394,6 +402,8 @@ impl Directory {
             member_address: state.reach(&state.member).unwrap_or(Peer::UNKNOWN),
             listed_address: listed(&state.member),
             stands_in: state.stands_in(),
+            is_uncalled: state.role != Role::Spare
+                && state.tenure.unreturned_calls >= MOST_UNRETURNED_CALLS,
             unreached_spares: state.unreached_spares(),
             unfed_spares: Vec::from_iter(followers.skip(MOST_FED).map(|it| it.address)),
             other_members: list.peers().len() - usize::from(state.member == state.identity()),
@@ -453,6 +463,7 @@ impl Directory {
         let endpoint = self.endpoint();
         let mut connection = endpoint.answer(stream).await?;
         let mut state = self.state();
+        state.note_delegate(connection.delegation);
         if state.identity() != endpoint.identity() {
             return Err(io::Error::other("this node has changed its key"));
         } else if connection.protocol.is_for_blocks() {

@@ -21,9 +21,10 @@ use twox_hash::XxHash3_64;
 use super::book::Book;
 use super::directory::{Directory, Role};
 use super::greeter::Greeter;
-use super::record::{Record, RecordError};
+use super::record::{Record, RecordError, UncheckedRecord};
 use super::tls::Connection;
 use crate::message::Message;
+use crate::{Delegation, Lapse};
 
 const PARTS: usize = 64;
 /// Room for the records of 4,500 members. The rest of a larger book comes with the next call.
@@ -88,6 +89,9 @@ pub enum Denial {
     /// The caller's record is not signed by the caller.
     #[error("it finds this node's record forged")]
     Forged,
+    /// The caller's delegation does not hold.
+    #[error("it finds that this node's delegation {0}")]
+    Lapsed(Lapse),
 }
 
 impl Message for Query {
@@ -172,10 +176,23 @@ enum Callee {
 impl Greeter {
     /// Answers a call for records.
     pub(super) async fn serve_records(self: &Arc<Self>, connection: Connection) -> io::Result<()> {
-        let (peer, from) = (connection.key, connection.ends.remote);
+        let (peer, from, delegation) =
+            (connection.key, connection.ends.remote, connection.delegation);
         let (mut sender, mut receiver) = connection.split::<Page, Query>();
-        let page = self.answer_query(peer, from, &receiver.receive().await?.0).encode();
+        let query = receiver.receive().await?.0;
+        let refusal = delegation.and_then(|it| self.refuse_delegate(&it, from));
+        let page = refusal.unwrap_or_else(|| self.answer_query(peer, from, &query)).encode();
         self.directory.move_page(peer, page.len(), sender.send_frame(page)).await
+    }
+
+    /// `None` if the delegation holds. A delegate takes no peer's word that it was replaced, so it gets the proof.
+    pub(super) fn refuse_delegate(&self, delegation: &Delegation, from: IpAddr) -> Option<Page> {
+        let state = self.directory.state();
+        let delegates = state.membership.endpoint.delegates.lock();
+        let denial = Denial::Lapsed(delegates.check(delegation).err()?);
+        let proof = delegates.proof_of_replacement(delegation);
+        let records = proof.map(|it| vec![it.bytes().to_vec()]).ok_or(denial);
+        Some(Page { instance: state.instance, sees_you_at: from, is_joined: false, records })
     }
 
     pub(super) fn answer_query(
@@ -206,6 +223,7 @@ impl Greeter {
                 return Err(Denial::Stranger);
             }
         }
+        self.directory.state().note_caller(&peer);
         if let Some(ticket_key) = query.spares_ticket_key {
             self.directory.update(|state| state.note_spares_ticket_key(peer, ticket_key));
         }
@@ -222,6 +240,11 @@ impl Greeter {
 
     /// Gets the records that the node at `address` has and this one lacks.
     async fn pull(&self, address: SocketAddr) -> io::Result<Callee> {
+        self.pull_of(address, None).await
+    }
+
+    /// The same, but it may check and keep `only` one member's.
+    async fn pull_of(&self, address: SocketAddr, only: Option<PublicKey>) -> io::Result<Callee> {
         let record = self.directory.own_record().map(|it| it.bytes().to_vec());
         let spares_signer = self.directory.following().map(|_| self.directory.endpoint().signer);
         let spares_ticket_key = spares_signer.map(|it| TicketSecret::of(&*it).key());
@@ -231,7 +254,10 @@ impl Greeter {
             Query { record, spares_ticket_key, salt, digests: state.book.digests(salt) }
         };
         let (page, ends) = self.wire.query(address, &query).await?;
-        let records = page.records.map_err(io::Error::other)?;
+        let mut records = page.records.map_err(io::Error::other)?;
+        if let Some(member) = only {
+            records.retain(|it| UncheckedRecord::parse(it).is_ok_and(|it| it.identity == member));
+        }
         self.directory.update_later(|state| state.note_source(ends.local, page.sees_you_at));
         for some in records.chunks(RECORDS_BETWEEN_YIELDS) {
             let taken = self.directory.update_later(|state| {
@@ -251,6 +277,11 @@ impl Greeter {
         })
     }
 
+    /// Gives the node at `address` this one's record, and takes its book. A node of 0.6.0 declines the call.
+    pub(super) async fn trade_records(&self, address: SocketAddr) -> bool {
+        self.pull(address).await.is_ok()
+    }
+
     /// Joins, and then exchanges records with one member after another, for as long as it is polled.
     pub(super) async fn exchange_records(self: &Arc<Self>) {
         let mut waiting_since = None;
@@ -261,12 +292,10 @@ impl Greeter {
         }
         let mut pulls = JoinSet::new();
         loop {
-            // A listed member gives its record to whoever asks. A flood can drown the note, but not the call.
+            // A listed member gives its record to whoever asks.
             for (peer, address) in std::mem::take(&mut self.visits.lock().to_ask_for_record) {
                 let this = self.clone();
-                tokio::spawn(async move {
-                    this.visit(peer, address).await || this.pull(address).await.is_ok()
-                });
+                tokio::spawn(async move { this.pull_of(address, Some(peer)).await.is_ok() });
             }
             let primarys_run = self.visits.lock().primarys_run;
             for address in self.draw_partners() {
@@ -311,6 +340,9 @@ impl Greeter {
 
     /// Fails with the cause for the operator. `waiting_since` is when a first node began to wait.
     async fn try_to_join(&self, waiting_since: &mut Option<Instant>) -> Result<(), String> {
+        if let Some(lapse) = self.directory.endpoint().lapse() {
+            return Err(format!("its delegation {lapse}"));
+        }
         let entrypoints = {
             let state = self.directory.state();
             (!state.membership.stakes.is_empty()).then(|| state.membership.entrypoints.clone())

@@ -167,8 +167,10 @@ impl Greeter {
         let claimant =
             Witness { named: claimed.address, ..Witness::of_greeting(&claimant, claimed.address) };
         let witnesses = (claimant, incumbent.map(|it| Witness::of_greeting(&it, known.address)));
-        self.directory
-            .update(|state| self.weigh_move(state, (peer, known), witnesses, is_contested))
+        let weigh = |state: &mut _| self.weigh_move(state, (peer, known), witnesses, is_contested);
+        // Thousands may be joining, and each placement takes milliseconds.
+        let can_wait = known.address == crate::Peer::UNKNOWN && self.directory.state().is_large();
+        if can_wait { self.directory.update_later(weigh) } else { self.directory.update(weigh) }
     }
 
     /// Follows `peer` from `known` to the claimant's address if the rule allows, and returns whether it
@@ -281,6 +283,7 @@ impl Greeter {
         let address = call.address(ends.remote);
         self.note(peer, address, &call);
         self.note_call_of(peer);
+        self.directory.state().note_caller(&peer);
         if call.instance != self.directory.state().instance {
             self.take_claim(peer, address, &call, ends);
         }
@@ -414,7 +417,7 @@ impl Greeter {
             let (list, slot) = (&state.membership.list, theirs.slot);
             if theirs.stakes == list.fingerprint(slot..=slot) {
                 state.differing.remove(&peer);
-            } else {
+            } else if !state.is_list_in_flux() {
                 state.differing.insert(peer);
             }
         });

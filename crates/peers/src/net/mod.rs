@@ -4,6 +4,7 @@ mod admission;
 mod announcement;
 mod book;
 mod claims;
+mod delegates;
 mod directory;
 mod exchange;
 mod followers;

@@ -8,12 +8,13 @@ use std::collections::VecDeque;
 use std::net::SocketAddr;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use keelway_signature::{PublicKey, Signature, verify_strict};
+use keelway_signature::{PublicKey, Signature};
 use keelway_tickets::TICKET_BYTES;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
-use super::{Endpoint, Record};
+use super::{Endpoint, Record, UncheckedRecord};
+use crate::delegation::Signatory;
 
 const MAGIC: &[u8; 8] = b"keelway@";
 const NOTE_PREFIX: &[u8] = b"keelway note to a member 1";
@@ -55,9 +56,12 @@ impl Note {
             .filter(|_| matches!(rest.len(), 0 | TICKET_BYTES))
     }
 
-    /// Whether its sender signed it, on this chain.
-    pub fn is_signed(&self, signature: &Signature, chain_version: u16) -> bool {
-        verify_strict(&PublicKey(self.from), &self.signed_text(chain_version), signature)
+    /// Whether its sender signed it on `own`'s chain, or a delegate whose delegation holds.
+    pub fn is_signed(&self, signature: &Signature, own: &Endpoint) -> bool {
+        let record = self.record.as_ref().and_then(|it| UncheckedRecord::parse(it).ok());
+        let delegation = record.and_then(|it| it.delegation().copied());
+        let by = Signatory { identity: PublicKey(self.from), delegation };
+        own.hears(by, &self.signed_text(own.chain_version), signature)
     }
 
     fn after_magic(datagram: &[u8]) -> Option<&[u8]> {

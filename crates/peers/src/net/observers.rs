@@ -9,7 +9,7 @@ use std::sync::{Arc, Weak};
 use futures_util::future::BoxFuture;
 use keelway_signature::PublicKey;
 
-use super::{Connection, Directory, Membership};
+use super::{Connection, Directory, Membership, Role};
 use crate::{Peer, PeerList, Upload};
 
 /// Takes the connections of [`Protocol::Upstream`](super::Protocol::Upstream).
@@ -59,6 +59,12 @@ impl Directory {
         self.state().outsiders.is_orphaned
     }
 
+    /// Whether this node is an observer or a spare, which can call only the nodes that it follows.
+    pub fn is_downstream(&self) -> bool {
+        let state = self.state();
+        state.outsiders.upstreams.is_some() || state.role == Role::Spare
+    }
+
     /// Names the observers that have a place at this node.
     pub fn set_observers(&self, observers: BTreeSet<PublicKey>) {
         self.state().outsiders.observers = observers;
@@ -81,6 +87,29 @@ impl Directory {
     /// Whether anyone with stake may join, so that the members' addresses are no secret.
     pub fn is_open(&self) -> bool {
         self.state().membership.is_open()
+    }
+
+    /// Who may carry on for this node after `slot`. The keys are its own, its member's, and those that its
+    /// peer list has at the member's address for later slots. The addresses are of its spares and its primary.
+    pub fn successors(&self, slot: u64) -> (Vec<PublicKey>, Vec<SocketAddr>) {
+        let (primary, state) = (self.following(), self.state());
+        let listed = state.listed_address(&state.member).filter(|at| *at != Peer::UNKNOWN);
+        let is_next = |it: &&Peer| {
+            Some(it.address) == listed
+                && state.takes_turns(&it.identity)
+                && !super::rotation::has_ended(it, slot)
+        };
+        let mut keys = vec![state.identity(), state.member];
+        keys.extend(state.membership.list.peers().iter().filter(is_next).map(|it| it.identity));
+        keys.dedup();
+        (
+            keys,
+            primary
+                .map(|it| it.1)
+                .into_iter()
+                .chain(state.relatives().map(|it| it.address))
+                .collect(),
+        )
     }
 
     /// Without a desk, observers are hung up on.

@@ -12,7 +12,7 @@ use tokio::time::Instant;
 
 /// Also the most members whose calls a node takes all at once.
 pub(super) const MOST_AT_ONCE: usize = 128;
-const LEAST_AT_ONCE: usize = 4;
+pub(super) const LEAST_AT_ONCE: usize = 4;
 /// Three of the longest round trips, and a little more. A slower greeting has waited in a queue.
 const SLOW_GREETING: Duration = Duration::from_millis(900);
 /// The peers of a large cluster together act on a report about this often.
@@ -29,6 +29,9 @@ impl Default for GreetingWindow {
 }
 
 impl GreetingWindow {
+    /// For peers that may be silent because they are busy. It doubles in each round that goes well.
+    pub const SLOW_START: Self = Self(LEAST_AT_ONCE);
+
     pub fn size(&self) -> usize {
         self.0
     }

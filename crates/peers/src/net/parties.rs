@@ -45,6 +45,7 @@ impl State {
         let mut records = Vec::from_iter(
             self.book.records.values().filter(|it| self.may_be_member(&it.identity)),
         );
+        records.retain(|it| !self.book.lapsed.contains(&it.identity));
         records.sort_by_key(|it| Reverse(it.issued));
         let mut taken = HashSet::from([Peer::UNKNOWN]);
         let party = |record: &Record| Party {

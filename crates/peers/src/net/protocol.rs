@@ -19,6 +19,8 @@ const RECORDS_VERSION: u16 = 1;
 const RECORDS_SUFFIX: &str = "/records";
 /// It has no chain version, since a new observer calls to find that out.
 const UPSTREAM_NAME: &str = "keelway/1/upstream";
+/// A caller offers it beside the others to say that it can read a delegation. No callee takes it.
+pub(super) const READS_DELEGATIONS: &[u8] = b"keelway/delegation";
 
 /// What a connection is for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

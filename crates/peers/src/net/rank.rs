@@ -1,9 +1,10 @@
 //! The order of the nodes that have one key. They and their peers all use it, so all pick one winner.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use keelway_signature::{Signature, verify_strict};
+use keelway_signature::Signature;
 
 use super::Endpoint;
+use crate::delegation::Signatory;
 
 const PROOF_PREFIX: &[u8] = b"keelway rank of a running node 1";
 
@@ -59,7 +60,8 @@ impl RankProof {
     /// The rank, if a node of `own`'s key and chain signed it for this nonce.
     pub(super) fn check(self, nonce: u64, own: &Endpoint) -> Option<Rank> {
         let text = signed_text(self.rank, nonce, own);
-        verify_strict(&own.identity(), &text, &self.signature).then_some(self.rank)
+        let by = Signatory { identity: own.identity(), delegation: None };
+        own.hears(by, &text, &self.signature).then_some(self.rank)
     }
 }
 

@@ -1,19 +1,23 @@
 //! A record is a member's signed word on where it is. Anyone may pass it on, and nobody can change it.
 //!
 //! Its bytes are the signature and then the fields. A later release may add fields at the end: this one
-//! does not read them, but checks the signature over them and passes them on.
+//! does not read them, but checks the signature over them and passes them on. The first such field is a
+//! delegate's delegation.
 
 use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use keelway_signature::{PublicKey, Signature, Signer, verify_strict};
+use keelway_signature::{PublicKey, Signature, Signer};
 use keelway_tickets::{TicketKey, TicketSecret};
 
 use super::{PROTOCOL_VERSIONS, Rank};
+use crate::delegation::{Delegation, Signatory};
 use crate::{Upload, Zone};
 
 const RECORD_PREFIX: &[u8] = b"keelway record of a member 1";
+/// After the fields, says that a delegation follows.
+const DELEGATED: u8 = 1;
 
 /// What a record says of its member, apart from the node's rank.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -73,6 +77,7 @@ pub struct UncheckedRecord {
     pub rank: Rank,
     /// Where that node is.
     pub contact: Contact,
+    delegation: Option<Box<Delegation>>,
     bytes: Box<[u8]>,
 }
 
@@ -95,8 +100,13 @@ impl UncheckedRecord {
         if bytes.len() > Record::MAX_BYTES {
             return Err(RecordError::TooLarge);
         }
-        let (_, fields) = <(Signature, Fields)>::deserialize(&mut &*bytes)
+        let mut rest = bytes;
+        let (_, fields) = <(Signature, Fields)>::deserialize(&mut rest)
             .or(Err(Malformed("its fields can't be read")))?;
+        let delegation =
+            rest.strip_prefix(&[DELEGATED]).map(|mut it| Delegation::deserialize(&mut it));
+        let delegation =
+            delegation.transpose().or(Err(Malformed("its delegation is cut short")))?.map(Box::new);
         let Fields { identity, issued, rank, address, upload_mbit, zone, version, ticket_key } =
             fields;
         let (ip, upload) = (address.ip(), Upload::from_mbit(upload_mbit));
@@ -108,16 +118,46 @@ impl UncheckedRecord {
         }
         let zone = zone.try_into().or(Err(Malformed("its zone is no name")))?;
         let contact = Contact { address, upload, zone, version, ticket_key };
-        Ok(Self { identity: PublicKey(identity), issued, rank, contact, bytes: bytes.into() })
+        Ok(Self {
+            identity: PublicKey(identity),
+            issued,
+            rank,
+            contact,
+            delegation,
+            bytes: bytes.into(),
+        })
     }
 
     /// Checks the signature.
     pub fn check(self, chain_version: u16) -> Result<Record, RecordError> {
+        self.check_under(chain_version, |it| it.check(chain_version).is_ok())
+    }
+
+    pub(super) fn check_under(
+        self,
+        chain_version: u16,
+        is_sound: impl FnOnce(&Delegation) -> bool,
+    ) -> Result<Record, RecordError> {
         let (signature, fields) = self.bytes.split_first_chunk().ok_or(RecordError::Forged)?;
-        match verify_strict(&self.identity, &signed_text(chain_version, fields), signature) {
+        let text = signed_text(chain_version, fields);
+        match self.signatory().has_signed_under(&text, signature, is_sound) {
             true => Ok(Record(Arc::new(self))),
             false => Err(RecordError::Forged),
         }
+    }
+
+    /// That of the delegate which signed it, if one did.
+    pub fn delegation(&self) -> Option<&Delegation> {
+        self.delegation.as_deref()
+    }
+
+    pub(super) fn signatory(&self) -> Signatory {
+        Signatory { identity: self.identity, delegation: self.delegation().copied() }
+    }
+
+    /// When the member's own key signed for it.
+    pub(super) fn authorized_at(&self) -> u64 {
+        self.delegation().map_or(self.issued, |it| it.issued_unix_ms)
     }
 
     /// As it is sent and stored.
@@ -132,21 +172,35 @@ impl UncheckedRecord {
 }
 
 impl Record {
-    /// About twice what this release writes.
+    /// About twice what this release writes without a delegation.
     pub const MAX_BYTES: usize = 448;
 
     /// Fails if no node can be at the contact's address.
     pub fn sign(
+        contact: Contact,
+        issue: (u64, Rank),
+        signer: &dyn Signer,
+        chain_version: u16,
+    ) -> Result<Self, RecordError> {
+        Self::sign_under(None, contact, issue, signer, chain_version)
+    }
+
+    pub(super) fn sign_under(
+        delegation: Option<Delegation>,
         contact: Contact,
         (issued, rank): (u64, Rank),
         signer: &dyn Signer,
         chain_version: u16,
     ) -> Result<Self, RecordError> {
         let Contact { address, upload, zone, version, ticket_key } = contact;
-        let (identity, upload_mbit, zone) = (signer.public().0, upload.mbit(), zone.to_string());
+        let (identity, upload_mbit, zone) = (signer.identity().0, upload.mbit(), zone.to_string());
         let fields =
             Fields { identity, issued, rank, address, upload_mbit, zone, version, ticket_key };
-        let fields = borsh::to_vec(&fields).expect("a vector takes any write");
+        let fields = match delegation {
+            Some(delegation) => borsh::to_vec(&(fields, DELEGATED, delegation)),
+            None => borsh::to_vec(&fields),
+        };
+        let fields = fields.expect("a vector takes any write");
         let signature = signer.sign(&signed_text(chain_version, &fields));
         Ok(Self(Arc::new(UncheckedRecord::parse(&[&signature[..], &fields].concat())?)))
     }

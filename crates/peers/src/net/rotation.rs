@@ -15,7 +15,7 @@ fn are_staked_together(one: &Peer, other: &Peer) -> bool {
     slots.any(|slot| one.stake_at(slot).and(other.stake_at(slot)).is_some())
 }
 
-fn has_ended(line: &Peer, slot: u64) -> bool {
+pub(super) fn has_ended(line: &Peer, slot: u64) -> bool {
     line.stakes.last().is_some_and(|last| last.stake.is_none() && last.from_slot <= slot)
 }
 

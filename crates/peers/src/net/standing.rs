@@ -265,6 +265,7 @@ impl Greeter {
         let tally = self.collect_votes(1).await;
         if !tally.here.is_empty() && self.directory.state().role == role {
             self.note_support(&tally);
+            self.directory.state().tenure.unreturned_calls += 1;
         }
         tally.against == 0
     }

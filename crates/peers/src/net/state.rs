@@ -61,6 +61,8 @@ pub(super) struct Tenure {
     pub reported_takeover: u64,
     /// Where each peer last had a later takeover than this node's, if it had one.
     reported_at: BTreeMap<PublicKey, Option<SocketAddr>>,
+    /// How many of the member's routine greetings peers have answered since one last called it.
+    pub unreturned_calls: u32,
     has_inherited: bool,
     /// The takeover of the node to which this one gave way.
     winners_takeover: u64,
@@ -246,6 +248,11 @@ impl State {
             && self.location(&member).is_some_and(|at| at.address != address)
     }
 
+    /// Whether there are too many members to call them all at once.
+    pub fn is_large(&self) -> bool {
+        self.membership.list.peers().len() > super::pacing::MOST_AT_ONCE
+    }
+
     /// The other members. There are none if all lines are one node's keys.
     pub fn peers(&self) -> impl Iterator<Item = &Peer> {
         let all = self.membership.list.peers().iter();
@@ -278,7 +285,7 @@ impl State {
         let (end, tie) = watch::channel(());
         self.links.retain(|link| !link.end.is_closed());
         self.links.push(Link { purpose, own_key: self.identity(), end });
-        Tie(tie)
+        Tie(tie, "it has moved, or this node has changed its key")
     }
 
     /// A node that has been replaced still proves the key and answers, so no error would end these.
@@ -326,6 +333,12 @@ impl State {
             self.displaced.insert(member, (old, Instant::now()));
         }
         self.moves.insert(member, new);
+    }
+
+    /// The takeovers of a delegate that has been replaced count no more. A thief's may be the highest there is.
+    pub fn forget_takeover(&mut self, member: &PublicKey) {
+        self.displaced.remove(member);
+        self.moves.entry(*member).and_modify(|at| at.takeover = 0);
     }
 
     /// What a node with `member`'s key is told of that key's last move. Notes can make its peers follow it
@@ -471,9 +484,17 @@ impl State {
         self.set_role(Role::Spare);
     }
 
+    /// A call has come over TCP. That of a spare says nothing, since it may be behind the same firewall.
+    pub fn note_caller(&mut self, key: &PublicKey) {
+        if *key != self.member && self.may_be_member(key) {
+            self.tenure.unreturned_calls = 0;
+        }
+    }
+
     /// The role that the host and the operator are told.
     pub fn shown_role(&self) -> Role {
-        if self.tenure.is_followed || self.role == Role::Spare { self.role } else { Role::Joining }
+        let is_followed = self.tenure.is_followed && self.membership.endpoint.lapse().is_none();
+        if is_followed || self.role == Role::Spare { self.role } else { Role::Joining }
     }
 
     /// Whether the node is the member only until a later takeover answers again.

@@ -4,6 +4,8 @@
 //! The identity key signs only TLS 1.3's `CertificateVerify` input: 64 spaces, a fixed context
 //! string and a hash. That can never pass as a set's 32-byte root. Sessions are not resumed, so
 //! each connection proves the keys afresh. TCP's handshake rules out amplification.
+//!
+//! A delegate shows its member's key with the delegation after it, and signs with its own.
 
 use std::marker::PhantomData;
 use std::net::{IpAddr, SocketAddr};
@@ -12,12 +14,13 @@ use std::sync::Arc;
 use std::{fmt, io};
 
 use bytes::{Buf, Bytes};
-use keelway_signature::{PublicKey, Signer, verify_strict};
+use keelway_signature::{PublicKey, Signer};
+use parking_lot::Mutex;
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::client::{AlwaysResolvesClientRawPublicKeys, Resumption};
 use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
 use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
-use rustls::server::{AlwaysResolvesServerRawPublicKeys, NoServerSessionStorage};
+use rustls::server::{ClientHello, NoServerSessionStorage, ResolvesServerCert};
 use rustls::sign::{CertifiedKey, SigningKey};
 use rustls::{
     CertificateError, ClientConfig, DigitallySignedStruct, DistinguishedName, ServerConfig,
@@ -28,7 +31,9 @@ use tokio::net::{TcpSocket, TcpStream};
 use tokio::sync::watch;
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
-use super::protocol::{PROTOCOL_VERSIONS, Protocol};
+use super::delegates::Delegates;
+use super::protocol::{PROTOCOL_VERSIONS, Protocol, READS_DELEGATIONS};
+use crate::delegation::{Delegate, Delegation, Lapse, Signatory};
 use crate::list::Peer;
 use crate::message::{Call, Message, Reply};
 
@@ -50,18 +55,28 @@ pub(super) struct Ends {
 }
 
 /// Holds for as long as a connection leads to the right node. The directory cuts it by dropping the sender.
+/// The text says why that happens.
 #[derive(Clone)]
-pub(super) struct Tie(pub watch::Receiver<()>);
+pub(super) struct Tie(pub watch::Receiver<()>, pub &'static str);
 
 impl Tie {
     /// Runs `work`, but fails as soon as the tie is cut.
     pub async fn guard<T>(&mut self, work: impl Future<Output = io::Result<T>>) -> io::Result<T> {
-        const WHY: &str = "it has moved, or this node has changed its key";
         tokio::select! {
             biased;
-            _ = self.0.changed() => Err(io::Error::new(io::ErrorKind::ConnectionReset, WHY)),
+            _ = self.0.changed() => Err(io::Error::new(io::ErrorKind::ConnectionReset, self.1)),
             done = work => done,
         }
+    }
+}
+
+async fn guarded<T>(
+    tie: &mut Option<Tie>,
+    work: impl Future<Output = io::Result<T>>,
+) -> io::Result<T> {
+    match tie {
+        Some(tie) => tie.guard(work).await,
+        None => work.await,
     }
 }
 
@@ -75,23 +90,41 @@ pub struct Connection {
     pub version: u16,
     pub(super) ends: Ends,
     pub(super) tie: Option<Tie>,
+    /// That of the other end, if it is a delegate.
+    pub(super) delegation: Option<Delegation>,
+    delegates_tie: Option<Tie>,
     stream: Stream,
 }
 
 impl Connection {
-    fn new(stream: Stream) -> io::Result<Self> {
+    fn new(stream: Stream, chain_version: u16) -> io::Result<Self> {
         let (socket, state) = stream.get_ref();
         let socket = socket.get_ref();
         let agreed = state.alpn_protocol().and_then(Protocol::parse);
         let (protocol, version) =
             agreed.ok_or_else(|| io::Error::other("it names no protocol version"))?;
         let key = state.peer_certificates().and_then(|keys| parse_key(keys.first()?).ok());
-        let key = key.ok_or_else(|| io::Error::other("it proved no key"))?;
+        let Signatory { identity: key, delegation } =
+            key.ok_or_else(|| io::Error::other("it proved no key"))?;
+        // A new observer calls to find out the chain version.
+        let knows_chain = (protocol, chain_version) != (Protocol::Upstream, 0);
+        if knows_chain && delegation.is_some_and(|it| it.chain_version != chain_version) {
+            return Err(io::Error::other("its delegation is for another chain"));
+        }
         let ends = Ends {
             local: socket.local_addr()?.ip().to_canonical(),
             remote: socket.peer_addr()?.ip().to_canonical(),
         };
-        Ok(Self { key, protocol, version, ends, tie: None, stream })
+        Ok(Self {
+            key,
+            protocol,
+            version,
+            ends,
+            tie: None,
+            delegation,
+            delegates_tie: None,
+            stream,
+        })
     }
 
     /// The address that the other end has shown to be its own, by TCP's handshake.
@@ -99,10 +132,16 @@ impl Connection {
         self.ends.remote
     }
 
+    /// Whether the other end has only a delegation from [`Self::key`], and not that key.
+    pub fn is_with_delegate(&self) -> bool {
+        self.delegation.is_some()
+    }
+
     /// Its two halves.
     pub fn split<Out: Message, In: Message>(self) -> (Sender<Out>, Receiver<In>) {
         let (read, write) = tokio::io::split(self.stream);
-        let receiver = Receiver { read, tie: self.tie, frame: Vec::new(), message: PhantomData };
+        let ties = [self.tie, self.delegates_tie];
+        let receiver = Receiver { read, ties, frame: Vec::new(), message: PhantomData };
         (Sender(write, PhantomData), receiver)
     }
 }
@@ -112,7 +151,11 @@ impl Connection {
 pub struct Endpoint {
     pub(super) signer: Arc<dyn Signer>,
     pub(super) chain_version: u16,
-    oldest_version: u16,
+    /// The node's own key, which `signer` wraps if there is a delegation.
+    key: Arc<dyn Signer>,
+    pub(super) delegation: Option<Delegation>,
+    pub(super) delegates: Arc<Mutex<Delegates>>,
+    versions: RangeInclusive<u16>,
     pub(super) source: Option<IpAddr>,
     /// One for each [`Protocol`].
     connectors: [TlsConnector; Protocol::ALL.len()],
@@ -131,10 +174,34 @@ impl Endpoint {
         signer: Arc<dyn Signer>,
         chain_version: u16,
     ) -> Self {
+        Self::build(versions, signer, None, chain_version)
+    }
+
+    /// Makes it act for the delegation's identity. Peers refuse it unless its key is the delegate's.
+    pub fn with_delegation(self, delegation: Delegation) -> Self {
+        let Self { versions, key, chain_version, source, delegates, .. } = self;
+        Self { source, delegates, ..Self::build(versions, key, Some(delegation), chain_version) }
+    }
+
+    fn build(
+        versions: RangeInclusive<u16>,
+        key: Arc<dyn Signer>,
+        delegation: Option<Delegation>,
+        chain_version: u16,
+    ) -> Self {
         const SUPPORTED: &str = "ring has cipher suites for TLS 1.3";
-        let identity = signer.public();
-        let key = CertificateDer::from([&KEY_PREFIX[..], &identity.0].concat());
-        let key = Arc::new(CertifiedKey::new(vec![key], Arc::new(IdentitySigner(signer.clone()))));
+        let signer = match delegation {
+            Some(it) => Arc::new(Delegate { key: key.clone(), identity: it.identity }),
+            None => key.clone(),
+        };
+        let certify = |identity, delegation| {
+            let shown = vec![write_key(Signatory { identity, delegation })];
+            Arc::new(CertifiedKey::new(shown, Arc::new(IdentitySigner(key.clone()))))
+        };
+        let keys = ShownKeys {
+            full: certify(signer.identity(), delegation),
+            bare: certify(key.public(), None),
+        };
         #[allow(deprecated, reason = "it lacks post-quantum secrecy, and blocks are public")]
         let mut provider = rustls::crypto::ring::default_provider();
         // If P-384 is offered at all, it takes most of a handshake's time.
@@ -147,11 +214,12 @@ impl Endpoint {
             .dangerous()
             .with_custom_certificate_verifier(Arc::new(KeyProof))
             .with_client_cert_resolver(Arc::new(AlwaysResolvesClientRawPublicKeys::new(
-                key.clone(),
+                keys.full.clone(),
             )));
         client.resumption = Resumption::disabled();
         let connectors = Protocol::ALL.map(|protocol| {
             client.alpn_protocols = protocol.offer(versions.clone(), chain_version);
+            client.alpn_protocols.push(READS_DELEGATIONS.into());
             Arc::new(client.clone()).into()
         });
 
@@ -159,14 +227,24 @@ impl Endpoint {
             .with_protocol_versions(&[&rustls::version::TLS13])
             .expect(SUPPORTED)
             .with_client_cert_verifier(Arc::new(KeyProof))
-            .with_cert_resolver(Arc::new(AlwaysResolvesServerRawPublicKeys::new(key)));
+            .with_cert_resolver(Arc::new(keys));
         server.alpn_protocols =
             Protocol::ALL.map(|it| it.names(versions.clone(), chain_version)).concat();
         server.session_storage = Arc::new(NoServerSessionStorage {});
         server.send_tls13_tickets = 0;
 
-        let (oldest_version, acceptor) = (*versions.start(), Arc::new(server).into());
-        Self { signer, chain_version, oldest_version, source: None, connectors, acceptor }
+        let (delegates, acceptor) = (Arc::default(), Arc::new(server).into());
+        Self {
+            signer,
+            chain_version,
+            key,
+            delegation,
+            delegates,
+            versions,
+            source: None,
+            connectors,
+            acceptor,
+        }
     }
 
     /// Makes outgoing connections come from `ip`, if it is a specific address.
@@ -176,7 +254,11 @@ impl Endpoint {
 
     /// The key that it proves.
     pub fn identity(&self) -> PublicKey {
-        self.signer.public()
+        self.signer.identity()
+    }
+
+    pub(super) fn signatory(&self) -> Signatory {
+        Signatory { identity: self.identity(), delegation: self.delegation }
     }
 
     /// Connects to `address`, and fails unless the other end proves `identity`. Has no timeout.
@@ -211,7 +293,7 @@ impl Endpoint {
     ) -> io::Result<Connection> {
         match self.open_to_any(stream, protocol).await? {
             Connection { protocol: Protocol::Repair, version, .. }
-                if version < self.oldest_version =>
+                if version < *self.versions.start() =>
             {
                 Err(io::Error::other(format!(
                     "it speaks peer protocol {version}, which is too old"
@@ -230,21 +312,41 @@ impl Endpoint {
         stream: TcpStream,
         protocol: Protocol,
     ) -> io::Result<Connection> {
+        if let Some(lapse) = self.lapse() {
+            return Err(io::Error::other(format!("this node's delegation {lapse}")));
+        }
         stream.set_nodelay(true)?;
         let name = ServerName::from(stream.peer_addr()?.ip());
         let buffer = if protocol == Protocol::Transfer { TRANSFER_READ_BYTES } else { UNBUFFERED };
         let stream = BufReader::with_capacity(buffer, stream);
         let handshake = self.connectors[protocol as usize].connect(name, stream);
-        Connection::new(handshake.await.map_err(|error| in_plain_words(error, protocol))?.into())
+        let stream = handshake.await.map_err(|error| in_plain_words(error, protocol))?;
+        self.hold_to_delegation(Connection::new(stream.into(), self.chain_version)?)
+    }
+
+    /// Refuses a delegate whose delegation does not hold, and cuts it off once that is so.
+    fn hold_to_delegation(&self, connection: Connection) -> io::Result<Connection> {
+        let Some(delegation) = connection.delegation else { return Ok(connection) };
+        let mut delegates = self.delegates.lock();
+        match delegates.check(&delegation) {
+            // An observer's tip may be old, and only its upstream can give it a newer one.
+            Err(Lapse::Early(_)) if connection.protocol == Protocol::Upstream => {}
+            Err(lapse) => return Err(io::Error::other(format!("its delegation {lapse}"))),
+            Ok(()) => {}
+        }
+        Ok(Connection { delegates_tie: Some(delegates.tie(delegation)), ..connection })
     }
 
     /// Runs the handshake on an incoming connection. The caller decides whether to serve the key
     /// that it returns. Has no timeout.
     pub async fn answer(&self, stream: TcpStream) -> io::Result<Connection> {
         stream.set_nodelay(true)?;
-        Connection::new(
-            self.acceptor.accept(BufReader::with_capacity(UNBUFFERED, stream)).await?.into(),
-        )
+        let stream = self.acceptor.accept(BufReader::with_capacity(UNBUFFERED, stream)).await?;
+        match Connection::new(stream.into(), self.chain_version)? {
+            // The answer to that call tells a delegate why it is refused.
+            connection if connection.protocol == Protocol::Records => Ok(connection),
+            connection => self.hold_to_delegation(connection),
+        }
     }
 
     /// Like [`Self::answer`], for a server that takes no greetings.
@@ -275,6 +377,12 @@ fn in_plain_words(error: io::Error, protocol: Protocol) -> io::Error {
     }
 }
 
+/// A callee checks the caller's key last, so its refusal comes in place of the first message.
+fn is_key_unreadable(error: &io::Error) -> bool {
+    error.get_ref().and_then(|cause| cause.downcast_ref())
+        == Some(&rustls::Error::AlertReceived(CertificateError::BadEncoding.into()))
+}
+
 /// The writing half of a connection.
 pub struct Sender<M>(WriteHalf<Stream>, PhantomData<M>);
 
@@ -298,7 +406,7 @@ impl<M: Message> Sender<M> {
 /// The reading half of a connection. It keeps no buffer between messages, as a codec would.
 pub struct Receiver<M> {
     read: ReadHalf<Stream>,
-    tie: Option<Tie>,
+    ties: [Option<Tie>; 2],
     /// What has come of the next frame.
     frame: Vec<u8>,
     message: PhantomData<M>,
@@ -331,12 +439,14 @@ impl<M: Message> Receiver<M> {
         while let lacking @ 1.. = bytes.saturating_sub(self.frame.len()) {
             self.frame.reserve_exact(lacking);
             let mut rest = (&mut self.read).take(lacking as u64);
-            let read = match &mut self.tie {
-                Some(tie) => tie.guard(rest.read_buf(&mut self.frame)).await,
-                None => rest.read_buf(&mut self.frame).await,
-            };
-            match read {
+            let [tie, delegates_tie] = &mut self.ties;
+            match guarded(tie, guarded(delegates_tie, rest.read_buf(&mut self.frame))).await {
                 Ok(1..) => {}
+                Err(error) if is_key_unreadable(&error) => {
+                    return Err(io::Error::other(
+                        "it is of a release that takes no delegation, such as 0.6.0",
+                    ));
+                }
                 Err(error) if error.kind() != io::ErrorKind::UnexpectedEof => return Err(error),
                 _ => {
                     return Err(io::Error::new(
@@ -350,9 +460,37 @@ impl<M: Message> Receiver<M> {
     }
 }
 
-fn parse_key(der: &CertificateDer<'_>) -> Result<PublicKey, rustls::Error> {
-    let key = der.strip_prefix(&KEY_PREFIX).and_then(|key| key.try_into().ok());
-    Ok(PublicKey(key.ok_or(CertificateError::BadEncoding)?))
+fn write_key(Signatory { identity, delegation }: Signatory) -> CertificateDer<'static> {
+    let delegation = delegation.map(|it| borsh::to_vec(&it).expect("a vector takes any write"));
+    [&KEY_PREFIX[..], &identity.0, &delegation.unwrap_or_default()].concat().into()
+}
+
+fn parse_key(der: &CertificateDer<'_>) -> Result<Signatory, rustls::Error> {
+    let parse = || {
+        let (key, rest) = der.strip_prefix(&KEY_PREFIX)?.split_first_chunk()?;
+        let delegation = (!rest.is_empty()).then(|| borsh::from_slice(rest)).transpose().ok()?;
+        Some(Signatory { identity: PublicKey(*key), delegation })
+    };
+    Ok(parse().ok_or(CertificateError::BadEncoding)?)
+}
+
+/// What a callee shows. The two differ only for a delegate.
+#[derive(Debug)]
+struct ShownKeys {
+    full: Arc<CertifiedKey>,
+    /// The node's own key alone. By it 0.6.0 says whom it has met, and not only that it can't read the key.
+    bare: Arc<CertifiedKey>,
+}
+
+impl ResolvesServerCert for ShownKeys {
+    fn resolve(&self, hello: ClientHello<'_>) -> Option<Arc<CertifiedKey>> {
+        let reads_it = hello.alpn().into_iter().flatten().any(|name| name == READS_DELEGATIONS);
+        Some(if reads_it { &self.full } else { &self.bare }.clone())
+    }
+
+    fn only_raw_public_keys(&self) -> bool {
+        true
+    }
 }
 
 #[derive(Clone)]
@@ -387,7 +525,7 @@ impl rustls::sign::Signer for IdentitySigner {
     }
 }
 
-/// Accepts any Ed25519 key whose owner signs the handshake. Which key it must be is checked after.
+/// Accepts any Ed25519 key whose owner or delegate signs the handshake. Which key and chain it must be is checked after.
 #[derive(Debug)]
 struct KeyProof;
 
@@ -412,8 +550,9 @@ macro_rules! signature_checks {
             signed: &DigitallySignedStruct,
         ) -> Verified {
             let key = parse_key(key)?;
+            let chain_version = key.delegation.map_or(0, |it| it.chain_version);
             match signed.signature().try_into() {
-                Ok(signature) if verify_strict(&key, message, signature) => {
+                Ok(signature) if key.has_signed(message, signature, chain_version) => {
                     Ok(HandshakeSignatureValid::assertion())
                 }
                 _ => Err(CertificateError::BadSignature.into()),

@@ -3,7 +3,7 @@
 //! A node that has moved asks every member at once. Each then asks it back at the address in its record,
 //! and asks the old address too. So a move takes one and a half round trips, and no connection.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{HashMap, HashSet, VecDeque};
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
@@ -19,6 +19,7 @@ use super::claims::Claims;
 use super::directory::Role;
 use super::greeter::{Greeter, Speech, Witness};
 use super::note::Note;
+use super::pacing::LEAST_AT_ONCE;
 use super::record::{Contact, Record};
 use super::state::Location;
 use super::wire::CONNECT_TIME;
@@ -26,6 +27,14 @@ use super::wire::CONNECT_TIME;
 /// How long a question waits for its answer after each time that it is sent.
 const TRY_GAP: Duration = Duration::from_millis(300);
 const WAITS: [Duration; 4] = [TRY_GAP, TRY_GAP, TRY_GAP, Duration::from_millis(600)];
+/// The same for a first meeting in a large cluster. When many join at once, each has thousands of notes to
+/// read. A question that is sent again adds to those, and an answer that comes too late is wasted.
+const FIRST_WAITS: [Duration; 4] = [
+    Duration::from_secs(1),
+    Duration::from_secs(3),
+    Duration::from_secs(8),
+    Duration::from_secs(8),
+];
 /// A node that has just moved has thousands of questions to answer, so its last answer may come this much later.
 const MOVERS_DELAY: Duration = Duration::from_secs(2);
 /// Questions leave in bursts that fit any socket buffer.
@@ -38,8 +47,13 @@ const ANSWER_BURST: Duration = Duration::from_secs(3);
 /// greet instead, so forgers can't keep the thread that repairs busy.
 const FORGERY_GAP: Duration = Duration::from_millis(1);
 const FORGERY_BURST: Duration = Duration::from_millis(200);
+/// Each other task has a turn at a yield. With one note a turn, greetings would starve the notes that replace them.
+const NOTES_BETWEEN_YIELDS: u64 = 32;
 /// The least time between two new placements that records cause.
 const PUBLISH_GAP: Duration = Duration::from_millis(50);
+/// A placement takes time for each member, so while records keep coming, a large cluster gets fewer.
+const PUBLISH_GAP_PER_MEMBER: Duration = Duration::from_micros(400);
+const PUBLISH_BURST: Duration = Duration::from_secs(5);
 const LOOK_GAP: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
@@ -48,6 +62,10 @@ pub(super) struct Visits {
     questions: HashMap<u64, (PublicKey, oneshot::Sender<Option<Record>>)>,
     /// The addresses that are being asked to prove a key.
     checking: HashSet<(PublicKey, SocketAddr)>,
+    /// Members that answer no note at an address that they have yet to prove.
+    to_greet: VecDeque<(PublicKey, SocketAddr)>,
+    /// A member may have left its address, so the next placement can't wait.
+    has_move: bool,
     claims: Claims,
     /// A peer has said that it looks for this node's member elsewhere.
     pub is_sought_elsewhere: bool,
@@ -89,7 +107,12 @@ impl Greeter {
         self.visits.lock().questions.insert(nonce, (peer, sender));
         let _cleanup = Cleanup(self, |visits| _ = visits.questions.remove(&nonce));
         let question = self.note_to(peer, nonce, false);
-        for wait in WAITS {
+        let is_first_of_many = {
+            let state = self.directory.state();
+            state.is_large()
+                && state.location(&peer).is_none_or(|at| at.address == crate::Peer::UNKNOWN)
+        };
+        for wait in if is_first_of_many { FIRST_WAITS } else { WAITS } {
             self.wire.post(peer, address, &question);
             if let Ok(answer) = timeout(wait, &mut answer).await {
                 return answer.ok();
@@ -146,6 +169,7 @@ impl Greeter {
             answer.clone().flatten().filter(|it| it.contact.address == claimed.address)
         {
             let witnesses = (Witness::of_record(&record), incumbent);
+            self.visits.lock().has_move |= known.address != crate::Peer::UNKNOWN;
             self.directory.update_later(|state| {
                 self.weigh_move(state, (peer, known), witnesses, is_contested);
                 state.file_own_word(&record);
@@ -164,8 +188,7 @@ impl Greeter {
             // A member of 0.6.0 is greeted by all its peers at once, and needs time for thousands.
             let is_swamped = {
                 let state = self.directory.state();
-                !state.book.records.contains_key(&member)
-                    && state.membership.list.peers().len() > super::pacing::MOST_AT_ONCE
+                !state.book.records.contains_key(&member) && state.is_large()
             };
             let speech = if is_swamped { Speech::Call } else { Speech::Challenge(None) };
             tokio::join!(self.answers(member, address, speech), sleep(CONNECT_TIME - TRY_GAP)).0
@@ -180,17 +203,17 @@ impl Greeter {
     /// Reads the mailbox for as long as it is polled.
     pub(super) async fn read_notes(self: &Arc<Self>) {
         let (began, mut forgeries) = (Instant::now(), <[LeakyBucket; 2]>::default());
-        let mut answers = HashMap::<PublicKey, LeakyBucket>::new();
+        let (mut answers, mut checked) = (HashMap::<PublicKey, LeakyBucket>::new(), 0u64);
         loop {
             let (datagram, is_ticketed) = self.directory.mailbox.next().await;
             let forgeries = &mut forgeries[usize::from(is_ticketed)];
             tokio::task::consume_budget().await;
             let Some((note, signature)) = Note::parse(&datagram) else { continue };
             let (peer, now) = (PublicKey(note.from), began.elapsed());
-            let (chain_version, is_expected) = {
+            let is_expected = {
                 let state = self.directory.state();
                 let is_for_me = note.to == state.identity().0 && state.role != Role::Spare;
-                (state.membership.endpoint.chain_version, is_for_me && state.may_be_member(&peer))
+                is_for_me && state.may_be_member(&peer)
             };
             let is_due = match note.is_answer {
                 true => {
@@ -204,7 +227,7 @@ impl Greeter {
             if !is_expected || !is_due {
                 continue;
             }
-            if note.is_signed(&signature, chain_version) {
+            if note.is_signed(&signature, &self.directory.endpoint()) {
                 answers
                     .entry(peer)
                     .or_default()
@@ -213,7 +236,10 @@ impl Greeter {
             } else {
                 forgeries.charge(FORGERY_GAP, now);
             }
-            yield_now().await;
+            checked += 1;
+            if checked.is_multiple_of(NOTES_BETWEEN_YIELDS) {
+                yield_now().await;
+            }
         }
     }
 
@@ -243,6 +269,7 @@ impl Greeter {
     ) -> Result<Record, super::RecordError> {
         self.directory.update_later(|state| {
             let record = state.check_own_word(peer, bytes)?;
+            state.note_signatory(record.signatory(), record.issued, Some(&record));
             if peer != state.identity() {
                 state.file_own_word(&record);
                 state.note_takeover(peer, record.contact.address, record.rank.takeover);
@@ -277,12 +304,21 @@ impl Greeter {
     /// Publishes what records have changed, tells all members when this node's own is news to them, and
     /// asks those whose records name addresses that are not proved.
     pub(super) async fn keep_records(self: &Arc<Self>) {
-        let (mut told, mut tasks) = (None, JoinSet::new());
+        let (mut told, mut tasks, mut greeters) = (None, JoinSet::new(), JoinSet::new());
+        let (began, mut placements) = (Instant::now(), LeakyBucket::default());
         loop {
-            while tasks.try_join_next().is_some() {}
+            while tasks.try_join_next().or_else(|| greeters.try_join_next()).is_some() {}
+            let (has_news, members, is_large) = {
+                let state = self.directory.state();
+                (state.book.has_unpublished, state.membership.list.peers().len(), state.is_large())
+            };
+            let cost = PUBLISH_GAP_PER_MEMBER * members as u32 * u32::from(has_news);
+            placements.cap(PUBLISH_BURST, began.elapsed());
+            placements.charge(cost, began.elapsed());
             self.directory.publish_book();
             if self.directory.is_joined() && self.directory.state().role != Role::Spare {
                 let mut due = self.directory.state().take_unproved(Instant::now());
+                due.retain(|it| !is_large || !self.visits.lock().checking.contains(&(it.0, it.1)));
                 let mut peers = Vec::from_iter(due.iter().map(|it| (it.0, it.1)));
                 if let Some(own) = self.own_record_if_news(&mut told) {
                     drop(self.note_all(&own));
@@ -294,8 +330,17 @@ impl Greeter {
                     tasks.spawn(self.clone().visit_or_greet(peers, due));
                 }
             }
+            let at_once = if is_large { LEAST_AT_ONCE } else { BURST };
+            let waiting = self.visits.lock().to_greet.len();
+            for _ in 0..at_once.saturating_sub(greeters.len()).min(waiting) {
+                greeters.spawn(self.clone().greet_the_silent());
+            }
             sleep(PUBLISH_GAP).await;
             _ = timeout(LOOK_GAP, self.directory.book_changed.notified()).await;
+            let has_move = || std::mem::take(&mut self.visits.lock().has_move);
+            while !has_move() && placements.debt(began.elapsed()) > PUBLISH_BURST {
+                sleep(PUBLISH_GAP).await;
+            }
         }
     }
 
@@ -306,30 +351,36 @@ impl Greeter {
         asked_before: Vec<(PublicKey, SocketAddr, bool)>,
     ) {
         let silent: HashSet<_> = self.visit_all(peers).await.into_iter().collect();
-        let mut greetings = JoinSet::new();
-        for (peer, address, _) in
-            asked_before.into_iter().filter(|it| silent.contains(&(it.0, it.1)))
-        {
-            if greetings.len() >= BURST {
-                greetings.join_next().await;
-            }
-            let this = self.clone();
-            greetings.spawn(async move { this.follow_report(peer, address).await });
-        }
-        greetings.join_all().await;
+        let to_greet = &mut self.visits.lock().to_greet;
+        let waiting: HashSet<_> = to_greet.iter().map(|it| it.0).collect();
+        let asked_before = asked_before.into_iter().map(|it| (it.0, it.1));
+        to_greet.extend(asked_before.filter(|it| silent.contains(it) && !waiting.contains(&it.0)));
     }
 
-    /// A plain restart is no news, or each would cost a note to every member. `told` is what this node
-    /// last told them all.
+    /// Such a member may just be busy, and a greeting costs it more than a note. So they take turns.
+    async fn greet_the_silent(self: Arc<Self>) {
+        let next = || self.visits.lock().to_greet.pop_front();
+        while let Some((peer, address)) = next() {
+            self.follow_report(peer, address).await;
+        }
+    }
+
+    /// A plain restart is no news, or each would cost a note to every member. Nor, in a large cluster, is
+    /// a new zone, which a whole region can find at once. It spreads by exchange.
+    /// `told` is what this node last told them all.
     fn own_record_if_news(&self, told: &mut Option<(PublicKey, Contact)>) -> Option<Record> {
         let own = self.directory.own_record()?;
-        let (state, now) = (self.directory.state(), Some((own.identity, own.contact.clone())));
-        let is_news = *told != now
+        let state = self.directory.state();
+        let differs = |known: &Contact| {
+            let zone = if state.is_large() { &own.contact.zone } else { &known.zone };
+            Contact { zone: zone.clone(), ..known.clone() } != own.contact
+        };
+        let is_news = told.as_ref().is_none_or(|it| it.0 != own.identity || differs(&it.1))
             && (!state.is_located_by(&own)
-                || state.book.has_other_contact(&own)
+                || state.book.known_contacts(&own.identity).any(differs)
                 || self.visits.lock().is_sought_elsewhere);
         if is_news {
-            *told = now;
+            *told = Some((own.identity, own.contact.clone()));
         }
         is_news.then_some(own)
     }

@@ -1,6 +1,8 @@
 //! Runs transfers over real connections, and asks peers which blocks they have.
 
+use std::future::ready;
 use std::io;
+use std::iter::once;
 use std::mem::replace;
 use std::ops::Range;
 use std::pin::pin;
@@ -8,13 +10,14 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
-use futures_util::future::OptionFuture;
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
 use keelway_fragment::{MAX_SHARDS, PARITY_BYTES, Root};
 use keelway_pool::Queue;
 use keelway_sequencer::FarLink;
 use keelway_signature::PublicKey;
 use keelway_transfer::links::{
-    Query, Room, SlowHandshake, Stalled, is_caused_by, is_hang_up, timeout_awake,
+    Links, Query, Room, SlowHandshake, Stalled, is_caused_by, is_hang_up, timeout_awake,
 };
 use keelway_types::{CheckedProof, ConflictKind};
 use rand::seq::SliceRandom;
@@ -42,6 +45,10 @@ pub(super) const LARGEST_LISTING_BYTES: usize = 32 << 10;
 const SHORT_ANSWER_TIME: Duration = Duration::from_secs(8);
 /// A miss that may pass takes at least this part of the patience, so that its peer is not called again at once.
 const BACK_OFF_PART: u32 = 8;
+/// A search that waits for its turn asks so many peers meanwhile. An observer has no more upstreams.
+const FIRST_PEERS: usize = 8;
+/// It does so once no turn has come free for this long. Peers ration their lists, so a quick queue is better.
+const SLOW_QUEUE: Duration = Duration::from_millis(100);
 pub(super) const LARGEST_FAR_LINKS_BYTES: usize = 64 + FarLink::MOST * size_of::<FarLink>();
 
 /// Even a set of one index is shorter, as an image, than a parity fragment.
@@ -70,6 +77,7 @@ pub(super) fn miss_of(error: &io::Error) -> Miss {
 
 struct NetRoute<'a, H> {
     service: &'a Service<H>,
+    links: &'a Links,
     draft: &'a Arc<Draft>,
     excess: Arc<Semaphore>,
     /// A spare's answer does not show that the node reaches the cluster.
@@ -96,7 +104,7 @@ impl<H: Host> Route for NetRoute<'_, H> {
             most_bytes: image_bytes(indices as usize + OVERSHOOT),
             excess: Some(self.excess.clone()),
         };
-        match self.service.links.call(peer, query).await {
+        match self.links.call(peer, query).await {
             Ok((Answer::Chain(images), _room)) => {
                 let is_member = self.service.list().find(&peer).is_some();
                 self.has_member_answered.fetch_or(is_member, Relaxed);
@@ -135,18 +143,64 @@ impl<H: Host> Service<H> {
 
     /// Adds to `draft` what peers have, until it wants no more or none gives any.
     pub async fn fetch(self: Arc<Self>, draft: Arc<Draft>, plan: Plan) -> Report {
-        let is_search = plan.scope == Scope::Everyone;
-        let _turn = OptionFuture::from(is_search.then(|| self.searches.acquire())).await;
-        let leader = self.parts.host.chain().leader(draft.slot());
-        let everyone = || {
-            let (mut all, givers) =
-                ([self.relatives(), self.peers_to_ask(leader)].concat(), draft.givers());
-            all.sort_by_key(|peer| !givers.contains(peer));
-            all
+        if plan.scope != Scope::Everyone {
+            return self.transfer(&self.links, &draft, plan, Vec::new).await;
+        }
+        // A search in vain keeps its turn for seconds, so a block that is easy to find does not wait for one.
+        let _turn = tokio::select! {
+            biased;
+            turn = self.searches.acquire() => turn,
+            Some(report) = self.fetch_from_first_peers(&draft, plan.clone()) => return report,
         };
+        *self.searched_at.lock() = Instant::now();
+        self.transfer(self.links_for_search(), &draft, plan, || self.search_order(&draft)).await
+    }
+
+    /// Fetches the whole block, if one of the peers that a search would ask first lists it.
+    async fn fetch_from_first_peers(
+        self: &Arc<Self>,
+        draft: &Arc<Draft>,
+        plan: Plan,
+    ) -> Option<Report> {
+        let slow_at = || *self.searched_at.lock() + SLOW_QUEUE;
+        while Instant::now() < slow_at() {
+            sleep_until(slow_at()).await;
+        }
+        let (mut peers, slot) = (self.search_order(draft), draft.slot());
+        peers.truncate(FIRST_PEERS);
+        // Unlike a request for sets, one for a list starts no lookup at an upstream.
+        let lists_it = |peer| async move {
+            let slots = once(slot..slot.saturating_add(1)).collect();
+            let listing = self.clone().list_blocks(peer, slots, FIRST_PATIENCE).await;
+            matches!(listing, Ok(Ok(it)) if it.blocks.get(&slot) == Some(&draft.id()))
+        };
+        let answers = FuturesUnordered::from_iter(peers.iter().copied().map(lists_it));
+        if !answers.any(ready).await {
+            return None;
+        }
+        let report = self.transfer(&self.links, draft, plan, || peers).await;
+        draft.wanted().is_none().then_some(report)
+    }
+
+    /// Every peer, with those first that have given sets of this block or of its child.
+    fn search_order(&self, draft: &Draft) -> Vec<PublicKey> {
+        let (leader, givers) = (self.parts.host.chain().leader(draft.slot()), draft.givers());
+        let mut all = [self.relatives(), self.peers_to_ask(leader)].concat();
+        all.sort_by_key(|peer| !givers.contains(peer));
+        all
+    }
+
+    async fn transfer(
+        &self,
+        links: &Links,
+        draft: &Arc<Draft>,
+        plan: Plan,
+        everyone: impl FnOnce() -> Vec<PublicKey>,
+    ) -> Report {
         let route = NetRoute {
-            service: &self,
-            draft: &draft,
+            service: self,
+            links,
+            draft,
             excess: Arc::new(Semaphore::new(image_bytes(EXCESS_INDICES))),
             has_member_answered: AtomicBool::new(false),
         };

@@ -1,7 +1,7 @@
-//! Lets an upstream get an observer the sets that its own log lacks.
+//! Lets a node get its observers and spares the sets that its own log lacks.
 //!
-//! After an equivocation the chain may build on a version that no upstream has logged, and an observer can call
-//! nobody else. So the upstream asks a few of its own peers. The observer checks that like any answer.
+//! After an equivocation the chain may build on a version that this node has not logged, and those can call
+//! nobody else. So the node asks a few of its own peers. The asker checks that like any answer.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -14,7 +14,7 @@ use keelway_peers::{Answer, Request};
 use keelway_pool::Queue;
 use keelway_signature::PublicKey;
 use keelway_transfer::fetch::proven_sets;
-use keelway_transfer::links::Query;
+use keelway_transfer::links::{Links, Query};
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
 use tokio::time::timeout;
@@ -30,19 +30,19 @@ const GIVER_TIME: Duration = Duration::from_secs(1);
 /// An outcome stands this long, so that made-up roots cost few calls and nothing circles.
 const KEPT_FOR: Duration = Duration::from_secs(1);
 const MOST_LOOKUPS: usize = 8;
-const MOST_PER_OBSERVER: usize = 2;
+const MOST_PER_ASKER: usize = 2;
 const MOST_INDICES: u32 = 128;
 /// The partners, the leader, and others that are drawn anew each time.
 const MOST_PEERS: usize = 16;
 /// All the upstreams that an observer may have.
 const PEERS_AT_ONCE: usize = 8;
 
-/// By slot and root. Observers that want the same sets share one.
+/// By slot and root. Askers that want the same sets share one.
 #[derive(Default)]
 pub(super) struct Lookups(Mutex<HashMap<(u64, Root), Lookup>>);
 
 struct Lookup {
-    observer: PublicKey,
+    asker: PublicKey,
     outcome: Arc<OnceCell<Outcome>>,
 }
 
@@ -72,7 +72,7 @@ impl Lookups {
     /// `None` if there is no room for one more.
     fn join(
         &self,
-        observer: PublicKey,
+        asker: PublicKey,
         key: (u64, Root),
         now: Duration,
     ) -> Option<Arc<OnceCell<Outcome>>> {
@@ -82,31 +82,36 @@ impl Lookups {
             if all.len() == MOST_LOOKUPS {
                 all.retain(|_, it| it.giver().is_none());
             }
-            let fruitless =
-                all.values().filter(|it| it.observer == observer && it.giver().is_none());
-            if all.len() == MOST_LOOKUPS || fruitless.count() == MOST_PER_OBSERVER {
+            let fruitless = all.values().filter(|it| it.asker == asker && it.giver().is_none());
+            if all.len() == MOST_LOOKUPS || fruitless.count() == MOST_PER_ASKER {
                 return None;
             }
         }
-        Some(all.entry(key).or_insert(Lookup { observer, outcome: Arc::default() }).outcome.clone())
+        Some(all.entry(key).or_insert(Lookup { asker, outcome: Arc::default() }).outcome.clone())
     }
 }
 
 impl<H: Host> Service<H> {
-    /// Answers an observer's [`Request::Chain`] for which the log has nothing.
+    /// The connections on which to ask for sets that the peer may lack. An upstream or a primary then
+    /// looks them up, and since a connection answers in order, that would hold up every other transfer.
+    pub(super) fn links_for_search(&self) -> &Links {
+        if self.parts.directory.is_downstream() { &self.lookup_links } else { &self.links }
+    }
+
+    /// Answers a [`Request::Chain`] for which the log has nothing.
     pub(super) async fn look_up(
         &self,
-        observer: PublicKey,
+        asker: PublicKey,
         (slot, root): (u64, Root),
         indices: u32,
     ) -> Answer {
         let (leader, giver) = (self.parts.host.chain().leader(slot), self.lookups.giver_of(slot));
         let mut peers = [self.relatives(), self.peers_to_ask(leader)].concat();
         peers.truncate(MOST_PEERS);
-        let Some(leader) = leader.filter(|_| peers.iter().any(|it| *it != observer)) else {
+        let Some(leader) = leader.filter(|_| peers.iter().any(|it| *it != asker)) else {
             return Answer::Chain(Vec::new());
         };
-        let Some(outcome) = self.lookups.join(observer, (slot, root), self.now()) else {
+        let Some(outcome) = self.lookups.join(asker, (slot, root), self.now()) else {
             return Answer::CatchingUp;
         };
         let ask = |peer| self.ask_for_sets(peer, (slot, root), leader);
@@ -150,9 +155,8 @@ impl<H: Host> Service<H> {
             most_bytes: image_bytes(MOST_INDICES as usize + OVERSHOOT),
             excess: None,
         };
-        let (Answer::Chain(images), _room) = self.links.call(giver, query).await.ok()? else {
-            return None;
-        };
+        let (answer, _room) = self.links_for_search().call(giver, query).await.ok()?;
+        let Answer::Chain(images) = answer else { return None };
         let check = move || {
             let sets = proven_sets(images.clone(), root, leader);
             let indices = Vec::from_iter(sets.map(|set| set.end() - set.key().index));

@@ -100,7 +100,11 @@ pub struct Service<H> {
     is_lagging: AtomicBool,
     transfers: Transfers,
     searches: Semaphore,
+    /// When a search last got its turn.
+    searched_at: Mutex<Instant>,
     links: Links,
+    /// See [`Self::links_for_search`].
+    lookup_links: Links,
     silent_spares: spares::SilentSpares,
     lookups: lookups::Lookups,
 }
@@ -109,7 +113,8 @@ impl<H: Host> Service<H> {
     /// Does nothing until [`Self::run`]. Peers compare their stakes from the `tip` on.
     pub fn new(parts: Parts<H>, tip: impl Fn() -> u64 + Send + Sync + 'static) -> Arc<Self> {
         let greeter = Arc::new(Greeter::new(parts.directory.clone(), tip));
-        let links = Links::new(parts.directory.clone(), parts.counters.clone());
+        let new_links = || Links::new(parts.directory.clone(), parts.counters.clone());
+        let (links, lookup_links) = (new_links(), new_links());
         Arc::new(Self {
             parts,
             greeter,
@@ -119,7 +124,9 @@ impl<H: Host> Service<H> {
             is_lagging: AtomicBool::new(false),
             transfers: Transfers::default(),
             searches: Semaphore::new(CONCURRENT_SEARCHES),
+            searched_at: Mutex::new(Instant::now()),
             links,
+            lookup_links,
             silent_spares: spares::SilentSpares::default(),
             lookups: lookups::Lookups::default(),
         })

@@ -283,13 +283,15 @@ impl<H: Host> Server<H> {
         let request = Arc::new(request);
         let (mut answer, work) = self.answer(&request).await;
         let spares = self.service.spares_for(&peer);
+        let mut room = Some(room);
         if !spares.is_empty() && !self.is_for_observers {
             // Other peers must not wait for a spare too.
-            drop(room);
+            drop(room.take());
             answer = self.service.add_spares(spares, (&request, is_transfer), answer).await;
-        } else if let Request::Chain { slot, root, indices } = *request
-            && self.is_for_observers
+        }
+        if let Request::Chain { slot, root, indices } = *request
             && answer == Answer::Chain(Vec::new())
+            && (self.is_for_observers || self.service.is_primary_of(&peer))
         {
             drop(room);
             answer = self.service.look_up(peer, (slot, root), indices).await;

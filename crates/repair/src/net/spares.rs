@@ -63,6 +63,14 @@ impl<H: Host> Service<H> {
         spares
     }
 
+    /// Whether `asker` follows this node as a spare, and so can call no other.
+    pub(super) fn is_primary_of(&self, asker: &PublicKey) -> bool {
+        let directory = &self.parts.directory;
+        let is_asker = |name| directory.resolve(name).is_some_and(|(key, _)| key == *asker);
+        let is_spare = directory.placement().borrow().role == Role::Spare;
+        !is_spare && directory.followers().iter().any(is_asker)
+    }
+
     /// Adds what `spares` hold to the log's `own` answer.
     pub(super) async fn add_spares(
         &self,

@@ -28,7 +28,7 @@ const READ_BYTES: usize = 30_000;
 const JOINED_READ_BYTES: usize = 256 << 10;
 /// At this price, three of a consumer's six reads are under way.
 const BYTES_PER_READ_US: usize = 200;
-/// How far a slot whose packets pay may run ahead of the pace: 23 MB, of which dear slots may have taken 3.
+/// How far a slot whose packets pay may run ahead of the pace: 23 MB, of which expensive slots may have taken 3.
 const PAID_BURST: Duration = Duration::from_millis(38);
 /// Covers the live ranges between two releases.
 const MOST_LIVE_SHARE: usize = 1 << 20;

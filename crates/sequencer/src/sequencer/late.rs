@@ -8,7 +8,7 @@ use keelway_log::Position;
 use keelway_types::{ANCHOR_SLOTS, AbandonReason, Command, ConflictKind, Event, Record, SlotSet};
 
 use super::links::{Link, Links, cut_older_half};
-use super::old_lists::{FarLinks, Shelf};
+use super::old_lists::{FarLinks, Overflow};
 use super::{Sequencer, SequencerSnapshot};
 
 const MOST_FAR_PARENTS: usize = 4096;
@@ -68,7 +68,7 @@ pub struct LateBlocks {
     pub(super) new_leaders: BTreeMap<u64, Position>,
     /// Before format 4. Empty if the checkpoint ends before this field.
     #[borsh(deserialize_with = "super::restore::read_if_present")]
-    pub(super) shelves: Vec<Shelf>,
+    pub(super) overflows: Vec<Overflow>,
     /// Only the sequencer keeps these up. Empty if the checkpoint ends before this field.
     #[borsh(deserialize_with = "super::restore::read_if_present")]
     pub(super) pages: super::old_holes::Pages,

@@ -33,7 +33,7 @@ enum List {
 
 /// Says that a list was cut as `segment` began, and names the lowest and highest slot that went.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub(super) struct Shelf {
+pub(super) struct Overflow {
     list: List,
     segment: u64,
     slots: (u64, u64),
@@ -81,14 +81,14 @@ impl LateBlocks {
 
     pub(super) fn without_old_lists(self) -> Self {
         let unlisted_parents = self.unlisted_parents.union(&self.cut_after(0, List::Firsts));
-        let (unfinished, far_links, shelves) = Default::default();
-        Self { unfinished, far_links, shelves, unlisted_parents, ..self }
+        let (unfinished, far_links, overflows) = Default::default();
+        Self { unfinished, far_links, overflows, unlisted_parents, ..self }
     }
 
     fn cut_after(&self, segment: u64, list: List) -> SlotSet {
         let mut slots = SlotSet::default();
-        let shelves = self.shelves.iter().filter(|it| it.list == list && it.segment > segment);
-        shelves.for_each(|shelf| slots.insert_slots(shelf.slots.0..=shelf.slots.1));
+        let overflows = self.overflows.iter().filter(|it| it.list == list && it.segment > segment);
+        overflows.for_each(|overflow| slots.insert_slots(overflow.slots.0..=overflow.slots.1));
         slots
     }
 }

@@ -90,11 +90,6 @@ impl Sequencer {
         self.wants_late(slot)
     }
 
-    /// The segment in which the slot's latest late block, or the conflict that it showed, starts.
-    pub fn late_segment(&self, slot: u64) -> Option<u64> {
-        self.late.segment_of(slot)
-    }
-
     /// Whether the slot is complete or closed, has no conflict, and lacks bytes in the log.
     pub fn is_block_torn(&self, slot: u64) -> bool {
         self.torn.contains(slot)

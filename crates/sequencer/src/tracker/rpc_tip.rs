@@ -13,17 +13,17 @@ use crate::Sequencer;
 
 /// An RPC is up to date while it lags by at most this much, or a quarter of the window's slots ahead.
 const LEAST_TOLERANCE_SLOTS: u64 = 4;
-/// How far ahead of an untested tip the chain is looked for. A leader can open all its slots that far, and
-/// those of whole epochs would crowd out honest blocks (bug 780).
-const MOST_LAG_SLOTS: u64 = 2048;
+/// How far ahead of an untested tip a lone node looks for the chain. A leader can open all its slots that
+/// far, and those of whole epochs would crowd out honest blocks (bug 780).
+const LONE_TRIAL_SLOTS: u64 = 2048;
 
 /// What an RPC's tips are held against.
 #[derive(Clone, Debug, Default)]
 pub(super) struct RpcDoubt {
     /// Whether RPCs move the tip. A host is believed.
     is_on: bool,
-    /// Peers show how far a first tip lags, so it needs no trial.
-    has_peers: bool,
+    /// By how many slots the first tip may lag. At 0, it needs no trial.
+    trial_slots: u64,
     /// The newest slot that over a third of the leaders have reached, and when this run first had one.
     proven: Option<(u64, Duration)>,
     /// The highest slot that an RPC or the peers gave against the signatures, and when. Those may be of old blocks.
@@ -37,9 +37,25 @@ pub(super) struct RpcDoubt {
 }
 
 impl WindowTracker {
-    /// Says that RPCs move the tip, and also gave the one in the log.
+    /// Says that RPCs move the tip, and also gave the one in the log. A member's peers show how far that lags.
     pub fn doubt_tips(&mut self, has_peers: bool) {
-        (self.rpc.is_on, self.rpc.has_peers) = (true, has_peers);
+        self.rpc.is_on = true;
+        self.rpc.trial_slots = if has_peers { 0 } else { LONE_TRIAL_SLOTS };
+    }
+
+    /// Takes the time at which the chain made an RPC's `slot`, by the chain's own clock. If that was long ago,
+    /// every member's RPC may lag (bug 782). Or a clock is wrong, so this only puts the tip on trial.
+    pub fn date_tip(&mut self, slot: u64, made_unix: Duration, now: Now) {
+        let Some(tip) = self.host().tip.filter(|_| self.is_tip_untested(now)) else { return };
+        let made_since = self.most_slots_made(slot, now.unix.saturating_sub(made_unix));
+        if slot.abs_diff(tip) <= self.tolerance_at(tip) && made_since > self.ahead_of(tip) / 2 {
+            self.rpc.trial_slots = self.rpc.trial_slots.max(made_since);
+        }
+    }
+
+    /// Whether blocks have not yet had a window's time to show how far the RPCs' first tip lags.
+    pub fn is_tip_untested(&self, now: Now) -> bool {
+        self.rpc.is_on && self.rpc.proven.is_none_or(|first| self.is_recent(first, now))
     }
 
     /// Admits the slots up to one that an honest peer has, in case the RPC lags. It admits none past that,
@@ -156,9 +172,9 @@ impl WindowTracker {
     ///
     /// A third of the leaders take a third of a window to sign, so a sound RPC is within half a window
     /// of the proven slot. But among all the slots that a trial admits, liars lead a third of some window.
-    /// So a lone node also goes no further than the RPC's slot and the time since then allow.
+    /// So a node with a trial also goes no further than the RPC's slot and the time since then allow.
     pub(super) fn believed_tip(&self, now: Now) -> u64 {
-        let by_time = self.given_by_time(now).filter(|_| !self.rpc.has_peers).unwrap_or(u64::MAX);
+        let by_time = self.given_by_time(now).filter(|_| self.has_trial()).unwrap_or(u64::MAX);
         match self.rpc.proven {
             _ if !self.rpc.is_on => u64::MAX,
             Some((slot, _)) => slot.saturating_add(self.half_window_at(slot)).min(by_time),
@@ -168,20 +184,19 @@ impl WindowTracker {
 
     /// The highest slot at which the chain may be, if it would be at `most` by the tip alone.
     pub(super) fn highest_possible(&self, most: u64, now: Now) -> u64 {
-        let lag = if self.is_on_trial(now) { MOST_LAG_SLOTS } else { 0 };
+        let lag = if self.is_on_trial(now) { self.rpc.trial_slots } else { 0 };
         // The "early" slots are the real chain if someone sends old blocks in step with a lagging RPC.
-        let past_early = (self.rpc.newest_early.filter(|_| !self.rpc.has_peers))
+        let past_early = (self.rpc.newest_early.filter(|_| self.has_trial()))
             .map_or(0, |slot| slot.saturating_add(self.half_window_at(slot)));
         most.saturating_add(lag).max(self.recently_overruled(now)).max(past_early)
     }
 
-    /// A first tip may lag by any time. On a lone node it is on trial until blocks have had a window's time to
-    /// show that. A member would offer its peers whatever a leader signed early meanwhile (bug 780).
+    fn has_trial(&self) -> bool {
+        self.rpc.trial_slots > 0
+    }
+
     fn is_on_trial(&self, now: Now) -> bool {
-        self.rpc.is_on
-            && !self.rpc.has_peers
-            && self.is_tip_known()
-            && self.rpc.proven.is_none_or(|first| self.is_recent(first, now))
+        self.has_trial() && self.is_tip_known() && self.is_tip_untested(now)
     }
 
     /// The RPC's slot, plus those that the chain can have made since the RPC first gave it.

@@ -42,7 +42,8 @@ pub struct Engine {
 impl Engine {
     /// None if the path, the CPU or the budget leaves only the stock library.
     pub fn new(path: CpuPath, table_budget_bytes: usize) -> Option<Self> {
-        let backend = Backend::new(path)?;
+        // Unoptimized, the inlined vector code takes 4 MB of stack, and a thread has 2.
+        let backend = Backend::new(path).filter(|_| !cfg!(unoptimized))?;
         Some(Self { backend, cache: Cache::new(backend, table_budget_bytes)? })
     }
 

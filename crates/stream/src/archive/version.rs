@@ -66,6 +66,12 @@ impl Holdings {
         self.last_root.filter(|_| is_block && first.start == 0 && first.end >= end)
     }
 
+    /// The id of the slot's block, if that is complete and none of its sets is torn.
+    pub fn block_id(&self) -> Option<Root> {
+        let Some(Ending::Complete { id }) = self.ending else { return None };
+        (*self.ranges.first()? == (0..self.end?)).then_some(id)
+    }
+
     /// The slot and id of the parent, if the slot is complete and its block has this id.
     pub fn parent_of(&self, id: Root) -> Option<(u64, Root)> {
         self.parent_slot
@@ -85,6 +91,16 @@ pub struct ArchivedSet {
 }
 
 impl ArchivedSet {
+    /// Keeps the sets that tile a slot from index 0 up to `end`. A liar's others can be logged after its block.
+    pub(crate) fn keep_tiling(sets: &mut Vec<Self>, end: Option<u32>) {
+        let mut next = 0;
+        sets.retain(|set| {
+            let is_next = set.start() == next && Some(next) != end;
+            next = if is_next { set.end() } else { next };
+            is_next
+        });
+    }
+
     /// Its set index.
     pub fn start(self) -> u32 {
         self.row.start.into()
@@ -313,6 +329,14 @@ impl Version {
             ending: self.ending(),
             proof_kinds: self.proofs.iter().map(|(kind, _)| *kind).collect(),
         }
+    }
+
+    /// Whether the version is a complete block, and the set at this position is known to be none of its own.
+    pub fn is_beside_block(&self, position: Position) -> bool {
+        let Some(block) = self.whole_block() else { return false };
+        let Some(mut sets) = self.sets_in(&block) else { return false };
+        ArchivedSet::keep_tiling(&mut sets, Some(block.end));
+        sets.iter().all(|set| set.position != position)
     }
 
     /// The sets that cover any of these indices, in index order. `None` if the list was let go.

@@ -188,9 +188,9 @@ impl Cursor {
         self.moves.has_forgotten_a_log |= !std::mem::take(&mut self.moves.logs_left).is_empty();
     }
 
-    /// Whether the consumer may have had the next event, if that is a `restart`, `drop` or `overload` of this
-    /// time: the log may be a copy of an earlier one, or one that the cursor has forgotten. No copy has the
-    /// run that is going, whose mark is `run`.
+    /// Whether a `restart`, `drop` or `overload` that was logged at `unix_us` needs `maybe_had`. The consumer
+    /// may have read it before if this log is a copy of an earlier one, or one that the cursor has forgotten.
+    /// `run` is the mark of the node's present run, whose events can't be in any copy.
     pub(crate) fn doubts_report(&self, unix_us: u64, run: u64) -> bool {
         matches!(self.backlog, Some(Backlog::Shared { .. }))
             || (unix_us <= self.moves.reread_until_unix_us && self.mark != run)

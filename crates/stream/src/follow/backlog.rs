@@ -125,6 +125,12 @@ impl Backlog {
             || self.giving.iter().flatten().any(|version| version.slot == slot)
     }
 
+    pub fn has_old(&self) -> bool {
+        self.unlisted_from.or(self.old.first()).is_some()
+            || self.reading.is_some()
+            || self.giving[Source::Old as usize].is_some()
+    }
+
     pub fn is_empty(&self) -> bool {
         self.is_idle() && self.reading.is_none() && self.giving.iter().all(Option::is_none)
     }

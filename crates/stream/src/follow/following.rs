@@ -13,11 +13,11 @@ use keelway_types::{Event, Record, decode_fragments};
 
 use super::backlog::{Backlog, OldRead};
 use super::gate::{Fit, Gate};
-use super::version::{Ancestor, range_of, tolerate_loss};
+use super::version::{Ancestor, tolerate_loss};
 use crate::Polled;
 use crate::archive::{Archive, has_torn_set};
 use crate::fault::Fault;
-use crate::select::bytes_of;
+use crate::select::{bytes_of, range_of};
 
 const RECORDS_PER_LISTING: usize = 32;
 /// Bounds a poll that skips what it reads.
@@ -88,6 +88,11 @@ impl Following {
     /// it has read any, and when the one before was logged.
     pub fn progress(&self) -> (u64, u64) {
         self.progress
+    }
+
+    /// Whether it may have old slots left to give.
+    pub fn is_behind(&self) -> bool {
+        self.backlog.has_old()
     }
 
     /// The memory that grows with the inventory.

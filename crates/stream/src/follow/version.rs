@@ -4,13 +4,13 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
-use keelway_fragment::{Root, WholeSet};
+use keelway_fragment::Root;
 use keelway_proto::{Begun, Block, BlockName, Range, Refusal, SetEnd};
 
 use super::gate::{Gate, root_of};
 use crate::archive::{Archive, ArchivedSet, Ending, Holdings, has_torn_set};
 use crate::fault::Fault;
-use crate::select::{DIVERGED, LOST, bytes_of};
+use crate::select::{DIVERGED, LOST, bytes_of, range_of};
 use crate::subscription::BATCH_BYTES;
 
 /// A fetched block that has been checked whole, and whose bytes are yet to be read.
@@ -53,16 +53,12 @@ impl Version {
         held: &Holdings,
         mut sets: Vec<ArchivedSet>,
     ) -> Result<Option<Self>, Fault> {
-        // Keeps the sets that tile the slot from index 0. A liar's others can be logged after its block.
-        let (logged, mut end) = (sets.len(), 0);
-        sets.retain(|set| {
-            let is_next = set.start() == end && Some(end) != held.end;
-            end = if is_next { set.end() } else { end };
-            is_next
-        });
+        let logged = sets.len();
+        ArchivedSet::keep_tiling(&mut sets, held.end);
+        let end = sets.last().map_or(0, |set| set.end());
         // An early follower may have had the torn set, but that does not make it durable. The slot is given again
         // from its start once the set has come back.
-        if has_torn_set(archive.reader(), slot) {
+        if held.block_id().is_none() && has_torn_set(archive.reader(), slot) {
             gate.abandon(slot, LOST);
             return Ok(None);
         }
@@ -231,19 +227,4 @@ fn count_had(archive: &Archive, sets: &[ArchivedSet], begun: Begun) -> Result<us
     };
     let set = archive.read_sets(vec![sets[last]]).next().transpose()?;
     Ok(if set.is_some_and(|set| *set.root() == begun.last_root) { last + 1 } else { 0 })
-}
-
-pub(super) fn range_of(set: &WholeSet) -> Range {
-    let slot = set.key().slot;
-    Range {
-        slot,
-        start: set.key().index,
-        end: set.end(),
-        root: bytes_of(*set.root()),
-        chained_root: bytes_of(*set.chained_root()),
-        parent_slot: slot.saturating_sub(set.parent_offset().into()),
-        batch_ends: set.batch_ends(),
-        ready_unix_us: 0,
-        data: set.payload(),
-    }
 }

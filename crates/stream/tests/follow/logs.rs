@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
-use keelway_log::SimDisk;
+use keelway_log::{Options, SimDisk};
 use keelway_proto::{Block, BlockName, FollowKind, Inventory, MOST_ENTRIES, SetEnd};
 use keelway_stream::archive::{Archive, Ending};
 use keelway_stream::follow::{Ancestor, Following};
@@ -14,7 +14,9 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use crate::consumer::Consumer;
-use crate::rig::{ROOMY_BYTES, SEGMENT_BYTES, TestBlock, TestNode, block, block_of, child_of};
+use crate::rig::{
+    CHAIN, ROOMY_BYTES, SEGMENT_BYTES, TestBlock, TestNode, block, block_of, child_of,
+};
 
 const NOW: Duration = Duration::ZERO;
 
@@ -289,4 +291,25 @@ fn a_conflicted_slot_gives_no_range_once_its_ending_is_trimmed() {
     let mut consumer = Consumer::from_slot(1);
     drain(&mut call(&node, &consumer), &mut consumer);
     assert!(!consumer.blocks.is_empty() && consumer.begun.is_empty());
+}
+
+#[test]
+fn a_torn_set_that_a_liar_added_after_its_block_does_not_hide_that_block() {
+    // One set lies past the block's end, and the other overlaps its sets.
+    for stray in [&block_of(2, &[(4, 0); 5]).sets[4], &block_of(2, &[(2, 0); 3]).sets[1]] {
+        let mut node = TestNode::with(Options::new(CHAIN, 512 << 20));
+        let mut consumer = Consumer::from_slot(1);
+        node.sync_once();
+        let mut evidence = stray.clone();
+        evidence.fragments.truncate(1);
+        node.send(block(2).sets.iter().chain([&evidence, stray]));
+        let logged = Archive::new(node.log()).sets(2).unwrap();
+        let last = logged.iter().map(|set| set.position).max().unwrap();
+        assert_eq!(logged.len(), 5);
+        let file = format!("{:010}.segment", last.segment());
+        node.restart(|disk| disk.rot_at(&file, u64::from(last.offset()) + 500));
+        assert_eq!(node.log().torn().len(), 1);
+        drain(&mut call(&node, &consumer), &mut consumer);
+        assert!(consumer.verdicts.contains(&"block 2".into()), "{:?}", consumer.verdicts);
+    }
 }

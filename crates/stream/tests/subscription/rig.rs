@@ -165,6 +165,11 @@ impl TestNode {
         self.commit();
     }
 
+    pub fn change<T>(&mut self, change: impl FnOnce(&mut Ledger, Now) -> T) {
+        change(&mut self.pipeline.as_mut().unwrap().books, self.now);
+        self.commit();
+    }
+
     pub fn expire_below(&mut self, slot: u64) {
         self.tick(Window { expire_below: slot, ..Window::EVERYTHING });
     }
@@ -172,6 +177,11 @@ impl TestNode {
     pub fn tick(&mut self, window: Window) {
         self.pipeline.as_mut().unwrap().books.tick(window, self.now);
         self.commit();
+    }
+
+    /// Commits as a running node does, so that a crash can tear its last sets.
+    pub fn sync_once(&mut self) {
+        self.pipeline.as_mut().unwrap().books.write_witnesses(keelway_log::Syncs::One);
     }
 
     fn commit(&mut self) {

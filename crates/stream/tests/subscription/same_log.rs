@@ -2,9 +2,12 @@
 
 use std::sync::Arc;
 
-use keelway_fragment::Fragment;
+use keelway_fragment::{Fragment, Schedule};
 use keelway_log::{LogReader, Options, SimDisk};
+use keelway_sequencer::Arrival;
+use keelway_stream::archive::Archive;
 use keelway_stream::{Kind, Polled, Refusal, Start, Subscription};
+use keelway_types::{CheckedProof, ConflictKind};
 
 use crate::rig::*;
 
@@ -229,13 +232,25 @@ fn fresh_events_need_no_disk_and_old_ones_say_so() {
     consumer.assert_has_blocks(1..30);
 }
 
+/// Bug 985. The `late` of a slot with a torn version is put off until the log's end.
 #[test]
-fn leaving_cursors_out_changes_nothing_else() {
-    let mut node = TestNode::new(ROOMY_BYTES);
-    node.send_blocks(1..=2);
-    let mut expected = node.read(&Start::Oldest).unwrap();
-    expected.iter_mut().for_each(|event| event.cursor.clear());
-    let mut subscription =
-        Subscription::open(node.log(), &Start::Oldest).unwrap().without_cursors();
-    assert!(expected.len() == 10 && drain(&mut subscription).unwrap() == expected);
+fn no_late_follows_the_conflict_of_a_block_that_replaced_a_torn_one() {
+    let [torn, rival] = [0, 1].map(|filling| block_of(2, &[(4, filling)]));
+    let mut node = TestNode::with(Options::new(CHAIN, 512 << 20));
+    node.sync_once();
+    node.send(&torn.sets);
+    let set = Archive::new(node.log()).sets(2).unwrap()[0].position;
+    let file = format!("{:010}.segment", set.segment());
+    node.restart(|disk| disk.rot_at(&file, u64::from(set.offset()) + 500));
+    node.send(&rival.sets);
+    node.change(|ledger, now| ledger.take(Arrival::RivalOfTorn(2), now));
+    node.send_late(2, &rival);
+    let last_event = |node: &TestNode| node.read(&Start::Oldest).unwrap().pop().unwrap().kind;
+    assert!(matches!(last_event(&node), Some(Kind::Late(_))));
+
+    let schedule = Schedule::from_leaders([(2, leader().public())]);
+    let proof = [&torn, &rival].map(|block| &block.sets[0].fragments[0]);
+    let proof = CheckedProof::check(ConflictKind::Equivocation, 2, &proof, &schedule, CHAIN);
+    node.change(|ledger, now| ledger.take(Arrival::Proof(proof.unwrap()), now));
+    assert!(matches!(last_event(&node), Some(Kind::Conflict(_))), "{:?}", last_event(&node));
 }

@@ -120,3 +120,26 @@ fn a_new_ticket_key_does_not_end_a_suspension() {
     node.set((&keypair(1), 7), Circle::Members, vec![party], START);
     assert!(node.book().prefixes().is_empty());
 }
+
+#[test]
+fn an_observer_that_arrives_during_a_change_of_keys_does_not_undo_it() {
+    let node = keyring(1, &[2]);
+    set(&node, 3, Circle::Members, &[2]);
+    set(&node, 1, Circle::Observers, &[4]);
+    for peer in [2, 4] {
+        assert_eq!(show(&keyring(peer, &[1, 3]), ticket(&node, peer)), Some(key(3)));
+    }
+}
+
+#[test]
+fn observers_come_and_go_without_the_members_tickets_being_made_anew() {
+    let node = keyring(1, &[2]);
+    let before = node.book();
+    for observers in [&[4][..], &[]] {
+        set(&node, 1, Circle::Observers, observers);
+        let after = node.book();
+        assert_eq!(after.ticket_for(address(4)).is_some(), !observers.is_empty());
+        let [old, new] = [&before, &after].map(|it| it.ticket_for(address(2)).unwrap());
+        assert!(std::ptr::eq(old, new));
+    }
+}

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use curve25519_dalek::constants::EIGHT_TORSION;
 use keelway_signature::{Keypair, PublicKey, Signature, Signer};
 use keelway_tickets::Direction::{Incoming, Outgoing};
-use keelway_tickets::{PairSecret, Purpose, SteadySigner, TicketSecret};
+use keelway_tickets::{Circle, Keyring, PairSecret, Party, Purpose, SteadySigner, TicketSecret};
 use parking_lot::Mutex;
 
 const PURPOSES: [Purpose; 4] =
@@ -51,6 +51,35 @@ fn keys_of_low_order_are_refused_in_any_encoding() {
         assert!(secret(1).pair_with(PublicKey([2; 32]), key, 7).is_none());
         key[31] |= 0x80;
         assert!(secret(1).pair_with(PublicKey([2; 32]), key, 7).is_none());
+    }
+}
+
+/// Acts for the member with the seed 1.
+struct Delegate(Keypair);
+
+impl Signer for Delegate {
+    fn public(&self) -> PublicKey {
+        self.0.public()
+    }
+
+    fn sign(&self, message: &[u8]) -> Signature {
+        self.0.sign(message)
+    }
+
+    fn identity(&self) -> PublicKey {
+        secret(1).identity()
+    }
+}
+
+#[test]
+fn a_keyring_follows_a_members_change_of_delegate() {
+    let (keyring, peer) = (Keyring::default(), secret(2));
+    for delegate in [8, 9].map(|seed| Delegate(Keypair::from_seed([seed; 32]))) {
+        let party = Party { identity: peer.identity(), ticket_key: peer.key(), address: None };
+        keyring.set((&delegate, 7), Circle::Members, vec![party], Default::default());
+        let theirs = peer.pair_with(delegate.identity(), TicketSecret::of(&delegate).key(), 7);
+        let theirs = theirs.unwrap().key(Purpose::Permit, Outgoing);
+        assert_eq!(keyring.permit_key(&peer.identity(), Incoming), Some(theirs));
     }
 }
 

@@ -26,6 +26,7 @@ use crate::history::BlockName;
 /// The end of a block, as far back as it has been found.
 pub struct Draft {
     source: Source,
+    id: Root,
     /// Kept from the start, since the schedule may let go of the slot meanwhile.
     leader: PublicKey,
     /// Locked while the disk is waited for. `None` once it is finished.
@@ -161,7 +162,8 @@ impl std::fmt::Debug for Draft {
 
 impl Draft {
     fn new(source: Source, leader: PublicKey, work: Work) -> Self {
-        Self { source, leader, wanted: Mutex::new(work.wanted()), work: Mutex::new(Some(work)) }
+        let (id, wanted) = (work.check.id, Mutex::new(work.wanted()));
+        Self { source, id, leader, wanted, work: Mutex::new(Some(work)) }
     }
 
     /// The root of the next set. `None` once no further set is of any use.
@@ -251,6 +253,11 @@ impl Draft {
     /// The block's slot.
     pub fn slot(&self) -> u64 {
         self.source.slot
+    }
+
+    /// The root of its last set, which is the id of a whole block.
+    pub fn id(&self) -> Root {
+        self.id
     }
 }
 

@@ -70,7 +70,7 @@ fn a_lack_of_descriptors_is_an_error_and_no_damage() {
     let archive = archive_of(&disk);
     archive.refresh().unwrap();
     disk.refuse_opens(true);
-    assert!(Listing::of_log(&archive, SLOTS).is_err_and(|error| error.is_disk_full()));
+    assert!(Listing::of_log(&archive, SLOTS).is_err_and(|error| error.is_temporary()));
     disk.refuse_opens(false);
     assert_eq!(Listing::of_log(&archive, SLOTS).unwrap().blocks.len(), SLOTS.count());
 }

@@ -6,7 +6,7 @@ use keelway_fragment::PublicKey;
 use keelway_log::SimDisk;
 use keelway_proto::SetEpochRequest;
 use keelway_rpc::RpcUrl;
-use keelway_rpc::replies::{ClusterNodes, EpochSchedule, LeaderSchedule, RankMap, result};
+use keelway_rpc::replies::{ClusterNodes, EpochSchedule, LeaderSchedule, RankMap, clock, result};
 use keelway_types::SlotTiming;
 use prost::Message;
 
@@ -36,6 +36,7 @@ libfuzzer_sys::fuzz_target!(|input: Input| match input {
     Input::Bytes(bytes) => {
         _ = result(bytes).and_then(|nodes: ClusterNodes| nodes.chain_version(None));
         _ = result(bytes).and_then(RankMap::into_stakes);
+        _ = result(bytes).and_then(|account| clock(&account));
         _ = result(bytes).and_then(|it: LeaderSchedule| it.into_epoch(&(0..2))).map(store);
         _ = SetEpochRequest::decode(bytes).map(store);
     }

@@ -182,3 +182,13 @@ class Stock:
 
     def ended(self):
         return self.slots("block", "abandoned", "gap")
+
+
+def epoch_led_by_last(staked: list, slots: int) -> bytes:
+    """A `SetEpoch` request from slot 0 on, in which these keys have equal stakes."""
+
+    def field(number: int, value: bytes) -> bytes:
+        return varint(number << 3 | 2) + varint(len(value)) + value
+
+    stakes = b"".join(field(2, field(1, key.public) + b"\x10\x01") for key in staked)
+    return stakes + field(3, varint(len(staked) - 1) * slots)

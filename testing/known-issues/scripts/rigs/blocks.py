@@ -1,4 +1,4 @@
-"""Keys, sets and blocks, made after docs/wire-format.md."""
+"""Keys, sets and blocks, made after docs/internals/wire-format.md."""
 
 import collections
 import functools
@@ -53,18 +53,18 @@ def matrix(k, m):
 Set = collections.namedtuple("Set", "start end root chained sha size fragments")
 
 
-def make_set(key, slot, k, start, chained, offset, last, rng):
-    """One k:k set, after docs/wire-format.md."""
+def make_set(key, slot, k, start, chained, offset, last, rng, ends_batch=False):
+    """One k:k set, after docs/internals/wire-format.md."""
     height = (2 * k - 1).bit_length()
     room = 1083 - 20 * height
-    payload = rng.randbytes(k * room)
+    payload, end_flags = rng.randbytes(k * room), 0xC0 if last else 0x40 * ends_batch
 
     def head(variant, index):
         return struct.pack("<BQIHI", variant | height, slot, index, CHAIN, start)
 
     data = [
         head(0x90, start + i)
-        + struct.pack("<HBH", offset, 0xC0 * (last and i == k - 1), 88 + room)
+        + struct.pack("<HBH", offset, end_flags * (i == k - 1), 88 + room)
         + payload[i * room : (i + 1) * room]
         for i in range(k)
     ]
@@ -111,7 +111,7 @@ def make_set(key, slot, k, start, chained, offset, last, rng):
 
 
 class Block:
-    def __init__(self, key, slot, parent, sets=3, k=16, rng=random):
+    def __init__(self, key, slot, parent, sets=3, k=16, rng=random, batch_per_set=False):
         self.slot, self.parent, self.sets, self.made = slot, parent, [], now()
         chained, whole = bytes.fromhex(parent.id) if parent else bytes(32), hashlib.sha256()
         for n in range(sets):
@@ -124,6 +124,7 @@ class Block:
                 slot - parent.slot if parent else 1,
                 n == sets - 1,
                 rng,
+                batch_per_set,
             )
             self.sets.append(one)
             chained = bytes.fromhex(one.root)

@@ -39,7 +39,7 @@ class Node:
     def up(self):
         return self.process is not None and not self.paused
 
-    async def start(self, **more):
+    async def start(self, binary=None, **more):
         net = self.net
         flags = dict(
             listen=f"{self.host}:8002",
@@ -61,7 +61,9 @@ class Node:
             for w in ("--" + k.replace("_", "-"), item)
         ]
         self.process, self.started = (
-            subprocess.Popen([net.binary, "run", *words], stderr=(self.folder / "log").open("a")),
+            subprocess.Popen(
+                [binary or net.binary, "run", *words], stderr=(self.folder / "log").open("a")
+            ),
             now(),
         )
         return await until(lambda: self.call("Status"), 20)
@@ -246,8 +248,11 @@ class Net:
     def tip(self):
         return int((now() - self.genesis_ms / 1000) / SLOT_S)
 
+    def start_of(self, slot):
+        return self.genesis_ms / 1000 + slot * SLOT_S
+
     def at(self, slot):
-        return sleep(max(0, self.genesis_ms / 1000 + slot * SLOT_S - now()))
+        return sleep(max(0, self.start_of(slot) - now()))
 
     def members(self, count, stake=lambda: 100):
         nodes = [Node(self, f"n{i}") for i in range(count)]

@@ -1,4 +1,4 @@
-"""Reads and damages a log's segments, after docs/storage.md."""
+"""Reads and damages a log's segments, after docs/internals/storage.md."""
 
 import os
 import struct

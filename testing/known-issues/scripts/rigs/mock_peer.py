@@ -1,6 +1,6 @@
 """A listed member whose answers a script chooses.
 
-It speaks the peer protocol of docs/cluster.md, over a small TLS 1.3 of its own.
+It speaks the peer protocol of docs/internals/cluster.md, over a small TLS 1.3 of its own.
 """
 
 import asyncio

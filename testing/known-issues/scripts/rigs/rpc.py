@@ -2,6 +2,7 @@
 
 import http.server
 import json
+import sys
 import threading
 from typing import Any
 
@@ -16,18 +17,34 @@ WINDOW_FIELD, TIP_FIELD = 11, 2
 
 
 class MockRpc(http.server.ThreadingHTTPServer):
-    """Its slot is `error` slots off the chain's, and the error grows by `drift` with each poll."""
+    """Its slot is `error` slots off the chain's, and the error grows by `drift` with each poll.
+
+    The chain's clock is `slow_s` seconds slow.
+    """
 
     def __init__(self, net: Net) -> None:
         super().__init__(("127.0.0.1", 0), Handler)
-        self.net, self.error, self.drift = net, 0, 0
+        self.net, self.error, self.drift, self.slow_s = net, 0, 0, 0
         self.url = f"http://127.0.0.1:{self.server_port}"
         threading.Thread(target=self.serve_forever, daemon=True).start()
+
+    def slot(self) -> int:
+        return self.net.tip() + (0 if CONTROL else self.error)
+
+    def handle_error(self, *request: Any) -> None:
+        # A node may be killed amid a call.
+        if not isinstance(sys.exception(), ConnectionError):
+            super().handle_error(*request)
 
     def answer(self, method: str, params: list[Any]) -> Any:
         if method == "getSlot":
             self.error += self.drift
-            return self.net.tip() + (0 if CONTROL else self.error)
+            return self.slot()
+        if method == "getAccountInfo":
+            slot = self.slot()
+            made = int(self.net.start_of(slot)) - self.slow_s
+            clock = {"type": "clock", "info": {"slot": slot, "unixTimestamp": made}}
+            return {"context": {"slot": slot}, "value": {"data": {"parsed": clock}}}
         if method == "getLeaderSchedule":
             offsets: dict[str, list[int]] = {}
             for offset in range(EPOCH):

@@ -1,4 +1,4 @@
-"""A member's tickets, permits, records and notes, made after docs/floods.md."""
+"""A member's tickets, permits, records and notes, made after docs/internals/floods.md."""
 
 import hashlib
 import socket

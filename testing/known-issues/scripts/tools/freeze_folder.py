@@ -5,8 +5,10 @@
 how=rich has every kind of event, a slot with two leaders, a takeover and trimmed segments.
 how=plain is the same without the second leader and a peer's move, which 0.5.0 gets wrong.
 how=crowded has only the last segment of a log of 110,000 blocks, whose checkpoint has a page of
-holes and points back to shelves.
+holes and points back to overflow lists.
 how=forged has a late block that its leader never signed, which only 0.4.0 logs.
+how=lone has a few blocks, a conflict and a crash, and needs nothing that 0.2.0 lacks.
+how=joined has what 0.7.0 added: a host's epoch, members' records, a torn set and `relayed`.
 Beside the folder go what its consumers and `slot` printed, and what its last block still lacks.
 """
 
@@ -16,12 +18,13 @@ import shutil
 import signal
 import tarfile
 
+from rigs.api import epoch_led_by_last
 from rigs.basics import FIRST, opt, sleep, until
 from rigs.blocks import Block, Key, flat
 from rigs.chains import TINY, host, send, write_schedule
 from rigs.cluster import Consumer, Node, main
 from rigs.commands import has_role, run
-from rigs.log_files import segments
+from rigs.log_files import commits, flip, segments
 
 HOW = opt("how", "rich")
 WINDOW = 10
@@ -108,11 +111,11 @@ async def rich(net):
         send(net, block, [peer])
     for tail in plain, fill:
         assert await until(lambda: {missed.slot, expired.slot} <= set(tail.blocks), 90)
-    await grow(net, nodes, plain, 2)
+    await grow(net, nodes, plain, 2 + opt("more", 0))
 
     oldest, first_segment = Consumer(node, name="oldest"), segments(node)[0]
     files = await leave_block_open(net, node, oldest) | {"oldest.jsonl": oldest.events}
-    assert first_segment.exists(), "the log was trimmed under the oldest consumer"
+    assert first_segment.exists(), "the log was trimmed under the oldest consumer; try more=1"
     files["plain.jsonl"], files["fill.jsonl"] = (it.events[since[it] :] for it in (plain, fill))
     files["trimmed.jsonl"] = plain.events[:1]
     files["slots.jsonl"] = [
@@ -198,6 +201,65 @@ async def forged(net):
     return node, files | {"plain.jsonl": plain.events, "forged.jsonl": [plain.blocks[forged_slot]]}
 
 
+async def lone(net):
+    net.flags = dict(tip="host", window_behind=WINDOW, log_limit="4MiB", owners=1)
+    node, net.slot = Node(net, "node"), FIRST
+    schedule(net, FIRST, FIRST + 100)
+    host(net, [node])
+    await net.start([node])
+    plain = Consumer(node)
+    await grow(net, [node], plain, WINDOW + 2)
+    disputed = await advance(net, [node])
+    for _ in range(2):
+        version = Block(net.leader[disputed], disputed, net.head, sets=2, k=2)
+        net.send(version.sets[0].fragments, [node])
+        await sleep(0.3)
+    await node.stop()
+    await net.start([node])
+    await grow(net, [node], plain, 3)
+    return node, await leave_block_open(net, node, plain) | {"plain.jsonl": plain.events}
+
+
+async def joined(net):
+    net.flags = dict(tip="host", window_behind=WINDOW, log_limit="4MiB", owners=1, schedule=None)
+    node, peer = nodes = [Node(net, name) for name in ("node", "peer")]
+    for it in nodes:
+        identity = it.key.write(it.folder / "key.json")
+        it.flags = dict(identity=identity, entrypoint=f"{peer.host}:8002")
+    # The file covers no slot of the log, so their leaders can come only from `epochs/`.
+    net.leader, net.slot = dict.fromkeys(range(2 * FIRST), peer.key), FIRST
+    write_schedule(net, net.folder / "schedule.json", 0, 1)
+    host(net, nodes)
+    for it in nodes:
+        await it.start()
+        assert await it.call("SetEpoch", epoch_led_by_last([node.key, peer.key], 2 * FIRST))
+    for it in nodes:
+        assert await until(it.ready, 30)
+    plain = Consumer(node)
+    await grow(net, nodes, plain, WINDOW + 2)
+    block = net.block(await advance(net, nodes), sets=2, k=16)
+    await peer.stop()
+    net.send(block.sets[0].fragments, [node])
+    assert await until(lambda: plain.events[-1].get("slot") == block.slot, 10)
+    await node.stop()
+    await plain.stop()
+    segment = segments_in_use(node)[-1]
+    _, records = commits(segment)[0][-1]
+    flip(segment, next(at for _, _, at, size in records if size > 10_000) + 1000)
+    assert await node.start()
+    await sleep(1)
+    net.send(block.sets[1].fragments[:15], [node], peer.host)
+    await sleep(1)
+    await node.stop(signal.SIGTERM)
+    for name in "epochs/0.host", "records", "log/torn", "relayed":
+        assert (node.data / name).exists(), name
+    return node, {
+        "about.json": [{"tip": net.slot, "lacking": [it.hex() for it in flat(block)]}],
+        "identity.json": [json.loads((node.folder / "key.json").read_text())],
+        "plain.jsonl": plain.events,
+    }
+
+
 async def leave_block_open(net, node, tail):
     block = net.block(await advance(net, [node]), sets=2, k=2)
     net.send(flat(block)[:5], [node])
@@ -213,7 +275,8 @@ async def case(net):
     # The folder remembers these addresses, and a test must find nothing there.
     addresses = (f"127.77.60.{n}" for n in range(1, 255))
     net.new_address = lambda: next(addresses)
-    node, files = await {"crowded": crowded, "forged": forged}.get(HOW, rich)(net)
+    makers = dict(rich=rich, plain=rich, crowded=crowded, forged=forged, lone=lone, joined=joined)
+    node, files = await makers[HOW](net)
     assert not net.crashes
     with tarfile.open(opt("out", "frozen.tar.xz"), "w:xz") as archive:
         archive.add(node.data, "data")

@@ -84,7 +84,7 @@ impl<'a> Overlay<'a> {
             withholds: self.rng.random_ratio(1, 3) && has_liars,
             started_at,
             left_at: None,
-            quality: Quality::of_source(chooser.is_none()),
+            quality: Quality::of_source(chooser.is_none(), chooser.is_none()),
             chooser,
             tallies: Default::default(),
             places,
@@ -183,7 +183,7 @@ impl<'a> Overlay<'a> {
     fn told_by(&self, node: usize) -> Quality {
         let Node { withholds, quality, usual_wait, .. } = self.nodes[node];
         if withholds && self.case == Case::ThirdLies {
-            Quality::of_source(true)
+            Quality::of_source(true, true)
         } else {
             quality.after(usual_wait)
         }
@@ -242,7 +242,10 @@ impl<'a> Overlay<'a> {
         others.retain(|it| *it != asker);
         others.shuffle(&mut rng);
         let others = Vec::from_iter(others.into_iter().take(MOST_REFERRALS).map(address));
-        let round_trip = time(self.round_trip(asker, node));
+        let round_trip = match self.nodes[node].places {
+            0 => Chooser::FAR,
+            _ => time(self.round_trip(asker, node)),
+        };
         self.rng = rng;
         self.chooser(asker).on_referrals(address(node), round_trip, &others);
     }

@@ -1,6 +1,6 @@
 //! An honest consumer and an honest relay, which take as long over their work as real ones do.
 //!
-//! docs/worst-cases.md says how each cost was measured.
+//! docs/internals/worst-cases.md says how each cost was measured.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::net::{Ipv4Addr, SocketAddr};

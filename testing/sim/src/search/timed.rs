@@ -1,7 +1,8 @@
 //! Runs liars beside honest blocks on one node whose work takes time, and measures the honest delays.
 //!
 //! The workers, the ledger, a consumer and the relay each run the production code, and are then busy
-//! for as long as real ones would be. docs/worst-cases.md says how each cost was measured.
+//! for as long as real ones would be. docs/internals/worst-cases.md says how each cost was
+//! measured.
 
 use std::cmp::Reverse;
 use std::collections::binary_heap::PeekMut;

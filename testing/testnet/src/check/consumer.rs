@@ -19,6 +19,8 @@ use crate::run::Run;
 
 /// A checker that starts late answers for the slots that have 20 s left in the window.
 const OWED_AT_START: Duration = Duration::from_secs(40);
+/// A power cut can tear only slots that began this near to the last event that the checker had saved.
+const CUT_MARGIN: Duration = Duration::from_secs(2);
 const STALL: Duration = Duration::from_secs(60);
 
 /// All that a consumer needs in order to go on after a crash.
@@ -58,10 +60,15 @@ pub(crate) async fn watch(
         run.record(Record::Disturbed { node, kind: None, from_us, to_us: now_us });
     }
     if resumed.is_none() {
-        let from_slot = plan.slot_at(run.clock.now()) - plan.chain.slots_in(OWED_AT_START);
+        let from_slot = plan.slot_at(run.clock.now().saturating_sub(OWED_AT_START));
         run.record(Record::Watching { node, from_slot });
     }
-    let bookmark = resumed.unwrap_or_default();
+    let cut_at = resumed.as_ref().map(|it| Duration::from_micros(it.at_us));
+    let mut bookmark = resumed.unwrap_or_default();
+    if let Some(at) = cut_at {
+        let slots = plan.slot_at(at.saturating_sub(CUT_MARGIN))..plan.slot_at(at + CUT_MARGIN);
+        bookmark.rules.note_power_cut(slots);
+    }
     let start = bookmark.cursor.clone().map_or(Start::Oldest, Start::Cursor);
     let mut batches = receiver::receive(&run, &receivers, node, plan.stream, start);
     let mut consumer = Consumer {

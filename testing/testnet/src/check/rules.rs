@@ -23,6 +23,10 @@ pub struct StreamRules {
     may_skip: bool,
     /// Slots that may end for this consumer alone, since the log lacked a torn set of theirs.
     torn: RangeInclusiveSet<u64>,
+    /// The slots that the log may have been writing at the last power cut.
+    may_be_torn: std::ops::Range<u64>,
+    /// The ranges and blocks of such slots that the consumer will not get.
+    torn_events: u64,
     open: BTreeMap<u64, OpenSlot>,
     /// Slots with a `block` or an `abandoned`.
     ended: RangeInclusiveSet<u64>,
@@ -81,6 +85,16 @@ impl StreamRules {
     /// The log lacks a set that a power cut tore, so its slot may end for this consumer alone.
     pub fn note_torn_set(&mut self, slot: u64) {
         self.torn.insert(slot..=slot);
+    }
+
+    /// The machine lost power while the log may have been writing these slots. Each can end as `lost`.
+    pub fn note_power_cut(&mut self, slots: std::ops::Range<u64>) {
+        self.may_be_torn = slots;
+    }
+
+    /// Whether the consumer has read on while the log lacked a torn set of this slot.
+    pub fn has_met_torn_set(&self, slot: u64) -> bool {
+        self.torn.contains(&slot)
     }
 
     /// The caller has found cause for the consumer to miss the events before `seq`.
@@ -158,6 +172,13 @@ impl StreamRules {
         event: &Event,
         plan: Option<&BlockPlan>,
     ) -> Result<Option<usize>, String> {
+        if let (Some(Kind::Abandoned(it)), Some(plan), 0) = (&event.kind, plan, event.seq)
+            && it.reason == "lost"
+            && self.may_be_torn.contains(&it.slot)
+        {
+            self.note_torn_set(it.slot);
+            self.torn_events += plan.sets.len() as u64 + 1;
+        }
         let numbered = self.check_seq(event);
         if let Some(Kind::Gap(gap)) = &event.kind {
             let (first, last) = (gap.first_slot, gap.last_slot);
@@ -190,6 +211,9 @@ impl StreamRules {
         match self.last_seq.replace(event.seq) {
             None => self.may_skip |= event.seq > 1,
             Some(last) if event.seq == last + 1 || (self.may_skip && event.seq > last) => {}
+            Some(last) if (last + 1..=last + 1 + self.torn_events).contains(&event.seq) => {
+                self.torn_events -= event.seq - last - 1;
+            }
             Some(last) => return Err(format!("event {} follows event {last}", event.seq)),
         }
         Ok(())

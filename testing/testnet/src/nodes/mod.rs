@@ -1,24 +1,28 @@
 //! The node processes of one machine: starts them, samples them, and causes the plan's faults.
 
+mod epoch;
 mod impostor;
 mod machine;
 mod network;
 mod process;
 mod takeover;
+mod withholding;
 
 use std::collections::BTreeMap;
 use std::net::{Ipv4Addr, SocketAddrV4};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::Context;
-use keelway_client::{NodeStatus, proto::Latency};
+use keelway_client::NodeStatus;
+use keelway_client::proto::{Latency, SetEpochRequest};
 use rustix::process::Signal;
 
 use machine::Machine;
 pub(crate) use network::{OwnNetwork, VETH_INDEX};
 use process::Process;
+use withholding::Withholding;
 
 use crate::clock::micros;
 use crate::launcher::Launch;
@@ -36,6 +40,9 @@ pub(crate) struct Group<'a> {
     program: PathBuf,
     network: Option<OwnNetwork>,
     running: BTreeMap<usize, Process>,
+    /// What members without a peer list are told at each start.
+    epoch: Option<Arc<SetEpochRequest>>,
+    withholding: Option<Withholding>,
     /// Each fault has two steps: its beginning and its end.
     fault_steps_done: usize,
     next_sample: Duration,
@@ -56,6 +63,8 @@ impl<'a> Group<'a> {
             program: program.into(),
             network,
             running: BTreeMap::new(),
+            epoch: (run.plan.entrypoints > 0).then(|| Arc::new(epoch::of(&run.plan))),
+            withholding: None,
             fault_steps_done: 2 * run.plan.faults.iter().filter(|fault| fault.from < now).count(),
             next_sample: now,
             machine: Machine::default(),
@@ -66,7 +75,11 @@ impl<'a> Group<'a> {
             impostor::start(run, node, listen.into())
                 .with_context(|| format!("hostile node {node} can't listen on {listen}"))?;
         }
+        let began = Instant::now();
         for node in run.own_nodes().into_iter().take_while(|_| !run.stop.is_cancelled()) {
+            let turn = run.plan.start_over * node as u32 / run.plan.honest as u32;
+            let wait = turn.saturating_sub(began.elapsed());
+            std::thread::sleep(wait.min(run.clock.until(Duration::ZERO)));
             if !now.is_zero() && !run.data_dir(node).exists() {
                 let now_us = micros(now);
                 run.record(Record::Disturbed {
@@ -88,24 +101,31 @@ impl<'a> Group<'a> {
         let mut command = Launch::command(older.unwrap_or(&self.program), plan.cores_of(node));
         command.arg("run").arg("--config").arg(run.dir.join(CONFIG_FILE));
         let upstreams = plan.upstreams(node);
-        // An observer takes all that it knows of the chain from its upstreams, unless those may move away.
-        if upstreams.is_empty() || plan.changes_addresses() {
+        let is_member = node < plan.members();
+        if let Some(epoch) = self.epoch.clone().filter(|_| is_member) {
+            tokio::spawn(epoch::give(run.clone(), node, epoch));
+        } else if upstreams.is_empty() || plan.changes_addresses() {
             command.arg("--schedule").arg(run.dir.join(SCHEDULE_FILE));
         } else {
+            // An observer takes all that it knows of the chain from its upstreams, unless those may move away.
             command.args(["--chain-version=0", "--genesis-unix-ms=0", "--slot-ms=400"]);
         }
         command.arg("--data-dir").arg(run.data_dir(node)).arg(format!("--listen={listen}"));
-        if plan.is_cluster() || plan.member.is_some() {
+        let entrypoint =
+            plan.entrypoint(node).map(|it| format!("--entrypoint={}", run.address(it)));
+        // With an entrypoint, a node that is given no identity is an observer.
+        if (plan.is_cluster() || plan.member.is_some()) && (is_member || entrypoint.is_none()) {
             let identity = run.data_dir(node).with_extension("key");
             // A power cut may have left half of one.
             let _ = std::fs::remove_file(&identity);
             plan.chain.seed.identity(node).write_new(&identity)?;
             command.arg("--identity").arg(identity);
-            if upstreams.is_empty() {
+            if is_member && entrypoint.is_none() {
                 command.arg("--peers").arg(run.dir.join(PEERS_FILE));
             }
         }
-        command.args((plan.observers > 0).then(|| format!("--observers={}", plan.observers)));
+        let places = plan.places(node);
+        command.args(entrypoint).args((places > 0).then(|| format!("--observers={places}")));
         for upstream in upstreams {
             let key = plan.chain.seed.identity(upstream).public();
             match plan.changes_addresses() {
@@ -235,6 +255,10 @@ impl<'a> Group<'a> {
                 }
             }
             FaultKind::Partition => self.network.iter().try_for_each(OwnNetwork::partition)?,
+            FaultKind::Withhold => {
+                let hit = nodes.iter().filter_map(|node| self.running.get(node));
+                self.withholding = Withholding::begin(&Process::udp_sockets(hit)?, fault)?;
+            }
             FaultKind::Snapshot => {
                 self.signal(&nodes, Signal::STOP);
                 for dir in nodes.iter().map(|&node| self.run.data_dir(node)) {
@@ -255,6 +279,10 @@ impl<'a> Group<'a> {
             // The node was never away, so it is owed every block and stays timed.
             FaultKind::HungSync => {
                 self.running.values().for_each(|process| process.hold_syncs(false));
+                return Ok(());
+            }
+            FaultKind::Withhold => {
+                self.withholding = None;
                 return Ok(());
             }
             FaultKind::Pause => self.signal(&nodes, Signal::CONT),
@@ -317,6 +345,8 @@ fn write_shared_files(run: &Run) -> anyhow::Result<()> {
     if plan.lacks_slot_length {
         let [behind, ahead] = [WINDOW_BEHIND, WINDOW_AHEAD].map(|time| chain.slots_in(time));
         config += &format!("window-behind = {behind}\nwindow-ahead = {ahead}\n");
+    } else if let Some(slot) = plan.slot_change() {
+        config += &format!("slot-ms = \"{}@{slot}\"\n", chain.slot_time.as_millis());
     } else if chain.slot_time != FULL_SLOT {
         // Only then, since `--upgrade-from` may name a release that does not know this setting.
         config += &format!("slot-ms = {}\n", chain.slot_time.as_millis());
@@ -373,6 +403,7 @@ impl Status {
             log_us: quantiles(status.log_latency),
             sync_us: quantiles(status.sync_latency),
             log_bytes: status.log.map_or(0, |log| log.bytes),
+            peers_known: peers.listed,
             relay_packets: peers.relay_packets,
             relay_bytes: peers.relay_bytes,
             repair_requests: peers.repair_requests_sent,

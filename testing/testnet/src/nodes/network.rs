@@ -101,21 +101,25 @@ impl OwnNetwork {
     }
 
     fn run(&self, program: &str, arguments: &str) -> anyhow::Result<()> {
-        let path = format!("{}:/usr/sbin:/sbin", std::env::var("PATH").unwrap_or_default());
-        let output =
-            Command::new(program).args(arguments.split_whitespace()).env("PATH", path).output();
-        let output = output.with_context(|| {
+        run(program, arguments)
+    }
+}
+
+pub(super) fn run(program: &str, arguments: &str) -> anyhow::Result<()> {
+    let path = format!("{}:/usr/sbin:/sbin", std::env::var("PATH").unwrap_or_default());
+    let output =
+        Command::new(program).args(arguments.split_whitespace()).env("PATH", path).output();
+    let output = output.with_context(|| {
             format!(
-                "can't run `{program}`; --loss, --member and partitions need iproute2 and nftables"
+                "can't run `{program}`; --loss, --member, partitions and withholding need iproute2 and nftables"
             )
         })?;
-        ensure!(
-            output.status.success(),
-            "`{program}` failed: {}",
-            String::from_utf8_lossy(&output.stderr)
-        );
-        Ok(())
-    }
+    ensure!(
+        output.status.success(),
+        "`{program}` failed: {}",
+        String::from_utf8_lossy(&output.stderr)
+    );
+    Ok(())
 }
 
 #[allow(unsafe_code)]

@@ -28,6 +28,8 @@ pub enum FaultKind {
     KillAll,
     /// Cut the even nodes off from the odd ones; needs nft
     Partition,
+    /// Drop every fragment that the node sends, while it answers all else; needs nft, and root across machines
+    Withhold,
     /// SIGKILL, and a start at another address with no list edited; the next move goes back
     Move,
     /// SIGKILL the largest stake and make its spare the member; it comes back as the spare
@@ -68,14 +70,14 @@ pub(super) fn draw(options: &Options, honest: usize) -> anyhow::Result<Vec<Fault
     let members = honest - usize::from(options.observers);
     let mut rng = Seed(options.seed).rng("faults", 0);
     let mut faults = Vec::new();
-    let mut from = gap;
+    let mut from = options.first_fault.unwrap_or(gap);
     ensure!(length + gap >= Duration::from_millis(100), "faults must be at least 0.1 s apart");
     let with_spare = options.faults.iter().filter(|kind| kind.needs_spare()).count();
     ensure!(
         with_spare == 0 || (with_spare == options.faults.len() && members >= 3),
         "failover and takeover need 3 honest nodes, and don't mix with other faults"
     );
-    for &kind in options.faults.iter().cycle() {
+    for &kind in options.faults.iter().cycle().take(options.fault_count.unwrap_or(usize::MAX)) {
         if from + length + gap > options.seconds {
             break;
         }
@@ -97,5 +99,6 @@ pub(super) fn draw(options: &Options, honest: usize) -> anyhow::Result<Vec<Fault
 
 /// The shortest run in which each kind of fault happens once.
 pub(super) fn time_needed(options: &Options) -> Duration {
-    (options.fault_seconds + options.fault_gap) * options.faults.len() as u32 + options.fault_gap
+    (options.fault_seconds + options.fault_gap) * options.faults.len() as u32
+        + options.first_fault.unwrap_or(options.fault_gap)
 }

@@ -7,7 +7,9 @@ use serde::{Deserialize, Serialize};
 
 use super::{Attack, FIRST_SLOT, Load, Options, sped_up};
 use crate::CHAIN_VERSION;
-use crate::traffic::{Chain, FULL_BLOCK_BYTES, FULL_BOGUS_PER_S, Floods, Lie, Seed, Weather};
+use crate::traffic::{
+    Chain, FULL_BLOCK_BYTES, FULL_BOGUS_PER_S, FULL_SLOT, Floods, Lie, Seed, Weather,
+};
 
 /// 2,048 sets of 32:32 use up a slot's indices.
 const LARGEST_BLOCK_BYTES: usize = 63_000_000;
@@ -74,9 +76,10 @@ pub(super) fn traffic(options: &Options, is_cluster: bool) -> anyhow::Result<(Ch
     }
     let lies = options.lies.clone().unwrap_or(usual_lies);
     let slot_time = Duration::from_millis(options.slot_ms.into());
-    let slots = FIRST_SLOT
-        ..FIRST_SLOT
-            + (options.seconds.as_micros() / sped_up(slot_time, options.speed).as_micros()) as u64;
+    let before_change = slots_before_change(options);
+    let rest = options.seconds.saturating_sub(FULL_SLOT * before_change);
+    let after_change = rest.as_micros() / sped_up(slot_time, options.speed).as_micros();
+    let slots = FIRST_SLOT..FIRST_SLOT + u64::from(before_change) + after_change as u64;
     let usual_period =
         |lie: &Lie| if lie.is_flood() { lie.slots_needed(slot_time).max(8) } else { 3 };
     let usual_together = if lies.contains(&Lie::UnfinishedSets) { 4 } else { 1 };
@@ -99,6 +102,10 @@ pub(super) fn traffic(options: &Options, is_cluster: bool) -> anyhow::Result<(Ch
         ..Chain::honest(Seed(options.seed), CHAIN_VERSION, slots, largest.min(wanted as usize))
     };
     Ok((chain, weather))
+}
+
+pub(super) fn slots_before_change(options: &Options) -> u32 {
+    (options.slot_change.as_millis() / FULL_SLOT.as_millis()) as u32
 }
 
 pub(super) fn noise(options: &Options, nodes_per_host: usize) -> Noise {

@@ -6,6 +6,7 @@ mod load;
 mod options;
 
 use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4, ToSocketAddrs};
+use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -35,6 +36,11 @@ const RESTART_TIME: Duration = Duration::from_secs(1);
 const PEAK_NODE_CORES: usize = 8;
 /// Five more for the senders, and one for the consumer.
 const PEAK_MACHINE_CORES: usize = 14;
+/// With entrypoints, every observer and one member in ten has this many places for observers.
+const OPEN_PLACES: usize = 16;
+const FEEDING_ONE_IN: usize = 10;
+/// The most that a node's setting allows.
+const MOST_PLACES: usize = 128;
 
 /// The machines of a test.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -64,6 +70,12 @@ pub struct Plan {
     /// So many of those, the last ones, are observers.
     #[serde(default)]
     pub observers: usize,
+    /// So many members, the first ones, are entrypoints. With none, there is a peer list.
+    #[serde(default)]
+    pub entrypoints: usize,
+    /// The time over which each machine starts its nodes, before the first slot.
+    #[serde(default)]
+    pub start_over: Duration,
     /// Nodes that misbehave.
     pub hostile: usize,
     /// How they share the stake.
@@ -86,6 +98,9 @@ pub struct Plan {
     /// Whether a lone node's release knows only 400 ms slots, so that the testnet sets its tip and its window.
     #[serde(default)]
     pub lacks_slot_length: bool,
+    /// So many of the run's slots, the first ones, last 400 ms and not the chain's time.
+    #[serde(default)]
+    pub slots_before_change: u32,
     /// The time over which a block is sent.
     pub block_span: Duration,
     /// Whether the first set of each block is sent half a slot late.
@@ -209,6 +224,9 @@ impl Plan {
             nodes,
             honest,
             observers,
+            entrypoints: options.entrypoints.into(),
+            start_over: options.start_over,
+            slots_before_change: load::slots_before_change(options),
             hostile: options.hostile,
             stakes: options.stakes,
             upload: options.upload.clone(),
@@ -317,6 +335,18 @@ impl Plan {
             self.observers == 0 || self.is_cluster() && self.upgrade_from.is_none(),
             "--observers needs a cluster of this release"
         );
+        ensure!(
+            self.entrypoints == 0
+                || self.entrypoints <= self.members()
+                    && self.is_cluster()
+                    && !self.changes_addresses(),
+            "--entrypoints needs a cluster of so many members, without moves or spares"
+        );
+        ensure!(
+            self.slot_change()
+                .is_none_or(|slot| { slot < slots.end && !lies.iter().any(|lie| lie.is_flood()) }),
+            "--slot-change must be less than --seconds, and needs no flood"
+        );
         let ports = if self.is_local() { 1 } else { self.nodes.div_ceil(self.hosts()) };
         ensure!(usize::from(self.port) + ports <= 1 << 16, "the nodes' ports would pass 65535");
         let last_metrics_port =
@@ -325,7 +355,7 @@ impl Plan {
         ensure!(
             self.is_cluster()
                 || !(self.nodes > self.honest
-                    || self.has_partition()
+                    || self.has_fault(FaultKind::Partition)
                     || self.changes_addresses()
                     || (lies.contains(&Lie::Split) && !is_lone)),
             "dead and hostile nodes, partitions, moves, spares and split blocks need a cluster"
@@ -363,11 +393,25 @@ impl Plan {
         self.honest - self.observers
     }
 
-    /// The nodes that `node` follows, if it is an observer: a member, and by turns another member or the
-    /// observer before it. A lone member feeds all by itself.
+    /// The member through which `node` joins, if there is no peer list. The entrypoints name node 0.
+    pub fn entrypoint(&self, node: usize) -> Option<usize> {
+        node.checked_rem(self.entrypoints).map(|turn| if turn == node { 0 } else { turn })
+    }
+
+    /// How many observers `node` offers to feed.
+    pub fn places(&self, node: usize) -> usize {
+        let feeds = node >= self.members() || node.is_multiple_of(FEEDING_ONE_IN);
+        self.observers.min(match self.entrypoints {
+            0 => MOST_PLACES,
+            entrypoints => OPEN_PLACES * usize::from(feeds || node < entrypoints),
+        })
+    }
+
+    /// The upstreams that an observer is given without entrypoints: a member, and by turns another member
+    /// or the observer before it. A lone member feeds all by itself.
     pub fn upstreams(&self, node: usize) -> Vec<usize> {
         let members = self.members();
-        match node.checked_sub(members) {
+        match node.checked_sub(members).filter(|_| self.entrypoints == 0) {
             None => Vec::new(),
             Some(_) if members == 1 => vec![0],
             Some(nth) if nth.is_multiple_of(2) => vec![nth % members, (nth + 1) % members],
@@ -385,8 +429,16 @@ impl Plan {
         matches!(self.machines, Machines::Loopback(_))
     }
 
-    fn has_partition(&self) -> bool {
-        self.faults.iter().any(|fault| fault.kind == FaultKind::Partition)
+    fn has_fault(&self, kind: FaultKind) -> bool {
+        self.faults.iter().any(|fault| fault.kind == kind)
+    }
+
+    /// The nodes that pass no fragment on as `slot` starts.
+    pub fn withholders(&self, slot: u64) -> &[usize] {
+        let mut faults = self.faults.iter().filter(|it| it.kind == FaultKind::Withhold);
+        faults
+            .find(|it| (it.from..it.to).contains(&self.slot_start(slot)))
+            .map_or(&[], |it| &it.nodes)
     }
 
     /// Whether a key is ever at another address than at the start.
@@ -414,7 +466,8 @@ impl Plan {
     /// Whether packets are to be dropped by firewall rules.
     pub fn needs_own_network(&self) -> bool {
         self.loss_percent > 0
-            || self.has_partition()
+            || self.has_fault(FaultKind::Partition)
+            || self.has_fault(FaultKind::Withhold) && self.is_local()
             || self.member.is_some()
             || !self.veth_cores.is_empty()
     }
@@ -498,16 +551,27 @@ impl Plan {
         Ok(PeerList::parse(&text)?)
     }
 
-    /// The leaders of every slot that is ever in a node's window.
-    pub fn schedule(&self) -> Schedule {
+    /// Every slot that is ever in a node's window.
+    pub fn scheduled_slots(&self) -> RangeInclusive<u64> {
         let [before, after] = [160, 40].map(|s| self.chain.slots_in(Duration::from_secs(s)));
         let first = self.chain.slots.start.saturating_sub(before);
-        self.chain.schedule(first..=self.slot_at(self.end() + self.settle) + after)
+        first..=self.slot_at(self.end() + self.settle) + after
+    }
+
+    /// Their leaders.
+    pub fn schedule(&self) -> Schedule {
+        self.chain.schedule(self.scheduled_slots())
+    }
+
+    /// The first slot that has the chain's length, if earlier ones last 400 ms.
+    pub fn slot_change(&self) -> Option<u64> {
+        (self.slots_before_change > 0).then(|| FIRST_SLOT + u64::from(self.slots_before_change))
     }
 
     /// When slot 0 started.
     pub fn genesis_unix_ms(&self) -> u64 {
-        let slot_time = if self.lacks_slot_length { FULL_SLOT } else { self.chain.slot_time };
+        let began_full = self.lacks_slot_length || self.slot_change().is_some();
+        let slot_time = if began_full { FULL_SLOT } else { self.chain.slot_time };
         self.start_unix_ms.saturating_sub(self.chain.slots.start * slot_time.as_millis() as u64)
     }
 
@@ -523,12 +587,16 @@ impl Plan {
 
     /// When `slot` starts.
     pub fn slot_start(&self, slot: u64) -> Duration {
-        self.slot_time() * slot.saturating_sub(self.chain.slots.start) as u32
+        let slots = slot.saturating_sub(self.chain.slots.start) as u32;
+        let full = slots.min(self.slots_before_change);
+        FULL_SLOT * full + self.slot_time() * (slots - full)
     }
 
     /// The slot that is current at `time`.
     pub fn slot_at(&self, time: Duration) -> u64 {
-        self.chain.slots.start + (time.as_micros() / self.slot_time().as_micros()) as u64
+        let before = time.min(FULL_SLOT * self.slots_before_change);
+        let slots = |time, length| micros(time) / micros(length);
+        self.chain.slots.start + slots(before, FULL_SLOT) + slots(time - before, self.slot_time())
     }
 
     /// When the last slot ends.
@@ -552,8 +620,7 @@ impl Plan {
 
     /// When the packets of `slot` start, and the time over which they are spread.
     pub fn sending(&self, slot: u64) -> (Duration, Duration) {
-        self.chain
-            .flood_time(slot)
-            .unwrap_or((self.slot_start(slot) + self.block_delay, self.block_span))
+        let span = if Some(slot) < self.slot_change() { FULL_SLOT } else { self.block_span };
+        self.chain.flood_time(slot).unwrap_or((self.slot_start(slot) + self.block_delay, span))
     }
 }

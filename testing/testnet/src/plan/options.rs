@@ -100,9 +100,12 @@ pub struct Options {
     /// Node processes; more than one form a cluster
     #[arg(long, default_value_t = 4, default_value_if("member", ArgPredicate::IsPresent, "1"), value_name = "N", value_parser = value_parser!(u16).range(1..=10_000))]
     pub nodes: u16,
-    /// Further nodes that have no stake, and follow two others each. They get the same checks and faults
-    #[arg(long, default_value_t = 0, value_name = "N", value_parser = value_parser!(u16).range(..=128))]
+    /// Further nodes that have no stake. They get the same checks and faults
+    #[arg(long, default_value_t = 0, value_name = "N", value_parser = value_parser!(u16).range(..=6_000))]
     pub observers: u16,
+    /// Nodes get no peer list, and join through the first N members; observers find their upstreams there
+    #[arg(long, default_value_t = 0, value_name = "N", conflicts_with_all = ["upgrade_from", "member", "hostile", "dead", "upload"])]
+    pub entrypoints: u16,
     /// How long leaders send
     #[arg(long, default_value = "14", value_name = "S", value_parser = seconds)]
     pub seconds: Duration,
@@ -120,6 +123,9 @@ pub struct Options {
     /// Length of a slot; each slot has the load's whole block [default: 200 at peak load]
     #[arg(long, default_value_t = 400, default_value_if("load", "peak", "200"), value_name = "MS", value_parser = value_parser!(u16).range(100..=2000), help_heading = "Traffic")]
     pub slot_ms: u16,
+    /// Slots last 400 ms until this second, and then change to --slot-ms
+    #[arg(long, default_value = "0", value_name = "S", value_parser = seconds, conflicts_with_all = ["speed", "burst_ms"], help_heading = "Traffic")]
+    pub slot_change: Duration,
     /// Multiplies the load; past 63 MB a block, the rest is duplicates
     #[arg(long, default_value_t = 1.0, value_name = "X", value_parser = factor, help_heading = "Traffic")]
     pub scale: f64,
@@ -193,6 +199,12 @@ pub struct Options {
     /// Calm time before, between and after faults
     #[arg(long, default_value = "2", value_name = "S", value_parser = seconds, help_heading = "Faults")]
     pub fault_gap: Duration,
+    /// Stop after this many faults [default: as many as fit]
+    #[arg(long, value_name = "N", help_heading = "Faults")]
+    pub fault_count: Option<usize>,
+    /// When the first fault begins [default: after --fault-gap]
+    #[arg(long, value_name = "S", value_parser = seconds, help_heading = "Faults")]
+    pub first_fault: Option<Duration>,
     /// Nodes that each fault hits [default: a tenth]
     #[arg(long, value_name = "N", help_heading = "Faults")]
     pub fault_nodes: Option<usize>,
@@ -260,6 +272,9 @@ pub struct Options {
     /// Time for the nodes to start [default: 3, and more for many nodes]
     #[arg(long, value_name = "S", value_parser = seconds, help_heading = "Nodes")]
     pub start_in: Option<Duration>,
+    /// Spread the nodes' first starts over this much of --start-in, so that they don't all join at once
+    #[arg(long, default_value = "0", value_name = "S", value_parser = seconds, help_heading = "Nodes")]
+    pub start_over: Duration,
     /// Longest wait for blocks after the last slot [default: 30 in a cluster, else 5]
     #[arg(long, value_name = "S", value_parser = seconds, help_heading = "Nodes")]
     pub settle: Option<Duration>,

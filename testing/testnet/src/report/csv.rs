@@ -13,6 +13,11 @@ fn latency_cells(quantiles_us: Option<[u64; 4]>) -> String {
     quantiles_us.map_or(",,,".into(), |quantiles| quantiles.map(|us| ms(us).to_string()).join(","))
 }
 
+fn share_cells(times: &Histogram, shares: &[f64]) -> String {
+    let cell = |&share| times.quantile(share).map_or(f64::NAN, ms).to_string();
+    Vec::from_iter(shares.iter().map(cell)).join(",")
+}
+
 /// The worst of the nodes in one interval.
 #[derive(Default)]
 struct Worst {
@@ -27,13 +32,13 @@ impl Tally {
     /// Writes intervals.csv, nodes.csv, blocks.csv and spread.csv.
     pub fn write_csv(&self, dir: &Path) -> anyhow::Result<()> {
         let figures = self.figures();
-        let mut nodes = "node,host,faults,blocks_missing,p50_ms,p99_ms,p999_ms,max_ms,catch_up_ms,cores,rss_mib,packets_in,relay_bytes_out,repair_bytes_in,repair_bytes_out,stake,sync_p99_ms,busy_percent,stolen_percent\n".to_owned();
+        let mut nodes = "node,host,faults,blocks_missing,p50_ms,p99_ms,p999_ms,max_ms,catch_up_ms,cores,rss_mib,packets_in,relay_bytes_out,repair_bytes_in,repair_bytes_out,stake,sync_p99_ms,busy_percent,stolen_percent,peers_known,packets_per_s\n".to_owned();
         let stakes = self.plan.stakes();
         for (number, node) in figures.iter().enumerate() {
             let status = node.tally.status.clone().unwrap_or_default();
             let machine = self.machines[number % self.plan.hosts()];
             nodes += &format!(
-                "{number},{},{},{},{},{},{:.4},{:.1},{},{},{},{},{},{},{:.1},{:.1}\n",
+                "{number},{},{},{},{},{},{:.4},{:.1},{},{},{},{},{},{},{:.1},{:.1},{},{}\n",
                 number % self.plan.hosts(),
                 node.catch_up_us.len(),
                 node.missing.len(),
@@ -49,16 +54,27 @@ impl Tally {
                 node.sync_p99_ms(),
                 machine.busy_percent(),
                 machine.stolen_percent(),
+                status.peers_known,
+                packets_in(&status) * 1000 / status.covered_ms.max(1),
             );
         }
         let mut times = Histogram::default();
-        let mut blocks = "second,to_half_ms,to_99_percent_ms,to_all_ms\n".to_owned();
-        for (slot, block) in self.spreads(&figures).iter().filter(|(_, it)| !it.is_empty()) {
-            times.merge(block);
-            let cells = [0.5, 0.99, 1.0]
-                .map(|share| block.quantile(share).map_or(f64::NAN, ms).to_string());
-            blocks +=
-                &format!("{},{}\n", self.plan.slot_start(*slot).as_secs_f64(), cells.join(","));
+        let mut blocks = "second,to_half_ms,to_99_percent_ms,to_all_ms,leader,to_quorum_ms,member_p50_ms,member_p99_ms,observer_p50_ms,observer_p99_ms\n".to_owned();
+        for block in self.spreads(&figures) {
+            let all = block.all_nodes();
+            if all.is_empty() {
+                continue;
+            }
+            times.merge(&all);
+            blocks += &format!(
+                "{},{},{},{},{},{}\n",
+                self.plan.slot_start(block.slot).as_secs_f64(),
+                share_cells(&all, &[0.5, 0.99, 1.0]),
+                self.plan.chain.leader_node(block.slot).map_or(String::new(), |it| it.to_string()),
+                block.to_quorum_us.map_or(f64::NAN, ms),
+                share_cells(&block.members, &[0.5, 0.99]),
+                share_cells(&block.observers, &[0.5, 0.99]),
+            );
         }
         let spread: String =
             times.shares().map(|(us, share)| format!("{},{share:.6}\n", ms(us))).collect();

@@ -3,6 +3,7 @@
 mod csv;
 mod node;
 mod problems;
+mod spread;
 mod tally;
 mod targets;
 mod text;
@@ -18,7 +19,6 @@ use tally::NodeTally;
 pub use tally::Tally;
 pub use targets::{SlowNode, Targets};
 
-use crate::clock::micros;
 use crate::histogram::{Histogram, NEVER};
 use crate::record::Status;
 
@@ -43,7 +43,7 @@ pub struct Spread {
 }
 
 /// The result of a test. Blocks and conflicts are counted for each node, and other figures are the worst
-/// node's. docs/testnet.md defines each.
+/// node's. docs/internals/testnet.md defines each.
 #[derive(Debug, Serialize)]
 #[allow(missing_docs)]
 pub struct Summary {
@@ -97,6 +97,9 @@ pub struct ClusterSummary {
     pub to_half_ms: Spread,
     pub to_99_percent_ms: Spread,
     pub to_all_ms: Spread,
+    pub to_quorum_ms: Quantiles,
+    pub to_member_ms: Quantiles,
+    pub to_observer_ms: Quantiles,
     pub from_leader_ms: Quantiles,
     pub worst_interval_p99_ms: f64,
     pub catching_up_p99_ms: f64,
@@ -311,29 +314,13 @@ impl Tally {
         calm.filter_map(|node| node.status.as_ref())
     }
 
-    /// For each honest block, the times from its leader's last send until each undisturbed node had it.
-    fn spreads(&self, figures: &[NodeFigures]) -> Vec<(u64, Histogram)> {
-        let spread = |(&slot, &ready_us): (&u64, &u64)| {
-            let mut times = Histogram::default();
-            for node in figures.iter().filter(|node| self.owes(node.tally, slot)) {
-                let at_us = node.tally.blocks.get(&slot).map_or(NEVER, |&(at_us, _)| at_us);
-                if node.was_calm(micros(self.plan.slot_start(slot))..at_us) {
-                    times.add(
-                        if at_us == NEVER { NEVER } else { at_us.saturating_sub(ready_us) },
-                        1,
-                    );
-                }
-            }
-            (slot, times)
-        };
-        self.led.iter().filter(|(slot, _)| self.plan.chain.is_honest(**slot)).map(spread).collect()
-    }
-
     fn cluster_summary(&self, figures: &[NodeFigures]) -> ClusterSummary {
         let spreads = self.spreads(figures);
         let time_to = |share| {
-            Spread::of(spreads.iter().filter_map(|(_, times)| times.quantile(share)).map(ms))
+            Spread::of(spreads.iter().filter_map(|it| it.all_nodes().quantile(share)).map(ms))
         };
+        let mut to_quorum = Histogram::default();
+        spreads.iter().filter_map(|it| it.to_quorum_us).for_each(|us| to_quorum.add(us, 1));
         let rate = |count: fn(&Status) -> u64, unit: f64| {
             Spread::of(self.calm_statuses().map(|status| {
                 count(status) as f64 / unit * 1000.0 / status.covered_ms.max(1) as f64
@@ -342,9 +329,7 @@ impl Tally {
         let fetches = || self.nodes.iter().flat_map(|node| &node.fetches);
         let from_leader = |calm| {
             Quantiles::worst(figures.iter().map(|node| {
-                let mut all = Histogram::default();
-                node.leader_times(self, calm).for_each(|(_, times)| all.merge(times));
-                quantiles_us(&all)
+                quantiles_us(&node.leader_times(self, calm).map(|(_, times)| times).sum())
             }))
         };
         let calm_intervals = figures.iter().flat_map(|node| node.leader_times(self, true));
@@ -357,6 +342,9 @@ impl Tally {
             to_half_ms: time_to(0.5),
             to_99_percent_ms: time_to(0.99),
             to_all_ms: time_to(1.0),
+            to_quorum_ms: Quantiles::of(&to_quorum),
+            to_member_ms: Quantiles::of(&spreads.iter().map(|it| &it.members).sum()),
+            to_observer_ms: Quantiles::of(&spreads.iter().map(|it| &it.observers).sum()),
             packets_in_per_s: rate(packets_in, 1.0),
             relay_out_kb_per_s: rate(|status| status.relay_bytes, 1000.0),
             repair_in_kb_per_s: rate(|status| status.repair_bytes_received, 1000.0),

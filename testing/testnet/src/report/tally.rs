@@ -289,17 +289,19 @@ impl Tally {
     /// One version of a split block goes only to the even nodes, and the other to the odd ones. Across a
     /// partition the halves compare them later, however long it lasted.
     fn half_was_down(&self, slot: u64) -> bool {
-        let was_down = |node: &NodeTally| {
-            (node.disturbances.iter().filter(|it| it.kind != Some(FaultKind::Partition)))
-                .any(|disturbance| self.was_sent_during(slot, disturbance))
-        };
+        let was_down = |node| self.was_down(node, slot);
         (0..2).any(|first| self.nodes.iter().skip(first).step_by(2).all(was_down))
+    }
+
+    fn was_down(&self, node: &NodeTally, slot: u64) -> bool {
+        (node.disturbances.iter().filter(|it| it.kind != Some(FaultKind::Partition)))
+            .any(|disturbance| self.was_sent_during(slot, disturbance))
     }
 
     /// Whether a lie went to the only member while that was down, so that no observer could hear of it.
     fn missed_only_member(&self, slot: u64) -> bool {
         (self.plan.members() == 1 && self.plan.observers > 0 && !self.is_proven_sent(slot))
-            && self.nodes[0].disturbances.iter().any(|it| self.was_sent_during(slot, it))
+            && self.was_down(&self.nodes[0], slot)
     }
 
     fn is_proven_sent(&self, slot: u64) -> bool {

@@ -11,7 +11,7 @@ const DELIVERY_P99_MS: f64 = 50.0;
 const CATCH_UP_MS: f64 = 30_000.0;
 const SLOW_NODES_SHOWN: usize = 10;
 
-/// How many nodes met each target. docs/testnet.md defines the fields.
+/// How many nodes met each target. docs/internals/testnet.md defines the fields.
 #[derive(Debug, Serialize)]
 #[allow(missing_docs)]
 pub struct Targets {

@@ -100,6 +100,11 @@ impl Display for Summary {
                 "Block spread, ms",
                 format!("to half of the nodes {half}, to 99% {most}, to all {all}"),
             )?;
+            row("Time to quorum, ms", cluster.to_quorum_ms.to_string())?;
+            if !cluster.to_observer_ms.p50.is_nan() {
+                row("To a member, ms", cluster.to_member_ms.to_string())?;
+                row("To an observer, ms", cluster.to_observer_ms.to_string())?;
+            }
             if !cluster.from_leader_ms.p50.is_nan() {
                 let worst = number(cluster.worst_interval_p99_ms);
                 row(
@@ -114,6 +119,8 @@ impl Display for Summary {
                     format!("p99 {p99} from the leader, for live blocks"),
                 )?;
             }
+            let (packets, cores, rss) = (cluster.packets_in_per_s, cluster.cores, cluster.rss_mib);
+            row("Median node", format!("{packets} packets a second, {cores} cores, {rss} MiB"))?;
             row("Relay out, kB/s", cluster.relay_out_kb_per_s.to_string())?;
             row(
                 "Repair, kB/s",

@@ -18,7 +18,8 @@ const BITS_PER_CORE_SECOND: u64 = 2_000_000 * WIRE_BYTES * 8;
 /// `None` without a usable list and identity, which other checks report.
 pub fn check(settings: &Settings) -> Option<Finding> {
     let list = Arc::new(PeerList::from_file(settings.peers.as_deref()?).ok()?);
-    let identity = Keypair::read(settings.identity.as_deref()?).ok()?.public();
+    let key = Keypair::read(settings.identity.as_deref()?).ok()?.public();
+    let identity = super::delegation::identity_of(key, settings);
     list.index_of(&identity)?;
     let slot = match settings.tip {
         TipSource::Host => u64::MAX,

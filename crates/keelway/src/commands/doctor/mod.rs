@@ -3,6 +3,7 @@
 //! It changes nothing and may run beside a node. A check that needs a setting which was not given
 //! is left out. The exit code is 1 if any check fails; warnings don't count.
 
+mod delegation;
 mod disk;
 mod duty;
 mod machine;

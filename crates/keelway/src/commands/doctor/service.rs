@@ -21,6 +21,7 @@ pub fn check(config: Option<&Path>, settings: &Settings) -> Option<Finding> {
     let log = settings.data_dir.join(LOG_FOLDER);
     let single = [
         ("identity", settings.identity.as_deref()),
+        ("delegation", settings.delegation.as_deref()),
         ("peers", settings.peers.as_deref()),
         ("data-dir", Some(settings.data_dir.as_path()).filter(|_| config.is_some())),
         ("data-dir", Some(log.as_path()).filter(|_| config.is_some())),

@@ -83,9 +83,11 @@ pub fn schedule(settings: &Settings, epochs: &Epochs) -> Finding {
 
 pub fn identity_and_peers(settings: &Settings) -> Vec<Finding> {
     let (identity, public) = settings.identity.as_deref().map(identity).unzip();
-    let peers = settings.peers.as_deref().map(|path| peers(path, public.flatten(), settings));
+    let delegation = public.flatten().and_then(|key| super::delegation::check(key, settings));
+    let member = public.flatten().map(|key| super::delegation::identity_of(key, settings));
+    let peers = settings.peers.as_deref().map(|path| peers(path, member, settings));
     let entrypoint = (!settings.entrypoint.is_empty()).then(|| entrypoint(settings));
-    identity.into_iter().chain(peers).chain(entrypoint).collect()
+    identity.into_iter().chain(delegation).chain(peers).chain(entrypoint).collect()
 }
 
 /// A running node knows best why it has not joined. Otherwise it only tries the TCP ports.
@@ -199,7 +201,7 @@ pub fn ports(settings: &Settings) -> Finding {
     }
 }
 
-fn status_of_running(settings: &Settings) -> Option<NodeStatus> {
+pub fn status_of_running(settings: &Settings) -> Option<NodeStatus> {
     settings.is_socket_taken().then_some(())?;
     let ask =
         async { timeout(STATUS_PATIENCE, Client::new(settings.api_socket_path()).status()).await };
@@ -211,7 +213,7 @@ fn status_of_running(settings: &Settings) -> Option<NodeStatus> {
 fn running_node(settings: &Settings) -> Finding {
     let status = status_of_running(settings);
     let key = settings.identity.as_ref().and_then(|path| Keypair::read(path).ok());
-    let key = key.map(|it| it.public().to_string());
+    let key = key.map(|it| super::delegation::identity_of(it.public(), settings).to_string());
     let is_other = |it: &NodeStatus| {
         let has_address = settings.listen.port() == 0 || it.listen == settings.listen.to_string();
         !has_address && key.as_ref() != Some(&it.identity)

@@ -21,6 +21,11 @@ pub fn findings(interval: &Interval) -> Vec<Finding> {
         all.retain(|it| !["not_ready", "cut_off", "no_senders"].contains(&it.name));
         all.push(not_joined);
     }
+    if let Some(delegation) = findings::delegation_of(&interval.after) {
+        let follows = ["not_ready", "not_joined", "cut_off"];
+        all.retain(|it| delegation.passed() || !follows.contains(&it.name));
+        all.push(delegation);
+    }
     all.extend(super::rpc::findings(&interval.after));
     all.extend(super::observers::findings(interval));
     all
@@ -79,6 +84,7 @@ fn of_the_node(interval: &Interval) -> Vec<Finding> {
         status.epoch_faults.first().map(findings::bad_epoch),
         other_stakes(status),
         stands_in(status),
+        uncalled(status),
         spare_unreached(status),
         too_many_spares(status),
         no_stake(status),
@@ -198,6 +204,13 @@ fn stands_in(status: &NodeStatus) -> Option<Finding> {
         "a peer reports that another node took this key over; that one wins if it runs again";
     let fix = "start that node, or run `keelway set-identity` here to keep the place";
     status.member.as_ref()?.stands_in.then(|| Finding::warn("stands_in", detail, fix))
+}
+
+fn uncalled(status: &NodeStatus) -> Option<Finding> {
+    let member = status.member.as_ref()?;
+    let detail = "peers answer this node, but none calls it, so none can repair from it";
+    let fix = format!("open TCP to {}", member.member_address);
+    member.uncalled.then(|| Finding::warn("uncalled", detail, fix))
 }
 
 fn spare_unreached(status: &NodeStatus) -> Option<Finding> {

@@ -6,7 +6,7 @@ use keelway_client::NodeStatus;
 use keelway_client::proto::{ObserverStatus, UpstreamStatus};
 
 use super::interval::Interval;
-use crate::commands::findings::{Finding, UPSTREAM_FIX};
+use crate::commands::findings::{Finding, UPSTREAM_FIX, is_observer};
 use crate::commands::units::span;
 
 /// `--json` has them all.
@@ -14,7 +14,8 @@ const MOST_OBSERVER_ROWS: usize = 8;
 
 pub fn rows(interval: &Interval) -> Vec<(&'static str, String)> {
     let status = &interval.after;
-    let mut rows = Vec::from_iter(status.upstreams.iter().map(|it| ("upstream", upstream(it))));
+    let mut rows = Vec::from_iter(is_observer(status).then(|| ("role", "observer".into())));
+    rows.extend(status.upstreams.iter().map(|it| ("upstream", upstream(it))));
     if let places @ 1.. = status.observing.unwrap_or_default().most_observers {
         let sent = interval.per_second(|it| it.observing.unwrap_or_default().packets);
         let taken = status.observers.len();

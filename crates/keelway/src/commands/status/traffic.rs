@@ -12,7 +12,7 @@ use keelway_node::paced_timing;
 use super::interval::{
     Interval, age, is_silent, is_spare, lacks_stake, pace, packets, repaired, sum,
 };
-use crate::commands::findings::Finding;
+use crate::commands::findings::{Finding, UPSTREAM_FIX, is_observer};
 use crate::commands::units::span;
 
 /// A block is recent for this long, or for the slots of three absent leaders if those take longer.
@@ -184,8 +184,12 @@ fn wrong_tip(
 
 fn firewall(status: &NodeStatus, evidence: &str) -> Finding {
     let port = port(status);
+    let more = match is_observer(status) {
+        true => "behind a NAT forward it to this machine",
+        false => "check this node's address in the peer list",
+    };
     let fix = format!(
-        "open UDP port {port} (sudo ufw allow {port}/udp, and any cloud firewall), and check this node's address in the peer list"
+        "open UDP port {port} (sudo ufw allow {port}/udp, and any cloud firewall), and {more}"
     );
     Finding::fail("closed_firewall", evidence, fix)
 }
@@ -196,6 +200,12 @@ fn idle(status: &NodeStatus) -> Finding {
         None => "no block since the start".into(),
     };
     match &status.peers {
+        Some(peers) if is_observer(status) && peers.connected == 0 => {
+            Finding::fail("cut_off", format!("{since}, and no upstream answers"), UPSTREAM_FIX)
+        }
+        Some(_) if is_observer(status) => {
+            Finding::ok("idle_chain", format!("{since}, and its upstreams have nothing new either"))
+        }
         Some(peers) if peers.listed > 0 && peers.connected == 0 => Finding::fail(
             "cut_off",
             format!("{since}, and none of {} peers answers", peers.listed),

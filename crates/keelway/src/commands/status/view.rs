@@ -8,7 +8,7 @@ use keelway_client::proto::{ChainStatus, Latency, LeaderReport, MemberStatus, Pe
 use keelway_node::paced_timing;
 
 use super::interval::{Interval, age, outcome, pace, packets, repaired};
-use crate::commands::findings::Finding;
+use crate::commands::findings::{Finding, is_observer};
 use crate::commands::units::{bytes, span};
 
 /// `--json` has them all.
@@ -48,11 +48,14 @@ fn figures(interval: &Interval) -> Vec<String> {
             text += &format!("; followed by {}", member.spares.join(", "));
         }
         row("role", text);
+        if let Some(it) = member.delegation.as_ref().filter(|it| it.in_use) {
+            row("delegate", format!("{}, until slot {}", it.delegate, it.last_slot));
+        }
         let (fingerprint, moved) = (&member.stakes_fingerprint, member.moved_members);
         row("stakes", format!("fingerprint {fingerprint}; members that have moved: {moved}"));
     }
     super::observers::rows(interval).into_iter().for_each(|(label, text)| row(label, text));
-    let (first, tip, last) = (window.first, window.tip, window.last);
+    let (first, tip, last) = (window.first.max(window.sought_from), window.tip, window.last);
     let source = if status.tip_from_rpc {
         "RPC"
     } else if status.observing.is_some_and(|it| it.tip_from_upstream) {
@@ -113,7 +116,10 @@ fn figures(interval: &Interval) -> Vec<String> {
         "log",
         format!("{} of {}{}", bytes(log.bytes), bytes(log.limit_bytes), kept.unwrap_or_default()),
     );
-    if let Some(peers) = &status.peers {
+    if let Some(peers) = status.peers.as_ref().filter(|_| is_observer(status)) {
+        let (asked, repaired) = (peers.connected, interval.per_second(repaired));
+        row("repair", format!("{repaired:.0}/s; upstreams that answer it: {asked}"));
+    } else if let Some(peers) = &status.peers {
         let relayed =
             interval.per_second(|s| s.peers.as_ref().map_or(0, |peers| peers.relay_packets));
         let (connected, listed, repaired) =
@@ -126,7 +132,8 @@ fn figures(interval: &Interval) -> Vec<String> {
         );
     }
 
-    status.peer_reports.iter().take(MOST_PEER_ROWS).for_each(|peer| row("peer", peer_text(peer)));
+    let label = if is_observer(status) { "" } else { "peer" };
+    status.peer_reports.iter().take(MOST_PEER_ROWS).for_each(|peer| row(label, peer_text(peer)));
 
     super::flood::rows(interval).into_iter().for_each(|(label, text)| row(label, text));
     super::sources::rows(status).into_iter().for_each(|text| row("source", text));
@@ -168,7 +175,10 @@ fn validator_rows(status: &NodeStatus) -> Vec<(&'static str, String)> {
         "" => "safe to restart".into(),
         risk => format!("not safe to restart: {risk}"),
     };
-    rows.push(("turn", format!("{turn}; {restart}")));
+    rows.push(match is_observer(status) {
+        true => ("restart", restart),
+        false => ("turn", format!("{turn}; {restart}")),
+    });
     rows
 }
 

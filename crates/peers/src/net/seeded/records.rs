@@ -75,7 +75,12 @@ async fn all_peers_of_a_large_cluster_follow_a_move_within_two_seconds() {
 #[tokio::test(start_paused = true)]
 async fn so_they_do_without_a_list_and_from_an_address_that_drops_all() {
     let members = std::env::var("KEELWAY_MEMBERS").map_or(500, |it| it.parse().unwrap());
-    let mut world = World::open(&vec![1; usize::from(members)], 200, rng());
+    assert_all_follow_within_two_seconds(acquainted(members), members, true).await;
+}
+
+/// So many members that have each other's records. One more has stake, and has yet to start.
+fn acquainted(members: u16) -> World {
+    let mut world = World::open(&vec![1; usize::from(members) + 1], 200, rng());
     let stored = |it| StoredRecord { record: record_of(it, (it, LISTED), 1), is_proved: true };
     let records = Vec::from_iter((0..members).map(stored));
     for machine in (0..members).map(|it| (it, LISTED)) {
@@ -84,7 +89,25 @@ async fn so_they_do_without_a_list_and_from_an_address_that_drops_all() {
         world.folders.insert(machine, folder);
         world.start(machine);
     }
-    assert_all_follow_within_two_seconds(world, members, true).await;
+    world
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_busy_cluster_takes_a_new_member_by_notes_and_blames_nobody_for_other_stakes() {
+    let (mut world, new) = (acquainted(200), (200, LISTED));
+    sleep(ms(3000)).await;
+    world.network.lock().note_delay = ms(2000);
+    world.start(new);
+    sleep(ms(12_000)).await;
+    for old in (0..200).map(|it| (it, LISTED)) {
+        assert_eq!(world.sends_to(old, new.0), Some(address(new)));
+        assert_eq!(world.sends_to(new, old.0), Some(address(old)));
+    }
+    let greetings = world.network.lock().greetings_to[&address(new)];
+    assert!(greetings < 100, "the new member was greeted {greetings} times");
+    for node in (0..=200).map(|it| world.directory((it, LISTED)).unwrap()) {
+        assert_eq!(node.summary().differing_peers, []);
+    }
 }
 
 #[tokio::test(start_paused = true)]
@@ -455,4 +478,17 @@ async fn a_node_that_joins_through_one_whose_only_peer_is_dead_is_not_alone() {
     let joiner = world.directory((2, LISTED)).unwrap();
     joiner.until_joined().await;
     assert!(joiner.sources().borrow().find(&key(0)).is_some());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_member_notices_that_no_peer_can_call_it() {
+    let world = joined(&[1; 4], 4).await;
+    let uncalled =
+        || [0, 1, 2, 3].map(|it| world.directory((it, LISTED)).unwrap().summary().is_uncalled);
+    world.network.lock().closed.insert(address((2, LISTED)));
+    sleep(ms(70_000)).await;
+    assert_eq!(uncalled(), [false, false, true, false]);
+    world.network.lock().closed.clear();
+    sleep(ms(20_000)).await;
+    assert_eq!(uncalled(), [false; 4]);
 }

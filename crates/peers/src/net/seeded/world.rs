@@ -75,8 +75,14 @@ pub struct Network {
     overheard: Option<RankProof>,
     /// These machines neither send nor read notes and records, as nodes of 0.6.0 don't.
     pub outdated: BTreeSet<SocketAddr>,
+    /// These machines take notes, but no connection.
+    pub closed: BTreeSet<SocketAddr>,
+    /// These machines heed no sign that their delegation was replaced.
+    pub thieves: BTreeSet<SocketAddr>,
     /// The share of notes that is lost.
     pub loss: f64,
+    /// How long each note waits in its receiver's mailbox, as on a busy node.
+    pub note_delay: Duration,
     /// How many greetings and notes have been sent to each address.
     pub greetings_to: BTreeMap<SocketAddr, usize>,
     pub notes_to: BTreeMap<SocketAddr, usize>,
@@ -127,6 +133,25 @@ struct Line<'a> {
 }
 
 impl Line<'_> {
+    /// What a handshake does with the two delegations. `None` if the caller hangs up, and else whether the
+    /// callee takes the caller.
+    fn show_delegations(&self) -> Option<bool> {
+        let (caller, callee) = (&self.cable.directory, &self.callee.directory);
+        let takes = |judge: &Directory, shown: &Directory| {
+            if self.network.lock().thieves.contains(&judge.address) {
+                *judge.endpoint().delegates.lock() = Default::default();
+            }
+            shown
+                .endpoint()
+                .delegation
+                .is_none_or(|it| judge.endpoint().check_delegation(&it).is_ok())
+        };
+        takes(caller, caller).then_some(())?;
+        let (is_taken, delegation) = (takes(callee, caller), caller.endpoint().delegation);
+        callee.state().note_delegate(delegation.filter(|_| is_taken));
+        takes(caller, callee).then_some(is_taken)
+    }
+
     async fn travel(&self, time: Duration) -> Option<()> {
         sleep(time).await;
         let ends = [&self.cable.directory, &self.callee.directory].map(|it| it.address);
@@ -146,7 +171,8 @@ impl Cable {
         let (network, from) = (self.network.upgrade()?, self.directory.address);
         let round_trip = network.lock().draw_round_trip();
         (to != Peer::UNKNOWN).then_some(())?;
-        if network.lock().is_cut(from, to) {
+        let is_closed = network.lock().closed.contains(&to);
+        if is_closed || network.lock().is_cut(from, to) {
             sleep(CONNECT_TIME).await;
             return None;
         }
@@ -164,7 +190,7 @@ impl Cable {
         let Line { network, callee, round_trip, ends, .. } = &line;
         let exchange = async {
             line.travel(*round_trip).await?;
-            (callee.directory.identity() == to.key).then_some(())?;
+            (line.show_delegations()? && callee.directory.identity() == to.key).then_some(())?;
             let call = Greeting::decode(&speak(*ends).encode()).unwrap();
             line.travel(*round_trip / 2).await?;
             let ends = Ends { local: ends.remote, remote: ends.local };
@@ -184,7 +210,11 @@ impl Cable {
         (!is_outdated(to) && !is_outdated(self.directory.address)).then_some(())?;
         line.travel(line.round_trip * 3 / 2).await?;
         let query = Query::decode(&query.encode()).unwrap();
-        let page = line.callee.answer_query(self.directory.identity(), line.ends.local, &query);
+        let (own, from) = (self.directory.endpoint(), line.ends.local);
+        let page = match line.show_delegations()? {
+            true => line.callee.answer_query(own.identity(), from, &query),
+            false => line.callee.refuse_delegate(&own.delegation?, from)?,
+        };
         line.travel(line.round_trip / 2).await?;
         Some((Page::decode(&page.encode()).unwrap(), line.ends))
     }
@@ -225,7 +255,7 @@ impl Wire for Cable {
                 || network.is_cut(from, to)
                 || network.hung.contains(&from)
                 || [from, to].iter().any(|it| network.outdated.contains(it));
-            (network.draw_round_trip() / 2, is_lost)
+            (network.draw_round_trip() / 2 + network.note_delay, is_lost)
         };
         let delivery = async move {
             sleep(delay).await;
@@ -278,7 +308,10 @@ impl World {
             hung,
             liars,
             outdated: BTreeSet::new(),
+            closed: BTreeSet::new(),
+            thieves: BTreeSet::new(),
             loss: 0.0,
+            note_delay: Duration::ZERO,
             greetings_to: BTreeMap::new(),
             notes_to: BTreeMap::new(),
             flattery: 0.0,

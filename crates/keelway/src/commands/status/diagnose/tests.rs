@@ -324,3 +324,18 @@ fn a_flood_is_named_and_is_an_overload_only_if_tickets_do_not_hold_it_off() {
     assert_eq!(flooded(true, 0), ["receiving", "flood"]);
     assert_eq!(flooded(false, 9), ["receiving", "overloaded", "flood", "tickets_unsteered"]);
 }
+
+#[test]
+fn an_observer_is_told_of_upstreams_and_not_of_peers_or_turns() {
+    for (packets, finding) in [(1, "cut_off"), (0, "closed_firewall")] {
+        let interval = interval(&[(Outcome::Malformed, packets)], |status| {
+            status.observing.get_or_insert_default().is_observer = true;
+            (status.peers, status.chain) = (Some(PeerStatus::default()), Some(<_>::default()));
+        });
+        assert_eq!(names_in(&interval), [finding]);
+        let text = super::super::view::render(Some(&interval), &findings(&interval));
+        for word in ["peer", "primary", "member", "relayed", "leads"] {
+            assert!(!text.contains(word), "{text}");
+        }
+    }
+}

@@ -1,0 +1,114 @@
+//! An HTTP/2 connection without a task of its own. It moves only while its caller waits on it.
+
+use std::future::poll_fn;
+use std::io::{self, IoSlice};
+use std::pin::Pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::task::{Context, Poll, Waker, ready};
+
+use bytes::Bytes;
+use futures_util::FutureExt;
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+
+use crate::address::{Address, Stream};
+use crate::batches::disconnected;
+use crate::{Error, LARGEST_FRAME_BYTES, RECEIVE_WINDOW_BYTES};
+
+pub(crate) struct Connection {
+    pub calls: h2::client::SendRequest<Bytes>,
+    /// `None` once it has ended. Its call then gives what has come, and an error.
+    http2: Option<h2::client::Connection<Socket>>,
+    has_read: Arc<AtomicBool>,
+}
+
+impl Connection {
+    pub async fn open(address: &Address) -> Result<Self, Error> {
+        let stream = address.connect().await?;
+        let has_read = Arc::new(AtomicBool::new(false));
+        let (calls, http2) = h2::client::Builder::new()
+            .initial_window_size(RECEIVE_WINDOW_BYTES)
+            .initial_connection_window_size(RECEIVE_WINDOW_BYTES)
+            .max_frame_size(LARGEST_FRAME_BYTES)
+            .handshake(Socket { stream, has_read: has_read.clone() })
+            .await
+            .map_err(disconnected)?;
+        Ok(Self { calls, http2: Some(http2), has_read })
+    }
+
+    /// Takes in what has come while nobody waited, and returns whether that was the node's hanging up.
+    pub fn has_ended(&mut self) -> bool {
+        self.read_until(|_| Poll::<()>::Pending).now_or_never();
+        self.http2.is_none()
+    }
+
+    /// Reads the socket, a piece at a time, until the call has what `poll` waits for.
+    pub async fn read_until<T>(&mut self, mut poll: impl FnMut(&mut Context<'_>) -> Poll<T>) -> T {
+        // The call can only get further when this function reads the socket, so it needs no waker.
+        let mut poll = || poll(&mut Context::from_waker(Waker::noop()));
+        poll_fn(|cx| {
+            let mut may_have_more = true;
+            loop {
+                match poll() {
+                    Poll::Pending if may_have_more => {}
+                    polled => return polled,
+                }
+                self.has_read.store(false, Relaxed);
+                self.http2.take_if(|http2| http2.poll_unpin(cx).is_ready());
+                may_have_more = self.has_read.load(Relaxed);
+            }
+        })
+        .await
+    }
+}
+
+/// Reads once, and again only when `has_read` has been cleared. HTTP/2 would read all that has come.
+struct Socket {
+    stream: Box<dyn Stream>,
+    has_read: Arc<AtomicBool>,
+}
+
+impl AsyncRead for Socket {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+        buf: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        if self.has_read.load(Relaxed) {
+            return Poll::Pending;
+        }
+        let read = ready!(Pin::new(&mut self.stream).poll_read(cx, buf));
+        self.has_read.store(true, Relaxed);
+        Poll::Ready(read)
+    }
+}
+
+impl AsyncWrite for Socket {
+    fn poll_write(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+        bytes: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        Pin::new(&mut self.stream).poll_write(cx, bytes)
+    }
+
+    fn poll_write_vectored(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+        slices: &[IoSlice<'_>],
+    ) -> Poll<io::Result<usize>> {
+        Pin::new(&mut self.stream).poll_write_vectored(cx, slices)
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        self.stream.is_write_vectored()
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.stream).poll_flush(cx)
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.stream).poll_shutdown(cx)
+    }
+}

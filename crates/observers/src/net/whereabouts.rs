@@ -1,0 +1,137 @@
+//! Follows an upstream that is named with its key to a new address or a new key.
+//!
+//! Only the upstream itself can name a further key, on a connection on which it has proved one that was
+//! trusted before. Anyone may name an address, since the key must be proved there.
+
+use std::io;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use futures_util::stream::FuturesUnordered;
+use futures_util::{FutureExt, StreamExt};
+use keelway_peers::net::Endpoint;
+use keelway_signature::PublicKey;
+use parking_lot::Mutex;
+use tokio::time::Instant;
+
+use super::call::{Call, wrong_answer};
+use crate::Upstream;
+use crate::address::may_refer;
+use crate::message::{Ask, Told, Trail};
+
+/// The least time between two rounds of calls to a lost upstream's contacts.
+const SEARCH_GAP: Duration = Duration::from_secs(1);
+/// The gap is a tenth of the time that the search has lasted, up to this.
+const LONGEST_SEARCH_GAP: Duration = Duration::from_secs(60);
+
+struct Named {
+    named: Upstream,
+    /// Where it last answered, and with which key.
+    present: Upstream,
+    trail: Trail,
+    /// When the search for it began, and when its contacts may be called again.
+    search: Option<(Instant, Instant)>,
+}
+
+impl Named {
+    fn keys(&self) -> Vec<PublicKey> {
+        let told = self.trail.keys.iter().copied().map(PublicKey);
+        self.present.key.into_iter().chain(self.named.key).chain(told).collect()
+    }
+
+    fn contacts_due(&mut self, now: Instant) -> Vec<SocketAddr> {
+        let (began, due) = self.search.get_or_insert((now, now));
+        if now < *due {
+            return Vec::new();
+        }
+        *due = now + ((now - *began) / 10).clamp(SEARCH_GAP, LONGEST_SEARCH_GAP);
+        self.trail.contacts.clone()
+    }
+}
+
+/// The upstreams that are named with a key. Each goes by the address in the setting.
+pub(super) struct Whereabouts(Mutex<Vec<Named>>);
+
+impl Whereabouts {
+    /// `moves` is what [`Self::moves`] gave in the last run.
+    pub fn new(named: &[Upstream], moves: &[[Upstream; 2]]) -> Self {
+        let entry = |&named: &Upstream| {
+            let moved = moves.iter().find(|it| it[0] == named && it[1].key.is_some());
+            let present = moved.map_or(named, |it| it[1]);
+            Named { named, present, trail: Trail::default(), search: None }
+        };
+        Self(Mutex::new(named.iter().filter(|it| it.key.is_some()).map(entry).collect()))
+    }
+
+    /// Where `upstream` last answered, and with which key.
+    pub fn of(&self, upstream: Upstream) -> Upstream {
+        self.with(upstream, |it| it.present).unwrap_or(upstream)
+    }
+
+    /// Those that are no longer as the setting says: each as it is named, and as it is now.
+    pub fn moves(&self) -> Vec<[Upstream; 2]> {
+        self.0.lock().iter().map(|it| [it.named, it.present]).filter(|it| it[0] != it[1]).collect()
+    }
+
+    /// Takes what `upstream` has said on a connection from [`Self::call`].
+    pub fn note_trail(&self, upstream: Upstream, trail: Trail) {
+        self.with(upstream, |it| (it.trail, it.search) = (trail, None));
+    }
+
+    /// Calls `upstream`, wherever it is. The error is that of the place where it was last.
+    pub async fn call(&self, endpoint: &Endpoint, upstream: Upstream) -> io::Result<Call> {
+        let Some((last, keys)) = self.with(upstream, |it| (it.present.address, it.keys())) else {
+            return self.settle(upstream, Call::open(endpoint, upstream.address, &[]).await?);
+        };
+        let keys = &keys;
+        let failure = match Call::open(endpoint, last, keys).await {
+            Ok(call) => return self.settle(upstream, call),
+            Err(failure) => failure,
+        };
+        let contacts = self.with(upstream, |it| it.contacts_due(Instant::now()));
+        let asked = contacts.into_iter().flatten().map(|it| ask_way(endpoint, it, keys).boxed());
+        let named = Some(upstream.address).filter(|it| *it != last);
+        let mut calls = FuturesUnordered::from_iter(
+            asked.chain(named.map(|it| Call::open(endpoint, it, keys).boxed())),
+        );
+        while let Some(call) = calls.next().await {
+            if let Ok(call) = call.and_then(|it| self.settle(upstream, it)) {
+                return Ok(call);
+            }
+        }
+        Err(failure)
+    }
+
+    /// A node gives a key one place, so two names that led to one node would keep ending each other's.
+    fn settle(&self, upstream: Upstream, call: Call) -> io::Result<Call> {
+        let mut all = self.0.lock();
+        if all
+            .iter()
+            .any(|it| it.named.address != upstream.address && it.present.address == call.address)
+        {
+            return Err(io::Error::other("another named upstream is at that address"));
+        }
+        let present = Upstream { key: Some(call.key), address: call.address };
+        for it in all.iter_mut().filter(|it| it.named == upstream && it.present != present) {
+            tracing::info!(named = %upstream, now = %present, "followed an upstream");
+            it.present = present;
+        }
+        Ok(call)
+    }
+
+    fn with<T>(&self, upstream: Upstream, work: impl FnOnce(&mut Named) -> T) -> Option<T> {
+        self.0.lock().iter_mut().find(|it| it.named == upstream).map(work)
+    }
+}
+
+/// Reaches one of `keys` through `contact`, which may have taken that key over itself.
+async fn ask_way(endpoint: &Endpoint, contact: SocketAddr, keys: &[PublicKey]) -> io::Result<Call> {
+    let mut call = Call::open(endpoint, contact, &[]).await?;
+    if keys.contains(&call.key) {
+        return Ok(call);
+    }
+    match call.ask(&Ask::Way(keys.iter().map(|it| it.0).collect())).await? {
+        Told::Way(Some(at)) if may_refer(contact.ip(), at) => Call::open(endpoint, at, keys).await,
+        _ => Err(wrong_answer()),
+    }
+}

@@ -1,0 +1,122 @@
+//! Permits that the workers have passed over, because the node already had their fragment or its whole set.
+//!
+//! Workers settle such a packet by its header, as a duplicate. So it is checked here, on the pool, where a
+//! flood of junk permits can hold up neither the workers nor the node's duty.
+
+use std::collections::BTreeMap;
+
+use fixedbitset::FixedBitSet;
+use keelway_fragment::{DATA_BYTES, Fragment, PARITY_BYTES, offset};
+use keelway_intake::{Packet, Permit, RelaySource, Relayed};
+use keelway_pool::Queue;
+use keelway_signature::verify_strict;
+
+use crate::permit::Permits;
+use crate::route::fragment_id;
+use crate::{Duty, Own, Relay, Shared};
+
+/// Further from the tip, whoever lacks the fragment has asked for it.
+const SLOTS_AROUND_TIP: u64 = 8;
+/// For each slot, the late packets that are checked, at 0.1 ms each at most: those with a keyed permit,
+/// which only the leader can make, and those with what may be a signed one.
+const CHECKS_PER_SLOT: [u16; 2] = [1024, 256];
+
+#[derive(Default)]
+struct Slot {
+    /// A bit for each parity index and data index.
+    taken: FixedBitSet,
+    checks: [u16; 2],
+}
+
+/// What the node has passed on by a permit, so that a late one sends nothing twice.
+#[derive(Default)]
+pub(crate) struct Permitted(BTreeMap<u64, Slot>);
+
+fn bit(index: u32, is_data: bool) -> usize {
+    2 * index as usize + usize::from(is_data)
+}
+
+/// By the datagram's length alone, since few have one.
+#[inline]
+fn permit_of(datagram: &[u8]) -> Option<Permit> {
+    [DATA_BYTES, PARITY_BYTES].into_iter().find_map(|it| Permit::after(datagram.get(it..)?))
+}
+
+impl Permitted {
+    /// Call it once the fragment and its permit are checked. Returns false if its index has gone before.
+    pub fn take(&mut self, fragment: &Relayed, tip: u64) -> bool {
+        let index = fragment.bytes.get(offset::INDEX..).and_then(<[u8]>::first_chunk);
+        let bit = bit(index.copied().map_or(0, u32::from_le_bytes), fragment.is_data());
+        let taken = &mut self.slot(fragment.key.slot, tip).taken;
+        taken.grow((bit + 1).next_power_of_two());
+        !taken.put(bit)
+    }
+
+    fn may_check(&mut self, fragment: Fragment<'_>, permit: Permit, tip: u64) -> bool {
+        let (slot, kind) =
+            (self.slot(fragment.slot(), tip), usize::from(matches!(permit, Permit::Signed(_))));
+        let may = !slot.taken.contains(bit(fragment.index(), fragment.is_data()))
+            && slot.checks[kind] < CHECKS_PER_SLOT[kind];
+        slot.checks[kind] += u16::from(may);
+        may
+    }
+
+    fn slot(&mut self, slot: u64, tip: u64) -> &mut Slot {
+        if !self.0.contains_key(&slot) {
+            self.0 = self.0.split_off(&tip.saturating_sub(2 * SLOTS_AROUND_TIP));
+        }
+        self.0.entry(slot).or_default()
+    }
+}
+
+impl Relay {
+    /// Sees `packets` after a worker has, with what that has `relayed` of them. Never waits.
+    pub fn take_late_permits(&self, packets: &[Packet], relayed: &[Relayed], chain_version: u16) {
+        let shared = &self.0.shared;
+        let late = packets.iter().filter_map(|it| shared.late_copy(it, relayed, chain_version));
+        let mut late = Vec::from_iter(late);
+        if !late.is_empty() {
+            let shared = shared.clone();
+            keelway_pool::spawn(Queue::Peers, move || {
+                let mut permits = Permits::default();
+                late.retain(|it| shared.takes_late(it, &mut permits, chain_version) == Some(true));
+                shared.push(late.into_iter().map(|it| (Duty::Late, it)).collect());
+            });
+        }
+    }
+}
+
+impl Shared {
+    /// A lane has no use for a late permit: the relay's neighbours have the set by now, as it does.
+    fn late_copy(&self, packet: &Packet, relayed: &[Relayed], chain: u16) -> Option<Relayed> {
+        let permit = permit_of(packet.bytes)?;
+        let fragment = Fragment::parse(packet.bytes, chain).ok()?;
+        let (key, position) = (fragment.key(), fragment.position());
+        let is_same =
+            |it: &Relayed| (it.key, it.position) == (key, position) && it.permit == Some(permit);
+        (!self.is_own(key.slot) && !relayed.iter().any(is_same)).then_some(())?;
+        let (id, tip) = (fragment_id(key, position), (self.tip)());
+        let is_due = key.slot.abs_diff(tip) <= SLOTS_AROUND_TIP
+            && matches!(
+                self.routes.load().duty_by(id, Some(permit), &self.leader),
+                Duty::Substitute | Duty::SignedSubstitute
+            )
+            && self.permitted.lock().may_check(fragment, permit, tip);
+        let (source, permit) = (RelaySource::Arrived(packet.origin), Some(permit));
+        let bytes = is_due.then(|| fragment.bytes().to_vec())?;
+        Some(Relayed { key, position, bytes, source, permit, packets: 1 })
+    }
+
+    fn takes_late(&self, late: &Relayed, permits: &mut Permits, chain: u16) -> Option<bool> {
+        let (fragment, tip) = (Fragment::parse(&late.bytes, chain).ok()?, (self.tip)());
+        let (leader, me) =
+            ((self.leader)(late.key.slot)?, self.routes.load().own_entry()?.identity);
+        let id = fragment_id(late.key, late.position);
+        Some(
+            late.key.slot.abs_diff(tip) <= SLOTS_AROUND_TIP
+                && !matches!(&late.permit?, Permit::Signed(it) if !permits.check(id, &me, &leader, it))
+                && verify_strict(&leader, &fragment.root(), fragment.signature())
+                && self.permitted.lock().take(late, tip),
+        )
+    }
+}

@@ -10,7 +10,7 @@ HERE = Path(__file__).resolve().parent
 LIST = HERE / "bugs.toml"
 SCRIPTS = HERE / "scripts"
 ROOT = HERE.parents[1]
-KNOWN_ISSUES = ROOT / "docs/known-issues.md"
+README = ROOT / "README.md"
 JOURNAL = ROOT / "journal/bugs"
 ROW = re.compile(r"^\| (\d+) \|.*\n", re.MULTILINE)
 
@@ -63,11 +63,16 @@ def fixed_bugs() -> set[int]:
     }
 
 
+def known_issues() -> str:
+    """That section of the README."""
+    return README.read_text().partition("\n## Known issues\n")[2].split("\n## ")[0]
+
+
 def disagreements() -> list[str]:
     """What is wrong with the list. None of it depends on timing or on the machine."""
     bugs, journal = read_list(), journal_files()
     still_open = journal.keys() - fixed_bugs()
-    rows = {int(it) for it in ROW.findall(KNOWN_ISSUES.read_text())}
+    rows = {int(it) for it in ROW.findall(known_issues())}
     untested = {number for number, bug in bugs.items() if bug.untested}
     tested = {number for number, bug in bugs.items() if bug.tests}
     faults = {

@@ -4,11 +4,13 @@
 A script exits 1 while its bug shows, 0 if it does not, and with another code if it could not run.
 The scripts of a bug that the journal calls fixed must pass. Those of an open bug are expected to
 fail, but races and slow machines change that, so they fail this program only with --strict.
+A script with an error of its own always fails it.
 """
 
 import argparse
 import contextlib
 import os
+import re
 import signal
 import subprocess
 import sys
@@ -25,6 +27,13 @@ from bugs import Test
 # The scripts mostly wait for slots to pass.
 JOBS_PER_CORE = 2
 GRACE_SECONDS = 1
+# Errors that no race or slow machine causes. A wait that runs out gives None or False, and so can
+# end in a `TypeError` or `AttributeError` that names their types.
+SCRIPT_ERROR = re.compile(
+    r"^(Name|UnboundLocal|Import|ModuleNotFound|Syntax|Indentation|Attribute|Type)Error: "
+    r"(?!.*\b(NoneType|bool)\b).*",
+    re.MULTILINE,
+)
 
 
 class Outcome(StrEnum):
@@ -71,6 +80,8 @@ class Job:
 
     def outcome(self) -> tuple[Outcome, str]:
         output = self.log.read_text(errors="replace")
+        if error := SCRIPT_ERROR.search(output):
+            return Outcome.FAILED, f"the script is broken: {error[0][:200]}"
         if self.process.returncode == 0:
             return Outcome.PASSED if self.test.fixed else Outcome.DID_NOT_SHOW, ""
         # Python also exits 1 on an uncaught error.
@@ -121,7 +132,7 @@ def run_all(tests: list[Test], args: argparse.Namespace) -> Counter[Outcome]:
 
     def report(test: Test, outcome: Outcome, why: str, seconds: float = 0) -> None:
         outcomes[outcome] += 1
-        line = f"{outcome:13} {seconds:4.0f} s  {test.bug:3}  {test.run}"
+        line = f"{outcome:13} {seconds:4.0f} s  {test.bug:4}  {test.run}"
         print(f"{line}: {why}" if why else line, flush=True)
 
     usable = sorted(os.sched_getaffinity(0))
@@ -167,14 +178,24 @@ def run_all(tests: list[Test], args: argparse.Namespace) -> Counter[Outcome]:
 
 
 def is_named(test: Test, names: list[str]) -> bool:
-    return bool({str(test.bug), test.script.stem, "fixed" if test.fixed else "open"} & set(names))
+    own = {str(test.bug), test.script.stem, "fixed" if test.fixed else "open"}
+    if test.fixed and not test.cores:
+        own.add("fixed-untimed")
+    return bool(own & set(names))
 
 
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     add = parser.add_argument
     add("binary", nargs="?", type=Path, help="a `keelway`; with none, only the list is checked")
-    add("names", nargs="*", help="bugs' numbers, scripts' names, `open` or `fixed`; default: all")
+    add(
+        "names",
+        nargs="*",
+        help=(
+            "bugs' numbers, scripts' names, `open`, `fixed`, or `fixed-untimed` for those of "
+            "`fixed` that judge no load by the clock; default: all"
+        ),
+    )
     add("--strict", action="store_true", help="also fail unless each open bug shows")
     add("-j", "--jobs", type=int, help="scripts at a time; the default is two for each core")
     add("--limit", type=int, default=3600, help="seconds for the whole run")

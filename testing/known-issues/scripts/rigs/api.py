@@ -8,6 +8,14 @@ def varint(n):
     return bytes([n]) if n < 128 else bytes([n & 127 | 128]) + varint(n >> 7)
 
 
+def field(number, value):
+    return varint(number << 3 | 2) + varint(len(value)) + value
+
+
+def number_field(number, value):
+    return varint(number << 3) + varint(value)
+
+
 def fields(data):
     out, at = {}, 0
 
@@ -186,9 +194,17 @@ class Stock:
 
 def epoch_led_by_last(staked: list, slots: int) -> bytes:
     """A `SetEpoch` request from slot 0 on, in which these keys have equal stakes."""
-
-    def field(number: int, value: bytes) -> bytes:
-        return varint(number << 3 | 2) + varint(len(value)) + value
-
     stakes = b"".join(field(2, field(1, key.public) + b"\x10\x01") for key in staked)
     return stakes + field(3, varint(len(staked) - 1) * slots)
+
+
+def epoch_request(first, stakes, leaders, slot_ms=None):
+    """A `SetEpoch` request. `stakes` maps keys to stakes, and `leaders` has a key for each slot."""
+    places = {key: varint(at) for at, key in enumerate(stakes)}
+    validators = b"".join(
+        field(2, field(1, key.public) + number_field(2, stake)) for key, stake in stakes.items()
+    )
+    request = (
+        number_field(1, first) + validators + field(3, b"".join(places[key] for key in leaders))
+    )
+    return request + (number_field(4, slot_ms) if slot_ms else b"")

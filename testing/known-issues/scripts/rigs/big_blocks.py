@@ -1,5 +1,6 @@
 """Blocks of many megabytes, made by sender.c."""
 
+import asyncio
 import ctypes
 import hashlib
 import os
@@ -98,3 +99,61 @@ async def put(n, b, patience=3):
         ):
             return r
     return True
+
+
+class Raw:
+    """A block of n sets of k:m in one buffer, with `keep` fragments of each from position
+    `first`."""
+
+    def __init__(self, key, slot, parent, n, k=32, m=32, first=0, keep=None, end=True, seed=0):
+        if not hasattr(key, "sk"):
+            key.sk = ctypes.create_string_buffer(key.seed + key.public, 64)
+        self.slot, self.n, self.k, self.per = slot, n, k, keep or k + m
+        self.count = n * self.per
+        self.buffer, roots, shas = (
+            ctypes.create_string_buffer(self.count * 1228 + 256),
+            ctypes.create_string_buffer(32 * n),
+            ctypes.create_string_buffer(32 * n),
+        )
+        ENCODER.make_sets(
+            key.sk,
+            ctypes.c_uint64(slot),
+            n,
+            k,
+            m,
+            0,
+            k,
+            m,
+            parent.id if parent else bytes(32),
+            slot - parent.slot if parent else 1,
+            int(end),
+            ctypes.c_uint64(slot * 1000 + seed),
+            0,
+            first,
+            self.per,
+            self.buffer,
+            roots,
+            shas,
+        )
+        self.roots, self.shas = roots.raw, shas.raw
+        self.id = self.roots[-32:]
+
+    def fragment(self, at):
+        f = ctypes.string_at(ctypes.addressof(self.buffer) + at * 1228, 1228)
+        return f[:1203] if f[64] & 0xC0 == 0x80 else f
+
+
+def blast(buffer, count, rate, at=0):
+    """Starts to send the buffer's fragments to 127.0.0.1:8002, at `rate` a second from `at` on."""
+    return asyncio.get_running_loop().run_in_executor(
+        None,
+        ENCODER.blast,
+        buffer,
+        ctypes.c_long(count),
+        ctypes.c_long(count),
+        (ctypes.c_int * 1)(8002),
+        1,
+        None,
+        ctypes.c_double(at or now()),
+        ctypes.c_double(rate),
+    )

@@ -198,4 +198,36 @@ def any_set(
 
 
 def flat(block):
-    return [f for one in block.sets for f in one.fragments]
+    return fragments_of(block.sets)
+
+
+def fragments_of(sets):
+    return [f for one in sets for f in one.fragments]
+
+
+class Version:
+    """A block with its payload, in which a batch ends with every `batch` sets. Its ids are
+    bytes."""
+
+    def __init__(self, key, slot, parent, sets=3, k=16, batch=1):
+        self.slot, self.batch, self.sets, self.payloads = slot, batch, [], []
+        self.parent_slot, self.parent_id = parent.name if parent else (slot - 1, bytes(32))
+        self.id, offset = self.parent_id, slot - self.parent_slot
+        for n in range(sets):
+            one, payload = make_set(
+                key, slot, k, n * k, self.id, offset, n == sets - 1, random, (n + 1) % batch == 0
+            )
+            self.sets.append(one)
+            self.payloads.append(payload)
+            self.id = bytes.fromhex(one.root)
+        self.name = slot, self.id
+
+    def fragments(self, first=0, end=None):
+        return fragments_of(self.sets[first:end])
+
+    def data(self):
+        return b"".join(self.payloads)
+
+    def batches(self):
+        starts = range(0, len(self.sets), self.batch)
+        return [b"".join(self.payloads[at : at + self.batch]) for at in starts]

@@ -60,9 +60,9 @@ def send(net, block, nodes):
         net.send(one.fragments, nodes)
 
 
-def leaders(net, count=3):
+def leaders(net, count=3, turn=1):
     keys = [Key(f"leader {n}") for n in range(count)]
-    net.schedule(lambda slot: keys[slot % count])
+    net.schedule(lambda slot: keys[slot // turn % count])
     return keys
 
 
@@ -109,3 +109,30 @@ async def lone_with_consumer(net, **flags):
     node = Node(net, "n0", **{"log_limit": "256MiB"} | flags)
     await net.start([node])
     return node, Consumer(node), key
+
+
+def chain_to(net, to, sets=2, k=4):
+    """Signs a block in each slot, and sends it to the nodes `to(slot)`. None skips the slot."""
+
+    async def run():
+        for slot in range(net.tip() + 1, 4000):
+            await net.at(slot)
+            if (nodes := to(slot)) is not None:
+                send(net, net.block(slot, sets=sets, k=k), nodes)
+
+    return asyncio.ensure_future(run())
+
+
+async def send_next(net, nodes, count, **shape):
+    """Sends a block in each of the next free slots."""
+    for _ in range(count):
+        await net.at(slot := max(net.tip(), net.head.slot if net.head else 0) + 1)
+        await give(net, net.block(slot, **shape), *nodes)
+
+
+async def start_fed(net, node):
+    """Starts a small node, and returns the task that sends it a block in each slot."""
+    leaders(net, 1)
+    node.flags |= dict(owners=1, log_limit="128MiB")
+    await net.start([node])
+    return chain(net, [node], sets=1, k=4)

@@ -39,20 +39,17 @@ class Node:
     def up(self):
         return self.process is not None and not self.paused
 
-    async def start(self, binary=None, **more):
+    def flags_of_net(self):
         net = self.net
-        flags = dict(
-            listen=f"{self.host}:8002",
-            schedule=net.folder / "schedule.json",
-            chain_version=CHAIN,
-            genesis_unix_ms=net.genesis_ms,
-            data_dir=self.data,
-        )
+        flags = dict(listen=f"{self.host}:8002", **own_chain(net), data_dir=self.data)
         if (net.folder / "peers.txt").exists():
             flags |= dict(
                 peers=net.folder / "peers.txt", identity=self.key.write(self.folder / "key.json")
             )
-        flags |= net.flags | self.flags | more
+        return flags | net.flags
+
+    async def start(self, binary=None, wait=20, **more):
+        net, flags = self.net, self.flags_of_net() | self.flags | more
         words = [
             str(w)
             for k, v in flags.items()
@@ -66,7 +63,7 @@ class Node:
             ),
             now(),
         )
-        return await until(lambda: self.call("Status"), 20)
+        return await until(lambda: self.call("Status"), wait)
 
     async def stop(self, how=signal.SIGKILL):
         process, self.process = self.process, None
@@ -225,6 +222,13 @@ class Consumer:
         )
 
 
+def write_leaders(path, leaders):
+    """A schedule file of these keys, by slot."""
+    entries = [{"slot": slot, "leader": key.text} for slot, key in leaders.items()]
+    path.write_text(json.dumps({"epoch": 0, "leaderScheduleEntries": entries}))
+    return path
+
+
 class Net:
     def __init__(self, folder):
         self.binary, self.folder, self.flags = os.path.abspath(sys.argv[1]), folder, {}
@@ -263,16 +267,7 @@ class Net:
 
     def schedule(self, key_of):
         self.leader = {slot: key_of(slot) for slot in range(4000)}
-        (self.folder / "schedule.json").write_text(
-            json.dumps(
-                {
-                    "epoch": 0,
-                    "leaderScheduleEntries": [
-                        {"slot": s, "leader": k.text} for s, k in self.leader.items()
-                    ],
-                }
-            )
-        )
+        write_leaders(self.folder / "schedule.json", self.leader)
 
     async def start(self, nodes):
         await asyncio.gather(*(n.start() for n in nodes))
@@ -408,6 +403,10 @@ class User(Consumer):
         )
         self.begin(node)
 
+    def came(self):
+        late = [e for e in self.events if e["event"] == "late"]
+        return set(self.blocks) | {e["slot"] for e in late if not self.fill or e.get("maybe_had")}
+
 
 def short(tail, skip=("range",)):
     return [
@@ -439,4 +438,11 @@ def light(net):
 def listing(net, lines, path=None):
     (path or net.folder / "peers.txt").write_text(
         "".join(f"{n.key.text} {n.host}:8002 {words}\n" for n, words in lines)
+    )
+
+
+def own_chain(net):
+    """The settings of a node that follows the net's schedule file and the clock."""
+    return dict(
+        schedule=net.folder / "schedule.json", chain_version=CHAIN, genesis_unix_ms=net.genesis_ms
     )

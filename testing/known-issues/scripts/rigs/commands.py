@@ -3,6 +3,7 @@
 import asyncio
 import json
 import subprocess
+from pathlib import Path
 
 from rigs.basics import CHAIN, now, sleep, until
 from rigs.cluster import Node
@@ -157,3 +158,38 @@ async def warnings(node):
     _, lines, error = await node.command("status")
     assert lines, error
     return [it for it in lines[0]["findings"] if it["level"] != "ok"]
+
+
+async def report(node):
+    """What `keelway status --json` prints."""
+    lines = (await node.command("status"))[1]
+    return lines[0] if lines else {}
+
+
+async def for_people(node, *words):
+    """A command's exit code, and all that it prints."""
+    code, out, err = await run_command(node.net.binary, *words, "--data-dir", node.data)
+    return code, out + err
+
+
+async def gets_role(node, role, seconds):
+    return await until(lambda: has_role(node, role), seconds)
+
+
+async def why_not_ready(node):
+    return (await node.status()).get(3, b"").decode()
+
+
+def said(node, words=""):
+    """The lines of the node's own log that have these words."""
+    lines = (node.folder / "log").read_text().replace(str(node.folder), "").splitlines()
+    return [line for line in lines if words in line]
+
+
+def has_ended(node):
+    return node.process.poll() is not None
+
+
+def peak_mib(node):
+    status = Path(f"/proc/{node.process.pid}/status").read_text()
+    return int(status.split("VmHWM:")[1].split()[0]) >> 10

@@ -7,8 +7,9 @@ import time
 from pathlib import Path
 
 from rigs.api import fields
-from rigs.basics import sleep
+from rigs.basics import sleep, until
 from rigs.commands import run
+from rigs.log_files import mark_of
 
 DRIVE = Path(__file__).with_name("drive.c").read_text()
 
@@ -52,12 +53,34 @@ class Drive:
     def tell(self, *words):
         """Returns how many misreads are left."""
         print(*words, file=self.process.stdin, flush=True)
-        return int(self.process.stdout.readline())
+        misreads, self.marked_reads, self.is_cut = map(int, self.process.stdout.readline().split())
+        return misreads
+
+    def reads(self):
+        """How often the marked sector has been read."""
+        self.tell("-")
+        return self.marked_reads
+
+    def has_lost_power(self):
+        self.tell("-")
+        return self.is_cut
+
+    async def cut_during(self, one, others=()):
+        """Sends the set. The power fails during its commit, and comes back. The log must have
+        wrapped, or ext4 takes the whole commit back."""
+        self.tell("mark", mark_of(one).hex())
+        self.tell("arm")
+        self.node.net.send(one.fragments, [self.node, *others])
+        assert await until(self.has_lost_power, 5), "the set was not written"
+        await self.restore_power()
 
     async def cut_power(self, percent, sectors, seed):
         """Ends the node. Of what no flush had covered, `percent` stays, in runs of `sectors`. The
         drive must have been told `cache`."""
         self.tell("cut", percent, sectors, seed)
+        await self.restore_power()
+
+    async def restore_power(self):
         stopping = asyncio.ensure_future(self.node.stop())
         await sleep(0.05)
         self.tell("hang 0")
@@ -116,3 +139,27 @@ async def stall(n):
     while not fields((await n.status()).get(27, b"")).get(1):
         fill_disk(n)
         await sleep(0.1)
+
+
+class FreezingDisk:
+    """`with FreezingDisk(node, mib) as disk`: the node's folder is on an ext4 that can hang."""
+
+    def __init__(self, node, mib):
+        self.node = node
+        give_disk(node, mib, "ext4")
+
+    def hang(self):
+        assert not run("fsfreeze", "-f", self.node.disk).returncode
+
+    def thaw(self):
+        run("fsfreeze", "-u", self.node.disk)
+
+    def __enter__(self):
+        return self
+
+    def __exit__(self, *_):
+        self.thaw()
+        if self.node.process:
+            self.node.process.kill()
+            self.node.process.wait()
+        run("umount", "-l", self.node.disk)

@@ -3,6 +3,13 @@
 // After `cache`, a write is durable only once a flush has covered it. `cut PERCENT RUN SEED` is a power
 // cut: of the other writes it keeps that many percent, in runs of RUN sectors, and flushes hang.
 // `revive` then forgets all but what was durable.
+//
+// `mark HEX` names the sector that holds these 16 bytes, once they are written. After `arm`, the
+// power fails during the flush after that write, and all other sectors reach the medium. The Nth next
+// read of that sector has a wrong bit after `flip N`, fails after `eio N`, and waits after `late MS N`.
+//
+// Each answer has the misreads that are left, the reads of that sector, and whether the power is cut.
+#define _GNU_SOURCE
 #include <errno.h>
 #include <fcntl.h>
 #include <linux/fuse.h>
@@ -27,6 +34,8 @@ static struct cached {
   char bytes[];
 } *oldest, **newest = &oldest;
 static _Atomic size_t writes;
+static char mark[16], old_sector[512];
+static _Atomic long sector = -1, seeks_mark, is_armed, reads, flip_at, eio_at, late_at, late_ms;
 
 // Takes the writes before `end` out of the cache, and makes `percent` of their runs durable.
 static void settle(size_t end, long percent, size_t run) {
@@ -97,13 +106,23 @@ static void *serve(void *_) {
         wrong_times--;
         out[wrong_at - r->offset] ^= 1;
       }
-      reply(h, 0, out, n);
+      long number = sector >= 0 && sector - r->offset < n ? ++reads : -1;
+      if (number == flip_at)
+        out[sector - r->offset + 70] ^= 1;
+      if (number == late_at)
+        usleep(1000 * late_ms);
+      reply(h, number == eio_at ? EIO : 0, out, n);
       break;
     }
     case FUSE_WRITE: {
       struct fuse_write_in *w = (void *)(h + 1);
-      memcpy(bytes + w->offset, w + 1, w->size);
+      char *data = (void *)(w + 1), *marked = seeks_mark ? memmem(data, w->size, mark, 16) : 0;
       pthread_mutex_lock(&cache);
+      if (marked) {
+        seeks_mark = 0, sector = (w->offset + (marked - data)) & ~511L;
+        memcpy(old_sector, bytes + sector, 512);
+      }
+      memcpy(bytes + w->offset, data, w->size);
       if (durable && !is_cut) {
         *newest = malloc(sizeof **newest + w->size);
         **newest = (struct cached){0, writes++, w->offset, w->size};
@@ -117,6 +136,14 @@ static void *serve(void *_) {
       size_t end = writes;
       if (flush)
         usleep(flush);
+      pthread_mutex_lock(&cache);
+      if (is_armed && sector >= 0) {
+        settle(writes, 0, size);
+        durable = memcpy(realloc(durable, size), bytes, size);
+        memcpy(durable + sector, old_sector, 512);
+        is_armed = 0, hangs = is_cut = 1;
+      }
+      pthread_mutex_unlock(&cache);
       while (hangs)
         usleep(1000);
       pthread_mutex_lock(&cache);
@@ -152,7 +179,21 @@ int main(int count, char **words) {
     return 2;
   for (int i = 0; i < 12; i++)
     pthread_create(&thread, 0, serve, 0);
-  while (printf("%ld\n", (long)wrong_times), fflush(stdout), fgets(line, 99, stdin)) {
+  while (printf("%ld %ld %ld\n", (long)wrong_times, (long)reads, (long)is_cut), fflush(stdout),
+         fgets(line, 99, stdin)) {
+    if (!strncmp(line, "mark ", 5)) {
+      for (int i = 0; i < 16; i++)
+        sscanf(line + 5 + 2 * i, "%2hhx", mark + i);
+      sector = -1, seeks_mark = 1;
+    }
+    if (!strcmp(line, "arm\n"))
+      is_armed = 1;
+    if (sscanf(line, "flip %ld", &a) == 1)
+      flip_at = reads + a;
+    if (sscanf(line, "eio %ld", &a) == 1)
+      eio_at = reads + a;
+    if (sscanf(line, "late %ld %ld", &a, &b) == 2)
+      late_ms = a, late_at = reads + b;
     if (sscanf(line, "misread %ld %ld", &a, &b) == 2)
       wrong_at = a, wrong_times = b;
     if (sscanf(line, "slow %ld", &a))

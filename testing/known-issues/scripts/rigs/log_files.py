@@ -38,3 +38,15 @@ def flip(path, offset):
         file.write(bytes([byte ^ 1]))
         file.flush()
         os.fsync(file.fileno())
+
+
+def commit_heads(path):
+    """Each commit's offset, its length, and how many bytes before it were not yet durable. A seal
+    has 36 bytes."""
+    data = path.read_bytes()
+    return [(at, *struct.unpack_from("<II", data, at + 16)) for at, _ in commits(path)[0]]
+
+
+def mark_of(one):
+    """Some bytes from the middle of a set, as its record has them."""
+    return one.fragments[(one.end - one.start) // 2][500:516]

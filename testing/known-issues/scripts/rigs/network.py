@@ -4,6 +4,7 @@ import asyncio
 import collections
 import socket
 import struct
+import subprocess
 import threading
 
 
@@ -149,3 +150,8 @@ def greeting(
         key.public + where(host) + struct.pack("<Q", takeover) for key, host, takeover in moves
     )
     return out + b"\1" + (b"\1" + ip(names) if names else b"\0") + b"\0" + bytes(4)
+
+
+def run_ip(*commands):
+    for words in commands:
+        subprocess.run(["ip", *words.split()], check=True)

@@ -1,9 +1,11 @@
 """A mock of Solana's RPC, which serves the net's schedule."""
 
+import collections
 import http.server
 import json
 import sys
 import threading
+import time
 from typing import Any
 
 from rigs.api import fields
@@ -25,11 +27,15 @@ class MockRpc(http.server.ThreadingHTTPServer):
     def __init__(self, net: Net) -> None:
         super().__init__(("127.0.0.1", 0), Handler)
         self.net, self.error, self.drift, self.slow_s = net, 0, 0, 0
+        self.epoch = EPOCH
         self.url = f"http://127.0.0.1:{self.server_port}"
         threading.Thread(target=self.serve_forever, daemon=True).start()
 
     def slot(self) -> int:
         return self.net.tip() + (0 if CONTROL else self.error)
+
+    def leader(self, slot: int) -> Key:
+        return self.net.leader[slot]
 
     def handle_error(self, *request: Any) -> None:
         # A node may be killed amid a call.
@@ -47,8 +53,8 @@ class MockRpc(http.server.ThreadingHTTPServer):
             return {"context": {"slot": slot}, "value": {"data": {"parsed": clock}}}
         if method == "getLeaderSchedule":
             offsets: dict[str, list[int]] = {}
-            for offset in range(EPOCH):
-                leader = self.net.leader[params[0] // EPOCH * EPOCH + offset]
+            for offset in range(self.epoch):
+                leader = self.leader(params[0] // self.epoch * self.epoch + offset)
                 offsets.setdefault(leader.text, []).append(offset)
             return offsets
         identity = Key("rpc").text
@@ -58,13 +64,35 @@ class MockRpc(http.server.ThreadingHTTPServer):
             "getIdentity": {"identity": identity},
             "getClusterNodes": [{"pubkey": identity, "shredVersion": CHAIN}],
             "getEpochSchedule": {
-                "slotsPerEpoch": EPOCH,
-                "leaderScheduleSlotOffset": EPOCH,
+                "slotsPerEpoch": self.epoch,
+                "leaderScheduleSlotOffset": self.epoch,
                 "warmup": False,
                 "firstNormalEpoch": 0,
                 "firstNormalSlot": 0,
             },
         }.get(method)
+
+
+class PlainRpc(MockRpc):
+    """It does not tell the chain's clock, and each answer takes `delay` seconds.
+
+    `leaders` replaces the keys of some slots, and `asked` counts the calls.
+    """
+
+    def __init__(self, net: Net, epoch: int = EPOCH, delay: float = 0) -> None:
+        super().__init__(net)
+        self.epoch, self.delay, self.leaders, self.asked = epoch, delay, {}, collections.Counter()
+
+    def flags(self) -> dict[str, Any]:
+        return dict(rpc=self.url, schedule=None, genesis_unix_ms=None)
+
+    def leader(self, slot: int) -> Key:
+        return self.leaders.get(slot, self.net.leader[slot % len(self.net.leader)])
+
+    def answer(self, method: str, params: list[Any]) -> Any:
+        self.asked[method] += 1
+        time.sleep(self.delay)
+        return None if method == "getAccountInfo" else super().answer(method, params)
 
 
 class Handler(http.server.BaseHTTPRequestHandler):
@@ -83,5 +111,12 @@ class Handler(http.server.BaseHTTPRequestHandler):
         pass
 
 
+async def known_tip(node: Node) -> int:
+    """0 while the node has no tip, or does not answer."""
+    return fields((await node.status()).get(WINDOW_FIELD, b"")).get(TIP_FIELD, 0)
+
+
 async def tip_of(node: Node) -> int:
-    return fields((await node.status())[WINDOW_FIELD])[TIP_FIELD]
+    tip = await known_tip(node)
+    assert tip, f"{node} has no tip"
+    return tip

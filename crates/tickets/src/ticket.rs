@@ -6,10 +6,10 @@
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
+pub use keelway_types::TICKET_BYTES;
+
 use crate::{Direction, PairSecret, Purpose};
 
-/// The length of a [`Ticket`].
-pub const TICKET_BYTES: usize = 12;
 const PERIOD: Duration = Duration::from_secs(3600);
 /// How far two nodes' clocks may differ before some tickets are not honoured.
 const CLOCK_SLACK: Duration = Duration::from_secs(150);

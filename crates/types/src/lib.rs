@@ -38,3 +38,6 @@ pub use strum::VariantArray;
 pub use tag::Tag;
 pub use timing::{SlotChange, SlotLength, SlotTiming, TimingError};
 pub use window::{HostSlots, Now, Reach, TipSource, Window, WindowSettings, WindowState};
+
+/// The length of the ticket that a member puts at the end of its datagrams.
+pub const TICKET_BYTES: usize = 12;

@@ -7,15 +7,14 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use keelway_fragment::{Buffer, CELL_BYTES, PARITY_BYTES, PublicKey, Signature};
+use keelway_fragment::{Buffer, CELL_BYTES, PublicKey};
 
+use crate::permit::MOST_KEPT_BYTES;
 use crate::{Origin, Packet};
 
 /// No fragment lies in a page that is cut to this size, so freed chunks really go back to the system.
 const CHUNK_BYTES: usize = 32 * CELL_BYTES;
-/// A fragment, and a relay's permit.
-const MOST_PACKET_BYTES: usize = PARITY_BYTES + size_of::<Signature>();
-pub(crate) const PACKETS_PER_CHUNK: usize = CHUNK_BYTES / MOST_PACKET_BYTES;
+pub(crate) const PACKETS_PER_CHUNK: usize = CHUNK_BYTES / MOST_KEPT_BYTES;
 /// What a chunk is charged.
 const CHARGED_BYTES: usize = CHUNK_BYTES + PACKETS_PER_CHUNK * size_of::<Entry>();
 /// This part of the turns goes to the chunk that has waited longest, so that no slot is starved.

@@ -93,11 +93,12 @@ pub struct Packet<'a> {
 }
 
 impl Packet<'_> {
-    /// Without the bytes after its `fragment`, unless they could be a relay's permit.
+    /// Only its `fragment`, and what could be a relay's permit. Every copy is made of this, which
+    /// never exceeds [`MOST_KEPT_BYTES`](crate::permit::MOST_KEPT_BYTES).
     fn without_junk(self, fragment: Fragment<'_>) -> Self {
         let len = fragment.bytes().len();
-        let has_permit = Permit::after(&self.bytes[len..]).is_some();
-        Self { bytes: if has_permit { self.bytes } else { &self.bytes[..len] }, ..self }
+        let permit_bytes = Permit::after(&self.bytes[len..]).map_or(0, Permit::wire_bytes);
+        Self { bytes: &self.bytes[..len + permit_bytes], ..self }
     }
 }
 

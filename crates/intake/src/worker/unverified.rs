@@ -21,10 +21,11 @@ use std::time::Duration;
 
 use foldhash::HashMap;
 use foldhash::fast::RandomState;
-use keelway_fragment::{Fragment, PARITY_BYTES, PublicKey, Root, Signature};
+use keelway_fragment::{Fragment, PublicKey, Root};
 use keelway_types::LeakyBucket;
 
 use super::{Origin, Packet};
+use crate::permit::MOST_KEPT_BYTES;
 
 /// The packets that the queue holds. At 700,000 forgeries a second, each stays for 11 ms.
 const MOST_UNVERIFIED: usize = 8192;
@@ -59,8 +60,7 @@ fn price(is_expensive: bool) -> Duration {
 
 /// A copy of an admitted packet.
 pub(super) struct Waiting {
-    /// The fragment, and a relay's permit if it has one.
-    bytes: [u8; PARITY_BYTES + size_of::<Signature>()],
+    bytes: [u8; MOST_KEPT_BYTES],
     len: usize,
     origin: Origin,
     received_unix: Duration,

@@ -5,6 +5,7 @@ mod conflicts;
 mod copies;
 mod data_alone;
 mod forgers;
+mod lengths;
 mod memory;
 mod missed;
 mod old_holes;

@@ -103,6 +103,14 @@ impl Epoch {
         Ok(file::read(disk, &self.file_name())?.request)
     }
 
+    /// Fails unless a start would find this epoch in its file.
+    pub fn verify(&self, disk: &dyn Disk) -> io::Result<()> {
+        let found = Self::check(&file::read(disk, &self.file_name())?).map_err(io::Error::other)?;
+        let is_same = found.status() == self.status()
+            && (found.change, &found.leaders) == (self.change, &self.leaders);
+        is_same.then_some(()).ok_or_else(|| io::Error::other("it holds another epoch"))
+    }
+
     /// In the API's terms.
     pub fn status(&self) -> EpochStatus {
         EpochStatus {

@@ -1,13 +1,13 @@
 //! All stored epochs, and the rules by which one is added and old ones go.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::path::Path;
 
 use keelway_fragment::Schedule;
 use keelway_log::{Disk, LogError, RealDisk};
 use keelway_proto::SetEpochRequest;
-use keelway_types::{SlotChange, SlotTiming};
+use keelway_types::{SlotChange, SlotTiming, Window};
 
 use crate::file::{self, Content};
 use crate::{EPOCH_FOLDER, Epoch, Source};
@@ -103,11 +103,31 @@ impl Epochs {
         self.epochs.iter().rfind(|epoch| epoch.slots.contains(&slot))
     }
 
-    /// All but the epoch of `source` that begins at `first_slot`, so that another can take its file.
+    /// All but the epoch of `source` that begins at `first_slot`.
     pub fn without(&self, source: Source, first_slot: u64) -> Self {
         let mut rest = self.clone();
         rest.epochs.retain(|it| (it.source, *it.slots.start()) != (source, first_slot));
         rest
+    }
+
+    /// The epoch of `source` that begins at `first_slot`.
+    pub fn given_by(&self, source: Source, first_slot: u64) -> Option<&Epoch> {
+        self.iter().find(|it| (it.source, *it.slots.start()) == (source, first_slot))
+    }
+
+    /// The first slot whose epoch must stay if one that begins at `first_slot` needs room. `window` is
+    /// `None` without a tip.
+    ///
+    /// A root or a silent host can hold the window's tail for ever, and a node without the coming epoch takes
+    /// no block at all. So only the regular window counts against that epoch, or against the one after it,
+    /// which a host may give before it moves the tip.
+    pub fn needed_from(&self, first_slot: u64, window: Option<Window>) -> u64 {
+        let Some(window) = window else { return first_slot };
+        let starts = self.iter().map(|epoch| *epoch.slots.start());
+        let between = BTreeSet::from_iter(starts.filter(|&it| window.tip < it && it < first_slot));
+        let is_due = first_slot >= window.held_below && between.len() <= 1;
+        let is_current = self.at(window.tip).is_none() && first_slot <= window.tip;
+        if is_due || is_current { window.held_below } else { window.sought_from() }
     }
 
     /// Names each file that was left out, with the cause.
@@ -140,6 +160,30 @@ impl Epochs {
         needed_from: u64,
         settings: &SlotTiming,
     ) -> Result<Option<Addition>, String> {
+        self.plan_beside(self, source, request, needed_from, settings)
+    }
+
+    /// As [`Self::plan`], but it takes the file of the epoch that `source` gave for the same first slot.
+    pub fn plan_anew(
+        &self,
+        source: Source,
+        request: SetEpochRequest,
+        needed_from: u64,
+        settings: &SlotTiming,
+    ) -> Result<Option<Addition>, String> {
+        let others = self.without(source, request.first_slot);
+        self.plan_beside(&others, source, request, needed_from, settings)
+    }
+
+    /// The new epoch must not contradict the `others`.
+    fn plan_beside(
+        &self,
+        others: &Self,
+        source: Source,
+        request: SetEpochRequest,
+        needed_from: u64,
+        settings: &SlotTiming,
+    ) -> Result<Option<Addition>, String> {
         let mut content = Content {
             chain_version: self.chain_version.into(),
             rpc_genesis: if let Source::Rpc { genesis } = source {
@@ -152,7 +196,7 @@ impl Epochs {
             is_from_upstream: source == Source::Upstream,
         };
         let mut new = Epoch::check(&content)?;
-        if source != Source::Upstream && self.has_already(&new)? {
+        if source != Source::Upstream && others.has_already(&new)? {
             return Ok(None);
         }
         let (mut after, name) = (self.clone(), new.file_name());

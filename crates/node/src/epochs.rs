@@ -47,8 +47,8 @@ impl Core {
 impl NodeHandle {
     /// Gives the node an epoch's leaders and stakes, and blocks until they are durable and in force.
     ///
-    /// An epoch that is bad or contradicts an earlier call changes nothing, and nor does the same one
-    /// again. Schedule files win over it, and it wins over the RPC. On a full disk it fails with
+    /// An epoch that is bad or contradicts an earlier call changes nothing. The same one again
+    /// only mends its file. Schedule files win over it, and it wins over the RPC. On a full disk it fails with
     /// [`Refusal::NotStored`], and must be given again.
     pub fn set_epoch(&self, epoch: SetEpochRequest) -> Result<ScheduleStatus, Refusal> {
         self.add_epoch(Source::Host, epoch, IfStored::Keep)
@@ -94,13 +94,25 @@ impl NodeHandle {
             return Err(Refusal::Stopping);
         }
         let Layers { epochs, set_timing, .. } = core.layers.lock().clone();
-        let epochs = match if_stored {
-            IfStored::Keep => epochs,
-            IfStored::Replace => Arc::new(epochs.without(source, first_slot)),
-        };
-        let planned = epochs.plan(source, epoch, core.window().sought_from(), &set_timing);
+        let is_tip_known = core.tip.lock().is_tip_known();
+        let needed_from = epochs.needed_from(first_slot, is_tip_known.then(|| core.window()));
         let refuse = |why| Refusal::Invalid(format!("the epoch at slot {first_slot}: {why}"));
-        let Some(addition) = planned.map_err(refuse)? else { return Ok(status::schedule(core)) };
+        let mut planned = None;
+        if let IfStored::Keep = if_stored {
+            planned =
+                epochs.plan(source, epoch.clone(), needed_from, &set_timing).map_err(refuse)?;
+            // Ok means that a restart will find the epoch, so memory can't answer alone.
+            if planned.is_none()
+                && let Some(stored) = epochs.given_by(source, first_slot)
+                && self.in_epoch_folder(&mut folder, |disk| stored.verify(disk)).is_ok()
+            {
+                return Ok(status::schedule(core));
+            }
+        }
+        if planned.is_none() {
+            planned = epochs.plan_anew(source, epoch, needed_from, &set_timing).map_err(refuse)?;
+        }
+        let Some(addition) = planned else { return Ok(status::schedule(core)) };
         self.check_timing(&addition.after.timing(&set_timing))?;
 
         let store = || self.in_epoch_folder(&mut folder, |disk| addition.store(disk));

@@ -98,3 +98,51 @@ async fn a_full_disk_refuses_an_epoch_and_keeps_no_part_of_it() {
     let schedule = client.set_epoch(SetEpochRequest::new(0, [[1; 32]; 32], [])).await.unwrap();
     assert_eq!(schedule.last_slot, 31);
 }
+
+fn small_epoch(number: u64) -> SetEpochRequest {
+    SetEpochRequest::new(number * 1000, [key(1).public().0; 1000], [])
+}
+
+#[tokio::test]
+async fn an_epoch_that_is_given_again_mends_its_file_while_the_node_runs() {
+    let mut rig = Rig::start(&FLAGS);
+    rig.until(|status| status.ready).await;
+    let folder = rig.folder.path().join("data/epochs");
+    let (file, other) = (folder.join("1000.host"), folder.join("2000.host"));
+    let harms: [&dyn Fn() -> std::io::Result<()>; 4] = [
+        &|| std::fs::write(&file, "rubbish"),
+        &|| std::fs::remove_file(&file),
+        &|| std::fs::copy(&other, &file).map(drop),
+        &|| std::fs::remove_dir_all(&folder),
+    ];
+    for number in [1, 2] {
+        rig.client.set_epoch(small_epoch(number)).await.unwrap();
+    }
+    for harm in harms {
+        harm().unwrap();
+        let contradiction = SetEpochRequest::new(1000, [key(2).public().0; 1000], []);
+        assert!(rig.client.set_epoch(contradiction).await.is_err());
+        rig.client.set_epoch(small_epoch(1)).await.unwrap();
+        rig.restart();
+        let status = rig.until(|status| status.ready).await;
+        assert_eq!((status.schedule.unwrap().first_slot, status.epoch_faults), (1000, vec![]));
+    }
+}
+
+#[tokio::test]
+async fn a_full_store_has_room_for_the_coming_epoch_without_a_tip_and_with_an_old_root() {
+    let mut rig = Rig::start(&FLAGS);
+    rig.until(|status| status.ready).await;
+    for number in 0..=256 {
+        rig.client.set_epoch(small_epoch(number)).await.unwrap();
+    }
+    rig.client.set_root(Some(1000)).await.unwrap();
+    rig.client.set_tip(Some(256_500)).await.unwrap();
+    for number in [257, 258] {
+        rig.client.set_epoch(small_epoch(number)).await.unwrap();
+    }
+    // An epoch that is not due yet takes nothing from the root.
+    assert!(rig.client.set_epoch(small_epoch(259)).await.is_err());
+    rig.client.set_tip(Some(257_000)).await.unwrap();
+    rig.deliver(&key(1), 257_000).await;
+}

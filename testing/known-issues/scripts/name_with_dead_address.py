@@ -22,10 +22,9 @@ async def case(net):
         f"127.0.0.1 localhost\n127.0.0.2 node.test\n{node.host} node.test\n"
     )
     (folder / "host.conf").write_text("multi on\n")
+    # In this run's own mount namespace.
     for name in ("hosts", "host.conf"):
-        subprocess.run(
-            ["mount", "--bind", folder / name, "/etc/" + name], check=True
-        )  # In this run's own mount namespace.
+        subprocess.run(["mount", "--bind", folder / name, "/etc/" + name], check=True)
     assert [a[4][0] for a in socket.getaddrinfo("node.test", 1, type=socket.SOCK_STREAM)] == [
         "127.0.0.2",
         node.host,

@@ -1,8 +1,9 @@
 //! The connections that have not made a good call yet. They take no seat, and the lobby is never too full
-//! for a newcomer: the address with the most connections in it loses its oldest.
+//! for a newcomer. Addresses are grouped by the role that they have shown before, if any. In the group with
+//! the most connections, the address with the most loses its oldest, so no group can shut out another.
 
 use std::cmp::Reverse;
-use std::collections::VecDeque;
+use std::collections::{HashMap, VecDeque};
 use std::net::{IpAddr, Ipv6Addr};
 use std::sync::Arc;
 use std::time::Duration;
@@ -11,9 +12,12 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::timeout;
 
+use super::Role;
+
 pub(crate) const MOST_WAITING: usize = 32;
 /// For the TLS handshake and the first call's headers.
 const WAITING_TIME: Duration = Duration::from_secs(10);
+/// For each role.
 const MOST_KNOWN_ADDRESSES: usize = 64;
 
 #[derive(Default)]
@@ -23,8 +27,26 @@ pub(crate) struct Lobby(Mutex<State>);
 struct State {
     /// Oldest first, each with what closes it.
     waiting: Vec<(IpAddr, Arc<Notify>)>,
-    /// Where the last good calls came from. Strangers with many addresses can't push these out.
-    known: VecDeque<IpAddr>,
+    /// Where each role's last good calls came from.
+    known: HashMap<Role, VecDeque<IpAddr>>,
+}
+
+impl State {
+    fn role_of(&self, address: IpAddr) -> Option<Role> {
+        let has_shown = |role: &Role| self.known.get(role).is_some_and(|it| it.contains(&address));
+        [Role::Host, Role::Reader, Role::Entries].into_iter().find(has_shown)
+    }
+
+    /// The connection that makes way for the newest.
+    fn loser(&self) -> usize {
+        let guests = Vec::from_iter(self.waiting.iter().map(|it| (self.role_of(it.0), it.0)));
+        let rank = |&at: &usize| {
+            let group = guests.iter().filter(|it| it.0 == guests[at].0).count();
+            let crowd = guests.iter().filter(|&&it| it == guests[at]).count();
+            (group, crowd, Reverse(at))
+        };
+        (0..MOST_WAITING).max_by_key(rank).expect("the lobby is full")
+    }
 }
 
 /// One connection's place in the lobby.
@@ -45,16 +67,11 @@ fn machine_of(address: IpAddr) -> IpAddr {
 impl Lobby {
     pub fn enter(self: &Arc<Self>, address: IpAddr) -> Guest {
         let (address, must_close) = (machine_of(address), Arc::<Notify>::default());
-        let State { waiting, known } = &mut *self.0.lock();
-        waiting.push((address, must_close.clone()));
-        if waiting.len() > MOST_WAITING {
-            let crowd = |address| waiting.iter().filter(|it| it.0 == address).count();
-            let rank = |&at: &usize| {
-                let address = waiting[at].0;
-                (!known.contains(&address), crowd(address), Reverse(at))
-            };
-            let loser = (0..MOST_WAITING).max_by_key(rank).expect("the lobby is full");
-            waiting.remove(loser).1.notify_one();
+        let mut state = self.0.lock();
+        state.waiting.push((address, must_close.clone()));
+        if state.waiting.len() > MOST_WAITING {
+            let loser = state.loser();
+            state.waiting.remove(loser).1.notify_one();
         }
         Guest { lobby: self.clone(), address, must_close }
     }
@@ -62,9 +79,10 @@ impl Lobby {
 
 impl Guest {
     /// Leaves the lobby for a seat.
-    pub fn sit_down(&self) {
+    pub fn sit_down(&self, role: Role) {
         self.leave();
-        let known = &mut self.lobby.0.lock().known;
+        let mut state = self.lobby.0.lock();
+        let known = state.known.entry(role).or_default();
         known.retain(|&it| it != self.address);
         known.push_front(self.address);
         known.truncate(MOST_KNOWN_ADDRESSES);
@@ -109,11 +127,28 @@ mod tests {
         assert!(!is_closed(&first));
         assert_eq!(crowd.iter().filter(|it| !is_closed(it)).count(), MOST_WAITING - 1);
 
-        first.sit_down();
+        first.sit_down(Role::Reader);
         let again = [lobby.enter(honest), lobby.enter(honest)];
         let _many = Vec::from_iter((0..200).map(|nth| lobby.enter([198, 51, 100, nth].into())));
         assert!(!again.iter().any(is_closed));
         assert!(timeout(2 * WAITING_TIME, again[0].closing_time()).await.is_ok());
         assert!(timeout(2 * WAITING_TIME, first.closing_time()).await.is_err());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn readers_that_have_shown_a_token_push_out_neither_the_host_nor_a_new_address() {
+        let (host, new) = (IpAddr::from([192, 0, 2, 1]), IpAddr::from([192, 0, 2, 2]));
+        for addresses in [1, 8, 64, 200] {
+            let lobby = Arc::<Lobby>::default();
+            lobby.enter(host).sit_down(Role::Host);
+            let readers = Vec::from_iter((0..addresses).map(|it| [198, 51, 100, it].into()));
+            readers.iter().for_each(|&it| lobby.enter(it).sit_down(Role::Reader));
+            let known = readers.iter().rev().take(MOST_KNOWN_ADDRESSES).cycle();
+            let flood = || Vec::from_iter(known.clone().take(200).map(|&it| lobby.enter(it)));
+            let _before = flood();
+            let honest = [host, host, host, new].map(|it| lobby.enter(it));
+            let _after = flood();
+            assert!(!honest.iter().any(is_closed), "{addresses} addresses");
+        }
     }
 }

@@ -175,7 +175,7 @@ impl Port {
                 (&self.limits[&role], Client::Remote(role, guest.address));
             let seat = own_seat.get().cloned().unwrap_or_else(|| seats.ask(client.clone()));
             if own_seat.set(seat.clone()).is_ok() && !seat.is_refused() {
-                guest.sit_down();
+                guest.sit_down(role);
             }
             // The seat stays with the first call's role. Each call has the rights of its own token.
             seats.client_of_call(&seat, headers)?;

@@ -292,6 +292,15 @@ impl Feed {
         ))
     }
 
+    /// The archive, once every early range of this slot below the index `end` has become durable.
+    pub(crate) async fn archive_with(&self, slot: u64, end: u32) -> Archive {
+        let mut commits = self.ended_below.subscribe();
+        while self.previews.has_range_below(slot, end) {
+            _ = commits.changed().await;
+        }
+        self.archive.clone()
+    }
+
     /// Where consumers will read on.
     pub fn places(&self) -> &Places {
         &self.places

@@ -30,6 +30,12 @@ impl Previews {
         ranges.get(ranges.partition_point(|range| range.0 < from)).copied()
     }
 
+    /// Whether any range of this slot that starts below the index `end` has yet to become durable.
+    pub fn has_range_below(&self, slot: u64, end: u32) -> bool {
+        let is_one = |event| matches!(event, Event::Range { slot: of, start, .. } if of == slot && start < end);
+        self.0.lock().ranges.iter().any(|range| is_one(range.1))
+    }
+
     /// The image of the set that will be at this position.
     pub fn set(&self, at: Position) -> Option<Bytes> {
         let sets = &self.0.lock().sets;

@@ -1,7 +1,11 @@
 //! Cuts a follower's ranges into whole batches, of one version of each slot.
+//!
+//! Any number of slots may stop amid a batch, and some go on much later. So when memory is short, the slots that
+//! have waited longest let go of their bytes. Those are read from the log if their batch ever ends.
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use bytes::Bytes;
 use keelway_proto::shredstream::Entry;
 use keelway_proto::{FollowKind, LARGEST_MESSAGE_BYTES, Range};
 
@@ -12,17 +16,53 @@ pub(super) const MOST_BEGUN_BYTES: usize = 2 * LARGEST_MESSAGE_BYTES;
 
 #[derive(Default)]
 pub(super) struct Assembly {
-    /// By slot, the bytes since its last batch's end.
-    begun: BTreeMap<u64, Vec<u8>>,
+    begun: BTreeMap<u64, Begun>,
     /// The slots that give no more. A client could not tell a second version from the first.
     ended: BTreeSet<u64>,
+    ranges_taken: u64,
+}
+
+/// A slot's bytes since its last batch's end.
+#[derive(Default)]
+struct Begun {
+    /// All that has come, whether it is held or not.
+    whole: Part,
+    /// The first part, if that is not held.
+    let_go: Option<Part>,
+    held: Vec<u8>,
+    /// The number of its last range, among those of all slots.
+    fed_by: u64,
+}
+
+/// The last bytes of some consecutive ranges of a slot.
+#[derive(Clone, Default)]
+pub(super) struct Part {
+    pub slot: u64,
+    /// The data indices of those ranges.
+    pub indices: std::ops::Range<u32>,
+    /// The root of the last of them.
+    pub last_root: [u8; 32],
+    pub bytes: usize,
 }
 
 impl Assembly {
+    /// What must be read from the log before this event can be taken.
+    pub fn lacks(&self, event: &FollowKind) -> Option<Part> {
+        let FollowKind::Range(range) = event else { return None };
+        self.begun.get(&range.slot)?.let_go.clone().filter(|_| !range.batch_ends.is_empty())
+    }
+
     /// Takes a follower's next event, and calls `give` for each batch that this completes.
-    pub fn take(&mut self, event: &FollowKind, give: impl FnMut(Entry)) {
+    /// `lacked` is what [`Self::lacks`] has asked for, if the log still has it.
+    pub fn take(&mut self, event: &FollowKind, lacked: Option<Vec<u8>>, give: impl FnMut(Entry)) {
         match event {
-            FollowKind::Range(range) if !self.ended.contains(&range.slot) => self.cut(range, give),
+            FollowKind::Range(range) if lacked.is_none() && self.lacks(event).is_some() => {
+                self.give_up(range.slot, "the log no longer has the start of a batch");
+            }
+            FollowKind::Range(range) if !self.ended.contains(&range.slot) => {
+                self.cut(range, lacked.unwrap_or_default(), give);
+                self.make_room();
+            }
             FollowKind::Block(block) => self.end(block.slot),
             FollowKind::Abandoned(abandoned) => self.end(abandoned.slot),
             _ => {}
@@ -33,32 +73,51 @@ impl Assembly {
         (self.begun, self.ended) = (self.begun.split_off(&slot), self.ended.split_off(&slot));
     }
 
-    fn cut(&mut self, range: &Range, mut give: impl FnMut(Entry)) {
+    fn cut(&mut self, range: &Range, lacked: Vec<u8>, mut give: impl FnMut(Entry)) {
+        const TOO_LARGE: &str = "a batch is too large for the feed of entries";
         let (slot, mut start) = (range.slot, 0);
         for end in range.batch_ends.iter().map(|&end| end as usize) {
             let last_part = range.data.slice(std::mem::replace(&mut start, end)..end);
-            let entries = match self.begun.remove(&slot) {
-                Some(begun) => [&begun[..], &last_part].concat().into(),
+            let entries: Bytes = match self.begun.remove(&slot) {
+                Some(begun) => [&lacked[..], &begun.held, &last_part].concat().into(),
                 None => last_part,
             };
             match entries.len() {
                 0 => {}
                 1..=LARGEST_BATCH_BYTES => give(Entry { slot, entries }),
-                _ => return self.give_up(slot),
+                _ => return self.give_up(slot, TOO_LARGE),
             }
         }
-        if start < range.data.len() {
-            self.begun.entry(slot).or_default().extend_from_slice(&range.data[start..]);
+        let rest = &range.data[start..];
+        if rest.is_empty() {
+            return;
         }
-        if self.begun.values().map(Vec::capacity).sum::<usize>() > MOST_BEGUN_BYTES
-            && let Some((&largest, _)) = self.begun.iter().max_by_key(|(_, it)| it.capacity())
-        {
-            self.give_up(largest);
+        let Begun { whole, held, fed_by, .. } = self.begun.entry(slot).or_default();
+        let first_index = if whole.bytes == 0 { range.start } else { whole.indices.start };
+        let (indices, bytes) = (first_index..range.end, whole.bytes + rest.len());
+        if bytes > LARGEST_BATCH_BYTES {
+            return self.give_up(slot, TOO_LARGE);
+        }
+        let last_root = range.root[..].try_into().unwrap_or_default();
+        self.ranges_taken += 1;
+        (*whole, *fed_by) = (Part { slot, indices, last_root, bytes }, self.ranges_taken);
+        held.extend_from_slice(rest);
+    }
+
+    fn held_bytes(&self) -> usize {
+        self.begun.values().map(|it| it.held.capacity()).sum()
+    }
+
+    fn make_room(&mut self) {
+        while self.held_bytes() > MOST_BEGUN_BYTES {
+            let holding = self.begun.values_mut().filter(|it| !it.held.is_empty());
+            let Some(stalest) = holding.min_by_key(|it| it.fed_by) else { break };
+            (stalest.let_go, stalest.held) = (Some(stalest.whole.clone()), Vec::new());
         }
     }
 
-    fn give_up(&mut self, slot: u64) {
-        tracing::warn!(slot, "a batch is too large for the feed of entries; its slot stops there");
+    fn give_up(&mut self, slot: u64, why: &str) {
+        tracing::warn!(slot, "{why}; that slot gives no more entries");
         self.end(slot);
     }
 
@@ -82,10 +141,12 @@ mod tests {
     fn given(events: impl IntoIterator<Item = FollowKind>) -> Vec<String> {
         let (mut assembly, mut all) = (Assembly::default(), Vec::new());
         for event in events {
-            assembly.take(&event, |it| {
+            // Only the first range of slot 1 is ever read again.
+            let lacked = assembly.lacks(&event).map(|part| b"hon"[..part.bytes].to_vec());
+            assembly.take(&event, lacked, |it| {
                 all.push(format!("{} {:.9}", it.slot, it.entries.escape_ascii().to_string()))
             });
-            assert!(assembly.begun.values().map(Vec::capacity).sum::<usize>() <= MOST_BEGUN_BYTES);
+            assert!(assembly.held_bytes() <= MOST_BEGUN_BYTES);
         }
         all
     }

@@ -9,6 +9,7 @@ use std::sync::{Arc, Weak};
 use bytes::{Bytes, BytesMut};
 use futures_util::stream::{self, BoxStream};
 use futures_util::{FutureExt, StreamExt};
+use keelway_pool::Queue;
 use keelway_proto::shredstream::shredstream_proxy_server::ShredstreamProxy;
 use keelway_proto::shredstream::{Entry, SubscribeEntriesRequest};
 use keelway_proto::{Inventory, LARGEST_MESSAGE_BYTES, Refusal, encode_message};
@@ -17,7 +18,7 @@ use tokio::sync::broadcast::error::RecvError;
 use tokio::sync::broadcast::{self, Receiver, Sender, WeakSender};
 use tonic::{Request, Response, Status};
 
-use super::assembly::{Assembly, MOST_BEGUN_BYTES};
+use super::assembly::{Assembly, MOST_BEGUN_BYTES, Part};
 use crate::client::Caller;
 use crate::frames::Opened;
 use crate::memory::ENTRIES_PIECE_BYTES;
@@ -105,6 +106,50 @@ fn follow(feed: &Feed, has: &Inventory) -> Result<Follower, Refusal> {
     feed.follow_uncharged(Caller::entries(), has.clone(), Box::new(|_| async { None }.boxed()))
 }
 
+/// The pieces that clients can still get.
+#[derive(Default)]
+struct Kept {
+    pieces: VecDeque<Arc<Piece>>,
+    bytes: usize,
+}
+
+impl Kept {
+    async fn send(&mut self, messages: Vec<u8>, ring: &Sender<Item>) {
+        for (nth, bytes) in
+            messages.chunks(ENTRIES_PIECE_BYTES).map(Bytes::copy_from_slice).enumerate()
+        {
+            self.bytes += bytes.len();
+            let piece = Arc::new(Piece { bytes, starts_message: nth == 0 });
+            _ = ring.send(Ok(Arc::downgrade(&piece)));
+            self.pieces.push_back(piece);
+            while self.bytes > RING_BYTES || self.pieces.len() > RING_PIECES {
+                self.bytes -= self.pieces.pop_front().map_or(0, |oldest| oldest.bytes.len());
+            }
+            // The clients are on this thread, and a backlog must not overrun them.
+            tokio::task::yield_now().await;
+        }
+    }
+}
+
+/// Reads from the log what the assembly has let go of. `None` if the log has lost any of it.
+async fn read_again(feed: &Feed, part: Part) -> Option<Vec<u8>> {
+    let Part { slot, indices, last_root, bytes } = part;
+    let archive = feed.archive_with(slot, indices.end).await;
+    let read = move || {
+        archive.refresh().ok()?;
+        let (mut whole, mut unread) = (vec![0; bytes], bytes);
+        // Last first, and the batch may begin amid the first.
+        for set in archive.chain(slot, last_root, indices.len() as u32).ok()? {
+            let payload = set.ok()?.payload();
+            let own = &payload[payload.len().saturating_sub(unread)..];
+            whole[unread - own.len()..unread].copy_from_slice(own);
+            unread -= own.len();
+        }
+        (unread == 0).then_some(whole)
+    };
+    keelway_pool::run(Queue::Remote, read).await
+}
+
 /// Runs until the last client has gone, which a heartbeat shows at the latest.
 async fn fill(
     ring: &Sender<Item>,
@@ -112,29 +157,23 @@ async fn fill(
     mut follower: Follower,
     mut has: Inventory,
 ) -> Result<(), Refusal> {
-    let (mut assembly, mut kept, mut kept_bytes) = (Assembly::default(), VecDeque::new(), 0);
+    let (mut assembly, mut kept) = (Assembly::default(), Kept::default());
     while ring.receiver_count() > 0 {
         let (batch, mut messages) = (follower.next_batch().await?, Vec::new());
         has.forget_below(batch.from_slot);
         for event in batch.events.iter().flat_map(|it| &it.kind) {
             has.note(event)?;
-            assembly.take(event, |entry| {
+            let mut lacked = None;
+            if let Some(part) = assembly.lacks(event) {
+                // Each such part may be as large as a message, and need not delay those before it.
+                kept.send(std::mem::take(&mut messages), ring).await;
+                lacked = read_again(feed, part).await;
+            }
+            assembly.take(event, lacked, |entry| {
                 messages.extend_from_slice(&encode_message(&entry, &mut BytesMut::new()));
             });
         }
-        for (nth, bytes) in
-            messages.chunks(ENTRIES_PIECE_BYTES).map(Bytes::copy_from_slice).enumerate()
-        {
-            kept_bytes += bytes.len();
-            let piece = Arc::new(Piece { bytes, starts_message: nth == 0 });
-            _ = ring.send(Ok(Arc::downgrade(&piece)));
-            kept.push_back(piece);
-            while kept_bytes > RING_BYTES || kept.len() > RING_PIECES {
-                kept_bytes -= kept.pop_front().map_or(0, |oldest| oldest.bytes.len());
-            }
-            // The clients are on this thread, and a backlog must not overrun them.
-            tokio::task::yield_now().await;
-        }
+        kept.send(messages, ring).await;
         if has.entries() > MOST_REMEMBERED
             && let Some(slot) = has.middle_slot()
         {

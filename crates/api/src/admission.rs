@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::{Buf, Bytes, BytesMut};
 use futures_util::future::BoxFuture;
-use http_body_util::{BodyExt, Full, Limited};
+use http_body_util::{BodyExt, Full};
 use hyper::{Request, Response};
 use keelway_proto::{LARGEST_MESSAGE_BYTES, PREFIX_BYTES, Refusal, keelway_server};
 use tonic::body::Body;
@@ -18,7 +18,7 @@ use crate::client::Caller;
 use crate::connection::holding;
 use crate::fetches::Fetches;
 use crate::frames::Opened;
-use crate::memory::{BULK_BYTE, CALL, method_bytes};
+use crate::memory::{BULK_BYTE, CALL, decoded_list_bytes, method_bytes};
 use crate::quota::{Permit, Quota};
 use crate::request_body::RequestBody;
 use crate::seats::OpenCall;
@@ -38,6 +38,13 @@ pub(crate) type Answer = BoxFuture<'static, Result<Response<Body>, Refusal>>;
 /// A large request, which goes past the gRPC library since that would copy it. The library gets an empty one.
 #[derive(Clone, Default)]
 pub(crate) struct Undecoded(pub Bytes);
+
+/// What a `Follow` request takes until it has become the call's own list. The call gives it back before it pays for
+/// that list, which costs no less. So any list that a call could grow to can also open one.
+#[derive(Clone)]
+pub(crate) struct ListedBytes {
+    _permit: Arc<Permit>,
+}
 
 pub(crate) struct Admission {
     routes: Routes,
@@ -91,13 +98,19 @@ impl Admission {
             let late = |_| Refusal::Busy(format!("the request took over {REQUEST_TIME:?} to send"));
             let mut whole = read.map_err(late)??;
             let more_bytes = method_bytes(method, whole.get(PREFIX_BYTES..).unwrap_or_default());
-            if method == "SubmitFragments" && is_one_plain_message(&whole) {
+            if method == "Follow" {
+                let decoded = decoded_list_bytes(whole.get(PREFIX_BYTES..).unwrap_or_default())?;
+                let mut permit =
+                    std::mem::replace(&mut bytes, self.request_bytes.take(&client, 0)?);
+                permit.grow_to((whole.len() + decoded).saturating_sub(SMALL_REQUEST_BYTES))?;
+                head.extensions.insert(ListedBytes { _permit: Arc::new(permit) });
+            } else if method == "SubmitFragments" && is_one_plain_message(&whole) {
                 head.extensions.insert(Undecoded(whole.slice(PREFIX_BYTES..)));
                 whole = Bytes::from_static(&[0; PREFIX_BYTES]);
             }
             (Body::new(Full::new(whole)), more_bytes)
         } else {
-            (Body::new(Limited::new(body, SMALL_REQUEST_BYTES)), method_bytes(method, &[]))
+            (Body::new(body.read_ahead(SMALL_REQUEST_BYTES)), method_bytes(method, &[]))
         };
         let is_fetch = matches!(method, "FetchBlock" | "History");
         let turn = if is_fetch { Some(self.fetches.take_turn(&client).await?) } else { None };

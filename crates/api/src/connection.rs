@@ -23,8 +23,6 @@ use crate::tasks::{keep_turn_to_read, take_turn_to_read};
 /// The calls of one read are started before the next read, so this bounds those that wait.
 /// The rest of a frame that has begun does not count.
 pub(crate) const LARGEST_READ_BYTES: usize = 8 << 10;
-/// A long read with no more frames than this is amid a large request, and does not end the connection's turn.
-const FEW_FRAMES: usize = 2;
 /// Lets a batch go out in one write. The kernel may grant less.
 const SEND_BUFFER_BYTES: usize = 1 << 20;
 /// Two or three batches, which is enough to keep a consumer busy.
@@ -110,8 +108,9 @@ fn register(socket: Arc<UnixStream>, interest: Interest) -> io::Result<AsyncFd<A
     Ok(unsafe { AsyncFd::register_with_interest(socket, interest) }?)
 }
 
+/// A long read amid a large request does not end the connection's turn.
 fn note_read(frames: &mut FrameEnds, bytes: &[u8]) {
-    if frames.pass(bytes) <= FEW_FRAMES && bytes.len() > LARGEST_READ_BYTES / 2 {
+    if frames.pass(bytes) && bytes.len() > LARGEST_READ_BYTES / 2 {
         keep_turn_to_read();
     }
 }

@@ -65,7 +65,7 @@ pub(crate) const fn connection(most_calls: usize) -> Weight {
 pub(crate) fn method_bytes(method: &str, message: &[u8]) -> Result<usize, Refusal> {
     Ok(match method {
         "Subscribe" => SUBSCRIPTION_BYTES + CURSOR_GROWTH * message.len(),
-        "Follow" => SUBSCRIPTION_BYTES + count_entries(message)? * LISTED_ENTRY_BYTES,
+        "Follow" => SUBSCRIPTION_BYTES,
         "FetchBlock" => FETCH_BYTES,
         "History" => HISTORY_BYTES + CURSOR_GROWTH * message.len(),
         "SubscribeEntries" => STREAM_BUFFER_BYTES + 2 * ENTRIES_PIECE_BYTES,
@@ -77,6 +77,11 @@ pub(crate) fn method_bytes(method: &str, message: &[u8]) -> Result<usize, Refusa
         }
         _ => 0,
     })
+}
+
+/// What decoding a `Follow` request takes.
+pub(crate) fn decoded_list_bytes(message: &[u8]) -> Result<usize, Refusal> {
+    Ok(count_entries(message)? * LISTED_ENTRY_BYTES)
 }
 
 /// Before decoding, which would turn each two bytes of empty fragments into 32.

@@ -1,14 +1,20 @@
-//! Reads the rest of a request that was answered before it had all come, as a refused one is.
+//! Reads a request's frames as they come, even if its service does not ask for them or has answered already.
 //!
-//! The `h2` crate charges each small frame to a budget of the connection, and refunds it only when the
-//! frame is read. If a few hundred bodies were dropped, it would close the connection, and the subscription on it.
+//! In the `h2` crate, a frame that waits keeps its whole read buffer alive. Each small one is also charged to a
+//! budget of the connection, and refunded only when it is read. If a few hundred bodies were dropped, the crate
+//! would close the connection, and the subscription on it.
 
 use std::pin::Pin;
 use std::task::{Context, Poll};
 
 use bytes::Bytes;
-use http_body_util::BodyExt;
+use futures_util::{StreamExt, TryStreamExt, stream};
+use http_body_util::{BodyExt, Limited, StreamBody};
 use hyper::body::{Body, Frame, Incoming};
+use tokio::io::AsyncWriteExt;
+use tokio::sync::oneshot;
+use tokio_util::io::ReaderStream;
+use tower::BoxError;
 
 use crate::admission::REQUEST_TIME;
 use crate::tasks::Tasks;
@@ -23,6 +29,29 @@ pub(crate) struct RequestBody {
 impl RequestBody {
     pub fn new(body: Incoming, tasks: Tasks) -> Self {
         Self { body: Some(body), tasks }
+    }
+
+    /// For a service that reads at its own pace. The request waits in a copy, and fails past `most_bytes`.
+    pub fn read_ahead(self, most_bytes: usize) -> impl Body<Data = Bytes, Error = BoxError> {
+        let ((copy, mut writer), (mut failed, failure)) =
+            (tokio::io::duplex(most_bytes), oneshot::channel::<BoxError>());
+        self.tasks.clone().spawn(async move {
+            let mut frames = Limited::new(self, most_bytes).into_data_stream();
+            let copy_all = async {
+                while let Some(data) = frames.try_next().await? {
+                    writer.write_all(&data).await?;
+                }
+                Ok(())
+            };
+            tokio::select! {
+                copied = copy_all => if let Err(error) = copied {
+                    _ = failed.send(error);
+                },
+                () = failed.closed() => {}
+            }
+        });
+        let end = stream::once(failure).filter_map(async |failure| failure.ok().map(Err));
+        StreamBody::new(ReaderStream::new(copy).map_ok(Frame::data).err_into().chain(end))
     }
 }
 

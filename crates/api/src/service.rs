@@ -18,7 +18,7 @@ use keelway_proto::{
 use prost::Message;
 use tonic::{Request, Response, Status};
 
-use crate::admission::Undecoded;
+use crate::admission::{ListedBytes, Undecoded};
 use crate::client::Caller;
 use crate::follower::SearchTasks;
 use crate::frames::Opened;
@@ -58,7 +58,7 @@ impl<B: Backend> Keelway for Service<B> {
     type FetchBlockStream = BoxStream<'static, Result<BlockPart, Status>>;
     type HistoryStream = BoxStream<'static, Result<HistoryPart, Status>>;
 
-    async fn follow(&self, request: Request<FollowRequest>) -> Reply<Self::FollowStream> {
+    async fn follow(&self, mut request: Request<FollowRequest>) -> Reply<Self::FollowStream> {
         self.backend.check_caught_up()?;
         let (caller, backend) = (caller(&request), self.backend.clone());
         let memory = request.extensions().get::<Arc<Quota>>().expect("admission adds it").clone();
@@ -71,7 +71,9 @@ impl<B: Backend> Keelway for Service<B> {
             }
         };
         let searches = SearchTasks::new(Box::new(find), memory, caller.client.clone());
+        let listed = request.extensions_mut().remove::<ListedBytes>();
         let has = Inventory::try_from(request.into_inner())?;
+        drop(listed);
         let mut response = Response::new(stream::empty().boxed());
         response.extensions_mut().insert(Opened::new(self.feed.follow_as(caller, has, searches)?));
         response.metadata_mut().insert(HEARTBEAT_HEADER, HEARTBEAT_MS.into());

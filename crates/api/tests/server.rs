@@ -372,6 +372,35 @@ async fn calls_that_are_answered_before_their_message_do_not_end_the_subscriptio
     batches.data().await.unwrap().unwrap();
 }
 
+/// A frame that waits in the HTTP/2 library keeps its whole read buffer, and its part of the window.
+#[tokio::test]
+async fn no_frame_waits_for_a_stock_service_that_has_stopped_reading() {
+    let (_folder, socket, _) = socket();
+    let _running = Running::ready(&socket, &TestNode::new(ROOMY_BYTES));
+    let stream = tokio::net::UnixStream::connect(&socket).await.unwrap();
+    // No answer can be written, so the service soon asks for no more questions.
+    let handshake = h2::client::Builder::new().initial_window_size(0).handshake(stream);
+    let (mut calls, connection) = handshake.await.unwrap();
+    tokio::spawn(connection);
+    let path = "http://localhost/grpc.reflection.v1.ServerReflection/ServerReflectionInfo";
+    let head = hyper::Request::post(path).body(()).unwrap();
+    let (answer, mut body) = calls.send_request(head, false).unwrap();
+    let question = b"\0\0\0\0\x14\x22\x12keelway.v1.Keelway";
+    body.send_data(Bytes::from(question.repeat(64)), false).unwrap();
+    let _answer = answer.await.unwrap();
+    let send_many_windows = async {
+        for _ in 0..1024 {
+            let questions = Bytes::from(question.repeat(40));
+            body.reserve_capacity(questions.len());
+            while body.capacity() < questions.len() {
+                std::future::poll_fn(|cx| body.poll_capacity(cx)).await.unwrap().unwrap();
+            }
+            body.send_data(questions, false).unwrap();
+        }
+    };
+    tokio::time::timeout(PATIENCE, send_many_windows).await.expect("the node reads on");
+}
+
 /// A node that has blocks `1..=last`, with marks of its own.
 fn node_with_blocks(folder: &Path, last: u64) -> (Running, Client) {
     let mut node = TestNode::new(ROOMY_BYTES);

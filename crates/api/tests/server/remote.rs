@@ -128,6 +128,54 @@ async fn the_thread_that_commits_writes_to_the_local_consumer_though_a_remote_on
 }
 
 #[tokio::test]
+async fn a_follower_of_either_role_can_resume_with_the_longest_list() {
+    let (_folder, socket, _) = socket();
+    let running = Running::ready(&socket, &TestNode::new(ROOMY_BYTES));
+    let ports = Ports::beside(&running);
+    let first = 400_000_000;
+    let blocks = (first..first + proto::MOST_ENTRIES as u64).map(|slot| {
+        let id = Bytes::from_static(&[7; 32]);
+        proto::Block { slot, id: id.clone(), parent_slot: slot - 1, parent_id: id, bytes: 1 << 25 }
+    });
+    let list = proto::FollowRequest {
+        from_slot: Some(first),
+        blocks: blocks.collect(),
+        ..Default::default()
+    };
+    for token in [HOST, READ] {
+        let channel = Endpoint::from_shared(format!("http://{}", ports.api)).unwrap();
+        let mut stub = proto::keelway_client::KeelwayClient::new(channel.connect().await.unwrap());
+        let mut request = tonic::Request::new(list.clone());
+        request.metadata_mut().insert("authorization", format!("Bearer {token}").parse().unwrap());
+        let mut batches = stub.follow(request).await.unwrap().into_inner();
+        assert_eq!(batches.message().await.unwrap().unwrap().from_slot, first);
+    }
+}
+
+#[tokio::test]
+async fn slots_that_stop_amid_a_batch_cost_no_other_its_entries_and_give_theirs_if_they_go_on() {
+    let (_folder, socket, _) = socket();
+    let mut node = TestNode::new(1 << 30);
+    let running = Running::ready(&socket, &node);
+    running.feed.follow_chain(|| keelway_stream::Present { tip: Some(1), ..Default::default() });
+    let ports = Ports::beside(&running);
+    let mut client = entries(ports.entries).await.unwrap();
+    // Each is one batch, and together they take half again the memory that unfinished ones may.
+    let blocks = Vec::from_iter((1..=31).map(|slot| block_of(slot, &[(64, 0); 8])));
+    let (stopped, live) = blocks.split_at(30);
+    node.send(stopped.iter().flat_map(|it| &it.sets[..7]));
+    node.send(&live[0].sets);
+    for slot in (1..=31).rev() {
+        let block = &blocks[slot as usize - 1];
+        node.send(&block.sets[7..]);
+        running.feed.committed();
+        let entry = tokio::time::timeout(PATIENCE, client.message()).await.expect("a batch");
+        let entry = entry.unwrap().unwrap();
+        assert!(entry.slot == slot && entry.entries == block.bytes, "slot {slot}");
+    }
+}
+
+#[tokio::test]
 async fn entries_are_refused_while_catching_up_and_a_stalled_client_loses_only_its_own_stream() {
     let (_folder, socket, _) = socket();
     let mut node = TestNode::new(ROOMY_BYTES);

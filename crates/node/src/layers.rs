@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use keelway_epochs::Epochs;
+use keelway_epochs::{Epochs, Source};
 use keelway_fragment::Schedule;
 use keelway_log::RealDisk;
 use keelway_types::SlotTiming;
@@ -24,7 +24,13 @@ pub struct Layers {
 impl Layers {
     /// With no file read yet.
     pub fn stored(settings: &Settings) -> Self {
-        let epochs = Arc::new(Epochs::in_data_dir(&settings.data_dir, settings.chain_version));
+        let stored = Epochs::in_data_dir(&settings.data_dir, settings.chain_version);
+        let is_outranked =
+            |source| source == Source::Upstream && !settings.takes_leaders_from_upstream();
+        let outranked = stored.iter().filter(|it| is_outranked(it.source));
+        let epochs = Arc::new(
+            outranked.fold(stored.clone(), |rest, it| rest.without(it.source, *it.slots.start())),
+        );
         epochs.faults().for_each(|fault| tracing::error!(fault, "a stored epoch is left out"));
         Self { filed: Schedule::default(), set_timing: settings.slot_timing(), epochs }
     }

@@ -45,6 +45,8 @@ const TRY_PERIOD: Duration = Duration::from_secs(2);
 /// It tries one in each period for so much that it is later than its best upstream alone would make it.
 const LAG_PER_TRY: Duration = Duration::from_millis(4);
 const MOST_CANDIDATES: usize = 256;
+/// So many lost upstreams are called again, which is two full sets of them.
+const MOST_LOST: usize = 2 * Chooser::MOST_LINKS;
 /// A newcomer replaces an upstream only if it would be this much sooner.
 const LEAST_GAIN: Duration = Duration::from_millis(2);
 /// Anyone can claim to be near. So only this many newcomers at a time replace upstreams that are seen to
@@ -151,6 +153,8 @@ pub struct Chooser {
     /// Nodes that others have named, each with the round trip to the one that did. A near node's
     /// neighbours are likely to be near too, so the last is tried first.
     candidates: Vec<(Duration, SocketAddr)>,
+    /// Upstreams whose connections have ended, the latest last. The entrypoints may be gone for good.
+    lost: Vec<SocketAddr>,
     tries: usize,
     next_try: Duration,
     delivered_at: Duration,
@@ -184,6 +188,7 @@ impl Chooser {
             calling: BTreeSet::new(),
             resting: HashMap::default(),
             candidates: Vec::new(),
+            lost: Vec::new(),
             tries: FIRST_TRIES,
             next_try: now,
             delivered_at: now,
@@ -245,6 +250,12 @@ impl Chooser {
             // Only an entrypoint leads out of a group that names nobody else.
             if self.candidates.is_empty() || is_lonely || self.is_starved(now) {
                 self.candidates.push((Duration::ZERO, entrypoint));
+            }
+            if is_lonely || self.links.len() < Self::MOST_LINKS {
+                let is_new = |at: &&SocketAddr| self.candidates.iter().all(|it| it.1 != **at);
+                let lost = self.lost.iter().filter(|it| self.is_free(it)).filter(is_new);
+                let lost = Vec::from_iter(lost.map(|&it| (Duration::MAX, it)));
+                self.candidates.splice(..0, lost);
             }
         }
         while self.tries > 0
@@ -309,6 +320,9 @@ impl Chooser {
         self.calling.remove(&address);
         self.resting.insert(address, now);
         if self.links.extract_if(.., |it| it.address == address).count() > 0 {
+            self.lost.retain(|it| *it != address);
+            self.lost.push(address);
+            self.lost.drain(..self.lost.len().saturating_sub(MOST_LOST));
             self.tries = self.tries.max(TRIES_PER_LOSS);
             self.deal(now);
         }

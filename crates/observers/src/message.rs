@@ -32,6 +32,15 @@ pub enum Ask {
     Leaders(Piece),
     /// For the address of a member that has one of these keys. It is a call of its own, and takes no place.
     Way(Vec<[u8; 32]>),
+    /// For its [`Trail`].
+    Trail,
+}
+
+impl Ask {
+    /// The first version of the protocol that has it. An older upstream would hang up.
+    pub fn least_version(&self) -> u16 {
+        if matches!(self, Self::Follow(_) | Self::Pieces | Self::Leaders(_)) { 1 } else { 2 }
+    }
 }
 
 /// What an observer wants.
@@ -53,8 +62,6 @@ pub struct Follow {
     pub has_room: bool,
     /// Whether it wants to hear of other nodes.
     pub wants_referrals: bool,
-    /// Whether it wants a [`Trail`].
-    pub wants_trail: bool,
     /// Its X25519 key for tickets.
     pub ticket_key: [u8; 32],
 }
@@ -72,6 +79,8 @@ pub enum Told {
     Leaders(Option<Leaders>),
     /// For [`Ask::Way`]. `None` if it does not know, or does not tell this caller.
     Way(Option<SocketAddr>),
+    /// For [`Ask::Trail`].
+    Trail(Trail),
 }
 
 /// How to find an upstream again, once it has another address or key.
@@ -98,8 +107,6 @@ pub struct Welcome {
     pub quality: Quality,
     /// Other nodes that may have a place.
     pub referrals: Vec<SocketAddr>,
-    /// If the observer wants one.
-    pub trail: Option<Trail>,
     /// Its X25519 key for tickets.
     pub ticket_key: [u8; 32],
 }
@@ -159,15 +166,13 @@ impl Message for Told {
             Self::Refused(_, referrals) => referrals.len() <= MOST_REFERRALS,
             Self::Welcome(it) => {
                 it.referrals.len() <= MOST_REFERRALS
-                    && it.trail.as_ref().is_none_or(|it| {
-                        it.keys.len() <= TRAIL_KEYS && it.contacts.len() <= TRAIL_CONTACTS
-                    })
                     && it.slot_ms.len() <= MOST_SLOT_CHANGES
                     && it.timing().is_some()
             }
             Self::Pieces(pieces) => {
                 pieces.len() <= MOST_PIECES && pieces.iter().all(Piece::is_valid)
             }
+            Self::Trail(it) => it.keys.len() <= TRAIL_KEYS && it.contacts.len() <= TRAIL_CONTACTS,
             Self::Leaders(_) | Self::Way(_) => true,
         }
     }

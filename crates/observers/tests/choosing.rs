@@ -5,9 +5,10 @@ use std::time::Duration;
 
 use keelway_fragment::{PublicKey, Schedule};
 use keelway_observers::leaders::{Leaders, Piece};
+use keelway_observers::message::{Ask, Follow, Told, Welcome};
 use keelway_observers::{Audit, Chooser, Quality, Tally, Upstream};
-use keelway_peers::Upload;
 use keelway_peers::duty::WIRE_BYTES;
+use keelway_peers::{Message, Upload};
 use keelway_relay::{SpareUpload, Uplink};
 
 const MS: Duration = Duration::from_millis(1);
@@ -161,4 +162,36 @@ fn an_observer_whose_upstreams_all_withhold_soon_finds_one_that_does_not() {
 fn an_idle_chain_costs_an_observer_none_of_its_upstreams() {
     let (_, upstreams) = observe(1, |now| now.as_secs() < 10, |_, _| true);
     assert_eq!((upstreams[0].len(), &upstreams[0]), (8, &upstreams[1]));
+}
+
+#[test]
+fn a_lost_upstream_is_called_again_however_long_the_entrypoint_is_gone() {
+    let mut chooser = Chooser::new(Vec::new(), vec![at(0)], 1, MS);
+    chooser.calls(MS);
+    chooser.on_referrals(at(0), MS, &[at(1)]);
+    chooser.on_failure(at(0), MS);
+    assert_eq!(chooser.calls(MS), [at(1)]);
+    chooser.on_answer(at(1), Quality::of_source(true, true), MS, MS);
+    chooser.on_failure(at(1), MS);
+    let mut called_at = Duration::ZERO;
+    for now in (1..6000).map(|round| 100 * MS * round) {
+        for address in chooser.calls(now) {
+            called_at = if address == at(1) { now } else { called_at };
+            chooser.on_failure(address, now);
+        }
+        assert!(now < called_at + 5000 * MS, "at {now:?}");
+    }
+}
+
+/// Borsh takes no field more and none fewer, so what is new must be a question of its own.
+#[test]
+fn a_place_is_asked_for_and_given_in_the_bytes_of_version_1() {
+    let follow = [&[0; 17][..], &[7; 32]].concat();
+    let asked = Ask::Follow(Follow { ticket_key: [7; 32], ..Follow::default() });
+    assert_eq!(asked.encode(), follow);
+    let welcome = [&[1][..], &[0; 44], &[7; 32]].concat();
+    assert_eq!(
+        Told::Welcome(Welcome { ticket_key: [7; 32], ..Welcome::default() }).encode(),
+        welcome
+    );
 }

@@ -137,7 +137,7 @@ impl Cluster {
         let places = self.serving.as_ref().and_then(|it| it.1.places.as_ref());
         // Only a restart can stop the feeding, and until then it must not be open to everyone.
         places
-            .filter(|_| settings.observers > 0)
+            .filter(|_| settings.observers > 0 || settings.observer_keys.is_some())
             .inspect(|it| it.allow(settings.observer_keys.clone()));
         Ok(self.peering().map_or(0, |peering| peering.status().listed))
     }

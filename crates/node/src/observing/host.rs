@@ -37,6 +37,10 @@ impl Host for NodeHandle {
         self.core.schedule()
     }
 
+    fn takes_leaders(&self) -> bool {
+        self.core.settings.takes_leaders_from_upstream()
+    }
+
     fn take_timing(&self, timing: SlotTiming) {
         if self.core.settings.takes_timing_from_upstream()
             && self.set_slot_timing(timing.clone()).is_ok()

@@ -165,10 +165,10 @@ pub struct Settings {
     /// How many observers this node feeds at most, with the upload that its duty leaves
     #[arg(long, value_name = "N")]
     pub observers: usize,
-    /// Keys of the only observers that it feeds; anyone if unset; read again on reload
+    /// Keys of the only observers that it feeds; anyone if unset, and nobody if empty; read again on reload
     #[arg(long, value_name = "IDENTITY")]
-    #[serde(deserialize_with = "sources::one_or_many")]
-    pub observer_keys: Vec<PublicKey>,
+    #[serde(deserialize_with = "observing::listed_keys")]
+    pub observer_keys: Option<Vec<PublicKey>>,
     /// TCP address to bind for repair and catching up; the same as `listen` if unset
     #[arg(long, value_name = "ADDR")]
     pub peer_listen: Option<SocketAddr>,
@@ -265,7 +265,7 @@ impl Default for Settings {
             spares: Vec::new(),
             upstream: Vec::new(),
             observers: 0,
-            observer_keys: Vec::new(),
+            observer_keys: None,
             peer_listen: None,
             serve_rate: Size::mib(1024),
             advertise: None,

@@ -1,10 +1,20 @@
 //! What the settings for upstreams and observers mean, and which of them go together.
 
-use super::{Settings, SettingsError, TipSource};
+use keelway_signature::PublicKey;
+use serde::Deserializer;
+
+use super::{Settings, SettingsError, TipSource, sources};
 
 const MOST_UPSTREAMS: usize = keelway_observers::Chooser::MOST_LINKS;
 /// Each keeps a connection for its place, and usually one for repair.
 const MOST_OBSERVERS: usize = 128;
+
+/// An empty list is still a list, and allows nobody.
+pub(super) fn listed_keys<'de, D: Deserializer<'de>>(
+    from: D,
+) -> Result<Option<Vec<PublicKey>>, D::Error> {
+    sources::one_or_many(from).map(Some)
+}
 
 impl Settings {
     /// Whether the node follows upstreams. With an entrypoint and a key of its own, it means to be a member.
@@ -43,6 +53,12 @@ impl Settings {
         self.tip != TipSource::Host && self.rpc.is_empty() && !self.has_clock()
     }
 
+    /// An RPC's leaders outrank an upstream's also while it is slow to give them, since a block that has
+    /// been delivered can't be taken back.
+    pub(crate) fn takes_leaders_from_upstream(&self) -> bool {
+        self.rpc.is_empty()
+    }
+
     pub(crate) fn takes_timing_from_upstream(&self) -> bool {
         let is_open = self.slot_ms_from_upstream || self.slot_ms == Self::default().slot_ms;
         // A genesis means nothing without the slot lengths that go with it.
@@ -69,7 +85,9 @@ impl Settings {
                 "observers",
                 &format!("may be at most {MOST_OBSERVERS}; let some observers feed the rest"),
             )
-        } else if self.observers == 0 && !self.observer_keys.is_empty() {
+        } else if self.observers == 0
+            && self.observer_keys.as_ref().is_some_and(|it| !it.is_empty())
+        {
             invalid("observer-keys", "has no effect while `observers` is 0")
         } else {
             Ok(())

@@ -237,7 +237,7 @@ async fn a_node_feeds_only_as_many_as_it_is_set_to_and_only_those_that_it_names(
     let mut rig = Rig::new(2);
     rig.start(0);
     rig.settings.observers = 1;
-    rig.settings.observer_keys = vec![key(2).public(), key(3).public()];
+    rig.settings.observer_keys = Some(vec![key(2).public(), key(3).public()]);
     rig.start(1);
     rig.observe(2, &[1]);
     rig.until_ready().await;
@@ -486,11 +486,96 @@ async fn a_named_upstream_is_followed_to_its_next_keys_with_or_without_a_restart
 async fn a_listed_member_tells_the_way_to_another_only_to_those_whom_it_would_feed() {
     let mut rig = Rig::new(2);
     rig.start(0);
-    (rig.settings.observers, rig.settings.observer_keys) = (1, vec![key(2).public()]);
+    (rig.settings.observers, rig.settings.observer_keys) = (1, Some(vec![key(2).public()]));
     rig.start(1);
     for (asked, asker, way) in [(1, 2, Some(rig.address(0))), (1, 3, None), (0, 2, None)] {
         let mut caller = Caller::of(&rig, asked, asker).await;
         caller.0.send(&Ask::Way(vec![key(1 - asked).public().0])).await.unwrap();
         assert_eq!(caller.1.receive().await.unwrap().0, Told::Way(way));
     }
+}
+
+#[tokio::test]
+async fn taking_the_last_key_out_of_the_list_leaves_nobody_a_place() {
+    let rig = Rig::new(2);
+    let (config, data_dir) = (rig.folder.path().join("node.toml"), rig.folder.path().join("0"));
+    let base = Settings { listen: rig.address(0), data_dir, observers: 2, ..rig.settings.clone() };
+    let allow = |keys: &str| std::fs::write(&config, format!("observer-keys = [{keys}]")).unwrap();
+    allow(&format!("\"{}\"", key(2).public()));
+    let file = config.clone();
+    let read = move || {
+        Ok(Settings { observer_keys: Settings::from_file(&file)?.observer_keys, ..base.clone() })
+    };
+    let (first, signer) = (read().unwrap(), Some(Arc::new(key(0)) as _));
+    let host = Host { signer, settings: Some(Arc::new(read)), ..Host::default() };
+    let node = Node::start_with(first, host).unwrap();
+    let (mut customer, follow) =
+        (Caller::of(&rig, 0, 2).await, Follow { wants_referrals: true, ..Follow::default() });
+    assert!(matches!(customer.follow(&follow).await, Told::Welcome(_)));
+
+    allow("");
+    node.reload().unwrap();
+    assert_eq!(node.status().observers, []);
+    for caller in [2, 3] {
+        let told = Caller::of(&rig, 0, caller).await.follow(&follow).await;
+        assert_eq!(told, Told::Refused(NoPlace::NotNamed, Vec::new()));
+    }
+}
+
+#[tokio::test]
+async fn an_observer_with_an_rpc_goes_by_no_upstreams_leaders_however_slow_that_is() {
+    let mut rig = Rig::feeding(1, 1).await;
+    rig.observe(1, &[0]);
+    rig.until_ready().await;
+    assert_eq!(rig.nodes[&1].status().epochs.len(), 1);
+    rig.stop(1);
+    until("it has left", || rig.stripes(0, 1) == 0).await;
+
+    let silent = TcpListener::bind((rig.address(2).ip(), 0)).await.unwrap();
+    let rpc = vec![format!("http://{}", silent.local_addr().unwrap()).parse().unwrap()];
+    let settings = Settings { rpc, chain_version: CHAIN, ..rig.observer_settings(1, &[0]) };
+    let observer = rig.try_observe(1, settings).unwrap();
+    // It asks for stripes only once it has acted on the first answer.
+    until("it is fed", || rig.stripes(0, 1) == 8).await;
+    assert_eq!(observer.status().epochs, []);
+}
+
+#[tokio::test]
+async fn an_observer_repairs_from_both_of_two_upstreams_that_have_one_key() {
+    let mut rig = Rig::new(2);
+    (rig.settings.observers, rig.settings.peers) = (1, None);
+    let blocks = [600, 601].map(|slot| Block::new(slot, 2, 0));
+    for (node, block) in blocks.iter().enumerate() {
+        rig.preload(node, &[block]).await;
+        rig.start_as(node, 0, rig.settings.clone());
+    }
+    let mut settings = rig.observer_settings(2, &[0]);
+    settings.upstream.push(Upstream { address: rig.address(1), ..rig.trusted(0) });
+    rig.nodes.insert(2, rig.try_observe(2, settings).unwrap());
+    rig.until_ready().await;
+    until("both answer its repair", || rig.nodes[&2].status().peer_reports.len() == 2).await;
+    for block in blocks {
+        let fetched = rig.nodes[&2].fetch_block(block.slot, block.id()).await.unwrap();
+        assert!(fetched.pieces.concat() == block.bytes);
+    }
+}
+
+#[tokio::test]
+async fn a_port_that_opens_late_is_challenged_within_16_renewals() {
+    let rig = Rig::feeding(1, 1).await;
+    let mut caller = Caller::of(&rig, 0, 1).await;
+    let follow = Follow { port: rig.address(1).port(), ..Follow::default() };
+    for _ in 0..70 {
+        caller.follow(&follow).await;
+    }
+    let (socket, mut datagram) = (UdpSocket::bind(rig.address(1)).unwrap(), [0; 2000]);
+    socket.set_read_timeout(Some(PATIENCE)).unwrap();
+    for _ in 0..16 {
+        caller.follow(&Follow { token: 1, ..follow.clone() }).await;
+    }
+    let mut challenges = std::iter::from_fn(|| {
+        let bytes = socket.recv(&mut datagram).ok()?;
+        Challenge::parse(&datagram[..bytes])
+    });
+    assert!(challenges.any(|it| it.token == 1));
 }

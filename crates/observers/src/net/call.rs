@@ -21,6 +21,7 @@ pub(super) struct Call {
     /// It has done so by a delegation.
     pub is_delegate: bool,
     pub address: SocketAddr,
+    version: u16,
     sender: Sender<Ask>,
     receiver: Receiver<Told>,
 }
@@ -55,18 +56,24 @@ impl Call {
             endpoint.open_to_any(stream, Protocol::Upstream).await
         };
         let connection = within(OPEN_TIME, open).await?;
-        let is_delegate = connection.is_with_delegate();
+        let (is_delegate, version) = (connection.is_with_delegate(), connection.version);
         let (key, (sender, receiver)) = (connection.key, connection.split());
         match keys.first().filter(|_| !keys.contains(&key)) {
             Some(wanted) => {
                 Err(io::Error::other(format!("it has the identity {key}, not {wanted}")))
             }
-            None => Ok(Self { key, is_delegate, address, sender, receiver }),
+            None => Ok(Self { key, is_delegate, address, version, sender, receiver }),
         }
     }
 
+    /// Whether the upstream's release knows that question.
+    pub fn knows(&self, ask: &Ask) -> bool {
+        self.version >= ask.least_version()
+    }
+
     pub async fn ask(&mut self, ask: &Ask) -> io::Result<Told> {
-        let patience = if matches!(ask, Ask::Follow(_)) { ANSWER_TIME } else { PIECE_TIME };
+        let is_of_schedule = matches!(ask, Ask::Pieces | Ask::Leaders(_));
+        let patience = if is_of_schedule { PIECE_TIME } else { ANSWER_TIME };
         let exchange = async {
             self.sender.send(ask).await?;
             let is_long = self.receiver.next_size().await? > Told::MAX_SHORT_BYTES;

@@ -106,10 +106,17 @@ impl<H: Host> Desk<H> {
         let mut ask = Ask::Follow(first);
         loop {
             let (next_answer, mut patience) = (Instant::now() + ANSWER_GAP, IDLE_TIME);
-            if let Ask::Follow(follow) = ask {
-                lease.renew(&follow);
-                timeout(patience, sender.send(&Told::Welcome(self.news(&follow, address))))
-                    .await??;
+            let short_answer = match &ask {
+                Ask::Follow(follow) => {
+                    lease.renew(follow);
+                    Some(Told::Welcome(self.news(follow, address)))
+                }
+                Ask::Trail => Some(Told::Trail(self.trail(address))),
+                Ask::Way(_) => return Err(io::ErrorKind::InvalidData.into()),
+                Ask::Pieces | Ask::Leaders(_) => None,
+            };
+            if let Some(told) = short_answer {
+                timeout(patience, sender.send(&told)).await??;
             } else {
                 // A task of its own, so that hanging up makes the work no cheaper.
                 let frame = tokio::spawn(self.clone().tell_of_schedule(ask)).await?.encode();
@@ -146,7 +153,6 @@ impl<H: Host> Desk<H> {
                         .unwrap_or_default(),
                 ),
             referrals: self.referrals(follow, asker),
-            trail: follow.wants_trail.then(|| self.trail(asker)),
             ticket_key: self
                 .node
                 .places

@@ -22,7 +22,6 @@ use super::call::welcome_in;
 use super::trust::Trust;
 use super::whereabouts::Whereabouts;
 use super::{Host, Places, Tickets};
-use crate::address::may_refer;
 use crate::message::{Ask, Challenge, Follow, Refusal, Told, Welcome};
 use crate::{Audit, Chooser, Quality, Upstream};
 
@@ -234,12 +233,15 @@ impl Following {
                     .note_no_upstream(format!("no upstream feeds it ({})", troubles.join("; ")));
             }
         } else if connections == links || self.started.elapsed() >= FIRST_CALLS_TIME {
-            let known = self.upstreams().into_iter().filter_map(|it| Some((it.key?, it.address)));
-            let mut sources = BTreeMap::from_iter(known);
-            // One key may be named at two addresses, as a member and its spare are. The live one counts.
             let present = |address| self.whereabouts.of(self.upstream_at(address)).address;
-            sources.extend(self.keys.lock().iter().map(|(at, it)| (it.identity, present(*at))));
-            self.directory.set_upstreams(sources);
+            let mut sources =
+                Vec::from_iter(self.keys.lock().iter().map(|(at, it)| (it.identity, present(*at))));
+            // A lost upstream still counts, so that the others' word alone does not pass for everyone's.
+            for lost in self.upstreams() {
+                let key = lost.key.filter(|key| sources.iter().all(|it| it.0 != *key));
+                sources.extend(key.map(|key| (key, lost.address)));
+            }
+            self.directory.set_upstreams(&sources);
         }
     }
 
@@ -295,7 +297,6 @@ impl Following {
                 has_room: places.as_ref().is_some_and(|it| it.have_room()),
                 wants_referrals: !self.entrypoints.is_empty()
                     && renewals.is_multiple_of(REFERRALS_ONE_IN),
-                wants_trail: renewals.is_multiple_of(TRAILS_ONE_IN),
                 ticket_key: self.tickets.own_key(),
             };
             let (wants_referrals, told) =
@@ -308,22 +309,15 @@ impl Following {
                 let distance = if feeds_none { Chooser::FAR } else { round_trip };
                 self.chooser.lock().on_referrals(address, distance, referrals);
             }
-            let mut welcome = welcome_in(told)?;
-            if let Some(mut trail) = welcome.trail.take() {
-                let has_new_key = trail.keys.first() != Some(&call.key.0);
-                trail.contacts.retain(|&it| may_refer(call.address.ip(), it));
-                // A further key would outlast the delegation, so only the member's own may name one.
-                trail.keys.retain(|key| !call.is_delegate || *key == call.key.0);
-                self.whereabouts.note_trail(upstream, trail);
-                if has_new_key {
-                    return Err(io::Error::other("it has changed its key"));
-                }
-            }
+            let welcome = welcome_in(told)?;
             let party = Party { identity: call.key, ticket_key: welcome.ticket_key, address: None };
             self.choose(|chooser, now| {
                 self.keys.lock().insert(address, party);
                 chooser.on_answer(address, welcome.quality, round_trip, now);
             });
+            if renewals.is_multiple_of(TRAILS_ONE_IN) && call.knows(&Ask::Trail) {
+                self.whereabouts.ask_trail(upstream, &mut call).await?;
+            }
             let trouble = match &mut trust {
                 Some(trust) => trust.take(&welcome, &mut call, host).await?,
                 None => None,

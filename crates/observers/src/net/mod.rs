@@ -42,6 +42,8 @@ pub trait Host: Clone + Send + Sync + 'static {
     fn is_ready(&self) -> bool;
     /// Its schedule as it is now.
     fn schedule(&self) -> Arc<Schedule>;
+    /// Whether it wants the leaders that trusted upstreams name.
+    fn takes_leaders(&self) -> bool;
     /// Takes a trusted upstream's slot lengths, unless it has its own.
     fn take_timing(&self, timing: SlotTiming);
     /// Likewise for the tip.

@@ -20,6 +20,9 @@ use crate::message::{Challenge, FULL_REFERRALS, Follow, Refusal};
 /// a burst in which all of them can be.
 const ADMISSION_PACE: Duration = Duration::from_millis(20);
 const LEAST_BURST: u32 = 64;
+/// A port that has not answered is challenged ever less often, but in one of so many renewals at least,
+/// since its firewall may be opened at any time.
+const CHALLENGES_ONE_IN: u64 = 16;
 
 /// One observer, as the status shows it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -51,14 +54,14 @@ struct Place {
 struct State {
     /// Oldest first.
     taken: Vec<Place>,
-    /// If there are any, only these keys get a place.
-    allowed: Vec<PublicKey>,
+    /// Only these keys get a place. Without a list, anyone does.
+    allowed: Option<Vec<PublicKey>>,
     admissions: LeakyBucket,
 }
 
 impl State {
     fn allows(&self, key: &PublicKey) -> bool {
-        self.allowed.is_empty() || self.allowed.contains(key)
+        self.allowed.as_ref().is_none_or(|keys| keys.contains(key))
     }
 }
 
@@ -82,16 +85,18 @@ pub(super) struct Lease {
 }
 
 impl Places {
-    /// If `allowed` has any keys, only those get a place.
-    pub fn new(most: usize, allowed: Vec<PublicKey>, feed: Feed, tickets: Tickets) -> Self {
+    /// With a list of `allowed` keys, even an empty one, no other gets a place.
+    pub fn new(most: usize, allowed: Option<Vec<PublicKey>>, feed: Feed, tickets: Tickets) -> Self {
         let state = Mutex::new(State { allowed, ..State::default() });
         Self { feed, most, refused: AtomicU64::new(0), state, tickets, started: Instant::now() }
     }
 
     /// Takes reloaded keys. An observer that is no longer allowed loses its place.
-    pub fn allow(&self, allowed: Vec<PublicKey>) {
+    pub fn allow(&self, allowed: Option<Vec<PublicKey>>) {
         let mut state = self.state.lock();
-        state.taken.retain(|it| allowed.is_empty() || allowed.contains(&it.observer.key));
+        state
+            .taken
+            .retain(|it| allowed.as_ref().is_none_or(|keys| keys.contains(&it.observer.key)));
         state.allowed = allowed;
         self.publish(&state);
     }
@@ -103,7 +108,7 @@ impl Places {
 
     /// Whether anyone may take a place.
     pub(super) fn are_public(&self) -> bool {
-        self.state.lock().allowed.is_empty()
+        self.state.lock().allowed.is_none()
     }
 
     pub(super) fn allow_key(&self, key: &PublicKey) -> bool {
@@ -187,10 +192,10 @@ impl Lease {
         place.feeds = follow.feeds;
         place.has_room = follow.has_room;
         place.renewals += 1;
-        // A port that has not asked gets a few dozen small datagrams at most.
         if !place.observer.is_proved
             && before.address.port() != 0
-            && place.renewals.is_power_of_two()
+            && (place.renewals.is_power_of_two()
+                || place.renewals.is_multiple_of(CHALLENGES_ONE_IN))
         {
             places.feed.post(Challenge { token: follow.token, secret }.to_bytes(), before.address);
         }

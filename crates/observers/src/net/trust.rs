@@ -60,6 +60,10 @@ impl<'a> Trust<'a> {
         if theirs != own && (self.is_first || theirs.changes().starts_with(own.changes())) {
             host.take_timing(theirs);
         }
+        // Such a node has its own tip too.
+        if !host.takes_leaders() {
+            return Ok(None);
+        }
         let is_due = self.to_fetch.is_empty() && Instant::now() >= self.lists_at;
         if self.revision.replace(welcome.schedule_revision) != self.revision || is_due {
             self.list(welcome.tip, call, host).await?;

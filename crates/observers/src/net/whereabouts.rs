@@ -73,9 +73,18 @@ impl Whereabouts {
         self.0.lock().iter().map(|it| [it.named, it.present]).filter(|it| it[0] != it[1]).collect()
     }
 
-    /// Takes what `upstream` has said on a connection from [`Self::call`].
-    pub fn note_trail(&self, upstream: Upstream, trail: Trail) {
+    /// Asks on a connection from [`Self::call`]. It fails if `upstream` no longer has the key that it
+    /// proved there, under which repair can't reach it.
+    pub async fn ask_trail(&self, upstream: Upstream, call: &mut Call) -> io::Result<()> {
+        let Told::Trail(mut trail) = call.ask(&Ask::Trail).await? else {
+            return Err(wrong_answer());
+        };
+        let has_its_key = trail.keys.first() == Some(&call.key.0);
+        trail.contacts.retain(|&it| may_refer(call.address.ip(), it));
+        // A further key would outlast the delegation, so only the member's own may name one.
+        trail.keys.retain(|key| !call.is_delegate || *key == call.key.0);
         self.with(upstream, |it| (it.trail, it.search) = (trail, None));
+        has_its_key.then_some(()).ok_or_else(|| io::Error::other("it has changed its key"))
     }
 
     /// Calls `upstream`, wherever it is. The error is that of the place where it was last.

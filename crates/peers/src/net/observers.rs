@@ -9,6 +9,7 @@ use std::sync::{Arc, Weak};
 use futures_util::future::BoxFuture;
 use keelway_signature::PublicKey;
 
+use super::followers::Holder;
 use super::{Connection, Directory, Membership, Role};
 use crate::{Peer, PeerList, Upload};
 
@@ -22,6 +23,8 @@ pub trait ObserverDesk: Send + Sync {
 pub(super) struct Outsiders {
     /// In an observer, the only nodes that repair asks.
     pub upstreams: Option<Arc<PeerList>>,
+    /// Each of those by its name in that list.
+    pub holders: BTreeMap<PublicKey, Holder>,
     observers: BTreeSet<PublicKey>,
     is_orphaned: bool,
     desk: Option<Weak<dyn ObserverDesk>>,
@@ -29,14 +32,26 @@ pub(super) struct Outsiders {
 
 impl Directory {
     /// Makes these the only nodes that repair asks. From the first call on, the node has joined.
-    pub fn set_upstreams(&self, upstreams: BTreeMap<PublicKey, SocketAddr>) {
-        let peers = Vec::from_iter(upstreams.into_iter().map(|(key, at)| Peer::new(key, at, 1)));
-        if self.state().outsiders.upstreams.as_ref().is_some_and(|it| it.peers() == peers) {
+    ///
+    /// Several can have one key, as a member and its demoted primary do. The later ones go by an alias.
+    pub fn set_upstreams(&self, upstreams: &[(PublicKey, SocketAddr)]) {
+        let mut holders = BTreeMap::<_, Holder>::new();
+        for &(key, address) in upstreams {
+            let holder = Holder { key, address };
+            if holders.values().all(|it| it.address != address) {
+                holders
+                    .insert(if holders.contains_key(&key) { holder.alias() } else { key }, holder);
+            }
+        }
+        if self.state().outsiders.holders == holders {
             return;
         }
+        let peers =
+            Vec::from_iter(holders.iter().map(|(name, it)| Peer::new(*name, it.address, 1)));
         let Ok(list) = PeerList::new(peers).map(Arc::new) else { return };
         self.update(|state| {
             (state.outsiders.upstreams, state.is_changed) = (Some(list.clone()), true);
+            state.outsiders.holders = holders;
             self.sources.send_replace(list);
         });
         self.set_joined(Ok(()));

@@ -17,8 +17,10 @@ const GREETING_SUFFIXES: [&str; 2] = ["/rank/postscript/greeting", GREETING_SUFF
 const TRANSFER_SUFFIX: &str = "/transfer";
 const RECORDS_VERSION: u16 = 1;
 const RECORDS_SUFFIX: &str = "/records";
-/// It has no chain version, since a new observer calls to find that out.
-const UPSTREAM_NAME: &str = "keelway/1/upstream";
+/// Version 2 only adds questions.
+const UPSTREAM_VERSIONS: [u16; 2] = [2, 1];
+/// Its name has no chain version, since a new observer calls to find that out.
+const UPSTREAM_SUFFIX: &str = "/upstream";
 /// A caller offers it beside the others to say that it can read a delegation. No callee takes it.
 pub(super) const READS_DELEGATIONS: &[u8] = b"keelway/delegation";
 
@@ -57,7 +59,9 @@ impl Protocol {
             Self::Transfer => versions.rev().map(|it| name(it, TRANSFER_SUFFIX)).collect(),
             Self::Greeting => GREETING_SUFFIXES.map(|it| name(GREETING_VERSION, it)).into(),
             Self::Records => vec![name(RECORDS_VERSION, RECORDS_SUFFIX)],
-            Self::Upstream => vec![UPSTREAM_NAME.into()],
+            Self::Upstream => {
+                UPSTREAM_VERSIONS.map(|it| format!("keelway/{it}{UPSTREAM_SUFFIX}").into()).into()
+            }
         }
     }
 
@@ -72,7 +76,7 @@ impl Protocol {
     pub(super) fn parse(name: &[u8]) -> Option<(Self, u16)> {
         let name = str::from_utf8(name).ok()?;
         let protocol = match name {
-            UPSTREAM_NAME => Self::Upstream,
+            _ if name.ends_with(UPSTREAM_SUFFIX) => Self::Upstream,
             _ if name.ends_with(GREETING_SUFFIX) => Self::Greeting,
             _ if name.ends_with(TRANSFER_SUFFIX) => Self::Transfer,
             _ if name.ends_with(RECORDS_SUFFIX) => Self::Records,

@@ -274,8 +274,8 @@ impl State {
 
     /// The node that a listed key or an [alias](Holder::alias) stands for now.
     pub fn node_named(&self, name: &PublicKey) -> Option<Holder> {
-        if let Some(upstreams) = &self.outsiders.upstreams {
-            return upstreams.find(name).map(|it| Holder { key: *name, address: it.address });
+        if self.outsiders.upstreams.is_some() {
+            return self.outsiders.holders.get(name).copied();
         }
         let member = self.reach(name).map(|address| Holder { key: *name, address });
         member.or_else(|| self.relatives().find(|it| it.alias() == *name))

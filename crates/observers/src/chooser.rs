@@ -64,16 +64,19 @@ const STARVED_AFTER: Duration = Duration::from_secs(2);
 /// time. Giving up all at once would undo its choices after every pause of the chain.
 const DOUBT_STEP: Duration = Duration::from_millis(500);
 
-/// What a node says of itself as an upstream. Nothing proves it.
+/// What a node says of itself as an upstream. Nothing proves it. The skipped fields travel as a
+/// [`Flow`](crate::message::Flow).
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Quality {
     /// About how long after a member it has a set.
     pub delay_us: u32,
     /// How much sooner than that it passes on each stripe, in tenths of a millisecond.
+    #[borsh(skip)]
     pub leads: [u16; Stripes::COUNT],
     /// The age of its newest word from a ready node that is no observer. In a loop, that only grows.
     pub source_age_ms: u32,
     /// Whether fragments have come to it lately. It tells an idle chain from upstreams that withhold.
+    #[borsh(skip)]
     pub is_receiving: bool,
 }
 

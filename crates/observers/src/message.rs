@@ -1,5 +1,6 @@
 //! What an observer and its upstream say. The observer asks, and the upstream answers each question in turn.
 
+use std::io::{self, Read, Write};
 use std::net::SocketAddr;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -109,9 +110,37 @@ pub struct Welcome {
     pub referrals: Vec<SocketAddr>,
     /// Its X25519 key for tickets.
     pub ticket_key: [u8; 32],
+    /// Version 1 ends before it.
+    #[borsh(serialize_with = "write_flow", deserialize_with = "read_flow")]
+    pub flow: Option<Flow>,
+}
+
+/// The parts of a [`Quality`] that version 2 adds.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Flow {
+    /// [`Quality::leads`].
+    pub leads: [u16; Stripes::COUNT],
+    /// [`Quality::is_receiving`].
+    pub is_receiving: bool,
+}
+
+fn write_flow(flow: &Option<Flow>, out: &mut impl Write) -> io::Result<()> {
+    flow.iter().try_for_each(|it| it.serialize(out))
+}
+
+fn read_flow(from: &mut impl Read) -> io::Result<Option<Flow>> {
+    let mut rest = Vec::new();
+    from.read_to_end(&mut rest)?;
+    (!rest.is_empty()).then(|| borsh::from_slice(&rest)).transpose()
 }
 
 impl Welcome {
+    /// Its `quality` together with its `flow`.
+    pub fn whole_quality(&self) -> Quality {
+        let Flow { leads, is_receiving } = self.flow.unwrap_or_default();
+        Quality { leads, is_receiving, ..self.quality }
+    }
+
     /// `None` if no chain can have those slot lengths.
     pub fn timing(&self) -> Option<SlotTiming> {
         let change = |&(from_slot, ms)| {

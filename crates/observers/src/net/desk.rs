@@ -22,7 +22,7 @@ use crate::Quality;
 use crate::address::may_refer;
 use crate::leaders::{Leaders, MOST_PIECES, Piece};
 use crate::message::{
-    Ask, Follow, MOST_REFERRALS, Refusal, TRAIL_CONTACTS, TRAIL_KEYS, Told, Trail, Welcome,
+    Ask, Flow, Follow, MOST_REFERRALS, Refusal, TRAIL_CONTACTS, TRAIL_KEYS, Told, Trail, Welcome,
 };
 
 /// An observer that asks nothing for this long loses its place.
@@ -51,6 +51,7 @@ impl<H: Host> ObserverDesk for Desk<H> {
     fn welcome(self: Arc<Self>, connection: Connection) -> BoxFuture<'static, io::Result<()>> {
         Box::pin(async move {
             let (key, ip) = (connection.key, connection.remote_ip());
+            let protocol_version = connection.version;
             let (mut sender, mut receiver) = connection.split::<Told, Ask>();
             let follow = match receiver.receive().await?.0 {
                 Ask::Follow(follow) => follow,
@@ -72,7 +73,7 @@ impl<H: Host> ObserverDesk for Desk<H> {
             match admitted {
                 Ok((lease, lost)) => drop(tokio::spawn(async move {
                     tokio::select! {
-                        _ = self.attend((key, address), lease, follow, (sender, receiver)) => {}
+                        _ = self.attend((key, address, protocol_version), lease, follow, (sender, receiver)) => {}
                         _ = lost => {}
                     }
                 })),
@@ -98,7 +99,7 @@ impl<H: Host> Desk<H> {
 
     async fn attend(
         self: Arc<Self>,
-        (key, address): (PublicKey, SocketAddr),
+        (key, address, version): (PublicKey, SocketAddr, u16),
         lease: Lease,
         first: Follow,
         (mut sender, mut receiver): (Sender<Told>, Receiver<Ask>),
@@ -109,7 +110,7 @@ impl<H: Host> Desk<H> {
             let short_answer = match &ask {
                 Ask::Follow(follow) => {
                     lease.renew(follow);
-                    Some(Told::Welcome(self.news(follow, address)))
+                    Some(Told::Welcome(self.news(follow, address, version)))
                 }
                 Ask::Trail => Some(Told::Trail(self.trail(address))),
                 Ask::Way(_) => return Err(io::ErrorKind::InvalidData.into()),
@@ -132,26 +133,29 @@ impl<H: Host> Desk<H> {
         }
     }
 
-    fn news(&self, follow: &Follow, asker: SocketAddr) -> Welcome {
+    fn news(&self, follow: &Follow, asker: SocketAddr, version: u16) -> Welcome {
         let (host, following) = (&self.host, self.node.following.as_ref());
         let timing = host.timing();
+        let quality = following
+            .map_or_else(
+                || Quality::of_source(host.is_ready(), self.node.is_receiving()),
+                |it| it.quality(),
+            )
+            .after(
+                self.node
+                    .places
+                    .as_ref()
+                    .map(|it| it.feed.usual_wait(host.tip().unwrap_or(0)))
+                    .unwrap_or_default(),
+            );
         Welcome {
             chain_version: host.chain_version(),
             slot_ms: timing.changes().iter().map(|it| (it.from_slot, it.length.ms())).collect(),
             tip: host.tip(),
             schedule_revision: self.schedule().1,
-            quality: following
-                .map_or_else(
-                    || Quality::of_source(host.is_ready(), self.node.is_receiving()),
-                    |it| it.quality(),
-                )
-                .after(
-                    self.node
-                        .places
-                        .as_ref()
-                        .map(|it| it.feed.usual_wait(host.tip().unwrap_or(0)))
-                        .unwrap_or_default(),
-                ),
+            quality,
+            flow: (version >= 2)
+                .then_some(Flow { leads: quality.leads, is_receiving: quality.is_receiving }),
             referrals: self.referrals(follow, asker),
             ticket_key: self
                 .node

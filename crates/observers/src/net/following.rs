@@ -313,7 +313,7 @@ impl Following {
             let party = Party { identity: call.key, ticket_key: welcome.ticket_key, address: None };
             self.choose(|chooser, now| {
                 self.keys.lock().insert(address, party);
-                chooser.on_answer(address, welcome.quality, round_trip, now);
+                chooser.on_answer(address, welcome.whole_quality(), round_trip, now);
             });
             if renewals.is_multiple_of(TRAILS_ONE_IN) && call.knows(&Ask::Trail) {
                 self.whereabouts.ask_trail(upstream, &mut call).await?;

@@ -17,7 +17,7 @@ const GREETING_SUFFIXES: [&str; 2] = ["/rank/postscript/greeting", GREETING_SUFF
 const TRANSFER_SUFFIX: &str = "/transfer";
 const RECORDS_VERSION: u16 = 1;
 const RECORDS_SUFFIX: &str = "/records";
-/// Version 2 only adds questions.
+/// Version 2 adds questions, and a few bytes at the end of an upstream's welcome.
 const UPSTREAM_VERSIONS: [u16; 2] = [2, 1];
 /// Its name has no chain version, since a new observer calls to find that out.
 const UPSTREAM_SUFFIX: &str = "/upstream";

@@ -43,6 +43,6 @@ Places that are over 1/8 of the log behind go into the file `consumers`, so a no
 
 **Cost.** A consumer that never returns can delay catching up by 30 s, if its place is about to be trimmed and over 1/64 of the log is to be fetched. A smaller fetch never waits, so it can still trim a place that is within 1/64 of the log from the trim.
 
-The wait has since been cut to 6 s, for [bug 994](994-absent-subscriber-delays-catching-up.md).
+[Bug 994](994-absent-subscriber-delays-catching-up.md) and [bug 2010](2010-catching-up-trims-unread-events.md) have since changed whose places are stored, and which blocks wait.
 
 The place of a consumer that was reading was at first taken too far on. See [801](801-place-runs-ahead-of-its-consumer.md).

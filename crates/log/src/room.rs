@@ -14,6 +14,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 
+use crate::sealed_sizes::Sizes;
 use crate::temporary::Temporaries;
 use crate::{Disk, LogError, Options};
 
@@ -58,6 +59,7 @@ struct Shared {
     was_refused: AtomicBool,
     shares: Mutex<Shares>,
     temporaries: Temporaries,
+    sealed_sizes: Arc<Mutex<Sizes>>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -76,6 +78,12 @@ impl Room {
     /// What the log can hold: its limit, or what the disk leaves it if that is less.
     pub fn capacity_bytes(&self) -> u64 {
         self.shares().capacity_bytes
+    }
+
+    /// What the files from this segment on take, without the newest. Trimming goes by these sizes, and a
+    /// file may be larger than a usual segment, or than its records.
+    pub fn sealed_bytes_from(&self, segment: u64) -> u64 {
+        self.0.sealed_sizes.lock().total_from(segment)
     }
 
     /// Whether most of the margin is gone, and the log has no more to give.
@@ -114,6 +122,10 @@ impl Room {
 
     pub(crate) fn temporaries(&self) -> &Temporaries {
         &self.0.temporaries
+    }
+
+    pub(crate) fn sealed_sizes(&self) -> Arc<Mutex<Sizes>> {
+        self.0.sealed_sizes.clone()
     }
 
     pub(crate) fn shares(&self) -> Shares {

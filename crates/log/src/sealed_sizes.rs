@@ -22,12 +22,21 @@ pub struct SealedSizes {
     _measuring: Task<Unmeasured>,
 }
 
-struct Sizes {
+#[derive(Default)]
+pub(crate) struct Sizes {
     oldest: u64,
     /// From the oldest on. A file is shorter than 4 GiB, since its offsets are.
     each: VecDeque<u32>,
     total: u64,
     is_measured: bool,
+}
+
+impl Sizes {
+    /// The bytes in the files from this segment on.
+    pub fn total_from(&self, segment: u64) -> u64 {
+        let older = segment.saturating_sub(self.oldest) as usize;
+        self.each.iter().skip(older).copied().map(u64::from).sum()
+    }
 }
 
 struct Unmeasured {
@@ -39,12 +48,8 @@ struct Unmeasured {
 impl SealedSizes {
     pub fn measure(folder: Folder, segments: Range<u64>) -> Self {
         let each = vec![0; (segments.end - segments.start) as usize].into();
-        let sizes = Arc::new(Mutex::new(Sizes {
-            oldest: segments.start,
-            each,
-            total: 0,
-            is_measured: false,
-        }));
+        let sizes = folder.room.sealed_sizes();
+        *sizes.lock() = Sizes { oldest: segments.start, each, total: 0, is_measured: false };
         let allows_threads = folder.disk.allows_threads();
         let mut rest = Unmeasured { folder, segments, sizes: sizes.clone() };
         while rest.step().is_some() && !allows_threads {}

@@ -9,6 +9,7 @@ use keelway_api::{Follower, Refusal, Turn, WaitingBlock};
 use keelway_pool::{Queue, run};
 use keelway_transfer::{Plan, Report};
 
+use crate::unread::room;
 use crate::{NodeHandle, fetch};
 
 /// Repair usually has the block by then, and needs only the sets that the log lacks.
@@ -30,7 +31,7 @@ pub fn check_caught_up(node: &NodeHandle) -> Result<(), Refusal> {
     node.core.readiness.lock().may_serve().map_err(Refusal::CatchingUp)
 }
 
-/// Returns the block only if the log can't take it. Otherwise it has the block logged, so that
+/// Returns the block only if the log can't take it, or has no room for it. Otherwise it has the block logged, so that
 /// the follower gets it from there once it is durable.
 pub async fn find_ancestor(node: NodeHandle, (slot, id): BlockName) -> Option<WaitingBlock> {
     if !can_log(&node, (slot, id)).await? {
@@ -42,9 +43,14 @@ pub async fn find_ancestor(node: NodeHandle, (slot, id): BlockName) -> Option<Wa
     let search = node.cluster.fetch(draft.clone(), Plan::ANYWHERE);
     let is_vain = |report: &Report| report.is_answered && draft.wanted().is_some();
     node.core.vain_searches.run((slot, id), search, is_vain).await;
-    if draft.wanted().is_none() {
-        node.cluster.log_fetched(draft).await;
+    if draft.wanted().is_some() {
+        return None;
     }
+    let whole = draft.clone();
+    if run(Queue::Host, move || whole.size().1).await > room::for_ancestors(&node.core) {
+        return fetch::find_anywhere(&node, (slot, id), Some(draft), &Turn::default()).await.ok();
+    }
+    node.cluster.log_fetched(draft).await;
     None
 }
 

@@ -77,7 +77,8 @@ impl Repairer {
                 for &slot in lane {
                     let is_full =
                         |p: &Partner| p.offers.is_empty() || p.room(Need::Images).is_none();
-                    if self.partners.iter().all(is_full) || self.is_paused(costs[&slot], view, now)
+                    if self.partners.iter().all(is_full)
+                        || self.is_paused(Some(slot), costs[&slot], view, now)
                     {
                         break;
                     }
@@ -89,10 +90,19 @@ impl Repairer {
         }
     }
 
-    /// Whether a fetch of so many indices waits for consumers. What is on its way counts as logged.
-    pub(super) fn is_paused(&self, indices: usize, view: &View, now: Duration) -> bool {
+    /// Whether a fetch of so many indices, of this slot or else of any, waits for consumers. What is on its
+    /// way counts as logged.
+    pub(super) fn is_paused(
+        &self,
+        slot: Option<u64>,
+        indices: usize,
+        view: &View,
+        now: Duration,
+    ) -> bool {
+        let is_of_window = slot.is_none_or(|it| it >= self.window_from(view) || self.is_owed(it));
         let open = self.open_requests().map(|open| open.indices() as usize);
-        self.budget.is_paused(indices, open.chain([self.late.open_indices()]), view, now)
+        let open = open.chain([self.late.open_indices()]);
+        self.budget.is_paused((indices, is_of_window), open, view, now)
     }
 
     /// Whether the log has room for a slot behind the window. One that is begun is finished.

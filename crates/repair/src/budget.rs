@@ -6,8 +6,9 @@
 //! window has moved on, if consumers have read what it brought.
 //!
 //! A node that has just started waits for the consumers whose places it remembers, before it fetches
-//! what would trim those. It may have others, so until they have had time to call, it adds little
-//! to a log that is mostly full.
+//! what would trim those. Its window waits only for those that have not had their time to read, since a
+//! validator waits for the window. It may have other consumers, so until they have had time to call, it
+//! adds little to a log that is mostly full.
 
 use std::cell::Cell;
 use std::ops::Range;
@@ -32,9 +33,17 @@ const CONSUMERS_HEAD_START: Duration = Duration::from_secs(1);
 /// For that long after a start, a log that is mostly full grows by only this part of an outage's
 /// half. That is 256 MiB by default, so a usual start does not wait.
 const FIRST_GROWTH_ONE_IN: u64 = 32;
-/// For this long after a start, a known consumer's place is spared. It may never call again, or have
-/// stalled, and the other consumers need their blocks (bug 994).
-const KNOWN_CONSUMERS_TIME: Duration = Duration::from_secs(6);
+
+/// How many bytes may be logged before a trim comes near the oldest of some consumers' places.
+#[derive(Clone, Copy, Debug)]
+pub struct ConsumerRoom {
+    /// Of all that are known.
+    pub known: u64,
+    /// Of those whose consumers have not yet had their time to read.
+    pub awaited: u64,
+    /// Of those that have been refused since the start.
+    pub refused: u64,
+}
 
 #[derive(Debug)]
 struct Outage {
@@ -77,18 +86,13 @@ pub(super) struct FillBudget {
     pub serving_since: Option<Duration>,
     /// By then, each consumer that was waiting for the node to start has called.
     first_calls_by: Duration,
-    spares_places_until: Duration,
-    /// A fetch has had to wait for a known consumer.
+    /// The window has had to wait for a consumer that is being refused.
     has_waited: Cell<bool>,
 }
 
 impl FillBudget {
     pub fn new(started_at: Duration) -> Self {
-        Self {
-            first_calls_by: started_at + CONSUMERS_HEAD_START,
-            spares_places_until: started_at + KNOWN_CONSUMERS_TIME,
-            ..Self::default()
-        }
+        Self { first_calls_by: started_at + CONSUMERS_HEAD_START, ..Self::default() }
     }
 
     /// Judges an offer of so many data indices, while requests for `open_indices` of other old slots
@@ -234,15 +238,14 @@ impl FillBudget {
     /// The times at which a pause may end.
     pub fn pause_ends(&self, view: &View) -> impl Iterator<Item = Duration> {
         let first_calls_by = view.kept_and_grown_bytes.map(|_| self.first_calls_by);
-        let spared_until = view.room_before_consumer_bytes.map(|_| self.spares_places_until);
-        first_calls_by.into_iter().chain(spared_until).chain(self.head_start_ends())
+        first_calls_by.into_iter().chain(self.head_start_ends())
     }
 
     /// Whether a slot that is not live and lacks so many indices waits, so that consumers are ahead
     /// of the trim.
     pub fn is_paused(
         &self,
-        indices: usize,
+        (indices, is_of_window): (usize, bool),
         open_indices: impl Iterator<Item = usize>,
         view: &View,
         now: Duration,
@@ -251,11 +254,17 @@ impl FillBudget {
         let growth = view.kept_and_grown_bytes.map(|(kept, grown)| (kept, grown + open + own));
         let growth =
             growth.filter(|(_, growth)| *growth > view.fill_limit_bytes / FIRST_GROWTH_ONE_IN);
-        let nears_consumer = view.room_before_consumer_bytes.is_some_and(|room| own + open > room);
-        if growth.is_some() && nears_consumer && now < self.spares_places_until {
-            self.has_waited.set(true);
-            return true;
-        } else if self.head_start_ends().is_some_and(|end| now >= end) {
+        if let Some(room) = view.consumer_room {
+            // Older slots leave the window the room that it still needs.
+            let owed = self.window_indices.map_or(0, |(_, owed)| bytes_of(owed));
+            if !is_of_window && own + open + owed > room.known {
+                return true;
+            } else if growth.is_some() && own + open > room.awaited {
+                self.has_waited.update(|it| it || own + open > room.refused);
+                return true;
+            }
+        }
+        if self.head_start_ends().is_some_and(|end| now >= end) {
             return false;
         }
         let outruns_first_calls =
@@ -310,5 +319,31 @@ mod tests {
         assert_eq!(filled, [330_000, 630_000, 930_000, 930_000]);
         assert_eq!(fetch(933, 300, 2 * PAUSE), 930_000);
         assert_eq!(fetch(940, 50, 2 * PAUSE), 980_000);
+    }
+
+    #[test]
+    fn the_window_waits_only_for_an_awaited_consumer_and_lets_it_in_only_if_it_calls() {
+        const FAR: u64 = u64::MAX;
+        // The rooms; whether an old block and one of the window wait; whether consumers are let in.
+        for ([known, awaited, refused], waits, serves) in [
+            ([FAR, FAR, FAR], [false, false], false),
+            ([150_000, 150_000, FAR], [true, false], false),
+            ([0, FAR, FAR], [true, false], false),
+            ([0, 0, FAR], [true, true], false),
+            ([0, 0, 0], [true, true], true),
+        ] {
+            let mut budget = FillBudget { window_indices: Some((0, 100)), ..FillBudget::default() };
+            let view = View {
+                fill_limit_bytes: 1_000_000,
+                kept_and_grown_bytes: Some((0, 0)),
+                consumer_room: Some(ConsumerRoom { known, awaited, refused }),
+                ..View::default()
+            };
+            let is_paused =
+                |is_of_window| budget.is_paused((100, is_of_window), [].into_iter(), &view, PAUSE);
+            assert_eq!([false, true].map(is_paused), waits, "{view:?}");
+            budget.judge_serving(false, &view, PAUSE);
+            assert_eq!(budget.serving_since.is_some(), serves, "{view:?}");
+        }
     }
 }

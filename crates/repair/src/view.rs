@@ -59,8 +59,8 @@ pub struct View {
     pub logged_bytes: Option<u64>,
     /// What the log held at the start, and how much it has grown since, if the driver measures that.
     pub kept_and_grown_bytes: Option<(u64, u64)>,
-    /// How much the log may grow before it nears the consumer that is furthest behind, if one is known.
-    pub room_before_consumer_bytes: Option<u64>,
+    /// How much the log may grow before a trim nears consumers' places, while those are spared.
+    pub consumer_room: Option<crate::ConsumerRoom>,
     /// The most that one outage may take of the log.
     pub fill_limit_bytes: u64,
     /// A consumer is connected, and each one has read what was logged a moment ago.

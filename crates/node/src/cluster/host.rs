@@ -17,9 +17,10 @@ use keelway_transfer::draft::{Draft, Drafts, Unfound};
 use keelway_types::{CheckedProof, SlotSet};
 use tokio::sync::watch;
 
-use super::log_room::{LogRoom, segment_bytes};
+use super::log_room::LogRoom;
 use crate::core::Core;
 use crate::requests::Request;
+use crate::unread::room::segment_bytes;
 
 /// A ledger that takes this long to answer has a slow or full disk.
 const CONGESTED_WAIT: Duration = Duration::from_millis(500);

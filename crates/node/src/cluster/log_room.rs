@@ -3,15 +3,13 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use keelway_log::{Options, Position};
-use keelway_repair::View;
+use keelway_log::Position;
+use keelway_repair::{ConsumerRoom, View};
 
-use crate::Settings;
 use crate::core::Core;
+use crate::unread::room::{self, segment_bytes};
 
 const MOST_CONSUMER_LAG: Duration = Duration::from_secs(1);
-/// This part of the log is left for the live blocks that come before a far consumer reads on.
-const CONSUMER_MARGIN_ONE_IN: u64 = 8;
 
 pub struct LogRoom {
     core: Arc<Core>,
@@ -37,7 +35,11 @@ impl LogRoom {
     pub fn complete(&self, view: &mut View) {
         view.logged_bytes = Some(self.logged_bytes());
         view.kept_and_grown_bytes = Some(self.kept_and_grown_bytes());
-        view.room_before_consumer_bytes = self.room_before_consumer_bytes();
+        view.consumer_room = room::spares_every_place(&self.core).then(|| ConsumerRoom {
+            known: room::before_known(&self.core),
+            awaited: room::before_awaited(&self.core),
+            refused: room::before(&self.core, Some(self.unread_from.lock().segment())),
+        });
         view.consumers_keep_up = self.consumers_keep_up();
     }
 
@@ -69,17 +71,6 @@ impl LogRoom {
         (kept, self.grown_since(end))
     }
 
-    /// How much may be logged before a trim comes near the consumer that is furthest behind. It may be
-    /// a segment behind what it was sent, and the spare file and the newest one take two more.
-    fn room_before_consumer_bytes(&self) -> Option<u64> {
-        let reader = &self.core.reader;
-        let segment = *self.core.feed.places().since(reader.segments().start).first()?;
-        let capacity = reader.room().capacity_bytes();
-        let margin =
-            (capacity / CONSUMER_MARGIN_ONE_IN).max(3 * segment_bytes(&self.core.settings));
-        Some(capacity.saturating_sub(margin + self.grown_since(Position::start_of(segment))))
-    }
-
     /// About how much the log has grown since consumers were last able to read it.
     fn logged_bytes(&self) -> u64 {
         let mut from = self.unread_from.lock();
@@ -87,8 +78,4 @@ impl LogRoom {
         *from = places.into_iter().flatten().fold(*from, Position::min);
         self.grown_since(*from)
     }
-}
-
-pub fn segment_bytes(settings: &Settings) -> u64 {
-    Options::new(settings.chain_version, settings.log_limit.0).segment_bytes
 }

@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use keelway_fragment::{BlockEncoder, BlockPlan, Shape};
-use keelway_node::proto::Kind;
+use keelway_node::proto::{FollowKind, Inventory, Kind};
 use keelway_node::settings::Size;
 use keelway_node::{Settings, Start};
 
@@ -589,4 +589,34 @@ async fn catching_up_waits_for_a_consumer_that_was_far_behind_before_the_start()
         let events = subscriber.next_batch().await.unwrap().events;
         count += events.iter().filter(|it| matches!(it.kind, Some(Kind::Block(_)))).count();
     }
+}
+
+#[tokio::test]
+async fn a_followers_ancestors_trim_no_place_of_a_subscriber_that_was_up_to_date() {
+    let mut rig = Rig::new(2);
+    // Nearly twice what node 0's log holds.
+    let blocks = chain(TIP - 55..=TIP, 8);
+    rig.preload(1, &Vec::from_iter(&blocks)).await;
+    rig.start(1);
+    (rig.settings.log_limit, rig.settings.window_behind) = (Size::mib(8), 4);
+    let alone = rig.try_start(0, Settings { peers: None, ..rig.settings.clone() }).unwrap();
+    alone.set_tip(Some(blocks[0].slot));
+    alone.submit_fragments(blocks[0].fragments()).await.unwrap();
+    let mut subscriber = alone.subscribe(Start::Oldest).await.unwrap();
+    let left_off = subscriber.next_batch().await.unwrap().cursor;
+    alone.stop().unwrap();
+    drop(subscriber);
+
+    rig.start(0);
+    let node = &rig.nodes[&0];
+    crate::until("it is ready", || node.status().ready).await;
+    let mut follower = node.follow(Inventory::from_slot(blocks[0].slot)).unwrap();
+    let mut count = 0;
+    while count < blocks.len() {
+        let events = follower.next_batch().await.unwrap().events;
+        count += events.iter().filter(|it| matches!(it.kind, Some(FollowKind::Block(_)))).count();
+    }
+    let resumed = node.subscribe(Start::Cursor(left_off)).await;
+    let is_still_spared = node.status().uptime_ms < 30_000;
+    assert!(resumed.is_ok() || !is_still_spared, "{:?}", resumed.err());
 }

@@ -139,7 +139,7 @@ impl Layout {
         let own_slot = (slot.start.checked_sub(start))
             .and_then(|at| blocks.get_mut(at as usize..)?.get_mut(..stored.len()));
         match own_slot {
-            _ if !witness.is_copy() => {
+            _ if !witness.is_copy => {
                 file.write_durably(start, blocks)?;
                 file.write_durably(slot.start, &stored)
             }

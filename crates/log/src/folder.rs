@@ -71,6 +71,13 @@ fn is_bad_block(cause: &io::Error) -> bool {
     Errno::from_io_error(cause) == Some(Errno::IO)
 }
 
+/// A drive can misread what it holds intact, so `None` counts only if a second read gives it too.
+pub fn read_twice<T>(
+    read: impl Fn() -> Result<Option<T>, LogError>,
+) -> Result<Option<T>, LogError> {
+    read()?.map_or_else(read, |found| Ok(Some(found)))
+}
+
 /// The numbers of the segment files, in order.
 pub fn list_segments(disk: &dyn Disk) -> Result<Vec<u32>, LogError> {
     let mut segments = Vec::new();
@@ -124,6 +131,10 @@ impl Folder {
     }
 
     pub fn open(disk: Arc<dyn Disk>) -> Result<Self, LogError> {
+        Self::read_identity(disk.clone()).or_else(|_| Self::read_identity(disk))
+    }
+
+    fn read_identity(disk: Arc<dyn Disk>) -> Result<Self, LogError> {
         let file = disk.folder().join(IDENTITY);
         let bytes = match disk.open(IDENTITY).and_then(|identity| identity.read(0, BLOCK_BYTES)) {
             Ok(bytes) => bytes,
@@ -356,7 +367,8 @@ impl SegmentFile {
     }
 
     pub fn commit_head(&self, offset: u32) -> Result<Option<CommitHead>, LogError> {
-        Ok(CommitHead::parse(self.folder.secret, self.at(offset), &self.read(offset, BLOCK_BYTES)?))
+        let parse = |block: Bytes| CommitHead::parse(self.folder.secret, self.at(offset), &block);
+        read_twice(|| self.read(offset, BLOCK_BYTES).map(parse))
     }
 
     pub fn write_durably(&self, offset: u32, blocks: &Blocks) -> Result<(), LogError> {

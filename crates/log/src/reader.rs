@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 
 use crate::cache::{BySegment, Recent, blob_memory_bytes};
 use crate::disk::BULK_READ_BYTES;
-use crate::folder::{Folder, SegmentFile, list_segments};
+use crate::folder::{Folder, SegmentFile, list_segments, read_twice};
 use crate::format::{COMMIT_HEAD_BYTES, MAX_META_BYTES, RECORD_HEAD_BYTES, RecordHead, RecordKind};
 use crate::index::Index;
 use crate::read_ahead::{Hint, Plan, ReadAhead};
@@ -57,6 +57,15 @@ pub struct LogReader {
     plan: Option<Arc<Mutex<Plan>>>,
 }
 
+/// What a read finds of a record with a sound head.
+enum Stored {
+    Whole(Bytes),
+    /// Its blob is faulty, and a start has once called it torn.
+    OnceTorn {
+        meta: Bytes,
+    },
+}
+
 struct Shared {
     folder: Folder,
     cache_bytes: usize,
@@ -96,7 +105,7 @@ impl LogReader {
         let found = attempt().or_else(|_| attempt()).or_else(|_| attempt())?;
         let newest = found.newest.map(|newest| (newest.file.at(newest.end), newest.index));
         let reader = Self::new(folder, AMPLE_CACHE_BYTES, Access::Read, found.oldest, newest);
-        reader.find_torn(found.torn_blobs);
+        reader.find_torn(found.torn_blobs, found.once_torn)?;
         Ok(reader)
     }
 
@@ -301,10 +310,33 @@ impl LogReader {
         {
             return Ok(blob);
         }
-        let read = |reader: &Self| reader.read_blob(position, most_bytes, durable_end).transpose();
-        (read(self).or_else(|| read(&Self { held: None, ..self.clone() })))
-            .unwrap_or_else(|| Err(self.damaged(position)))
-            .map_err(|error| self.unless_trimmed(position, error))
+        let read = |reader: &Self| match reader.read_record(position, most_bytes, durable_end)? {
+            Stored::Whole(blob) => Ok(blob),
+            Stored::OnceTorn { .. } if self.shared.folder.torn.lists(position) => {
+                let file = self.shared.folder.path(position.segment());
+                Err(LogError::Torn { file, offset: position.offset().into() })
+            }
+            _ => Err(self.damaged(position)),
+        };
+        match read(self) {
+            // The drive may have misread it, or it may have been restored since.
+            Err(LogError::Damaged { .. }) => read(&Self { held: None, ..self.clone() }),
+            outcome => outcome,
+        }
+        .map_err(|error| self.unless_trimmed(position, error))
+    }
+
+    /// The record's meta, if a start has called its blob torn and that is still faulty.
+    pub(crate) fn meta_if_torn(&self, position: Position) -> Result<Option<Bytes>, LogError> {
+        if position >= self.end() || !self.segments().contains(&position.segment()) {
+            return Ok(None);
+        }
+        let read = || match self.read_record(position, None, self.end()) {
+            Ok(Stored::OnceTorn { meta }) => Ok(Some(meta)),
+            Ok(_) | Err(LogError::Damaged { .. }) => Ok(None),
+            Err(error) => Err(error),
+        };
+        read_twice(read)
     }
 
     /// The blobs from here on need no disk read.
@@ -345,13 +377,12 @@ impl LogReader {
         check().map_err(|error| self.unless_trimmed(Position::start_of(segment), error))
     }
 
-    /// `None` if it read a torn blob that has been restored since.
-    fn read_blob(
+    fn read_record(
         &self,
         position: Position,
         most_bytes: Option<usize>,
         durable_end: Position,
-    ) -> Result<Option<Bytes>, LogError> {
+    ) -> Result<Stored, LogError> {
         let secret = self.shared.folder.secret;
         let read = |blob_bytes| match self.held_from(position) {
             Some(rest) => Ok(rest),
@@ -369,13 +400,11 @@ impl LogReader {
         let range = head.blob_range();
         let record = if range.end <= start.len() { start.clone() } else { read(range.len())? };
         match record.get(range.clone()) {
-            Some(blob) if head.matches(secret, position, blob) => Ok(Some(record.slice(range))),
+            Some(blob) if head.matches(secret, position, blob) => {
+                Ok(Stored::Whole(record.slice(range)))
+            }
             _ if head.kind == RecordKind::Torn => {
-                if !self.shared.folder.torn.note(position, head.meta) {
-                    return Ok(None);
-                }
-                let file = self.shared.folder.path(position.segment());
-                Err(LogError::Torn { file, offset: position.offset().into() })
+                Ok(Stored::OnceTorn { meta: Bytes::copy_from_slice(head.meta) })
             }
             _ => Err(self.damaged(position)),
         }

@@ -21,8 +21,10 @@ pub struct Found {
     /// The next segment's file, if it is there.
     pub spare: Option<SegmentFile>,
     pub has_receipts: bool,
-    /// The records whose blobs may be torn.
+    /// The records whose blobs may be torn, and that the saved list may not have yet.
     pub torn_blobs: Vec<Position>,
+    /// The newest segment's other records that were once torn.
+    pub once_torn: Vec<Position>,
 }
 
 pub struct Newest {
@@ -39,7 +41,7 @@ pub fn recover(folder: &Folder, access: Access) -> Result<Found, LogError> {
     let mut unstarted = Vec::new();
     let (mut newest, mut torn) = (None, Vec::new());
     let (mut stale, mut mends, mut put_back) = (Vec::new(), Vec::new(), Vec::new());
-    let mut torn_blobs = Vec::new();
+    let (mut torn_blobs, mut once_torn) = (Vec::new(), Vec::new());
     let open = |segment: u32| {
         let file = folder.segment(segment.into())?;
         // A killed process leaves writes that can be read, and that a power cut would still take.
@@ -63,11 +65,14 @@ pub fn recover(folder: &Folder, access: Access) -> Result<Found, LogError> {
                 true => scan.discard()?,
                 false => {
                     put_back.extend(earlier.take_put_back());
-                    torn_blobs.append(&mut earlier.called_torn);
+                    let is_unvouched = |it: &&Position| it.offset() >= earlier.durable_end;
+                    torn_blobs.extend(earlier.called_torn.iter().filter(is_unvouched));
                 }
             }
         }
         put_back.extend(scan.take_put_back());
+        // The list is saved before any commit vouches for a torn one.
+        once_torn.extend(scan.called_torn.extract_if(.., |it| it.offset() < scan.durable_end));
         torn_blobs.append(&mut scan.called_torn);
         for offset in scan.stale_witnesses() {
             match offset < scan.end {
@@ -146,7 +151,7 @@ pub fn recover(folder: &Folder, access: Access) -> Result<Found, LogError> {
     }
     torn_blobs.extend(put_back.iter().flat_map(|it| &it.torn));
     folder.mends.add(put_back.into_iter().flat_map(|it| it.blocks).chain(mends));
-    Ok(Found { oldest, newest, spare, has_receipts: receipts.has_file(), torn_blobs })
+    Ok(Found { oldest, newest, spare, has_receipts: receipts.has_file(), torn_blobs, once_torn })
 }
 
 /// Without its head, no later write that is torn in turn can make a torn commit whole, and no

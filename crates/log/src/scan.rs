@@ -1,7 +1,7 @@
 //! Walks a segment's commits, and tells a torn tail from damage.
 //!
 //! Each commit's head says how much of the segment was durable when it was written. A faulty commit is
-//! damage if any head in the file says that it was durable. Otherwise a crash may have torn it, and
+//! damage if any head in the file, or in a witness, says that it was durable. Otherwise a crash may have torn it, and
 //! it starts the torn tail, even if later commits that were in flight with it are whole. A commit that has
 //! a witness is never discarded. Nor is one with a block that the drive can't read, which may be whole.
 
@@ -63,7 +63,7 @@ pub struct Scan<'a> {
     put_back: Vec<PutBack>,
     /// The records of the commit that was last read whose blobs fail their checksums, unless they are called torn.
     bad_blobs: Vec<u32>,
-    /// The records that an earlier start has called torn.
+    /// The records that an earlier start has called torn. They may have been restored since.
     pub called_torn: Vec<Position>,
     /// Where the commits with a receipt start.
     with_receipt: Vec<u32>,
@@ -77,6 +77,8 @@ impl<'a> Scan<'a> {
     pub fn of_newest(file: &'a SegmentFile, receipts: &receipts::Stored) -> Result<Self, LogError> {
         let mut scan = Self { puts_back: true, ..Self::new(file)? };
         scan.heed(receipts)?;
+        while scan.walk_commit()? {}
+        scan.read_ring_again()?;
         scan.walk_to_fault()?;
         // Beside a running writer, the faulty commit may have been finished in the meantime.
         while scan.durable_end > scan.end || (scan.may_be_whole && scan.torn_by_blob().is_none()) {
@@ -237,8 +239,27 @@ impl<'a> Scan<'a> {
     }
 
     fn note_witness(&mut self, offset: u32, bytes: &[u8]) {
-        let witness = Witness::parse(self.file.folder.secret, self.file.at(offset), bytes);
-        self.witnesses.extend(witness.map(|it| (offset, it)));
+        let (secret, segment) = (self.file.folder.secret, self.file.segment);
+        let Some(witness) = Witness::parse(secret, self.file.at(offset), bytes) else { return };
+        if let Some(head) = witness.head(secret, segment)
+            && u64::from(witness.commit.end) <= self.size
+        {
+            self.durable_end = self.durable_end.max(head.durable_end(witness.commit.start));
+        }
+        self.witnesses.insert(offset, witness);
+    }
+
+    /// No checksum shows that a witness was misread, since a slot may be empty or torn.
+    fn read_ring_again(&mut self) -> Result<(), LogError> {
+        let Some(ring) = self.ring else { return Ok(()) };
+        let bytes = self.file.read(ring.start, ring.shape.bytes())?;
+        let slot_bytes = ring.shape.slot_bytes();
+        for (offset, slot) in ring.offsets().step_by(slot_bytes).zip(bytes.chunks(slot_bytes)) {
+            if !self.witnesses.contains_key(&offset) {
+                self.note_witness(offset, slot);
+            }
+        }
+        Ok(())
     }
 
     /// The ring, if it is before `end`. Its next slot is the one after the last kept commit's.
@@ -283,7 +304,7 @@ impl<'a> Scan<'a> {
     /// Indexes the faulty commit at `end` from its witness, if that is a copy. Returns where the next one starts.
     fn put_back(&mut self, had_bad_heads: bool) -> Result<Option<u32>, LogError> {
         let (file, start) = (self.file, self.end);
-        let copy = self.witness_of(start).filter(|it| self.puts_back && it.is_copy());
+        let copy = self.witness_of(start).filter(|it| self.puts_back && it.is_copy);
         let Some(witness) = copy.cloned() else { return Ok(None) };
         let len = witness.commit.len();
         let stored = self.bytes(start, len)?;

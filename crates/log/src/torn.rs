@@ -2,16 +2,17 @@
 //!
 //! Their records stay, and reading such a blob gives [`LogError::Torn`] until someone
 //! [restores](LogReader::restore) it. The file `torn` lists them for later starts, and is written before any commit
-//! vouches for theirs. If that file is lost, a read still finds each.
+//! vouches for theirs. Only a start adds to that list, and a faulty blob that is not on it is damaged.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
+use std::io;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 
 use borsh::BorshDeserialize;
 use bytes::Bytes;
 use parking_lot::Mutex;
 
-use crate::folder::Folder;
+use crate::folder::{Folder, read_twice};
 use crate::format::{RECORD_HEAD_BYTES, RecordHead};
 use crate::witness::KEPT_BLOB_BYTES;
 use crate::{BLOCK_BYTES, Blocks, Entry, LogError, LogReader, MAX_META_BYTES, Position};
@@ -23,26 +24,21 @@ pub const UNFINISHED_NAME: &str = "torn.new";
 pub struct Torn {
     /// Each record's meta.
     known: Mutex<BTreeMap<Position, Bytes>>,
-    /// These stay torn, and no read lists them again.
+    /// These stay torn, and are not wanted any more.
     given_up: Mutex<BTreeMap<Position, Bytes>>,
     /// The record that took the place of each of those.
     replaced_by: Mutex<BTreeMap<Position, Position>>,
-    /// A read that began before one of these was written back must not list it again.
-    restored: Mutex<BTreeSet<Position>>,
     ended: AtomicU64,
+    /// Whether the file must stay even if it is empty, since a start without it goes by the records' marks.
+    is_needed: AtomicBool,
     /// Whether the file is out of date.
     is_unsaved: AtomicBool,
 }
 
 impl Torn {
-    /// Lists a blob that a read has found torn. Returns false if it has been restored since.
-    pub fn note(&self, position: Position, meta: &[u8]) -> bool {
-        let restored = self.restored.lock();
-        let is_torn = !restored.contains(&position);
-        if is_torn && !self.given_up.lock().contains_key(&position) {
-            self.known.lock().insert(position, Bytes::copy_from_slice(meta));
-        }
-        is_torn
+    /// Whether the blob is torn, wanted or not.
+    pub fn lists(&self, position: Position) -> bool {
+        self.known.lock().contains_key(&position) || self.given_up.lock().contains_key(&position)
     }
 }
 
@@ -99,10 +95,14 @@ impl LogReader {
             return Ok(false);
         }
         file.write_durably(start, &blocks)?;
-        folder.torn.restored.lock().insert(position);
         folder.torn.known.lock().remove(&position);
         folder.torn.ended.fetch_add(1, SeqCst);
-        Ok(true)
+        folder.torn.is_unsaved.store(true, SeqCst);
+        match self.save_torn() {
+            // The next commit saves it.
+            Err(error) if error.is_temporary() => Ok(true),
+            saved => saved.map(|()| true),
+        }
     }
 
     /// Takes a torn blob off the list. A start lists it again if a crash has taken the record `replaced_by`.
@@ -116,27 +116,39 @@ impl LogReader {
         torn.is_unsaved.store(true, SeqCst);
     }
 
-    /// Lists which of the saved blobs and the `found` ones are torn.
-    pub(crate) fn find_torn(&self, found: Vec<Position>) {
-        let (torn, saved) = (&self.folder().torn, saved(self.folder()).unwrap_or_default());
-        // After a rollback, another record may come to lie there.
-        torn.known.lock().clear();
+    /// Lists which of the saved blobs and the `found` ones are torn. Those that were `once_torn` stand in
+    /// for a file that is damaged or gone.
+    pub(crate) fn find_torn(
+        &self,
+        found: Vec<Position>,
+        once_torn: Vec<Position>,
+    ) -> Result<(), LogError> {
+        let (torn, saved) = (&self.folder().torn, read_twice(|| saved(self.folder()))?);
+        let is_needed = !(found.is_empty() && once_torn.is_empty());
+        let (wanted, mut replaced_by) = saved.clone().unwrap_or((once_torn, BTreeMap::new()));
         // The file is written before the commit that replaces a blob.
-        let (mut replaced_by, unreplaced): (BTreeMap<Position, Position>, _) =
-            saved.1.iter().partition(|(_, by)| **by < self.end());
-        replaced_by.keys().for_each(|&position| _ = self.blob(position));
-        let given_up = std::mem::take(&mut *torn.known.lock());
+        let unreplaced = replaced_by.extract_if(.., |_, by| *by >= self.end()).map(|it| it.0);
+        let wanted = Vec::from_iter(wanted.into_iter().chain(unreplaced).chain(found));
+        let (mut known, mut given_up) = (BTreeMap::new(), BTreeMap::new());
+        for &position in wanted.iter().chain(replaced_by.keys()) {
+            let list = if replaced_by.contains_key(&position) { &mut given_up } else { &mut known };
+            // After a rollback, another record may have come to lie there.
+            list.extend(self.meta_if_torn(position)?.map(|meta| (position, meta)));
+        }
         replaced_by.retain(|position, _| given_up.contains_key(position));
-        *torn.given_up.lock() = given_up;
+        (*torn.known.lock(), *torn.given_up.lock()) = (known, given_up);
         *torn.replaced_by.lock() = replaced_by;
-        let wanted = saved.0.iter().chain(unreplaced.keys()).chain(&found);
-        wanted.for_each(|&position| _ = self.blob(position));
+        torn.is_needed.store(is_needed, SeqCst);
         torn.is_unsaved.store(self.torn_lists() != saved, SeqCst);
+        Ok(())
     }
 
-    fn torn_lists(&self) -> Lists {
-        let replaced_by = self.folder().torn.replaced_by.lock().clone();
-        (self.torn().into_iter().map(|it| it.position).collect(), replaced_by)
+    /// What the file must hold, if there must be one.
+    fn torn_lists(&self) -> Option<Lists> {
+        let torn = &self.folder().torn;
+        let replaced_by = torn.replaced_by.lock().clone();
+        Some((self.torn().into_iter().map(|it| it.position).collect(), replaced_by))
+            .filter(|lists| *lists != Lists::default() || torn.is_needed.load(SeqCst))
     }
 
     /// Writes the file, if it is out of date.
@@ -145,14 +157,14 @@ impl LogReader {
         if !folder.torn.is_unsaved.load(SeqCst) {
             return Ok(());
         }
-        let lists = self.torn_lists();
-        if lists == Lists::default() {
-            _ = folder.disk.remove(NAME);
-        } else {
+        if let Some(lists) = self.torn_lists() {
             let mut blocks =
                 Blocks::holding(&borsh::to_vec(&(0_u64, lists)).expect("memory takes any write"));
             folder.secret.seal(Position::default(), &mut blocks);
             folder.replace(NAME, UNFINISHED_NAME, &blocks)?;
+        } else {
+            _ = folder.disk.remove(NAME);
+            folder.sync()?;
         }
         folder.torn.is_unsaved.store(false, SeqCst);
         Ok(())
@@ -162,8 +174,18 @@ impl LogReader {
 /// The torn blobs that are wanted, and those that were given up, each with the record that replaced it.
 type Lists = (Vec<Position>, BTreeMap<Position, Position>);
 
-fn saved(folder: &Folder) -> Option<Lists> {
-    let file = folder.disk.open(NAME).ok()?;
-    let bytes = file.read(0, (file.size().ok()? as usize).next_multiple_of(BLOCK_BYTES)).ok()?;
-    Lists::deserialize(&mut folder.secret.unseal(Position::default(), &bytes)?).ok()
+/// `None` if the file is damaged or gone.
+fn saved(folder: &Folder) -> Result<Option<Lists>, LogError> {
+    let file = match folder.disk.open(NAME) {
+        Err(cause) if cause.kind() == io::ErrorKind::NotFound => return Ok(None),
+        opened => {
+            opened.map_err(|cause| LogError::io("open", folder.disk.folder().join(NAME), cause))?
+        }
+    };
+    let read = || {
+        let bytes =
+            file.read(0, (file.size().ok()? as usize).next_multiple_of(BLOCK_BYTES)).ok()?;
+        Lists::deserialize(&mut folder.secret.unseal(Position::default(), &bytes)?).ok()
+    };
+    Ok(read())
 }

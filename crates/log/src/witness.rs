@@ -6,8 +6,8 @@
 //!
 //! A witness is a copy of its commit without the [replaceable](crate::Log::append_replaceable) blobs, and one sync
 //! covers both. So a crash can leave a faulty commit with a witness too. A start puts that commit back, and calls
-//! its faulty blobs [torn](crate::torn). If the copy is too long for a slot, the witness only names its
-//! commit, and is written after it. A fault in that commit is damage.
+//! its faulty blobs [torn](crate::torn). If the copy is too long for a slot, the witness has only its
+//! commit's head, and is written after it. A fault in that commit is damage.
 //!
 //! The witnesses take turns in a *ring* of slots near the start of the file. A copy of the file has them too,
 //! and a backup of a running node reads them before the commits that they name.
@@ -18,7 +18,7 @@ use std::ops::Range;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::commit::Records;
-use crate::format::{COMMIT_HEAD_BYTES, RING_HEAD_BYTES, SUM_BYTES, Secret, put};
+use crate::format::{COMMIT_HEAD_BYTES, CommitHead, RING_HEAD_BYTES, SUM_BYTES, Secret, put};
 use crate::{BLOCK_BYTES, Blocks, Position};
 
 /// Twice the most commits in flight.
@@ -112,6 +112,9 @@ pub struct Witness {
     pub commit: Range<u32>,
     /// Stretches of the commit, each with its offset there.
     parts: Vec<(u32, Vec<u8>)>,
+    /// Otherwise it has no more than the commit's head.
+    #[borsh(skip)]
+    pub is_copy: bool,
 }
 
 impl Witness {
@@ -125,17 +128,21 @@ impl Witness {
                 .chain(Some(end..end))
                 .scan(0, |from, hole| Some(replace(from, hole.end)..hole.start))
         };
-        let mut witness =
-            Self { commit: records.start.offset()..records.end().offset(), parts: Vec::new() };
+        let offsets = records.start.offset()..records.end().offset();
+        let mut witness = Self { commit: offsets, parts: Vec::new(), is_copy: false };
         let part_bytes = kept().map(|part| 2 * size_of::<u32>() + part.len()).sum::<usize>();
-        if witness.stored_bytes() + part_bytes <= most_bytes {
-            witness.parts.extend(kept().map(|part| (part.start as u32, commit[part].to_vec())));
+        witness.is_copy = witness.stored_bytes() + part_bytes <= most_bytes || records.bytes == 0;
+        let copy = |part: Range<usize>| (part.start as u32, commit[part].to_vec());
+        match witness.is_copy {
+            true => witness.parts.extend(kept().map(copy)),
+            false => witness.parts.push(copy(0..COMMIT_HEAD_BYTES)),
         }
         witness
     }
 
-    pub fn is_copy(&self) -> bool {
-        !self.parts.is_empty()
+    /// Its commit's head, which says how much was durable before it.
+    pub fn head(&self, secret: Secret, segment: u64) -> Option<CommitHead> {
+        CommitHead::parse(secret, Position::new(segment, self.commit.start), &self.parts.first()?.1)
     }
 
     /// Puts all that it has of the commit in its place.
@@ -170,6 +177,10 @@ impl Witness {
 
     pub fn parse(secret: Secret, position: Position, bytes: &[u8]) -> Option<Self> {
         let body = secret.unseal(position, bytes.get(..Self::stated_len(secret, bytes)?)?)?;
-        borsh::from_slice(body.get(HEAD_BYTES - SUM_BYTES..)?).ok()
+        let witness: Self = borsh::from_slice(body.get(HEAD_BYTES - SUM_BYTES..)?).ok()?;
+        let is_copy = witness.head(secret, position.segment()).is_some_and(|head| {
+            witness.parts[0].1.len() > COMMIT_HEAD_BYTES || head.len as usize == COMMIT_HEAD_BYTES
+        });
+        Some(Self { is_copy, ..witness })
     }
 }

@@ -96,8 +96,8 @@ impl Segment {
         if let Some(shape) = records.ring {
             self.ring = Ring::ending_at(records.end().offset(), shape);
         }
-        // A seal has nothing to lose.
-        let slot = self.ring.as_mut().filter(|_| records.bytes > 0).map(Ring::take_slot);
+        // A seal needs one too, or a fault in it would take the commits that overlap it.
+        let slot = self.ring.as_mut().map(Ring::take_slot);
         Layout {
             file: self.base.file.clone(),
             file_bytes: self.base.size,
@@ -189,7 +189,7 @@ impl Log {
             measured_at: Duration::ZERO,
             failure: None,
         };
-        log.reader.find_torn(found.torn_blobs);
+        log.reader.find_torn(found.torn_blobs, found.once_torn)?;
         log.measure_room(Duration::ZERO);
         log.keeper.finish();
         if !log.sealed_sizes.is_empty() {
@@ -231,6 +231,14 @@ impl Log {
         let position = self.append(meta, blob);
         self.open_commit_mut().call_last_replaceable();
         position
+    }
+
+    /// See [`LogReader::restore`]. A write or sync that fails is final, as for a commit.
+    pub fn restore(&mut self, position: Position, blob: &[u8]) -> Result<bool, LogError> {
+        self.check()?;
+        let outcome = self.reader.restore(position, blob);
+        self.failure = outcome.clone().err().filter(|error| matches!(error, LogError::Io { .. }));
+        outcome
     }
 
     /// The size of the commit that is being appended to. It is the next, unless that has been [closed](Self::close_commit).
@@ -328,13 +336,13 @@ impl Log {
             self.commit()?;
         }
         self.commit()?;
-        let Some(end) = self.newest.as_ref().map(|newest| newest.end) else { return Ok(true) };
+        let Some(&Segment { end, ring, .. }) = self.newest.as_ref() else { return Ok(true) };
         match self.begin_commit().and_then(|_| self.finish_all()) {
             // The log can do without this commit, so none waits behind it.
             Err(error) if error.is_temporary() => {
                 self.in_flight.clear();
                 self.pending.restart_at(self.reader.end());
-                self.newest.iter_mut().for_each(|newest| newest.end = end);
+                self.newest.iter_mut().for_each(|newest| (newest.end, newest.ring) = (end, ring));
                 Ok(false)
             }
             outcome => outcome.map(|()| true),

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use keelway_client::fill::Fill;
-use keelway_ledger::{Checkpoint, torn_sets};
+use keelway_ledger::Checkpoint;
 use keelway_log::LogReader;
 use keelway_stream::proto::Late;
 use keelway_stream::{Event, EventBatch, IfTooOld, Kind, Present, Refusal, Start, Subscription};
@@ -240,12 +240,6 @@ impl Consumer {
             self.rules.excuse_events_before(event.seq);
         }
         at.history.slots_torn_now().for_each(|slot| self.rules.note_torn_set(slot));
-        // Rot in a set that was torn once makes it torn again, which shows only when it is read.
-        if at.history.has_rotted {
-            let slots = torn_sets(log).map(|(_, set)| set.key.slot);
-            let again = slots.filter(|slot| at.history.torn_slots.contains(slot));
-            again.for_each(|slot| self.rules.note_torn_set(slot));
-        }
         if event.seq == 0 && self.if_too_old != IfTooOld::Refuse && log.segments().start > 0 {
             self.rules.note_trim();
         }

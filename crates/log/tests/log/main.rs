@@ -3,6 +3,7 @@
 mod copies;
 mod crashes;
 mod damage;
+mod evidence;
 mod format_3;
 mod full_mounts;
 mod in_flight;

@@ -242,3 +242,71 @@ fn a_ring_that_is_unreadable_or_overwritten_costs_nothing() {
         assert!(read_all(&open(&it.disk).unwrap().reader()).unwrap() == it.records);
     }
 }
+
+#[test]
+fn a_fault_in_a_blob_that_was_restored_is_damage() {
+    for later_segments in 0..3 {
+        let it = crashed(0);
+        it.lose_commit();
+        let mut log = start(&it.disk);
+        log.seal().unwrap();
+        for _ in 0..later_segments {
+            log.start_segment("checkpoint".into());
+            log.commit().unwrap();
+        }
+        assert!(log.restore(it.set, SET).unwrap());
+        it.disk.rot_at(&segment_name(0), u64::from(it.set.offset()) + 5000);
+        let is_damaged = |reader: LogReader| {
+            matches!(reader.blob(it.set), Err(LogError::Damaged { .. })) && reader.torn().is_empty()
+        };
+        assert!(is_damaged(log.reader()));
+        it.disk.power_loss();
+        assert!(is_damaged(LogReader::open(Arc::new(it.disk.clone())).unwrap()));
+        for _ in 0..2 {
+            let mut log = start(&it.disk);
+            log.seal().unwrap();
+            assert!(is_damaged(log.reader()));
+        }
+    }
+}
+
+#[test]
+fn a_start_without_a_sound_list_finds_the_newest_segments_torn_blobs() {
+    for is_gone in [false, true] {
+        let it = crashed(0);
+        it.lose_commit();
+        start(&it.disk).seal().unwrap();
+        if is_gone {
+            it.disk.remove("torn").unwrap()
+        } else {
+            it.disk.rot_at("torn", 9)
+        }
+        it.assert_lacks_only_the_set(&start(&it.disk).reader());
+    }
+}
+
+#[test]
+fn a_sync_that_fails_as_a_blob_is_restored_is_final() {
+    let it = crashed(0);
+    it.lose_commit();
+    let mut log = start(&it.disk);
+    log.seal().unwrap();
+    it.disk.fail_sync_after(0);
+    assert!(matches!(log.restore(it.set, SET), Err(LogError::Io { .. })));
+    assert!(matches!(log.finish_commit(), Err(LogError::Io { .. })));
+}
+
+#[test]
+fn one_misread_of_any_file_changes_nothing() {
+    let it = crashed(0);
+    it.lose_commit();
+    start(&it.disk).seal().unwrap();
+    let (segment, set) = (segment_name(0), u64::from(it.set.offset()));
+    for (name, offset) in [("identity", 20), ("torn", 14), (&segment, set + 3)] {
+        it.disk.misread(name, offset, 1);
+        it.assert_lacks_only_the_set(&LogReader::open(Arc::new(it.disk.clone())).unwrap());
+    }
+    let (reader, checkpoint) = (start(&it.disk).reader(), &it.records[&Position::start_of(0)].1);
+    it.disk.misread(&segment, 40, 1);
+    assert_eq!(reader.checkpoint(0).unwrap(), checkpoint);
+}

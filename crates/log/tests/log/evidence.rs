@@ -1,0 +1,114 @@
+//! A start erases no commit that readers were shown while a sound head or witness speaks for it.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::sync::Arc;
+
+use keelway_log::{BLOCK_BYTES, Blocks, Disk, Log, LogError, LogReader, Options, SimDisk, Syncs};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use crate::model::{TINY, segment_name};
+
+/// Its ring has twelve slots of one block, as for six commits in flight.
+const OPTIONS: Options = Options { segment_bytes: 1 << 20, limit_bytes: 8 << 20, ..TINY };
+
+fn start(disk: &SimDisk) -> Result<Log, LogError> {
+    Log::open(Arc::new(disk.clone()), OPTIONS)
+}
+
+/// A log whose commits overlap, and the offsets of all after the first. Some are seals, and some too long
+/// for a witness to copy.
+fn overlapping(seed: u64, syncs: Syncs) -> (SimDisk, Vec<Range<u32>>) {
+    let (disk, mut random) = (SimDisk::new(seed), ChaCha8Rng::seed_from_u64(seed));
+    let mut log = start(&disk).unwrap();
+    log.write_witnesses(syncs);
+    log.append(b"first", "".into());
+    log.commit().unwrap();
+    disk.open(&segment_name(0)).unwrap().allocate(OPTIONS.segment_bytes).unwrap();
+    let mut log = start(&disk).unwrap();
+    log.write_witnesses(syncs);
+    let (mut commits, mut in_flight) = (Vec::new(), VecDeque::new());
+    for _ in 0..random.random_range(15..30) {
+        while !log.may_overlap() || (!in_flight.is_empty() && random.random_ratio(1, 3)) {
+            let write: keelway_log::CommitWrite = in_flight.pop_front().unwrap();
+            write.run();
+            log.finish_commit().unwrap().unwrap();
+        }
+        match random.random_range(0..5) {
+            0 => {}
+            1 => _ = log.append(b"proof", vec![1; 6000].into()),
+            _ => _ = log.append_replaceable(b"set", vec![2; random.random_range(99..9000)].into()),
+        }
+        let start = log.end_in_flight().offset();
+        in_flight.push_back(log.begin_commit().unwrap());
+        commits.push(start..log.end_in_flight().offset());
+    }
+    log.commit().unwrap();
+    disk.power_loss();
+    (disk, commits)
+}
+
+/// Returns whether the log was refused. Otherwise it must have kept all its commits.
+fn is_refused(disk: &SimDisk, end: u32, damage: &str) -> bool {
+    let read = LogReader::open(Arc::new(disk.clone())).map(|reader| reader.end().offset());
+    let started = start(disk).map(|log| log.reader().end().offset());
+    assert_eq!(format!("{read:?}"), format!("{started:?}"), "{damage}");
+    match started {
+        Err(LogError::Damaged { .. }) => true,
+        started => {
+            assert_eq!(started.unwrap(), end, "{damage}");
+            false
+        }
+    }
+}
+
+#[test]
+fn a_bad_bit_in_any_commit_or_seal_takes_none_of_those_that_overlapped_it() {
+    let mut outcomes = [0; 2];
+    for seed in 0..12 {
+        let (disk, commits) = overlapping(seed, Syncs::One);
+        let (intact, end) = (disk.snapshot(), commits.last().unwrap().end);
+        for commit in &commits {
+            disk.rollback(&intact);
+            disk.rot_at(&segment_name(0), u64::from(commit.start) + 3);
+            outcomes[usize::from(is_refused(&disk, end, &format!("seed {seed}, {commit:?}")))] += 1;
+        }
+    }
+    assert!(!outcomes.contains(&0), "{outcomes:?}");
+}
+
+#[test]
+fn no_stretch_of_zeros_passes_for_a_torn_tail() {
+    let mut outcomes = [0; 2];
+    for (seed, syncs) in (0..6).zip([Syncs::One, Syncs::Two].into_iter().cycle()) {
+        let (disk, commits) = overlapping(seed, syncs);
+        let (intact, end) = (disk.snapshot(), commits.last().unwrap().end);
+        for from in (commits[0].start..end).step_by(BLOCK_BYTES) {
+            for len in [BLOCK_BYTES, 5 * BLOCK_BYTES, (end - from) as usize] {
+                disk.rollback(&intact);
+                let file = disk.open(&segment_name(0)).unwrap();
+                file.write_durably(from.into(), &Blocks::zeroed(len)).unwrap();
+                let damage = format!("seed {seed}, {len} bytes from {from}");
+                outcomes[usize::from(is_refused(&disk, end, &damage))] += 1;
+            }
+        }
+    }
+    assert!(!outcomes.contains(&0), "{outcomes:?}");
+}
+
+#[test]
+fn a_witness_that_is_misread_once_still_speaks_for_its_commit() {
+    let (disk, commits) = overlapping(1, Syncs::One);
+    let (last, ring_end) = (commits.last().unwrap(), commits[0].start);
+    disk.rot_at(&segment_name(0), u64::from(last.start) + 3);
+    let damaged = disk.snapshot();
+    for slot in 1..=12 {
+        disk.rollback(&damaged);
+        disk.misread(&segment_name(0), u64::from(ring_end) - slot * BLOCK_BYTES as u64 + 30, 1);
+        match start(&disk) {
+            Ok(log) => assert_eq!(log.reader().end().offset(), last.end),
+            Err(error) => assert!(matches!(error, LogError::Damaged { .. }), "{error}"),
+        }
+    }
+}

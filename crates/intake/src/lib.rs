@@ -7,6 +7,7 @@
 //! Nothing here reads a clock, starts a thread or does I/O, so a node, a replay, a benchmark and the
 //! simulator all run the same code.
 
+mod leader_changes;
 mod lock;
 mod outcome;
 mod owner;
@@ -14,6 +15,7 @@ mod permit;
 mod shard;
 mod worker;
 
+pub use leader_changes::LeaderChanges;
 pub use outcome::{Counters, Outcome};
 pub use owner::{Filling, Owner, RelayFilter, RelaySource, Relayed, StoredMarks};
 pub use permit::Permit;

@@ -283,3 +283,75 @@ fn a_wrong_length_near_the_end_is_damage_and_no_cut() {
     fs::write(folder.path("in.pcap"), capture).unwrap();
     folder.assert_refused(&REPLAY, &["in.pcap", "damaged"]);
 }
+
+impl Folder {
+    /// Leaves a log as a node does that dies after one commit of these packets, and returns where their sets are.
+    fn log_as_node(&self, schedule: Schedule, packets: &[Vec<u8>]) -> Vec<u32> {
+        use keelway_intake::{Load, Origin, Packet};
+        use keelway_ledger::{Ledger, LedgerSettings, Pipeline, PipelineSettings};
+        use keelway_types::{MemoryLimits, Now, Record, Window};
+        let (memory, window, now) = (MemoryLimits::default(), Window::EVERYTHING, Now::default());
+        let settings =
+            LedgerSettings { log: keelway_log::Options::new(7, 1 << 30), memory, mark: 1 };
+        let disk = keelway_log::RealDisk::open(self.path("data/log")).unwrap();
+        let ledger = Ledger::start_at(std::sync::Arc::new(disk), settings, window, &schedule, now);
+        let (schedule, verifier) = (schedule.into(), keelway_fragment::Verifier::new(1 << 20));
+        let settings =
+            PipelineSettings { chain_version: 7, schedule, window, memory, verifier, relay: None };
+        let mut pipeline = Pipeline::new(settings, ledger.unwrap());
+        let packets = packets.iter().map(|bytes| Packet {
+            bytes,
+            origin: Origin::Host,
+            received_unix: now.unix,
+        });
+        pipeline.ingest(&Vec::from_iter(packets), now, Load::Normal);
+        let logged = pipeline.books.commit(now).unwrap().into_iter();
+        logged
+            .filter(|it| matches!(it.record, Record::Set(_)))
+            .map(|it| it.position.offset())
+            .collect()
+    }
+}
+
+#[test]
+fn another_keys_block_in_the_log_gets_no_file_and_does_not_accuse_the_leader() {
+    let (folder, block) = (Folder::new(), payload(1, 10_000));
+    let stranger = keelway_fragment::Keypair::from_seed([99; 32]);
+    let plan = BlockPlan { chain_version: 7, slot: 1000, parent_offset: 500, parent_id: [0; 32] };
+    let other = payload(2, 10_000);
+    let sets = BlockEncoder::new(plan).finish(&stranger, Shape { k: 4, m: 4 }, &other);
+    let wrong = Vec::from_iter(sets.flat_map(|set| set.fragments));
+    folder.log_as_node(Schedule::from_leaders([(1000, stranger.public())]), &wrong);
+    folder.capture(&[]);
+    assert_eq!(kinds(&folder.lines(&REPLAY)), ["restart", "summary"]);
+    assert!(folder.out().is_empty());
+
+    folder.capture(&fragments(1000, &block));
+    assert_eq!(kinds(&folder.lines(&REPLAY)), ["late", "summary"]);
+    assert_eq!(fs::read(folder.path("out/1000.block")).unwrap(), block);
+}
+
+#[test]
+fn a_block_with_a_torn_set_is_lost_until_a_replay_brings_that_set() {
+    use std::os::unix::fs::FileExt;
+    let (folder, block) = (Folder::new(), payload(1, 10_000));
+    let (packets, schedule) = (fragments(1000, &block), [(1000, leader().public())]);
+    let sets = folder.log_as_node(Schedule::from_leaders(schedule), &packets);
+    let file = fs::File::options().write(true).open(folder.path("data/log/0000000000.segment"));
+    file.unwrap().write_all_at(&[0xa5; 16], u64::from(sets[1]) + 500).unwrap();
+    let fate = || {
+        let words = ["slot", "1000", "--data-dir", "data", "--json"];
+        let line = keelway(folder.0.path(), words).output().unwrap().stdout;
+        let line: Value = serde_json::from_slice(&line).unwrap();
+        serde_json::json!([line["verdict"], line["reason"], line["torn"]]).to_string()
+    };
+    assert_eq!(fate(), r#"["abandoned","lost",[{"end":8,"start":4}]]"#);
+    folder.capture(&[]);
+    assert_eq!(kinds(&folder.lines(&REPLAY)), ["restart", "summary"]);
+    assert!(folder.out().is_empty());
+
+    folder.capture(&packets);
+    folder.lines(&REPLAY);
+    assert_eq!(fs::read(folder.path("out/1000.block")).unwrap(), block);
+    assert_eq!(fate(), r#"["block",null,[]]"#);
+}

@@ -12,10 +12,12 @@ use keelway_types::{
     Event, MemoryLimits, Now, Record, SlotSet, Window, WindowState, decode_fragments,
 };
 
+use crate::new_leaders::NewLeaders;
 use crate::notices::Notices;
 use crate::restore::{Restored, restore};
 use crate::step::{BYTES_PER_LOCK, Pace};
-use crate::{Catalog, Checkpoint, Mark, Previews, Signers, decode_record, torn, torn_sets};
+use crate::torn::WriteBacks;
+use crate::{Catalog, Checkpoint, Mark, Previews, Signers, decode_record, torn_sets};
 
 /// No range is released from the oldest quarter of a full log.
 const OPEN_SLOT_MARGIN_ONE_IN: u64 = 4;
@@ -75,7 +77,8 @@ pub(crate) struct Journal {
     pub log: Log,
     pub appended: Vec<Logged>,
     catalog: Catalog,
-    signers: Signers,
+    pub signers: Signers,
+    write_backs: WriteBacks,
     pub previews: Previews,
     pub has_new_range: bool,
     /// The last record that an early follower can't have before it is durable.
@@ -84,8 +87,17 @@ pub(crate) struct Journal {
 
 impl Journal {
     fn new(log: Log, catalog: Catalog) -> Self {
-        let (appended, signers, previews) = Default::default();
-        Self { log, appended, catalog, signers, previews, has_new_range: false, last_urgent: None }
+        let (appended, signers, write_backs, previews) = Default::default();
+        Self {
+            log,
+            appended,
+            catalog,
+            signers,
+            write_backs,
+            previews,
+            has_new_range: false,
+            last_urgent: None,
+        }
     }
 }
 
@@ -122,7 +134,7 @@ impl Store for Journal {
     }
 
     fn restore(&mut self, set: &WholeSet) {
-        torn::restore(&self.log.reader(), set);
+        self.write_backs.restore(&mut self.log, set);
     }
 
     fn is_signed(&self, position: Position, is_whole: bool) -> bool {
@@ -159,6 +171,7 @@ pub struct Ledger {
     pub(crate) is_retrying: bool,
     pub(crate) pace: Pace,
     pub(crate) notices: Notices,
+    pub(crate) new_leaders: NewLeaders,
     pub(crate) last_commit: Now,
     /// Segments that may be trimmed once the log is durable up to their positions, oldest first.
     pub(crate) released: VecDeque<(u64, Position)>,
@@ -187,6 +200,18 @@ impl Ledger {
     }
 
     /// Like [`Ledger::start`], for a caller whose window owes nothing to the log, such as a replay.
+    pub fn start_at(
+        disk: Arc<dyn Disk>,
+        settings: LedgerSettings,
+        window: Window,
+        schedule: &Schedule,
+        now: Now,
+    ) -> Result<Self, LedgerError> {
+        Self::open_by(disk, settings, Some(schedule), |_| window.into(), now)
+    }
+
+    /// Like [`Ledger::start_at`], and it takes every logged set for its leader's. So it is only for
+    /// a log that the caller has made itself, as in a test or a benchmark.
     pub fn open(
         disk: Arc<dyn Disk>,
         settings: LedgerSettings,
@@ -219,6 +244,7 @@ impl Ledger {
             is_retrying: false,
             pace: Pace::default(),
             notices: Notices::default(),
+            new_leaders: NewLeaders::default(),
             last_commit: now,
             released: VecDeque::new(),
         };
@@ -244,9 +270,7 @@ impl Ledger {
             ledger.write_witnesses(Syncs::One);
         }
         // This comes first, so that the tick spares the slots whose events an earlier run still owed.
-        ledger
-            .sequencer
-            .collect_again(torn_sets(&ledger.log().reader()).map(|(_, claim)| claim.key));
+        ledger.collect_torn_sets();
         ledger.sequencer.restore_owners();
         ledger.tick(window, now);
         ledger.note_oldest();
@@ -260,6 +284,11 @@ impl Ledger {
         schedule: impl Fn() -> Arc<Schedule> + Send + Sync + 'static,
     ) -> Signers {
         self.journal.signers = self.journal.signers.following(self.log().reader(), schedule);
+        self.journal.signers.clone()
+    }
+
+    /// What logged sets are held against. Give it to whatever reads the log.
+    pub fn signers(&self) -> Signers {
         self.journal.signers.clone()
     }
 
@@ -277,6 +306,8 @@ impl Ledger {
         self.read_old_segments(OLD_RECORDS_PER_TICK);
         self.read_page_of_holes(now);
         self.forget_closed_notices();
+        self.note_new_leaders();
+        self.journal.write_backs.retry(&mut self.journal.log, now.monotonic);
         let torn = self.journal.torn_slots();
         torn.runs().flatten().for_each(|slot| self.load(slot, now));
         self.sequencer.note_torn(torn);
@@ -344,8 +375,9 @@ impl Ledger {
 
     /// See [`Sequencer::take`]. Commit after about a megabyte of sets.
     pub fn take(&mut self, arrival: Arrival, now: Now) -> bool {
+        self.note_new_leaders();
         self.load(arrival.slot(), now);
-        self.sequencer.take(arrival, now, &mut self.journal)
+        self.is_signed(&arrival) && self.sequencer.take(arrival, now, &mut self.journal)
     }
 
     /// See [`Sequencer::take_unlinked`]. The checks must wait until the log is durable past the position.

@@ -10,6 +10,7 @@ mod checkpoint;
 mod commit;
 mod ledger;
 mod load;
+mod new_leaders;
 mod notices;
 mod overlap;
 mod pipeline;

@@ -4,7 +4,7 @@ use keelway_log::{Entry, LogReader};
 use keelway_sequencer::{LateBlocks, Sequencer};
 use keelway_types::{MemoryLimits, Now, Record, SlotSet};
 
-use crate::{Catalog, Checkpoint, Key, Ledger, LedgerError, Mark, Order, decode_record};
+use crate::{Catalog, Checkpoint, Key, Ledger, LedgerError, Mark, Order, decode_record, torn_sets};
 
 pub(crate) struct Restored {
     pub sequencer: Sequencer,
@@ -65,8 +65,14 @@ impl Ledger {
     pub(crate) fn load(&mut self, slot: u64, now: Now) {
         if self.sequencer.is_unloaded(slot) {
             let has_all = self.read_sets_of(slot).is_ok();
+            self.collect_torn_sets();
             self.sequencer.end_loading(slot, has_all, now, &mut self.journal);
         }
+    }
+
+    /// Has the owner told that the torn sets are not finished, when it is told of their slots.
+    pub(crate) fn collect_torn_sets(&mut self) {
+        self.sequencer.collect_again(torn_sets(&self.log().reader()).map(|(_, claim)| claim.key));
     }
 
     fn read_sets_of(&mut self, slot: u64) -> Result<(), LedgerError> {

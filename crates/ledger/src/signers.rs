@@ -81,7 +81,16 @@ impl Signers {
 
     /// The schedule of today, which is empty if there is none.
     pub fn schedule(&self) -> Arc<Schedule> {
-        self.0.as_deref().map(|shared| shared.known().schedule.clone()).unwrap_or_default()
+        self.schedule_if_any().unwrap_or_default()
+    }
+
+    pub(crate) fn schedule_if_any(&self) -> Option<Arc<Schedule>> {
+        self.0.as_deref().map(|shared| shared.known().schedule.clone())
+    }
+
+    /// No slot from this one on has changed its leader in this run.
+    pub(crate) fn unchanged_from(&self) -> u64 {
+        self.0.as_deref().map_or(0, |shared| shared.known().unchanged_from)
     }
 
     /// Whether sets of this slot can be told apart by their signers.
@@ -89,9 +98,9 @@ impl Signers {
         self.0.as_deref().is_none_or(|shared| shared.known().schedule.leader(slot).is_some())
     }
 
-    /// Whether the record was logged under an earlier schedule, or in an earlier run.
+    /// Whether the record may have been checked under an earlier schedule, or in an earlier run.
     pub fn needs_check(&self, at: Position) -> bool {
-        self.doubting(at, u64::MAX).is_some()
+        self.doubting(at, 0).is_some()
     }
 
     /// Whether the set at this position may be used. It may if its slot has no known leader.

@@ -69,7 +69,9 @@ pub trait Books {
 }
 
 impl Books for Ledger {
-    fn apply(&mut self, batch: Vec<Report>, now: Now) {
+    fn apply(&mut self, mut batch: Vec<Report>, now: Now) {
+        self.note_new_leaders();
+        self.drop_unsigned(&mut batch);
         batch.iter().for_each(|report| self.load(report.slot(), now));
         self.sequencer.apply(batch, now, &mut self.journal);
     }

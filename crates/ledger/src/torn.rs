@@ -3,11 +3,19 @@
 //! A consumer may have had such a set, so its events stay and it is never logged or delivered anew. When it comes
 //! again, from a peer or as fragments, its bytes go back in their place.
 
-use keelway_fragment::WholeSet;
-use keelway_log::{Entry, LogReader, Position};
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bytes::Bytes;
+use keelway_fragment::{SetKey, WholeSet};
+use keelway_log::{Entry, Log, LogReader, Position};
 use keelway_types::{Claim, Record};
 
 use crate::decode_record;
+
+/// A bad sector takes long to read, so the pauses between tries grow up to this.
+const LONGEST_PAUSE: Duration = Duration::from_secs(30);
+const FIRST_PAUSE: Duration = Duration::from_millis(200);
 
 /// Each with its record's position. It never waits for the disk.
 pub fn torn_sets(log: &LogReader) -> impl Iterator<Item = (Position, Claim)> + use<> {
@@ -26,14 +34,49 @@ fn set_of(entry: &Entry) -> Option<(Position, Claim)> {
     }
 }
 
-/// Writes the set back wherever it is torn.
-pub(crate) fn restore(log: &LogReader, set: &WholeSet) {
-    let (slot, index) = (set.key().slot, set.key().index);
-    for (position, _) in torn_sets(log).filter(|(_, claim)| claim.root == *set.root()) {
-        match log.restore(position, &set.image()) {
-            Ok(true) => tracing::info!(slot, index, "a set that a crash tore is whole again"),
-            Ok(false) => {}
-            Err(error) => tracing::warn!(%error, slot, index, "a torn set can't be written back"),
+/// The sets that have come back, until they are written. The owner recovers each only once.
+#[derive(Default)]
+pub(crate) struct WriteBacks {
+    waiting: BTreeMap<Position, (SetKey, Bytes)>,
+    pause: Duration,
+    next_try: Duration,
+}
+
+impl WriteBacks {
+    /// Writes the set back wherever it is torn.
+    pub fn restore(&mut self, log: &mut Log, set: &WholeSet) {
+        for (position, _) in torn_sets(&log.reader()).filter(|(_, it)| it.root == *set.root()) {
+            if !self.waiting.contains_key(&position)
+                && !write_back(log, position, set.key(), &set.image())
+            {
+                self.waiting.insert(position, (set.key(), set.image()));
+            }
         }
     }
+
+    /// Tries the writes that have failed again, if that is due.
+    pub fn retry(&mut self, log: &mut Log, now: Duration) {
+        if self.waiting.is_empty() {
+            self.pause = Duration::ZERO;
+        } else if now >= self.next_try {
+            let torn = log.reader().torn();
+            self.waiting.retain(|&position, (key, image)| {
+                torn.iter().any(|it| it.position == position)
+                    && !write_back(log, position, *key, image)
+            });
+            self.pause = (2 * self.pause).clamp(FIRST_PAUSE, LONGEST_PAUSE);
+            self.next_try = now + self.pause;
+        }
+    }
+}
+
+/// Returns false if it is worth another try. After a failed write or sync, the log's next call fails too.
+fn write_back(log: &mut Log, position: Position, key: SetKey, image: &[u8]) -> bool {
+    let (outcome, SetKey { slot, index }) = (log.restore(position, image), key);
+    match &outcome {
+        Ok(true) => tracing::info!(slot, index, "a set that a crash tore is whole again"),
+        Ok(false) => {}
+        Err(error) => tracing::warn!(%error, slot, index, "a torn set can't be written back yet"),
+    }
+    outcome.is_ok()
 }

@@ -87,6 +87,7 @@ mod socket_wait;
 mod sources;
 mod submit;
 mod tip_and_root;
+mod torn;
 mod udp;
 mod unlinked;
 mod unread;

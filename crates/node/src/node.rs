@@ -495,6 +495,7 @@ async fn serve(
         ));
     }
     tokio::spawn(monitor::summary::run(node.core.clone()));
+    tokio::spawn(crate::torn::fetch_blocks(node.clone()));
     tokio::spawn(node.reloads.clone().relieve_pool());
     tokio::spawn(crate::sources::keep_counting(node.core.clone()));
     tokio::spawn(data_folder::upkeep::watch(node.core.clone()));

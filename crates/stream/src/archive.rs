@@ -240,11 +240,18 @@ impl Archive {
             && held()?.slots.get(&slot).and_then(Holdings::block_id).is_none())
     }
 
+    /// The id of the slot's logged block, if one of its sets is torn. It may wait for the disk.
+    pub fn torn_block(&self, slot: u64) -> Option<Root> {
+        self.is_torn(slot).ok().filter(|&is_torn| is_torn)?;
+        match self.held_in(slot..slot.saturating_add(1)).ok()?.slots.get(&slot)?.ending? {
+            Ending::Complete { id } => Some(id),
+            Ending::Abandoned(_) => None,
+        }
+    }
+
     /// Whether the slot's logged block has a torn set, and another id than this. It may wait for the disk.
     pub fn has_torn_rival(&self, slot: u64, id: Root) -> bool {
-        let ending = || self.held_in(slot..slot.saturating_add(1)).ok()?.slots.get(&slot)?.ending;
-        self.is_torn(slot).unwrap_or_default()
-            && matches!(ending(), Some(Ending::Complete { id: logged }) if logged != id)
+        self.torn_block(slot).is_some_and(|logged| logged != id)
     }
 
     /// Changes whenever a set that could not be given may have become one that can.

@@ -2,18 +2,22 @@
 //!
 //! A [`Subscription`](crate::Subscription) keeps its state in a cursor of bounded size, and so takes
 //! old holes for ended slots. A transcript has no such state, and can't resume.
+//!
+//! Only a slot with a set that is torn, or that its leader did not sign, ends otherwise than it was logged.
 
+use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 
 use bytes::Bytes;
 use keelway_fragment::WholeSet;
-use keelway_ledger::{Checkpoint, LedgerError};
+use keelway_ledger::{Checkpoint, LedgerError, Signers};
 use keelway_log::{LogError, LogReader, Position};
 use keelway_proto::{self as proto, Kind};
 use keelway_sequencer::SequencerSnapshot;
-use keelway_types::{Event, Record, SlotSet, decode_fragments};
+use keelway_types::{AbandonReason, Event, Record, SlotSet, decode_fragments};
 
-use crate::select::{bytes_of, range_of};
+use crate::archive::has_torn_set;
+use crate::select::{LOST, bytes_of, range_of};
 use crate::walk::{replay_start, walk};
 
 /// About 512 KiB of ranges.
@@ -22,12 +26,17 @@ const EVENTS_PER_BATCH: usize = 16;
 /// Reads every event from one on, and before that the earlier events of some slots.
 pub struct Transcript {
     log: LogReader,
+    signers: Signers,
     next: Position,
     /// Every event from this one on is given.
     next_seq: u64,
     /// The slots whose earlier events are given, if the log has them all. `None` stands for every slot.
     earlier: Option<SlotSet>,
     before: SequencerSnapshot,
+    /// The slots of which a range could not be given.
+    cut_short: SlotSet,
+    /// The `late` events of blocks that wait for a torn set.
+    awaited: BTreeMap<u64, proto::Event>,
 }
 
 impl Transcript {
@@ -35,18 +44,21 @@ impl Transcript {
     /// closed before that segment.
     pub fn open(
         log: LogReader,
+        signers: Signers,
         (segment, first_seq): (u64, u64),
         earlier: Option<SlotSet>,
     ) -> Result<Self, LedgerError> {
         let segment = if earlier.is_some() { segment } else { 0 }.max(log.segments().start);
         let next = replay_start(&log, segment, &Checkpoint::read(&log, segment)?.sequencer);
         let before = Checkpoint::read(&log, next.segment())?.sequencer;
-        Ok(Self { log, next, next_seq: first_seq, earlier, before })
+        let (cut_short, awaited) = Default::default();
+        Ok(Self { log, signers, next, next_seq: first_seq, earlier, before, cut_short, awaited })
     }
 
     /// The next durable events. Empty at the end of the log.
     pub fn read(&mut self) -> Result<Vec<proto::Event>, LedgerError> {
-        let (Self { log, next, next_seq, earlier, before }, mut events) = (self, Vec::new());
+        let Self { log, signers, next, next_seq, earlier, before, cut_short, awaited } = self;
+        let mut events = Vec::new();
         let oldest = Position::start_of(log.segments().start);
         if *next < oldest
             && Checkpoint::read(log, oldest.segment())?.sequencer.next_seq <= *next_seq
@@ -61,22 +73,58 @@ impl Transcript {
                 !before.has_begun(slot) && earlier.as_ref().is_none_or(|slots| slots.contains(slot))
             };
             if seq >= *next_seq || event.slot().is_some_and(is_wanted) {
-                let kind = Some(kind_of(log, position, event)?);
-                events.push(proto::Event { seq, unix_us, kind, ..proto::Event::default() });
+                let stamped = |kind| proto::Event { seq, unix_us, kind, ..proto::Event::default() };
+                match event {
+                    Event::Range { slot, .. } if cut_short.contains(slot) => {}
+                    Event::Block { slot, id, parent_slot, parent_id, .. }
+                        if cut_short.contains(slot) =>
+                    {
+                        let late = Event::Late { slot, id, parent_slot, parent_id };
+                        if !signers.has_refused(slot, ..position) {
+                            awaited.insert(slot, stamped(kind_of(log, signers, position, late)?));
+                        }
+                    }
+                    _ => {
+                        let kind = kind_of(log, signers, position, event)?;
+                        if let (Event::Range { slot, .. }, Some(Kind::Abandoned(_))) =
+                            (event, &kind)
+                        {
+                            cut_short.insert(slot);
+                        }
+                        events.extend(kind.map(|kind| stamped(Some(kind))));
+                    }
+                }
                 *next_seq = (seq + 1).max(*next_seq);
             }
             let is_full = events.len() >= EVENTS_PER_BATCH;
             Ok(if is_full { ControlFlow::Break(()) } else { ControlFlow::Continue(()) })
         })?;
+        let whole = awaited.extract_if(.., |&slot, _| !has_torn_set(log, slot));
+        events.extend(whole.map(|(_, late)| late));
         Ok(events)
     }
 }
 
-fn kind_of(log: &LogReader, position: Position, event: Event) -> Result<Kind, LogError> {
-    Ok(match event {
-        Event::Range { root, parent_slot, set, ready_unix_us, .. } => {
-            let whole = WholeSet::from_image(log.blob(set)?).ok().filter(|it| *it.root() == root);
+/// `None` for a conflict between another key's sets.
+fn kind_of(
+    log: &LogReader,
+    signers: &Signers,
+    position: Position,
+    event: Event,
+) -> Result<Option<Kind>, LogError> {
+    let abandoned =
+        |slot, reason| Kind::Abandoned(proto::Abandoned { slot, reason, ..Default::default() });
+    Ok(Some(match event {
+        Event::Range { slot, root, parent_slot, set, ready_unix_us, .. } => {
+            let image = match log.blob(set) {
+                Err(LogError::Torn { .. }) => return Ok(Some(abandoned(slot, LOST.into()))),
+                image => image?,
+            };
+            let whole = WholeSet::from_image(image).ok().filter(|it| *it.root() == root);
             let whole = whole.ok_or_else(|| log.damaged(set))?;
+            if !signers.admits_set(set, &whole) {
+                return Ok(Some(abandoned(slot, AbandonReason::Diverged.to_string())));
+            }
             Kind::Range(proto::Range { parent_slot, ready_unix_us, ..range_of(&whole) })
         }
         Event::Block { slot, id, parent_slot, parent_id, bytes, .. } => {
@@ -87,14 +135,15 @@ fn kind_of(log: &LogReader, position: Position, event: Event) -> Result<Kind, Lo
             let (id, parent_id) = (bytes_of(id), bytes_of(parent_id));
             Kind::Late(proto::Late { slot, id, parent_slot, parent_id, maybe_had: false })
         }
-        Event::Abandoned { slot, reason } => Kind::Abandoned(proto::Abandoned {
-            slot,
-            reason: reason.to_string(),
-            ..Default::default()
-        }),
+        Event::Abandoned { slot, reason } => abandoned(slot, reason.to_string()),
         Event::Conflict { slot, set, kind } => {
             let proof =
                 decode_fragments(&log.blob(position)?).map_err(|_| log.damaged(position))?;
+            if !signers.admits_fragments(position, &proof)
+                || signers.has_refused(slot, ..position) && proof.is_empty()
+            {
+                return Ok(None);
+            }
             let (kind, proof) = (kind.to_string(), proof.into_iter().map(Bytes::from).collect());
             Kind::Conflict(proto::Conflict { slot, set, kind, proof, maybe_had: false })
         }
@@ -112,5 +161,5 @@ fn kind_of(log: &LogReader, position: Position, event: Event) -> Result<Kind, Lo
             let last_slot = end.saturating_sub(1);
             Kind::Gap(proto::Gap { first_slot: start, last_slot, maybe_had: false })
         }
-    })
+    }))
 }

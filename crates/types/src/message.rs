@@ -88,6 +88,8 @@ pub enum Command {
     RestoreClosed(SlotSet),
     /// At a start: what earlier runs relayed of this slot was not its present leader's.
     Forget { slot: u64 },
+    /// The slot's present leader did not sign this set. Forget the slot's sets, if it is still among them.
+    Disown { key: SetKey, root: Tag },
     /// At a start: the sets that earlier runs finished or dropped, and how many `drop` events and
     /// fragments of evidence they logged. An unloaded slot is complete, and has more sets. It is restored again
     /// once the owner has reported any fragment of it.

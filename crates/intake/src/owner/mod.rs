@@ -24,7 +24,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed, Ordering::Release};
 use std::time::Duration;
 
-use keelway_fragment::{Paged, SetKey};
+use keelway_fragment::{Paged, Schedule, SetKey};
 use keelway_types::{
     Command, DropReason, FairQueue, KnownSet, MemoryLimits, Pace, Report, SetMemory, SetTable,
     SlotLength, SlotSet,
@@ -42,7 +42,7 @@ use self::reports::Reports;
 use self::sets::Sets;
 use self::shape_search::SearchQueue;
 use crate::shard::{Changes, Incomplete, Row, Rows, SHARDS, ShardSet, Shards, State, shard_of};
-use crate::{Counters, Origin, Outcome};
+use crate::{Counters, LeaderChanges, Origin, Outcome};
 
 /// Packets that are put aside leave this part of the pool free for the sets of the next batches.
 const ASIDE_MARGIN_ONE_IN: usize = 16;
@@ -122,6 +122,7 @@ pub struct Owner {
     /// What the sets' pages held then, idle cells included.
     measured_bytes: usize,
     closed: SlotSet,
+    leaders: LeaderChanges,
     /// Counts the slots whose sets it has forgotten. Workers read it without the lock.
     pub(crate) forgettings: Arc<AtomicU64>,
     closed_marks: relay_marks::ClosedMarks,
@@ -209,9 +210,7 @@ impl Owner {
                 if let Some((state, rows)) = self.forget_sets(slot) {
                     self.close_marks(slot, state.marks, &rows);
                 }
-                self.searches.forget_slot(slot);
                 self.counters[Outcome::SlotClosed] += self.aside.forget_slot(slot) as u64;
-                while self.recoverable.pop_of(slot).is_some() {}
             }
             Command::Charge { slot, bytes } => self.reports.charge(slot, bytes),
             Command::RestoreClosed(mut slots) => {
@@ -220,6 +219,11 @@ impl Owner {
                 self.closed = slots;
             }
             Command::Forget { slot } => drop(self.forget_sets(slot)),
+            Command::Disown { key, root } => {
+                if self.shards.of(key).row(key).is_some_and(|row| row.root == root) {
+                    self.forget_sets(key.slot);
+                }
+            }
             Command::RestoreSets { slot, sets, drops, remnants, is_unloaded } => {
                 self.restore(slot, &sets, drops, remnants);
                 self.sets.slots[&slot].counts.is_unloaded.store(is_unloaded, Relaxed);
@@ -227,6 +231,15 @@ impl Owner {
             Command::NoRemnant { slot } => {
                 let state = self.sets.slots.get_mut(&slot);
                 state.into_iter().for_each(|it| it.remnants = it.remnants.saturating_sub(1));
+            }
+        }
+    }
+
+    /// Forgets all that another key has signed for a slot than the leader that it has now.
+    pub(crate) fn follow_schedule(&mut self, schedule: &Arc<Schedule>) {
+        if !self.leaders.follows(schedule) {
+            for slot in self.leaders.follow(schedule.clone(), self.sets.slots.keys().copied()) {
+                self.forget_sets(slot);
             }
         }
     }
@@ -251,6 +264,8 @@ impl Owner {
         let forget = |number| self.change_shard(number, |it| it.forget_slot(slot, &mut forgotten));
         let rows = std::array::from_fn(forget);
         self.sets.forgotten = forgotten;
+        self.searches.forget_slot(slot);
+        while self.recoverable.pop_of(slot).is_some() {}
         self.forgettings.fetch_add(1, Release);
         Some((self.sets.slots.remove(&slot)?, rows))
     }
@@ -332,8 +347,9 @@ impl Owner {
             .min()
     }
 
-    /// Drops every incomplete set, for a clean stop.
+    /// For a clean stop: recovers the sets that have k positions, and drops every other.
     pub(crate) fn shut_down(&mut self) {
+        self.recover_waiting();
         self.shrink_aside_to(0, &mut Released::default());
         while self.drop_oldest(DropReason::Shutdown, &mut Released::default()) {}
     }

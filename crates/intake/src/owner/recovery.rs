@@ -2,12 +2,12 @@
 
 use std::time::Duration;
 
-use keelway_fragment::SetKey;
+use keelway_fragment::{SetKey, Workspace};
 use keelway_types::Pace;
 
 use super::Owner;
 use crate::Origin;
-use crate::shard::Recoverable;
+use crate::shard::{Rebuilt, Recoverable, shard_of};
 
 /// What one step recovers, during which its worker reads no packet: about 0.15 ms, and what the
 /// step's own fragments need in 32:32 sets.
@@ -71,6 +71,27 @@ impl Owner {
             let due = if self.is_paced(slot) { paced } else { Duration::ZERO };
             self.reports.has_room(slot, coming_bytes).then_some(due)
         })
+    }
+
+    /// Recovers every set that waits for its turn, room or not. Each gives back the memory that its report takes.
+    pub(super) fn recover_waiting(&mut self) {
+        let mut workspace = Workspace::default();
+        while let Some((_, slot)) =
+            self.recoverable.next_due(Duration::ZERO, |_| Some(Duration::ZERO))
+            && let Some((_, (index, _))) = self.recoverable.pop_of(slot)
+        {
+            let key = SetKey { slot, index };
+            self.sets.count_with_workers(slot, 1);
+            self.change_shard(shard_of(key), |shard| {
+                let Some(set) = shard.take_to_recover(key) else { return };
+                let verdict = set.partial.recover(&mut workspace);
+                shard.finish_recovery(
+                    &set,
+                    verdict.map(|it| Rebuilt::new(it, None, &mut workspace)),
+                );
+            });
+            self.queue_reports();
+        }
     }
 
     /// Names the sets whose turn it is. The worker must take each from its shard.

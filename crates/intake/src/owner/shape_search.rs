@@ -125,6 +125,7 @@ impl Owner {
         // `None` if the set has gone meanwhile.
         let goes_on = self.change_shard(shard_of(key), |shard| {
             if let Some(rebuilt) = search.found.take()
+                && shard.is_collecting_root(key, rebuilt.set.root())
                 && let Some(set) = shard.remove(key)
             {
                 shard.finish_recovery(&set, Ok(rebuilt));

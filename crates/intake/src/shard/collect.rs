@@ -4,7 +4,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use keelway_fragment::{
-    Authentic, Copied, Fragment, FragmentBuf, Offer, Paged, PartialSet, Positions, SetKey,
+    Authentic, Copied, Fragment, FragmentBuf, Offer, Paged, PartialSet, Positions, Root, SetKey,
     SignedSet, Workspace,
 };
 use keelway_types::{Claim, Report, SignatureTag, Tag, Witnessed};
@@ -150,6 +150,11 @@ impl Shard {
     /// Whether an incomplete set has the fragment's key and signature.
     pub fn is_collecting(&self, fragment: Fragment<'_>) -> bool {
         self.partial(fragment.key()).is_some_and(|set| set.signature() == fragment.signature())
+    }
+
+    /// While a worker has a set, a new leader's may take its place.
+    pub fn is_collecting_root(&self, key: SetKey, root: &Root) -> bool {
+        self.partial(key).is_some_and(|set| set.root() == root)
     }
 
     /// Takes a fragment that had [`Standing::Known`], with its copy.
@@ -352,9 +357,9 @@ impl Shard {
         let change = self.changes.of(key.slot);
         change.recoveries += 1;
         change.with_workers -= 1;
-        if let Some(row) = self.row_mut(key) {
-            row.state = State::Finished;
-        }
+        // Its slot may have got another leader meanwhile.
+        let own = self.row_mut(key).filter(|row| row.root == Tag::of(set.partial.root()));
+        let is_wanted = own.map(|row| row.state = State::Finished).is_some();
         let Incomplete { repaired, received_unix, .. } = *set;
         keelway_stamps::recovered(key.slot, key.index);
         let report = match verdict {
@@ -362,7 +367,7 @@ impl Shard {
                 let coding = set.coding();
                 let offer =
                     |copies| Offered::Rebuilt { key, coding, repaired: repaired > 0, copies };
-                self.changes.offered.extend(to_relay.map(offer));
+                self.changes.offered.extend(to_relay.filter(|_| is_wanted).map(offer));
                 Report::Recovered { set, repaired, received_unix }
             }
             Err(proof) => Report::Failed { facts: set.facts(), proof },

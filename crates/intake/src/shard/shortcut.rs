@@ -52,6 +52,7 @@ impl Shard {
         wanted: Option<&RelayFilter>,
         mut count: impl FnMut(Outcome),
     ) -> Option<Paged<Incomplete>> {
+        let whole = whole.filter(|whole| self.is_collecting_root(key, whole.set.root()));
         let Some((whole, held)) = whole.zip(self.partial(key).map(PartialSet::held)) else {
             self.changes.of(key.slot).with_workers -= 1;
             self.incomplete(key)?.shortcut = Shortcut::Failed;

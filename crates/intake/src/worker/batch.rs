@@ -111,8 +111,8 @@ impl Worker {
         self.take_admitted(&packets, |at| waiting[at].leader, now, true);
     }
 
-    /// These packets stay admitted, whatever this worker's window and schedule are by now. Returns how
-    /// many of their sets were not open.
+    /// These packets stay admitted, whatever this worker's window is by now, and `leader_of` counts if its
+    /// schedule no longer has their slot. Returns how many of their sets were not open.
     pub(super) fn take_admitted(
         &mut self,
         packets: &[Packet<'_>],
@@ -125,7 +125,8 @@ impl Worker {
         for (at, packet) in prefetching(packets).enumerate() {
             let fragment =
                 Fragment::parse(packet.bytes, self.chain_version).expect("it was admitted");
-            batch.add((fragment, packet), &self.hasher, || Some(leader_of(at)));
+            let leader = || self.schedule.leader(fragment.slot()).copied().or(Some(leader_of(at)));
+            batch.add((fragment, packet), &self.hasher, leader);
         }
         self.run_rounds(batch, now, Load::Normal, may_wait)
     }

@@ -156,6 +156,8 @@ pub struct Worker {
     pub verdicts: Verdicts,
     shared: Arc<Shared>,
     chain_version: u16,
+    /// The last one that it has shown the owner.
+    shown_schedule: Arc<Schedule>,
     /// The owner's, as of the last turn at the lock.
     relay_filter: Option<RelayFilter>,
     verifier: Verifier,
@@ -231,6 +233,7 @@ impl Worker {
             verdicts: Verdicts::default(),
             shared,
             chain_version,
+            shown_schedule: Arc::default(),
             relay_filter: None,
             verifier,
             workspace,
@@ -268,6 +271,7 @@ impl Worker {
         mut wake: impl FnMut(),
     ) {
         keelway_stamps::read();
+        self.show_schedule();
         // With no packet it may be due, and the last batch otherwise says so.
         let mut has_aside = packets.is_empty();
         for batch in packets.chunks(BATCH) {
@@ -298,6 +302,14 @@ impl Worker {
         if packets.is_empty() || took_aside {
             self.settle_taken(now.monotonic);
             self.finish_batch(now.monotonic);
+        }
+    }
+
+    /// A new leader's fragments must not meet the old one's sets.
+    fn show_schedule(&mut self) {
+        if !Arc::ptr_eq(&self.shown_schedule, &self.schedule) {
+            self.shown_schedule = self.schedule.clone();
+            self.shared.owner().follow_schedule(&self.schedule);
         }
     }
 
@@ -337,6 +349,7 @@ impl Worker {
     /// The same for a batch of at `most` so many packets.
     pub fn check_some_unverified(&mut self, most: usize, now: Now) -> Checked {
         keelway_stamps::read();
+        self.show_schedule();
         let mut queue = self.shared.queue();
         queue.exchange_buffers(&mut self.buffers, 0);
         queue.take_oldest(most, &mut self.taken);

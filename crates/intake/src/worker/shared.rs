@@ -81,7 +81,7 @@ impl Shared {
     }
 
     /// For a clean stop, after the workers' last steps: turns away what is still unverified, and
-    /// drops every incomplete set.
+    /// drops every set that can't be recovered.
     pub fn shut_down(&self) {
         let unverified = self.queue().clear();
         let mut owner = self.owner();

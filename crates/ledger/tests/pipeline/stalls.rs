@@ -171,3 +171,17 @@ fn conflicts_that_come_one_by_one_share_commits_and_none_is_lost() {
     assert_eq!(rig.story(1_000).matches('c').count(), rivals.len());
     assert!(place(&rig) - before < 2_000_000, "{} bytes", place(&rig) - before);
 }
+
+#[test]
+fn a_clean_stop_during_a_stall_recovers_the_sets_that_wait_for_room() {
+    let mut setup = Setup::default();
+    setup.memory.set_bytes = 8 << 20;
+    let (mut rig, sets) = (Rig::with(setup), block(1_000, &[EVEN; 300]));
+    let waits = |rig: &Rig, set: &Set| rig.pipeline.shared.owner().awaits_recovery(set.plan.key);
+    let sent = sets.iter().position(|set| {
+        receive(&mut rig, &set.fragments);
+        waits(&rig, set)
+    });
+    rig.stop_and_start();
+    assert_eq!(rig.story(1_000), "r".repeat(sent.unwrap() + 1));
+}

@@ -19,6 +19,9 @@ const MOST_LEADERS_NAMED: usize = 8;
 /// A block is slow only if it takes longer than its slot and this.
 pub const WAIT_PAST_SLOT: Duration = Duration::from_millis(400);
 
+/// A block and its parent.
+type Link = (Block, Block);
+
 /// How one slot went.
 #[derive(Clone, Copy, Default)]
 struct Outcome {
@@ -33,6 +36,8 @@ struct Outcome {
 #[derive(Default)]
 pub struct Chain {
     descent: Descent,
+    /// The blocks that count only once their torn sets are back.
+    torn: Vec<Link>,
     outcomes: BTreeMap<u64, Outcome>,
     missing_ancestor: Option<u64>,
     owed_slots: u64,
@@ -54,8 +59,8 @@ impl Chain {
         };
         match event {
             Event::Block { slot, id, parent_slot, parent_id, .. } => {
-                self.descent
-                    .note_block(Block::new(slot, &id), Block::parent(parent_slot, &parent_id));
+                let link = (Block::new(slot, &id), Block::parent(parent_slot, &parent_id));
+                self.note_block(link, sequencer.is_block_torn(slot));
                 let wait = sequencer.first_heard(slot).map(|at| now.monotonic.saturating_sub(at));
                 let is_repaired = self.outcomes.get(&slot).is_some_and(|it| it.is_repaired);
                 wait.into_iter().for_each(|wait| self.waits[usize::from(is_repaired)].record(wait));
@@ -65,6 +70,7 @@ impl Chain {
             Event::Late { slot, id, parent_slot, parent_id, .. } => {
                 self.descent
                     .note_block(Block::new(slot, &id), Block::parent(parent_slot, &parent_id));
+                self.torn.retain(|(block, _)| block.slot != slot);
                 self.late_blocks += 1;
                 self.note_outcome(slot, |it| (it.has_block, it.is_repaired) = (true, true));
             }
@@ -78,6 +84,13 @@ impl Chain {
         self.review(sequencer);
     }
 
+    fn note_block(&mut self, (block, parent): Link, is_torn: bool) {
+        match is_torn {
+            true => self.torn.push((block, parent)),
+            false => self.descent.note_block(block, parent),
+        }
+    }
+
     fn note_outcome(&mut self, slot: u64, change: impl FnOnce(&mut Outcome)) {
         change(self.outcomes.entry(slot).or_default());
         if self.outcomes.len() > SLOTS_REMEMBERED {
@@ -86,6 +99,8 @@ impl Chain {
     }
 
     fn review(&mut self, sequencer: &Sequencer) {
+        let whole = self.torn.extract_if(.., |(block, _)| !sequencer.is_block_torn(block.slot));
+        whole.for_each(|(block, parent)| self.descent.note_block(block, parent));
         let is_lacking =
             |it: &Block| sequencer.lacks_block(it.slot) || self.descent.has_rival_of(*it);
         let last = sequencer.window().map_or(u64::MAX, |window| window.held_above);

@@ -20,6 +20,7 @@ mod substitutes;
 #[path = "../support/mod.rs"]
 mod support;
 mod tickets;
+mod torn;
 mod versions;
 
 use std::collections::BTreeSet;

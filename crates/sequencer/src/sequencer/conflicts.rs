@@ -120,7 +120,6 @@ impl Sequencer {
                 other.into_iter().chain([key]).flat_map(|it| self.witnesses(it, turn.store));
             let all = Vec::from_iter(fragments.iter().cloned().chain(logged));
             let given = std::mem::replace(&mut fragments, pick_proof(kind, key.slot, &all));
-            // That read may have been the first to find the set torn.
             if fragments.is_empty() && turn.store.torn_slots().contains(key.slot) {
                 return self.park(Unproven { kind, key, other, fragments: given }, turn);
             }

@@ -7,9 +7,9 @@
 use bytes::Bytes;
 use keelway_fragment::SetKey;
 use keelway_log::Position;
-use keelway_types::{AbandonReason, Command, Record, WindowState};
+use keelway_types::{AbandonReason, Command, Record, Tag, WindowState};
 
-use super::row::Logged;
+use super::row::{Logged, TaggedClaim};
 use super::slot::Slot;
 use super::{Sequencer, Store, Turn};
 
@@ -26,6 +26,40 @@ impl Sequencer {
         self.doubted = unsigned.collect();
         self.restored.retain(|slot, _| !self.doubted.contains(slot));
         self.commands.extend(self.doubted.iter().map(|&slot| Command::Forget { slot }));
+    }
+
+    /// The schedule has given a tracked slot another leader. What is not logged of it is forgotten, as at the owner.
+    pub fn note_other_leader(&mut self, slot: u64, store: &dyn Store) {
+        let Some(state) = self.slots.get_mut(&slot).filter(|_| !self.closing.contains_key(&slot))
+        else {
+            return;
+        };
+        let mut forgotten = Vec::new();
+        for (index, set) in std::mem::take(&mut state.collecting) {
+            let claim = set.facts.claim.tagged();
+            let bare =
+                TaggedClaim { coding: None, parent_offset: None, ends_block: false, ..claim };
+            state.narrow_to(&set.remnant.unwrap_or(bare));
+            if state.rows.get(index).is_some_and(|row| row.logged == Logged::Nothing) {
+                state.rows.remove(index);
+                forgotten.push(claim);
+            }
+        }
+        if state.first_segment.is_none() {
+            self.slots.remove(&slot);
+        }
+        forgotten.into_iter().for_each(|claim| self.forget_root(claim.root, claim.key));
+        self.unproven.remove(&slot);
+        self.restored.remove(&slot);
+        match self.is_unsigned(slot, store) {
+            true => self.doubted.insert(slot),
+            false => self.doubted.remove(&slot),
+        };
+    }
+
+    /// The owner has reported a set that its slot's present leader did not sign.
+    pub fn refuse_unsigned(&mut self, key: SetKey, root: Tag) {
+        self.commands.push(Command::Disown { key, root });
     }
 
     /// The slots that [`Sequencer::doubt_unsigned`] has found, and that are still tracked.

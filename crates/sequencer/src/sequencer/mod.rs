@@ -151,6 +151,8 @@ pub struct Sequencer {
     doubted_closed: SlotSet,
     /// See [`Self::note_torn`].
     torn: SlotSet,
+    /// The slots whose links to other blocks are to be checked again, since a torn set may have hidden a conflict.
+    mended: BTreeSet<u64>,
     unproven: BTreeMap<u64, torn::Unproven>,
     /// The slot of the last late block, if that came only for a torn set.
     restoring: Option<u64>,
@@ -327,6 +329,7 @@ impl Sequencer {
         let key = facts.claim.key;
         self.disown_if_doubted(key.slot, turn);
         if self.is_logged_whole(&facts.claim) {
+            self.hint_if_torn(key);
             return false;
         }
         let known = self.slots.get(&key.slot).and_then(|slot| slot.claim(key.index));

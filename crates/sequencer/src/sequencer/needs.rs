@@ -166,22 +166,26 @@ impl Sequencer {
     /// Whether the log would take a whole block of this slot now, as sets in the window or as a late block.
     pub fn takes_block(&self, slot: u64, window: Window) -> bool {
         let lacking = self.lacking(window);
-        lacking.has_ended(slot) || lacking.contains(slot) && slot >= window.first
+        lacking.has_ended(slot)
+            || lacking.contains(slot) && slot >= window.first
+            || self.is_block_torn(slot)
     }
 
-    /// Whether the log accounts for this slot, and has no block of it.
+    /// Whether the log accounts for this slot, and has no whole block of it.
     pub fn lacks_block(&self, slot: u64) -> bool {
         let is_accounted = self.missed.floor.is_some_and(|it| slot >= it.max(self.begins_at));
-        is_accounted
-            && match self.status(slot) {
-                SlotStatus::Complete => false,
-                SlotStatus::Closed => {
-                    self.late.wanted.contains(slot) || self.ancestry.parents().contains_key(&slot)
+        self.is_block_torn(slot)
+            || is_accounted
+                && match self.status(slot) {
+                    SlotStatus::Complete => false,
+                    SlotStatus::Closed => {
+                        self.late.wanted.contains(slot)
+                            || self.ancestry.parents().contains_key(&slot)
+                    }
+                    // A chain's first block names a parent too, but nobody owes it.
+                    SlotStatus::Unseen => self.ancestry.debt(slot).is_some(),
+                    SlotStatus::Open | SlotStatus::Abandoned => true,
                 }
-                // A chain's first block names a parent too, but nobody owes it.
-                SlotStatus::Unseen => self.ancestry.debt(slot).is_some(),
-                SlotStatus::Open | SlotStatus::Abandoned => true,
-            }
     }
 
     /// The slots that a block descends from and that have not ended, lowest first.

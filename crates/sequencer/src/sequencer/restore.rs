@@ -190,6 +190,7 @@ impl Sequencer {
     /// that those left undone.
     pub fn restore_owners(&mut self) {
         self.commands.push(Command::RestoreClosed(self.closed.clone()));
+        self.note_unproven_links();
         for (&slot, state) in &self.slots {
             self.commands.extend(self.restored_sets(slot, state));
             if !self.is_unloaded(slot) {

@@ -8,7 +8,7 @@
 
 use bytes::Bytes;
 use keelway_fragment::{FragmentBuf, SetKey, WholeSet};
-use keelway_types::{AbandonReason, ConflictKind, Record, SlotSet};
+use keelway_types::{AbandonReason, Command, ConflictKind, Record, SlotSet, Tag};
 
 use super::{Sequencer, Turn};
 
@@ -21,7 +21,7 @@ pub(super) struct Unproven {
 }
 
 impl Sequencer {
-    /// Has the owner recover these sets again. Call it before [`Sequencer::restore_owners`].
+    /// Has the owner recover these sets again. Call it before [`Sequencer::restore_owners`] and [`Sequencer::end_loading`].
     pub fn collect_again(&mut self, sets: impl Iterator<Item = SetKey>) {
         for SetKey { slot, index } in sets {
             if let Some(set) = self.restored.get_mut(&slot).and_then(|sets| sets.get_mut(index)) {
@@ -30,9 +30,38 @@ impl Sequencer {
         }
     }
 
+    /// A torn set that comes as data alone needs its first parity index, which its row has.
+    pub(super) fn hint_if_torn(&mut self, key: SetKey) {
+        let state = self.slots.get(&key.slot).filter(|_| self.torn.contains(key.slot));
+        let coding = state.and_then(|state| state.claim(key.index)?.coding);
+        let hint = coding.map(|it| Command::ParityHint { key, first_parity: it.first_parity });
+        self.commands.extend(hint);
+    }
+
+    /// Notes the children that name another id than their parent has. An earlier run may have ended between
+    /// getting a torn set back and reporting that.
+    pub(super) fn note_unproven_links(&mut self) {
+        let tracked = self.slots.iter().filter_map(|(&child, state)| {
+            let first = state.claim(0)?;
+            Some((child, first.parent_slot()?, first.chained_root))
+        });
+        let firsts = self.late.links.firsts.iter();
+        let closed = firsts.map(|(&child, first)| (child, first.parent, Tag::of(&first.id)));
+        for (child, parent, named) in tracked.chain(closed) {
+            let last = self.slots.get(&parent).and_then(|state| state.undisputed_end());
+            let closed_id = self.late.links.lasts.get(&parent).map(|last| Tag::of(&last.id));
+            if last.map(|last| last.root).or(closed_id).is_some_and(|id| id != named)
+                && self.late.links.is_reported(child) == Some(false)
+            {
+                self.mended.insert(child);
+            }
+        }
+    }
+
     /// Takes the slots with torn sets, in place of the last ones.
     pub fn note_torn(&mut self, slots: SlotSet) {
         let whole = std::mem::replace(&mut self.torn, slots).without(&self.torn);
+        self.mended.extend(whole.runs().flatten());
         for slot in whole.runs().flatten().filter(|slot| self.parked.contains(slot)) {
             if let Some(state) = self.slots.get(&slot) {
                 self.unsettled.extend(state.claims_from(0).map(|claim| claim.key));
@@ -59,6 +88,14 @@ impl Sequencer {
         for (_, Unproven { kind, key, other, fragments }) in whole {
             if !self.closing.contains_key(&key.slot) {
                 self.report_conflict(kind, key, other, fragments, turn);
+            }
+        }
+        for slot in std::mem::take(&mut self.mended) {
+            self.check_parent_root(slot, turn);
+            self.check_children(slot, turn);
+            // Only the log may know its children by now.
+            if self.is_retired(slot) {
+                self.unlinked.insert(slot);
             }
         }
     }

@@ -313,3 +313,20 @@ fn a_torn_set_that_a_liar_added_after_its_block_does_not_hide_that_block() {
         assert!(consumer.verdicts.contains(&"block 2".into()), "{:?}", consumer.verdicts);
     }
 }
+
+#[test]
+fn damage_to_a_set_that_was_once_torn_loses_its_slot_and_is_not_listed_as_torn() {
+    let mut node = TestNode::with(Options { cache_bytes: 0, ..Options::new(CHAIN, 512 << 20) });
+    node.sync_once();
+    node.send(&block(2).sets);
+    let last = Archive::new(node.log()).sets(2).unwrap().pop().unwrap().position;
+    let tear = |disk: &SimDisk| disk.rot_at("0000000000.segment", u64::from(last.offset()) + 500);
+    node.restart(tear);
+    assert_eq!(node.log().torn().len(), 1);
+    node.send(&block(2).sets);
+    node.restart(tear);
+    let mut consumer = Consumer::from_slot(1);
+    drain(&mut call(&node, &consumer), &mut consumer);
+    assert_eq!(consumer.verdicts, ["abandoned as lost 2"]);
+    assert!(node.log().torn().is_empty());
+}

@@ -100,7 +100,8 @@ impl Replay {
         let disk = Arc::new(RealDisk::open(args.data_dir.join(LOG_FOLDER))?);
         let log = Options::new(chain_version, log_limit(args, &*disk)?.0);
         let settings = LedgerSettings { log, memory: MEMORY, mark: rand::random() };
-        let mut ledger = Ledger::open(disk, settings, Window::EVERYTHING, Now::default())?;
+        let mut ledger =
+            Ledger::start_at(disk, settings, Window::EVERYTHING, &schedule, Now::default())?;
         // After a crash a replay reads every set again, and it has no peers to mend one.
         ledger.write_witnesses(keelway_log::Syncs::Two);
         let opening = ledger.commit(Now::default())?;
@@ -114,16 +115,19 @@ impl Replay {
         let first_seq = events.clone().next().map_or(sequencer.next_seq(), |(seq, _)| seq);
         let segment = opening.first().map_or(log.end(), |logged| logged.position).segment();
         // The files of slots that go on need their earlier ranges. After a crash, every file is made again.
-        let open =
-            sequencer.tracked_slots().filter(|&slot| sequencer.status(slot) == SlotStatus::Open);
+        let goes_on =
+            |slot| sequencer.status(slot) == SlotStatus::Open || sequencer.is_block_torn(slot);
+        let open = sequencer.tracked_slots().filter(|&slot| goes_on(slot));
         let mut going_on = SlotSet::default();
         open.chain(events.clone().filter_map(|(_, it)| it.slot()))
             .for_each(|it| going_on.insert(it));
         let has_crashed = events.clone().any(|(_, event)| matches!(event, Event::Restart));
         let earlier = (!has_crashed).then_some(going_on);
 
-        let mut events = Transcript::open(log.clone(), (segment, first_seq), earlier)?;
-        let mut output = Output::start(style, first_seq, block_files, Archive::new(log));
+        let mut events =
+            Transcript::open(log.clone(), ledger.signers(), (segment, first_seq), earlier)?;
+        let archive = Archive::new(log).checked_by(ledger.signers());
+        let mut output = Output::start(style, first_seq, block_files, archive);
         output.take_from(&mut events)?;
         let playback = Playback::new(Arc::new(schedule), chain_version, ledger)?;
         Ok(Self { playback, events, output })

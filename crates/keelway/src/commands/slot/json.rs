@@ -18,6 +18,10 @@ pub fn report(report: &Report) -> Value {
     };
     object["slot"] = report.slot.into();
     object["child_slot"] = json!(report.child);
+    object["torn"] = json!(report.torn);
+    if report.is_block_torn {
+        (object["verdict"], object["reason"]) = ("abandoned".into(), "lost".into());
+    }
     object["leader"] = json!(report.leader);
     object
 }

@@ -4,11 +4,12 @@ mod json;
 mod text;
 
 use std::io::{self, Write};
+use std::ops::Range;
 use std::process::ExitCode;
 
 use anyhow::{Context, anyhow};
 use keelway_fragment::PublicKey;
-use keelway_ledger::{Checkpoint, LOG_FOLDER, LedgerError};
+use keelway_ledger::{Checkpoint, LOG_FOLDER, LedgerError, torn_sets};
 use keelway_log::{LogError, LogReader};
 use keelway_stream::archive::{
     Archive, ConflictSummary, Ending, Remembered, SUMMARY_FOLDER, SlotSummary, recall,
@@ -40,6 +41,10 @@ struct Report {
     finding: Finding,
     /// A logged block that names this slot as its parent, if the slot has no block.
     child: Option<u64>,
+    /// The data indices of its torn sets.
+    torn: Vec<Range<u32>>,
+    /// Whether its block has one of those.
+    is_block_torn: bool,
 }
 
 enum Finding {
@@ -82,12 +87,15 @@ pub fn run(Args { slot, folder, json, proof }: Args) -> anyhow::Result<ExitCode>
         Some(Remembered::Summary(summary)) => summary.leader.map(PublicKey),
         _ => None,
     };
+    let torn = torn_sets(&log).map(|(_, set)| set).filter(|set| set.key.slot == slot);
     let mut report = Report {
         slot,
         leader: stored_leader.or(scheduled),
         start_unix_us: folder.start_unix_us(slot),
         finding: find(&log, slot, stored)?,
         child: None,
+        torn: torn.map(|set| set.key.index..set.end()).collect(),
+        is_block_torn: Archive::new(log.clone()).torn_block(slot).is_some(),
     };
     let ending = report.summary().and_then(|summary| summary.ending);
     let has_block = matches!(ending, Some((Ending::Complete { .. }, _)));

@@ -24,6 +24,8 @@ pub fn report(report: &Report) -> String {
     } else {
         rows.extend(report.conflicts().iter().map(conflict));
     }
+    let torn = |it: &std::ops::Range<u32>| format!("indices {it:?} were being written at a crash");
+    rows.extend(report.torn.iter().map(|indices| ("torn", torn(indices))));
     rows.extend(
         report.child.map(|child| ("child", format!("slot {child} names it as its parent"))),
     );
@@ -33,6 +35,9 @@ pub fn report(report: &Report) -> String {
 
 fn verdict(report: &Report) -> String {
     match &report.finding {
+        _ if report.is_block_torn => {
+            "is lost: a crash tore a set of its block, and that set has not come back.".into()
+        }
         Finding::Unseen if report.child.is_some() => {
             "is missing: a later slot builds on it, but none of its sets is logged here.".into()
         }

@@ -11,7 +11,7 @@ use keelway_pool::Queue;
 use keelway_stream::archive::{Archive, Ending};
 use keelway_types::{Block, SlotTiming};
 
-use super::{Chain, MOST_LEADERS_NAMED, Outcome, WAIT_PAST_SLOT};
+use super::{Chain, Link, MOST_LEADERS_NAMED, Outcome, WAIT_PAST_SLOT};
 use crate::core::Core;
 use crate::monitor::descent::MOST_BLOCKS;
 
@@ -76,23 +76,19 @@ pub async fn recall(core: &Core) -> Option<()> {
         let (archive, asked) = (core.archive.clone(), slots.clone());
         let page = keelway_pool::run(Queue::Upkeep, move || links_in(&archive, asked));
         let (links, next) = page.await?;
-        links
-            .into_iter()
-            .for_each(|(block, parent)| chain.lock().descent.note_block(block, parent));
+        links.into_iter().for_each(|(link, is_torn)| chain.lock().note_block(link, is_torn));
         slots.start = next;
     }
     core.with_ledger(move |ledger| chain.lock().review(ledger.sequencer())).await
 }
 
-/// A block and its parent.
-type Link = (Block, Block);
-
-/// The first blocks of these slots with their parents, and where to ask on from.
-fn links_in(archive: &Archive, slots: Range<u64>) -> Option<(Vec<Link>, u64)> {
+/// The first blocks of these slots with their parents and whether they are torn, and where to ask on from.
+fn links_in(archive: &Archive, slots: Range<u64>) -> Option<(Vec<(Link, bool)>, u64)> {
     let held = archive.held_among(std::slice::from_ref(&slots)).ok()?;
     let links = held.slots.iter().filter_map(|(&slot, it)| {
         let Ending::Complete { id } = it.ending? else { return None };
-        Some((Block::new(slot, &id), Block::parent(it.parent_slot?, &it.parent_id?)))
+        let link = (Block::new(slot, &id), Block::parent(it.parent_slot?, &it.parent_id?));
+        Some((link, archive.torn_block(slot).is_some()))
     });
     Some((links.collect(), held.next))
 }

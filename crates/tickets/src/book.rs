@@ -50,9 +50,10 @@ pub(crate) struct Peers {
 }
 
 impl Peers {
-    /// Adds a peer's pair with this node's key, and the one with its `former` key.
+    /// Adds a peer's pair with this node's key, which is `own`, and the one with its `former` key.
     pub(crate) fn add(
         &mut self,
+        own: PublicKey,
         (pair, former): (&Arc<Pair>, Option<&Arc<Pair>>),
         address: Option<SocketAddr>,
         unix: Duration,
@@ -60,6 +61,8 @@ impl Peers {
         self.pairs.entry(pair.identity).or_insert_with(|| pair.clone());
         if let Some(address) = address {
             let ticket = |it: &Arc<Pair>| Series::new(&it.secret, Direction::Outgoing).at(unix);
+            // The primary whose key this node has taken knows that key, and has dropped its spare's.
+            let former = former.filter(|_| pair.identity != own);
             let (ticket, former) = (ticket(pair), former.map(ticket));
             self.outgoing.entry(address).or_insert(Outgoing { pair: pair.clone(), ticket, former });
         }

@@ -95,9 +95,11 @@ impl Keys {
         let mut peers = Peers::default();
         peers.has_former_key = self.former.is_some();
         for party in self.peers() {
-            let Some(pair) = self.own.as_ref().and_then(|own| own.pair(party)) else { continue };
+            let Some(own) = &self.own else { break };
+            let Some(pair) = own.pair(party) else { continue };
             let former = self.former.as_ref().and_then(|(former, _)| former.pair(party));
-            peers.add((pair, former.filter(|it| it.has_shown(Shown::HasIt))), party.address, unix);
+            let former = former.filter(|it| it.has_shown(Shown::HasIt));
+            peers.add(own.secret.identity(), (pair, former), party.address, unix);
         }
         Arc::new(peers)
     }

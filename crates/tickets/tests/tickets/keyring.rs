@@ -87,6 +87,15 @@ fn a_change_of_keys_leaves_no_gap_in_either_direction() {
 }
 
 #[test]
+fn a_demoted_primary_honours_the_tickets_of_the_spare_that_took_its_key() {
+    let (primary, spare) = (keyring(1, &[2]), keyring(2, &[1]));
+    show(&spare, ticket(&primary, 2)).unwrap();
+    set(&spare, 1, Circle::Members, &[1]);
+    set(&primary, 1, Circle::Members, &[1]);
+    assert_eq!(show(&primary, ticket(&spare, 1)), Some(key(1)));
+}
+
+#[test]
 fn a_peer_that_answers_plainly_gets_no_ticket_or_keyed_permit_until_it_sends_a_ticket() {
     let (one, two) = (keyring(1, &[2]), keyring(2, &[1]));
     let gets = || (one.book().ticket_for(address(2)).is_some(), one.permit_key(&key(2), Outgoing));

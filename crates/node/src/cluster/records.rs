@@ -51,10 +51,7 @@ impl RecordsFile {
 
 impl Writer {
     fn step(&mut self) -> Option<Duration> {
-        // A node that has not joined may know only some members, and a start takes the file for all.
-        let has_joined = self.directory.joined().borrow().is_ok();
-        if has_joined && let Some((records, revision)) = self.directory.records_since(self.revision)
-        {
+        if let Some((records, revision)) = self.directory.records_since(self.revision) {
             let line = |it: &StoredRecord| {
                 let proved = if it.is_proved { PROVED } else { "" };
                 format!("{}{proved}\n", hex::encode(it.record.bytes()))

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use keelway_node::proto::{MemberStatus, SetEpochRequest};
+use keelway_node::settings::Upstream;
 use keelway_node::{Host, NOT_JOINED, Node, Refusal, Settings};
 
 use crate::rig::*;
@@ -209,6 +210,39 @@ async fn a_first_node_denies_no_block_until_it_has_met_a_member() {
     chain.until_settled(&[0, 1]).await;
     let fetched = chain.rig.nodes[&0].fetch_block(slot, [7; 32]).await;
     assert!(matches!(fetched, Err(Refusal::NotFound(_))));
+}
+
+#[tokio::test]
+async fn nor_do_its_spare_and_its_observer() {
+    let mut chain = Chain::new();
+    chain.add_epoch(&[0, 1]);
+    (chain.rig.settings.spares, chain.rig.settings.observers) = (vec![key(7).public()], 1);
+    chain.start(0, 0);
+    chain.rig.settings.primary = Some(key(0).public());
+    chain.start(7, 7);
+    let observer = Settings {
+        listen: chain.rig.address(6),
+        data_dir: chain.rig.folder.path().join("6"),
+        owners: Some(1),
+        upstream: vec![Upstream { key: Some(key(0).public()), address: chain.rig.address(0) }],
+        ..Settings::default()
+    };
+    chain.rig.nodes.insert(6, Node::start(observer).unwrap());
+    chain.rig.until_ready().await;
+    let slot = chain.tip - 2;
+    for machine in [6, 7] {
+        let fetched = chain.rig.nodes[&machine].fetch_block(slot, [7; 32]).await;
+        assert!(matches!(fetched, Err(Refusal::CatchingUp(_))), "node {machine}");
+    }
+    chain.start(1, 1);
+    chain.until_settled(&[0, 1]).await;
+    for machine in [6, 7] {
+        let began = Instant::now();
+        let fetch = || chain.rig.nodes[&machine].fetch_block(slot, [7; 32]);
+        while !matches!(fetch().await, Err(Refusal::NotFound(_))) {
+            assert!(began.elapsed() < PATIENCE, "node {machine} never says `not_found`");
+        }
+    }
 }
 
 #[tokio::test]

@@ -91,6 +91,12 @@ impl Book {
         self.records.get(member).map(|record| record.contact.address)
     }
 
+    /// Whether it has a record of `me`, and otherwise only those of earlier keys at that address.
+    pub fn has_only(&self, me: &PublicKey) -> bool {
+        self.address(me)
+            .is_some_and(|own| self.records.values().all(|it| it.contact.address == own))
+    }
+
     /// The contacts that peers may have for this node, whose key is `me`.
     pub fn known_contacts(&self, me: &PublicKey) -> impl Iterator<Item = &Contact> {
         self.replaced_contact.iter().chain(self.records.get(me).map(|it| &it.contact))
@@ -236,6 +242,7 @@ impl State {
             self.membership.derive_list(&self.book);
             self.book.list_changed_at = Some(Instant::now());
             self.differing.clear();
+            self.has_lost_members &= !self.has_peers();
         }
         self.membership.list.peers().len() != members
     }

@@ -272,6 +272,8 @@ impl Directory {
             let mut new = state.membership.clone();
             change(&mut new);
             state.replace(new, takes_over_at)?;
+            // No peer hears of a takeover by a node that has not joined.
+            state.tenure.is_followed &= self.is_joined();
             takes_over_at.inspect(|now| state.note_own_signatory(*now));
             self.sources.send_replace(state.sources());
             self.role_changed.notify_one();
@@ -297,9 +299,13 @@ impl Directory {
     }
 
     /// [`Membership::records`] for the next run, with their revision, unless that is `known`.
+    ///
+    /// A start takes them for all the members, so there are none while the node may know only some.
     pub fn records_since(&self, known: u64) -> Option<(Vec<StoredRecord>, u64)> {
         let state = self.state();
-        (state.book.revision != known).then(|| (state.stored_records(), state.book.revision))
+        let knows_members = self.is_joined() && !state.has_lost_members;
+        (knows_members && state.book.revision != known)
+            .then(|| (state.stored_records(), state.book.revision))
     }
 
     /// The newest record that this node has of a member.
@@ -319,13 +325,15 @@ impl Directory {
     }
 
     /// Whether the node knows of no other member, though other keys have stake. It can't tell a new
-    /// cluster from one whose first node has lost its disk and is cut off.
+    /// cluster from one whose first node has lost its disk and is cut off. A spare goes by its member.
     pub fn may_have_unmet_members(&self) -> bool {
+        self.state().may_have_unmet_members()
+    }
+
+    /// Whether the node is cut off unless a peer answers. Only one that has joined as the only member is not.
+    pub fn expects_peers(&self) -> bool {
         let state = self.state();
-        let Membership { list, stakes, .. } = &state.membership;
-        state.membership.is_open()
-            && list.peers().len() == 1
-            && stakes.names_other_than(&state.member)
+        state.has_lost_members || state.has_peers()
     }
 
     /// Waits until the node has [joined](Self::joined).
@@ -335,6 +343,11 @@ impl Directory {
 
     pub(super) fn is_joined(&self) -> bool {
         self.joined.borrow().is_ok()
+    }
+
+    /// Whether the node has joined, and has not lost track of the members since.
+    pub(super) fn knows_members(&self) -> bool {
+        self.is_joined() && !self.state().has_lost_members
     }
 
     pub(super) fn set_joined(&self, outcome: Result<(), String>) {
@@ -396,6 +409,7 @@ impl Directory {
             false => state.listed_address(key).unwrap_or(Peer::UNKNOWN),
         };
         let followers = state.relatives().filter(|it| state.has_follower(*it));
+        let located = state.moves.iter().filter(|(_, at)| at.address != Peer::UNKNOWN);
         Summary {
             role: state.shown_role(),
             member: state.member,
@@ -407,7 +421,7 @@ impl Directory {
             unreached_spares: state.unreached_spares(),
             unfed_spares: Vec::from_iter(followers.skip(MOST_FED).map(|it| it.address)),
             other_members: list.peers().len() - usize::from(state.member == state.identity()),
-            moved_members: state.moves.iter().filter(|(key, at)| listed(key) != at.address).count(),
+            moved_members: located.filter(|(key, at)| listed(key) != at.address).count(),
             differing_peers: state.differing.iter().copied().collect(),
         }
     }

@@ -40,9 +40,12 @@ const JOINING_ROUND: Duration = Duration::from_millis(250);
 const SPARES_PAUSE: Duration = Duration::from_secs(60);
 /// About this many members call an entrypoint in each round, however large the cluster is.
 const ENTRYPOINT_CALLERS: usize = 8;
-/// A node that names itself may have lost its disk. It waits this long for its members to call before it
-/// takes itself for the first.
-const FIRST_NODES_WAIT: Duration = Duration::from_secs(3);
+/// A node that no entrypoint lets in may have lost its disk. It waits this long for its members to call,
+/// before it takes their word or takes itself for the first.
+const CALLERS_WAIT: Duration = Duration::from_secs(3);
+/// In each round a member calls those that follow it in the order of keys, until one has joined or it has
+/// called this many.
+const MOST_SUCCESSORS: usize = 8;
 const RECORDS_BETWEEN_YIELDS: usize = 16;
 
 const NO_STAKES: &str = "it has no stakes yet, which come from `rpc` or the host's SetEpoch";
@@ -210,7 +213,8 @@ impl Greeter {
                 state.book.page_for(query)
             })
         });
-        let (instance, is_joined) = (self.directory.state().instance, self.directory.is_joined());
+        let is_joined = self.directory.knows_members();
+        let instance = self.directory.state().instance;
         Page { instance, sees_you_at: from, is_joined, records }
     }
 
@@ -292,6 +296,8 @@ impl Greeter {
         }
         let mut pulls = JoinSet::new();
         loop {
+            self.rejoin().await;
+            tokio::spawn(self.clone().call_successors());
             // A listed member gives its record to whoever asks.
             for (peer, address) in std::mem::take(&mut self.visits.lock().to_ask_for_record) {
                 let this = self.clone();
@@ -319,6 +325,43 @@ impl Greeter {
         }
     }
 
+    /// Joins again, if the stakes of all the members that the node knew have ended.
+    async fn rejoin(&self) {
+        let (mut waiting_since, mut has_warned) = (None, false);
+        while self.directory.state().has_lost_members {
+            match self.try_to_join(&mut waiting_since).await {
+                Ok(()) => {
+                    self.directory.publish_book();
+                    self.directory.state().has_lost_members = false;
+                    return;
+                }
+                Err(why) if !std::mem::replace(&mut has_warned, true) => {
+                    tracing::warn!(why, "no member that it knew has stake any more; joining again");
+                }
+                Err(_) => {}
+            }
+            sleep(JOINING_ROUND).await;
+        }
+    }
+
+    /// A member that has lost its disk knows nobody, and random calls could miss it for a long time.
+    async fn call_successors(self: Arc<Self>) {
+        let addresses = {
+            let state = self.directory.state();
+            if !state.membership.is_open() || state.role == Role::Spare {
+                return;
+            }
+            let (me, records) = (state.member, &state.book.records);
+            let ring = records.range(me..).chain(records.range(..me)).filter(|it| *it.0 != me);
+            Vec::from_iter(ring.filter_map(|it| state.reach(it.0)).take(MOST_SUCCESSORS))
+        };
+        for address in addresses {
+            if self.pull(address).await.is_ok_and(|it| it == Callee::Joined) {
+                return;
+            }
+        }
+    }
+
     /// Whom to call in this round.
     fn draw_partners(&self) -> Vec<SocketAddr> {
         let state = &mut *self.directory.state();
@@ -335,10 +378,18 @@ impl Greeter {
         let by_stake = list.draw_by_weight(&mut state.rng, has_record);
         let evenly = state.book.records.keys().filter(|it| **it != me).choose(&mut state.rng);
         let partner = by_stake.filter(|_| state.rng.random()).or(evenly.copied());
-        partner.and_then(|it| state.reach(&it)).into_iter().chain(entrypoint).collect()
+        // After the loss of its disk, only its spares may know the members.
+        let spares = state.relatives().map(|it| it.address).filter(|_| partner.is_none());
+        let spares = spares.filter(|_| state.membership.is_open());
+        partner
+            .and_then(|it| state.reach(&it))
+            .into_iter()
+            .chain(entrypoint)
+            .chain(spares)
+            .collect()
     }
 
-    /// Fails with the cause for the operator. `waiting_since` is when a first node began to wait.
+    /// Fails with the cause for the operator. `waiting_since` is when the node began to wait for callers.
     async fn try_to_join(&self, waiting_since: &mut Option<Instant>) -> Result<(), String> {
         if let Some(lapse) = self.directory.endpoint().lapse() {
             return Err(format!("its delegation {lapse}"));
@@ -348,26 +399,43 @@ impl Greeter {
             (!state.membership.stakes.is_empty()).then(|| state.membership.entrypoints.clone())
         };
         let (entrypoints, own) = (entrypoints.ok_or(NO_STAKES)?, self.directory.address);
-        let call = async |&at| if at == own { Ok(Callee::ThisNode) } else { self.pull(at).await };
-        let outcomes = join_all(entrypoints.iter().map(call)).await;
+        let call = async |at| match self.pull(at).await? {
+            // Its spare is about to lose the same members.
+            Callee::Joined if self.directory.state().has_lost_with(at) => Ok(Callee::Joining),
+            callee => io::Result::Ok(callee),
+        };
+        let enter = async |&at| if at == own { Ok(Callee::ThisNode) } else { call(at).await };
+        let outcomes = join_all(entrypoints.iter().map(enter)).await;
         let count = |callee| outcomes.iter().flatten().filter(|it| **it == callee).count();
         let mut failures = entrypoints.iter().zip(&outcomes).filter_map(|(at, outcome)| {
             Some(format!("the entrypoint {at} gave no records: {}", outcome.as_ref().err()?))
         });
-        if count(Callee::Joined) + count(Callee::Joining) == 0 {
-            failures.next().map_or(Ok(()), Err)?;
+        let failure =
+            failures.next().filter(|_| count(Callee::Joined) + count(Callee::Joining) == 0);
+        let has_address = || {
+            let is_known = self.directory.own_record().is_some();
+            (is_known || self.directory.state().role == Role::Spare).then_some(()).ok_or(NO_ADDRESS)
+        };
+        if count(Callee::Joined) > 0 {
+            return Ok(has_address()?);
         }
-        if self.directory.own_record().is_none() && self.directory.state().role != Role::Spare {
-            return Err(NO_ADDRESS.into());
-        } else if count(Callee::Joined) > 0 {
-            return Ok(());
-        } else if count(Callee::ThisNode) == 0 {
-            return Err("its entrypoint has not joined yet; the first node must name itself".into());
-        }
-        let has_waited = waiting_since.get_or_insert(Instant::now()).elapsed() >= FIRST_NODES_WAIT;
+        let has_waited = waiting_since.get_or_insert(Instant::now()).elapsed() >= CALLERS_WAIT;
         // Whoever has called meanwhile knows the other members.
-        join_all(self.draw_partners().into_iter().map(|at| self.pull(at))).await;
-        let why = "it names itself as an entrypoint, and waits 3 s for members that know it";
+        let callers = self.draw_partners().into_iter().filter(|at| !entrypoints.contains(at));
+        let callers = join_all(callers.map(call)).await;
+        let is_called = callers.iter().flatten().any(|it| *it == Callee::Joined);
+        let was_only_member = self.directory.state().was_only_member;
+        // A first node that has a further entrypoint waits for that one too.
+        let is_first = count(Callee::ThisNode) > 0 && failure.is_none();
+        if !(is_first || was_only_member || is_called) {
+            let why = "its entrypoint has not joined yet; the first node must name itself";
+            return Err(failure.unwrap_or(why.into()));
+        }
+        has_address()?;
+        let why = match is_first {
+            true => "it names itself as an entrypoint, and waits 3 s for members that know it",
+            false => "no entrypoint has let it in, and it waits 3 s for members that know it",
+        };
         has_waited.then_some(()).ok_or(why.into())
     }
 }

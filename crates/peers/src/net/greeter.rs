@@ -437,7 +437,8 @@ impl Greeter {
         if matches!(speech, Speech::Answer(_)) {
             let own = state.move_to_report(&member);
             let State { moves: known, rng, .. } = state;
-            let others = known.iter().filter(|it| *it.0 != member);
+            let others =
+                known.iter().filter(|it| *it.0 != member && it.1.address != crate::Peer::UNKNOWN);
             let mut told = others.choose_multiple(rng, MOST_MOVES_TOLD - 1);
             told.shuffle(rng);
             told.extend(own.iter().map(|at| (&member, at)));

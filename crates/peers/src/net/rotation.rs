@@ -10,13 +10,15 @@ use super::greeter::{Greeter, Speech};
 use super::state::State;
 use crate::list::Peer;
 
-fn are_staked_together(one: &Peer, other: &Peer) -> bool {
+pub(super) fn are_staked_together(one: &Peer, other: &Peer) -> bool {
     let mut slots = one.stakes.iter().chain(&other.stakes).map(|change| change.from_slot);
     slots.any(|slot| one.stake_at(slot).and(other.stake_at(slot)).is_some())
 }
 
+/// Whether the line has no stake from `slot` on.
 pub(super) fn has_ended(line: &Peer, slot: u64) -> bool {
-    line.stakes.last().is_some_and(|last| last.stake.is_none() && last.from_slot <= slot)
+    let mut later = line.stakes.iter().filter(|change| change.from_slot > slot);
+    line.stake_at(slot).is_none() && later.all(|change| change.stake.is_none())
 }
 
 impl Membership {

@@ -155,6 +155,8 @@ impl Greeter {
             match self.answers(member, address, Speech::Call).await {
                 Some(reply) => {
                     self.visits.lock().primarys_run = reply.instance;
+                    self.directory.state().has_member_met_others =
+                        reply.moves.iter().any(|it| it.0 != member.0);
                     self.take_members_moves(reply.moves);
                 }
                 None => self.look_for(member).await,
@@ -163,7 +165,7 @@ impl Greeter {
         }
         let (role, rank, is_alone) = {
             let state = self.directory.state();
-            (state.shown_role(), state.rank(), state.peers().next().is_none())
+            (state.shown_role(), state.rank(), !state.has_peers())
         };
         if role.takeover() > 0 {
             self.announce_once();
@@ -240,7 +242,7 @@ impl Greeter {
         voters
     }
 
-    /// The only member of a list needs no vote.
+    /// The only member of a list needs no vote. If there may be others, they may follow another node with this key.
     async fn stand_alone(&self, role: Role) {
         if role == Role::Joining {
             sleep(LONE_WAIT).await;
@@ -249,7 +251,7 @@ impl Greeter {
         self.directory.update(|state| {
             if state.shown_role() == role {
                 state.inherit_takeover();
-                state.elect(Some(now));
+                state.elect((!state.may_have_unmet_members()).then_some(now));
                 state.tenure.is_followed = true;
                 if !address.ip().is_unspecified() {
                     let takeover = state.rank().takeover;
@@ -275,6 +277,26 @@ impl Greeter {
         if drawn.is_empty() {
             drawn.extend(self.random_peers(count).into_iter().map(|peer| (peer, 1)));
         }
+        let mut tally = self.ask_voters(drawn).await;
+        if count > 1 && tally.here.is_empty() && tally.against == 0 {
+            // Liars can have any number of these keys. So they make no majority, report no takeover, and
+            // count only in this node's favour.
+            let weightless = self.ask_voters(self.draw_weightless(count)).await;
+            tally.asked += weightless.asked;
+            tally.here.extend(weightless.here.into_iter().map(|it| Support { takeover: 0, ..it }));
+        }
+        tally
+    }
+
+    /// Peers that are never drawn by stake, such as those that lead no slot.
+    fn draw_weightless(&self, count: usize) -> BTreeMap<PublicKey, usize> {
+        let state = &mut *self.directory.state();
+        let keys = state.peers().map(|peer| peer.identity);
+        let keys = Vec::from_iter(keys.filter(|key| state.membership.list.weight([key]) == 0));
+        keys.choose_multiple(&mut state.rng, count).map(|key| (*key, 1)).collect()
+    }
+
+    async fn ask_voters(self: &Arc<Self>, drawn: BTreeMap<PublicKey, usize>) -> Tally {
         let mut tally = Tally { asked: drawn.values().sum(), ..Tally::default() };
         let vote = |(peer, votes)| self.clone().vote_of(peer, votes);
         let mut voters: JoinSet<_> = drawn.into_iter().map(vote).collect();

@@ -16,6 +16,7 @@ use super::directory::{LaterTakeover, Membership, Placement, Role};
 use super::followers::{Followers, Holder};
 use super::observers::Outsiders;
 use super::rank::{BY_A_MINORITY, NOT_ELECTED, Rank, UNINHERITED};
+use super::rotation::are_staked_together;
 use super::standing::VOTERS;
 use super::tls::Tie;
 use crate::list::{Peer, PeerList, PeerListError};
@@ -90,6 +91,13 @@ pub(super) struct State {
     /// Peers whose last greeting had another fingerprint of the stakes.
     pub differing: BTreeSet<PublicKey>,
     pub book: Book,
+    /// The stakes of all the other members that it knew have ended. Others may have joined unheard, so
+    /// until it has joined again, it does not take itself for the only one.
+    pub has_lost_members: bool,
+    /// An earlier run had joined, and knew no other member.
+    pub was_only_member: bool,
+    /// In a spare, whether its member named any other in its last answer.
+    pub has_member_met_others: bool,
     pub outsiders: Outsiders,
     pub rng: StdRng,
     followers: Followers,
@@ -117,6 +125,9 @@ impl State {
             displaced: BTreeMap::new(),
             differing: BTreeSet::new(),
             book,
+            has_lost_members: false,
+            was_only_member: false,
+            has_member_met_others: false,
             outsiders: Outsiders::default(),
             rng,
             followers: Followers::default(),
@@ -130,6 +141,7 @@ impl State {
         });
         state.forget_strangers();
         state.restore_locations(&stored);
+        state.was_only_member = state.book.has_only(&state.identity());
         Ok(state)
     }
 
@@ -150,6 +162,7 @@ impl State {
         let member = successor.map_or_else(|| new.member(), Ok)?;
         self.retired_by = retired_by.filter(|_| successor.is_some());
         let (before, was_listed) = (self.member, self.member == self.identity());
+        let had_peers = self.has_peers() && !self.book.has_only(&before);
         let was_at = self.hint(&before).or(self.location(&before).map(|at| at.address));
         let stays_member = self.role != Role::Spare && member == new.endpoint.identity();
         if new.spares != self.membership.spares {
@@ -193,6 +206,9 @@ impl State {
         self.differing.clear();
         self.forget_strangers();
         self.review_book();
+        if had_peers && !self.has_peers() && self.may_be_others() {
+            (self.has_lost_members, self.was_only_member) = (true, false);
+        }
         self.is_changed = true;
         Ok(())
     }
@@ -225,7 +241,7 @@ impl State {
         let other_keys = (*member == self.member).then(|| self.other_keys()).into_iter().flatten();
         let former = former.into_iter().chain(other_keys.map(|(_, at)| Some(at)));
         // The nodes of a cluster's only member have no other place to meet.
-        let is_alone = *member == self.member && self.peers().next().is_none();
+        let is_alone = *member == self.member && !self.has_peers();
         let entrypoints = self.membership.entrypoints.iter().filter(|_| is_alone);
         let former = former.chain(entrypoints.map(|at| Some(*at)));
         former.filter(|at| !tried.contains(at)).flatten().collect()
@@ -259,6 +275,30 @@ impl State {
         let has_others =
             all.clone().any(|it| it.identity != self.member && !self.is_other_key(&it.identity));
         all.filter(move |peer| has_others && peer.identity != self.member)
+    }
+
+    pub fn has_peers(&self) -> bool {
+        self.peers().next().is_some()
+    }
+
+    /// Whether other keys have stake, and so may be members that this node has not heard of.
+    pub fn may_be_others(&self) -> bool {
+        self.membership.is_open() && self.membership.stakes.names_other_than(&self.member)
+    }
+
+    /// Whether the node knows of no other member, though there may be some.
+    pub fn may_have_unmet_members(&self) -> bool {
+        let is_unmet = match self.role {
+            // It knows the members from records, but reaches them only through its own.
+            Role::Spare if self.repair_role().1 => !self.has_member_met_others,
+            _ => self.membership.list.peers().len() == 1,
+        };
+        is_unmet && self.may_be_others()
+    }
+
+    /// Whether this node has lost the members, and the node at `address` knows of them only through it.
+    pub fn has_lost_with(&self, address: SocketAddr) -> bool {
+        self.has_lost_members && self.followers.all().any(|it| it.address == address)
     }
 
     fn is_demoted(&self) -> bool {
@@ -326,6 +366,7 @@ impl State {
                 self.membership.last_seen.insert(member, new.address);
             }
             self.book.note_change(member);
+            self.vacate(new.address, member);
             self.is_changed = true;
         }
         if new.takeover < old.takeover {
@@ -333,6 +374,20 @@ impl State {
             self.displaced.insert(member, (old, Instant::now()));
         }
         self.moves.insert(member, new);
+    }
+
+    /// `member` has proved its key at `address`, so whoever was there before has gone. Otherwise that
+    /// one's fragments would go there too. Keys that take turns are one node's.
+    fn vacate(&mut self, address: SocketAddr, member: PublicKey) {
+        let list = &self.membership.list;
+        let Some(new) = list.find(&member).filter(|_| self.membership.is_open()) else { return };
+        for (key, at) in self.moves.iter_mut().filter(|(_, at)| at.address == address) {
+            let is_other = ![member, self.member].contains(key);
+            if is_other && list.find(key).is_some_and(|old| are_staked_together(old, new)) {
+                at.address = Peer::UNKNOWN;
+                self.book.note_change(*key);
+            }
+        }
     }
 
     /// The takeovers of a delegate that has been replaced count no more. A thief's may be the highest there is.
@@ -573,7 +628,7 @@ impl State {
     /// The name under which the node repairs, and whether it has no source but its own member. Other
     /// members serve only listed keys. A demoted primary that has no peers repairs as any spare does.
     pub fn repair_role(&self) -> (PublicKey, bool) {
-        let (key, is_alone) = (self.identity(), self.peers().next().is_none());
+        let (key, is_alone) = (self.identity(), !self.has_peers());
         match is_alone && self.is_demoted() {
             true => (Holder { key, address: Peer::UNKNOWN }.alias(), true),
             false => (key, is_alone || self.listed_address(&key).is_none()),

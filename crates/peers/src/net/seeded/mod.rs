@@ -1,5 +1,6 @@
 //! Seeded tests of who is the member. `KEELWAY_SEEDS=5000..9000` runs other seeds.
 
+mod contact;
 mod delegates;
 mod records;
 mod rotations;

@@ -14,12 +14,12 @@ use crate::{FragmentId, Peer, PeerList, Stakes, Upload};
 
 const MEMBER: Role = Role::Member { takeover: 0 };
 
-fn rng() -> StdRng {
+pub fn rng() -> StdRng {
     StdRng::seed_from_u64(0)
 }
 
 /// The first `running` of these validators have joined.
-async fn joined(stakes: &[u64], running: u16) -> World {
+pub async fn joined(stakes: &[u64], running: u16) -> World {
     let mut world = World::open(stakes, 20, rng());
     (0..running).for_each(|member| world.start((member, LISTED)));
     sleep(3 * DRAIN).await;

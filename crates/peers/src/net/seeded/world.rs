@@ -378,11 +378,11 @@ impl World {
         let Some(process) = self.network.lock().running.remove(&address(machine)) else { return };
         process.task.abort();
         process.is_alive.store(false, Relaxed);
-        let is_joined = process.greeter.directory.is_joined();
+        let records = process.greeter.directory.records_since(u64::MAX);
         let state = process.greeter.directory.state();
         let mut folder = state.membership.clone();
-        if folder.is_open() && is_joined {
-            folder.records = state.stored_records();
+        if let Some((records, _)) = records.filter(|_| folder.is_open()) {
+            folder.records = records;
         }
         if state.role == Role::Spare {
             (folder.endpoint, folder.takeover) = (endpoint(member, number == SPARE), 0);

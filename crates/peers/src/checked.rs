@@ -57,6 +57,8 @@ pub enum CheckedAnswer {
     Fragments(Fragments),
     /// For a request for images: those before the first that is wrong.
     Sets(Vec<SignedSet>),
+    /// For a request for images: the first is not of this chain, or the slot's leader did not sign it.
+    Unsigned,
     /// One for each kind that was asked for.
     Proofs(Vec<CheckedProof>),
     /// The peer took a proof.
@@ -152,7 +154,12 @@ fn check(request: &Request, answer: Answer, leaders: &impl Leaders) -> Option<Ch
                 let is_next = std::mem::replace(&mut end, set.end()) <= set.key().index;
                 (is_next && set.key().index < indices.end && indices.start < end).then_some(set)
             });
-            CheckedAnswer::Sets(leaders.check_sets(*slot, sets.collect()))
+            let sets = Vec::from_iter(sets);
+            let (has_any, signed) = (!sets.is_empty(), leaders.check_sets(*slot, sets));
+            match has_any && signed.is_empty() {
+                true => CheckedAnswer::Unsigned,
+                false => CheckedAnswer::Sets(signed),
+            }
         }
         (&Request::Proofs { slot, kinds }, Answer::Proofs(proofs)) => {
             let by_kind = BTreeMap::from_iter(proofs.iter().map(|proof| (proof.kind, proof)));

@@ -1,6 +1,8 @@
 //! What is left of a peer's answer once it is held against its request.
 
-use keelway_fragment::{BlockEncoder, BlockPlan, Keypair, PublicKey, Shape};
+use keelway_fragment::{
+    Authentic, BlockEncoder, BlockPlan, Fragment, Keypair, PartialSet, PublicKey, Shape, Workspace,
+};
 use keelway_peers::checked::Leaders;
 use keelway_peers::checked::{CheckedAnswer, OpenCalls};
 use keelway_peers::{Answer, Call, Holding, Reply, Request};
@@ -58,6 +60,19 @@ fn fragments_of_other_sets_are_left_out() {
     let answer = Answer::Fragments([first_fragments(5), first_fragments(6)].concat());
     let CheckedAnswer::Fragments(kept) = check(&request, answer) else { panic!() };
     assert_eq!(Vec::from(kept), first_fragments(5)[1..2]);
+}
+
+#[test]
+fn images_that_fail_the_leaders_check_are_told_from_none() {
+    let plan = BlockPlan { chain_version: 7, slot: 5, parent_offset: 1, parent_id: [0; 32] };
+    let leader = Keypair::from_seed([1; 32]);
+    let set = BlockEncoder::new(plan).finish(&leader, Shape { k: 1, m: 1 }, &[0]).next().unwrap();
+    let parity = Fragment::parse(&set.fragments[1], 7).unwrap();
+    let parity = Authentic::check(parity, &leader.public()).unwrap();
+    let set = PartialSet::new(parity).recover(&mut Workspace::default()).unwrap();
+    let answer = |images| check(&Request::Images { slot: 5, indices: 0..1 }, Answer::Chain(images));
+    assert!(matches!(answer(vec![set.image()]), CheckedAnswer::Unsigned));
+    assert!(matches!(answer(Vec::new()), CheckedAnswer::Sets(none) if none.is_empty()));
 }
 
 #[test]

@@ -44,6 +44,11 @@ pub enum Readiness {
         /// The most slots that it lacks of any one peer's holdings.
         slots_behind: usize,
     },
+    /// Peers hold blocks of the window that the node can't check yet.
+    LacksLeader {
+        /// The newest such slot.
+        slot: u64,
+    },
 }
 
 impl fmt::Display for Readiness {
@@ -60,6 +65,10 @@ impl fmt::Display for Readiness {
                     "has all that {matched} of {needed} peers held; {slots_behind} slots to go"
                 )
             }
+            Self::LacksLeader { slot } => write!(
+                out,
+                "peers have a block of slot {slot}, whose leader it does not know; it needs that epoch"
+            ),
         }
     }
 }
@@ -255,6 +264,8 @@ impl CatchUp {
         let is_any_untried = self.is_any_untried(roster, now);
         // Three cheap keys that claim to hold nothing must not outrun the peers that have the stake.
         let unmatched = asked.iter().map(|it| &it.identity).filter(|it| !self.matched.contains(it));
+        let unscheduled = asked.iter().filter(|it| self.awaits(&it.identity));
+        let unscheduled = unscheduled.filter_map(|it| it.unscheduled.keys().next_back()).max();
         if matched >= needed && (!roster.list.is_weighed() || roster.may_all_lie(unmatched)) {
             return Readiness::Ready;
         }
@@ -270,7 +281,10 @@ impl CatchUp {
             }
             self.failed.retain(|peer| !self.answered.contains(peer));
         }
-        Readiness::CatchingUp { matched, needed, slots_behind }
+        match unscheduled {
+            Some(&slot) if slots_behind == 0 => Readiness::LacksLeader { slot },
+            _ => Readiness::CatchingUp { matched, needed, slots_behind },
+        }
     }
 }
 
@@ -334,6 +348,16 @@ impl Repairer {
 
     pub(super) fn judge_readiness(&mut self, view: &View, now: Duration) {
         let Some(catch_up) = &mut self.catch_up else { return };
+        if self.roster.others() == 0 && view.expects_peers {
+            let last_error = Some("no member that it knew has stake any more".into());
+            catch_up.readiness = Readiness::NoPeerReached { last_error };
+            return;
+        }
+        // An honest peer is among these, and only this node keeps it from delivering.
+        let held_up = self.partners.iter().filter(|it| !it.unscheduled.is_empty());
+        if !self.roster.may_all_lie(held_up.map(|it| &it.identity)) {
+            catch_up.extend_wait(now);
+        }
         let mut slots_behind = 0;
         for partner in &self.partners {
             let Some(owed) = &partner.debt else { continue };
@@ -347,7 +371,7 @@ impl Repairer {
                 let is_admitted = newest < view.lacking.slots.end;
                 newest < view.polled.end || (is_host_silent && (may_give_more || !is_admitted))
             });
-            if is_ahead || partner.below_poll.is_some() {
+            if is_ahead || partner.below_poll.is_some() || !partner.unscheduled.is_empty() {
                 continue;
             }
             let mut polled = partner.requests.iter().filter(|r| r.slot >= catch_up.polled_from);

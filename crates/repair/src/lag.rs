@@ -110,7 +110,7 @@ fn is_far(lead_slots: u64, view: &View) -> bool {
 
 impl Repairer {
     pub(super) fn judge_lag(&mut self, view: &View, now: Duration, out: &mut Vec<Action>) {
-        if self.roster.others() == 0 {
+        if self.roster.others() == 0 && !view.expects_peers {
             self.contact.note_member(now);
         }
         let behind = self.slots_behind(view, now, out);

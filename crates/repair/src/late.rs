@@ -390,7 +390,7 @@ impl Repairer {
             if has_delivered {
                 self.partners[at].note_delivery(slot, now);
             } else if !end.is_logged && (must_give || !self.partners[at].excuse_failed_offer()) {
-                self.replace(at, Fault::Fruitless, "it withheld what it offered", now, out);
+                self.replace(at, Fault::Fruitless, super::WITHHELD, now, out);
             }
         }
     }

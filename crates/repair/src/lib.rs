@@ -83,6 +83,10 @@ use keelway_peers::checked::{CheckedAnswer as Answer, CheckedReply, Offers};
 /// Past this many plans, failures in slots that nobody offers any more are forgotten.
 const MOST_PLANS: usize = 4096;
 
+const WITHHELD: &str = "it withheld what it offered";
+const UNSIGNED: &str =
+    "it sent what the leader did not sign; if other peers do too, check this node's schedule";
+
 /// What the driver must do.
 #[derive(Clone, Debug)]
 pub enum Action {
@@ -227,9 +231,11 @@ impl Repairer {
     pub fn fetching_from(&self) -> Option<u64> {
         let polls = self.partners.iter().filter_map(|partner| partner.open_poll.as_ref());
         let owed = polls.map(|poll| poll.slots.start).filter(|_| self.catch_up.is_some());
+        let unscheduled = self.partners.iter().filter_map(|it| it.unscheduled.keys().next());
         self.partners
             .iter()
             .filter_map(Partner::lowest_slot)
+            .chain(unscheduled.copied())
             .chain(owed)
             .chain(self.late.open_slots())
             .min()
@@ -359,6 +365,7 @@ impl Repairer {
                 sets.iter().map(|set| u64::from(set.coding().shape.k)).sum::<u64>();
             return out.push(Action::IngestSets(sets.clone()));
         }
+        let why = if matches!(reply.answer, Answer::Unsigned) { UNSIGNED } else { WITHHELD };
         let fragments = match (&open.want, reply.answer) {
             (Want::Sets(_) | Want::Rival, Answer::Fragments(fragments)) => fragments.into(),
             (&Want::Proofs(kinds), Answer::Proofs(proofs)) => {
@@ -372,7 +379,7 @@ impl Repairer {
             _ => Vec::new(),
         };
         if fragments.is_empty() {
-            return self.take_empty_answer(at, reply.id, now, out);
+            return self.take_empty_answer(at, (reply.id, why), now, out);
         }
         open.answered_at = Some(now);
         partner.waiting_since = now;
@@ -384,12 +391,18 @@ impl Repairer {
         self.counters.fragments += fragments.len() as u64;
         out.push(Action::Ingest(fragments));
         if open.is_junk && !partner.excuse_failed_offer() {
-            self.replace(at, Fault::Fruitless, "it sent what the leader did not sign", now, out);
+            self.replace(at, Fault::Fruitless, UNSIGNED, now, out);
         }
     }
 
     /// An old slot may have been trimmed since it was offered. Anything else is withheld.
-    fn take_empty_answer(&mut self, at: usize, id: u64, now: Duration, out: &mut Vec<Action>) {
+    fn take_empty_answer(
+        &mut self,
+        at: usize,
+        (id, why): (u64, &str),
+        now: Duration,
+        out: &mut Vec<Action>,
+    ) {
         let partner = &mut self.partners[at];
         let Some(open) = partner.requests.iter().position(|open| open.id == id) else { return };
         let slot = partner.requests[open].slot;
@@ -398,14 +411,15 @@ impl Repairer {
         // become ready without that slot.
         let is_owed = self.catch_up.is_some() && partner.owes(slot);
         if is_owed || slot >= partner.survey.tail() || !partner.excuse_failed_offer() {
-            return self.replace(at, Fault::Fruitless, "it withheld what it offered", now, out);
+            return self.replace(at, Fault::Fruitless, why, now, out);
         }
         partner.requests.remove(open);
         partner.waiting_since = now;
         partner.offers.remove(&slot);
     }
 
-    /// Does all that is due, and returns when to step again at the latest.
+    /// Does all that is due, and returns when to step again at the latest. The `leaders` must be no
+    /// newer than the `view`, or the offers of a new epoch's slots would pass for unwanted.
     pub fn step(
         &mut self,
         view: &View,
@@ -464,6 +478,10 @@ impl Repairer {
         self.downlink.measure(images.sum(), self.farthest_round_trip(), now);
         let window_from = self.window_from(view);
         for partner in &mut self.partners {
+            match self.catch_up {
+                Some(_) => partner.await_leaders(view, leaders),
+                None => partner.unscheduled.clear(),
+            }
             for (&slot, offer) in &partner.offers {
                 if view.disputed_parents.get(&slot).is_some_and(|mine| offer.id != Some(*mine)) {
                     self.comparisons.add(partner.identity, slot..slot + 1, now);

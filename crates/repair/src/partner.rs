@@ -164,7 +164,9 @@ pub(super) struct Partner {
     pub extra_late: usize,
     /// What it held at its first answer and the node still lacks. `None` before that answer.
     pub debt: Option<BTreeMap<u64, Holding>>,
-    /// A slot beyond the poll that it named in that answer. If there is one, the node's tip may be stale.
+    /// While the node catches up, its offers of slots whose leader is not known yet.
+    pub unscheduled: BTreeMap<u64, Holding>,
+    /// A slot beyond the poll that it named in its first answer. If there is one, the node's tip may be stale.
     pub beyond_poll: Option<u64>,
     /// Its newest block, if that lay below the poll and the true window may too. `None` once polled.
     pub below_poll: Option<u64>,
@@ -198,6 +200,7 @@ impl Partner {
             newest_block: 0,
             offers: BTreeMap::new(),
             debt: None,
+            unscheduled: BTreeMap::new(),
             beyond_poll: None,
             below_poll: None,
             requests: Vec::new(),
@@ -293,6 +296,27 @@ impl Partner {
         }
     }
 
+    /// Sets aside the offers that can't be checked yet, and has them owed once their leaders are known.
+    ///
+    /// A host may never give an old epoch, so the wait ends when all of them have left the window.
+    pub fn await_leaders(&mut self, view: &View, leaders: &impl Leaders) {
+        let is_scheduled = |slot: &u64| leaders.leader(*slot).is_some();
+        self.unscheduled.extend(self.offers.extract_if(.., |slot, _| !is_scheduled(slot)));
+        for (slot, offer) in self.unscheduled.extract_if(.., |slot, _| is_scheduled(slot)) {
+            self.debt.get_or_insert_default().insert(slot, offer.clone());
+            self.offers.entry(slot).or_insert(offer);
+            self.survey.restart();
+        }
+        let tail = view.polled.start;
+        let oldest = tail.saturating_sub(view.tip.saturating_sub(tail));
+        self.unscheduled.retain(|&slot, offer| {
+            slot >= oldest && view.lacking.contains(slot) && !offer.is_empty()
+        });
+        if self.unscheduled.range(tail..).next().is_none() {
+            self.unscheduled.clear();
+        }
+    }
+
     /// Closes the requests that are met and trims the offers. Returns the slot and size of each
     /// that this partner delivered.
     pub fn settle(
@@ -337,6 +361,9 @@ impl Partner {
         let old_proof = answer.range(..polled.start).find(|(_, held)| held.is_conflicted());
         self.old_proof = old_proof.map(|(slot, _)| *slot).or(self.old_proof);
         let beyond = answer.range(polled.end..).next().map(|(slot, _)| *slot);
+        // A poll ends where the schedule does, so of a later epoch only the newest block is named.
+        let past_schedule = answer.range(polled.end..).filter(|it| leaders.leader(*it.0).is_none());
+        self.unscheduled.extend(past_schedule.map(|(slot, held)| (*slot, held.clone())));
         if self.debt.is_none() {
             let below = answer.range(poll.doubted_from..poll.first_slot).next_back();
             self.below_poll = below.map(|(slot, _)| *slot);
@@ -378,7 +405,8 @@ impl Partner {
 
     /// Bounds the memory of what it has offered. The `newest` offers stay as they are.
     pub fn limit_offers(&mut self, newest: &Range<u64>) {
-        for offers in self.debt.iter_mut().chain([&mut self.offers, &mut self.late_offers]) {
+        let others = [&mut self.offers, &mut self.late_offers, &mut self.unscheduled];
+        for offers in self.debt.iter_mut().chain(others) {
             while offers.len() > MOST_OFFERS {
                 offers.pop_first();
             }

@@ -67,6 +67,7 @@ impl Repairer {
         let for_backlog = self.partners_for_backlog();
         self.rotate(for_backlog > 0, now, out);
         self.pick_partners(for_backlog, view, now, out);
+        self.keep_contact(view, now, out);
 
         let is_keen = self.catch_up.is_some()
             || view
@@ -168,6 +169,23 @@ impl Repairer {
             }
             let Some(peer) = peer else { break };
             self.partners.push(Partner::new(peer, Kind::Standing, now));
+            self.poll(self.partners.len() - 1, &view.polled, view, now, out);
+        }
+    }
+
+    /// A node that has benched all the peers that answer would count as cut off, and end no slot. The fault
+    /// may be its own, as with a wrong leader. So it polls one of them, and asks that one for nothing yet.
+    fn keep_contact(&mut self, view: &View, now: Duration, out: &mut Vec<Action>) {
+        let is_quiet = self.contact.answered_at.is_some_and(|at| now >= at + CALM_POLLS);
+        if is_quiet
+            && self.catch_up.is_none()
+            && let Some(peer) = self.roster.next_fruitless()
+            && self.position(&peer).is_none()
+            && !self.partners.iter().any(|it| it.kind != Kind::Follower && it.has_answered())
+        {
+            let mut partner = Partner::new(peer, Kind::Visitor, now);
+            partner.asked_from = self.roster.benched_until(&peer);
+            self.partners.push(partner);
             self.poll(self.partners.len() - 1, &view.polled, view, now, out);
         }
     }

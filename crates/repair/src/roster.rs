@@ -34,6 +34,7 @@ impl Fault {
 struct Record {
     faults: u32,
     benched_until: Duration,
+    last_fault: Option<Fault>,
 }
 
 #[derive(Debug)]
@@ -105,7 +106,14 @@ impl Roster {
     pub fn bench(&mut self, peer: PublicKey, fault: Fault, now: Duration) {
         let record = self.records.entry(peer).or_default();
         record.benched_until = now + fault.bench_time(record.faults);
+        record.last_fault = Some(fault);
         record.faults = record.faults.saturating_add(1);
+    }
+
+    /// Of the peers that answered and gave nothing, the one whose time on the bench ends first.
+    pub fn next_fruitless(&self) -> Option<PublicKey> {
+        let fruitless = self.records.iter().filter(|it| it.1.last_fault == Some(Fault::Fruitless));
+        fruitless.min_by_key(|it| it.1.benched_until).map(|it| *it.0)
     }
 
     pub fn forgive(&mut self, peer: &PublicKey) {

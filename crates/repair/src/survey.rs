@@ -52,6 +52,11 @@ impl Survey {
         self.listed_below == u64::MAX
     }
 
+    /// Has the partner surveyed again from the start, since its pages so far were read without some leaders.
+    pub fn restart(&mut self) {
+        self.started_at = None;
+    }
+
     /// Has the partner surveyed again, unless that is under way.
     pub fn repeat(&mut self) {
         self.started_at.take_if(|_| self.listed_below == u64::MAX);

@@ -67,6 +67,8 @@ pub struct View {
     pub consumers_keep_up: bool,
     /// The spares that follow this node. A demoted primary may have the node's own key.
     pub followers: Vec<PublicKey>,
+    /// The node is not known to be the only member, even if its list has no other.
+    pub expects_peers: bool,
 }
 
 /// One slot of a [`View`].

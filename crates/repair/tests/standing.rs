@@ -923,3 +923,94 @@ fn cheap_keys_that_keep_joining_do_not_hide_that_a_node_is_behind() {
         }
     }
 }
+
+/// Its window begins in an epoch whose leaders it lacks.
+fn without_last_epoch(members: usize) -> Node {
+    let mut node = Node::new(0, members, 0, TIP - 10);
+    node.schedule = Schedule(TIP - 4);
+    node.view.slots.retain(|&slot, _| slot >= TIP - 4);
+    node
+}
+
+#[test]
+fn a_node_is_not_ready_until_it_has_the_leaders_and_blocks_of_its_peers_window() {
+    for members in [2, 4, 100] {
+        let mut node = without_last_epoch(members);
+        let honest = |_, request: &Request| serve(TIP - 10..TIP, 32, request);
+        node.run(60, honest);
+        assert_eq!(*node.repairer.readiness(), Readiness::LacksLeader { slot: TIP - 5 });
+        // Some of those slots leave the window meanwhile.
+        node.view.polled.start += 3;
+        node.run(1, honest);
+        assert_eq!(node.repairer.fetching_from(), Some(TIP - 10));
+        node.schedule = Schedule(0);
+        node.view.slots.extend((TIP - 7..TIP - 4).map(|slot| (slot, SlotView::default())));
+        while !node.is_ready() {
+            assert!(node.now.as_secs() < 70);
+            node.step(honest);
+        }
+        assert_eq!(BTreeSet::from_iter(node.asked), (TIP - 10..TIP).collect());
+    }
+}
+
+#[test]
+fn the_wait_for_an_old_epoch_ends_when_the_window_has_left_it() {
+    let mut node = without_last_epoch(4);
+    node.run(40, |_, request| serve(TIP - 10..TIP, 32, request));
+    assert!(!node.is_ready());
+    node.set_tip(TIP + 6);
+    node.run(1, |_, request| serve(TIP - 10..TIP, 32, request));
+    assert!(node.is_ready());
+}
+
+#[test]
+fn a_liars_unscheduled_blocks_keep_no_node_unready() {
+    for (members, seconds) in [(4, 31), (5, 1)] {
+        let mut node = without_last_epoch(members);
+        node.run(seconds, |peer, request| match peer {
+            1 => serve(TIP - 10..TIP - 4, 32, request),
+            _ => hold_nothing(request),
+        });
+        assert!(node.is_ready(), "among {members}");
+    }
+}
+
+#[test]
+fn a_node_waits_for_the_epoch_of_its_peers_newest_block_unless_its_host_is_replaying() {
+    for is_host_silent in [true, false] {
+        let mut node = Node::new(0, 4, 0, TIP - 10);
+        let last_slot = if is_host_silent { TIP + 600 } else { TIP + 2 };
+        // To the script, no slot has a leader.
+        (node.view.lacking.slots.end, node.schedule) = (last_slot, Schedule(u64::MAX));
+        node.run(60, |_, request| serve_with_newest(TIP + 490..TIP + 500, 32, request));
+        assert_eq!(node.is_ready(), !is_host_silent);
+    }
+}
+
+#[test]
+fn a_list_of_one_makes_no_node_ready_that_expects_peers() {
+    let mut node = Node::new(0, 1, 0, TIP - 10);
+    node.view.expects_peers = true;
+    node.run(60, |_, _| None);
+    assert!(!node.is_ready());
+    node.view.expects_peers = false;
+    node.run(1, |_, _| None);
+    assert!(node.is_ready() && node.repairer.lag().is_none());
+    node.view.expects_peers = true;
+    node.run(5, |_, _| None);
+    assert!(matches!(node.repairer.lag(), Some(Lag::CutOff(_))));
+}
+
+#[test]
+fn a_node_that_drops_each_partner_as_fruitless_is_not_cut_off() {
+    let mut node = Node::new(0, 3, 0, TIP - 10).caught_up();
+    for _ in 0..600 {
+        node.step(|_, request| match request {
+            Request::Sets { .. } => Some(Answer::Fragments(Vec::new())),
+            _ => serve(TIP - 9..TIP - 8, 32, request),
+        });
+        assert_eq!(node.repairer.lag(), None, "{:?}", node.now);
+    }
+    // The bench still spaces its requests out.
+    assert!((2..20).contains(&node.asked.len()), "{:?}", node.asked);
+}

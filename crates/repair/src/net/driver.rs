@@ -133,6 +133,7 @@ pub(super) async fn repair<H: Host>(service: Arc<Service<H>>) {
     let mut coming = SlotSet::default();
     loop {
         commits.mark_unchanged();
+        let chain = host.chain();
         // The view can take as long as a sync, and answers must not wait for it.
         let mut viewing = pin!(host.view(coming));
         let mut view = loop {
@@ -156,8 +157,9 @@ pub(super) async fn repair<H: Host>(service: Arc<Service<H>>) {
         view.socket_wait = host.socket_wait();
         service.links.set_memory_short(view.is_memory_short);
         view.followers = directory.followers();
+        view.expects_peers = directory.expects_peers();
         let now = service.now();
-        let mut due = driver.repairer.step(&view, &host.chain(), now, &mut driver.actions);
+        let mut due = driver.repairer.step(&view, &chain, now, &mut driver.actions);
         coming = driver.repairer.coming(&view);
         parts.counters.set(Counter::SlotsToFetch, view.count_past(&coming));
         drop(view);

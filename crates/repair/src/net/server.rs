@@ -295,6 +295,12 @@ impl<H: Host> Server<H> {
         {
             drop(room);
             answer = self.service.look_up(peer, (slot, root), indices).await;
+            // Its observers must not deny a block that this node itself can't.
+            if answer == Answer::Chain(Vec::new())
+                && self.service.parts.directory.may_have_unmet_members()
+            {
+                answer = DO_NOT_WAIT;
+            }
         }
         if self.must_warn(&peer, &request, &answer) {
             answer = Answer::CatchingUp;
@@ -325,7 +331,7 @@ impl<H: Host> Server<H> {
         let awaited = match *self.service.parts.readiness.borrow() {
             Readiness::Ready => return false,
             Readiness::NoPeerReached { .. } => AWAITED_IF_IDLE,
-            Readiness::CatchingUp { .. } => AWAITED_IF_CATCHING_UP,
+            Readiness::CatchingUp { .. } | Readiness::LacksLeader { .. } => AWAITED_IF_CATCHING_UP,
         };
         matches!(request, Request::Blocks { .. } | Request::Chain { .. } | Request::FarLinks { .. })
             && self.service.now() >= awaited

@@ -3,7 +3,7 @@
 mod support;
 
 use std::io::{BufRead, BufReader, Read, Write};
-use std::net::{SocketAddr, TcpStream, UdpSocket};
+use std::net::{TcpStream, UdpSocket};
 use std::os::unix::net::UnixStream;
 use std::os::unix::process::CommandExt;
 use std::path::Path;
@@ -276,9 +276,8 @@ async fn the_stated_footprint_is_what_a_node_takes() {
         let (node, client) = start(command(folder, 12, "", &flags), folder, 12).await;
         let settings =
             Settings { owners, peers: is_listed.then(Default::default), ..Settings::default() };
-        let SocketAddr::V4(at) = own_address(12) else { unreachable!() };
-        let at = format!("{:08X}:{:04X}", u32::from_ne_bytes(at.ip().octets()), at.port());
-        let sockets = std::fs::read_to_string("/proc/net/udp").unwrap().matches(&at).count();
+        let sockets = keelway_testnet::sockets::udp_sockets(node.0.id()).unwrap();
+        let sockets = sockets.iter().filter(|&&it| it == own_address(12)).count();
         let taken = Footprint {
             threads: threads(&node).len() - 1,
             socket_buffer_bytes: sockets as u64

@@ -116,9 +116,11 @@ impl Audit {
 fn kernel_drops(address: SocketAddr) -> Result<u64> {
     let SocketAddr::V4(address) = address else { bail!("{address} is not IPv4") };
     let local = format!("{:08X}:{:04X}", u32::from_ne_bytes(address.ip().octets()), address.port());
-    let table = std::fs::read_to_string("/proc/net/udp")?;
+    // While other sockets come and go, the table skips and repeats rows. So it is read many times, and rows
+    // are kept by inode.
+    let tables = (0..16).map(|_| std::fs::read_to_string("/proc/net/udp"));
+    let table = tables.collect::<Result<String, _>>()?;
     let rows = table.lines().map(|row| row.split_whitespace().collect::<Vec<_>>());
-    // The table can repeat a row while other sockets come and go, so rows are kept by inode.
     let by_inode: HashMap<_, _> =
         rows.filter(|row| row[1] == local).map(|row| (row[9], row[12])).collect();
     by_inode.values().map(|drops| Ok(drops.parse::<u64>()?)).sum()

@@ -21,6 +21,7 @@ mod record;
 pub mod report;
 mod run;
 mod send;
+pub mod sockets;
 pub mod traffic;
 
 use std::net::Ipv4Addr;

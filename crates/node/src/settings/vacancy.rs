@@ -26,14 +26,15 @@ fn clash(one: SocketAddr, other: SocketAddr) -> bool {
     covers(one, other) || covers(other, one)
 }
 
-/// The addresses of the machine's UDP sockets, or of its TCP listeners. `protocol` is `udp` or `tcp`.
+/// The addresses of the machine's UDP sockets, or of its TCP listeners, with repeats. `protocol` is `udp` or `tcp`.
 fn bound_addresses(protocol: &str) -> impl Iterator<Item = SocketAddr> {
     const LISTENING: &str = "0A";
-    let tables = ["", "6"].map(|family| File::open(format!("/proc/self/net/{protocol}{family}")));
-    let rows = tables
-        .into_iter()
-        .flatten()
-        .flat_map(|it| BufReader::new(it).lines().map_while(Result::ok));
+    // Linux gives a table a page at a time. In UDP's it goes on by counting rows, so it skips one
+    // if an earlier socket has closed meanwhile. That won't be the same row each time.
+    let reads = if protocol == "udp" { 16 } else { 1 };
+    let tables = ["", "6"].repeat(reads).into_iter();
+    let tables = tables.flat_map(move |it| File::open(format!("/proc/self/net/{protocol}{it}")));
+    let rows = tables.flat_map(|it| BufReader::new(it).lines().map_while(Result::ok));
     rows.filter_map(move |row| match Vec::from_iter(row.split_whitespace())[..] {
         [_, local, _, state, ..] if protocol == "udp" || state == LISTENING => parse_address(local),
         _ => None,

@@ -211,6 +211,33 @@ fn a_wider_address_is_not_vacant_while_another_program_has_its_port_on_any_addre
 }
 
 #[test]
+fn another_programs_port_is_found_while_other_sockets_come_and_go() {
+    use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
+    use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+    // No other test uses this port, and the kernel gives out only higher ones.
+    let [own, other, wide] = [[127, 0, 0, 1].into(), [127, 0, 0, 2].into(), Ipv4Addr::UNSPECIFIED]
+        .map(|ip| SocketAddr::from((ip, 16417)));
+    let _taken = [own, other].map(|it| UdpSocket::bind(it).unwrap());
+    let running = Settings { listen: own, ..Settings::default() };
+    let (next, is_done) = (Settings { listen: wide, ..running.clone() }, AtomicBool::new(false));
+    let overlooked = std::thread::scope(|scope| {
+        scope.spawn(|| {
+            while !is_done.load(Relaxed) {
+                // The table is in the order of ports, and only earlier rows make a later one move.
+                drop(Vec::from_iter(
+                    (16317..16416).map(|port| UdpSocket::bind(("127.0.0.3", port))),
+                ));
+            }
+        });
+        let overlooked = (0..2000).filter(|_| next.check_vacancy(Some(&running)).is_ok()).count();
+        is_done.store(true, Relaxed);
+        overlooked
+    });
+    assert_eq!(overlooked, 0);
+}
+
+#[test]
 fn a_restart_is_not_called_safe_while_no_file_has_the_leaders_of_coming_slots() {
     let rig = Rig::new(1);
     let (node, next) = (rig.start(), Schedule::from_leaders([(TIP + 11, rig.leader.public())]));

@@ -1,6 +1,6 @@
 //! One node process.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::io;
 use std::net::SocketAddr;
@@ -10,7 +10,7 @@ use std::process::{Child, Command, Stdio};
 use std::time::Duration;
 
 use keelway_syncs::Syncs;
-use procfs::process::{FDTarget, Process as Proc};
+use procfs::process::Process as Proc;
 use rustix::process::{Pid, Signal, kill_process};
 
 use crate::record::Usage;
@@ -68,17 +68,8 @@ impl Process {
 
     /// The addresses of all their IPv4 UDP sockets.
     pub fn udp_sockets<'a>(all: impl Iterator<Item = &'a Self>) -> anyhow::Result<Vec<SocketAddr>> {
-        let files = all.filter_map(|it| Proc::new(it.child.id() as i32).ok()?.fd().ok());
-        let inodes = files.flatten().flatten().filter_map(|file| match file.target {
-            FDTarget::Socket(inode) => Some(inode),
-            _ => None,
-        });
-        let (inodes, sockets) = (HashSet::<_>::from_iter(inodes), Proc::myself()?.udp()?);
-        Ok(sockets
-            .iter()
-            .filter(|it| inodes.contains(&it.inode))
-            .map(|it| it.local_address)
-            .collect())
+        let of_each = all.map(|it| crate::sockets::udp_sockets(it.child.id()));
+        Ok(of_each.collect::<Result<Vec<_>, _>>()?.concat())
     }
 
     /// The CPU time of its threads so far, by name.

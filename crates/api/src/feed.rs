@@ -231,10 +231,10 @@ impl Feed {
     ) -> Result<Follower, Refusal> {
         self.check_serving()?;
         let consumer = self.consumers.admit(caller, has.is_early())?;
-        let tip = self.present.get().and_then(|present| present().tip);
+        let present = self.present.get().map(|present| present()).unwrap_or_default();
         let previewed = has.is_early().then(|| self.previewed.subscribe());
         let (archive, previews) = (self.archive.clone(), self.previews.clone());
-        let following = Following::new(archive, previews, has, tip, Duration::ZERO)?;
+        let following = Following::at(archive, previews, has, present, Duration::ZERO)?;
         let (commits, serving) = (self.ended_below.subscribe(), self.serving.subscribe());
         Follower::new(following, searches, commits, previewed, serving, consumer)
     }

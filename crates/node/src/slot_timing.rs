@@ -95,7 +95,7 @@ pub fn store_pace(core: &Core) -> io::Result<()> {
 /// What the file should say, unless `stored` is near enough.
 fn pace_to_store(core: &Core, stored: Option<SlotLength>) -> Option<Option<SlotLength>> {
     let tracker = core.tip.lock();
-    let (pace, length) = (tracker.host_pace(), tracker.timing().length_at(tracker.host().tip?));
+    let (pace, length) = (tracker.fastest_pace(), tracker.timing().length_at(tracker.host().tip?));
     let [new, old] = [pace, stored].map(|pace| pace.unwrap_or(length).ms());
     (new.abs_diff(old) > new / STORED_ERROR_ONE_IN).then_some(pace)
 }

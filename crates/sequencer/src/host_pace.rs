@@ -15,6 +15,8 @@ const LEAST_STRETCHES: usize = 3;
 const MOST_STRETCHES: usize = 16;
 /// A stretch that is over this many times faster or slower than it should be had a jump or a halt.
 const OUTLIER_RATIO: u32 = 3;
+/// Longer than blocks seem on time to a tip that has begun to fall behind.
+const KEEP_EVERY: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Copy, Debug)]
 struct Stretch {
@@ -40,9 +42,29 @@ pub(crate) struct HostPace {
     began: Option<(u64, Duration)>,
     last_tip: Option<u64>,
     stretches: VecDeque<Stretch>,
+    /// The last two paces that blocks bore out, and when the newer was kept.
+    borne_out: [Option<SlotLength>; 2],
+    kept_at: Option<Duration>,
 }
 
 impl HostPace {
+    /// Goes by what an earlier run measured.
+    pub fn restored(pace: Option<SlotLength>) -> Self {
+        Self { measured: pace, borne_out: [pace; 2], ..Self::default() }
+    }
+
+    /// A tip that slows down may only be falling behind, so a pace that blocks bore out still counts.
+    pub fn fastest(&self) -> Option<SlotLength> {
+        self.borne_out.into_iter().chain([self.measured]).flatten().min()
+    }
+
+    /// Notes that the tip is right at this monotonic time.
+    pub fn bear_out(&mut self, now: Duration) {
+        if self.measured.is_some() && self.kept_at.is_none_or(|at| now >= at + KEEP_EVERY) {
+            (self.borne_out, self.kept_at) = ([self.borne_out[1], self.measured], Some(now));
+        }
+    }
+
     pub fn last_tip(&self) -> Option<u64> {
         self.last_tip
     }

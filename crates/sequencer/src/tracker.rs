@@ -1,6 +1,7 @@
 //! Works out the window from the clock, the host's tip and what leaders have signed.
 
 mod rpc_tip;
+mod witnesses;
 
 use std::time::Duration;
 
@@ -9,7 +10,7 @@ use keelway_types::{
     HostSlots, Now, SlotLength, SlotTiming, TipSource, Window, WindowSettings, WindowState,
 };
 
-use self::rpc_tip::RpcDoubt;
+use self::rpc_tip::{Believed, RpcDoubt};
 use crate::Sequencer;
 use crate::host_pace::HostPace;
 use crate::progress::{OldSigners, head_from, reached_by_a_third};
@@ -64,6 +65,8 @@ pub struct WindowTracker {
     old_signers: OldSigners,
     /// The clock's tip and the monotonic time when the chain last bore the clock out.
     clock_confirmed: Option<(u64, Duration)>,
+    /// The clock has jumped ahead, and the chain has not borne it out since.
+    has_clock_jumped: bool,
     /// The newest slot that any leader has signed.
     newest_signed: u64,
     /// The tip, the monotonic time and [`Window::waited`] when the tip last jumped.
@@ -101,6 +104,7 @@ impl WindowTracker {
             heard_behind: None,
             old_signers: OldSigners::default(),
             clock_confirmed: None,
+            has_clock_jumped: false,
             newest_signed: 0,
             steady_since: (0, now.monotonic, Duration::ZERO),
             repair_from: None,
@@ -136,13 +140,23 @@ impl WindowTracker {
 
     /// The time for each slot by which the host's tip has really moved, if that is not the slot length.
     pub fn host_pace(&self) -> Option<SlotLength> {
-        let length = self.timing.length_at(self.host().tip?).ms();
-        self.host_pace.measured.filter(|pace| pace.ms().abs_diff(length) > length / JITTER_ONE_IN)
+        self.unless_slot_length(self.host_pace.measured?)
     }
 
-    /// Goes by an earlier run's [`Self::host_pace`] until this run has measured it.
+    /// The same, or a faster pace that the chain may still have, since an RPC that slows down sets none.
+    pub fn fastest_pace(&self) -> Option<SlotLength> {
+        let fastest = self.host_pace.fastest().filter(|_| self.rpc.is_on);
+        self.unless_slot_length(fastest.or(self.host_pace.measured)?)
+    }
+
+    fn unless_slot_length(&self, pace: SlotLength) -> Option<SlotLength> {
+        let length = self.timing.length_at(self.host().tip?).ms();
+        (pace.ms().abs_diff(length) > length / JITTER_ONE_IN).then_some(pace)
+    }
+
+    /// Goes by an earlier run's [`Self::fastest_pace`] until this run has measured it.
     pub fn with_host_pace(mut self, pace: Option<SlotLength>) -> Self {
-        self.host_pace.measured = pace;
+        self.host_pace = HostPace::restored(pace);
         self
     }
 
@@ -180,7 +194,7 @@ impl WindowTracker {
     /// Takes the host's new tip, or hands the tip back to the clock.
     pub fn set_source(&mut self, source: TipSource) {
         (self.source, self.tip_set, self.tip_logged_unix) = (source, None, None);
-        self.host_has_set = true;
+        (self.host_has_set, self.has_clock_jumped) = (true, false);
     }
 
     /// Holds the window's tail at the host's last rooted slot, or lets it go.
@@ -263,6 +277,7 @@ impl WindowTracker {
             self.chain_tip_rose = Some(now.monotonic);
         }
         self.test_rpc_tip(proven, now);
+        self.hear_witnesses(sequencer, schedule, seen(), now);
         self.confirm_clock(reached.map(|(slot, _)| slot), now);
     }
 
@@ -277,7 +292,7 @@ impl WindowTracker {
         };
         let ahead = self.ahead_of(tip);
         if witness.is_some_and(|slot| (tip.saturating_sub(ahead)..=tip + ahead).contains(&slot)) {
-            self.clock_confirmed = Some((tip, now.monotonic));
+            (self.clock_confirmed, self.has_clock_jumped) = (Some((tip, now.monotonic)), false);
         }
     }
 
@@ -331,9 +346,10 @@ impl WindowTracker {
                 (self.tail_of(reached), reached.min(self.without_jump(tip, now, doubt)))
             }
         };
-        let believed = self.believed_tip(now);
-        let believed_tail = if believed < tip { self.tail_of(believed) } else { u64::MAX };
-        let (passed, gap_below) = (passed.min(believed_tail), gap_below.min(believed));
+        let Believed { to_end: believed, to_shut_out } = self.believed_tip(now);
+        let tail_by = |slot| if slot < tip { self.tail_of(slot) } else { u64::MAX };
+        let (passed, gap_below) = (passed.min(tail_by(believed)), gap_below.min(believed));
+        let believed_tail = tail_by(to_shut_out);
         let root = self.root.unwrap_or(u64::MAX);
         let tail = self.tail_of(least).min(root);
         let sought_from = tail.min(self.repair_from.unwrap_or(u64::MAX));
@@ -354,6 +370,11 @@ impl WindowTracker {
             tip,
             new_log_floor: Some(tip),
             tip_doubt: tip - self.chain_reached.clamp(least, tip),
+            next_block_from: match self.rpc.is_on || self.has_clock_jumped {
+                true => self.newest_signed.min(believed).saturating_add(1),
+                false => u64::MAX,
+            },
+            is_tip_doubted: self.rpc.is_on,
             least_tip: least,
             tip_lag: current.saturating_sub(tip),
             held_above: tip.saturating_add(self.ahead_of(tip)),
@@ -371,7 +392,8 @@ impl WindowTracker {
             is_cut_off: now.monotonic > self.timers_stop,
             patience,
             host: self.host_to_log(),
-            host_tip_age,
+            // An RPC's lag is logged as its tip's age, and so outlasts a restart.
+            host_tip_age: host_tip_age.max(self.lag(now).unwrap_or_default()),
             slots_since_host_tip,
             is_host_silent: most > least,
             slot_length,
@@ -382,7 +404,9 @@ impl WindowTracker {
     /// For how long, by the slots' timers, the tip has kept pace with monotonic time.
     fn steady_for(&mut self, tip: u64, now: Now) -> Duration {
         let (slot, at, _) = self.steady_since;
-        if tip.abs_diff(self.by_pace(Some((slot, at)), now)) > 1 {
+        let expected = self.by_pace(Some((slot, at)), now);
+        if tip.abs_diff(expected) > 1 {
+            self.has_clock_jumped |= slot > 0 && tip > expected && self.host().tip.is_none();
             self.steady_since = (tip, now.monotonic, self.waited);
         }
         self.waited - self.steady_since.2
@@ -409,7 +433,7 @@ impl WindowTracker {
     /// How many slots the chain makes in `time` from the host's `tip` on. Too few would lose blocks, and
     /// too many only admit early ones. So a host whose tip has been slow does not slow this.
     fn slots_made(&self, tip: u64, time: Duration) -> u64 {
-        let by_host = self.host_pace().map_or(0, |pace| pace.slots_in(time));
+        let by_host = self.fastest_pace().map_or(0, |pace| pace.slots_in(time));
         by_host.max(self.timing.slot_after(tip, time) - tip)
     }
 

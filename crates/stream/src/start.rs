@@ -53,6 +53,8 @@ pub enum IfTooOld {
 pub struct Present {
     /// The current slot. If it is not known, every slot that the log has ended counts as past.
     pub tip: Option<u64>,
+    /// See [`Window::next_block_from`].
+    pub next_block_from: Option<u64>,
     /// The node's clock.
     pub unix_us: u64,
     /// What the log's files take, which tells whether its first trim is near.
@@ -68,6 +70,7 @@ impl Present {
         let tip = Some(window.tip - window.tip_doubt).filter(|&tip| tip > 0);
         Self {
             tip,
+            next_block_from: Some(window.next_block_from),
             unix_us: unix.as_micros() as u64,
             log_bytes: 0,
             slot_length: window.slot_length,

@@ -42,6 +42,10 @@ pub struct Window {
     pub new_log_floor: Option<u64>,
     /// While the host is silent, this many of the slots up to the tip rest on one leader's word.
     pub tip_doubt: u64,
+    /// If the tip may be too high, the lowest slot that the chain's next block can have. Otherwise `u64::MAX`.
+    pub next_block_from: u64,
+    /// An RPC or an upstream gives the tip, so it counts only as far as leaders bear it out.
+    pub is_tip_doubted: bool,
     /// The chain has surely reached this slot. It is below the tip only while the host is silent.
     pub least_tip: u64,
     /// How many slots the chain has gone past the tip, while the host's silence is too short to move it.
@@ -89,6 +93,8 @@ impl Window {
         tip: 0,
         new_log_floor: None,
         tip_doubt: 0,
+        next_block_from: u64::MAX,
+        is_tip_doubted: false,
         least_tip: u64::MAX,
         tip_lag: 0,
         held_above: u64::MAX,
@@ -126,6 +132,12 @@ impl Window {
             gap_below: first,
             ..Self::EVERYTHING
         }
+    }
+
+    /// The newest slot whose timer may run. A tip that nothing bears out starts none.
+    pub fn current(&self) -> u64 {
+        let borne_out = if self.is_tip_doubted { self.next_block_from } else { u64::MAX };
+        (self.tip + self.tip_lag).min(borne_out)
     }
 
     /// The oldest slot that the node looks for.

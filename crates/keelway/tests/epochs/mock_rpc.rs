@@ -15,6 +15,12 @@ use crate::rig::{CHAIN, key};
 
 pub const SECRET: &str = "hunter2";
 pub const TOTAL_STAKE: u64 = 6_000_000;
+/// As in Agave, which calls itself healthy up to so many slots behind, and keeps so many epochs' leaders.
+const HEALTHY_LAG_SLOTS: u128 = 128;
+const EPOCHS_KEPT: u64 = 10;
+/// Agave serves these only with `--full-rpc-api`.
+const FULL_API: [&str; 4] =
+    ["getEpochSchedule", "getClusterNodes", "getAccountInfo", "getVatActiveSetRankMap"];
 
 /// Three leaders take turns of four slots.
 pub fn leader_of(slot: u64) -> Keypair {
@@ -43,6 +49,12 @@ pub struct State {
     pub stray_slot: Option<u64>,
     /// How long ago the chain made that slot. Without it, the clock can't be read.
     pub lag: Option<Duration>,
+    /// Whether it knows of that lag. One that is cut off from its cluster does not.
+    pub knows_lag: bool,
+    pub has_full_api: bool,
+    /// How long the replies of a method take, and how many slots the chain makes meanwhile.
+    pub delay: Option<(&'static str, Duration, u64)>,
+    pub calls: BTreeMap<String, usize>,
     pub version: u16,
     pub genesis: u8,
     pub has_exact_stakes: bool,
@@ -70,6 +82,10 @@ impl MockRpc {
             slot,
             stray_slot: None,
             lag: None,
+            knows_lag: false,
+            has_full_api: true,
+            delay: None,
+            calls: BTreeMap::new(),
             version: CHAIN,
             genesis: 1,
             has_exact_stakes: true,
@@ -113,7 +129,13 @@ fn serve(stream: impl Read + Write, state: &Mutex<State>) -> io::Result<()> {
         stream.read_exact(&mut request)?;
         assert_eq!(head[0], format!("POST /{SECRET}?key={SECRET} HTTP/1.1"));
         assert!(head.contains(&"content-type: application/json".into()));
-        let answer = state.lock().unwrap().answer(&serde_json::from_slice(&request)?);
+        let request = serde_json::from_slice(&request)?;
+        let answer = state.lock().unwrap().answer(&request);
+        let delay = state.lock().unwrap().delay;
+        if let Some((_, time, slots)) = delay.filter(|it| request["method"] == it.0) {
+            std::thread::sleep(time);
+            state.lock().unwrap().slot += slots;
+        }
         let (status, body) = match answer {
             Ok(reply) => (200, reply.to_string()),
             Err(Fault::Reply(status, body)) => (status, body),
@@ -132,9 +154,20 @@ impl State {
         if let Some((_, fault)) = self.fault.as_ref().filter(|(name, _)| method.starts_with(name)) {
             return Err(fault.clone());
         }
-        let known_epoch =
-            first.as_u64().map(epoch_of).filter(|it| it.start <= epoch_of(self.slot).end);
+        *self.calls.entry(method.into()).or_default() += 1;
+        let error =
+            |code: i64, message| Ok(json!({ "error": { "code": code, "message": message } }));
+        let next = epoch_of(self.slot).end;
+        let kept = next.saturating_sub((EPOCHS_KEPT - 1) * 256)..=next;
+        let known_epoch = first.as_u64().map(epoch_of).filter(|it| kept.contains(&it.start));
+        let slots_behind = self.lag.filter(|_| self.knows_lag).map_or(0, |it| it.as_millis() / 200);
         let result = match method {
+            _ if FULL_API.contains(&method) && !self.has_full_api => {
+                return error(-32601, "Method not found");
+            }
+            "getHealth" if slots_behind > HEALTHY_LAG_SLOTS => {
+                return error(-32005, "Node is behind");
+            }
             "getHealth" => json!("ok"),
             "getGenesisHash" => json!(PublicKey([self.genesis; 32])),
             "getIdentity" => json!({ "identity": key(9).public() }),
@@ -173,7 +206,7 @@ impl State {
                     json!({ "totalStake": TOTAL_STAKE, "validators": ([3, 2, 1].map(rank)) });
                 json!({ "context": { "slot": self.slot }, "value": known_epoch.map(|_| ranks) })
             }
-            _ => return Ok(json!({ "error": { "code": -32601, "message": "Method not found" } })),
+            _ => return error(-32601, "Method not found"),
         };
         Ok(json!({ "jsonrpc": "2.0", "result": result, "id": request["id"] }))
     }

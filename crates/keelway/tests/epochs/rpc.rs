@@ -3,13 +3,14 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use keelway_client::proto::SetEpochRequest;
+use keelway_client::proto::{FollowKind, Inventory, SetEpochRequest};
 use keelway_client::{Kind, NodeStatus, Start};
 use serde_json::json;
 
 use crate::mock_rpc::{Fault, MockRpc, SECRET, TOTAL_STAKE, leader_of};
 use crate::rig::{CHAIN, Rig, key};
-use crate::support::{member::until, set_up::run};
+use crate::support::member::until;
+use crate::support::set_up::{PATIENCE, run};
 
 /// How much further a lone node's window reaches while its first tip is on trial.
 const TRIAL_SLOTS: u64 = 2048;
@@ -480,4 +481,56 @@ async fn a_block_by_a_leader_that_set_epoch_replaces_is_no_longer_given() {
     rig.client.set_epoch(SetEpochRequest::new(0, [key(7).public().0; 32], [])).await.unwrap();
     let first = rig.client.subscribe(Start::Oldest).next().await.unwrap().kind.unwrap();
     assert!(matches!(&first, Kind::Abandoned(it) if it.reason == "diverged"), "{first:?}");
+}
+
+#[tokio::test]
+async fn slow_calls_about_the_chain_leave_no_stale_tip() {
+    let rpc = MockRpc::at(230);
+    rpc.state().delay = Some(("getClusterNodes", Duration::from_secs(4), 20));
+    let mut rig = Rig::start(&[&rpc.flag(), "--slot-ms=200", "--chain-version=4242"]);
+    let first = tip(&rig.until(|it| tip(it) > 0).await);
+    // Its slot was read anew after the two calls that the first epoch takes.
+    assert!(first >= 270, "{first}");
+    rig.deliver(&leader_of(first), first).await;
+}
+
+#[tokio::test]
+async fn an_rpc_that_knows_that_it_is_far_behind_gives_no_tip() {
+    let rpc = MockRpc::at(230);
+    rpc.state().lag = Some(Duration::from_secs(30));
+    rpc.state().knows_lag = true;
+    let rig = start(&[&rpc]);
+    let status = rig.until(|it| it.rpcs[0].trouble.contains("behind its cluster")).await;
+    assert_eq!(tip(&status), 0);
+    rpc.state().lag = Some(Duration::from_secs(20));
+    rig.until(|it| tip(it) == 230).await;
+}
+
+#[tokio::test]
+async fn a_live_follower_gets_the_chains_blocks_while_the_first_tip_is_far_ahead() {
+    let rpc = MockRpc::at(700);
+    let mut rig = start(&[&rpc]);
+    rig.until(|it| it.ready && tip(it) == 700 && it.schedule.unwrap().first_slot <= 224).await;
+    let mut follower = rig.client.follow(Inventory::default());
+    let blocks = async {
+        let mut slots = Vec::new();
+        while slots.len() < 3 {
+            for event in follower.next_batch().await.unwrap().events {
+                match event.kind {
+                    Some(FollowKind::Block(block)) => slots.push(block.slot),
+                    Some(FollowKind::Missing(missing)) => panic!("{missing:?}"),
+                    _ => {}
+                }
+            }
+        }
+        slots
+    };
+    let chain = async {
+        rig.until(|it| it.subscribers == 1).await;
+        for slot in 400..403 {
+            rig.deliver(&leader_of(slot), slot).await;
+        }
+    };
+    let (slots, ()) = tokio::join!(tokio::time::timeout(PATIENCE, blocks), chain);
+    assert_eq!(slots.unwrap(), [400, 401, 402]);
 }

@@ -16,6 +16,7 @@ mod remnants;
 mod restart;
 mod rig;
 mod room;
+mod rpc_tips;
 mod saved_up;
 mod scattered;
 mod shares;

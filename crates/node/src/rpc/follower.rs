@@ -9,6 +9,7 @@ use keelway_api::proto::SetEpochRequest;
 use keelway_epochs::{Epoch, Source};
 use keelway_fragment::PublicKey;
 use keelway_rpc::{Chain, Fault, Rpc};
+use keelway_types::SlotLength;
 use tokio::sync::{oneshot, watch};
 
 use crate::NodeHandle;
@@ -65,6 +66,13 @@ pub struct Follower<'a> {
     neighbours: Option<Retry>,
     /// When it last asked for the leaders of an epoch without blocks, and how long it then waits.
     leaders_rechecked: Option<(Instant, Duration)>,
+}
+
+/// An RPC's slot is as old as the call for it.
+#[derive(Clone, Copy)]
+struct Reading {
+    slot: u64,
+    asked: Instant,
 }
 
 /// Where the RPC was at its last poll.
@@ -147,8 +155,8 @@ impl<'a> Follower<'a> {
         if self.is_doubted {
             self.rpc.check_health().await?;
         }
-        let slot = self.rpc.slot().await?;
-        let chain = self.checked_chain().await?;
+        let read = self.read_slot().await?;
+        let (slot, chain) = (read.slot, self.checked_chain().await?);
         let core = &self.node.core;
         core.rpcs.statuses.lock()[self.index].slot = Some(slot);
         let epoch = chain.epochs.epoch_of(slot).ok_or(Trouble::NoEpoch(slot))?;
@@ -159,7 +167,10 @@ impl<'a> Follower<'a> {
         // The leaders come first. A tip without them would give up blocks that the node can't check.
         self.get_epoch(&chain, &epoch).await?;
         // One wrong reply must not move the tip past the window.
-        let slot = if slot > window.held_above { self.confirmed(slot).await? } else { slot };
+        let by_time = window.held_above.saturating_add(window.tip_lag);
+        let is_jump = core.settings.takes_tip_from_rpc() && slot > by_time;
+        let read = if is_jump { self.confirmed(read).await? } else { read };
+        let slot = read.slot;
         let live = core.tip.lock().refuse_far_tip(slot, core.now());
         if let Some(live) = live {
             // Its epochs may still be right, and the chain will need the next one.
@@ -168,10 +179,18 @@ impl<'a> Follower<'a> {
             return Ok(Some(Trouble::Ahead(slot, live)));
         }
         present.send_replace(Some(Present { chain, epoch, slot }));
+        let lag = self.offer_tip(read);
         let is_untested = core.tip.lock().is_tip_untested(core.now());
-        // The tip must move even if an RPC leaves this call out.
-        let clock = if is_untested { self.rpc.clock().await.ok() } else { None };
-        Ok(self.offer_tip(slot, clock))
+        // An RPC may leave this call out.
+        if is_untested && let Ok((slot, made_unix)) = self.rpc.clock().await {
+            core.tip.lock().date_tip(slot, made_unix, core.now());
+        }
+        Ok(lag)
+    }
+
+    async fn read_slot(&self) -> Result<Reading, Trouble> {
+        let asked = Instant::now();
+        Ok(Reading { slot: self.rpc.slot().await?, asked })
     }
 
     /// The genesis is asked for after each reply that the node would act on, since one URL can lead to many servers.
@@ -196,9 +215,16 @@ impl<'a> Follower<'a> {
         }
     }
 
-    async fn confirmed(&mut self, slot: u64) -> Result<u64, Trouble> {
-        let again = self.rpc.slot().await?;
-        self.check_chain_anew().await.map(|()| slot.min(again))
+    /// The slow calls come first, so that the slot is fresh. A second reading that the time since the first
+    /// can't explain is not taken either.
+    async fn confirmed(&mut self, first: Reading) -> Result<Reading, Trouble> {
+        if self.chain.is_none_or(|(_, checked)| checked < first.asked) {
+            self.check_chain_anew().await?;
+        }
+        let again = self.read_slot().await?;
+        self.checked_chain().await?;
+        let most_made = SlotLength::SHORTEST.slots_covering(first.asked.elapsed());
+        Ok(if again.slot.saturating_sub(first.slot) <= most_made { again } else { first })
     }
 
     async fn check_chain_anew(&mut self) -> Result<(), Trouble> {
@@ -206,13 +232,11 @@ impl<'a> Follower<'a> {
         self.checked_chain().await.map(drop)
     }
 
-    fn offer_tip(&self, slot: u64, clock: Option<(u64, Duration)>) -> Option<Trouble> {
+    fn offer_tip(&self, Reading { slot, asked }: Reading) -> Option<Trouble> {
         let core = Some(&self.node.core).filter(|core| core.settings.takes_tip_from_rpc())?;
         let mut tracker = core.tip.lock();
-        let (before, chain_at) = (tracker.host(), tracker.offer_tip(slot, core.now()));
-        if let Some((slot, made_unix)) = clock {
-            tracker.date_tip(slot, made_unix, core.now());
-        }
+        let before = tracker.host();
+        let chain_at = tracker.offer_tip_of_age(slot, asked.elapsed(), core.now());
         let has_moved = tracker.host() != before;
         drop(tracker);
         if has_moved {

@@ -87,7 +87,7 @@ impl Sequencer {
 
     /// Each slot that waits for its ending, whether it is owed, and when its timer started.
     fn running_timers(&self, window: Window) -> impl Iterator<Item = (u64, bool, Duration)> {
-        let current = window.tip + window.tip_lag;
+        let current = window.current();
         let timed = self.ancestry.floor()..current;
         let owed = self.ancestry.owed().filter(move |(slot, _)| timed.contains(slot));
         let open = (self.timers.range(..=current))

@@ -152,7 +152,7 @@ impl Sequencer {
         Vec::from_iter(partial.map(|(&slot, _)| slot))
             .into_iter()
             .for_each(|it| self.note_begun(it));
-        let current = window.tip + window.tip_lag;
+        let current = window.current();
         self.ancestry.start_timers(window.waited, current);
         // A fragment that comes early starts no timer before its slot's own time.
         let earlier = |slot| self.timers.get(&slot).copied().filter(|_| slot <= current);

@@ -1,14 +1,16 @@
 //! Moves the tip by an RPC's word. Unlike a host, an RPC may be wrong in either direction.
 //!
 //! So the node refuses a slot only if the RPC and the leaders' signatures both rule it out. While the
-//! two disagree, the window covers both places. See journal/bugs/662.
+//! two disagree, the window covers both places. See journal/what-bears-out-a-tip.md.
 
 use std::ops::Range;
 use std::time::Duration;
 
+use keelway_fragment::Schedule;
 use keelway_types::{Now, TipSource};
 
-use super::WindowTracker;
+use super::witnesses::Witnesses;
+use super::{MOST_SLOTS_SEARCHED, WindowTracker};
 use crate::Sequencer;
 
 /// An RPC is up to date while it lags by at most this much, or a quarter of the window's slots ahead.
@@ -16,12 +18,24 @@ const LEAST_TOLERANCE_SLOTS: u64 = 4;
 /// How far ahead of an untested tip a lone node looks for the chain. A leader can open all its slots that
 /// far, and those of whole epochs would crowd out honest blocks (bug 780).
 const LONE_TRIAL_SLOTS: u64 = 2048;
+/// The leaders of so many of the newest signed slots are an RPC's witnesses.
+const WITNESSED_SLOTS: usize = 1024;
+/// An RPC that lags gains on the chain only if it is faster by one part in this many. No pace is known better.
+const GAIN_ONE_IN: u32 = 16;
+
+/// The highest tips that the leaders bear out.
+pub(super) struct Believed {
+    /// Slots may end by this one. Their blocks can still come as `late`.
+    pub to_end: u64,
+    /// Packets may be refused by this one, which would also hide that it is wrong.
+    pub to_shut_out: u64,
+}
 
 /// What an RPC's tips are held against.
 #[derive(Clone, Debug, Default)]
 pub(super) struct RpcDoubt {
     /// Whether RPCs move the tip. A host is believed.
-    is_on: bool,
+    pub is_on: bool,
     /// By how many slots the first tip may lag. At 0, it needs no trial.
     trial_slots: u64,
     /// The newest slot that over a third of the leaders have reached, and when this run first had one.
@@ -34,6 +48,16 @@ pub(super) struct RpcDoubt {
     outrun_since: Option<Duration>,
     /// The newest slot that was signed far ahead of the RPC's, while blocks came on time by the RPC.
     newest_early: Option<u64>,
+    /// A monotonic time, and how long before it a chain that has not halted made the tip's slot.
+    /// Only an RPC that makes up for that time, or a block that comes on time, brings it down.
+    lag: Option<(Duration, Duration)>,
+    witnesses: Witnesses,
+    /// Where the chain is by most of the leaders who are heard. It stops soon after the newest signed slot.
+    witnessed: Option<u64>,
+    /// The tip when two leaders' blocks had first come on time, and when that was.
+    on_time_since: Option<(u64, Duration)>,
+    /// The newest signed slot, and when it last rose in this run.
+    newest: Option<(u64, Option<Duration>)>,
 }
 
 impl WindowTracker {
@@ -55,7 +79,8 @@ impl WindowTracker {
 
     /// Whether blocks have not yet had a window's time to show how far the RPCs' first tip lags.
     pub fn is_tip_untested(&self, now: Now) -> bool {
-        self.rpc.is_on && self.rpc.proven.is_none_or(|first| self.is_recent(first, now))
+        let mut firsts = [self.rpc.proven, self.rpc.on_time_since].into_iter().flatten();
+        self.rpc.is_on && firsts.all(|first| self.is_recent(first, now))
     }
 
     /// Admits the slots up to one that an honest peer has, in case the RPC lags. It admits none past that,
@@ -76,45 +101,145 @@ impl WindowTracker {
     pub fn refuse_far_tip(&mut self, slot: u64, now: Now) -> Option<u64> {
         let live = self.chain_tip;
         let is_far = self.has_chain_risen(self.ahead_of(live), now) && self.tail_of(slot) > live;
+        // Where few leaders are heard, `live` is a whole turn behind the newest block.
+        let is_far = is_far && !self.is_at_newest_block(slot, now);
         is_far.then(|| self.overrule(slot, now)).map(|()| live)
     }
 
     /// Raises the tip to an RPC's `slot`, or lowers it if leaders are signing the slots around that one.
     /// If the RPC is behind, or may be, it gives the slot at which the chain is thought to be.
     pub fn offer_tip(&mut self, slot: u64, now: Now) -> Option<u64> {
+        self.offer_tip_of_age(slot, Duration::ZERO, now)
+    }
+
+    /// The same for a slot that was asked for this long ago.
+    pub fn offer_tip_of_age(&mut self, slot: u64, age: Duration, now: Now) -> Option<u64> {
         let (before, tolerance) = (self.window(now), self.tolerance_at(slot));
-        let is_borne_out =
-            slot.abs_diff(self.chain_tip) <= tolerance && self.has_chain_risen(tolerance, now);
+        let current = slot.saturating_add(self.slots_made(slot, age));
+        let is_borne_out = self.is_at_newest_block(current, now)
+            || current.abs_diff(self.chain_tip) <= tolerance
+                && self.has_chain_risen(tolerance, now);
         match self.host().tip {
             Some(tip) if is_borne_out && tip.saturating_sub(slot) > self.ahead_of(slot) => {
                 self.overrule(tip, now);
-                self.set_source(TipSource::Host { tip: slot });
+                self.move_tip(slot, age, age, now);
             }
             Some(tip) if tip >= slot => {}
-            old_tip => {
-                self.set_source(TipSource::Host { tip: slot });
+            None => self.move_tip(slot, age, age, now),
+            Some(old) => {
+                let made_up = self.least_time_between(old, slot);
+                let gain =
+                    if self.is_lagging(now) { made_up - made_up / GAIN_ONE_IN } else { made_up };
+                let lag = self.lag(now).unwrap_or(before.host_tip_age).saturating_sub(gain);
                 // The chain may have run on while the RPC stood still or crawled. The new tip then counts
                 // as old, so the window stretches until the RPC has made up for the time.
                 let is_outrun = self.chain_tip.saturating_sub(slot) > tolerance;
-                if let Some(old) = old_tip
-                    && (is_outrun || before.is_host_silent && !is_borne_out)
-                {
-                    let paced = self.paced_timing().time_between(old, slot);
-                    let made_up = paced.min(self.timing.time_between(old, slot));
-                    let age = before.host_tip_age.saturating_sub(made_up);
-                    self.note_host_tip(slot, now.monotonic);
-                    self.tip_set = Some((now.monotonic, age));
-                }
+                let is_old = is_outrun || before.is_host_silent && !is_borne_out;
+                let left = is_old.then(|| before.host_tip_age.saturating_sub(made_up));
+                self.move_tip(slot, age.max(left.unwrap_or(age)), age.max(lag), now);
             }
         }
         if self.host().tip == Some(slot) && self.rpc.given.is_none_or(|(given, _)| given != slot) {
-            self.rpc.given = Some((slot, now.monotonic));
+            self.rpc.given = Some((slot, now.monotonic.saturating_sub(age)));
         }
         // A few leaders may sign early, so their word alone calls no RPC behind.
         let after = self.window(now);
         let known = after.least_tip.max(self.rpc.proven.map_or(0, |(slot, _)| slot));
         let is_behind = after.is_host_silent || known.saturating_sub(slot) > tolerance;
         is_behind.then(|| known.max(after.least_tip.saturating_add(after.slots_since_host_tip)))
+    }
+
+    fn move_tip(&mut self, slot: u64, age: Duration, lag: Duration, now: Now) {
+        self.set_source(TipSource::Host { tip: slot });
+        self.note_host_tip(slot, now.monotonic);
+        (self.tip_set, self.rpc.lag) = (Some((now.monotonic, age)), Some((now.monotonic, lag)));
+    }
+
+    /// The least time that the chain can have taken from one slot to the other.
+    fn least_time_between(&self, from: u64, to: u64) -> Duration {
+        let paced = self.fastest_pace().map(|pace| pace.time_of(to.saturating_sub(from)));
+        self.timing.time_between(from, to).min(paced.unwrap_or(Duration::MAX))
+    }
+
+    pub(super) fn lag(&self, now: Now) -> Option<Duration> {
+        self.rpc.lag.map(|(at, lag)| lag + now.monotonic.saturating_sub(at))
+    }
+
+    /// Where a chain that has not halted is, if the slots ahead of the tip may soon not cover that.
+    fn reached_unseen(&self, now: Now) -> Option<u64> {
+        let (tip, lag) = self.host().tip.zip(self.lag(now))?;
+        let is_far = self.slots_made(tip, lag.saturating_mul(2)) >= self.ahead_of(tip);
+        is_far.then(|| tip.saturating_add(self.most_slots_made(tip, lag)))
+    }
+
+    fn is_lagging(&self, now: Now) -> bool {
+        self.reached_unseen(now).is_some()
+    }
+
+    /// Whether the newest signed slot is near this one, and has just come.
+    fn is_at_newest_block(&self, slot: u64, now: Now) -> bool {
+        let tolerance = self.tolerance_at(slot);
+        let Some((newest, Some(rose))) = self.rpc.newest else { return false };
+        newest.abs_diff(slot) <= tolerance && self.is_within(tolerance, (slot, rose), now)
+    }
+
+    /// Holds the RPC's tip against the `seen` slots, which are newest first, and none of which was signed early.
+    pub(super) fn hear_witnesses(
+        &mut self,
+        sequencer: &Sequencer,
+        schedule: &Schedule,
+        seen: impl Iterator<Item = u64>,
+        now: Now,
+    ) {
+        let Some(tip) = self.host().tip.filter(|_| self.rpc.is_on) else { return };
+        let newest = self.newest_signed;
+        let rose = |(old, rose)| if newest > old { Some(now.monotonic) } else { rose };
+        self.rpc.newest = Some((newest, self.rpc.newest.and_then(rose)));
+        self.note_block_on_time(sequencer, schedule, now);
+
+        self.rpc.witnessed = None;
+        if self.believed_by_a_third() >= tip {
+            return;
+        }
+        let signed = seen.filter_map(|slot| Some((slot, *schedule.leader(slot)?)));
+        let signed = Vec::from_iter(signed.take(WITNESSED_SLOTS));
+        let Some(&(passed, _)) = signed.iter().find(|it| it.0 <= tip) else { return };
+        let around = passed.saturating_sub(WITNESSED_SLOTS as u64)..=passed;
+        let scheduled = around.filter_map(|slot| schedule.leader(slot).copied());
+        let heard = |slot| sequencer.first_heard(slot);
+        self.rpc.witnesses.note_signed(signed.into_iter(), heard, now.monotonic);
+        let (paced, lasts) = (self.paced_timing(), self.patience_at(tip) / 2);
+        let run_on = |slot, time| paced.slot_after(slot, time).saturating_add(self.ahead_of(slot));
+        let chain_at = self.rpc.witnesses.chain_at(scheduled, run_on, lasts, now.monotonic);
+        self.rpc.witnessed = Some(self.near(Some(passed)).min(chain_at.unwrap_or(u64::MAX)));
+    }
+
+    /// A block whose first fragment comes just when the RPC says that it should shows how little that lags.
+    fn note_block_on_time(&mut self, sequencer: &Sequencer, schedule: &Schedule, now: Now) {
+        let Some(((tip, _), due)) = self.rpc.given.zip(self.given_by_time(now)) else { return };
+        let tolerance = self.tolerance_at(due);
+        let near = due.saturating_sub(tolerance)..=due.saturating_add(tolerance);
+        // Late blocks pass for timely ones beside a lagging RPC. The chain's own are then heard further on.
+        let further = near.end().saturating_add(1)..=self.reached_unseen(now).unwrap_or(0);
+        let mut seen = sequencer.seen_slots_newest_first().take(MOST_SLOTS_SEARCHED);
+        if seen.find(|slot| slot <= further.end()).is_some_and(|slot| further.contains(&slot)) {
+            return;
+        }
+        let last = self.rpc.witnesses.last_on_time();
+        let heard = |slot| Some((slot, sequencer.first_heard(slot)?, *schedule.leader(slot)?));
+        let is_new =
+            |it: &(u64, _, _)| Some(it.1) > last && self.is_within(tolerance, (due, it.1), now);
+        let Some((slot, at, leader)) = near.rev().filter_map(heard).find(is_new) else { return };
+        self.rpc.witnesses.note_on_time(slot, leader, at);
+        let since_slot = now.monotonic.saturating_sub(at) + self.least_time_between(tip, slot);
+        let lag = since_slot.saturating_sub(self.least_time_between(slot, tip));
+        self.rpc.lag = Some((now.monotonic, lag));
+        if slot.abs_diff(tip) <= tolerance {
+            self.host_pace.bear_out(now.monotonic);
+        }
+        if self.rpc.witnesses.on_time_by_two().is_some() && self.rpc.newest_early.is_none() {
+            self.rpc.on_time_since.get_or_insert((tip, now.monotonic));
+        }
     }
 
     /// The slots whose signatures say nothing of how far the chain is.
@@ -140,8 +265,7 @@ impl WindowTracker {
     fn are_blocks_on_time(&self, sequencer: &Sequencer, now: Now) -> bool {
         let Some((tip, given_at)) = self.rpc.given else { return false };
         let tolerance = self.tolerance_at(tip);
-        let lately = self.timing.length_at(tip).time_of(tolerance);
-        let is_fresh = |at: Duration| now.monotonic.saturating_sub(at) <= lately;
+        let is_fresh = |at| self.is_within(tolerance, (tip, at), now);
         let near = tip.saturating_sub(tolerance)..=tip.saturating_add(tolerance);
         is_fresh(given_at) && near.filter_map(|slot| sequencer.first_heard(slot)).any(is_fresh)
     }
@@ -162,24 +286,46 @@ impl WindowTracker {
         let has_lasted = lasted > self.patience_at(tip) / 2;
         // During a trial, the leaders at the RPC's slot first get a few turns to bear it out.
         let few_turns = self.timing.length_at(tip).time_of(self.ahead_of(tip));
-        let is_proven = proven > Some(plausible) && (lasted > few_turns || !self.is_on_trial(now));
+        // The same goes for what the log has from an earlier run's trial.
+        let admitted = self.highest_possible(plausible, now).saturating_add(self.ahead_of(tip));
+        let is_widened = self.is_on_trial(now)
+            || self.reached_unseen(now) > Some(plausible)
+            || proven > Some(admitted);
+        let is_proven = proven > Some(plausible) && (lasted > few_turns || !is_widened);
         if self.chain_tip > plausible && (has_lasted || is_proven) {
             self.tip_set = Some((now.monotonic, self.timing.time_between(tip, self.chain_tip)));
         }
     }
 
-    /// The highest tip that may shut old slots out or end them.
+    /// How far the leaders bear the tip out: over a third of all, or else most of those that are heard.
     ///
-    /// A third of the leaders take a third of a window to sign, so a sound RPC is within half a window
-    /// of the proven slot. But among all the slots that a trial admits, liars lead a third of some window.
-    /// So a node with a trial also goes no further than the RPC's slot and the time since then allow.
-    pub(super) fn believed_tip(&self, now: Now) -> u64 {
-        let by_time = self.given_by_time(now).filter(|_| self.has_trial()).unwrap_or(u64::MAX);
-        match self.rpc.proven {
-            _ if !self.rpc.is_on => u64::MAX,
-            Some((slot, _)) => slot.saturating_add(self.half_window_at(slot)).min(by_time),
-            None => 0,
+    /// Among all the slots that a widened window admits, liars lead a third of some window. So such a
+    /// node also goes no further than the RPC's slot and the time since then allow.
+    pub(super) fn believed_tip(&self, now: Now) -> Believed {
+        if !self.rpc.is_on {
+            return Believed { to_end: u64::MAX, to_shut_out: u64::MAX };
         }
+        let is_widened = self.has_trial() || self.is_lagging(now);
+        let by_time = self.given_by_time(now).filter(|_| is_widened).unwrap_or(u64::MAX);
+        let believe = |slot| self.believed_by_a_third().max(slot).min(by_time);
+        // The other leaders first get time to be heard.
+        let has_lasted = |(slot, at)| now.monotonic >= at + self.patience_at(slot) / 2;
+        let on_time = self.rpc.witnesses.on_time_by_two();
+        let on_time = on_time.filter(|_| self.rpc.on_time_since.is_some_and(has_lasted));
+        let witnessed = self.rpc.witnessed.unwrap_or(0);
+        Believed {
+            to_end: believe(witnessed),
+            to_shut_out: believe(witnessed.min(self.near(on_time))),
+        }
+    }
+
+    fn believed_by_a_third(&self) -> u64 {
+        self.near(self.rpc.proven.map(|(slot, _)| slot))
+    }
+
+    /// Leaders sign in turns, so a sound RPC is up to half a window past the slot that they have `reached`.
+    fn near(&self, reached: Option<u64>) -> u64 {
+        reached.map_or(0, |slot| slot.saturating_add(self.half_window_at(slot)))
     }
 
     /// The highest slot at which the chain may be, if it would be at `most` by the tip alone.
@@ -188,7 +334,8 @@ impl WindowTracker {
         // The "early" slots are the real chain if someone sends old blocks in step with a lagging RPC.
         let past_early = (self.rpc.newest_early.filter(|_| self.has_trial()))
             .map_or(0, |slot| slot.saturating_add(self.half_window_at(slot)));
-        most.saturating_add(lag).max(self.recently_overruled(now)).max(past_early)
+        let unseen = self.reached_unseen(now).unwrap_or(0);
+        most.saturating_add(lag).max(self.recently_overruled(now)).max(past_early).max(unseen)
     }
 
     fn has_trial(&self) -> bool {
@@ -228,8 +375,12 @@ impl WindowTracker {
 
     /// Whether leaders have signed a newer slot within the time of so many `slots`.
     fn has_chain_risen(&self, slots: u64, now: Now) -> bool {
-        let lately = self.timing.length_at(self.chain_tip).time_of(slots);
-        self.chain_tip_rose.is_some_and(|at| now.monotonic.saturating_sub(at) <= lately)
+        self.chain_tip_rose.is_some_and(|at| self.is_within(slots, (self.chain_tip, at), now))
+    }
+
+    /// Whether so many `slots` from `slot` on take longer than the time since `at`.
+    fn is_within(&self, slots: u64, (slot, at): (u64, Duration), now: Now) -> bool {
+        now.monotonic.saturating_sub(at) <= self.timing.length_at(slot).time_of(slots)
     }
 
     fn tolerance_at(&self, slot: u64) -> u64 {

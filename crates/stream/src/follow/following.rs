@@ -14,10 +14,10 @@ use keelway_types::{Event, Record, decode_fragments};
 use super::backlog::{Backlog, OldRead};
 use super::gate::{Fit, Gate};
 use super::version::{Ancestor, tolerate_loss};
-use crate::Polled;
 use crate::archive::{Archive, has_torn_set};
 use crate::fault::Fault;
 use crate::select::{bytes_of, range_of};
+use crate::{Polled, Present};
 
 const RECORDS_PER_LISTING: usize = 32;
 /// Bounds a poll that skips what it reads.
@@ -31,6 +31,8 @@ pub struct Following {
     gate: Gate,
     backlog: Backlog,
     lowest_slot: u64,
+    /// The tip when a live call began, until the first range shows whether the chain was there.
+    unproven_tip: Option<u64>,
     /// The next record to read. What was logged before the call is the backlog's.
     next: Position,
     /// The archive's edition in which the backlog was begun.
@@ -74,9 +76,36 @@ impl Following {
             backlog: Backlog::new(archive.clone(), lowest_slot),
             archive,
             lowest_slot,
+            unproven_tip: None,
             owes_batch: true,
             progress: (u64::MAX, 0),
         })
+    }
+
+    /// As [`Self::new`], for a tip that may be too high. A live call then starts where the next block can be,
+    /// and its lowest slot rises to the tip or to the first range's slot, whichever is lower.
+    pub fn at(
+        archive: Archive,
+        previews: Previews,
+        has: Inventory,
+        Present { tip, next_block_from, .. }: Present,
+        now: Duration,
+    ) -> Result<Self, Refusal> {
+        let start = tip.map(|tip| tip.min(next_block_from.unwrap_or(tip)));
+        let unproven_tip = tip.filter(|_| has.lowest_slot().is_none() && start < tip);
+        Ok(Self { unproven_tip, ..Self::new(archive, previews, has, start, now)? })
+    }
+
+    /// Spares a live call the search for ancestors from before it began.
+    fn settle_start(&mut self, slot: u64) {
+        if slot >= self.lowest_slot
+            && let Some(tip) = self.unproven_tip.take()
+            && self.gate.has().entries() == 0
+            && self.backlog.is_empty()
+        {
+            self.lowest_slot = slot.min(tip);
+            self.gate.forget_below(self.lowest_slot);
+        }
     }
 
     /// Makes the next poll give a batch, even if it has no events.
@@ -253,6 +282,7 @@ impl Following {
         else {
             return Ok(true);
         };
+        self.settle_start(slot);
         match self.gate.fit_of(slot, start..end, &root, &chained_root) {
             _ if !self.gate.lacks_version(slot, None) => {}
             Fit::Behind => {}

@@ -61,6 +61,11 @@ impl Gate {
         &self.has
     }
 
+    /// Raises the lowest slot of a consumer that has nothing yet.
+    pub(super) fn forget_below(&mut self, slot: u64) {
+        self.has.forget_below(slot);
+    }
+
     /// Judges a range without looking at its bytes.
     pub fn fit(&self, range: &Range) -> Fit {
         self.fit_of(range.slot, range.start..range.end, &range.root, &range.chained_root)

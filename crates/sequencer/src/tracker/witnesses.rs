@@ -1,0 +1,106 @@
+//! What the leaders that a node hears say of an RPC's tip, however few of all leaders they are.
+//!
+//! See journal/what-bears-out-a-tip.md.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use keelway_fragment::PublicKey;
+
+/// A leader's newest slot.
+#[derive(Clone, Copy, Debug)]
+struct Word {
+    slot: u64,
+    /// The monotonic time at which it was heard if it `is_dated`, or else first noticed.
+    at: Duration,
+    is_dated: bool,
+}
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct Witnesses {
+    newest: BTreeMap<PublicKey, Word>,
+    /// The newest slot that came just when the RPC said that it would, its leader, and when.
+    on_time: Option<(u64, PublicKey, Duration)>,
+    /// The newest such slot of another leader.
+    second_on_time: Option<u64>,
+}
+
+impl Witnesses {
+    pub fn note_on_time(&mut self, slot: u64, leader: PublicKey, at: Duration) {
+        if let Some((earlier, other, _)) = self.on_time.replace((slot, leader, at))
+            && other != leader
+        {
+            self.second_on_time = Some(earlier.min(slot));
+        }
+    }
+
+    pub fn last_on_time(&self) -> Option<Duration> {
+        self.on_time.map(|(_, _, at)| at)
+    }
+
+    /// The slot up to which two leaders' blocks have come on time.
+    pub fn on_time_by_two(&self) -> Option<u64> {
+        self.second_on_time
+    }
+
+    /// Takes the `signed` slots, newest first. `heard` says when one had its first fragment, if that is known.
+    pub fn note_signed(
+        &mut self,
+        signed: impl Iterator<Item = (u64, PublicKey)>,
+        heard: impl Fn(u64) -> Option<Duration>,
+        now: Duration,
+    ) {
+        let before = std::mem::take(&mut self.newest);
+        for (slot, leader) in signed {
+            self.newest.entry(leader).or_insert_with(|| {
+                let (known, heard) =
+                    (before.get(&leader).filter(|it| it.slot == slot), heard(slot));
+                *known.unwrap_or(&Word {
+                    slot,
+                    at: heard.unwrap_or(now),
+                    is_dated: heard.is_some(),
+                })
+            });
+        }
+    }
+
+    /// Where the chain is by most of the leaders who have signed, or `None` if none has.
+    ///
+    /// Each says that it has run on from its newest slot, as `run_on` works out. Each counts by its turns
+    /// among the `scheduled`. One leader alone can't hold the others back, unless it leads over a third.
+    /// A slot from before a restart may be of any age, so it holds the others back only for the time that
+    /// it `lasts`. Its leader then sides with the lowest that has been heard since.
+    pub fn chain_at(
+        &self,
+        scheduled: impl Iterator<Item = PublicKey>,
+        run_on: impl Fn(u64, Duration) -> u64,
+        lasts: Duration,
+        now: Duration,
+    ) -> Option<u64> {
+        let says = |it: &Word| run_on(it.slot, now.saturating_sub(it.at));
+        let lowest_dated = self.newest.values().filter(|it| it.is_dated).map(says).min();
+        let vote = |it: &Word| match it.is_dated || now < it.at + lasts {
+            true => says(it),
+            false => says(it).max(lowest_dated.unwrap_or(u64::MAX)),
+        };
+        // A leader without a turn nearby still counts for something.
+        let votes = self.newest.iter().map(|(leader, word)| (leader, (vote(word), 1)));
+        let mut votes = BTreeMap::from_iter(votes);
+        let mut slots = 0;
+        for leader in scheduled {
+            slots += 1;
+            votes.get_mut(&leader).into_iter().for_each(|(_, share)| *share += 1);
+        }
+        let mut votes = Vec::from_iter(votes.into_values());
+        votes.sort_unstable();
+        let (all, mut so_far) = (votes.iter().map(|it| it.1).sum::<usize>(), 0);
+        let median = votes.iter().position(|(_, share)| {
+            so_far += share;
+            2 * so_far >= all
+        })?;
+        Some(match (median, &votes[..]) {
+            (0, [(_, share), (next, _), ..]) if 3 * share <= slots => *next,
+            _ => votes[median].0,
+        })
+    }
+}

@@ -336,6 +336,7 @@ async fn the_trial_of_a_first_tip_reaches_as_far_as_the_chains_clock_says_that_i
     let mut rig = start(&[&rpc]);
     rig.until(|it| tip(it) == 230).await;
     let slots = 10_230..10_236;
+    rig.until(|it| it.window.unwrap().last >= slots.end).await;
     let leaders = slots.clone().map(|slot| leader_of(slot).public().0);
     rig.client.set_epoch(SetEpochRequest::new(slots.start, leaders, [])).await.unwrap();
     for slot in slots {

@@ -57,6 +57,8 @@ struct Plan {
     heard: u8,
     early: u8,
     is_member: bool,
+    /// How far the chain's own clock is behind.
+    clock_error: Duration,
     phases: Vec<Phase>,
 }
 
@@ -72,7 +74,7 @@ impl Plan {
     fn calm(heard: u8) -> Self {
         let (set, real) = Default::default();
         let phases = vec![phase(WARM_UP.as_secs(), Rpc::Sound, true)];
-        Self { set, real, heard, early: 0, is_member: false, phases }
+        Self { set, real, heard, early: 0, is_member: false, clock_error: Duration::ZERO, phases }
     }
 
     fn then(mut self, phase: Phase) -> Self {
@@ -193,7 +195,7 @@ impl Run {
         self.next_poll = self.time + age + POLL_EVERY;
         if self.tracker.refuse_far_tip(slot, now).is_none() {
             self.tracker.offer_tip_of_age(slot, age, now);
-            self.tracker.date_tip(slot, made, now);
+            self.tracker.date_tip(slot, made - self.plan.clock_error, now);
         }
     }
 
@@ -327,4 +329,45 @@ fn a_clock_that_has_jumped_ahead_sets_no_live_start() {
     let mut next_block_at = |slots, clock| tracker.window(after(slots, clock)).next_block_from;
     assert_eq!([next_block_at(0, 1000), next_block_at(5, 1005)], [u64::MAX; 2]);
     assert_eq!(next_block_at(6, 2506), 1);
+}
+
+/// A member whose chain's clock is half an hour slow.
+fn with_slow_chain_clock(plan: Plan) -> Run {
+    let plan = Plan { is_member: true, clock_error: Duration::from_secs(1800), ..plan };
+    Run::new(plan, &mut rng(0))
+}
+
+#[test]
+fn a_slow_chain_clock_opens_no_slot_while_blocks_come_on_time() {
+    let mut run = with_slow_chain_clock(Plan { early: 2, ..Plan::calm(38) });
+    for _ in 0..200 {
+        run.step(phase(0, Rpc::Sound, true)).unwrap();
+        let window = run.tracker.window(run.now());
+        assert_eq!(window.last, window.held_above);
+    }
+}
+
+#[test]
+fn a_flood_closes_what_a_slow_chain_clock_has_opened_on_an_idle_chain() {
+    let mut run = with_slow_chain_clock(Plan::calm(0));
+    run.go_through(phase(10, Rpc::Sound, true)).unwrap();
+    assert!(run.tracker.window(run.now()).last > FIRST_SLOT + 4500);
+    let turns = Vec::from_iter((6000..9500).filter(|&slot| run.leader(slot) < 3));
+    turns.into_iter().for_each(|slot| run.send(slot));
+    run.go_through(phase(1, Rpc::Sound, true)).unwrap();
+    let window = run.tracker.window(run.now());
+    assert_eq!(window.last, window.held_above);
+}
+
+#[test]
+fn early_signers_cannot_push_a_lone_nodes_window_past_its_trial() {
+    let mut run = Run::new(Plan::calm(38), &mut rng(0));
+    for _ in 0..200 {
+        run.step(phase(0, Rpc::Sound, true)).unwrap();
+        let window = run.tracker.window(run.now());
+        assert!(window.last < window.tip + 2300, "{window:?}");
+        if let Some(slot) = (0..=window.last).rfind(|&slot| run.leader(slot) >= 38) {
+            run.send(slot);
+        }
+    }
 }

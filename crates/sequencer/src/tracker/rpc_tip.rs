@@ -18,6 +18,8 @@ const LEAST_TOLERANCE_SLOTS: u64 = 4;
 /// How far ahead of an untested tip a lone node looks for the chain. A leader can open all its slots that
 /// far, and those of whole epochs would crowd out honest blocks (bug 780).
 const LONE_TRIAL_SLOTS: u64 = 2048;
+/// Agave calls itself healthy up to 128 slots behind. A chain's clock that shows far more may well be wrong itself.
+const USUAL_LAG_SLOTS: u64 = 256;
 /// The leaders of so many of the newest signed slots are an RPC's witnesses.
 const WITNESSED_SLOTS: usize = 1024;
 /// An RPC that lags gains on the chain only if it is faster by one part in this many. No pace is known better.
@@ -38,6 +40,10 @@ pub(super) struct RpcDoubt {
     pub is_on: bool,
     /// By how many slots the first tip may lag. At 0, it needs no trial.
     trial_slots: u64,
+    /// A lag beyond that which the chain's clock shows, and when it first did.
+    far_lag: Option<(u64, Duration)>,
+    /// More slots came there than a chain can make, so they are a liar's.
+    is_far_lag_flooded: bool,
     /// The newest slot that over a third of the leaders have reached, and when this run first had one.
     proven: Option<(u64, Duration)>,
     /// The highest slot that an RPC or the peers gave against the signatures, and when. Those may be of old blocks.
@@ -72,8 +78,14 @@ impl WindowTracker {
     pub fn date_tip(&mut self, slot: u64, made_unix: Duration, now: Now) {
         let Some(tip) = self.host().tip.filter(|_| self.is_tip_untested(now)) else { return };
         let made_since = self.most_slots_made(slot, now.unix.saturating_sub(made_unix));
-        if slot.abs_diff(tip) <= self.tolerance_at(tip) && made_since > self.ahead_of(tip) / 2 {
+        if slot.abs_diff(tip) > self.tolerance_at(tip) || made_since <= self.ahead_of(tip) / 2 {
+            return;
+        }
+        if made_since <= USUAL_LAG_SLOTS {
             self.rpc.trial_slots = self.rpc.trial_slots.max(made_since);
+        } else {
+            let (slots, since) = self.rpc.far_lag.unwrap_or((0, now.monotonic));
+            self.rpc.far_lag = Some((slots.max(made_since), since));
         }
     }
 
@@ -196,6 +208,7 @@ impl WindowTracker {
         let rose = |(old, rose)| if newest > old { Some(now.monotonic) } else { rose };
         self.rpc.newest = Some((newest, self.rpc.newest.and_then(rose)));
         self.note_block_on_time(sequencer, schedule, now);
+        self.note_far_flood(sequencer, tip, now);
 
         self.rpc.witnessed = None;
         if self.believed_by_a_third() >= tip {
@@ -212,6 +225,16 @@ impl WindowTracker {
         let run_on = |slot, time| paced.slot_after(slot, time).saturating_add(self.ahead_of(slot));
         let chain_at = self.rpc.witnesses.chain_at(scheduled, run_on, lasts, now.monotonic);
         self.rpc.witnessed = Some(self.near(Some(passed)).min(chain_at.unwrap_or(u64::MAX)));
+    }
+
+    fn note_far_flood(&mut self, sequencer: &Sequencer, tip: u64, now: Now) {
+        let Some((_, since)) = self.rpc.far_lag.filter(|_| self.is_on_trial(now)) else { return };
+        let ahead = self.ahead_of(tip);
+        let made = self.most_slots_made(tip, now.monotonic.saturating_sub(since));
+        let seen = sequencer.seen_slots_newest_first().take(MOST_SLOTS_SEARCHED);
+        let far = seen.take_while(|&slot| slot > tip.saturating_add(ahead));
+        let count = far.filter(|&slot| sequencer.first_heard(slot).is_some()).count();
+        self.rpc.is_far_lag_flooded |= count as u64 > 2 * (made + ahead);
     }
 
     /// A block whose first fragment comes just when the RPC says that it should shows how little that lags.
@@ -305,7 +328,7 @@ impl WindowTracker {
         if !self.rpc.is_on {
             return Believed { to_end: u64::MAX, to_shut_out: u64::MAX };
         }
-        let is_widened = self.has_trial() || self.is_lagging(now);
+        let is_widened = self.has_trial(now) || self.is_lagging(now);
         let by_time = self.given_by_time(now).filter(|_| is_widened).unwrap_or(u64::MAX);
         let believe = |slot| self.believed_by_a_third().max(slot).min(by_time);
         // The other leaders first get time to be heard.
@@ -330,20 +353,32 @@ impl WindowTracker {
 
     /// The highest slot at which the chain may be, if it would be at `most` by the tip alone.
     pub(super) fn highest_possible(&self, most: u64, now: Now) -> u64 {
-        let lag = if self.is_on_trial(now) { self.rpc.trial_slots } else { 0 };
+        let lag = if self.is_on_trial(now) { self.trial_slots(now) } else { 0 };
         // The "early" slots are the real chain if someone sends old blocks in step with a lagging RPC.
-        let past_early = (self.rpc.newest_early.filter(|_| self.has_trial()))
+        let past_early = (self.rpc.newest_early.filter(|_| self.has_trial(now)))
+            // An early signer must not push the window on by signing at its head.
+            .map(|slot| slot.min(most.saturating_add(self.trial_slots(now))))
             .map_or(0, |slot| slot.saturating_add(self.half_window_at(slot)));
         let unseen = self.reached_unseen(now).unwrap_or(0);
         most.saturating_add(lag).max(self.recently_overruled(now)).max(past_early).max(unseen)
     }
 
-    fn has_trial(&self) -> bool {
-        self.rpc.trial_slots > 0
+    /// A far lag opens very many slots to early signers (bug 3003). So it counts only once the leaders at
+    /// the RPC's slot have had a few turns, and while none of them has come on time.
+    fn trial_slots(&self, now: Now) -> u64 {
+        let tip = self.host().tip.unwrap_or(0);
+        let is_refuted = self.rpc.is_far_lag_flooded || self.rpc.witnesses.last_on_time().is_some();
+        let is_due =
+            |&(_, since): &_| !is_refuted && !self.is_within(self.ahead_of(tip), (tip, since), now);
+        self.rpc.far_lag.filter(is_due).map_or(0, |(slots, _)| slots).max(self.rpc.trial_slots)
+    }
+
+    fn has_trial(&self, now: Now) -> bool {
+        self.trial_slots(now) > 0
     }
 
     fn is_on_trial(&self, now: Now) -> bool {
-        self.has_trial() && self.is_tip_known() && self.is_tip_untested(now)
+        self.has_trial(now) && self.is_tip_known() && self.is_tip_untested(now)
     }
 
     /// The RPC's slot, plus those that the chain can have made since the RPC first gave it.

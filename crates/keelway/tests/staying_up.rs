@@ -414,3 +414,38 @@ async fn a_small_member_takes_six_threads_at_its_start_and_no_other_later() {
         assert!(at_the_start.len() <= 6, "{at_the_start:?}");
     }
 }
+
+const MAKE_TUNNEL: &str = "ip link add feed type veth peer name far; ip address add 10.9.0.1/24 dev feed; \
+                           ip link set far up; ip link set feed up; ip route add 239.0.0.0/8 dev feed";
+
+#[tokio::test]
+async fn a_groups_route_that_comes_late_is_waited_for() {
+    let folder = folder();
+    let script = format!("(until [ -e go ]; do sleep 0.1; done; {MAKE_TUNNEL}) &");
+    let flags = "--join-group 239.1.1.1:9000";
+    let Some(mut command) = in_namespaces(folder.path(), 40, &script, flags) else { return };
+    let mut node = Running(command.stderr(Stdio::piped()).spawn().unwrap());
+    let mut lines = BufReader::new(node.0.stderr.take().unwrap()).lines().map(Result::unwrap);
+    let line = lines.find(|it| it.contains("no route"));
+    std::fs::write(folder.path().join("go"), "").unwrap();
+    assert!(line.as_ref().is_some_and(|it| it.contains("waiting")), "{line:?}");
+    let client = Client::for_data_dir(folder.path().join("40"));
+    until(async || client.status().await.is_ok()).await;
+}
+
+#[tokio::test]
+async fn a_group_is_joined_again_though_its_socket_has_no_membership_to_spare() {
+    let folder = folder();
+    let script = format!(
+        "echo 1 >/proc/sys/net/ipv4/igmp_max_memberships; {MAKE_TUNNEL}; \
+         (until [ -e go ]; do kill -0 $$ || exit; sleep 0.1; done; ip link del feed; {MAKE_TUNNEL}; touch remade) &"
+    );
+    let flags = "--join-group 239.1.1.1:9000";
+    let Some(command) = in_namespaces(folder.path(), 41, &script, flags) else { return };
+    let (node, _) = start(command, folder.path(), 41).await;
+    std::fs::write(folder.path().join("go"), "").unwrap();
+    until(async || folder.path().join("remade").exists()).await;
+    let groups = || std::fs::read_to_string(format!("/proc/{}/net/igmp", node.0.id())).unwrap();
+    let group = format!("{:08X}", u32::from_ne_bytes([239, 1, 1, 1]));
+    until(async || groups().contains(&group)).await;
+}

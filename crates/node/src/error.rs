@@ -92,6 +92,11 @@ impl NodeError {
         matches!(self, Self::Bind { cause, .. } if cause.kind() == io::ErrorKind::AddrInUse)
     }
 
+    /// Whether a multicast group has no route, which at boot may only be late.
+    pub fn lacks_route(&self) -> bool {
+        matches!(self, Self::Bind { cause, .. } if cause.kind() == io::ErrorKind::NetworkUnreachable)
+    }
+
     /// Whether the disk had no room, so that a later start may work.
     pub fn is_disk_full(&self) -> bool {
         matches!(self, Self::Ledger(LedgerError::Log(LogError::Full { .. })))

@@ -115,9 +115,16 @@ fn run_node(source: SettingsArgs, stderr: &Stderr) -> anyhow::Result<ExitCode> {
                     return Ok(ExitCode::SUCCESS);
                 }
             }
-            Err(error) if error.is_port_taken() && !settings.is_socket_taken() => {
+            Err(error)
+                if error.lacks_route() || error.is_port_taken() && !settings.is_socket_taken() =>
+            {
                 if since.elapsed() > ADDRESS_WAIT {
-                    tracing::error!("{error}; `ss -lnptu` shows which program has it");
+                    let hint = if error.is_port_taken() {
+                        "; `ss -lnptu` shows which program has it"
+                    } else {
+                        ""
+                    };
+                    tracing::error!("{error}{hint}");
                     return Ok(ExitCode::FAILURE);
                 }
                 if !std::mem::replace(&mut has_warned, true) {

@@ -2,10 +2,22 @@
 
 use std::io;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr, UdpSocket};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-use socket2::{Domain, SockRef, Socket, Type};
+use parking_lot::Mutex;
+use socket2::{Domain, InterfaceIndexOrAddress, SockRef, Socket, Type};
 
 use super::{Port, SOCKET_BUFFER_BYTES, sys};
+
+/// A multicast group that the port takes.
+pub(super) struct Group {
+    address: IpAddr,
+    /// The place of the socket that has joined it.
+    socket: usize,
+    /// The indices of the links on which it may have done so.
+    links: Mutex<Vec<u32>>,
+    is_failing: AtomicBool,
+}
 
 impl Port {
     /// Joins `group` on the link that its route gives. Its packets are then read like any stranger's.
@@ -29,31 +41,60 @@ impl Port {
             self.read_up_to.push(0.into());
             self.sockets.len() - 1
         };
-        self.groups.push((group.ip(), place));
-        join(&self.sockets[place], group.ip()).map_err(|error| match error.raw_os_error() {
-            Some(libc::ENODEV) => io::Error::other(format!(
-                "no route leads to that group; add one with `ip route add {} dev LINK`",
-                group.ip()
-            )),
-            _ => error,
-        })
+        join(&self.sockets[place], group.ip())?;
+        let (links, is_failing) = (Mutex::new(links_with_groups()), AtomicBool::new(false));
+        self.groups.push(Group { address: group.ip(), socket: place, links, is_failing });
+        Ok(())
     }
 
     /// Joins each group whose route now gives another link, as after its tunnel was made anew.
     /// Keep the result until the next call has returned.
     pub fn rejoin_groups(&self) -> Vec<UdpSocket> {
-        let rejoin = |&(group, place): &(IpAddr, usize)| {
-            if group.is_ipv4() {
-                // It fails for a link on which the socket has joined already.
-                _ = join(&self.sockets[place], group);
-                return None;
+        let rejoin = |it: &Group| {
+            let (joined, group) = (it.rejoin(&self.sockets[it.socket]), it.address);
+            match (it.is_failing.swap(joined.is_err(), Relaxed), &joined) {
+                (false, Err(error)) => tracing::warn!(%group, %error, "a multicast group is lost"),
+                (true, Ok(_)) => tracing::info!(%group, "a multicast group is joined again"),
+                _ => {}
             }
-            // An IPv6 socket can't join by the route twice, but it gets its group from any link that has joined.
-            let stand_in = Socket::new(Domain::IPV6, Type::DGRAM, None).ok()?.into();
-            join(&stand_in, group).ok().map(|()| stand_in)
+            joined.ok().flatten()
         };
         self.groups.iter().filter_map(rejoin).collect()
     }
+}
+
+impl Group {
+    fn rejoin(&self, socket: &UdpSocket) -> io::Result<Option<UdpSocket>> {
+        let IpAddr::V4(address) = self.address else {
+            // An IPv6 socket can't join by the route twice, but it gets its group from any link that has joined.
+            let stand_in = Socket::new(Domain::IPV6, Type::DGRAM, None)?.into();
+            return join(&stand_in, self.address).map(|()| Some(stand_in));
+        };
+        match join(socket, self.address) {
+            Err(error) if error.kind() == io::ErrorKind::AddrInUse => return Ok(None),
+            Err(error) if error.raw_os_error() != Some(libc::ENOBUFS) => return Err(error),
+            _ => {}
+        }
+        // The link is new. A socket may have only 20 memberships, and one on a link that is gone still counts.
+        let mut links = self.links.lock();
+        for link in links.drain(..) {
+            _ = SockRef::from(socket)
+                .leave_multicast_v4_n(&address, &InterfaceIndexOrAddress::Index(link));
+        }
+        let joined = join(socket, self.address);
+        *links = links_with_groups();
+        match joined {
+            Err(error) if error.kind() != io::ErrorKind::AddrInUse => Err(error),
+            _ => Ok(None),
+        }
+    }
+}
+
+/// A join does not say which link the route gave, and leaving needs its index.
+fn links_with_groups() -> Vec<u32> {
+    let table = std::fs::read_to_string("/proc/thread-self/net/igmp").unwrap_or_default();
+    // The lines of a link's groups begin with a tab.
+    table.lines().filter_map(|line| line.split('\t').next()?.parse().ok()).collect()
 }
 
 /// Other programs may take the same group, and each gets every packet.
@@ -67,8 +108,15 @@ fn bind_to_group(group: SocketAddr) -> io::Result<UdpSocket> {
 }
 
 fn join(socket: &UdpSocket, group: IpAddr) -> io::Result<()> {
-    match group {
+    let joined = match group {
         IpAddr::V4(group) => socket.join_multicast_v4(&group, &Ipv4Addr::UNSPECIFIED),
         IpAddr::V6(group) => socket.join_multicast_v6(&group, 0),
-    }
+    };
+    joined.map_err(|error| match error.raw_os_error() {
+        Some(libc::ENODEV) => io::Error::new(
+            io::ErrorKind::NetworkUnreachable,
+            format!("no route leads to that group; add one with `ip route add {group} dev LINK`"),
+        ),
+        _ => error,
+    })
 }

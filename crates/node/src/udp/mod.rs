@@ -78,8 +78,7 @@ pub struct Port {
     ticketed: Range<usize>,
     /// For each queue.
     steering: Option<[Steering; 2]>,
-    /// Each multicast group, and the place of the socket that has joined it.
-    groups: Vec<(std::net::IpAddr, usize)>,
+    groups: Vec<groups::Group>,
     /// For each socket, the receive time of the last packet that was read from it, in nanoseconds.
     read_up_to: Vec<AtomicU64>,
     /// For each queue: the kernel's wrapping count as last read, and the true total.

@@ -1,14 +1,17 @@
 # 976: an observer goes on trusting a delegate that has been replaced
 
-Status: open
+Status: fixed
 
-**Trigger.** An observer names a member as `KEY@ADDR`. A thief has that member's delegate's key, and answers at that address or at one to which it has led the observer. The validator has since delegated to a new key.
+Found by a model testing delegation.
 
-**How it shows.** Members refuse the thief, but the observer takes its tip and schedules until the stolen delegation's last slot. On running nodes it delivered 18 of 20 blocks that the thief had signed, though its other upstream knew of the replacement.
+**How it showed.** An observer named a member as `KEY@ADDR`, and a thief with that member's delegate's key answered there. The validator had delegated to a new key, and the observer's other upstream knew. Yet the observer took the thief's schedule, and delivered 18 of 20 blocks that the thief had signed.
 
 **Cause.** A replacement spreads with the members' records, and an observer has none.
 
-**A fix to try.** Have an observer ask each upstream for the records of the keys that it names, pass them on to its own observers, and store them, or a restart would trust the thief again.
-An observer whose only upstream is the thief would have to call other members for that, and the thief names those.
+**Fix.** An observer whose trusted upstream is a delegate asks others whether that delegation has been replaced: at each call, before it takes new leaders, and every 10 s. It asks its other upstreams, and up to eight contacts that the upstream named. It keeps the earliest of those, since a thief would name nobody honest. The answer is signed by the member. It cuts the thief off, is stored, and lets any other upstream correct the leaders that came under that key.
 
-**Test.** `observer_trusts_stolen_key.py`, in testing/known-issues/scripts.
+**Test.** `an_observer_drops_a_replaced_delegate_for_good_and_lets_others_correct_its_leaders`, and `observer_trusts_stolen_key.py`.
+
+**Cost.** Up to 15 short calls every 10 s for each upstream that is a delegate, and up to 1.5 s before its leaders are taken.
+
+**What no design can fix.** An observer that can reach nobody but the thief sees just what it would see if there had been no theft. And until the validator replaces it, the stolen key is the delegate. Leaders that it gave for slots which no other upstream has stay until the new delegate is reached.

@@ -136,7 +136,7 @@ pub async fn find_within(
         found.map_err(|unfound| match unfound {
             _ if core.is_stopping() => Refusal::Stopping,
             Unfound::Missing | Unfound::DamagedLog(_) if report.is_unfinished => Refusal::Busy(
-                format!("the node could not ask every peer for that block of slot {slot}"),
+                format!("not every peer has said yet whether it has that block of slot {slot}"),
             ),
             Unfound::Missing if leader.is_none() => Refusal::NotFound(format!(
                 "slot {slot} is unscheduled: the log has no checked copy of that block, and none can be \

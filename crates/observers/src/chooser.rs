@@ -211,6 +211,14 @@ impl Chooser {
         self.links.iter().find(|it| it.address == address)
     }
 
+    /// The upstreams that are ready members, or else the one that has the newest word from those.
+    pub fn nearest(&self) -> Vec<SocketAddr> {
+        let age = |it: &&Link| it.quality.source_age_ms;
+        let members = self.links.iter().filter(|it| age(it) == 0);
+        let observer = self.links.iter().min_by_key(age).filter(|it| age(it) > 0);
+        members.chain(observer).map(|it| it.address).collect()
+    }
+
     /// What to tell this node's own observers.
     pub fn quality(&self, now: Duration) -> Quality {
         let age = |it: &Link| {

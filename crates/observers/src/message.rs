@@ -4,7 +4,9 @@ use std::io::{self, Read, Write};
 use std::net::SocketAddr;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use keelway_peers::Delegation;
 use keelway_peers::Message;
+use keelway_peers::net::{Appointment, Record};
 use keelway_relay::Stripes;
 use keelway_types::{SlotChange, SlotLength, SlotTiming};
 
@@ -35,6 +37,8 @@ pub enum Ask {
     Way(Vec<[u8; 32]>),
     /// For its [`Trail`].
     Trail,
+    /// For what has replaced this delegation. It too is a call of its own.
+    Replacement(Box<Delegation>),
 }
 
 impl Ask {
@@ -82,6 +86,8 @@ pub enum Told {
     Way(Option<SocketAddr>),
     /// For [`Ask::Trail`].
     Trail(Trail),
+    /// For [`Ask::Replacement`]. `None` if it knows of none, or does not tell this caller.
+    Replacement(Option<Appointment>),
 }
 
 /// How to find an upstream again, once it has another address or key.
@@ -202,7 +208,10 @@ impl Message for Told {
                 pieces.len() <= MOST_PIECES && pieces.iter().all(Piece::is_valid)
             }
             Self::Trail(it) => it.keys.len() <= TRAIL_KEYS && it.contacts.len() <= TRAIL_CONTACTS,
-            Self::Leaders(_) | Self::Way(_) => true,
+            Self::Replacement(Some(Appointment::Itself(record))) => {
+                record.len() <= Record::MAX_BYTES
+            }
+            Self::Leaders(_) | Self::Way(_) | Self::Replacement(_) => true,
         }
     }
 }

@@ -71,13 +71,20 @@ impl Host for NodeHandle {
         keelway_pool::run(Queue::Upkeep, move || start::store_moves(&*folder, &moves)).await;
     }
 
-    async fn take_leaders(&self, leaders: Schedule, corrects: bool) -> Result<(), String> {
+    async fn store_notes(&self, notes: String) {
+        let folder = self.core.folder.disk.clone();
+        keelway_pool::run(Queue::Upkeep, move || start::store_notes(&*folder, notes)).await;
+    }
+
+    fn upstreams_leaders(&self) -> Schedule {
         let epochs = self.core.epochs();
-        let merge = move || {
-            let given = epochs.iter().filter(|it| it.source == Source::Upstream);
-            let stored = given.fold(Schedule::default(), |all, it| all.corrected_by(&it.leaders));
-            grown_piece(&stored, &leaders, corrects)
-        };
+        let given = epochs.iter().filter(|it| it.source == Source::Upstream);
+        given.fold(Schedule::default(), |all, it| all.corrected_by(&it.leaders))
+    }
+
+    async fn take_leaders(&self, leaders: Schedule) -> Result<(), String> {
+        let node = self.clone();
+        let merge = move || grown_piece(&node.upstreams_leaders(), &leaders);
         let Some(epoch) = keelway_pool::run(Queue::Upkeep, merge).await else { return Ok(()) };
         let added = self.add_epoch_async(Source::Upstream, epoch, IfStored::Keep).await;
         added.map(drop).map_err(|refusal| refusal.to_string())
@@ -86,11 +93,8 @@ impl Host for NodeHandle {
 
 /// The `new` leaders together with the `stored` ones that adjoin them in their epoch. `None` if that is
 /// no change.
-fn grown_piece(stored: &Schedule, new: &Schedule, corrects: bool) -> Option<SetEpochRequest> {
-    let (slot, all) = (
-        new.first_slot()?,
-        if corrects { stored.corrected_by(new) } else { new.corrected_by(stored) },
-    );
+fn grown_piece(stored: &Schedule, new: &Schedule) -> Option<SetEpochRequest> {
+    let (slot, all) = (new.first_slot()?, stored.corrected_by(new));
     let in_epoch = all.since(slot - slot % Schedule::SLOTS_PER_EPOCH);
     let piece = Piece::all_of(&in_epoch).find(|it| it.slots().contains(&slot))?;
     let leaders = piece.slots().filter_map(|slot| Some(all.leader(slot)?.0));

@@ -34,6 +34,7 @@ pub fn open(
         Following::new(
             named,
             &start::stored_moves(&*core.folder.disk),
+            &start::stored_notes(&*core.folder.disk),
             entrypoints,
             port,
             tickets(),

@@ -20,6 +20,8 @@ const KEY_FILE: &str = "observer-key.json";
 const TIMING_FILE: &str = "upstream-slot-ms";
 /// A line for each named upstream that has a new address or key: as the setting has it, and as it is now.
 const MOVES_FILE: &str = "upstream-moves";
+/// Which upstream gave which leaders, and who signs for those that have a delegate.
+const NOTES_FILE: &str = "upstream-notes";
 
 /// The key in the data folder, which is made if it is missing.
 pub fn own_key(settings: &Settings) -> Result<Arc<dyn Signer>, NodeError> {
@@ -70,9 +72,15 @@ pub fn adopt_chain(
 async fn ask(settings: &Settings, signer: Arc<dyn Signer>) -> Result<Welcome, String> {
     let source = settings.peer_listen.unwrap_or(settings.listen).ip();
     let endpoint = &Endpoint::new(signer, settings.chain_version).with_source(source);
-    let trusted = settings.upstream.iter().filter(|it| it.key.is_some());
+    // A reset of the log keeps the moves.
+    let folder = RealDisk::open_read_only(&settings.data_dir);
+    let moves = folder.map(|it| stored_moves(&it)).unwrap_or_default();
+    let places = |&named: &Upstream| {
+        moves.iter().filter(move |it| it[0] == named).map(|it| it[1]).chain([named])
+    };
+    let trusted = settings.upstream.iter().filter(|it| it.key.is_some()).flat_map(places);
     let calls = trusted.map(async |it| {
-        ask_chain(endpoint, *it).await.map_err(|error| format!("{}: {error}", it.address))
+        ask_chain(endpoint, it).await.map_err(|error| format!("{}: {error}", it.address))
     });
     let (mut answers, mut failures) = (FuturesOrdered::from_iter(calls), Vec::new());
     while let Some(answer) = answers.next().await {
@@ -111,5 +119,15 @@ pub fn store_moves(folder: &dyn Disk, moves: &[[Upstream; 2]]) {
     let text = String::from_iter(moves.iter().map(|[named, now]| format!("{named} {now}\n")));
     if let Err(error) = replace_text(folder, MOVES_FILE, text) {
         tracing::warn!(%error, "could not store where an upstream is now; put that into `upstream`");
+    }
+}
+
+pub fn stored_notes(folder: &dyn Disk) -> String {
+    read_text(folder, NOTES_FILE)
+}
+
+pub fn store_notes(folder: &dyn Disk, notes: String) {
+    if let Err(error) = replace_text(folder, NOTES_FILE, notes) {
+        tracing::warn!(%error, "could not store which upstream gave which leaders");
     }
 }

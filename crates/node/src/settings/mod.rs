@@ -190,6 +190,10 @@ pub struct Settings {
     #[arg(skip)]
     #[serde(skip)]
     pub pinned: BTreeSet<Scaled>,
+    /// Likewise, `slot_ms` follows an upstream while it has its default value, unless this is set.
+    #[arg(skip)]
+    #[serde(skip)]
+    pub is_slot_ms_pinned: bool,
     /// A start sets this when it has taken `slot_ms` from an upstream, which may then change it again.
     #[arg(skip)]
     #[serde(skip)]
@@ -272,6 +276,7 @@ impl Default for Settings {
             forward_to: Vec::new(),
             metrics: None,
             pinned: BTreeSet::new(),
+            is_slot_ms_pinned: false,
             slot_ms_from_upstream: false,
         }
     }

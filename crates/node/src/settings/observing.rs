@@ -62,7 +62,7 @@ impl Settings {
     pub(crate) fn takes_timing_from_upstream(&self) -> bool {
         let is_open = self.slot_ms_from_upstream || self.slot_ms == Self::default().slot_ms;
         // A genesis means nothing without the slot lengths that go with it.
-        is_open && self.trusts_an_upstream() && !self.has_clock()
+        is_open && !self.is_slot_ms_pinned && self.trusts_an_upstream() && !self.has_clock()
     }
 
     pub(super) fn validate_observing(&self) -> Result<(), SettingsError> {

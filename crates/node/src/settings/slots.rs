@@ -84,11 +84,13 @@ impl Settings {
     pub(super) fn scaled_unless(mut self, is_given: impl Fn(&str) -> bool) -> Self {
         let given = Scaled::NAMES.into_iter().filter(|(_, name)| is_given(name));
         self.pinned = given.map(|(it, _)| it).filter(|it| it.is_default_in(&self)).collect();
+        self.is_slot_ms_pinned |= is_given("slot-ms") && self.takes_timing_from_upstream();
         self.scaled_to_slots()
     }
 
     pub(super) fn is_pinned(&self, name: &str) -> bool {
-        self.pinned.iter().any(|&setting| Scaled::NAMES.contains(&(setting, name)))
+        self.is_slot_ms_pinned && name == "slot-ms"
+            || self.pinned.iter().any(|&setting| Scaled::NAMES.contains(&(setting, name)))
     }
 
     /// What a file with only this chain's `slot-ms` would give the other settings.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::SystemTime;
 
 use keelway_node::settings::Upstream;
-use keelway_node::{Grant, Node, Settings};
+use keelway_node::{Grant, Node, Schedule, Settings};
 
 use crate::rig::*;
 
@@ -205,4 +205,37 @@ async fn an_observer_names_the_member_and_is_fed_by_its_delegate() {
     let block = Block::new(TIP, 3, 0);
     rig.nodes[&0].submit_fragments(block.fragments()).await.unwrap();
     rig.all_deliver(&block).await;
+}
+
+#[tokio::test]
+async fn an_observer_drops_a_replaced_delegate_for_good_and_lets_others_correct_its_leaders() {
+    const STOLEN: usize = 1;
+    let mut rig = Rig::new(3);
+    rig.settings.observers = 1;
+    // The thief keeps away from the members, which would tell it of its replacement.
+    let own_list = rig.folder.path().join("thief's peers");
+    std::fs::write(&own_list, format!("{} {} 1", key(STOLEN).public(), rig.address(STOLEN)))
+        .unwrap();
+    let thief = Settings { peers: Some(own_list), ..rig.delegate(STOLEN, renewal(STOLEN)) };
+    rig.start_with_key(STOLEN, OWN + STOLEN, thief);
+    let false_leaders = Schedule::from_leaders([(2 * TIP, key(9).public())]);
+    rig.nodes[&STOLEN].add_schedule(&false_leaders).unwrap();
+    rig.start(0);
+    rig.nodes[&0].add_schedule(&Schedule::from_leaders([(2 * TIP, key(0).public())])).unwrap();
+    rig.observe(5, &[STOLEN, 0]);
+    until("it trusts the first", || rig.goes_by(5, 2 * TIP, 9)).await;
+
+    // The member's new node feeds no observers, so only the other upstream can tell of it.
+    let new = Grant { delegate: key(2 * OWN).public(), issued_unix_ms: 12, ..renewal(STOLEN) };
+    let path = rig.delegation_file(6);
+    std::fs::write(&path, new.sign(&key(STOLEN)).unwrap().to_json()).unwrap();
+    let settings = Settings { delegation: Some(path), observers: 0, ..rig.settings.clone() };
+    rig.start_with_key(6, 2 * OWN, settings);
+    until("the other upstream corrects it", || rig.goes_by(5, 2 * TIP, 0)).await;
+
+    [0, 5, 6].into_iter().for_each(|node| rig.stop(node));
+    rig.observe(5, &[STOLEN, 0]);
+    let trouble = || rig.nodes[&5].status().upstreams[0].trouble.clone();
+    until("it still refuses the thief", || trouble().contains("was replaced")).await;
+    assert!(rig.goes_by(5, 2 * TIP, 0));
 }

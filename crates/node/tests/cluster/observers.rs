@@ -4,15 +4,16 @@ use std::net::UdpSocket;
 use std::sync::Arc;
 
 use futures_util::FutureExt;
-use futures_util::future::select_all;
+use futures_util::future::{join_all, select_all};
 use keelway_node::proto::{ObservingStatus, SetEpochRequest};
 use keelway_node::settings::Upstream;
 use keelway_node::{HistoryItem, Host, Node, NodeError, Refusal, Schedule, Settings};
 use keelway_observers::Stripes;
 use keelway_observers::message::{Ask, Challenge, Follow, Refusal as NoPlace, Told};
 use keelway_peers::net::{Protocol, Receiver, Sender};
-use keelway_peers::{Call, Peer, Request, StakeChange};
+use keelway_peers::{Answer, Call, Peer, Reply, Request, StakeChange};
 use tokio::net::TcpListener;
+use tokio::sync::{mpsc, oneshot};
 
 use crate::rig::{Block, CHAIN, PATIENCE, Rig, TIP, endpoint, key, until};
 
@@ -26,7 +27,7 @@ impl Rig {
         rig
     }
 
-    fn trusted(&self, node: usize) -> Upstream {
+    pub fn trusted(&self, node: usize) -> Upstream {
         Upstream { key: Some(key(node).public()), address: self.address(node) }
     }
 
@@ -46,7 +47,7 @@ impl Rig {
         Node::start_with(settings, Host { signer: Some(Arc::new(key(node))), ..Host::default() })
     }
 
-    fn observe(&mut self, node: usize, upstreams: &[usize]) {
+    pub fn observe(&mut self, node: usize, upstreams: &[usize]) {
         let started = self.try_observe(node, self.observer_settings(node, upstreams));
         self.nodes.insert(node, started.unwrap());
     }
@@ -167,28 +168,13 @@ async fn searches_in_vain_hold_up_no_block_that_a_near_peer_has() {
     rig.until_ready().await;
 
     // This member takes requests and answers none, so each search and each lookup lasts for seconds.
-    let listener = TcpListener::bind(rig.address(SILENT)).await.unwrap();
-    let (tell, mut asked_for) = tokio::sync::mpsc::unbounded_channel();
-    tokio::spawn(async move {
-        while let Ok((stream, _)) = listener.accept().await {
-            let tell = tell.clone();
-            tokio::spawn(async move {
-                let (_, _replies, mut calls) = endpoint(SILENT).accept(stream).await.ok()?;
-                while let Ok((call, _)) = calls.receive().await {
-                    if let Request::Chain { root, .. } = call.request {
-                        tell.send(root).ok()?;
-                    }
-                }
-                Some(())
-            });
-        }
-    });
+    let mut asked_for = rig.play_member(SILENT).await;
     for (name, number) in [("member", 1), ("spare", 3), ("observer", 4)] {
         let node = &rig.nodes[&usize::from(number)];
         let vain = select_all([601, 602].map(|slot| node.fetch_block(slot, [number; 32]).boxed()));
         let fetch = async {
             for _ in 0..2 {
-                while asked_for.recv().await != Some([number; 32]) {}
+                while asked_for.recv().await.unwrap().0 != [number; 32] {}
             }
             node.fetch_block(600, block.id()).await.unwrap()
         };
@@ -578,4 +564,273 @@ async fn a_port_that_opens_late_is_challenged_within_16_renewals() {
         Challenge::parse(&datagram[..bytes])
     });
     assert!(challenges.any(|it| it.token == 1));
+}
+
+/// A request for sets that a member which the test plays has got. It is never answered unless the test does.
+type Asked = ([u8; 32], oneshot::Sender<Answer>);
+
+impl Rig {
+    async fn play_member(&self, node: usize) -> mpsc::UnboundedReceiver<Asked> {
+        let listener = TcpListener::bind(self.address(node)).await.unwrap();
+        let (tell, asked) = mpsc::unbounded_channel();
+        let serve = move |stream, tell: mpsc::UnboundedSender<Asked>| async move {
+            let (_, mut replies, mut calls) = endpoint(node).accept(stream).await.ok()?;
+            while let Ok((Call { id, request }, _)) = calls.receive().await {
+                let Request::Chain { root, .. } = request else { continue };
+                let (give, answer) = oneshot::channel();
+                tell.send((root, give)).ok()?;
+                if let Ok(answer) = answer.await {
+                    replies.send(&Reply { id, answer }).await.ok()?;
+                }
+            }
+            Some(())
+        };
+        tokio::spawn(async move {
+            while let Ok((stream, _)) = listener.accept().await {
+                tokio::spawn(serve(stream, tell.clone()));
+            }
+        });
+        asked
+    }
+
+    /// Asks `upstream` for the last sets of a block of slot 600, with the key of `caller`.
+    async fn look_up(&self, caller: usize, upstream: usize, root: [u8; 32]) -> Answer {
+        let link = endpoint(caller).connect(key(upstream).public(), self.address(upstream)).await;
+        let (mut calls, mut replies) = link.unwrap();
+        let request = Request::Chain { slot: 600, root, indices: 32 };
+        calls.send(&Call { id: 1, request }).await.unwrap();
+        replies.receive().await.unwrap().0.answer
+    }
+
+    /// Holds a place at `upstream` until the test ends.
+    async fn play_observer(&self, observer: usize, upstream: usize) {
+        let mut place = Caller::of(self, upstream, observer).await;
+        assert!(matches!(place.follow(&Follow::default()).await, Told::Welcome(_)));
+        tokio::spawn(async move {
+            while place.0.send(&Ask::Follow(Follow::default())).await.is_ok()
+                && place.1.receive().await.is_ok()
+            {}
+        });
+    }
+
+    /// Members 0 and 1, of which the second has the block, and a member 2 that the test plays.
+    async fn with_played_member(block: &Block) -> (Self, mpsc::UnboundedReceiver<Asked>) {
+        let mut rig = Self::new(3);
+        rig.settings.observers = 16;
+        rig.preload(1, &[block]).await;
+        (0..2).for_each(|node| rig.start(node));
+        rig.until_ready().await;
+        let asked = rig.play_member(2).await;
+        (rig, asked)
+    }
+}
+
+#[tokio::test]
+async fn a_lookup_says_that_nobody_has_a_block_only_once_the_slow_and_the_busy_have_said_so() {
+    let (rig, mut asked) = Rig::with_played_member(&Block::new(600, 1, 0)).await;
+    rig.play_observer(3, 0).await;
+    assert_eq!(rig.look_up(3, 0, [1; 32]).await, Answer::CatchingUp, "one is slow");
+    for (root, said) in [([2; 32], Answer::CatchingUp), ([3; 32], Answer::Chain(Vec::new()))] {
+        let answer_all = async {
+            loop {
+                _ = asked.recv().await.unwrap().1.send(said.clone());
+            }
+        };
+        let ask_until_told = async {
+            while rig.look_up(3, 0, root).await != said {
+                assert_ne!(said, Answer::CatchingUp, "one is busy");
+            }
+        };
+        tokio::select! {
+            () = answer_all => {}
+            told = tokio::time::timeout(PATIENCE, ask_until_told) => told.unwrap(),
+        }
+    }
+}
+
+#[tokio::test]
+async fn an_observer_does_not_deny_a_block_while_one_of_its_upstreams_cannot_tell() {
+    let (mut rig, mut asked) = Rig::with_played_member(&Block::new(600, 1, 0)).await;
+    tokio::spawn(async move {
+        while let Some((_, give)) = asked.recv().await {
+            _ = give.send(Answer::CatchingUp);
+        }
+    });
+    rig.start_as(3, 3, Settings { peers: None, ..rig.settings.clone() });
+    rig.observe(4, &[0, 3]);
+    until("it has both", || rig.nodes[&4].status().peer_reports.len() == 2).await;
+    until("it is ready", || rig.nodes[&4].readiness().is_ok()).await;
+    let unknown = rig.nodes[&4].fetch_block(600, [1; 32]).await;
+    assert!(matches!(unknown, Err(Refusal::Busy(_))), "{:?}", unknown.err());
+}
+
+#[tokio::test]
+async fn lookups_that_wait_for_a_silent_member_keep_no_observer_from_its_block() {
+    let block = Block::new(600, 1, 0);
+    let (rig, _silent) = Rig::with_played_member(&block).await;
+    for observer in 3..14 {
+        rig.play_observer(observer, 0).await;
+    }
+    // Each is told to ask again, and its lookup goes on.
+    let vain = (4..14).map(|observer| rig.look_up(observer, 0, [observer as u8; 32]));
+    assert!(join_all(vain).await.iter().all(|it| *it == Answer::CatchingUp));
+    let answer = rig.look_up(3, 0, block.id()).await;
+    assert!(matches!(&answer, Answer::Chain(sets) if sets.len() == 1), "{answer:?}");
+}
+
+#[tokio::test]
+async fn observers_that_all_follow_each_other_agree_that_nobody_has_a_block() {
+    let mut rig = Rig::feeding(1, 4).await;
+    for (node, upstreams) in [(1, [0, 2, 3]), (2, [0, 1, 3]), (3, [0, 1, 2])] {
+        rig.observe(node, &upstreams);
+    }
+    rig.until_ready().await;
+    let is_linked = |node| rig.nodes[&node].status().observers.len() == 2;
+    until("the loops are closed", || (1..4).all(is_linked)).await;
+    let unknown = rig.nodes[&1].fetch_block(600, [1; 32]).await;
+    assert!(matches!(unknown, Err(Refusal::NotFound(_))), "{:?}", unknown.err());
+}
+
+#[tokio::test]
+async fn searches_that_wait_for_a_silent_member_hold_no_turn() {
+    let (rig, mut asked) = Rig::with_played_member(&Block::new(600, 1, 0)).await;
+    let fetches = (0..4).map(|nth| rig.nodes[&0].fetch_block(601, [nth; 32]).boxed());
+    let mut roots = std::collections::BTreeSet::new();
+    let all_are_sought = async {
+        while roots.len() < 4 {
+            roots.insert(asked.recv().await.unwrap().0);
+        }
+    };
+    tokio::select! {
+        biased;
+        _ = select_all(fetches) => panic!("a search waited for another to end"),
+        () = all_are_sought => {}
+    }
+}
+
+impl Rig {
+    /// Starts a lone node that names `leader` for the slots from `2 * TIP` on.
+    fn start_naming(&mut self, node: usize, leader: usize) {
+        self.start_as(node, node, Settings { peers: None, observers: 1, ..self.settings.clone() });
+        let epoch = SetEpochRequest::new(2 * TIP, [key(leader).public().0; 50], []);
+        self.nodes[&node].set_epoch(epoch).unwrap();
+    }
+
+    fn restart_naming(&mut self, node: usize, leader: usize) {
+        self.stop(node);
+        std::fs::remove_dir_all(self.folder.path().join(node.to_string())).unwrap();
+        self.start_naming(node, leader);
+    }
+
+    /// Whether `observer` has stored that `leader` has `slot`.
+    pub fn goes_by(&self, observer: usize, slot: u64, leader: usize) -> bool {
+        let epoch = self.nodes[&observer].epoch_at(slot).ok().flatten();
+        epoch.is_some_and(|it| {
+            let index = it.leaders[(slot - it.first_slot) as usize];
+            it.validators[index as usize].identity[..] == key(leader).public().0
+        })
+    }
+}
+
+#[tokio::test]
+async fn an_upstream_may_mend_its_own_leaders_and_never_those_of_an_earlier_one() {
+    let mut rig = Rig::new(1);
+    rig.start_naming(2, 7);
+    rig.observe(3, &[1, 2]);
+    until("it takes the second's", || rig.goes_by(3, 2 * TIP, 7)).await;
+    rig.stop(3);
+    rig.restart_naming(2, 8);
+    rig.observe(3, &[1, 2]);
+    until("the second mends them", || rig.goes_by(3, 2 * TIP, 8)).await;
+
+    rig.start_naming(1, 9);
+    until("the first corrects them", || rig.goes_by(3, 2 * TIP, 9)).await;
+    [1, 3].into_iter().for_each(|node| rig.stop(node));
+    let more = SetEpochRequest::new(2 * TIP + 50, [key(8).public().0; 50], []);
+    rig.nodes[&2].set_epoch(more).unwrap();
+    rig.observe(3, &[1, 2]);
+    until("the second adds to them", || rig.goes_by(3, 2 * TIP + 50, 8)).await;
+    assert!(rig.goes_by(3, 2 * TIP + 49, 9));
+}
+
+#[tokio::test]
+async fn a_later_upstream_changes_the_slot_length_only_while_the_first_is_gone() {
+    let mut rig = Rig::new(1);
+    rig.start_naming(1, 0);
+    rig.settings.slot_ms = ["400", "100@500"].map(|it| it.parse().unwrap()).into();
+    rig.start_naming(2, 0);
+    rig.observe(3, &[1, 2]);
+    let slot_ms = |rig: &Rig| rig.nodes[&3].status().window.unwrap().slot_ms;
+    // Each of these tips comes with the second's lengths.
+    for tip in TIP + 1..TIP + 6 {
+        rig.nodes[&2].set_tip(Some(tip));
+        until("it has heard the second", || {
+            assert_eq!(slot_ms(&rig), 400);
+            rig.nodes[&3].status().window.unwrap().tip == tip
+        })
+        .await;
+    }
+    rig.stop(1);
+    until("the second's count", || slot_ms(&rig) == 100).await;
+}
+
+#[tokio::test]
+async fn an_observer_goes_back_to_its_upstream_from_a_relative_that_refuses_it() {
+    let mut rig = Rig::new(1);
+    rig.settings.spares = vec![key(1).public()];
+    rig.start(0);
+    let primary = Some(key(0).public());
+    let spare = Settings { primary, spares: Vec::new(), observers: 1, ..rig.settings.clone() };
+    rig.start_as(1, 1, spare.clone());
+    rig.until_ready().await;
+    rig.observe(5, &[1]);
+    rig.until_followed(5, 1, 1).await;
+    rig.stop(1);
+    let trouble = |rig: &Rig| rig.nodes[&5].status().upstreams[0].trouble.clone();
+    until("the member has refused it", || trouble(&rig).contains("it feeds no observers")).await;
+    rig.start_as(1, 1, spare);
+    rig.until_followed(5, 1, 1).await;
+}
+
+#[tokio::test]
+async fn two_observers_that_feed_each_other_know_when_their_member_is_gone() {
+    let mut rig = Rig::feeding(1, 2).await;
+    rig.observe(1, &[0, 2]);
+    rig.observe(2, &[0, 1]);
+    let is_linked = |node| rig.nodes[&node].status().peers.unwrap().connected == 2;
+    until("the loop is closed", || is_linked(1) && is_linked(2)).await;
+    rig.until_ready().await;
+    rig.stop(0);
+    until("both are cut off", || rig.nodes.values().all(|it| it.readiness().is_err())).await;
+    let unknown = rig.nodes[&1].fetch_block(7, [1; 32]).await;
+    assert!(matches!(unknown, Err(Refusal::CatchingUp(_))), "{:?}", unknown.err());
+    rig.start(0);
+    rig.until_ready().await;
+}
+
+#[tokio::test]
+async fn an_observer_without_a_log_asks_its_upstream_where_it_was_last() {
+    let rig = Rig::feeding(1, 1).await;
+    let named = Upstream { address: rig.address(6), ..rig.trusted(0) };
+    let settings = Settings { upstream: vec![named], ..rig.observer_settings(1, &[]) };
+    std::fs::create_dir(&settings.data_dir).unwrap();
+    let moves = format!("{:<4095}\n", format!("{named} {}", rig.trusted(0)));
+    std::fs::write(settings.data_dir.join("upstream-moves"), moves).unwrap();
+    assert_eq!(rig.try_observe(1, settings).unwrap().status().chain_version, u32::from(CHAIN));
+}
+
+#[tokio::test]
+async fn a_slot_length_in_the_config_outranks_an_upstreams_even_if_it_is_the_default() {
+    let mut rig = Rig::new(1);
+    (rig.settings.observers, rig.settings.slot_ms) = (1, vec!["200".parse().unwrap()]);
+    rig.start(0);
+    let config = rig.folder.path().join("observer.toml");
+    let (upstream, listen) = (rig.trusted(0), rig.address(1));
+    let text = format!(
+        "upstream = '{upstream}'\nlisten = '{listen}'\ndata-dir = '1'\nowners = 1\nslot-ms = 400"
+    );
+    std::fs::write(&config, text).unwrap();
+    rig.nodes.insert(1, Node::start(Settings::from_file(&config).unwrap()).unwrap());
+    rig.until_ready().await;
+    assert_eq!(rig.nodes[&1].status().window.unwrap().slot_ms, 400);
 }

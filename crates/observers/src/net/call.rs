@@ -4,6 +4,7 @@ use std::io;
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use keelway_peers::Delegation;
 use keelway_peers::net::{Endpoint, Protocol, Receiver, Sender};
 use keelway_signature::PublicKey;
 use tokio::time::timeout;
@@ -18,8 +19,8 @@ const ANSWER_TIME: Duration = Duration::from_secs(2);
 pub(super) struct Call {
     /// The key that the upstream has proved.
     pub key: PublicKey,
-    /// It has done so by a delegation.
-    pub is_delegate: bool,
+    /// By which it has done so, if it lacks that key.
+    pub delegation: Option<Delegation>,
     pub address: SocketAddr,
     version: u16,
     sender: Sender<Ask>,
@@ -56,13 +57,13 @@ impl Call {
             endpoint.open_to_any(stream, Protocol::Upstream).await
         };
         let connection = within(OPEN_TIME, open).await?;
-        let (is_delegate, version) = (connection.is_with_delegate(), connection.version);
+        let (delegation, version) = (connection.delegation(), connection.version);
         let (key, (sender, receiver)) = (connection.key, connection.split());
         match keys.first().filter(|_| !keys.contains(&key)) {
             Some(wanted) => {
                 Err(io::Error::other(format!("it has the identity {key}, not {wanted}")))
             }
-            None => Ok(Self { key, is_delegate, address, version, sender, receiver }),
+            None => Ok(Self { key, delegation, address, version, sender, receiver }),
         }
     }
 

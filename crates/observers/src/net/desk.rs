@@ -9,7 +9,9 @@ use std::time::Duration;
 use futures_util::future::BoxFuture;
 use keelway_fragment::Schedule;
 use keelway_peers::Message;
-use keelway_peers::net::{Connection, Directory, ObserverDesk, Permits, Receiver, Sender};
+use keelway_peers::net::{
+    Appointment, Connection, Directory, ObserverDesk, Permits, Receiver, Sender,
+};
 use keelway_pool::Queue;
 use keelway_signature::PublicKey;
 use parking_lot::Mutex;
@@ -58,6 +60,14 @@ impl<H: Host> ObserverDesk for Desk<H> {
                 Ask::Way(keys) => {
                     let way = self.way_to(&keys, &key).filter(|&it| may_refer(ip, it));
                     return sender.send(&Told::Way(way)).await.map(drop);
+                }
+                Ask::Replacement(delegation) => {
+                    // A record has the member's address.
+                    let word = self.directory.endpoint().replacement_of(&delegation);
+                    let word = word.filter(|it| {
+                        matches!(it, Appointment::Delegate(_)) || self.tells_addresses(&key)
+                    });
+                    return sender.send(&Told::Replacement(word)).await.map(drop);
                 }
                 _ => return Err(io::ErrorKind::InvalidData.into()),
             };
@@ -113,7 +123,7 @@ impl<H: Host> Desk<H> {
                     Some(Told::Welcome(self.news(follow, address, version)))
                 }
                 Ask::Trail => Some(Told::Trail(self.trail(address))),
-                Ask::Way(_) => return Err(io::ErrorKind::InvalidData.into()),
+                Ask::Way(_) | Ask::Replacement(_) => return Err(io::ErrorKind::InvalidData.into()),
                 Ask::Pieces | Ask::Leaders(_) => None,
             };
             if let Some(told) = short_answer {
@@ -200,11 +210,14 @@ impl<H: Host> Desk<H> {
     }
 
     /// With a peer list, only those whom this node would feed are told where a member is.
+    fn tells_addresses(&self, asker: &PublicKey) -> bool {
+        self.node.places.as_ref().is_some_and(|it| it.allow_key(asker)) || self.directory.is_open()
+    }
+
     fn way_to(&self, keys: &[[u8; 32]], asker: &PublicKey) -> Option<SocketAddr> {
-        let would_feed = self.node.places.as_ref().is_some_and(|it| it.allow_key(asker));
         let list = self.directory.placement().borrow().list.clone();
         let found = keys.iter().find_map(|&it| list.find(&PublicKey(it)));
-        found.filter(|_| would_feed || self.directory.is_open()).map(|it| it.address)
+        found.filter(|_| self.tells_addresses(asker)).map(|it| it.address)
     }
 
     /// With its revision.

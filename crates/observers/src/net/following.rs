@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use keelway_fragment::{Fragment, SetKey, Signature, peek_key};
 use keelway_intake::{Packet, Relayed};
+use keelway_peers::Delegation;
 use keelway_peers::net::Directory;
 use keelway_relay::Stripes;
 use keelway_signature::PublicKey;
@@ -15,12 +16,14 @@ use keelway_tickets::{Circle, Party};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
-use tokio::time::{Instant, MissedTickBehavior, interval, sleep_until};
+use tokio::time::{Instant, MissedTickBehavior, interval, sleep, sleep_until};
 use twox_hash::XxHash3_64;
 
-use super::call::welcome_in;
+use super::call::{Call, welcome_in};
+use super::ranking::Ranking;
 use super::trust::Trust;
 use super::whereabouts::Whereabouts;
+use super::witnesses::Inquiry;
 use super::{Host, Places, Tickets};
 use crate::message::{Ask, Challenge, Follow, Refusal, Told, Welcome};
 use crate::{Audit, Chooser, Quality, Upstream};
@@ -32,6 +35,10 @@ const REFERRALS_ONE_IN: u64 = 50;
 const TRAILS_ONE_IN: u64 = 5;
 /// After so many renewals, five challenges have been sent.
 const UNREACHED_AFTER: u64 = 20;
+/// How often others are asked whether a delegate has been replaced. They are also asked before it gives leaders.
+const INQUIRE_EVERY: Duration = Duration::from_secs(10);
+/// An upstream that was found elsewhere, and is not ready for this long, is looked for again where it was named.
+const STAND_IN_PATIENCE: Duration = Duration::from_secs(10);
 /// Catching up goes by the upstreams that are known when it begins, so it waits this long for slow ones.
 const FIRST_CALLS_TIME: Duration = Duration::from_secs(1);
 
@@ -71,6 +78,8 @@ pub struct Following {
     secrets: Mutex<HashMap<u64, Option<u64>>>,
     /// Tells the connections that they may have something new to say.
     changed: watch::Sender<()>,
+    ranking: Ranking,
+    /// Held while the moves are stored.
     store_turn: tokio::sync::Mutex<()>,
     audit: Mutex<Audit>,
     /// Keeps upstreams from knowing which sets are sampled, and from forging hashes.
@@ -79,10 +88,12 @@ pub struct Following {
 }
 
 impl Following {
-    /// With `entrypoints` it looks for upstreams besides the `named` ones. `moves` are from [`Host::store_moves`].
+    /// With `entrypoints` it looks for upstreams besides the `named` ones. `moves` and `notes`
+    /// are what the [`Host`] has stored.
     pub fn new(
         named: Vec<Upstream>,
         moves: &[[Upstream; 2]],
+        notes: &str,
         entrypoints: Vec<SocketAddr>,
         port: u16,
         tickets: Tickets,
@@ -93,6 +104,7 @@ impl Following {
         let chooser = Chooser::new(addresses, entrypoints.clone(), rand::random(), Duration::ZERO);
         Self {
             whereabouts: Whereabouts::new(&named, moves),
+            ranking: Ranking::new(&named, notes, &tickets.directory.endpoint()),
             named,
             entrypoints,
             port,
@@ -241,6 +253,8 @@ impl Following {
                 let key = lost.key.filter(|key| sources.iter().all(|it| it.0 != *key));
                 sources.extend(key.map(|key| (key, lost.address)));
             }
+            let nearest = self.chooser.lock().nearest();
+            self.directory.set_nearest_upstreams(nearest.into_iter().map(present).collect());
             self.directory.set_upstreams(&sources);
         }
     }
@@ -256,6 +270,9 @@ impl Following {
         let outcome = self.converse(self.upstream_at(address), token, &host, places).await;
         self.secrets.lock().remove(&token);
         if let Err(error) = outcome {
+            self.ranking
+                .rank(self.upstream_at(address))
+                .inspect(|it| self.ranking.note_failure(*it));
             self.report(address, Some(error.to_string()));
             self.choose(|chooser, now| chooser.on_failure(address, now));
         }
@@ -264,27 +281,57 @@ impl Following {
     /// Keeps a place at one upstream, until that fails or the chooser drops it.
     async fn converse(
         &self,
-        upstream @ Upstream { address, .. }: Upstream,
+        upstream: Upstream,
         token: u64,
         host: &impl Host,
         places: Option<Arc<Places>>,
     ) -> io::Result<()> {
-        let last = self.whereabouts.of(upstream);
-        let mut call = self.whereabouts.call(&self.directory.endpoint(), upstream).await?;
-        if self.whereabouts.of(upstream) != last {
-            let _turn = self.store_turn.lock().await;
-            host.store_moves(self.whereabouts.moves()).await;
-        }
-        let is_first = self.named.iter().find(|it| it.key.is_some()) == Some(&upstream);
-        let (mut trust, mut changes) = (
-            upstream.key.map(|_| Trust::new(is_first, &self.store_turn)),
-            self.changed.subscribe(),
-        );
+        let call = self.whereabouts.call(&self.directory.endpoint(), upstream).await?;
+        let reached = call.address;
+        let delegation = call.delegation.filter(|_| upstream.key.is_some());
+        let watch = async {
+            loop {
+                sleep(INQUIRE_EVERY).await;
+                self.inquire(upstream, delegation, host).await;
+            }
+        };
+        let ended = tokio::select! {
+            ended = self.keep_place(upstream, call, token, host, places) => ended,
+            never = watch, if delegation.is_some() => never,
+        };
+        ended.map_err(|error| match reached == self.whereabouts.of(upstream).address {
+            true => error,
+            false => io::Error::other(format!("it was sought at {reached}, but {error}")),
+        })
+    }
+
+    /// Has the connection cut if it is with a delegate that others know to be replaced.
+    async fn inquire(&self, upstream: Upstream, delegation: Option<Delegation>, host: &impl Host) {
+        let Some((rank, delegation)) = self.ranking.rank(upstream).zip(delegation) else { return };
+        let own = self.whereabouts.of(upstream).address;
+        let others =
+            self.upstreams().into_iter().map(|it| it.address).filter(|it| *it != own).collect();
+        let inquiry =
+            Inquiry { rank, delegation, others, contacts: self.whereabouts.contacts(upstream) };
+        inquiry.run(&self.ranking, &self.directory.endpoint(), host).await;
+    }
+
+    async fn keep_place(
+        &self,
+        upstream @ Upstream { address, .. }: Upstream,
+        mut call: Call,
+        token: u64,
+        host: &impl Host,
+        places: Option<Arc<Places>>,
+    ) -> io::Result<()> {
+        let mut trust = self.ranking.rank(upstream).map(|rank| Trust::new(rank, &self.ranking));
+        let (delegation, mut changes) = (call.delegation, self.changed.subscribe());
         let wish = || {
             let stripes = self.chooser.lock().link(address)?.stripes;
             Some((stripes, self.secrets.lock().get(&token).copied().flatten()))
         };
         let (mut wished, mut delay_us) = (Default::default(), u32::MAX);
+        let mut was_ready_at = Instant::now();
         for renewals in 0u64.. {
             let ((stripes, secret), asked_at) = (wished, Instant::now());
             let follow = Follow {
@@ -309,7 +356,18 @@ impl Following {
                 let distance = if feeds_none { Chooser::FAR } else { round_trip };
                 self.chooser.lock().on_referrals(address, distance, referrals);
             }
-            let welcome = welcome_in(told)?;
+            let shun = || self.whereabouts.shun(upstream, call.address);
+            let welcome = welcome_in(told).inspect_err(|_| shun())?;
+            if renewals == 0 && self.whereabouts.settle(upstream, &call)? {
+                let _turn = self.store_turn.lock().await;
+                host.store_moves(self.whereabouts.moves()).await;
+            }
+            if !welcome.quality.is_cut_off() {
+                was_ready_at = asked_at;
+            } else if call.address != address && was_ready_at.elapsed() > STAND_IN_PATIENCE {
+                shun();
+                return Err(io::Error::other("it is not ready, or is cut off"));
+            }
             let party = Party { identity: call.key, ticket_key: welcome.ticket_key, address: None };
             self.choose(|chooser, now| {
                 self.keys.lock().insert(address, party);
@@ -317,6 +375,10 @@ impl Following {
             });
             if renewals.is_multiple_of(TRAILS_ONE_IN) && call.knows(&Ask::Trail) {
                 self.whereabouts.ask_trail(upstream, &mut call).await?;
+            }
+            if trust.as_mut().is_some_and(Trust::needs_inquiry) {
+                self.inquire(upstream, delegation, host).await;
+                delegation.iter().try_for_each(|it| self.check_is_not_replaced(it))?;
             }
             let trouble = match &mut trust {
                 Some(trust) => trust.take(&welcome, &mut call, host).await?,
@@ -340,6 +402,13 @@ impl Following {
             wished = wish;
         }
         Ok(())
+    }
+
+    fn check_is_not_replaced(&self, delegation: &Delegation) -> io::Result<()> {
+        match self.directory.endpoint().replacement_of(delegation) {
+            Some(_) => Err(io::Error::other("its delegation has been replaced")),
+            None => Ok(()),
+        }
     }
 
     /// Logs only changes. Most of the nodes that an observer merely tries will refuse, which is no trouble.

@@ -3,10 +3,13 @@
 mod call;
 mod desk;
 mod following;
+mod notes;
 mod places;
+mod ranking;
 mod tickets;
 mod trust;
 mod whereabouts;
+mod witnesses;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
@@ -50,13 +53,12 @@ pub trait Host: Clone + Send + Sync + 'static {
     fn take_tip(&self, tip: u64);
     /// Stores, for [`Following::new`], the named upstreams that have moved: each as it is named, and as it is now.
     fn store_moves(&self, moves: Vec<[Upstream; 2]>) -> impl Future<Output = ()> + Send;
-    /// Stores a piece of a trusted upstream's schedule. Only if it `corrects` does it replace the leaders
-    /// that upstreams gave earlier. After an error it is offered again.
-    fn take_leaders(
-        &self,
-        leaders: Schedule,
-        corrects: bool,
-    ) -> impl Future<Output = Result<(), String>> + Send;
+    /// Likewise for what else it has learnt of them.
+    fn store_notes(&self, notes: String) -> impl Future<Output = ()> + Send;
+    /// The stored leaders that upstreams gave.
+    fn upstreams_leaders(&self) -> Schedule;
+    /// Stores a piece of the schedule in place of those. After an error it is offered again.
+    fn take_leaders(&self, leaders: Schedule) -> impl Future<Output = Result<(), String>> + Send;
 }
 
 /// One node's part as an observer, an upstream, or both.

@@ -4,11 +4,11 @@ use std::io;
 use std::time::Duration;
 
 use keelway_pool::Queue;
-use tokio::sync::Mutex;
 use tokio::time::Instant;
 
 use super::Host;
 use super::call::{Call, wrong_answer};
+use super::ranking::Ranking;
 use crate::leaders::Piece;
 use crate::message::{Ask, Told, Welcome};
 
@@ -19,11 +19,12 @@ const LONGEST_RETRY: Duration = Duration::from_secs(60);
 
 /// What one connection has taken.
 pub(super) struct Trust<'a> {
-    /// Shared by all connections, or one piece could replace a longer one that was stored meanwhile.
-    store_turn: &'a Mutex<()>,
-    /// It is the first upstream with a key. Where they disagree, that one is right.
-    is_first: bool,
-    revision: Option<u64>,
+    ranking: &'a Ranking,
+    rank: usize,
+    /// The upstream's revision at the last listing, and [`Ranking::disownings`].
+    revision: Option<(u64, u64)>,
+    /// It is new, or has offered new leaders since others were last asked about its delegation.
+    needs_inquiry: bool,
     /// The piece that is nearest to the tip is last.
     to_fetch: Vec<Piece>,
     lists_at: Instant,
@@ -32,11 +33,12 @@ pub(super) struct Trust<'a> {
 }
 
 impl<'a> Trust<'a> {
-    pub fn new(is_first: bool, store_turn: &'a Mutex<()>) -> Self {
+    pub fn new(rank: usize, ranking: &'a Ranking) -> Self {
         let (revision, to_fetch, trouble) = Default::default();
         Self {
-            store_turn,
-            is_first,
+            ranking,
+            rank,
+            needs_inquiry: true,
             revision,
             to_fetch,
             lists_at: Instant::now(),
@@ -49,6 +51,11 @@ impl<'a> Trust<'a> {
         !self.to_fetch.is_empty()
     }
 
+    /// The caller must then make one before the next [`Self::take`].
+    pub fn needs_inquiry(&mut self) -> bool {
+        std::mem::take(&mut self.needs_inquiry)
+    }
+
     /// Fetches one piece at most, so that the place is renewed meanwhile. Returns why a piece is not stored.
     pub async fn take(
         &mut self,
@@ -56,20 +63,23 @@ impl<'a> Trust<'a> {
         call: &mut Call,
         host: &impl Host,
     ) -> io::Result<Option<String>> {
-        let (own, theirs) = (host.timing(), welcome.timing().ok_or_else(wrong_answer)?);
-        if theirs != own && (self.is_first || theirs.changes().starts_with(own.changes())) {
-            host.take_timing(theirs);
-        }
+        self.ranking.take_timing(self.rank, welcome.timing().ok_or_else(wrong_answer)?, host);
         // Such a node has its own tip too.
         if !host.takes_leaders() {
             return Ok(None);
         }
         let is_due = self.to_fetch.is_empty() && Instant::now() >= self.lists_at;
-        if self.revision.replace(welcome.schedule_revision) != self.revision || is_due {
+        let revision = (welcome.schedule_revision, self.ranking.disownings());
+        if self.revision != Some(revision) || is_due {
+            let is_new = self.revision.replace(revision).is_none();
             self.list(welcome.tip, call, host).await?;
+            self.needs_inquiry = !is_new && call.delegation.is_some() && self.has_more_to_fetch();
         }
-        if let Some(piece) = self.to_fetch.pop() {
+        self.ranking.note_offers(self.rank, self.has_more_to_fetch());
+        let may_fetch = !self.needs_inquiry && !self.ranking.must_wait(self.rank);
+        if let Some(piece) = self.to_fetch.pop_if(|_| may_fetch) {
             self.fetch(piece, call, host).await?;
+            self.ranking.note_offers(self.rank, self.has_more_to_fetch());
         }
         // The leaders come first. A tip without them would give up blocks that the node can't check.
         // The first tip also waits for the old epochs, since the node answers History from then on.
@@ -92,11 +102,14 @@ impl<'a> Trust<'a> {
         };
         let own = host.schedule();
         let lacking = move || {
-            pieces.retain(|piece| Piece::of(&own, piece.slots()).as_ref() != Some(piece));
+            let is_own = |piece: &mut Piece| Piece::of(&own, piece.slots()).as_ref() == Some(piece);
+            let agreed = Vec::from_iter(pieces.extract_if(.., is_own).map(|it| it.slots()));
             pieces.sort_by_key(|piece| !piece.distance_to(tip.unwrap_or(u64::MAX)));
-            pieces
+            (pieces, agreed)
         };
-        self.to_fetch = keelway_pool::run(Queue::Upkeep, lacking).await;
+        let agreed;
+        (self.to_fetch, agreed) = keelway_pool::run(Queue::Upkeep, lacking).await;
+        self.ranking.confirm(self.rank, &agreed, host).await;
         (self.trouble, self.lists_at) = (None, Instant::now() + LONGEST_RETRY);
         Ok(())
     }
@@ -105,12 +118,9 @@ impl<'a> Trust<'a> {
         let Told::Leaders(leaders) = call.ask(&Ask::Leaders(piece.clone())).await? else {
             return Err(wrong_answer());
         };
-        let first_slot = piece.first_slot;
+        let (first_slot, slots) = (piece.first_slot, piece.slots());
         let stored = match keelway_pool::run(Queue::Upkeep, move || leaders?.check(&piece)).await {
-            Some(leaders) => {
-                let _turn = self.store_turn.lock().await;
-                host.take_leaders(leaders, self.is_first).await
-            }
+            Some(leaders) => self.ranking.take_leaders(self.rank, slots, leaders, host).await,
             None => Err("it did not give the leaders that it had offered".into()),
         };
         if let Err(why) = stored

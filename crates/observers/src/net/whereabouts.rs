@@ -3,6 +3,8 @@
 //! Only the upstream itself can name a further key, on a connection on which it has proved one that was
 //! trusted before. Anyone may name an address, since the key must be proved there.
 
+use std::borrow::Borrow;
+use std::collections::BTreeMap;
 use std::io;
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -23,20 +25,28 @@ use crate::message::{Ask, Told, Trail};
 const SEARCH_GAP: Duration = Duration::from_secs(1);
 /// The gap is a tenth of the time that the search has lasted, up to this.
 const LONGEST_SEARCH_GAP: Duration = Duration::from_secs(60);
+const SHUNNED_FOR: Duration = Duration::from_secs(5);
 
 struct Named {
     named: Upstream,
-    /// Where it last answered, and with which key.
+    /// Where it last gave a place, and with which key.
     present: Upstream,
     trail: Trail,
     /// When the search for it began, and when its contacts may be called again.
     search: Option<(Instant, Instant)>,
+    /// See [`Whereabouts::shun`].
+    shunned: BTreeMap<SocketAddr, Instant>,
 }
 
 impl Named {
     fn keys(&self) -> Vec<PublicKey> {
         let told = self.trail.keys.iter().copied().map(PublicKey);
         self.present.key.into_iter().chain(self.named.key).chain(told).collect()
+    }
+
+    fn shunned(&mut self) -> Vec<SocketAddr> {
+        self.shunned.retain(|_, since| since.elapsed() < SHUNNED_FOR);
+        self.shunned.keys().copied().collect()
     }
 
     fn contacts_due(&mut self, now: Instant) -> Vec<SocketAddr> {
@@ -58,14 +68,25 @@ impl Whereabouts {
         let entry = |&named: &Upstream| {
             let moved = moves.iter().find(|it| it[0] == named && it[1].key.is_some());
             let present = moved.map_or(named, |it| it[1]);
-            Named { named, present, trail: Trail::default(), search: None }
+            Named {
+                named,
+                present,
+                trail: Trail::default(),
+                search: None,
+                shunned: BTreeMap::new(),
+            }
         };
         Self(Mutex::new(named.iter().filter(|it| it.key.is_some()).map(entry).collect()))
     }
 
-    /// Where `upstream` last answered, and with which key.
+    /// Where `upstream` last gave a place, and with which key.
     pub fn of(&self, upstream: Upstream) -> Upstream {
         self.with(upstream, |it| it.present).unwrap_or(upstream)
+    }
+
+    /// The nodes that `upstream` has last named as its contacts.
+    pub fn contacts(&self, upstream: Upstream) -> Vec<SocketAddr> {
+        self.with(upstream, |it| it.trail.contacts.clone()).unwrap_or_default()
     }
 
     /// Those that are no longer as the setting says: each as it is named, and as it is now.
@@ -82,50 +103,69 @@ impl Whereabouts {
         let has_its_key = trail.keys.first() == Some(&call.key.0);
         trail.contacts.retain(|&it| may_refer(call.address.ip(), it));
         // A further key would outlast the delegation, so only the member's own may name one.
-        trail.keys.retain(|key| !call.is_delegate || *key == call.key.0);
+        trail.keys.retain(|key| call.delegation.is_none() || *key == call.key.0);
         self.with(upstream, |it| (it.trail, it.search) = (trail, None));
         has_its_key.then_some(()).ok_or_else(|| io::Error::other("it has changed its key"))
     }
 
     /// Calls `upstream`, wherever it is. The error is that of the place where it was last.
     pub async fn call(&self, endpoint: &Endpoint, upstream: Upstream) -> io::Result<Call> {
-        let Some((last, keys)) = self.with(upstream, |it| (it.present.address, it.keys())) else {
-            return self.settle(upstream, Call::open(endpoint, upstream.address, &[]).await?);
+        let known = self.with(upstream, |it| (it.present.address, it.keys(), it.shunned()));
+        let Some((last, keys, shunned)) = &known else {
+            return self.if_vacant(upstream, Call::open(endpoint, upstream.address, &[]).await?);
         };
-        let keys = &keys;
-        let failure = match Call::open(endpoint, last, keys).await {
-            Ok(call) => return self.settle(upstream, call),
-            Err(failure) => failure,
+        let call_last = async || self.if_vacant(upstream, Call::open(endpoint, *last, keys).await?);
+        let failure = match shunned.contains(last) {
+            true => None,
+            false => match call_last().await {
+                Ok(call) => return Ok(call),
+                Err(failure) => Some(failure),
+            },
         };
         let contacts = self.with(upstream, |it| it.contacts_due(Instant::now()));
         let asked = contacts.into_iter().flatten().map(|it| ask_way(endpoint, it, keys).boxed());
-        let named = Some(upstream.address).filter(|it| *it != last);
+        let named = Some(upstream.address).filter(|it| it != last);
         let mut calls = FuturesUnordered::from_iter(
             asked.chain(named.map(|it| Call::open(endpoint, it, keys).boxed())),
         );
         while let Some(call) = calls.next().await {
-            if let Ok(call) = call.and_then(|it| self.settle(upstream, it)) {
+            let call = call.and_then(|it| self.if_vacant(upstream, it)).ok();
+            if let Some(call) = call.filter(|it| !shunned.contains(&it.address)) {
                 return Ok(call);
             }
         }
-        Err(failure)
+        match failure {
+            Some(failure) => Err(failure),
+            None => call_last().await,
+        }
+    }
+
+    /// The node at `address` has one of its keys, but is of no use. Any other comes first for a while.
+    pub fn shun(&self, upstream: Upstream, address: SocketAddr) {
+        self.with(upstream, |it| it.shunned.insert(address, Instant::now()));
     }
 
     /// A node gives a key one place, so two names that led to one node would keep ending each other's.
-    fn settle(&self, upstream: Upstream, call: Call) -> io::Result<Call> {
-        let mut all = self.0.lock();
-        if all
-            .iter()
-            .any(|it| it.named.address != upstream.address && it.present.address == call.address)
-        {
-            return Err(io::Error::other("another named upstream is at that address"));
+    fn if_vacant<T: Borrow<Call>>(&self, upstream: Upstream, call: T) -> io::Result<T> {
+        let is_there = |it: &Named| {
+            it.named.address != upstream.address && it.present.address == call.borrow().address
+        };
+        match self.0.lock().iter().any(is_there) {
+            true => Err(io::Error::other("another named upstream is at that address")),
+            false => Ok(call),
         }
+    }
+
+    /// Takes a call that has been welcomed. Returns whether `upstream` has moved.
+    pub fn settle(&self, upstream: Upstream, call: &Call) -> io::Result<bool> {
+        self.if_vacant(upstream, call)?;
         let present = Upstream { key: Some(call.key), address: call.address };
-        for it in all.iter_mut().filter(|it| it.named == upstream && it.present != present) {
+        let before = self.with(upstream, |it| std::mem::replace(&mut it.present, present));
+        let has_moved = before.is_some_and(|it| it != present);
+        if has_moved {
             tracing::info!(named = %upstream, now = %present, "followed an upstream");
-            it.present = present;
         }
-        Ok(call)
+        Ok(has_moved)
     }
 
     fn with<T>(&self, upstream: Upstream, work: impl FnOnce(&mut Named) -> T) -> Option<T> {

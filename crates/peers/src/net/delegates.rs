@@ -4,8 +4,9 @@
 //! member's own key signed later leaves it none. So the owner outranks a thief whatever rank or time that one
 //! signs, since the thief is no longer heard at all. The member's own key is always heard.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use keelway_signature::{PublicKey, Signature};
 use tokio::sync::watch;
 
@@ -23,12 +24,23 @@ struct Newest {
     record: Option<Record>,
 }
 
+/// A member's signed word on who signs for it, as an observer gets it. Observers have no records.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Appointment {
+    /// That delegate does.
+    Delegate(Box<Delegation>),
+    /// Its own key does. Holds a record under that key.
+    Itself(Vec<u8>),
+}
+
 /// All of a node's [`Endpoint`]s share one.
 #[derive(Default)]
 pub(super) struct Delegates {
     /// Until a node has a tip it takes any slots, since a delegate may be its only way in.
     tip: Option<u64>,
     newest: BTreeMap<PublicKey, Newest>,
+    /// Those among them that this observer has as upstreams, whether it knows them as members or not.
+    upstreams: BTreeSet<PublicKey>,
     /// A note and the record in it have one delegation, which is among the newest only after both have held.
     last_checked: Option<Delegation>,
     /// The open connections with delegates. Dropping a sender cuts one.
@@ -84,9 +96,14 @@ impl Delegates {
     /// Returns whether a delegate has lost its place.
     fn note(&mut self, by: Signatory, signed_at: u64, record: Option<&Record>) -> bool {
         // A delegation for later slots must not end the present one.
-        if by.delegation.is_some_and(|it| self.tip.unwrap_or(0) < it.first_slot) {
-            return false;
-        }
+        self.has_begun(by) && self.note_begun(by, signed_at, record)
+    }
+
+    fn has_begun(&self, by: Signatory) -> bool {
+        by.delegation.is_none_or(|it| self.tip.unwrap_or(0) >= it.first_slot)
+    }
+
+    fn note_begun(&mut self, by: Signatory, signed_at: u64, record: Option<&Record>) -> bool {
         let (issued, key) = (by.delegation.map_or(signed_at, |it| it.issued_unix_ms), by.key());
         let order = |it: &Newest| (it.issued, it.key, it.record.is_some());
         if self.newest.get(&by.identity).map(order) >= Some((issued, key, record.is_some())) {
@@ -102,6 +119,42 @@ impl Endpoint {
     /// Whether a delegation holds now, by this node's tip and all that it has seen.
     pub fn check_delegation(&self, delegation: &Delegation) -> Result<(), Lapse> {
         self.delegates.lock().check(delegation)
+    }
+
+    /// The word that has replaced this delegation, if this node knows of one.
+    pub fn replacement_of(&self, delegation: &Delegation) -> Option<Appointment> {
+        let delegates = self.delegates.lock();
+        let Newest { delegation, record, .. } = delegates.replacement(delegation)?;
+        let itself = || Some(Appointment::Itself(record.as_ref()?.bytes().to_vec()));
+        delegation.clone().map(Appointment::Delegate).or_else(itself)
+    }
+
+    /// Takes a word of an observer's `upstream`, and cuts off a delegate that it replaces. `None` if it is
+    /// forged or no news, and else whether it replaced one. Unless it `was_in_force`, its slots must have begun.
+    pub fn note_appointment(
+        &self,
+        upstream: PublicKey,
+        word: &Appointment,
+        was_in_force: bool,
+    ) -> Option<bool> {
+        let (by, record) = match word {
+            Appointment::Delegate(it) => self
+                .is_sound(it)
+                .then_some((Signatory { identity: it.identity, delegation: Some(**it) }, None))?,
+            Appointment::Itself(bytes) => {
+                let record =
+                    UncheckedRecord::parse(bytes).and_then(|it| self.check_record(it)).ok()?;
+                (record.signatory(), Some(record))
+            }
+        };
+        let mut delegates = self.delegates.lock();
+        (by.identity == upstream && (was_in_force || delegates.has_begun(by))).then_some(())?;
+        delegates.upstreams.insert(upstream);
+        let newest = |of: &Delegates| of.newest.get(&upstream).map(|it| (it.issued, it.key));
+        let (before, signed_at) = (newest(&delegates), record.as_ref().map_or(0, |it| it.issued));
+        let has_replaced = delegates.note_begun(by, signed_at, record.as_ref());
+        delegates.cut_lapsed_links();
+        (newest(&delegates) != before).then_some(has_replaced)
     }
 
     /// Why the node's own delegation does not hold, if it has one.
@@ -165,7 +218,8 @@ impl State {
     }
 
     pub(super) fn forget_strangers_delegates(&self) {
-        self.membership.endpoint.delegates.lock().newest.retain(|key, _| self.may_be_member(key));
+        let Delegates { newest, upstreams, .. } = &mut *self.membership.endpoint.delegates.lock();
+        newest.retain(|key, _| self.may_be_member(key) || upstreams.contains(key));
     }
 
     /// Brings connections, tickets and the node's role in line with the delegations that hold.

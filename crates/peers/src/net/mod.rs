@@ -32,6 +32,7 @@ mod zones;
 
 pub use self::admission::Admission;
 pub use self::book::StoredRecord;
+pub use self::delegates::Appointment;
 pub use self::directory::{Directory, LaterTakeover, Membership, Placement, Role, Summary};
 pub use self::exchange::{Denial, Page, Query, RECORD_BUFFER_BYTES};
 pub use self::greeter::Greeter;

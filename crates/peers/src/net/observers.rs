@@ -25,6 +25,8 @@ pub(super) struct Outsiders {
     pub upstreams: Option<Arc<PeerList>>,
     /// Each of those by its name in that list.
     pub holders: BTreeMap<PublicKey, Holder>,
+    /// The upstreams through which word from the members comes soonest.
+    nearest: Vec<SocketAddr>,
     observers: BTreeSet<PublicKey>,
     is_orphaned: bool,
     desk: Option<Weak<dyn ObserverDesk>>,
@@ -55,6 +57,17 @@ impl Directory {
             self.sources.send_replace(list);
         });
         self.set_joined(Ok(()));
+    }
+
+    /// Names the upstreams that are members, or else the one that is nearest to those.
+    pub fn set_nearest_upstreams(&self, nearest: Vec<SocketAddr>) {
+        self.state().outsiders.nearest = nearest;
+    }
+
+    /// False for an upstream that may itself depend on this observer.
+    pub fn is_towards_members(&self, name: &PublicKey) -> bool {
+        let Outsiders { holders, nearest, .. } = &self.state().outsiders;
+        holders.get(name).is_none_or(|it| nearest.contains(&it.address))
     }
 
     /// Says why an observer has not joined, unless it has had an upstream in this run.

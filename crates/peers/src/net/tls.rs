@@ -132,9 +132,9 @@ impl Connection {
         self.ends.remote
     }
 
-    /// Whether the other end has only a delegation from [`Self::key`], and not that key.
-    pub fn is_with_delegate(&self) -> bool {
-        self.delegation.is_some()
+    /// What the other end has from [`Self::key`], if it lacks that key itself.
+    pub fn delegation(&self) -> Option<Delegation> {
+        self.delegation
     }
 
     /// Its two halves.

@@ -1,5 +1,6 @@
 //! Runs transfers over real connections, and asks peers which blocks they have.
 
+use std::collections::BTreeSet;
 use std::future::ready;
 use std::io;
 use std::iter::once;
@@ -20,9 +21,10 @@ use keelway_transfer::links::{
     Links, Query, Room, SlowHandshake, Stalled, is_caused_by, is_hang_up, timeout_awake,
 };
 use keelway_types::{CheckedProof, ConflictKind};
+use parking_lot::Mutex;
 use rand::seq::SliceRandom;
 use rustix::io::Errno;
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::{Instant, sleep_until};
 
 use super::{Host, Service};
@@ -82,6 +84,10 @@ struct NetRoute<'a, H> {
     excess: Arc<Semaphore>,
     /// A spare's answer does not show that the node reaches the cluster.
     has_member_answered: AtomicBool,
+    /// The peers whose last answer was that they can't tell yet.
+    undecided: Mutex<BTreeSet<PublicKey>>,
+    /// A search's turn, and the peers that it has yet to ask. After the last it mostly waits, and needs none.
+    turn: Mutex<Option<(SemaphorePermit<'a>, BTreeSet<PublicKey>)>>,
 }
 
 impl<H: Host> Route for NetRoute<'_, H> {
@@ -104,7 +110,14 @@ impl<H: Host> Route for NetRoute<'_, H> {
             most_bytes: image_bytes(indices as usize + OVERSHOOT),
             excess: Some(self.excess.clone()),
         };
-        match self.links.call(peer, query).await {
+        self.turn.lock().take_if(|(_, unasked)| unasked.remove(&peer) && unasked.is_empty());
+        let answered = self.links.call(peer, query).await;
+        match &answered {
+            Ok((Answer::CatchingUp, _)) => _ = self.undecided.lock().insert(peer),
+            Ok(_) => _ = self.undecided.lock().remove(&peer),
+            Err(_) => {}
+        }
+        match answered {
             Ok((Answer::Chain(images), _room)) => {
                 let is_member = self.service.list().find(&peer).is_some();
                 self.has_member_answered.fetch_or(is_member, Relaxed);
@@ -144,16 +157,18 @@ impl<H: Host> Service<H> {
     /// Adds to `draft` what peers have, until it wants no more or none gives any.
     pub async fn fetch(self: Arc<Self>, draft: Arc<Draft>, plan: Plan) -> Report {
         if plan.scope != Scope::Everyone {
-            return self.transfer(&self.links, &draft, plan, Vec::new).await;
+            return self.transfer(&self.links, &draft, plan, Vec::new(), None).await;
         }
         // A search in vain keeps its turn for seconds, so a block that is easy to find does not wait for one.
-        let _turn = tokio::select! {
+        let mut turn = tokio::select! {
             biased;
-            turn = self.searches.acquire() => turn,
+            turn = self.searches.acquire() => turn.ok(),
             Some(report) = self.fetch_from_first_peers(&draft, plan.clone()) => return report,
         };
         *self.searched_at.lock() = Instant::now();
-        self.transfer(self.links_for_search(), &draft, plan, || self.search_order(&draft)).await
+        // An upstream answers in order, so there a search that waits does hold up the next.
+        let lent = turn.take_if(|_| !self.parts.directory.is_downstream());
+        self.transfer(self.links_for_search(), &draft, plan, self.search_order(&draft), lent).await
     }
 
     /// Fetches the whole block, if one of the peers that a search would ask first lists it.
@@ -178,7 +193,7 @@ impl<H: Host> Service<H> {
         if !answers.any(ready).await {
             return None;
         }
-        let report = self.transfer(&self.links, draft, plan, || peers).await;
+        let report = self.transfer(&self.links, draft, plan, peers, None).await;
         draft.wanted().is_none().then_some(report)
     }
 
@@ -195,7 +210,8 @@ impl<H: Host> Service<H> {
         links: &Links,
         draft: &Arc<Draft>,
         plan: Plan,
-        everyone: impl FnOnce() -> Vec<PublicKey>,
+        everyone: Vec<PublicKey>,
+        turn: Option<SemaphorePermit<'_>>,
     ) -> Report {
         let route = NetRoute {
             service: self,
@@ -203,8 +219,14 @@ impl<H: Host> Service<H> {
             draft,
             excess: Arc::new(Semaphore::new(image_bytes(EXCESS_INDICES))),
             has_member_answered: AtomicBool::new(false),
+            undecided: Mutex::default(),
+            turn: Mutex::new(turn.map(|it| (it, everyone.iter().copied().collect()))),
         };
-        let report = self.transfers.run(&route, plan, everyone).await;
+        // Such a node has only its upstreams' word, which they may still be looking up.
+        let needs_each_word = plan.scope == Scope::Everyone && self.parts.directory.is_downstream();
+        let mut report = self.transfers.run(&route, plan, || everyone).await;
+        report.is_unfinished |=
+            needs_each_word && draft.wanted().is_some() && !route.undecided.lock().is_empty();
         draft.note_givers(report.givers.iter().copied());
         Report { is_answered: route.has_member_answered.into_inner(), ..report }
     }

@@ -347,7 +347,9 @@ impl<H: Host> Server<H> {
         let is_unready = self.service.is_lagging.load(Relaxed)
             || self.service.parts.host.is_stalled()
             || self.service.parts.directory.is_orphaned();
-        if !is_unready || self.service.list().index_of(peer).is_some() {
+        // An observer's list has its upstreams, which may be its observers too.
+        let is_member = !self.is_for_observers && self.service.list().index_of(peer).is_some();
+        if !is_unready || is_member {
             return false;
         }
         let has_offers = offers.iter().any(|(slot, _)| slot >= first_slot);

@@ -1,0 +1,214 @@
+//! Whose word counts where the upstreams that are named with a key disagree: the earliest's in the setting.
+//!
+//! An upstream may correct what it gave itself, or a later one did. So a wrong one can be mended while a
+//! better one is dead, and can never undo what that one gave.
+
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use keelway_fragment::Schedule;
+use keelway_peers::net::{Appointment, Endpoint};
+use keelway_pool::Queue;
+use keelway_signature::PublicKey;
+use keelway_types::SlotTiming;
+use parking_lot::Mutex;
+use rangemap::RangeInclusiveSet;
+use tokio::time::Instant;
+
+use super::Host;
+use super::notes::Notes;
+use crate::Upstream;
+
+/// How long the later upstreams' leaders wait for those of an earlier one that is slow.
+const HEAD_START: Duration = Duration::from_secs(10);
+
+pub(super) struct Ranking {
+    /// An upstream's rank is its place here.
+    named: Vec<Upstream>,
+    standings: Mutex<Vec<Standing>>,
+    /// The slot lengths that the node had before any upstream answered.
+    stored_timing: std::sync::OnceLock<SlotTiming>,
+    /// It is held while anything is stored, or one piece could replace a longer one that was stored meanwhile.
+    notes: tokio::sync::Mutex<Arc<Notes>>,
+    /// How often leaders have lost their giver, so that the others' must be looked at again.
+    disownings: AtomicU64,
+}
+
+#[derive(Clone)]
+struct Standing {
+    /// Its last call has failed.
+    is_gone: bool,
+    /// Since when it has not answered, or offers leaders that are not stored.
+    awaited_since: Option<Instant>,
+    timing: Option<SlotTiming>,
+}
+
+impl Ranking {
+    /// `notes` is what [`Host::store_notes`] got last.
+    pub fn new(named: &[Upstream], notes: &str, endpoint: &Endpoint) -> Self {
+        let named = Vec::from_iter(named.iter().copied().filter(|it| it.key.is_some()));
+        let notes = Notes::parse(notes);
+        notes
+            .appointments
+            .iter()
+            .for_each(|(key, word)| _ = endpoint.note_appointment(*key, word, true));
+        let unheard =
+            Standing { is_gone: false, awaited_since: Some(Instant::now()), timing: None };
+        Self {
+            standings: Mutex::new(vec![unheard; named.len()]),
+            named,
+            stored_timing: Default::default(),
+            notes: Arc::new(notes).into(),
+            disownings: AtomicU64::new(0),
+        }
+    }
+
+    pub fn rank(&self, upstream: Upstream) -> Option<usize> {
+        self.named.iter().position(|it| *it == upstream)
+    }
+
+    pub fn disownings(&self) -> u64 {
+        self.disownings.load(Relaxed)
+    }
+
+    pub fn note_failure(&self, rank: usize) {
+        let standing = &mut self.standings.lock()[rank];
+        (standing.is_gone, standing.awaited_since) = (true, None);
+    }
+
+    pub fn note_offers(&self, rank: usize, has_more: bool) {
+        let since = &mut self.standings.lock()[rank].awaited_since;
+        *since = has_more.then(|| since.unwrap_or_else(Instant::now));
+    }
+
+    /// A block under a wrong leader can't be taken back, so the quicker upstream must not count meanwhile.
+    pub fn must_wait(&self, rank: usize) -> bool {
+        let earlier = &self.standings.lock()[..rank];
+        earlier.iter().any(|it| it.awaited_since.is_some_and(|since| since.elapsed() < HEAD_START))
+    }
+
+    /// The first upstream that answers gives the slot lengths. A later one may only add to an earlier one's.
+    pub fn take_timing(&self, rank: usize, theirs: SlotTiming, host: &impl Host) {
+        let own = host.timing();
+        let stored = self.stored_timing.get_or_init(|| own.clone());
+        let mut standings = self.standings.lock();
+        (standings[rank].is_gone, standings[rank].timing) = (false, Some(theirs.clone()));
+        let earlier = &standings[..rank];
+        let fixed = earlier.iter().find_map(|it| it.timing.as_ref()).unwrap_or(stored);
+        let counts = rank == 0
+            || earlier.iter().all(|it| it.is_gone) && theirs.changes().starts_with(fixed.changes());
+        if counts && theirs != own {
+            host.take_timing(theirs);
+        }
+    }
+
+    /// Notes that an upstream names the leaders that the node has for these slots.
+    pub async fn confirm(&self, rank: usize, agreed: &[RangeInclusive<u64>], host: &impl Host) {
+        let mut notes = self.notes.lock().await;
+        let slots = agreed.iter().flat_map(|it| self.open_to(rank, it, &notes, []));
+        let slots = RangeInclusiveSet::from_iter(slots);
+        Self::store(&mut notes, host, |it| self.claim(rank, &slots, it)).await;
+    }
+
+    /// Stores a piece of an upstream's schedule, but for the slots whose leaders a better one gave.
+    pub async fn take_leaders(
+        &self,
+        rank: usize,
+        slots: RangeInclusive<u64>,
+        theirs: Schedule,
+        host: &impl Host,
+    ) -> Result<(), String> {
+        let mut notes = self.notes.lock().await;
+        let (node, all) = (host.clone(), slots.clone());
+        let read = move || {
+            let stored = node.upstreams_leaders();
+            let vacant = vacancies(&stored, all);
+            (stored, vacant)
+        };
+        let (stored, vacant) = keelway_pool::run(Queue::Upkeep, read).await;
+        let open = self.open_to(rank, &slots, &notes, vacant);
+        // The giver is stored first. After a crash, leaders without one would pass for the first upstream's.
+        Self::store(&mut notes, host, |it| self.claim(rank, &open, it)).await;
+        let merge = move || {
+            let kept =
+                open.gaps(&slots).flatten().filter_map(|slot| Some((slot, *stored.leader(slot)?)));
+            theirs.corrected_by(&Schedule::from_leaders(kept))
+        };
+        host.take_leaders(keelway_pool::run(Queue::Upkeep, merge).await).await
+    }
+
+    /// Those of `slots` whose leaders this upstream may set. Leaders of unknown origin count as the first's.
+    fn open_to(
+        &self,
+        rank: usize,
+        slots: &RangeInclusive<u64>,
+        notes: &Notes,
+        vacant: impl IntoIterator<Item = RangeInclusive<u64>>,
+    ) -> RangeInclusiveSet<u64> {
+        // A member and its spare are named with one key, and speak with one voice.
+        let rank_of = |key| self.named.iter().position(|it| it.key == key).unwrap_or(usize::MAX);
+        let rank = rank_of(self.named[rank].key);
+        let of_lesser =
+            notes.givers.overlapping(slots).filter(|(_, key)| rank_of(Some(**key)) >= rank);
+        let of_lesser =
+            of_lesser.map(|(it, _)| *it.start().max(slots.start())..=*it.end().min(slots.end()));
+        of_lesser.chain(notes.givers.gaps(slots).filter(|_| rank == 0)).chain(vacant).collect()
+    }
+
+    fn claim(&self, rank: usize, slots: &RangeInclusiveSet<u64>, notes: &mut Notes) {
+        let Some(key) = self.named[rank].key else { return };
+        slots.iter().for_each(|it| notes.set_giver(it.clone(), key));
+    }
+
+    /// Takes a word of `signer`, which an upstream that is named with its key has now.
+    pub async fn take_appointment(
+        &self,
+        (rank, signer): (usize, PublicKey),
+        word: Appointment,
+        endpoint: &Endpoint,
+        host: &impl Host,
+    ) {
+        let mut notes = self.notes.lock().await;
+        let Some(has_replaced) = endpoint.note_appointment(signer, &word, false) else { return };
+        let change = |notes: &mut Notes| {
+            notes.appointments.insert(signer, word);
+            if let Some(key) = self.named[rank].key.filter(|_| has_replaced) {
+                tracing::warn!(upstream = %key, "an upstream's delegate has been replaced");
+                notes.disown(key);
+            }
+        };
+        Self::store(&mut notes, host, change).await;
+        self.disownings.fetch_add(has_replaced.into(), Relaxed);
+    }
+
+    /// Changes the notes, and returns them.
+    pub async fn change_notes(
+        &self,
+        host: &impl Host,
+        change: impl FnOnce(&mut Notes),
+    ) -> Arc<Notes> {
+        let mut notes = self.notes.lock().await;
+        Self::store(&mut notes, host, change).await;
+        notes.clone()
+    }
+
+    async fn store(notes: &mut Arc<Notes>, host: &impl Host, change: impl FnOnce(&mut Notes)) {
+        let before = notes.clone();
+        change(Arc::make_mut(notes));
+        if *notes != before {
+            host.store_notes(notes.to_string()).await;
+        }
+    }
+}
+
+/// The stretches of `slots` that have no leader.
+fn vacancies(schedule: &Schedule, slots: RangeInclusive<u64>) -> Vec<RangeInclusive<u64>> {
+    let mut all = Vec::<RangeInclusive<u64>>::new();
+    for slot in slots.filter(|&slot| schedule.leader(slot).is_none()) {
+        let first = all.pop_if(|last| last.end() + 1 == slot).map_or(slot, |last| *last.start());
+        all.push(first..=slot);
+    }
+    all
+}

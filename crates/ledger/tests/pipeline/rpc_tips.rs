@@ -360,14 +360,18 @@ fn a_flood_closes_what_a_slow_chain_clock_has_opened_on_an_idle_chain() {
 }
 
 #[test]
-fn early_signers_cannot_push_a_lone_nodes_window_past_its_trial() {
-    let mut run = Run::new(Plan::calm(38), &mut rng(0));
-    for _ in 0..200 {
-        run.step(phase(0, Rpc::Sound, true)).unwrap();
-        let window = run.tracker.window(run.now());
-        assert!(window.last < window.tip + 2300, "{window:?}");
-        if let Some(slot) = (0..=window.last).rfind(|&slot| run.leader(slot) >= 38) {
-            run.send(slot);
+fn early_signers_cannot_push_the_window_past_its_trial() {
+    let clock_error = Duration::from_secs(6);
+    for (is_member, reach) in [(false, 2048), (true, 20)] {
+        let mut run = Run::new(Plan { is_member, clock_error, ..Plan::calm(30) }, &mut rng(0));
+        for _ in 0..600 {
+            run.step(phase(0, Rpc::Sound, true)).unwrap();
+            let window = run.tracker.window(run.now());
+            assert!(window.last <= window.held_above + reach, "{window:?}");
+            let furthest = (0..=window.last).rfind(|&slot| run.leader(slot) >= 30).unwrap();
+            if !run.sent.contains_key(&furthest) {
+                run.send(furthest);
+            }
         }
     }
 }

@@ -356,9 +356,9 @@ impl WindowTracker {
         let lag = if self.is_on_trial(now) { self.trial_slots(now) } else { 0 };
         // The "early" slots are the real chain if someone sends old blocks in step with a lagging RPC.
         let past_early = (self.rpc.newest_early.filter(|_| self.has_trial(now)))
+            .map_or(0, |slot| slot.saturating_add(self.half_window_at(slot)))
             // An early signer must not push the window on by signing at its head.
-            .map(|slot| slot.min(most.saturating_add(self.trial_slots(now))))
-            .map_or(0, |slot| slot.saturating_add(self.half_window_at(slot)));
+            .min(most.saturating_add(self.trial_slots(now)));
         let unseen = self.reached_unseen(now).unwrap_or(0);
         most.saturating_add(lag).max(self.recently_overruled(now)).max(past_early).max(unseen)
     }

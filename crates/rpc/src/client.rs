@@ -19,6 +19,7 @@ use serde::de::{DeserializeOwned, IgnoredAny};
 use serde_json::{Value, json};
 
 use crate::replies::{self, ClusterNodes, EpochSchedule, LeaderSchedule, RankMap};
+use crate::resolver::Resolver;
 use crate::url::Target;
 use crate::{Error, Fault, RpcUrl};
 
@@ -49,7 +50,7 @@ pub struct Chain {
 /// A client of one RPC. Its calls need a tokio runtime with I/O and time.
 #[derive(Clone)]
 pub struct Rpc {
-    http: Client<HttpsConnector<HttpConnector>, Full<Bytes>>,
+    http: Client<HttpsConnector<HttpConnector<Resolver>>, Full<Bytes>>,
     target: Target,
 }
 
@@ -68,7 +69,10 @@ impl Rpc {
             .with_root_certificates(roots)
             .with_no_client_auth();
         let connector = HttpsConnectorBuilder::new().with_tls_config(tls).https_or_http();
-        let http = Client::builder(TokioExecutor::new()).build(connector.enable_http1().build());
+        let mut tcp = HttpConnector::new_with_resolver(Resolver::of_system());
+        tcp.enforce_http(false);
+        let connector = connector.enable_http1().wrap_connector(tcp);
+        let http = Client::builder(TokioExecutor::new()).build(connector);
         Some(Self { http, target })
     }
 
@@ -79,10 +83,12 @@ impl Rpc {
             identity: PublicKey,
         }
         let genesis = self.genesis().await?;
-        let epochs = self.call("getEpochSchedule", json!([]), SMALL, Ok).await?;
+        let epochs =
+            self.call("getEpochSchedule", json!([]), SMALL, Ok).await.map_err(name_flag)?;
         let own = self.call("getIdentity", json!([]), SMALL, |it: Identity| Ok(it.identity)).await;
         let version = |nodes: ClusterNodes| nodes.chain_version(own.ok());
-        let version = self.call("getClusterNodes", json!([]), LARGE, version).await?;
+        let version =
+            self.call("getClusterNodes", json!([]), LARGE, version).await.map_err(name_flag)?;
         Ok(Chain { genesis, version, epochs })
     }
 
@@ -157,6 +163,10 @@ impl Rpc {
         }
         Ok(body)
     }
+}
+
+fn name_flag(error: Error) -> Error {
+    if error.fault == Fault::NoMethod { Error { fault: Fault::NoFullApi, ..error } } else { error }
 }
 
 /// The library's outer errors name only the step that failed. The system's or TLS's says why.

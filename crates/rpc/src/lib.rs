@@ -5,6 +5,7 @@
 
 mod client;
 pub mod replies;
+mod resolver;
 mod url;
 
 use std::time::Duration;
@@ -40,6 +41,9 @@ pub enum Fault {
     /// The server does not have the method.
     #[error("no such method")]
     NoMethod,
+    /// The server lacks a method that a node needs, as a validator's does by default.
+    #[error("no such method; a validator serves it only with --full-rpc-api")]
+    NoFullApi,
     /// The server knows that it lags its cluster.
     #[error("it says that it is behind its cluster")]
     Unhealthy,

@@ -45,7 +45,9 @@ impl RpcUrl {
             return None;
         }
         let origin = format!("{scheme}://{plain}");
-        let login = login.map(|login| Vec::from_iter(percent_decode_str(login)));
+        // Basic authentication needs the colon even without a password.
+        let colon = |login: &str| (!login.contains(':')).then_some(b':');
+        let login = login.map(|it| Vec::from_iter(percent_decode_str(it).chain(colon(it))));
         Some(Target {
             uri: format!("{origin}{}", whole.path_and_query()?).parse().ok()?,
             authorization: login.map(|login| format!("Basic {}", BASE64_STANDARD.encode(login))),
@@ -98,5 +100,7 @@ mod tests {
         let target = RpcUrl("https://a:b%40c@rpc.example?key=1".into()).target().unwrap();
         assert_eq!(target.uri.to_string(), "https://rpc.example/?key=1");
         assert_eq!(target.authorization.unwrap(), "Basic YTpiQGM=");
+        let target = RpcUrl("https://token@rpc.example".into()).target().unwrap();
+        assert_eq!(target.authorization.unwrap(), "Basic dG9rZW46");
     }
 }

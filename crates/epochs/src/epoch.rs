@@ -103,6 +103,11 @@ impl Epoch {
         Ok(file::read(disk, &self.file_name())?.request)
     }
 
+    /// Whether each leader's count of slots stands for its stake, as from an RPC that has given no exact ones.
+    pub fn has_counts_for_stakes(&self) -> bool {
+        self.total_stake == self.slots.end() - self.slots.start() + 1
+    }
+
     /// Fails unless a start would find this epoch in its file.
     pub fn verify(&self, disk: &dyn Disk) -> io::Result<()> {
         let found = Self::check(&file::read(disk, &self.file_name())?).map_err(io::Error::other)?;

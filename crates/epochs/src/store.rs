@@ -135,6 +135,20 @@ impl Epochs {
         self.faults.values()
     }
 
+    /// Whether the file of this epoch, which is in force, could not be read when that was last tried.
+    pub fn is_damaged(&self, epoch: &Epoch) -> bool {
+        self.faults.contains_key(&epoch.file_name())
+    }
+
+    /// Notes how a read of this epoch's file in `folder` went. The epoch stays in force.
+    pub fn note_read(&mut self, epoch: &Epoch, folder: &Path, error: Option<&io::Error>) {
+        let name = epoch.file_name();
+        self.faults.remove(&name);
+        let error = error.filter(|_| self.given_by(epoch.source, *epoch.slots.start()).is_some());
+        let fault = error.map(|error| format!("{}: {error}", folder.join(&name).display()));
+        self.faults.extend(fault.map(|fault| (name, fault)));
+    }
+
     /// The leaders of all epochs.
     pub fn leaders(&self) -> Schedule {
         self.iter().fold(Schedule::default(), |all, epoch| all.corrected_by(&epoch.leaders))
@@ -145,7 +159,7 @@ impl Epochs {
     pub fn timing(&self, settings: &SlotTiming) -> SlotTiming {
         let (initial, later) = settings.changes().split_at(1);
         let own = self.iter().flat_map(|epoch| epoch.inherited_changes.iter().chain(&epoch.change));
-        let changes = initial.iter().chain(own).chain(later);
+        let changes = initial.iter().chain(own).chain(later).chain(settings.restated());
         let by_slot = BTreeMap::from_iter(changes.map(|change| (change.from_slot, *change)));
         SlotTiming::new(by_slot.into_values()).expect("a map has each slot once")
     }
@@ -209,6 +223,7 @@ impl Epochs {
         };
         let mut deleted = Vec::from_iter(after.epochs.extract_if(.., is_replaced));
         deleted.extend(after.make_room(&new, needed_from)?);
+        deleted.iter().for_each(|epoch| _ = after.faults.remove(&epoch.file_name()));
 
         // A host may state the same length in every epoch. Only real changes are handed on.
         let timing = self.timing(settings);
@@ -246,8 +261,8 @@ impl Epochs {
         } else if new.source == Source::Host {
             "other stakes".into()
         } else {
-            // An RPC may give the exact stakes later than the leaders.
-            return Ok(false);
+            // An RPC may give the exact stakes later than the leaders, and a slower one the counts later still.
+            return Ok(new.has_counts_for_stakes());
         };
         let (first, last) = old.slots.clone().into_inner();
         Err(format!("the stored epoch of slots {first} to {last} has {difference}"))

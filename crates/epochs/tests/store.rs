@@ -139,3 +139,21 @@ fn real_epochs_are_bounded_by_their_size() {
     assert!((20..40).contains(&count_files(&disk)));
     assert!(epochs.leaders().bytes() <= 8 << 20 && disk.used_bytes() <= 33 << 20);
 }
+
+#[test]
+fn a_setting_that_keeps_the_length_calls_off_an_epochs_change() {
+    let (mut epochs, disk) = empty(1);
+    add(&mut epochs, &disk, Source::Host, SetEpochRequest { slot_ms: Some(100), ..epoch(1, 1) });
+    let settings = SlotTiming::new(["400", "400@32"].map(|it| it.parse().unwrap())).unwrap();
+    assert_eq!(epochs.timing(&settings), SlotTiming::default());
+    assert_ne!(epochs.timing(&SlotTiming::default()), SlotTiming::default());
+}
+
+#[test]
+fn exact_stakes_replace_counts_of_slots_but_not_the_other_way() {
+    let (mut epochs, disk) = empty(1);
+    let counts = SetEpochRequest::new(32, [[1; 32]; 32], [([1; 32], 32)]);
+    add(&mut epochs, &disk, RPC, counts.clone());
+    add(&mut epochs, &disk, RPC, epoch(1, 1));
+    assert!(epochs.plan(RPC, counts, 0, &SlotTiming::default()).unwrap().is_none());
+}

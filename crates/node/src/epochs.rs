@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use keelway_api::Refusal;
 use keelway_api::proto::{ScheduleStatus, SetEpochRequest};
-use keelway_epochs::{EPOCH_FOLDER, Epochs, Source};
+use keelway_epochs::{EPOCH_FOLDER, Epoch, Epochs, Source};
 use keelway_fragment::Schedule;
 use keelway_log::{LogError, RealDisk, WriteError};
 use keelway_pool::Queue;
@@ -30,6 +30,20 @@ pub enum IfStored {
 impl Core {
     pub fn epochs(&self) -> Arc<Epochs> {
         self.layers.lock().epochs.clone()
+    }
+
+    /// Reads an epoch's stakes, and keeps the outcome for `status` and for the RPC that can mend the file.
+    /// It waits for the disk.
+    pub fn read_epoch(&self, epoch: &Epoch) -> io::Result<SetEpochRequest> {
+        let folder = self.settings.data_dir.join(EPOCH_FOLDER);
+        let disk = RealDisk::open_read_only(folder.clone()).map_err(io::Error::other);
+        let read = disk.and_then(|disk| epoch.read(&disk.buffered()));
+        Arc::make_mut(&mut self.layers.lock().epochs).note_read(
+            epoch,
+            &folder,
+            read.as_ref().err(),
+        );
+        read
     }
 
     pub fn filed_schedule(&self) -> Schedule {
@@ -113,7 +127,10 @@ impl NodeHandle {
             planned = epochs.plan_anew(source, epoch, needed_from, &set_timing).map_err(refuse)?;
         }
         let Some(addition) = planned else { return Ok(status::schedule(core)) };
-        self.check_timing(&addition.after.timing(&set_timing))?;
+        // A node that had no leader there has missed that epoch, so its clock's tip is what is wrong.
+        if core.schedule().leader(first_slot).is_some() {
+            self.check_timing(&addition.after.timing(&set_timing))?;
+        }
 
         let store = || self.in_epoch_folder(&mut folder, |disk| addition.store(disk));
         core.reader.room().write(ROOM_WAIT, store).map_err(|error| {

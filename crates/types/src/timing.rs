@@ -112,10 +112,18 @@ pub enum TimingError {
 /// The length of every slot of a chain. By default, all have [`SlotLength::DEFAULT`].
 ///
 /// Results that are too large for their type are its greatest value, since a host may name any slot.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, Eq)]
 pub struct SlotTiming {
     /// In order, from slot 0. Neighbours differ in length.
     changes: Vec<SlotChange>,
+    /// The changes that were given but keep the length.
+    restated: Vec<SlotChange>,
+}
+
+impl PartialEq for SlotTiming {
+    fn eq(&self, other: &Self) -> bool {
+        self.changes == other.changes
+    }
 }
 
 impl Default for SlotTiming {
@@ -126,7 +134,7 @@ impl Default for SlotTiming {
 
 impl From<SlotLength> for SlotTiming {
     fn from(length: SlotLength) -> Self {
-        Self { changes: vec![SlotChange { from_slot: 0, length }] }
+        Self { changes: vec![SlotChange { from_slot: 0, length }], restated: Vec::new() }
     }
 }
 
@@ -141,8 +149,15 @@ impl SlotTiming {
         }
         by_slot.entry(0).or_default();
         let mut changes = Vec::from_iter(by_slot.into_values());
+        let restated = changes.windows(2).filter(|pair| pair[0].length == pair[1].length);
+        let restated = restated.map(|pair| pair[1]).collect();
         changes.dedup_by_key(|change| change.length);
-        Ok(Self { changes })
+        Ok(Self { changes, restated })
+    }
+
+    /// The changes that were given but keep the length. They still overrule a lesser source's at their slots.
+    pub fn restated(&self) -> &[SlotChange] {
+        &self.restated
     }
 
     /// The length of slot 0, and then each change in order.
@@ -165,7 +180,7 @@ impl SlotTiming {
         let mut changes = self.changes.clone();
         changes[self.place_of(slot)].length = length;
         changes.dedup_by_key(|change| change.length);
-        Self { changes }
+        Self { changes, restated: Vec::new() }
     }
 
     /// How long after genesis `slot` starts.

@@ -9,13 +9,14 @@ use std::collections::BTreeMap;
 use std::process::Stdio;
 use std::rc::Rc;
 
+use keelway_client::proto::{EpochStatus, SetEpochRequest};
 use keelway_client::{Client, Kind, NodeStatus, Start};
 use keelway_fragment::Root;
 use tempfile::TempDir;
 use tokio::task::{JoinHandle, LocalSet, spawn_local};
 use validator::{Chain, EPOCH_SLOTS, tell, validate};
 
-use crate::mock_rpc::MockRpc;
+use crate::mock_rpc::{Fault, MockRpc};
 use crate::rig::key;
 use crate::support::member::{own_address, until};
 use crate::support::{Running, keelway};
@@ -89,6 +90,30 @@ async fn members_agree_on_the_tree_whether_or_not_their_rpc_has_exact_stakes() {
         member.until(|it| has_settled_among(it, 2) && fingerprint(it) == fingerprint(&first)).await;
     }
     assert!(members[1].output_of(&format!("doctor {}", members[1].flags)).contains("with 2 other"));
+}
+
+#[tokio::test]
+async fn a_damaged_epoch_is_named_keeps_no_later_one_from_counting_and_is_mended_by_the_rpc() {
+    let rpc = MockRpc::at(300);
+    let member = Member::start(1, 1, &format!("{} --slot-ms 400", rpc.flag()));
+    let is_exact = |it: &EpochStatus| it.total_stake == crate::mock_rpc::TOTAL_STAKE;
+    member.until(|it| it.epochs.len() >= 3 && it.epochs.iter().all(is_exact)).await;
+    let file = member.folder.path().join("data/epochs/224.rpc");
+    std::fs::write(&file, "rubbish").unwrap();
+    let fingerprint = |it: &NodeStatus| it.member.clone().unwrap().stakes_fingerprint;
+    let before = fingerprint(&member.until(|_| true).await);
+
+    rpc.state().fault = Some(("getLeaderSchedule", Fault::HangUp));
+    let leaders = [key(1), key(7)].map(|it| it.public().0);
+    let epoch = SetEpochRequest::new(480, leaders.repeat(128), leaders.map(|it| (it, 5)));
+    member.client.set_epoch(epoch).await.unwrap();
+    member.until(|it| it.epoch_faults.iter().any(|it| it.contains("224.rpc"))).await;
+    rpc.state().slot = 480;
+    member.until(|it| fingerprint(it) != before).await;
+
+    rpc.state().fault = None;
+    member.until(|it| it.epoch_faults.is_empty()).await;
+    assert_ne!(std::fs::read(file).unwrap(), b"rubbish");
 }
 
 type Blocks = RefCell<BTreeMap<u64, Root>>;

@@ -60,6 +60,8 @@ pub struct State {
     pub has_exact_stakes: bool,
     /// Each slot gets the leader of the slot so many after it.
     pub schedule_error: u64,
+    /// This leader's slots are given to a wrong key.
+    pub misnames: Option<PublicKey>,
     pub schedules_given: usize,
     /// For each method whose name starts like this.
     pub fault: Option<(&'static str, Fault)>,
@@ -90,6 +92,7 @@ impl MockRpc {
             genesis: 1,
             has_exact_stakes: true,
             schedule_error: 0,
+            misnames: None,
             schedules_given: 0,
             fault: None,
             polls: 0,
@@ -193,8 +196,9 @@ impl State {
                 self.schedules_given += 1;
                 let mut offsets = BTreeMap::<_, Vec<_>>::new();
                 for (offset, slot) in slots.enumerate() {
+                    let leader = leader_of(slot + self.schedule_error).public();
                     offsets
-                        .entry(leader_of(slot + self.schedule_error).public())
+                        .entry(if self.misnames == Some(leader) { key(6).public() } else { leader })
                         .or_default()
                         .push(offset);
                 }

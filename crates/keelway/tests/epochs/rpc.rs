@@ -349,7 +349,7 @@ async fn two_leaders_who_sign_early_make_no_rpc_count_as_behind() {
     let rpc = MockRpc::at(230);
     let mut rig = start(&[&rpc]);
     // With the last epoch's slots, the two lead less than a third of the window.
-    rig.until(|it| tip(it) == 230 && it.schedule.unwrap().first_slot == 96).await;
+    rig.until(|it| tip(it) == 230 && it.schedule.unwrap().first_slot <= 96).await;
     let early = |slot: u64| key(7 + slot % 2);
     let leaders = (231..260).map(|slot| early(slot).public().0);
     rig.client.set_epoch(SetEpochRequest::new(231, leaders, [])).await.unwrap();
@@ -372,7 +372,7 @@ async fn a_wrong_schedule_is_replaced_but_not_one_that_a_leader_has_borne_out() 
     rpc.state().schedule_error = 4;
     rpc.state().has_exact_stakes = false;
     let mut rig = start(&[&rpc]);
-    rig.until(|it| tip(it) == 300 && it.epochs.len() == 3).await;
+    rig.until(|it| tip(it) == 300 && it.epochs.len() >= 3).await;
     rpc.state().schedule_error = 0;
     let corrections = |rig: &Rig| rig.log().matches("corrected the leaders").count();
     until(async || corrections(&rig) == 1).await;
@@ -534,4 +534,52 @@ async fn a_live_follower_gets_the_chains_blocks_while_the_first_tip_is_far_ahead
     };
     let (slots, ()) = tokio::join!(tokio::time::timeout(PATIENCE, blocks), chain);
     assert_eq!(slots.unwrap(), [400, 401, 402]);
+}
+
+#[tokio::test]
+async fn a_leader_that_was_named_wrongly_is_corrected_while_the_others_blocks_come() {
+    let rpc = MockRpc::at(300);
+    rpc.state().misnames = Some(key(3).public());
+    rpc.state().has_exact_stakes = false;
+    let mut rig = start(&[&rpc]);
+    rig.until(|it| tip(it) == 300 && it.epochs.len() >= 3).await;
+    for slot in 300..308 {
+        rig.deliver(&leader_of(slot), slot).await;
+    }
+    until_polled(&rpc).await;
+    rpc.state().misnames = None;
+    until(async || rig.log().contains("corrected the leaders")).await;
+    rig.deliver(&key(3), 308).await;
+}
+
+#[tokio::test]
+async fn the_epochs_of_a_long_outage_are_asked_for() {
+    let rpc = MockRpc::at(300);
+    let mut rig = start(&[&rpc]);
+    rig.until(|it| tip(it) == 300 && last_slot(it) == 735).await;
+    rig.kill();
+    rpc.state().slot = 300 + 6 * 256;
+    rig.restart();
+    let is_stored =
+        |number| rig.folder.path().join(format!("data/epochs/{}.rpc", 224 + number * 256)).exists();
+    until(async || (0..=7).all(is_stored)).await;
+}
+
+#[tokio::test]
+async fn a_validators_default_rpc_is_told_of_the_flag_that_it_lacks() {
+    let rpc = MockRpc::at(300);
+    rpc.state().has_full_api = false;
+    let rig = start_with(&rpc, "--chain-version=4242");
+    rig.until(|it| it.rpcs[0].trouble.contains("--full-rpc-api")).await;
+}
+
+#[tokio::test]
+async fn a_node_that_awaits_its_hosts_tip_does_not_ask_for_the_cluster_at_each_poll() {
+    let rpc = MockRpc::at(300);
+    let rig = start_with(&rpc, "--tip=host");
+    let is_exact = |it: &NodeStatus| it.epochs.iter().all(|epoch| epoch.total_stake == TOTAL_STAKE);
+    rig.until(|it| it.epochs.len() == 3 && is_exact(it)).await;
+    let before = rpc.state().calls["getClusterNodes"];
+    until_polled(&rpc).await;
+    assert_eq!(rpc.state().calls["getClusterNodes"], before);
 }

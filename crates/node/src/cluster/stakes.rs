@@ -3,12 +3,11 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use keelway_api::proto::SetEpochRequest;
-use keelway_epochs::{EPOCH_FOLDER, Epoch, Source};
+use keelway_api::proto::{EpochStatus, SetEpochRequest};
+use keelway_epochs::{Epoch, Source};
 use keelway_fragment::PublicKey;
-use keelway_log::RealDisk;
 use keelway_peers::Stakes;
 use keelway_peers::net::Directory;
 use keelway_pool::Queue;
@@ -21,6 +20,9 @@ const RETRY_AFTER: Duration = Duration::from_secs(2);
 const MOST_EPOCHS: usize = 4;
 /// Slots are drawn by stake if no more than one part in this many would have to change hands.
 const MOST_DEVIATION_ONE_IN: f64 = 8.0;
+
+/// Epochs with their weights.
+type Known = Vec<(EpochStatus, BTreeMap<PublicKey, u64>)>;
 
 /// The epochs whose stakes count now.
 pub struct Around {
@@ -51,7 +53,7 @@ impl Around {
         }
     }
 
-    fn name(&self) -> (u64, Vec<keelway_api::proto::EpochStatus>) {
+    fn name(&self) -> (u64, Vec<EpochStatus>) {
         (self.present, self.epochs.iter().map(Epoch::status).collect())
     }
 
@@ -60,34 +62,61 @@ impl Around {
         if self.epochs.is_empty() {
             return Ok(Stakes::default());
         }
-        let folder = RealDisk::open_read_only(core.settings.data_dir.join(EPOCH_FOLDER));
-        let folder = folder.map_err(io::Error::other)?.buffered();
-        let read = |it: &Epoch| Ok((*it.slots.start(), weights(it.source, &it.read(&folder)?)));
+        let read = |it: &Epoch| Ok((*it.slots.start(), weights(it.source, &core.read_epoch(it)?)));
         Ok(Stakes::new(self.epochs.iter().map(read).collect::<io::Result<_>>()?, self.present))
+    }
+
+    /// Each epoch's weights. One whose file can't be read keeps those that are `known`, or else goes by its
+    /// leaders. It also says whether all were read. It waits for the disk.
+    fn read_each(&self, core: &Core, known: &Known) -> (Known, bool) {
+        let mut are_all_read = true;
+        let read = |it: &Epoch| {
+            let read = core.read_epoch(it).map(|epoch| weights(it.source, &epoch));
+            let weights = read.unwrap_or_else(|_| {
+                are_all_read = false;
+                let known = known.iter().find(|(epoch, _)| *epoch == it.status());
+                known.map_or_else(|| slot_counts(it), |(_, weights)| weights.clone())
+            });
+            (it.status(), weights)
+        };
+        let each = self.epochs.iter().map(read).collect();
+        (each, are_all_read)
     }
 }
 
 /// Follows the tip and the stored epochs, for as long as it is polled.
 pub async fn follow(core: Arc<Core>, directory: Arc<Directory>) {
-    let mut given = None;
+    let (mut given, mut known, mut retry_at) = (None, Arc::new(Known::new()), None);
     loop {
         let around = Around::tip_of(&core);
-        let name = Some(around.name());
-        if name != given {
-            let core = core.clone();
-            match keelway_pool::run(Queue::Upkeep, move || around.read(&core)).await {
-                Ok(stakes) => {
-                    directory.set_stakes(stakes);
-                    given = name;
-                }
-                Err(error) => {
-                    tracing::warn!(%error, "can't read the stored stakes; keeping the last ones");
-                    tokio::time::sleep(RETRY_AFTER).await;
-                }
+        let (name, present) = (Some(around.name()), around.present);
+        if name != given || retry_at.is_some_and(|at| Instant::now() >= at) {
+            let (core, before) = (core.clone(), known.clone());
+            let read = move || around.read_each(&core, &before);
+            let (each, are_all_read) = keelway_pool::run(Queue::Upkeep, read).await;
+            if name != given || each != *known {
+                let by_slot = each.iter().map(|(it, weights)| (it.first_slot, weights.clone()));
+                directory.set_stakes(match each.is_empty() {
+                    true => Stakes::default(),
+                    false => Stakes::new(by_slot.collect(), present),
+                });
             }
+            if !are_all_read && retry_at.is_none() {
+                tracing::warn!(
+                    "can't read an epoch's stakes; going by what the node has in memory"
+                );
+            }
+            (given, known) = (name, Arc::new(each));
+            retry_at = (!are_all_read).then(|| Instant::now() + RETRY_AFTER);
         }
         tokio::time::sleep(LOOK_GAP).await;
     }
+}
+
+fn slot_counts(epoch: &Epoch) -> BTreeMap<PublicKey, u64> {
+    let mut counts = BTreeMap::new();
+    epoch.leaders.iter().for_each(|(_, leader)| *counts.entry(*leader).or_default() += 1);
+    counts
 }
 
 /// What each validator's duty and word go by. All nodes must get the same, but only some RPCs give exact

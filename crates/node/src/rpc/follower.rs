@@ -25,6 +25,8 @@ const CHECK_VERSION_EVERY: Duration = Duration::from_secs(600);
 const RECHECK_VERSION_AFTER: Duration = Duration::from_secs(30);
 /// The wait between tries for what the tip does not need doubles up to this.
 const LONGEST_RETRY: Duration = Duration::from_secs(60);
+/// While blocks come, the wait between looks at the current leaders doubles from the first to the second.
+const RECHECK_LEADERS: [Duration; 2] = [Duration::from_secs(4), Duration::from_secs(600)];
 /// An RPC knows the next epoch once it has rooted a slot of this one, which takes about 32 slots.
 const NEXT_EPOCH_DUE_SLOTS: u64 = 150;
 
@@ -64,8 +66,17 @@ pub struct Follower<'a> {
     is_doubted: bool,
     has_trouble: bool,
     neighbours: Option<Retry>,
-    /// When it last asked for the leaders of an epoch without blocks, and how long it then waits.
-    leaders_rechecked: Option<(Instant, Duration)>,
+    recheck: Option<Recheck>,
+}
+
+/// When to ask again for the leaders of the epoch that begins at `first_slot`.
+#[derive(Clone, Copy)]
+struct Recheck {
+    first_slot: u64,
+    tried: Instant,
+    /// How often it has asked, and how often since blocks last came.
+    tries: u32,
+    tries_without_blocks: u32,
 }
 
 /// An RPC's slot is as old as the call for it.
@@ -101,7 +112,7 @@ impl<'a> Follower<'a> {
             is_doubted: true,
             has_trouble: false,
             neighbours: None,
-            leaders_rechecked: None,
+            recheck: None,
         }
     }
 
@@ -277,10 +288,11 @@ impl<'a> Follower<'a> {
         let next = chain.epochs.epoch_of(epoch.end).ok_or(Trouble::NoEpoch(epoch.end))?;
         let outcome = self.get_epoch(chain, &next).await;
         let last = epoch.start.checked_sub(1).and_then(|slot| chain.epochs.epoch_of(slot));
-        if let Some(last) = &last {
-            _ = self.get_epoch(chain, last).await;
-        }
+        self.get_past_epochs(chain, epoch).await;
         for slots in [epoch, &next].into_iter().chain(&last) {
+            if self.stored(slots).is_some_and(|it| self.node.core.epochs().is_damaged(&it)) {
+                _ = self.fetch_epoch(chain, slots).await;
+            }
             if let Err(trouble) = self.get_exact_stakes(chain, slots).await {
                 tracing::debug!(first_slot = slots.start, %trouble, "slot counts stand for stakes");
             }
@@ -288,7 +300,23 @@ impl<'a> Follower<'a> {
         outcome
     }
 
-    /// If no blocks come, the stored leaders may be wrong. So it asks for them again, ever less often.
+    /// Gets the last epoch, and those that an outage has left out or the window reaches, while the RPC has them.
+    async fn get_past_epochs(&mut self, chain: &Chain, epoch: &Range<u64>) {
+        let core = &self.node.core;
+        let is_tip_known = core.tip.lock().is_tip_known();
+        let oldest_stored = core.epochs().iter().map(|it| *it.slots.start()).min();
+        let sought = is_tip_known.then(|| core.window().sought_from());
+        let lowest = oldest_stored.into_iter().chain(sought).min().unwrap_or(u64::MAX);
+        let mut end = epoch.start;
+        while (end == epoch.start || end > lowest)
+            && let Some(past) = end.checked_sub(1).and_then(|slot| chain.epochs.epoch_of(slot))
+            && self.get_epoch(chain, &past).await.is_ok()
+        {
+            end = past.start;
+        }
+    }
+
+    /// The stored leaders may be wrong, so it asks for them again, ever less often. It asks sooner if no blocks come.
     /// Other leaders replace them, unless the node has a fragment that one of the stored ones signed.
     async fn recheck_leaders_if_due(
         &mut self,
@@ -296,15 +324,26 @@ impl<'a> Follower<'a> {
         slots: &Range<u64>,
         slot: u64,
     ) -> Result<(), Trouble> {
-        if self.node.core.tip.lock().has_blocks_near(slot) {
-            self.leaders_rechecked = None;
-            return Ok(());
-        }
-        let (at, wait) = *self.leaders_rechecked.get_or_insert((Instant::now(), POLL_EVERY));
-        let Some(stored) = self.stored(slots).filter(|_| at.elapsed() >= wait) else {
+        let first = Recheck {
+            first_slot: slots.start,
+            tried: Instant::now(),
+            tries: 0,
+            tries_without_blocks: 0,
+        };
+        let mut last = self.recheck.filter(|it| it.first_slot == slots.start).unwrap_or(first);
+        let doubled = |wait: Duration, times| wait.saturating_mul(2u32.saturating_pow(times));
+        let wait = if self.node.core.tip.lock().has_blocks_near(slot) {
+            last.tries_without_blocks = 0;
+            doubled(RECHECK_LEADERS[0], last.tries).min(RECHECK_LEADERS[1])
+        } else {
+            doubled(POLL_EVERY, last.tries_without_blocks).min(LONGEST_RETRY)
+        };
+        self.recheck = Some(last);
+        let Some(stored) = self.stored(slots).filter(|_| last.tried.elapsed() >= wait) else {
             return Ok(());
         };
-        self.leaders_rechecked = Some((Instant::now(), LONGEST_RETRY.min(2 * wait)));
+        let (tries, tries_without_blocks) = (last.tries + 1, last.tries_without_blocks + 1);
+        self.recheck = Some(Recheck { tries, tries_without_blocks, ..first });
         let epoch = self.rpc.leaders(slots).await?;
         let is_changed = |(slot, &leader): (u64, &u32)| {
             let stored = stored.leaders.leader(slot).map(|key| &key.0[..]);
@@ -315,6 +354,8 @@ impl<'a> Follower<'a> {
             return Ok(());
         }
         self.store(chain, epoch, IfStored::Replace).await?;
+        // That reply may be the wrong one.
+        self.recheck = Some(Recheck { tries: 0, tries_without_blocks, ..first });
         tracing::warn!(first_slot = slots.start, "an RPC corrected the leaders of an epoch");
         Ok(())
     }
@@ -341,13 +382,17 @@ impl<'a> Follower<'a> {
         if self.stored(slots).is_some() {
             return Ok(());
         }
+        self.fetch_epoch(chain, slots).await
+    }
+
+    async fn fetch_epoch(&mut self, chain: &Chain, slots: &Range<u64>) -> Result<(), Trouble> {
         let epoch = self.rpc.leaders(slots).await?;
         self.store(chain, epoch, IfStored::Keep).await
     }
 
     /// Replaces the counts of slots that stand for a stored epoch's stakes.
     async fn get_exact_stakes(&mut self, chain: &Chain, slots: &Range<u64>) -> Result<(), Trouble> {
-        if self.stored(slots).is_none_or(|epoch| epoch.total_stake != slots.end - slots.start) {
+        if self.stored(slots).is_none_or(|epoch| !epoch.has_counts_for_stakes()) {
             return Ok(());
         }
         let stakes = self.rpc.stakes(slots.start).await?;

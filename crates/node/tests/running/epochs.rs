@@ -58,6 +58,7 @@ fn an_epochs_slot_length_outlasts_a_restart_and_never_makes_the_clock_jump() {
     let node = Node::start(rig.settings.clone()).unwrap();
     let tip = node.status().window.unwrap().tip;
     let faster = |first| SetEpochRequest { slot_ms: Some(200), ..epoch(first, &rig.leader) };
+    node.add_schedule(&Schedule::from_leaders([(tip - 50, rig.leader.public())])).unwrap();
     assert!(matches!(node.set_epoch(faster(tip - 50)), Err(Refusal::Invalid(_))));
     assert_eq!(node.status().epochs, []);
 
@@ -67,6 +68,17 @@ fn an_epochs_slot_length_outlasts_a_restart_and_never_makes_the_clock_jump() {
     assert_eq!(node.status().pace_ms_from_slot, lengths);
     node.stop().unwrap();
     assert_eq!(Node::start(rig.settings.clone()).unwrap().status().pace_ms_from_slot, lengths);
+}
+
+#[test]
+fn a_node_that_has_missed_a_change_of_length_takes_its_epoch_and_moves_its_tip() {
+    let mut rig = Rig::new(1);
+    rig.settings.tip = TipSource::Clock;
+    let node = Node::start(rig.settings.clone()).unwrap();
+    let tip = node.status().window.unwrap().tip;
+    let missed = SetEpochRequest { slot_ms: Some(200), ..epoch(tip - 5000, &rig.leader) };
+    node.set_epoch(missed).unwrap();
+    assert!(node.status().window.unwrap().tip >= tip + 5000);
 }
 
 #[test]

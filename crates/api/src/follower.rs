@@ -12,7 +12,7 @@ use futures_util::{FutureExt, StreamExt};
 use keelway_pool::Queue;
 use keelway_proto::{BlockName, FollowBatch, FollowKind, Refusal};
 use keelway_stream::Polled;
-use keelway_stream::follow::{Ancestor, Following, OldRead, SCAN_PERIOD};
+use keelway_stream::follow::{Ancestor, Following, MOST_SEARCHES, OldRead, SCAN_PERIOD};
 use tokio::sync::mpsc::error::TryRecvError;
 use tokio::sync::{Notify, mpsc, watch};
 use tokio::task::{AbortHandle, JoinError, JoinSet};
@@ -78,12 +78,17 @@ impl SearchTasks {
         while let Some(outcome) = self.tasks.try_join_next() {
             Self::report(outcome, following, now);
         }
-        let needless = self.running.extract_if(.., |&block, _| !following.needs_search(block));
-        needless.for_each(|(_, task)| task.abort());
-        // Liars can keep every search busy, which must leave room for the process's own calls.
-        while (self.running.is_empty() || self.memory.leaves_half(&self.client, FETCH_BYTES))
-            && let Some(block) = following.begin_search(now)
-        {
+        loop {
+            let needless = self.running.extract_if(.., |&block, _| !following.needs_search(block));
+            needless.for_each(|(_, task)| task.abort());
+            // Liars can keep every search busy, which must leave room for the process's own calls.
+            let has_room = self.running.len() < MOST_SEARCHES
+                && (self.running.is_empty() || self.memory.leaves_half(&self.client, FETCH_BYTES));
+            let begun = match has_room {
+                true => following.begin_search(now),
+                false => following.begin_search_instead(now),
+            };
+            let Some(block) = begun else { return };
             let Ok(memory) = self.memory.take(&self.client, FETCH_BYTES) else {
                 following.end_search(block, None, now);
                 continue;

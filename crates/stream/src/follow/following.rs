@@ -139,6 +139,11 @@ impl Following {
         self.gate.searches.begin(|slot| self.backlog.has(slot), now)
     }
 
+    /// The same when there is no room for one more. Another search is then no longer [needed](Self::needs_search).
+    pub fn begin_search_instead(&mut self, now: Duration) -> Option<BlockName> {
+        self.gate.searches.begin_instead(|slot| self.backlog.has(slot), now)
+    }
+
     /// False once the block has come from the log. Its search may then be dropped.
     pub fn needs_search(&self, block: BlockName) -> bool {
         self.gate.searches.is_running(block)

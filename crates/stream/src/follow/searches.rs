@@ -3,6 +3,8 @@
 //! A lying leader can name parents that don't exist, or a long chain of its own blocks. So each search
 //! is charged to the leader whose block began it. A leader has one search at a time and a bounded
 //! rate, and the leader that has waited longest goes first.
+//!
+//! A search in vain can take half a minute. So the newest one makes way for a leader that has had no failure.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -18,6 +20,10 @@ pub const MISSING_AFTER: Duration = Duration::from_secs(2);
 pub const MOST_SEARCHES: usize = 4;
 /// A follower is polled at each commit, but goes through its wanted blocks in vain only this often.
 pub const SCAN_PERIOD: Duration = Duration::from_millis(50);
+/// A leader that has had no failure keeps its place at least this long.
+const LEAST_TURN: Duration = Duration::from_secs(1);
+/// Where there is room for only one search, a block that has made way for this long gets a whole one.
+const LONGEST_YIELD: Duration = Duration::from_secs(30);
 /// The pause before a block is looked for again. It doubles with each failure.
 const FIRST_PAUSE: Duration = Duration::from_millis(100);
 const LONGEST_PAUSE: Duration = Duration::from_secs(4);
@@ -36,12 +42,20 @@ type Leader = Option<PublicKey>;
 #[derive(Default)]
 pub struct Searches {
     wanted: BTreeMap<BlockName, Wanted>,
-    running: BTreeMap<BlockName, Leader>,
+    running: BTreeMap<BlockName, Running>,
+    /// The last block that each leader's search has not found. It counts while that is wanted.
+    failures: BTreeMap<Leader, BlockName>,
     accounts: BTreeMap<Leader, LeakyBucket>,
     /// Each leader's wanted blocks by when they are due, so that a turn need not go through them all.
     queues: Queues,
     next_scan_to_begin: Duration,
     next_scan_to_tell: Duration,
+}
+
+struct Running {
+    leader: Leader,
+    /// `None` once the block is found, and is being given.
+    seeks_since: Option<Duration>,
 }
 
 #[derive(Default)]
@@ -73,6 +87,8 @@ struct Wanted {
     missing_at: Option<Duration>,
     due: Duration,
     pause: Duration,
+    /// Since when each of its searches has had to make way.
+    yields_since: Option<Duration>,
 }
 
 impl Searches {
@@ -85,7 +101,13 @@ impl Searches {
         // Without an id there is nothing to look for, so it joins no queue.
         let leaders = if block.1 == NO_ID { &[] } else { leaders };
         let missing_at = Some(now + MISSING_AFTER);
-        let new = Wanted { leaders: Vec::new(), missing_at, due: now, pause: FIRST_PAUSE };
+        let new = Wanted {
+            leaders: Vec::new(),
+            missing_at,
+            due: now,
+            pause: FIRST_PAUSE,
+            yields_since: None,
+        };
         let wanted = self.wanted.entry(block).or_insert(new);
         wanted.leaders = [&wanted.leaders, leaders].concat();
         wanted.leaders.sort_unstable();
@@ -97,6 +119,7 @@ impl Searches {
     /// The consumer has the block now. Returns who wanted it.
     pub(super) fn end(&mut self, block: BlockName) -> Option<Vec<Leader>> {
         self.running.remove(&block);
+        self.failures.retain(|_, failed| *failed != block);
         let wanted = self.wanted.remove(&block)?;
         self.queues.remove(block, &wanted);
         Some(wanted.leaders)
@@ -109,13 +132,46 @@ impl Searches {
 
     /// Begins the search whose turn it is, but none in a slot where the block `may_be_here` already.
     pub fn begin(&mut self, may_be_here: impl Fn(u64) -> bool, now: Duration) -> Option<BlockName> {
-        (self.running.len() < MOST_SEARCHES && now >= self.next_scan_to_begin).then_some(())?;
+        (self.running.len() < MOST_SEARCHES).then_some(())?;
+        self.begin_among(true, may_be_here, now)
+    }
+
+    /// Like [`Self::begin`], for when there is no room: the newest search ends in its favour. The older
+    /// ones go on, so that a slow search can still succeed.
+    pub fn begin_instead(
+        &mut self,
+        may_be_here: impl Fn(u64) -> bool,
+        now: Duration,
+    ) -> Option<BlockName> {
+        let seeking = self
+            .running
+            .iter()
+            .filter_map(|(block, it)| Some((it.seeks_since?, *block, it.leader)));
+        let (since, newest, leader) = seeking.clone().max()?;
+        let yields_since = self.wanted.get(&newest)?.yields_since.unwrap_or(now);
+        let has_had_turn = self.failures.contains_key(&leader) || now >= since + LEAST_TURN;
+        let is_spared = seeking.count() == 1 && since >= yields_since + LONGEST_YIELD;
+        (has_had_turn && !is_spared).then_some(())?;
+        let begun = self.begin_among(false, may_be_here, now)?;
+        self.note_failed(newest, now);
+        self.wanted.entry(newest).and_modify(|it| it.yields_since = Some(yields_since));
+        Some(begun)
+    }
+
+    fn begin_among(
+        &mut self,
+        takes_failed: bool,
+        may_be_here: impl Fn(u64) -> bool,
+        now: Duration,
+    ) -> Option<BlockName> {
+        (now >= self.next_scan_to_begin).then_some(())?;
         self.next_scan_to_begin = now + SCAN_PERIOD;
         let account = |leader| self.accounts.get(leader).copied().unwrap_or_default();
         let (.., block, leader) = (self.queues.0.iter())
+            .filter(|(leader, _)| takes_failed || !self.failures.contains_key(leader))
             .map(|(leader, queue)| (account(leader), queue, *leader))
             .filter(|(account, .., leader)| {
-                account.debt(now) <= BURST && self.running.values().all(|busy| busy != leader)
+                account.debt(now) <= BURST && self.running.values().all(|it| it.leader != *leader)
             })
             .filter_map(|(account, queue, leader)| {
                 let &(due, block) = (queue.iter().take_while(|(due, _)| *due <= now))
@@ -123,7 +179,7 @@ impl Searches {
                 Some((account, due, block, leader))
             })
             .min()?;
-        self.running.insert(block, leader);
+        self.running.insert(block, Running { leader, seeks_since: Some(now) });
         self.next_scan_to_begin = now;
         Some(block)
     }
@@ -131,21 +187,24 @@ impl Searches {
     /// The search has found a block of this size.
     pub fn note_found(&mut self, block: BlockName, bytes: u64, now: Duration) {
         self.charge(block, BLOCK_COST + Duration::from_nanos(bytes * NANOS_PER_BYTE), now);
+        self.running.entry(block).and_modify(|it| it.seeks_since = None);
     }
 
     /// The search has ended without giving the block, and will begin again.
     pub fn note_failed(&mut self, block: BlockName, now: Duration) {
         self.charge(block, FAILURE_COST, now);
-        if let Some(wanted) = self.running.remove(&block).and(self.wanted.get_mut(&block)) {
+        if let Some((ended, wanted)) = self.running.remove(&block).zip(self.wanted.get_mut(&block))
+        {
+            self.failures.insert(ended.leader, block);
             self.queues.remove(block, wanted);
-            wanted.due = now + wanted.pause;
+            (wanted.due, wanted.yields_since) = (now + wanted.pause, None);
             wanted.pause = (2 * wanted.pause).min(LONGEST_PAUSE);
             self.queues.insert(block, wanted);
         }
     }
 
     fn charge(&mut self, block: BlockName, cost: Duration, now: Duration) {
-        if let Some(&leader) = self.running.get(&block) {
+        if let Some(&Running { leader, .. }) = self.running.get(&block) {
             self.accounts.entry(leader).or_default().charge(cost, now);
         }
     }

@@ -216,3 +216,34 @@ fn the_longest_list_fits_one_message_and_a_bad_one_is_refused() {
         assert!(refusal.name() == "invalid" && refusal.to_string().contains(why), "{refusal}");
     }
 }
+
+#[test]
+fn searches_in_vain_make_way_for_a_leader_that_has_had_no_failure_and_the_oldest_goes_on() {
+    let liars = (1..6).map(|leader| (100 * leader, 100 * leader - 1));
+    let mut searches = gate_for(&orphans(liars.chain([(901, 900)]))).searches;
+    let vain = Vec::from_iter(std::iter::from_fn(|| searches.begin(|_| false, START)));
+    assert_eq!(searches.begin_instead(|_| false, SCAN_PERIOD), None, "each gets a turn");
+    let begun = [1, 2, 3].map(|second| {
+        searches.begin_instead(|_| false, Duration::from_secs(second)).map(|block| block.0)
+    });
+    assert_eq!(begun, [Some(499), Some(900), None]);
+    assert!(vain[..MOST_SEARCHES - 1].iter().all(|it| searches.is_running(*it)));
+}
+
+#[test]
+fn with_room_for_one_search_a_slow_one_makes_way_but_not_for_ever() {
+    let quick = (200..210).map(|slot| (slot, slot - 50));
+    let mut gate = gate_for(&orphans(quick.chain([(100, 99)])));
+    let made_way = (0..100).map(|turn| Duration::from_secs(10 * turn)).take_while(|&now| {
+        assert_eq!(gate.searches.begin(|slot| slot > 99, now), Some((99, [2; 32])));
+        let now = now + Duration::from_secs(1);
+        let Some(found) = gate.searches.begin_instead(|_| false, now) else { return false };
+        let whole = block(found, (0, [0; 32]));
+        gate.offer_range(
+            Range { slot: found.0, end: 1, root: whole.id.clone(), ..Range::default() },
+            None,
+        );
+        gate.offer_block(whole, now)
+    });
+    assert_eq!(made_way.count(), 4);
+}

@@ -834,3 +834,17 @@ async fn a_slot_length_in_the_config_outranks_an_upstreams_even_if_it_is_the_def
     rig.until_ready().await;
     assert_eq!(rig.nodes[&1].status().window.unwrap().slot_ms, 400);
 }
+
+#[tokio::test]
+async fn naming_the_address_to_which_an_upstream_was_followed_shuts_out_neither() {
+    let mut rig = Rig::new(1);
+    (rig.settings.observers, rig.settings.peers) = (1, None);
+    (0..2).for_each(|node| rig.start_as(node, 0, rig.settings.clone()));
+    let (first, second) = (rig.trusted(0), Upstream { address: rig.address(1), ..rig.trusted(0) });
+    let settings = Settings { upstream: vec![first, second], ..rig.observer_settings(2, &[]) };
+    std::fs::create_dir(&settings.data_dir).unwrap();
+    let moves = format!("{:<4095}\n", format!("{first} {second}"));
+    std::fs::write(settings.data_dir.join("upstream-moves"), moves).unwrap();
+    rig.nodes.insert(2, rig.try_observe(2, settings).unwrap());
+    until("both feed it", || (0..2).all(|it| rig.stripes(it, 2) == 4)).await;
+}

@@ -269,6 +269,7 @@ impl Following {
         self.secrets.lock().insert(token, None);
         let outcome = self.converse(self.upstream_at(address), token, &host, places).await;
         self.secrets.lock().remove(&token);
+        self.whereabouts.release(self.upstream_at(address));
         if let Err(error) = outcome {
             self.ranking
                 .rank(self.upstream_at(address))
@@ -358,7 +359,7 @@ impl Following {
             }
             let shun = || self.whereabouts.shun(upstream, call.address);
             let welcome = welcome_in(told).inspect_err(|_| shun())?;
-            if renewals == 0 && self.whereabouts.settle(upstream, &call)? {
+            if renewals == 0 && self.whereabouts.settle(upstream, &call) {
                 let _turn = self.store_turn.lock().await;
                 host.store_moves(self.whereabouts.moves()).await;
             }

@@ -3,7 +3,6 @@
 //! Only the upstream itself can name a further key, on a connection on which it has proved one that was
 //! trusted before. Anyone may name an address, since the key must be proved there.
 
-use std::borrow::Borrow;
 use std::collections::BTreeMap;
 use std::io;
 use std::net::SocketAddr;
@@ -34,6 +33,8 @@ struct Named {
     trail: Trail,
     /// When the search for it began, and when its contacts may be called again.
     search: Option<(Instant, Instant)>,
+    /// Where its connection leads, while it has one.
+    held: Option<SocketAddr>,
     /// See [`Whereabouts::shun`].
     shunned: BTreeMap<SocketAddr, Instant>,
 }
@@ -73,6 +74,7 @@ impl Whereabouts {
                 present,
                 trail: Trail::default(),
                 search: None,
+                held: None,
                 shunned: BTreeMap::new(),
             }
         };
@@ -112,9 +114,9 @@ impl Whereabouts {
     pub async fn call(&self, endpoint: &Endpoint, upstream: Upstream) -> io::Result<Call> {
         let known = self.with(upstream, |it| (it.present.address, it.keys(), it.shunned()));
         let Some((last, keys, shunned)) = &known else {
-            return self.if_vacant(upstream, Call::open(endpoint, upstream.address, &[]).await?);
+            return self.hold(upstream, Call::open(endpoint, upstream.address, &[]).await?);
         };
-        let call_last = async || self.if_vacant(upstream, Call::open(endpoint, *last, keys).await?);
+        let call_last = async || self.hold(upstream, Call::open(endpoint, *last, keys).await?);
         let failure = match shunned.contains(last) {
             true => None,
             false => match call_last().await {
@@ -129,8 +131,8 @@ impl Whereabouts {
             asked.chain(named.map(|it| Call::open(endpoint, it, keys).boxed())),
         );
         while let Some(call) = calls.next().await {
-            let call = call.and_then(|it| self.if_vacant(upstream, it)).ok();
-            if let Some(call) = call.filter(|it| !shunned.contains(&it.address)) {
+            let call = call.ok().filter(|it| !shunned.contains(&it.address));
+            if let Some(Ok(call)) = call.map(|it| self.hold(upstream, it)) {
                 return Ok(call);
             }
         }
@@ -146,26 +148,35 @@ impl Whereabouts {
     }
 
     /// A node gives a key one place, so two names that led to one node would keep ending each other's.
-    fn if_vacant<T: Borrow<Call>>(&self, upstream: Upstream, call: T) -> io::Result<T> {
-        let is_there = |it: &Named| {
-            it.named.address != upstream.address && it.present.address == call.borrow().address
-        };
-        match self.0.lock().iter().any(is_there) {
-            true => Err(io::Error::other("another named upstream is at that address")),
-            false => Ok(call),
+    /// It goes to the name that has its address and key, or else to the first that calls it.
+    fn hold(&self, upstream: Upstream, call: Call) -> io::Result<Call> {
+        let (mut all, reached) =
+            (self.0.lock(), Upstream { key: Some(call.key), address: call.address });
+        let is_there =
+            |it: &Named| it.held == Some(call.address) || [it.named, it.present] == [reached; 2];
+        if all.iter().filter(|it| it.named != upstream).any(is_there) {
+            return Err(io::Error::other("another named upstream is at that address"));
         }
+        all.iter_mut()
+            .filter(|it| it.named == upstream)
+            .for_each(|it| it.held = Some(call.address));
+        Ok(call)
+    }
+
+    /// The connection from [`Self::call`] has ended.
+    pub fn release(&self, upstream: Upstream) {
+        self.with(upstream, |it| it.held = None);
     }
 
     /// Takes a call that has been welcomed. Returns whether `upstream` has moved.
-    pub fn settle(&self, upstream: Upstream, call: &Call) -> io::Result<bool> {
-        self.if_vacant(upstream, call)?;
+    pub fn settle(&self, upstream: Upstream, call: &Call) -> bool {
         let present = Upstream { key: Some(call.key), address: call.address };
         let before = self.with(upstream, |it| std::mem::replace(&mut it.present, present));
         let has_moved = before.is_some_and(|it| it != present);
         if has_moved {
             tracing::info!(named = %upstream, now = %present, "followed an upstream");
         }
-        Ok(has_moved)
+        has_moved
     }
 
     fn with<T>(&self, upstream: Upstream, work: impl FnOnce(&mut Named) -> T) -> Option<T> {

@@ -81,7 +81,6 @@ Models that tested or wrote these parts named the following. None has a script.
 - An observer that was 3 s old said "slots take 369 ms, but slot-ms is 400" on a chain of 400 ms.
 - A node that was catching up waited 10 s for a liar, and did not call again an honest peer that had been down for a second (seed 14953 at 6c29d806).
 - Observers got their first blocks up to 9 s late while the RPCs of all members lagged.
-- By reading, the marks of late permits (bug 930) don't outlast a restart, so a permit that is sent again could repeat a fragment.
 - Bug 540's script with `k=2 rate=100000 sets=1200` lost blocks in three of five runs of 6c29d806, on a machine so busy that its senders were 96 to 184 ms late. That is probably bug 932.
 - Seed 44941 at 5f579f6f gave a spare one fragment twice, after a crash had cost the marks of its slot. That looks like bug 97.
 - Eight of 27,000 seeds fail at 892251a8. In 65697, a subscriber that had lost a torn slot got no `late` after a wipe and a rollback. Seeds 60029, 69382 and 75472 relay a fragment twice, and in 61064 and 68518 a fill gives a needless `maybe_had`. The others are 55027 and 65239.

@@ -106,6 +106,10 @@ impl Node {
         let reloads = Arc::new(Reloads::new(&host));
         let (core, ledger) = open(settings, plan, identity, host)?;
         let (cluster, serve_peers) = Cluster::new(core.clone(), signer, delegation, is_observer)?;
+        if let Some(begun) = ledger.sequencer().snapshot().highest_begun() {
+            // Fragments are relayed before their slot is in the log, and also if they come early.
+            cluster.relay.resume_after(begun.max(core.window().held_above));
+        }
         identity_source.into_iter().for_each(|source| cluster.watch_identity(source));
         let server = data_folder::upkeep::bind_api(&core)?;
 

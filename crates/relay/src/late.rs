@@ -30,7 +30,11 @@ struct Slot {
 
 /// What the node has passed on by a permit, so that a late one sends nothing twice.
 #[derive(Default)]
-pub(crate) struct Permitted(BTreeMap<u64, Slot>);
+pub(crate) struct Permitted {
+    slots: BTreeMap<u64, Slot>,
+    /// An earlier run may have passed on any fragment of a lower slot.
+    known_from: u64,
+}
 
 fn bit(index: u32, is_data: bool) -> usize {
     2 * index as usize + usize::from(is_data)
@@ -53,6 +57,9 @@ impl Permitted {
     }
 
     fn may_check(&mut self, fragment: Fragment<'_>, permit: Permit, tip: u64) -> bool {
+        if fragment.slot() < self.known_from {
+            return false;
+        }
         let (slot, kind) =
             (self.slot(fragment.slot(), tip), usize::from(matches!(permit, Permit::Signed(_))));
         let may = !slot.taken.contains(bit(fragment.index(), fragment.is_data()))
@@ -62,14 +69,19 @@ impl Permitted {
     }
 
     fn slot(&mut self, slot: u64, tip: u64) -> &mut Slot {
-        if !self.0.contains_key(&slot) {
-            self.0 = self.0.split_off(&tip.saturating_sub(2 * SLOTS_AROUND_TIP));
+        if !self.slots.contains_key(&slot) {
+            self.slots = self.slots.split_off(&tip.saturating_sub(2 * SLOTS_AROUND_TIP));
         }
-        self.0.entry(slot).or_default()
+        self.slots.entry(slot).or_default()
     }
 }
 
 impl Relay {
+    /// An earlier run may have relayed slots up to this one, so late permits for them are ignored.
+    pub fn resume_after(&self, slot: u64) {
+        self.0.shared.permitted.lock().known_from = slot.saturating_add(1);
+    }
+
     /// Sees `packets` after a worker has, with what that has `relayed` of them. Never waits.
     pub fn take_late_permits(&self, packets: &[Packet], relayed: &[Relayed], chain_version: u16) {
         let shared = &self.0.shared;

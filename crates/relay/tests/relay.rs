@@ -417,6 +417,37 @@ fn a_witness_reports_only_ticketed_fragments_of_a_near_slot_whose_leader_has_sum
     assert_eq!(report.sets, [(0, [5].into_iter().collect())]);
 }
 
+/// Bug 3022.
+#[test]
+fn a_late_permit_sends_nothing_of_a_slot_that_an_earlier_run_may_have_relayed() {
+    let (member, address) = listener("127.0.0.1:0");
+    let peers = [(0, address), (1, on_link(1))].map(|(it, at)| Peer::new(key(it).public(), at, 1));
+    let list = Arc::new(PeerList::new(peers.into()).unwrap());
+    let hop = Hop::Substitute(list.index_of(&key(1).public()).unwrap());
+    let routes =
+        Routes::new(Some((list, key(1).public())), Vec::new()).with_permit_keys(Arc::new(OneKey));
+    let (relay, _) = start(routes.clone());
+    relay.resume_after(TIP);
+    let permitted = |slot| {
+        let plan = BlockPlan { chain_version: 1, slot, parent_offset: 1, parent_id: [0; 32] };
+        let sets = BlockEncoder::new(plan).finish(&key(0), Shape::STANDARD, &[0; 100]).next();
+        let mut fragments = set(slot, 0).into_iter().zip(sets.unwrap().fragments);
+        let found = fragments.find_map(|(it, real)| {
+            let id = FragmentId { slot, set_index: 0, position: it.position };
+            let permit = routes.permit(hop, id)?;
+            let named = Relayed { permit: Some(Permit::Keyed(permit)), ..it };
+            let is_added = routes.duty(&named, |_| Some(key(0).public())).is_added();
+            is_added.then(|| [&real.to_vec()[..], &permit].concat())
+        });
+        found.unwrap()
+    };
+    let datagrams = [TIP, TIP + 1].map(permitted);
+    let (origin, received_unix) = (Origin::Network(address), Duration::ZERO);
+    let packets = datagrams.each_ref().map(|bytes| Packet { bytes, origin, received_unix });
+    relay.take_late_permits(&packets, &[], 1);
+    assert!(datagrams[1].starts_with(&receive(&member)));
+}
+
 /// Bug 930.
 #[test]
 fn a_late_permit_sends_an_authentic_fragment_once_and_only_to_members() {

@@ -6,6 +6,7 @@ mod proofs;
 use std::collections::BTreeMap;
 use std::mem::take;
 use std::ops::{Range, RangeInclusive};
+use std::sync::Arc;
 use std::time::Duration;
 
 use keelway_api::proto::MOST_RUNS_AGAIN;
@@ -36,6 +37,7 @@ enum Kind {
 struct Plain {
     node: NodeHandle,
     steps: history::History<LogAndPeers>,
+    proofs: Arc<Proofs>,
     /// What is left of a gap that is given in parts, and the id of its last slot's block.
     missing: Option<(RangeInclusive<u64>, Option<Root>)>,
     /// The call asks about slot `u64::MAX`, which no `Range` holds. The chain never passes it, so it is a gap.
@@ -66,11 +68,12 @@ impl History {
             return Err(Refusal::Invalid("a request can't have both `chain` and `again`".into()));
         }
         node.core.readiness.lock().may_serve().map_err(Refusal::CatchingUp)?;
+        let proofs = Arc::<Proofs>::default();
         let store = LogAndPeers {
             node: node.clone(),
             turn,
             ahead: Mutex::default(),
-            proofs: Proofs::default(),
+            proofs: proofs.clone(),
             began_alone: node.cluster.may_have_unmet_members(),
         };
         if let Some(head) = head {
@@ -82,7 +85,7 @@ impl History {
             false => history::History::again(store, &runs),
         };
         let owes_last_of_all = last_slot == u64::MAX && again.is_empty();
-        Ok(Self(Kind::Plain(Plain { node, steps, missing: None, owes_last_of_all }.into())))
+        Ok(Self(Kind::Plain(Plain { node, steps, proofs, missing: None, owes_last_of_all }.into())))
     }
 
     /// The next block or gap, or `None` at the end. The block is the host's memory, outside the
@@ -118,7 +121,11 @@ impl Plain {
             return Err(Refusal::Stopping);
         }
         let (slots, id) = match step? {
-            Some(Step::Block(block)) => return Ok(Some(HistoryItem::Block(block))),
+            Some(Step::Block(mut given)) => {
+                // Not at its fetch: a block may be let go while its parents are fetched, and be fetched again.
+                given.conflict = self.proofs.fetch(&self.node, given.block.slot).await;
+                return Ok(Some(HistoryItem::Block(given)));
+            }
             Some(Step::Missing { slots, id: None })
                 if slots.end == u64::MAX && take(&mut self.owes_last_of_all) =>
             {
@@ -167,7 +174,7 @@ struct LogAndPeers {
     node: NodeHandle,
     turn: Turn,
     ahead: Mutex<BTreeMap<BlockName, Ahead>>,
-    proofs: Proofs,
+    proofs: Arc<Proofs>,
     /// A history asks the peers that were known at its start.
     began_alone: bool,
 }
@@ -291,8 +298,7 @@ impl Sources for LogAndPeers {
             None => None,
         };
         match fetch::find_within(&self.node, slot, id, plan, begun, &self.turn, report).await {
-            Ok(mut waiting) => {
-                waiting.conflict = self.proofs.fetch(&self.node, slot).await;
+            Ok(waiting) => {
                 let parent_id = Root::try_from(&waiting.block.parent_id[..]).unwrap_or_default();
                 let parent = (waiting.block.parent_slot, parent_id);
                 Ok(Fetched::Block(waiting, parent))

@@ -40,13 +40,14 @@ impl Proofs {
         self.claims.lock().split_off(&slot);
     }
 
-    /// The first proof of the slot that a source gives. Each slot's is given once.
+    /// The first proof of the slot that a source gives, if possible one that ends the slot. Each slot's is given once.
     pub async fn fetch(&self, node: &NodeHandle, slot: u64) -> Option<proto::Conflict> {
-        let sources = {
+        let mut sources = {
             let mut claims = self.claims.lock();
             *claims = claims.split_off(&slot.saturating_sub(SLOTS_KEPT_BEHIND));
-            claims.remove(&slot)?
+            Vec::from_iter(claims.remove(&slot)?)
         };
+        sources.sort_by_key(|(_, kind)| !kind.abandons());
         for (source, kind) in sources {
             let proof = match source {
                 None => read_logged(node, slot, kind).await,
@@ -58,9 +59,10 @@ impl Proofs {
                 continue;
             };
             self.failures.lock().remove(&source);
-            let (set, kind) = (proof.key().index, kind.to_string());
+            // A fill notes only those of its stream's conflicts that end a slot, so it could repeat another.
+            let (set, maybe_had) = (proof.key().index, !kind.abandons());
             let proof = proof.fragments().iter().cloned().map(Bytes::from_owner).collect();
-            return Some(proto::Conflict { slot, set, kind, proof, maybe_had: false });
+            return Some(proto::Conflict { slot, set, kind: kind.to_string(), proof, maybe_had });
         }
         None
     }

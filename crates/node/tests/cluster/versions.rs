@@ -1,9 +1,11 @@
 //! Two versions of a block that never met while it was in the window.
 
+use keelway_fragment::{BlockEncoder, BlockPlan, Shape};
 use keelway_node::proto::Kind;
-use keelway_node::{HistoryItem, Settings};
+use keelway_node::settings::Upstream;
+use keelway_node::{History, HistoryItem, Node, Settings};
 
-use crate::rig::{Block, PATIENCE, Rig, TIP, events_until, until};
+use crate::rig::{Block, CHAIN, PATIENCE, Rig, TIP, events_until, key, until};
 
 /// With a short window, the slot is closed by the time that the other side is back. That side has
 /// another version, or the same one and a proof.
@@ -120,4 +122,67 @@ async fn a_history_gives_the_proof_that_a_peer_has_with_the_block() {
         let conflict = fetched.conflict.expect("a conflict");
         assert_eq!((&conflict.kind[..], conflict.proof.len()), ("equivocation", 2));
     }
+}
+
+/// A block of one set on top of the slot before it.
+fn block_on(slot: u64, parent_id: [u8; 32], version: u8) -> Block {
+    let (plan, bytes) =
+        (BlockPlan { chain_version: CHAIN, slot, parent_offset: 1, parent_id }, vec![version; 100]);
+    let sets = BlockEncoder::new(plan).finish(&key(0), Shape::STANDARD, &bytes).collect();
+    Block { slot, bytes, sets }
+}
+
+/// Each block's slot, and the kind of its conflict.
+async fn conflicts_in(mut history: History) -> Vec<(u64, Option<String>)> {
+    let mut blocks = Vec::new();
+    while let Some(item) = history.next().await.unwrap() {
+        if let HistoryItem::Block(it) = item {
+            blocks.push((it.block.slot, it.conflict.map(|it| it.kind)));
+        }
+    }
+    blocks
+}
+
+/// Bug 2507.
+#[tokio::test]
+async fn a_history_gives_a_parent_root_conflict_from_the_log_or_a_peer() {
+    let (mut rig, slot) = (Rig::new(2), TIP - 500);
+    let blocks = [slot - 1, slot].map(|it| block_on(it, [9; 32], 0));
+    rig.preload(1, &blocks.each_ref()).await;
+    (0..2).for_each(|node| rig.start(node));
+    rig.until_ready().await;
+    for node in rig.nodes.values() {
+        let given = conflicts_in(node.history(slot, slot).unwrap()).await;
+        assert_eq!(given, [(slot, Some("parent_root".into()))]);
+    }
+}
+
+/// Bug 2506. The last block waits for its parent, which then has to wait for its own.
+#[tokio::test]
+async fn a_block_keeps_its_conflict_while_a_history_looks_for_two_of_its_ancestors() {
+    let (mut rig, first) = (Rig::new(2), TIP - 500);
+    let fork = |version| {
+        let grandparent = block_on(first, [0; 32], version);
+        let parent = block_on(first + 1, grandparent.id(), version);
+        let child = block_on(first + 2, parent.id(), version);
+        [grandparent, parent, child]
+    };
+    let (ours, theirs) = (fork(0), fork(1));
+    rig.preload(0, &[&ours[0], &ours[1], &theirs[2], &ours[2]]).await;
+    rig.preload(1, &theirs.each_ref()).await;
+    rig.settings.observers = 1;
+    (0..2).for_each(|node| rig.start(node));
+    rig.until_ready().await;
+    // Only its upstream lists blocks to an observer, so it finds the others by their children.
+    let observer = Node::start(Settings {
+        listen: rig.address(2),
+        data_dir: rig.folder.path().join("2"),
+        owners: Some(1),
+        upstream: vec![Upstream { key: Some(key(0).public()), address: rig.address(0) }],
+        ..Settings::default()
+    });
+    rig.nodes.insert(2, observer.unwrap());
+    rig.until_ready().await;
+    let given = conflicts_in(rig.nodes[&2].history(first, first + 2).unwrap()).await;
+    assert!(given.contains(&(first + 2, Some("equivocation".into()))), "{given:?}");
 }

@@ -14,7 +14,7 @@ use keelway_types::ConflictKind;
 pub struct Listing {
     /// Each block's id, by slot.
     pub blocks: BTreeMap<u64, Root>,
-    /// A kind of conflict that ends the slot, for each slot of which it has such a proof.
+    /// A kind of conflict for each slot of which it has a proof: if possible, one that ends the slot.
     pub proofs: BTreeMap<u64, ConflictKind>,
     /// The slots at which the log is damaged, so that it can't tell what it holds there.
     pub damaged: BTreeSet<u64>,
@@ -37,7 +37,7 @@ impl Listing {
 impl From<Held> for Listing {
     fn from(Held { slots, damaged, next }: Held) -> Self {
         let proofs = slots.iter().filter_map(|(&slot, held)| {
-            Some((slot, *held.proof_kinds.iter().find(|kind| kind.abandons())?))
+            Some((slot, *held.proof_kinds.iter().min_by_key(|kind| !kind.abandons())?))
         });
         let proofs = proofs.collect();
         let whole = slots.into_iter().filter_map(|(slot, held)| Some((slot, held.whole_id()?)));
@@ -47,7 +47,7 @@ impl From<Held> for Listing {
 
 impl From<Page> for Listing {
     fn from(Page { held, listed_below, reaches_from, .. }: Page) -> Self {
-        let proofs = held.iter().filter(|(_, held)| held.is_conflicted());
+        let proofs = held.iter().filter(|(_, held)| held.proof_kinds != 0);
         let proofs = proofs
             .map(|(&slot, held)| {
                 (slot, ConflictKind::ALL[held.proof_kinds.trailing_zeros() as usize])

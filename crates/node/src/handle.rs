@@ -102,8 +102,7 @@ impl NodeHandle {
     /// Counts, latencies and state. It never waits for the disk.
     pub fn status(&self) -> NodeStatus {
         let (reload_refusal, start_risk) = self.reloads.outcome(self.core.window().tip);
-        let unstored = || "its takeover is not stored yet, so a restart may undo it".into();
-        let start_risk = start_risk.or(self.cluster.is_storing_takeover().then(unstored));
+        let start_risk = start_risk.or(self.cluster.takeover_risk().map(String::from));
         let status = self.cluster.status(NodeStatus { reload_refusal, ..status::of(&self.core) });
         status::with_turn(&self.core, status, start_risk)
     }

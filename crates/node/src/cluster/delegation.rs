@@ -39,11 +39,23 @@ fn in_file(path: &Path) -> impl Fn(DelegationError) -> NodeError {
 pub struct HeldDelegation {
     delegation: Mutex<Option<Delegation>>,
     configured_key: PublicKey,
+    /// What the config named when it was last read, which the next start will have.
+    filed: Mutex<Option<Delegation>>,
 }
 
 impl HeldDelegation {
     pub fn new(delegation: Option<Delegation>, configured_key: PublicKey) -> Self {
-        Self { delegation: delegation.into(), configured_key }
+        Self { delegation: delegation.into(), configured_key, filed: delegation.into() }
+    }
+
+    pub fn note_filed(&self, delegation: Option<Delegation>) {
+        *self.filed.lock() = delegation;
+    }
+
+    /// Whether `key` acts for a member now, but would not after a restart.
+    pub fn is_unfiled(&self, key: PublicKey) -> bool {
+        let parties = |it: Delegation| (it.identity, it.delegate);
+        self.to(key).is_some_and(|it| self.filed.lock().map(parties) != Some(parties(it)))
     }
 
     /// The delegation, if it is to `key`.

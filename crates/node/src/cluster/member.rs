@@ -146,8 +146,18 @@ impl Member {
         self.takeover.depends_on_config().then(|| self.directory.identity())
     }
 
-    pub fn is_storing_takeover(&self) -> bool {
-        self.takeover.is_storing()
+    /// Why a restart would lose the node's takeover, if it would.
+    pub fn takeover_risk(&self) -> Option<&'static str> {
+        let key = self.directory.placement().borrow().signer.public();
+        if self.takeover.is_storing() {
+            Some("its takeover is not stored yet, so a restart may undo it")
+        } else if self.takeover.depends_on_config() && self.delegation.is_unfiled(key) {
+            Some(
+                "a restart would undo its takeover, since the config has no `delegation` to that key",
+            )
+        } else {
+            None
+        }
     }
 
     /// From now on a takeover is confirmed only once [`Self::watch_identity`] has looked at the config.
@@ -155,16 +165,23 @@ impl Member {
         self.takeover.await_config();
     }
 
-    /// Follows the key that the config names, under which a takeover is sealed. A spare does so in advance.
+    /// Follows the key that the config names, under which a takeover is sealed, and its delegation. A spare does so in advance.
     pub async fn watch_identity(&self, source: SettingsSource) {
         loop {
             _ = tokio::time::timeout(IDENTITY_READ_EVERY, self.has_taken_over.notified()).await;
             if self.takeover.depends_on_config() || self.directory.summary().role == Role::Spare {
                 let (source, takeovers) = (source.clone(), self.takeover.count());
                 let read = move || {
-                    Keypair::read(source().ok()?.identity.filter(|it| !is_read_once(it))?).ok()
+                    let Settings { identity, delegation, .. } = source().ok()?;
+                    let key = identity.filter(|it| !is_read_once(it));
+                    let key = key.and_then(|it| Keypair::read(it).ok());
+                    // A pipe can't be read again, so it is taken to bring the same file.
+                    let is_piped = delegation.as_deref().is_some_and(is_read_once);
+                    let filed = || delegation.and_then(|it| Delegation::read(&it).ok());
+                    Some((key, (!is_piped).then(filed)))
                 };
-                let key = keelway_pool::run(Queue::Upkeep, read).await;
+                let (key, filed) = keelway_pool::run(Queue::Upkeep, read).await.unwrap_or_default();
+                filed.into_iter().for_each(|it| self.delegation.note_filed(it));
                 self.takeover.note_config_read(key.map(|it| Arc::new(it) as _), takeovers);
             }
         }

@@ -179,8 +179,8 @@ impl Cluster {
         self.member.as_ref()?.taken_key()
     }
 
-    pub fn is_storing_takeover(&self) -> bool {
-        self.member.as_ref().is_some_and(|member| member.is_storing_takeover())
+    pub fn takeover_risk(&self) -> Option<&'static str> {
+        self.member.as_ref()?.takeover_risk()
     }
 
     /// Adds the cluster's part to `status`.

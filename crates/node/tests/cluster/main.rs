@@ -11,6 +11,7 @@ mod moves;
 mod observers;
 mod outages;
 mod promises;
+mod restart_risk;
 mod rig;
 mod rivals;
 mod roles;

@@ -58,6 +58,11 @@ impl HostPace {
         self.borne_out.into_iter().chain([self.measured]).flatten().min()
     }
 
+    /// Whether blocks have borne out a pace of this run, at the current slot length.
+    pub fn is_borne_out(&self) -> bool {
+        self.kept_at.is_some()
+    }
+
     /// Notes that the tip is right at this monotonic time.
     pub fn bear_out(&mut self, now: Duration) {
         if self.measured.is_some() && self.kept_at.is_none_or(|at| now >= at + KEEP_EVERY) {

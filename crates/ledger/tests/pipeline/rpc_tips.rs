@@ -28,6 +28,8 @@ const WARM_UP: Duration = Duration::from_secs(100);
 const FAULTS: Duration = Duration::from_secs(200);
 /// A window for a slot's timer, and as much again for the leaders to be heard.
 const CALM: Duration = Duration::from_secs(130);
+/// Seeds that have each found a fault.
+const ONCE_FAILED: [u64; 8] = [30, 34, 54, 142, 187, 202, 392, 695];
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Rpc {
@@ -287,7 +289,7 @@ fn check(plan: Plan) -> Run {
 fn no_rpc_costs_a_block_or_ends_a_coming_slot_and_each_owed_slot_ends() {
     let number = |name, usual| std::env::var(name).map_or(usual, |it| it.parse().unwrap());
     let (first, seeds) = (number("FIRST_SEED", 0), number("SEEDS", 24));
-    let failures = (first..first + seeds).filter_map(|seed| {
+    let failures = (first..first + seeds).chain(ONCE_FAILED).filter_map(|seed| {
         let rng = &mut rng(seed);
         let mut run = Run::new(Plan::random(rng), rng);
         let why = run.finish().err()?;

@@ -402,6 +402,7 @@ fn open(
     let mut tracker = WindowTracker::new(settings.window(), settings.first_tip(), now)
         .with_timing(layers.timing())
         .with_host_pace(stored_pace)
+        .without_logged_tip(crate::tip_and_root::note_tip_source(&settings, &*folder.disk))
         .with_peers(settings.has_peers());
     if settings.takes_tip_from_upstream() {
         tracker.doubt_tips(true);
@@ -504,6 +505,7 @@ async fn serve(
     tokio::spawn(crate::sources::keep_counting(node.core.clone()));
     tokio::spawn(data_folder::upkeep::watch(node.core.clone()));
     tokio::spawn(slot_timing::keep_pace_stored(node.core.clone()));
+    tokio::spawn(crate::tip_and_root::forget_old_tip_source(node.core.clone()));
     tokio::spawn(unread::upkeep::keep_stored(node.core.clone()));
     let Some(server) = data_folder::upkeep::wait_for_api(&node.core, server).await? else {
         return Ok(());

@@ -1,19 +1,61 @@
 //! The host's tip and root. Both take effect at once, and the log keeps both. Only a root is worth
 //! waiting for: a host sets the next tip within a slot, but may set its root just once, at its start.
 
+use std::sync::Arc;
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::Duration;
 
 use keelway_api::{Refusal, proto};
+use keelway_log::Disk;
+use keelway_pool::Queue;
 use keelway_types::TipSource;
 use tokio::sync::oneshot;
 
-use crate::NodeHandle;
+use crate::core::Core;
 use crate::monitor::status;
 use crate::requests::Request;
+use crate::{NodeHandle, Settings};
 
 /// Longer than it takes for a write to count as hung, so that the refusal can name the disk.
 pub const STORE_WAIT: Duration = Duration::from_secs(3);
+
+/// An empty file, which says that the log's tip is an RPC's or an upstream's. The log calls every tip the host's.
+const TOLD_TIP_FILE: &str = "told-tip";
+
+fn is_told_tip(settings: &Settings) -> bool {
+    settings.takes_tip_from_rpc() || settings.takes_tip_from_upstream()
+}
+
+/// Notes who gives this run's tips. Returns whether the log's tip is of a source that the settings no longer name.
+pub fn note_tip_source(settings: &Settings, folder: &dyn Disk) -> bool {
+    let was_told = folder.size_of(TOLD_TIP_FILE).is_ok();
+    if is_told_tip(settings)
+        && !was_told
+        && let Err(error) = folder.open_or_create(TOLD_TIP_FILE).and_then(|_| folder.sync_folder())
+    {
+        tracing::warn!(%error, "can't note where the tip comes from");
+    }
+    was_told && !is_told_tip(settings)
+}
+
+/// Takes that note back once the log has dropped such a tip, so that a host's tip outlasts the next restart.
+pub async fn forget_old_tip_source(core: Arc<Core>) {
+    if is_told_tip(&core.settings) {
+        return;
+    }
+    let (stored, is_stored) = oneshot::channel();
+    core.ask_ledger(Request::Look(Box::new(|_| Box::new(|| _ = stored.send(())))));
+    // Weak, since a job that waits in the pool would keep the folder and the port taken after a stop.
+    let weak = Arc::downgrade(&core);
+    let remove = move || {
+        let disk = &weak.upgrade()?.folder.disk;
+        disk.size_of(TOLD_TIP_FILE).ok()?;
+        disk.remove(TOLD_TIP_FILE).and_then(|()| disk.sync_folder()).ok()
+    };
+    if is_stored.await.is_ok() {
+        keelway_pool::run(Queue::Upkeep, remove).await;
+    }
+}
 
 impl NodeHandle {
     /// Sets the window's tip. `None` hands it back to the clock or the RPC. It never waits for the disk,

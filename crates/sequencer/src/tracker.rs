@@ -44,6 +44,7 @@ pub struct WindowTracker {
     root: Option<u64>,
     host_has_set: bool,
     is_restored: bool,
+    drops_logged_tip: bool,
     /// When the host set the tip, or this run learned that it had, and how old the tip was then.
     tip_set: Option<(Duration, Duration)>,
     /// The wall clock's time at which an earlier run logged the tip, until the host sets another.
@@ -93,6 +94,7 @@ impl WindowTracker {
             root: None,
             host_has_set: false,
             is_restored: false,
+            drops_logged_tip: false,
             tip_set: None,
             tip_logged_unix: None,
             chain_reached: 0,
@@ -158,6 +160,11 @@ impl WindowTracker {
     pub fn with_host_pace(mut self, pace: Option<SlotLength>) -> Self {
         self.host_pace = HostPace::restored(pace);
         self
+    }
+
+    /// Says whether the log's tip is of a source that is gone. If so, it is not restored, and the log drops it.
+    pub fn without_logged_tip(self, drops_logged_tip: bool) -> Self {
+        Self { drops_logged_tip, ..self }
     }
 
     /// With peers, the slots' timers run only while [`Self::note_contact`] is being called.
@@ -227,7 +234,8 @@ impl WindowTracker {
         if is_first_call {
             let (HostSlots { tip, root }, logged_unix) = sequencer.logged_host();
             self.root = root;
-            if let Some(tip) = tip {
+            self.host_has_set |= self.drops_logged_tip;
+            if let Some(tip) = tip.filter(|_| !self.drops_logged_tip) {
                 self.source = TipSource::Host { tip };
                 self.tip_set = Some((now.monotonic, now.unix.saturating_sub(logged_unix)));
                 self.tip_logged_unix = Some(logged_unix);

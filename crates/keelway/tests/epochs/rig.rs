@@ -24,7 +24,7 @@ pub struct Rig {
     events: Events,
     /// The slot and id of the last block that the consumer got.
     parent: (u64, Root),
-    flags: Vec<String>,
+    pub flags: Vec<String>,
 }
 
 impl Rig {

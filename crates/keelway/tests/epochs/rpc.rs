@@ -537,6 +537,25 @@ async fn a_live_follower_gets_the_chains_blocks_while_the_first_tip_is_far_ahead
 }
 
 #[tokio::test]
+async fn a_dropped_rpcs_tip_goes_with_it_but_a_hosts_tip_then_outlasts_a_restart() {
+    let rpc = MockRpc::at(1000);
+    let mut rig = start_with(&rpc, "--chain-version=4242");
+    rig.until(|it| tip(it) == 1000).await;
+    rig.deliver(&leader_of(1000), 1000).await;
+    rig.flags[0] = "--genesis-unix-ms=1".into();
+    rig.restart();
+    assert!(tip(&rig.until(|it| it.ready).await) > 1 << 30);
+    until(async || !rig.folder.path().join("data/told-tip").exists()).await;
+    rig.restart();
+    assert!(!rig.until(|it| it.ready).await.window.unwrap().tip_from_host);
+
+    rig.client.set_tip(Some(1001)).await.unwrap();
+    rig.deliver(&leader_of(1001), 1001).await;
+    rig.restart();
+    assert_eq!(tip(&rig.until(|it| it.ready).await), 1001);
+}
+
+#[tokio::test]
 async fn a_leader_that_was_named_wrongly_is_corrected_while_the_others_blocks_come() {
     let rpc = MockRpc::at(300);
     rpc.state().misnames = Some(key(3).public());

@@ -694,10 +694,10 @@ async fn observers_that_all_follow_each_other_agree_that_nobody_has_a_block() {
 #[tokio::test]
 async fn searches_that_wait_for_a_silent_member_hold_no_turn() {
     let (rig, mut asked) = Rig::with_played_member(&Block::new(600, 1, 0)).await;
-    let fetches = (0..4).map(|nth| rig.nodes[&0].fetch_block(601, [nth; 32]).boxed());
+    let fetches = (1..=6).map(|nth| rig.nodes[&0].fetch_block(601, [nth; 32]).boxed());
     let mut roots = std::collections::BTreeSet::new();
     let all_are_sought = async {
-        while roots.len() < 4 {
+        while roots.len() < 6 {
             roots.insert(asked.recv().await.unwrap().0);
         }
     };
@@ -844,7 +844,15 @@ async fn naming_the_address_to_which_an_upstream_was_followed_shuts_out_neither(
     let settings = Settings { upstream: vec![first, second], ..rig.observer_settings(2, &[]) };
     std::fs::create_dir(&settings.data_dir).unwrap();
     let moves = format!("{:<4095}\n", format!("{first} {second}"));
-    std::fs::write(settings.data_dir.join("upstream-moves"), moves).unwrap();
-    rig.nodes.insert(2, rig.try_observe(2, settings).unwrap());
+    let store_move = || std::fs::write(settings.data_dir.join("upstream-moves"), &moves).unwrap();
+    store_move();
+    rig.nodes.insert(2, rig.try_observe(2, settings.clone()).unwrap());
     until("both feed it", || (0..2).all(|it| rig.stripes(it, 2) == 4)).await;
+
+    // Named with the key that it had as a spare, the second node is reached only by the move.
+    [2, 0].into_iter().for_each(|node| rig.stop(node));
+    store_move();
+    let settings = Settings { upstream: vec![first, rig.trusted(1)], ..settings.clone() };
+    rig.nodes.insert(2, rig.try_observe(2, settings).unwrap());
+    until("the second feeds it", || rig.stripes(1, 2) == 8).await;
 }

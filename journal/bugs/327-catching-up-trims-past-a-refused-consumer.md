@@ -11,6 +11,6 @@ Status: fixed
 **Fix.** When the node refuses a cursor of its own log, it looks up that cursor's place, and counts the unread part of the log from there. So old slots wait too, and consumers are let in at the same 5/8.
 Letting only that consumer in was not chosen: the fill would still run ahead of it, with no pause.
 
-**Test.** `what_a_refused_consumer_had_left_unread_counts_too` failed without the fix.
+**Test.** `a_consumer_that_is_half_the_log_behind_reads_its_old_events_and_nobody_gets_more`, under its earlier name, failed without the fix.
 
 **Cost.** A refusal reads two checkpoints and two indexes, for one caller at a time. One consumer that is far behind lets all others in early. A cursor of another log, or a start from a slot, is not looked up.

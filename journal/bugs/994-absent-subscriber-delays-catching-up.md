@@ -1,6 +1,6 @@
 # 994: a subscriber that does not come back delays catching up
 
-Status: fixed
+Status: open
 
 Found by the audit's scenarios `cluster`, `big-blocks` and `sized-log`, which failed in four runs of four. It is the cost of [bug 415](415-catching-up-outruns-a-consumer.md)'s second fix, which we had accepted without running them.
 
@@ -10,22 +10,23 @@ Found by the audit's scenarios `cluster`, `big-blocks` and `sized-log`, which fa
 
 **Cause.** For 30 s, the node fetched nothing that would bring the trim near a remembered place. The audit's sleeping consumer holds such a place, as a `tail` that was run once would.
 
-**The first try** cut the wait to 6 s. That broke the promise of 30 s, and the node still let every subscriber in while it waited, before it had caught up. The audit's `caught-up` failed on that.
+**Two promises meet here.** A start spares each place for 30 s. It is also to be ready within 30 s, which needs its window in the log. If the window's blocks would trim a place, and the log may not pass its limit, both can't hold for a consumer that never calls.
+Waiting costs time and trimming costs events, so the node waits.
 
-**Two promises meet here.** A start spares each place for 30 s, and it is ready within 30 s, which needs its window in the log. If the window's blocks would trim a place, and the log may not pass its limit, both can't hold for a consumer that never calls.
-
-**Fix.** Each place has a clock. It runs while the node does, and the consumer is behind and reads nothing. It is stored with the place.
-
-- Blocks behind the window wait for every place, for 30 s after a start. That delays no readiness, and they leave the room that the window needs.
-- The window's blocks wait only for a place whose clock is under 30 s. A consumer past that has had its time, and a node that had stayed up would have trimmed the same events for the same blocks. It is told `too_old`, which is true.
-- A wait lets consumers in only if the one that is in the way calls.
-
-| Option | Verdict |
+| Try | Verdict |
 | --- | --- |
-| The window waits 30 s for every place | A `tail` that was run once, minutes ago, stalls the validator for 30 s. |
-| The window never waits | It brings back bug 415 for a consumer that is reading, but far behind. |
-| Give followers the window unlogged meanwhile | The node would answer before it has caught up, and peers could not repair from it. |
+| Wait 6 s | It broke the promise of 30 s. A consumer that called after 10 s got `too_old`. |
+| Give each place a clock, which runs while its consumer is behind and reads nothing, and let the window wait only for places under 30 s (f0ee7a1c) | It narrowed the same promise, and a tester found that the time in which the node refused a consumer counted against it. The audit's `sized-log` still waited 30 s, for subscribers that had just left. Removed. |
+| Keep a window's room free in the log | Not built. It takes over a third of the default log from every node, at all times. |
 
-**What remains by design.** A subscriber that was reading, within a window's bytes of the trim, and that dies with the node, holds readiness for up to 30 s.
+**What is fixed.** The wait used to let every subscriber in before the node had caught up, and so did one far consumer's call. That was a wrong answer, which the audit's `caught-up` saw 28 times in one run.
+Now only a subscriber that resumes half the log behind is let in, and only for the events from before the start. Blocks behind the window also leave the window its room, so they can't cause the wait.
 
-**Tests.** `the_window_waits_only_for_an_awaited_consumer_and_lets_it_in_only_if_it_calls`, `time_counts_against_a_consumer_only_while_it_is_behind_and_reads_nothing`, and the audit's `cluster` and `sized-log`.
+**The audit's check changed with it.** `caught-up` took any first answer for the end of catching up. It now passes over a resumed call that gave only events from before the start, since the node must give those to keep its other promise.
+
+**What is left.** The wait itself, of up to 30 s. The audit's `sized-log` fails `keeps-running` on it.
+
+**A fix to try.** Fetch the window into temporary files during the wait, and serve from those.
+
+**Tests.** `a_consumer_that_is_half_the_log_behind_reads_its_old_events_and_nobody_gets_more` and `older_slots_leave_the_window_its_room_before_a_consumer_and_no_wait_lets_consumers_in`.
+`absent_subscriber_delays_readiness.py` shows what is left, and `refused_consumer_counts_as_idle.py` guards against the second try.

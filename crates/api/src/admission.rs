@@ -169,7 +169,10 @@ fn append(so_far: &mut BytesMut, data: &[u8], permit: &mut Permit) -> Result<(),
     so_far.extend_from_slice(data);
     let stated = so_far.get(1..PREFIX_BYTES).map_or(0, |mut length| length.get_u32() as usize);
     let bytes = so_far.len().max(PREFIX_BYTES + stated);
-    if bytes > LARGEST_REQUEST_BYTES {
+    if bytes > PREFIX_BYTES + stated {
+        // The library would decode a second message before it refused it, and nothing has counted that one.
+        return Err(Refusal::Invalid("a request holds one message, and this has more".into()));
+    } else if bytes > LARGEST_REQUEST_BYTES {
         return Err(Refusal::Invalid(format!(
             "a request holds at most 4 MiB, and this has {bytes} bytes; send fewer fragments in each"
         )));

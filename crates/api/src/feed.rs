@@ -3,13 +3,12 @@
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use keelway_log::{LogReader, Position};
+use keelway_log::LogReader;
 use keelway_pool::Queue;
 use keelway_proto::{ConsumerStatus, Inventory, Refusal, Start, SubscribeRequest};
 use keelway_stream::archive::Archive;
 use keelway_stream::follow::Following;
 use keelway_stream::{IfTooOld, Present, Previews, Subscription, place_of_cursor};
-use parking_lot::Mutex;
 use tokio::sync::{Semaphore, watch};
 
 use crate::client::Caller;
@@ -20,7 +19,7 @@ use crate::tasks::wake_here;
 use crate::{FindAncestor, Follower, Latencies, Places, Subscriber};
 
 /// Bounds the work of opening one subscription.
-const MOST_FILLED: usize = 1024;
+pub(crate) const MOST_FILLED: usize = 1024;
 
 /// The arguments for [`Subscription::expire_below`], [`Subscription::abandon_below`] and [`Subscription::run_parent_timer`].
 #[derive(Clone, Copy, Default)]
@@ -50,8 +49,8 @@ pub struct Feed {
     stalls: watch::Sender<()>,
     consumers: Arc<Consumers>,
     places: Arc<Places>,
-    /// See [`Self::take_refused_place`]. One cursor is looked up at a time.
-    refused: Arc<(Mutex<Option<Position>>, Semaphore)>,
+    /// While the node catches up, one cursor is looked up at a time.
+    look_ups: Arc<Semaphore>,
     present: Arc<OnceLock<Box<dyn Fn() -> Present + Send + Sync>>>,
 }
 
@@ -71,7 +70,7 @@ impl Feed {
             stalls: watch::Sender::default(),
             consumers: Arc::default(),
             places: Arc::default(),
-            refused: Arc::new((Mutex::default(), Semaphore::new(1))),
+            look_ups: Arc::new(Semaphore::new(1)),
             present: Arc::default(),
         }
     }
@@ -262,12 +261,16 @@ impl Feed {
             (true, true) => IfTooOld::Fill,
         };
         let (heartbeats, start) = (request.heartbeats, Start::from(request));
-        if let (Err(Refusal::CatchingUp(_)), Start::Cursor(cursor)) = (self.check_serving(), &start)
-            && caller.steers()
-        {
-            self.note_refused(cursor.clone()).await;
+        let old_seqs_end = match (self.check_serving(), &start) {
+            (Err(Refusal::CatchingUp(_)), Start::Cursor(cursor)) if caller.steers() => {
+                self.end_of_events_at_risk(cursor.clone()).await
+            }
+            _ => None,
+        };
+        match self.check_serving() {
+            Err(Refusal::CatchingUp(_)) if old_seqs_end.is_some() => {}
+            serving => serving?,
         }
-        self.check_serving()?;
         let consumer = self.consumers.admit(caller, false)?;
         self.wait_out_delays().await?;
         let (log, present) = (self.log.clone(), self.present.clone());
@@ -289,6 +292,7 @@ impl Feed {
             self.serving.subscribe(),
             consumer,
             heartbeats,
+            old_seqs_end,
         ))
     }
 
@@ -306,22 +310,17 @@ impl Feed {
         &self.places
     }
 
-    /// The oldest place in the log that a consumer was refused at since the last call. The node must let
-    /// consumers in before it trims that.
-    pub fn take_refused_place(&self) -> Option<Position> {
-        self.refused.0.lock().take()
-    }
-
-    /// Each caller waits for its turn. Consumers retry in step, so the same one could be passed over each time.
-    async fn note_refused(&self, cursor: String) {
-        let (log, (oldest, turn)) = (self.log.clone(), &*self.refused);
-        if log.stall().is_some() {
-            return;
-        }
-        let _turn = turn.acquire().await;
-        let place = keelway_pool::run(Queue::Host, move || place_of_cursor(&log, &cursor)).await;
-        let mut oldest = oldest.lock();
-        *oldest = oldest.iter().copied().chain(place).min();
+    /// Catching up may need the room of a consumer that is half the log behind. That one may read what was
+    /// logged before this start, which ends at the number returned. Any other only has its place spared.
+    async fn end_of_events_at_risk(&self, cursor: String) -> Option<u64> {
+        let log = Some(self.log.clone()).filter(|log| log.stall().is_none())?;
+        // Consumers retry in step, so without a queue the same one could be passed over each time.
+        let _turn = self.look_ups.acquire().await;
+        let look_up = keelway_pool::run(Queue::Host, move || place_of_cursor(&log, &cursor));
+        let ((place, old_seqs), room) = (look_up.await?, self.log.room());
+        self.places.note_refused(place.segment(), self.log.segments().start);
+        let unread = room.sealed_bytes_from(place.segment()) + u64::from(self.log.end().offset());
+        (unread >= room.capacity_bytes() / 2 && !old_seqs.is_empty()).then_some(old_seqs.end)
     }
 
     pub(crate) fn check_serving(&self) -> Result<(), Refusal> {

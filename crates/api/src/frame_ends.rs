@@ -56,8 +56,15 @@ mod tests {
 
     #[test]
     fn frames_are_found_wherever_the_reads_end() {
-        let frames = [0, 5, 0, 300].map(|length| frame(0xFF, length)).concat();
-        let stream = [vec![b'P'; PREFACE_BYTES], frames].concat();
+        let frames = [0, 5, 0, 300].map(|length| frame(0xFF, length));
+        let mut ends = FrameEnds::new();
+        ends.pass(&[b'P'; PREFACE_BYTES]);
+        for (head, payload) in frames.iter().map(|it| it.split_at(HEAD_BYTES)) {
+            ends.pass(head);
+            assert_eq!((ends.head_bytes_seen, ends.payload_left), (0, payload.len()));
+            ends.pass(payload);
+        }
+        let stream = [vec![b'P'; PREFACE_BYTES], frames.concat()].concat();
         let all_but_seven = &stream[..stream.len() - 7];
         for read_bytes in 1..=stream.len() {
             let mut ends = FrameEnds::new();

@@ -8,6 +8,7 @@ use keelway_proto::{MOST_ENTRIES, MOST_FRAGMENTS, MOST_VALIDATORS, Refusal};
 use prost::encoding::{DecodeContext, decode_key, skip_field};
 
 use crate::MOST_CALLS;
+use crate::feed::MOST_FILLED;
 use crate::quota::{Quota, Weight};
 
 /// With this much, one process can have all its connections, subscriptions and requests at once.
@@ -64,7 +65,10 @@ pub(crate) const fn connection(most_calls: usize) -> Weight {
 /// What a call takes beyond [`CALL`] and the bytes of `message`, its request.
 pub(crate) fn method_bytes(method: &str, message: &[u8]) -> Result<usize, Refusal> {
     Ok(match method {
-        "Subscribe" => SUBSCRIPTION_BYTES + CURSOR_GROWTH * message.len(),
+        "Subscribe" => {
+            count_filled(message)?;
+            SUBSCRIPTION_BYTES + CURSOR_GROWTH * message.len()
+        }
         "Follow" => SUBSCRIPTION_BYTES,
         "FetchBlock" => FETCH_BYTES,
         "History" => HISTORY_BYTES + CURSOR_GROWTH * message.len(),
@@ -92,6 +96,11 @@ fn count_fragments(message: &[u8]) -> Result<usize, Refusal> {
 fn count_validators(message: &[u8]) -> Result<usize, Refusal> {
     const VALIDATORS_TAG: u32 = 2;
     count_up_to(MOST_VALIDATORS, "validators", tags(message).filter(|&tag| tag == VALIDATORS_TAG))
+}
+
+fn count_filled(message: &[u8]) -> Result<usize, Refusal> {
+    const FILLED_TAG: u32 = 6;
+    count_up_to(MOST_FILLED, "`filled` blocks", tags(message).filter(|&tag| tag == FILLED_TAG))
 }
 
 fn count_entries(message: &[u8]) -> Result<usize, Refusal> {

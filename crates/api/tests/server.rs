@@ -775,6 +775,11 @@ async fn a_request_that_is_too_large_or_no_message_is_invalid_and_takes_no_effec
         let reply = tower::ServiceExt::oneshot(channel.clone(), request.body(body).unwrap());
         assert_eq!(reply.await.unwrap().headers()["keelway-error"], "invalid");
     }
+    let two_messages = http_body_util::Full::new(Bytes::from_static(&[0; 10]));
+    let request = hyper::Request::post("/keelway.v1.Keelway/Status");
+    let request = request.body(tonic::body::Body::new(two_messages)).unwrap();
+    let reply = tower::ServiceExt::oneshot(channel.clone(), request).await.unwrap();
+    assert_eq!(reply.headers()["keelway-error"], "invalid");
     assert!(running.host.submitted.lock().unwrap().is_empty());
     stub.submit_fragments(fragments_of(4_100_000)).await.unwrap();
 }

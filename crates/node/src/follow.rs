@@ -34,21 +34,24 @@ pub fn check_caught_up(node: &NodeHandle) -> Result<(), Refusal> {
 /// Returns the block only if the log can't take it, or has no room for it. Otherwise it has the block logged, so that
 /// the follower gets it from there once it is durable.
 pub async fn find_ancestor(node: NodeHandle, (slot, id): BlockName) -> Option<WaitingBlock> {
-    if !can_log(&node, (slot, id)).await? {
+    let has_room = |bytes| room::for_ancestors(&node.core).is_none_or(|room| bytes < room);
+    if !can_log(&node, (slot, id)).await? || !has_room(0) {
         return search(&node, (slot, id)).await;
     }
     tokio::time::sleep(HEAD_START_OF_REPAIR).await;
     let (leader, drafts) = (*node.core.schedule().leader(slot)?, fetch::drafts(&node.core));
     let draft = run(Queue::Host, move || Arc::new(drafts.for_log((slot, id), leader))).await;
-    let search = node.cluster.fetch(draft.clone(), Plan::ANYWHERE);
+    let fetch = node.cluster.fetch(draft.clone(), Plan::ANYWHERE);
     let is_vain = |report: &Report| report.is_answered && draft.wanted().is_some();
-    node.core.vain_searches.run((slot, id), search, is_vain).await;
+    node.core.vain_searches.run((slot, id), fetch, is_vain).await;
     if draft.wanted().is_some() {
         return None;
     }
     let whole = draft.clone();
-    if run(Queue::Host, move || whole.size().1).await > room::for_ancestors(&node.core) {
-        return fetch::find_anywhere(&node, (slot, id), Some(draft), &Turn::default()).await.ok();
+    if !has_room(run(Queue::Host, move || whole.size().1).await) {
+        // This draft has the sets as the log stores them, which is of no use to a caller.
+        drop(draft);
+        return search(&node, (slot, id)).await;
     }
     node.cluster.log_fetched(draft).await;
     None

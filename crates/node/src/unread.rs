@@ -6,12 +6,9 @@
 pub mod room;
 pub mod upkeep;
 
-use std::fmt::Display;
 use std::io;
-use std::str::FromStr;
 use std::time::Duration;
 
-use keelway_api::LeftOff;
 use keelway_ledger::Logged;
 use keelway_log::{BLOCK_BYTES, Blocks, Disk, Position};
 use keelway_types::{Event, Record};
@@ -29,21 +26,21 @@ pub struct Unread {
     from: Mutex<Option<Position>>,
     /// What the file says. It is locked while the disk is waited for.
     stored: Mutex<Option<Position>>,
-    stored_places: Mutex<Vec<LeftOff>>,
+    stored_places: Mutex<Vec<u64>>,
 }
 
 impl Unread {
     /// A wrong place only lets consumers in sooner or later, so the files have no checksum.
     pub fn restore(folder: &dyn Disk, log_end: Position) -> Self {
-        let stored = read::<u64>(folder, FILE_NAME)
-            .map(|it| Position::from(*it.first().unwrap_or(&u64::MAX)));
+        let stored =
+            read(folder, FILE_NAME).map(|it| Position::from(*it.first().unwrap_or(&u64::MAX)));
         let from = stored.map_or(log_end, |stored| stored.min(log_end));
         let stored_places = read(folder, PLACES_FILE_NAME).unwrap_or_default().into();
         Self { from: Some(from).into(), stored: stored.into(), stored_places }
     }
 
-    /// Where the last run's consumers were, until the file is written again.
-    pub fn stored_places(&self) -> Vec<LeftOff> {
+    /// The segments in which the last run's consumers were, until the file is written again.
+    pub fn stored_places(&self) -> Vec<u64> {
         self.stored_places.lock().clone()
     }
 
@@ -62,14 +59,14 @@ impl Unread {
     }
 }
 
-fn read<T: FromStr>(folder: &dyn Disk, name: &str) -> Option<Vec<T>> {
+fn read(folder: &dyn Disk, name: &str) -> Option<Vec<u64>> {
     let bytes = folder.open(name).and_then(|file| file.read(0, BLOCK_BYTES)).ok()?;
     Some(String::from_utf8_lossy(&bytes).split_whitespace().flat_map(str::parse).collect())
 }
 
-/// A file without words is removed.
-fn write(folder: &dyn Disk, name: &str, words: impl IntoIterator<Item: Display>) -> io::Result<()> {
-    let text = Vec::from_iter(words.into_iter().map(|it| it.to_string())).join(" ");
+/// A file without numbers is removed.
+fn write(folder: &dyn Disk, name: &str, numbers: impl IntoIterator<Item = u64>) -> io::Result<()> {
+    let text = Vec::from_iter(numbers.into_iter().map(|it| it.to_string())).join(" ");
     if !text.is_empty() {
         let text = format!("{text:<0$}\n", BLOCK_BYTES - 1);
         folder.open_or_create(name)?.write_durably(0, &Blocks::holding(text.as_bytes()))?;

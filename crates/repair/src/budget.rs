@@ -6,11 +6,9 @@
 //! window has moved on, if consumers have read what it brought.
 //!
 //! A node that has just started waits for the consumers whose places it remembers, before it fetches
-//! what would trim those. Its window waits only for those that have not had their time to read, since a
-//! validator waits for the window. It may have other consumers, so until they have had time to call, it
-//! adds little to a log that is mostly full.
+//! what would trim those. It may have others, so until they have had time to call, it adds little
+//! to a log that is mostly full.
 
-use std::cell::Cell;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -33,17 +31,6 @@ const CONSUMERS_HEAD_START: Duration = Duration::from_secs(1);
 /// For that long after a start, a log that is mostly full grows by only this part of an outage's
 /// half. That is 256 MiB by default, so a usual start does not wait.
 const FIRST_GROWTH_ONE_IN: u64 = 32;
-
-/// How many bytes may be logged before a trim comes near the oldest of some consumers' places.
-#[derive(Clone, Copy, Debug)]
-pub struct ConsumerRoom {
-    /// Of all that are known.
-    pub known: u64,
-    /// Of those whose consumers have not yet had their time to read.
-    pub awaited: u64,
-    /// Of those that have been refused since the start.
-    pub refused: u64,
-}
 
 #[derive(Debug)]
 struct Outage {
@@ -86,8 +73,6 @@ pub(super) struct FillBudget {
     pub serving_since: Option<Duration>,
     /// By then, each consumer that was waiting for the node to start has called.
     first_calls_by: Duration,
-    /// The window has had to wait for a consumer that is being refused.
-    has_waited: Cell<bool>,
 }
 
 impl FillBudget {
@@ -222,10 +207,7 @@ impl FillBudget {
 
     /// Lets consumers in if the node has caught up, or if they must not wait for that.
     pub fn judge_serving(&mut self, has_caught_up: bool, view: &View, now: Duration) {
-        if has_caught_up
-            || self.has_waited.get()
-            || view.logged_bytes.is_some_and(|unread| is_wrapping(unread, view))
-        {
+        if has_caught_up || view.logged_bytes.is_some_and(|unread| is_wrapping(unread, view)) {
             self.serving_since.get_or_insert(now);
         }
     }
@@ -254,17 +236,14 @@ impl FillBudget {
         let growth = view.kept_and_grown_bytes.map(|(kept, grown)| (kept, grown + open + own));
         let growth =
             growth.filter(|(_, growth)| *growth > view.fill_limit_bytes / FIRST_GROWTH_ONE_IN);
-        if let Some(room) = view.consumer_room {
-            // Older slots leave the window the room that it still needs.
-            let owed = self.window_indices.map_or(0, |(_, owed)| bytes_of(owed));
-            if !is_of_window && own + open + owed > room.known {
-                return true;
-            } else if growth.is_some() && own + open > room.awaited {
-                self.has_waited.update(|it| it || own + open > room.refused);
-                return true;
-            }
-        }
-        if self.head_start_ends().is_some_and(|end| now >= end) {
+        let nears_consumer = |room| match is_of_window {
+            true => growth.is_some() && own + open > room,
+            // Readiness waits for the window, so older slots leave it the room that it still needs.
+            false => own + open + self.window_indices.map_or(0, |(_, owed)| bytes_of(owed)) > room,
+        };
+        if view.room_before_consumer_bytes.is_some_and(nears_consumer) {
+            return true;
+        } else if self.head_start_ends().is_some_and(|end| now >= end) {
             return false;
         }
         let outruns_first_calls =
@@ -322,28 +301,21 @@ mod tests {
     }
 
     #[test]
-    fn the_window_waits_only_for_an_awaited_consumer_and_lets_it_in_only_if_it_calls() {
-        const FAR: u64 = u64::MAX;
-        // The rooms; whether an old block and one of the window wait; whether consumers are let in.
-        for ([known, awaited, refused], waits, serves) in [
-            ([FAR, FAR, FAR], [false, false], false),
-            ([150_000, 150_000, FAR], [true, false], false),
-            ([0, FAR, FAR], [true, false], false),
-            ([0, 0, FAR], [true, true], false),
-            ([0, 0, 0], [true, true], true),
-        ] {
+    fn older_slots_leave_the_window_its_room_before_a_consumer_and_no_wait_lets_consumers_in() {
+        // Whether an older block waits, and whether one of the window does.
+        for (room, waits) in [(200_000, [false, false]), (150_000, [true, false]), (0, [true; 2])] {
             let mut budget = FillBudget { window_indices: Some((0, 100)), ..FillBudget::default() };
             let view = View {
                 fill_limit_bytes: 1_000_000,
                 kept_and_grown_bytes: Some((0, 0)),
-                consumer_room: Some(ConsumerRoom { known, awaited, refused }),
+                room_before_consumer_bytes: Some(room),
                 ..View::default()
             };
             let is_paused =
                 |is_of_window| budget.is_paused((100, is_of_window), [].into_iter(), &view, PAUSE);
-            assert_eq!([false, true].map(is_paused), waits, "{view:?}");
+            assert_eq!([false, true].map(is_paused), waits, "{room}");
             budget.judge_serving(false, &view, PAUSE);
-            assert_eq!(budget.serving_since.is_some(), serves, "{view:?}");
+            assert_eq!(budget.serving_since, None);
         }
     }
 }

@@ -53,7 +53,6 @@ use rand::Rng;
 use rand::seq::IndexedRandom;
 
 pub use self::allowance::{MAX_OPEN_REQUESTS, REQUEST_INDICES};
-pub use self::budget::ConsumerRoom;
 use self::budget::FillBudget;
 use self::catch_up::CatchUp;
 pub use self::catch_up::Readiness;

@@ -60,7 +60,7 @@ pub struct View {
     /// What the log held at the start, and how much it has grown since, if the driver measures that.
     pub kept_and_grown_bytes: Option<(u64, u64)>,
     /// How much the log may grow before a trim nears consumers' places, while those are spared.
-    pub consumer_room: Option<crate::ConsumerRoom>,
+    pub room_before_consumer_bytes: Option<u64>,
     /// The most that one outage may take of the log.
     pub fill_limit_bytes: u64,
     /// A consumer is connected, and each one has read what was logged a moment ago.

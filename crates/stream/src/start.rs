@@ -125,13 +125,13 @@ pub(crate) fn locate(
     }
 }
 
-/// Where this log goes on for a cursor of its own. `None` for any other, and if that part is gone.
-pub fn place_of_cursor(log: &LogReader, text: &str) -> Option<Position> {
+/// Where this log goes on for a cursor of its own, and the numbers of the events of earlier runs that it has
+/// yet to read. `None` for any other cursor, and if that part is gone.
+pub fn place_of_cursor(log: &LogReader, text: &str) -> Option<(Position, std::ops::Range<u64>)> {
     let cursor: Cursor = text.parse().ok()?;
-    if log.segments().is_empty() || !cursor.is_of_log(&Head::read(log).ok()?) {
-        return None;
-    }
-    Some(seek_seq(log, cursor.next_seq, cursor).ok()?.position)
+    let head = (!log.segments().is_empty()).then(|| Head::read(log).ok())??;
+    let old_seqs = cursor.is_of_log(&head).then(|| cursor.next_seq..head.run().first_seq)?;
+    Some((seek_seq(log, cursor.next_seq, cursor).ok()?.position, old_seqs))
 }
 
 /// The oldest segment that is not about to go, and the state before it.

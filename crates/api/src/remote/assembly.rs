@@ -5,7 +5,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use bytes::Bytes;
 use keelway_proto::shredstream::Entry;
 use keelway_proto::{FollowKind, LARGEST_MESSAGE_BYTES, Range};
 
@@ -78,7 +77,7 @@ impl Assembly {
         let (slot, mut start) = (range.slot, 0);
         for end in range.batch_ends.iter().map(|&end| end as usize) {
             let last_part = range.data.slice(std::mem::replace(&mut start, end)..end);
-            let entries: Bytes = match self.begun.remove(&slot) {
+            let entries = match self.begun.remove(&slot) {
                 Some(begun) => [&lacked[..], &begun.held, &last_part].concat().into(),
                 None => last_part,
             };
@@ -142,7 +141,10 @@ mod tests {
         let (mut assembly, mut all) = (Assembly::default(), Vec::new());
         for event in events {
             // Only the first range of slot 1 is ever read again.
-            let lacked = assembly.lacks(&event).map(|part| b"hon"[..part.bytes].to_vec());
+            let lacked = assembly.lacks(&event).map(|part| {
+                assert_eq!((part.slot, part.bytes), (1, 3));
+                b"hon".to_vec()
+            });
             assembly.take(&event, lacked, |it| {
                 all.push(format!("{} {:.9}", it.slot, it.entries.escape_ascii().to_string()))
             });

@@ -19,6 +19,8 @@ pub(crate) const MOST_WAITING: usize = 32;
 const WAITING_TIME: Duration = Duration::from_secs(10);
 /// For each role.
 const MOST_KNOWN_ADDRESSES: usize = 64;
+/// What a stranger's connection counts for. So beside known clients, strangers keep a quarter of the lobby.
+const STRANGERS_WEIGHT: usize = 3;
 
 #[derive(Default)]
 pub(crate) struct Lobby(Mutex<State>);
@@ -43,7 +45,8 @@ impl State {
         let rank = |&at: &usize| {
             let group = guests.iter().filter(|it| it.0 == guests[at].0).count();
             let crowd = guests.iter().filter(|&&it| it == guests[at]).count();
-            (group, crowd, Reverse(at))
+            let weight = if guests[at].0.is_some() { 1 } else { STRANGERS_WEIGHT };
+            (group * weight, crowd, Reverse(at))
         };
         (0..MOST_WAITING).max_by_key(rank).expect("the lobby is full")
     }
@@ -133,6 +136,18 @@ mod tests {
         assert!(!again.iter().any(is_closed));
         assert!(timeout(2 * WAITING_TIME, again[0].closing_time()).await.is_ok());
         assert!(timeout(2 * WAITING_TIME, first.closing_time()).await.is_err());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_stranger_closes_none_of_many_known_clients_that_come_back_at_once() {
+        let lobby = Arc::<Lobby>::default();
+        let known = Vec::from_iter((0..20).map(|it| IpAddr::from([192, 0, 2, it])));
+        known.iter().for_each(|&it| lobby.enter(it).sit_down(Role::Reader));
+        let flood = || Vec::from_iter((0..100).map(|_| lobby.enter([198, 51, 100, 1].into())));
+        let _before = flood();
+        let honest = Vec::from_iter(known.iter().map(|&it| lobby.enter(it)));
+        let _after = flood();
+        assert!(!honest.iter().any(is_closed));
     }
 
     #[tokio::test(start_paused = true)]

@@ -80,9 +80,10 @@ async fn a_reader_has_no_say_in_catching_up_trimming_or_commits_and_the_host_has
         early.next_batch().await.unwrap();
         assert_eq!((feed.early_and_other_consumers(), feed.subscribers()), ((say, say), 2));
 
-        feed.set_readiness(Err("no peer answers".into()));
-        assert!(try_subscribe(&client, Start::Cursor(cursor)).await.is_none());
-        assert_eq!(feed.take_refused_place().iter().count(), say);
+        let restarted = Running::unready(&socket.with_extension("next"), &node);
+        let ports = Ports::beside(&restarted);
+        assert!(try_subscribe(&ports.client(token), Start::Cursor(cursor)).await.is_none());
+        assert_eq!(restarted.feed.places().since(0).len(), say);
     }
 }
 

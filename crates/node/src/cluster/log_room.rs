@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use keelway_log::Position;
-use keelway_repair::{ConsumerRoom, View};
+use keelway_repair::View;
 
 use crate::core::Core;
 use crate::unread::room::{self, segment_bytes};
@@ -35,11 +35,7 @@ impl LogRoom {
     pub fn complete(&self, view: &mut View) {
         view.logged_bytes = Some(self.logged_bytes());
         view.kept_and_grown_bytes = Some(self.kept_and_grown_bytes());
-        view.consumer_room = room::spares_every_place(&self.core).then(|| ConsumerRoom {
-            known: room::before_known(&self.core),
-            awaited: room::before_awaited(&self.core),
-            refused: room::before(&self.core, Some(self.unread_from.lock().segment())),
-        });
+        view.room_before_consumer_bytes = room::for_catching_up(&self.core);
         view.consumers_keep_up = self.consumers_keep_up();
     }
 
@@ -74,8 +70,8 @@ impl LogRoom {
     /// About how much the log has grown since consumers were last able to read it.
     fn logged_bytes(&self) -> u64 {
         let mut from = self.unread_from.lock();
-        let places = [self.core.unread.from(), self.core.feed.take_refused_place()];
-        *from = places.into_iter().flatten().fold(*from, Position::min);
-        self.grown_since(*from)
+        *from = self.core.unread.from().map_or(*from, |it| it.min(*from));
+        // In a small log, segments can be larger than usual.
+        self.grown_since(*from).max(self.core.reader.room().sealed_bytes_from(from.segment() + 1))
     }
 }

@@ -1,7 +1,8 @@
 //! How many bytes of old blocks may be logged before a trim comes near a consumer's place.
 //! Catching up and followers' ancestors both go by this.
 
-use keelway_api::{LeftOff, TIME_TO_READ};
+use std::time::Duration;
+
 use keelway_log::Options;
 
 use crate::Settings;
@@ -9,41 +10,34 @@ use crate::core::Core;
 
 /// This part of the log is left for the live blocks that come before a far consumer reads on.
 const MARGIN_ONE_IN: u64 = 8;
+/// A consumer could read nothing while the node was down, so each place is spared for this long after a start.
+const TIME_TO_RETURN: Duration = Duration::from_secs(30);
 
 pub fn segment_bytes(settings: &Settings) -> u64 {
     Options::new(settings.chain_version, settings.log_limit.0).segment_bytes
 }
 
-/// Oldest first.
-pub fn places(core: &Core) -> Vec<LeftOff> {
+/// The segments in which consumers will read on, oldest first.
+pub fn places(core: &Core) -> Vec<u64> {
     core.feed.places().since(core.reader.segments().start)
 }
 
-/// A consumer could read nothing while the node was down, so each gets its time after a start.
-pub fn spares_every_place(core: &Core) -> bool {
-    core.clock.monotonic() < TIME_TO_READ
+/// `None` if no place is spared.
+pub fn for_catching_up(core: &Core) -> Option<u64> {
+    (core.clock.monotonic() < TIME_TO_RETURN).then_some(())?;
+    Some(before(core, *places(core).first()?))
 }
 
-/// The room before a place in this segment. Without one, there is no limit.
-pub fn before(core: &Core, segment: Option<u64>) -> u64 {
-    let Some(segment) = segment else { return u64::MAX };
+/// An ancestor without room is given unlogged, which delays nobody. So a connected consumer is always spared.
+pub fn for_ancestors(core: &Core) -> Option<u64> {
+    let reading = || core.feed.places().oldest_reading(core.reader.segments().start);
+    for_catching_up(core).or_else(|| Some(before(core, reading()?)))
+}
+
+fn before(core: &Core, segment: u64) -> u64 {
     let (room, usual) = (core.reader.room(), segment_bytes(&core.settings));
-    let newest = usual.max(core.reader.end().offset().into());
-    let capacity = room.capacity_bytes();
+    let (newest, capacity) = (usual.max(core.reader.end().offset().into()), room.capacity_bytes());
     // The log keeps a spare file, and the consumer may be a segment behind what it was sent.
     let taken = room.sealed_bytes_from(segment.saturating_sub(1)) + newest + usual;
     capacity.saturating_sub(taken + capacity / MARGIN_ONE_IN)
-}
-
-pub fn before_known(core: &Core) -> u64 {
-    before(core, places(core).first().map(|it| it.segment))
-}
-
-pub fn before_awaited(core: &Core) -> u64 {
-    before(core, places(core).iter().find(|it| it.is_awaited()).map(|it| it.segment))
-}
-
-/// An ancestor without room is given unlogged, which delays nobody. So a consumer that reads on is always spared.
-pub fn for_ancestors(core: &Core) -> u64 {
-    if spares_every_place(core) { before_known(core) } else { before_awaited(core) }
 }

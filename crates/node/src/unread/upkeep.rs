@@ -34,9 +34,7 @@ pub async fn keep_stored(core: Arc<Core>) {
         let Unread { stored, stored_places, .. } = &core.unread;
         let is_done =
             core.unread.from().is_none() && stored.try_lock().is_some_and(|it| it.is_none());
-        let pause = if is_done { STORE_PLACES_EVERY } else { STORE_EVERY };
-        core.feed.places().pass(pause, core.reader.end().segment());
-        tokio::time::sleep(pause).await;
+        tokio::time::sleep(if is_done { STORE_PLACES_EVERY } else { STORE_EVERY }).await;
         if !is_done || places(&core) != *stored_places.lock() {
             // Weak, since a job that waits in the pool would keep the port taken after a stop.
             let weak = Arc::downgrade(&core);

@@ -1,9 +1,10 @@
 //! Outages of several windows, the host's root, and readiness.
 
+use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use keelway_fragment::{BlockEncoder, BlockPlan, Shape};
-use keelway_node::proto::{FollowKind, Inventory, Kind};
+use keelway_node::proto::{FollowKind, Inventory, Kind, Refusal};
 use keelway_node::settings::Size;
 use keelway_node::{Settings, Start};
 
@@ -520,7 +521,7 @@ async fn an_old_set_counts_as_unread_once_catching_up_has_given_its_range() {
 }
 
 #[tokio::test]
-async fn what_a_refused_consumer_had_left_unread_counts_too() {
+async fn a_consumer_that_is_half_the_log_behind_reads_its_old_events_and_nobody_gets_more() {
     let mut rig = Rig::new(2);
     rig.settings.log_limit = Size::mib(8);
     let blocks = chain(TIP - 23..=TIP, 8);
@@ -537,9 +538,19 @@ async fn what_a_refused_consumer_had_left_unread_counts_too() {
     for block in &blocks[12..] {
         rig.nodes[&0].submit_fragments(block.fragments()).await.unwrap();
     }
-    assert!(rig.nodes[&0].subscribe(Start::Oldest).await.is_err());
-    _ = rig.nodes[&0].subscribe(behind).await;
-    until_consumers_are_let_in(&rig).await;
+    let node = &rig.nodes[&0];
+    let (mut subscriber, mut events) = (node.subscribe(behind).await.unwrap(), Vec::new());
+    let (refusal, mut cursor) = (&mut None, String::new());
+    while let Ok(batch) = subscriber.next_batch().await.map_err(|it| *refusal = Some(it)) {
+        events.extend(batch.events.into_iter().flat_map(|it| it.kind));
+        cursor = batch.cursor;
+    }
+    assert_delivered(&events, &blocks[..12]);
+    assert!(!blocks[12..].iter().any(|it| events.iter().any(is_block(it.slot))));
+    assert!(matches!(refusal, Some(Refusal::CatchingUp(_))), "{refusal:?}");
+    for start in [Start::Cursor(cursor), Start::Oldest, Start::Live] {
+        assert!(matches!(node.subscribe(start).await, Err(Refusal::CatchingUp(_))));
+    }
 }
 
 #[tokio::test]
@@ -561,8 +572,9 @@ async fn a_refused_consumer_counts_though_others_call_at_the_same_moment() {
     rig.start(0);
     let call = |cursor: &String| rig.nodes[&0].subscribe(Start::Cursor(cursor.clone()));
     assert!(call(&ahead).await.is_err());
-    _ = tokio::join!(call(&ahead), call(&ahead), call(&behind));
-    until_consumers_are_let_in(&rig).await;
+    let answers = tokio::join!(call(&ahead), call(&ahead), call(&behind));
+    assert!(matches!(answers, (Err(_), Err(_), Ok(_))));
+    assert!(rig.nodes[&0].readiness().is_err());
 }
 
 #[tokio::test]
@@ -611,11 +623,17 @@ async fn a_followers_ancestors_trim_no_place_of_a_subscriber_that_was_up_to_date
     let node = &rig.nodes[&0];
     crate::until("it is ready", || node.status().ready).await;
     let mut follower = node.follow(Inventory::from_slot(blocks[0].slot)).unwrap();
-    let mut count = 0;
+    let (mut count, mut bytes) = (0, BTreeMap::<u64, Vec<u8>>::new());
     while count < blocks.len() {
-        let events = follower.next_batch().await.unwrap().events;
-        count += events.iter().filter(|it| matches!(it.kind, Some(FollowKind::Block(_)))).count();
+        for kind in follower.next_batch().await.unwrap().events.into_iter().flat_map(|it| it.kind) {
+            match kind {
+                FollowKind::Range(it) => bytes.entry(it.slot).or_default().extend(it.data),
+                FollowKind::Block(_) => count += 1,
+                _ => {}
+            }
+        }
     }
+    assert!(blocks.iter().all(|block| bytes[&block.slot] == block.bytes), "wrong bytes");
     let resumed = node.subscribe(Start::Cursor(left_off)).await;
     let is_still_spared = node.status().uptime_ms < 30_000;
     assert!(resumed.is_ok() || !is_still_spared, "{:?}", resumed.err());

@@ -173,6 +173,10 @@ impl Draft {
 
     /// The block, if it is whole. Nothing is added afterwards. It may wait for the disk.
     pub fn finish(&self) -> Result<Found, Unfound> {
+        assert!(
+            !self.source.is_for_log,
+            "a draft for the log holds images, and not a block's bytes"
+        );
         let mut work = self.work.lock().take().ok_or(Unfound::Missing)?;
         // The log may have got the rest while peers were asked in vain.
         work.log_error = work.add_from_log(&self.source.drafts.archive, self.slot()).err();

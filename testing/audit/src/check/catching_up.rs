@@ -6,7 +6,9 @@ use std::ops::RangeInclusive;
 use super::{SETTLING_US, delivery::delays_us};
 use crate::findings::{Findings, hold};
 use crate::proto::{event::Kind, subscribe_request::Start};
-use crate::record::{Conduct, Got, Life, MS, NodeRecord, Record, Role, SLOT_US, Seen, SignedSlot};
+use crate::record::{
+    Conduct, Entry, Got, Life, MS, NodeRecord, Record, Role, SLOT_US, Seen, SignedSlot,
+};
 use crate::scenario::{DOWNTIME_US, Scenario};
 
 /// When a node first serves a consumer, it has each block of the window that all its peers had at
@@ -64,11 +66,29 @@ fn newcomers(node: &NodeRecord) -> impl Iterator<Item = &Life> {
     node.lives.iter().filter(|life| life.role == Role::Newcomer)
 }
 
-/// When `run` first told any consumer something other than "catching up".
+/// Whether a consumer that has resumed, with these entries, read only events from before the node's start.
+/// A node that catches up gives those to a consumer whose place it needs.
+fn reads_only_old_events(entries: &[Entry], started_us: u64) -> bool {
+    let call = entries.iter().take_while(|it| matches!(it.seen, Seen::Event(_) | Seen::Fetched(_)));
+    let logged_us = call.filter_map(|entry| match &entry.seen {
+        Seen::Event(got) if got.seq > 0 => Some(got.unix_us),
+        _ => None,
+    });
+    logged_us.max().is_some_and(|last_us| last_us < started_us)
+}
+
+/// When `run` first told any consumer something other than "catching up", or than its own old events.
 fn served_us(node: &NodeRecord, run: usize) -> u64 {
     let answers = node.lives.iter().flat_map(|life| {
-        life.entries.iter().filter(|it| match &it.seen {
-            Seen::Opened { run: opened, .. } => *opened == run,
+        let has_opened =
+            |at| life.entries[..at].iter().any(|it| matches!(it.seen, Seen::Opened { .. }));
+        life.entries.iter().enumerate().filter(move |&(at, it)| match &it.seen {
+            Seen::Opened { run: opened, log_changed } => {
+                let is_resumed = || has_opened(at) && !log_changed;
+                let rest = &life.entries[at + 1..];
+                *opened == run
+                    && !(is_resumed() && reads_only_old_events(rest, node.runs[run].started_us))
+            }
             // A consumer that stalls may read a refusal long after its process has ended.
             Seen::Refused { name, .. } => {
                 life.role == Role::Newcomer && name == "too_old" && node.run_at(it.at_us) == run
@@ -76,7 +96,7 @@ fn served_us(node: &NodeRecord, run: usize) -> u64 {
             Seen::Event(_) | Seen::Fetched(_) | Seen::Moved { .. } | Seen::Drained => false,
         })
     });
-    answers.map(|entry| entry.at_us).min().expect("a newcomer was served")
+    answers.map(|(_, entry)| entry.at_us).min().expect("a newcomer was served")
 }
 
 /// The blocks of this log, with the times at which they were logged, that lie below the slot

@@ -1,0 +1,15 @@
+# 3001: HPACK's table pins an API connection's read buffers
+
+Status: open
+
+Found by the model that fixed [2008](2008-unread-frames-pin-memory.md), by reading the `h2` crate for the same mistake.
+
+**Trigger.** A client adds many short `:path` values to the connection's header table, with 16 kB of other frames after each.
+
+**How it shows.** 96 local connections grow the process by 100 MiB, about twice what they are charged. By reading, up to 3.5 MB for each is possible.
+
+**Cause.** `h2` copies ordinary headers, but keeps `:path` and `:authority` as slices of the read buffer. The table holds 110 of them.
+
+**Fixes to try.** A table of size 0 is not enough, since `h2` applies it only once the client has agreed. The node would have to close a connection that has not, and stock clients must be tried against that. A copy inside `h2` would be simpler.
+
+**Test.** `header_table_pins_memory.py`.

@@ -40,6 +40,7 @@ It found these in our drafts, which had already passed the testers' scripts:
 | Slots from before a restart counted as just heard, and held gaps back for minutes | 1 of 300 | after half a window they had no say |
 | Two liars then outweighed the few leaders heard since the restart | 1 of 450 | those leaders side with the lowest that has been heard since |
 | An RPC that led across a change of slot length set a fast pace, by which the leaders' word ran on during a break | 1 of 1,050 | a faster pace counts there only once blocks have borne it out |
+| A leader's word went back when its newest slot came to count as early, which restarted the timers | 1 of 450 more | it never goes back |
 
 ## Options not taken
 

@@ -29,7 +29,7 @@ const FAULTS: Duration = Duration::from_secs(200);
 /// A window for a slot's timer, and as much again for the leaders to be heard.
 const CALM: Duration = Duration::from_secs(130);
 /// Seeds that have each found a fault.
-const ONCE_FAILED: [u64; 8] = [30, 34, 54, 142, 187, 202, 392, 695];
+const ONCE_FAILED: [u64; 9] = [30, 34, 54, 142, 187, 202, 392, 695, 1429];
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Rpc {

@@ -44,6 +44,7 @@ impl Witnesses {
     }
 
     /// Takes the `signed` slots, newest first. `heard` says when one had its first fragment, if that is known.
+    /// No leader's word goes back when its newest slot comes to count as early, since that would restart timers.
     pub fn note_signed(
         &mut self,
         signed: impl Iterator<Item = (u64, PublicKey)>,
@@ -54,7 +55,7 @@ impl Witnesses {
         for (slot, leader) in signed {
             self.newest.entry(leader).or_insert_with(|| {
                 let (known, heard) =
-                    (before.get(&leader).filter(|it| it.slot == slot), heard(slot));
+                    (before.get(&leader).filter(|it| it.slot >= slot), heard(slot));
                 *known.unwrap_or(&Word {
                     slot,
                     at: heard.unwrap_or(now),

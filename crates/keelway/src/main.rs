@@ -47,11 +47,17 @@ fn is_the_nodes_trouble(error: &Error) -> bool {
         || matches!(error, Error::Refused(Refusal::TooOld { .. } | Refusal::DamagedLog(_)))
 }
 
-/// The parser quotes a word that it refuses, which may be a keypair in place of a public key.
+/// The parser quotes a word that it refuses, which may be a keypair in place of a public key, or an RPC's URL.
 fn parse() -> anyhow::Result<Cli> {
     Cli::try_parse().map_err(|error| {
         let said = error.to_string();
-        let shown = keelway_signature::without_secrets(&said);
+        let words = std::env::args_os().filter_map(|word| word.into_string().ok());
+        let urls = words.filter_map(|word| Some(word[word.find("://")?..].to_owned()));
+        let mut urls = Vec::from_iter(urls);
+        // One URL may begin with another.
+        urls.sort_by_key(|url| std::cmp::Reverse(url.len()));
+        let shown = urls.iter().fold(said.clone(), |said, url| said.replace(url, "://(not shown)"));
+        let shown = keelway_signature::without_secrets(&shown);
         if shown == said || !error.use_stderr() || error.context().next().is_none() {
             error.exit();
         }

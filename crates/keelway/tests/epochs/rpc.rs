@@ -467,6 +467,8 @@ fn init_takes_an_rpc_and_a_bad_url_is_refused_without_being_quoted() {
 
     let bad = format!("htps://127.0.0.1/{SECRET}");
     assert!(said(&["run", "--data-dir=data", "--rpc", &bad], 2).contains("`rpc` number 1"));
+    let good = format!("http://127.0.0.1/{SECRET}");
+    assert!(said(&["run", "--rpc", "http://127.0.0.1", &good], 2).contains("unexpected argument"));
     for line in [format!("rpc = '{bad}'"), format!("rpc = {bad}"), format!("rpc = [['{bad}']]")] {
         std::fs::write(&config, format!("data-dir = 'data'\n{line}")).unwrap();
         assert!(said(&["run", "--config=keelway.toml"], 2).contains("`rpc`"));

@@ -16,4 +16,4 @@ The second case can't be mended by the node: it knows one address, at which noth
 
 **What would not do.** To refuse the takeover of a node that has not joined. Other members turn a spare's key away, so it can join through them only after the takeover.
 
-**Tests.** `a_wiped_node_whose_entrypoint_is_gone_joins_through_the_members_that_call_it` and `a_node_that_takes_over_before_it_has_joined_is_no_member_yet` fail without the fix. The script is `wiped_after_failover.py`. With `how=force` it asks for what no node can do, and its control is the manual's new setup.
+**Tests.** `a_wiped_node_whose_entrypoint_is_gone_joins_through_the_members_that_call_it` and `a_node_that_takes_over_before_it_has_joined_is_no_member_yet` fail without the fix. The script is `wiped_after_failover.py`. Its `how=force` first asked that a spare with only the dead address deliver blocks. It now names a second member, and also checks the role while that one is out of reach.

@@ -1,11 +1,11 @@
-"""Four members, and a spare that names its primary as its entrypoint, as the manual says. The
-primary dies.
+"""Four members, and a spare that names its primary as its entrypoint. The primary dies.
 how=wipe: the spare takes over, its config gets the member's key as docs/moving.md says, and it
 later loses its data folder. The other members know its address and keep calling it.
 how=force: the spare is first started after the primary's death, and takes over by `set-identity
---force`, as docs/moving.md says.
-Exit 1 if it is not ready and delivering 40 s later. In the control its entrypoint is another
-member by then.
+--force`, as docs/moving.md says. Nobody knows its address, so it also names another member, as
+the manual says. That one is out of reach at first, and meanwhile the spare must not say `member`.
+Exit 1 if it is not ready and delivering 40 s later. In the control it reaches another member
+as its entrypoint from the start.
 
 Options: how=wipe|force
 """
@@ -37,9 +37,16 @@ async def case(net):
         spare.wipe()
         assert await spare.start()
     else:
+        spare.flags["entrypoint"] = [f"{it.host}:8002" for it in (primary, others[0])]
+        if not CONTROL:
+            net.cut([spare], others)
         assert await spare.start()
         await sleep(2)
         assert await spare.call("SetIdentity", field(1, primary.key.seed) + b"\x10\x01", 10)
+        if not CONTROL and await spare.role() == "member":
+            net.say("it says `member`, though no peer has heard of it")
+            return True
+        net.heal()
     user = User(spare, "--live")
     works = await until(lambda: user.blocks, 40)
     it = await report(spare)

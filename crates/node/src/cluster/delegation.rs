@@ -96,11 +96,12 @@ impl HeldDelegation {
     ) -> Result<(), NodeError> {
         let held = *self.delegation.lock();
         let Some((old, path)) = held.zip(settings.delegation.as_ref()) else { return rest() };
-        let Some(new) = settings.read_delegation(self.configured_key)?.filter(|it| *it != old)
-        else {
+        let key = directory.placement().borrow().signer.public();
+        // A spare that has taken over no longer runs with the key that it started with.
+        let own = if old.delegate == key { key } else { self.configured_key };
+        let Some(new) = settings.read_delegation(own)?.filter(|it| *it != old) else {
             return rest();
         };
-        let key = directory.placement().borrow().signer.public();
         let verdict = if new.identity != old.identity {
             Err(DelegationError::OtherIdentity(new.identity, old.identity))
         } else if old.delegate == key && new.delegate != key {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::SystemTime;
 
 use keelway_node::settings::Upstream;
-use keelway_node::{Grant, Node, Schedule, Settings};
+use keelway_node::{Grant, Host, Node, Schedule, Settings};
 
 use crate::rig::*;
 
@@ -163,6 +163,30 @@ async fn a_spare_takes_over_with_the_delegates_key_and_then_with_the_members() {
     let place = rig.nodes[&3].set_identity(Arc::new(key(2))).unwrap();
     assert!(place.role == "member" && place.delegation.unwrap().lapse.contains("replaced"));
     assert!(rig.nodes[&3].set_identity(Arc::new(key(OWN + 2))).is_err());
+}
+
+#[tokio::test]
+async fn a_spare_that_has_taken_over_for_good_renews_the_delegation() {
+    let mut rig = Rig::new(1);
+    let settings = Settings {
+        primary: Some(key(0).public()),
+        listen: rig.address(1),
+        data_dir: rig.folder.path().join("1"),
+        ..rig.delegate(0, grant(0))
+    };
+    let edited = Settings { primary: None, ..settings.clone() };
+    let host = Host {
+        signer: Some(Arc::new(key(1))),
+        settings: Some(Arc::new(move || Ok(edited.clone()))),
+        ..Host::default()
+    };
+    rig.nodes.insert(1, Node::start_with(settings, host).unwrap());
+    rig.nodes[&1].set_tip(Some(TIP));
+    rig.nodes[&1].force_identity(Arc::new(key(OWN))).unwrap();
+    rig.nodes[&1].reload().expect("the file is unchanged");
+    rig.delegate(0, renewal(0));
+    rig.nodes[&1].reload().unwrap();
+    assert_eq!(rig.member(1).delegation.unwrap().last_slot, 2 * TIP);
 }
 
 #[tokio::test]

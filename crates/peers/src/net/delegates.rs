@@ -213,6 +213,12 @@ impl State {
         }
     }
 
+    /// Whether a delegate is the last that is known to have signed for this node's member.
+    pub(super) fn is_member_delegated(&self) -> bool {
+        let delegates = self.membership.endpoint.delegates.lock();
+        delegates.newest.get(&self.member).is_some_and(|it| it.delegation.is_some())
+    }
+
     pub(super) fn note_own_signatory(&mut self, now: u64) {
         self.note_signatory(self.membership.endpoint.signatory(), now, None);
     }

@@ -286,6 +286,11 @@ impl Greeter {
         self.pull(address).await.is_ok()
     }
 
+    /// Gets `member`'s record from the node at `address`. It may show that a delegate was replaced.
+    pub(super) async fn ask_for_record(&self, member: PublicKey, address: SocketAddr) -> bool {
+        self.pull_of(address, Some(member)).await.is_ok()
+    }
+
     /// Joins, and then exchanges records with one member after another, for as long as it is polled.
     pub(super) async fn exchange_records(self: &Arc<Self>) {
         let mut waiting_since = None;
@@ -301,7 +306,7 @@ impl Greeter {
             // A listed member gives its record to whoever asks.
             for (peer, address) in std::mem::take(&mut self.visits.lock().to_ask_for_record) {
                 let this = self.clone();
-                tokio::spawn(async move { this.pull_of(address, Some(peer)).await.is_ok() });
+                tokio::spawn(async move { this.ask_for_record(peer, address).await });
             }
             let primarys_run = self.visits.lock().primarys_run;
             for address in self.draw_partners() {

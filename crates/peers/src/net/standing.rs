@@ -113,7 +113,7 @@ impl Greeter {
         };
         let records =
             async { tokio::join!(self.read_notes(), self.keep_records(), self.exchange_records()) };
-        tokio::join!(rounds, self.look_back(), records);
+        tokio::join!(rounds, self.look_back(), self.doubt_delegate(), records);
     }
 
     /// The node that was the member before may not know of this one, and may reach no peer.
@@ -146,6 +146,19 @@ impl Greeter {
                 self.directory.update(|state| state.note_hint(me, address));
             }
             sleep(LOOK_BACK_ROUND).await;
+        }
+    }
+
+    /// A delegate that has been replaced may go on answering its spares, and a thief would. So they ask peers.
+    async fn doubt_delegate(&self) {
+        loop {
+            sleep(LOOK_BACK_ROUND).await;
+            let following = self.directory.following();
+            if let Some((member, _)) =
+                following.filter(|_| self.directory.state().is_member_delegated())
+            {
+                self.look_for(member).await;
+            }
         }
     }
 
@@ -209,7 +222,15 @@ impl Greeter {
         guides.extend(self.directory.state().other_keys());
         let ask = async |(guide, address)| {
             let reply = self.greet(guide, address, Speech::Call).await.ok()?;
-            Some(self.follow_report(member, reply.knows_you_at?).await)
+            let reported = reply.knows_you_at?;
+            let may_be_replaced = {
+                let state = self.directory.state();
+                state.is_member_delegated() && state.is_news(member, reported)
+            };
+            if may_be_replaced {
+                self.ask_for_record(member, reported).await;
+            }
+            Some(self.follow_report(member, reported).await)
         };
         let guides = join_all(guides.into_iter().map(ask));
         tokio::join!(guides, self.try_former_addresses(member));

@@ -138,6 +138,7 @@ impl Wire for Sockets {
             let stream = dial(endpoint, callee.address).await?;
             let exchange = async {
                 let connection = endpoint.open(stream, callee.key, Protocol::Greeting).await?;
+                self.directory.state().note_delegate(connection.delegation);
                 let call = speak(connection.ends);
                 let (mut sender, mut receiver) = connection.split::<Greeting, Greeting>();
                 sender.send(&call).await?;

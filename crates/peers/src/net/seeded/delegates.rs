@@ -5,7 +5,7 @@ use rand::rngs::StdRng;
 use tokio::time::sleep;
 
 use super::DRAIN;
-use super::world::{LISTED, Machine, TIP, World, address, endpoint, key};
+use super::world::{LISTED, Machine, SPARE, TIP, World, address, endpoint, key};
 use crate::net::{Contact, Endpoint, Note, Rank, RankProof, Record, RecordError, UncheckedRecord};
 use crate::{Grant, Lapse, Upload};
 
@@ -115,6 +115,32 @@ async fn a_delegate_that_was_replaced_gets_proof_of_it_and_is_no_member() {
         assert_eq!(world.role_names(MEMBER), ["joining", "member"]);
         let lapse = world.directory((MEMBER, LISTED)).unwrap().endpoint().lapse();
         assert!(matches!(lapse, Some(Lapse::Replaced(_))));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_spare_leaves_a_replaced_delegate_that_goes_on_answering() {
+    for seed in 0..8 {
+        let (mut world, spare, new) =
+            (World::with_delegate(seed).await, (MEMBER, SPARE), (MEMBER, 1));
+        world.start(spare);
+        sleep(DRAIN).await;
+        world.network.lock().thieves.insert(address((MEMBER, LISTED)));
+        world.cut_if(true, [(MEMBER, LISTED), new]);
+        // Only the old node is its entrypoint.
+        world
+            .directory(spare)
+            .unwrap()
+            .state()
+            .membership
+            .entrypoints
+            .retain(|at| *at == address((MEMBER, LISTED)));
+        world.directory((MEMBER, LISTED)).unwrap().take_over(delegate(1)).unwrap();
+        sleep(DRAIN).await;
+        world.start_with(new, if seed < 4 { delegate(2) } else { endpoint(MEMBER, false) }, 0);
+        sleep(3 * DRAIN).await;
+        assert_eq!(world.looks_at(spare, MEMBER), address(new), "seed {seed}");
+        assert_eq!(world.directory(new).unwrap().placement().borrow().spares, [address(spare)]);
     }
 }
 

@@ -15,6 +15,7 @@ use keelway_fragment::{Root, SetKey, WholeSet};
 use keelway_ledger::Signers;
 use keelway_log::{LogError, LogReader, Position};
 use keelway_proto::{self as proto, Kind};
+use keelway_sequencer::SequencerSnapshot;
 use keelway_types::{AbandonReason, ConflictKind, Event, decode_fragments};
 
 use crate::{
@@ -43,17 +44,18 @@ enum Choice {
 }
 
 /// Moves the cursor past `logged`, and returns what the consumer gets for it, without a cursor. `run` is the
-/// mark of the node's present run.
+/// mark of the node's present run, and `trimmed` the state where the consumer's part of the log begins.
 pub(crate) fn select(
     log: &LogReader,
     run: u64,
     signers: &Signers,
+    trimmed: &SequencerSnapshot,
     cursor: &mut Cursor,
     logged: &Logged,
 ) -> Result<Option<proto::Event>, Fault> {
     let Logged { seq, unix_us, .. } = *logged;
     let choice = if is_wanted(cursor, logged) {
-        choose(log, run, signers, cursor, logged)?
+        choose(log, run, signers, trimmed, cursor, logged)?
     } else {
         Choice::Skip
     };
@@ -246,6 +248,7 @@ fn choose(
     log: &LogReader,
     run: u64,
     signers: &Signers,
+    trimmed: &SequencerSnapshot,
     cursor: &mut Cursor,
     logged: &Logged,
 ) -> Result<Choice, Fault> {
@@ -281,8 +284,9 @@ fn choose(
                 }
             };
             let Some(maybe_had) = wanted else { return Ok(Choice::Skip) };
-            // `recheck` tells of the block once it is whole, or of the version that has replaced it.
-            if has_torn_version(log, slot) {
+            let may_be_trimmed = trimmed.open.contains(slot) || trimmed.ended.contains(slot);
+            // `recheck` tells of the block if it is whole, or of the version that has replaced it.
+            if may_be_trimmed || has_torn_version(log, slot) {
                 let what = if is_signed.is_some() { Refused::Late } else { Refused::Range };
                 cursor.note_refused(what, slot);
                 cursor.close_slots(slot..=slot);

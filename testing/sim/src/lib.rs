@@ -51,7 +51,7 @@ use keelway_types::SlotTiming;
 
 pub use cluster::Cluster;
 pub use conduct::Conduct;
-pub use scenario::{CHAIN_VERSION, Scenario};
+pub use scenario::{CHAIN_VERSION, FIRST_TEARING_SEED, Scenario};
 pub use tally::Tally;
 
 /// Runs one seed, and says what happened in it or which promise broke.

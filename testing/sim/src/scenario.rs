@@ -39,6 +39,9 @@ const SPARSE_ONE_IN: u32 = 16;
 /// More skipped slots, and more runs of them, than a cursor can remember.
 const SPARSE_EXTRA_SLOTS: u64 = 300;
 
+/// The seeds from this one on cut many more commits short, so that torn sets meet every other fault.
+pub const FIRST_TEARING_SEED: u64 = 1_000_000_000;
+
 /// One seed in this many has other slot lengths than the default.
 const RETIMED_ONE_IN: u32 = 3;
 const SLOT_MS: [u64; 8] = [100, 200, 200, 200, 300, 400, 1000, 2000];
@@ -174,7 +177,19 @@ impl Scenario {
         scenario.choose_parents(is_sparse, rng);
         scenario.give_split_blocks_two_parents(rng);
         scenario.add_liars(&mut seed.rng("liars", 0));
+        if seed.0 >= FIRST_TEARING_SEED {
+            scenario.tear_more();
+        }
         scenario
+    }
+
+    /// A gentle outage promises that no block is lost, so it keeps its faults.
+    fn tear_more(&mut self) {
+        if !self.outage.as_ref().is_some_and(|outage| outage.is_gentle) {
+            let tearing = [Fault::FailedSync, Fault::CrashAtAStep].repeat(self.faults.len().max(1));
+            self.faults.extend(tearing);
+            self.faults_per_slot = 3.0;
+        }
     }
 
     /// Whether some peer lies in its answers, some node may lack an epoch, or the sides of a

@@ -68,6 +68,14 @@ fn every_promise_holds_and_the_faults_are_reached() {
 }
 
 #[test]
+fn every_promise_holds_where_many_sets_are_torn() {
+    let seeds = (0..60).into_par_iter().map(|it| keelway_sim::FIRST_TEARING_SEED + it);
+    let tally = seeds.map(keelway_sim::run).try_reduce(Tally::default, |a, b| Ok(a + b));
+    let tally = tally.unwrap_or_else(|error| panic!("{error:#}"));
+    assert!(tally.count("set torn by a power cut") > 100 && tally.count("torn set restored") > 0);
+}
+
+#[test]
 fn a_seed_repeats_its_run() {
     for seed in 0..4 {
         assert_eq!(keelway_sim::run(seed).unwrap(), keelway_sim::run(seed).unwrap());

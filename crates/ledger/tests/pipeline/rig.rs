@@ -244,6 +244,22 @@ impl Rig {
         self.commit();
     }
 
+    /// Logs the set in a commit of one sync, and starts again after a power cut that tears it.
+    pub fn tear(&mut self, set: &Set) -> Position {
+        self.pipeline.books.write_witnesses(keelway_log::Syncs::One);
+        self.send(&set.fragments);
+        let last = self.logged.iter().rfind(|it| matches!(it.record, Record::Set(_)));
+        let at = last.unwrap().position;
+        self.disk.rot_at(&format!("{:010}.segment", at.segment()), u64::from(at.offset()) + 500);
+        self.crash_and_start();
+        assert_eq!(self.torn_sets(), 1);
+        at
+    }
+
+    pub fn torn_sets(&self) -> usize {
+        self.pipeline.books.log().reader().torn().len()
+    }
+
     /// Starts again as a node does, with the tracker of a new run.
     pub fn crash_and_start_with(&mut self, tracker: &mut WindowTracker) {
         self.disk.power_loss();

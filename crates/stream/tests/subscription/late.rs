@@ -256,3 +256,29 @@ fn a_cursor_remembers_every_hole_of_a_window_of_short_slots() {
         consumer.maybe_had
     );
 }
+
+#[test]
+fn no_late_comes_for_a_block_whose_first_sets_are_trimmed() {
+    use keelway_stream::archive::Archive;
+    let (mut node, slow) = (TestNode::new(1 << 20), block(3));
+    node.send_blocks([1]);
+    node.send(&slow.sets[..2]);
+    node.send_blocks(4..12);
+    // An older block makes the subscriber owed the slots after it.
+    node.send_blocks([2]);
+    node.send(&slow.sets[2..]);
+    let is_whole = |node: &TestNode, slot| {
+        let sets = Archive::new(node.log()).sets(slot).unwrap();
+        sets.len() == block(slot).sets.len()
+    };
+    for slot in 12.. {
+        node.send_blocks([slot]);
+        if !is_whole(&node, 3) {
+            break;
+        }
+    }
+    let mut consumer = Consumer { start: Start::Oldest, ..Consumer::default() };
+    consumer.catch_up(&node);
+    assert!(consumer.ended[&2].is_ok() && consumer.gaps.iter().any(|gap| gap.contains(&3)));
+    assert!(consumer.late.iter().all(|&slot| is_whole(&node, slot)), "{:?}", consumer.late);
+}

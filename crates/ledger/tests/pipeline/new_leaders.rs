@@ -1,0 +1,116 @@
+//! A schedule that is corrected while another key's sets are on their way to the log.
+
+use std::sync::Arc;
+
+use keelway_fragment::{Keypair, Schedule, encode_set};
+use keelway_intake::Load;
+use keelway_ledger::Books;
+use keelway_sequencer::{Arrival, SlotStatus};
+use keelway_types::{Record, Window};
+use parking_lot::Mutex;
+
+use crate::rig::*;
+
+const SLOT: u64 = 9;
+
+fn stranger() -> Keypair {
+    Keypair::from_seed([2; 32])
+}
+
+fn strangers_fragments() -> Vec<Vec<u8>> {
+    let sets = block_on(SLOT, &[SMALL; 2], [0; 32], 5);
+    sets.iter().flat_map(|set| encode_set(&stranger(), &set.plan, &set.payload).fragments).collect()
+}
+
+/// A rig that takes the stranger for the leader, and the function that gives it another schedule.
+fn misled() -> (Rig, impl Fn(&mut Rig, Schedule)) {
+    let mut rig = Rig::with(Setup { relay: Some(Arc::new(|_, _| true)), ..Setup::default() });
+    let schedule = Arc::new(Mutex::new(Arc::default()));
+    rig.pipeline.books.follow_schedule({
+        let schedule = schedule.clone();
+        move || Arc::clone(&schedule.lock())
+    });
+    let change = move |rig: &mut Rig, next: Schedule| {
+        rig.pipeline.worker.schedule = Arc::new(next);
+        *schedule.lock() = rig.pipeline.worker.schedule.clone();
+    };
+    change(&mut rig, Schedule::from_leaders([(SLOT, stranger().public())]));
+    rig.move_window(Window::EVERYTHING);
+    (rig, change)
+}
+
+fn receive(rig: &mut Rig, packets: &[Vec<u8>], load: Load) {
+    let packets = Vec::from_iter(packets.iter().map(|it| from_network(it)));
+    rig.pipeline.worker.step(&packets, rig.now, load);
+}
+
+#[test]
+fn nothing_more_of_the_old_key_is_taken_and_the_leaders_block_comes_without_a_conflict() {
+    let (wrong, right) = (strangers_fragments(), block(SLOT, &[SMALL; 2]));
+    // The old key's fragments have reached only the owner, or the sequencer, or the log.
+    for (before, is_applied, story) in
+        [(1, false, "rrB"), (9, false, "rrB"), (1, true, "rrB"), (9, true, "rAL")]
+    {
+        for lapses in [false, true] {
+            let (mut rig, change) = misled();
+            match is_applied {
+                true => rig.send(&wrong[..before]),
+                false => receive(&mut rig, &wrong[..before], Load::Normal),
+            }
+            if lapses && is_applied {
+                change(&mut rig, Schedule::default());
+                rig.send(&[]);
+                rig.pipeline.tick(rig.now);
+                rig.move_window(Window::EVERYTHING);
+            }
+            change(&mut rig, schedule_of(0..20));
+            rig.pipeline.take_relayed();
+            receive(&mut rig, &[&wrong[before..], &everything(&right)].concat(), Load::Normal);
+            rig.pipeline.books.exchange(&rig.pipeline.shared, rig.now, false, |_, _| true);
+            rig.send(&[]);
+            assert_eq!(rig.story(SLOT), story, "{before} fragments, {is_applied}");
+            let mut relayed =
+                Vec::from_iter(rig.pipeline.take_relayed().into_iter().map(|it| it.bytes));
+            let mut expected = everything(&right);
+            relayed.sort();
+            expected.sort();
+            assert!(relayed == expected);
+            rig.pipeline.books.sequencer().check_invariants();
+        }
+    }
+}
+
+#[test]
+fn a_slot_that_only_the_old_key_had_begun_leaves_nothing_in_the_log() {
+    let (mut rig, change) = misled();
+    rig.send(&strangers_fragments()[..1]);
+    change(&mut rig, schedule_of(0..20));
+    rig.move_window(Window::EVERYTHING);
+    assert_eq!(rig.pipeline.books.sequencer().status(SLOT), SlotStatus::Unseen);
+    rig.stop_and_start();
+    assert!(rig.logged.iter().all(|it| it.record.slot() != Some(SLOT)));
+}
+
+#[test]
+fn packets_that_wait_for_their_check_get_it_under_the_new_leader() {
+    let ((mut rig, change), wrong) = (misled(), strangers_fragments());
+    // Forgeries use up the checks that are made at once.
+    let forged = (0..=255)
+        .map(|byte| [&[byte], &wrong[0][1..63], &[!wrong[0][63]], &wrong[0][64..]].concat());
+    receive(&mut rig, &Vec::from_iter(forged.take(200).chain([wrong[8].clone()])), Load::Saturated);
+    assert!(rig.pipeline.shared.unverified() > 0 && rig.pipeline.take_relayed().is_empty());
+    change(&mut rig, schedule_of(0..20));
+    rig.send(&[]);
+    assert!(rig.pipeline.take_relayed().is_empty());
+}
+
+#[test]
+fn a_fetched_set_that_was_checked_under_the_old_leader_is_refused() {
+    let ((mut rig, change), set) = (misled(), block(SLOT, &[SMALL])[0].signed());
+    change(&mut rig, schedule_of(0..20));
+    rig.move_window(Window::EVERYTHING);
+    change(&mut rig, Schedule::from_leaders([(SLOT, stranger().public())]));
+    assert!(!rig.pipeline.books.take(Arrival::Set { set, logged_at: None }, rig.now));
+    rig.commit();
+    assert!(!rig.logged.iter().any(|it| matches!(it.record, Record::Set(_))));
+}

@@ -1,18 +1,20 @@
 //! Where a node is, and how to open a connection to it.
 
 use std::io;
-use std::net::IpAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::os::fd::OwnedFd;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
 use keelway_proto::{Token, with_short_path};
 use rustls::pki_types::ServerName;
 use socket2::{Domain, SockAddr, SockRef, Socket, TcpKeepalive, Type};
 use tokio::io::{AsyncRead, AsyncWrite};
-use tokio::net::{TcpStream, UnixStream};
-use tokio::time::timeout;
+use tokio::net::{TcpStream, UnixStream, lookup_host};
+use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsConnector;
 use tonic::codegen::http::header::AUTHORIZATION;
 use tonic::codegen::http::{Request, Uri};
@@ -21,7 +23,9 @@ use crate::{Error, trust};
 
 /// For the name's look-up, TCP and TLS together.
 const CONNECT_TIME: Duration = Duration::from_secs(10);
-/// A machine that loses power sends nothing, so only this ends a stream from it.
+/// How long one address of a name is tried alone, as in RFC 8305.
+const HEAD_START: Duration = Duration::from_millis(250);
+/// A machine that loses power sends nothing. This ends a stream from it sooner than a ping does.
 const KEEPALIVE: TcpKeepalive =
     TcpKeepalive::new().with_time(Duration::from_secs(2)).with_interval(Duration::from_secs(1));
 
@@ -75,6 +79,10 @@ impl Address {
         Ok(Self { name, remote: Some(Arc::new(Remote { origin, host, port, tls, token })) })
     }
 
+    pub fn is_remote(&self) -> bool {
+        self.remote.is_some()
+    }
+
     /// What each call's path is put after. It ends in a slash.
     pub fn origin(&self) -> Uri {
         self.remote.as_ref().map_or(Uri::from_static("http://localhost"), |it| it.origin.clone())
@@ -97,12 +105,44 @@ impl Address {
 
 impl Remote {
     async fn connect(&self) -> io::Result<Box<dyn Stream>> {
-        let stream = TcpStream::connect((&self.host[..], self.port)).await?;
+        let stream = connect_any(lookup_host((&self.host[..], self.port)).await?).await?;
         stream.set_nodelay(true)?;
         SockRef::from(&stream).set_tcp_keepalive(&KEEPALIVE)?;
         let Some((tls, name)) = &self.tls else { return Ok(Box::new(stream)) };
         Ok(Box::new(tls.connect(name.clone(), stream).await.map_err(trust::explain)?))
     }
+}
+
+/// The first address that answers. One that is silent holds up the next only for a moment.
+async fn connect_any(addresses: impl Iterator<Item = SocketAddr>) -> io::Result<TcpStream> {
+    let (mut addresses, mut tries) = (addresses.peekable(), FuturesUnordered::new());
+    let mut failure = io::Error::other("the name has no address");
+    loop {
+        tries.extend(addresses.next().map(TcpStream::connect));
+        tokio::select! {
+            Some(tried) = tries.next() => match tried {
+                Ok(stream) => return Ok(stream),
+                Err(error) => failure = error,
+            },
+            () = sleep(HEAD_START), if addresses.peek().is_some() => {}
+            else => return Err(temporary(failure)),
+        }
+    }
+}
+
+/// A fault of the network may pass. But a firewall's `EACCES` or a blackhole's `EINVAL` would be
+/// taken for a socket's wrong path by [`Error::is_temporary`].
+pub(crate) fn temporary(error: io::Error) -> io::Error {
+    match is_lasting(&error) {
+        true => io::Error::other(error),
+        false => error,
+    }
+}
+
+/// Whether no waiting cures this cause of [`Error::Unreachable`].
+pub(crate) fn is_lasting(cause: &io::Error) -> bool {
+    use io::ErrorKind::{InvalidInput, NotADirectory, PermissionDenied};
+    matches!(cause.kind(), PermissionDenied | InvalidInput | NotADirectory)
 }
 
 fn parse(url: &str) -> Option<(Uri, String, u16)> {
@@ -130,6 +170,29 @@ fn connect_now(path: &Path) -> io::Result<UnixStream> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[tokio::test]
+    async fn a_silent_address_does_not_hide_the_next() {
+        // A listener with a full queue drops each further handshake.
+        let silent = Socket::new(Domain::IPV4, Type::STREAM, None).unwrap();
+        silent.bind(&SocketAddr::from(([127, 0, 0, 1], 0)).into()).unwrap();
+        silent.listen(0).unwrap();
+        let first = silent.local_addr().unwrap().as_socket().unwrap();
+        let _queued = TcpStream::connect(first).await.unwrap();
+        let good = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let second = good.local_addr().unwrap();
+        let stream = timeout(CONNECT_TIME, connect_any([first, second].into_iter())).await;
+        assert_eq!(stream.unwrap().unwrap().peer_addr().unwrap(), second);
+    }
+
+    #[tokio::test]
+    async fn an_address_that_the_system_calls_invalid_is_waited_for() {
+        // Without a scope the system refuses it with `EINVAL`, as for a blackhole, and sends nothing.
+        let address = Address::remote("http://localhost:1", None, None).unwrap();
+        let remote = Arc::into_inner(address.remote.unwrap()).unwrap();
+        let remote = Remote { host: "fe80::1".into(), ..remote };
+        assert!(!is_lasting(&remote.connect().await.err().unwrap()));
+    }
 
     #[test]
     fn a_url_has_only_a_host_and_a_port_and_nothing_leaves_the_machine_in_the_clear() {

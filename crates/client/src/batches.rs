@@ -8,6 +8,7 @@ use bytes::{Buf, Bytes, BytesMut};
 use futures_util::FutureExt;
 use keelway_proto::{HEARTBEAT_HEADER, LARGEST_MESSAGE_BYTES, PREFIX_BYTES, Refusal};
 use prost::Message;
+use tokio::time::Instant;
 use tonic::codegen::http::{HeaderMap, Request, header};
 use tonic::{Code, Status};
 
@@ -48,6 +49,7 @@ impl Batches {
 
         let response = connection.read_until(|cx| response.poll_unpin(cx)).await;
         let (head, body) = response.map_err(disconnected)?.into_parts();
+        connection.last_read = None;
         match error_in(&head.headers) {
             Some(error) => Err(error),
             None => {
@@ -62,6 +64,11 @@ impl Batches {
         B::decode(message.ok_or_else(|| disconnected("the stream ended"))?).map_err(disconnected)
     }
 
+    /// When bytes last came, if the next batch has begun to arrive.
+    pub fn last_progress(&self) -> Option<Instant> {
+        self.connection.last_read
+    }
+
     /// Reads the call to its end, after which its connection can take another.
     pub async fn finish(mut self) -> Result<Connection, Error> {
         while self.next_message().await?.is_some() {}
@@ -72,6 +79,7 @@ impl Batches {
         let Self { connection, body, messages, .. } = self;
         loop {
             if let Some(message) = messages.next()? {
+                connection.last_read = None;
                 return Ok(Some(message));
             }
             let Some(frame) = connection.read_until(|cx| body.poll_data(cx)).await else {

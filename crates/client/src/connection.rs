@@ -10,9 +10,11 @@ use std::task::{Context, Poll, Waker, ready};
 use bytes::Bytes;
 use futures_util::FutureExt;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::time::Instant;
 
 use crate::address::{Address, Stream};
 use crate::batches::disconnected;
+use crate::keep_alive::{KeepAlive, Quiet};
 use crate::{Error, LARGEST_FRAME_BYTES, RECEIVE_WINDOW_BYTES};
 
 pub(crate) struct Connection {
@@ -20,20 +22,25 @@ pub(crate) struct Connection {
     /// `None` once it has ended. Its call then gives what has come, and an error.
     http2: Option<h2::client::Connection<Socket>>,
     has_read: Arc<AtomicBool>,
+    /// `None` on a Unix socket, which can't die without a word.
+    keep_alive: Option<KeepAlive>,
+    /// When bytes other than a pong last came. The call clears it at the end of each message.
+    pub last_read: Option<Instant>,
 }
 
 impl Connection {
     pub async fn open(address: &Address) -> Result<Self, Error> {
         let stream = address.connect().await?;
         let has_read = Arc::new(AtomicBool::new(false));
-        let (calls, http2) = h2::client::Builder::new()
+        let (calls, mut http2) = h2::client::Builder::new()
             .initial_window_size(RECEIVE_WINDOW_BYTES)
             .initial_connection_window_size(RECEIVE_WINDOW_BYTES)
             .max_frame_size(LARGEST_FRAME_BYTES)
             .handshake(Socket { stream, has_read: has_read.clone() })
             .await
             .map_err(disconnected)?;
-        Ok(Self { calls, http2: Some(http2), has_read })
+        let keep_alive = http2.ping_pong().filter(|_| address.is_remote()).map(KeepAlive::new);
+        Ok(Self { calls, http2: Some(http2), has_read, keep_alive, last_read: None })
     }
 
     /// Takes in what has come while nobody waited, and returns whether that was the node's hanging up.
@@ -56,9 +63,21 @@ impl Connection {
                 self.has_read.store(false, Relaxed);
                 self.http2.take_if(|http2| http2.poll_unpin(cx).is_ready());
                 may_have_more = self.has_read.load(Relaxed);
+                if !may_have_more {
+                    may_have_more = self.has_just_pinged(cx);
+                } else if !self.keep_alive.as_mut().is_some_and(|it| it.on_read(cx)) {
+                    self.last_read = Some(Instant::now());
+                }
             }
         })
         .await
+    }
+
+    /// Pings a quiet connection, and ends one that has not answered.
+    fn has_just_pinged(&mut self, cx: &mut Context<'_>) -> bool {
+        let quiet = self.keep_alive.as_mut().map(|it| it.on_quiet(cx));
+        self.http2.take_if(|_| matches!(quiet, Some(Quiet::Dead)));
+        matches!(quiet, Some(Quiet::Pinged))
     }
 }
 

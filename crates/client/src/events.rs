@@ -36,6 +36,10 @@ impl Events {
     ///
     /// Only this client can resume from the cursors that it then gives.
     pub fn fill_gaps(mut self) -> Self {
+        if !self.stream.call.fills_gaps {
+            // An open call would still end at what was trimmed.
+            self.stream.call_again();
+        }
         (self.stream.call.fills_gaps, self.has_begun) = (true, self.fill.is_some());
         self.fill.iter_mut().for_each(|calls| calls.fill.switch_on());
         self

@@ -26,6 +26,7 @@ mod failover;
 pub mod fill;
 mod follower;
 mod history;
+mod keep_alive;
 mod node_stream;
 mod submit;
 mod trust;
@@ -81,11 +82,8 @@ pub enum Error {
 impl Error {
     /// Whether waiting may cure it.
     pub fn is_temporary(&self) -> bool {
-        use io::ErrorKind::{InvalidInput, NotADirectory, PermissionDenied};
         match self {
-            Self::Unreachable { cause, .. } => {
-                !matches!(cause.kind(), PermissionDenied | InvalidInput | NotADirectory)
-            }
+            Self::Unreachable { cause, .. } => !address::is_lasting(cause),
             Self::Disconnected(_) => true,
             Self::Refused(refusal) => refusal.is_temporary(),
         }
@@ -133,7 +131,7 @@ impl Client {
     }
 
     /// Lets subscriptions fail over to `other`, and back. They move when their node is down, refuses
-    /// them, has sent no heartbeat for 2 s, or is not ready while another is. All other calls still go to the first node.
+    /// them, has been silent for 2 s, or is not ready while another is. All other calls still go to the first node.
     pub fn or(mut self, other: Self) -> Self {
         self.fallbacks.push(other.address);
         self.fallbacks.extend(other.fallbacks);
@@ -270,7 +268,12 @@ impl Client {
         let connector = tower::service_fn(move |_| {
             std::future::ready(stream.take().ok_or(io::Error::other("the node hung up")))
         });
-        let endpoint = Endpoint::from_static("http://localhost").origin(self.address.origin());
+        let mut endpoint = Endpoint::from_static("http://localhost").origin(self.address.origin());
+        if self.address.is_remote() {
+            endpoint = endpoint
+                .http2_keep_alive_interval(keep_alive::PING_AFTER)
+                .keep_alive_timeout(keep_alive::ANSWER_TIME);
+        }
         (user_agent().and_then(|name| endpoint.clone().user_agent(name).ok()).unwrap_or(endpoint))
             .initial_stream_window_size(RECEIVE_WINDOW_BYTES)
             .initial_connection_window_size(RECEIVE_WINDOW_BYTES)

@@ -129,6 +129,11 @@ impl<C: Call> NodeStream<C> {
                 biased;
                 received = self.receive_in_time() => received,
                 Some((place, why)) = better_node => {
+                    // A batch that fills a slow link also holds up the node's status.
+                    if self.last_progress().is_some_and(|at| at.elapsed() < self.patience()) {
+                        self.better_node = None;
+                        continue;
+                    }
                     self.tell(&Error::Disconnected(why));
                     // This node has not refused, and may be the only one that keeps the cursor.
                     self.trouble.refusals = 0;
@@ -142,7 +147,10 @@ impl<C: Call> NodeStream<C> {
                     let is_first = std::mem::take(&mut self.is_new_connection);
                     // A node may send a first batch each time, and then refuse, as one with a damaged log does.
                     let refusals = if C::has_events(&batch) { 0 } else { self.trouble.refusals };
-                    self.trouble = Trouble { refusals, ..Trouble::default() };
+                    // Nor does a first batch show that the next can come in time.
+                    let is_progress = !is_first || C::has_events(&batch);
+                    let silences = if is_progress { 0 } else { self.trouble.silences };
+                    self.trouble = Trouble { refusals, silences, ..Trouble::default() };
                     if self.call.take(&mut batch)? || is_first {
                         return Ok(batch);
                     }
@@ -162,6 +170,7 @@ impl<C: Call> NodeStream<C> {
                     self.tell(&Error::Disconnected(format!("{socket} sends no heartbeat")));
                     (self.trouble.silences, self.trouble.refusals) = (self.trouble.silences + 1, 0);
                     // A lone node may only be paused, and then goes on with this connection.
+                    // A dead connection ends by its keep-alive.
                     if !self.client.fallbacks.is_empty() {
                         self.move_on();
                     }
@@ -185,15 +194,28 @@ impl<C: Call> NodeStream<C> {
         }
     }
 
-    /// `None` if the node has been silent for too long.
-    async fn receive_in_time(&mut self) -> Option<Result<C::Batch, Error>> {
+    fn patience(&self) -> Duration {
         let rounds = self.trouble.silences / (1 + self.client.fallbacks.len() as u32);
-        let patience =
-            FIRST_PATIENCE.saturating_mul(2u32.saturating_pow(rounds)).min(MOST_PATIENCE);
-        let silent_at = *self.silent_at.get_or_insert_with(|| Instant::now() + patience);
-        let received = match self.batches.as_ref().is_none_or(|it| it.has_heartbeats) {
-            true => timeout_at(silent_at, self.receive()).await.ok(),
-            false => Some(self.receive().await),
+        FIRST_PATIENCE.saturating_mul(2u32.saturating_pow(rounds)).min(MOST_PATIENCE)
+    }
+
+    fn last_progress(&self) -> Option<Instant> {
+        self.batches.as_ref()?.last_progress()
+    }
+
+    /// `None` if the node has been silent for too long. It is not while a batch is coming in.
+    async fn receive_in_time(&mut self) -> Option<Result<C::Batch, Error>> {
+        let patience = self.patience();
+        let mut silent_at = *self.silent_at.get_or_insert_with(|| Instant::now() + patience);
+        let received = loop {
+            if self.batches.as_ref().is_some_and(|it| !it.has_heartbeats) {
+                break Some(self.receive().await);
+            }
+            let received = timeout_at(silent_at, self.receive()).await.ok();
+            match self.last_progress().map(|at| at + patience) {
+                Some(later) if received.is_none() && later > Instant::now() => silent_at = later,
+                _ => break received,
+            }
         };
         let is_stalled = matches!(&received, Some(Ok(batch)) if !C::is_heartbeat(batch));
         self.silent_at.take_if(|_| !is_stalled);

@@ -13,6 +13,8 @@ use rustls::{
 };
 use tokio_rustls::TlsConnector;
 
+use crate::address::temporary;
+
 /// Trusts the certificates in `ca_file`, or else the system's.
 pub(crate) fn connector(ca_file: Option<&Path>) -> io::Result<TlsConnector> {
     let listed = match ca_file {
@@ -36,7 +38,7 @@ pub(crate) fn connector(ca_file: Option<&Path>) -> io::Result<TlsConnector> {
     Ok(Arc::new(config).into())
 }
 
-/// Marks a failed handshake as one that no retry cures, unless the connection only broke.
+/// Marks a failed handshake as one that no retry cures, if the certificate or the port is wrong.
 pub(crate) fn explain(error: io::Error) -> io::Error {
     let why = match error.get_ref().and_then(|it| it.downcast_ref()) {
         Some(Error::InvalidCertificate(
@@ -45,8 +47,8 @@ pub(crate) fn explain(error: io::Error) -> io::Error {
             | CertificateError::Other(_),
         )) => format!("{error}; give the node's certificate, or its issuer's, as --ca-file"),
         Some(Error::InvalidMessage(_)) => "it does not speak TLS on that port".into(),
-        Some(_) => error.to_string(),
-        None => return error,
+        Some(Error::InvalidCertificate(_)) => error.to_string(),
+        _ => return temporary(error),
     };
     io::Error::new(io::ErrorKind::InvalidInput, why)
 }

@@ -8,8 +8,11 @@ It takes ranges early, before they are durable, so it acts on nothing until a `b
 import argparse
 import hashlib
 import itertools
+import math
 import sys
+import threading
 import time
+from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
@@ -18,6 +21,45 @@ from read_blocks import Remote, connect, messages, refusal_of, services
 
 # A validator forgets what its root has passed. This has no root, so it keeps its newest blocks.
 KEPT_BLOCKS = 10_000
+# Seconds. The least is five heartbeats.
+LEAST_PATIENCE, MOST_PATIENCE = 2.0, 64.0
+
+
+class Watchdog:
+    """Cancels a call whose node sends no heartbeat.
+
+    grpcio shows only whole batches, so a slow link looks like silence at first. The patience
+    therefore doubles with each silence, and then follows the time that batches take.
+    """
+
+    def __init__(self) -> None:
+        self.patience = LEAST_PATIENCE
+        self.deadline = math.inf
+
+    def batches(self, call: Any) -> Iterator[Any]:
+        self.deadline = time.monotonic() + self.patience
+        threading.Thread(target=self.watch, args=[call], daemon=True).start()
+        waited, since = 0.0, time.monotonic()
+        for number, batch in enumerate(call):
+            # The time that this program takes over a batch is not the node's fault.
+            self.deadline = math.inf
+            waited += time.monotonic() - since
+            if not batch.log_stalled:
+                # A call's first batch is often empty, and comes at once over any link.
+                if number > 0 or batch.events:
+                    self.patience = min(max(2 * waited, LEAST_PATIENCE), MOST_PATIENCE)
+                waited = 0
+            yield batch
+            since = time.monotonic()
+            self.deadline = since + self.patience - waited
+
+    def watch(self, call: Any) -> None:
+        while call.is_active():
+            if time.monotonic() > self.deadline:
+                self.patience = min(2 * self.patience, MOST_PATIENCE)
+                call.cancel()
+            time.sleep(0.1)
+
 
 parser = argparse.ArgumentParser(description=__doc__)
 parser.add_argument("from_slot", type=int)
@@ -34,12 +76,13 @@ root = args.from_slot
 blocks: list[Any] = []
 ranges: dict[int, list[Any]] = {}
 reported: dict[str, str | None] = {}
+watchdog = Watchdog()
 for node in itertools.cycle(nodes):
     begun = [dict(slot=s, next_index=r[-1].end, last_root=r[-1].root) for s, r in ranges.items()]
     request = messages.FollowRequest(from_slot=root, blocks=blocks, begun=begun, early=True)
     try:
         with connect(node) as channel:
-            batches = services.KeelwayStub(channel).Follow(request)
+            batches = watchdog.batches(services.KeelwayStub(channel).Follow(request))
             for event in (event for batch in batches for event in batch.events):
                 if event.HasField("range"):
                     ranges.setdefault(event.range.slot, []).append(event.range)
@@ -60,7 +103,9 @@ for node in itertools.cycle(nodes):
             raise
         if refusal_of(error) in ("bad_token", "forbidden"):
             sys.exit(f"{refusal_of(error)}: {error.details()}")
-        if isinstance(node, Remote) and reported.get(node.url) != error.details():
-            reported[node.url] = error.details()
-            print(f"waiting: {error.details()}", file=sys.stderr)
+        is_silent = error.code() == grpc.StatusCode.CANCELLED
+        why = "the node sends no heartbeat" if is_silent else error.details()
+        if (is_silent or isinstance(node, Remote)) and reported.get(str(node)) != why:
+            reported[str(node)] = why
+            print(f"waiting: {why}", file=sys.stderr)
         time.sleep(0.1)

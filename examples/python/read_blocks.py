@@ -247,7 +247,14 @@ def connect_remote(node: Remote) -> grpc.Channel:
         token = node.token_file.read_text("utf-8-sig").strip()
         bearer = grpc.access_token_call_credentials(token)
         credentials = grpc.composite_channel_credentials(credentials, bearer)
-    return grpc.secure_channel(url.netloc, credentials)
+    # A machine that loses power says nothing, so only an unanswered ping ends its calls.
+    options = [
+        ("grpc.keepalive_time_ms", 5_000),
+        ("grpc.keepalive_timeout_ms", 20_000),
+        ("grpc.http2.ping_timeout_ms", 20_000),
+        ("grpc.http2.max_pings_without_data", 0),
+    ]
+    return grpc.secure_channel(url.netloc, credentials, options)
 
 
 def connect(address: Path | Remote) -> grpc.Channel:

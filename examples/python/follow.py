@@ -23,6 +23,8 @@ from read_blocks import Remote, connect, messages, refusal_of, services
 KEPT_BLOCKS = 10_000
 # Seconds. The least is five heartbeats.
 LEAST_PATIENCE, MOST_PATIENCE = 2.0, 64.0
+# A streaming call. grpcio gives its class no public name.
+Call = Any
 
 
 class Watchdog:
@@ -36,7 +38,7 @@ class Watchdog:
         self.patience = LEAST_PATIENCE
         self.deadline = math.inf
 
-    def batches(self, call: Any) -> Iterator[Any]:
+    def batches(self, call: Call) -> Iterator[Any]:
         self.deadline = time.monotonic() + self.patience
         threading.Thread(target=self.watch, args=[call], daemon=True).start()
         waited, since = 0.0, time.monotonic()
@@ -53,7 +55,7 @@ class Watchdog:
             since = time.monotonic()
             self.deadline = since + self.patience - waited
 
-    def watch(self, call: Any) -> None:
+    def watch(self, call: Call) -> None:
         while call.is_active():
             if time.monotonic() > self.deadline:
                 self.patience = min(2 * self.patience, MOST_PATIENCE)

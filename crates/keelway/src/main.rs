@@ -47,17 +47,12 @@ fn is_the_nodes_trouble(error: &Error) -> bool {
         || matches!(error, Error::Refused(Refusal::TooOld { .. } | Refusal::DamagedLog(_)))
 }
 
-/// The parser quotes a word that it refuses, which may be a keypair in place of a public key, or an RPC's URL.
+/// The parser quotes a word that it refuses, which may be a keypair in place of a public key, or
+/// an RPC's URL with its secret.
 fn parse() -> anyhow::Result<Cli> {
     Cli::try_parse().map_err(|error| {
         let said = error.to_string();
-        let words = std::env::args_os().filter_map(|word| word.into_string().ok());
-        let urls = words.filter_map(|word| Some(word[word.find("://")?..].to_owned()));
-        let mut urls = Vec::from_iter(urls);
-        // One URL may begin with another.
-        urls.sort_by_key(|url| std::cmp::Reverse(url.len()));
-        let shown = urls.iter().fold(said.clone(), |said, url| said.replace(url, "://(not shown)"));
-        let shown = keelway_signature::without_secrets(&shown);
+        let shown = keelway_signature::without_secrets(without_urls(&said));
         if shown == said || !error.use_stderr() || error.context().next().is_none() {
             error.exit();
         }
@@ -71,4 +66,14 @@ fn run(cli: Cli) -> anyhow::Result<ExitCode> {
     CpuPath::from_env()?;
     keelway_stamps::start()?;
     cli.command.run()
+}
+
+/// Leaves only the scheme of each argument that is a URL.
+fn without_urls(text: &str) -> String {
+    std::env::args_os().fold(text.into(), |text, word| {
+        match word.to_string_lossy().split_once("://") {
+            Some((_, rest)) if !rest.is_empty() => text.replace(&format!("://{rest}"), "://..."),
+            _ => text,
+        }
+    })
 }

@@ -42,6 +42,14 @@ fn init_writes_a_private_key_and_replaces_nothing() {
 }
 
 #[test]
+fn init_names_no_empty_schedule_folder_for_a_host_that_sets_the_tip() {
+    let folder = tempfile::tempdir().unwrap();
+    assert!(run(folder.path(), &["init", "--tip=host"]).status.success());
+    let settings = keelway_node::Settings::from_file(&folder.path().join("keelway.toml")).unwrap();
+    keelway_node::load_schedule(&settings.schedule).unwrap();
+}
+
+#[test]
 fn init_sizes_the_log_to_the_disk_and_doctor_says_what_outage_it_covers() {
     let folder = set_up(1);
     let limit_of = |name: &str, flags: &[&str]| {
@@ -369,4 +377,62 @@ fn the_stand_in_builds_on_its_last_block_after_a_refusal() {
     let blocks = events.map(Result::unwrap).filter(|it: &Value| it["event"] == "block");
     let blocks: Vec<_> = blocks.take(count).collect();
     assert!(blocks.windows(2).all(|it| it[1]["parent_slot"] == it[0]["slot"]), "{blocks:?}");
+}
+
+#[test]
+fn doctor_names_a_hidden_token() {
+    let flags = ["--api-read-token-file=/home/validator/read.token"];
+    let (_, finding) = doctor(&set_up(1), &flags, "service");
+    assert!(finding["detail"].as_str().unwrap().contains("`api-read-token-file`"), "{finding}");
+}
+
+#[test]
+fn doctor_fails_a_remote_port_that_is_taken_or_named_twice() {
+    let (folder, holder) = (set_up(1), std::net::TcpListener::bind("127.0.0.1:0").unwrap());
+    let flag = |name| format!("--{name}={}", holder.local_addr().unwrap());
+    assert_eq!(doctor(&folder, &[&flag("entries-listen")], "ports").1["level"], "fail");
+    let (_, finding) = doctor(&folder, &[&flag("api-listen"), &flag("metrics")], "limits");
+    assert!(finding["detail"].as_str().unwrap().contains("the port of `metrics`"), "{finding}");
+}
+
+#[test]
+fn a_reload_names_a_replaced_token_and_spares_that_it_leaves_out() {
+    let folder = set_up(50_000);
+    let path = |name: &str| folder.path().join("my node").join(name);
+    fs::write(path("token"), "a".repeat(32)).unwrap();
+    let _node =
+        start(&folder, &["--api-listen=127.0.0.1:0", "--api-host-token-file=my node/token"]);
+    statuses_when_ready(&folder).next().unwrap();
+    let reload = || {
+        let output = run(folder.path(), &[&["reload"], &CONFIG[..]].concat());
+        String::from_utf8([output.stdout, output.stderr].concat()).unwrap()
+    };
+    assert!(!reload().contains("api-host-token-file"));
+    fs::write(path("token"), "b".repeat(32)).unwrap();
+    let (config, spare) = (fs::read_to_string(path("keelway.toml")).unwrap(), leader().public());
+    let joining = format!("entrypoint = ['127.0.0.1:1']\nspares = ['{spare}']\n{config}");
+    fs::write(path("keelway.toml"), joining).unwrap();
+    let said = reload();
+    assert_eq!(["api-host-token-file", "spares"].map(|it| said.contains(it)), [true; 2], "{said}");
+}
+
+#[test]
+fn a_url_that_the_parser_refuses_is_not_quoted() {
+    let words = ["run", "--rpc", "http://127.0.0.1:1", "http://127.0.0.1:2/MY-API-KEY"];
+    let output = run(std::path::Path::new("."), &words);
+    let said = String::from_utf8(output.stderr).unwrap();
+    assert!(said.contains("unexpected argument") && !said.contains("MY-API-KEY"), "{said}");
+    assert_eq!(output.status.code(), Some(2));
+}
+
+#[tokio::test]
+async fn a_start_that_fails_in_an_async_function_returns_its_error() {
+    let (folder, upstream) = (set_up(1), std::net::TcpListener::bind("127.0.0.1:0").unwrap());
+    let mut settings = keelway_node::Settings::from_file(&folder.path().join(CONFIG[1])).unwrap();
+    let socket = folder.path().join("taken.sock");
+    let _holder = std::os::unix::net::UnixListener::bind(&socket).unwrap();
+    settings.upstream.push(upstream.local_addr().unwrap().to_string().parse().unwrap());
+    settings.api_socket = Some(socket);
+    let error = keelway_node::Node::start(settings).err().unwrap();
+    assert!(error.to_string().contains("taken.sock"), "{error}");
 }

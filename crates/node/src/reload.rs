@@ -3,7 +3,7 @@
 use std::error::Error;
 use std::ops::RangeInclusive;
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use keelway_api::proto::ReloadReply;
@@ -14,11 +14,14 @@ use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
 use crate::monitor::status;
+use crate::remote::CredentialFiles;
 use crate::schedules::ScheduleFiles;
 use crate::{Host, NodeError, NodeHandle, Settings, SettingsError};
 
 /// The settings that a reload applies.
-const RELOADED: [&str; 5] = ["schedule", "observer-keys", "primary", "spares", "forward-to"];
+const RELOADED: [&str; 3] = ["schedule", "observer-keys", "forward-to"];
+/// Those that it applies unless the node is to join in another way.
+const RELOADED_IN_CLUSTER: [&str; 3] = ["peers", "primary", "spares"];
 const HUNG_AFTER: Duration = Duration::from_secs(4);
 /// The fewest of which the host's queue may have two.
 const RELIEVED_THREADS: usize = 3;
@@ -36,6 +39,8 @@ pub struct Reloads {
     start_check: Option<StartCheck>,
     /// A start reads the `identity` file, unless the host gives a signer.
     reads_key: bool,
+    /// Those in use. Set as the thread of the TCP ports begins.
+    pub(crate) credentials: OnceLock<CredentialFiles>,
     last_refusal: Mutex<LastRefusal>,
     /// Why a start would refuse the settings that the last reload read.
     start_fault: Mutex<Option<String>>,
@@ -61,6 +66,7 @@ impl Reloads {
             source: host.settings.clone(),
             start_check: host.start_check.clone(),
             reads_key: host.signer.is_none(),
+            credentials: OnceLock::new(),
             last_refusal: Mutex::default(),
             start_fault: Mutex::default(),
             unfiled: Mutex::default(),
@@ -197,8 +203,13 @@ impl NodeHandle {
         {
             need_restart.push("slot-ms".into());
         }
-        need_restart
-            .retain(|name| !(RELOADED.contains(&&**name) || name == "peers" && keeps_peers));
+        need_restart.retain(|name| !RELOADED.contains(&&**name));
+        need_restart.retain(|name| !(RELOADED_IN_CLUSTER.contains(&&**name) && keeps_peers));
+        if old.api_listen.is_some() {
+            let mut replaced = reloads.credentials.wait().differences(&CredentialFiles::read(new));
+            replaced.retain(|name| !need_restart.iter().any(|named| named == name));
+            need_restart.extend(replaced.into_iter().map(String::from));
+        }
         let renews = old.delegation.is_some() && new.delegation.is_some() && keeps_peers;
         need_restart.retain(|name| !(name == "delegation" && renews));
         let schedule = status::schedule(&self.core);

@@ -9,6 +9,7 @@ use keelway_api::remote::{API_BYTES, ENTRIES_BYTES, FILES_PER_PORT, RemoteServer
 
 use crate::cluster::listen_on;
 use crate::handle::ApiBackend;
+use crate::reload::is_read_once;
 use crate::{NodeError, NodeHandle, Settings, SettingsError};
 
 fn invalid(name: &'static str, cause: impl ToString) -> SettingsError {
@@ -66,8 +67,37 @@ impl Settings {
     }
 }
 
+/// What the files of `api-listen` held at one time, by setting. Only a start applies them.
+pub struct CredentialFiles([(&'static str, Option<Vec<u8>>); 4]);
+
+impl CredentialFiles {
+    pub fn read(settings: &Settings) -> Self {
+        let files = [
+            ("api-cert-file", &settings.api_cert_file),
+            ("api-key-file", &settings.api_key_file),
+            ("api-read-token-file", &settings.api_read_token_file),
+            ("api-host-token-file", &settings.api_host_token_file),
+        ];
+        Self(files.map(|(name, path)| {
+            let path =
+                path.as_ref().filter(|it| settings.api_listen.is_some() && !is_read_once(it));
+            (name, path.and_then(|it| std::fs::read(it).ok()))
+        }))
+    }
+
+    /// The settings whose files differ.
+    pub fn differences(&self, other: &Self) -> Vec<&'static str> {
+        self.0.iter().zip(&other.0).filter(|(one, other)| one != other).map(|it| it.0.0).collect()
+    }
+}
+
+/// The open ports, and the files with which they were opened.
+pub struct Bound(RemoteServer, CredentialFiles);
+
 /// `None` if the settings name neither port.
-pub fn bind(settings: &Settings) -> Result<Option<RemoteServer>, NodeError> {
+pub fn bind(settings: &Settings) -> Result<Option<Bound>, NodeError> {
+    // Read first, so that a file which is replaced meanwhile counts as changed.
+    let files = CredentialFiles::read(settings);
     let mut server = RemoteServer::default();
     if let Some(address) = settings.api_listen {
         let (tls, tokens) = settings.credentials()?;
@@ -75,11 +105,12 @@ pub fn bind(settings: &Settings) -> Result<Option<RemoteServer>, NodeError> {
     }
     server.entries =
         settings.entries_listen.map(|it| listen_on("entries-listen", it)).transpose()?;
-    Ok((settings.remote_threads() > 0).then_some(server))
+    Ok((settings.remote_threads() > 0).then_some(Bound(server, files)))
 }
 
 /// The work of the thread `kw-remote`.
-pub fn serve(server: RemoteServer, node: NodeHandle) -> Result<(), NodeError> {
+pub fn serve(Bound(server, files): Bound, node: NodeHandle) -> Result<(), NodeError> {
+    _ = node.reloads.credentials.set(files);
     keelway_pool::ask_for_short_slices();
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let feed = node.core.feed.clone();

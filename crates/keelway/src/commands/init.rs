@@ -7,7 +7,7 @@ use std::path::{self, Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::{Context, ensure};
-use keelway_node::settings::Size;
+use keelway_node::settings::{Size, TipSource};
 use keelway_node::{Settings, SettingsArgs};
 use keelway_signature::Keypair;
 
@@ -39,9 +39,11 @@ pub fn run(Args { folder, settings }: Args) -> anyhow::Result<ExitCode> {
     // The paths chosen here are relative to the config, so the folder can be moved.
     let mut new_folders = vec![folder.clone()];
     // A node that joins by entrypoint gets its leaders with its stakes, from an RPC or its host.
+    // A host that sets the tip may give them too, and an empty folder would stop the start.
     if settings.schedule.is_empty()
         && !settings.is_told_of_chain()
         && settings.entrypoint.is_empty()
+        && settings.tip != TipSource::Host
     {
         settings.schedule.push("schedules".into());
         new_folders.push(folder.join("schedules"));

@@ -86,6 +86,9 @@ async fn a_lone_node_follows_its_rpc_through_the_warm_up_and_restarts_without_it
     assert_no_secret(&rig);
     assert_eq!(rig.stop(), Some(0));
     assert!(rig.output_of("log verify").contains("Signatures are good on 9 sets"));
+    rig.output_of("log reset");
+    let old = run(rig.folder.path(), &["log", "verify", "--data-dir=data/old-1"]).stdout;
+    assert!(String::from_utf8(old).unwrap().contains("Signatures are good on 9 sets"));
 }
 
 #[tokio::test]

@@ -158,18 +158,25 @@ impl Settings {
 
     /// Every path that is set.
     pub fn paths_mut(&mut self) -> impl Iterator<Item = &mut PathBuf> {
+        self.named_paths_mut().map(|(_, path)| path)
+    }
+
+    /// Every path that is set, with the name of its setting.
+    pub fn named_paths_mut(&mut self) -> impl Iterator<Item = (&'static str, &mut PathBuf)> {
         let optional = [
-            &mut self.api_socket,
-            &mut self.identity,
-            &mut self.delegation,
-            &mut self.peers,
-            &mut self.api_cert_file,
-            &mut self.api_key_file,
-            &mut self.api_read_token_file,
-            &mut self.api_host_token_file,
+            ("api-socket", &mut self.api_socket),
+            ("identity", &mut self.identity),
+            ("delegation", &mut self.delegation),
+            ("peers", &mut self.peers),
+            ("api-cert-file", &mut self.api_cert_file),
+            ("api-key-file", &mut self.api_key_file),
+            ("api-read-token-file", &mut self.api_read_token_file),
+            ("api-host-token-file", &mut self.api_host_token_file),
         ];
-        let paths = optional.into_iter().flatten().chain(&mut self.schedule);
-        paths.chain([&mut self.data_dir]).filter(|path| !path.as_os_str().is_empty())
+        (optional.into_iter().filter_map(|(name, path)| Some((name, path.as_mut()?))))
+            .chain(self.schedule.iter_mut().map(|path| ("schedule", path)))
+            .chain([("data-dir", &mut self.data_dir)])
+            .filter(|(_, path)| !path.as_os_str().is_empty())
     }
 }
 

@@ -82,19 +82,27 @@ fn is_same_file(one: &Path, other: &Path) -> bool {
 impl Settings {
     fn tcp_addresses(&self) -> impl Iterator<Item = (&'static str, SocketAddr)> {
         let for_peers = self.serves_peers().then(|| self.peer_listen.unwrap_or(self.listen));
-        let all = [("peer-listen", for_peers), ("metrics", self.metrics)];
+        let all = [
+            ("peer-listen", for_peers),
+            ("metrics", self.metrics),
+            ("api-listen", self.api_listen),
+            ("entries-listen", self.entries_listen),
+        ];
         all.into_iter().filter_map(|(setting, address)| Some((setting, address?)))
     }
 
     pub(super) fn check_own_ports(&self) -> Result<(), SettingsError> {
-        match Vec::from_iter(self.tcp_addresses())[..] {
-            [(_, for_peers), (name, metrics)] if clash(for_peers, metrics) => {
-                let cause =
-                    format!("can't have the TCP port on which peers are served, {for_peers}");
-                Err(SettingsError::Invalid { name, cause })
-            }
-            _ => Ok(()),
+        for (place, (name, address)) in self.tcp_addresses().enumerate() {
+            let cause = match self.tcp_addresses().take(place).find(|it| clash(it.1, address)) {
+                Some(("peer-listen", taken)) => {
+                    format!("can't have the TCP port on which peers are served, {taken}")
+                }
+                Some((other, taken)) => format!("can't have the port of `{other}`, {taken}"),
+                None => continue,
+            };
+            return Err(SettingsError::Invalid { name, cause });
         }
+        Ok(())
     }
 
     /// Whether a node answers on the API socket that these settings name.

@@ -19,21 +19,16 @@ const UNIT_CHANGES: [&str; 2] =
 pub fn check(config: Option<&Path>, settings: &Settings) -> Option<Finding> {
     let is_the_units = config.and_then(|path| absolute(path).ok()) == Some(UNITS_CONFIG.into());
     let log = settings.data_dir.join(LOG_FOLDER);
-    let single = [
-        ("identity", settings.identity.as_deref()),
-        ("delegation", settings.delegation.as_deref()),
-        ("peers", settings.peers.as_deref()),
-        ("data-dir", Some(settings.data_dir.as_path()).filter(|_| config.is_some())),
-        ("data-dir", Some(log.as_path()).filter(|_| config.is_some())),
-        ("api-socket", settings.api_socket.as_deref()),
-        ("config", config),
-    ];
-    let schedules = settings.schedule.iter().map(|path| ("schedule", Some(path.as_path())));
+    let mut settings = settings.clone();
+    let mut paths = (settings.named_paths_mut().map(|(setting, path)| (setting, path.as_path())))
+        .chain([("data-dir", log.as_path())])
+        .filter(|(setting, _)| *setting != "data-dir" || config.is_some())
+        .chain(config.map(|path| ("config", path)));
     if !is_the_units && config.and_then(hiding_folder).is_some() {
         return None;
     }
-    let (setting, folder) = (single.into_iter().chain(schedules))
-        .find_map(|(setting, path)| Some((setting, hiding_folder(path?)?)))?;
+    let (setting, folder) =
+        paths.find_map(|(setting, path)| Some((setting, hiding_folder(path)?)))?;
     let detail = format!("`{setting}` is under {folder}, which the packaged service can't see");
     let fix =
         "for the service, keep the config's files in /etc/keelway and the data in /var/lib/keelway";

@@ -4,7 +4,7 @@ use std::cell::OnceCell;
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use keelway_epochs::Epochs;
+use keelway_epochs::{EPOCH_FOLDER, Epochs};
 use keelway_fragment::Schedule;
 use keelway_ledger::LOG_FOLDER;
 use keelway_log::{LogError, LogReader, RealDisk};
@@ -68,8 +68,17 @@ impl Folder {
     pub fn epochs(&self) -> &Epochs {
         self.epochs.get_or_init(|| {
             let version = self.read(LOG_FOLDER).map(|log| log.chain_version());
-            version.map(|it| Epochs::in_data_dir(&self.data_dir, it)).unwrap_or_default()
+            version.map(|it| Epochs::in_data_dir(&self.home(), it)).unwrap_or_default()
         })
+    }
+
+    /// The node's own data folder. `log reset` leaves the epochs there, beside `old-N/`.
+    fn home(&self) -> PathBuf {
+        let folder = self.data_dir.canonicalize().unwrap_or_else(|_| self.data_dir.clone());
+        let number = folder.file_name().and_then(|name| name.to_str()?.strip_prefix("old-"));
+        let is_set_aside = number.is_some_and(|it| it.parse::<u64>().is_ok())
+            && !folder.join(EPOCH_FOLDER).exists();
+        folder.parent().filter(|_| is_set_aside).unwrap_or(&self.data_dir).to_owned()
     }
 
     /// The leaders of the named files and the stored epochs.

@@ -45,12 +45,13 @@ fn missing_ancestor(status: &NodeStatus) -> Option<Finding> {
     Some(level("missing_ancestor", detail, format!("{fix}; `keelway slot {slot}` says what came")))
 }
 
-/// An RPC that is silent has a finding of its own.
+/// An RPC or upstream that is silent has a finding of its own.
 fn silent_host(status: &NodeStatus) -> Option<Finding> {
     let silence = span(Duration::from_millis(status.window?.host_silent_ms?));
     let detail = format!("the validator has not set the tip for {silence}");
     let fix = "check that the validator runs and is not stuck; the node goes on taking blocks";
-    (!status.tip_from_rpc).then(|| Finding::warn("silent_host", detail, fix))
+    let is_upstreams = status.observing.as_ref().is_some_and(|it| it.tip_from_upstream);
+    (!status.tip_from_rpc && !is_upstreams).then(|| Finding::warn("silent_host", detail, fix))
 }
 
 fn slow_disk(status: &NodeStatus) -> Option<Finding> {
@@ -129,6 +130,18 @@ mod tests {
         };
         change(&mut status);
         findings(&status).map(|finding| (finding.name, finding.passed())).collect()
+    }
+
+    #[test]
+    fn a_silent_upstream_is_not_blamed_on_the_validator() {
+        let blames = |tip_from_upstream| {
+            !said(|status| {
+                status.window.as_mut().unwrap().host_silent_ms = Some(5000);
+                status.observing.get_or_insert_default().tip_from_upstream = tip_from_upstream;
+            })
+            .is_empty()
+        };
+        assert_eq!([false, true].map(blames), [true, false]);
     }
 
     #[test]

@@ -6,7 +6,7 @@ A model wrote it from the code, the manual and [the bugs' records](bugs). Ids su
 | Verdict | Meaning |
 | --- | --- |
 | Restored | A fix ended the exception. The bug's record names its test. |
-| Known issue | It has a row in [the README](../docs/known-issues.md). |
+| Known issue | It has a row in [the README](../README.md#known-issues). |
 | Allowed | The contract says the same. |
 | No design | No node can keep the promise there. |
 | **Still narrowed** | None of those. The [first table](#still-narrowed) says how bad it is. |

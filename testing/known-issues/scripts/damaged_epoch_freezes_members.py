@@ -35,7 +35,7 @@ async def case(net):
     )
     await net.at(epochs.first(2))
     assert await joiner.start()
-    # A member is not ready without the leaders of its window, so its host gives the past epochs too.
+    # A member is not ready without the leaders of its window, so its host gives past epochs too.
     for epoch in (0, 1):
         assert await until(lambda it=epoch: joiner.call("SetEpoch", epochs.message(it)), 10)
     has_joined = await until(joiner.ready, 12)

@@ -1,6 +1,7 @@
-"""A node starts on a sound RPC, of a chain whose clock account is only `slow` seconds behind. One leader of a
-quarter of the slots signs the furthest of its slots that the window admits, again and again. Honest blocks
-come on time throughout. After `walk` seconds it sends a packet for each of its slots in the window.
+"""A node starts on a sound RPC, of a chain whose clock account is only `slow` seconds behind.
+One leader of a quarter of the slots signs the furthest of its slots that the window admits, again
+and again. Honest blocks come on time throughout.
+After `walk` seconds it sends a packet for each of its slots in the window.
 
 judge=window: exit 1 if the window then ends over 300 slots past the tip (M11).
 judge=blocks: exit 1 if an honest block comes over 2 s late, or not at all (M7).

@@ -1,4 +1,4 @@
-"""RP5: an RPC whose name the resolver does not answer must take nothing from the other RPC.
+"""An RPC whose name the resolver does not answer must take nothing from the other RPC.
 
 The good RPC closes its connection after each reply. control=1: the bad name gets NXDOMAIN.
 """
@@ -45,7 +45,13 @@ async def case(net):
         await sleep(1)
         lags.append(net.tip() - await tip_of(node))
     net.say("the tip's lag, each second:", lags)
-    net.say([line[-130:] for line in (node.folder / "log").read_text().splitlines() if "good.test" in line][:2])
+    net.say(
+        [
+            line[-130:]
+            for line in (node.folder / "log").read_text().splitlines()
+            if "good.test" in line
+        ][:2]
+    )
     return max(lags) > 8
 
 

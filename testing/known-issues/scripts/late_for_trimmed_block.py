@@ -1,7 +1,8 @@
 """A subscriber starts at the oldest slot of a log that has trimmed the first sets of one block.
 That block and an older one were finished after later slots, as repair does it.
 
-Exit 1 if it gets `late` for a block that the node can't give. With control=1 that block's sets come together.
+Exit 1 if it gets `late` for a block that the node can't give.
+With control=1 that block's sets come together.
 """
 
 from rigs.basics import CONTROL, sleep, until

@@ -1,5 +1,5 @@
-"""An observer follows its upstream's failover to the spare. Its operator then names that address as a
-second upstream, and restarts it. Both nodes run, are ready and have places.
+"""An observer follows its upstream's failover to the spare. Its operator then names that address
+as a second upstream, and restarts it. Both nodes run, are ready and have places.
 
 Exit 1 if the observer gets no block. Control: there was no failover.
 """

@@ -1,4 +1,4 @@
-"""An observer loses the member that feeds it, and its only other upstream says that it is not ready.
+"""An observer loses the member that feeds it, and its only other upstream is not ready.
 
   other=observer       the other is an observer that it feeds in turn
   other=found          the same, by `entrypoint` and `observers`, as the manual advises

@@ -18,7 +18,7 @@ async def case(net):
     old, b, c, spare = (Box(net, name) for name in ("old", "b", "c", "spare"))
     validator = old.key if opt("plain", 0) else Key("validator")
     for node in net.nodes:
-        keys = zip((validator, b.key, c.key), (old, b, c))
+        keys = zip((validator, b.key, c.key), (old, b, c), strict=True)
         node.peers.write_text("".join(f"{key.text} {at.host}:8002 100\n" for key, at in keys))
 
     def delegate(last_slot):

@@ -1,6 +1,7 @@
-"""U2, RP11, docs/observers.md: an observer that has followed its upstream's failover must start after `log reset`.
+"""An observer that has followed its upstream's failover must start after `log reset`.
 
-The folder's `upstream-moves` says where the upstream is. control=1: the same restart, without the reset.
+The folder's `upstream-moves` says where the upstream is.
+control=1: the same restart, without the reset.
 """
 
 import signal

@@ -46,10 +46,24 @@ async def case(net):
     is_whole = await until(lambda: set(net.signed) <= set(tail.blocks), 10)
     early = [s for s in tail.blocks if s > net.tip() + 100]
     status = (await nodes[0].command("status"))[1][0]
-    net.say(tail.account(net.signed), set(tail.abandoned().values()), "| window:", status["window"]["first"], status["window"]["last"])
+    net.say(
+        tail.account(net.signed),
+        set(tail.abandoned().values()),
+        "| window:",
+        status["window"]["first"],
+        status["window"]["last"],
+    )
     net.say(f"{len(early)} blocks from the future, up to slot {max(early, default=0)}")
-    late = [round(e["at"] - net.signed[s].made, 1) for s, e in tail.blocks.items() if s in net.signed]
-    net.say("the slowest honest block took", max(late, default=0), "s; ready:", status["ready"], [it["name"] for it in status["findings"] if it["level"] != "ok"])
+    late = [
+        round(e["at"] - net.signed[s].made, 1) for s, e in tail.blocks.items() if s in net.signed
+    ]
+    net.say(
+        "the slowest honest block took",
+        max(late, default=0),
+        "s; ready:",
+        status["ready"],
+        [it["name"] for it in status["findings"] if it["level"] != "ok"],
+    )
     return bool(early) if opt("judge", "window") == "window" else not is_whole
 
 

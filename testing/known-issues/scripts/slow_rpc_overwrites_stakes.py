@@ -1,4 +1,4 @@
-"""RP5, RE5: a slow second RPC must not replace an epoch's exact stakes with counts of slots.
+"""A slow second RPC must not replace an epoch's exact stakes with counts of slots.
 
 It takes 8 s for `getLeaderSchedule`, and lacks the call for stakes. A member with stake and no
 leader slot must stay one. control=1: the second RPC is as quick as the first.
@@ -47,7 +47,9 @@ async def case(net):
         counted += 0.5 * any(it.get(1) == EPOCH == it[TOTAL_STAKE_FIELD] for it in epochs)
         unready += 0.5 * (not await small.ready())
     delay = max(e["at"] - net.signed[s].made for s, e in tail.blocks.items())
-    net.say(f"counts stood for stakes for {counted} s; unready {unready} s; worst delay {delay:.2f} s")
+    net.say(
+        f"counts stood for stakes for {counted} s; unready {unready} s; worst delay {delay:.2f} s"
+    )
     return counted > 0
 
 

@@ -1,5 +1,5 @@
-"""A validator moves to a new node key, as docs/delegation.md says: it delegates to a new key, starts
-a node with both, and gives its spare the new file. The old node is still running.
+"""A validator moves to a new node key, as docs/delegation.md says: it delegates to a new key,
+starts a node with both, and gives its spare the new file. The old node is still running.
 
 Exit 1 if the spare has not followed the new member, and so lacks its blocks, `wait` seconds later.
 Control: the old node is stopped first.
@@ -22,7 +22,9 @@ async def case(net):
     keys = [validator := Key("validator"), b.key, c.key]
     net.schedule(lambda slot: keys[slot // 4 % 3])
     for node in net.nodes:
-        lines = (f"{key.text} {at.host}:8002 100\n" for key, at in zip(keys, (old, b, c)))
+        lines = (
+            f"{key.text} {at.host}:8002 100\n" for key, at in zip(keys, (old, b, c), strict=True)
+        )
         node.peers.write_text("".join(lines))
     if opt("open", 0):
         net.flags |= dict(rpc=MockRpc(net).url, schedule=None, genesis_unix_ms=None, peers=None)

@@ -1,4 +1,4 @@
-"""O4, SL1, docs/observers.md ("unless it has a source of its own"): `--slot-ms 400` must win over an upstream's.
+"""An observer's own `--slot-ms 400` must win over an upstream's.
 
 control=1: `--slot-ms 401`.
 """

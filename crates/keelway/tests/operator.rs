@@ -396,6 +396,16 @@ fn doctor_fails_a_remote_port_that_is_taken_or_named_twice() {
 }
 
 #[test]
+fn doctor_fails_an_observers_damaged_key() {
+    let folder = tempfile::tempdir().unwrap();
+    fs::write(folder.path().join("observer-key.json"), "").unwrap();
+    let output = run(folder.path(), &["doctor", "--data-dir=.", "--upstream=127.0.0.1:1"]);
+    let said = String::from_utf8(output.stdout).unwrap();
+    assert!(said.contains("observer-key.json"), "{said}");
+    assert_eq!(output.status.code(), Some(1));
+}
+
+#[test]
 fn a_reload_names_a_replaced_token_and_spares_that_it_leaves_out() {
     let folder = set_up(50_000);
     let path = |name: &str| folder.path().join("my node").join(name);

@@ -103,7 +103,7 @@ impl Node {
         let remote = crate::remote::bind(&settings)?;
         let identity = signer.as_ref().map(|signer| signer.public());
         let identity_source = host.settings.clone().filter(|_| host.signer.is_none());
-        let reloads = Arc::new(Reloads::new(&host));
+        let reloads = Arc::new(Reloads::new(&host, &settings));
         let (core, ledger) = open(settings, plan, identity, host)?;
         let (cluster, serve_peers) = Cluster::new(core.clone(), signer, delegation, is_observer)?;
         if let Some(begun) = ledger.sequencer().snapshot().highest_begun() {

@@ -44,6 +44,10 @@ pub struct Reloads {
     last_refusal: Mutex<LastRefusal>,
     /// Why a start would refuse the settings that the last reload read.
     start_fault: Mutex<Option<String>>,
+    /// As the start or the last reload read them.
+    last_read: Mutex<Settings>,
+    /// What a start with those would lack. An upstream can change that without a reload.
+    unmet_need: Mutex<Option<String>>,
     /// Coming slots whose leaders the node has only from files that have since been deleted or replaced.
     unfiled: Mutex<Option<RangeInclusive<u64>>>,
     /// Those who wait for the next reload to begin. `None` while no thread is reloading.
@@ -61,7 +65,7 @@ struct LastRefusal {
 }
 
 impl Reloads {
-    pub fn new(host: &Host) -> Self {
+    pub fn new(host: &Host, settings: &Settings) -> Self {
         Self {
             source: host.settings.clone(),
             start_check: host.start_check.clone(),
@@ -69,6 +73,8 @@ impl Reloads {
             credentials: OnceLock::new(),
             last_refusal: Mutex::default(),
             start_fault: Mutex::default(),
+            last_read: Mutex::new(settings.clone()),
+            unmet_need: Mutex::default(),
             unfiled: Mutex::default(),
             callers: Mutex::default(),
             began: Mutex::default(),
@@ -85,7 +91,15 @@ impl Reloads {
                 format!("no schedule file has the leaders of slots {first} to {last} any more")
             });
         let fault = stops_a_start.then(|| bad_file.into()).or(self.start_fault.lock().clone());
-        (text, fault.or(unfiled))
+        (text, fault.or(self.unmet_need.lock().clone()).or(unfiled))
+    }
+
+    /// It reads the disk.
+    pub fn check_needs(&self) {
+        let settings = self.last_read.lock();
+        let unmet = settings.check_needs(!self.reads_key || settings.identity.is_some()).err();
+        let unmet = unmet.map(|why| format!("a start would fail: {why}"));
+        *self.unmet_need.lock() = unmet.inspect(|it| tracing::warn!("{it}"));
     }
 
     pub fn note_refusal(&self, why: impl ToString, stops_a_start: bool) {
@@ -171,6 +185,8 @@ impl NodeHandle {
             tracing::warn!("a start would fail: {why}");
             format!("the last reload found that a start would fail: {why}")
         });
+        *reloads.last_read.lock() = new;
+        reloads.check_needs();
         applied
     }
 

@@ -45,8 +45,12 @@ impl Host for NodeHandle {
         if self.core.settings.takes_timing_from_upstream()
             && self.set_slot_timing(timing.clone()).is_ok()
         {
-            let folder = self.core.folder.disk.clone();
-            keelway_pool::spawn(Queue::Upkeep, move || start::store_timing(&*folder, &timing));
+            let (folder, reloads) = (self.core.folder.disk.clone(), self.reloads.clone());
+            keelway_pool::spawn(Queue::Upkeep, move || {
+                if start::store_timing(&*folder, &timing) {
+                    reloads.check_needs();
+                }
+            });
         }
     }
 

@@ -13,6 +13,7 @@ use keelway_peers::net::Endpoint;
 use keelway_types::SlotTiming;
 
 use crate::cluster::{read_text, replace_text};
+use crate::settings::MemoryPlan;
 use crate::{NodeError, Settings, rpc};
 
 const KEY_FILE: &str = "observer-key.json";
@@ -61,11 +62,25 @@ pub fn adopt_chain(
             _ => {}
         }
     }
-    if takes_timing {
-        settings.slot_ms = timing.unwrap_or_default().changes().to_vec();
+    Ok(with_timing(settings, timing))
+}
+
+/// Fails where an observer's start would on what its folder holds. It changes nothing.
+pub fn check_folder(settings: &Settings, has_key: bool) -> Result<(), NodeError> {
+    let key_file = settings.data_dir.join(KEY_FILE);
+    if !has_key && key_file.try_exists()? {
+        Keypair::read(key_file)?;
+    }
+    MemoryPlan::new(&with_timing(settings.clone(), stored_timing(settings)))?;
+    Ok(())
+}
+
+fn with_timing(mut settings: Settings, upstreams: Option<SlotTiming>) -> Settings {
+    if settings.takes_timing_from_upstream() {
+        settings.slot_ms = upstreams.unwrap_or_default().changes().to_vec();
         settings.slot_ms_from_upstream = true;
     }
-    Ok(settings.scaled_to_slots())
+    settings.scaled_to_slots()
 }
 
 /// All are asked at once. Of those that answer, the first in the setting counts.
@@ -99,12 +114,11 @@ fn stored_timing(settings: &Settings) -> Option<SlotTiming> {
     SlotTiming::new(changes.collect::<Option<Vec<_>>>()?).ok()
 }
 
-/// If it fails, the next start has the old lengths until an upstream answers.
-pub fn store_timing(folder: &dyn Disk, timing: &SlotTiming) {
+/// Says whether the file has changed. If that fails, the next start has the old lengths until an upstream answers.
+pub fn store_timing(folder: &dyn Disk, timing: &SlotTiming) -> bool {
     let text = String::from_iter(timing.changes().iter().map(|change| format!("{change}\n")));
-    if read_text(folder, TIMING_FILE).trim_end() != text.trim_end() {
-        _ = replace_text(folder, TIMING_FILE, text);
-    }
+    read_text(folder, TIMING_FILE).trim_end() != text.trim_end()
+        && replace_text(folder, TIMING_FILE, text).is_ok()
 }
 
 pub fn stored_moves(folder: &dyn Disk) -> Vec<[Upstream; 2]> {

@@ -1,4 +1,4 @@
-//! Whether another program has a port, the folder or the socket that a start needs.
+//! Whether a start would find the ports, routes, folder and socket that it needs.
 
 use std::fs::{File, TryLockError};
 use std::io::{BufRead, BufReader, ErrorKind};
@@ -10,8 +10,9 @@ use keelway_api::proto::with_short_path;
 use keelway_ledger::LOG_FOLDER;
 
 use super::{Settings, SettingsError};
-use crate::NodeError;
 use crate::cluster::listen_on;
+use crate::udp::Port;
+use crate::{NodeError, observing};
 
 /// Whether a socket that is bound to `wide` gets what is sent to `address`.
 fn covers(wide: SocketAddr, address: SocketAddr) -> bool {
@@ -108,6 +109,18 @@ impl Settings {
     /// Whether a node answers on the API socket that these settings name.
     pub fn is_socket_taken(&self) -> bool {
         with_short_path(&self.api_socket_path(), |path| UnixStream::connect(path)).is_ok()
+    }
+
+    /// Fails if a start would lack a group's route, or refuse what an observer has stored.
+    /// `has_key` says whether the settings or the host give the node a key.
+    pub fn check_needs(&self, has_key: bool) -> Result<(), NodeError> {
+        if self.is_observer(has_key) {
+            observing::start::check_folder(self, has_key)?;
+        }
+        self.join_group.iter().try_for_each(|&address| {
+            let unjoinable = |cause| NodeError::Bind { setting: "join-group", address, cause };
+            Port::check_group(address).map_err(unjoinable)
+        })
     }
 
     /// Fails if a start would find a port, the folder or the socket taken, once the node that runs

@@ -47,6 +47,11 @@ impl Port {
         Ok(())
     }
 
+    /// Fails if `group` can't be joined now.
+    pub fn check_group(group: SocketAddr) -> io::Result<()> {
+        join(&Socket::new(Domain::for_address(group), Type::DGRAM, None)?.into(), group.ip())
+    }
+
     /// Joins each group whose route now gives another link, as after its tunnel was made anew.
     /// Keep the result until the next call has returned.
     pub fn rejoin_groups(&self) -> Vec<UdpSocket> {

@@ -836,6 +836,29 @@ async fn a_slot_length_in_the_config_outranks_an_upstreams_even_if_it_is_the_def
 }
 
 #[tokio::test]
+async fn a_restart_is_not_called_safe_once_the_upstreams_slots_need_more_memory() {
+    let mut rig = Rig::new(1);
+    rig.settings.observers = 1;
+    rig.start(0);
+    let config = rig.folder.path().join("observer.toml");
+    let (upstream, listen) = (rig.trusted(0), rig.address(1));
+    let text = format!("upstream = '{upstream}'\nlisten = '{listen}'\ndata-dir = '1'\nowners = 1");
+    std::fs::write(&config, text + "\nmemory-limit = '300MiB'").unwrap();
+    let settings = Settings::from_file(&config).unwrap();
+    rig.nodes.insert(1, Node::start(settings.clone()).unwrap());
+    rig.until_ready().await;
+    settings.check_needs(false).unwrap();
+
+    let shorter = ["400", "200@3000000"].map(|it| it.parse().unwrap());
+    let timing = Settings { slot_ms: shorter.into(), ..Settings::default() }.slot_timing();
+    rig.nodes[&0].set_slot_timing(timing).unwrap();
+    until("it warns", || rig.nodes[&1].status().restart_risk.contains("memory-limit")).await;
+    rig.stop(1);
+    let foreseen = settings.check_needs(false).unwrap_err().to_string();
+    assert_eq!(Node::start(settings).err().unwrap().to_string(), foreseen);
+}
+
+#[tokio::test]
 async fn naming_the_address_to_which_an_upstream_was_followed_shuts_out_neither() {
     let mut rig = Rig::new(1);
     (rig.settings.observers, rig.settings.peers) = (1, None);

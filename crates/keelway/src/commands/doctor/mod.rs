@@ -56,6 +56,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     duty::check(&settings).into_iter().try_for_each(&mut report)?;
     if given("data-dir") {
         report(setup::ports(&settings))?;
+        setup::needs(&settings).into_iter().try_for_each(&mut report)?;
     }
     machine::kernel().into_iter().try_for_each(&mut report)?;
     report(machine::clock())?;

@@ -201,6 +201,16 @@ pub fn ports(settings: &Settings) -> Finding {
     }
 }
 
+pub fn needs(settings: &Settings) -> Option<Finding> {
+    let error = settings.check_needs(settings.identity.is_some()).err()?;
+    let fix = match error {
+        NodeError::Bind { .. } => "add the route, or take the group out of join-group",
+        NodeError::Settings(_) => "raise it to suit the slot lengths that the upstream gave",
+        _ => "run as the node's user, and restore that file or delete it to get a new key",
+    };
+    Some(Finding::fail("start", error, fix))
+}
+
 pub fn status_of_running(settings: &Settings) -> Option<NodeStatus> {
     settings.is_socket_taken().then_some(())?;
     let ask =

@@ -10,6 +10,6 @@ Found by the model that fixed [2008](2008-unread-frames-pin-memory.md), by readi
 
 **Cause.** `h2` copies ordinary headers, but keeps `:path` and `:authority` as slices of the read buffer. The table holds 110 of them.
 
-**Fixes to try.** A table of size 0 is not enough, since `h2` applies it only once the client has agreed. The node would have to close a connection that has not, and stock clients must be tried against that. A copy inside `h2` would be simpler.
+**Fixes to try.** A table of size 0 is not enough, since `h2` 0.4.21 shrinks its table only when the client says so, and does not insist on that. Counting paths in the service misses those of malformed calls. That leaves a copy inside `h2`, or a second HPACK decoder in front of it.
 
 **Test.** `header_table_pins_memory.py`.

@@ -1,6 +1,6 @@
 # 3034: a long reflection call ends with OK before its last answers
 
-Status: open
+Status: fixed
 
 Found by a model testing the fix of [2008](2008-unread-frames-pin-memory.md). It is older than that fix.
 
@@ -10,6 +10,6 @@ Found by a model testing the fix of [2008](2008-unread-frames-pin-memory.md). It
 
 **Cause.** A stock service's request fails past 4 KiB, and `tonic-reflection` takes a failed request for its end.
 
-**A fix to try.** End the answer with `invalid` once its request has failed. Nothing has been tried.
+**Fix.** A stock service's answer ends with `invalid`, and names the limit, once its request has failed.
 
 **Test.** `reflection_ends_early.py`.

@@ -20,7 +20,7 @@ use crate::fetches::Fetches;
 use crate::frames::Opened;
 use crate::memory::{BULK_BYTE, CALL, decoded_list_bytes, method_bytes};
 use crate::quota::{Permit, Quota};
-use crate::request_body::RequestBody;
+use crate::request_body::{Failure, RequestBody};
 use crate::seats::OpenCall;
 
 /// How many calls may be open at once, streams included. A small memory limit allows fewer.
@@ -93,6 +93,7 @@ impl Admission {
         head.extensions.insert(caller);
         head.extensions.insert(self.method_bytes.clone());
         let (service, method) = head.uri.path().rsplit_once('/').unwrap_or_default();
+        let mut failure = None::<Failure>;
         let (body, more_bytes) = if service.get(1..) == Some(keelway_server::SERVICE_NAME) {
             let read = tokio::time::timeout(REQUEST_TIME, read_whole(body, &mut bytes)).await;
             let late = |_| Refusal::Busy(format!("the request took over {REQUEST_TIME:?} to send"));
@@ -110,7 +111,9 @@ impl Admission {
             }
             (Body::new(Full::new(whole)), more_bytes)
         } else {
-            (Body::new(body.read_ahead(SMALL_REQUEST_BYTES)), method_bytes(method, &[]))
+            let body =
+                body.read_ahead(SMALL_REQUEST_BYTES, failure.get_or_insert_default().clone());
+            (Body::new(body), method_bytes(method, &[]))
         };
         let is_fetch = matches!(method, "FetchBlock" | "History");
         let turn = if is_fetch { Some(self.fetches.take_turn(&client).await?) } else { None };
@@ -131,7 +134,10 @@ impl Admission {
         }
         let batches = response.extensions_mut().remove::<Opened>().and_then(Opened::take);
         Ok(response.map(|body| {
-            let body = batches.unwrap_or(body);
+            let body = match failure {
+                Some(failure) => failure.ending(body),
+                None => batches.unwrap_or(body),
+            };
             // An answer takes memory until it is written, though its call may have ended.
             let body =
                 body.map_frame(move |frame| frame.map_data(|it| holding(it, permits.clone())));

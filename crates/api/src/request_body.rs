@@ -5,15 +5,18 @@
 //! would close the connection, and the subscription on it.
 
 use std::pin::Pin;
+use std::sync::{Arc, OnceLock};
 use std::task::{Context, Poll};
 
 use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use http_body_util::{BodyExt, Limited, StreamBody};
 use hyper::body::{Body, Frame, Incoming};
+use keelway_proto::Refusal;
 use tokio::io::AsyncWriteExt;
 use tokio::sync::oneshot;
 use tokio_util::io::ReaderStream;
+use tonic::Status;
 use tower::BoxError;
 
 use crate::admission::REQUEST_TIME;
@@ -32,7 +35,11 @@ impl RequestBody {
     }
 
     /// For a service that reads at its own pace. The request waits in a copy, and fails past `most_bytes`.
-    pub fn read_ahead(self, most_bytes: usize) -> impl Body<Data = Bytes, Error = BoxError> {
+    pub fn read_ahead(
+        self,
+        most_bytes: usize,
+        cause: Failure,
+    ) -> impl Body<Data = Bytes, Error = BoxError> {
         let ((copy, mut writer), (mut failed, failure)) =
             (tokio::io::duplex(most_bytes), oneshot::channel::<BoxError>());
         self.tasks.clone().spawn(async move {
@@ -41,10 +48,11 @@ impl RequestBody {
                 while let Some(data) = frames.try_next().await? {
                     writer.write_all(&data).await?;
                 }
-                Ok(())
+                Ok::<_, BoxError>(())
             };
             tokio::select! {
                 copied = copy_all => if let Err(error) = copied {
+                    _ = cause.0.set(format!("{error}; this call may send {most_bytes} bytes in all"));
                     _ = failed.send(error);
                 },
                 () = failed.closed() => {}
@@ -52,6 +60,22 @@ impl RequestBody {
         });
         let end = stream::once(failure).filter_map(async |failure| failure.ok().map(Err));
         StreamBody::new(ReaderStream::new(copy).map_ok(Frame::data).err_into().chain(end))
+    }
+}
+
+/// Why a request that was read ahead has failed, once it has.
+#[derive(Clone, Default)]
+pub(crate) struct Failure(Arc<OnceLock<String>>);
+
+impl Failure {
+    /// Has the answer end with it. The reflection service takes a failed request for its end, and says OK.
+    pub fn ending(self, answer: tonic::body::Body) -> tonic::body::Body {
+        tonic::body::Body::new(answer.map_frame(move |mut frame| {
+            if let Some((trailers, cause)) = frame.trailers_mut().zip(self.0.get()) {
+                _ = Status::from(Refusal::Invalid(cause.clone())).add_header(trailers);
+            }
+            frame
+        }))
     }
 }
 

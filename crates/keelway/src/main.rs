@@ -70,10 +70,11 @@ fn run(cli: Cli) -> anyhow::Result<ExitCode> {
 
 /// Leaves only the scheme of each argument that is a URL.
 fn without_urls(text: &str) -> String {
-    std::env::args_os().fold(text.into(), |text, word| {
-        match word.to_string_lossy().split_once("://") {
-            Some((_, rest)) if !rest.is_empty() => text.replace(&format!("://{rest}"), "://..."),
-            _ => text,
-        }
+    let mut words = Vec::from_iter(std::env::args_os().map(|it| it.to_string_lossy().into_owned()));
+    // One URL may begin with another.
+    words.sort_by_key(|word| word.split_once("://").map(|it| std::cmp::Reverse(it.1.len())));
+    words.iter().fold(text.into(), |text, word| match word.split_once("://") {
+        Some((_, rest)) if !rest.is_empty() => text.replace(&format!("://{rest}"), "://..."),
+        _ => text,
     })
 }

@@ -79,6 +79,12 @@ impl Node {
 
     /// Like [`start`](Self::start), with the host's own signer, schedule or disk.
     pub fn start_with(settings: Settings, host: Host) -> Result<Self, NodeError> {
+        // A start that fails drops a runtime, which tokio forbids within another.
+        if tokio::runtime::Handle::try_current().is_ok() {
+            let start = std::thread::Builder::new().spawn(|| Self::start_with(settings, host));
+            let outcome = start.map_err(NodeError::Thread)?.join();
+            return outcome.unwrap_or_else(|panic| std::panic::resume_unwind(panic));
+        }
         let mut settings = settings.scaled_to_slots();
         settings.validate()?;
         settings.check_machine()?;

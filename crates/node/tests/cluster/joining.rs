@@ -266,8 +266,11 @@ async fn a_spare_follows_through_its_primary_and_takes_over() {
 async fn nodes_that_listen_on_every_interface_find_their_own_address() {
     let mut chain = Chain::new();
     chain.add_epoch(&[0, 1]);
-    let free_port = || std::net::TcpListener::bind("0.0.0.0:0").unwrap().local_addr().unwrap();
-    let listens = [free_port(), free_port()];
+    // The kernel hands these ports to no other test's socket.
+    let ports = 2000 + (std::process::id() % 3000 * 2) as u16..10_000;
+    let mut free = (ports.map(|port| SocketAddr::from(([0; 4], port))))
+        .filter(|at| std::net::TcpListener::bind(at).and(std::net::UdpSocket::bind(at)).is_ok());
+    let listens = [(); 2].map(|()| free.next().unwrap());
     let reached_at = listens.map(|it| SocketAddr::from(([127, 0, 0, 1], it.port())));
     for (machine, listen) in listens.into_iter().enumerate() {
         let host = Host { signer: Some(Arc::new(key(machine))), ..Host::default() };

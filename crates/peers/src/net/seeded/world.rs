@@ -191,7 +191,8 @@ impl Cable {
         let exchange = async {
             line.travel(*round_trip).await?;
             (line.show_delegations()? && callee.directory.identity() == to.key).then_some(())?;
-            self.directory.state().note_delegate(callee.directory.endpoint().delegation);
+            let delegation = callee.directory.endpoint().delegation;
+            self.directory.state().note_delegate(delegation);
             let call = Greeting::decode(&speak(*ends).encode()).unwrap();
             line.travel(*round_trip / 2).await?;
             let ends = Ends { local: ends.remote, remote: ends.local };

@@ -284,7 +284,9 @@ fn choose(
                 }
             };
             let Some(maybe_had) = wanted else { return Ok(Choice::Skip) };
-            let may_be_trimmed = trimmed.open.contains(slot) || trimmed.ended.contains(slot);
+            // A logged `late` follows its own sets, wherever its slot began.
+            let may_be_trimmed =
+                matches!(logged.event, Event::Block { .. }) && trimmed.open.contains(slot);
             // `recheck` tells of the block if it is whole, or of the version that has replaced it.
             if may_be_trimmed || has_torn_version(log, slot) {
                 let what = if is_signed.is_some() { Refused::Late } else { Refused::Range };

@@ -1,7 +1,7 @@
 //! Blocks of slots that have ended for a consumer, and slots that ended before it began.
 
 use keelway_log::SimDisk;
-use keelway_stream::{IfTooOld, Start, Subscription};
+use keelway_stream::{IfTooOld, Kind, Start, Subscription};
 
 use crate::gaps::*;
 use crate::rig::*;
@@ -281,4 +281,24 @@ fn no_late_comes_for_a_block_whose_first_sets_are_trimmed() {
     consumer.catch_up(&node);
     assert!(consumer.ended[&2].is_ok() && consumer.gaps.iter().any(|gap| gap.contains(&3)));
     assert!(consumer.late.iter().all(|&slot| is_whole(&node, slot)), "{:?}", consumer.late);
+}
+
+#[test]
+fn a_logged_late_keeps_its_number_though_its_slot_began_before_a_trim() {
+    let mut node = TestNode::new(6 * SEGMENT_BYTES);
+    let mut consumer = Consumer::default();
+    node.send(&block(100).sets[..1]);
+    for slot in 1..=80 {
+        node.send_blocks([slot]);
+        consumer.catch_up(&node);
+        if node.log().segments().start > 0 {
+            break;
+        }
+    }
+    assert_eq!(consumer.ended[&100], Err("expired".into()));
+    node.send_late(100, &block(100));
+    node.send_blocks([101]);
+    let events = node.read(&consumer.start).unwrap();
+    assert!(matches!(events[0].kind, Some(Kind::Late(_))), "event {} came first", events[0].seq);
+    assert!(events.windows(2).all(|pair| pair[0].seq + 1 == pair[1].seq));
 }

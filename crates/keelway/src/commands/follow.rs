@@ -18,7 +18,7 @@ pub struct Args {
     /// Start at the present slot, which is the default
     #[arg(long, group = "start")]
     live: bool,
-    /// Print each new range before it is durable. A block still comes only once it is
+    /// Print each new range before it is durable; its block still waits for the disk. With --api, use the host's token
     #[arg(long)]
     early: bool,
     /// Print one JSON object a line

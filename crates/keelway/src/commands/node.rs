@@ -18,7 +18,7 @@ pub struct NodeArgs {
     /// The node's config file
     #[arg(long, value_name = "FILE", group = "node")]
     config: Option<PathBuf>,
-    /// The node's api-listen, as https://HOST:PORT
+    /// The node's api-listen, as https://HOST:PORT; it refuses reload and set-identity
     #[arg(long, value_name = "URL", group = "node")]
     api: Option<String>,
     #[command(flatten)]

@@ -103,7 +103,7 @@ pub struct Settings {
     /// TCP address for ShredStream's SubscribeEntries, which anyone who reaches it can read; off if unset
     #[arg(long, value_name = "ADDR")]
     pub entries_listen: Option<SocketAddr>,
-    /// Threads that receive and reassemble; three for every two cores, up to 6 and as memory allows, if unset
+    /// Threads that receive and reassemble; up to 12, by cores and memory, if unset
     #[arg(long, value_name = "N")]
     pub owners: Option<usize>,
     /// Cores on which nothing else runs, such as 2-4; the node spins on the lowest two; none if unset

@@ -12,4 +12,6 @@ Found by a model testing the fix of [2008](2008-unread-frames-pin-memory.md). It
 
 **Fix.** A stock service's answer ends with `invalid`, and names the limit, once its request has failed.
 
+**A wrong try.** The first form (7778d21d) also took the place of the entries' stream, which then gave nothing. The scripts of bugs 2215, 2501 and 2511 showed that.
+
 **Test.** `reflection_ends_early.py`.

@@ -134,10 +134,10 @@ impl Admission {
         }
         let batches = response.extensions_mut().remove::<Opened>().and_then(Opened::take);
         Ok(response.map(|body| {
-            let body = match failure {
+            let body = batches.unwrap_or(match failure {
                 Some(failure) => failure.ending(body),
-                None => batches.unwrap_or(body),
-            };
+                None => body,
+            });
             // An answer takes memory until it is written, though its call may have ended.
             let body =
                 body.map_frame(move |frame| frame.map_data(|it| holding(it, permits.clone())));

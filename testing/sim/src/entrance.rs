@@ -22,7 +22,8 @@ use crate::fetch::Fetcher;
 pub(crate) struct Entrance {
     site: Rc<SimSite>,
     /// By the numbers that repair gave them.
-    fetches: BTreeMap<u64, Task<LateEnd>>,
+    /// By number, each with its slot.
+    fetches: BTreeMap<u64, (u64, Task<LateEnd>)>,
 }
 
 struct SimSite {
@@ -49,7 +50,12 @@ impl Entrance {
             let is_logged = site.blocks.log(draft.into(), &*site).await.unwrap_or(false);
             LateEnd { number, is_logged, givers }
         });
-        self.fetches.insert(number, task);
+        self.fetches.insert(number, (slot, task));
+    }
+
+    /// Whether a late block of the slot is being fetched or logged.
+    pub fn is_logging(&self, slot: u64) -> bool {
+        self.fetches.values().any(|it| it.0 == slot)
     }
 
     pub fn cancel(&mut self, number: u64) {
@@ -59,7 +65,7 @@ impl Entrance {
     /// Returns how the fetches ended that did.
     pub fn step(&mut self, ledger: &mut Ledger, now: Now) -> Vec<LateEnd> {
         let mut ends = Vec::new();
-        self.fetches.retain(|_, task| task.poll().map(|end| ends.push(end)).is_none());
+        self.fetches.retain(|_, (_, task)| task.poll().map(|end| ends.push(end)).is_none());
         for (arrivals, answer) in self.site.requests.take() {
             _ = answer.send(arrivals.into_iter().all(|it| ledger.take(it, now)));
         }

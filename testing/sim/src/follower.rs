@@ -23,6 +23,7 @@ use keelway_types::Event;
 use rand::Rng;
 use rand_chacha::ChaCha8Rng;
 
+use crate::faults::Fault;
 use crate::node::Node;
 use crate::scenario::CHAIN_VERSION;
 use crate::world::Moment;
@@ -221,7 +222,7 @@ impl Follower {
                 }
                 Ok(None) => {
                     self.check_has_logged_blocks(node, at)?;
-                    self.check_has_previews(node)?;
+                    self.check_has_previews(node, at)?;
                     break;
                 }
                 Err(Refusal::Busy(_)) if node.history.has_rotted => {
@@ -374,7 +375,7 @@ impl Follower {
     }
 
     /// Whenever a call has nothing to give, an early follower has each released range that goes on from its own.
-    fn check_has_previews(&self, node: &Node) -> Result<()> {
+    fn check_has_previews(&self, node: &Node, at: &Moment<'_>) -> Result<()> {
         let previews = node.run.as_ref().context("no run")?.pipeline.books.previews();
         let mut from = Position::default();
         while let Some((position, Event::Range { slot, start, chained_root, set, .. })) =
@@ -386,7 +387,9 @@ impl Follower {
             };
             let is_wanted = self.list.wants(slot) && self.blocks.keys().all(|it| it.0 != slot);
             // A full disk can force out the segment with a set whose range has just been released.
-            let is_kept = previews.set(set).is_some() || set.segment() >= node.segments().start;
+            let is_kept = previews.set(set).is_some()
+                || set.segment() >= node.segments().start
+                || !at.scenario.faults.contains(&Fault::FullDisk);
             ensure!(
                 !(goes_on && is_wanted && is_kept) || node.history.has_rotted,
                 "range {start} of slot {slot} waits for the disk"

@@ -6,7 +6,7 @@ use std::ops::Range;
 
 use anyhow::{Result, ensure};
 use keelway_fragment::{Root, SetKey};
-use keelway_ledger::torn_sets;
+use keelway_ledger::{decode_record, replaced_sets, torn_sets};
 use keelway_log::LogReader;
 use keelway_stream::Kind;
 use keelway_stream::proto::{Block, DroppedSet, Late, Overload};
@@ -104,17 +104,36 @@ impl History {
             // A slot that consumers lost to a torn set stays ended for them.
             let Self { torn_slots, mut events, lineage, .. } = std::mem::take(self);
             events.retain(|_, (position, _)| *position < log.end());
-            *self = Self { torn_slots, events, ..Self::fresh(lineage + 1, true) };
+            let torn = replaced_sets(log).collect();
+            *self = Self { torn, torn_slots, events, ..Self::fresh(lineage + 1, true) };
+            self.note_readable_events(log);
             return self.note_torn(log, tally);
         }
         ensure!(log.end() >= self.read_to, "a commit that had returned was lost");
         self.note_torn(log, tally)?;
         let oldest = keelway_log::Position::start_of(log.segments().start);
         for entry in log.entries(self.read_to.max(oldest), usize::MAX).map(|page| page.entries)? {
-            self.note(entry.position, keelway_ledger::decode_record(&entry)?, tally)?;
+            self.note(entry.position, decode_record(&entry)?, tally)?;
         }
         let is_done = log.entries(self.read_to.max(oldest), 1)?.entries.is_empty();
         if is_done { Ok(()) } else { self.catch_up(log, tally) }
+    }
+
+    /// Reads each segment as far as the rot allows, for the events of commits that a crash cut off.
+    fn note_readable_events(&mut self, log: &LogReader) {
+        for segment in log.segments() {
+            let mut from = keelway_log::Position::start_of(segment);
+            while from.segment() == segment
+                && let Ok(page) = log.entries(from, 1)
+                && let [entry] = &page.entries[..]
+            {
+                if let Ok(Record::Event { seq, event, .. }) = decode_record(entry) {
+                    let slot = event.slot().filter(|_| gives_or_ends_slots(&event));
+                    self.events.insert(seq, (entry.position, slot));
+                }
+                from = page.next;
+            }
+        }
     }
 
     fn note_torn(&mut self, log: &LogReader, tally: &mut Tally) -> Result<()> {
@@ -145,20 +164,13 @@ impl History {
         self.torn.values().map(|claim| claim.key.slot)
     }
 
-    /// Whether this event gives or ends a slot that has had a torn set. After rot, the events of a commit that a
-    /// crash cut off are not known.
+    /// Whether this event gives or ends a slot that has had a torn set.
     pub fn may_be_of_torn_slot(&self, seq: u64) -> bool {
-        match self.events.get(&seq) {
-            Some((_, slot)) => slot.is_some_and(|it| self.torn_slots.contains(&it)),
-            None => self.has_rotted && !self.torn_slots.is_empty(),
-        }
+        self.events.get(&seq).and_then(|it| it.1).is_some_and(|it| self.torn_slots.contains(&it))
     }
 
     fn note_event(&mut self, seq: u64, event: Event, tally: &mut Tally) -> Result<()> {
-        if !matches!(
-            event,
-            Event::Restart | Event::Drop { .. } | Event::Overload { .. } | Event::Conflict { .. }
-        ) {
+        if gives_or_ends_slots(&event) {
             self.slot_events.insert(seq, event.slot());
         }
         match event {
@@ -329,4 +341,11 @@ impl History {
         let slots = self.sets.iter().map(|key| key.slot);
         slots.filter(|slot| !self.has_ended_or_gap(*slot) && !self.has_rotted).collect()
     }
+}
+
+fn gives_or_ends_slots(event: &Event) -> bool {
+    !matches!(
+        event,
+        Event::Restart | Event::Drop { .. } | Event::Overload { .. } | Event::Conflict { .. }
+    )
 }

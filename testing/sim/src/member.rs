@@ -46,7 +46,7 @@ pub(crate) struct Member {
     routes: Routes,
     pub repairer: Repairer,
     log: LocalLog,
-    entrance: Entrance,
+    pub entrance: Entrance,
     comparisons: Comparisons,
     /// By peer and number. 0 is for repair, and the others for images.
     links: BTreeMap<(PublicKey, u64), (Link, OpenCalls)>,

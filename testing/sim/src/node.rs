@@ -176,6 +176,9 @@ impl Node {
         self.serve_consumers(at)?;
         let can_know_tip =
             self.run.as_ref().is_some_and(|run| run.can_know_tip(self.index, now, at));
+        if let Some(run) = self.run.as_ref().filter(|_| is_logged) {
+            run.check_rivals_are_coming()?;
+        }
         if let Some(Run { member: Some(member), pipeline, window, .. }) = &mut self.run {
             member.relay(pipeline, window.tip, at)?;
             // As in a real node, repair waits for the ledger's thread to take its view.
@@ -450,6 +453,7 @@ impl Node {
                     ..
                 } => {
                     self.block_times.entry(slot).or_insert(at.now);
+                    run.awaiting_rivals.remove(&slot);
                 }
                 Record::Event { event: Event::Drop { slot, set, reason, .. }, .. } => {
                     run.drops
@@ -463,8 +467,9 @@ impl Node {
                     // A liar's torn version ends at once, to make way for a peer's whole one.
                     let may_be_replaced = !at.scenario.chain.is_honest(slot)
                         && self.history.slots_torn_now().any(|it| it == slot);
-                    if !may_be_replaced {
-                        run.expiry.check(slot, later, &self.earlier_runs)?;
+                    match run.expiry.check(slot, later, &self.earlier_runs) {
+                        Err(_) if may_be_replaced => _ = run.awaiting_rivals.insert(slot),
+                        checked => checked?,
                     }
                 }
                 Record::Host { slots, .. } => run.expiry.root = slots.root,

@@ -42,6 +42,8 @@ pub(crate) struct Run {
     pub expire_below: u64,
     pub abandon_below: u64,
     pub expiry: Expiry,
+    /// The slots that expired before their time, which only a peer's block in their place excuses.
+    pub awaiting_rivals: BTreeSet<u64>,
     pub drops: DropOrder,
     next_host_word: Duration,
     /// The host has changed its tip or root, which is logged at once.
@@ -114,6 +116,7 @@ impl Run {
             expire_below: 0,
             abandon_below: 0,
             expiry,
+            awaiting_rivals: BTreeSet::new(),
             drops: DropOrder::default(),
             next_host_word: at.now,
             owes_tick: false,
@@ -136,6 +139,15 @@ impl Run {
     pub fn check_invariants(&self) {
         self.pipeline.books.sequencer().check_invariants();
         self.pipeline.shared.owner().check_invariants();
+    }
+
+    /// Call it when all is logged.
+    pub fn check_rivals_are_coming(&self) -> Result<()> {
+        for &slot in &self.awaiting_rivals {
+            let is_coming = self.member.as_ref().is_some_and(|it| it.entrance.is_logging(slot));
+            ensure!(is_coming, "slot {slot} expired early, and no peer's block took its place");
+        }
+        Ok(())
     }
 
     /// Whether its host speaks or its clock is right. A restored tip needs a clock that was never wrong.

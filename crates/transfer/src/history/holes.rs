@@ -52,7 +52,7 @@ impl<S: Sources> History<S> {
     pub fn new(store: S, slots: Range<u64>) -> Self {
         let search = Search::new(store.peers(), store.relatives(), &slots);
         Self {
-            asks_all: !search.is_small(),
+            asks_all: true,
             search,
             wanted: BTreeMap::new(),
             pace: Pace::default(),

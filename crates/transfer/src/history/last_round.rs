@@ -1,4 +1,4 @@
-//! In a large cluster, has the peers that are not followed list every slot too, for a long stretch at a time.
+//! Has the peers that are not followed list every slot too, for a long stretch at a time.
 //!
 //! Only each peer itself can say that it has no other version of a block, and no child of a missing one.
 //! So the call moves on from a slot only once all have listed it, and a last round asks for what is left.
@@ -58,10 +58,15 @@ impl<S: Sources> History<S> {
     /// The peers that have yet to list a slot below `end`, or their far links if those are due.
     fn owing(&self, end: u64, are_links_due: bool) -> Vec<usize> {
         let now = self.store.now();
+        // In a small cluster, `far_listers` asks every peer about what lies past the range.
+        let (end, are_links_due) = match self.search.is_small() {
+            true => (end.min(self.slots.end), false),
+            false => (end, are_links_due),
+        };
         self.search.sources_where(|it| {
             let is_owed = it.listed_all_below.max(self.passed) < end
                 || (are_links_due && !it.has_listed_links);
-            self.asks_all && it.peer.is_some() && is_owed && it.is_reachable(now)
+            self.asks_all && it.peer.is_some() && is_owed && !it.has_lied && it.is_reachable(now)
         })
     }
 

@@ -28,6 +28,8 @@ pub(super) const FIRST_FOLLOWED: usize = 8;
 pub(super) const STRETCH_BLOCKS: usize = 2048;
 /// The runs of empty slots in one request, which then stays under 4 KiB.
 const MOST_RUNS: usize = 240;
+/// An honest page spans at least 64 slots, unless it is the last.
+const LEAST_PAGE_SLOTS: u64 = 16;
 
 /// The log and the peers, and how far each has listed.
 pub(super) struct Search {
@@ -219,6 +221,7 @@ impl<S: Sources> History<S> {
         blocks.retain(|slot, _| (slots.start..source.next).contains(slot));
         if next < slots.end {
             source.note_slow_answer(took, now);
+            source.has_lied |= next < slots.start.saturating_add(LEAST_PAGE_SLOTS);
         }
         // A source lists a whole stretch before the call gets a block, so those of the log pay for its pages.
         let is_logged = |name| self.wanted.get(&name).is_some_and(|it| it.holders.contains(&0));

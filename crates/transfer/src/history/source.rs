@@ -40,6 +40,8 @@ pub(super) struct Source {
     pub is_trusted: bool,
     /// It was spared the slots that trusted sources list.
     pub has_skipped: bool,
+    /// It has given a shorter page than any honest peer does.
+    pub has_lied: bool,
     /// A version that it lists has run out of time.
     pub has_held_up: bool,
     /// The listed blocks that it has failed to give since it last gave one.
@@ -63,6 +65,7 @@ impl Source {
             is_followed,
             is_trusted: true,
             has_skipped: false,
+            has_lied: false,
             has_held_up: false,
             failures: 0,
             misses: 0,

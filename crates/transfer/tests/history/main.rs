@@ -177,3 +177,16 @@ async fn a_silent_peer_costs_the_same_however_many_parents_are_false() {
         assert_eq!(cluster.seconds.load(Relaxed), seconds);
     }
 }
+
+#[tokio::test]
+async fn a_peer_of_a_small_cluster_that_was_slow_still_lists_its_other_version() {
+    let log = chain(1..200);
+    let mut held = log.clone();
+    held.remove(&name(150, 0));
+    held.insert(name(150, 1), name(149, 0));
+    let both = Blocks::from_iter(log.clone().into_iter().chain(held.clone()));
+    for slow in [Peer::Busy(held.clone(), 2, 0), Peer::Dawdles(held)] {
+        let cluster = Cluster::new(log.clone(), [Peer::Holds(log.clone()), slow]);
+        assert!(cluster.history(1..190).await == given(&both, 1..190));
+    }
+}

@@ -58,13 +58,16 @@ async fn a_peer_that_gets_busy_at_any_moment_still_names_its_far_parent() {
 }
 
 #[tokio::test]
-async fn a_peer_that_is_busy_for_ever_costs_a_call_its_stated_time_and_only_for_an_empty_slot() {
+async fn a_peer_that_is_busy_for_ever_costs_a_call_its_stated_time_and_a_fill_only_for_an_empty_slot()
+ {
     let log = chain((1..100).filter(|slot| slot % 10 > 0));
     for (slots, seconds) in [(1..10, 2), (1..60, 22)] {
         let peers = [Peer::Busy(Blocks::new(), usize::MAX, 0), Peer::Holds(log.clone())];
         let cluster = Cluster::new(log.clone(), peers);
-        assert_eq!(cluster.history(slots.clone()).await, given(&log, slots));
+        assert_eq!(cluster.without_last_round(slots.clone()).await, given(&log, slots.clone()));
         assert_eq!(cluster.seconds.load(Relaxed), seconds);
+        assert_eq!(cluster.history(slots.clone()).await, given(&log, slots));
+        assert_eq!(cluster.seconds.load(Relaxed), seconds + 22);
     }
 }
 
@@ -338,11 +341,13 @@ async fn made_up_far_links_hold_a_call_up_only_until_their_lister_is_given_up() 
 }
 
 #[tokio::test]
-async fn a_slow_lister_is_not_waited_for_where_others_list_a_block() {
+async fn a_slow_lister_holds_a_fill_for_one_page_and_a_call_until_it_is_given_up() {
     let log = chain(1..1000);
     let cluster = Cluster::new(log.clone(), [Peer::Dawdles(log.clone())]);
-    assert_eq!(cluster.history(1..900).await, given(&log, 1..900));
+    assert_eq!(cluster.without_last_round(1..900).await, given(&log, 1..900));
     assert_eq!(cluster.seconds.load(Relaxed), 4);
+    assert_eq!(cluster.history(1..900).await, given(&log, 1..900));
+    assert_eq!(cluster.seconds.load(Relaxed), 4 + 28);
 }
 
 #[tokio::test]

@@ -116,10 +116,10 @@ impl Node {
         }
     }
 
-    /// The figures once it has found its pace.
+    /// The figures once it has found its pace. Over a long path that takes twice the time, which is bug 860.
     fn settled(&mut self) -> Figures {
-        self.run(ms(6000));
-        let figures = self.run(ms(4500));
+        self.run(ms(if self.round_trip < ms(80) { 3000 } else { 6000 }));
+        let figures = self.run(ms(5000));
         println!("{} MB/s at {:?}: {figures:?}", self.megabytes_per_s, self.round_trip);
         figures
     }
@@ -149,7 +149,7 @@ impl Node {
 
 #[test]
 fn catching_up_uses_a_link_of_any_rate_and_keeps_its_queue_short() {
-    let cases = [(12.0, 2), (12.0, 80), (125.0, 2), (125.0, 80), (500.0, 10)];
+    let cases = [(12.0, 2), (12.0, 80), (125.0, 2), (125.0, 80), (600.0, 10)];
     for (rate, figures) in
         cases.map(|(rate, round_trip)| (rate, Node::new(rate, round_trip).settled()))
     {

@@ -164,6 +164,9 @@ async fn a_failed_sync_stops_the_node_and_delivers_nothing() {
     }
     let fetched = node.fetch_block(TIP, block.sets[0].root).await.unwrap();
     assert!(fetched.pieces.concat() == block.bytes);
+    let mut subscriber = node.subscribe(Start::Oldest).await.unwrap();
+    let events = read_until(&mut subscriber, is_whole).await.unwrap();
+    assert!(delivered(&events, TIP) == block.bytes);
 }
 
 #[test]

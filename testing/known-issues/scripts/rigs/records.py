@@ -85,7 +85,11 @@ class Recorder:
         return is_repeat and "--fill" not in self.words and "late for a block that it has"
 
     def note_conflict(self, slot, event):
-        is_lie = event["kind"] == "parent_root" or len(self.net.versions[slot]) > 1
+        suspects = [slot]
+        if event["kind"] == "parent_root":
+            # An honest child names one of a liar's versions, and the node may have the other.
+            suspects += [it.parent.slot for it in self.net.versions[slot] if it.parent]
+        is_lie = any(len(self.net.versions.get(it, [])) > 1 for it in suspects)
         return not is_lie and "an honest leader is blamed"
 
     def has(self, block):

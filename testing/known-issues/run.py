@@ -179,8 +179,8 @@ def run_all(tests: list[Test], args: argparse.Namespace) -> Counter[Outcome]:
 
 def is_named(test: Test, names: list[str]) -> bool:
     own = {str(test.bug), test.script.stem, "fixed" if test.fixed else "open"}
-    if test.fixed and not test.cores:
-        own.add("fixed-untimed")
+    if test.fixed:
+        own.add("fixed-timed" if test.cores else "fixed-untimed")
     return bool(own & set(names))
 
 
@@ -192,8 +192,8 @@ def main() -> int:
         "names",
         nargs="*",
         help=(
-            "bugs' numbers, scripts' names, `open`, `fixed`, or `fixed-untimed` for those of "
-            "`fixed` that judge no load by the clock; default: all"
+            "bugs' numbers, scripts' names, `open`, `fixed`, `fixed-timed` for those of `fixed` "
+            "that judge a load by the clock, or `fixed-untimed` for the others; default: all"
         ),
     )
     add("--strict", action="store_true", help="also fail unless each open bug shows")

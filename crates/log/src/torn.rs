@@ -157,7 +157,9 @@ impl LogReader {
         if !folder.torn.is_unsaved.load(SeqCst) {
             return Ok(());
         }
-        if let Some(lists) = self.torn_lists() {
+        if let Some((wanted, replaced_by)) = self.torn_lists() {
+            let (given_up, replacers): (Vec<_>, Vec<_>) = replaced_by.into_iter().unzip();
+            let lists = [wanted, given_up, replacers];
             let mut blocks =
                 Blocks::holding(&borsh::to_vec(&(0_u64, lists)).expect("memory takes any write"));
             folder.secret.seal(Position::default(), &mut blocks);
@@ -185,7 +187,12 @@ fn saved(folder: &Folder) -> Result<Option<Lists>, LogError> {
     let read = || {
         let bytes =
             file.read(0, (file.size().ok()? as usize).next_multiple_of(BLOCK_BYTES)).ok()?;
-        Lists::deserialize(&mut folder.secret.unseal(Position::default(), &bytes)?).ok()
+        let mut body = folder.secret.unseal(Position::default(), &bytes)?;
+        let [wanted, given_up] = <[Vec<Position>; 2]>::deserialize(&mut body).ok()?;
+        // The first writers of format 4 named no replacers.
+        let replacers = Vec::<Position>::deserialize(&mut body).unwrap_or_default();
+        let replacers = replacers.into_iter().chain(std::iter::repeat(Position::default()));
+        Some((wanted, given_up.into_iter().zip(replacers).collect()))
     };
     Ok(read())
 }

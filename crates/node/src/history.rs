@@ -274,7 +274,7 @@ impl Sources for LogAndPeers {
         };
         let listing = self.node.cluster.list_blocks(peer, runs, patience).await;
         Ok(listing.map_err(fetch::cannot_ask)?.map(|mut listing| {
-            listing.blocks.retain(|slot, _| schedule.leader(*slot).is_some());
+            listing.blocks.retain(|(slot, _)| schedule.leader(*slot).is_some());
             self.proofs.note(Some(peer), &listing);
             Listing { next: if listing.next < end { listing.next } else { u64::MAX }, ..listing }
         }))

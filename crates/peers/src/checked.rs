@@ -4,11 +4,11 @@
 //! can build the types here, so the code behind it never sees what it did not ask for. That a peer
 //! holds a block is still only its word.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::{Deref, Range};
 
 use bytes::Bytes;
-use keelway_fragment::{MAX_SHARDS, SignedSet, WholeSet, peek_key};
+use keelway_fragment::{MAX_SHARDS, Root, SignedSet, WholeSet, peek_key};
 use keelway_signature::PublicKey;
 use keelway_types::CheckedProof;
 
@@ -67,7 +67,7 @@ pub enum CheckedAnswer {
     Wrong,
 }
 
-/// What a peer says that it holds, by slot. Of a slot that it named twice, one entry is kept.
+/// What a peer says that it holds, by slot. Of a slot that it named twice, the last entry is kept.
 #[derive(Clone, Debug, Default)]
 pub struct Offers(BTreeMap<u64, Holding>);
 
@@ -94,6 +94,8 @@ impl IntoIterator for Offers {
 pub struct Page {
     /// Only slots that were asked about, and that lie below `listed_below`.
     pub held: Offers,
+    /// Their whole blocks. A slot has several if the peer's spares hold other versions than it does.
+    pub blocks: BTreeSet<(u64, Root)>,
     /// Where to ask on from, or `u64::MAX` if all is told. It lies past the first slot asked about.
     pub listed_below: u64,
     /// The peer says that its log has trimmed no slot from this one on.
@@ -174,13 +176,16 @@ fn check(request: &Request, answer: Answer, leaders: &impl Leaders) -> Option<Ch
 impl Page {
     /// The page in the answer to a [`Request::Blocks`] for the `asked` slots, if it leads on.
     pub fn check(asked: &[Range<u64>], answer: Answer) -> Option<Self> {
-        let Answer::Blocks { held, listed_below, reaches_from } = answer else { return None };
+        let Answer::Blocks { mut held, listed_below, reaches_from } = answer else { return None };
         let is_asked = |slot: &u64| {
             let run = asked.get(asked.partition_point(|run| run.end <= *slot));
             *slot < listed_below && run.is_some_and(|run| run.contains(slot))
         };
-        let held = Offers(held.into_iter().filter(|(slot, _)| is_asked(slot)).collect());
-        (listed_below > asked.first()?.start).then_some(Self { held, listed_below, reaches_from })
+        held.retain(|(slot, _)| is_asked(slot));
+        let blocks = held.iter().filter_map(|(slot, held)| Some((*slot, held.id?))).collect();
+        let page =
+            Self { held: Offers(BTreeMap::from_iter(held)), blocks, listed_below, reaches_from };
+        (listed_below > asked.first()?.start).then_some(page)
     }
 }
 

@@ -196,7 +196,7 @@ pub enum Answer {
     Taken,
     /// For [`Request::Blocks`]: the first page.
     Blocks {
-        /// Oldest first.
+        /// Oldest first. A slot has an entry for each version, of which the node's own is the last.
         #[borsh(deserialize_with = "at_most::<MAX_SURVEY_SLOTS, _, _>")]
         held: Vec<(u64, Holding)>,
         /// Where to ask on from, or `u64::MAX` if all is told.

@@ -3,7 +3,7 @@
 #[path = "../../stream/tests/subscription/rig.rs"]
 mod rig;
 
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 
 use keelway_fragment::Root;
 use keelway_log::Disk;
@@ -15,7 +15,7 @@ use keelway_transfer::history::Listing;
 use keelway_types::Window;
 use rig::{ROOMY_BYTES, TestNode, block, block_of};
 
-fn listed_for_peers(node: &TestNode) -> BTreeMap<u64, Root> {
+fn listed_for_peers(node: &TestNode) -> BTreeSet<(u64, Root)> {
     let asked = std::slice::from_ref(&(0..60));
     let answer = LocalLog::new(Archive::new(node.log())).blocks(asked);
     Listing::from(Page::check(asked, answer).expect("it lists")).blocks
@@ -34,7 +34,7 @@ fn peers_are_told_of_every_block_outside_a_damaged_segment() {
     let sound = Vec::from_iter((1..50).filter(is_outside));
     node.disk.open("0000000003.segment").unwrap().truncate(4 << 10).unwrap();
     assert!(sound.len() < 49);
-    assert_eq!(Vec::from_iter(listed_for_peers(&node).into_keys()), sound);
+    assert_eq!(Vec::from_iter(listed_for_peers(&node).iter().map(|it| it.0)), sound);
 }
 
 #[test]

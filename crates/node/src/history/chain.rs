@@ -4,7 +4,7 @@
 //! empty. That alone would take a round trip for each block. So a peer that has just given a small
 //! block is asked which ones it has below that, and those are fetched ahead. Its list decides nothing.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
@@ -38,12 +38,12 @@ pub(super) struct Chain {
     givers: Vec<PublicKey>,
     is_last_small: bool,
     /// The blocks that a giver has listed and that are not being fetched yet, and the lowest slot that it was asked about.
-    listed: (BTreeMap<u64, Root>, u64),
+    listed: (BTreeSet<BlockName>, u64),
 }
 
 impl Chain {
     pub fn new(sources: LogAndPeers, head: BlockName, slots: RangeInclusive<u64>) -> Self {
-        let listed = (BTreeMap::new(), u64::MAX);
+        let listed = (BTreeSet::new(), u64::MAX);
         Self { sources, slots, next: Some(head), givers: Vec::new(), is_last_small: false, listed }
     }
 
@@ -150,7 +150,7 @@ impl Chain {
     /// Begins on the next blocks that `giver` has below `slot`.
     async fn fetch_ahead(&mut self, giver: PublicKey, slot: u64) {
         let (blocks, listed_from) = &mut self.listed;
-        blocks.split_off(&slot);
+        blocks.retain(|block| block.0 < slot);
         let end = slot.min(*listed_from);
         let start = end.saturating_sub(LISTED_SLOTS).max(*self.slots.start());
         if blocks.is_empty() && start < end && slot - end < LISTED_SLOTS {

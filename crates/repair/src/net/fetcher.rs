@@ -187,7 +187,7 @@ impl<H: Host> Service<H> {
         let lists_it = |peer| async move {
             let slots = once(slot..slot.saturating_add(1)).collect();
             let listing = self.clone().list_blocks(peer, slots, FIRST_PATIENCE).await;
-            matches!(listing, Ok(Ok(it)) if it.blocks.get(&slot) == Some(&draft.id()))
+            matches!(listing, Ok(Ok(it)) if it.blocks.contains(&(slot, draft.id())))
         };
         let answers = FuturesUnordered::from_iter(peers.iter().copied().map(lists_it));
         if !answers.any(ready).await {

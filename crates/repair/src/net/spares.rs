@@ -101,9 +101,10 @@ impl<H: Host> Service<H> {
         match (request, own) {
             (Request::Blocks { slots }, Answer::Blocks { held, listed_below, .. }) => {
                 let mut open = SlotSet::from_runs(slots.iter().cloned());
-                let blocks = held.iter().filter(|(_, held)| held.id.is_some());
-                open = open.without(&blocks.map(|(slot, _)| *slot).collect());
+                // History gives every version, so only repair is content with the log's.
                 if !is_transfer {
+                    let blocks = held.iter().filter(|(_, held)| held.id.is_some());
+                    open = open.without(&blocks.map(|(slot, _)| *slot).collect());
                     // The sweep brings the rest from the spares, so live repair need not wait behind this.
                     open = self.parts.host.log().unsought(open);
                 }
@@ -196,23 +197,77 @@ fn merge(request: &Request, own: &mut Answer, theirs: Answer) {
     match (request, own, theirs) {
         (Request::Blocks { slots }, Answer::Blocks { held, listed_below, .. }, theirs) => {
             let Some(page) = Page::check(slots, theirs) else { return };
-            let mut all = BTreeMap::from_iter(held.drain(..));
+            let mut all = BTreeMap::<u64, Vec<Holding>>::new();
+            held.drain(..).for_each(|(slot, held)| all.entry(slot).or_default().push(held));
             for (slot, theirs) in page.held {
-                let mine = all.entry(slot).or_default();
-                // Proofs are served from one log, which is the member's if that has any.
-                let proof_kinds =
-                    if mine.is_conflicted() { mine.proof_kinds } else { theirs.proof_kinds };
-                let block = if mine.id.is_some() { std::mem::take(mine) } else { theirs };
-                *mine = Holding { proof_kinds, ..block };
+                add_version(all.entry(slot).or_default(), theirs);
             }
-            let too_many = all.keys().nth(MAX_SURVEY_SLOTS).copied().unwrap_or(u64::MAX);
+            for (slot, versions) in all {
+                held.extend(versions.into_iter().map(|version| (slot, version)));
+            }
+            let too_many = held.get(MAX_SURVEY_SLOTS).map_or(u64::MAX, |(slot, _)| *slot);
             *listed_below = page.listed_below.min(*listed_below).min(too_many);
-            held.extend(all.into_iter().filter(|(slot, _)| slot < listed_below));
+            held.retain(|(slot, _)| slot < listed_below);
         }
         (_, Answer::FarLinks(links), Answer::FarLinks(theirs)) => {
             links.extend(theirs);
             cut_to_page(links);
         }
         _ => {}
+    }
+}
+
+/// The last of a slot's `versions` stays the member's, since repair and older nodes read no other.
+fn add_version(versions: &mut Vec<Holding>, theirs: Holding) {
+    let is_new = theirs.id.is_some() && versions.iter().all(|it| it.id != theirs.id);
+    let mut mine = versions.pop().unwrap_or_default();
+    // Proofs are served from one log, which is the member's if that has any.
+    let has_own_proofs = mine.is_conflicted() || theirs.proof_kinds == 0;
+    let proof_kinds = if has_own_proofs { mine.proof_kinds } else { theirs.proof_kinds };
+    if mine.id.is_none() {
+        mine = theirs;
+    } else if is_new {
+        versions.push(theirs);
+    }
+    versions.push(Holding { proof_kinds, ..mine });
+}
+
+#[cfg(test)]
+mod tests {
+    use keelway_transfer::history::Listing;
+
+    use super::*;
+
+    const ASKED: std::ops::Range<u64> = 0..1000;
+
+    /// The page of a member and its spares, which each hold blocks as slot, id and kinds of proof.
+    fn page_of(logs: &[Vec<(u64, u8, u8)>]) -> Page {
+        let mut answers = logs.iter().map(|log| {
+            let held = log.iter().map(|&(slot, id, proof_kinds)| {
+                (slot, Holding { id: Some([id; 32]), proof_kinds, ..Holding::default() })
+            });
+            Answer::Blocks { held: held.collect(), listed_below: u64::MAX, reaches_from: 0 }
+        });
+        let (request, mut own) = (Request::Blocks { slots: vec![ASKED] }, answers.next().unwrap());
+        answers.for_each(|theirs| merge(&request, &mut own, theirs));
+        Page::check(&[ASKED], own).unwrap()
+    }
+
+    #[test]
+    fn history_sees_each_spares_version_and_repair_sees_the_members() {
+        let page = page_of(&[
+            vec![(5, 2, 0), (6, 1, 0x80)],
+            vec![(5, 3, 0), (6, 1, 0), (7, 1, 0)],
+            vec![(5, 1, 0), (7, 2, 0)],
+        ]);
+        assert_eq!((page.held[&5].id, page.held[&6].proof_kinds), (Some([2; 32]), 0x80));
+        let listed = Listing::from(page).blocks.into_iter().map(|(slot, id)| (slot, id[0]));
+        assert_eq!(Vec::from_iter(listed), [(5, 1), (5, 2), (5, 3), (6, 1), (7, 1), (7, 2)]);
+    }
+
+    #[test]
+    fn a_full_page_ends_between_two_slots() {
+        let page = page_of(&[1, 2, 3].map(|id| (0..100).map(|slot| (slot, id, 0)).collect()));
+        assert_eq!((page.listed_below, page.blocks.len()), (85, 255));
     }
 }

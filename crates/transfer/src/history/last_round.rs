@@ -177,7 +177,8 @@ impl<S: Sources> Round<'_, S> {
                     if listing.next < slots.end {
                         source.note_slow_answer(took, store.now());
                     }
-                    for (&slot, &id) in listing.blocks.range(first..source.listed_all_below) {
+                    let listed = first..source.listed_all_below;
+                    for &(slot, id) in listing.blocks.iter().filter(|it| listed.contains(&it.0)) {
                         match self.is_known((slot, id)) {
                             true => source.note_block(false),
                             false => news.push((slot, id)),

@@ -3,17 +3,18 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use keelway_fragment::Root;
 use keelway_ledger::LedgerError;
 use keelway_peers::checked::Page;
 use keelway_stream::archive::{Archive, Held};
 use keelway_types::ConflictKind;
 
+use super::BlockName;
+
 /// The first blocks that a source holds of some slots.
 #[derive(Clone, Debug, Default)]
 pub struct Listing {
-    /// Each block's id, by slot.
-    pub blocks: BTreeMap<u64, Root>,
+    /// Each block's slot and id.
+    pub blocks: BTreeSet<BlockName>,
     /// A kind of conflict for each slot of which it has a proof: if possible, one that ends the slot.
     pub proofs: BTreeMap<u64, ConflictKind>,
     /// The slots at which the log is damaged, so that it can't tell what it holds there.
@@ -46,16 +47,15 @@ impl From<Held> for Listing {
 }
 
 impl From<Page> for Listing {
-    fn from(Page { held, listed_below, reaches_from, .. }: Page) -> Self {
+    fn from(Page { held, blocks, listed_below, reaches_from, .. }: Page) -> Self {
         let proofs = held.iter().filter(|(_, held)| held.proof_kinds != 0);
         let proofs = proofs
             .map(|(&slot, held)| {
                 (slot, ConflictKind::ALL[held.proof_kinds.trailing_zeros() as usize])
             })
             .collect();
-        let blocks = held.into_iter().filter_map(|(slot, held)| Some((slot, held.id?)));
         Self {
-            blocks: blocks.collect(),
+            blocks,
             proofs,
             damaged: BTreeSet::new(),
             next: listed_below,

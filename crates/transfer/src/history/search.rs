@@ -218,19 +218,19 @@ impl<S: Sources> History<S> {
         if !source.has_skipped && slots.start <= source.listed_all_below {
             source.listed_all_below = source.next;
         }
-        blocks.retain(|slot, _| (slots.start..source.next).contains(slot));
+        blocks.retain(|(slot, _)| (slots.start..source.next).contains(slot));
         if next < slots.end {
             source.note_slow_answer(took, now);
             source.has_lied |= next < slots.start.saturating_add(LEAST_PAGE_SLOTS);
         }
         // A source lists a whole stretch before the call gets a block, so those of the log pay for its pages.
         let is_logged = |name| self.wanted.get(&name).is_some_and(|it| it.holders.contains(&0));
-        let logged = blocks.iter().filter(|&(&slot, &id)| self.asks_all && is_logged((slot, id)));
+        let logged = blocks.iter().filter(|&&name| self.asks_all && is_logged(name));
         logged.for_each(|_| source.note_block(false));
         self.search.doubts_contact |= !source.is_reachable(now);
         damaged.into_iter().for_each(|slot| self.search.damaged.insert(slot));
         if self.search.is_for_holes {
-            blocks.retain(|&slot, _| !self.ancestry.ended().contains(slot));
+            blocks.retain(|&(slot, _)| !self.ancestry.ended().contains(slot));
         }
         let news = Vec::from_iter(blocks.into_iter().filter(|&name| !self.is_told(name)));
         news.iter().for_each(|&name| self.want_listed(name, number));

@@ -54,7 +54,7 @@ fn damage_costs_a_listing_only_the_slots_that_it_touches() {
     let (mut listed, mut damaged) = (BTreeSet::new(), BTreeSet::new());
     while next < u64::MAX {
         let listing = Listing::of_log(&archive, next..u64::MAX).unwrap();
-        listed.extend(listing.blocks.into_keys());
+        listed.extend(listing.blocks.iter().map(|(slot, _)| *slot));
         damaged.extend(listing.damaged);
         next = listing.next;
     }

@@ -55,11 +55,16 @@ pub(crate) struct Admission {
 }
 
 impl Admission {
-    pub fn new(routes: Routes, memory: &Arc<Quota>, most_calls: usize) -> Self {
+    pub fn new(
+        routes: Routes,
+        memory: &Arc<Quota>,
+        for_requests: &Arc<Quota>,
+        most_calls: usize,
+    ) -> Self {
         Self {
             routes: routes.prepare(),
             calls: memory.of_things("open calls", most_calls, CALL),
-            request_bytes: memory.of_things(
+            request_bytes: for_requests.of_things(
                 "bytes of unanswered requests",
                 MOST_REQUEST_BYTES,
                 BULK_BYTE,

@@ -18,11 +18,14 @@ use tokio::io::{AsyncRead, AsyncWrite, Interest, ReadBuf, unix::AsyncFd};
 use tokio::runtime::Handle;
 
 use crate::frame_ends::FrameEnds;
-use crate::tasks::{keep_turn_to_read, take_turn_to_read};
+use crate::memory::RECEIVE_WINDOW_BYTES;
+use crate::tasks::{end_turn_to_read, keep_turn_to_read, take_turn_to_read};
 
 /// The calls of one read are started before the next read, so this bounds those that wait.
 /// The rest of a frame that has begun does not count.
 pub(crate) const LARGEST_READ_BYTES: usize = 8 << 10;
+/// A turn's last read goes past this, and a request that is handed to another task waits for two turns.
+const PACED_TURN_BYTES: usize = RECEIVE_WINDOW_BYTES as usize / 4;
 /// Lets a batch go out in one write. The kernel may grant less.
 const SEND_BUFFER_BYTES: usize = 1 << 20;
 /// Two or three batches, which is enough to keep a consumer busy.
@@ -116,11 +119,19 @@ fn note_read(frames: &mut FrameEnds, bytes: &[u8]) {
 }
 
 /// The reading half of any other stream, which is read in the same small turns as a [`Connection`].
-pub(crate) struct Paced<R>(R, FrameEnds);
+///
+/// Every call takes in what has come for it between two turns. So short turns bound what waits in memory, and
+/// HTTP/2's window can be as wide as a long path needs.
+pub(crate) struct Paced<R> {
+    reader: R,
+    frames: FrameEnds,
+    /// Since a turn was last ended for its length.
+    read_bytes: usize,
+}
 
 impl<R> Paced<R> {
     pub fn new(reader: R) -> Self {
-        Self(reader, FrameEnds::new())
+        Self { reader, frames: FrameEnds::new(), read_bytes: 0 }
     }
 }
 
@@ -133,7 +144,7 @@ impl<R: AsyncRead + Unpin> AsyncRead for Paced<R> {
         if !take_turn_to_read() {
             return Poll::Pending;
         }
-        let Self(reader, frames) = &mut *self;
+        let Self { reader, frames, read_bytes } = &mut *self;
         let most = buf.remaining().min(frames.payload_left + LARGEST_READ_BYTES);
         let mut room = ReadBuf::new(buf.initialize_unfilled_to(most));
         if Pin::new(reader).poll_read(cx, &mut room)?.is_pending() {
@@ -143,6 +154,11 @@ impl<R: AsyncRead + Unpin> AsyncRead for Paced<R> {
         }
         note_read(frames, room.filled());
         let bytes = room.filled().len();
+        *read_bytes += bytes;
+        if *read_bytes >= PACED_TURN_BYTES {
+            *read_bytes = 0;
+            end_turn_to_read();
+        }
         buf.advance(bytes);
         Poll::Ready(Ok(()))
     }
@@ -215,5 +231,36 @@ impl AsyncWrite for Connection {
 
     fn poll_shutdown(self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<io::Result<()>> {
         Poll::Ready(self.socket()?.get_ref().shutdown(Shutdown::Write))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::io::AsyncReadExt;
+    use tokio::sync::oneshot;
+
+    use super::*;
+    use crate::tasks::Tasks;
+
+    #[tokio::test]
+    async fn two_turns_amid_a_large_request_read_no_more_than_a_connection_pays_for() {
+        let large_frame = [&[0, 0x40, 0][..], &[0; 6 + (16 << 10)]].concat();
+        let sent = [vec![b'P'; 24], large_frame.repeat(100)].concat();
+        let (mut reader, (done, turns)) = (Paced::new(io::Cursor::new(sent)), oneshot::channel());
+        Tasks::remote(Handle::current().into()).spawn_connection(async move {
+            let (mut turns, mut room) = (vec![0], vec![0; 1 << 20]);
+            loop {
+                match futures_util::FutureExt::now_or_never(reader.read(&mut room)) {
+                    Some(Ok(bytes @ 1..)) => *turns.last_mut().unwrap() += bytes,
+                    Some(_) => break done.send(turns).unwrap(),
+                    None => {
+                        turns.push(0);
+                        tokio::task::yield_now().await;
+                    }
+                }
+            }
+        });
+        let longest = turns.await.unwrap().into_iter().max().unwrap();
+        assert!((1..=RECEIVE_WINDOW_BYTES as usize / 2).contains(&longest), "{longest}");
     }
 }

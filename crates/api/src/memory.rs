@@ -41,8 +41,17 @@ const VALIDATOR_BYTES: usize = 128;
 /// An entry of a `Follow` request once it is decoded. The call itself pays for what it keeps of it.
 const LISTED_ENTRY_BYTES: usize = 96;
 
+const COUNTED: &str = "bytes of memory, as `memory-limit` allows";
+
 pub(crate) fn quota(bytes: usize) -> Arc<Quota> {
-    Quota::new("bytes of memory, as `memory-limit` allows", bytes)
+    Quota::new(COUNTED, bytes)
+}
+
+/// A [`quota`], and the same memory without a limit for one address. A leader's three largest requests take
+/// more than its share, and can't leak, since each has a deadline.
+pub(crate) fn quotas_of_host(bytes: usize) -> (Arc<Quota>, Arc<Quota>) {
+    let whole = Quota::without_shares(COUNTED, bytes);
+    (whole.of_things(COUNTED, bytes, Weight { bytes: 1, leaves_bytes: 0 }), whole)
 }
 
 /// How many calls may be open at once. Fewer make each connection cheaper.

@@ -49,6 +49,11 @@ impl Quota {
         Arc::new(Self { share, ..Self::of(what, usize::MAX) })
     }
 
+    /// A quota that bounds only what all clients hold together.
+    pub fn without_shares(what: &'static str, limit: usize) -> Arc<Self> {
+        Arc::new(Self { share: limit, ..Self::of(what, limit) })
+    }
+
     /// A quota of which one client may hold `share`.
     pub fn with_share(what: &'static str, share: usize) -> Arc<Self> {
         Self::new(what, share + share / 3)
@@ -106,7 +111,8 @@ impl Permit {
             )));
         }
         if let Some((permit, (_, weight))) = self.memory.as_mut().zip(memory.as_ref()) {
-            permit.grow_leaving(amount * weight.bytes, weight.leaves_bytes)?;
+            let leaves = leaves * weight.bytes + weight.leaves_bytes;
+            permit.grow_leaving(amount * weight.bytes, leaves)?;
         }
         *own += more;
         self.amount += more;

@@ -49,6 +49,8 @@ const CALLS_PER_REFUSED_CONNECTION: usize = 8;
 /// A node that was paused finds many calls that their deadline has cancelled. HTTP/2 closes the connection
 /// if more than this many wait to start. A call and its reset take over 16 bytes, so one read has fewer.
 const MOST_CANCELLED_CALLS: usize = LARGEST_READ_BYTES / 16;
+/// So that only the connection's window holds a call back.
+const LEAST_CALL_WINDOW_BYTES: u32 = 1 << 20;
 
 /// A listening socket that only its owner can use, or under umask 007 its group too. Dropping it removes the file.
 pub struct Server {
@@ -149,7 +151,7 @@ pub(crate) async fn serve_routes<B: Backend>(
 pub(crate) fn serve_calls(
     stream: impl AsyncRead + AsyncWrite + Send + Unpin + 'static,
     tasks: Tasks,
-    calls: usize,
+    (calls, window_bytes): (usize, u32),
     watcher: Watcher,
     admit: impl Fn(Request<RequestBody>) -> Result<Answer, Refusal> + Send + 'static,
 ) -> impl Future<Output = ()> + Send {
@@ -164,7 +166,8 @@ pub(crate) fn serve_calls(
     let connection = http2::Builder::new(tasks)
         .max_pending_accept_reset_streams(MOST_CANCELLED_CALLS)
         .max_concurrent_streams(calls as u32)
-        .initial_connection_window_size(RECEIVE_WINDOW_BYTES)
+        .initial_connection_window_size(window_bytes)
+        .initial_stream_window_size(window_bytes.max(LEAST_CALL_WINDOW_BYTES))
         .max_send_buf_size(STREAM_BUFFER_BYTES)
         .serve_connection(TokioIo::new(stream), answer);
     watcher.watch(connection).map(drop)
@@ -184,7 +187,7 @@ async fn serve_connections(
         MOST_CONNECTIONS,
         memory::connection(most_calls),
     ));
-    let admission = Arc::new(Admission::new(routes, &memory, most_calls));
+    let admission = Arc::new(Admission::new(routes, &memory, &memory, most_calls));
     for number in 0.. {
         let (stream, _) = accept(|| listener.accept()).await;
         let client = Client::of(&stream);
@@ -204,7 +207,13 @@ async fn serve_connections(
         } else {
             memory::calls_per_connection(most_calls)
         };
-        let connection = serve_calls(stream, tasks.clone(), calls, open.watcher(), admit);
+        let connection = serve_calls(
+            stream,
+            tasks.clone(),
+            (calls, RECEIVE_WINDOW_BYTES),
+            open.watcher(),
+            admit,
+        );
         tasks.spawn_connection(async move {
             tokio::select! {
                 _ = connection => {}

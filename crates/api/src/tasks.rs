@@ -146,6 +146,11 @@ pub(crate) fn keep_turn_to_read() {
     READING.set(Reading::Allowed);
 }
 
+/// Makes the running connection's next read wait for its next turn.
+pub(crate) fn end_turn_to_read() {
+    READING.set(Reading::Forbidden);
+}
+
 /// Calls `wake`. Of the subscriptions that it wakes, the oldest local connection's writes its events from this
 /// thread. The next commit waits for that, so all others are served at home meanwhile.
 pub(crate) fn wake_here(wake: impl FnOnce()) {

@@ -5,8 +5,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use keelway_proto::shredstream::Entry;
 use keelway_proto::{FollowKind, LARGEST_MESSAGE_BYTES, Range};
+use keelway_stream::archive::Archive;
 
 /// Leaves room for the slot and the length. A longer message would end every stock client's stream.
 const LARGEST_BATCH_BYTES: usize = LARGEST_MESSAGE_BYTES - 16;
@@ -33,7 +33,7 @@ struct Begun {
     fed_by: u64,
 }
 
-/// The last bytes of some consecutive ranges of a slot.
+/// Some bytes of consecutive ranges of a slot.
 #[derive(Clone, Default)]
 pub(super) struct Part {
     pub slot: u64,
@@ -42,6 +42,26 @@ pub(super) struct Part {
     /// The root of the last of them.
     pub last_root: [u8; 32],
     pub bytes: usize,
+    /// How many of those ranges' bytes follow it.
+    pub bytes_after: usize,
+}
+
+impl Part {
+    /// `None` if the log has lost any of it. It waits for the disk.
+    pub fn read(&self, archive: &Archive) -> Option<Vec<u8>> {
+        archive.refresh().ok()?;
+        // Last first, and the part may begin and end amid a set.
+        let mut sets = archive.chain(self.slot, self.last_root, self.indices.len() as u32).ok()?;
+        let (mut whole, mut unread) = (vec![0; self.bytes], self.bytes + self.bytes_after);
+        while unread > 0 {
+            let payload = sets.next()?.ok()?.payload();
+            let tail = &payload[payload.len().saturating_sub(unread)..];
+            let own = (unread - tail.len()).min(self.bytes)..unread.min(self.bytes);
+            whole[own.clone()].copy_from_slice(&tail[..own.len()]);
+            unread -= tail.len();
+        }
+        Some(whole)
+    }
 }
 
 impl Assembly {
@@ -53,7 +73,12 @@ impl Assembly {
 
     /// Takes a follower's next event, and calls `give` for each batch that this completes.
     /// `lacked` is what [`Self::lacks`] has asked for, if the log still has it.
-    pub fn take(&mut self, event: &FollowKind, lacked: Option<Vec<u8>>, give: impl FnMut(Entry)) {
+    pub fn take(
+        &mut self,
+        event: &FollowKind,
+        lacked: Option<Vec<u8>>,
+        give: impl FnMut(Part, &[u8]),
+    ) {
         match event {
             FollowKind::Range(range) if lacked.is_none() && self.lacks(event).is_some() => {
                 self.give_up(range.slot, "the log no longer has the start of a batch");
@@ -72,18 +97,25 @@ impl Assembly {
         (self.begun, self.ended) = (self.begun.split_off(&slot), self.ended.split_off(&slot));
     }
 
-    fn cut(&mut self, range: &Range, lacked: Vec<u8>, mut give: impl FnMut(Entry)) {
+    fn cut(&mut self, range: &Range, lacked: Vec<u8>, mut give: impl FnMut(Part, &[u8])) {
         const TOO_LARGE: &str = "a batch is too large for the feed of entries";
         let (slot, mut start) = (range.slot, 0);
+        let last_root = range.root[..].try_into().unwrap_or_default();
         for end in range.batch_ends.iter().map(|&end| end as usize) {
             let last_part = range.data.slice(std::mem::replace(&mut start, end)..end);
-            let entries = match self.begun.remove(&slot) {
+            let begun = self.begun.remove(&slot);
+            let indices =
+                begun.as_ref().map_or(range.start, |it| it.whole.indices.start)..range.end;
+            let entries = match begun {
                 Some(begun) => [&lacked[..], &begun.held, &last_part].concat().into(),
                 None => last_part,
             };
-            match entries.len() {
+            let (bytes, bytes_after) = (entries.len(), range.data.len() - end);
+            match bytes {
                 0 => {}
-                1..=LARGEST_BATCH_BYTES => give(Entry { slot, entries }),
+                1..=LARGEST_BATCH_BYTES => {
+                    give(Part { slot, indices, last_root, bytes, bytes_after }, &entries)
+                }
                 _ => return self.give_up(slot, TOO_LARGE),
             }
         }
@@ -97,9 +129,9 @@ impl Assembly {
         if bytes > LARGEST_BATCH_BYTES {
             return self.give_up(slot, TOO_LARGE);
         }
-        let last_root = range.root[..].try_into().unwrap_or_default();
         self.ranges_taken += 1;
-        (*whole, *fed_by) = (Part { slot, indices, last_root, bytes }, self.ranges_taken);
+        (*whole, *fed_by) =
+            (Part { slot, indices, last_root, bytes, bytes_after: 0 }, self.ranges_taken);
         held.extend_from_slice(rest);
     }
 
@@ -145,8 +177,8 @@ mod tests {
                 assert_eq!((part.slot, part.bytes), (1, 3));
                 b"hon".to_vec()
             });
-            assembly.take(&event, lacked, |it| {
-                all.push(format!("{} {:.9}", it.slot, it.entries.escape_ascii().to_string()))
+            assembly.take(&event, lacked, |it, batch| {
+                all.push(format!("{} {:.9}", it.slot, batch.escape_ascii().to_string()))
             });
             assert!(assembly.held_bytes() <= MOST_BEGUN_BYTES);
         }

@@ -1,51 +1,37 @@
 //! `SubscribeEntries`, the call of ShredStream's clients.
 //!
 //! While there is a client, one early follower reads for all of them. Its messages are encoded once, and
-//! go into a ring. Only an unusually long one is cut into pieces, so that a stalled client never holds much.
+//! go into a [`Ring`].
 
-use std::collections::VecDeque;
 use std::sync::{Arc, Weak};
 
-use bytes::{Bytes, BytesMut};
+use bytes::Bytes;
 use futures_util::stream::{self, BoxStream};
 use futures_util::{FutureExt, StreamExt};
 use keelway_pool::Queue;
 use keelway_proto::shredstream::shredstream_proxy_server::ShredstreamProxy;
 use keelway_proto::shredstream::{Entry, SubscribeEntriesRequest};
-use keelway_proto::{Inventory, LARGEST_MESSAGE_BYTES, Refusal, encode_message};
+use keelway_proto::{Inventory, LARGEST_MESSAGE_BYTES, Refusal};
 use parking_lot::Mutex;
-use tokio::sync::broadcast::error::RecvError;
-use tokio::sync::broadcast::{self, Receiver, Sender, WeakSender};
+use tokio::sync::watch::{Receiver, Sender};
 use tonic::{Request, Response, Status};
 
 use super::assembly::{Assembly, MOST_BEGUN_BYTES, Part};
+use super::ring::{Kept, Piece, RING_BYTES, Ring, add_batch, too_slow};
 use crate::client::Caller;
 use crate::frames::Opened;
-use crate::memory::ENTRIES_PIECE_BYTES;
 use crate::{Backend, Feed, Follower};
 
-const RING_BYTES: usize = 16 << 20;
-const RING_PIECES: usize = 4096;
 /// The follower forgets the older half of its slots when it has this many. That is more than a window.
 const MOST_REMEMBERED: usize = 4096;
 /// The ring, the batches that have begun, and one that is being encoded.
 pub(super) const SHARED_BYTES: usize = RING_BYTES + MOST_BEGUN_BYTES + 2 * LARGEST_MESSAGE_BYTES;
 
-/// The next bytes of the stream that every client gets.
-struct Piece {
-    bytes: Bytes,
-    /// A new client can begin here.
-    starts_message: bool,
-}
-
-/// Weak, since the channel bounds only the number of pieces and not their bytes.
-type Item = Result<Weak<Piece>, Refusal>;
-
 pub(super) struct Entries<B> {
     backend: Arc<B>,
     feed: Feed,
     /// It lives as long as the follower does.
-    ring: Mutex<Option<WeakSender<Item>>>,
+    ring: Mutex<Weak<Sender<Ring>>>,
 }
 
 impl<B> Entries<B> {
@@ -53,18 +39,19 @@ impl<B> Entries<B> {
         Self { backend, feed, ring: Mutex::default() }
     }
 
-    fn join(&self) -> Result<Receiver<Item>, Refusal> {
+    fn join(&self) -> Result<Receiver<Ring>, Refusal> {
         let mut ring = self.ring.lock();
-        if let Some(ring) = ring.as_ref().and_then(WeakSender::upgrade) {
+        if let Some(ring) = ring.upgrade() {
             return Ok(ring.subscribe());
         }
         let has = Inventory::default().early(true);
         let (feed, follower) = (self.feed.clone(), follow(&self.feed, &has)?);
-        let (sender, receiver) = broadcast::channel(RING_PIECES);
-        *ring = Some(sender.downgrade());
+        let sender = Arc::new(Sender::default());
+        let receiver = sender.subscribe();
+        *ring = Arc::downgrade(&sender);
         tokio::spawn(async move {
             if let Err(refusal) = fill(&sender, &feed, follower, has).await {
-                _ = sender.send(Err(refusal));
+                sender.send_modify(|ring| ring.failure = Some(refusal));
             }
         });
         Ok(receiver)
@@ -81,20 +68,10 @@ impl<B: Backend> ShredstreamProxy for Entries<B> {
     ) -> Result<Response<Self::SubscribeEntriesStream>, Status> {
         self.backend.check_caught_up()?;
         self.feed.check_serving()?;
-        let pieces = stream::try_unfold((self.join()?, false), async |(mut ring, has_begun)| {
-            loop {
-                let piece = match ring.recv().await {
-                    Ok(item) => item?.upgrade(),
-                    Err(RecvError::Lagged(_)) => None,
-                    Err(RecvError::Closed) => return Err(Refusal::Stopping),
-                };
-                let why = "this client reads too slowly, and has missed entries";
-                let piece = piece.ok_or_else(|| Refusal::Busy(why.into()))?;
-                if has_begun || piece.starts_message {
-                    return Ok(Some((piece.bytes.clone(), (ring, true))));
-                }
-            }
-        });
+        let ring = self.join()?;
+        let next = ring.borrow().end();
+        let reader = Reader { ring, feed: self.feed.clone(), next, has_begun: false };
+        let pieces = stream::try_unfold(reader, async |mut it| Ok(Some((it.read().await?, it))));
         let mut response = Response::new(stream::empty().boxed());
         response.extensions_mut().insert(Opened::of_encoded(pieces));
         Ok(response)
@@ -106,74 +83,76 @@ fn follow(feed: &Feed, has: &Inventory) -> Result<Follower, Refusal> {
     feed.follow_uncharged(Caller::entries(), has.clone(), Box::new(|_| async { None }.boxed()))
 }
 
-/// The pieces that clients can still get.
-#[derive(Default)]
-struct Kept {
-    pieces: VecDeque<Arc<Piece>>,
-    bytes: usize,
+/// One client's place in the stream.
+struct Reader {
+    ring: Receiver<Ring>,
+    feed: Feed,
+    next: usize,
+    has_begun: bool,
 }
 
-impl Kept {
-    async fn send(&mut self, messages: Vec<u8>, ring: &Sender<Item>) {
-        for (nth, bytes) in
-            messages.chunks(ENTRIES_PIECE_BYTES).map(Bytes::copy_from_slice).enumerate()
-        {
-            self.bytes += bytes.len();
-            let piece = Arc::new(Piece { bytes, starts_message: nth == 0 });
-            _ = ring.send(Ok(Arc::downgrade(&piece)));
-            self.pieces.push_back(piece);
-            while self.bytes > RING_BYTES || self.pieces.len() > RING_PIECES {
-                self.bytes -= self.pieces.pop_front().map_or(0, |oldest| oldest.bytes.len());
+impl Reader {
+    async fn read(&mut self) -> Result<Bytes, Refusal> {
+        loop {
+            let kept = self.ring.borrow_and_update().get(self.next)?;
+            let Some(Kept { piece, encoded, .. }) = kept else {
+                self.ring.changed().await.map_err(|_| Refusal::Stopping)?;
+                continue;
+            };
+            self.next += 1;
+            self.has_begun |= piece.starts_message();
+            match encoded {
+                _ if !self.has_begun => {}
+                Some(encoded) => return Ok(encoded),
+                None => {
+                    let (part, encode) = (piece.part.clone(), move |it: Vec<u8>| piece.encode(&it));
+                    return read_again(&self.feed, part, encode).await.ok_or_else(too_slow);
+                }
             }
-            // The clients are on this thread, and a backlog must not overrun them.
-            tokio::task::yield_now().await;
         }
     }
 }
 
-/// Reads from the log what the assembly has let go of. `None` if the log has lost any of it.
-async fn read_again(feed: &Feed, part: Part) -> Option<Vec<u8>> {
-    let Part { slot, indices, last_root, bytes } = part;
-    let archive = feed.archive_with(slot, indices.end).await;
-    let read = move || {
-        archive.refresh().ok()?;
-        let (mut whole, mut unread) = (vec![0; bytes], bytes);
-        // Last first, and the batch may begin amid the first.
-        for set in archive.chain(slot, last_root, indices.len() as u32).ok()? {
-            let payload = set.ok()?.payload();
-            let own = &payload[payload.len().saturating_sub(unread)..];
-            whole[unread - own.len()..unread].copy_from_slice(own);
-            unread -= own.len();
-        }
-        (unread == 0).then_some(whole)
-    };
-    keelway_pool::run(Queue::Remote, read).await
+async fn send(pieces: Vec<(Piece, Vec<u8>)>, ring: &Sender<Ring>) {
+    for (piece, data) in pieces {
+        ring.send_modify(|ring| ring.push(piece, &data));
+        // The clients are on this thread, and those that keep up should not need the log.
+        tokio::task::yield_now().await;
+    }
+}
+
+/// Reads from the log what memory no longer holds. `None` if the log has lost any of it.
+async fn read_again<T: Send + 'static>(
+    feed: &Feed,
+    part: Part,
+    then: impl FnOnce(Vec<u8>) -> T + Send + 'static,
+) -> Option<T> {
+    let archive = feed.archive_with(part.slot, part.indices.end).await;
+    keelway_pool::run(Queue::Remote, move || part.read(&archive).map(then)).await
 }
 
 /// Runs until the last client has gone, which a heartbeat shows at the latest.
 async fn fill(
-    ring: &Sender<Item>,
+    ring: &Sender<Ring>,
     feed: &Feed,
     mut follower: Follower,
     mut has: Inventory,
 ) -> Result<(), Refusal> {
-    let (mut assembly, mut kept) = (Assembly::default(), Kept::default());
+    let mut assembly = Assembly::default();
     while ring.receiver_count() > 0 {
-        let (batch, mut messages) = (follower.next_batch().await?, Vec::new());
+        let (batch, mut pieces) = (follower.next_batch().await?, Vec::new());
         has.forget_below(batch.from_slot);
         for event in batch.events.iter().flat_map(|it| &it.kind) {
             has.note(event)?;
             let mut lacked = None;
             if let Some(part) = assembly.lacks(event) {
                 // Each such part may be as large as a message, and need not delay those before it.
-                kept.send(std::mem::take(&mut messages), ring).await;
-                lacked = read_again(feed, part).await;
+                send(std::mem::take(&mut pieces), ring).await;
+                lacked = read_again(feed, part, std::convert::identity).await;
             }
-            assembly.take(event, lacked, |entry| {
-                messages.extend_from_slice(&encode_message(&entry, &mut BytesMut::new()));
-            });
+            assembly.take(event, lacked, |part, batch| add_batch(&mut pieces, part, batch));
         }
-        kept.send(messages, ring).await;
+        send(pieces, ring).await;
         if has.entries() > MOST_REMEMBERED
             && let Some(slot) = has.middle_slot()
         {

@@ -8,6 +8,7 @@ mod access;
 mod assembly;
 mod entries;
 mod lobby;
+mod ring;
 mod tls;
 
 use std::collections::HashMap;
@@ -50,6 +51,9 @@ const MOST_CALLS: usize = 64;
 /// TLS keeps up to 64 KiB to send, and a record before and after decrypting it.
 const CONNECTION: Weight =
     Weight { bytes: memory::connection(MOST_CALLS).bytes + (100 << 10), leaves_bytes: 0 };
+/// What may be on its way to the node: a leader's three largest calls, with room for updates to come late.
+/// [`Paced`] bounds how much of it is in memory.
+const WINDOW_BYTES: u32 = 32 << 20;
 /// A machine that takes in nothing for this long has vanished, and its seat is freed.
 const VANISHED_AFTER: Duration = Duration::from_secs(60);
 
@@ -109,9 +113,16 @@ impl RemoteServer {
 impl Port {
     fn new(tls: Option<Tls>, tokens: Option<Tokens>, roles: &[Role], routes: Routes) -> Arc<Self> {
         let limits = roles.iter().map(|&role| {
-            let memory = memory::quota(memory_bytes(role));
+            let (memory, for_requests) = match role {
+                Role::Host => memory::quotas_of_host(memory_bytes(role)),
+                _ => {
+                    let memory = memory::quota(memory_bytes(role));
+                    (memory.clone(), memory)
+                }
+            };
             let seats = Seats::new(memory.of_things("connections", MOST_CONNECTIONS, CONNECTION));
-            (role, (seats, Arc::new(Admission::new(routes.clone(), &memory, MOST_CALLS))))
+            let admission = Admission::new(routes.clone(), &memory, &for_requests, MOST_CALLS);
+            (role, (seats, Arc::new(admission)))
         });
         Arc::new(Self { tls, tokens, limits: limits.collect() })
     }
@@ -186,7 +197,7 @@ impl Port {
         };
         let calls = memory::calls_per_connection(MOST_CALLS);
         tokio::select! {
-            () = serve_calls(stream, tasks, calls, watcher, admit) => {}
+            () = serve_calls(stream, tasks, (calls, WINDOW_BYTES), watcher, admit) => {}
             () = async { seat.wait().await.closing_time().await } => {}
         }
         Ok(())

@@ -5,6 +5,7 @@ use std::net::{SocketAddr, TcpListener};
 use futures_util::FutureExt;
 use keelway_api::remote::{RemoteServer, Tokens};
 use keelway_client::Inventory;
+use keelway_fragment::{BlockEncoder, BlockPlan, END_OF_BATCH, Shape};
 use proto::shredstream::shredstream_proxy_client::ShredstreamProxyClient;
 use proto::shredstream::{Entry, SubscribeEntriesRequest};
 use tonic::{Status, Streaming, transport::Endpoint};
@@ -13,6 +14,7 @@ use super::*;
 
 const READ: &str = "the-readers-token";
 const HOST: &str = "the-hosts-own-token";
+const LARGEST_CALL_FRAGMENTS: usize = 3400;
 
 /// TCP ports beside a [`Running`] server, on a thread of their own.
 struct Ports {
@@ -205,4 +207,98 @@ async fn entries_are_refused_while_catching_up_and_a_stalled_client_loses_only_i
     };
     assert_eq!(name(end), Some("busy"));
     assert!(brisk.message().now_or_never().is_none_or(|it| it.is_ok()));
+}
+
+#[tokio::test]
+async fn a_block_that_a_late_set_frees_reaches_each_client_of_entries_at_its_own_pace() {
+    let (_folder, socket, _) = socket();
+    let mut node = TestNode::new(1 << 30);
+    let running = Running::ready(&socket, &node);
+    running.feed.follow_chain(|| keelway_stream::Present { tip: Some(1), ..Default::default() });
+    let ports = Ports::beside(&running);
+    let clients = [entries(ports.entries).await.unwrap(), entries(ports.entries).await.unwrap()];
+
+    // Twice the ring, in batches that share a piece, fill one, or need several.
+    let plan = BlockPlan { chain_version: CHAIN, slot: 1, parent_offset: 1, parent_id: [9; 32] };
+    let (mut encoder, shape) = (BlockEncoder::new(plan), Shape { k: 64, m: 1 });
+    let (mut sets, mut batches) = (Vec::new(), Vec::new());
+    for count in [1, 1, 2, 4, 11].repeat(30) {
+        let bytes = 0..count * shape.capacity(true);
+        let batch = Vec::from_iter(bytes.map(|at| (at % 251 + batches.len()) as u8));
+        for (nth, payload) in batch.chunks(shape.capacity(true)).enumerate() {
+            let plan = encoder.plan(shape, if nth + 1 == count { END_OF_BATCH } else { 0 });
+            sets.push(encoder.encode(&leader(), &plan, payload));
+        }
+        batches.push(batch);
+    }
+    for sets in [&sets[1..], &sets[..1]] {
+        node.send(sets);
+        running.feed.committed();
+    }
+    // The second reads nothing until the first has all.
+    for mut client in clients {
+        for (nth, batch) in batches.iter().enumerate() {
+            let entry = tokio::time::timeout(PATIENCE, client.message()).await.expect("a batch");
+            assert!(entry.unwrap().unwrap().entries == batch, "batch {nth}");
+        }
+    }
+}
+
+/// Submits three calls of nearly 4 MiB at once.
+async fn submit_largest_calls(channel: tonic::transport::Channel) -> Result<(), Status> {
+    let submit = async || {
+        let fragments = vec![Bytes::from(vec![1; 1228]); LARGEST_CALL_FRAGMENTS];
+        let mut request = tonic::Request::new(proto::SubmitFragmentsRequest { fragments });
+        request.metadata_mut().insert("authorization", format!("Bearer {HOST}").parse().unwrap());
+        proto::keelway_client::KeelwayClient::new(channel.clone()).submit_fragments(request).await
+    };
+    tokio::try_join!(submit(), submit(), submit()).map(drop)
+}
+
+#[tokio::test]
+async fn a_remote_leader_that_follows_can_have_three_of_the_largest_calls_open() {
+    let (_folder, socket, _) = socket();
+    let running = Running::ready(&socket, &TestNode::new(ROOMY_BYTES));
+    let ports = Ports::beside(&running);
+    let mut follower = ports.client(HOST).follow(Inventory::from_slot(1));
+    follower.next_batch().await.unwrap();
+    let channel = Endpoint::from_shared(format!("http://{}", ports.api)).unwrap().connect().await;
+    submit_largest_calls(channel.unwrap()).await.unwrap();
+
+    let mut streams = Vec::new();
+    while let Some(stream) = try_subscribe(&ports.client(HOST), Start::Oldest).await {
+        streams.push(stream);
+    }
+    assert!(streams.len() < 13, "one address's streams leave a quarter to the others");
+}
+
+#[tokio::test]
+async fn a_remote_leaders_calls_wait_for_no_round_trip() {
+    let (_folder, socket, _) = socket();
+    let running = Running::ready(&socket, &TestNode::new(ROOMY_BYTES));
+    let ports = Ports::beside(&running);
+    let proxy = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}", proxy.local_addr().unwrap());
+    let (way_back, is_cut) = oneshot::channel::<()>();
+    let mut node = tokio::net::TcpStream::connect(ports.api).await.unwrap();
+    tokio::spawn(async move {
+        let (mut leader, _) = proxy.accept().await.unwrap();
+        let (mut near, mut far) = (leader.split(), node.split());
+        let back = async {
+            tokio::select! { biased; _ = is_cut => {}, _ = tokio::io::copy(&mut far.0, &mut near.1) => {} }
+        };
+        tokio::join!(tokio::io::copy(&mut near.0, &mut far.1), back)
+    });
+    let channel = Endpoint::from_shared(url).unwrap().connect().await.unwrap();
+    // An answer shows that the connection's settings have come.
+    let mut stub = proto::keelway_client::KeelwayClient::new(channel.clone());
+    stub.status(proto::StatusRequest::default()).await.unwrap_err();
+    drop(way_back);
+    tokio::spawn(submit_largest_calls(channel));
+    let all_taken = async {
+        while running.host.submitted.lock().unwrap().len() < 3 * LARGEST_CALL_FRAGMENTS {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    };
+    tokio::time::timeout(PATIENCE, all_taken).await.expect("they need no word from the node");
 }

@@ -21,5 +21,5 @@ When a fragment of such a slot comes, the owner opens no set and relays nothing.
 
 **Tests.** `slow_start_on_many_sets.py`, and those of `crates/ledger/tests/pipeline/unloaded.rs`. With the limit lowered to one set, so that nearly every restart takes this way, the simulator passed 2,000 seeds.
 
-**Cost.** The ledger's thread waits for that read, once for each slot, and someone who replays old fragments can ask for all of them. That is at most the time that the start used to take.
+**Cost.** The ledger's thread waits for that read, once for each slot, and someone who replays old fragments can ask for all of them. We took that for at most the time that the start used to take, which was wrong: see bug [2701](2701-repeats-stall-a-restarted-node.md).
 The start still reads and decodes the window's indexes, 350 bytes a set. Slots without a block are loaded as before, and a third of a window's leaders can put 0.9 million sets in those.

@@ -17,6 +17,7 @@ use crate::notices::Notices;
 use crate::restore::{Restored, restore};
 use crate::step::{BYTES_PER_LOCK, Pace};
 use crate::torn::WriteBacks;
+use crate::unloaded::Loading;
 use crate::{Catalog, Checkpoint, Mark, Previews, Signers, decode_record, torn_sets};
 
 /// No range is released from the oldest quarter of a full log.
@@ -165,6 +166,7 @@ pub struct Ledger {
     pub(crate) journal: Journal,
     marks: Vec<Mark>,
     pub(crate) catalog_at_start: Catalog,
+    pub(crate) loading: Loading,
     pub(crate) log_options: Options,
     syncs_per_commit: u64,
     /// A commit has found the disk full, and no other begins until it is durable.
@@ -229,7 +231,7 @@ impl Ledger {
         now: Now,
     ) -> Result<Self, LedgerError> {
         let log = Log::open(disk, settings.log)?;
-        let Restored { sequencer, marks, catalog, last_record } =
+        let Restored { sequencer, marks, catalog, last_record, loading } =
             restore(&log.reader(), settings.memory)?;
         // A segment starts as soon as the last is full, so the newest may have no record yet.
         let was_unclean =
@@ -238,6 +240,7 @@ impl Ledger {
             sequencer,
             journal: Journal::new(log, catalog.clone()),
             catalog_at_start: catalog,
+            loading,
             marks,
             log_options: settings.log,
             syncs_per_commit: 1,
@@ -376,6 +379,11 @@ impl Ledger {
     /// See [`Sequencer::take`]. Commit after about a megabyte of sets.
     pub fn take(&mut self, arrival: Arrival, now: Now) -> bool {
         self.note_new_leaders();
+        let is_evidence = matches!(arrival, Arrival::Proof(_) | Arrival::OldFragment(_));
+        if is_evidence && self.sequencer.is_unloaded(arrival.slot()) {
+            self.loading.keep(arrival);
+            return false;
+        }
         self.load(arrival.slot(), now);
         self.is_signed(&arrival) && self.sequencer.take(arrival, now, &mut self.journal)
     }

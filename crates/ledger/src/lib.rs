@@ -19,6 +19,7 @@ mod restore;
 mod signers;
 mod step;
 mod torn;
+mod unloaded;
 mod waiting;
 
 pub use ahead::Audience;

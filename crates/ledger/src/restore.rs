@@ -4,6 +4,7 @@ use keelway_log::{Entry, LogReader};
 use keelway_sequencer::{LateBlocks, Sequencer};
 use keelway_types::{MemoryLimits, Now, Record, SlotSet};
 
+use crate::unloaded::Loading;
 use crate::{Catalog, Checkpoint, Key, Ledger, LedgerError, Mark, Order, decode_record, torn_sets};
 
 pub(crate) struct Restored {
@@ -11,6 +12,7 @@ pub(crate) struct Restored {
     pub marks: Vec<Mark>,
     pub catalog: Catalog,
     pub last_record: Option<Record>,
+    pub loading: Loading,
 }
 
 /// Reads the newest checkpoint, and the records of every slot that it does not call closed.
@@ -57,16 +59,19 @@ pub(crate) fn restore(reader: &LogReader, memory: MemoryLimits) -> Result<Restor
         }
         Ok::<_, LedgerError>(())
     })?;
-    Ok(Restored { sequencer, marks, catalog, last_record })
+    let loading = Loading::of(first.unwrap_or_default()..segments.end);
+    Ok(Restored { sequencer, marks, catalog, last_record, loading })
 }
 
 impl Ledger {
-    /// Reads a slot's sets, if the start has left them in the log.
+    /// Reads a slot's sets at once, if they are still [unloaded](crate::unloaded). It can take as long as
+    /// a start, so no packet may cause it on a live node.
     pub(crate) fn load(&mut self, slot: u64, now: Now) {
         if self.sequencer.is_unloaded(slot) {
-            let has_all = self.read_sets_of(slot).is_ok();
+            // A slot that lacks sets afterwards is closed.
+            _ = self.read_sets_of(slot);
             self.collect_torn_sets();
-            self.sequencer.end_loading(slot, has_all, now, &mut self.journal);
+            self.sequencer.end_loading(slot, now, &mut self.journal);
         }
     }
 

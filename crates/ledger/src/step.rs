@@ -39,6 +39,11 @@ pub trait Books {
     /// What the owner must be told.
     fn take_commands(&mut self) -> Vec<Command>;
 
+    /// The slots whose reports would hold up the others now, in order. A paced exchange leaves those with the owner.
+    fn unready_slots(&self) -> Vec<u64> {
+        Vec::new()
+    }
+
     /// Applies the owner's reports in their fair order, while `wants_more` than so many bytes, and
     /// gives it the commands that come of them. Returns when the next report is due, if one is left.
     fn exchange(
@@ -50,7 +55,9 @@ pub trait Books {
     ) -> Option<Duration> {
         let (mut bytes, mut due) = (0, Some(Duration::ZERO));
         while due.is_some_and(|due| due <= now.monotonic) && wants_more(self, bytes) {
+            let unready = if is_paced { self.unready_slots() } else { Vec::new() };
             let mut owner = shared.owner();
+            owner.hold_reports(unready);
             let batches = owner.take_reports(BYTES_PER_LOCK, is_paced.then_some(now.monotonic));
             due = owner.reports_due();
             drop(owner);
@@ -78,6 +85,10 @@ impl Books for Ledger {
 
     fn take_commands(&mut self) -> Vec<Command> {
         self.sequencer.take_commands()
+    }
+
+    fn unready_slots(&self) -> Vec<u64> {
+        self.sequencer.unloaded().collect()
     }
 }
 
@@ -166,6 +177,7 @@ impl Ledger {
             self.exchange(shared, now, true, |_, _| false);
             return Ok(Begun::default());
         }
+        self.load_if_due(now);
         let usual_bytes_per_us = self.pace.slot_length.scale(STEP_BYTES_PER_SYNC_US);
         let bytes_per_us = self.pace_by_load(shared, now).max(usual_bytes_per_us) as usize;
         let most = self.pace.last_sync_time.as_micros() as usize * bytes_per_us;
@@ -220,11 +232,13 @@ impl Ledger {
     ) -> WindowState {
         let (mut window, waiting) = (window.into(), shared.owner().slots_with_work());
         self.sequencer.keep_collecting(waiting.iter().copied().collect());
-        let spared = self.pace.waiting.spared(waiting, now.monotonic);
+        let unjudged = self.awaiting_load(&waiting);
+        let mut spared = self.pace.waiting.spared(waiting, now.monotonic);
         if let (WindowState::Known(window), Some(first)) = (&mut window, spared.first()) {
             window.lost_below = window.lost_below.min(first);
             window.abandon_below = window.abandon_below.min(first);
         }
+        unjudged.into_iter().for_each(|slot| spared.insert(slot));
         self.sequencer.spare(spared);
         self.tick(window, now);
         window
@@ -244,6 +258,7 @@ impl Ledger {
             sync_time = sync_time.max(finished.sync_time);
         })?;
         self.note_end(now);
+        self.loading.end_step(now.monotonic);
         if self.journal.appended.is_empty() && self.pace.ahead.audience == Audience::Durable {
             self.seal_if_due(now)?;
         }
@@ -309,7 +324,8 @@ impl Ledger {
         let seal = self.pace.seal_due.filter(|_| self.log().commits_in_flight() == 0);
         // The commit of held notices stands in for a seal.
         let seal = self.notices_held_until().or(seal);
-        let due = [reports, self.sequencer.backlog_due(), seal].into_iter().flatten();
+        let due =
+            [reports, self.sequencer.backlog_due(), self.loading_due(), seal].into_iter().flatten();
         let is_committed = !self.is_retrying && !self.has_due_records() && !self.is_trim_due();
         let due = if is_committed {
             due.fold(self.pace.next_tick, Duration::min)

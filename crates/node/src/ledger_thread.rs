@@ -148,6 +148,7 @@ impl LedgerThread {
         self.ledger.allow_commits_in_flight(1);
         self.commit()?;
         jobs.into_iter().for_each(|job| self.serve(job));
+        self.ledger.load_awaited(&self.core.shared, self.core.now());
         self.core.counters();
         // No `restart` will tell of the last losses, so their event is waited for.
         if let Some(due) = self.ledger.overload_due(&self.core.shared) {

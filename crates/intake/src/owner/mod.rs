@@ -279,6 +279,11 @@ impl Owner {
         self.reports.take(bytes, paced_at, &self.shards)
     }
 
+    /// Gives these slots' reports no turn until the next call. The slots must be in order.
+    pub fn hold_reports(&mut self, slots: Vec<u64>) {
+        self.reports.held_slots = slots;
+    }
+
     /// The monotonic time from which there is another report to take. It may be past.
     pub fn reports_due(&self) -> Option<Duration> {
         self.reports.next().map(|(due, _)| due)

@@ -1,8 +1,8 @@
 //! A start on a window with so many sets that it leaves those of complete slots in the log.
 
 use keelway_fragment::Shape;
-use keelway_intake::Outcome;
-use keelway_sequencer::SlotStatus;
+use keelway_intake::{Load, Outcome};
+use keelway_sequencer::{Arrival, SlotStatus};
 use keelway_types::{ConflictKind, MemoryLimits, Record};
 
 use crate::rig::*;
@@ -70,4 +70,46 @@ fn a_slot_that_can_no_longer_be_read_is_closed_and_logs_no_set_again() {
         (rig.pipeline.books.sequencer().status(5), sets(&rig)),
         (SlotStatus::Closed, before)
     );
+}
+
+/// Takes packets, and one step of the ledger, as a node does.
+fn step(rig: &mut Rig, packets: &[Vec<u8>]) {
+    let packets = Vec::from_iter(packets.iter().map(|bytes| from_network(bytes)));
+    rig.pipeline.worker.step(&packets, rig.now, Load::Normal);
+    let stepped = rig.pipeline.books.step(&rig.pipeline.shared, |_| rig.setup.window, || rig.now);
+    rig.logged.extend(stepped.unwrap().logged);
+}
+
+/// A rival for slot 3 that waits at the owner, and one for slot 5 that came behind the window.
+fn with_waiting_rivals() -> Rig {
+    let (mut rig, blocks) = restarted();
+    let rival = |slot: usize| blocks[slot][50].edited(|_| {}).data()[0].clone();
+    let old = keelway_fragment::Fragment::parse(&rival(5), CHAIN).unwrap().to_buf();
+    rig.pipeline.books.take(Arrival::OldFragment(old), rig.now);
+    let honest = block(100, &SHAPES[..2]);
+    step(&mut rig, &[vec![rival(3)], everything(&honest)].concat());
+    rig.assert_delivered(&honest);
+    assert!([3, 5].iter().all(|&slot| rig.pipeline.books.sequencer().is_unloaded(slot)));
+    rig
+}
+
+#[test]
+fn only_its_own_fragments_wait_for_a_slot_to_be_read_and_it_stays_open_for_them() {
+    let mut rig = with_waiting_rivals();
+    rig.setup.window =
+        keelway_types::Window { first: 90, expire_below: 90, held_below: 90, ..rig.setup.window };
+    for _ in 0..100 {
+        rig.now.monotonic += std::time::Duration::from_secs(1_000);
+        step(&mut rig, &[]);
+    }
+    assert_eq!(rig.proven_conflicts(), [ConflictKind::Equivocation; 2]);
+    assert_eq!(rig.pipeline.books.sequencer().status(3), SlotStatus::Closed);
+}
+
+#[test]
+fn a_clean_stop_judges_the_fragments_that_wait() {
+    let mut rig = with_waiting_rivals();
+    rig.pipeline.books.load_awaited(&rig.pipeline.shared, rig.now);
+    step(&mut rig, &[]);
+    assert_eq!(rig.proven_conflicts(), [ConflictKind::Equivocation; 2]);
 }

@@ -1,7 +1,7 @@
 //! Complete slots whose sets a start has left in the log, because the window had too many to read in time.
 //!
 //! Such a slot has rows only for its first and last set, which link it to other blocks. The rest are needed only
-//! to judge a further fragment, which seldom comes. The caller loads them before it hands over anything of the slot.
+//! to judge a further fragment. So the caller loads them after the start, before it hands over anything of the slot.
 
 use std::collections::BTreeMap;
 
@@ -38,6 +38,11 @@ impl Sequencer {
         self.unloaded.contains(&slot)
     }
 
+    /// Those slots, in order.
+    pub fn unloaded(&self) -> impl Iterator<Item = u64> {
+        self.unloaded.iter().copied()
+    }
+
     /// The record's slot, if a start passes over that record in a slot that it leaves unloaded.
     pub fn slot_if_needless(record: &Record) -> Option<u64> {
         match record {
@@ -55,8 +60,12 @@ impl Sequencer {
         }
     }
 
-    /// Tells the owner of the sets that were loaded. If some could not be read, the slot is closed.
-    pub fn end_loading(&mut self, slot: u64, has_all: bool, now: Now, store: &mut dyn Store) {
+    /// Tells the owner of the sets that were loaded, and returns their number. If some could not be read, the slot is closed.
+    pub fn end_loading(&mut self, slot: u64, now: Now, store: &mut dyn Store) -> usize {
+        let claim = |index| self.slots.get(&slot)?.claim(index);
+        let chain =
+            std::iter::successors(claim(0), |it| claim(it.end()).filter(|_| !it.ends_block));
+        let (sets, has_all) = chain.fold((0, false), |(sets, _), it| (sets + 1, it.ends_block));
         self.unloaded.remove(&slot);
         let told = self.slots.get(&slot).and_then(|state| self.restored_sets(slot, state));
         self.commands.extend(told);
@@ -64,6 +73,7 @@ impl Sequencer {
         if !has_all {
             self.close_now(slot, AbandonReason::Expired, &mut Turn { now, store });
         }
+        sets
     }
 
     pub(super) fn restored_sets(&self, slot: u64, state: &Slot) -> Option<Command> {

@@ -274,7 +274,7 @@ impl Feed {
         let consumer = self.consumers.admit(caller, false)?;
         self.wait_out_delays().await?;
         let (log, present) = (self.log.clone(), self.present.clone());
-        let (archive, is_resumed) = (self.archive.clone(), matches!(start, Start::Cursor(_)));
+        let archive = self.archive.clone();
         let opening = keelway_pool::run(consumer.caller.queue(Queue::Host), move || {
             let now = present.get().map(|present| present()).unwrap_or_default();
             let mut subscription =
@@ -284,7 +284,7 @@ impl Feed {
         });
         let subscription = opening.await?;
         let segment = subscription.needs_segment().filter(|_| consumer.caller.steers());
-        let place = segment.map(|it| self.places.begin(it, is_resumed));
+        let place = segment.map(|it| self.places.begin(it, subscription.is_resumed()));
         Ok(Subscriber::new(
             subscription,
             place,

@@ -1,6 +1,7 @@
 //! Where in the log consumers will read on, also those that are away. Catching up spares that.
 //!
-//! Consumers have no names, so one that resumes is taken to be the one that left off nearest after its cursor.
+//! Consumers have no names, so one that resumes may be any of those that left off after its cursor.
+//! The oldest of those places stays until all of them are back.
 
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
@@ -15,7 +16,23 @@ const MOST_AWAY: usize = 64;
 #[derive(Default)]
 pub struct Places {
     reading: Mutex<Vec<Weak<AtomicU64>>>,
-    away: Mutex<Vec<u64>>,
+    /// In order of both fields.
+    away: Mutex<Vec<Away>>,
+}
+
+/// A consumer that is away, and left off in one of these segments or between them.
+#[derive(Clone, Copy)]
+struct Away {
+    first: u64,
+    last: u64,
+}
+
+/// Only the number of consumers before and after each segment matters, so each field is sorted by itself.
+fn sort(away: &mut [Away]) {
+    let mut lasts = Vec::from_iter(away.iter().map(|it| it.last));
+    lasts.sort_unstable();
+    away.sort_unstable_by_key(|it| it.first);
+    away.iter_mut().zip(lasts).for_each(|(it, last)| it.last = last);
 }
 
 /// The place of one subscription. It is remembered when that ends.
@@ -28,10 +45,11 @@ impl Places {
     /// Notes a consumer that has left off in this segment.
     pub fn remember(&self, segment: u64) {
         let mut away = self.away.lock();
-        away.push(segment);
+        away.push(Away { first: segment, last: segment });
+        sort(&mut away);
         if away.len() > MOST_AWAY {
-            away.sort_unstable();
-            let closest = (1..away.len()).rev().min_by_key(|&at| away[at] - away[at - 1]);
+            let closest =
+                (1..away.len()).rev().min_by_key(|&at| away[at].first - away[at - 1].first);
             closest.map(|at| away.remove(at));
         }
     }
@@ -55,17 +73,21 @@ impl Places {
     /// All places from the log's `oldest` segment on, in order.
     pub fn since(&self, oldest: u64) -> Vec<u64> {
         let mut away = self.away.lock();
-        away.retain(|&segment| segment >= oldest);
+        away.retain(|it| it.last >= oldest);
+        away.iter_mut().filter(|it| it.first < oldest).for_each(|it| it.first = it.last);
+        sort(&mut away);
         let reading = self.reading().into_iter().filter(|&it| it >= oldest);
-        let mut all = Vec::from_iter(reading.chain(away.iter().copied()));
+        let mut all = Vec::from_iter(reading.chain(away.iter().map(|it| it.first)));
         all.sort_unstable();
         all
     }
 
     pub(crate) fn begin(self: &Arc<Self>, segment: u64, is_resumed: bool) -> Place {
         let mut away = self.away.lock();
-        let nearest = (0..away.len()).filter(|&at| away[at] >= segment).min_by_key(|&at| away[at]);
-        nearest.filter(|_| is_resumed).map(|at| away.remove(at));
+        if is_resumed && let Some(nearest) = away.iter().position(|it| it.last >= segment) {
+            (nearest + 1..away.len()).for_each(|at| away[at - 1].last = away[at].last);
+            away.pop();
+        }
         let (segment, mut reading) = (Arc::new(AtomicU64::new(segment)), self.reading.lock());
         reading.retain(|it| it.strong_count() > 0);
         reading.push(Arc::downgrade(&segment));
@@ -94,9 +116,23 @@ mod tests {
         let places = Arc::<Places>::default();
         [3, 7, 9].into_iter().for_each(|segment| places.begin(0, false).move_to(segment));
         let resumed = places.begin(6, true);
-        assert_eq!(places.since(0), [3, 6, 9]);
+        assert_eq!(places.since(0), [3, 6, 7]);
         resumed.move_to(12);
-        assert_eq!(places.since(4), [9, 12]);
+        assert_eq!(places.since(4), [7, 12]);
+        assert_eq!(places.since(8), [9, 12]);
+    }
+
+    #[test]
+    fn a_consumer_that_resumes_twice_erases_no_others_place_and_none_stays_once_all_are_back() {
+        let places = Arc::<Places>::default();
+        [3, 4].into_iter().for_each(|segment| places.remember(segment));
+        places.begin(3, true).move_to(9);
+        let again = places.begin(3, true);
+        again.move_to(12);
+        assert!(places.since(0)[0] <= 4);
+        let other = places.begin(4, true);
+        other.move_to(11);
+        assert_eq!(places.since(0), [11, 12]);
     }
 
     #[test]

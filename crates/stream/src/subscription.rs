@@ -328,6 +328,11 @@ impl Subscription {
         (self.cursor.next_seq, self.cursor.unix_us)
     }
 
+    /// Whether it began at a cursor of this log.
+    pub fn is_resumed(&self) -> bool {
+        self.is_resumed
+    }
+
     /// The segment of the log that it has read up to. `None` if it fetches what is trimmed by itself.
     pub fn needs_segment(&self) -> Option<u64> {
         (self.if_too_old != IfTooOld::Fill).then(|| self.lookahead.first_untaken_segment())

@@ -24,7 +24,8 @@ pub(super) fn first_answers(record: &Record, scenario: &Scenario, findings: &mut
             });
             // What it read from a later process says nothing of this one.
             let (Some((run, opened_us)), None) = (opens.next(), opens.next()) else { continue };
-            let (started_us, served_us) = (node.runs[run].started_us, served_us(node, run));
+            let (started_us, served_us) =
+                (node.runs[run].started_us, served_us(scenario, node, run));
             let read_through = life.events().any(|(_, got)| got.unix_us > opened_us);
             let steady = peers().all(|peer| record.nodes[peer].undisturbed(started_us..served_us));
             if !read_through || !steady {
@@ -66,19 +67,30 @@ fn newcomers(node: &NodeRecord) -> impl Iterator<Item = &Life> {
     node.lives.iter().filter(|life| life.role == Role::Newcomer)
 }
 
-/// Whether a consumer that has resumed, with these entries, read only events from before the node's start.
-/// A node that catches up gives those to a consumer whose place it needs.
-fn reads_only_old_events(entries: &[Entry], started_us: u64) -> bool {
-    let call = entries.iter().take_while(|it| matches!(it.seen, Seen::Event(_) | Seen::Fetched(_)));
-    let logged_us = call.filter_map(|entry| match &entry.seen {
-        Seen::Event(got) if got.seq > 0 => Some(got.unix_us),
-        _ => None,
-    });
-    logged_us.max().is_some_and(|last_us| last_us < started_us)
+/// The events of `run`'s log up to a time, by number, as far as any consumer got them.
+fn log_at(node: &NodeRecord, run: usize, at_us: u64) -> BTreeMap<u64, &Got> {
+    let events = node.lives.iter().flat_map(Life::events).map(|(_, got)| got);
+    events
+        .filter(|got| got.seq > 0 && got.unix_us <= at_us)
+        .filter(|got| node.inherits(run, node.run_at(got.unix_us)))
+        .map(|got| (got.seq, got))
+        .collect()
 }
 
-/// When `run` first told any consumer something other than "catching up", or than its own old events.
-fn served_us(node: &NodeRecord, run: usize) -> u64 {
+/// The first event of a call with these entries, if it read only events from before the node's start.
+fn first_if_all_old(entries: &[Entry], started_us: u64) -> Option<u64> {
+    let call = entries.iter().take_while(|it| matches!(it.seen, Seen::Event(_) | Seen::Fetched(_)));
+    let mut logged = call.filter_map(|entry| match &entry.seen {
+        Seen::Event(got) if got.seq > 0 => Some(got),
+        _ => None,
+    });
+    let first = logged.clone().next()?.seq;
+    logged.all(|got| got.unix_us < started_us).then_some(first)
+}
+
+/// When `run` first told any consumer something other than "catching up". One that is half the log behind
+/// may get its events from before the start, since the node needs their room.
+fn served_us(scenario: &Scenario, node: &NodeRecord, run: usize) -> u64 {
     let answers = node.lives.iter().flat_map(|life| {
         let has_opened =
             |at| life.entries[..at].iter().any(|it| matches!(it.seen, Seen::Opened { .. }));
@@ -86,8 +98,14 @@ fn served_us(node: &NodeRecord, run: usize) -> u64 {
             Seen::Opened { run: opened, log_changed } => {
                 let is_resumed = || has_opened(at) && !log_changed;
                 let rest = &life.entries[at + 1..];
-                *opened == run
-                    && !(is_resumed() && reads_only_old_events(rest, node.runs[run].started_us))
+                let is_far_behind = |seq: u64| {
+                    let log = log_at(node, run, it.at_us);
+                    let unread: usize = log.range(seq..).map(|(_, got)| got.bytes).sum();
+                    // Half of the four fifths that are ranges in a full log.
+                    unread as u64 >= (scenario.log_limit_mib << 20) * 2 / 5
+                };
+                let first = || first_if_all_old(rest, node.runs[run].started_us);
+                *opened == run && !(is_resumed() && first().is_some_and(is_far_behind))
             }
             // A consumer that stalls may read a refusal long after its process has ended.
             Seen::Refused { name, .. } => {
@@ -118,12 +136,7 @@ fn rightly_refused(
         _ => None,
     });
     let Some((refused_us, last_trimmed, oldest_seq)) = refusal else { return BTreeMap::new() };
-    let events = node.lives.iter().flat_map(Life::events).map(|(_, got)| got);
-    let log: BTreeMap<u64, &Got> = events
-        .filter(|got| got.seq > 0 && got.unix_us <= refused_us)
-        .filter(|got| node.inherits(run, node.run_at(got.unix_us)))
-        .map(|got| (got.seq, got))
-        .collect();
+    let log = log_at(node, run, refused_us);
 
     // A fifth is for summaries, a spare and a trimmed segment, heads and padding.
     let kept_bytes: usize = log.range(oldest_seq..).map(|(_, got)| got.bytes).sum();

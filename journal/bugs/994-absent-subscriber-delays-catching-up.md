@@ -22,7 +22,7 @@ Waiting costs time and trimming costs events, so the node waits.
 **What is fixed.** The wait used to let every subscriber in before the node had caught up, and so did one far consumer's call. That was a wrong answer, which the audit's `caught-up` saw 28 times in one run.
 Now only a subscriber that resumes half the log behind is let in, and only for the events from before the start. Blocks behind the window also leave the window its room, so they can't cause the wait.
 
-**The audit's check changed with it.** `caught-up` took any first answer for the end of catching up. It now passes over a resumed call that gave only events from before the start, since the node must give those to keep its other promise.
+**The audit's check changed with it.** `caught-up` took any first answer for the end of catching up. It now passes over a resumed call that was half the log behind and gave only events from before the start, since the node must give those to keep its other promise.
 
 **What is left.** The wait itself, of up to 30 s. The audit's `sized-log` fails `keeps-running` on it.
 

@@ -1,6 +1,8 @@
-"""A `keelway tail` is run once and ended. The log, which holds about 37 blocks, takes 30 more. The node is stopped,
-misses 12 blocks and starts. A local `keelway follow` gets a `block` for each, and the node is killed.
-Exit 1 if the log lacks one of those: none is trimmed, conflicted or another version. In the control no `tail` is run.
+"""A `keelway tail` is run once and ended. The log, which holds about 37 blocks, takes 30 more. The
+node is stopped, misses 12 blocks and starts. A local `keelway follow` gets a `block` for each, and
+the node is killed.
+Exit 1 if the log lacks one of those: none is trimmed, conflicted or another version. In the control
+no `tail` is run.
 """
 
 import asyncio

@@ -1,9 +1,12 @@
 """A member whose log holds about 37 blocks is stopped cleanly, and misses 50. Consumer A was up to
-date, and calls 20 s after the start. Exit 1 if it gets `too_old`: its place is to be spared for 30 s.
+date, and calls 20 s after the start. Exit 1 if it gets `too_old`: its place is to be spared for 30
+s.
 Consumer B calls at once:
 how=behind: it had left off `behind` blocks earlier. In the control there is no B.
-how=failover: it comes from the other member, with that one's cursor. In the control it was this node's.
-how=twice: it is killed after its first events, and resumes from the same saved cursor. In the control it is not.
+how=failover: it comes from the other member, with that one's cursor. In the control it was this
+node's.
+how=twice: it is killed after its first events, and resumes from the same saved cursor. In the
+control it is not.
 
 Options: how=behind|failover|twice late=20 behind=22
 """

@@ -142,6 +142,11 @@ impl History {
                 ensure!(position >= self.read_to, "a set that had been durable is called torn");
                 self.torn_slots.insert(claim.key.slot);
                 tally.note("set torn by a power cut");
+            } else {
+                tally.note("torn set outlasted another start");
+            }
+            if self.has_rotted {
+                tally.note("torn set beside rot");
             }
         }
         Ok(())
@@ -197,6 +202,9 @@ impl History {
                     self.first_of_their_kind.insert(seq);
                 }
                 tally.note(format_args!("conflict: {kind}"));
+                if self.torn_slots.contains(&slot) {
+                    tally.note("torn set's slot had a conflict");
+                }
             }
             Event::Drop { slot, reason, .. } => {
                 self.pressed.extend((reason == DropReason::Pressure).then_some(slot));

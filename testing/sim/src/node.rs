@@ -446,7 +446,21 @@ impl Node {
             if run.has_stepped {
                 self.history.note_start(tip);
             }
+            // A liar's torn version ends at once, to make way for a peer's whole one.
+            let mut unless_replaced = |slot, checked: Result<()>| {
+                let is_torn = || self.history.slots_torn_now().any(|it| it == slot);
+                if checked.is_ok() || at.scenario.chain.is_honest(slot) || !is_torn() {
+                    return checked;
+                }
+                run.awaiting_rivals.insert(slot);
+                Ok(())
+            };
             match record {
+                Record::Event { event: Event::Conflict { slot, kind, .. }, .. }
+                    if kind.abandons() =>
+                {
+                    run.awaiting_rivals.remove(&slot);
+                }
                 Record::Set(_) => _ = self.first_logged_in.get_or_insert(tip),
                 Record::Event {
                     event: Event::Block { slot, .. } | Event::Late { slot, .. },
@@ -464,13 +478,7 @@ impl Node {
                     ..
                 } if !was_stalled && !self.history.may_have_been_trimmed(slot, &segments) => {
                     let later = self.block_times.range(slot + 1..).map(|(_, &at)| at).min();
-                    // A liar's torn version ends at once, to make way for a peer's whole one.
-                    let may_be_replaced = !at.scenario.chain.is_honest(slot)
-                        && self.history.slots_torn_now().any(|it| it == slot);
-                    match run.expiry.check(slot, later, &self.earlier_runs) {
-                        Err(_) if may_be_replaced => _ = run.awaiting_rivals.insert(slot),
-                        checked => checked?,
-                    }
+                    unless_replaced(slot, run.expiry.check(slot, later, &self.earlier_runs))?;
                 }
                 Record::Host { slots, .. } => run.expiry.root = slots.root,
                 // A conflict that a late block shows is logged after its slot's closing.
@@ -479,7 +487,7 @@ impl Node {
                         && !conflicted.contains(&slot)
                         && !self.history.may_have_been_trimmed(slot, &segments) =>
                 {
-                    run.expiry.check_closed(slot)?;
+                    unless_replaced(slot, run.expiry.check_closed(slot))?;
                 }
                 _ => {}
             }

@@ -42,7 +42,7 @@ pub(crate) struct Run {
     pub expire_below: u64,
     pub abandon_below: u64,
     pub expiry: Expiry,
-    /// The slots that expired before their time, which only a peer's block in their place excuses.
+    /// The slots that ended before their time. Only a peer's block, or the conflict that it shows, excuses that.
     pub awaiting_rivals: BTreeSet<u64>,
     pub drops: DropOrder,
     next_host_word: Duration,

@@ -39,7 +39,7 @@ const SPARSE_ONE_IN: u32 = 16;
 /// More skipped slots, and more runs of them, than a cursor can remember.
 const SPARSE_EXTRA_SLOTS: u64 = 300;
 
-/// The seeds from this one on cut many more commits short, so that torn sets meet every other fault.
+/// The seeds from this one on cut many more commits short, so that torn sets meet lies and every other fault.
 pub const FIRST_TEARING_SEED: u64 = 1_000_000_000;
 
 /// One seed in this many has other slot lengths than the default.
@@ -164,8 +164,12 @@ impl Scenario {
             scenario.make_log_wrap_within_window();
         }
         let is_cut = scenario.outage.as_ref().is_some_and(|it| it.kind == OutageKind::CutOff);
-        if is_cut && scenario.conduct.len() > 1 && seed.rng("sides", 0).random() {
+        let is_tearing = seed.0 >= FIRST_TEARING_SEED;
+        if (is_cut || is_tearing) && scenario.conduct.len() > 1 && seed.rng("sides", 0).random() {
             scenario.chain.lies = vec![Lie::Split];
+        }
+        if is_tearing {
+            scenario.chain.lie_every = 2;
         }
         let is_sparse = scenario.outage.is_none()
             && scenario.long_partition.is_none()
@@ -177,7 +181,7 @@ impl Scenario {
         scenario.choose_parents(is_sparse, rng);
         scenario.give_split_blocks_two_parents(rng);
         scenario.add_liars(&mut seed.rng("liars", 0));
-        if seed.0 >= FIRST_TEARING_SEED {
+        if is_tearing {
             scenario.tear_more();
         }
         scenario

@@ -72,7 +72,15 @@ fn every_promise_holds_where_many_sets_are_torn() {
     let seeds = (0..60).into_par_iter().map(|it| keelway_sim::FIRST_TEARING_SEED + it);
     let tally = seeds.map(keelway_sim::run).try_reduce(Tally::default, |a, b| Ok(a + b));
     let tally = tally.unwrap_or_else(|error| panic!("{error:#}"));
-    assert!(tally.count("set torn by a power cut") > 100 && tally.count("torn set restored") > 0);
+    assert!(tally.count("set torn by a power cut") > 100);
+    for reached in [
+        "torn set restored",
+        "torn set outlasted another start",
+        "torn set beside rot",
+        "torn set's slot had a conflict",
+    ] {
+        assert!(tally.count(reached) > 0, "no run got to: {reached}");
+    }
 }
 
 #[test]

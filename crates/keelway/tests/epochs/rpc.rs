@@ -193,6 +193,18 @@ async fn an_rpc_that_falls_ever_further_behind_costs_no_block() {
         rig.deliver(&leader_of(start), start).await;
         rpc.state().slot = start;
     }
+    outrun(&rpc, &mut rig, start).await;
+}
+
+#[tokio::test]
+async fn an_rpc_that_falls_behind_from_its_first_answer_on_costs_no_block() {
+    let rpc = MockRpc::at(230);
+    let mut rig = start(&[&rpc]);
+    rig.until(|it| tip(it) > 0 && last_slot(it) >= 479).await;
+    outrun(&rpc, &mut rig, 230).await;
+}
+
+async fn outrun(rpc: &MockRpc, rig: &mut Rig, start: u64) {
     let polls = rpc.state().polls;
     for slot in start + 1..start + 80 {
         // The chain runs as fast as the window lets it, and the RPC makes one slot in each poll.

@@ -252,6 +252,7 @@ impl Repairer {
 
         self.counters.polls += 1;
         if is_whole {
+            partner.survey.is_outrun |= slots.start > partner.polled_below;
             (partner.polled_at, partner.polled_below) = (Some(now), slots.end);
         }
         let id = partner.call(request, now, out);

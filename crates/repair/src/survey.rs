@@ -30,6 +30,8 @@ pub(super) struct Survey {
     listed_below: u64,
     /// It has passed over some of those, to get to a window that lies ahead of a stale tip.
     has_skipped: bool,
+    /// Since it began, polls have passed over some slots.
+    pub is_outrun: bool,
     pub open_id: Option<u64>,
     pub sent_at: Duration,
     /// The open page tells of nothing from this slot on.
@@ -118,7 +120,7 @@ impl Repairer {
             }
             let is_filling = |at| delivered_at > Some(at) && now >= at + FILLING_PERIOD;
             // After a pause, the window may have passed slots that no poll has covered.
-            let has_jumped = slots.end > partner.polled_below;
+            let has_jumped = survey.is_outrun || slots.end > partner.polled_below;
             // A host that replays old slots waits for each block before it moves the window on.
             let is_ahead = partner.newest_block >= view.polled.end;
             let is_host_silent = view.lacking.slots.end > view.polled.end;
@@ -134,7 +136,7 @@ impl Repairer {
             if survey.started_at.is_none() || slots.start < survey.slots.start {
                 (survey.started_at, survey.slots, survey.listed_below) =
                     (Some(now), slots.clone(), 0);
-                (survey.end, survey.has_skipped) = (end, false);
+                (survey.end, survey.has_skipped, survey.is_outrun) = (end, false, false);
                 partner.polled_below = partner.polled_below.max(view.polled.end);
             } else if survey.is_finished() {
                 continue;

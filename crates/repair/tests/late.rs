@@ -490,3 +490,27 @@ fn peers_that_withhold_a_late_block_of_the_window_keep_a_node_unready_for_30_s()
     }
     assert!((secs(30)..secs(37)).contains(&node.now), "{:?}", node.now);
 }
+
+#[test]
+fn a_node_that_is_catching_up_asks_for_the_slots_that_its_window_jumps_over() {
+    let held @ [withheld, missed, newest] = [TIP - 5, TIP + 50, TIP + 95];
+    let answer = |request: &_| match holding(&held, request)? {
+        Answer::Holdings(held) => Some(Answer::Holdings([held, vec![(newest, block())]].concat())),
+        other => Some(other),
+    };
+    let mut node = Node::new(0, list(2), 0, &[withheld]);
+    assert!(!node.run_until(secs(1), |_, request| answer(request), Node::is_ready));
+    let window = WINDOW.start + 100..WINDOW.end + 100;
+    let closed = SlotSet::from_runs(std::iter::once(0..WINDOW.end));
+    node.view.lacking = Lacking::new(0..window.end, closed, SlotSet::from_iter([withheld]));
+    node.view.slots = window.clone().map(|slot| (slot, SlotView::default())).collect();
+    (node.view.tip, node.view.polled) = (TIP + 100, window);
+    let mut is_asked_for = false;
+    node.run(secs(1), |_, request| {
+        if let Request::Blocks { slots } = request {
+            is_asked_for |= slots.iter().any(|run| run.contains(&missed));
+        }
+        answer(request)
+    });
+    assert!(is_asked_for);
+}

@@ -10,6 +10,7 @@ mod entries;
 mod lobby;
 mod ring;
 mod tls;
+mod vanished;
 
 use std::collections::HashMap;
 use std::io;
@@ -22,7 +23,6 @@ use hyper::Request;
 use hyper_util::server::graceful::{GracefulShutdown, Watcher};
 use keelway_proto::Refusal;
 use keelway_proto::shredstream::shredstream_proxy_server::ShredstreamProxyServer;
-use socket2::{SockRef, TcpKeepalive};
 use tokio::net::TcpStream;
 use tokio::runtime::Handle;
 use tokio::sync::SetOnce;
@@ -54,7 +54,7 @@ const CONNECTION: Weight =
 /// What may be on its way to the node: a leader's three largest calls, with room for updates to come late.
 /// [`Paced`] bounds how much of it is in memory.
 const WINDOW_BYTES: u32 = 32 << 20;
-/// A machine that takes in nothing for this long has vanished, and its seat is freed.
+/// A machine that answers nothing for this long has vanished, and its seat is freed.
 const VANISHED_AFTER: Duration = Duration::from_secs(60);
 
 /// The most memory that the API over TCP takes.
@@ -162,7 +162,7 @@ impl Port {
         watcher: Watcher,
     ) -> io::Result<()> {
         stream.set_nodelay(true)?;
-        end_if_silent(&stream, VANISHED_AFTER)?;
+        let vanished = vanished::watch(&stream, VANISHED_AFTER)?;
         // Plain HTTP/2 begins with "PRI". Its client could make nothing of a TLS alert.
         let mut first = [0];
         let lacks_tls = self.tls.is_some() && stream.peek(&mut first).await? == 1 && first == *b"P";
@@ -199,39 +199,8 @@ impl Port {
         tokio::select! {
             () = serve_calls(stream, tasks, (calls, WINDOW_BYTES), watcher, admit) => {}
             () = async { seat.wait().await.closing_time().await } => {}
+            () = vanished => {}
         }
         Ok(())
-    }
-}
-
-/// Keep-alive covers only an idle connection. Unacknowledged bytes would be resent for 15 minutes.
-fn end_if_silent(stream: &TcpStream, limit: Duration) -> io::Result<()> {
-    let probes = TcpKeepalive::new()
-        .with_time(Duration::from_secs(15))
-        .with_interval(Duration::from_secs(5));
-    let socket = SockRef::from(stream);
-    socket.set_tcp_keepalive(&probes)?;
-    socket.set_tcp_user_timeout(Some(limit))
-}
-
-#[cfg(test)]
-mod tests {
-    use socket2::SockFilter;
-    use tokio::io::{AsyncReadExt, AsyncWriteExt};
-    use tokio::time::timeout;
-
-    use super::*;
-
-    #[tokio::test]
-    async fn a_connection_ends_if_its_client_vanishes_while_bytes_are_sent() {
-        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let client = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
-        let (mut stream, _) = listener.accept().await.unwrap();
-        end_if_silent(&stream, Duration::from_millis(500)).unwrap();
-        let drop_every_packet = SockFilter::new(0x06, 0, 0, 0);
-        SockRef::from(&client).attach_filter(&[drop_every_packet]).unwrap();
-        stream.write_all(b"a block").await.unwrap();
-        let ended = timeout(Duration::from_secs(20), stream.read_u8()).await.unwrap();
-        assert_eq!(ended.unwrap_err().kind(), io::ErrorKind::TimedOut);
     }
 }

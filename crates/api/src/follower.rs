@@ -86,7 +86,10 @@ impl SearchTasks {
                 && (self.running.is_empty() || self.memory.leaves_half(&self.client, FETCH_BYTES));
             let begun = match has_room {
                 true => following.begin_search(now),
-                false => following.begin_search_instead(now),
+                false => following.begin_search_instead(now).or_else(|| {
+                    self.memory.is_within_share(&self.client, FETCH_BYTES).then_some(())?;
+                    following.begin_search_beside_spared(now)
+                }),
             };
             let Some(block) = begun else { return };
             let Ok(memory) = self.memory.take(&self.client, FETCH_BYTES) else {

@@ -78,9 +78,12 @@ impl Quota {
         own + amount <= self.share && self.memory.as_ref().is_none_or(fits)
     }
 
-    /// Whether `client` would still have half of its share after taking this much more.
+    /// Whether `client` would still have half of its share of memory after taking this much more.
     pub fn leaves_half(&self, client: &Client, amount: usize) -> bool {
-        self.is_within_share(client, amount + self.share / 2)
+        match &self.memory {
+            Some((memory, weight)) => memory.leaves_half(client, amount * weight.bytes),
+            None => self.is_within_share(client, amount + self.share / 2),
+        }
     }
 
     pub fn take(self: &Arc<Self>, client: &Client, amount: usize) -> Result<Permit, Refusal> {
@@ -141,6 +144,15 @@ mod tests {
         assert_eq!(held.each_ref().map(Vec::len), [6, 2, 0]);
         drop(held);
         assert!(quota.held.lock().is_empty());
+    }
+
+    /// Bug 3042.
+    #[test]
+    fn things_without_a_limit_of_their_own_may_take_half_of_the_share_of_memory() {
+        let weight = Weight { bytes: 10, leaves_bytes: 0 };
+        let things = Quota::with_share("bytes", 600).of_things("things", usize::MAX, weight);
+        let _held = things.take(&Client::Host, 10).unwrap();
+        assert_eq!([20, 21].map(|more| things.leaves_half(&Client::Host, more)), [true, false]);
     }
 
     #[test]

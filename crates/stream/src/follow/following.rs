@@ -144,6 +144,11 @@ impl Following {
         self.gate.searches.begin_instead(|slot| self.backlog.has(slot), now)
     }
 
+    /// The ancestor to look for beside the only search, if that may no longer be ended.
+    pub fn begin_search_beside_spared(&mut self, now: Duration) -> Option<BlockName> {
+        self.gate.searches.begin_beside_spared(|slot| self.backlog.has(slot), now)
+    }
+
     /// False once the block has come from the log. Its search may then be dropped.
     pub fn needs_search(&self, block: BlockName) -> bool {
         self.gate.searches.is_running(block)

@@ -150,12 +150,28 @@ impl Searches {
         let (since, newest, leader) = seeking.clone().max()?;
         let yields_since = self.wanted.get(&newest)?.yields_since.unwrap_or(now);
         let has_had_turn = self.failures.contains_key(&leader) || now >= since + LEAST_TURN;
-        let is_spared = seeking.count() == 1 && since >= yields_since + LONGEST_YIELD;
+        let is_spared = seeking.count() == 1 && self.has_yielded_enough(newest, since);
         (has_had_turn && !is_spared).then_some(())?;
         let begun = self.begin_among(false, may_be_here, now)?;
         self.note_failed(newest, now);
         self.wanted.entry(newest).and_modify(|it| it.yields_since = Some(yields_since));
         Some(begun)
+    }
+
+    /// Like [`Self::begin_instead`], for when the only search is spared: it begins a second one.
+    pub fn begin_beside_spared(
+        &mut self,
+        may_be_here: impl Fn(u64) -> bool,
+        now: Duration,
+    ) -> Option<BlockName> {
+        let (&block, only) = self.running.first_key_value().filter(|_| self.running.len() == 1)?;
+        self.has_yielded_enough(block, only.seeks_since?).then_some(())?;
+        self.begin_among(false, may_be_here, now)
+    }
+
+    fn has_yielded_enough(&self, block: BlockName, by: Duration) -> bool {
+        let yields_since = self.wanted.get(&block).and_then(|it| it.yields_since);
+        yields_since.is_some_and(|since| by >= since + LONGEST_YIELD)
     }
 
     fn begin_among(

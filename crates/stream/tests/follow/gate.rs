@@ -247,3 +247,19 @@ fn with_room_for_one_search_a_slow_one_makes_way_but_not_for_ever() {
     });
     assert_eq!(made_way.count(), 4);
 }
+
+/// Bug 3042.
+#[test]
+fn one_leader_that_has_had_no_failure_searches_beside_a_spared_search() {
+    let wanted = [100, 201, 302, 403].map(|slot| (slot, slot - 1));
+    let (mut searches, at) = (gate_for(&orphans(wanted)).searches, Duration::from_secs);
+    let slow = searches.begin(|slot| slot > 99, at(0)).unwrap();
+    assert_eq!(searches.begin_beside_spared(|_| false, at(1)), None, "it can still make way");
+    let vain = searches.begin_instead(|_| false, at(1)).unwrap();
+    searches.note_failed(vain, at(2));
+    assert_eq!(searches.begin(|slot| slot > 99, at(40)), Some(slow));
+    assert_eq!(searches.begin_instead(|_| false, at(41)), None);
+    let begun = [41, 42].map(|second| searches.begin_beside_spared(|_| false, at(second)));
+    assert_eq!(begun.map(|it| it.map(|block| block.0)), [Some(301), None]);
+    assert!(searches.is_running(slow));
+}

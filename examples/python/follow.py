@@ -23,33 +23,52 @@ from read_blocks import Remote, connect, messages, refusal_of, services
 KEPT_BLOCKS = 10_000
 # Seconds. The least is five heartbeats.
 LEAST_PATIENCE, MOST_PATIENCE = 2.0, 64.0
+# Seconds without an event before the nodes are asked for their status, and for each to answer.
+QUIET_TIME, STATUS_TIME = 2.0, 1.0
 # A streaming call. grpcio gives its class no public name.
 Call = Any
 
 
+def is_ready(node: Path | Remote) -> bool | None:
+    """None if it does not answer, which over a slow link says nothing."""
+    try:
+        with connect(node) as channel:
+            ask = services.KeelwayStub(channel).Status
+            return bool(ask(messages.StatusRequest(), timeout=STATUS_TIME).ready)
+    except grpc.RpcError:
+        return None
+
+
 class Watchdog:
-    """Cancels a call whose node sends no heartbeat.
+    """Cancels a call whose node sends no heartbeat, or is not ready while another is.
 
     grpcio shows only whole batches, so a slow link looks like silence at first. The patience
     therefore doubles with each silence, and then follows the time that batches take.
     """
 
-    def __init__(self) -> None:
+    def __init__(self, nodes: list[Path | Remote]) -> None:
+        self.nodes = nodes
         self.patience = LEAST_PATIENCE
-        self.deadline = math.inf
+        self.deadline = self.quiet_at = math.inf
+        self.why = ""
 
-    def batches(self, call: Call) -> Iterator[Any]:
+    def batches(self, node: Path | Remote, call: Call) -> Iterator[Any]:
         self.deadline = time.monotonic() + self.patience
+        self.quiet_at = time.monotonic() + QUIET_TIME
         threading.Thread(target=self.watch, args=[call], daemon=True).start()
+        threading.Thread(target=self.compare, args=[node, call], daemon=True).start()
         waited, since = 0.0, time.monotonic()
-        for number, batch in enumerate(call):
+        for batch in call:
             # The time that this program takes over a batch is not the node's fault.
             self.deadline = math.inf
             waited += time.monotonic() - since
+            if batch.events:
+                self.quiet_at = time.monotonic() + QUIET_TIME
             if not batch.log_stalled:
-                # A call's first batch is often empty, and comes at once over any link.
-                if number > 0 or batch.events:
-                    self.patience = min(max(2 * waited, LEAST_PATIENCE), MOST_PATIENCE)
+                # Other batches come at once over any link, and may come again with each call.
+                if any(event.HasField("range") for event in batch.events):
+                    needed = max(2 * waited, self.patience / 2, LEAST_PATIENCE)
+                    self.patience = min(needed, MOST_PATIENCE)
                 waited = 0
             yield batch
             since = time.monotonic()
@@ -59,8 +78,19 @@ class Watchdog:
         while call.is_active():
             if time.monotonic() > self.deadline:
                 self.patience = min(2 * self.patience, MOST_PATIENCE)
+                self.why = "the node sends no heartbeat"
                 call.cancel()
             time.sleep(0.1)
+
+    def compare(self, node: Path | Remote, call: Call) -> None:
+        """A node that is cut off from its cluster still sends heartbeats."""
+        others = [other for other in self.nodes if other != node]
+        while others and call.is_active():
+            is_quiet = time.monotonic() > self.quiet_at
+            if is_quiet and is_ready(node) is False and any(map(is_ready, others)):
+                self.why = "the node is not ready"
+                call.cancel()
+            time.sleep(QUIET_TIME)
 
 
 parser = argparse.ArgumentParser(description=__doc__)
@@ -78,13 +108,13 @@ root = args.from_slot
 blocks: list[Any] = []
 ranges: dict[int, list[Any]] = {}
 reported: dict[str, str | None] = {}
-watchdog = Watchdog()
+watchdog = Watchdog(nodes)
 for node in itertools.cycle(nodes):
     begun = [dict(slot=s, next_index=r[-1].end, last_root=r[-1].root) for s, r in ranges.items()]
     request = messages.FollowRequest(from_slot=root, blocks=blocks, begun=begun, early=True)
     try:
         with connect(node) as channel:
-            batches = watchdog.batches(services.KeelwayStub(channel).Follow(request))
+            batches = watchdog.batches(node, services.KeelwayStub(channel).Follow(request))
             for event in (event for batch in batches for event in batch.events):
                 if event.HasField("range"):
                     ranges.setdefault(event.range.slot, []).append(event.range)
@@ -105,9 +135,9 @@ for node in itertools.cycle(nodes):
             raise
         if refusal_of(error) in ("bad_token", "forbidden"):
             sys.exit(f"{refusal_of(error)}: {error.details()}")
-        is_silent = error.code() == grpc.StatusCode.CANCELLED
-        why = "the node sends no heartbeat" if is_silent else error.details()
-        if (is_silent or isinstance(node, Remote)) and reported.get(str(node)) != why:
+        has_left = error.code() == grpc.StatusCode.CANCELLED
+        why = watchdog.why if has_left else error.details()
+        if (has_left or isinstance(node, Remote)) and reported.get(str(node)) != why:
             reported[str(node)] = why
             print(f"waiting: {why}", file=sys.stderr)
         time.sleep(0.1)

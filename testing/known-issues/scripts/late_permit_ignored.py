@@ -5,23 +5,9 @@ Exit 1 if it then leaves out over two fragments that it was named for. control=1
 relays' fragments from it instead.
 """
 
-import socket
-
 from rigs.basics import opt, sleep
 from rigs.cluster import main
-from rigs.network import DATAGRAM_SIZES
-
-
-def datagrams(wire):
-    """The source, destination and bytes of each captured fragment."""
-    while True:
-        try:
-            packet = wire.recv(1 << 16)
-        except BlockingIOError:
-            return
-        ends, body = [socket.inet_ntoa(packet[at : at + 4]) for at in (12, 16)], packet[28:]
-        if size := next((it for it in DATAGRAM_SIZES if len(body) % it == 0), None):
-            yield from ((*ends, body[at : at + size]) for at in range(0, len(body), size))
+from rigs.network import datagrams, tap
 
 
 async def case(net):
@@ -33,9 +19,7 @@ async def case(net):
     await sleep(4)
     unheard = others if opt("control", 0) else [leader]
     net.rules("held", net.way(unheard, [slow]) + " udp length > 1200 drop")
-    wire = socket.socket(socket.AF_PACKET, socket.SOCK_DGRAM, socket.htons(0x800))
-    wire.setsockopt(socket.SOL_SOCKET, 33, 64 << 20)
-    wire.setblocking(False)
+    wire = tap()
     named, seen = set(), []
     for slot in range(net.tip() + 1, net.tip() + 17):
         await net.at(slot)

@@ -69,6 +69,26 @@ Datagram = collections.namedtuple("Datagram", "at source to size head")
 DATAGRAM_SIZES = [a + b + c for a in (1203, 1228) for b in (0, 8, 64) for c in (0, 12)]
 
 
+def tap():
+    """A socket that keeps each IP packet for `datagrams`."""
+    wire = socket.socket(socket.AF_PACKET, socket.SOCK_DGRAM, socket.htons(0x800))
+    wire.setsockopt(socket.SOL_SOCKET, 33, 64 << 20)
+    wire.setblocking(False)
+    return wire
+
+
+def datagrams(wire):
+    """The source, destination and bytes of each captured fragment."""
+    while True:
+        try:
+            packet = wire.recv(1 << 16)
+        except BlockingIOError:
+            return
+        ends, body = [socket.inet_ntoa(packet[at : at + 4]) for at in (12, 16)], packet[28:]
+        if size := next((it for it in DATAGRAM_SIZES if len(body) % it == 0), None):
+            yield from ((*ends, body[at : at + size]) for at in range(0, len(body), size))
+
+
 class Capture:
     """Each UDP datagram that leaves for port 8002, with the kernel's time. Batches are cut
     apart."""

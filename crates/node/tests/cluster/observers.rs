@@ -2,6 +2,8 @@
 
 use std::net::UdpSocket;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
 
 use futures_util::FutureExt;
 use futures_util::future::{join_all, select_all};
@@ -12,7 +14,8 @@ use keelway_observers::Stripes;
 use keelway_observers::message::{Ask, Challenge, Follow, Refusal as NoPlace, Told};
 use keelway_peers::net::{Protocol, Receiver, Sender};
 use keelway_peers::{Answer, Call, Peer, Reply, Request, StakeChange};
-use tokio::net::TcpListener;
+use tokio::io::copy_bidirectional;
+use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{mpsc, oneshot};
 
 use crate::rig::{Block, CHAIN, PATIENCE, Rig, TIP, endpoint, key, until};
@@ -689,6 +692,87 @@ async fn observers_that_all_follow_each_other_agree_that_nobody_has_a_block() {
     until("the loops are closed", || (1..4).all(is_linked)).await;
     let unknown = rig.nodes[&1].fetch_block(600, [1; 32]).await;
     assert!(matches!(unknown, Err(Refusal::NotFound(_))), "{:?}", unknown.err());
+}
+
+impl Rig {
+    async fn look_up_until_told(&self, caller: usize, upstream: usize, root: [u8; 32]) -> Answer {
+        let ask = async {
+            loop {
+                match self.look_up(caller, upstream, root).await {
+                    Answer::CatchingUp => {}
+                    answer => return answer,
+                }
+            }
+        };
+        tokio::time::timeout(2 * PATIENCE, ask).await.unwrap()
+    }
+}
+
+#[tokio::test]
+async fn lookups_do_not_wait_anew_for_a_member_that_is_still_silent() {
+    let (rig, _silent) = Rig::with_played_member(&Block::new(600, 1, 0)).await;
+    rig.play_observer(3, 0).await;
+    assert_eq!(rig.look_up_until_told(3, 0, [1; 32]).await, Answer::Chain(Vec::new()));
+    assert_eq!(rig.look_up(3, 0, [2; 32]).await, Answer::Chain(Vec::new()));
+}
+
+#[tokio::test]
+async fn a_lookup_says_that_nobody_has_a_block_only_once_it_has_asked_every_member() {
+    let mut rig = Rig::new(42);
+    rig.settings.observers = 1;
+    (0..4).for_each(|node| rig.start(node));
+    rig.until_ready().await;
+    let count = Arc::new(AtomicUsize::new(0));
+    for member in 4..42 {
+        let (mut asked, count) = (rig.play_member(member).await, count.clone());
+        tokio::spawn(async move {
+            let give = asked.recv().await?.1;
+            count.fetch_add(1, Relaxed);
+            give.send(Answer::Chain(Vec::new())).ok()
+        });
+    }
+    rig.play_observer(42, 0).await;
+    assert_eq!(rig.look_up_until_told(42, 0, [1; 32]).await, Answer::Chain(Vec::new()));
+    assert_eq!(count.load(Relaxed), 38);
+}
+
+#[tokio::test]
+async fn a_member_that_is_always_busy_does_not_keep_a_lookup_from_ending() {
+    let (rig, mut asked) = Rig::with_played_member(&Block::new(600, 1, 0)).await;
+    tokio::spawn(async move {
+        while let Some((_, give)) = asked.recv().await {
+            _ = give.send(Answer::CatchingUp);
+        }
+    });
+    rig.play_observer(3, 0).await;
+    assert_eq!(rig.look_up_until_told(3, 0, [1; 32]).await, Answer::Chain(Vec::new()));
+}
+
+#[tokio::test]
+async fn a_lookup_waits_for_the_log_of_a_distant_upstream_that_is_no_member() {
+    let (mut rig, block) = (Rig::new(2), Block::new(600, 1, 0));
+    rig.settings.observers = 4;
+    rig.preload(1, &[&block]).await;
+    let lone = Settings { peers: None, ..rig.settings.clone() };
+    rig.start_as(0, 0, lone.clone());
+    rig.start_as(1, 1, Settings { upstream: vec![rig.trusted(0)], ..lone });
+    let (detour, keeper) = (TcpListener::bind(rig.address(4)).await.unwrap(), rig.address(1));
+    tokio::spawn(async move {
+        while let Ok((mut caller, _)) = detour.accept().await {
+            tokio::spawn(async move {
+                tokio::time::sleep(Duration::from_millis(800)).await;
+                copy_bidirectional(&mut caller, &mut TcpStream::connect(keeper).await?).await
+            });
+        }
+    });
+    let mut settings = rig.observer_settings(2, &[0, 1]);
+    settings.upstream[1].address = rig.address(4);
+    rig.nodes.insert(2, rig.try_observe(2, settings).unwrap());
+    rig.until_ready().await;
+    until("both answer its repair", || rig.nodes[&2].status().peer_reports.len() == 2).await;
+    rig.play_observer(3, 2).await;
+    let answer = rig.look_up_until_told(3, 2, block.id()).await;
+    assert!(matches!(&answer, Answer::Chain(sets) if sets.len() == 1), "{answer:?}");
 }
 
 #[tokio::test]

@@ -1,29 +1,31 @@
 //! Lets a node get its observers and spares the sets that its own log lacks.
 //!
 //! After an equivocation the chain may build on a version that this node has not logged, and those can call
-//! nobody else. So the node asks a few of its own peers. The asker checks that like any answer.
+//! nobody else. So the node asks its own peers. The asker checks that like any answer.
 //!
 //! A lookup is a task of its own, which may outlast many requests. Until it ends, they are told to ask again.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::future::OptionFuture;
+use futures_util::stream::FuturesUnordered;
 use futures_util::{StreamExt, stream};
 use keelway_fragment::Root;
 use keelway_peers::{Answer, Request};
 use keelway_pool::Queue;
 use keelway_signature::PublicKey;
 use keelway_transfer::fetch::proven_sets;
-use keelway_transfer::links::{Links, Query};
+use keelway_transfer::links::{Links, Query, Room};
 use keelway_transfer::{FIRST_PATIENCE, Miss};
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, watch};
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::fetcher::{OVERSHOOT, image_bytes, is_own_trouble, miss_of};
 use super::{Host, Service};
@@ -33,12 +35,20 @@ use crate::Leaders;
 const ANSWER_TIME: Duration = Duration::from_secs(3);
 /// How long the peer that gave the block's last sets is asked alone.
 const GIVER_TIME: Duration = Duration::from_secs(1);
-/// An upstream that may in turn be waiting for this node gets only the time to answer from its own log.
-const SIDEWAYS_TIME: Duration = Duration::from_millis(500);
+/// How long a peer is waited for that is known to be silent, or that may in turn be waiting for this node.
+const SHORT_WAIT: Duration = Duration::from_millis(500);
+/// A request for so many indices starts no lookup, so its answer waits for nobody. No other request has this size.
+const FROM_LOG_ONLY: u32 = 2;
+/// How often a silent peer is asked again, before lookups wait for it anew.
+const WATCH_TRIES: usize = 8;
 /// A peer whose machine is up, but which gives no answer, is asked once more after this.
 const RETRY_AFTER: Duration = Duration::from_millis(500);
-/// An outcome stands this long, so that an asker that has been told to ask again finds it.
+/// A member that is still busy this long after the others have answered counts as unreachable.
+const BUSY_TIME: Duration = Duration::from_secs(40);
+/// An outcome that has been given stands this long from its end, for others that have been told to ask again.
 const KEPT_FOR: Duration = Duration::from_secs(1);
+/// An asker's next request can wait behind those of its other searches. After this long it has given up.
+const ASKS_WITHIN: Duration = Duration::from_secs(15);
 /// The sets of so many lookups are kept.
 const MOST_FOUND: usize = 8;
 /// Turns are given in order, and one asker has only two in the queue. So askers alternate.
@@ -50,13 +60,15 @@ const TURN_PER_PEER: Duration = Duration::from_micros(62_500);
 /// With those that only wait.
 const MOST_PER_ASKER: usize = 16;
 const MOST_INDICES: u32 = 128;
-/// The partners, the leader, and others that are drawn anew each time.
-const MOST_PEERS: usize = 16;
+/// So many are asked at once, too. The partners and the leader come first.
+const PEERS_PER_TURN: usize = 16;
 
 /// Askers that want the same sets share one.
 pub(super) struct Lookups {
     all: Mutex<HashMap<Subject, Lookup>>,
     turns: Arc<Semaphore>,
+    /// The peers that have left a question unanswered, and are still being asked it.
+    silent: Mutex<HashSet<PublicKey>>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -70,19 +82,23 @@ struct Subject {
 struct Lookup {
     asker: PublicKey,
     askers_turns: Arc<Semaphore>,
+    asked_at: Instant,
     outcome: watch::Receiver<Option<Arc<Outcome>>>,
 }
 
 struct Outcome {
     ended_at: Instant,
     verdict: Verdict,
+    was_given: AtomicBool,
 }
 
 enum Verdict {
     Found(Found),
     /// All who could be reached have said so.
     Lacking,
-    /// One of them is busy, or none was reached.
+    /// The same, but for these, which can't tell yet.
+    Busy(Vec<PublicKey>),
+    /// None has said so, or this node could not ask them all.
     Unsure,
 }
 
@@ -99,31 +115,71 @@ struct Question {
     subject: Subject,
     leader: PublicKey,
     indices: u32,
+    /// Some peer has already said that it lacks them, so this node is not cut off.
+    is_repeat: bool,
+}
+
+/// One lookup's turns.
+struct Turns {
+    askers: Arc<Semaphore>,
+    shared: Arc<Semaphore>,
+    held: Mutex<JoinSet<()>>,
+}
+
+type Answered = std::io::Result<(Answer, Room)>;
+
+/// Whether the peer's machine is up, but gave no answer.
+fn is_silence(answered: &Answered) -> bool {
+    answered.as_ref().is_err_and(|error| miss_of(error) == Miss::Busy)
+}
+
+impl Turns {
+    async fn take(&self, peers: usize) {
+        let own = self.askers.clone().acquire_owned().await;
+        let shared = self.shared.clone().acquire_owned().await;
+        self.held.lock().spawn(async move {
+            sleep(TURN_PER_PEER * peers as u32).await;
+            drop((own, shared));
+        });
+    }
 }
 
 impl Lookup {
     /// Who gave its sets, and when.
     fn given(&self) -> Option<(Instant, PublicKey)> {
         match self.outcome.borrow().as_deref()? {
-            Outcome { ended_at, verdict: Verdict::Found(it) } => Some((*ended_at, it.giver)),
+            Outcome { ended_at, verdict: Verdict::Found(it), .. } => Some((*ended_at, it.giver)),
             _ => None,
         }
     }
 
     fn stands(&self) -> bool {
         self.outcome.borrow().as_deref().is_none_or(|it| {
-            !matches!(it.verdict, Verdict::Unsure) && it.ended_at.elapsed() < KEPT_FOR
+            let is_owed = !it.was_given.load(Relaxed) && self.asked_at.elapsed() < ASKS_WITHIN;
+            matches!(it.verdict, Verdict::Found(_) | Verdict::Lacking)
+                && (is_owed || it.ended_at.elapsed() < KEPT_FOR)
         })
     }
 }
 
 impl Default for Lookups {
     fn default() -> Self {
-        Self { all: Mutex::default(), turns: Arc::new(Semaphore::new(TURNS)) }
+        Self {
+            all: Mutex::default(),
+            silent: Mutex::default(),
+            turns: Arc::new(Semaphore::new(TURNS)),
+        }
     }
 }
 
 impl Lookups {
+    async fn until_given_up(&self, subject: Subject) {
+        let due = || self.all.lock().get(&subject).map(|it| it.asked_at + ASKS_WITHIN);
+        while let Some(due) = due().filter(|it| *it > Instant::now()) {
+            sleep_until(due).await;
+        }
+    }
+
     fn forget_old(&self) {
         let mut all = self.all.lock();
         all.retain(|_, it| it.stands());
@@ -162,20 +218,25 @@ impl<H: Host> Service<H> {
         let leader = self.parts.host.chain().leader(slot);
         let mut peers = [self.relatives(), self.peers_to_ask(leader)].concat();
         let without = peers.extract_if(.., |it| *it == asker).next();
-        peers.truncate(MOST_PEERS);
-        let Some(leader) = leader.filter(|_| !peers.is_empty()) else {
+        let Some(leader) = leader.filter(|_| !peers.is_empty() && indices != FROM_LOG_ONLY) else {
             return Answer::Chain(Vec::new());
         };
         let subject = Subject { slot, root, without };
-        let question = Question { subject, leader, indices: indices.clamp(1, MOST_INDICES) };
+        let question = Question {
+            subject,
+            leader,
+            indices: indices.clamp(FROM_LOG_ONLY + 1, MOST_INDICES),
+            is_repeat: false,
+        };
         let Some(mut outcome) = self.join_lookup(asker, question, peers) else {
             return Answer::CatchingUp;
         };
         _ = timeout(ANSWER_TIME, outcome.wait_for(Option::is_some)).await;
-        match outcome.borrow().as_deref().map(|it| &it.verdict) {
+        let outcome = outcome.borrow().clone().inspect(|it| it.was_given.store(true, Relaxed));
+        match outcome.as_deref().map(|it| &it.verdict) {
             Some(Verdict::Found(found)) => Answer::Chain(found.first_sets(indices)),
             Some(Verdict::Lacking) => Answer::Chain(Vec::new()),
-            Some(Verdict::Unsure) | None => Answer::CatchingUp,
+            Some(Verdict::Busy(_) | Verdict::Unsure) | None => Answer::CatchingUp,
         }
     }
 
@@ -188,7 +249,8 @@ impl<H: Host> Service<H> {
     ) -> Option<watch::Receiver<Option<Arc<Outcome>>>> {
         self.lookups.forget_old();
         let mut all = self.lookups.all.lock();
-        if let Some(lookup) = all.get(&question.subject) {
+        if let Some(lookup) = all.get_mut(&question.subject) {
+            lookup.asked_at = Instant::now();
             return Some(lookup.outcome.clone());
         }
         let mut askers = all.values().filter(|it| it.asker == asker);
@@ -201,35 +263,63 @@ impl<H: Host> Service<H> {
         let giver = of_slot.filter_map(|(_, it)| it.given()).max().map(|it| it.1);
         let giver = giver.filter(|it| Some(*it) != question.subject.without);
         let ((tell, outcome), service) = (watch::channel(None), self.clone());
-        let lookup = Lookup { asker, askers_turns: askers_turns.clone(), outcome: outcome.clone() };
+        let lookup = Lookup {
+            asker,
+            askers_turns: askers_turns.clone(),
+            asked_at: Instant::now(),
+            outcome: outcome.clone(),
+        };
         all.insert(question.subject, lookup);
         tokio::spawn(async move {
-            let mut turn = JoinSet::new();
-            let take_turn = async |peers: usize| {
-                let own = askers_turns.acquire_owned().await;
-                let shared = service.lookups.turns.clone().acquire_owned().await;
-                turn.spawn(async move {
-                    sleep(TURN_PER_PEER * peers as u32).await;
-                    drop((own, shared));
-                });
+            let turns = Turns {
+                askers: askers_turns,
+                shared: service.lookups.turns.clone(),
+                held: Mutex::default(),
             };
-            let verdict = service.search(question, giver, peers, take_turn).await;
+            let verdict = tokio::select! {
+                verdict = service.search(question, giver, peers, &turns) => verdict,
+                () = service.lookups.until_given_up(question.subject) => Verdict::Unsure,
+            };
             if !matches!(verdict, Verdict::Found(_)) {
-                turn.detach_all();
+                turns.held.lock().detach_all();
             }
-            tell.send_replace(Some(Arc::new(Outcome { ended_at: Instant::now(), verdict })));
+            let outcome = Outcome { ended_at: Instant::now(), verdict, was_given: false.into() };
+            tell.send_replace(Some(Arc::new(outcome)));
             service.lookups.forget_old();
         });
         Some(outcome)
     }
 
-    /// A block's `giver` is asked without a turn, or each of its sets would wait for one.
+    /// Asks all, and then the busy members again. An upstream is never given up, since it may be searching too.
     async fn search(
-        &self,
+        self: &Arc<Self>,
+        question: Question,
+        giver: Option<PublicKey>,
+        peers: Vec<PublicKey>,
+        turns: &Turns,
+    ) -> Verdict {
+        let mut verdict = self.ask_each(question, giver, peers, turns).await;
+        let (again, ends_at) =
+            (Question { is_repeat: true, ..question }, Instant::now() + BUSY_TIME);
+        while !self.parts.directory.is_downstream()
+            && let Verdict::Busy(peers) = verdict
+        {
+            if Instant::now() >= ends_at {
+                return Verdict::Lacking;
+            }
+            sleep(RETRY_AFTER).await;
+            verdict = self.ask_each(again, None, peers, turns).await;
+        }
+        verdict
+    }
+
+    /// A block's `giver` is asked without a turn, or each of its sets would wait for one.
+    async fn ask_each(
+        self: &Arc<Self>,
         question: Question,
         giver: Option<PublicKey>,
         mut peers: Vec<PublicKey>,
-        take_turn: impl AsyncFnOnce(usize),
+        turns: &Turns,
     ) -> Verdict {
         let ask = |peer| async move { (peer, self.ask_for_sets(peer, question).await) };
         let mut first = pin!(OptionFuture::from(giver.map(ask)));
@@ -240,64 +330,123 @@ impl<H: Host> Service<H> {
             Err(_) => is_open = true,
         }
         peers.retain(|it| Some(*it) != giver);
-        let all = Vec::from_iter(peers.iter().copied().chain(giver));
-        let others = stream::once(async {
-            take_turn(peers.len()).await;
-            stream::iter(peers).map(ask).buffer_unordered(MOST_PEERS)
+        let (all, count) = (Vec::from_iter(peers.iter().copied().chain(giver)), peers.len());
+        let in_turn = stream::iter(peers).enumerate().then(|(nth, peer)| async move {
+            if nth % PEERS_PER_TURN == 0 {
+                turns.take(PEERS_PER_TURN.min(count - nth)).await;
+            }
+            peer
         });
+        let others = in_turn.map(ask).buffer_unordered(PEERS_PER_TURN).boxed();
         let first = stream::once(async { if is_open { first.await } else { early } });
-        let answers = stream::select(first.filter_map(std::future::ready), others.flatten());
-        self.verdict_of(all, answers).await
+        let answers = stream::select(first.filter_map(std::future::ready), others);
+        self.verdict_of(question, all, answers).await
     }
 
-    /// Takes an answer from each of the `awaited` peers.
+    /// Takes an answer from each of the `open` peers.
     async fn verdict_of(
-        &self,
-        mut awaited: Vec<PublicKey>,
+        self: &Arc<Self>,
+        question: Question,
+        open: Vec<PublicKey>,
         answers: impl stream::Stream<Item = (PublicKey, Option<Verdict>)>,
     ) -> Verdict {
-        // Waiting only for peers that are nearer to the members leaves no loop in which all wait.
-        awaited.retain(|it| self.parts.directory.is_towards_members(it));
+        // Waiting only for the lookups of peers that are nearer to the members leaves no loop in which all wait.
+        let (mut awaited, mut sideways): (HashSet<_>, HashSet<_>) =
+            open.into_iter().partition(|it| self.parts.directory.is_towards_members(it));
         let relatives = self.relatives();
-        let mut is_cut_off = awaited.iter().any(|it| !relatives.contains(it));
-        let (mut answers, mut is_sure) = (pin!(answers), true);
-        loop {
-            let (peer, verdict) = tokio::select! {
+        let mut is_cut_off =
+            !question.is_repeat && awaited.iter().any(|it| !relatives.contains(it));
+        let (mut answers, mut is_sure, mut busy) = (pin!(answers), true, Vec::new());
+        let from_log = Question { indices: FROM_LOG_ONLY, ..question };
+        let (mut logs, mut has_asked_logs) = (FuturesUnordered::new(), false);
+        while !awaited.is_empty() || !sideways.is_empty() {
+            let ((peer, verdict), is_final) = tokio::select! {
                 biased;
-                answer = answers.next() => match answer {
-                    Some(answer) => answer,
-                    None => break,
-                },
-                () = sleep(SIDEWAYS_TIME), if awaited.is_empty() => break,
+                Some(answer) = answers.next() => {
+                    let is_final = awaited.remove(&answer.0);
+                    (answer, is_final)
+                }
+                Some(answer) = logs.next() => (answer, true),
+                () = sleep(SHORT_WAIT), if awaited.is_empty() && !has_asked_logs => {
+                    let ask = |peer| async move { (peer, self.ask_for_sets(peer, from_log).await) };
+                    logs.extend(sideways.iter().copied().map(ask));
+                    has_asked_logs = true;
+                    continue;
+                }
+                else => return Verdict::Unsure,
             };
-            let is_awaited = awaited.extract_if(.., |it| *it == peer).count() > 0;
             match verdict {
                 Some(found @ Verdict::Found(_)) => return found,
                 Some(Verdict::Lacking) => is_cut_off &= relatives.contains(&peer),
-                Some(Verdict::Unsure) => is_sure &= !is_awaited,
+                Some(_) if !is_final => continue,
+                Some(Verdict::Busy(peers)) => busy.extend(peers),
+                Some(Verdict::Unsure) => is_sure = false,
                 None => {}
             }
+            sideways.remove(&peer);
         }
-        if is_sure && !is_cut_off { Verdict::Lacking } else { Verdict::Unsure }
+        match is_sure && !is_cut_off {
+            true if busy.is_empty() => Verdict::Lacking,
+            true => Verdict::Busy(busy),
+            false => Verdict::Unsure,
+        }
     }
 
-    /// It waits for as long as the answer moves. `None` if the peer is down, or stays silent.
-    async fn ask_for_sets(&self, giver: PublicKey, question: Question) -> Option<Verdict> {
-        let Question { subject: Subject { slot, root, .. }, leader, indices } = question;
+    /// It waits for as long as the answer moves, and tries twice.
+    async fn call_for_sets(&self, peer: PublicKey, question: Question) -> Answered {
+        let Question { subject: Subject { slot, root, .. }, indices, .. } = question;
+        let links = if indices == FROM_LOG_ONLY { &self.links } else { self.links_for_search() };
         let call = |patience| {
             let request = Request::Chain { slot, root, indices };
             let most_bytes = image_bytes(indices as usize + OVERSHOOT);
-            self.links_for_search()
-                .call(giver, Query { request, patience, most_bytes, excess: None })
+            links.call(peer, Query { request, patience, most_bytes, excess: None })
         };
-        let mut answered = call(FIRST_PATIENCE).await;
-        if answered.as_ref().is_err_and(|error| miss_of(error) == Miss::Busy) {
-            sleep(RETRY_AFTER).await;
-            answered = call(2 * FIRST_PATIENCE).await;
+        let answered = call(FIRST_PATIENCE).await;
+        if !is_silence(&answered) {
+            return answered;
+        }
+        sleep(RETRY_AFTER).await;
+        call(2 * FIRST_PATIENCE).await
+    }
+
+    /// Keeps a question open at a silent peer, so that not every lookup has to wait for it anew.
+    fn watch(self: &Arc<Self>, peer: PublicKey, question: Question) {
+        if !self.lookups.silent.lock().insert(peer) {
+            return;
+        }
+        let (service, question) = (self.clone(), Question { indices: FROM_LOG_ONLY, ..question });
+        tokio::spawn(async move {
+            for _ in 0..WATCH_TRIES {
+                if !is_silence(&service.call_for_sets(peer, question).await) {
+                    break;
+                }
+            }
+            service.lookups.silent.lock().remove(&peer);
+        });
+    }
+
+    /// `None` if the peer is down, or stays silent.
+    async fn ask_for_sets(
+        self: &Arc<Self>,
+        giver: PublicKey,
+        question: Question,
+    ) -> Option<Verdict> {
+        let Question { subject: Subject { root, .. }, leader, .. } = question;
+        let stays_silent = async {
+            sleep(SHORT_WAIT).await;
+            self.lookups.silent.lock().contains(&giver)
+        };
+        let answered = tokio::select! {
+            biased;
+            answered = self.call_for_sets(giver, question) => answered,
+            true = stays_silent => return None,
+        };
+        if is_silence(&answered) {
+            self.watch(giver, question);
         }
         let (images, _room) = match answered {
             Ok((Answer::Chain(images), room)) => (images, room),
-            Ok((Answer::CatchingUp, _)) => return Some(Verdict::Unsure),
+            Ok((Answer::CatchingUp, _)) => return Some(Verdict::Busy(vec![giver])),
             Err(error) if is_own_trouble(&error) => return Some(Verdict::Unsure),
             _ => return None,
         };

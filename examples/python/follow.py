@@ -119,7 +119,7 @@ for node in itertools.cycle(nodes):
                 if event.HasField("range"):
                     ranges.setdefault(event.range.slot, []).append(event.range)
                 elif event.HasField("abandoned"):
-                    del ranges[event.abandoned.slot]
+                    ranges.pop(event.abandoned.slot, None)
                 elif event.HasField("block"):
                     data = b"".join(r.data for r in ranges.pop(event.block.slot))
                     print(event.block.slot, hashlib.sha256(data).hexdigest(), flush=True)

@@ -37,6 +37,10 @@ impl From<LedgerError> for Fault {
 }
 
 impl Fault {
+    pub fn is_damage(&self) -> bool {
+        matches!(self, Self::Refused(Refusal::DamagedLog(_)))
+    }
+
     /// For a consumer that needs events from before the segment that [`oldest_checkpoint`] gave. If that
     /// passed over a damaged one, they may still be there, and a later read may succeed.
     pub fn lacking_before(log: &LogReader, oldest: u64) -> Self {

@@ -303,7 +303,10 @@ impl Follower {
             }
             FollowKind::Block(block) => self.take_block(block, node, at)?,
             FollowKind::Abandoned(abandoned) => {
-                self.begun.remove(&abandoned.slot).context("nothing was begun")?;
+                let names_damage =
+                    abandoned.reason == "lost" && abandoned.end == 0 && node.history.has_rotted;
+                let was_begun = self.begun.remove(&abandoned.slot).is_some();
+                ensure!(was_begun || names_damage, "nothing was begun");
                 let previewed = self.previewed.remove(&abandoned.slot);
                 if abandoned.reason == "diverged" && previewed.is_some() {
                     at.tally.note("follower's early version was not the one logged");

@@ -212,7 +212,7 @@ impl Backlog {
         let (mut sets, mut look_ups) = (0, 0);
         while !gate.is_full() && sets < SETS_PER_POLL && look_ups < LOOK_UPS_PER_POLL {
             let Some(version) = &mut self.giving[source as usize] else {
-                let next = self.next_version(source, gate);
+                let next = self.next_version(source, gate, now);
                 self.giving[source as usize] =
                     next.or_else(|it| tolerate_loss(it).map(|()| None))?;
                 look_ups += 1;
@@ -237,7 +237,12 @@ impl Backlog {
         Ok(())
     }
 
-    fn next_version(&mut self, source: Source, gate: &mut Gate) -> Result<Option<Version>, Fault> {
+    fn next_version(
+        &mut self,
+        source: Source,
+        gate: &mut Gate,
+        now: Duration,
+    ) -> Result<Option<Version>, Fault> {
         let slots = match source {
             Source::Fetched => {
                 let free = self.fetched.iter().position(|it| !self.is_giving(it.block.slot));
@@ -259,7 +264,15 @@ impl Backlog {
         };
         self.current.remove_slots(slot..=slot);
         self.old.remove_slots(slot..=slot);
-        self.look_up(slot, gate)
+        let mut id = None;
+        let version = self.holdings(slot).and_then(|held| {
+            id = held.block_id();
+            self.look_up(slot, held, gate)
+        });
+        if version.as_ref().is_err_and(Fault::is_damage) {
+            gate.note_damage(slot, id, now);
+        }
+        version
     }
 
     fn listing_due(&self) -> Option<u64> {
@@ -277,8 +290,12 @@ impl Backlog {
     }
 
     /// Tells the consumer how the slot stands in the log, and returns the version that it lacks.
-    fn look_up(&mut self, slot: u64, gate: &mut Gate) -> Result<Option<Version>, Fault> {
-        let held = self.holdings(slot)?;
+    fn look_up(
+        &mut self,
+        slot: u64,
+        held: Holdings,
+        gate: &mut Gate,
+    ) -> Result<Option<Version>, Fault> {
         if held.proof_kinds.iter().any(|kind| !gate.has().has_conflict(slot, kind.name())) {
             self.offer_conflicts(slot, gate).or_else(tolerate_loss)?;
         }

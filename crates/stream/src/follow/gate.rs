@@ -13,7 +13,7 @@ use keelway_proto::{
 use prost::Message;
 
 use super::searches::Searches;
-use crate::select::bytes_of;
+use crate::select::{LOST, bytes_of};
 use crate::subscription::BATCH_BYTES;
 
 /// The length of [`Abandoned::root_prefix`].
@@ -135,6 +135,15 @@ impl Gate {
         }
     }
 
+    /// Damage keeps the log from giving this slot. Peers are asked for its block, if the log still knows the `id`.
+    pub(super) fn note_damage(&mut self, slot: u64, id: Option<Root>, now: Duration) {
+        if self.lacks_version(slot, id) {
+            let (block, is_told) = ((slot, id.unwrap_or(NO_ID)), self.has.begun(slot).is_some());
+            self.searches.want_damaged(block, (self.leader_of)(slot), is_told, now);
+            self.abandon(slot, LOST);
+        }
+    }
+
     /// Gives the first proof of each kind in a slot. A liar could fill the inventory with the others.
     pub fn offer_conflict(&mut self, conflict: Conflict) {
         if !conflict.proof.is_empty() && !self.has.has_conflict(conflict.slot, &conflict.kind) {
@@ -142,14 +151,25 @@ impl Gate {
         }
     }
 
-    /// Names the ancestors that are overdue, but for slots in which one `may_be_here` already.
+    /// Names the ancestors and damaged slots that are overdue, but for slots in which one `may_be_here` already.
     pub fn tell_missing(&mut self, may_be_here: impl Fn(u64) -> bool, now: Duration) {
         let oldest_slot = self.has.blocks().next().map_or(u64::MAX, |(block, _)| block.0);
         // Below the oldest block, zeros may mean that the chain starts there.
-        let must_wait = |(slot, id)| id == NO_ID && slot < oldest_slot || may_be_here(slot);
-        for (slot, id) in self.searches.take_overdue(must_wait, now) {
-            let unscheduled = (self.leader_of)(slot).is_none();
-            self.give(FollowKind::Missing(Missing { slot, id: bytes_of(id), unscheduled }));
+        let may_be_start = |(slot, id)| id == NO_ID && slot < oldest_slot;
+        let must_wait = |block: BlockName, is_ancestor| {
+            is_ancestor && may_be_start(block) || may_be_here(block.0)
+        };
+        for ((slot, id), is_ancestor) in self.searches.take_overdue(must_wait, now) {
+            if is_ancestor {
+                let unscheduled = (self.leader_of)(slot).is_none();
+                self.give(FollowKind::Missing(Missing { slot, id: bytes_of(id), unscheduled }));
+            } else if self.has.begun(slot).is_none() {
+                self.give(FollowKind::Abandoned(Abandoned {
+                    slot,
+                    reason: LOST.into(),
+                    ..Abandoned::default()
+                }));
+            }
         }
     }
 

@@ -38,7 +38,7 @@ const MOST_TOLD_AT_ONCE: usize = 1024;
 /// Blocks of unscheduled slots share the account `None`.
 type Leader = Option<PublicKey>;
 
-/// The ancestors that one follower lacks. There is at most one for each block that it has.
+/// The ancestors that one follower lacks. There is at most one for each block that it has, or that is damaged.
 #[derive(Default)]
 pub struct Searches {
     wanted: BTreeMap<BlockName, Wanted>,
@@ -83,6 +83,8 @@ impl Queues {
 struct Wanted {
     /// Any of them may spend its turn on it. So a liar can't delay a block by naming it first.
     leaders: Vec<Leader>,
+    /// False for a damaged block that no block of the consumer names. That is `lost`, and not `missing`.
+    is_ancestor: bool,
     /// `None` once the consumer has been told.
     missing_at: Option<Duration>,
     due: Duration,
@@ -98,12 +100,31 @@ impl Searches {
     }
 
     pub(super) fn want(&mut self, block: BlockName, leaders: &[Leader], now: Duration) {
+        let wanted = self.add(block, leaders, now);
+        if !std::mem::replace(&mut wanted.is_ancestor, true) {
+            wanted.missing_at = Some(now + MISSING_AFTER);
+        }
+    }
+
+    pub(super) fn want_damaged(
+        &mut self,
+        block: BlockName,
+        leader: Leader,
+        is_told: bool,
+        now: Duration,
+    ) {
+        if !self.wanted.contains_key(&block) {
+            self.add(block, &[leader], now).missing_at = (!is_told).then_some(now + MISSING_AFTER);
+        }
+    }
+
+    fn add(&mut self, block: BlockName, leaders: &[Leader], now: Duration) -> &mut Wanted {
         // Without an id there is nothing to look for, so it joins no queue.
         let leaders = if block.1 == NO_ID { &[] } else { leaders };
-        let missing_at = Some(now + MISSING_AFTER);
         let new = Wanted {
             leaders: Vec::new(),
-            missing_at,
+            is_ancestor: false,
+            missing_at: None,
             due: now,
             pause: FIRST_PAUSE,
             yields_since: None,
@@ -114,6 +135,7 @@ impl Searches {
         wanted.leaders.dedup();
         self.queues.insert(block, wanted);
         self.next_scan_to_begin = now;
+        wanted
     }
 
     /// The consumer has the block now. Returns who wanted it.
@@ -225,18 +247,19 @@ impl Searches {
         }
     }
 
-    /// Each block is returned only once.
+    /// Each block is returned only once, with whether it is an ancestor.
     pub(super) fn take_overdue(
         &mut self,
-        must_wait: impl Fn(BlockName) -> bool,
+        must_wait: impl Fn(BlockName, bool) -> bool,
         now: Duration,
-    ) -> Vec<BlockName> {
+    ) -> Vec<(BlockName, bool)> {
         if now < self.next_scan_to_tell {
             return Vec::new();
         }
         self.next_scan_to_tell = now + SCAN_PERIOD;
         let overdue = self.wanted.iter_mut().filter_map(|(&block, wanted)| {
-            wanted.missing_at.take_if(|at| *at <= now && !must_wait(block)).map(|_| block)
+            let is_due = |at: &mut _| *at <= now && !must_wait(block, wanted.is_ancestor);
+            wanted.missing_at.take_if(is_due).map(|_| (block, wanted.is_ancestor))
         });
         overdue.take(MOST_TOLD_AT_ONCE).collect()
     }

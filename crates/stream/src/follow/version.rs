@@ -188,6 +188,9 @@ impl Version {
                 return Ok(true);
             }
             Some(Err(fault)) => {
+                if fault.is_damage() && !self.is_fetched {
+                    gate.note_damage(self.slot, self.id(), now);
+                }
                 tolerate_loss(fault)?;
                 gate.abandon(self.slot, LOST);
             }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use keelway_log::{Options, SimDisk};
-use keelway_proto::{Block, BlockName, FollowKind, Inventory, MOST_ENTRIES, SetEnd};
+use keelway_proto::{Abandoned, Block, BlockName, FollowKind, Inventory, MOST_ENTRIES, SetEnd};
 use keelway_stream::archive::{Archive, Ending};
 use keelway_stream::follow::{Ancestor, Following};
 use keelway_stream::{Polled, Previews};
@@ -312,6 +312,24 @@ fn a_torn_set_that_a_liar_added_after_its_block_does_not_hide_that_block() {
         drain(&mut call(&node, &consumer), &mut consumer);
         assert!(consumer.verdicts.contains(&"block 2".into()), "{:?}", consumer.verdicts);
     }
+}
+
+#[test]
+fn a_block_whose_first_set_is_damaged_is_named_and_sought_though_it_has_no_child() {
+    let mut node = TestNode::with(Options { cache_bytes: 0, ..Options::new(CHAIN, 512 << 20) });
+    node.send(&block(2).sets);
+    let first = Archive::new(node.log()).sets(2).unwrap()[0].position;
+    node.send(&block(9).sets[1..]);
+    node.restart(|disk| disk.rot_at("0000000000.segment", u64::from(first.offset()) + 500));
+    let (mut call, mut events) = (call(&node, &Consumer::from_slot(1)), Vec::new());
+    for now in [NOW, Duration::from_secs(60)] {
+        while let Some(batch) = call.poll(now).unwrap() {
+            events.extend(batch.events.into_iter().filter_map(|it| it.kind));
+        }
+    }
+    let lost = Abandoned { slot: 2, reason: "lost".into(), ..Abandoned::default() };
+    assert_eq!(events, [FollowKind::Abandoned(lost)]);
+    assert_eq!(call.begin_search(Duration::from_secs(60)), Some((2, id_of(&block(2)))));
 }
 
 #[test]

@@ -314,7 +314,10 @@ async fn a_loop_of_observers_sends_nothing_twice_and_knows_when_it_is_cut_off() 
     until("the loop is closed", || rig.nodes[&1].status().peers.unwrap().connected == 2).await;
     until("all are fed", || (0..3).all(|it| rig.stripes(it, it + 1) == 8)).await;
     rig.spread(TIP).await;
-    until("each fragment is sent", || (0..3).all(|it| rig.observing(it).packets >= 3 * 64)).await;
+    until("each fragment is sent", || (1..3).all(|it| rig.observing(it).packets >= 3 * 64)).await;
+    let to_first = || [0, 3].map(|it| rig.observing(it).packets);
+    until("node 1 is sent each too", || to_first().iter().sum::<u64>() >= 3 * 64).await;
+    assert!(to_first()[0] <= 3 * 64);
     rig.stop(0);
     until("all are cut off", || rig.nodes.values().all(|it| it.readiness().is_err())).await;
     // Until the loop dies out, node 1 takes half of its stripes from node 3.

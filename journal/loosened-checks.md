@@ -1,0 +1,34 @@
+# Checks that were loosened after they failed
+
+A model that read the history up to 6c29d806 listed checks that had been weakened in place of a fix. This is what became of each.
+
+## Put back or tightened
+
+| Check | How it had been loosened | Now |
+| --- | --- | --- |
+| The simulator's check of expiry | It skipped every liar's slot that had a torn set (a52838c6) | Such a slot may end early only while a peer's block is being logged in its place. That block's `late` or `conflict` must follow, unless the node stops |
+| The simulator's check of early ranges | It excused any range whose set was trimmed (64a7a540) | It does so only if the set has left memory too, and only in runs with a full disk. The node then has no bytes to give |
+| The simulator's check of events' numbers | After rot it excused any number that it did not know, once any slot had been torn | It reads the events from the rotten log, and excuses only those of a torn slot. Seeds 708767 and 709714 had shown that it forgot those slots |
+| The test of a flood at one steered socket | It called `tend` itself | The old check was back already |
+| Bug 92's script | It cut the members off from each other, which hid bug 930 (7ecde89d) | Bug 930 is fixed, and the cut was gone already |
+| `a_failed_sync_stops_the_node_and_delivers_nothing` | It took `lost` and `late` for the block (1800850e) | That is right for a subscriber that meets the torn set. One that starts after the set is back must get the ranges, as in the old check |
+| The test of a loop of observers | It had "at most" for exact counts, and left out node 0 (0431d110) | Nodes 1 and 2 have their exact counts. Node 0 sends nothing twice, and all that node 3 does not. Node 3 may send half, since node 1 shares out its stripes until the loop has shown |
+| The scripts' checker | It took any `parent_root` (0a551cc3) | It takes one only if the slot or its parent has two versions |
+| The tests of an RPC that lags | They first waited out the first tip's trial (2d225af5) | `an_rpc_that_falls_behind_from_its_first_answer_on_costs_no_block` does not wait |
+| The test of catching up's pace | 500 MB/s for 600, and 6 s to settle for 3 (afd67f15) | 600 MB/s and 3 s, but for the two cases below |
+
+None of these needed a change to the node.
+
+## As strict as before
+
+- **Bug 18's script** has a limit of 1,550 MiB for 1,500, since part of the limit is now kept for fetched blocks. It still waits for 44 segments.
+- **Bug 22's script** passes over a round in which the log reuses its files and never stalls. It still needs six stalls, and fails if the node neither delivers nor reports one.
+- **Bug 127's script** waits 20 s for 12. It waits for the event that must not come, so that is stricter.
+- **The audit** waits up to 90 s for a full disk to show, but only while the node goes on logging in files that it had prepared. A node that logs nothing still has 30 s to say so.
+
+## Still weaker
+
+- **The pace over a path of 80 ms** has 6 s. With 3 s, the link's queue is 1.5 s at 12 MB/s, and 365 ms at 125 MB/s, against a limit of 50 ms. That is [bug 860](bugs/860-catching-up-fills-the-link-at-first.md).
+- **The audit allows 2 s more for an ending after a cut** (6448d006). Timers run for 2 s into a cut, and get that time back, or a slot could end before any peer had been asked. All slots share one clock, so one whose timer starts within those 2 s ends late too. A fix needs a clock for each slot, and was not tried.
+- **Bug 127's script cuts the holder off until the conflict is read** (98696e4e). A fill finishes a block that it has begun, as [that bug's file](bugs/127-block-after-conflict.md) explains.
+- **The pinned seeds** of testing/sim/tests/seeds.rs may pass without the fixes that they were pinned for. Seed 6277 did, and its bug 931 has since been fixed with direct tests. The others were not gone through.

@@ -12,7 +12,7 @@ use std::time::Duration;
 use futures_util::FutureExt;
 use keelway_entrance::{Blocks, Forwarder, Site};
 use keelway_fragment::Fragment;
-use keelway_intake::{Load, Origin, Packet};
+use keelway_intake::{Load, Origin, Packet, Relayed};
 use keelway_sequencer::{Arrival, SlotStatus};
 use keelway_stream::archive::Archive;
 use keelway_transfer::draft::{Draft, Drafts};
@@ -311,4 +311,19 @@ fn a_proof_that_comes_again_after_its_slot_has_closed_repeats_no_fragment() {
     let rival = Fragment::parse(&other[0].fragments[0], CHAIN).unwrap();
     let mut owner = node.rig.pipeline.shared.owner();
     assert!(owner.relay_proof(&[rival], Default::default(), &leader().public()).is_empty());
+}
+
+#[test]
+fn a_set_leaves_out_its_fragment_that_has_gone_as_evidence() {
+    let (mut node, mut peer, [one, other]) = (Node::new(), Node::new(), two_versions());
+    node.rig.send(&one[0].fragments[..1]);
+    node.rig.send(&other[0].fragments[1..2]);
+    node.forward();
+    assert!(node.gone.contains(&other[0].fragments[1]));
+    peer.rig.send(&everything(&other));
+    let archive = Archive::new(peer.rig.pipeline.books.log().reader());
+    let set = archive.read_sets(archive.sets(SLOT).unwrap()).next().unwrap().unwrap();
+    let mut unsent = Relayed::all_of(&set);
+    node.rig.pipeline.shared.owner().relay_set(&set, &mut unsent, &leader().public());
+    assert!(unsent.iter().map(|it| &it.bytes).eq(&other[0].fragments[2..]));
 }

@@ -8,7 +8,7 @@ use std::ops::Range;
 
 use borsh::BorshDeserialize;
 use fixedbitset::FixedBitSet;
-use keelway_fragment::{Coding, Fragment, PublicKey, Schedule, SetKey, WholeSet};
+use keelway_fragment::{Coding, Fragment, PublicKey, Root, Schedule, SetKey, WholeSet};
 use keelway_types::{Claim, MAX_RELAYED_PER_SLOT, Tag};
 
 use super::{Owner, RelaySource, Relayed};
@@ -68,7 +68,11 @@ impl Marks {
 
 /// A leader who makes two of these alike only keeps a fragment of its own from being forwarded.
 fn name_of(fragment: Fragment<'_>) -> u64 {
-    let (root, place) = (fragment.root(), fragment.index() << 1 | u32::from(fragment.is_data()));
+    name_at(&fragment.root(), fragment.is_data(), fragment.index())
+}
+
+fn name_at(root: &Root, is_data: bool, index: u32) -> u64 {
+    let place = index << 1 | u32::from(is_data);
     u64::from_le_bytes(std::array::from_fn(|byte| root[byte])) ^ u64::from(place)
 }
 
@@ -259,7 +263,10 @@ impl Owner {
         let (slot, mut indices) = (set.key().slot, indices_of(set.key(), set.coding()));
         let mut sift = |marks: &mut Marks| {
             all.retain(|_| {
-                indices.next().is_some_and(|(is_data, index)| marks.mark(is_data, index))
+                indices.next().is_some_and(|(is_data, index)| {
+                    marks.mark(is_data, index)
+                        && !marks.evidence.contains(&name_at(set.root(), is_data, index))
+                })
             })
         };
         match self.sets.slots.get_mut(&slot) {

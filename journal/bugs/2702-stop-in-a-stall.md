@@ -12,4 +12,4 @@ Found by a model testing disk stalls.
 
 **Tests.** `a_clean_stop_during_a_stall_recovers_the_sets_that_wait_for_room`, and `stop_in_stall.py`.
 
-**Cost.** Such a stop takes as long as those sets take to log. A set that came as data alone, and still waits for the search for its shape, is dropped as before.
+**Cost.** Such a stop takes as long as those sets take to log. Sets that came as data alone were left to [bug 3111](3111-stop-drops-data-alone.md).

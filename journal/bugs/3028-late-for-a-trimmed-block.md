@@ -14,4 +14,4 @@ Found by a model checking a record of clients' requests.
 
 **Cost.** Such a `late` comes later, and has no `seq`.
 
-**Not tried.** A trim can also fall among the sets of a peer's late block, whose slot was closed before.
+**Not tried.** A trim can also fall among the sets of a peer's late block, whose slot was closed before. That is [bug 3114](3114-late-for-a-trimmed-late-block.md).

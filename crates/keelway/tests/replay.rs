@@ -355,3 +355,28 @@ fn a_block_with_a_torn_set_is_lost_until_a_replay_brings_that_set() {
     assert_eq!(fs::read(folder.path("out/1000.block")).unwrap(), block);
     assert_eq!(fate(), r#"["block",null,[]]"#);
 }
+
+/// Bug 3115.
+#[test]
+fn a_replay_that_goes_on_from_a_torn_set_prints_what_it_logs_or_that_the_slot_is_lost() {
+    use std::os::unix::fs::FileExt;
+    let block = payload(1, 20_000);
+    let (packets, schedule) = (fragments(1000, &block), [(1000, leader().public())]);
+    let index = |it: &Vec<u8>| keelway_fragment::Fragment::parse(it, 7).unwrap().key().index;
+    let (early, rest): (Vec<_>, Vec<_>) = packets.iter().cloned().partition(|it| index(it) < 12);
+    let replay = |is_torn, packets: &[Vec<u8>]| {
+        let folder = Folder::new();
+        let sets = folder.log_as_node(Schedule::from_leaders(schedule), &early);
+        let file = fs::File::options().write(true).open(folder.path("data/log/0000000000.segment"));
+        if is_torn {
+            file.unwrap().write_all_at(&[0xa5; 16], u64::from(sets[1]) + 500).unwrap();
+        }
+        folder.capture(packets);
+        let lines = folder.lines(&REPLAY);
+        let told = |it: &Value| ["event", "seq", "sha256", "reason"].map(|name| it[name].clone());
+        (Vec::from_iter(lines.iter().map(told)), fs::read(folder.path("out/1000.block")).ok())
+    };
+    assert_eq!(replay(true, &packets), (replay(false, &packets).0, Some(block)));
+    let (told, file) = replay(true, &rest);
+    assert!(told.len() == 3 && told[1][3] == "lost" && file.is_none(), "{told:?}");
+}

@@ -126,6 +126,8 @@ impl<B: Books> Pipeline<B> {
     /// Drops every incomplete set, for a clean stop.
     pub fn shut_down(&mut self, now: Now) {
         self.pass_commands();
+        self.shared.prepare_to_stop();
+        self.books.exchange(&self.shared, now, false, |_, _| true);
         self.shared.shut_down();
         self.books.exchange(&self.shared, now, false, |_, _| true);
     }

@@ -72,6 +72,10 @@ pub trait Disk: Send + Sync {
     fn is_displaced(&self) -> bool {
         false
     }
+    /// Whether a writer other than this value has the folder open.
+    fn has_other_writer(&self) -> bool {
+        false
+    }
     /// A number that no one else can guess.
     fn random(&self) -> u64;
     /// Monotonic time. It steers caching and preparing, never what is stored.

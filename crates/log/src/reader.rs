@@ -149,6 +149,11 @@ impl LogReader {
         Self { memory_only: true, ..self.clone() }
     }
 
+    /// Whether it is such a reader.
+    pub fn is_memory_only(&self) -> bool {
+        self.memory_only
+    }
+
     /// A reader that holds all of a segment in memory, for a caller that goes over all of it.
     /// If the segment can't be read whole, its parts are read as usual.
     pub fn holding(&self, segment: u64) -> Self {

@@ -4,6 +4,8 @@
 //! damage if any head in the file, or in a witness, says that it was durable. Otherwise a crash may have torn it, and
 //! it starts the torn tail, even if later commits that were in flight with it are whole. A commit that has
 //! a witness is never discarded. Nor is one with a block that the drive can't read, which may be whole.
+//!
+//! Beside a running writer, a witness may be ahead of its commit. The walk then ends before that commit.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -58,6 +60,7 @@ pub struct Scan<'a> {
     ring: Option<Ring>,
     /// By their offsets.
     witnesses: BTreeMap<u32, Witness>,
+    is_beside_writer: bool,
     /// Whether faulty commits are put back from their witnesses, and those that were.
     puts_back: bool,
     put_back: Vec<PutBack>,
@@ -75,7 +78,8 @@ impl<'a> Scan<'a> {
     /// Finds the whole commits of a segment that may end in a torn one. `end` is 0 if it has none.
     /// A damaged blob before the tail is left for whoever reads it to find.
     pub fn of_newest(file: &'a SegmentFile, receipts: &receipts::Stored) -> Result<Self, LogError> {
-        let mut scan = Self { puts_back: true, ..Self::new(file)? };
+        let is_beside_writer = file.folder.disk.has_other_writer();
+        let mut scan = Self { puts_back: true, is_beside_writer, ..Self::new(file)? };
         scan.heed(receipts)?;
         while scan.walk_commit()? {}
         scan.read_ring_again()?;
@@ -157,6 +161,7 @@ impl<'a> Scan<'a> {
             unreadable: Vec::new(),
             ring: None,
             witnesses: BTreeMap::new(),
+            is_beside_writer: false,
             puts_back: false,
             put_back: Vec::new(),
             bad_blobs: Vec::new(),
@@ -287,10 +292,12 @@ impl<'a> Scan<'a> {
             (self.size, self.chunk) = (self.file.size()?, Bytes::new());
             read = self.read_commit()?;
         }
-        if read.is_none_or(|(_, blobs_match)| !blobs_match)
-            && let Some(next) = self.put_back(read.is_none())?
-        {
-            read = Some((next, true));
+        if read.is_none_or(|(_, blobs_match)| !blobs_match) {
+            if self.may_be_in_flight(start) {
+                (read, self.may_be_whole) = (None, false);
+            } else if let Some(next) = self.put_back(read.is_none())? {
+                read = Some((next, true));
+            }
         }
         let Some((next, blobs_match)) = read else {
             self.index.truncate(start);
@@ -299,6 +306,14 @@ impl<'a> Scan<'a> {
         self.with_bad_blob.extend((!blobs_match && !self.may_be_whole).then_some(start));
         self.end = next;
         Ok(true)
+    }
+
+    /// Whether the commit has a witness that is written at the same time, and nothing shows that its write has ended.
+    fn may_be_in_flight(&self, start: u32) -> bool {
+        self.is_beside_writer
+            && start >= self.durable_end
+            && !self.with_receipt.contains(&start)
+            && self.witness_of(start).is_some_and(|it| it.is_copy)
     }
 
     /// Indexes the faulty commit at `end` from its witness, if that is a copy. Returns where the next one starts.

@@ -144,23 +144,30 @@ impl LedgerThread {
     }
 
     fn stop_cleanly(&mut self, jobs: VecDeque<Request>) -> Result<(), LedgerError> {
-        self.core.shared.shut_down();
+        self.core.shared.prepare_to_stop();
         self.ledger.allow_commits_in_flight(1);
         self.commit()?;
         jobs.into_iter().for_each(|job| self.serve(job));
         self.ledger.load_awaited(&self.core.shared, self.core.now());
+        self.log_reports()?;
+        self.core.shared.shut_down();
         self.core.counters();
         // No `restart` will tell of the last losses, so their event is waited for.
         if let Some(due) = self.ledger.overload_due(&self.core.shared) {
             std::thread::sleep(due.saturating_sub(self.core.now().monotonic));
         }
         self.ledger.report_overload(&self.core.shared, self.core.now());
+        self.log_reports()?;
+        self.ledger.stop();
+        self.commit()
+    }
+
+    fn log_reports(&mut self) -> Result<(), LedgerError> {
         self.step()?;
         while !self.ledger.is_idle() {
             self.step()?;
         }
-        self.ledger.stop();
-        self.commit()
+        Ok(())
     }
 
     fn commit(&mut self) -> Result<(), LedgerError> {

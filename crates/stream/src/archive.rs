@@ -216,13 +216,13 @@ impl Archive {
         self.untorn(slot, version)
     }
 
-    /// Leaves out the indices of the slot's torn sets.
+    /// Leaves out the indices of the slot's torn sets. One is given up before its replacement is durable.
     fn untorn(&self, slot: u64, version: &Version) -> Holdings {
         let mut held = version.holdings();
-        let replaced = replaced_sets(&self.reader).filter(|_| !version.is_late);
-        for (position, claim) in
-            torn_sets(&self.reader).chain(replaced).filter(|(_, claim)| claim.key.slot == slot)
-        {
+        // In this order, a set that is being given up is on at least one list.
+        let (torn, replaced) = (torn_sets(&self.reader), replaced_sets(&self.reader));
+        let replaced = replaced.filter(|&(at, _)| !version.is_late || version.lists(at));
+        for (position, claim) in torn.chain(replaced).filter(|(_, claim)| claim.key.slot == slot) {
             if version.is_beside_block(position) {
                 continue;
             }

@@ -19,7 +19,7 @@ use keelway_sequencer::SequencerSnapshot;
 use keelway_types::{AbandonReason, ConflictKind, Event, decode_fragments};
 
 use crate::{
-    archive::has_torn_version,
+    archive::{Archive, has_torn_version},
     cursor::{Backlog, Cursor, Fit, Loss, OpenSlot, Refused},
     fault::{Fault, oldest_checkpoint},
 };
@@ -48,14 +48,14 @@ enum Choice {
 pub(crate) fn select(
     log: &LogReader,
     run: u64,
-    signers: &Signers,
+    archive: &Archive,
     trimmed: &SequencerSnapshot,
     cursor: &mut Cursor,
     logged: &Logged,
 ) -> Result<Option<proto::Event>, Fault> {
     let Logged { seq, unix_us, .. } = *logged;
     let choice = if is_wanted(cursor, logged) {
-        choose(log, run, signers, trimmed, cursor, logged)?
+        choose(log, run, archive, trimmed, cursor, logged)?
     } else {
         Choice::Skip
     };
@@ -247,11 +247,12 @@ fn cut_off(log: &LogReader, cursor: &Cursor, slot: u64, seq: u64) -> Result<Choi
 fn choose(
     log: &LogReader,
     run: u64,
-    signers: &Signers,
+    archive: &Archive,
     trimmed: &SequencerSnapshot,
     cursor: &mut Cursor,
     logged: &Logged,
 ) -> Result<Choice, Fault> {
+    let signers = &archive.signers;
     Ok(Choice::Give(match logged.event {
         // Only its sets can show whose block it is, so `recheck` tells of it.
         Event::Block { slot, .. }
@@ -284,9 +285,11 @@ fn choose(
                 }
             };
             let Some(maybe_had) = wanted else { return Ok(Choice::Skip) };
-            // A logged `late` follows its own sets, wherever its slot began.
-            let may_be_trimmed =
-                matches!(logged.event, Event::Block { .. }) && trimmed.open.contains(slot);
+            let may_be_trimmed = match logged.event {
+                Event::Block { .. } => trimmed.open.contains(slot),
+                // A consumer that had the log's own ending of the slot must not miss a number.
+                _ => cursor.is_closed(slot) && is_cut_by_trim(log, archive, slot)?,
+            };
             // `recheck` tells of the block if it is whole, or of the version that has replaced it.
             if may_be_trimmed || has_torn_version(log, slot) {
                 let what = if is_signed.is_some() { Refused::Late } else { Refused::Range };
@@ -385,6 +388,18 @@ fn choose(
             gap(&slots, cursor.may_have_had_gap(*slots.start()))
         }
     }))
+}
+
+/// Whether a trim has taken a set of the slot's late block. False if damage hides that.
+fn is_cut_by_trim(log: &LogReader, archive: &Archive, slot: u64) -> Result<bool, LogError> {
+    if !archive.is_trimmed() {
+        return Ok(false);
+    }
+    if log.is_memory_only() {
+        return Err(LogError::NotInMemory);
+    }
+    let held = archive.held_in(slot..slot.saturating_add(1));
+    Ok(held.is_ok_and(|held| held.slots.values().all(|it| it.block_id().is_none())))
 }
 
 /// Notes that the consumer is given this conflict.

@@ -459,9 +459,9 @@ impl Subscription {
                     }
                 }
                 event.slot().inspect(|&slot| self.recheck.look_again(slot));
-                let signers = &self.recheck.archive.signers;
+                let archive = &self.recheck.archive;
                 if let Some(event) =
-                    select(log, self.run, signers, &self.unread.trimmed, &mut self.cursor, &logged)?
+                    select(log, self.run, archive, &self.unread.trimmed, &mut self.cursor, &logged)?
                 {
                     if let Some(slot) = event.kind.as_ref().and_then(slot_of_verdict) {
                         self.note_leader(slot);

@@ -5,7 +5,7 @@
 //!
 //! Only a slot with a set that is torn, or that its leader did not sign, ends otherwise than it was logged.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, btree_map::Entry};
 use std::ops::ControlFlow;
 
 use bytes::Bytes;
@@ -17,7 +17,7 @@ use keelway_sequencer::SequencerSnapshot;
 use keelway_types::{AbandonReason, Event, Record, SlotSet, decode_fragments};
 
 use crate::archive::has_torn_set;
-use crate::select::{LOST, bytes_of, range_of};
+use crate::select::{LOST, Logged, bytes_of, range_of};
 use crate::walk::{replay_start, walk};
 
 /// About 512 KiB of ranges.
@@ -26,17 +26,13 @@ const EVENTS_PER_BATCH: usize = 16;
 /// Reads every event from one on, and before that the earlier events of some slots.
 pub struct Transcript {
     log: LogReader,
-    signers: Signers,
+    telling: Telling,
     next: Position,
     /// Every event from this one on is given.
     next_seq: u64,
     /// The slots whose earlier events are given, if the log has them all. `None` stands for every slot.
     earlier: Option<SlotSet>,
     before: SequencerSnapshot,
-    /// The slots of which a range could not be given.
-    cut_short: SlotSet,
-    /// The `late` events of blocks that wait for a torn set.
-    awaited: BTreeMap<u64, proto::Event>,
 }
 
 impl Transcript {
@@ -51,13 +47,14 @@ impl Transcript {
         let segment = if earlier.is_some() { segment } else { 0 }.max(log.segments().start);
         let next = replay_start(&log, segment, &Checkpoint::read(&log, segment)?.sequencer);
         let before = Checkpoint::read(&log, next.segment())?.sequencer;
-        let (cut_short, awaited) = Default::default();
-        Ok(Self { log, signers, next, next_seq: first_seq, earlier, before, cut_short, awaited })
+        let (held, cut_short, awaited) = Default::default();
+        let telling = Telling { log: log.clone(), signers, held, cut_short, awaited };
+        Ok(Self { log, telling, next, next_seq: first_seq, earlier, before })
     }
 
     /// The next durable events. Empty at the end of the log.
     pub fn read(&mut self) -> Result<Vec<proto::Event>, LedgerError> {
-        let Self { log, signers, next, next_seq, earlier, before, cut_short, awaited } = self;
+        let Self { log, telling, next, next_seq, earlier, before } = self;
         let mut events = Vec::new();
         let oldest = Position::start_of(log.segments().start);
         if *next < oldest
@@ -73,36 +70,95 @@ impl Transcript {
                 !before.has_begun(slot) && earlier.as_ref().is_none_or(|slots| slots.contains(slot))
             };
             if seq >= *next_seq || event.slot().is_some_and(is_wanted) {
-                let stamped = |kind| proto::Event { seq, unix_us, kind, ..proto::Event::default() };
-                match event {
-                    Event::Range { slot, .. } if cut_short.contains(slot) => {}
-                    Event::Block { slot, id, parent_slot, parent_id, .. }
-                        if cut_short.contains(slot) =>
-                    {
-                        let late = Event::Late { slot, id, parent_slot, parent_id };
-                        if !signers.has_refused(slot, ..position) {
-                            awaited.insert(slot, stamped(kind_of(log, signers, position, late)?));
-                        }
-                    }
-                    _ => {
-                        let kind = kind_of(log, signers, position, event)?;
-                        if let (Event::Range { slot, .. }, Some(Kind::Abandoned(_))) =
-                            (event, &kind)
-                        {
-                            cut_short.insert(slot);
-                        }
-                        events.extend(kind.map(|kind| stamped(Some(kind))));
-                    }
-                }
+                let logged = Logged { position, seq, unix_us, event };
+                telling.take(logged, seq >= *next_seq, &mut events)?;
                 *next_seq = (seq + 1).max(*next_seq);
             }
             let is_full = events.len() >= EVENTS_PER_BATCH;
             Ok(if is_full { ControlFlow::Break(()) } else { ControlFlow::Continue(()) })
         })?;
-        let whole = awaited.extract_if(.., |&slot, _| !has_torn_set(log, slot));
+        for slot in Vec::from_iter(telling.held.keys().copied()) {
+            telling.release(slot, &mut events)?;
+        }
+        let whole = telling.awaited.extract_if(.., |&slot, _| !has_torn_set(log, slot));
         events.extend(whole.map(|(_, late)| late));
         Ok(events)
     }
+}
+
+/// Turns logged events into those that the reader gets.
+struct Telling {
+    log: LogReader,
+    signers: Signers,
+    /// Earlier events from a torn set's range on. They wait, since this run may bring that set.
+    held: BTreeMap<u64, Vec<Logged>>,
+    /// The slots of which a range could not be given.
+    cut_short: SlotSet,
+    /// The `late` events of those slots' blocks, which wait for a torn set.
+    awaited: BTreeMap<u64, proto::Event>,
+}
+
+impl Telling {
+    fn take(
+        &mut self,
+        logged: Logged,
+        is_new: bool,
+        events: &mut Vec<proto::Event>,
+    ) -> Result<(), LogError> {
+        let Logged { position, seq, unix_us, event } = logged;
+        if let Some(slot) = event.slot().filter(|_| is_new) {
+            self.release(slot, events)?;
+        }
+        let Self { log, signers, held, cut_short, awaited } = self;
+        let stamped = |kind| proto::Event { seq, unix_us, kind, ..proto::Event::default() };
+        let kind = match event {
+            Event::Range { slot, .. } if cut_short.contains(slot) => None,
+            Event::Block { slot, id, parent_slot, parent_id, .. } if cut_short.contains(slot) => {
+                let late = Event::Late { slot, id, parent_slot, parent_id };
+                if !signers.has_refused(slot, ..position) {
+                    awaited.insert(slot, stamped(kind_of(log, signers, position, late)?));
+                }
+                None
+            }
+            Event::Range { slot, .. } if is_new && held.remove(&slot).is_some() => {
+                Some(abandoned(slot, LOST.into()))
+            }
+            Event::Range { slot, .. } | Event::Block { slot, .. }
+                if held.contains_key(&slot) || (!is_new && is_torn(log, event)) =>
+            {
+                held.entry(slot).or_default().push(logged);
+                None
+            }
+            _ => kind_of(log, signers, position, event)?,
+        };
+        if let Some(Kind::Abandoned(proto::Abandoned { slot, .. })) = kind {
+            held.remove(&slot);
+            if matches!(event, Event::Range { .. }) {
+                cut_short.insert(slot);
+            }
+        }
+        events.extend(kind.map(|kind| stamped(Some(kind))));
+        Ok(())
+    }
+
+    /// Gives the slot's held events, if their first set is back and none has been trimmed.
+    fn release(&mut self, slot: u64, events: &mut Vec<proto::Event>) -> Result<(), LogError> {
+        let Entry::Occupied(held) = self.held.entry(slot) else { return Ok(()) };
+        let oldest = Position::start_of(self.log.segments().start);
+        let is_trimmed = |it: &Logged| matches!(it.event, Event::Range { set, .. } if set < oldest);
+        if is_torn(&self.log, held.get()[0].event) || held.get().iter().any(is_trimmed) {
+            return Ok(());
+        }
+        held.remove().into_iter().try_for_each(|logged| self.take(logged, false, events))
+    }
+}
+
+fn is_torn(log: &LogReader, event: Event) -> bool {
+    matches!(event, Event::Range { set, .. } if log.torn().iter().any(|it| it.position == set))
+}
+
+fn abandoned(slot: u64, reason: String) -> Kind {
+    Kind::Abandoned(proto::Abandoned { slot, reason, ..Default::default() })
 }
 
 /// `None` for a conflict between another key's sets.
@@ -112,8 +168,6 @@ fn kind_of(
     position: Position,
     event: Event,
 ) -> Result<Option<Kind>, LogError> {
-    let abandoned =
-        |slot, reason| Kind::Abandoned(proto::Abandoned { slot, reason, ..Default::default() });
     Ok(Some(match event {
         Event::Range { slot, root, parent_slot, set, ready_unix_us, .. } => {
             let image = match log.blob(set) {

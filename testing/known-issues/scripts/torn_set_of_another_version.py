@@ -12,7 +12,6 @@ splice or a conflict without a proof, a subscription does not end the slot, or `
 
 import asyncio
 import collections
-import random
 import signal
 
 from rigs.basics import CONTROL, opt, sleep, until
@@ -22,17 +21,7 @@ from rigs.cluster import main
 from rigs.commands import run, verify
 from rigs.log_files import commits, flip, segments
 from rigs.records import Recorder
-
-
-class Forking:
-    """Gives the same bytes in each run for the first sets, and others after them."""
-
-    def __init__(self):
-        self.left, self.same = opt("shared", 0), random.Random(1)
-
-    def randbytes(self, count):
-        self.left -= 1
-        return (self.same if self.left >= 0 else random).randbytes(count)
+from rigs.torn_sets import Forking
 
 
 def record(net, node, when, slot):
@@ -88,7 +77,7 @@ async def case(net):
     await net.start(net.nodes)
     net.cut([node, *helpers], [peer])
     slot = net.tip() + 1
-    own, other = (net.block(slot, None, rng=Forking()) for _ in range(2))
+    own, other = (net.block(slot, None, rng=Forking(opt("shared", 0))) for _ in range(2))
     net.versions[slot] += [own, other]
     users = record(net, node, "old", slot)
     net.send(flat(other), [peer])

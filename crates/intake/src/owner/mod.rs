@@ -352,9 +352,19 @@ impl Owner {
             .min()
     }
 
+    /// See [`Shared::prepare_to_stop`](crate::Shared::prepare_to_stop).
+    pub(crate) fn prepare_to_stop(&mut self) {
+        self.recover_waiting();
+        for number in ShardSet::ALL.iter() {
+            self.change_shard(number, |shard| shard.run_timers(Duration::MAX));
+        }
+        self.queue_reports();
+    }
+
     /// For a clean stop: recovers the sets that have k positions, and drops every other.
     pub(crate) fn shut_down(&mut self) {
-        self.recover_waiting();
+        self.prepare_to_stop();
+        self.search_waiting();
         self.shrink_aside_to(0, &mut Released::default());
         while self.drop_oldest(DropReason::Shutdown, &mut Released::default()) {}
     }

@@ -23,6 +23,8 @@ const NODE_BURST: Duration = Duration::from_millis(2);
 const LEAVES_PER_TURN: u32 = 256;
 /// A set's first turn covers the likeliest shapes only.
 const FIRST_TURN_TRIES: usize = 4;
+/// What failed tries may cost at a stop: a thousand searches of the worst shape, or a second or two.
+const LEAVES_AT_A_STOP: u32 = 4_000_000;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Depth {
@@ -97,23 +99,41 @@ impl Owner {
         loop {
             let next = self.searches.next(|it| self.reports.has_room(it, self.coming_bytes));
             let (_, slot) = next.filter(|&(due, _)| due <= now)?;
-            let (depth, index) = self.searches.update(slot, |it| it.waiting.pop_first())?;
-            let (key, last_found) = (SetKey { slot, index }, self.searches.slots[&slot].last_found);
-            let search = self.change_shard(shard_of(key), |shard| {
-                // A set that has grown since will come back when it goes quiet again.
-                let set = shard.incomplete(key).filter(|set| !set.timer_armed)?;
-                let fresh =
-                    (depth == Depth::Fresh).then_some((set.partial.data_prefix()?, last_found));
-                let untried = std::mem::take(&mut set.untried);
-                let (set, hint) = (set.partial.clone(), set.parity_hint);
-                shard.recharge(key);
-                Some(Search { set, hint, untried, fresh, failed: 0, leaves: 0, found: None })
-            });
-            if search.is_some() {
-                self.sets.count_with_workers(slot, 1);
-                return search;
+            if let Some(search) = self.take_search(slot) {
+                return Some(search);
             }
         }
+    }
+
+    /// Runs the searches that wait, due or not and room or not. Slots that fail go last, so a liar uses up
+    /// only what honest ones leave.
+    pub(super) fn search_waiting(&mut self) {
+        let (mut workspace, mut leaves) = (Workspace::default(), 0);
+        while leaves < LEAVES_AT_A_STOP
+            && let Some((_, slot)) = self.searches.next(|_| true)
+        {
+            let Some(mut search) = self.take_search(slot) else { continue };
+            search.run(None, &mut workspace);
+            leaves += search.leaves;
+            self.finish_search(&mut search, self.sets.batch_ended);
+            self.queue_reports();
+        }
+    }
+
+    /// The slot's next search. `None` if its set has gone or grown.
+    fn take_search(&mut self, slot: u64) -> Option<Search> {
+        let (depth, index) = self.searches.update(slot, |it| it.waiting.pop_first())?;
+        let (key, last_found) = (SetKey { slot, index }, self.searches.slots[&slot].last_found);
+        let search = self.change_shard(shard_of(key), |shard| {
+            // A set that has grown since will come back when it goes quiet again.
+            let set = shard.incomplete(key).filter(|set| !set.timer_armed)?;
+            let fresh = (depth == Depth::Fresh).then_some((set.partial.data_prefix()?, last_found));
+            let untried = std::mem::take(&mut set.untried);
+            let (set, hint) = (set.partial.clone(), set.parity_hint);
+            shard.recharge(key);
+            Some(Search { set, hint, untried, fresh, failed: 0, leaves: 0, found: None })
+        });
+        search.inspect(|_| self.sets.count_with_workers(slot, 1))
     }
 
     /// Takes what came of a search.

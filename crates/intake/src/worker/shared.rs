@@ -80,8 +80,13 @@ impl Shared {
         self.queue().len()
     }
 
-    /// For a clean stop, after the workers' last steps: turns away what is still unverified, and
-    /// drops every set that can't be recovered.
+    /// For a clean stop, after the workers' last steps: reports every set. The sequencer must answer before
+    /// [`Self::shut_down`], since a set that came as data alone may need its parity hint.
+    pub fn prepare_to_stop(&self) {
+        self.owner().prepare_to_stop();
+    }
+
+    /// Turns away what is still unverified, and drops every set that can't be recovered.
     pub fn shut_down(&self) {
         let unverified = self.queue().clear();
         let mut owner = self.owner();

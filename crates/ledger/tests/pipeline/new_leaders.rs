@@ -114,3 +114,17 @@ fn a_fetched_set_that_was_checked_under_the_old_leader_is_refused() {
     rig.commit();
     assert!(!rig.logged.iter().any(|it| matches!(it.record, Record::Set(_))));
 }
+
+/// Bug 3112.
+#[test]
+fn the_leaders_block_comes_late_though_the_log_has_only_a_proof_against_the_old_key() {
+    let (mut rig, change) = misled();
+    for filling in [5, 6] {
+        let set = &block_on(SLOT, &[SMALL], [0; 32], filling)[0];
+        rig.send(&encode_set(&stranger(), &set.plan, &set.payload).fragments[..1]);
+    }
+    let abandoned = rig.story(SLOT);
+    change(&mut rig, schedule_of(0..20));
+    rig.send(&everything(&block(SLOT, &[SMALL; 2])));
+    assert_eq!(rig.story(SLOT), abandoned + "L");
+}

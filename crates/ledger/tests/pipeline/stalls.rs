@@ -185,3 +185,24 @@ fn a_clean_stop_during_a_stall_recovers_the_sets_that_wait_for_room() {
     rig.stop_and_start();
     assert_eq!(rig.story(1_000), "r".repeat(sent.unwrap() + 1));
 }
+
+/// Bug 3111. The sets have more parity than data, so each one's first parity index follows from the set before.
+#[test]
+fn a_clean_stop_during_a_stall_finds_the_shapes_of_sets_that_came_as_data_alone() {
+    let mut setup = Setup::default();
+    setup.memory.set_bytes = 8 << 20;
+    let (mut rig, sets) = (Rig::with(setup), block(1_000, &[Shape { k: 32, m: 41 }; 300]));
+    let mut sent = 0;
+    while rig.pipeline.shared.owner().has_room(1_000) {
+        receive(&mut rig, &sets[sent].fragments);
+        sent += 1;
+    }
+    // The last has not gone quiet yet.
+    for positions in [32, 32, 73, 32, 32] {
+        rig.now.monotonic += Duration::from_millis(100);
+        receive(&mut rig, &sets[sent].fragments[..positions]);
+        sent += 1;
+    }
+    rig.stop_and_start();
+    assert_eq!(rig.story(1_000), "r".repeat(sent));
+}

@@ -287,6 +287,12 @@ impl Disk for RealDisk {
         inode(fs::metadata(&self.path)) != inode(self.folder.metadata())
     }
 
+    /// A writer that starts just now waits out this lock.
+    fn has_other_writer(&self) -> bool {
+        let is_locked = |it: File| matches!(it.try_lock_shared(), Err(TryLockError::WouldBlock));
+        !self.writable && self.open_at(".", OFlags::DIRECTORY).is_ok_and(is_locked)
+    }
+
     fn random(&self) -> u64 {
         rand::random()
     }

@@ -9,6 +9,7 @@ use tempfile::TempDir;
 use twox_hash::XxHash3_64;
 
 use crate::model::{TINY, read_all};
+use crate::real_disk::end_writer;
 
 const SEGMENT: &str = "0000000000.segment";
 
@@ -123,6 +124,7 @@ fn the_first_commit_raises_the_format_and_brings_witnesses_in_place_of_the_recei
     let read = || LogReader::open(Arc::new(RealDisk::open_read_only(folder.path()).unwrap()));
     assert!(read_all(&read().unwrap()).unwrap().iter().take(before.len()).eq(&before));
 
+    end_writer(log, folder.path());
     let mut segment = fs::read(folder.path().join(SEGMENT)).unwrap();
     segment[start.offset() as usize..].fill(0);
     fs::write(folder.path().join(SEGMENT), segment).unwrap();

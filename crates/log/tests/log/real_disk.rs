@@ -145,3 +145,36 @@ fn writes_do_not_overlap_where_direct_io_goes_through_the_page_cache() {
     let disk = RealDisk::open(folder.path()).unwrap();
     assert!(!disk.open_or_create("file").unwrap().allows_overlap());
 }
+
+/// Waits until the log's threads have let go of the folder too.
+pub fn end_writer(log: Log, folder: &std::path::Path) {
+    drop(log);
+    std::fs::File::open(folder).unwrap().lock_shared().unwrap();
+}
+
+/// Bug 3113. A commit's witness can reach the disk before the rest of it.
+#[test]
+fn a_reader_takes_a_faulty_last_commit_for_torn_only_once_its_writer_has_gone() {
+    use std::os::unix::fs::FileExt;
+    for lacks_head in [false, true] {
+        let folder = tempfile::tempdir().unwrap();
+        let read = || LogReader::open(Arc::new(RealDisk::open_read_only(&folder).unwrap()));
+        let mut log = Log::open(Arc::new(RealDisk::open(&folder).unwrap()), TINY).unwrap();
+        log.write_witnesses(keelway_log::Syncs::One);
+        Model::new(4).write(&mut log, 1).unwrap();
+        let start = log.reader().end();
+        log.append_replaceable(b"set", vec![7; 10_000].into());
+        log.commit().unwrap();
+        let path = folder.path().join(crate::model::segment_name(start.segment()));
+        let file = std::fs::File::options().write(true).open(path).unwrap();
+        let lost = u64::from(start.offset()) + if lacks_head { 0 } else { 4096 };
+        file.write_all_at(&[0; 4096], lost).unwrap();
+
+        let beside = read().unwrap();
+        assert_eq!((beside.end(), beside.torn().len()), (start, 0));
+        let end = log.reader().end();
+        end_writer(log, folder.path());
+        let after = read().unwrap();
+        assert_eq!((after.end(), after.torn().len()), (end, 1));
+    }
+}

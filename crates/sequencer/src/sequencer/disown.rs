@@ -96,13 +96,14 @@ impl Sequencer {
         is_unsigned
     }
 
-    /// Every later set was held against the first, so that one decides.
+    /// Every later set was held against the first, so that one decides. Without any, a proof does.
     fn is_unsigned(&self, slot: u64, store: &dyn Store) -> bool {
-        let rows = self.slots.get(&slot).into_iter().flat_map(|state| state.rows.from(0));
-        let first = rows
+        let Some(state) = self.slots.get(&slot) else { return false };
+        let first = (state.rows.from(0))
             .filter(|(_, row)| matches!(row.logged, Logged::Whole | Logged::Remnant))
             .map(|(_, row)| (row.position, row.logged == Logged::Whole))
-            .min();
+            .min()
+            .or(state.first_proof.map(|at| (at, false)));
         first.is_some_and(|(at, is_whole)| !store.is_signed(at, is_whole))
     }
 

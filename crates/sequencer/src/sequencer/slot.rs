@@ -58,6 +58,8 @@ pub(super) struct Slot {
     pub first_segment: Option<u64>,
     /// The kinds reported so far.
     pub conflicts: Vec<ConflictKind>,
+    /// The first conflict that rules out its block. That proof may be all that the log has of its signer.
+    pub first_proof: Option<Position>,
     /// The indices of the sets whose conflict an earlier run logged before anything else of them.
     conflicted: FixedBitSet,
     /// How many `drop` events it has in the log, and how many sets with a remnant.
@@ -304,14 +306,14 @@ impl Slot {
                 }
                 self.note_remnant(&claim.tagged(), position);
             }
-            Record::Event { event, .. } => self.note_event(event),
+            Record::Event { event, .. } => self.note_event(event, position),
             Record::NewLeader { .. } => self.end(Ending::Expired),
             _ => {}
         }
         self.pass_logged_sets();
     }
 
-    fn note_event(&mut self, event: Event) {
+    fn note_event(&mut self, event: Event, position: Position) {
         match event {
             Event::Range { start, end, root, bytes, ready_unix_us, .. } => {
                 (self.last_delivered, self.next_index) = (Some((start, root)), end);
@@ -332,6 +334,7 @@ impl Slot {
                     self.conflicts.push(kind);
                 }
                 self.mark_conflicted(set);
+                self.first_proof = self.first_proof.or(kind.abandons().then_some(position));
                 if self.ending == Ending::Expired && kind.abandons() {
                     self.end(Ending::Abandoned);
                 }

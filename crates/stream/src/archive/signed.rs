@@ -36,7 +36,7 @@ impl Archive {
     pub(crate) fn signed(&self, slot: u64) -> Result<Signed, LedgerError> {
         let lowest_set = |version: &Version| {
             let is_replaced = version.is_replaced == Some(true);
-            Some(version.lowest_set.map(|set| (set, version.holdings(), is_replaced)))
+            Some(version.lowest_set.map(|set| (set, self.untorn(slot, version), is_replaced)))
         };
         let (mut held, mut is_replaced) = (None, false);
         let found = self.look_up(slot, lowest_set)?;

@@ -339,6 +339,11 @@ impl Version {
         sets.iter().all(|set| set.position != position)
     }
 
+    /// Whether the set at this position is known to be one of its own.
+    pub fn lists(&self, position: Position) -> bool {
+        self.sets_in(&(0..u32::MAX)).into_iter().flatten().any(|set| set.position == position)
+    }
+
     /// The sets that cover any of these indices, in index order. `None` if the list was let go.
     pub fn sets_in(&self, indices: &Range<u32>) -> Option<Vec<ArchivedSet>> {
         let unpack = |&row: &SetRow| {

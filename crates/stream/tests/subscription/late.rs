@@ -302,3 +302,30 @@ fn a_logged_late_keeps_its_number_though_its_slot_began_before_a_trim() {
     assert!(matches!(events[0].kind, Some(Kind::Late(_))), "event {} came first", events[0].seq);
     assert!(events.windows(2).all(|pair| pair[0].seq + 1 == pair[1].seq));
 }
+
+/// Bug 3114.
+#[test]
+fn no_late_follows_the_gap_for_a_trim_that_cut_into_the_late_block() {
+    use keelway_stream::archive::Archive;
+    let (mut node, late) = (TestNode::new(12 * SEGMENT_BYTES), block_of(2, &[(4, 0); 60]));
+    node.send_blocks([1]);
+    node.send(&late.sets[..1]);
+    node.expire_below(3);
+    node.expire_below(3);
+    node.append_late(2, &late, TestNode::commit);
+    let lates = |node: &TestNode| {
+        let opened = Subscription::open_with(node.log(), &Start::Slot(1), IfTooOld::Gap);
+        let events = drain(&mut opened.unwrap()).unwrap();
+        events.iter().filter(|it| matches!(it.kind, Some(Kind::Late(_)))).count()
+    };
+    let kept = |node: &TestNode| Archive::new(node.log()).sets(2).unwrap().len();
+    for slot in 4.. {
+        assert_eq!(lates(&node), 1);
+        node.send_blocks([slot]);
+        if kept(&node) < late.sets.len() {
+            break;
+        }
+    }
+    assert!(kept(&node) > 0);
+    assert_eq!(lates(&node), 0);
+}

@@ -153,6 +153,12 @@ impl TestNode {
 
     /// Logs a peer's block of a slot that has ended here.
     pub fn send_late(&mut self, slot: u64, block: &TestBlock) {
+        self.append_late(slot, block, |_| ());
+        self.commit();
+    }
+
+    /// The same without a commit.
+    pub fn append_late(&mut self, slot: u64, block: &TestBlock, after_each_set: fn(&mut Self)) {
         let mut peer = Self::new(ROOMY_BYTES);
         peer.send(&block.sets);
         let theirs = Archive::new(peer.log());
@@ -161,8 +167,8 @@ impl TestNode {
             let set = keelway_fragment::SignedSet::check(set.unwrap(), &leader().public());
             let part = check.next(set.unwrap()).unwrap();
             assert!(self.pipeline.as_mut().unwrap().books.take(part, self.now));
+            after_each_set(self);
         }
-        self.commit();
     }
 
     pub fn change<T>(&mut self, change: impl FnOnce(&mut Ledger, Now) -> T) {
@@ -184,7 +190,7 @@ impl TestNode {
         self.pipeline.as_mut().unwrap().books.write_witnesses(keelway_log::Syncs::One);
     }
 
-    fn commit(&mut self) {
+    pub fn commit(&mut self) {
         self.pipeline.as_mut().unwrap().books.commit(self.now).unwrap();
     }
 

@@ -254,3 +254,29 @@ fn no_late_follows_the_conflict_of_a_block_that_replaced_a_torn_one() {
     node.change(|ledger, now| ledger.take(Arrival::Proof(proof.unwrap()), now));
     assert!(matches!(last_event(&node), Some(Kind::Conflict(_))), "{:?}", last_event(&node));
 }
+
+/// Bug 3110.
+#[test]
+fn no_late_names_a_torn_block_while_its_rival_is_being_committed() {
+    let [torn, rival] = [0, 1].map(|filling| block_of(2, &[(4, 0), (4, filling)]));
+    let mut node = TestNode::with(Options::new(CHAIN, 512 << 20));
+    node.sync_once();
+    node.send(&torn.sets);
+    let set = Archive::new(node.log()).sets(2).unwrap()[1].position;
+    node.restart(|disk| disk.rot_at("0000000000.segment", u64::from(set.offset()) + 500));
+    let mut subscription = Subscription::open(node.log(), &Start::Oldest).unwrap();
+    let mut late_ids = || {
+        let events = std::iter::from_fn(|| subscription.poll().unwrap()).flat_map(|it| it.events);
+        Vec::from_iter(events.filter_map(|event| match event.kind? {
+            Kind::Late(late) => Some(late.id),
+            _ => None,
+        }))
+    };
+    assert!(late_ids().is_empty());
+    node.send(&rival.sets);
+    node.change(|ledger, now| ledger.take(Arrival::RivalOfTorn(2), now));
+    node.append_late(2, &rival, |_| ());
+    assert!(late_ids().is_empty());
+    node.commit();
+    assert_eq!(late_ids(), [&rival.sets[1].root[..]]);
+}

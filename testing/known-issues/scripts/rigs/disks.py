@@ -16,9 +16,9 @@ DRIVE = Path(__file__).with_name("drive.c").read_text()
 
 class Drive:
     """`with Drive(node, mib) as drive`: the node's folder is on ext4, on a loop device, on that
-    drive. Needs root."""
+    drive. Needs root. A write takes `write_us`, which is C and may use its `size`."""
 
-    def __init__(self, node, mib):
+    def __init__(self, node, mib, write_us=None):
         self.node, self.fuse, self.disk, program = (
             node,
             node.folder / "fuse",
@@ -28,8 +28,9 @@ class Drive:
         self.fuse.mkdir()
         self.disk.mkdir()
         node.disk, node.data = self.disk, self.disk / "data"
+        flags = ["-O2", "-pthread"] + [f"-DWRITE_US(size)={write_us}"] * bool(write_us)
         subprocess.run(
-            ["cc", "-O2", "-pthread", "-xc", "-", "-o", program], input=DRIVE, text=True, check=True
+            ["cc", *flags, "-xc", "-", "-o", program], input=DRIVE, text=True, check=True
         )
         self.file = self.fuse / "device"
         self.process = subprocess.Popen(

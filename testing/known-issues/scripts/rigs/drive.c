@@ -116,6 +116,9 @@ static void *serve(void *_) {
     }
     case FUSE_WRITE: {
       struct fuse_write_in *w = (void *)(h + 1);
+#ifdef WRITE_US
+      usleep(WRITE_US(w->size));
+#endif
       char *data = (void *)(w + 1), *marked = seeks_mark ? memmem(data, w->size, mark, 16) : 0;
       pthread_mutex_lock(&cache);
       if (marked) {

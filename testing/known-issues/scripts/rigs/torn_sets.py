@@ -1,11 +1,23 @@
 """Sets that a power cut tears."""
 
 import os
+import random
 
 from rigs.basics import CONTROL, sleep, until
 from rigs.chains import send_next
 from rigs.commands import verify
 from rigs.log_files import mark_of, segments
+
+
+class Forking:
+    """Gives the same bytes in each run for the first sets, and others after them."""
+
+    def __init__(self, shared):
+        self.left, self.same = shared, random.Random(1)
+
+    def randbytes(self, count):
+        self.left -= 1
+        return (self.same if self.left >= 0 else random).randbytes(count)
 
 
 def torn_count(node):

@@ -13,6 +13,6 @@ The log took on its old gaps only up to 16 slots below its newest, in case that 
 Giving these holes to the cursor's doubts was not tried, since the new log settles a doubt by its own ending, which this consumer may never have had.
 
 **Tests.** `on_another_log_a_cursor_of_version_0_2_0_gets_its_gap_again_only_in_doubt` and `a_released_versions_gap_just_below_its_last_block_is_not_logged_again`, both seen to fail before the fix.
-The script still fails, for [351](351-ranges-after-an-old-gap.md).
+The script then still failed, for [351](351-ranges-after-an-old-gap.md).
 
 **Cost.** One byte in some cursors. A fill leaves such a gap to its consumer, though it fetches a block that the node announces there.

@@ -11,7 +11,7 @@ Before the node gives up on the missed block, its consumer passes about 100 runs
 
 **Cause.** The new log left out the ancestors of the blocks that the cursor remembers. That assumes that the consumer was told of each one's parent. It was not, if it had no version of the child or another one.
 
-**Fix.** That inference is removed, and bug 523 is open again. Stopping at the cursor's own conflicts would have mended these two triggers, but not their kind.
+**Fix.** That inference is removed, and bug 523 has another fix. Stopping at the cursor's own conflicts would have mended these two triggers, but not their kind.
 A cursor has no ids, so a consumer can have one version from one log and the other's child from the next, with no conflict in either.
 
 **Tests.** `failover_hides_ancestor.py`, and those of `crates/stream/tests/subscription/ancestors.rs`.

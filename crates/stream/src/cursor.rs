@@ -8,6 +8,7 @@
 //! 30 for each open slot. The first two are capped here. The node's window caps the third.
 
 mod blockless;
+mod chains;
 mod invariants;
 mod leaders;
 mod moves;
@@ -25,6 +26,7 @@ use keelway_types::{ConflictKind, SlotLength};
 use serde::{Deserialize, Serialize};
 
 use self::blockless::Blockless;
+pub(crate) use self::chains::HadChain;
 use self::leaders::Leaders;
 use self::moves::Moves;
 pub(crate) use self::moves::Wait;
@@ -71,6 +73,7 @@ pub struct Cursor {
     /// The slots for each kind of [`Refused`].
     refused: Watched<[SlotSet; 3]>,
     leaders: Watched<Leaders>,
+    chains: Watched<Vec<HadChain>>,
     /// No fill has given a block of this slot or a higher one. `None` if that is not known.
     unfilled_from: Option<u64>,
     /// The present subscriber says that it fills. This is not in the text, since the next one may not.

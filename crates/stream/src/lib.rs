@@ -13,6 +13,7 @@ mod recheck;
 mod select;
 mod start;
 mod subscription;
+mod tracer;
 mod transcript;
 mod walk;
 

@@ -37,6 +37,13 @@ pub(crate) struct Logged {
     pub event: Event,
 }
 
+impl Logged {
+    /// The slot whose whole block it announces.
+    pub fn slot_of_block(&self) -> Option<u64> {
+        self.event.slot().filter(|_| matches!(self.event, Event::Block { .. } | Event::Late { .. }))
+    }
+}
+
 enum Choice {
     Skip,
     Give(Kind),
@@ -106,6 +113,12 @@ pub(crate) fn precede(cursor: &mut Cursor, logged: &Logged) -> Option<proto::Eve
                 [] | [Loss::Gap(_)] => None,
                 [first, ..] => Some(first.clone()),
             }
+        }
+        // Ranges would be wrong after a gap, and a bare `late` without one. This is right either way.
+        Event::Range { slot, .. } if cursor.is_unlisted_hole(slot) => {
+            let gap = tell_loss(cursor, Loss::Gap(slot..=slot));
+            cursor.note_told(slot..=slot, true);
+            return Some(gap);
         }
         Event::Block { slot, id, end, .. } => match cursor.open.get(&slot) {
             Some(at) if (!at.is_untouched() || at.orphaned) && !at.is_at(end, &id) => {

@@ -5,7 +5,7 @@ use std::time::Duration;
 use keelway_ancestry::SlotSet;
 use keelway_ledger::{Checkpoint, LedgerError};
 use keelway_log::{LogError, LogReader, Position};
-use keelway_proto::{Event, EventBatch, Refusal, Start};
+use keelway_proto::{Event, EventBatch, Kind, Refusal, Start};
 use keelway_sequencer::SequencerSnapshot;
 use keelway_types::{Record, SlotLength, Window};
 use prost::Message;
@@ -21,6 +21,7 @@ use crate::{
         Logged, end_condemned, leave_out_the_past, precede, select, slot_of_verdict, tell_loss,
     },
     start::{IfTooOld, Place, Present, locate, past_damage, past_trim},
+    tracer::Tracer,
 };
 
 /// A batch ends with the event that takes it past this. Sending one holds up other consumers, and
@@ -71,6 +72,7 @@ impl From<Window> for ParentTimer {
 pub struct Subscription {
     log: LogReader,
     recheck: Recheck,
+    tracer: Tracer,
     /// The schedule that the cursor's leaders were last compared with.
     schedule_number: u64,
     cursor: Cursor,
@@ -201,6 +203,7 @@ impl Subscription {
         Ok(Self {
             log: log.reading_ahead(),
             recheck: Recheck::new(archive),
+            tracer: Tracer::default(),
             schedule_number,
             cursor,
             lookahead: Lookahead::starting_at(position),
@@ -270,6 +273,7 @@ impl Subscription {
     ///
     /// A batch is empty if it is the first, or if the consumer wanted none of the events read.
     pub fn poll(&mut self) -> Result<Option<EventBatch>, Refusal> {
+        self.tracer.work(&self.recheck.archive, &mut self.cursor);
         let log = self.log.clone();
         let (mut read, mut skipped_to) = (self.read_batch(&log), None);
         // A second skip can help only after a further trim.
@@ -340,6 +344,9 @@ impl Subscription {
 
     /// As [`poll`](Self::poll), without ever waiting for the disk. It leaves errors to that too.
     pub fn poll_memory(&mut self) -> Polled {
+        if self.tracer.has_work(&self.cursor) {
+            return Polled::NeedsDisk;
+        }
         match self.read_batch(&self.log.memory_only()) {
             Ok(Some(batch)) => Polled::Batch(batch),
             Ok(None) if self.recheck.next_slot(&self.cursor).is_none() => Polled::CaughtUp,
@@ -408,7 +415,7 @@ impl Subscription {
                     Err(Fault::Overtaken) => break,
                     taken => _ = taken?.then(|| self.lookahead.records.pop_front()),
                 }
-                if batch.is_full() {
+                if batch.is_full() || self.tracer.has_work(&self.cursor) {
                     return Ok(false);
                 }
             }
@@ -433,7 +440,7 @@ impl Subscription {
         Ok(self.cursor.settle_doubt(slots.clone(), &recorded, &head.finished()))
     }
 
-    /// Returns false if the batch is full before the record is dealt with.
+    /// Returns false if the batch is full, or the tracer has work, before the record is dealt with.
     fn take(
         &mut self,
         log: &LogReader,
@@ -458,6 +465,10 @@ impl Subscription {
                         return Ok(false);
                     }
                 }
+                let was_done_with = |slot| self.tracer.was_done_with(slot, &self.cursor);
+                let Some(is_had) = logged.slot_of_block().map_or(Some(false), was_done_with) else {
+                    return Ok(false);
+                };
                 event.slot().inspect(|&slot| self.recheck.look_again(slot));
                 let archive = &self.recheck.archive;
                 if let Some(event) =
@@ -466,7 +477,9 @@ impl Subscription {
                     if let Some(slot) = event.kind.as_ref().and_then(slot_of_verdict) {
                         self.note_leader(slot);
                     }
-                    batch.push(event, self.cursor_text());
+                    if !(is_had && matches!(&event.kind, Some(Kind::Late(it)) if it.maybe_had)) {
+                        batch.push(event, self.cursor_text());
+                    }
                 }
             }
             _ => {}

@@ -57,6 +57,11 @@ impl Cursor {
         slot < self.blockless.unlisted_below
     }
 
+    /// Whether the consumer has had nothing of this slot, unless that was a gap.
+    pub(crate) fn is_unlisted_hole(&self, slot: u64) -> bool {
+        self.may_have_had_gap(slot) && !self.is_over(slot) && !self.open.contains_key(&slot)
+    }
+
     /// Says that the cursor has been told of every gap that its consumer has had.
     pub(crate) fn note_gaps_listed(&mut self) {
         self.blockless.unlisted_below = 0;

@@ -91,6 +91,7 @@ impl Cursor {
             if digest != span.digest {
                 self.leaders.0[at].digest = digest;
                 self.ancestry.distrust_below(span.end());
+                self.chains.clear();
                 self.forget_logs_left();
             }
         }

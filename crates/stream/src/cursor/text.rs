@@ -11,6 +11,7 @@ use keelway_ancestry::{Debt, Doubt, SlotSet, Wanted};
 use keelway_proto::{Refusal, runs, unfilled};
 use serde::{Deserialize, Serialize, Serializer};
 
+use super::chains::MOST_CHAINS;
 use super::leaders::Leaders;
 use super::owed::MOST_DEBTS;
 use super::watched::Change;
@@ -93,7 +94,10 @@ impl Cursor {
         );
         let mut bytes = postcard::to_extend(&parts, bytes).expect("every length is known");
         let (lacked, reread) = (&blockless.lacked_at_start, self.moves.reread_until_unix_us);
-        let has_last_part = !lacked.is_empty() || reread > 0 || blockless.unlisted_below > 0;
+        let has_last_part = !lacked.is_empty()
+            || reread > 0
+            || blockless.unlisted_below > 0
+            || !self.chains.is_empty();
         if has_last_part
             || self.refused.iter().any(|slots| !slots.is_empty())
             || !self.leaders.is_empty()
@@ -105,6 +109,9 @@ impl Cursor {
         if has_last_part {
             let part = (RunsOf(|| lacked.runs()), reread, blockless.unlisted_below);
             bytes = postcard::to_extend(&part, bytes).expect("every length is known");
+        }
+        if !self.chains.is_empty() {
+            bytes = postcard::to_extend(&*self.chains, bytes).expect("every length is known");
         }
         bytes.extend(self.unfilled_from.into_iter().flat_map(unfilled::part));
         bytes
@@ -122,6 +129,7 @@ impl Cursor {
             self.moves.take_change(),
             self.refused.take_change(),
             self.leaders.take_change(),
+            self.chains.take_change(),
         ];
         changes.iter().any(|&change| change != Change::Nothing)
     }
@@ -149,6 +157,8 @@ impl Cursor {
         *it.refused = take::<[Slots; 3]>(rest)?.unwrap_or_default().map(|slots| slots.set());
         *it.leaders = Some(take(rest)?.unwrap_or_default()).filter(Leaders::is_valid)?;
         let (lacked, reread, unlisted_below): (Slots, u64, u64) = take(rest)?.unwrap_or_default();
+        *it.chains = take(rest)?.unwrap_or_default();
+        (it.chains.len() <= MOST_CHAINS && it.chains.is_sorted()).then_some(())?;
         it.blockless.unlisted_below =
             if owed.is_some() { unlisted_below } else { newest.unwrap_or(0) };
         (it.blockless.lacked_at_start, it.moves.reread_until_unix_us) = (lacked.set(), reread);

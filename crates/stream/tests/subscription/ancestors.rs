@@ -103,3 +103,29 @@ fn two_versions_that_no_one_log_has_seen_do_not_hide_a_parent() {
     chain.send(&mut node, 13..=13);
     assert_a_move_names_slot_10(&chain, node, consumer, 0);
 }
+
+#[test]
+fn no_block_of_the_consumers_chain_comes_again_wherever_the_new_log_begins() {
+    let chain = Chain::of((1..1_000).step_by(3));
+    for first in [1, 301] {
+        let (mut node, mut consumer) = with_slots(&chain, &[1..=900]);
+        for last in [890, 999] {
+            chain.after_a_wipe(&mut node, first..=last);
+            consumer.catch_up(&node);
+        }
+        assert!(consumer.maybe_had.is_empty() && consumer.late.is_empty(), "from {first}");
+        assert!(consumer.ended.keys().eq(chain.0.keys()), "from {first}");
+    }
+}
+
+#[test]
+fn a_missed_block_amid_the_consumers_chain_is_the_only_one_that_comes() {
+    let chain = Chain::of((1..1_000).step_by(3));
+    let (mut node, mut consumer) = with_slots(&chain, &[1..=399, 401..=900]);
+    give_up_below(&mut node, 900);
+    consumer.catch_up(&node);
+    chain.after_a_wipe(&mut node, 1..=999);
+    consumer.catch_up(&node);
+    let told = consumer.late.iter().chain(&consumer.maybe_had);
+    assert_eq!(std::collections::BTreeSet::from_iter(told), [&400].into());
+}

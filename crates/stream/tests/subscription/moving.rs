@@ -247,14 +247,14 @@ fn leaving_version_0_2_0(chain: &Chain) -> (TestNode, Consumer) {
     (younger_than(&node), consumer)
 }
 
-/// Known issue 351.
 #[test]
-#[should_panic(expected = "slot 5 was in a gap")]
 fn a_cursor_of_version_0_2_0_gets_late_for_its_gap_on_another_log() {
     let chain = Chain::of(1..=9);
     let (mut other, mut consumer) = leaving_version_0_2_0(&chain);
     chain.send(&mut other, 1..=9);
-    consumer.catch_up(&other);
+    step_through(&mut consumer, &other);
+    // A consumer that has had no event for slot 5 has the same cursor, and needs this gap.
+    assert_eq!((consumer.doubts, consumer.late), (vec![5..=5], vec![5]));
 }
 
 #[test]

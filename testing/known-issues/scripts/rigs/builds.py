@@ -59,4 +59,8 @@ if __name__ == "__main__":
         *Path(__file__).parents[1].glob("*.rs"),
         CHECKOUT / "crates/keelway/examples/lead.rs",
     ]
-    print(*map(release, [LAST_RELEASE, "6c29d806", "0.3.0"]), *map(program, sources), sep="\n")
+    print(
+        *map(release, [LAST_RELEASE, "6c29d806", "0.3.0", "0.2.0"]),
+        *map(program, sources),
+        sep="\n",
+    )

@@ -202,3 +202,15 @@ async fn a_newer_delegation_replaces_another_keys_once_it_is_used_in_its_slots()
     assert!(is_taken(&new, &peer).await && !is_taken(&old, &peer).await);
     assert!(is_taken(&Endpoint::new(Arc::new(key(MEMBER)), CHAIN), &peer).await);
 }
+
+#[tokio::test]
+async fn the_members_own_key_takes_records_and_nothing_else_from_the_delegate_that_it_replaces() {
+    let own = Endpoint::new(Arc::new(key(MEMBER)), CHAIN);
+    let list = PeerList::of_one(key(MEMBER).public());
+    let member = Directory::new(Membership::new(own.clone(), list.into()), Peer::UNKNOWN).unwrap();
+    member.set_tip(Some(15));
+    member.take_over(own).unwrap();
+    let replaced = delegate(NODE, signed(grant()));
+    assert!(!is_taken(&replaced, &member).await);
+    assert!(call_to(&replaced, &member, Protocol::Records).await.0.is_ok());
+}

@@ -49,6 +49,7 @@ const MOST_SUCCESSORS: usize = 8;
 const RECORDS_BETWEEN_YIELDS: usize = 16;
 
 const NO_STAKES: &str = "it has no stakes yet, which come from `rpc` or the host's SetEpoch";
+const ONLY_STRANGERS: &str = "none of its members has stake in the epochs that this node has";
 const NO_ADDRESS: &str = "it is behind a NAT, so it can't tell its own address; set `advertise`";
 
 /// A call for records.
@@ -263,16 +264,27 @@ impl Greeter {
             records.retain(|it| UncheckedRecord::parse(it).is_ok_and(|it| it.identity == member));
         }
         self.directory.update_later(|state| state.note_source(ends.local, page.sees_you_at));
+        let mut has_strangers = false;
         for some in records.chunks(RECORDS_BETWEEN_YIELDS) {
             let taken = self.directory.update_later(|state| {
                 some.iter().try_for_each(|record| match state.take_record(record) {
                     // An honest peer may know other stakes, or be behind.
-                    Err(RecordError::Stale | RecordError::Stranger) => Ok(()),
+                    Err(error @ (RecordError::Stale | RecordError::Stranger)) => {
+                        has_strangers |= matches!(error, RecordError::Stranger);
+                        Ok(())
+                    }
                     outcome => outcome,
                 })
             });
             taken.map_err(io::Error::other)?;
             yield_now().await;
+        }
+        // A node that joined by such a page would take itself for the only member.
+        if has_strangers
+            && !self.directory.is_joined()
+            && !self.directory.state().has_record_of_a_peer()
+        {
+            return Err(io::Error::other(ONLY_STRANGERS));
         }
         Ok(match page.is_joined {
             _ if page.instance == self.directory.state().instance => Callee::ThisNode,

@@ -19,7 +19,9 @@ use super::announcement::Announcement;
 use super::claims::Claims;
 use super::directory::{Directory, Role};
 use super::followers::Holder;
-use super::greeting::{Credentials, Greeting, MOST_MOVES_TOLD, MOST_SPARES_TOLD, Move, Postscript};
+use super::greeting::{
+    Credentials, Greeting, HAS_LIST, MOST_MOVES_TOLD, MOST_SPARES_TOLD, Move, Postscript,
+};
 use super::inquiries::{Inquiries, prefix};
 use super::pacing::ReportTimes;
 use super::permits::Permits;
@@ -443,6 +445,10 @@ impl Greeter {
             told.shuffle(rng);
             told.extend(own.iter().map(|at| (&member, at)));
             moves.extend(told.into_iter().map(|(key, at)| (key.0, at.address, at.takeover)));
+            let names_no_peer = moves.iter().all(|it| it.0 == member.0);
+            if member == state.member && names_no_peer && !state.membership.is_open() {
+                moves.push(HAS_LIST);
+            }
         }
         let is_probe = matches!(speech, Speech::Probe | Speech::Glance | Speech::Peek);
         let is_call = !is_probe && !matches!(speech, Speech::Answer(_));

@@ -16,6 +16,10 @@ pub(super) const MOST_SPARES_TOLD: usize = 32;
 /// A member's key, its new address, and its takeover.
 pub(super) type Move = ([u8; 32], SocketAddr, u64);
 
+/// A member with a peer list tells its spares this if no peer has moved. The key is nobody's, so every
+/// release passes over it, whereas a new field would have them refuse the greeting.
+pub(super) const HAS_LIST: Move = ([0; 32], crate::Peer::UNKNOWN, 0);
+
 /// What each end of a greeting says.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Greeting {
@@ -100,6 +104,14 @@ impl Greeting {
     /// The address and takeover that the speaker reports of `member`.
     pub(super) fn last_move_of(&self, member: &PublicKey) -> Option<(SocketAddr, u64)> {
         self.moves.iter().find(|it| it.0 == member.0).map(|it| (it.1, it.2))
+    }
+
+    /// In a member's answer to its spare: whether it has a peer list, or has met another member.
+    pub(super) fn knows_cluster(&self) -> bool {
+        // Earlier releases don't say `HAS_LIST`, but only a list gives an address without a move.
+        let is_listed =
+            self.moves.is_empty() && self.knows_you_at.is_some_and(|at| at != crate::Peer::UNKNOWN);
+        is_listed || self.moves.iter().any(|it| it.0 != self.member)
     }
 
     /// The address that the speaker names, given the IP address that the connection shows.

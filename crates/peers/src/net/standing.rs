@@ -168,8 +168,7 @@ impl Greeter {
             match self.answers(member, address, Speech::Call).await {
                 Some(reply) => {
                     self.visits.lock().primarys_run = reply.instance;
-                    self.directory.state().has_member_met_others =
-                        reply.moves.iter().any(|it| it.0 != member.0);
+                    self.directory.state().has_member_met_others = reply.knows_cluster();
                     self.take_members_moves(reply.moves);
                 }
                 None => self.look_for(member).await,

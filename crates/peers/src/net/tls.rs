@@ -331,6 +331,13 @@ impl Endpoint {
         match delegates.check(&delegation) {
             // An observer's tip may be old, and only its upstream can give it a newer one.
             Err(Lapse::Early(_)) if connection.protocol == Protocol::Upstream => {}
+            // The node that this one replaces may be its only entrypoint. It can forge no record.
+            Err(Lapse::Replaced(_))
+                if connection.protocol == Protocol::Records
+                    && connection.key == self.identity() =>
+            {
+                return Ok(connection);
+            }
             Err(lapse) => return Err(io::Error::other(format!("its delegation {lapse}"))),
             Ok(()) => {}
         }

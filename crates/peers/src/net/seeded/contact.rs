@@ -226,3 +226,30 @@ async fn peers_without_leader_slots_can_make_a_node_the_member_but_not_by_a_majo
     let since = world.directory((2, LISTED)).unwrap().state().rank().since;
     assert_eq!(since, crate::net::rank::BY_A_MINORITY);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_spare_without_a_list_has_no_unmet_members_if_its_primary_has_a_list() {
+    let (mut world, spare) = (World::new(3, 20, rng()), (0, SPARE));
+    world.folders.insert(spare, World::open(&[1; 3], 20, rng()).new_folder(spare));
+    world.start(spare);
+    sleep(2 * DRAIN).await;
+    assert!(!world.directory(spare).unwrap().may_have_unmet_members());
+    // The primary then reports a move of its own, and no other.
+    world.take_over(FIRST);
+    sleep(DRAIN).await;
+    assert!(!world.directory(spare).unwrap().may_have_unmet_members());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_does_not_join_while_its_stakes_name_none_of_the_running_members() {
+    let (mut world, node) = (joined(&[1; 4], 2).await, (2, LISTED));
+    let mut folder = world.new_folder(node);
+    folder.stakes = stakes_of(&[2, 3]).into();
+    world.folders.insert(node, folder);
+    world.start(node);
+    sleep(2 * DRAIN).await;
+    assert!(!world.directory(node).unwrap().is_joined());
+    give_stakes(&world, &stakes_of(&[0, 1, 2, 3]));
+    sleep(DRAIN).await;
+    assert_eq!(sources(&world, node), 3);
+}

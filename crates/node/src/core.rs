@@ -97,13 +97,15 @@ pub struct Readiness {
     pub peers: Result<(), String>,
     /// Subscriptions don't wait for `peers`, since the log would trim what they have yet to read.
     pub serves_early: bool,
+    /// No call of a consumer waits for `peers`, since those wait for an epoch from the host.
+    pub serves_all_calls: bool,
     /// Why the node is not up to date. Consumers are served all the same.
     pub lag: Option<String>,
 }
 
 impl Readiness {
     pub fn verdict(&self) -> Result<(), String> {
-        self.may_serve().and_then(|()| self.lag.clone().map_or(Ok(()), Err))
+        self.may_serve().and(self.peers.clone()).and_then(|()| self.lag.clone().map_or(Ok(()), Err))
     }
 
     pub fn may_subscribe(&self) -> Result<(), String> {
@@ -112,6 +114,7 @@ impl Readiness {
 
     pub fn may_serve(&self) -> Result<(), String> {
         match self.mark_is_logged {
+            true if self.serves_all_calls => Ok(()),
             true => self.peers.clone(),
             false => Err("the disk is too full to log this start".into()),
         }

@@ -473,6 +473,7 @@ fn open(
             mark_is_logged: false,
             peers: Ok(()),
             serves_early: false,
+            serves_all_calls: false,
             lag: None,
         }),
         ending: Default::default(),

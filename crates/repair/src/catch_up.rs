@@ -24,6 +24,8 @@ const WAIT_PER_HONEST_INDEX: Duration = Duration::from_millis(200);
 const MOST_SLOTS_PER_STEP: u64 = 16;
 /// Slow partners can't be told from liars, so the node takes a further one this often.
 const WIDENING_PERIOD: Duration = Duration::from_secs(5);
+/// A node that lacks nothing but leaders gives their source this long before it lets consumers in.
+const WAIT_FOR_LEADERS: Duration = Duration::from_secs(5);
 
 /// Whether a node serves consumers and peers. Once ready, it stays ready.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -93,6 +95,8 @@ pub(super) struct CatchUp {
     peers_tail: Option<u64>,
     /// Set once every peer has been tried.
     gives_up_at: Option<Duration>,
+    /// When missing leaders first kept that wait from running.
+    lacks_leaders_since: Option<Duration>,
     started_at: Duration,
 }
 
@@ -112,6 +116,7 @@ impl CatchUp {
             polled_from,
             peers_tail: None,
             gives_up_at,
+            lacks_leaders_since: None,
             started_at,
         }
     }
@@ -357,6 +362,10 @@ impl Repairer {
         let held_up = self.partners.iter().filter(|it| !it.unscheduled.is_empty());
         if !self.roster.may_all_lie(held_up.map(|it| &it.identity)) {
             catch_up.extend_wait(now);
+            // The host may need blocks to name those leaders. A withholder must not keep it out either.
+            let lacks_no_more = matches!(catch_up.readiness, Readiness::LacksLeader { .. });
+            let wait = if lacks_no_more { WAIT_FOR_LEADERS } else { WAIT };
+            self.has_let_host_in |= now >= *catch_up.lacks_leaders_since.get_or_insert(now) + wait;
         }
         let mut slots_behind = 0;
         for partner in &self.partners {
@@ -383,7 +392,7 @@ impl Repairer {
         catch_up.readiness = catch_up.judge(&self.roster, (&self.partners, slots_behind), now);
         self.doubt_empty_window(view, now);
         self.catch_up.take_if(|catch_up| catch_up.readiness == Readiness::Ready);
-        self.budget.judge_serving(self.catch_up.is_none(), view, now);
+        self.budget.judge_serving(self.serves_all_calls(), view, now);
         self.budget.window_indices = self.catch_up.as_ref().map(|_| self.window_indices(view));
     }
 }

@@ -66,7 +66,7 @@ impl Contact {
     pub fn note_answer(&mut self, partner: &Partner, roster: &mut Roster, now: Duration) {
         if self.doubts_primary(roster) {
             // A spare reaches the cluster only through its primary.
-            roster.note_error(&partner.identity, "this primary or upstream is not ready");
+            roster.note_error(&partner.identity, super::SOURCE_UNREADY);
         } else if partner.kind != Kind::Follower {
             self.note_member(now);
         }

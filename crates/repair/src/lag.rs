@@ -61,6 +61,8 @@ pub(super) struct Witnesses {
     first_named: BTreeMap<PublicKey, u64>,
     /// Since when partners have said that the node is behind.
     suspected_since: Option<Duration>,
+    /// It has logged that all its peers together can't show that it is behind.
+    has_warned: bool,
     visits: usize,
     pub next_visit: Duration,
 }
@@ -183,6 +185,15 @@ impl Repairer {
         let is_shown = witnesses.reached.is_some();
         if has_lasted && self.catch_up.is_none() && now >= witnesses.next_visit {
             witnesses.next_visit = now + VISIT_PERIOD;
+            let Roster { me, list, .. } = &self.roster;
+            if list.may_all_lie(list.total_weight() - list.weight([me]))
+                && !std::mem::replace(&mut witnesses.has_warned, true)
+            {
+                tracing::warn!(
+                    behind,
+                    "peers with too little stake to be believed are ahead; check the tip"
+                );
+            }
             if let Some(peer) = witnesses.next().filter(|peer| self.position(peer).is_none()) {
                 self.visit(peer, Kind::Visitor, view, now, out);
                 let asked_from = self.roster.benched_until(&peer);

@@ -65,7 +65,7 @@ use self::lag::Witnesses;
 use self::late::LateFetches;
 pub use self::late::{LateBlock, LateEnd};
 pub use self::partner::PATIENCE;
-use self::partner::{Kind, OpenRequest, Partner, Want};
+use self::partner::{Kind, OpenPoll, OpenRequest, Partner, Source, Want};
 use self::poll::{PARTNERS, PICK_PAUSE, Pace};
 pub use self::records::{PeerRecord, PeerRecords};
 use self::roster::{Fault, Roster};
@@ -82,6 +82,7 @@ use keelway_peers::checked::{CheckedAnswer as Answer, CheckedReply, Offers};
 /// Past this many plans, failures in slots that nobody offers any more are forgotten.
 const MOST_PLANS: usize = 4096;
 
+const SOURCE_UNREADY: &str = "this primary or upstream is not ready";
 const WITHHELD: &str = "it withheld what it offered";
 const UNSIGNED: &str =
     "it sent what the leader did not sign; if other peers do too, check this node's schedule";
@@ -157,6 +158,8 @@ pub struct Repairer {
     plans: BTreeMap<u64, SlotPlan>,
     /// `None` once the node is ready.
     catch_up: Option<CatchUp>,
+    /// Catching up has waited too long for leaders that only a consumer may be able to name.
+    has_let_host_in: bool,
     contact: Contact,
     witnesses: Witnesses,
     lag: Option<Lag>,
@@ -183,6 +186,7 @@ impl Repairer {
             partners: Vec::new(),
             plans: BTreeMap::new(),
             catch_up: Some(CatchUp::new(now)),
+            has_let_host_in: false,
             contact: Contact::new(now),
             witnesses: Witnesses::default(),
             lag: None,
@@ -207,6 +211,12 @@ impl Repairer {
     /// otherwise trim events that they have had no chance to read.
     pub fn serves_consumers(&self) -> bool {
         self.budget.serving_since.is_some()
+    }
+
+    /// Whether consumers may also follow, fetch and read history. They may before the node is ready, if
+    /// it waits for an epoch: a host that replays learns the leaders from blocks.
+    pub fn serves_all_calls(&self) -> bool {
+        self.catch_up.is_none() || self.has_let_host_in
     }
 
     /// Why a node that is ready is not up to date, as of the last step.
@@ -335,8 +345,14 @@ impl Repairer {
             partner.note_answer(reply.id, now);
             self.records.note_answer(peer, partner.has_answered().then(|| now - poll.sent_at), now);
             partner.note_round_trip(now - poll.sent_at);
-            partner.set_offers(&poll, offers, leaders);
-            self.catch_up.iter_mut().for_each(|catch_up| catch_up.note_answer(peer, &poll));
+            return self.take_offers(at, &poll, offers, leaders);
+        }
+        if partner.source == Source::Asked(reply.id) {
+            partner.note_answer(reply.id, now);
+            partner.source = match reply.answer {
+                Answer::Blocks(_) => Source::CaughtUp { has_warned: false },
+                _ => Source::Unproven,
+            };
             return;
         }
         if partner.survey.open_id.take_if(|id| *id == reply.id).is_some() {
@@ -392,6 +408,27 @@ impl Repairer {
         if open.is_junk && !partner.excuse_failed_offer() {
             self.replace(at, Fault::Fruitless, UNSIGNED, now, out);
         }
+    }
+
+    /// Members count a peer that is catching up as holding nothing, or a cluster that starts all at once
+    /// would never be ready. No member waits for a spare or an observer, so those wait for their source.
+    fn take_offers(&mut self, at: usize, poll: &OpenPoll, offers: Offers, leaders: &impl Leaders) {
+        let partner = &mut self.partners[at];
+        if let Some(catch_up) = self.catch_up.as_mut().filter(|_| self.roster.is_spare()) {
+            let Source::CaughtUp { has_warned } = &mut partner.source else {
+                // It offers only what its own host has submitted.
+                partner.set_offers(poll, offers, leaders);
+                (partner.debt, partner.beyond_poll) = (None, None);
+                self.roster.note_error(&partner.identity, SOURCE_UNREADY);
+                return catch_up.note_failure(partner.identity);
+            };
+            // A source that lags and has offers gives them at every other poll.
+            if !std::mem::replace(has_warned, !partner.is_serving) && !partner.is_serving {
+                return;
+            }
+        }
+        partner.set_offers(poll, offers, leaders);
+        self.catch_up.iter_mut().for_each(|it| it.note_answer(partner.identity, poll));
     }
 
     /// An old slot may have been trimmed since it was offered. Anything else is withheld.

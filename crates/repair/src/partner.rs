@@ -122,6 +122,19 @@ pub(super) enum Kind {
     Follower,
 }
 
+/// Whether the source of a spare or an observer has caught up. Polls can't tell: one that only lags
+/// answers them with "catching up" too, and one that is catching up offers its own host's blocks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Source {
+    Unproven,
+    /// Holds the id of a call for a list of blocks, which only a node that has caught up gives.
+    Asked(u64),
+    CaughtUp {
+        /// It answered the last poll with "catching up".
+        has_warned: bool,
+    },
+}
+
 #[derive(Debug)]
 pub(super) struct Partner {
     pub identity: PublicKey,
@@ -143,6 +156,7 @@ pub(super) struct Partner {
     pub round_trip: Duration,
     /// It has answered a poll, and was not catching up.
     pub is_serving: bool,
+    pub source: Source,
     /// Its offers hold slots open from this one on, because of what it has delivered since it last
     /// failed one: the window's if that was in the window, and all if it was older.
     pub believed_from: Option<u64>,
@@ -192,6 +206,7 @@ impl Partner {
             open_poll: None,
             round_trip: PATIENCE,
             is_serving: false,
+            source: Source::Unproven,
             believed_from: None,
             delivered_at: now,
             old_delivery: None,

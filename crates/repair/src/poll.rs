@@ -7,7 +7,7 @@ use keelway_signature::PublicKey;
 use rand::Rng;
 
 use super::allowance::LONGEST_ROUND_TRIP;
-use super::partner::{Kind, OpenPoll, PATIENCE, Partner, RESERVATION};
+use super::partner::{Kind, OpenPoll, PATIENCE, Partner, RESERVATION, Source};
 use super::roster::Roster;
 use super::slot_plan::{NEW_PARTNERS, Nudge};
 use super::{Action, Leaders, Repairer, View};
@@ -250,6 +250,10 @@ impl Repairer {
         let fingerprints = (first_slot..slots.end).map(fingerprint).collect();
         let request = Request::Holdings { first_slot, salt, fingerprints };
 
+        if self.catch_up.is_some() && self.roster.is_spare() && partner.source == Source::Unproven {
+            let slots = std::iter::once(view.tip..view.tip + 1).collect();
+            partner.source = Source::Asked(partner.call(Request::Blocks { slots }, now, out));
+        }
         self.counters.polls += 1;
         if is_whole {
             partner.survey.is_outrun |= slots.start > partner.polled_below;

@@ -62,16 +62,16 @@ impl Sweep {
 impl Repairer {
     pub(super) fn sweep(&mut self, view: &View, now: Duration, out: &mut Vec<Action>) {
         let is_due = now >= self.sweep.member_at.min(self.sweep.followers_at);
-        if !is_due
-            || self.catch_up.is_some()
-            || view.surveyed(0..view.past_below(), &self.budget).next().is_none()
-        {
+        if !is_due || self.catch_up.is_some() {
             return;
         }
-        if let Some(member) = self.sweep.due_member(&self.roster, now) {
+        if view.surveyed(0..view.past_below(), &self.budget).next().is_some()
+            && let Some(member) = self.sweep.due_member(&self.roster, now)
+        {
             self.visit(member, Kind::Visitor, view, now, out);
         }
         // A primary that was cut off as it led, and then demoted, may alone have its last block.
+        // Any spare may alone have a proof, so they are visited even if no slot is lacking.
         if now >= self.sweep.followers_at {
             self.sweep.followers_at = now + SLOWEST;
             view.followers.iter().for_each(|&it| self.visit(it, Kind::Follower, view, now, out));

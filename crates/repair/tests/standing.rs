@@ -1014,3 +1014,84 @@ fn a_node_that_drops_each_partner_as_fruitless_is_not_cut_off() {
     // The bench still spaces its requests out.
     assert!((2..20).contains(&node.asked.len()), "{:?}", node.asked);
 }
+
+#[test]
+fn a_node_that_waits_for_an_epoch_lets_its_host_read_though_a_peer_withholds() {
+    for (withholder, seconds) in [(None, 3), (Some(3), 28)] {
+        let mut node = without_last_epoch(4);
+        let peers = |peer, request: &Request| match request {
+            Request::Sets { .. } if Some(peer) == withholder => None,
+            _ => serve(TIP - 10..TIP + u64::from(Some(peer) == withholder), 32, request),
+        };
+        node.run(4, peers);
+        assert!(!node.repairer.serves_consumers());
+        node.run(seconds, peers);
+        assert!(node.repairer.serves_consumers() && node.repairer.serves_all_calls());
+        assert!(!node.is_ready());
+    }
+}
+
+#[test]
+fn a_spare_catches_up_only_with_a_primary_that_has() {
+    for has_led in [false, true] {
+        let mut spare = Node::new(77, 1, 0, TIP - 10);
+        spare.run(60, |_, request| match request {
+            Request::Holdings { .. } | Request::Sets { .. } if has_led => {
+                serve(TIP - 1..TIP, 32, request)
+            }
+            _ => Some(Answer::CatchingUp),
+        });
+        assert!(!spare.is_ready());
+        assert_eq!(spare.asked.contains(&(TIP - 1)), has_led);
+        while !spare.is_ready() {
+            assert!(spare.now.as_secs() < 70);
+            spare.step(|_, request| serve(TIP - 10..TIP, 32, request));
+        }
+        assert_eq!(BTreeSet::from_iter(spare.asked), (TIP - 10..TIP).collect());
+    }
+}
+
+#[test]
+fn a_spare_catches_up_with_all_that_a_lagging_primary_has() {
+    for held in [TIP..TIP, TIP - 10..TIP] {
+        let (mut spare, mut was_warned) = (Node::new(77, 1, 0, TIP - 10), false);
+        while !spare.is_ready() {
+            assert!(spare.now.as_secs() < 10);
+            spare.step(|_, request| {
+                let is_poll = matches!(request, Request::Holdings { .. });
+                was_warned ^= is_poll;
+                match is_poll && (was_warned || held.is_empty()) {
+                    true => Some(Answer::CatchingUp),
+                    false => serve(held.clone(), 32, request),
+                }
+            });
+        }
+        assert_eq!(BTreeSet::from_iter(spare.asked), held.collect());
+    }
+}
+
+#[test]
+fn an_observer_does_not_wait_for_a_second_upstream_that_is_catching_up() {
+    let mut observer = Node::new(77, 2, 0, TIP - 10);
+    observer.run(3, |peer, request| match peer {
+        0 => Some(Answer::CatchingUp),
+        _ => serve(TIP - 10..TIP, 32, request),
+    });
+    assert!(observer.is_ready());
+}
+
+#[test]
+fn a_member_that_lacks_no_slot_still_learns_of_its_spares_old_proof() {
+    let mut node = Node::new(0, 4, 0, TIP - 10).caught_up();
+    let all = SlotSet::from_iter(TIP - 50..TIP + 2);
+    node.view.lacking = Lacking::new(TIP - 50..TIP + 2, all, SlotSet::default());
+    node.view.followers = vec![key(77)];
+    node.run(4, |peer, request| match (peer, request) {
+        (77, Request::Holdings { .. }) => {
+            let proof = Holding { proof_kinds: 1, ..Holding::default() };
+            Some(Answer::Holdings(vec![(TIP - 40, proof)]))
+        }
+        _ => hold_nothing(request),
+    });
+    assert!(node.compared.iter().any(|(peer, slots)| *peer == 77 && slots.contains(&(TIP - 40))));
+}

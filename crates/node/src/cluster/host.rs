@@ -142,7 +142,12 @@ impl Host for PeerHost {
         }
         drop(tip);
         let serves_early = repairer.serves_consumers() && *repairer.readiness() != Readiness::Ready;
-        if serves_early && !self.core.readiness.lock().serves_early {
+        if serves_early && repairer.serves_all_calls() {
+            if !self.core.readiness.lock().serves_all_calls {
+                tracing::warn!("serving consumers before catching up, since it waits for an epoch");
+                self.core.change_readiness(|readiness| readiness.serves_all_calls = true);
+            }
+        } else if serves_early && !self.core.readiness.lock().serves_early {
             tracing::warn!("serving consumers before catching up, since the log is about to wrap");
             self.core.change_readiness(|readiness| readiness.serves_early = true);
         }

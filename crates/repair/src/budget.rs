@@ -205,9 +205,9 @@ impl FillBudget {
         }
     }
 
-    /// Lets consumers in if the node has caught up.
-    pub fn judge_serving(&mut self, has_caught_up: bool, _view: &View, now: Duration) {
-        if has_caught_up {
+    /// Lets consumers in if the node has caught up, or if they must not wait for that.
+    pub fn judge_serving(&mut self, has_caught_up: bool, view: &View, now: Duration) {
+        if has_caught_up || view.logged_bytes.is_some_and(|unread| is_wrapping(unread, view)) {
             self.serving_since.get_or_insert(now);
         }
     }

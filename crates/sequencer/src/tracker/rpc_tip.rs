@@ -368,11 +368,14 @@ impl WindowTracker {
         most.saturating_add(lag).max(self.recently_overruled(now)).max(past_early).max(unseen)
     }
 
-    /// A far lag opens very many slots to early signers (bug 3003). So it counts only while no block has come on time.
-    fn trial_slots(&self, _now: Now) -> u64 {
+    /// A far lag opens very many slots to early signers (bug 3003). So it counts only once the leaders at
+    /// the RPC's slot have had a few turns, and while none of them has come on time.
+    fn trial_slots(&self, now: Now) -> u64 {
+        let tip = self.host().tip.unwrap_or(0);
         let is_refuted = self.rpc.is_far_lag_flooded || self.rpc.witnesses.last_on_time().is_some();
-        let far_lag = self.rpc.far_lag.filter(|_| !is_refuted);
-        far_lag.map_or(0, |(slots, _)| slots).max(self.rpc.trial_slots)
+        let is_due =
+            |&(_, since): &_| !is_refuted && !self.is_within(self.ahead_of(tip), (tip, since), now);
+        self.rpc.far_lag.filter(is_due).map_or(0, |(slots, _)| slots).max(self.rpc.trial_slots)
     }
 
     fn has_trial(&self, now: Now) -> bool {

@@ -1,9 +1,11 @@
 //! Follows one RPC: checks its chain, stores the epochs around its slot, and offers that slot as the tip.
 
 use std::cell::RefCell;
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::{Duration, Instant};
 
+use futures_util::future::join_all;
 use keelway_api::Refusal;
 use keelway_api::proto::SetEpochRequest;
 use keelway_epochs::{Epoch, Source};
@@ -25,7 +27,7 @@ const CHECK_VERSION_EVERY: Duration = Duration::from_secs(600);
 const RECHECK_VERSION_AFTER: Duration = Duration::from_secs(30);
 /// The wait between tries for what the tip does not need doubles up to this.
 const LONGEST_RETRY: Duration = Duration::from_secs(60);
-/// While blocks come, the wait between looks at the current leaders doubles from the first to the second.
+/// While blocks come, the wait between looks at the stored leaders doubles from the first to the second.
 const RECHECK_LEADERS: [Duration; 2] = [Duration::from_secs(4), Duration::from_secs(600)];
 /// An RPC knows the next epoch once it has rooted a slot of this one, which takes about 32 slots.
 const NEXT_EPOCH_DUE_SLOTS: u64 = 150;
@@ -46,6 +48,8 @@ enum Trouble {
     Behind(u64, u64),
     #[error("it is far ahead at slot {0}, while leaders are signing slot {1}")]
     Ahead(u64, u64),
+    #[error("for the epoch at slot {0}, it names other leaders than those in force")]
+    OtherLeaders(u64),
     #[error("for the next epoch, {0}")]
     NextEpoch(Box<Self>),
 }
@@ -66,17 +70,33 @@ pub struct Follower<'a> {
     is_doubted: bool,
     has_trouble: bool,
     neighbours: Option<Retry>,
-    recheck: Option<Recheck>,
+    /// By each epoch's first slot.
+    rechecks: BTreeMap<u64, Recheck>,
 }
 
-/// When to ask again for the leaders of the epoch that begins at `first_slot`.
+/// When to ask again for the leaders of an epoch.
 #[derive(Clone, Copy)]
 struct Recheck {
-    first_slot: u64,
     tried: Instant,
+    /// How far off the epoch was then.
+    slots_to_go: u64,
     /// How often it has asked, and how often since blocks last came.
     tries: u32,
     tries_without_blocks: u32,
+    is_disputed: bool,
+}
+
+/// What came of asking for an epoch's leaders again.
+#[derive(PartialEq)]
+enum Verdict {
+    Same,
+    Corrected,
+    /// The RPC names others, but the stored ones stay.
+    Disputed,
+}
+
+fn leaders_of(epoch: &SetEpochRequest) -> impl Iterator<Item = &[u8]> {
+    epoch.leaders.iter().map(|&it| &epoch.validators[it as usize].identity[..])
 }
 
 /// An RPC's slot is as old as the call for it.
@@ -112,14 +132,14 @@ impl<'a> Follower<'a> {
             is_doubted: true,
             has_trouble: false,
             neighbours: None,
-            recheck: None,
+            rechecks: BTreeMap::new(),
         }
     }
 
     /// Other epochs take large and slow calls. A twin makes those, so that the tip never waits for them.
     pub async fn run(self) {
         let twin = Self::new(self.node, self.index, self.rpc.clone());
-        let (present, lack) = (watch::Sender::new(None), RefCell::new(None));
+        let (present, lack) = (watch::Sender::new(None), RefCell::default());
         tokio::join!(
             twin.keep_neighbours(present.subscribe(), &lack),
             self.keep_tip(&present, &lack)
@@ -129,15 +149,23 @@ impl<'a> Follower<'a> {
     async fn keep_neighbours(
         mut self,
         mut present: watch::Receiver<Option<Present>>,
-        lack: &RefCell<Option<Trouble>>,
+        lack: &RefCell<Vec<Trouble>>,
     ) {
         while present.changed().await.is_ok() {
             let Some(Present { chain, epoch, slot }) = present.borrow_and_update().clone() else {
                 continue;
             };
-            lack.replace(self.get_neighbours_if_due(&chain, &epoch, slot).await.err());
-            if let Err(trouble) = self.recheck_leaders_if_due(&chain, &epoch, slot).await {
-                tracing::debug!(%trouble, "the stored leaders stay");
+            let lacking = self.get_neighbours_if_due(&chain, &epoch, slot).await.err();
+            let disputed = self.rechecks.iter().filter(|(_, it)| it.is_disputed);
+            let disputed = disputed.map(|(&first_slot, _)| Trouble::OtherLeaders(first_slot));
+            lack.replace(lacking.into_iter().chain(disputed).collect());
+            // The waits begin anew at an epoch's turn.
+            self.rechecks.retain(|&first_slot, it| {
+                first_slot == if it.slots_to_go == 0 { epoch.start } else { epoch.end }
+            });
+            for slots in [&epoch].into_iter().chain(&chain.epochs.epoch_of(epoch.end)) {
+                let slot = slot.clamp(epoch.start, epoch.end - 1);
+                self.recheck_leaders_if_due(&chain, slots, slot).await;
             }
         }
     }
@@ -145,14 +173,16 @@ impl<'a> Follower<'a> {
     async fn keep_tip(
         mut self,
         present: &watch::Sender<Option<Present>>,
-        lack: &RefCell<Option<Trouble>>,
+        lack: &RefCell<Vec<Trouble>>,
     ) {
         loop {
             let (troubles, pause) = match self.poll(present).await {
                 Ok(lag) => (lag.into_iter().chain(lack.borrow().clone()).collect(), POLL_EVERY),
                 Err(trouble) => (vec![trouble], PAUSE_AFTER_FAILURE),
             };
-            self.is_doubted = !matches!(troubles[..], [] | [Trouble::NextEpoch(_)]);
+            let spares_tip =
+                |it: &_| matches!(it, Trouble::NextEpoch(_) | Trouble::OtherLeaders(_));
+            self.is_doubted = !troubles.iter().all(spares_tip);
             self.report(Vec::from_iter(troubles.iter().map(Trouble::to_string)).join("; "));
             tokio::time::sleep(pause).await;
         }
@@ -316,48 +346,93 @@ impl<'a> Follower<'a> {
         }
     }
 
-    /// The stored leaders may be wrong, so it asks for them again, ever less often. It asks sooner if no blocks come.
-    /// Other leaders replace them, unless the node has a fragment that one of the stored ones signed.
-    async fn recheck_leaders_if_due(
+    /// The stored leaders of this epoch and the next may be wrong, so it asks for them again, ever less often.
+    /// It asks sooner for this one's if no blocks come, and for the next one's as the turn nears.
+    async fn recheck_leaders_if_due(&mut self, chain: &Chain, slots: &Range<u64>, slot: u64) {
+        let fresh = Recheck {
+            tried: Instant::now(),
+            slots_to_go: slots.start.saturating_sub(slot),
+            tries: 0,
+            tries_without_blocks: 0,
+            is_disputed: false,
+        };
+        let last = self.rechecks.entry(slots.start).or_insert(fresh);
+        let lacks_blocks = slot >= slots.start && !self.node.core.tip.lock().has_blocks_near(slot);
+        if !lacks_blocks {
+            last.tries_without_blocks = 0;
+        }
+        let doubled = |wait: Duration, times| wait.saturating_mul(2u32.saturating_pow(times));
+        let wait = if lacks_blocks {
+            doubled(POLL_EVERY, last.tries_without_blocks).min(LONGEST_RETRY)
+        } else if fresh.slots_to_go < last.slots_to_go / 2 {
+            RECHECK_LEADERS[0]
+        } else {
+            doubled(RECHECK_LEADERS[0], last.tries).min(RECHECK_LEADERS[1])
+        };
+        if last.tried.elapsed() < wait {
+            return;
+        }
+        let mut next = Recheck {
+            tries: last.tries + 1,
+            tries_without_blocks: last.tries_without_blocks + 1,
+            is_disputed: last.is_disputed,
+            ..fresh
+        };
+        match self.recheck_leaders(chain, slots, lacks_blocks).await {
+            Ok(Verdict::Corrected) => {
+                // That reply may be the wrong one.
+                (next.tries, next.is_disputed) = (0, false);
+                let what = match fresh.slots_to_go {
+                    0 => "the leaders of an epoch",
+                    _ => "the next epoch's leaders",
+                };
+                tracing::warn!(first_slot = slots.start, "an RPC corrected {what}");
+            }
+            Ok(verdict) => next.is_disputed = verdict == Verdict::Disputed,
+            Err(trouble) => tracing::debug!(%trouble, "the stored leaders stay"),
+        }
+        self.rechecks.insert(slots.start, next);
+    }
+
+    /// Other leaders replace the stored ones, unless the node has a fragment that one of those signed.
+    /// One reply is enough only for a node that `lacks_blocks`.
+    async fn recheck_leaders(
         &mut self,
         chain: &Chain,
         slots: &Range<u64>,
-        slot: u64,
-    ) -> Result<(), Trouble> {
-        let first = Recheck {
-            first_slot: slots.start,
-            tried: Instant::now(),
-            tries: 0,
-            tries_without_blocks: 0,
-        };
-        let mut last = self.recheck.filter(|it| it.first_slot == slots.start).unwrap_or(first);
-        let doubled = |wait: Duration, times| wait.saturating_mul(2u32.saturating_pow(times));
-        let wait = if self.node.core.tip.lock().has_blocks_near(slot) {
-            last.tries_without_blocks = 0;
-            doubled(RECHECK_LEADERS[0], last.tries).min(RECHECK_LEADERS[1])
-        } else {
-            doubled(POLL_EVERY, last.tries_without_blocks).min(LONGEST_RETRY)
-        };
-        self.recheck = Some(last);
-        let Some(stored) = self.stored(slots).filter(|_| last.tried.elapsed() >= wait) else {
-            return Ok(());
-        };
-        let (tries, tries_without_blocks) = (last.tries + 1, last.tries_without_blocks + 1);
-        self.recheck = Some(Recheck { tries, tries_without_blocks, ..first });
+        lacks_blocks: bool,
+    ) -> Result<Verdict, Trouble> {
+        let Some(stored) = self.stored(slots) else { return Ok(Verdict::Same) };
         let epoch = self.rpc.leaders(slots).await?;
-        let is_changed = |(slot, &leader): (u64, &u32)| {
-            let stored = stored.leaders.leader(slot).map(|key| &key.0[..]);
-            (stored != Some(&epoch.validators[leader as usize].identity[..])).then_some(slot)
+        let is_changed = |(slot, leader)| {
+            (stored.leaders.leader(slot).map(|key| &key.0[..]) != Some(leader)).then_some(slot)
         };
-        let changed = Vec::from_iter(slots.clone().zip(&epoch.leaders).filter_map(is_changed));
-        if changed.is_empty() || self.has_seen_any(changed).await {
-            return Ok(());
+        let changed = Vec::from_iter(slots.clone().zip(leaders_of(&epoch)).filter_map(is_changed));
+        if changed.is_empty() {
+            return Ok(Verdict::Same);
+        }
+        let is_backed = lacks_blocks || self.do_all_name(slots, &epoch).await;
+        if !is_backed || self.has_seen_any(changed).await {
+            return Ok(Verdict::Disputed);
         }
         self.store(chain, epoch, IfStored::Replace).await?;
-        // That reply may be the wrong one.
-        self.recheck = Some(Recheck { tries: 0, tries_without_blocks, ..first });
-        tracing::warn!(first_slot = slots.start, "an RPC corrected the leaders of an epoch");
-        Ok(())
+        Ok(Verdict::Corrected)
+    }
+
+    /// Asks every RPC, this one too, since a block under a wrong leader can't be taken back.
+    /// One that has no answer for this chain is passed over only if it is named later than this one.
+    async fn do_all_name(&self, slots: &Range<u64>, epoch: &SetEpochRequest) -> bool {
+        let agrees = async |(index, rpc)| {
+            let mut other = Self::new(self.node, index, rpc);
+            match other.rpc.leaders(slots).await {
+                Ok(named) if other.checked_chain().await.is_ok() => {
+                    leaders_of(&named).eq(leaders_of(epoch))
+                }
+                _ => index > self.index,
+            }
+        };
+        let all = super::clients(&self.node.core.settings.rpc).enumerate();
+        !join_all(all.map(agrees)).await.contains(&false)
     }
 
     /// Whether the node has a fragment of one of these sorted slots. A node that is stopping says yes.
@@ -396,9 +471,8 @@ impl<'a> Follower<'a> {
             return Ok(());
         }
         let stakes = self.rpc.stakes(slots.start).await?;
-        let SetEpochRequest { validators, leaders, .. } = self.rpc.leaders(slots).await?;
-        let leaders =
-            leaders.iter().filter_map(|&it| validators[it as usize].identity.first_chunk());
+        let named = self.rpc.leaders(slots).await?;
+        let leaders = leaders_of(&named).filter_map(<[u8]>::first_chunk);
         let epoch = SetEpochRequest::new(slots.start, leaders.copied(), stakes);
         self.store(chain, epoch, IfStored::Keep).await
     }

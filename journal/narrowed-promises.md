@@ -1,6 +1,6 @@
-# Where the narrowed promises of 0.5.0 stand
+# Where the narrowed promises stand
 
-The manual of 0.5.0 promised less than the brief or the contract in 30 places, and contradicted itself in 13. This page says what became of each.
+The manual of 0.5.0 promised less than the brief or the contract in 30 places, and contradicted itself in 13. This page says what became of each, and of [22 more in 0.7.0](#the-exceptions-of-070).
 A model wrote it from the code, the manual and [the bugs' records](bugs). Ids such as B6 are those of the frozen list of promises, and § marks a section of the contract.
 
 | Verdict | Meaning |
@@ -33,7 +33,7 @@ Worst first. None has a row in the README or a test that shows it, and none was 
 | | Repair time comes on top | Allowed. §9 counts from the send that gives a set "k authentic positions". |
 | M8 | Relaying a block without parity takes 54 ms to 1 s beside liars | Known issue 96 |
 | | A full block in another's slot delays both | Allowed. Two full blocks at once are not "within full load's packet rate" (§5). |
-| B7, M2, M7 | Near the least memory, liars force out a late set | Mostly restored, bug 270. Known issue 271 is the rest. |
+| B7, M2, M7 | Near the least memory, liars force out a late set | Restored, bugs 270 and 271 |
 | | Above 7/8 of the pool, slots are refused fragments | Allowed. §5 forbids that only "while a quarter of the limit is free". Bug 87 ended the refusals there. |
 | | The host's sets are spared | Allowed. §7: "Ok means done". |
 | | Short of rows, slots expire | Allowed. §4: "unless memory or the log forces that". The window's own expire only if over a third of its leaders lie. |
@@ -65,7 +65,7 @@ Worst first. None has a row in the README or a test that shows it, and none was 
 | | The 5 s grow by 1 s for each 4 kB | No design (bug 55): a liar who trickles sends the same bytes at the same times as an honest holder at 64 kbit/s, whose block must come. |
 | | A spare gets only what its primary holds | Allowed. §7: a spare "gets fragments and repair from there", and "only listed peers are served". |
 | H4 | A node that has reached no peer since its start refuses History and fetch | Allowed. §7: it gives "only the answer 'catching up'", and one "that reaches no peer at all stays unready". |
-| D6 | Commits and fetched blocks pass `log-limit` | Restored for commits. The rest is known issue 91. |
+| D6 | Commits and fetched blocks pass `log-limit` | Restored, bug 91 |
 | | So does a long log just after a start | Restored, bug 285 |
 | M10 | A flood that outruns the CPU costs blocks | Allowed beyond 500,000 forgeries a second. §5: "Past what its CPU or disk can take, the node turns new packets away". |
 | M11, M12, M13 | With a silent host, two leaders move the tip ahead of the chain | Restored, bug 65, but for a liar's own turns next to the head. No design tells those from a chain that runs on, and §5 says that a silent host "costs no block". |
@@ -79,11 +79,11 @@ Worst first. None has a row in the README or a test that shows it, and none was 
 | | A node is ready before a slowly served block comes | Restored, bug 65. If its leader and holders are under a third, it is allowed. §7: liars can't "keep it unready with blocks that only they offer". |
 | | Or before a `parent_root` proof comes | Allowed. It is skipped only if the node lacks the parent, and §3 defines that conflict by a parent "which is complete here". |
 | P12 | A node that is catching up serves nobody | Restored, bug 118 |
-| P14 | Catching up delays live blocks by seconds | Known issue 89 |
+| P14 | Catching up delays live blocks by seconds | Closed as bug 89 |
 | | It can fill a slow link | **Still narrowed**, N8 |
-| V1 | No bound of 2 s on a move | Restored for a hung node. Large clusters are known issue 80. |
+| V1 | No bound of 2 s on a move | Restored, bug 80 |
 | | A NAT needs `advertise` | Allowed. §7: an address counts only "by `advertise`, or as the source of a greeting". |
-| O2 | A start waits for an address, a port or disk room | No design: it can't listen without them. A slow start with them is known issue 95. |
+| O2 | A start waits for an address, a port or disk room | No design: it can't listen without them. A slow start with them was bug 95. |
 | O17 | "Behind" needs over a third of the members | Allowed. §7: liars under a third "can't make a node call itself behind". |
 | A4 | Before Linux 6.9, programs outside a container can share one allowance | No design for stock clients, since that kernel does not tell the node which process calls. The Rust client names itself. |
 | E13 | No shared memory is offered | Allowed. §4 only sets rules for memory "that the node shares". [It was built and taken out](grpc-or-plain-frames.md#shared-memory). |
@@ -92,9 +92,9 @@ Worst first. None has a row in the README or a test that shows it, and none was 
 
 | | The stronger side said | Settled by | How |
 | --- | --- | --- | --- |
-| 1 | After 30 s down, a node is live within 30 s, and peers keep 50 ms | nothing yet | The promise stands, and is marked as missed. Known issue 89. |
+| 1 | After 30 s down, a node is live within 30 s, and peers keep 50 ms | bug 89 | Its record says how. |
 | 2 | 50 ms holds when a late set releases 20 MB | measuring | Three runs gave 29 to 41 ms, where 0.5.0 had 29 to 82. They were on another machine, so they don't show that a fix did it. |
-| 3 | The node stays within `log-limit` | nothing yet | The promise stands. Known issue 91. |
+| 3 | The node stays within `log-limit` | the code | Bug 91 |
 | 4 | A gap never names a coming slot | the code, as far as any can | Bugs 20 and 36. Both pages name the one case that is left. |
 | 5 | Each ancestor ends, and a gap names only slots of which you had nothing | the code, in part | A gap in doubt has `maybe_had` (bug 28). The ancestor under a long fork is known issue 34. |
 | 6 | Events come once | the code | A `conflict` that may be a repeat has `maybe_had` (bug 37), as §4 asks. |
@@ -119,7 +119,7 @@ From `git diff e6f4b27 -- docs README.md`, and the costs in the bugs' records. N
 | M7 | After a sync of 1 s beside a liar's tiny sets, honest blocks have a p99 of 2 to 6 s. Only the record says so, and the wait was not traced. | Bug 83. Before, blocks were lost. | Time |
 | H4 | A cut-off node's History stops at the first empty slot, and no longer reads on through its own log. | Bug 46. Before, it passed over its peers' blocks. | The caller must ask again after each such slot. |
 | H3, H7 | A paused peer holds a call for 22 s, one that lists a block and stalls for 80 s, and any peer in an overloaded cluster for 120 s. Among 2,500 members a skipped slot takes 40 s. | Bug 48 | Time |
-| A2 | A node that has logged 5/8 of its log while catching up lets consumers subscribe, though §7 says that it refuses them. | Bug 57. Before, they got `too_old`. | None known |
+| A2 | A node that has logged 5/8 of its log while catching up lets consumers subscribe, though §7 says that it refuses them. | Bug 57. Before, they got `too_old`. | Now known issue 3805 |
 | A4 | A fetch or history that is not read for 3 s ends with `busy` when another process needs its place. | Bug 130 | A retry |
 | P14 | Filling past half of the log can give `too_old` to a consumer that is away meanwhile. | Bug 140 | It needs History. |
 | U3, V4 | A spare gets fragments only once its primary can reach its TCP port. Until then its blocks come by repair. | Bug 121 | About 0.6 s, and an upgrade step |
@@ -127,4 +127,34 @@ From `git diff e6f4b27 -- docs README.md`, and the costs in the bugs' records. N
 | O5 | The node refuses to start under a low `ulimit -f`. | Bug 104. Before, it was killed later. | None |
 | A11 | `add_schedule` lets the oldest epochs go past 8 MiB. | Old. Bug 131 raised it from 65,536 slots. | Old slots become `unscheduled`. |
 
-The promises that the folder stays within `log-limit` and that each ancestor ends are stated as in 0.5.0, each with a link to the known issue that breaks it.
+## The exceptions of 0.7.0
+
+A model compared the manual and the records of 0.7.0 with the contract. Here a † means that the case was tried on real processes for this page. All else is from reading.
+
+| | What the documents allowed | Now |
+| --- | --- | --- |
+| 1 | An RPC that leads, and early signers who are most of the leaders heard, cause a `gap` over coming slots | **Still narrowed.** It is known issue 20 with an RPC in place of the clock. |
+| 2 | An observer or a spare says `not_found` after a sample of members, or misses what a slow observer holds | Restored, bugs 3802 † and 3303 †. What only that slow observer's own upstream holds, off the way to the members, can still be missed. |
+| | Their History lists only their upstreams' logs | Allowed. §7 speaks of "any peer that can be reached", and they can call no other. An ancestor is looked up by id. |
+| 3 | Beside RPCs that lag far, live slots are refused for 6.4 s | Known issue 3803 † |
+| 4 | A node that has not caught up serves subscribers at 5/8 of its log | Known issue 3805 †. Known issue 994 has the subscriber that is half a log behind. |
+| 5 | A node is ready without the blocks of slots whose leaders it never knew | Allowed. §4 owes no block whose "slot is unscheduled". |
+| 6 | A clean stop in a stall drops a set that came as data alone | Restored, bug 3111 |
+| 7 | `late` comes for a peer's block that a trim has cut | Restored, bug 3114 |
+| 8 | The last member is cut off until its settings change, and a spare needs a second entrypoint | No design, by the records of bugs 2105 and 2110 |
+| 9 | The oldest epoch is dropped even if the host's root is in it | **Still narrowed**, by bug 2206. It takes a root that is about 25 epochs old. |
+| 10 | A remote consumer that reads nothing for 60 s is hung up on | Restored, bug 3046 |
+| 11 | History gives one conflict for a slot | Allowed. §7 promises History only blocks. |
+| 12 | A tip that 6c29d806 took from an RPC still rules once `rpc` is dropped | **Still narrowed.** It is the rest of bug 2209, and a step of the upgrade. |
+| 13 | Two observers with one key keep taking each other's place | No loss †. A folder and its copy each gave all of 75 blocks, and stayed ready. Blocks took up to 1 s, against 0.01 s with a key for each. §7 speaks of a second node with one key only for members. |
+| 14 | Bug 930 is back for 6 s after a restart. A wrong schedule suspends honest tickets. One early signer holds the window 2,048 slots wide | **Still narrowed**, by bugs 3022, 2113 and 3020 |
+| 15 | `Follow` passes over a damaged block | Restored, bug 3801 † |
+| 16 | A slot that floods the log can lose further conflicts | Did not show †. With a second version of each of 2,000 sets, a subscriber got 2,000 conflicts (`conflict_in_every_set.py`). That run did not overload the log, so the manual keeps its caution. |
+| | `Follow` gives one conflict of a kind, and not each set's first | **Still narrowed** †, on purpose. The follower got one. Each is an entry of its list, so two slots of 16,384 sets would reach §11's limit and end every call. |
+| 17 | A `block` is not durable if a remote reader's call fetched it, or if it would trim a spared place | The second is known issue 3044. The first is **still narrowed**. |
+| 18 | A reader's `early` is ignored when it is alone. Early ranges stop after 1.4 s of a stall | **Still narrowed.** Both cost only time. |
+| 19 | A delivered commit is discarded if its witness is damaged too | **Still narrowed.** It takes two faults. |
+| 20 | Under 400 ms, a capped member's duty passes its upload | **Still narrowed.** §7's cap and §13's common tree contradict each other there. |
+| 21 | Forged notes make a move take 10 s. Older kernels need root for 2,500 tickets. Anyone on the path can get a ticket suspended | **Still narrowed.** They cost time or priority. |
+| 22 | A batch of over 4 MiB ends its slot's entries with no word | Known issue 3804 † |
+| | The default of `serve-rate` rose, and `--chain` has a peer list 64 slots | **Still narrowed.** Neither changes an answer. |

@@ -12,4 +12,4 @@ Found by a model that checked clients' records.
 
 **Test.** `observers_that_all_follow_each_other_agree_that_nobody_has_a_block`, and `observers_history_crawls.py`.
 
-**Cost.** A version that only a slow observer two hops away holds, off the way to the members, can be missed.
+**Cost.** A version that only a slow observer two hops away holds, off the way to the members, could be missed. That became [bug 3303](3303-not-found-behind-a-distant-upstream.md).

@@ -1,0 +1,18 @@
+# 3803: a start on RPCs that lag far loses 6.4 s of blocks
+
+Status: open
+
+It is the cost of [bug 3003](3003-a-slow-chain-clock-opens-the-window.md)'s fix. A model that compared the manual with the contract named it.
+
+**Trigger.** Every RPC calls itself healthy, but is over 256 slots behind at the start, and the node's peers start on such RPCs too. For a lone node it takes over 2,048 slots.
+
+**How it shows.** `far_lag_loses_first_blocks.py`. Three members, 600 slots behind, were ready but refused 13 of the next 30 blocks. At 100 slots they lost none.
+
+**Cause.** Only the chain's clock shows such a lag, and it may be wrong itself. So the node first waits 6.4 s for a block that is on time by the RPC. Until one could have come, the true leaders beside a lagging RPC look like early signers beside a slow clock.
+
+| Try | Verdict |
+| --- | --- |
+| Open the far slots at once, until a block is on time or too many come (fea4f3f9) | No block was lost. But in `slow_chain_clock_opens_window.py` one leader got 840 future blocks delivered, up to 3,800 slots ahead. Removed. |
+| Keep the refused packets until the wait is over | Not built. They are 2 GB at full load, and unchecked, so a forger could crowd out a smaller store. |
+
+**A fix to try.** Open the far slots at once, but count them where packets are admitted, and not at the next tick. That changes the packet path, and would still let a liar in with about 32 slots.

@@ -1,0 +1,30 @@
+"""A node starts on an RPC that calls itself healthy, but is `far` slots behind. It must deliver
+the blocks that come once it is ready. With `peers`, all go by that RPC. In the control it is
+100 slots behind.
+
+Options: far=600 peers=2
+"""
+
+from rigs.basics import CONTROL, opt, until
+from rigs.chains import leaders, send_next
+from rigs.cluster import Consumer, Node, main
+from rigs.rpc import MockRpc
+
+
+async def case(net):
+    leaders(net)
+    net.flags = dict(owners=1, log_limit="64MiB")
+    rpc = MockRpc(net)
+    rpc.error = -100 if CONTROL else -opt("far", 600)
+    net.flags |= dict(rpc=rpc.url, schedule=None, genesis_unix_ms=None)
+    nodes = net.members(1 + peers) if (peers := opt("peers", 2)) else [Node(net, "node")]
+    await net.start(nodes)
+    await net.at(net.tip() + 3)
+    tail = Consumer(nodes[0], "--from-slot", net.tip())
+    await send_next(net, nodes, 30, sets=1, k=2)
+    is_whole = await until(lambda: set(net.signed) <= set(tail.blocks), 5)
+    net.say(tail.account(net.signed))
+    return not is_whole
+
+
+main(case)

@@ -31,9 +31,6 @@ const CONSUMERS_HEAD_START: Duration = Duration::from_secs(1);
 /// For that long after a start, a log that is mostly full grows by only this part of an outage's
 /// half. That is 256 MiB by default, so a usual start does not wait.
 const FIRST_GROWTH_ONE_IN: u64 = 32;
-/// The window's blocks wait this much longer for a consumer whose place they would trim. Beyond that,
-/// live blocks can wrap the log, or the window move on, before the node has caught up (bug 994).
-const WINDOWS_PATIENCE: Duration = Duration::from_secs(5);
 
 #[derive(Debug)]
 struct Outage {
@@ -223,9 +220,7 @@ impl FillBudget {
     /// The times at which a pause may end.
     pub fn pause_ends(&self, view: &View) -> impl Iterator<Item = Duration> {
         let first_calls_by = view.kept_and_grown_bytes.map(|_| self.first_calls_by);
-        let for_window =
-            view.room_before_consumer_bytes.map(|_| self.first_calls_by + WINDOWS_PATIENCE);
-        first_calls_by.into_iter().chain(for_window).chain(self.head_start_ends())
+        first_calls_by.into_iter().chain(self.head_start_ends())
     }
 
     /// Whether a slot that is not live and lacks so many indices waits, so that consumers are ahead
@@ -242,15 +237,13 @@ impl FillBudget {
         let growth =
             growth.filter(|(_, growth)| *growth > view.fill_limit_bytes / FIRST_GROWTH_ONE_IN);
         let nears_consumer = |room| match is_of_window {
-            true => {
-                now < self.first_calls_by + WINDOWS_PATIENCE
-                    && growth.is_some()
-                    && own + open > room
-            }
+            true => growth.is_some() && own + open > room,
             // Readiness waits for the window, so older slots leave it the room that it still needs.
             false => own + open + self.window_indices.map_or(0, |(_, owed)| bytes_of(owed)) > room,
         };
-        if view.room_before_consumer_bytes.is_some_and(nears_consumer) {
+        let room =
+            if is_of_window { view.windows_room_bytes } else { view.room_before_consumer_bytes };
+        if room.is_some_and(nears_consumer) {
             return true;
         } else if self.head_start_ends().is_some_and(|end| now >= end) {
             return false;
@@ -312,22 +305,17 @@ mod tests {
     #[test]
     fn older_slots_leave_the_window_its_room_before_a_consumer_and_no_wait_lets_consumers_in() {
         // Whether an older block waits, and whether one of the window does.
-        let soon = WINDOWS_PATIENCE / 2;
-        for (room, now, waits) in [
-            (200_000, soon, [false, false]),
-            (150_000, soon, [true, false]),
-            (0, soon, [true, true]),
-            (0, PAUSE, [true, false]),
-        ] {
+        for (room, waits) in [(200_000, [false, false]), (150_000, [true, false]), (0, [true; 2])] {
             let mut budget = FillBudget { window_indices: Some((0, 100)), ..FillBudget::default() };
             let view = View {
                 fill_limit_bytes: 1_000_000,
                 kept_and_grown_bytes: Some((0, 0)),
                 room_before_consumer_bytes: Some(room),
+                windows_room_bytes: Some(room),
                 ..View::default()
             };
             let is_paused =
-                |is_of_window| budget.is_paused((100, is_of_window), [].into_iter(), &view, now);
+                |is_of_window| budget.is_paused((100, is_of_window), [].into_iter(), &view, PAUSE);
             assert_eq!([false, true].map(is_paused), waits, "{room}");
             budget.judge_serving(false, &view, PAUSE);
             assert_eq!(budget.serving_since, None);

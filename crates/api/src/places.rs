@@ -18,8 +18,6 @@ pub struct Places {
     reading: Mutex<Vec<Weak<AtomicU64>>>,
     /// In order of both fields.
     away: Mutex<Vec<Away>>,
-    /// The oldest place at which a consumer was refused since one was last let in.
-    refused: Mutex<Option<u64>>,
 }
 
 /// A consumer that is away, and left off in one of these segments or between them.
@@ -61,19 +59,6 @@ impl Places {
         if self.since(oldest).first().is_none_or(|&first| segment < first) {
             self.remember(segment);
         }
-        let mut refused = self.refused.lock();
-        *refused = refused.filter(|&it| it >= oldest).into_iter().chain([segment]).min();
-    }
-
-    /// The oldest place, from the log's `oldest` segment on, of a consumer that is connected or refused.
-    pub fn oldest_calling(&self, oldest: u64) -> Option<u64> {
-        let refused = self.refused.lock().filter(|&it| it >= oldest);
-        refused.into_iter().chain(self.oldest_reading(oldest)).min()
-    }
-
-    /// The oldest segment, `from` this one on, in which a consumer that is away may have left off.
-    pub fn oldest_away(&self, from: u64) -> Option<u64> {
-        self.away.lock().iter().find(|it| it.last >= from).map(|it| it.first.max(from))
     }
 
     /// The oldest place, from the log's `oldest` segment on, of a consumer that is connected.
@@ -148,18 +133,6 @@ mod tests {
         let other = places.begin(4, true);
         other.move_to(11);
         assert_eq!(places.since(0), [11, 12]);
-    }
-
-    #[test]
-    fn a_refused_consumer_counts_as_calling_and_a_far_one_that_is_back_hides_no_near_one() {
-        let places = Arc::<Places>::default();
-        [3, 20].into_iter().for_each(|segment| places.remember(segment));
-        assert_eq!((places.oldest_calling(0), places.oldest_away(10)), (None, Some(20)));
-        [20, 3, 20].into_iter().for_each(|segment| places.note_refused(segment, 0));
-        assert_eq!(places.oldest_calling(0), Some(3));
-        let far = places.begin(3, true);
-        far.move_to(25);
-        assert_eq!((places.oldest_calling(0), places.oldest_away(10)), (Some(25), Some(10)));
     }
 
     #[test]

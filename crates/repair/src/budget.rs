@@ -241,9 +241,7 @@ impl FillBudget {
             // Readiness waits for the window, so older slots leave it the room that it still needs.
             false => own + open + self.window_indices.map_or(0, |(_, owed)| bytes_of(owed)) > room,
         };
-        let room =
-            if is_of_window { view.windows_room_bytes } else { view.room_before_consumer_bytes };
-        if room.is_some_and(nears_consumer) {
+        if view.room_before_consumer_bytes.is_some_and(nears_consumer) {
             return true;
         } else if self.head_start_ends().is_some_and(|end| now >= end) {
             return false;
@@ -311,7 +309,6 @@ mod tests {
                 fill_limit_bytes: 1_000_000,
                 kept_and_grown_bytes: Some((0, 0)),
                 room_before_consumer_bytes: Some(room),
-                windows_room_bytes: Some(room),
                 ..View::default()
             };
             let is_paused =

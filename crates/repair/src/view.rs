@@ -61,8 +61,6 @@ pub struct View {
     pub kept_and_grown_bytes: Option<(u64, u64)>,
     /// How much the log may grow before a trim nears consumers' places, while those are spared.
     pub room_before_consumer_bytes: Option<u64>,
-    /// The same for the blocks of the window, which wait for fewer places.
-    pub windows_room_bytes: Option<u64>,
     /// The most that one outage may take of the log.
     pub fill_limit_bytes: u64,
     /// A consumer is connected, and each one has read what was logged a moment ago.

@@ -36,7 +36,6 @@ impl LogRoom {
         view.logged_bytes = Some(self.logged_bytes());
         view.kept_and_grown_bytes = Some(self.kept_and_grown_bytes());
         view.room_before_consumer_bytes = room::for_catching_up(&self.core);
-        view.windows_room_bytes = room::for_window(&self.core, self.log_at_start.1.segment());
         view.consumers_keep_up = self.consumers_keep_up();
     }
 

@@ -12,11 +12,6 @@ use crate::core::Core;
 const MARGIN_ONE_IN: u64 = 8;
 /// A consumer could read nothing while the node was down, so each place is spared for this long after a start.
 const TIME_TO_RETURN: Duration = Duration::from_secs(30);
-/// A log of the documented size may lack a window's room beside a place that is over this part of it behind.
-const FAR_ONE_IN: u64 = 4;
-/// The window waits this long for such a consumer to call. In a longer wait, live blocks can wrap the
-/// log, or the window move on, before the node has caught up (bug 994).
-const TIME_TO_CALL_FROM_FAR: Duration = Duration::from_secs(6);
 
 pub fn segment_bytes(settings: &Settings) -> u64 {
     Options::new(settings.chain_version, settings.log_limit.0).segment_bytes
@@ -31,18 +26,6 @@ pub fn places(core: &Core) -> Vec<u64> {
 pub fn for_catching_up(core: &Core) -> Option<u64> {
     (core.clock.monotonic() < TIME_TO_RETURN).then_some(())?;
     Some(before(core, *places(core).first()?))
-}
-
-/// For the blocks that readiness needs, in a log whose `newest` segment this was at the start.
-pub fn for_window(core: &Core, newest: u64) -> Option<u64> {
-    let beside_all = for_catching_up(core)?;
-    if core.clock.monotonic() < TIME_TO_CALL_FROM_FAR {
-        return Some(beside_all);
-    }
-    let near = core.reader.room().capacity_bytes() / FAR_ONE_IN / segment_bytes(&core.settings);
-    let (places, oldest) = (core.feed.places(), core.reader.segments().start);
-    let away = places.oldest_away(newest.saturating_sub(near).max(oldest));
-    Some(before(core, away.into_iter().chain(places.oldest_calling(oldest)).min()?))
 }
 
 /// An ancestor without room is given unlogged, which delays nobody. So a connected consumer is always spared.

@@ -17,6 +17,7 @@ Waiting costs time and trimming costs events, so the node waits.
 | --- | --- |
 | Wait 6 s | It broke the promise of 30 s. A consumer that called after 10 s got `too_old`. |
 | Give each place a clock, which runs while its consumer is behind and reads nothing, and let the window wait only for places under 30 s (f0ee7a1c) | It narrowed the same promise, and a tester found that the time in which the node refused a consumer counted against it. The audit's `sized-log` still waited 30 s, for subscribers that had just left. Removed. |
+| Let the window's blocks wait 6 s, and older ones 30 (a542c2fa), or so only beside a far consumer that has not called (7d51ecc5) | The node was ready in time, but `catching_up_outruns_consumer.py late=20` got `too_old` with both. With the second, `sized-log` still failed. Removed. |
 | Keep a window's room free in the log | Not built. It takes over a third of the default log from every node, at all times. |
 
 **What is fixed.** The wait used to let every subscriber in before the node had caught up, and so did one far consumer's call. That was a wrong answer, which the audit's `caught-up` saw 28 times in one run.
@@ -24,7 +25,10 @@ Now only a subscriber that resumes half the log behind is let in, and only for t
 
 **The audit's check changed with it.** `caught-up` took any first answer for the end of catching up. It now passes over a resumed call that was half the log behind and gave only events from before the start, since the node must give those to keep its other promise.
 
-**What is left.** The wait itself, of up to 30 s. The audit's `sized-log` fails `keeps-running` on it.
+**What is left.** The wait itself, of up to 30 s. The audit's `cluster` and `sized-log` fail `keeps-running` on it, and stop there.
+A copy of the audit that waited 45 s went on, on an overloaded machine. It found no wrong byte, but `caught-up` failed 209 and 29 times, and in `sized-log` `complete` failed 6 times and `fetch` 5, with `busy`.
+Both scenarios have windows of 30 s or less. A wait that outlasts the window turns the missed blocks into a `gap` and `late` events, which a small run confirmed: all were logged before the node was ready. In `sized-log`, live blocks also brought on [bug 3805](3805-subscribers-served-before-catching-up.md).
+We first guessed that the node forgot the blocks that it was owed. It does not. The violations were not traced one by one.
 
 **A fix to try.** Fetch the window into temporary files during the wait, and serve from those.
 

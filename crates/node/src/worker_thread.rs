@@ -303,7 +303,6 @@ impl WorkerThread {
         if let Some((queue, [delay, last_waited])) = laggard {
             let fullness = if sockets_hold_more { core.port.fullness(queue)? } else { 0.0 };
             load = self.saturation.load(fullness, delay);
-            core.port.thin(queue, fullness, load == Load::Saturated, now.monotonic);
             if !self.has_backlog {
                 core.crew.note_caught_up(now.monotonic.saturating_sub(last_waited));
             }

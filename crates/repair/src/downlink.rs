@@ -26,9 +26,6 @@ const ROUND_TRIPS_ON_THE_WAY: u32 = 3;
 /// A partner may sit on its requests, and those must not stop the others for long.
 const MOST_DRAINED: Duration = Duration::from_millis(500);
 
-/// In indices a second: about 64 Mbit/s.
-const FIRST_RATE: f64 = 8000.0;
-
 #[derive(Debug, Default)]
 pub(super) struct Downlink {
     period_began: Duration,
@@ -50,13 +47,7 @@ impl Downlink {
     }
 
     pub fn note_request(&mut self, indices: u32, now: Duration) {
-        let start_gain = std::env::var("START_GAIN").ok().and_then(|it| it.parse::<f64>().ok());
-        if let Some(gain) = start_gain.filter(|_| self.step.is_none()) {
-            // A trial: the start has a pace too, which leads the best rate only while that grows.
-            let gain = if self.periods <= 1 { gain } else { CRUISE };
-            let rate = gain * self.best_rate.max(FIRST_RATE);
-            self.asked.charge(Duration::from_secs_f64(f64::from(indices) / rate), now);
-        } else if let Some(step) = self.step {
+        if let Some(step) = self.step {
             let gain = if self.periods == self.try_period { 1.0 + step } else { CRUISE };
             self.asked
                 .charge(Duration::from_secs_f64(f64::from(indices) / (gain * self.best_rate)), now);

@@ -13,7 +13,6 @@ mod guard;
 mod program;
 mod steering;
 mod sys;
-mod thinning;
 #[cfg(test)]
 mod ticket_tests;
 
@@ -84,7 +83,6 @@ pub struct Port {
     read_up_to: Vec<AtomicU64>,
     /// For each queue: the kernel's wrapping count as last read, and the true total.
     drops: [Mutex<(u32, u64)>; 2],
-    thinning: [Mutex<thinning::Thinning>; 2],
 }
 
 impl Port {
@@ -129,7 +127,6 @@ impl Port {
             ticketed,
             groups: Vec::new(),
             drops: Default::default(),
-            thinning: Default::default(),
         })
     }
 

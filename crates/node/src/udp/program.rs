@@ -55,16 +55,6 @@ impl Program {
     }
 }
 
-/// A socket's filter that drops so many of 256 datagrams.
-pub fn thinning(dropped: u32) -> Vec<sock_filter> {
-    let mut code = Code::default();
-    code.add(BPF_LD | BPF_W | BPF_ABS, (libc::SKF_AD_OFF + libc::SKF_AD_RANDOM) as u32);
-    code.branch(BPF_JGE, dropped << 24, 1);
-    code.add(BPF_RET, 0);
-    code.add(BPF_RET, u32::MAX);
-    code.steps
-}
-
 #[derive(Default)]
 struct Code {
     steps: Vec<sock_filter>,

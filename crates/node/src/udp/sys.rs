@@ -371,11 +371,6 @@ pub fn load_program(socket: &UdpSocket, steps: &[libc::sock_filter]) -> io::Resu
     set_option(socket, libc::SOL_SOCKET, libc::SO_ATTACH_REUSEPORT_CBPF, &program)
 }
 
-pub fn load_filter(socket: &UdpSocket, steps: &[libc::sock_filter]) -> io::Result<()> {
-    let program = libc::sock_fprog { len: steps.len() as _, filter: steps.as_ptr().cast_mut() };
-    set_option(socket, libc::SOL_SOCKET, libc::SO_ATTACH_FILTER, &program)
-}
-
 fn set_option<T>(socket: &UdpSocket, level: i32, name: i32, value: &T) -> io::Result<()> {
     let (fd, value) = (socket.as_raw_fd(), std::ptr::from_ref(value).cast());
     // SAFETY: `value` points at a live `T` of the stated size, which the kernel only reads.

@@ -60,3 +60,17 @@ A node now notes when packets have waited in its sockets for 20 ms. It then leav
 So repair's part is mostly gone, but it was not the main cause. The cores were nearly full even when calm, and the backlog outlasts the run with almost no repair.
 At 440 sets, where the p99 was up to 140 ms before the fault, yielding was worse: 44 and 37 of 68 blocks were lacking, against 28 of 68 and 29 of 56. Past its limit, a node that repairs finishes some blocks at the cost of others.
 The three rules were not measured apart. The machine was busy with other work.
+
+### Against a control
+
+Later, `overload_outlasts_restart.py` killed one member for 15 s, while a control without a fault ran on other cores. Other programs shared all of those. A cell has the other members' blocks that came within 1 s, of 40 in the 20 s after the member was ready.
+
+| Members, and sets in a block | p99 before | Ready after | With the restart | Control |
+| --- | --- | --- | --- | --- |
+| Two on a core each, 429 | 10 ms | 4.6 s | 40 | 40 |
+| The same, 686 | 10 ms | 10.0 s | 40 | 40 |
+| Four on two cores, 267 | 19 ms | 9.1 s | 40 | 38 |
+| The same, 324; the control had 294 | 67 ms | 18.5 s | 40 | 40 |
+
+No block was lost, so a restart kept no cluster down. From 807 sets on, two members lost blocks with no fault at all, which may be what the first report saw.
+Four members with 305 sets that lost their cores to 32 busy programs for 4 s had a p99 of 522 ms in the next 10 s, and then 38. One block reached no member. We suppose that the sockets overflowed, but did not trace it. A wiped member was not run.

@@ -24,7 +24,7 @@ Models saw these on later builds, up to ae3b22f.
 - A connected consumer got `too_old` amid the ranges of a slot that stayed open through a 12 s cut, in 2 of 2 runs. The log had 8 MiB and the blocks 1 MB, which is below the advised size. 0.5.0 does it too. No control was run.
 - In a list of one member whose new key's line is at the spare's address, the member is unready ("cut off") until the new key runs there. 0.5.0 does it too.
 - From reading: the cursor's last part grew by a field, so such cursors of 00eea58 may not parse. Those of 0.5.0 have no such part.
-- Two members on two cores each, at full load, completed no block for 80 s after one restarted. It needs a run on 12 cores.
+- Two members on two cores each, at full load, completed no block for 80 s after one restarted. It needs a run on 12 cores. [Smaller runs](catching-up-by-measured-room.md#against-a-control) did not show it.
 - `keelway slot` on a running node once said `open` just after a gap.
 - A lone member that is replaced on an empty folder, at an unlisted address, is never found by its spares.
 

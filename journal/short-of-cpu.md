@@ -68,7 +68,7 @@ A small shortfall is enough. The kernel gives a full socket's space back a quart
 ## What is left
 
 - Give up a slot at its start, before any copy. That needs a measure of the node's capacity, since a wrong guess loses a block that memory could have saved.
-- Have the kernel drop a few packets at random before a socket is full. By arithmetic, that covers a shortfall of about 7% for 32:32 sets. It would cost blocks without parity their packets after a pause.
+- Have the kernel drop a few packets at random before a socket is full. By arithmetic, that covers a shortfall of about 7% for 32:32 sets. It would cost blocks without parity their packets after a pause. It was [tried later](drops-in-runs.md).
 
 No speed target gained anything from this. [shards.md](shards.md#what-is-left) and [tickets.md](tickets.md#figures) have the earlier attempts, and only the 4:4 sets and the veth were tried again.
 

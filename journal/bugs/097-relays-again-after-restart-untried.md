@@ -16,13 +16,15 @@ A stop writes the marks of the slots that have an unfinished set to the file `re
 
 ## A crash
 
-To know after a power cut what it has sent, a node must make that durable before it sends. The options are all worse than a duplicate, which the receiver counts and drops:
+A send and its note are two steps, and a crash can come between them. A crash just before a send and one just after it leave the same state, so the next run must either risk a repeat or risk leaving the fragment out. No design avoids both.
+To choose the second, a node must make each note durable before it sends. Such a write took 0.2 ms, and 4 ms at p99, on a busy machine. The options are all worse than a duplicate, which the receiver counts and drops:
 
 | Option | Why not |
 | --- | --- |
 | Sync the marks before each round | Every hop would wait for the disk, and a stalled disk would stop the node's duty |
 | After a crash, pass on nothing of the sets or slots that may have been open | A `forward-to` address would lose those blocks |
 | Write the marks before each round, without a sync | A stalled file system still stops the duty, and a power cut still loses them |
+| Keep the marks in a mapped file, which needs no call | In a trial outside the node, one store to such a page waited for all 2 s of a frozen ext4. A power cut still loses them |
 | Keep the marks in shared memory | It outlasts a kill, but not a power cut or a new container, and it is state outside the data folder |
 
 The [forwarder](../one-entrance.md) makes the same choice. After a crash it repeats up to a second of a large backlog, and does not lose the rest.

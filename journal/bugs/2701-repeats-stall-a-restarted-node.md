@@ -19,6 +19,6 @@ A slot counts as read if its sets reach from index 0 to the end marker. Otherwis
 
 **A wrong guess.** A torn slot must be read at once, and at first that ended the whole pass. A test of torn sets showed that one such set then brings back the slow start. So a torn slot, its sets from a peer and `replay` still read one slot at once.
 
-**Cost.** Only after a start with over 262,144 sets in the window: the rows are made even if no fragment comes, and a conflict in those slots is reported when the pass ends. For this load that is about 500 turns, so some seconds. Past 1,024 waiting fragments from behind the window, further ones are held only against the log's copy of their slot.
+**Cost.** Only after a start with over 262,144 sets in the window: the rows are made even if no fragment comes, and a conflict in those slots is reported when the pass ends. With 24 such slots that was 1.9 s after the start, on a busy machine. Past 1,024 waiting fragments from behind the window, further ones are held only against the log's copy of their slot.
 
 **Tests.** `repeats_stall_restarted_node.py` now gets all 20 blocks. `only_its_own_fragments_wait_for_a_slot_to_be_read_and_it_stays_open_for_them` and `a_clean_stop_judges_the_fragments_that_wait` fail without the fix.

@@ -12,5 +12,6 @@ The same flood on loopback cost nothing, and nor did a million a second through 
 **Cause.** Full load and duty alone take 1.8 of the two cores, and a profile shows no further cost that stands out. Whenever the machine is a little slower, the sockets overflow. They drop long runs, so 5% of the packets cost half of the blocks.
 
 **Tried.** Three changes in [short-of-cpu.md](../short-of-cpu.md#why-two-cores-behind-a-veth-lose-packets) gained nothing. Give a member four cores.
+[Random drops before the overflow](../drops-in-runs.md) confirmed the cause on a lone node, and saved most of its blocks. They also drop packets that the sockets would have ridden out, so they were taken back. They were not run behind a veth.
 
-**Test.** None in CI. The senders need over 20 quiet cores.
+**Test.** `peak_load_beside_liars.py cores=1` shows the cause on a lone node. The flood's senders need over 20 quiet cores.

@@ -17,5 +17,6 @@ Found by a model that ran the scripts of fixed bugs on a busy machine. It is wha
 **Cause.** The node lacks CPU: such a block takes about 1 s of a slow core. The sockets then overflow while memory is still free, and their drops spoil every slot.
 
 **Tried.** [short-of-cpu.md](../short-of-cpu.md) has the trace, and a design that lost fewer, whole blocks. It cost other loads blocks and time, so it was taken back.
+[Random drops before the overflow](../drops-in-runs.md) saved three more blocks of 12, in two runs of two. They still lost 3 and 5, and would cost blocks without parity, so they were taken back too.
 
 **Test.** `shuffled_blocks_lost.py spin=8 k=8`.

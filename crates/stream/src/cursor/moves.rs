@@ -232,7 +232,9 @@ impl Cursor {
         let ended = last.map(|last| self.holes_in(*slots.start()..=last.min(*slots.end())));
         let ended = ended.unwrap_or_default();
         for run in ended.runs() {
-            self.start_after(Some(*run.end()));
+            // Only the holes, since a lower slot may have had a gap for its late block.
+            let holes = self.ancestry.ended().holes(0..run.end() + 1);
+            self.blockless.before_start.extend(holes.map(|hole| hole.start..=hole.end - 1));
             self.close_slots(run);
             self.stay_small();
         }

@@ -84,6 +84,30 @@ fn a_block_that_an_older_log_lacked_at_a_live_start_comes_when_that_log_gets_it(
 }
 
 #[test]
+fn a_late_block_from_before_a_live_start_comes_once_though_the_next_log_knows_more_of_that_time() {
+    let chain = Chain::of(1..=9);
+    for events_before_the_move in [2, 1] {
+        let mut first = TestNode::new(ROOMY_BYTES);
+        let mut second = TestNode::beside(&first, ROOMY_BYTES);
+        for (node, last) in [(&mut first, 6), (&mut second, 7)] {
+            node.send(&chain.0[&3].sets[..1]);
+            [1..=2, 4..=last, 8..=9].into_iter().for_each(|slots| chain.send(node, slots));
+            node.expire_below(4);
+        }
+        first.wait_for(&second);
+        let mut live = Consumer::starting(&first, Start::Live, 9);
+        first.send_late(3, &chain.0[&3]);
+        first.read(&live.start).unwrap()[..events_before_the_move]
+            .iter()
+            .for_each(|it| live.take(it));
+        second.wait_for(&TestNode::beside(&first, ROOMY_BYTES));
+        second.send_late(3, &chain.0[&3]);
+        step_through(&mut live, &second);
+        assert_eq!((live.gaps, live.late), (vec![3..=3], vec![3]));
+    }
+}
+
+#[test]
 fn a_start_at_the_oldest_gets_a_late_block_whose_gap_was_trimmed() {
     let (chain, mut node) = (Chain::of(1..=9), TestNode::new(6 * SEGMENT_BYTES));
     [1..=4, 6..=9].into_iter().for_each(|slots| chain.send(&mut node, slots));

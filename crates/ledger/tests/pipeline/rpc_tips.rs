@@ -377,3 +377,14 @@ fn early_signers_cannot_push_the_window_past_its_trial() {
         }
     }
 }
+
+#[test]
+fn a_sound_rpc_is_not_called_far_ahead_however_rare_the_turns() {
+    for heard in [1, 2, 4] {
+        let mut run = Run::new(Plan::calm(heard), &mut rng(0));
+        for _ in 0..4000 {
+            run.step(phase(0, Rpc::Sound, true)).unwrap();
+            assert_eq!(run.tracker.refuse_far_tip(run.chain_slot(), run.now()), None);
+        }
+    }
+}

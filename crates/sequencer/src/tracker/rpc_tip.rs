@@ -114,7 +114,7 @@ impl WindowTracker {
         let live = self.chain_tip;
         let is_far = self.has_chain_risen(self.ahead_of(live), now) && self.tail_of(slot) > live;
         // Where few leaders are heard, `live` is a whole turn behind the newest block.
-        let is_far = is_far && !self.is_at_newest_block(slot, now);
+        let is_far = is_far && !self.runs_on_from_newest_block(slot, now);
         is_far.then(|| self.overrule(slot, now)).map(|()| live)
     }
 
@@ -193,6 +193,15 @@ impl WindowTracker {
         let tolerance = self.tolerance_at(slot);
         let Some((newest, Some(rose))) = self.rpc.newest else { return false };
         newest.abs_diff(slot) <= tolerance && self.is_within(tolerance, (slot, rose), now)
+    }
+
+    /// Whether the newest signed slot came within `window-ahead`, and the time since then explains this one.
+    fn runs_on_from_newest_block(&self, slot: u64, now: Now) -> bool {
+        let Some((newest, Some(rose))) = self.rpc.newest else { return false };
+        let made = self.slots_made(newest, now.monotonic.saturating_sub(rose));
+        let nearest = slot.clamp(newest, newest.saturating_add(made));
+        nearest.abs_diff(slot) <= self.tolerance_at(slot)
+            && self.is_within(self.ahead_of(slot).max(LEAST_TOLERANCE_SLOTS), (slot, rose), now)
     }
 
     /// Holds the RPC's tip against the `seen` slots, which are newest first, and none of which was signed early.

@@ -363,8 +363,8 @@ async fn the_trial_of_a_first_tip_reaches_as_far_as_the_chains_clock_says_that_i
 async fn two_leaders_who_sign_early_make_no_rpc_count_as_behind() {
     let rpc = MockRpc::at(230);
     let mut rig = start(&[&rpc]);
-    // With the last epoch's slots, the two lead less than a third of the window.
-    rig.until(|it| tip(it) == 230 && it.schedule.unwrap().first_slot <= 96).await;
+    // With the past epochs' slots, the two lead less than a third of the window.
+    rig.until(|it| tip(it) == 230 && it.schedule.unwrap().first_slot == 0).await;
     let early = |slot: u64| key(7 + slot % 2);
     let leaders = (231..260).map(|slot| early(slot).public().0);
     rig.client.set_epoch(SetEpochRequest::new(231, leaders, [])).await.unwrap();
@@ -387,7 +387,7 @@ async fn a_wrong_schedule_is_replaced_but_not_one_that_a_leader_has_borne_out() 
     rpc.state().schedule_error = 4;
     rpc.state().has_exact_stakes = false;
     let mut rig = start(&[&rpc]);
-    rig.until(|it| tip(it) == 300 && it.epochs.len() >= 3).await;
+    rig.until(|it| tip(it) == 300 && it.epochs.len() == 5).await;
     rpc.state().schedule_error = 0;
     let corrections = |rig: &Rig| rig.log().matches("corrected the leaders").count();
     until(async || corrections(&rig) == 1).await;
@@ -578,7 +578,7 @@ async fn a_leader_that_was_named_wrongly_is_corrected_while_the_others_blocks_co
     rpc.state().misnames = Some(key(3).public());
     rpc.state().has_exact_stakes = false;
     let mut rig = start(&[&rpc]);
-    rig.until(|it| tip(it) == 300 && it.epochs.len() >= 3).await;
+    rig.until(|it| tip(it) == 300 && it.epochs.len() == 5).await;
     for slot in 300..308 {
         rig.deliver(&leader_of(slot), slot).await;
     }
@@ -586,6 +586,37 @@ async fn a_leader_that_was_named_wrongly_is_corrected_while_the_others_blocks_co
     rpc.state().misnames = None;
     until(async || rig.log().contains("corrected the leaders")).await;
     rig.deliver(&key(3), 308).await;
+}
+
+#[tokio::test]
+async fn one_of_two_rpcs_replaces_no_leader_while_blocks_come() {
+    for wrong in 0..2 {
+        let rpcs = [300, 300].map(MockRpc::at);
+        let mut rig = start(&[&rpcs[0], &rpcs[1]]);
+        rig.until(|it| tip(it) == 300 && it.epochs.len() == 5).await;
+        for slot in 300..308 {
+            rig.deliver(&leader_of(slot), slot).await;
+        }
+        until_polled(&rpcs[wrong]).await;
+        rpcs[wrong].state().misnames = Some(key(3).public());
+        let is_replaced = || rig.log().contains("an RPC corrected");
+        let shown = "epoch at slot 224, it names other leaders";
+        rig.until(|it| it.rpcs[wrong].trouble.contains(shown) || is_replaced()).await;
+        assert!(!is_replaced());
+        rig.deliver(&key(3), 308).await;
+    }
+}
+
+#[tokio::test]
+async fn the_next_epochs_leaders_are_corrected_before_it_begins() {
+    let rpc = MockRpc::at(478);
+    rpc.state().schedule_error = 4;
+    rpc.state().has_exact_stakes = false;
+    let mut rig = start(&[&rpc]);
+    rig.until(|it| (tip(it), last_slot(it)) == (478, 735)).await;
+    rpc.state().schedule_error = 0;
+    until(async || rig.log().contains("corrected the next epoch's leaders")).await;
+    rig.deliver(&leader_of(480), 480).await;
 }
 
 #[tokio::test]

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
+use std::ops::RangeInclusive;
 use std::path::Path;
 
 use keelway_fragment::Schedule;
@@ -108,6 +109,31 @@ impl Epochs {
         let mut rest = self.clone();
         rest.epochs.retain(|it| (it.source, *it.slots.start()) != (source, first_slot));
         rest
+    }
+
+    /// Deletes the leaders that upstreams gave for these `slots` from the epochs' folder.
+    pub fn revoke(mut self, slots: &[RangeInclusive<u64>], disk: &dyn Disk) -> io::Result<()> {
+        let is_hit = |epoch: &mut Epoch| {
+            let (first, last) = (epoch.slots.start(), epoch.slots.end());
+            epoch.source == Source::Upstream
+                && slots.iter().any(|it| it.start() <= last && first <= it.end())
+        };
+        let hit = Vec::from_iter(self.epochs.extract_if(.., is_hit));
+        hit.iter().try_for_each(|epoch| disk.remove(&epoch.file_name()))?;
+        for epoch in hit {
+            let is_kept = |slot: &u64| !slots.iter().any(|it| it.contains(slot));
+            for run in Vec::from_iter(epoch.slots.filter(is_kept)).chunk_by(|a, b| a + 1 == *b) {
+                let leaders = run.iter().filter_map(|&slot| Some(epoch.leaders.leader(slot)?.0));
+                let rest = SetEpochRequest::new(run[0], leaders, []);
+                // What finds no room is left for its upstream to give again.
+                if let Ok(Some(rest)) = self.plan(Source::Upstream, rest, 0, &SlotTiming::default())
+                    && rest.store(disk).is_ok()
+                {
+                    self = rest.after;
+                }
+            }
+        }
+        disk.sync_folder()
     }
 
     /// The epoch of `source` that begins at `first_slot`.

@@ -157,3 +157,16 @@ fn exact_stakes_replace_counts_of_slots_but_not_the_other_way() {
     add(&mut epochs, &disk, RPC, epoch(1, 1));
     assert!(epochs.plan(RPC, counts, 0, &SlotTiming::default()).unwrap().is_none());
 }
+
+#[test]
+fn revoked_leaders_of_upstreams_are_gone_from_the_disk_and_all_others_stay() {
+    let (mut epochs, disk) = empty(1);
+    for (number, source) in [(0, Source::Upstream), (1, Source::Upstream), (2, Source::Host)] {
+        add(&mut epochs, &disk, source, epoch(number, 1));
+    }
+    epochs.revoke(&[8..=15, 32..=95], &disk).unwrap();
+    disk.power_loss();
+    let leaders = Epochs::load(&disk, CHAIN).leaders();
+    let led = Vec::from_iter((0..96).filter(|&slot| leaders.leader(slot).is_some()));
+    assert_eq!(led, Vec::from_iter((0..8).chain(16..32).chain(64..96)));
+}

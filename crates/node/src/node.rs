@@ -370,6 +370,7 @@ fn open(
     identity: Option<PublicKey>,
     host: Host,
 ) -> Result<(Arc<Core>, Ledger), NodeError> {
+    observing::start::forget_dropped_upstreams(&settings)?;
     let stored = Layers::stored(&settings);
     let (filed, schedule_files) = schedules::start(host.schedule, &settings, stored.timing())?;
     let layers = Layers { filed, ..stored };

@@ -3,12 +3,13 @@
 use std::sync::Arc;
 
 use futures_util::{StreamExt, stream::FuturesOrdered};
+use keelway_epochs::{EPOCH_FOLDER, Epochs};
 use keelway_fragment::{Keypair, Signer};
-use keelway_ledger::LedgerError;
+use keelway_ledger::{LOG_FOLDER, LedgerError};
 use keelway_log::{Disk, RealDisk};
 use keelway_observers::Upstream;
 use keelway_observers::message::Welcome;
-use keelway_observers::net::ask_chain;
+use keelway_observers::net::{ask_chain, slots_given_by};
 use keelway_peers::net::Endpoint;
 use keelway_types::SlotTiming;
 
@@ -134,6 +135,25 @@ pub fn store_moves(folder: &dyn Disk, moves: &[[Upstream; 2]]) {
     if let Err(error) = replace_text(folder, MOVES_FILE, text) {
         tracing::warn!(%error, "could not store where an upstream is now; put that into `upstream`");
     }
+}
+
+/// Deletes the leaders that came from an upstream whose key the settings no longer name.
+/// If they were only left out, they would be back in force once another upstream is noted for their slots.
+pub fn forget_dropped_upstreams(settings: &Settings) -> Result<(), NodeError> {
+    let Ok(folder) = RealDisk::open_read_only(&settings.data_dir) else { return Ok(()) };
+    let moves = stored_moves(&folder);
+    let is_named = |key| settings.upstream.iter().any(|it| it.key == key);
+    let is_renamed = |key| moves.iter().any(|[old, new]| old.key == key && is_named(new.key));
+    let is_dropped = |key| !is_named(Some(key)) && !is_renamed(Some(key));
+    let slots = slots_given_by(&stored_notes(&folder), is_dropped);
+    if !slots.is_empty() {
+        let folder = RealDisk::open_unlocked(&settings.data_dir).map_err(LedgerError::from)?;
+        // A node that still runs in this folder keeps its leaders.
+        let _lock = folder.subfolder(LOG_FOLDER).map_err(LedgerError::from)?;
+        let disk = folder.subfolder(EPOCH_FOLDER).map_err(LedgerError::from)?;
+        Epochs::in_data_dir(&settings.data_dir, settings.chain_version).revoke(&slots, &disk)?;
+    }
+    Ok(())
 }
 
 pub fn stored_notes(folder: &dyn Disk) -> String {

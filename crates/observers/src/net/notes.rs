@@ -7,6 +7,7 @@ use std::ops::RangeInclusive;
 
 use keelway_peers::net::Appointment;
 use keelway_signature::PublicKey;
+use keelway_types::SlotTiming;
 use rangemap::RangeInclusiveMap;
 
 /// The giver of leaders that a replaced delegate gave. No upstream has this key, so any may correct them.
@@ -18,10 +19,21 @@ const MOST_STRETCHES: usize = 512;
 pub(super) struct Notes {
     /// The best upstream that has named the stored leaders of each slot.
     pub givers: RangeInclusiveMap<u64, PublicKey>,
+    /// The slot lengths that each upstream last named while they were in force.
+    pub timings: BTreeMap<PublicKey, SlotTiming>,
     /// Each upstream's newest word on who signs for it.
     pub appointments: BTreeMap<PublicKey, Appointment>,
     /// Nodes that can tell whether a delegate has been replaced.
     pub witnesses: Vec<SocketAddr>,
+}
+
+/// The slots whose leaders, by the stored `notes`, came from an upstream whose key `is_meant`.
+pub fn slots_given_by(
+    notes: &str,
+    is_meant: impl Fn(PublicKey) -> bool,
+) -> Vec<RangeInclusive<u64>> {
+    let givers = Notes::parse(notes).givers.into_iter();
+    givers.filter(|&(_, key)| key != NOBODY && is_meant(key)).map(|(slots, _)| slots).collect()
 }
 
 impl Notes {
@@ -38,6 +50,10 @@ impl Notes {
                 let slots =
                     Some(first.parse().ok()?..=last.parse().ok()?).filter(|it| !it.is_empty());
                 self.set_giver(slots?, key.parse().ok()?);
+            }
+            ["lengths", key, ref changes @ ..] => {
+                let changes = changes.iter().map(|it| it.parse().ok()).collect::<Option<Vec<_>>>();
+                self.timings.insert(key.parse().ok()?, SlotTiming::new(changes?).ok()?);
             }
             ["signer", key, word] => {
                 let word = borsh::from_slice(&hex::decode(word).ok()?).ok()?;
@@ -71,6 +87,10 @@ impl fmt::Display for Notes {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
         for (slots, key) in self.givers.iter() {
             writeln!(out, "leaders {} {} {key}", slots.start(), slots.end())?;
+        }
+        for (key, timing) in &self.timings {
+            let changes = String::from_iter(timing.changes().iter().map(|it| format!(" {it}")));
+            writeln!(out, "lengths {key}{changes}")?;
         }
         for (key, word) in &self.appointments {
             writeln!(

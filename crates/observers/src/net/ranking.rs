@@ -43,6 +43,8 @@ struct Standing {
     /// Since when it has not answered, or offers leaders that are not stored.
     awaited_since: Option<Instant>,
     timing: Option<SlotTiming>,
+    /// Its entry of [`Notes::timings`], which is read here without waiting for the disk.
+    noted_timing: Option<SlotTiming>,
 }
 
 impl Ranking {
@@ -54,10 +56,14 @@ impl Ranking {
             .appointments
             .iter()
             .for_each(|(key, word)| _ = endpoint.note_appointment(*key, word, true));
-        let unheard =
-            Standing { is_gone: false, awaited_since: Some(Instant::now()), timing: None };
+        let unheard = |it: &Upstream| Standing {
+            is_gone: false,
+            awaited_since: Some(Instant::now()),
+            timing: None,
+            noted_timing: it.key.and_then(|key| notes.timings.get(&key).cloned()),
+        };
         Self {
-            standings: Mutex::new(vec![unheard; named.len()]),
+            standings: Mutex::new(named.iter().map(unheard).collect()),
             named,
             stored_timing: Default::default(),
             notes: Arc::new(notes).into(),
@@ -90,18 +96,33 @@ impl Ranking {
     }
 
     /// The first upstream that answers gives the slot lengths. A later one may only add to an earlier one's.
-    pub fn take_timing(&self, rank: usize, theirs: SlotTiming, host: &impl Host) {
+    pub async fn take_timing(&self, rank: usize, theirs: SlotTiming, host: &impl Host) {
         let own = host.timing();
+        let counts = self.hear_timing(rank, &theirs, &own);
+        if theirs != own {
+            if !counts {
+                return;
+            }
+            host.take_timing(theirs.clone());
+        }
+        let noted = self.standings.lock()[rank].noted_timing.replace(theirs.clone());
+        if let Some(key) = self.named[rank].key.filter(|_| noted.as_ref() != Some(&theirs)) {
+            self.change_notes(host, |notes| _ = notes.timings.insert(key, theirs)).await;
+        }
+    }
+
+    /// Says whether an upstream's slot lengths may replace the node's `own`.
+    /// Lengths of unknown origin count as the first upstream's.
+    fn hear_timing(&self, rank: usize, theirs: &SlotTiming, own: &SlotTiming) -> bool {
         let stored = self.stored_timing.get_or_init(|| own.clone());
         let mut standings = self.standings.lock();
         (standings[rank].is_gone, standings[rank].timing) = (false, Some(theirs.clone()));
-        let earlier = &standings[..rank];
-        let fixed = earlier.iter().find_map(|it| it.timing.as_ref()).unwrap_or(stored);
-        let counts = rank == 0
-            || earlier.iter().all(|it| it.is_gone) && theirs.changes().starts_with(fixed.changes());
-        if counts && theirs != own {
-            host.take_timing(theirs);
-        }
+        let (earlier, lesser) = standings.split_at(rank);
+        let is_of_lesser = lesser.iter().any(|it| it.noted_timing.as_ref() == Some(own));
+        let fixed = earlier.iter().find_map(|it| it.timing.as_ref().or(it.noted_timing.as_ref()));
+        let fixed = fixed.or((!is_of_lesser).then_some(stored));
+        let only_adds = fixed.is_none_or(|it| theirs.changes().starts_with(it.changes()));
+        rank == 0 || earlier.iter().all(|it| it.is_gone) && only_adds
     }
 
     /// Notes that an upstream names the leaders that the node has for these slots.

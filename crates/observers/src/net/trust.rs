@@ -63,7 +63,7 @@ impl<'a> Trust<'a> {
         call: &mut Call,
         host: &impl Host,
     ) -> io::Result<Option<String>> {
-        self.ranking.take_timing(self.rank, welcome.timing().ok_or_else(wrong_answer)?, host);
+        self.ranking.take_timing(self.rank, welcome.timing().ok_or_else(wrong_answer)?, host).await;
         // Such a node has its own tip too.
         if !host.takes_leaders() {
             return Ok(None);

@@ -129,3 +129,22 @@ fn a_missed_block_amid_the_consumers_chain_is_the_only_one_that_comes() {
     let told = consumer.late.iter().chain(&consumer.maybe_had);
     assert_eq!(std::collections::BTreeSet::from_iter(told), [&400].into());
 }
+
+#[test]
+fn a_true_gap_is_remembered_past_the_next_missed_blocks() {
+    // One slot in three is skipped, but for 40 slots around each missed block.
+    let is_led = |slot: &u64| !slot.is_multiple_of(3) || (slot + 35) % 300 < 40;
+    let chain = Chain::of((1..950).filter(is_led));
+    let (mut node, mut consumer) = with_slots(&chain, &[1..=20]);
+    for missed in [300, 600, 900] {
+        chain.send(&mut node, missed - 279..=missed - 1);
+        chain.send(&mut node, missed + 1..=missed + 20);
+        give_up_below(&mut node, missed + 20);
+        consumer.catch_up(&node);
+    }
+    chain.after_a_wipe(&mut node, 1..=949);
+    consumer.catch_up(&node);
+    let (count, lowest) = (consumer.gaps.len(), consumer.gaps.first());
+    assert_eq!(consumer.late, [300, 600, 900], "after {count} gaps from {lowest:?} on");
+    assert_eq!(count, 3);
+}

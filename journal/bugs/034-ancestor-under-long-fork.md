@@ -27,6 +27,21 @@ The script passed. Then a real node led 1,620 slots with every fortieth skipped,
 Three tests of the ledger failed, since each tells a skipped slot from a missed one. One run of each. On a full stretch that rate gives 1,600 gaps, which any leader can cause with a false parent.
 By reading, they would push true gaps out of the 96 runs that a cursor and a fill remember, and a fill would then stop asking for real blocks. The bug costs no block: if any peer has the ancestor, the sweep fetches it.
 
+**A third try** left the log alone. Before each logged gap, the subscription named the holes below it that the cursor still remembers. So no gap lay before the consumer's start, one missed block gave at most 95, and no test of the ledger was touched.
+It is the commit "Try naming a consumer's remembered holes before each gap", which the next one takes back. The script passed, and so did the 112 tests of subscriptions.
+Then a chain of 950 slots, with nearly a third skipped, had three blocks missed, and the consumer moved to a log that had them:
+
+| Rule | Gaps that the consumer got | Missed blocks that came as a plain `late` |
+| --- | --- | --- |
+| Stop at 32 seen slots | 3 | all 3 |
+| Name the remembered holes | 264 | 2 |
+
+The skipped slots had pushed the oldest true gap out of the cursor, and a fill leaves such a slot alone. So the try costs real blocks in ordinary use. It did not end the bug either: with 400 slots before the first missed block, the holes below slot 96 were forgotten, and got no event.
+
+**Why every rule has that cost.** A missed ancestor under a fork and a slot that the chain skipped give a node the same packets, and its peers the same answers. So a rule that names the first names the second, and both get the same event.
+Each missing block's parent is unknown in turn, so that holds for every hole back to the consumer's start, and a bounded cursor has to forget some of those gaps.
+A fix would need a new kind of event, which names a slot without making cursors and fills remember it.
+
 | Not built | Why |
 | --- | --- |
 | Go down to the host's root | It does nothing for a node without a host. Just after `SetRoot`, another slot's gap could name holes that are promised as ranges. |

@@ -109,10 +109,6 @@ pub(crate) fn precede(cursor: &mut Cursor, logged: &Logged) -> Option<proto::Eve
     let loss = match logged.event {
         // The consumer may have some of its slots from another log. `select` gives the last piece.
         Event::Gap { start, end } if start < end => {
-            // The missing block's parent may be in any hole below it.
-            if let Some(hole) = cursor.lowest_hole_below(start) {
-                return Some(tell_loss(cursor, Loss::Gap(hole)));
-            }
             match &cursor.losses_in_gap(start..=end - 1)[..] {
                 [] | [Loss::Gap(_)] => None,
                 [first, ..] => Some(first.clone()),

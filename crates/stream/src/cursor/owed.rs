@@ -281,11 +281,6 @@ impl Cursor {
         self.blockless.has_left_a_log
     }
 
-    /// The lowest run of slots from the consumer's start up to `end` that no event has named.
-    pub(crate) fn lowest_hole_below(&self, end: u64) -> Option<RangeInclusive<u64>> {
-        self.holes_in((*self.owed_from)?..=end.checked_sub(1)?).runs().next()
-    }
-
     /// What a logged gap means for the consumer, lowest slots first.
     pub(crate) fn losses_in_gap(&mut self, slots: RangeInclusive<u64>) -> Vec<Loss> {
         // The log never ended these, so they are at most a hole that the cursor has filled.

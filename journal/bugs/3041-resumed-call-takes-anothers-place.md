@@ -8,12 +8,12 @@ Found by a model testing the fix of [2010](2010-catching-up-trims-unread-events.
 
 **Cause.** Any call with a cursor erased the nearest place after it, whoever had left that.
 
-**Fix.** A cursor of another log erases nothing. One of this log may be of any consumer that left off after it, so the oldest of those places stays until as many have come back.
+**Fix.** A cursor of another log erases nothing. Nor does one at whose place an earlier call resumed and then read on.
 
-**Not chosen.** A name in the cursor would be exact, but cursors would then differ between consumers and grow. If no call erased a place, every client that reconnects would make the next start wait 30 s.
+**A wrong try (16580597).** It kept the oldest of all places after the cursor until as many consumers were back. A model testing it found two regressions. A restart forgot the later places, which cost a consumer its events. And one `tail` that had been run once made the node wait 30 s for a subscriber that was back.
 
-**Cost.** The wait of [994](994-absent-subscriber-delays-catching-up.md) now also comes if a far consumer is back and a nearer one is not.
+**Not chosen.** A name in the cursor would be exact, but cursors would then differ between consumers and grow.
 
-**What that leaves.** Two consumers that run at once from copies of one cursor count as two that are back.
+**What that leaves.** Consumers have no names. One that goes back to an older cursor than its last can still be taken for another that left off in between.
 
-**Tests.** `a_consumer_that_resumes_twice_erases_no_others_place_and_none_stays_once_all_are_back`, and `resumed_call_takes_anothers_place.py`.
+**Tests.** `a_consumer_that_resumes_twice_erases_no_others_place`, and `resumed_call_takes_anothers_place.py`. `restart_forgets_absent_place.py` and `returned_subscriber_delays_readiness.py` guard against the wrong try.

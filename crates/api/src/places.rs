@@ -1,7 +1,7 @@
 //! Where in the log consumers will read on, also those that are away. Catching up spares that.
 //!
-//! Consumers have no names, so one that resumes may be any of those that left off after its cursor.
-//! The oldest of those places stays until all of them are back.
+//! Consumers have no names, so one that resumes is taken to be the one that left off nearest after its cursor.
+//! If an earlier call resumed at the same place and left off further on, it may be that one, and no place is forgotten.
 
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
@@ -16,40 +16,35 @@ const MOST_AWAY: usize = 64;
 #[derive(Default)]
 pub struct Places {
     reading: Mutex<Vec<Weak<AtomicU64>>>,
-    /// In order of both fields.
     away: Mutex<Vec<Away>>,
 }
 
-/// A consumer that is away, and left off in one of these segments or between them.
-#[derive(Clone, Copy)]
+/// Where a consumer left off, and where that call had resumed.
 struct Away {
-    first: u64,
-    last: u64,
-}
-
-/// Only the number of consumers before and after each segment matters, so each field is sorted by itself.
-fn sort(away: &mut [Away]) {
-    let mut lasts = Vec::from_iter(away.iter().map(|it| it.last));
-    lasts.sort_unstable();
-    away.sort_unstable_by_key(|it| it.first);
-    away.iter_mut().zip(lasts).for_each(|(it, last)| it.last = last);
+    segment: u64,
+    resumed_at: Option<u64>,
 }
 
 /// The place of one subscription. It is remembered when that ends.
 pub(crate) struct Place {
     segment: Arc<AtomicU64>,
+    resumed_at: Option<u64>,
     places: Arc<Places>,
 }
 
 impl Places {
     /// Notes a consumer that has left off in this segment.
     pub fn remember(&self, segment: u64) {
+        self.add(Away { segment, resumed_at: None });
+    }
+
+    fn add(&self, place: Away) {
         let mut away = self.away.lock();
-        away.push(Away { first: segment, last: segment });
-        sort(&mut away);
+        away.push(place);
         if away.len() > MOST_AWAY {
+            away.sort_unstable_by_key(|it| it.segment);
             let closest =
-                (1..away.len()).rev().min_by_key(|&at| away[at].first - away[at - 1].first);
+                (1..away.len()).rev().min_by_key(|&at| away[at].segment - away[at - 1].segment);
             closest.map(|at| away.remove(at));
         }
     }
@@ -73,25 +68,26 @@ impl Places {
     /// All places from the log's `oldest` segment on, in order.
     pub fn since(&self, oldest: u64) -> Vec<u64> {
         let mut away = self.away.lock();
-        away.retain(|it| it.last >= oldest);
-        away.iter_mut().filter(|it| it.first < oldest).for_each(|it| it.first = it.last);
-        sort(&mut away);
+        away.retain(|it| it.segment >= oldest);
         let reading = self.reading().into_iter().filter(|&it| it >= oldest);
-        let mut all = Vec::from_iter(reading.chain(away.iter().map(|it| it.first)));
+        let mut all = Vec::from_iter(reading.chain(away.iter().map(|it| it.segment)));
         all.sort_unstable();
         all
     }
 
     pub(crate) fn begin(self: &Arc<Self>, segment: u64, is_resumed: bool) -> Place {
         let mut away = self.away.lock();
-        if is_resumed && let Some(nearest) = away.iter().position(|it| it.last >= segment) {
-            (nearest + 1..away.len()).for_each(|at| away[at - 1].last = away[at].last);
-            away.pop();
-        }
+        let resumed_at = is_resumed.then_some(segment);
+        let later = (0..away.len()).filter(|&at| is_resumed && away[at].segment >= segment);
+        let may_be_anothers = |at: usize| {
+            away.iter().any(|it| it.resumed_at == resumed_at && it.segment > away[at].segment)
+        };
+        let own = later.min_by_key(|&at| away[at].segment).filter(|&at| !may_be_anothers(at));
+        own.map(|at| away.remove(at));
         let (segment, mut reading) = (Arc::new(AtomicU64::new(segment)), self.reading.lock());
         reading.retain(|it| it.strong_count() > 0);
         reading.push(Arc::downgrade(&segment));
-        Place { segment, places: self.clone() }
+        Place { segment, resumed_at, places: self.clone() }
     }
 }
 
@@ -103,7 +99,7 @@ impl Place {
 
 impl Drop for Place {
     fn drop(&mut self) {
-        self.places.remember(self.segment.load(Relaxed));
+        self.places.add(Away { segment: self.segment.load(Relaxed), resumed_at: self.resumed_at });
     }
 }
 
@@ -116,23 +112,19 @@ mod tests {
         let places = Arc::<Places>::default();
         [3, 7, 9].into_iter().for_each(|segment| places.begin(0, false).move_to(segment));
         let resumed = places.begin(6, true);
-        assert_eq!(places.since(0), [3, 6, 7]);
+        assert_eq!(places.since(0), [3, 6, 9]);
         resumed.move_to(12);
-        assert_eq!(places.since(4), [7, 12]);
-        assert_eq!(places.since(8), [9, 12]);
+        assert_eq!(places.since(4), [9, 12]);
     }
 
     #[test]
-    fn a_consumer_that_resumes_twice_erases_no_others_place_and_none_stays_once_all_are_back() {
+    fn a_consumer_that_resumes_twice_erases_no_others_place() {
         let places = Arc::<Places>::default();
         [3, 4].into_iter().for_each(|segment| places.remember(segment));
         places.begin(3, true).move_to(9);
         let again = places.begin(3, true);
         again.move_to(12);
-        assert!(places.since(0)[0] <= 4);
-        let other = places.begin(4, true);
-        other.move_to(11);
-        assert_eq!(places.since(0), [11, 12]);
+        assert_eq!(places.since(0), [4, 9, 12]);
     }
 
     #[test]

@@ -137,7 +137,7 @@ async fn a_leaders_trickled_versions_do_not_hold_up_history() {
     let subject = Subject::start(&rig, leaders.unwrap(), 150, 1000);
     subject.ready().await;
     let (blocks, gaps) = subject.history(500..512).await;
-    assert_eq!(gaps, [500..501]);
+    assert_eq!(gaps, vec![500..501; 4], "each version that it lists is named");
     assert_eq!(blocks.iter().filter(|(slot, _)| *slot > 500).count(), 11);
     assert!(asked.load(Relaxed) <= 4, "it asked for {asked:?} trickled sets");
 }

@@ -231,15 +231,13 @@ impl WindowTracker {
         let heard = |slot| sequencer.first_heard(slot);
         self.rpc.witnesses.note_signed(signed.into_iter(), heard, now.monotonic);
         let (paced, lasts) = (self.paced_timing(), self.patience_at(tip) / 2);
-        let mut witnesses = std::mem::take(&mut self.rpc.witnesses);
         let run_on = |slot, time| {
             // A fast pace that only the RPC shows would let it speak for the leaders.
             let most = if self.host_pace.is_borne_out() { &paced } else { &self.timing };
             let reached = paced.slot_after(slot, time).min(most.slot_after(slot, time));
             reached.saturating_add(self.ahead_of(slot))
         };
-        let chain_at = witnesses.chain_at(scheduled, run_on, lasts, now.monotonic);
-        self.rpc.witnesses = witnesses;
+        let chain_at = self.rpc.witnesses.chain_at(scheduled, run_on, lasts, now.monotonic);
         self.rpc.witnessed = Some(self.near(Some(passed)).min(chain_at.unwrap_or(u64::MAX)));
     }
 

@@ -14,8 +14,6 @@ struct Word {
     /// The monotonic time at which it was heard if it `is_dated`, or else first noticed.
     at: Duration,
     is_dated: bool,
-    /// The furthest that it has put the chain.
-    said: u64,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -62,7 +60,6 @@ impl Witnesses {
                     slot,
                     at: heard.unwrap_or(now),
                     is_dated: heard.is_some(),
-                    said: 0,
                 })
             });
         }
@@ -75,16 +72,13 @@ impl Witnesses {
     /// A slot from before a restart may be of any age, so it holds the others back only for the time that
     /// it `lasts`. Its leader then sides with the lowest that has been heard since.
     pub fn chain_at(
-        &mut self,
+        &self,
         scheduled: impl Iterator<Item = PublicKey>,
         run_on: impl Fn(u64, Duration) -> u64,
         lasts: Duration,
         now: Duration,
     ) -> Option<u64> {
-        for it in self.newest.values_mut() {
-            it.said = it.said.max(run_on(it.slot, now.saturating_sub(it.at)));
-        }
-        let says = |it: &Word| it.said;
+        let says = |it: &Word| run_on(it.slot, now.saturating_sub(it.at));
         let lowest_dated = self.newest.values().filter(|it| it.is_dated).map(says).min();
         let vote = |it: &Word| match it.is_dated || now < it.at + lasts {
             true => says(it),

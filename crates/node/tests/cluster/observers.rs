@@ -379,13 +379,13 @@ async fn observers_that_take_all_their_connections_for_repair_cost_a_member_none
         _ = link.0.send(&Call { id: 1, request: Request::FarLinks { first_slot: 0 } }).await;
         link.1.receive().await.is_ok()
     };
-    let (mut links, mut places) = (Vec::new(), Vec::new());
+    let mut links = Vec::new();
     // The first is the other member. Each has the most connections that one key can.
     for caller in 1..72 {
         if caller > 1 {
-            let mut place = Caller::of(&rig, 0, caller).await;
-            assert!(matches!(place.follow(&Follow::default()).await, Told::Welcome(_)));
-            places.push(place);
+            // Unlisted addresses share one handshake a millisecond, and each observer makes four.
+            tokio::time::sleep(Duration::from_millis(4)).await;
+            rig.play_observer(caller, 0).await;
         }
         let endpoint = endpoint(caller).with_source(rig.address(caller).ip());
         for _ in 0..3 {
@@ -737,6 +737,40 @@ async fn a_lookup_says_that_nobody_has_a_block_only_once_it_has_asked_every_memb
     rig.play_observer(42, 0).await;
     assert_eq!(rig.look_up_until_told(42, 0, [1; 32]).await, Answer::Chain(Vec::new()));
     assert_eq!(count.load(Relaxed), 38);
+}
+
+#[tokio::test]
+async fn a_denial_rests_on_answers_that_came_after_its_request() {
+    let mut rig = Rig::new(4);
+    rig.settings.observers = 2;
+    (0..2).for_each(|node| rig.start(node));
+    rig.until_ready().await;
+    let (mut quick, mut slow) = (rig.play_member(2).await, rig.play_member(3).await);
+    let (count, lacking) = (Arc::new(AtomicUsize::new(0)), || Answer::Chain(Vec::new()));
+    let answers = count.clone();
+    tokio::spawn(async move {
+        while let Some((_, give)) = quick.recv().await {
+            answers.fetch_add(1, Relaxed);
+            _ = give.send(lacking());
+        }
+    });
+    join_all([4, 5].map(|observer| rig.play_observer(observer, 0))).await;
+    for next_asker in [4, 5] {
+        let (root, at_first) = ([next_asker as u8; 32], count.load(Relaxed));
+        assert_eq!(rig.look_up(4, 0, root).await, Answer::CatchingUp);
+        until("the quick one has answered", || count.load(Relaxed) > at_first).await;
+        let before = count.load(Relaxed);
+        let answer_all = async {
+            loop {
+                _ = slow.recv().await.unwrap().1.send(lacking());
+            }
+        };
+        tokio::select! {
+            () = answer_all => {}
+            told = rig.look_up_until_told(next_asker, 0, root) => assert_eq!(told, lacking()),
+        }
+        assert!(count.load(Relaxed) > before, "the quick one may have the block by now");
+    }
 }
 
 #[tokio::test]

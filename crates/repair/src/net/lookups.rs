@@ -4,6 +4,7 @@
 //! nobody else. So the node asks its own peers. The asker checks that like any answer.
 //!
 //! A lookup is a task of its own, which may outlast many requests. Until it ends, they are told to ask again.
+//! Any request may be for a new caller, so a lookup in vain that began before it is checked again.
 
 use std::collections::{HashMap, HashSet};
 use std::pin::pin;
@@ -25,7 +26,7 @@ use keelway_transfer::{FIRST_PATIENCE, Miss};
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, watch};
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
 use super::fetcher::{OVERSHOOT, image_bytes, is_own_trouble, miss_of};
 use super::{Host, Service};
@@ -49,6 +50,8 @@ const BUSY_TIME: Duration = Duration::from_secs(40);
 const KEPT_FOR: Duration = Duration::from_secs(1);
 /// An asker's next request can wait behind those of its other searches. After this long it has given up.
 const ASKS_WITHIN: Duration = Duration::from_secs(15);
+/// One request can wait for two quicker rechecks: the one that it finds running, and its own.
+const SLOW_RECHECK: Duration = Duration::from_millis(1500);
 /// The sets of so many lookups are kept.
 const MOST_FOUND: usize = 8;
 /// Turns are given in order, and one asker has only two in the queue. So askers alternate.
@@ -83,11 +86,25 @@ struct Lookup {
     asker: PublicKey,
     askers_turns: Arc<Semaphore>,
     asked_at: Instant,
-    outcome: watch::Receiver<Option<Arc<Outcome>>>,
+    /// Since when each asker has been waiting for a denial.
+    waiting: HashMap<PublicKey, Instant>,
+    outcome: Awaited,
+}
+
+type Awaited = watch::Receiver<Option<Arc<Outcome>>>;
+
+/// The peers that a lookup has waited for in vain. Its rechecks give them only [`SHORT_WAIT`].
+#[derive(Clone)]
+struct Unreached {
+    peers: HashSet<PublicKey>,
+    holds_until: Instant,
 }
 
 struct Outcome {
+    began_at: Instant,
     ended_at: Instant,
+    is_recheck: bool,
+    unreached: Unreached,
     verdict: Verdict,
     was_given: AtomicBool,
 }
@@ -119,6 +136,14 @@ struct Question {
     is_repeat: bool,
 }
 
+/// One pass over all peers.
+struct Round {
+    turns: Turns,
+    /// Only a recheck has this.
+    earlier: Option<Unreached>,
+    unreached: Mutex<HashSet<PublicKey>>,
+}
+
 /// One lookup's turns.
 struct Turns {
     askers: Arc<Semaphore>,
@@ -141,6 +166,32 @@ impl Turns {
             sleep(TURN_PER_PEER * peers as u32).await;
             drop((own, shared));
         });
+    }
+}
+
+impl Outcome {
+    /// Whether it denies the sets on answers that are too old for a request that `came_at` this time.
+    fn is_stale(&self, came_at: Instant, waits_since: Instant) -> bool {
+        // No request lasts as long as a slow recheck, so there an asker's requests count as one.
+        let spans_requests = self.is_recheck
+            && self.ended_at >= self.began_at + SLOW_RECHECK
+            && came_at < self.ended_at + KEPT_FOR;
+        matches!(self.verdict, Verdict::Lacking)
+            && self.began_at < if spans_requests { waits_since } else { came_at }
+    }
+}
+
+impl Round {
+    fn end(self, began_at: Instant, verdict: Verdict) -> Outcome {
+        if !matches!(verdict, Verdict::Found(_)) {
+            self.turns.held.lock().detach_all();
+        }
+        let (ended_at, is_recheck) = (Instant::now(), self.earlier.is_some());
+        let unreached = self.earlier.unwrap_or_else(|| Unreached {
+            peers: self.unreached.into_inner(),
+            holds_until: ended_at + ASKS_WITHIN,
+        });
+        Outcome { began_at, ended_at, is_recheck, unreached, verdict, was_given: false.into() }
     }
 }
 
@@ -228,30 +279,50 @@ impl<H: Host> Service<H> {
             indices: indices.clamp(FROM_LOG_ONLY + 1, MOST_INDICES),
             is_repeat: false,
         };
-        let Some(mut outcome) = self.join_lookup(asker, question, peers) else {
-            return Answer::CatchingUp;
-        };
-        _ = timeout(ANSWER_TIME, outcome.wait_for(Option::is_some)).await;
-        let outcome = outcome.borrow().clone().inspect(|it| it.was_given.store(true, Relaxed));
-        match outcome.as_deref().map(|it| &it.verdict) {
-            Some(Verdict::Found(found)) => Answer::Chain(found.first_sets(indices)),
-            Some(Verdict::Lacking) => Answer::Chain(Vec::new()),
-            Some(Verdict::Busy(_) | Verdict::Unsure) | None => Answer::CatchingUp,
+        let came_at = Instant::now();
+        while let Some((mut awaited, waits_since)) =
+            self.join_lookup(asker, came_at, question, &peers)
+        {
+            _ = timeout_at(came_at + ANSWER_TIME, awaited.wait_for(Option::is_some)).await;
+            let Some(outcome) = awaited.borrow().clone() else { break };
+            if outcome.is_stale(came_at, waits_since) {
+                continue;
+            }
+            outcome.was_given.store(true, Relaxed);
+            self.lookups.all.lock().entry(subject).and_modify(|it| _ = it.waiting.remove(&asker));
+            match &outcome.verdict {
+                Verdict::Found(found) => return Answer::Chain(found.first_sets(indices)),
+                Verdict::Lacking => return Answer::Chain(Vec::new()),
+                Verdict::Busy(_) | Verdict::Unsure => break,
+            }
         }
+        Answer::CatchingUp
     }
 
-    /// Begins it, unless it runs or stands. `None` if the asker has too many.
+    /// Begins or rechecks it, unless it runs or stands. Also gives since when the asker waits for it.
+    /// `None` if the asker has too many.
     fn join_lookup(
         self: &Arc<Self>,
         asker: PublicKey,
+        came_at: Instant,
         question: Question,
-        peers: Vec<PublicKey>,
-    ) -> Option<watch::Receiver<Option<Arc<Outcome>>>> {
+        peers: &[PublicKey],
+    ) -> Option<(Awaited, Instant)> {
         self.lookups.forget_old();
         let mut all = self.lookups.all.lock();
         if let Some(lookup) = all.get_mut(&question.subject) {
             lookup.asked_at = Instant::now();
-            return Some(lookup.outcome.clone());
+            let waits_since = came_at.min(*lookup.waiting.entry(asker).or_insert(came_at));
+            let outcome = lookup.outcome.borrow().clone();
+            let Some(stale) = outcome.filter(|it| it.is_stale(came_at, waits_since)) else {
+                return Some((lookup.outcome.clone(), waits_since));
+            };
+            if came_at < stale.unreached.holds_until {
+                let (turns, earlier) = (lookup.askers_turns.clone(), stale.unreached.clone());
+                lookup.outcome = self.begin_round(question, None, peers, turns, Some(earlier));
+                return Some((lookup.outcome.clone(), waits_since));
+            }
+            all.remove(&question.subject);
         }
         let mut askers = all.values().filter(|it| it.asker == asker);
         if askers.clone().filter(|it| it.given().is_none()).count() >= MOST_PER_ASKER {
@@ -262,32 +333,39 @@ impl<H: Host> Service<H> {
         let of_slot = all.iter().filter(|(key, _)| key.slot == question.subject.slot);
         let giver = of_slot.filter_map(|(_, it)| it.given()).max().map(|it| it.1);
         let giver = giver.filter(|it| Some(*it) != question.subject.without);
-        let ((tell, outcome), service) = (watch::channel(None), self.clone());
+        let outcome = self.begin_round(question, giver, peers, askers_turns.clone(), None);
         let lookup = Lookup {
             asker,
-            askers_turns: askers_turns.clone(),
+            askers_turns,
             asked_at: Instant::now(),
+            waiting: HashMap::from([(asker, came_at)]),
             outcome: outcome.clone(),
         };
         all.insert(question.subject, lookup);
+        Some((outcome, came_at))
+    }
+
+    fn begin_round(
+        self: &Arc<Self>,
+        question: Question,
+        giver: Option<PublicKey>,
+        peers: &[PublicKey],
+        askers: Arc<Semaphore>,
+        earlier: Option<Unreached>,
+    ) -> Awaited {
+        let ((tell, outcome), service) = (watch::channel(None), self.clone());
+        let turns = Turns { askers, shared: self.lookups.turns.clone(), held: Mutex::default() };
+        let round = Round { turns, earlier, unreached: Mutex::default() };
+        let (began_at, peers) = (Instant::now(), peers.to_vec());
         tokio::spawn(async move {
-            let turns = Turns {
-                askers: askers_turns,
-                shared: service.lookups.turns.clone(),
-                held: Mutex::default(),
-            };
             let verdict = tokio::select! {
-                verdict = service.search(question, giver, peers, &turns) => verdict,
+                verdict = service.search(question, giver, peers, &round) => verdict,
                 () = service.lookups.until_given_up(question.subject) => Verdict::Unsure,
             };
-            if !matches!(verdict, Verdict::Found(_)) {
-                turns.held.lock().detach_all();
-            }
-            let outcome = Outcome { ended_at: Instant::now(), verdict, was_given: false.into() };
-            tell.send_replace(Some(Arc::new(outcome)));
+            tell.send_replace(Some(Arc::new(round.end(began_at, verdict))));
             service.lookups.forget_old();
         });
-        Some(outcome)
+        outcome
     }
 
     /// Asks all, and then the busy members again. An upstream is never given up, since it may be searching too.
@@ -296,19 +374,20 @@ impl<H: Host> Service<H> {
         question: Question,
         giver: Option<PublicKey>,
         peers: Vec<PublicKey>,
-        turns: &Turns,
+        round: &Round,
     ) -> Verdict {
-        let mut verdict = self.ask_each(question, giver, peers, turns).await;
+        let mut verdict = self.ask_each(question, giver, peers, round).await;
         let (again, ends_at) =
             (Question { is_repeat: true, ..question }, Instant::now() + BUSY_TIME);
         while !self.parts.directory.is_downstream()
             && let Verdict::Busy(peers) = verdict
         {
             if Instant::now() >= ends_at {
+                round.unreached.lock().extend(peers);
                 return Verdict::Lacking;
             }
             sleep(RETRY_AFTER).await;
-            verdict = self.ask_each(again, None, peers, turns).await;
+            verdict = self.ask_each(again, None, peers, round).await;
         }
         verdict
     }
@@ -319,9 +398,9 @@ impl<H: Host> Service<H> {
         question: Question,
         giver: Option<PublicKey>,
         mut peers: Vec<PublicKey>,
-        turns: &Turns,
+        round: &Round,
     ) -> Verdict {
-        let ask = |peer| async move { (peer, self.ask_for_sets(peer, question).await) };
+        let ask = |peer| async move { (peer, self.ask_in(round, peer, question).await) };
         let mut first = pin!(OptionFuture::from(giver.map(ask)));
         let (mut early, mut is_open) = (None, false);
         match timeout(GIVER_TIME, &mut first).await {
@@ -333,7 +412,7 @@ impl<H: Host> Service<H> {
         let (all, count) = (Vec::from_iter(peers.iter().copied().chain(giver)), peers.len());
         let in_turn = stream::iter(peers).enumerate().then(|(nth, peer)| async move {
             if nth % PEERS_PER_TURN == 0 {
-                turns.take(PEERS_PER_TURN.min(count - nth)).await;
+                round.turns.take(PEERS_PER_TURN.min(count - nth)).await;
             }
             peer
         });
@@ -341,6 +420,29 @@ impl<H: Host> Service<H> {
         let first = stream::once(async { if is_open { first.await } else { early } });
         let answers = stream::select(first.filter_map(std::future::ready), others);
         self.verdict_of(question, all, answers).await
+    }
+
+    async fn ask_in(
+        self: &Arc<Self>,
+        round: &Round,
+        peer: PublicKey,
+        mut question: Question,
+    ) -> Option<Verdict> {
+        if let Some(earlier) = &round.earlier {
+            // Or observers that follow each other would set off each other's rechecks without end.
+            if !self.parts.directory.is_towards_members(&peer) {
+                question.indices = FROM_LOG_ONLY;
+            }
+            if earlier.peers.contains(&peer) {
+                let verdict = timeout(SHORT_WAIT, self.ask_for_sets(peer, question)).await.ok()?;
+                return verdict.filter(|it| !matches!(it, Verdict::Busy(_)));
+            }
+        }
+        let verdict = self.ask_for_sets(peer, question).await;
+        if verdict.is_none() {
+            round.unreached.lock().insert(peer);
+        }
+        verdict
     }
 
     /// Takes an answer from each of the `open` peers.

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use keelway_client::fill::Fill;
-use keelway_ledger::Checkpoint;
+use keelway_ledger::{Checkpoint, replaced_sets};
 use keelway_log::LogReader;
 use keelway_stream::proto::Late;
 use keelway_stream::{Event, EventBatch, IfTooOld, Kind, Present, Refusal, Start, Subscription};
@@ -240,6 +240,9 @@ impl Consumer {
             self.rules.excuse_events_before(event.seq);
         }
         at.history.slots_torn_now().for_each(|slot| self.rules.note_torn_set(slot));
+        let replaced = replaced_sets(log).map(|(_, set)| set.key.slot);
+        let lies = replaced.filter(|&slot| !at.truth.chain.is_honest(slot));
+        lies.for_each(|slot| self.rules.note_replaced(slot));
         if event.seq == 0 && self.if_too_old != IfTooOld::Refuse && log.segments().start > 0 {
             self.rules.note_trim();
         }

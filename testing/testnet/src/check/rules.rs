@@ -23,6 +23,8 @@ pub struct StreamRules {
     may_skip: bool,
     /// Slots that may end for this consumer alone, since the log lacked a torn set of theirs.
     torn: RangeInclusiveSet<u64>,
+    /// Those of them in which another version has replaced the torn one.
+    replaced: BTreeSet<u64>,
     /// The slots that the log may have been writing at the last power cut.
     may_be_torn: std::ops::Range<u64>,
     /// The ranges and blocks of such slots that the consumer will not get.
@@ -85,6 +87,11 @@ impl StreamRules {
     /// The log lacks a set that a power cut tore, so its slot may end for this consumer alone.
     pub fn note_torn_set(&mut self, slot: u64) {
         self.torn.insert(slot..=slot);
+    }
+
+    /// Another version has replaced the slot's torn one. A cursor can't tell which of them its consumer has had.
+    pub fn note_replaced(&mut self, slot: u64) {
+        self.replaced.insert(slot);
     }
 
     /// The machine lost power while the log may have been writing these slots. Each can end as `lost`.
@@ -326,7 +333,11 @@ impl StreamRules {
         )?;
         require(!self.late_of_this_log.contains(&slot), "late twice in one log")?;
         if late.maybe_had {
-            require(self.has_changed_log, "maybe_had, though the log has never changed")?;
+            let may_have_other = self.replaced.contains(&slot) && self.has_block(slot);
+            require(
+                self.has_changed_log || may_have_other,
+                "maybe_had, though the log has never changed",
+            )?;
         } else {
             require(
                 !self.has_block(slot) && !self.has_late(slot),

@@ -5,9 +5,9 @@ SIGTERM, the disk comes back 1 s later, and the node stops cleanly and starts ag
                got Ok count
   blocks=9     of `sets` (600) sets of 16:16
   memory=192MiB  a `memory-limit`
-  control=1    the disk comes back 2 s before SIGTERM
+  stop=late    the disk comes back 2 s before SIGTERM, as with control=1
 
-Exit 1 if the clean stop drops a set that has k positions, or loses one that `SubmitFragments`
+Exit 1 if the node drops a set that has k positions, or loses one that `SubmitFragments`
 took.
 """
 
@@ -56,7 +56,7 @@ async def case(net):
         await send()
         await sleep(0.3)
         net.say(f"{len(taken)} sets went in {now() - began:.1f} s")
-        if CONTROL:
+        if CONTROL or opt("stop", "") == "late":
             disk.thaw()
             await sleep(2)
         process = node.process

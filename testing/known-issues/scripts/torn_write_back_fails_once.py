@@ -1,8 +1,9 @@
 """A power cut tears a set. When it comes again, the drive gets one read of its place wrong, and
 is sound from then on.
 
-  how=flip     or `eio`
+  how=flip     or `eio`, or `bad`: every read of that sector fails
   nodes=1      with 3, the node is a member, and its peers have the block
+  window=8     lets the slot leave the window
   control=1    every read is right
 
 Exit 1 if `patience` (30) seconds later a follower lacks the block, although the set has come
@@ -20,7 +21,7 @@ from rigs.torn_sets import torn_count, wrap_log
 
 async def case(net):
     leaders(net, 4)
-    net.flags |= dict(log_limit="8MiB")
+    net.flags |= dict(log_limit="8MiB", window_behind=opt("window", 0) or None)
     node, *peers = nodes = (
         net.members(opt("nodes", 1)) if opt("nodes", 1) > 1 else [Node(net, "n0")]
     )

@@ -7,6 +7,7 @@
 // `mark HEX` names the sector that holds these 16 bytes, once they are written. After `arm`, the
 // power fails during the flush after that write, and all other sectors reach the medium. The Nth next
 // read of that sector has a wrong bit after `flip N`, fails after `eio N`, and waits after `late MS N`.
+// Every read of it fails after `bad 1`.
 //
 // Each answer has the misreads that are left, the reads of that sector, and whether the power is cut.
 #define _GNU_SOURCE
@@ -35,7 +36,7 @@ static struct cached {
 } *oldest, **newest = &oldest;
 static _Atomic size_t writes;
 static char mark[16], old_sector[512];
-static _Atomic long sector = -1, seeks_mark, is_armed, reads, flip_at, eio_at, late_at, late_ms;
+static _Atomic long sector = -1, seeks_mark, is_armed, reads, flip_at, eio_at, is_bad, late_at, late_ms;
 
 // Takes the writes before `end` out of the cache, and makes `percent` of their runs durable.
 static void settle(size_t end, long percent, size_t run) {
@@ -111,7 +112,7 @@ static void *serve(void *_) {
         out[sector - r->offset + 70] ^= 1;
       if (number == late_at)
         usleep(1000 * late_ms);
-      reply(h, number == eio_at ? EIO : 0, out, n);
+      reply(h, number == eio_at || (is_bad && number > 0) ? EIO : 0, out, n);
       break;
     }
     case FUSE_WRITE: {
@@ -195,6 +196,8 @@ int main(int count, char **words) {
       flip_at = reads + a;
     if (sscanf(line, "eio %ld", &a) == 1)
       eio_at = reads + a;
+    if (sscanf(line, "bad %ld", &a) == 1)
+      is_bad = a;
     if (sscanf(line, "late %ld %ld", &a, &b) == 2)
       late_ms = a, late_at = reads + b;
     if (sscanf(line, "misread %ld %ld", &a, &b) == 2)

@@ -1,13 +1,21 @@
 # 3116: a stall drops whole sets that came as data alone
 
-Status: open
+Status: fixed
 
 Found by a model testing the log.
 
 **How it showed.** With `memory-limit` at 192MiB, the disk hung while 14 blocks came without parity. The node dropped 1,909 sets that had all their data, for `pressure`. With parity it dropped no whole set. That breaks promise B7.
 
-**Cause.** A search for a shape waits for room among the reports. Until then its set passes for incomplete, so newer sets push it out.
+**Cause.** A search for a shape waited for room among the reports. Until then its set passed for incomplete, so newer sets pushed it out.
 
-**Fix to make.** Search without waiting for room, and keep a set that proves whole like one with k positions. The owner must also remember where the last found set's parity ends, since the sequencer stalls with the disk.
+**Fix.** Searches don't wait for room. A set that proves whole without room is kept like one with k positions, and is built again once there is room. The owner also remembers where the last found set's parity ends, for a set that opens later.
 
-**Script.** `stop_in_stall_data_alone.py blocks=14 stop=late`.
+**What failed.** Without that memory, sets of 32:41 were still dropped. Only the sequencer could give their first parity index, and it stalls with the disk.
+
+**Not chosen.** To keep every set that waits for a search would let withheld tails hold the memory that honest sets need.
+
+**Tests.** `a_stall_that_fills_the_memory_drops_no_set_that_has_all_its_data`, and `stop_in_stall_data_alone.py blocks=14 stop=late`.
+
+**Cost.** A set that waits is encoded twice. A slot without room now uses its budget for failed tries too.
+
+**What stays.** In a stall, a set can't be proved whole if its first parity index is not its own index, and follows from a set that came with parity. It counts as incomplete until the sequencer answers.

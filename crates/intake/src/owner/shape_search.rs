@@ -3,6 +3,8 @@
 //! A withheld tail looks the same as a whole set, so failed tries are paid for from the slot's
 //! budget and the node's. An empty budget puts tries off and never cancels them. The slot that has
 //! failed least goes first, and within it fresh sets go before long searches.
+//!
+//! A set that proves whole while its slot's reports have no room waits like one with k positions.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -11,7 +13,7 @@ use keelway_fragment::{Coding, PartialSet, SetKey, Shape, Workspace, candidate_s
 use keelway_types::LeakyBucket;
 
 use super::{Owner, RelayFilter};
-use crate::shard::{Rebuilt, shard_of};
+use crate::shard::{Keep, Rebuilt, shard_of};
 
 /// Hashing a leaf takes about 0.3 µs, so one slot gets about a third of a core, and all three quarters.
 const SLOT_TIME_PER_LEAF: Duration = Duration::from_micros(1);
@@ -35,9 +37,19 @@ enum Depth {
 #[derive(Default)]
 struct SlotSearches {
     waiting: BTreeSet<(Depth, u32)>,
+    /// The sets whose codings are found, and that wait for room.
+    proven: BTreeMap<u32, Coding>,
     failed_tries: LeakyBucket,
     /// Leaders mostly repeat themselves.
     last_found: Option<Shape>,
+    /// Where the data and the parity of the highest found set end. The next set may open only later.
+    found_end: Option<(u32, u32)>,
+}
+
+impl SlotSearches {
+    fn is_busy(&self) -> bool {
+        !self.waiting.is_empty() || !self.proven.is_empty()
+    }
 }
 
 #[derive(Default)]
@@ -49,14 +61,15 @@ pub(super) struct SearchQueue {
 }
 
 impl SearchQueue {
-    /// When the next turn is, and whose, among the slots that `may_go`.
-    pub fn next(&self, may_go: impl Fn(u64) -> bool) -> Option<(Duration, u64)> {
+    /// When the next turn is, and whose.
+    pub fn next(&self, has_room: impl Fn(u64) -> bool) -> Option<(Duration, u64)> {
+        let may_go = |slot| !self.slots[&slot].waiting.is_empty() || has_room(slot);
         let &(failed_tries, slot) = self.busy.iter().find(|&&(_, slot)| may_go(slot))?;
         Some((failed_tries.due(SLOT_BURST).max(self.failed_tries.due(NODE_BURST)), slot))
     }
 
     pub fn is_waiting(&self, slot: u64) -> bool {
-        self.slots.get(&slot).is_some_and(|searches| !searches.waiting.is_empty())
+        self.slots.get(&slot).is_some_and(SlotSearches::is_busy)
     }
 
     pub fn forget_slot(&mut self, slot: u64) {
@@ -82,7 +95,7 @@ impl SearchQueue {
         let searches = self.slots.entry(slot).or_default();
         self.busy.remove(&(searches.failed_tries, slot));
         let result = change(searches);
-        if !searches.waiting.is_empty() {
+        if searches.is_busy() {
             self.busy.insert((searches.failed_tries, slot));
         }
         result
@@ -97,9 +110,9 @@ impl Owner {
     /// Hands out the search whose turn it is. It must come back to [`Owner::finish_search`].
     pub(crate) fn next_search(&mut self, now: Duration) -> Option<Search> {
         loop {
-            let next = self.searches.next(|it| self.reports.has_room(it, self.coming_bytes));
-            let (_, slot) = next.filter(|&(due, _)| due <= now)?;
-            if let Some(search) = self.take_search(slot) {
+            let has_room = |slot| self.reports.has_room(slot, self.coming_bytes);
+            let (_, slot) = self.searches.next(has_room).filter(|&(due, _)| due <= now)?;
+            if let Some(search) = self.take_search(slot, has_room(slot)) {
                 return Some(search);
             }
         }
@@ -112,7 +125,7 @@ impl Owner {
         while leaves < LEAVES_AT_A_STOP
             && let Some((_, slot)) = self.searches.next(|_| true)
         {
-            let Some(mut search) = self.take_search(slot) else { continue };
+            let Some(mut search) = self.take_search(slot, true) else { continue };
             search.run(None, &mut workspace);
             leaves += search.leaves;
             self.finish_search(&mut search, self.sets.batch_ended);
@@ -121,17 +134,26 @@ impl Owner {
     }
 
     /// The slot's next search. `None` if its set has gone or grown.
-    fn take_search(&mut self, slot: u64) -> Option<Search> {
-        let (depth, index) = self.searches.update(slot, |it| it.waiting.pop_first())?;
-        let (key, last_found) = (SetKey { slot, index }, self.searches.slots[&slot].last_found);
+    fn take_search(&mut self, slot: u64, has_room: bool) -> Option<Search> {
+        let ((depth, index), proven) = self.searches.update(slot, |it| {
+            match has_room.then(|| it.proven.pop_first()).flatten() {
+                Some((index, coding)) => Some(((Depth::Long, index), Some(coding))),
+                None => Some((it.waiting.pop_first()?, None)),
+            }
+        })?;
+        let SlotSearches { last_found, found_end, .. } = self.searches.slots[&slot];
+        let key = SetKey { slot, index };
         let search = self.change_shard(shard_of(key), |shard| {
             // A set that has grown since will come back when it goes quiet again.
             let set = shard.incomplete(key).filter(|set| !set.timer_armed)?;
             let fresh = (depth == Depth::Fresh).then_some((set.partial.data_prefix()?, last_found));
-            let untried = std::mem::take(&mut set.untried);
+            let mut untried = std::mem::take(&mut set.untried);
+            untried.extend(proven);
+            set.parity_hint =
+                set.parity_hint.or(found_end.filter(|it| it.0 == index).map(|it| it.1));
             let (set, hint) = (set.partial.clone(), set.parity_hint);
             shard.recharge(key);
-            Some(Search { set, hint, untried, fresh, failed: 0, leaves: 0, found: None })
+            Some(Search { set, hint, untried, fresh, has_room, failed: 0, leaves: 0, found: None })
         });
         search.inspect(|_| self.sets.count_with_workers(slot, 1))
     }
@@ -146,10 +168,14 @@ impl Owner {
         let goes_on = self.change_shard(shard_of(key), |shard| {
             if let Some(rebuilt) = search.found.take()
                 && shard.is_collecting_root(key, rebuilt.set.root())
-                && let Some(set) = shard.remove(key)
             {
-                shard.finish_recovery(&set, Ok(rebuilt));
-                return Some(false);
+                if !search.has_room {
+                    shard.keep(key, Keep::UntilRecovered);
+                    search.untried.clear();
+                } else if let Some(set) = shard.remove(key) {
+                    shard.finish_recovery(&set, Ok(rebuilt));
+                    return Some(false);
+                }
             }
             shard.changes.of(key.slot).with_workers -= 1;
             let set = shard.incomplete(key)?;
@@ -168,7 +194,14 @@ impl Owner {
             self.searches.charge(key.slot, search.leaves, now);
         }
         if let Some((index, coding, ends_block)) = found {
-            self.searches.update(key.slot, |searches| searches.last_found = Some(coding.shape));
+            self.searches.update(key.slot, |it| {
+                it.last_found = Some(coding.shape);
+                it.found_end = it.found_end.max(Some((index, coding.parity_end())));
+            });
+            if !search.has_room {
+                self.searches.update(key.slot, |it| it.proven.insert(key.index, coding));
+                self.reports.charge_for_waiting(key.slot, coding.shape.capacity(false));
+            }
             // The sequencer would say so too, but a run of such sets would wait for it each time.
             if coding.parity_end() != index && !ends_block {
                 self.hint_parity(SetKey { index, ..key }, coding.parity_end());
@@ -186,6 +219,7 @@ pub(crate) struct Search {
     untried: Vec<Coding>,
     /// In a set's first turn: its k, and the slot's last shape. The worker lists the codings from these.
     fresh: Option<(u8, Option<Shape>)>,
+    has_room: bool,
     failed: u64,
     leaves: u32,
     found: Option<Rebuilt>,

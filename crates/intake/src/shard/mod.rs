@@ -201,7 +201,7 @@ impl Shard {
     }
 
     /// Keeps an incomplete set at least so firmly.
-    fn keep(&mut self, key: SetKey, keep: Keep) {
+    pub fn keep(&mut self, key: SetKey, keep: Keep) {
         let Some(set) = self.incomplete(key).filter(|set| set.keep < keep) else { return };
         let (before, age, bytes) =
             (std::mem::replace(&mut set.keep, keep), set.age, set.charged_bytes);

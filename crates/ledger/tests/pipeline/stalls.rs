@@ -206,3 +206,22 @@ fn a_clean_stop_during_a_stall_finds_the_shapes_of_sets_that_came_as_data_alone(
     rig.stop_and_start();
     assert_eq!(rig.story(1_000), "r".repeat(sent));
 }
+
+/// Bug 3116.
+#[test]
+fn a_stall_that_fills_the_memory_drops_no_set_that_has_all_its_data() {
+    use keelway_types::{Event, Record};
+    let mut setup = Setup::default();
+    setup.memory.set_bytes = 8 << 20;
+    let (mut rig, sets) = (Rig::with(setup), block(1_000, &[Shape { k: 32, m: 41 }; 300]));
+    for set in &sets {
+        rig.now.monotonic += Duration::from_millis(5);
+        receive(&mut rig, &set.fragments[..32]);
+    }
+    assert!(rig.pipeline.shared.owner().incomplete_bytes() > 2 << 20);
+    run(&mut rig, Window::around(1_000), Duration::from_secs(2));
+    let is_whole_drop =
+        |record| matches!(record, Record::Event { event: Event::Drop { held: 32, .. }, .. });
+    assert!(!rig.logged.iter().any(|it| is_whole_drop(it.record)), "{}", rig.story(1_000));
+    assert!(rig.story(1_000).matches('r').count() > 180, "{}", rig.story(1_000));
+}

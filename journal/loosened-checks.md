@@ -7,7 +7,7 @@ A model that read the history up to 6c29d806 listed checks that had been weakene
 | Check | How it had been loosened | Now |
 | --- | --- | --- |
 | The simulator's check of expiry | It skipped every liar's slot that had a torn set (a52838c6) | Such a slot may end early only while a peer's block is being logged in its place. That block's `late` or `conflict` must follow, unless the node stops |
-| The simulator's check of early ranges | It excused any range whose set was trimmed (64a7a540) | It does so only if the set has left memory too, and only in runs with a full disk. The node then has no bytes to give |
+| The simulator's check of early ranges | It excused any range whose set was trimmed (64a7a540) | It does so only if the set has left memory too, and only in runs with a full disk. The node then has no bytes to give, as with a torn set |
 | The simulator's check of events' numbers | After rot it excused any number that it did not know, once any slot had been torn | It reads the events from the rotten log, and excuses only those of a torn slot. Seeds 708767 and 709714 had shown that it forgot those slots |
 | The test of a flood at one steered socket | It called `tend` itself | The old check was back already |
 | Bug 92's script | It cut the members off from each other, which hid bug 930 (7ecde89d) | Bug 930 is fixed, and the cut was gone already |

@@ -87,3 +87,7 @@ Models that tested or wrote these parts named the following. None has a script.
 - At eed8c2cf, the audit's `cluster`, `big-blocks` and `sized-log` fail `caught-up`: a node serves streams before it has caught up, apparently during bug 994's wait. `sized-log` had 28 such violations, and one on 0.6.0.
   The last two and `load-wipes` had fetches refused as `busy`, and `load` failed on speed on a busy machine.
 - There, four scripts of bugs 82, 244 and 540 failed beside the simulator. They were not run again on a quiet machine.
+
+## From the seeds that tear many sets
+
+- At 2a671858, seeds 1000004194, 1000004959, 1000005445 and 1000005677 fail. Another version replaces a torn one, and a subscriber that has had only `lost` gets its `late` with a needless `maybe_had`. By reading, `wants_another_block` allows for a fill that the cursor can't rule out. No block is lost.

@@ -22,3 +22,24 @@ Each bug got a direct test. A pinned seed would not do, since any change of beha
 - The first three excuses in the checks were all too wide. A second model narrowed them to the events and consumers that a torn set really touches.
 - Seed 17624 looked like an endless loop. It has 26 nodes and 336 slots of 2 s, and was still in its storm when it was stopped after ten minutes of CPU. It has not been run to its end.
 - Bug 991 looked like bad luck, since proofs of old slots spread by random draws. But the node had heard of the proof eight times.
+
+## After a hundred more fixes
+
+| Seeds | What failed | Whose fault |
+| --- | --- | --- |
+| 12 of 0 to 3,999 | An event's number was skipped | The product's: [bug 3601](bugs/3601-late-loses-its-number.md) |
+| 702710, at 6c29d806 | History left out a version | The product's: [bug 3602](bugs/3602-history-forgets-a-slow-peer.md) |
+| 912536, alone of 910,000 to 919,999 | Blocks came as `late` | The product's: [bug 3603](bugs/3603-window-jumps-over-blocks.md) |
+
+Seed 706580 at 6c29d806 was bug 991.
+
+The seeds from 1,000,000,000 on cut many commits short, and have a lie in every other slot. In the first 3,000, there were 13,339 torn sets, 1,044 restored ones, and 1,524 conflicts in their slots. That is 19 times as many torn sets as other seeds have.
+They still replaced only five complete blocks, and did not find [bug 3110](bugs/3110-late-names-a-replaced-block.md). Nine of the first 6,000 failed:
+
+| Seeds, less 1,000,000,000 | What failed | Whose fault |
+| --- | --- | --- |
+| 1210, 2665 | A fragment was relayed twice | The product's: [bug 3604](bugs/3604-evidence-forwarded-again.md) |
+| 702 | A `late` had `maybe_had` | The check's. A fill had given a block of that slot, and a cursor can't tell which version |
+| 5709 | A slot ended at a start | The check's. It ended for its conflict |
+| 5045 | An early range did not come | The check's. Its set was torn |
+| 4194, 4959, 5445, 5677 | A `late` had `maybe_had`, though its consumer had no block of the slot | [Not settled](open-leads.md#from-the-seeds-that-tear-many-sets) |

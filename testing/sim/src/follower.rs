@@ -381,7 +381,7 @@ impl Follower {
     fn check_has_previews(&self, node: &Node, at: &Moment<'_>) -> Result<()> {
         let previews = node.run.as_ref().context("no run")?.pipeline.books.previews();
         let mut from = Position::default();
-        while let Some((position, Event::Range { slot, start, chained_root, set, .. })) =
+        while let Some((position, Event::Range { slot, start, root, chained_root, set, .. })) =
             previews.next_range(from).filter(|_| self.list.is_early())
         {
             let goes_on = match self.begun.get(&slot).and_then(|ranges| ranges.last()) {
@@ -394,7 +394,9 @@ impl Follower {
                 || set.segment() >= node.segments().start
                 || !at.scenario.faults.contains(&Fault::FullDisk);
             ensure!(
-                !(goes_on && is_wanted && is_kept) || node.history.has_rotted,
+                !(goes_on && is_wanted && is_kept)
+                    || node.history.is_set_torn(&root)
+                    || node.history.has_rotted,
                 "range {start} of slot {slot} waits for the disk"
             );
             from = position.after();

@@ -345,8 +345,10 @@ impl Node {
         };
         // A crash may have come between a trim and the closing of its slots.
         let is_trimmed = ledger.log().reader().segments().start > 0;
+        // A parked slot that is whole again gets its conflict at once.
+        let counters = ledger.sequencer().counters();
         ensure!(
-            is_trimmed || ledger.sequencer().counters().abandoned == 0,
+            is_trimmed || counters.abandoned <= counters.conflicts,
             "a slot expired at a start"
         );
         self.history.catch_up(&ledger.log().reader(), at.tally)?;

@@ -54,6 +54,8 @@ pub(crate) struct Follower {
     /// The ancestors that this call has got past its log, and those that it has named as missing.
     fetched: BTreeSet<BlockName>,
     missing: BTreeSet<BlockName>,
+    /// The slots that this call has named as lost with nothing begun.
+    damaged: BTreeSet<u64>,
     /// For each slot, the root of the last range that it has got before it was durable.
     previewed: BTreeMap<u64, Root>,
 }
@@ -100,6 +102,14 @@ fn serves(node: &Node, at: &Moment<'_>) -> bool {
 /// A new one each time, since filling the node's own caches could change its run.
 fn archive_of(node: &Node) -> Option<Archive> {
     Some(Archive::new(node.run.as_ref()?.pipeline.books.log().reader()))
+}
+
+/// Whether rot keeps the log from giving what it has of this slot.
+fn is_damaged(node: &Node, slot: u64) -> Result<bool> {
+    let archive = archive_of(node).context("the node is down")?;
+    let sets = archive.held_in(slot..slot + 1).and_then(|_| archive.sets(slot));
+    let is_readable = sets.is_ok_and(|sets| archive.read_sets(sets).all(|set| set.is_ok()));
+    Ok(node.history.has_rotted && !is_readable)
 }
 
 fn takes_block(node: &Node, slot: u64) -> bool {
@@ -149,12 +159,13 @@ impl Follower {
             conflicts,
             fetched,
             missing,
+            damaged: BTreeSet::new(),
             previewed: BTreeMap::new(),
         }
     }
 
     pub fn disconnect(&mut self) {
-        (self.call, self.fetched, self.missing) = Default::default();
+        (self.call, self.fetched, self.missing, self.damaged) = Default::default();
     }
 
     /// Returns the node that it moves to, if it does.
@@ -303,10 +314,12 @@ impl Follower {
             }
             FollowKind::Block(block) => self.take_block(block, node, at)?,
             FollowKind::Abandoned(abandoned) => {
-                let names_damage =
-                    abandoned.reason == "lost" && abandoned.end == 0 && node.history.has_rotted;
-                let was_begun = self.begun.remove(&abandoned.slot).is_some();
-                ensure!(was_begun || names_damage, "nothing was begun");
+                if self.begun.remove(&abandoned.slot).is_none() {
+                    ensure!(abandoned.reason == "lost" && abandoned.end == 0, "nothing was begun");
+                    ensure!(is_damaged(node, abandoned.slot)?, "nothing was begun or damaged");
+                    ensure!(self.damaged.insert(abandoned.slot), "damage came twice in one call");
+                    at.tally.note("follower told of a damaged slot");
+                }
                 let previewed = self.previewed.remove(&abandoned.slot);
                 if abandoned.reason == "diverged" && previewed.is_some() {
                     at.tally.note("follower's early version was not the one logged");

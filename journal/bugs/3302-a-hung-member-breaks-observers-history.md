@@ -15,4 +15,4 @@ The upstream also keeps a question open at a member that has stayed silent. Unti
 
 **Tests.** `lookups_do_not_wait_anew_for_a_member_that_is_still_silent`, and `dead_member_stalls_observers_history.py`. No test shows the longer keeping by itself.
 
-**Cost.** One open call for each silent member. If a search is dropped just before its lookup ends, the next one for that block can get an outcome that is up to 15 s old.
+**Cost.** One open call for each silent member. If a search is dropped just before its lookup ends, the next one for that block can get an outcome that is up to 15 s old. That was bug 3806.

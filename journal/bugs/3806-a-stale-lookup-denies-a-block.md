@@ -14,6 +14,6 @@ It came with the fix of bug 3302. A model that tested that fix found it.
 
 **Options not taken.** Keeping an outcome for only 1 s still lets a new caller join a running lookup. Asking only the peers that answered would pass over one that has come back since.
 
-**Tests.** `a_denial_rests_on_answers_that_came_after_its_request`, and `stale_lookup_denies_block.py`, also with `wait=0`.
+**Tests.** `a_denial_rests_on_answers_that_came_after_its_request`, and `stale_lookup_denies_block.py`, also with `wait=0`. `a_member_that_is_slower_than_any_request_does_not_keep_a_lookup_from_ending` checks that rechecks end.
 
 **Cost.** A miss that outlasts one request, or that joins another asker's lookup, asks each peer at least once more. Rechecks take turns too, so vain calls stay at 128 a second at most. A miss in a cluster of hundreds thus takes twice as long.

@@ -774,6 +774,19 @@ async fn a_denial_rests_on_answers_that_came_after_its_request() {
 }
 
 #[tokio::test]
+async fn a_member_that_is_slower_than_any_request_does_not_keep_a_lookup_from_ending() {
+    let (rig, mut asked) = Rig::with_played_member(&Block::new(600, 1, 0)).await;
+    tokio::spawn(async move {
+        while let Some((_, give)) = asked.recv().await {
+            tokio::time::sleep(Duration::from_millis(3200)).await;
+            _ = give.send(Answer::Chain(Vec::new()));
+        }
+    });
+    rig.play_observer(3, 0).await;
+    assert_eq!(rig.look_up_until_told(3, 0, [1; 32]).await, Answer::Chain(Vec::new()));
+}
+
+#[tokio::test]
 async fn a_member_that_is_always_busy_does_not_keep_a_lookup_from_ending() {
     let (rig, mut asked) = Rig::with_played_member(&Block::new(600, 1, 0)).await;
     tokio::spawn(async move {

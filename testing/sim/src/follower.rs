@@ -104,12 +104,15 @@ fn archive_of(node: &Node) -> Option<Archive> {
     Some(Archive::new(node.run.as_ref()?.pipeline.books.log().reader()))
 }
 
-/// Whether rot keeps the log from giving what it has of this slot.
-fn is_damaged(node: &Node, slot: u64) -> Result<bool> {
+/// Whether rot keeps the log from giving this slot, or may have until a trim took its block.
+fn may_be_damaged(node: &Node, slot: u64) -> Result<bool> {
     let archive = archive_of(node).context("the node is down")?;
-    let sets = archive.held_in(slot..slot + 1).and_then(|_| archive.sets(slot));
-    let is_readable = sets.is_ok_and(|sets| archive.read_sets(sets).all(|set| set.is_ok()));
-    Ok(node.history.has_rotted && !is_readable)
+    let is_sound = archive.held_in(slot..slot + 1).and_then(|held| {
+        let has_block = held.slots.get(&slot).is_some_and(|it| it.block_id().is_some());
+        let is_readable = archive.read_sets(archive.sets(slot)?).all(|set| set.is_ok());
+        Ok(is_readable && (has_block || node.segments().start == 0))
+    });
+    Ok(node.history.has_rotted && !is_sound.unwrap_or(false))
 }
 
 fn takes_block(node: &Node, slot: u64) -> bool {
@@ -316,7 +319,8 @@ impl Follower {
             FollowKind::Abandoned(abandoned) => {
                 if self.begun.remove(&abandoned.slot).is_none() {
                     ensure!(abandoned.reason == "lost" && abandoned.end == 0, "nothing was begun");
-                    ensure!(is_damaged(node, abandoned.slot)?, "nothing was begun or damaged");
+                    ensure!(at.truth.blocks.contains_key(&abandoned.slot), "nobody led it");
+                    ensure!(may_be_damaged(node, abandoned.slot)?, "nothing was begun or damaged");
                     ensure!(self.damaged.insert(abandoned.slot), "damage came twice in one call");
                     at.tally.note("follower told of a damaged slot");
                 }

@@ -90,4 +90,4 @@ Models that tested or wrote these parts named the following. None has a script.
 
 ## From the seeds that tear many sets
 
-- At 2a671858, seeds 1000004194, 1000004959, 1000005445 and 1000005677 fail. Another version replaces a torn one, and a subscriber that has had only `lost` gets its `late` with a needless `maybe_had`. By reading, `wants_another_block` allows for a fill that the cursor can't rule out. No block is lost.
+- Four seeds that tear sets often show [bug 3606](bugs/3606-needless-maybe-had.md).

@@ -32,3 +32,14 @@ None of these needed a change to the node.
 - **The audit allows 2 s more for an ending after a cut** (6448d006). Timers run for 2 s into a cut, and get that time back, or a slot could end before any peer had been asked. All slots share one clock, so one whose timer starts within those 2 s ends late too. A fix needs a clock for each slot, and was not tried.
 - **Bug 127's script cuts the holder off until the conflict is read** (98696e4e). A fill finishes a block that it has begun, as [that bug's file](bugs/127-block-after-conflict.md) explains.
 - **The pinned seeds** of testing/sim/tests/seeds.rs may pass without the fixes that they were pinned for. Seed 6277 did, and its bug 931 has since been fixed with direct tests. The others were not gone through.
+
+## Loosened since
+
+A model that read these changes found each looser than before. None has been mended.
+
+| Commit | Check |
+| --- | --- |
+| 674bdf85 | Two tests of History keep their times only for a fill. A whole call may take 22 and 28 s, up from 2 and 4, which is the cost of [bug 3602's](bugs/3602-history-forgets-a-slow-peer.md) fix |
+| f69d34a9 | The simulator allows `maybe_had` for a liar's replaced version |
+| e47bf68d | It asks for no early range of a torn set, and at a start an unrelated conflict can hide an expiry |
+| 3da3a982, ac4c5e9a | On a rotted disk, it allows one `lost` for a slot of which no range came |

@@ -18,7 +18,7 @@ The first try also waited 20 s for a liar who lists one slot a page, which `shor
 Two tests asserted the fault: that a call does not wait for a slow or busy peer where others list a block. One came with the fix of [bug 55](055-liar-holds-history-open.md). They keep their times for a fill, and now also fix the longer time of a whole call.
 
 **What the fix broke.** A model that tested it saw a call wait 24 s for a member whose machine had vanished, against 4 s before. A stall on an open connection counts as busy, and that lasted through the later tries.
-Now the wait for other versions ends at the first try at which nothing comes back from the machine. `a_peer_whose_machine_is_silent_costs_a_range_without_empty_slots_one_try` and `vanished_member_holds_history.py` show it.
+That is [bug 3607](3607-vanished-member-holds-history.md).
 The two tests' old times can't come back for a whole call. Their peers are up, and look exactly like the slow holder of another version.
 
-**Cost.** A range without empty slots now waits about 20 s for a peer that is up but busy, slow or catching up. A peer that vanishes with a connection open costs one more try. A fill, or a call with `skip_last_round`, does not wait.
+**Cost.** A range without empty slots now waits about 20 s for a peer that is up but busy, slow or catching up. A fill, or a call with `skip_last_round`, does not wait.

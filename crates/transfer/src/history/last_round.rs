@@ -45,13 +45,7 @@ struct Round<'a, S> {
     links_end: Option<u64>,
     /// Peers that list these slots are asked for their far links in the same visit.
     asks_for_links: bool,
-    is_small: bool,
     is_found: &'a AtomicBool,
-}
-
-/// In a small cluster, a peer whose machine has fallen silent is tried again only for slots that seem empty.
-fn is_awaited(source: &Source, is_small: bool, now: Duration) -> bool {
-    source.is_reachable(now) && !(is_small && source.is_unreached)
 }
 
 impl<S: Sources> History<S> {
@@ -64,20 +58,15 @@ impl<S: Sources> History<S> {
     /// The peers that have yet to list a slot below `end`, or their far links if those are due.
     fn owing(&self, end: u64, are_links_due: bool) -> Vec<usize> {
         let now = self.store.now();
-        let is_small = self.search.is_small();
         // In a small cluster, `far_listers` asks every peer about what lies past the range.
-        let (end, are_links_due) = match is_small {
+        let (end, are_links_due) = match self.search.is_small() {
             true => (end.min(self.slots.end), false),
             false => (end, are_links_due),
         };
         self.search.sources_where(|it| {
             let is_owed = it.listed_all_below.max(self.passed) < end
                 || (are_links_due && !it.has_listed_links);
-            self.asks_all
-                && it.peer.is_some()
-                && is_owed
-                && !it.has_lied
-                && is_awaited(it, is_small, now)
+            self.asks_all && it.peer.is_some() && is_owed && !it.has_lied && it.is_reachable(now)
         })
     }
 
@@ -124,7 +113,6 @@ impl<S: Sources> History<S> {
             slots: self.passed..end,
             links_end,
             asks_for_links: end >= self.near_end(),
-            is_small: self.search.is_small(),
             is_found,
         };
         let (mut peers, mut breadth) = (peers.into_iter(), self.search.breadth.clone());
@@ -176,7 +164,7 @@ impl<S: Sources> Round<'_, S> {
         let &Self { store, ref range, ref slots, links_end, asks_for_links, is_found, .. } = self;
         let (mut news, mut has_link, mut first_took, mut has_failed) = (vec![], false, None, false);
         store.pace().await;
-        while news.is_empty() && is_awaited(&source, self.is_small, store.now()) {
+        while news.is_empty() && source.is_reachable(store.now()) {
             let (first, began) = (source.listed_all_below.max(slots.start), store.now());
             let answered = if first < slots.end {
                 let rest = first..slots.end;

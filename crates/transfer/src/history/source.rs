@@ -50,8 +50,6 @@ pub(super) struct Source {
     misses: u32,
     /// One of those showed that it is up.
     is_busy: bool,
-    /// At the last of those, nothing came back from its machine.
-    pub is_unreached: bool,
     waste: Duration,
     rests: u32,
     rests_until: Duration,
@@ -72,7 +70,6 @@ impl Source {
             failures: 0,
             misses: 0,
             is_busy: false,
-            is_unreached: false,
             waste: Duration::ZERO,
             rests: 0,
             rests_until: Duration::ZERO,
@@ -100,14 +97,13 @@ impl Source {
     }
 
     pub fn note_answer(&mut self) {
-        (self.misses, self.is_busy, self.is_unreached) = (0, false, false);
+        (self.misses, self.is_busy) = (0, false);
     }
 
     pub fn note_miss(&mut self, miss: Miss, took: Duration, is_overloaded: bool, now: Duration) {
         let waited = took.min(FIRST_PATIENCE.max(self.patience() / 2));
         self.charge(waited / if is_overloaded { OVERLOAD_PATIENCE } else { 1 }, now);
         (self.is_followed, self.misses) = (false, self.misses + 1);
-        self.is_unreached = miss == Miss::Unreached;
         // A busy machine whose queue of connections is full lets some go unanswered.
         self.is_busy = miss == Miss::Busy || (self.is_busy && miss == Miss::Unreached);
         if self.misses > 1 && !self.is_busy && self.is_reachable(now) {

@@ -72,14 +72,6 @@ async fn a_peer_that_is_busy_for_ever_costs_a_call_its_stated_time_and_a_fill_on
 }
 
 #[tokio::test]
-async fn a_peer_whose_machine_is_silent_costs_a_range_without_empty_slots_one_try() {
-    let log = chain(1..100);
-    let cluster = Cluster::new(log.clone(), [Peer::Mute, Peer::Holds(log.clone())]);
-    assert_eq!(cluster.history(1..10).await, given(&log, 1..10));
-    assert_eq!(cluster.seconds.load(Relaxed), 2);
-}
-
-#[tokio::test]
 async fn looking_again_asks_each_peer_once_for_many_runs_and_reads_no_other_block() {
     for members in [3, 100] {
         let log = chain((1..400).step_by(2));

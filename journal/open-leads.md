@@ -91,3 +91,14 @@ Models that tested or wrote these parts named the following. None has a script.
 ## From the seeds that tear many sets
 
 - Four seeds that tear sets often show [bug 3606](bugs/3606-needless-maybe-had.md).
+
+## From recorded runs under random faults
+
+None of these was traced.
+
+- A live subscriber that moves between nodes got hundreds of `late` from before its start, also on 6c29d806. In a like run, a parent never ended.
+- With `--rpc`, a member that led no slot of an epoch got blocks 8 s late, or was refused by its peers for that epoch. Once its History denied a kept block.
+- A spare with a log of 4 MiB stayed at "0 slots to go" for 22 s.
+- After wipes, a fill lacked an old block that peers held.
+- After power cuts beside lying leaders, one set stayed torn.
+- By reading, a lookup's recheck gives a holder that has just returned only 0.5 s, which a distant one may miss.

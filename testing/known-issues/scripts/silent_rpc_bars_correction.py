@@ -3,6 +3,7 @@ is silent throughout. That leader's turns begin 16 s later. A silent RPC must co
 
   how=down   the first RPC in the setting closes each call
   how=hung   the second one takes calls and never answers
+  restart=1  the node is down while the RPC is mended
   control=1  the other RPC is not in the setting
 
 Exit 1 if a block is lost, or (forge=1) the wrong key's block is delivered.
@@ -35,6 +36,10 @@ async def case(net):
     await net.start([node])
     chain.feed([node])
     await sleep(2)
+    if opt("restart", 0):
+        await node.stop()
+        live.leaders = right
+        await net.start([node])
     live.leaders, consumer = right, Consumer(node)
     net.say("the RPC is mended")
     await chain.at(5046)

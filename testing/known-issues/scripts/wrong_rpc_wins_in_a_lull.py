@@ -1,6 +1,7 @@
 """A lone node has the right leaders, and its first RPC is always right. The second misnames one
 leader. No block comes for `lull` slots, or with restart=1 the node is down that long.
-That leader's turns begin later.
+That leader's turns begin later. With forget=1, the first RPC is down in the lull, and the node
+restarts at its end.
 
 Exit 1 if a block after the lull is lost. control=1: there is no lull.
 """
@@ -38,7 +39,12 @@ async def case(net):
         await net.start([node])
     elif not CONTROL:
         feeding.cancel()
+        first.is_up = not opt("forget", 0)
         await chain.at(5020 + opt("lull", 16))
+        if opt("forget", 0):
+            await node.stop()
+            first.is_up = True
+            await net.start([node])
         chain.feed([node])
     await chain.at(5170)
     wanted = range(5090, 5165)

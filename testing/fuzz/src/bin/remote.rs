@@ -49,7 +49,7 @@ fn check_batches(steps: Vec<(u8, Step)>) {
                 FollowKind::Range(Range { slot, data: data.into(), batch_ends, ..Range::default() })
             }
         };
-        assembly.take(&event, None, |it| given.push((it.slot, it.entries.to_vec())));
+        assembly.take(&event, None, |it, batch| given.push((it.slot, batch.to_vec())));
         expected.retain(|it| !it.1.is_empty());
         assert_eq!(given, expected);
     }

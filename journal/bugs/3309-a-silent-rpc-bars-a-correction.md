@@ -8,12 +8,10 @@ Found by a model testing the fixes of bugs 3301 and 3306.
 
 **Cause.** The fix of bug 3301 asks every RPC. A dead one that came earlier in the setting counted as a no, and a hung one held up the verdict for 30 s.
 
-**Fix of that case.** An RPC that gave or confirmed an epoch may correct it without a silent one that never did. An RPC whose polls fail is awaited for only 2 s.
+**What was tried (f730a580).** An RPC that gave or confirmed an epoch may correct it without a silent one that never did. An RPC whose polls fail is awaited for only 2 s.
 
 **Not taken.** Passing over every silent RPC would let a wrong second RPC replace right leaders whenever the first one restarts.
 
-**Tests.** The script, with `how=down` and `how=hung`.
+**Why the try failed.** A model testing it found four new ways in which a wrong RPC cost 16 of 75 blocks or had a wrong key's block delivered, so the whole commit was taken back. Three of those came from this rule: one failed poll silenced a sound RPC, or the only RPC's own correction, and a restart forgot who gave the epoch.
 
-**Cost.** An RPC whose polls fail, and that takes over 2 s to answer, counts as silent.
-
-**What is left.** An earlier RPC that confirmed the stored leaders still bars a change while it is down. The node can't tell that from bug 3301. Who gave an epoch is not stored, so after a restart an earlier RPC that is down bars it too: `restart=1` loses 16 of 85 blocks, and lost none before the fix of bug 3301. Storing the givers with the epoch is still to be tried.
+**A fix to try.** Store the givers with the epoch.

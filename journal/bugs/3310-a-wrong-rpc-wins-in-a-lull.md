@@ -8,12 +8,10 @@ Found by a model testing the fixes of bugs 3301 and 3306.
 
 **Cause.** One reply replaces leaders in a lull. After the fix of bug 3301, the way back took every RPC, the wrong one too.
 
-**Fix of that case.** The node remembers the leaders under which blocks came before the lull. Once blocks come again, it asks each RPC at once, and one reply that names those leaders puts them back.
+**What was tried (f730a580).** The node remembers the leaders under which blocks came before the lull. Once blocks come again, it asks each RPC at once, and one reply that names those leaders puts them back.
 
 **Not taken.** Replacing nothing against an RPC that names the stored leaders would break RP8. A wrong RPC that answered first could then keep all blocks out for a whole epoch.
 
-**Tests.** The script, with and without `restart=1`.
+**Why the try failed.** A model testing it found four new ways in which a wrong RPC cost 16 of 75 blocks or had a wrong key's block delivered, so the whole commit was taken back. One came from this rule: a wrong RPC alone could undo a right correction.
 
-**Cost.** After such a lull, the waits between calls for the leaders begin anew. If the old leaders were the wrong ones, one RPC that names them again puts them back too.
-
-**What is left.** During the lull the last reply still wins, as RP8 promises, and a fragment that the wrong key signs then bars the way back. A restart after the replacement forgets the old leaders, so the wrong ones are put back: `forget=1 lull=24` loses 16 of 75 blocks. This fix made that case worse, since the last reply won before, and our one run lost none. It stays because the case that it ends takes only a lull or a restart, and not both. Storing the old leaders with the epoch is still to be tried.
+**A fix to try.** Store the old leaders with the epoch, and go back only to leaders whose blocks came.

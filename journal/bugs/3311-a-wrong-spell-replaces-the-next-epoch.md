@@ -8,10 +8,8 @@ Found by a model testing the fixes of bugs 3301 and 3306.
 
 **Cause.** The fix of bug 3306 let that spell replace right leaders, and the node next asked 4 s after the turn.
 
-**Fix of that case.** If an epoch's leaders were replaced before it began, the node asks for them at every poll within 24 slots of its turn.
+**What was tried (f730a580).** If an epoch's leaders were replaced before it began, the node asks for them at every poll within 24 slots of its turn.
 
-**Tests.** The script.
+**Why the try failed.** A model testing it found four new ways in which a wrong RPC cost 16 of 75 blocks or had a wrong key's block delivered, so the whole commit was taken back. This rule caused none of them, but missed an RPC that lags by 40 slots.
 
-**Cost.** After such a replacement, up to 24 more schedules from each RPC on each side of the turn, even if the chain halts there.
-
-**What is left.** A spell that lasts past the turn costs blocks until it ends, since the node can't tell which of its only RPC's answers is right. `before=-4` loses 5 blocks. It lost 11 without this fix, and none before the fix of bug 3306. That one stays, since there a short spell at any first fetch cost 12. A restart forgets the replacement.
+The fix of bug 3306 stays, since without it a short spell at any first fetch cost 12 blocks.

@@ -1,7 +1,7 @@
 //! Follows one RPC: checks its chain, stores the epochs around its slot, and offers that slot as the tip.
 
-use std::cell::{RefCell, RefMut};
-use std::collections::{BTreeMap, BTreeSet};
+use std::cell::RefCell;
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::{Duration, Instant};
 
@@ -31,11 +31,6 @@ const LONGEST_RETRY: Duration = Duration::from_secs(60);
 const RECHECK_LEADERS: [Duration; 2] = [Duration::from_secs(4), Duration::from_secs(600)];
 /// An RPC knows the next epoch once it has rooted a slot of this one, which takes about 32 slots.
 const NEXT_EPOCH_DUE_SLOTS: u64 = 150;
-/// Leaders that were replaced before their epoch are asked for at each poll within this many slots of its turn.
-/// It also bounds those calls on each side of the turn, since the chain may halt there.
-const NEAR_TURN: u64 = 24;
-/// How long a correction waits for an RPC whose polls fail.
-const WAIT_FOR_FAILING: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Debug, thiserror::Error)]
 enum Trouble {
@@ -65,29 +60,8 @@ impl Trouble {
     }
 }
 
-/// What the followers know of each other.
-#[derive(Default)]
-pub struct Notes {
-    /// The RPCs whose last poll gave a slot.
-    answering: BTreeSet<usize>,
-    /// By each stored epoch's first slot.
-    origins: BTreeMap<u64, Origin>,
-}
-
-/// How an epoch's leaders came to be in force, since the node started.
-#[derive(Default)]
-struct Origin {
-    /// The RPCs that gave or confirmed them.
-    givers: BTreeSet<usize>,
-    /// The leaders under which blocks came, if one reply has replaced them in a lull.
-    before_lull: Option<Epoch>,
-    changes_in_lulls: u64,
-    is_replaced_early: bool,
-}
-
 pub struct Follower<'a> {
     node: &'a NodeHandle,
-    notes: &'a RefCell<Notes>,
     index: usize,
     rpc: Rpc,
     /// What it last said of its chain, and when.
@@ -109,9 +83,6 @@ struct Recheck {
     /// How often it has asked, and how often since blocks last came.
     tries: u32,
     tries_without_blocks: u32,
-    tries_near_turn: u64,
-    /// The epoch's count of those when it last asked.
-    changes_in_lulls: u64,
     is_disputed: bool,
 }
 
@@ -126,14 +97,6 @@ enum Verdict {
 
 fn leaders_of(epoch: &SetEpochRequest) -> impl Iterator<Item = &[u8]> {
     epoch.leaders.iter().map(|&it| &epoch.validators[it as usize].identity[..])
-}
-
-/// The slots for which `named` has another leader than `known`.
-fn changed_slots(known: &Epoch, named: &SetEpochRequest) -> Vec<u64> {
-    let is_changed = |(slot, leader)| {
-        (known.leaders.leader(slot).map(|key| &key.0[..]) != Some(leader)).then_some(slot)
-    };
-    known.slots.clone().zip(leaders_of(named)).filter_map(is_changed).collect()
 }
 
 /// An RPC's slot is as old as the call for it.
@@ -160,10 +123,9 @@ struct Retry {
 }
 
 impl<'a> Follower<'a> {
-    pub fn new(node: &'a NodeHandle, notes: &'a RefCell<Notes>, index: usize, rpc: Rpc) -> Self {
+    pub fn new(node: &'a NodeHandle, index: usize, rpc: Rpc) -> Self {
         Self {
             node,
-            notes,
             index,
             rpc,
             chain: None,
@@ -176,7 +138,7 @@ impl<'a> Follower<'a> {
 
     /// Other epochs take large and slow calls. A twin makes those, so that the tip never waits for them.
     pub async fn run(self) {
-        let twin = Self::new(self.node, self.notes, self.index, self.rpc.clone());
+        let twin = Self::new(self.node, self.index, self.rpc.clone());
         let (present, lack) = (watch::Sender::new(None), RefCell::default());
         tokio::join!(
             twin.keep_neighbours(present.subscribe(), &lack),
@@ -214,12 +176,7 @@ impl<'a> Follower<'a> {
         lack: &RefCell<Vec<Trouble>>,
     ) {
         loop {
-            let polled = self.poll(present).await;
-            match polled {
-                Ok(_) => self.notes.borrow_mut().answering.insert(self.index),
-                Err(_) => self.notes.borrow_mut().answering.remove(&self.index),
-            };
-            let (troubles, pause) = match polled {
+            let (troubles, pause) = match self.poll(present).await {
                 Ok(lag) => (lag.into_iter().chain(lack.borrow().clone()).collect(), POLL_EVERY),
                 Err(trouble) => (vec![trouble], PAUSE_AFTER_FAILURE),
             };
@@ -392,14 +349,11 @@ impl<'a> Follower<'a> {
     /// The stored leaders of this epoch and the next may be wrong, so it asks for them again, ever less often.
     /// It asks sooner for this one's if no blocks come, and for the next one's as the turn nears.
     async fn recheck_leaders_if_due(&mut self, chain: &Chain, slots: &Range<u64>, slot: u64) {
-        let Origin { changes_in_lulls, is_replaced_early, .. } = *self.origin(slots.start);
         let fresh = Recheck {
             tried: Instant::now(),
             slots_to_go: slots.start.saturating_sub(slot),
             tries: 0,
             tries_without_blocks: 0,
-            tries_near_turn: 0,
-            changes_in_lulls,
             is_disputed: false,
         };
         let last = self.rechecks.entry(slots.start).or_insert(fresh);
@@ -408,15 +362,8 @@ impl<'a> Follower<'a> {
             last.tries_without_blocks = 0;
         }
         let doubled = |wait: Duration, times| wait.saturating_mul(2u32.saturating_pow(times));
-        let is_near_turn = is_replaced_early && slot.abs_diff(slots.start) <= NEAR_TURN;
-        let wait = if is_near_turn && last.tries_near_turn < NEAR_TURN {
-            (last.tries, last.tries_without_blocks) = (0, 0);
-            Duration::ZERO
-        } else if lacks_blocks {
+        let wait = if lacks_blocks {
             doubled(POLL_EVERY, last.tries_without_blocks).min(LONGEST_RETRY)
-        } else if last.changes_in_lulls != changes_in_lulls {
-            last.tries = 0;
-            Duration::ZERO
         } else if fresh.slots_to_go < last.slots_to_go / 2 {
             RECHECK_LEADERS[0]
         } else {
@@ -428,7 +375,6 @@ impl<'a> Follower<'a> {
         let mut next = Recheck {
             tries: last.tries + 1,
             tries_without_blocks: last.tries_without_blocks + 1,
-            tries_near_turn: last.tries_near_turn + u64::from(is_near_turn),
             is_disputed: last.is_disputed,
             ..fresh
         };
@@ -436,7 +382,6 @@ impl<'a> Follower<'a> {
             Ok(Verdict::Corrected) => {
                 // That reply may be the wrong one.
                 (next.tries, next.is_disputed) = (0, false);
-                self.origin(slots.start).is_replaced_early |= fresh.slots_to_go > 0;
                 let what = match fresh.slots_to_go {
                     0 => "the leaders of an epoch",
                     _ => "the next epoch's leaders",
@@ -450,7 +395,7 @@ impl<'a> Follower<'a> {
     }
 
     /// Other leaders replace the stored ones, unless the node has a fragment that one of those signed.
-    /// One reply is enough only for a node that `lacks_blocks`, or to undo what such a reply did.
+    /// One reply is enough only for a node that `lacks_blocks`.
     async fn recheck_leaders(
         &mut self,
         chain: &Chain,
@@ -459,70 +404,35 @@ impl<'a> Follower<'a> {
     ) -> Result<Verdict, Trouble> {
         let Some(stored) = self.stored(slots) else { return Ok(Verdict::Same) };
         let epoch = self.rpc.leaders(slots).await?;
-        let changed = changed_slots(&stored, &epoch);
+        let is_changed = |(slot, leader)| {
+            (stored.leaders.leader(slot).map(|key| &key.0[..]) != Some(leader)).then_some(slot)
+        };
+        let changed = Vec::from_iter(slots.clone().zip(leaders_of(&epoch)).filter_map(is_changed));
         if changed.is_empty() {
-            self.origin(slots.start).givers.insert(self.index);
             return Ok(Verdict::Same);
         }
-        let before_lull = self.origin(slots.start).before_lull.clone();
-        let is_way_back = before_lull.is_some_and(|it| changed_slots(&it, &epoch).is_empty());
-        let is_backed = lacks_blocks || is_way_back || self.do_all_name(slots, &epoch).await;
+        let is_backed = lacks_blocks || self.do_all_name(slots, &epoch).await;
         if !is_backed || self.has_seen_any(changed).await {
             return Ok(Verdict::Disputed);
         }
-        let is_lull = lacks_blocks && self.has_seen_any(slots.clone().collect()).await;
         self.store(chain, epoch, IfStored::Replace).await?;
-        let mut origin = self.origin(slots.start);
-        if is_lull && !is_way_back {
-            origin.before_lull.get_or_insert(stored);
-            origin.changes_in_lulls += 1;
-        } else {
-            origin.before_lull = None;
-        }
         Ok(Verdict::Corrected)
     }
 
     /// Asks every RPC, this one too, since a block under a wrong leader can't be taken back.
-    /// One that has no answer for this chain is passed over only if it is named later than this one,
-    /// or if this one gave the stored leaders and that one never did.
+    /// One that has no answer for this chain is passed over only if it is named later than this one.
     async fn do_all_name(&self, slots: &Range<u64>, epoch: &SetEpochRequest) -> bool {
         let agrees = async |(index, rpc)| {
-            let named = Self::new(self.node, self.notes, index, rpc).leaders_if_up(slots).await;
-            let gave = |index| self.origin(slots.start).givers.contains(&index);
-            match named {
-                Some(named) => leaders_of(&named).eq(leaders_of(epoch)),
-                None => index > self.index || (gave(self.index) && !gave(index)),
+            let mut other = Self::new(self.node, index, rpc);
+            match other.rpc.leaders(slots).await {
+                Ok(named) if other.checked_chain().await.is_ok() => {
+                    leaders_of(&named).eq(leaders_of(epoch))
+                }
+                _ => index > self.index,
             }
         };
         let all = super::clients(&self.node.core.settings.rpc).enumerate();
         !join_all(all.map(agrees)).await.contains(&false)
-    }
-
-    async fn leaders_if_up(mut self, slots: &Range<u64>) -> Option<SetEpochRequest> {
-        let (notes, index) = (self.notes, self.index);
-        let polls_fail = async {
-            tokio::time::sleep(WAIT_FOR_FAILING).await;
-            while notes.borrow().answering.contains(&index) {
-                tokio::time::sleep(POLL_EVERY).await;
-            }
-        };
-        let named = async {
-            let named = self.rpc.leaders(slots).await.ok()?;
-            self.checked_chain().await.is_ok().then_some(named)
-        };
-        tokio::select! {
-            named = named => named,
-            () = polls_fail => None,
-        }
-    }
-
-    /// Also forgets the epochs that are no longer stored.
-    fn origin(&self, first_slot: u64) -> RefMut<'a, Origin> {
-        let epochs = self.node.core.epochs();
-        RefMut::map(self.notes.borrow_mut(), |notes| {
-            notes.origins.retain(|first, _| epochs.iter().any(|it| it.slots.start() == first));
-            notes.origins.entry(first_slot).or_default()
-        })
     }
 
     /// Whether the node has a fragment of one of these sorted slots. A node that is stopping says yes.
@@ -574,9 +484,7 @@ impl<'a> Follower<'a> {
         if_stored: IfStored,
     ) -> Result<(), Trouble> {
         self.check_chain_anew().await?;
-        let first_slot = epoch.first_slot;
         self.node.add_epoch_async(Source::Rpc { genesis: chain.genesis }, epoch, if_stored).await?;
-        self.origin(first_slot).givers.insert(self.index);
         Ok(())
     }
 

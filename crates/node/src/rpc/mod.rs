@@ -7,7 +7,6 @@ mod follower;
 pub mod shared;
 mod version;
 
-use std::cell::RefCell;
 use std::time::Duration;
 
 use futures_util::future::join_all;
@@ -25,9 +24,8 @@ pub fn follow(node: &NodeHandle) -> Result<(), NodeError> {
     if node.core.settings.takes_tip_from_rpc() {
         node.core.tip.lock().doubt_tips(node.core.settings.has_peers());
     }
-    let notes = RefCell::default();
     let followers =
-        clients(urls).enumerate().map(|(index, rpc)| Follower::new(node, &notes, index, rpc).run());
+        clients(urls).enumerate().map(|(index, rpc)| Follower::new(node, index, rpc).run());
     let stop = async {
         while !node.is_stopping() {
             tokio::time::sleep(STOP_POLL).await;

@@ -25,12 +25,8 @@ def given_up(node):
     return stored[8:12] == bytes(4) and int.from_bytes(stored[12:16], "little")
 
 
-async def case(net):
-    leaders(net)
-    net.flags |= dict(log_limit="64MiB", window_behind=8)
-    net.versions = collections.defaultdict(list)
-    node, peer = net.members(2)
-    newer, net.binary = net.binary, OLDER
+async def replace_torn_sets(net, node, peer):
+    """Whether the older build replaces them depends on races, so this may have to be repeated."""
     await net.start(net.nodes)
     net.cut([node], [peer])
     tail, torn = Consumer(node), []
@@ -51,21 +47,38 @@ async def case(net):
     await sleep(5)
     net.heal()
     await node.start()
-    Recorder(net, "follower", [node], "follow", "--from-slot", slot)
-    for _ in range(60):
+    follower = Recorder(net, "follower", [node], "follow", "--from-slot", slot)
+    for _ in range(20):
         await net.at(child := net.tip() + 1)
         net.send(flat(net.block(child)), net.nodes)
         if given_up(node):
             break
-    assert given_up(node) == len(torn), "nothing was replaced"
+    follower.process.kill()
+    await tail.stop()
     await node.stop(signal.SIGTERM)
+
+
+async def case(net):
+    leaders(net)
+    net.flags |= dict(log_limit="64MiB", window_behind=8)
+    net.versions = collections.defaultdict(list)
+    node, peer = net.members(2)
+    newer, net.binary = net.binary, OLDER
+    for _ in range(8):
+        await replace_torn_sets(net, node, peer)
+        if (replaced := given_up(node)) >= 2:
+            break
+        await peer.stop()
+        for one in net.nodes:
+            one.wipe()
+    assert replaced >= 2, "nothing was replaced"
 
     net.binary = OLDER if CONTROL else newer
     await node.start()
     is_ready = await until(node.ready, 15)
     await node.stop(signal.SIGTERM)
     verified = verify(node)
-    net.say(len(torn), "sets were replaced;", verified.stdout, verified.stderr)
+    net.say(replaced, "sets were replaced;", verified.stdout, verified.stderr)
     return verified.returncode or not is_ready
 
 

@@ -91,6 +91,8 @@ async def case(net):
     *_, at = [at for _, _, at, size in records if size > 10_000]
     if not CONTROL:
         flip(segments(node)[0], at + 1000)
+    # Otherwise the first child could be signed for this same slot.
+    await net.at(slot)
     await sleep(5 * opt("old", 0))
     if opt("crash", 0) and not CONTROL:
         await crash_before_replacing(node, users)

@@ -57,6 +57,8 @@ async def case(net):
     await node.stop()
     if not CONTROL:
         flip(segments(node)[0], logged_sets(node)[-1] + 1000)
+    # Otherwise the first child could be signed for this same slot.
+    await net.at(slot)
     await sleep(5 * opt("old", 0))
     net.heal()
     # With a child, a follower would get the block as an ancestor.

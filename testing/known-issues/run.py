@@ -15,6 +15,7 @@ import signal
 import subprocess
 import sys
 import tempfile
+import textwrap
 import time
 from collections import Counter
 from dataclasses import dataclass
@@ -27,6 +28,8 @@ from bugs import Test
 # The scripts mostly wait for slots to pass.
 JOBS_PER_CORE = 2
 GRACE_SECONDS = 1
+# Of a failed script's output, since CI keeps no files.
+SHOWN_CHARACTERS = 2000
 # Errors that no race or slow machine causes. A wait that runs out gives None or False, and so can
 # end in a `TypeError` or `AttributeError` that names their types.
 SCRIPT_ERROR = re.compile(
@@ -167,7 +170,11 @@ def run_all(tests: list[Test], args: argparse.Namespace) -> Counter[Outcome]:
                     stop([job])
                     running.remove(job)
                     too_slow = Outcome.of_broken(job.test), "too slow"
-                    report(job.test, *(job.outcome() if has_exited else too_slow), job.seconds)
+                    outcome, why = job.outcome() if has_exited else too_slow
+                    report(job.test, outcome, why, job.seconds)
+                    if outcome == Outcome.FAILED:
+                        output = job.log.read_text(errors="replace")[-SHOWN_CHARACTERS:]
+                        print(textwrap.indent(output, "    "), flush=True)
     finally:
         stop(running)
     for job in running:

@@ -14,6 +14,10 @@ pub struct LeaderChanges {
 }
 
 impl LeaderChanges {
+    pub(crate) fn schedule(&self) -> &Arc<Schedule> {
+        &self.schedule
+    }
+
     /// Whether this is the schedule that it was last given.
     pub fn follows(&self, schedule: &Arc<Schedule>) -> bool {
         Arc::ptr_eq(&self.schedule, schedule)

@@ -1,4 +1,4 @@
-//! How the packet path takes its locks. The owner's comes before a shard's, and no thread holds two otherwise.
+//! How the packet path takes its locks. The owner's comes before a shard's or the schedule's, and no thread holds two otherwise.
 
 #[cfg(not(test))]
 pub(crate) use std::sync::{Mutex, MutexGuard};

@@ -89,7 +89,8 @@ impl<B: Books> Pipeline<B> {
         let PipelineSettings { chain_version, schedule, window, verifier, .. } = settings;
         let shared = Shared::new(Owner::new(settings.memory));
         shared.owner().relay_filter = settings.relay;
-        let worker = Worker::new(shared.clone(), chain_version, verifier, schedule, window);
+        shared.set_schedule(schedule);
+        let worker = Worker::new(shared.clone(), chain_version, verifier, window);
         let mut pipeline = Self { books, worker, shared };
         pipeline.pass_commands();
         pipeline

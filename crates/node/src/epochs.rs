@@ -53,8 +53,15 @@ impl Core {
     pub fn set_filed_schedule(&self, filed: Schedule) {
         let mut layers = self.layers.lock();
         layers.filed = filed;
+        self.apply_leaders(&layers);
+    }
+
+    /// The lock of the `layers` keeps the changes in order.
+    fn apply_leaders(&self, layers: &Layers) {
         let schedule = Arc::new(layers.schedule());
-        *self.schedule.lock() = schedule;
+        // First, since the ledger must know a leader before a worker reports its sets.
+        *self.schedule.lock() = schedule.clone();
+        self.shared.set_schedule(schedule);
     }
 }
 
@@ -140,8 +147,7 @@ impl NodeHandle {
 
         let mut layers = core.layers.lock();
         layers.epochs = Arc::new(addition.after);
-        let schedule = Arc::new(layers.schedule());
-        *core.schedule.lock() = schedule;
+        core.apply_leaders(&layers);
         self.apply_timing(layers);
         tracing::info!(first_slot, from_host = source == Source::Host, "stored an epoch");
         Ok(status::schedule(core))

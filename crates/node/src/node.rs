@@ -242,13 +242,7 @@ impl Node {
         core.shared.owner().relay_filter = Some(relay.filter());
         let (verifier, chain) =
             (Verifier::new(plan.signature_table_bytes), core.settings.chain_version);
-        let worker = Worker::new(
-            core.shared.clone(),
-            chain,
-            verifier.clone(),
-            core.schedule(),
-            core.window(),
-        );
+        let worker = Worker::new(core.shared.clone(), chain, verifier.clone(), core.window());
         for index in 0..core.crew.workers() {
             let (core, worker, relay) = (core.clone(), worker.clone(), relay.clone());
             let own_core = core.settings.reader_core().filter(|_| index == 0);
@@ -433,6 +427,7 @@ fn open(
     let mut owner = Owner::new(plan.sets);
     owner.note_memory(room.measure(), now.monotonic);
     let shared = Shared::new(owner);
+    shared.set_schedule(schedule.lock().clone());
 
     let core = Core {
         vain_searches: Default::default(),

@@ -282,7 +282,7 @@ impl WorkerThread {
     /// Ticketed packets come first, and their sets and duty go on before any stranger's packet is looked at.
     fn work_on_batch(&mut self, sockets_hold_more: bool) -> io::Result<Load> {
         let (core, now) = (&*self.core, self.core.now());
-        (self.worker.window, self.worker.schedule) = (core.window(), core.schedule());
+        self.worker.window = core.window();
         let queues =
             [Queue::Ticketed, Queue::Open].map(|it| (it, self.batch.packets(it, now.unix)));
         let (mut load, mut laggard) = (Load::Busy, None);
@@ -330,8 +330,8 @@ impl WorkerThread {
     fn work_on_submission(&mut self, submission: &Submission, load: Load) {
         let (core, &Submission { ref fragments, origin, received_unix, .. }) =
             (&self.core, submission);
-        // Its sender may have moved the window or added leaders since this step began.
-        (self.worker.window, self.worker.schedule) = (core.window(), core.schedule());
+        // Its sender may have moved the window since this step began.
+        self.worker.window = core.window();
         let packet = |bytes| Packet { bytes, origin, received_unix };
         let packets: Vec<_> = fragments.iter().map(Bytes::as_ref).map(packet).collect();
         self.worker.step(&packets, core.now(), load);
@@ -353,6 +353,8 @@ impl WorkerThread {
     /// Makes some of the checks that were put off. Returns false if there were none.
     fn check_unverified(&mut self) -> bool {
         let began = self.core.now();
+        // A helper may do nothing else for hours, and it tells the owner the length of a slot.
+        self.worker.window = self.core.window();
         let checked = self.worker.check_some_unverified(self.slice(), began);
         if checked.packets >= CHECKS_PER_VECTOR {
             self.core.crew.note_checks(checked, self.now() - began.monotonic);

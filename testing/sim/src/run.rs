@@ -183,9 +183,8 @@ impl Run {
         contact_at.inspect(|&at| self.tracker.note_contact(at));
         self.window = self.tracker.window(now);
         self.schedule.reload(node, self.window.first.min(self.window.expire_below), at);
-        for worker in &mut self.workers {
-            (worker.window, worker.schedule) = (self.window, self.schedule.get());
-        }
+        self.pipeline.shared.set_schedule(self.schedule.get());
+        self.workers.iter_mut().for_each(|worker| worker.window = self.window);
         self.run_timers(Now { monotonic: at.now.saturating_sub(STEP), ..now }, at.now);
     }
 

@@ -244,6 +244,18 @@ impl Owner {
         }
     }
 
+    /// If the leaders changed during a worker's batch, forgets the sets that it may have opened under the old ones.
+    pub(crate) fn renew_schedule(&mut self, used: &mut Arc<Schedule>) {
+        if !self.leaders.follows(used) {
+            let old = std::mem::replace(used, self.leaders.schedule().clone());
+            let differs =
+                |&slot: &u64| old.leader(slot).zip(used.leader(slot)).is_some_and(|(a, b)| a != b);
+            for slot in Vec::from_iter(self.sets.slots.keys().copied().filter(differs)) {
+                self.forget_sets(slot);
+            }
+        }
+    }
+
     fn restore(&mut self, slot: u64, sets: &SetTable<KnownSet>, drops: usize, remnants: usize) {
         let state = self.sets.slots.entry(slot).or_default();
         // The limit on a slot's `drop` events spans restarts, so the one on its openings must too.

@@ -56,6 +56,16 @@ fn explore(test: impl Fn() + Clone + Send + Sync + 'static) {
     Runner::new(PctScheduler::new_from_seed(1, 4, SCHEDULES), config()).run(test);
 }
 
+fn led_by(key: &Keypair) -> Arc<Schedule> {
+    Arc::new(Schedule::from_leaders([(SLOT, key.public())]))
+}
+
+fn receive(worker: &mut Worker, batch: &[Vec<u8>], load: Load) {
+    let origin = Origin::Network(SocketAddr::from(([127, 0, 0, 1], 9)));
+    let packet = |bytes| Packet { bytes, origin, received_unix: Duration::ZERO };
+    worker.step(&Vec::from_iter(batch.iter().map(Vec::as_slice).map(packet)), Now::default(), load);
+}
+
 /// What came of one order.
 struct Run {
     reports: Vec<Report>,
@@ -78,20 +88,12 @@ fn run_with(
 ) -> Run {
     owner.relay_filter = Some(Arc::new(|_, _| true));
     let (shared, now) = (Shared::new(owner), Now::default());
-    let schedule = Arc::new(Schedule::from_leaders([(SLOT, leader().public())]));
-    let first = Worker::new(shared.clone(), CHAIN, verifier.clone(), schedule, Window::EVERYTHING);
+    shared.set_schedule(led_by(&leader()));
+    let first = Worker::new(shared.clone(), CHAIN, verifier.clone(), Window::EVERYTHING);
     let start = |batches: &Vec<Packets>| {
         let (mut worker, batches) = (first.clone(), batches.clone());
         thread::spawn(move || {
-            let origin = Origin::Network(SocketAddr::from(([127, 0, 0, 1], 9)));
-            for batch in &batches {
-                let packet = |bytes| Packet { bytes, origin, received_unix: Duration::ZERO };
-                worker.step(
-                    &Vec::from_iter(batch.iter().map(Vec::as_slice).map(packet)),
-                    now,
-                    load,
-                );
-            }
+            batches.iter().for_each(|batch| receive(&mut worker, batch, load));
             while worker.check_unverified(now) {}
             worker.relayed
         })
@@ -126,6 +128,26 @@ fn assert_recovered_once(workers: Vec<Vec<Packets>>, positions: u8) {
             assert!(relayed.iter().map(|it| it.position).eq(0..positions));
         });
     }
+}
+
+/// Bug 4001.
+#[test]
+fn a_batch_that_a_correction_overtakes_leaves_no_set_of_the_old_key_open() {
+    let (fragments, verifier) = (set(Shape::STANDARD, 0), Verifier::new(1 << 20));
+    explore(move || {
+        let shared = Shared::new(Owner::new(MemoryLimits::default()));
+        shared.set_schedule(led_by(&leader()));
+        let mut worker = Worker::new(shared.clone(), CHAIN, verifier.clone(), Window::EVERYTHING);
+        let host = shared.clone();
+        let host = thread::spawn(move || host.set_schedule(led_by(&Keypair::from_seed([2; 32]))));
+        receive(&mut worker, &fragments[..1], Load::Normal);
+        host.join().unwrap();
+        let before = shared.counters()[Outcome::Accepted];
+        receive(&mut worker, &fragments[1..9], Load::Normal);
+        while worker.check_unverified(Now::default()) {}
+        assert_eq!(shared.counters()[Outcome::Accepted], before);
+        shared.owner().check_invariants();
+    });
 }
 
 #[test]

@@ -145,8 +145,6 @@ pub struct Checked {
 pub struct Worker {
     /// The slots that are admitted. Keep it up to date.
     pub window: Window,
-    /// The leaders. Keep it up to date.
-    pub schedule: Arc<Schedule>,
     /// Fragments to pass on. Steps append to it, and the caller drains it.
     pub relayed: Vec<Relayed>,
     /// A few unchecked fragments of slots behind the window, which may show a second version of a logged
@@ -156,8 +154,8 @@ pub struct Worker {
     pub verdicts: Verdicts,
     shared: Arc<Shared>,
     chain_version: u16,
-    /// The last one that it has shown the owner.
-    shown_schedule: Arc<Schedule>,
+    /// Read anew for each step, since a worker may have slept through any number of changes.
+    schedule: Arc<Schedule>,
     /// The owner's, as of the last turn at the lock.
     relay_filter: Option<RelayFilter>,
     verifier: Verifier,
@@ -208,7 +206,7 @@ fn reuse<T, U>(mut list: Vec<T>) -> Vec<U> {
 impl Clone for Worker {
     fn clone(&self) -> Self {
         let (shared, verifier) = (self.shared.clone(), self.verifier.clone());
-        Self::new(shared, self.chain_version, verifier, self.schedule.clone(), self.window)
+        Self::new(shared, self.chain_version, verifier, self.window)
     }
 }
 
@@ -218,7 +216,6 @@ impl Worker {
         shared: Arc<Shared>,
         chain_version: u16,
         verifier: Verifier,
-        schedule: Arc<Schedule>,
         window: Window,
     ) -> Self {
         let (relayed, workspace, counters, buffers, taken) = Default::default();
@@ -227,13 +224,12 @@ impl Worker {
         let finished = Finished::new(shared.owner().forgettings.clone());
         Self {
             window,
-            schedule,
             relayed,
             too_old: Vec::new(),
             verdicts: Verdicts::default(),
             shared,
             chain_version,
-            shown_schedule: Arc::default(),
+            schedule: Arc::default(),
             relay_filter: None,
             verifier,
             workspace,
@@ -271,7 +267,7 @@ impl Worker {
         mut wake: impl FnMut(),
     ) {
         keelway_stamps::read();
-        self.show_schedule();
+        self.schedule = self.shared.schedule();
         // With no packet it may be due, and the last batch otherwise says so.
         let mut has_aside = packets.is_empty();
         for batch in packets.chunks(BATCH) {
@@ -302,14 +298,6 @@ impl Worker {
         if packets.is_empty() || took_aside {
             self.settle_taken(now.monotonic);
             self.finish_batch(now.monotonic);
-        }
-    }
-
-    /// A new leader's fragments must not meet the old one's sets.
-    fn show_schedule(&mut self) {
-        if !Arc::ptr_eq(&self.shown_schedule, &self.schedule) {
-            self.shown_schedule = self.schedule.clone();
-            self.shared.owner().follow_schedule(&self.schedule);
         }
     }
 
@@ -349,7 +337,7 @@ impl Worker {
     /// The same for a batch of at `most` so many packets.
     pub fn check_some_unverified(&mut self, most: usize, now: Now) -> Checked {
         keelway_stamps::read();
-        self.show_schedule();
+        self.schedule = self.shared.schedule();
         let mut queue = self.shared.queue();
         queue.exchange_buffers(&mut self.buffers, 0);
         queue.take_oldest(most, &mut self.taken);
@@ -406,6 +394,7 @@ impl Worker {
     /// Returns whether any packets are aside.
     fn finish_batch(&mut self, now: Duration) -> bool {
         let mut owner = self.shared.owner();
+        owner.renew_schedule(&mut self.schedule);
         owner.gather(self.changed);
         self.duplicates.tell(&owner);
         owner.set_slot_length(self.window.slot_length);

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use keelway_fragment::reserve_pages;
+use keelway_fragment::{Schedule, reserve_pages};
 use keelway_types::{Command, Report};
 
 use super::unverified::Unverified;
@@ -19,13 +19,26 @@ pub struct Shared {
     owner: Mutex<Owner>,
     pub(super) shards: Arc<Shards>,
     queue: Mutex<Unverified>,
+    /// The owner's, which a worker can read here without waiting for the owner.
+    schedule: Mutex<Arc<Schedule>>,
 }
 
 impl Shared {
     /// Puts `owner` behind a lock.
     pub fn new(owner: Owner) -> Arc<Self> {
-        let shards = owner.shards.clone();
-        Arc::new(Self { owner: Mutex::new(owner), shards, queue: Mutex::default() })
+        let (shards, (queue, schedule)) = (owner.shards.clone(), Default::default());
+        Arc::new(Self { owner: Mutex::new(owner), shards, queue, schedule })
+    }
+
+    /// Gives the owner and all workers their leaders, and forgets the sets of each slot that had another.
+    pub fn set_schedule(&self, schedule: Arc<Schedule>) {
+        let mut owner = self.owner();
+        owner.follow_schedule(&schedule);
+        *lock(&self.schedule) = schedule;
+    }
+
+    pub(super) fn schedule(&self) -> Arc<Schedule> {
+        lock(&self.schedule).clone()
     }
 
     /// Locks the owner. Packets wait meanwhile, so do no I/O with it.

@@ -801,7 +801,7 @@ fn a_gap_wants_its_blocks_after_the_log_has_trimmed_it_and_until_no_block_can_na
     rig.commit();
     assert_eq!(rig.story(1_050), "L");
 
-    rig.pipeline.worker.schedule = Arc::new(schedule_of(70_000..70_800));
+    rig.pipeline.shared.set_schedule(Arc::new(schedule_of(70_000..70_800)));
     lead(&mut rig, 70_000..70_800);
     assert!(!lacking(&rig).contains(1_099) && lacking(&rig).has_ended(69_999));
 }

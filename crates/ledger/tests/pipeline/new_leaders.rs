@@ -31,8 +31,8 @@ fn misled() -> (Rig, impl Fn(&mut Rig, Schedule)) {
         move || Arc::clone(&schedule.lock())
     });
     let change = move |rig: &mut Rig, next: Schedule| {
-        rig.pipeline.worker.schedule = Arc::new(next);
-        *schedule.lock() = rig.pipeline.worker.schedule.clone();
+        *schedule.lock() = Arc::new(next);
+        rig.pipeline.shared.set_schedule(Arc::clone(&schedule.lock()));
     };
     change(&mut rig, Schedule::from_leaders([(SLOT, stranger().public())]));
     rig.move_window(Window::EVERYTHING);
@@ -91,14 +91,32 @@ fn a_slot_that_only_the_old_key_had_begun_leaves_nothing_in_the_log() {
     assert!(rig.logged.iter().all(|it| it.record.slot() != Some(SLOT)));
 }
 
-#[test]
-fn packets_that_wait_for_their_check_get_it_under_the_new_leader() {
-    let ((mut rig, change), wrong) = (misled(), strangers_fragments());
+/// Leaves a fragment of the stranger, and then `more`, waiting for their checks.
+fn leave_waiting(rig: &mut Rig, more: &[Vec<u8>]) {
+    let wrong = strangers_fragments();
     // Forgeries use up the checks that are made at once.
     let forged = (0..=255)
         .map(|byte| [&[byte], &wrong[0][1..63], &[!wrong[0][63]], &wrong[0][64..]].concat());
-    receive(&mut rig, &Vec::from_iter(forged.take(200).chain([wrong[8].clone()])), Load::Saturated);
+    let packets = forged.take(200).chain([wrong[8].clone()]).chain(more.iter().cloned());
+    receive(rig, &Vec::from_iter(packets), Load::Saturated);
     assert!(rig.pipeline.shared.unverified() > 0 && rig.pipeline.take_relayed().is_empty());
+}
+
+/// Bug 4001.
+#[test]
+fn a_worker_that_slept_through_the_correction_checks_under_the_new_leader() {
+    let ((mut rig, change), right) = (misled(), everything(&block(SLOT, &[SMALL; 2])));
+    let mut helper = rig.pipeline.worker.clone();
+    change(&mut rig, schedule_of(0..20));
+    leave_waiting(&mut rig, &right[..1]);
+    while helper.check_unverified(rig.now) {}
+    assert!(helper.relayed.iter().map(|it| &it.bytes).eq(&right[..1]));
+}
+
+#[test]
+fn packets_that_wait_for_their_check_get_it_under_the_new_leader() {
+    let (mut rig, change) = misled();
+    leave_waiting(&mut rig, &[]);
     change(&mut rig, schedule_of(0..20));
     rig.send(&[]);
     assert!(rig.pipeline.take_relayed().is_empty());

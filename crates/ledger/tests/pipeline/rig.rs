@@ -57,7 +57,7 @@ impl Set {
     /// As a transfer gives it.
     pub fn signed(&self) -> SignedSet {
         let (mut rig, slot) = (Rig::new(), self.plan.key.slot);
-        rig.pipeline.worker.schedule = Arc::new(schedule_of(slot..slot + 1));
+        rig.pipeline.shared.set_schedule(Arc::new(schedule_of(slot..slot + 1)));
         rig.send(&self.fragments);
         let logged = rig.logged.iter().find(|it| matches!(it.record, Record::Set(_))).unwrap();
         let image = rig.pipeline.books.log().blob(logged.position).unwrap();

@@ -4,6 +4,7 @@ corrects the schedule with `SetEpoch`, and then more comes.
   before=1     how many of the wrong key's fragments come before the correction (a set has 32)
   sets=1       sets in each block
   rest=1       whether the rest of the wrong key's block comes after the correction
+  forged=0     forgeries before that rest, which call further workers to the checks
   nodes=1      with 3, the node is a member, and its peers have the right schedule and the true
                block
   control=1    the correction comes before any fragment
@@ -66,7 +67,10 @@ async def case(net):
     corrected = now()
     await sleep(0.5)
     if opt("rest", 1):
-        net.send(fragments_of(wrong.sets)[before:], [node])
+        rest = fragments_of(wrong.sets)[before:]
+        for at, fragment in enumerate(rest):
+            numbers = range(at, opt("forged", 0), len(rest))
+            net.send([*(it.to_bytes(8) + fragment[8:] for it in numbers), fragment], [node])
         await sleep(0.3)
     chain_to(net, lambda at: nodes)
     for _ in range(opt("patience", 10)):

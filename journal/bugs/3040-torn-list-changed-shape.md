@@ -14,4 +14,4 @@ Found by a model that compared the changelog with the code. No release had it.
 
 **A wrong guess.** The script first had no follower. 6c29d806 then only logs the conflict, and replaces nothing.
 
-**Test.** `replaced_torn_sets_after_upgrade.py`. Whether 6c29d806 replaces the sets is a race that we have not traced. On a busy machine, 4 of 16 runs never got that far, so it runs with the scripts for quiet machines. A frozen folder would be a better test.
+**Test.** `replaced_torn_sets_after_upgrade.py`. Whether 6c29d806 replaces the sets is a race that we have not traced. On a busy machine, 4 of 16 runs never got that far, so it runs with the scripts for quiet machines. `torn_sets_that_6c29d806_replaced_do_not_pass_for_damage` opens a folder that one such run left.

@@ -222,6 +222,15 @@ async fn a_joined_member_of_0_7_0_keeps_its_epoch_and_its_peer_and_mends_its_tor
     assert_undamaged(&frozen.folder);
 }
 
+/// Bug 3040. The folder is what `replaced_torn_sets_after_upgrade.py` has before its upgrade.
+#[tokio::test]
+async fn torn_sets_that_6c29d806_replaced_do_not_pass_for_damage() {
+    let folder = unpack("6c29d806-replaced.tar.xz");
+    assert_undamaged(&folder);
+    drop(Node::start(folder.path(), "data", own_address(10), 1015, "--chain-version 4242").await);
+    assert_undamaged(&folder);
+}
+
 #[tokio::test]
 async fn folders_of_0_2_0_and_0_3_0_open_and_each_cursor_resumes_exactly() {
     for (name, address) in [("0.2.0.tar.xz", 7), ("0.3.0.tar.xz", 8)] {

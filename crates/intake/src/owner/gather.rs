@@ -64,6 +64,7 @@ impl Owner {
         self.has_urgent_report |= std::mem::take(&mut changes.has_urgent_claim);
         changes.recoverable.drain(..).for_each(|set| self.queue_recovery(set));
         changes.searches.drain(..).for_each(|key| self.searches.begin(key));
+        self.searches.codings.extend(changes.codings.drain(..));
         changes.offered.drain(..).for_each(|offered| self.relay(offered));
         changes.ended_submissions.drain(..).for_each(|key| self.sets.submitted.note(key, false));
     }

@@ -11,6 +11,7 @@ mod backlog;
 mod gather;
 mod host;
 mod invariants;
+mod parity_ends;
 mod recovery;
 mod relay_marks;
 mod relaying;

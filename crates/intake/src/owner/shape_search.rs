@@ -6,12 +6,13 @@
 //!
 //! A set that proves whole while its slot's reports have no room waits like one with k positions.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use keelway_fragment::{Coding, PartialSet, SetKey, Shape, Workspace, candidate_shapes};
 use keelway_types::LeakyBucket;
 
+use super::parity_ends::{Landmark, OpenEnds};
 use super::{Owner, RelayFilter};
 use crate::shard::{Keep, Rebuilt, shard_of};
 
@@ -42,8 +43,9 @@ struct SlotSearches {
     failed_tries: LeakyBucket,
     /// Leaders mostly repeat themselves.
     last_found: Option<Shape>,
-    /// Where the data and the parity of the highest found set end. The next set may open only later.
-    found_end: Option<(u32, u32)>,
+    /// The set whose coding was learned last, in any way.
+    landmark: Option<Landmark>,
+    open_ends: OpenEnds,
 }
 
 impl SlotSearches {
@@ -58,6 +60,8 @@ pub(super) struct SearchQueue {
     /// The slots with a set waiting, least debt first.
     busy: BTreeSet<(LeakyBucket, u64)>,
     failed_tries: LeakyBucket,
+    /// What the shards have told, until the next search is chosen.
+    pub codings: VecDeque<(SetKey, Coding)>,
 }
 
 impl SearchQueue {
@@ -107,8 +111,33 @@ impl Owner {
         self.change_shard(shard_of(key), |shard| shard.hint_parity(key, first_parity));
     }
 
+    /// Lets the searches of a set's neighbours use its coding.
+    pub(super) fn note_coding(&mut self, key: SetKey, coding: Coding) {
+        if !self.sets.slots.contains_key(&key.slot) {
+            return;
+        }
+        let next = SetKey { index: key.index + u32::from(coding.shape.k), ..key };
+        let end = coding.parity_end();
+        // Every search tries the set's own index.
+        let is_wanted = end != next.index
+            && self.change_shard(shard_of(next), |shard| shard.suggest_parity(next, end));
+        let searches = self.searches.slots.entry(key.slot).or_default();
+        searches.landmark = Some(Landmark { index: key.index, coding });
+        searches.open_ends.remove(key.index);
+        if is_wanted {
+            searches.open_ends.insert(next.index, end);
+        }
+    }
+
+    fn note_told_codings(&mut self) {
+        while let Some((key, coding)) = self.searches.codings.pop_front() {
+            self.note_coding(key, coding);
+        }
+    }
+
     /// Hands out the search whose turn it is. It must come back to [`Owner::finish_search`].
     pub(crate) fn next_search(&mut self, now: Duration) -> Option<Search> {
+        self.note_told_codings();
         loop {
             let has_room = |slot| self.reports.has_room(slot, self.coming_bytes);
             let (_, slot) = self.searches.next(has_room).filter(|&(due, _)| due <= now)?;
@@ -141,16 +170,16 @@ impl Owner {
                 None => Some((it.waiting.pop_first()?, None)),
             }
         })?;
-        let SlotSearches { last_found, found_end, .. } = self.searches.slots[&slot];
-        let key = SetKey { slot, index };
+        let SlotSearches { last_found, landmark, ref open_ends, .. } = self.searches.slots[&slot];
+        let (key, open_end) = (SetKey { slot, index }, open_ends.get(index));
         let search = self.change_shard(shard_of(key), |shard| {
             // A set that has grown since will come back when it goes quiet again.
             let set = shard.incomplete(key).filter(|set| !set.timer_armed)?;
-            let fresh = (depth == Depth::Fresh).then_some((set.partial.data_prefix()?, last_found));
+            let clues = Clues { k: set.partial.data_prefix()?, last_found, landmark };
+            let fresh = (depth == Depth::Fresh).then_some(clues);
             let mut untried = std::mem::take(&mut set.untried);
             untried.extend(proven);
-            set.parity_hint =
-                set.parity_hint.or(found_end.filter(|it| it.0 == index).map(|it| it.1));
+            set.parity_hint = set.parity_hint.or(open_end);
             let (set, hint) = (set.partial.clone(), set.parity_hint);
             shard.recharge(key);
             Some(Search { set, hint, untried, fresh, has_room, failed: 0, leaves: 0, found: None })
@@ -162,8 +191,7 @@ impl Owner {
     pub(crate) fn finish_search(&mut self, search: &mut Search, now: Duration) {
         let key = search.set.key();
         self.counters.failed_shape_tries += search.failed;
-        let found =
-            search.found.as_ref().map(|it| (it.set.end(), it.set.coding(), it.set.ends_block()));
+        let found = search.found.as_ref().map(|it| it.set.coding());
         // `None` if the set has gone meanwhile.
         let goes_on = self.change_shard(shard_of(key), |shard| {
             if let Some(rebuilt) = search.found.take()
@@ -193,23 +221,25 @@ impl Owner {
         if search.leaves > 0 {
             self.searches.charge(key.slot, search.leaves, now);
         }
-        if let Some((index, coding, ends_block)) = found {
-            self.searches.update(key.slot, |it| {
-                it.last_found = Some(coding.shape);
-                it.found_end = it.found_end.max(Some((index, coding.parity_end())));
-            });
+        if let Some(coding) = found {
+            self.searches.update(key.slot, |it| it.last_found = Some(coding.shape));
             if !search.has_room {
                 self.searches.update(key.slot, |it| it.proven.insert(key.index, coding));
                 self.reports.charge_for_waiting(key.slot, coding.shape.capacity(false));
             }
-            // The sequencer would say so too, but a run of such sets would wait for it each time.
-            if coding.parity_end() != index && !ends_block {
-                self.hint_parity(SetKey { index, ..key }, coding.parity_end());
-            }
+            self.note_coding(key, coding);
         } else if goes_on {
             self.searches.push(key, Depth::Long);
         }
     }
+}
+
+/// What a worker lists a set's codings from, beside its hint.
+#[derive(Clone, Copy)]
+struct Clues {
+    k: u8,
+    last_found: Option<Shape>,
+    landmark: Option<Landmark>,
 }
 
 /// One turn at one set's shape.
@@ -217,8 +247,8 @@ pub(crate) struct Search {
     set: PartialSet,
     hint: Option<u32>,
     untried: Vec<Coding>,
-    /// In a set's first turn: its k, and the slot's last shape. The worker lists the codings from these.
-    fresh: Option<(u8, Option<Shape>)>,
+    /// In a set's first turn.
+    fresh: Option<Clues>,
     has_room: bool,
     failed: u64,
     leaves: u32,
@@ -229,9 +259,9 @@ impl Search {
     /// Tries codings against the root, and returns the cost in leaves.
     pub fn run(&mut self, wanted: Option<&RelayFilter>, workspace: &mut Workspace) -> u32 {
         let mut tries = usize::MAX;
-        if let Some((k, last_found)) = self.fresh {
+        if let Some(clues) = self.fresh {
             let height = self.set.first().height();
-            self.untried = candidates(self.set.key(), k, height, self.hint, last_found);
+            self.untried = candidates(self.set.key(), height, self.hint, clues);
             tries = FIRST_TURN_TRIES;
         }
         while self.leaves < LEAVES_PER_TURN
@@ -255,19 +285,23 @@ impl Search {
 /// Every coding that a set of `k` data fragments must be tried with, likeliest last.
 fn candidates(
     key: SetKey,
-    k: u8,
     height: u8,
     parity_hint: Option<u32>,
-    last_found: Option<Shape>,
+    Clues { k, last_found, landmark }: Clues,
 ) -> Vec<Coding> {
     let mut shapes: Vec<Shape> = candidate_shapes(k, height).collect();
     shapes.sort_by_key(|&shape| Some(shape) != last_found);
-    let starts = parity_hint.filter(|&hint| hint != key.index).into_iter().chain([key.index]);
+    // Without a hint, the set before may have been lost or turned away, so a guess takes its place.
+    let following_on = |&shape: &Shape| {
+        let guess = || landmark.unwrap_or(Landmark::first(shape)).extend_to(key.index);
+        let first_parity = parity_hint.or_else(guess).filter(|&it| it != key.index)?;
+        Some(Coding { shape, first_parity })
+    };
     // Try the likeliest shape with both first parity indices, since a search may run long. Then try all
     // other shapes with the first of those indices, and then with the second.
     let with = |shapes: &[Shape]| {
-        let each = |first_parity| shapes.iter().map(move |&shape| Coding { shape, first_parity });
-        starts.clone().flat_map(each).collect::<Vec<_>>()
+        let aligned = shapes.iter().map(|&shape| Coding { shape, first_parity: key.index });
+        shapes.iter().filter_map(following_on).chain(aligned).collect::<Vec<_>>()
     };
     let (likeliest, others) = shapes.split_at(shapes.len().min(1));
     (with(likeliest).into_iter().chain(with(others))).rev().collect()

@@ -17,9 +17,11 @@ impl Owner {
     pub fn take_whole(&mut self, sets: Vec<SignedSet>, window: Window, now: Now) {
         let admitted = window.first..=window.last;
         for set in sets.into_iter().filter(|set| admitted.contains(&set.key().slot)) {
-            let (key, known, repaired) = (set.key(), KnownSet::whole(&set), set.coding().shape.k);
+            let (key, known, coding) = (set.key(), KnownSet::whole(&set), set.coding());
+            let repaired = coding.shape.k;
             let report = Report::Recovered { set, repaired, received_unix: now.unix };
             if self.finish(key, known) {
+                self.note_coding(key, coding);
                 self.counters.recoveries += 1;
                 self.note_accepted(key.slot, usize::from(repaired).div_ceil(INDICES_PER_PACKET));
                 self.verdicts.push(report.into());
@@ -79,6 +81,7 @@ impl Owner {
         {
             return None;
         }
+        self.note_coding(key, set.coding());
         fragments.iter().for_each(|&fragment| self.relay_submitted(fragment));
         // They count as they would at a worker, which recovers the set from the first k.
         self.counters.recoveries += 1;

@@ -20,6 +20,8 @@ pub(crate) struct Changes {
     pub recoverable: Vec<Recoverable>,
     /// Sets whose shape must be searched for.
     pub searches: Vec<SetKey>,
+    /// Sets whose codings have just become known.
+    pub codings: Vec<(SetKey, Coding)>,
     pub offered: Vec<Offered>,
     /// Sets that the host had left unfinished, and that are no longer collected.
     pub ended_submissions: Vec<SetKey>,
@@ -101,7 +103,7 @@ impl Changes {
     pub fn is_empty(&self) -> bool {
         let reports = self.claims.len() + self.verdicts.len() + usize::from(self.has_urgent_claim);
         let sets = self.recoverable.len() + self.searches.len() + self.ended_submissions.len();
-        self.slots.len() + reports + sets + self.offered.len() == 0
+        self.slots.len() + reports + sets + self.codings.len() + self.offered.len() == 0
     }
 
     #[inline]

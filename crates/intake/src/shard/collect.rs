@@ -285,6 +285,12 @@ impl Shard {
         if set.needs_timer_or_place() && !std::mem::replace(&mut set.touched, true) {
             self.touched.push(key);
         }
+        if !set.is_coding_told
+            && let Some(coding) = set.partial.coding()
+        {
+            set.is_coding_told = true;
+            self.changes.codings.push((key, coding));
+        }
         let is_recoverable = set.partial.is_recoverable();
         self.recharge(key);
         if is_recoverable {

@@ -38,6 +38,8 @@ pub(crate) struct Incomplete {
     pub is_slow: bool,
     pub shortcut: Shortcut,
     pub parity_hint: Option<u32>,
+    /// Whether the owner has been told the coding that its parity shows.
+    pub is_coding_told: bool,
     /// Codings still to try against the root, likeliest last.
     pub untried: Vec<Coding>,
     reported: Option<Outline>,
@@ -78,6 +80,7 @@ impl Incomplete {
             is_slow: false,
             shortcut: Shortcut::Untried,
             parity_hint: None,
+            is_coding_told: false,
             untried: Vec::new(),
             reported: None,
             is_announced: false,

@@ -70,6 +70,7 @@ impl Shard {
         change.spare += usize::from(shape.m);
         change.coming_bytes += shape.capacity(false);
         let set = self.remove(key).expect("it is incomplete");
+        self.changes.codings.extend((!set.is_coding_told).then(|| (key, whole.set.coding())));
         self.finish_recovery(&set, Ok(whole));
         Some(set)
     }

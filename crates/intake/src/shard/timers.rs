@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use keelway_fragment::SetKey;
 
-use super::{Incomplete, Shard};
+use super::{Incomplete, Shard, State};
 
 /// A set that gets nothing for this long is reported as stalled.
 const QUIET: Duration = Duration::from_millis(2);
@@ -82,6 +82,16 @@ impl Shard {
             true => self.quiet_timers.arm(due, key),
             false => self.changes.searches.extend(set.partial.data_prefix().map(|_| key)),
         }
+    }
+
+    /// The same as [`Shard::hint_parity`], unless the set has a hint: the sequencer's may come from its own parity.
+    /// Returns whether the set's coding is still unknown.
+    pub fn suggest_parity(&mut self, key: SetKey, first_parity: u32) -> bool {
+        if self.incomplete.get(&key).is_some_and(|set| set.parity_hint.is_none()) {
+            self.hint_parity(key, first_parity);
+        }
+        self.row(key).is_none_or(|row| row.state == State::Unfinished)
+            && self.partial(key).is_none_or(|set| set.coding().is_none())
     }
 
     /// Notes where the parity indices of the set before this one end.

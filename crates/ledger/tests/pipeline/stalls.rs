@@ -225,3 +225,32 @@ fn a_stall_that_fills_the_memory_drops_no_set_that_has_all_its_data() {
     assert!(!rig.logged.iter().any(|it| is_whole_drop(it.record)), "{}", rig.story(1_000));
     assert!(rig.story(1_000).matches('r').count() > 180, "{}", rig.story(1_000));
 }
+
+/// Sends the data of these sets while the ledger gets no turn, and returns how many are recovered.
+/// Every fifth of the block has a parity fragment too.
+fn recovered_in_a_stall(shapes: &[Shape], order: impl IntoIterator<Item = usize>) -> u64 {
+    let (mut rig, sets) = (Rig::with(Setup::default()), block(1_000, shapes));
+    for at in order {
+        let count = usize::from(shapes[at].k) + usize::from(at % 5 == 4);
+        receive(&mut rig, &sets[at].fragments[..count]);
+        for _ in 0..10 {
+            rig.now.monotonic += Duration::from_millis(20);
+            receive(&mut rig, &[]);
+        }
+    }
+    rig.pipeline.shared.counters().recoveries
+}
+
+#[test]
+fn in_a_stall_data_alone_follows_on_from_a_set_that_had_parity_in_any_order() {
+    let shapes = Vec::from_iter((0..20).map(|at| Shape { k: 5 + at % 4, m: 3 + at % 7 * 2 }));
+    for stride in [1, 7, 19] {
+        assert_eq!(recovered_in_a_stall(&shapes, (0..20).map(|at| at * stride % 20)), 20);
+    }
+}
+
+#[test]
+fn in_a_stall_data_alone_of_one_shape_is_recovered_past_sets_that_never_came() {
+    let shapes = [Shape { k: 8, m: 11 }; 20];
+    assert_eq!(recovered_in_a_stall(&shapes, [2, 3, 9, 17, 6, 12]), 6);
+}

@@ -18,4 +18,4 @@ Found by a model testing the log.
 
 **Cost.** A set that waits is encoded twice. A slot without room now uses its budget for failed tries too.
 
-**What stays.** In a stall, a set can't be proved whole if its first parity index is not its own index, and follows from a set that came with parity. It counts as incomplete until the sequencer answers.
+**What stayed** was bug [3118](3118-stall-drops-uneven-data-alone.md).

@@ -13,6 +13,7 @@ mod guard;
 mod program;
 mod steering;
 mod sys;
+mod thinning;
 #[cfg(test)]
 mod ticket_tests;
 
@@ -83,6 +84,7 @@ pub struct Port {
     read_up_to: Vec<AtomicU64>,
     /// For each queue: the kernel's wrapping count as last read, and the true total.
     drops: [Mutex<(u32, u64)>; 2],
+    thinning: thinning::Thinning,
 }
 
 impl Port {
@@ -127,6 +129,7 @@ impl Port {
             ticketed,
             groups: Vec::new(),
             drops: Default::default(),
+            thinning: Default::default(),
         })
     }
 

@@ -367,8 +367,17 @@ pub fn take_trains(socket: &UdpSocket, takes: bool) {
 
 /// Replaces the program of the socket's `SO_REUSEPORT` group, in one step.
 pub fn load_program(socket: &UdpSocket, steps: &[libc::sock_filter]) -> io::Result<()> {
+    attach(socket, libc::SO_ATTACH_REUSEPORT_CBPF, steps)
+}
+
+/// Replaces the socket's own filter.
+pub fn load_filter(socket: &UdpSocket, steps: &[libc::sock_filter]) -> io::Result<()> {
+    attach(socket, libc::SO_ATTACH_FILTER, steps)
+}
+
+fn attach(socket: &UdpSocket, name: i32, steps: &[libc::sock_filter]) -> io::Result<()> {
     let program = libc::sock_fprog { len: steps.len() as _, filter: steps.as_ptr().cast_mut() };
-    set_option(socket, libc::SOL_SOCKET, libc::SO_ATTACH_REUSEPORT_CBPF, &program)
+    set_option(socket, libc::SOL_SOCKET, name, &program)
 }
 
 fn set_option<T>(socket: &UdpSocket, level: i32, name: i32, value: &T) -> io::Result<()> {

@@ -309,8 +309,10 @@ impl WorkerThread {
             self.sockets = Some((fullness, delay));
             core.socket_wait.note(delay, now.monotonic);
         }
-        let saturated = laggard.filter(|_| load == Load::Saturated).map(|(queue, _)| queue);
-        core.port.thin(saturated, sockets_hold_more, now.monotonic);
+        if sockets_hold_more {
+            let outrun = laggard.filter(|_| load == Load::Saturated).map(|(queue, _)| queue);
+            core.port.note_backlog(outrun, now.monotonic);
+        }
         let [(_, ticketed), (_, others)] = queues;
         let is_empty = ticketed.is_empty() && others.is_empty();
         if !ticketed.is_empty() {

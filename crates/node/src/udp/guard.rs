@@ -53,6 +53,7 @@ pub struct Guard {
     suspensions: AtomicU64,
     has_mixed_train: AtomicBool,
     is_open_queue_behind: AtomicBool,
+    is_flooded: AtomicBool,
     state: Mutex<State>,
 }
 
@@ -80,7 +81,6 @@ struct State {
     ticketed: u64,
     dropped: [u64; 2],
     bad: u64,
-    was_flooded: bool,
 }
 
 impl State {
@@ -108,6 +108,11 @@ impl Guard {
         renewal.wake_after(RENEWAL_GAP);
         let state = State { wanted: loaded, room: (!can_steer).then_some(0), ..State::default() };
         Self { sampler, _renewal: Some(renewal), state: state.into(), ..Self::default() }
+    }
+
+    /// As of the last review.
+    pub(super) fn is_flooded(&self) -> bool {
+        self.is_flooded.load(Relaxed)
     }
 
     pub fn is_rationing(&self) -> bool {
@@ -215,7 +220,7 @@ impl Port {
         guard.ration_ns.store(verdict.ration.map_or(0, nanos), Relaxed);
         guard.count(verdict.excess.map_or(0, |share| book.shed(share, now)));
         let is_flooded = state.watch.is_flooded(now);
-        match (std::mem::replace(&mut state.was_flooded, is_flooded), is_flooded) {
+        match (guard.is_flooded.swap(is_flooded, Relaxed), is_flooded) {
             (false, true) => tracing::warn!("a flood of bad packets has begun"),
             (true, false) => tracing::info!("the flood is over"),
             _ => {}

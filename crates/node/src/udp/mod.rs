@@ -11,9 +11,9 @@ mod flood;
 mod groups;
 mod guard;
 mod program;
+mod shutter;
 mod steering;
 mod sys;
-mod thinning;
 #[cfg(test)]
 mod ticket_tests;
 
@@ -84,7 +84,7 @@ pub struct Port {
     read_up_to: Vec<AtomicU64>,
     /// For each queue: the kernel's wrapping count as last read, and the true total.
     drops: [Mutex<(u32, u64)>; 2],
-    thinning: thinning::Thinning,
+    shutters: shutter::Shutters,
 }
 
 impl Port {
@@ -129,7 +129,7 @@ impl Port {
             ticketed,
             groups: Vec::new(),
             drops: Default::default(),
-            thinning: Default::default(),
+            shutters: Default::default(),
         })
     }
 
@@ -250,11 +250,11 @@ mod tests {
         Layout { groups, gets_tickets: false, has_room_for_tickets: true }
     }
 
-    fn loopback() -> Port {
+    pub(super) fn loopback() -> Port {
         Port::bind("127.0.0.1:0".parse().unwrap(), lone(1)).unwrap()
     }
 
-    fn next_batch(port: &Port) -> Batch {
+    pub(super) fn next_batch(port: &Port) -> Batch {
         crate::wake::EventFd::new().unwrap().wait(&port.sockets, Some(Duration::from_secs(10)));
         let mut batch = Batch::new(false);
         batch.receive(port, Duration::ZERO).unwrap();

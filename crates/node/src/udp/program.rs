@@ -3,12 +3,10 @@
 //! It first picks a [`Queue`](super::Queue), by the prefix of the datagram's ticket. Classic BPF has no
 //! tables, so the prefixes are compiled into a search tree. It then picks one of that queue's sockets.
 
-use keelway_fragment::{PARITY_BYTES, offset};
 use keelway_tickets::TICKET_BYTES;
 use libc::{
-    BPF_A, BPF_ABS, BPF_ADD, BPF_ALU, BPF_AND, BPF_B, BPF_H, BPF_IND, BPF_JA, BPF_JEQ, BPF_JGE,
-    BPF_JMP, BPF_LD, BPF_LEN, BPF_MISC, BPF_MOD, BPF_RET, BPF_RSH, BPF_SUB, BPF_TAX, BPF_W,
-    sock_filter,
+    BPF_A, BPF_ABS, BPF_ADD, BPF_ALU, BPF_H, BPF_IND, BPF_JA, BPF_JEQ, BPF_JGE, BPF_JMP, BPF_LD,
+    BPF_LEN, BPF_MISC, BPF_MOD, BPF_RET, BPF_RSH, BPF_SUB, BPF_TAX, BPF_W, sock_filter,
 };
 
 /// With more, a program has over 4,096 steps, which no kernel takes.
@@ -55,28 +53,6 @@ impl Program {
         }
         code.steps
     }
-}
-
-/// A socket's filter that drops so many of 256 parity fragments. It sees the UDP header too.
-pub fn thinning(dropped: u8) -> Vec<sock_filter> {
-    const UDP_HEADER_BYTES: usize = 8;
-    let mut code = Code::default();
-    let keep_unless = |code: &mut Code, test, k| {
-        code.branch(test, k, 1);
-        code.add(BPF_RET, u32::MAX);
-    };
-    code.add(BPF_LD | BPF_W | BPF_LEN, 0);
-    if super::thinning::env("ALL", 0.0) == 0.0 {
-        keep_unless(&mut code, BPF_JGE, (UDP_HEADER_BYTES + PARITY_BYTES) as u32);
-        code.add(BPF_LD | BPF_B | BPF_ABS, (UDP_HEADER_BYTES + offset::VARIANT) as u32);
-        code.add(BPF_ALU | BPF_AND, 0xe0);
-        keep_unless(&mut code, BPF_JEQ, 0x60);
-    }
-    code.add(BPF_LD | BPF_W | BPF_ABS, (libc::SKF_AD_OFF + libc::SKF_AD_RANDOM) as u32);
-    code.add(BPF_ALU | BPF_AND, 0xff);
-    keep_unless(&mut code, BPF_JGE, 256 - u32::from(dropped));
-    code.add(BPF_RET, 0);
-    code.steps
 }
 
 #[derive(Default)]

@@ -110,6 +110,9 @@ impl Batch {
             }
             holds_more |= !self.unemptied.is_empty();
         }
+        if !holds_more {
+            port.note_emptied();
+        }
         Ok(holds_more)
     }
 
@@ -370,9 +373,14 @@ pub fn load_program(socket: &UdpSocket, steps: &[libc::sock_filter]) -> io::Resu
     attach(socket, libc::SO_ATTACH_REUSEPORT_CBPF, steps)
 }
 
-/// Replaces the socket's own filter.
-pub fn load_filter(socket: &UdpSocket, steps: &[libc::sock_filter]) -> io::Result<()> {
-    attach(socket, libc::SO_ATTACH_FILTER, steps)
+/// Says whether the kernel drops, and counts, all that comes for the socket. If it refuses the filter,
+/// the socket stays open. Taking one off needs no memory, so that can't be refused for want of it.
+pub fn drop_all(socket: &UdpSocket, drops: bool) {
+    let keep_nothing = libc::sock_filter { code: libc::BPF_RET as u16, jt: 0, jf: 0, k: 0 };
+    let _ = match drops {
+        true => attach(socket, libc::SO_ATTACH_FILTER, &[keep_nothing]),
+        false => set_option(socket, libc::SOL_SOCKET, libc::SO_DETACH_FILTER, &0),
+    };
 }
 
 fn attach(socket: &UdpSocket, name: i32, steps: &[libc::sock_filter]) -> io::Result<()> {

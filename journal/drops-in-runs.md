@@ -30,7 +30,7 @@ Bug [932](bugs/932-shuffled-small-sets-on-shared-cores.md)'s load, with at most 
 - If it began only after an overflow, that first run would still cost its block.
 - The share that is safe to drop depends on how often each fragment comes, which repeats of old blocks can fake.
 
-It would still help a node that stays overloaded, if it began after the first overflow.
+Beginning after the first overflow was [tried later](bugs/4401-overload-spoils-every-block.md), and lost to fewer and longer runs.
 
 ## Within peak load
 
@@ -48,4 +48,7 @@ These ran `peak_load_beside_liars.py` or its first draft. A third of the leaders
 In the last two rows the node got only 1.8 to 3.3 cores. In the four of those runs that were traced, two to seven of its threads waited for a core whenever the sockets overflowed. Profiles showed no cost of the liars that stands out.
 But two losing runs with liars had two idle cores on average, and were not traced. Their senders were over 100 ms late, so we guess at a short burst of other work.
 
-So no loss was shown on a node that has its cores, and none was ruled out. The script's defaults settle that, on 16 quiet cores.
+Later, the node had four quiet cores with AVX-512 to itself, and got half of peak load: `cores=4 sets=649 copies=2.4 lies=75000 bogus=25000`.
+It kept all 32 blocks and its sockets dropped nothing, in one run beside lying 32:32 sets on 1.6 cores, and in two beside 4:4 sets on 2.4.
+
+So no loss was shown on a node that has its cores. The whole load needs 16 quiet cores.

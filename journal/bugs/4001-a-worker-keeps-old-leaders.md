@@ -10,9 +10,9 @@ Found by CI, where [bug 2005](2005-old-leader-after-a-correction.md)'s script fa
 It could also show its old copy to the owner, which took that for the newest. Its window was as old, and from that it told the owner the length of a slot.
 
 **Fix.** One call gives the owner and all workers their leaders. A worker reads them at each step and each round of checks, so no caller can forget to.
-If they changed during its batch, the owner forgets the sets of the slots that changed.
+If they change during its batch, it files a checked fragment only once the owner has confirmed its leader. The first try at that was [bug 4002](4002-correction-forgets-true-fragments.md).
 
-**Tests.** `a_worker_that_slept_through_the_correction_checks_under_the_new_leader`, `a_batch_that_a_correction_overtakes_leaves_no_set_of_the_old_key_open`, and `old_leader_after_correction.py forged=10000`, which failed 5 of 30 runs before.
+**Tests.** `a_worker_that_slept_through_the_correction_checks_under_the_new_leader`, `a_batch_that_a_correction_overtakes_leaves_only_the_new_leaders_set_open`, and `old_leader_after_correction.py forged=10000`, which failed 5 of 30 runs before.
 
 **Cost.** Two short locks for each round of checks.
 

@@ -14,8 +14,8 @@ pub struct LeaderChanges {
 }
 
 impl LeaderChanges {
-    pub(crate) fn schedule(&self) -> &Arc<Schedule> {
-        &self.schedule
+    pub(crate) fn leader(&self, slot: u64) -> Option<&PublicKey> {
+        self.schedule.leader(slot)
     }
 
     /// Whether this is the schedule that it was last given.

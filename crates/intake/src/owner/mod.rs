@@ -25,7 +25,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed, Ordering::Release};
 use std::time::Duration;
 
-use keelway_fragment::{Paged, Schedule, SetKey};
+use keelway_fragment::{Paged, PublicKey, Schedule, SetKey};
 use keelway_types::{
     Command, DropReason, FairQueue, KnownSet, MemoryLimits, Pace, Report, SetMemory, SetTable,
     SlotLength, SlotSet,
@@ -245,16 +245,8 @@ impl Owner {
         }
     }
 
-    /// If the leaders changed during a worker's batch, forgets the sets that it may have opened under the old ones.
-    pub(crate) fn renew_schedule(&mut self, used: &mut Arc<Schedule>) {
-        if !self.leaders.follows(used) {
-            let old = std::mem::replace(used, self.leaders.schedule().clone());
-            let differs =
-                |&slot: &u64| old.leader(slot).zip(used.leader(slot)).is_some_and(|(a, b)| a != b);
-            for slot in Vec::from_iter(self.sets.slots.keys().copied().filter(differs)) {
-                self.forget_sets(slot);
-            }
-        }
+    pub(crate) fn leader(&self, slot: u64) -> Option<&PublicKey> {
+        self.leaders.leader(slot)
     }
 
     fn restore(&mut self, slot: u64, sets: &SetTable<KnownSet>, drops: usize, remnants: usize) {

@@ -353,16 +353,22 @@ impl Worker {
         let mut opening = || made.take().unwrap_or_else(new_opening);
         let mut shard = shards.of(key);
         let was_open = shard.is_collecting(authentic.fragment());
-        let outcome = match shard.take_authentic(authentic, receipt, filing) {
-            Some(outcome) => outcome,
-            None if receipt.origin.is_network() && shard.slots.contains_key(&key.slot) => {
+        // Read under the shard's lock, so a change that begins later will find this set.
+        let is_newest = self.shared.is_newest_schedule(self.schedule_number);
+        let outcome = match is_newest.then(|| shard.take_authentic(authentic, receipt, filing)) {
+            Some(Some(outcome)) => outcome,
+            Some(None) if receipt.origin.is_network() && shard.slots.contains_key(&key.slot) => {
                 shard.open(opening(), filing)
             }
-            None => {
+            _ => {
                 drop(shard);
                 let mut owner = self.shared.owner();
                 owner.gather(self.changed);
-                owner.open(opening(), filing)
+                if owner.leader(key.slot).is_some_and(|it| *it != bundle.leader()) {
+                    Outcome::BadSignature
+                } else {
+                    owner.open(opening(), filing)
+                }
             }
         };
         self.changed.insert(shard_of(key));

@@ -32,11 +32,15 @@ fn set(shape: Shape, version: u8) -> Packets {
 }
 
 fn set_at(shape: Shape, index: u32, first_parity: u32, version: u8) -> Packets {
+    set_by(&leader(), shape, index, first_parity, version)
+}
+
+fn set_by(key: &Keypair, shape: Shape, index: u32, first_parity: u32, version: u8) -> Packets {
     let block =
         BlockPlan { chain_version: CHAIN, slot: SLOT, parent_offset: 1, parent_id: [0; 32] };
     let mut plan = BlockEncoder::new(block).plan(shape, 0);
     (plan.key.index, plan.coding.first_parity) = (index, first_parity);
-    encode_set(&leader(), &plan, &[version]).fragments
+    encode_set(key, &plan, &[version]).fragments
 }
 
 fn config() -> Config {
@@ -132,20 +136,28 @@ fn assert_recovered_once(workers: Vec<Vec<Packets>>, positions: u8) {
 
 /// Bug 4001.
 #[test]
-fn a_batch_that_a_correction_overtakes_leaves_no_set_of_the_old_key_open() {
+fn a_batch_that_a_correction_overtakes_leaves_only_the_new_leaders_set_open() {
     let (fragments, verifier) = (set(Shape::STANDARD, 0), Verifier::new(1 << 20));
+    let new = || Keypair::from_seed([2; 32]);
+    let right = set_by(&new(), Shape::STANDARD, 0, 0, 1);
     explore(move || {
         let shared = Shared::new(Owner::new(MemoryLimits::default()));
         shared.set_schedule(led_by(&leader()));
         let mut worker = Worker::new(shared.clone(), CHAIN, verifier.clone(), Window::EVERYTHING);
-        let host = shared.clone();
-        let host = thread::spawn(move || host.set_schedule(led_by(&Keypair::from_seed([2; 32]))));
+        let (host, mut other, half) = (shared.clone(), worker.clone(), right[..16].to_vec());
+        let host = thread::spawn(move || {
+            host.set_schedule(led_by(&new()));
+            receive(&mut other, &half, Load::Normal);
+        });
         receive(&mut worker, &fragments[..1], Load::Normal);
         host.join().unwrap();
+        while worker.check_unverified(Now::default()) {}
         let before = shared.counters()[Outcome::Accepted];
         receive(&mut worker, &fragments[1..9], Load::Normal);
         while worker.check_unverified(Now::default()) {}
         assert_eq!(shared.counters()[Outcome::Accepted], before);
+        receive(&mut worker, &right[48..], Load::Normal);
+        assert_eq!(shared.counters().recoveries, 1);
         shared.owner().check_invariants();
     });
 }

@@ -156,6 +156,7 @@ pub struct Worker {
     chain_version: u16,
     /// Read anew for each step, since a worker may have slept through any number of changes.
     schedule: Arc<Schedule>,
+    schedule_number: u64,
     /// The owner's, as of the last turn at the lock.
     relay_filter: Option<RelayFilter>,
     verifier: Verifier,
@@ -230,6 +231,7 @@ impl Worker {
             shared,
             chain_version,
             schedule: Arc::default(),
+            schedule_number: 0,
             relay_filter: None,
             verifier,
             workspace,
@@ -267,7 +269,7 @@ impl Worker {
         mut wake: impl FnMut(),
     ) {
         keelway_stamps::read();
-        self.schedule = self.shared.schedule();
+        (self.schedule, self.schedule_number) = self.shared.schedule();
         // With no packet it may be due, and the last batch otherwise says so.
         let mut has_aside = packets.is_empty();
         for batch in packets.chunks(BATCH) {
@@ -337,7 +339,7 @@ impl Worker {
     /// The same for a batch of at `most` so many packets.
     pub fn check_some_unverified(&mut self, most: usize, now: Now) -> Checked {
         keelway_stamps::read();
-        self.schedule = self.shared.schedule();
+        (self.schedule, self.schedule_number) = self.shared.schedule();
         let mut queue = self.shared.queue();
         queue.exchange_buffers(&mut self.buffers, 0);
         queue.take_oldest(most, &mut self.taken);
@@ -394,7 +396,6 @@ impl Worker {
     /// Returns whether any packets are aside.
     fn finish_batch(&mut self, now: Duration) -> bool {
         let mut owner = self.shared.owner();
-        owner.renew_schedule(&mut self.schedule);
         owner.gather(self.changed);
         self.duplicates.tell(&owner);
         owner.set_slot_length(self.window.slot_length);

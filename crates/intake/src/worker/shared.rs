@@ -1,6 +1,7 @@
 //! The owner's lock, and that of the unverified packets. No thread holds both.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
 
 use keelway_fragment::{Schedule, reserve_pages};
@@ -19,26 +20,34 @@ pub struct Shared {
     owner: Mutex<Owner>,
     pub(super) shards: Arc<Shards>,
     queue: Mutex<Unverified>,
-    /// The owner's, which a worker can read here without waiting for the owner.
-    schedule: Mutex<Arc<Schedule>>,
+    /// The owner's and its number, which a worker can read here without waiting for the owner.
+    schedule: Mutex<(Arc<Schedule>, u64)>,
+    /// It rises before the old leaders' sets are forgotten, and that in `schedule` afterwards.
+    schedule_number: AtomicU64,
 }
 
 impl Shared {
     /// Puts `owner` behind a lock.
     pub fn new(owner: Owner) -> Arc<Self> {
-        let (shards, (queue, schedule)) = (owner.shards.clone(), Default::default());
-        Arc::new(Self { owner: Mutex::new(owner), shards, queue, schedule })
+        let (shards, (queue, schedule, schedule_number)) =
+            (owner.shards.clone(), Default::default());
+        Arc::new(Self { owner: Mutex::new(owner), shards, queue, schedule, schedule_number })
     }
 
     /// Gives the owner and all workers their leaders, and forgets the sets of each slot that had another.
     pub fn set_schedule(&self, schedule: Arc<Schedule>) {
         let mut owner = self.owner();
+        let number = self.schedule_number.fetch_add(1, SeqCst) + 1;
         owner.follow_schedule(&schedule);
-        *lock(&self.schedule) = schedule;
+        *lock(&self.schedule) = (schedule, number);
     }
 
-    pub(super) fn schedule(&self) -> Arc<Schedule> {
+    pub(super) fn schedule(&self) -> (Arc<Schedule>, u64) {
         lock(&self.schedule).clone()
+    }
+
+    pub(super) fn is_newest_schedule(&self, number: u64) -> bool {
+        self.schedule_number.load(SeqCst) == number
     }
 
     /// Locks the owner. Packets wait meanwhile, so do no I/O with it.

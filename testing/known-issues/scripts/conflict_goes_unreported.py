@@ -16,7 +16,7 @@ import signal
 
 from rigs.basics import FIRST, SLOT_S, opt, sleep, until
 from rigs.blocks import Block, Key
-from rigs.chains import TINY, host, send
+from rigs.chains import TINY, give_tip, host, send
 from rigs.cluster import Node, User, main, short
 
 
@@ -55,7 +55,7 @@ async def case(net):
     async def go_on(slots, step=1):
         for _ in range(slots):
             net.slot += step
-            await asyncio.gather(*(n.set_tip(net.slot) for n in nodes))
+            await give_tip(net, nodes)
             send(net, net.block(net.slot, **TINY), nodes)
             await sleep(SLOT_S)
 

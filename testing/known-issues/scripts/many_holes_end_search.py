@@ -13,7 +13,7 @@ import signal
 
 from rigs.basics import FIRST, now, opt, sleep, until
 from rigs.blocks import Block, Key
-from rigs.chains import TINY, host, send
+from rigs.chains import TINY, give_tip, host, send
 from rigs.cluster import User, main
 
 
@@ -52,7 +52,7 @@ async def case(net):
             head = Block(net.leader[slot], slot, head, sets=1, k=1)
             head.parent = None
             fragments += head.sets[0].fragments
-        await asyncio.gather(*(n.set_tip(net.slot) for n in nodes))
+        await give_tip(net, nodes)
         assert all(await asyncio.gather(*(n.submit(fragments, 20) for n in nodes)))
     await sleep(3)
     tail = User(node, "--live")

@@ -7,7 +7,7 @@ it, and then the child. Exit 1 if no `parent_root` is reported. control=1 has 20
 
 from rigs.basics import FIRST, opt, sleep, until
 from rigs.blocks import Block
-from rigs.chains import TINY, host, leaders, send
+from rigs.chains import TINY, give_tip, host, leaders, send
 from rigs.cluster import Node, User, main
 
 
@@ -24,7 +24,7 @@ async def case(net):
 
     async def lead(one):
         net.slot = one.slot
-        await node.set_tip(one.slot)
+        await give_tip(net, [node])
         send(net, one, [node])
         assert await until(lambda: one.slot in user.blocks, 10)
 

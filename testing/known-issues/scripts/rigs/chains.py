@@ -80,12 +80,18 @@ def chain(net, nodes, **shape):
     return asyncio.ensure_future(go())
 
 
+async def give_tip(net, nodes):
+    """Sets `net.slot` as these nodes' tip. Calls take turns, or an older tip could come last."""
+    async with net.tip_turns[tuple(nodes)]:
+        await asyncio.gather(*(n.set_tip(net.slot) for n in nodes if n.up))
+
+
 def host(net, nodes):
     """Sets `net.slot` as these nodes' tip, again and again."""
 
     async def go():
         while True:
-            await asyncio.gather(*(n.set_tip(net.slot) for n in nodes if n.up))
+            await give_tip(net, nodes)
             await sleep(0.3)
 
     return asyncio.ensure_future(go())

@@ -1,6 +1,7 @@
 """Real nodes and consumers, in namespaces of their own whose only network is loopback."""
 
 import asyncio
+import collections
 import contextlib
 import json
 import os
@@ -241,6 +242,7 @@ class Net:
             None,
         )
         self.genesis_ms, self.t0, self.udp = int(1000 * (now() - FIRST * SLOT_S)), now(), {}
+        self.tip_turns = collections.defaultdict(asyncio.Lock)
 
     def new_address(self):
         self.addresses += 1

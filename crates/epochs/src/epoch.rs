@@ -12,6 +12,7 @@ use keelway_types::{SlotChange, SlotLength};
 use prost::Message;
 use twox_hash::XxHash3_64;
 
+use crate::Words;
 use crate::file::{self, Content};
 
 /// Who gave an epoch. The greater wins.
@@ -49,6 +50,8 @@ pub struct Epoch {
     pub total_stake: u64,
     /// Who leads each of them.
     pub leaders: Schedule,
+    /// What each RPC last named, if RPCs gave it and its file says so.
+    pub words: Option<Words>,
     staked_validators: u32,
     /// The same for the same stakes in any order.
     pub(crate) stakes_digest: u64,
@@ -90,6 +93,7 @@ impl Epoch {
             total_stake: total_stake.ok_or("the sum of its stakes does not fit 64 bits")?,
             leaders: Schedule::from_indices(first_slot, keys, leaders)
                 .ok_or("`leaders` has an index that is past the end of `validators`")?,
+            words: content.words.clone(),
             staked_validators: stakes.len() as u32,
             stakes_digest: digest.finish(),
             change: slot_ms.map(|ms| change(first_slot, ms)).transpose()?,
@@ -108,12 +112,19 @@ impl Epoch {
         self.total_stake == self.slots.end() - self.slots.start() + 1
     }
 
-    /// Fails unless a start would find this epoch in its file.
-    pub fn verify(&self, disk: &dyn Disk) -> io::Result<()> {
-        let found = Self::check(&file::read(disk, &self.file_name())?).map_err(io::Error::other)?;
+    /// As much of it as memory has.
+    pub fn with_counts_for_stakes(&self) -> SetEpochRequest {
+        let leaders = || self.leaders.iter().map(|(_, key)| key.0);
+        SetEpochRequest::new(*self.slots.start(), leaders(), leaders().map(|key| (key, 1)))
+    }
+
+    /// As [`Self::read`], but it fails unless a start would find this epoch in its file.
+    pub fn verify(&self, disk: &dyn Disk) -> io::Result<SetEpochRequest> {
+        let content = file::read(disk, &self.file_name())?;
+        let found = Self::check(&content).map_err(io::Error::other)?;
         let is_same = found.status() == self.status()
             && (found.change, &found.leaders) == (self.change, &self.leaders);
-        is_same.then_some(()).ok_or_else(|| io::Error::other("it holds another epoch"))
+        is_same.then_some(content.request).ok_or_else(|| io::Error::other("it holds another epoch"))
     }
 
     /// In the API's terms.

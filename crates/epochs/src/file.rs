@@ -8,6 +8,8 @@ use keelway_proto::SetEpochRequest;
 use prost::Message;
 use twox_hash::XxHash3_64;
 
+use crate::Words;
+
 /// Its name until it is whole and durable.
 const UNFINISHED: &str = "unfinished";
 /// More than the largest valid epoch takes.
@@ -27,6 +29,8 @@ pub struct Content {
     pub inherited_slot_ms: BTreeMap<u64, u64>,
     #[prost(bool, tag = 5)]
     pub is_from_upstream: bool,
+    #[prost(message, optional, tag = 6)]
+    pub words: Option<Words>,
 }
 
 pub fn write(disk: &dyn Disk, name: &str, content: &Content) -> io::Result<()> {

@@ -7,9 +7,11 @@
 mod epoch;
 mod file;
 mod store;
+mod words;
 
 pub use epoch::{Epoch, Source};
 pub use store::{Addition, Epochs, MOST_EPOCHS};
+pub use words::{Evidence, Standing, Verdict, Words};
 
 /// The epochs' folder within a data folder.
 pub const EPOCH_FOLDER: &str = "epochs";

@@ -11,7 +11,7 @@ use keelway_proto::SetEpochRequest;
 use keelway_types::{SlotChange, SlotTiming, Window};
 
 use crate::file::{self, Content};
-use crate::{EPOCH_FOLDER, Epoch, Source};
+use crate::{EPOCH_FOLDER, Epoch, Source, Words};
 
 /// How many epochs are kept, if they are small.
 pub const MOST_EPOCHS: usize = 256;
@@ -200,7 +200,7 @@ impl Epochs {
         needed_from: u64,
         settings: &SlotTiming,
     ) -> Result<Option<Addition>, String> {
-        self.plan_beside(self, source, request, needed_from, settings)
+        self.plan_beside(self, source, request, None, needed_from, settings)
     }
 
     /// As [`Self::plan`], but it takes the file of the epoch that `source` gave for the same first slot.
@@ -208,11 +208,12 @@ impl Epochs {
         &self,
         source: Source,
         request: SetEpochRequest,
+        words: Option<Words>,
         needed_from: u64,
         settings: &SlotTiming,
     ) -> Result<Option<Addition>, String> {
         let others = self.without(source, request.first_slot);
-        self.plan_beside(&others, source, request, needed_from, settings)
+        self.plan_beside(&others, source, request, words, needed_from, settings)
     }
 
     /// The new epoch must not contradict the `others`.
@@ -221,6 +222,7 @@ impl Epochs {
         others: &Self,
         source: Source,
         request: SetEpochRequest,
+        words: Option<Words>,
         needed_from: u64,
         settings: &SlotTiming,
     ) -> Result<Option<Addition>, String> {
@@ -234,6 +236,7 @@ impl Epochs {
             request,
             inherited_slot_ms: BTreeMap::new(),
             is_from_upstream: source == Source::Upstream,
+            words,
         };
         let mut new = Epoch::check(&content)?;
         if source != Source::Upstream && others.has_already(&new)? {

@@ -6,10 +6,11 @@ use std::time::Duration;
 
 use keelway_api::Refusal;
 use keelway_api::proto::{ScheduleStatus, SetEpochRequest};
-use keelway_epochs::{EPOCH_FOLDER, Epoch, Epochs, Source};
+use keelway_epochs::{Addition, EPOCH_FOLDER, Epoch, Epochs, Source, Verdict, Words};
 use keelway_fragment::Schedule;
 use keelway_log::{LogError, RealDisk, WriteError};
 use keelway_pool::Queue;
+use parking_lot::MutexGuard;
 
 use crate::NodeHandle;
 use crate::core::Core;
@@ -20,11 +21,18 @@ use crate::tip_and_root::STORE_WAIT;
 /// How long a write to a full disk waits for the log to make room.
 const ROOM_WAIT: Duration = Duration::from_secs(1);
 
-/// What to do if an epoch contradicts the one that its source gave earlier.
-#[derive(Clone, Copy)]
-pub enum IfStored {
-    Keep,
-    Replace,
+/// What an RPC's reply changes in the store.
+pub struct Heard {
+    /// The words beside which it was judged.
+    pub before: Option<Words>,
+    pub words: Words,
+    pub verdict: Verdict,
+    /// Otherwise the stored leaders and stakes stay.
+    pub takes_reply: bool,
+}
+
+fn invalid(first_slot: u64, why: &str) -> Refusal {
+    Refusal::Invalid(format!("the epoch at slot {first_slot}: {why}"))
 }
 
 impl Core {
@@ -72,7 +80,7 @@ impl NodeHandle {
     /// only mends its file. Schedule files win over it, and it wins over the RPC. On a full disk it fails with
     /// [`Refusal::NotStored`], and must be given again.
     pub fn set_epoch(&self, epoch: SetEpochRequest) -> Result<ScheduleStatus, Refusal> {
-        self.add_epoch(Source::Host, epoch, IfStored::Keep)
+        self.add_epoch(Source::Host, epoch)
     }
 
     /// Reads the stored epoch that counts for `slot`, with its stakes. It waits for the disk.
@@ -88,58 +96,101 @@ impl NodeHandle {
         &self,
         source: Source,
         epoch: SetEpochRequest,
-        if_stored: IfStored,
     ) -> Result<ScheduleStatus, Refusal> {
+        self.in_turn(move |node| node.add_epoch(source, epoch)).await
+    }
+
+    /// Says no, and stores nothing, if the epoch's words have changed since the `reply` was judged.
+    pub(crate) async fn add_rpcs_epoch(
+        &self,
+        source: Source,
+        reply: SetEpochRequest,
+        heard: Heard,
+    ) -> Result<bool, Refusal> {
+        self.in_turn(move |node| {
+            let (mut folder, first_slot) = (node.lock_epoch_folder()?, reply.first_slot);
+            let Layers { epochs, set_timing, .. } = node.core.layers.lock().clone();
+            let is_it = |it: &&Epoch| it.source != Source::Host && *it.slots.start() == first_slot;
+            let stored = epochs.iter().find(is_it);
+            if stored.is_some_and(|it| it.leaders.len() != reply.leaders.len()) {
+                return Err(invalid(first_slot, "the stored epoch has other bounds"));
+            }
+            if stored.and_then(|it| it.words.as_ref()) != heard.before.as_ref() {
+                return Ok(false);
+            }
+            let epoch = stored.filter(|_| !heard.takes_reply).map_or(reply, |stored| {
+                let read = node.in_epoch_folder(&mut folder, |disk| stored.verify(disk));
+                read.unwrap_or_else(|_| stored.with_counts_for_stakes())
+            });
+            let needed_from = node.needed_from(&epochs, first_slot);
+            let planned =
+                epochs.plan_anew(source, epoch, Some(heard.words), needed_from, &set_timing);
+            let planned = planned.map_err(|why| invalid(first_slot, &why))?;
+            planned.map_or(Ok(()), |it| node.store_epoch(&mut folder, source, first_slot, it))?;
+            Ok(true)
+        })
+        .await
+    }
+
+    async fn in_turn<T: Send + 'static>(
+        &self,
+        add: impl FnOnce(&Self) -> Result<T, Refusal> + Send + 'static,
+    ) -> Result<T, Refusal> {
         let added = async {
             let turn = self.core.epoch_writer.turn.clone().acquire_owned().await;
             let node = self.clone();
-            keelway_pool::run(Queue::Host, move || {
-                (node.add_epoch(source, epoch, if_stored), turn).0
-            })
-            .await
+            keelway_pool::run(Queue::Host, move || (add(&node), turn).0).await
         };
         let slow = "the epoch is not stored yet, since the disk is slow; give it again";
         let added = tokio::time::timeout(STORE_WAIT, added).await;
         added.unwrap_or_else(|_| Err(Refusal::NotStored(slow.into())))
     }
 
-    fn add_epoch(
-        &self,
-        source: Source,
-        epoch: SetEpochRequest,
-        if_stored: IfStored,
-    ) -> Result<ScheduleStatus, Refusal> {
+    fn add_epoch(&self, source: Source, epoch: SetEpochRequest) -> Result<ScheduleStatus, Refusal> {
         let (core, first_slot) = (&self.core, epoch.first_slot);
-        let mut folder = core.epoch_writer.folder.lock();
-        if core.is_stopping() {
-            return Err(Refusal::Stopping);
-        }
+        let mut folder = self.lock_epoch_folder()?;
         let Layers { epochs, set_timing, .. } = core.layers.lock().clone();
-        let is_tip_known = core.tip.lock().is_tip_known();
-        let needed_from = epochs.needed_from(first_slot, is_tip_known.then(|| core.window()));
-        let refuse = |why| Refusal::Invalid(format!("the epoch at slot {first_slot}: {why}"));
-        let mut planned = None;
-        if let IfStored::Keep = if_stored {
+        let needed_from = self.needed_from(&epochs, first_slot);
+        let refuse = |why: String| invalid(first_slot, &why);
+        let mut planned =
+            epochs.plan(source, epoch.clone(), needed_from, &set_timing).map_err(refuse)?;
+        // Ok means that a restart will find the epoch, so memory can't answer alone.
+        if planned.is_none()
+            && let Some(stored) = epochs.given_by(source, first_slot)
+            && self.in_epoch_folder(&mut folder, |disk| stored.verify(disk)).is_err()
+        {
             planned =
-                epochs.plan(source, epoch.clone(), needed_from, &set_timing).map_err(refuse)?;
-            // Ok means that a restart will find the epoch, so memory can't answer alone.
-            if planned.is_none()
-                && let Some(stored) = epochs.given_by(source, first_slot)
-                && self.in_epoch_folder(&mut folder, |disk| stored.verify(disk)).is_ok()
-            {
-                return Ok(status::schedule(core));
-            }
+                epochs.plan_anew(source, epoch, None, needed_from, &set_timing).map_err(refuse)?;
         }
-        if planned.is_none() {
-            planned = epochs.plan_anew(source, epoch, needed_from, &set_timing).map_err(refuse)?;
-        }
-        let Some(addition) = planned else { return Ok(status::schedule(core)) };
+        planned.map_or(Ok(()), |it| self.store_epoch(&mut folder, source, first_slot, it))?;
+        Ok(status::schedule(core))
+    }
+
+    fn lock_epoch_folder(&self) -> Result<MutexGuard<'_, Option<RealDisk>>, Refusal> {
+        let folder = self.core.epoch_writer.folder.lock();
+        if self.core.is_stopping() { Err(Refusal::Stopping) } else { Ok(folder) }
+    }
+
+    fn needed_from(&self, epochs: &Epochs, first_slot: u64) -> u64 {
+        let is_tip_known = self.core.tip.lock().is_tip_known();
+        epochs.needed_from(first_slot, is_tip_known.then(|| self.core.window()))
+    }
+
+    fn store_epoch(
+        &self,
+        folder: &mut Option<RealDisk>,
+        source: Source,
+        first_slot: u64,
+        addition: Addition,
+    ) -> Result<(), Refusal> {
+        let core = &self.core;
+        let set_timing = core.layers.lock().set_timing.clone();
         // A node that had no leader there has missed that epoch, so its clock's tip is what is wrong.
         if core.schedule().leader(first_slot).is_some() {
             self.check_timing(&addition.after.timing(&set_timing))?;
         }
 
-        let store = || self.in_epoch_folder(&mut folder, |disk| addition.store(disk));
+        let store = || self.in_epoch_folder(folder, |disk| addition.store(disk));
         core.reader.room().write(ROOM_WAIT, store).map_err(|error| {
             let why = if error.is_full() { "the disk is full".into() } else { error.to_string() };
             Refusal::NotStored(format!("the epoch is neither stored nor in force: {why}"))
@@ -150,7 +201,7 @@ impl NodeHandle {
         core.apply_leaders(&layers);
         self.apply_timing(layers);
         tracing::info!(first_slot, from_host = source == Source::Host, "stored an epoch");
-        Ok(status::schedule(core))
+        Ok(())
     }
 
     /// After a failure the folder is opened anew, since it may have been deleted.

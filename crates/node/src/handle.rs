@@ -197,9 +197,7 @@ impl Backend for ApiBackend {
         &self,
         epoch: proto::SetEpochRequest,
     ) -> Result<proto::ScheduleStatus, Refusal> {
-        self.0
-            .add_epoch_async(keelway_epochs::Source::Host, epoch, crate::epochs::IfStored::Keep)
-            .await
+        self.0.add_epoch_async(keelway_epochs::Source::Host, epoch).await
     }
 
     async fn reload(&self) -> Result<proto::ReloadReply, Refusal> {

@@ -1,5 +1,6 @@
 """A lone node has the next epoch's right leaders. Its RPC names wrong ones from 20 s to 2 s before
 the turn, and is right from then on. Exit 1 if a block is lost. control=1: the RPC stays right.
+The RPC is `lag` slots behind.
 """
 
 from rigs.basics import CONTROL, opt, sleep
@@ -12,6 +13,7 @@ from rigs.epochs import BY_RPC, AgaveRpc, Chain
 async def case(net):
     chain = Chain(net, [Key(f"leader{i}") for i in range(4)], first=5920)
     rpc, false = await AgaveRpc(chain).start(), {Key("false").text: list(range(chain.epoch))}
+    rpc.lag = lambda: opt("lag", 0)
     light(net)
     node, right = Node(net, "node", rpc=rpc.url, slot_ms=400, **BY_RPC), rpc.leaders
     await net.start([node])

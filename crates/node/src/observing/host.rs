@@ -13,7 +13,6 @@ use keelway_types::SlotTiming;
 
 use super::start;
 use crate::NodeHandle;
-use crate::epochs::IfStored;
 
 impl Host for NodeHandle {
     fn chain_version(&self) -> u16 {
@@ -90,7 +89,7 @@ impl Host for NodeHandle {
         let node = self.clone();
         let merge = move || grown_piece(&node.upstreams_leaders(), &leaders);
         let Some(epoch) = keelway_pool::run(Queue::Upkeep, merge).await else { return Ok(()) };
-        let added = self.add_epoch_async(Source::Upstream, epoch, IfStored::Keep).await;
+        let added = self.add_epoch_async(Source::Upstream, epoch).await;
         added.map(drop).map_err(|refusal| refusal.to_string())
     }
 }

@@ -5,30 +5,26 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::{Duration, Instant};
 
-use futures_util::future::join_all;
 use keelway_api::Refusal;
 use keelway_api::proto::SetEpochRequest;
-use keelway_epochs::{Epoch, Source};
+use keelway_epochs::{Epoch, Source, Standing};
 use keelway_fragment::PublicKey;
 use keelway_rpc::{Chain, Fault, Rpc};
 use keelway_types::SlotLength;
-use tokio::sync::{oneshot, watch};
+use tokio::sync::watch;
 
+use super::leaders::{Hearing, Recheck, leaders_of};
 use crate::NodeHandle;
-use crate::epochs::IfStored;
-use crate::requests::Request;
 
 /// Well within the 3.2 s after which the default window counts its tip as silent.
-const POLL_EVERY: Duration = Duration::from_millis(400);
+pub const POLL_EVERY: Duration = Duration::from_millis(400);
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_secs(1);
 /// The chain version takes megabytes to ask for. It changes only when the cluster restarts.
 const CHECK_VERSION_EVERY: Duration = Duration::from_secs(600);
 /// The same for an RPC that has trouble.
 const RECHECK_VERSION_AFTER: Duration = Duration::from_secs(30);
 /// The wait between tries for what the tip does not need doubles up to this.
-const LONGEST_RETRY: Duration = Duration::from_secs(60);
-/// While blocks come, the wait between looks at the stored leaders doubles from the first to the second.
-const RECHECK_LEADERS: [Duration; 2] = [Duration::from_secs(4), Duration::from_secs(600)];
+pub const LONGEST_RETRY: Duration = Duration::from_secs(60);
 /// An RPC knows the next epoch once it has rooted a slot of this one, which takes about 32 slots.
 const NEXT_EPOCH_DUE_SLOTS: u64 = 150;
 
@@ -48,7 +44,9 @@ enum Trouble {
     Behind(u64, u64),
     #[error("it is far ahead at slot {0}, while leaders are signing slot {1}")]
     Ahead(u64, u64),
-    #[error("for the epoch at slot {0}, it names other leaders than those in force")]
+    #[error(
+        "for the epoch at slot {0}, it names other leaders than those in force, and the node can't tell which are right"
+    )]
     OtherLeaders(u64),
     #[error("for the next epoch, {0}")]
     NextEpoch(Box<Self>),
@@ -70,33 +68,8 @@ pub struct Follower<'a> {
     is_doubted: bool,
     has_trouble: bool,
     neighbours: Option<Retry>,
-    /// By each epoch's first slot.
-    rechecks: BTreeMap<u64, Recheck>,
-}
-
-/// When to ask again for the leaders of an epoch.
-#[derive(Clone, Copy)]
-struct Recheck {
-    tried: Instant,
-    /// How far off the epoch was then.
-    slots_to_go: u64,
-    /// How often it has asked, and how often since blocks last came.
-    tries: u32,
-    tries_without_blocks: u32,
-    is_disputed: bool,
-}
-
-/// What came of asking for an epoch's leaders again.
-#[derive(PartialEq)]
-enum Verdict {
-    Same,
-    Corrected,
-    /// The RPC names others, but the stored ones stay.
-    Disputed,
-}
-
-fn leaders_of(epoch: &SetEpochRequest) -> impl Iterator<Item = &[u8]> {
-    epoch.leaders.iter().map(|&it| &epoch.validators[it as usize].identity[..])
+    /// Where it was at its last poll.
+    slot: u64,
 }
 
 /// An RPC's slot is as old as the call for it.
@@ -112,6 +85,12 @@ struct Present {
     chain: Chain,
     epoch: Range<u64>,
     slot: u64,
+}
+
+impl Present {
+    fn this_epoch_and_next(&self) -> impl Iterator<Item = Range<u64>> {
+        [self.epoch.clone()].into_iter().chain(self.chain.epochs.epoch_of(self.epoch.end))
+    }
 }
 
 /// When to ask again for what the epoch that begins at `first_slot` still lacks around it.
@@ -132,52 +111,74 @@ impl<'a> Follower<'a> {
             is_doubted: true,
             has_trouble: false,
             neighbours: None,
-            rechecks: BTreeMap::new(),
+            slot: 0,
         }
     }
 
-    /// Other epochs take large and slow calls. A twin makes those, so that the tip never waits for them.
+    /// Epochs take large and slow calls. Twins make those, so that neither the tip nor a correction waits.
     pub async fn run(self) {
-        let twin = Self::new(self.node, self.index, self.rpc.clone());
+        let twin = || Self::new(self.node, self.index, self.rpc.clone());
         let (present, lack) = (watch::Sender::new(None), RefCell::default());
         tokio::join!(
-            twin.keep_neighbours(present.subscribe(), &lack),
+            twin().keep_neighbours(present.subscribe(), &lack),
+            twin().keep_leaders_right(present.subscribe()),
             self.keep_tip(&present, &lack)
         );
     }
 
+    async fn next_poll(&mut self, polls: &mut watch::Receiver<Option<Present>>) -> Option<Present> {
+        polls.changed().await.ok()?;
+        let present = polls.borrow_and_update().clone()?;
+        self.slot = present.slot.clamp(present.epoch.start, present.epoch.end - 1);
+        Some(present)
+    }
+
     async fn keep_neighbours(
         mut self,
-        mut present: watch::Receiver<Option<Present>>,
-        lack: &RefCell<Vec<Trouble>>,
+        mut polls: watch::Receiver<Option<Present>>,
+        lack: &RefCell<Option<Trouble>>,
     ) {
-        while present.changed().await.is_ok() {
-            let Some(Present { chain, epoch, slot }) = present.borrow_and_update().clone() else {
-                continue;
-            };
-            let lacking = self.get_neighbours_if_due(&chain, &epoch, slot).await.err();
-            let disputed = self.rechecks.iter().filter(|(_, it)| it.is_disputed);
-            let disputed = disputed.map(|(&first_slot, _)| Trouble::OtherLeaders(first_slot));
-            lack.replace(lacking.into_iter().chain(disputed).collect());
+        while let Some(Present { chain, epoch, slot }) = self.next_poll(&mut polls).await {
+            lack.replace(self.get_neighbours_if_due(&chain, &epoch, slot).await.err());
+        }
+    }
+
+    /// The stored leaders of this epoch and the next may be wrong, so it asks for them again.
+    async fn keep_leaders_right(mut self, mut polls: watch::Receiver<Option<Present>>) {
+        let mut rechecks = BTreeMap::<u64, Recheck>::new();
+        while let Some(present) = self.next_poll(&mut polls).await {
             // The waits begin anew at an epoch's turn.
-            self.rechecks.retain(|&first_slot, it| {
-                first_slot == if it.slots_to_go == 0 { epoch.start } else { epoch.end }
-            });
-            for slots in [&epoch].into_iter().chain(&chain.epochs.epoch_of(epoch.end)) {
-                let slot = slot.clamp(epoch.start, epoch.end - 1);
-                self.recheck_leaders_if_due(&chain, slots, slot).await;
+            rechecks.retain(|_, it| present.epoch.contains(&it.slot));
+            for slots in present.this_epoch_and_next() {
+                let recheck = rechecks.entry(slots.start).or_insert(Recheck::new(self.slot));
+                if self.stored(&slots).is_some()
+                    && recheck.try_now(&self.hearing(&slots))
+                    && let Err(trouble) = self.fetch_epoch(&present.chain, &slots).await
+                {
+                    tracing::debug!(%trouble, "the stored leaders stay");
+                }
             }
         }
+    }
+
+    fn disputes(&self, present: &Present) -> impl Iterator<Item = Trouble> {
+        let differs =
+            |it: &_| matches!(self.hearing(it).standing(), Standing::Best | Standing::Outranked);
+        present.this_epoch_and_next().filter(differs).map(|it| Trouble::OtherLeaders(it.start))
     }
 
     async fn keep_tip(
         mut self,
         present: &watch::Sender<Option<Present>>,
-        lack: &RefCell<Vec<Trouble>>,
+        lack: &RefCell<Option<Trouble>>,
     ) {
         loop {
             let (troubles, pause) = match self.poll(present).await {
-                Ok(lag) => (lag.into_iter().chain(lack.borrow().clone()).collect(), POLL_EVERY),
+                Ok(lag) => {
+                    let mut all = Vec::from_iter(lag.into_iter().chain(lack.borrow().clone()));
+                    all.extend(present.borrow().iter().flat_map(|it| self.disputes(it)));
+                    (all, POLL_EVERY)
+                }
                 Err(trouble) => (vec![trouble], PAUSE_AFTER_FAILURE),
             };
             let spares_tip =
@@ -200,11 +201,14 @@ impl<'a> Follower<'a> {
         let (slot, chain) = (read.slot, self.checked_chain().await?);
         let core = &self.node.core;
         core.rpcs.statuses.lock()[self.index].slot = Some(slot);
+        core.rpcs.answered.lock()[self.index] = Instant::now();
+        self.slot = slot;
         let epoch = chain.epochs.epoch_of(slot).ok_or(Trouble::NoEpoch(slot))?;
         let window = core.window();
         if epoch.end <= window.first {
             return Err(Trouble::Behind(slot, window.tip));
         }
+        core.rpcs.first_slot.get_or_init(|| slot);
         // The leaders come first. A tip without them would give up blocks that the node can't check.
         self.get_epoch(&chain, &epoch).await?;
         // One wrong reply must not move the tip past the window.
@@ -346,111 +350,12 @@ impl<'a> Follower<'a> {
         }
     }
 
-    /// The stored leaders of this epoch and the next may be wrong, so it asks for them again, ever less often.
-    /// It asks sooner for this one's if no blocks come, and for the next one's as the turn nears.
-    async fn recheck_leaders_if_due(&mut self, chain: &Chain, slots: &Range<u64>, slot: u64) {
-        let fresh = Recheck {
-            tried: Instant::now(),
-            slots_to_go: slots.start.saturating_sub(slot),
-            tries: 0,
-            tries_without_blocks: 0,
-            is_disputed: false,
-        };
-        let last = self.rechecks.entry(slots.start).or_insert(fresh);
-        let lacks_blocks = slot >= slots.start && !self.node.core.tip.lock().has_blocks_near(slot);
-        if !lacks_blocks {
-            last.tries_without_blocks = 0;
-        }
-        let doubled = |wait: Duration, times| wait.saturating_mul(2u32.saturating_pow(times));
-        let wait = if lacks_blocks {
-            doubled(POLL_EVERY, last.tries_without_blocks).min(LONGEST_RETRY)
-        } else if fresh.slots_to_go < last.slots_to_go / 2 {
-            RECHECK_LEADERS[0]
-        } else {
-            doubled(RECHECK_LEADERS[0], last.tries).min(RECHECK_LEADERS[1])
-        };
-        if last.tried.elapsed() < wait {
-            return;
-        }
-        let mut next = Recheck {
-            tries: last.tries + 1,
-            tries_without_blocks: last.tries_without_blocks + 1,
-            is_disputed: last.is_disputed,
-            ..fresh
-        };
-        match self.recheck_leaders(chain, slots, lacks_blocks).await {
-            Ok(Verdict::Corrected) => {
-                // That reply may be the wrong one.
-                (next.tries, next.is_disputed) = (0, false);
-                let what = match fresh.slots_to_go {
-                    0 => "the leaders of an epoch",
-                    _ => "the next epoch's leaders",
-                };
-                tracing::warn!(first_slot = slots.start, "an RPC corrected {what}");
-            }
-            Ok(verdict) => next.is_disputed = verdict == Verdict::Disputed,
-            Err(trouble) => tracing::debug!(%trouble, "the stored leaders stay"),
-        }
-        self.rechecks.insert(slots.start, next);
-    }
-
-    /// Other leaders replace the stored ones, unless the node has a fragment that one of those signed.
-    /// One reply is enough only for a node that `lacks_blocks`.
-    async fn recheck_leaders(
-        &mut self,
-        chain: &Chain,
-        slots: &Range<u64>,
-        lacks_blocks: bool,
-    ) -> Result<Verdict, Trouble> {
-        let Some(stored) = self.stored(slots) else { return Ok(Verdict::Same) };
-        let epoch = self.rpc.leaders(slots).await?;
-        let is_changed = |(slot, leader)| {
-            (stored.leaders.leader(slot).map(|key| &key.0[..]) != Some(leader)).then_some(slot)
-        };
-        let changed = Vec::from_iter(slots.clone().zip(leaders_of(&epoch)).filter_map(is_changed));
-        if changed.is_empty() {
-            return Ok(Verdict::Same);
-        }
-        let is_backed = lacks_blocks || self.do_all_name(slots, &epoch).await;
-        if !is_backed || self.has_seen_any(changed).await {
-            return Ok(Verdict::Disputed);
-        }
-        self.store(chain, epoch, IfStored::Replace).await?;
-        Ok(Verdict::Corrected)
-    }
-
-    /// Asks every RPC, this one too, since a block under a wrong leader can't be taken back.
-    /// One that has no answer for this chain is passed over only if it is named later than this one.
-    async fn do_all_name(&self, slots: &Range<u64>, epoch: &SetEpochRequest) -> bool {
-        let agrees = async |(index, rpc)| {
-            let mut other = Self::new(self.node, index, rpc);
-            match other.rpc.leaders(slots).await {
-                Ok(named) if other.checked_chain().await.is_ok() => {
-                    leaders_of(&named).eq(leaders_of(epoch))
-                }
-                _ => index > self.index,
-            }
-        };
-        let all = super::clients(&self.node.core.settings.rpc).enumerate();
-        !join_all(all.map(agrees)).await.contains(&false)
-    }
-
-    /// Whether the node has a fragment of one of these sorted slots. A node that is stopping says yes.
-    async fn has_seen_any(&self, slots: Vec<u64>) -> bool {
-        let (answer, answered) = oneshot::channel();
-        self.node.core.ask_ledger(Request::Look(Box::new(move |ledger| {
-            let seen = ledger.sequencer().seen_slots_newest_first();
-            let mut seen = seen.take_while(|slot| Some(slot) >= slots.first());
-            _ = answer.send(seen.any(|slot| slots.binary_search(&slot).is_ok()));
-            Box::new(|| {})
-        })));
-        answered.await.unwrap_or(true)
+    fn hearing<'b>(&'b self, slots: &'b Range<u64>) -> Hearing<'b> {
+        Hearing { node: self.node, rpc: self.index, slots, slot: self.slot }
     }
 
     fn stored(&self, slots: &Range<u64>) -> Option<Epoch> {
-        let is_it =
-            |it: &&Epoch| it.source != Source::Host && it.slots == (slots.start..=slots.end - 1);
-        self.node.core.epochs().iter().find(is_it).cloned()
+        self.hearing(slots).stored()
     }
 
     async fn get_epoch(&mut self, chain: &Chain, slots: &Range<u64>) -> Result<(), Trouble> {
@@ -462,7 +367,7 @@ impl<'a> Follower<'a> {
 
     async fn fetch_epoch(&mut self, chain: &Chain, slots: &Range<u64>) -> Result<(), Trouble> {
         let epoch = self.rpc.leaders(slots).await?;
-        self.store(chain, epoch, IfStored::Keep).await
+        self.store(chain, slots, &epoch).await
     }
 
     /// Replaces the counts of slots that stand for a stored epoch's stakes.
@@ -474,17 +379,20 @@ impl<'a> Follower<'a> {
         let named = self.rpc.leaders(slots).await?;
         let leaders = leaders_of(&named).filter_map(<[u8]>::first_chunk);
         let epoch = SetEpochRequest::new(slots.start, leaders.copied(), stakes);
-        self.store(chain, epoch, IfStored::Keep).await
+        self.store(chain, slots, &epoch).await
     }
 
     async fn store(
         &mut self,
         chain: &Chain,
-        epoch: SetEpochRequest,
-        if_stored: IfStored,
+        slots: &Range<u64>,
+        reply: &SetEpochRequest,
     ) -> Result<(), Trouble> {
+        if self.hearing(slots).judge(reply).await.is_none() {
+            return Ok(());
+        }
         self.check_chain_anew().await?;
-        self.node.add_epoch_async(Source::Rpc { genesis: chain.genesis }, epoch, if_stored).await?;
+        self.hearing(slots).store(Source::Rpc { genesis: chain.genesis }, reply).await?;
         Ok(())
     }
 

@@ -1,9 +1,10 @@
 //! Gets the chain version, tip and epochs from Solana RPCs.
 //!
 //! Each RPC is followed by itself, so one that hangs holds up no other. The highest slot moves the tip,
-//! and an epoch comes from whichever gives it first.
+//! and an epoch comes from whichever gives it first. A better one may replace its leaders.
 
 mod follower;
+mod leaders;
 pub mod shared;
 mod version;
 

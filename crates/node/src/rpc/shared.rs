@@ -1,6 +1,7 @@
 //! What the followers of a node's RPCs share.
 
 use std::sync::OnceLock;
+use std::time::Instant;
 
 use keelway_api::proto::RpcStatus;
 use keelway_rpc::RpcUrl;
@@ -11,6 +12,14 @@ pub struct Rpcs {
     pub statuses: Mutex<Vec<RpcStatus>>,
     /// That of the first RPC with the right chain version, for a node that has stored no epoch from one.
     pub(super) genesis: OnceLock<[u8; 32]>,
+    /// What the epochs' files call them. A name has no secret, so a new password keeps it.
+    pub(super) names: Vec<String>,
+    /// When each last gave a slot of this chain, or else when the node started.
+    pub(super) answered: Mutex<Vec<Instant>>,
+    /// The first slot that any gave in this run.
+    pub(super) first_slot: OnceLock<u64>,
+    /// When leaders were last put on trial.
+    pub(super) trial: Mutex<Option<Instant>>,
 }
 
 impl Rpcs {
@@ -20,6 +29,17 @@ impl Rpcs {
             trouble: "it has not answered yet".into(),
             ..RpcStatus::default()
         };
-        Self { statuses: Mutex::new(urls.iter().map(unheard).collect()), genesis: OnceLock::new() }
+        let name = |(place, url): (usize, &RpcUrl)| {
+            let namesakes = urls[..place].iter().filter(|it| it.to_string() == url.to_string());
+            format!("{url} {}", namesakes.count())
+        };
+        Self {
+            statuses: Mutex::new(urls.iter().map(unheard).collect()),
+            genesis: OnceLock::new(),
+            names: urls.iter().enumerate().map(name).collect(),
+            answered: Mutex::new(vec![Instant::now(); urls.len()]),
+            first_slot: OnceLock::new(),
+            trial: Mutex::default(),
+        }
     }
 }

@@ -103,9 +103,16 @@ impl WindowTracker {
         }
     }
 
-    /// Whether leaders have signed anything within `window-ahead` of `slot`, or after it.
-    pub fn has_blocks_near(&self, slot: u64) -> bool {
-        self.chain_tip.saturating_add(self.ahead_of(slot)) >= slot
+    /// The slot that leaders' signatures show the chain to have reached.
+    pub fn chain_tip(&self) -> u64 {
+        self.chain_tip
+    }
+
+    /// The slots from there up to an RPC's `slot`, if leaders have signed nothing for `window-ahead`.
+    pub fn lull_before(&self, slot: u64, now: Now) -> Option<Range<u64>> {
+        let ahead = self.ahead_of(slot);
+        let is_far = self.chain_tip.saturating_add(ahead) < slot;
+        (is_far && !self.has_chain_risen(ahead, now)).then(|| self.chain_tip + 1..slot)
     }
 
     /// Refuses an RPC's `slot` if its window would leave behind the slot that leaders are signing now,

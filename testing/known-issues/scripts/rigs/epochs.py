@@ -6,8 +6,10 @@ import functools
 import json
 
 from rigs.api import epoch_request
-from rigs.basics import CHAIN, now, sleep
-from rigs.blocks import Key
+from rigs.basics import CHAIN, now, sleep, until
+from rigs.blocks import Block, Key
+from rigs.cluster import Consumer
+from rigs.commands import said
 from rigs.rpc import known_tip
 
 BY_RPC = dict(schedule=None, chain_version=None, genesis_unix_ms=None)
@@ -91,12 +93,44 @@ class Chain:
         )
 
 
+class LateLeader(Chain):
+    """Four leaders, and a small one that has every fifth turn from the slot `begins` on."""
+
+    def __init__(self, net, begins=5100):
+        self.small, self.false, self.begins = Key("small"), Key("false"), begins
+        super().__init__(net, [Key(f"leader{i}") for i in range(4)] + [self.small])
+
+    def __getitem__(self, slot):
+        is_small = slot >= self.begins and (slot - self.begins) // 4 % 5 == 0
+        return self.small if is_small else self.keys[slot // 4 % 4]
+
+    def misnamed(self, number):
+        """An RPC's `leaders` with a false key for the small one."""
+        right = AgaveRpc(self).leaders(number).items()
+        return {self.false.text if key == self.small.text else key: at for key, at in right}
+
+    async def misleads(self, node, turns=3):
+        """The false key signs the small leader's first slot. Says whether the node gives that
+        block, or loses a true one."""
+        net, wanted = self.net, range(self.begins - 4, self.begins + 20 * turns)
+        consumer = Consumer(node, "--from-slot", wanted.start)
+        await self.at(self.begins - 2)
+        forged = Block(self.false, self.begins, net.head, sets=1, k=4)
+        net.send(forged.sets[0].fragments, [node])
+        await self.at(wanted.stop)
+        has_all = await until(lambda: set(wanted) <= set(consumer.blocks), 10)
+        took = consumer.blocks.get(self.begins, {}).get("id") == forged.id
+        net.say(consumer.account(wanted), "; gave the wrong key's block:", took)
+        net.say(*said(node, "an RPC")[-6:])
+        return took or not has_all
+
+
 class AgaveRpc:
     """Like Agave's: it is healthy up to 128 slots behind, and has the leaders of ten epochs, up
     to the one after its root's.
 
     `lag()` gives the slots that it is behind, and `delay` the seconds that a method's reply
-    takes."""
+    takes. `refuses(method)` says whether a rate limit hits that call."""
 
     FULL_API_ONLY = (
         "getEpochSchedule",
@@ -113,6 +147,7 @@ class AgaveRpc:
             True,
             True,
         )
+        self.refuses = lambda method: False
         self.leaders = functools.lru_cache(8)(self.list_leaders)
         self.calls, self.name, self.genesis = (
             collections.Counter(),
@@ -164,6 +199,8 @@ class AgaveRpc:
         return offsets
 
     def answer(self, method, params):
+        if self.refuses(method):
+            return {"error": {"code": 429, "message": "too many requests"}}
         lag, length = int(self.lag()), self.chain.epoch
         slot = self.chain.tip() - lag
         newest = (slot - 2) // length + 1

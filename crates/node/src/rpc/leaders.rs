@@ -1,0 +1,229 @@
+//! Holds an RPC's leaders against the stored ones, and says when to ask for them again.
+//!
+//! [`Words`] has the rule for whose count.
+
+use std::hash::Hasher;
+use std::ops::Range;
+use std::time::{Duration, Instant};
+
+use keelway_api::Refusal;
+use keelway_api::proto::SetEpochRequest;
+use keelway_epochs::{Epoch, Evidence, Source, Standing, Verdict, Words};
+use tokio::sync::oneshot;
+use twox_hash::XxHash3_64;
+
+use super::follower::{LONGEST_RETRY, POLL_EVERY};
+use crate::NodeHandle;
+use crate::epochs::Heard;
+use crate::requests::Request;
+
+/// While blocks come, the wait between looks at the stored leaders doubles from the first to the second.
+const RECHECK: [Duration; 2] = [Duration::from_secs(4), Duration::from_secs(600)];
+/// How long leaders that are tried in a lull have to bring a block.
+const TRIAL: Duration = Duration::from_secs(4);
+/// Longer than one poll can hang.
+const SILENT_AFTER: Duration = Duration::from_secs(10);
+/// So near to its turn, an epoch that an RPC has got wrong is asked for in every slot.
+const NEAR_TURN_SLOTS: u64 = 16;
+
+/// One RPC's part in one epoch's leaders.
+pub struct Hearing<'a> {
+    pub node: &'a NodeHandle,
+    pub rpc: usize,
+    pub slots: &'a Range<u64>,
+    /// Where that RPC is.
+    pub slot: u64,
+}
+
+/// When an RPC was last asked for an epoch's leaders.
+pub struct Recheck {
+    tried: Instant,
+    /// The RPC's slot then.
+    pub slot: u64,
+    /// How often it has asked, and how often since blocks last came.
+    tries: u32,
+    tries_without_blocks: u32,
+    /// What it found at the last poll.
+    words: Option<Words>,
+    was_awaited: bool,
+}
+
+impl Recheck {
+    pub fn new(slot: u64) -> Self {
+        Self {
+            tried: Instant::now(),
+            slot,
+            tries: 0,
+            tries_without_blocks: 0,
+            words: None,
+            was_awaited: false,
+        }
+    }
+
+    /// Counts a try if one is due. They come ever less often, but sooner in a lull and before a turn.
+    pub fn try_now(&mut self, of: &Hearing<'_>) -> bool {
+        let (lacks_blocks, start) = (of.lull().is_some(), of.slots.start);
+        let is_awaited = match of.standing() {
+            Standing::Unheard => true,
+            Standing::Best => !(lacks_blocks && of.is_on_trial()),
+            Standing::InForce | Standing::Outranked => false,
+        };
+        let is_newly_awaited = !std::mem::replace(&mut self.was_awaited, is_awaited) && is_awaited;
+        // A new word may be a wrong one.
+        if std::mem::replace(&mut self.words, of.words()) != self.words {
+            self.tries = 0;
+        }
+        if !lacks_blocks {
+            self.tries_without_blocks = 0;
+        }
+        let doubled = |wait: Duration, times| wait.saturating_mul(2u32.saturating_pow(times));
+        let wait = if is_newly_awaited || of.slot > self.slot && of.is_doubted_at_its_turn() {
+            Duration::ZERO
+        } else if lacks_blocks {
+            doubled(POLL_EVERY, self.tries_without_blocks).min(LONGEST_RETRY)
+        } else if start.saturating_sub(of.slot) < start.saturating_sub(self.slot) / 2 {
+            RECHECK[0]
+        } else {
+            doubled(RECHECK[0], self.tries).min(RECHECK[1])
+        };
+        if self.tried.elapsed() < wait {
+            return false;
+        }
+        (self.tried, self.slot) = (Instant::now(), of.slot);
+        for tries in [&mut self.tries, &mut self.tries_without_blocks] {
+            *tries = if is_newly_awaited { 0 } else { *tries + 1 };
+        }
+        true
+    }
+}
+
+pub fn leaders_of(epoch: &SetEpochRequest) -> impl Iterator<Item = &[u8]> {
+    epoch.leaders.iter().map(|&it| &epoch.validators[it as usize].identity[..])
+}
+
+fn digest<'a>(leaders: impl Iterator<Item = &'a [u8]>) -> u64 {
+    let mut digest = XxHash3_64::new();
+    leaders.for_each(|key| digest.write(key));
+    digest.finish()
+}
+
+impl Hearing<'_> {
+    pub fn stored(&self) -> Option<Epoch> {
+        let slots = self.slots.start..=self.slots.end - 1;
+        let is_it = |it: &&Epoch| it.source != Source::Host && it.slots == slots;
+        self.node.core.epochs().iter().find(is_it).cloned()
+    }
+
+    fn words(&self) -> Option<Words> {
+        self.stored()?.words
+    }
+
+    pub fn standing(&self) -> Standing {
+        let names = &self.node.core.rpcs.names;
+        self.words().map_or(Standing::Unheard, |it| it.standing(names, &names[self.rpc]))
+    }
+
+    /// What the RPC's `reply` changes in the store, if anything.
+    pub async fn judge(&self, reply: &SetEpochRequest) -> Option<Heard> {
+        let (names, named) = (&self.node.core.rpcs.names, digest(leaders_of(reply)));
+        let Some(stored) = self.stored() else {
+            let words = Words::of(&names[self.rpc], named);
+            return Some(Heard { before: None, words, verdict: Verdict::Keep, takes_reply: true });
+        };
+        let own = || stored.leaders.iter().map(|(_, key)| &key.0[..]);
+        let pairs = self.slots.clone().zip(own().zip(leaders_of(reply)));
+        let changed = Vec::from_iter(pairs.filter(|(_, (a, b))| a != b).map(|(slot, _)| slot));
+        // Earlier releases noted no giver.
+        let mut words = stored.words.clone().unwrap_or_else(|| Words::of(&names[0], digest(own())));
+        let verdict = words.hear(names, &names[self.rpc], named, &self.evidence(&changed).await);
+        let is_damaged = self.node.core.epochs().is_damaged(&stored);
+        let stake = reply.validators.iter().fold(0, |sum, it| it.stake.saturating_add(sum));
+        let has_exact_stakes = stake != reply.leaders.len() as u64;
+        let takes_reply = verdict != Verdict::Keep || changed.is_empty() && has_exact_stakes;
+        let is_news = takes_reply || is_damaged || stored.words.as_ref() != Some(&words);
+        is_news.then_some(Heard { before: stored.words, words, verdict, takes_reply })
+    }
+
+    /// Stores what the `reply` changes. If another RPC's is stored meanwhile, it is judged again.
+    pub async fn store(&self, source: Source, reply: &SetEpochRequest) -> Result<(), Refusal> {
+        let first_slot = self.slots.start;
+        while let Some(heard) = self.judge(reply).await {
+            let verdict = heard.verdict;
+            if verdict == Verdict::Try {
+                *self.node.core.rpcs.trial.lock() = Some(Instant::now());
+            }
+            if !self.node.add_rpcs_epoch(source, reply.clone(), heard).await? {
+                continue;
+            }
+            let url = &self.node.core.settings.rpc[self.rpc];
+            match verdict {
+                Verdict::Keep => {}
+                Verdict::Try => {
+                    tracing::warn!(first_slot, %url, "no blocks come, so an RPC's leaders are tried")
+                }
+                Verdict::Replace if self.slot < first_slot => {
+                    tracing::warn!(first_slot, %url, "an RPC corrected the next epoch's leaders")
+                }
+                Verdict::Replace => {
+                    tracing::warn!(first_slot, %url, "an RPC corrected the leaders of an epoch")
+                }
+            }
+            break;
+        }
+        Ok(())
+    }
+
+    async fn evidence(&self, changed: &[u64]) -> Evidence {
+        if changed.is_empty() {
+            return Evidence::None;
+        }
+        if self.slot >= self.slots.end || self.has_seen_any(changed.into()).await {
+            return Evidence::Settled;
+        }
+        let Some(empty) = self.lull() else { return Evidence::None };
+        if self.is_on_trial() {
+            return Evidence::OnTrial;
+        }
+        let rpcs = &self.node.core.rpcs;
+        // The slots that passed while the node was down say nothing.
+        let unwatched = rpcs.first_slot.get().map_or(u64::MAX, |it| it.saturating_add(1));
+        let empty = empty.start.max(unwatched).max(self.slots.start)..empty.end;
+        let explained = changed.iter().filter(|it| empty.contains(it)).count() as u64;
+        let answered = rpcs.answered.lock();
+        let silent = rpcs.names.iter().zip(&*answered).filter(|it| it.1.elapsed() > SILENT_AFTER);
+        Evidence::Lull {
+            is_explained: 2 * explained > empty.end.saturating_sub(empty.start),
+            silent: silent.map(|it| it.0.clone()).collect(),
+        }
+    }
+
+    /// The slots that have passed without a block, if the epoch has begun and none come.
+    fn lull(&self) -> Option<Range<u64>> {
+        let core = &self.node.core;
+        core.tip.lock().lull_before(self.slot, core.now()).filter(|_| self.slot >= self.slots.start)
+    }
+
+    fn is_on_trial(&self) -> bool {
+        self.node.core.rpcs.trial.lock().is_some_and(|since| since.elapsed() < TRIAL)
+    }
+
+    fn is_doubted_at_its_turn(&self) -> bool {
+        // The RPC may lag, and a leader may sign early.
+        let places = [self.slot, self.node.core.tip.lock().chain_tip()];
+        places.iter().any(|it| it.abs_diff(self.slots.start) <= NEAR_TURN_SLOTS)
+            && self.slot.saturating_sub(self.slots.start) <= NEAR_TURN_SLOTS
+            && self.words().is_some_and(|it| it.show_an_error())
+    }
+
+    /// Whether the node has a fragment of one of these sorted slots. A node that is stopping says yes.
+    async fn has_seen_any(&self, slots: Vec<u64>) -> bool {
+        let (answer, answered) = oneshot::channel();
+        self.node.core.ask_ledger(Request::Look(Box::new(move |ledger| {
+            let seen = ledger.sequencer().seen_slots_newest_first();
+            let mut seen = seen.take_while(|slot| Some(slot) >= slots.first());
+            _ = answer.send(seen.any(|slot| slots.binary_search(&slot).is_ok()));
+            Box::new(|| {})
+        })));
+        answered.await.unwrap_or(true)
+    }
+}

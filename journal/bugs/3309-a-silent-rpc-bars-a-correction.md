@@ -1,6 +1,6 @@
 # 3309: a silent RPC bars the correction of a wrong leader
 
-Status: open
+Status: fixed
 
 Found by a model testing the fixes of bugs 3301 and 3306.
 
@@ -14,4 +14,8 @@ Found by a model testing the fixes of bugs 3301 and 3306.
 
 **Why the try failed.** A model testing it found four new ways in which a wrong RPC cost 16 of 75 blocks or had a wrong key's block delivered, so the whole commit was taken back. Three of those came from this rule: one failed poll silenced a sound RPC, or the only RPC's own correction, and a restart forgot who gave the epoch.
 
-**A fix to try.** Store the givers with the epoch.
+**Fix.** [One rule](../who-may-replace-leaders.md) goes by each RPC's last word, which is stored with the epoch. An RPC that never named the leaders has no say, and nobody waits for one.
+
+**Tests.** The script, the seeded test of the rule, and the three cases that the first try broke: `failed_poll_ends_correction.py`, `one_failed_poll_silences_sound_rpc.py` and `second_rpc_passes_over_first.py`.
+
+**Cost.** An epoch's file is written once more for each further RPC. Of two RPCs that have always differed, the first in the setting now wins, even if it answers last. If both were wrong and one dies, the other's correction needs a lull, a third RPC, or the dead one's removal.

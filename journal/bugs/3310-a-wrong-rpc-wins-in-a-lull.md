@@ -1,6 +1,6 @@
 # 3310: leaders that a wrong RPC gave in a lull stay in force
 
-Status: open
+Status: fixed
 
 Found by a model testing the fixes of bugs 3301 and 3306.
 
@@ -14,4 +14,8 @@ Found by a model testing the fixes of bugs 3301 and 3306.
 
 **Why the try failed.** A model testing it found four new ways in which a wrong RPC cost 16 of 75 blocks or had a wrong key's block delivered, so the whole commit was taken back. One came from this rule: a wrong RPC alone could undo a right correction.
 
-**A fix to try.** Store the old leaders with the epoch, and go back only to leaders whose blocks came.
+**Fix.** [One rule](../who-may-replace-leaders.md) ranks the RPCs' stored words. In a lull, a lesser word is only tried, and only if it could explain the lull or the better RPCs are silent. The best word comes back with one reply. `status` no longer implies that the RPC which differs is the wrong one.
+
+**Tests.** The script, the seeded test of the rule, and the case that the first try broke: `way_back_to_wrong_leaders.py`. Before the fix, the script without options failed one run of two, and with `restart=1` both.
+
+**Cost.** If the best RPC is wholly wrong and few leaders are heard, the right leaders get 4 s of each minute to bring a block.

@@ -18,6 +18,8 @@ pub const MOST_EPOCHS: usize = 256;
 /// The leaders of about 30 of Solana's epochs.
 const MOST_MEMORY_BYTES: usize = 8 << 20;
 const MOST_DISK_BYTES: usize = 32 << 20;
+/// Follows a number, which is higher for each epoch that is revoked.
+const REVOKED: &str = ".revoked";
 
 /// The epochs that a folder holds for one chain. Clones share their leaders.
 #[derive(Clone, Debug, Default)]
@@ -25,6 +27,8 @@ pub struct Epochs {
     chain_version: u16,
     /// By source and then by slot, so that a later one wins. Those of one source don't overlap.
     epochs: Vec<Epoch>,
+    /// Those of dropped upstreams, by their files' numbers.
+    revoked: BTreeMap<u32, Epoch>,
     /// What is wrong with each file that can't be used, by its name.
     faults: BTreeMap<String, String>,
     /// Files that go when the next epoch is stored.
@@ -59,7 +63,7 @@ impl Epochs {
         };
         let listed = disk.list(&mut |name| {
             names.extend(
-                [".host", ".rpc", ".upstream"]
+                [".host", ".rpc", ".upstream", REVOKED]
                     .iter()
                     .any(|it| name.ends_with(it))
                     .then(|| name.to_owned()),
@@ -82,6 +86,10 @@ impl Epochs {
             return Ok(());
         }
         let epoch = Epoch::check(&content).map_err(io::Error::other)?;
+        if let Some(Ok(number)) = name.strip_suffix(REVOKED).map(str::parse) {
+            self.revoked.insert(number, epoch);
+            return Ok(());
+        }
         if epoch.file_name() != name {
             return Err(io::Error::other(format!("its name should be {}", epoch.file_name())));
         }
@@ -111,7 +119,8 @@ impl Epochs {
         rest
     }
 
-    /// Deletes the leaders that upstreams gave for these `slots` from the epochs' folder.
+    /// Takes the leaders that upstreams gave for these `slots` out of force, in the epochs' folder.
+    /// They stay among [`Self::leaders_of_log`].
     pub fn revoke(mut self, slots: &[RangeInclusive<u64>], disk: &dyn Disk) -> io::Result<()> {
         let is_hit = |epoch: &mut Epoch| {
             let (first, last) = (epoch.slots.start(), epoch.slots.end());
@@ -119,7 +128,10 @@ impl Epochs {
                 && slots.iter().any(|it| it.start() <= last && first <= it.end())
         };
         let hit = Vec::from_iter(self.epochs.extract_if(.., is_hit));
-        hit.iter().try_for_each(|epoch| disk.remove(&epoch.file_name()))?;
+        let last = self.revoked.keys().next_back().map_or(0, |&it| u64::from(it));
+        for (epoch, number) in hit.iter().zip(last + 1..) {
+            disk.rename(&epoch.file_name(), &format!("{number}{REVOKED}"))?;
+        }
         for epoch in hit {
             let is_kept = |slot: &u64| !slots.iter().any(|it| it.contains(slot));
             for run in Vec::from_iter(epoch.slots.filter(is_kept)).chunk_by(|a, b| a + 1 == *b) {
@@ -178,6 +190,13 @@ impl Epochs {
     /// The leaders of all epochs.
     pub fn leaders(&self) -> Schedule {
         self.iter().fold(Schedule::default(), |all, epoch| all.corrected_by(&epoch.leaders))
+    }
+
+    /// The same, with revoked leaders where there are no others. Those admit nothing new, but a logged set
+    /// that they did not sign must stay hidden.
+    pub fn leaders_of_log(&self) -> Schedule {
+        let all = self.revoked.values().chain(self.iter());
+        all.fold(Schedule::default(), |all, epoch| all.corrected_by(&epoch.leaders))
     }
 
     /// The settings' slot lengths with the epochs' changes. Where both change the length at one slot,
@@ -245,12 +264,13 @@ impl Epochs {
         let (mut after, name) = (self.clone(), new.file_name());
         after.epochs.retain(|epoch| epoch.file_name() != name);
         after.faults.remove(&name);
-        let is_replaced = |old: &mut Epoch| {
+        let is_replaced = |old: &Epoch| {
             old.source == Source::Upstream
                 && new.slots.contains(old.slots.start())
                 && new.slots.contains(old.slots.end())
         };
-        let mut deleted = Vec::from_iter(after.epochs.extract_if(.., is_replaced));
+        let mut deleted = Vec::from_iter(after.epochs.extract_if(.., |it| is_replaced(it)));
+        after.revoked.retain(|_, it| !is_replaced(it));
         deleted.extend(after.make_room(&new, needed_from)?);
         deleted.iter().for_each(|epoch| _ = after.faults.remove(&epoch.file_name()));
 
@@ -267,6 +287,8 @@ impl Epochs {
         let mut obsolete_files = std::mem::take(&mut after.of_other_chains);
         obsolete_files.retain(|other| *other != name);
         obsolete_files.extend(deleted.iter().map(Epoch::file_name));
+        let gone = self.revoked.keys().filter(|it| !after.revoked.contains_key(it));
+        obsolete_files.extend(gone.map(|number| format!("{number}{REVOKED}")));
         after.insert(new);
         Ok(Some(Addition { after, name, content, obsolete_files }))
     }
@@ -297,12 +319,17 @@ impl Epochs {
         Err(format!("the stored epoch of slots {first} to {last} has {difference}"))
     }
 
-    /// Takes out epochs until `new` fits, and returns them.
+    /// Takes out epochs until `new` fits, and returns those that were in force.
     fn make_room(&mut self, new: &Epoch, needed_from: u64) -> Result<Vec<Epoch>, String> {
         let mut deleted = Vec::new();
         while !self.has_room_for(new) {
             let ends = self.iter().map(|epoch| *epoch.slots.end()).zip(0..);
             let oldest = ends.min().filter(|(end, _)| *end < needed_from.min(*new.slots.start()));
+            let revoked = self.revoked.iter().map(|(&number, it)| (*it.slots.end(), number)).min();
+            if let Some((_, number)) = revoked.filter(|it| oldest.is_none_or(|own| it.0 <= own.0)) {
+                self.revoked.remove(&number);
+                continue;
+            }
             let (_, place) = oldest
                 .ok_or("the node keeps no more epochs until the oldest has left its window")?;
             deleted.push(self.epochs.remove(place));
@@ -311,8 +338,9 @@ impl Epochs {
     }
 
     fn has_room_for(&self, new: &Epoch) -> bool {
-        let sum = |size: fn(&Epoch) -> usize| self.iter().chain([new]).map(size).sum::<usize>();
-        self.epochs.len() < MOST_EPOCHS
+        let all = || self.iter().chain(self.revoked.values()).chain([new]);
+        let sum = |size: fn(&Epoch) -> usize| all().map(size).sum::<usize>();
+        all().count() <= MOST_EPOCHS
             && sum(|epoch| epoch.leaders.bytes()) <= MOST_MEMORY_BYTES
             && sum(|epoch| epoch.file_bytes) <= MOST_DISK_BYTES
     }

@@ -170,3 +170,24 @@ fn revoked_leaders_of_upstreams_are_gone_from_the_disk_and_all_others_stay() {
     let led = Vec::from_iter((0..96).filter(|&slot| leaders.leader(slot).is_some()));
     assert_eq!(led, Vec::from_iter((0..8).chain(16..32).chain(64..96)));
 }
+
+#[test]
+fn the_last_revoked_leaders_judge_the_log_until_others_take_their_slots_or_their_room() {
+    let (mut epochs, disk) = empty(1);
+    let short = SetEpochRequest::new(0, [[2; 32]; 8], []);
+    for given in [epoch(0, 1), short, epoch(1, 3)] {
+        add(&mut epochs, &disk, Source::Upstream, given);
+        epochs.revoke(&[0..=63], &disk).unwrap();
+        disk.power_loss();
+        epochs = Epochs::load(&disk, CHAIN);
+    }
+    let judges = |all: &Epochs| [0, 8, 32].map(|it| all.leaders_of_log().leader(it).unwrap().0[0]);
+    assert!(epochs.leaders().is_empty());
+    assert_eq!(judges(&epochs), [2, 1, 3]);
+    add(&mut epochs, &disk, Source::Upstream, epoch(1, 4));
+    assert_eq!((judges(&epochs), count_files(&disk)), ([2, 1, 4], 3));
+    for number in 2..=MOST_EPOCHS as u64 {
+        add(&mut epochs, &disk, Source::Upstream, epoch(number, 4));
+    }
+    assert_eq!([epochs.iter().count(), count_files(&disk)], [MOST_EPOCHS; 2]);
+}

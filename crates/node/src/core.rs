@@ -48,7 +48,8 @@ pub struct Core {
     pub tip: Mutex<WindowTracker>,
     /// The host's pace as its file has it. Only those who write that file wait for this lock.
     pub stored_pace: Mutex<Option<SlotLength>>,
-    pub schedule: Arc<Mutex<Arc<Schedule>>>,
+    pub schedule: Mutex<Arc<Schedule>>,
+    pub schedule_of_log: Arc<Mutex<Arc<Schedule>>>,
     /// Taken before `schedule` and `tip`, whose leaders and slot lengths are made from it.
     pub layers: Mutex<Layers>,
     pub epoch_writer: EpochWriter,

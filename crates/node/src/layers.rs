@@ -39,6 +39,11 @@ impl Layers {
         self.epochs.leaders().corrected_by(&self.filed)
     }
 
+    /// What logged sets are held against.
+    pub fn schedule_of_log(&self) -> Schedule {
+        self.epochs.leaders_of_log().corrected_by(&self.filed)
+    }
+
     pub fn timing(&self) -> SlotTiming {
         self.epochs.timing(&self.set_timing)
     }

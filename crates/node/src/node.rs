@@ -368,7 +368,7 @@ fn open(
     let stored = Layers::stored(&settings);
     let (filed, schedule_files) = schedules::start(host.schedule, &settings, stored.timing())?;
     let layers = Layers { filed, ..stored };
-    let schedule = layers.schedule();
+    let schedule = layers.schedule_of_log();
     let folder = DataFolder::open(&settings.data_dir).map_err(LedgerError::from)?;
     if settings.slot_ms_from_upstream {
         observing::start::store_timing(&*folder.disk, &settings.slot_timing());
@@ -438,7 +438,8 @@ fn open(
         clock,
         tip: Mutex::new(tracker),
         stored_pace: Mutex::new(stored_pace),
-        schedule,
+        schedule: Mutex::new(Arc::new(layers.schedule())),
+        schedule_of_log: schedule,
         layers: Mutex::new(layers),
         rpcs: rpc::shared::Rpcs::new(&settings.rpc),
         epoch_writer: Default::default(),

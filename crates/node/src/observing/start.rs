@@ -9,7 +9,7 @@ use keelway_ledger::{LOG_FOLDER, LedgerError};
 use keelway_log::{Disk, RealDisk};
 use keelway_observers::Upstream;
 use keelway_observers::message::Welcome;
-use keelway_observers::net::{ask_chain, slots_given_by};
+use keelway_observers::net::{ask_chain, without_dropped};
 use keelway_peers::net::Endpoint;
 use keelway_types::SlotTiming;
 
@@ -137,7 +137,7 @@ pub fn store_moves(folder: &dyn Disk, moves: &[[Upstream; 2]]) {
     }
 }
 
-/// Deletes the leaders that came from an upstream whose key the settings no longer name.
+/// Revokes the leaders that came only from upstreams whose keys the settings no longer name.
 /// If they were only left out, they would be back in force once another upstream is noted for their slots.
 pub fn forget_dropped_upstreams(settings: &Settings) -> Result<(), NodeError> {
     let Ok(folder) = RealDisk::open_read_only(&settings.data_dir) else { return Ok(()) };
@@ -145,13 +145,15 @@ pub fn forget_dropped_upstreams(settings: &Settings) -> Result<(), NodeError> {
     let is_named = |key| settings.upstream.iter().any(|it| it.key == key);
     let is_renamed = |key| moves.iter().any(|[old, new]| old.key == key && is_named(new.key));
     let is_dropped = |key| !is_named(Some(key)) && !is_renamed(Some(key));
-    let slots = slots_given_by(&stored_notes(&folder), is_dropped);
-    if !slots.is_empty() {
+    let (stored, timing) = (stored_notes(&folder), stored_timing(settings));
+    let (notes, slots) = without_dropped(&stored, timing.as_ref(), &settings.upstream, is_dropped);
+    if !slots.is_empty() || notes.trim_end() != stored.trim_end() {
         let folder = RealDisk::open_unlocked(&settings.data_dir).map_err(LedgerError::from)?;
         // A node that still runs in this folder keeps its leaders.
         let _lock = folder.subfolder(LOG_FOLDER).map_err(LedgerError::from)?;
         let disk = folder.subfolder(EPOCH_FOLDER).map_err(LedgerError::from)?;
         Epochs::in_data_dir(&settings.data_dir, settings.chain_version).revoke(&slots, &disk)?;
+        store_notes(&folder, notes);
     }
     Ok(())
 }

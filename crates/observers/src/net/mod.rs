@@ -25,7 +25,7 @@ use keelway_types::SlotTiming;
 pub use self::call::ask_chain;
 use self::desk::Desk;
 pub use self::following::{Following, UpstreamReport};
-pub use self::notes::slots_given_by;
+pub use self::notes::without_dropped;
 pub use self::places::{ObserverReport, Places};
 pub use self::tickets::Tickets;
 use crate::{Quality, Upstream};

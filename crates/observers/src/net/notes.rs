@@ -8,10 +8,12 @@ use std::ops::RangeInclusive;
 use keelway_peers::net::Appointment;
 use keelway_signature::PublicKey;
 use keelway_types::SlotTiming;
-use rangemap::RangeInclusiveMap;
+use rangemap::{RangeInclusiveMap, RangeInclusiveSet};
 
-/// The giver of leaders that a replaced delegate gave. No upstream has this key, so any may correct them.
-const NOBODY: PublicKey = PublicKey([0; 32]);
+use crate::Upstream;
+
+/// Stands for a replaced delegate or a dropped upstream. No upstream has this key, so any may correct what it gave.
+pub(super) const NOBODY: PublicKey = PublicKey([0; 32]);
 /// More stretches than a node keeps epochs. Past that, the oldest count as the first upstream's.
 const MOST_STRETCHES: usize = 512;
 
@@ -19,6 +21,8 @@ const MOST_STRETCHES: usize = 512;
 pub(super) struct Notes {
     /// The best upstream that has named the stored leaders of each slot.
     pub givers: RangeInclusiveMap<u64, PublicKey>,
+    /// The slots for which each upstream has named the stored leaders, as the best one or not.
+    pub backed: BTreeMap<PublicKey, RangeInclusiveSet<u64>>,
     /// The slot lengths that each upstream last named while they were in force.
     pub timings: BTreeMap<PublicKey, SlotTiming>,
     /// Each upstream's newest word on who signs for it.
@@ -27,13 +31,45 @@ pub(super) struct Notes {
     pub witnesses: Vec<SocketAddr>,
 }
 
-/// The slots whose leaders, by the stored `notes`, came from an upstream whose key `is_meant`.
-pub fn slots_given_by(
+/// In the stored `notes`, hands on what the upstreams gave whose key `is_dropped`. It also gives the slots
+/// whose leaders no other has named. `timing` is the stored one, and `named` is the setting.
+pub fn without_dropped(
     notes: &str,
-    is_meant: impl Fn(PublicKey) -> bool,
-) -> Vec<RangeInclusive<u64>> {
-    let givers = Notes::parse(notes).givers.into_iter();
-    givers.filter(|&(_, key)| key != NOBODY && is_meant(key)).map(|(slots, _)| slots).collect()
+    timing: Option<&SlotTiming>,
+    named: &[Upstream],
+    is_dropped: impl Fn(PublicKey) -> bool,
+) -> (String, Vec<RangeInclusive<u64>>) {
+    let mut notes = Notes::parse(notes);
+    let is_dropped = |key: &PublicKey| *key != NOBODY && is_dropped(*key);
+    let orphans = notes.givers.iter().filter(|it| is_dropped(it.1)).map(|it| it.0.clone());
+    let mut orphans = RangeInclusiveSet::from_iter(orphans);
+    notes.backed.retain(|key, _| !is_dropped(key));
+    let mut heirs = Vec::from_iter(notes.backed.clone());
+    heirs.sort_by_key(|(key, _)| {
+        named.iter().position(|it| it.key == Some(*key)).unwrap_or(usize::MAX)
+    });
+    for (key, backed) in heirs {
+        for slots in &orphans & &backed {
+            notes.set_giver(slots.clone(), key);
+            orphans.remove(slots);
+        }
+    }
+    let dropped = Vec::from_iter(notes.timings.extract_if(.., |key, _| is_dropped(key)));
+    let in_force = dropped.into_iter().find(|it| Some(&it.1) == timing);
+    notes.timings.extend(in_force.map(|it| (NOBODY, it.1)));
+    (notes.to_string(), orphans.into_iter().collect())
+}
+
+fn parse_slots(first: &str, last: &str) -> Option<RangeInclusive<u64>> {
+    Some(first.parse().ok()?..=last.parse().ok()?).filter(|it| !it.is_empty())
+}
+
+fn keep_newest(stretches: &mut RangeInclusiveSet<u64>) {
+    while stretches.len() > MOST_STRETCHES
+        && let Some(oldest) = stretches.first()
+    {
+        stretches.remove(oldest.clone());
+    }
 }
 
 impl Notes {
@@ -47,10 +83,9 @@ impl Notes {
     fn take_line(&mut self, line: &str) -> Option<()> {
         match Vec::from_iter(line.split(' '))[..] {
             ["leaders", first, last, key] => {
-                let slots =
-                    Some(first.parse().ok()?..=last.parse().ok()?).filter(|it| !it.is_empty());
-                self.set_giver(slots?, key.parse().ok()?);
+                self.set_giver(parse_slots(first, last)?, key.parse().ok()?);
             }
+            ["backs", first, last, key] => self.back(parse_slots(first, last)?, key.parse().ok()?),
             ["lengths", key, ref changes @ ..] => {
                 let changes = changes.iter().map(|it| it.parse().ok()).collect::<Option<Vec<_>>>();
                 self.timings.insert(key.parse().ok()?, SlotTiming::new(changes?).ok()?);
@@ -74,12 +109,31 @@ impl Notes {
         }
     }
 
+    pub fn back(&mut self, slots: RangeInclusive<u64>, key: PublicKey) {
+        let backed = self.backed.entry(key).or_default();
+        backed.insert(slots);
+        keep_newest(backed);
+    }
+
+    /// Notes that the upstreams whose key `is_meant` don't name the stored leaders of these slots.
+    pub fn unback(
+        &mut self,
+        slots: &RangeInclusiveSet<u64>,
+        is_meant: impl Fn(&PublicKey) -> bool,
+    ) {
+        for (_, backed) in self.backed.iter_mut().filter(|it| is_meant(it.0)) {
+            slots.iter().for_each(|it| backed.remove(it.clone()));
+            keep_newest(backed);
+        }
+    }
+
     /// Lets any upstream correct what was given under this key.
     pub fn disown(&mut self, giver: PublicKey) {
         let disowned = |(slots, &key): (&RangeInclusive<u64>, _)| {
             (slots.clone(), if key == giver { NOBODY } else { key })
         };
         self.givers = self.givers.iter().map(disowned).collect();
+        self.backed.remove(&giver);
     }
 }
 
@@ -87,6 +141,11 @@ impl fmt::Display for Notes {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
         for (slots, key) in self.givers.iter() {
             writeln!(out, "leaders {} {} {key}", slots.start(), slots.end())?;
+        }
+        for (key, backed) in &self.backed {
+            backed
+                .iter()
+                .try_for_each(|it| writeln!(out, "backs {} {} {key}", it.start(), it.end()))?;
         }
         for (key, timing) in &self.timings {
             let changes = String::from_iter(timing.changes().iter().map(|it| format!(" {it}")));
@@ -100,5 +159,29 @@ impl fmt::Display for Notes {
             )?;
         }
         self.witnesses.iter().try_for_each(|address| writeln!(out, "witness {address}"))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_dropped_upstreams_slots_go_to_one_that_still_names_their_leaders() {
+        let [dropped, kept, replaced] = [1, 2, 3].map(|it| PublicKey([it; 32]));
+        let (mut notes, timing) = (Notes::default(), SlotTiming::default());
+        notes.set_giver(0..=99, dropped);
+        notes.timings.insert(dropped, timing.clone());
+        for (key, last) in [(dropped, 99), (kept, 49), (replaced, 99)] {
+            notes.back(0..=last, key);
+        }
+        notes.unback(&[10..=19].into(), |_| true);
+        notes.disown(replaced);
+        let (after, revoked) =
+            without_dropped(&notes.to_string(), Some(&timing), &[], |it| it == dropped);
+        assert_eq!(revoked, [10..=19, 50..=99]);
+        let after = Notes::parse(&after);
+        assert_eq!(after.givers.get(&49), Some(&kept));
+        assert_eq!(after.timings, [(NOBODY, timing)].into());
     }
 }

@@ -18,8 +18,9 @@ use rangemap::RangeInclusiveSet;
 use tokio::time::Instant;
 
 use super::Host;
-use super::notes::Notes;
+use super::notes::{NOBODY, Notes};
 use crate::Upstream;
+use crate::leaders::Piece;
 
 /// How long the later upstreams' leaders wait for those of an earlier one that is slow.
 const HEAD_START: Duration = Duration::from_secs(10);
@@ -30,6 +31,8 @@ pub(super) struct Ranking {
     standings: Mutex<Vec<Standing>>,
     /// The slot lengths that the node had before any upstream answered.
     stored_timing: std::sync::OnceLock<SlotTiming>,
+    /// The stored ones when the upstream that gave them was dropped.
+    dropped_timing: Option<SlotTiming>,
     /// It is held while anything is stored, or one piece could replace a longer one that was stored meanwhile.
     notes: tokio::sync::Mutex<Arc<Notes>>,
     /// How often leaders have lost their giver, so that the others' must be looked at again.
@@ -66,6 +69,7 @@ impl Ranking {
             standings: Mutex::new(named.iter().map(unheard).collect()),
             named,
             stored_timing: Default::default(),
+            dropped_timing: notes.timings.get(&NOBODY).cloned(),
             notes: Arc::new(notes).into(),
             disownings: AtomicU64::new(0),
         }
@@ -118,19 +122,30 @@ impl Ranking {
         let mut standings = self.standings.lock();
         (standings[rank].is_gone, standings[rank].timing) = (false, Some(theirs.clone()));
         let (earlier, lesser) = standings.split_at(rank);
-        let is_of_lesser = lesser.iter().any(|it| it.noted_timing.as_ref() == Some(own));
+        let is_of_lesser = lesser.iter().any(|it| it.noted_timing.as_ref() == Some(own))
+            || self.dropped_timing.as_ref() == Some(own);
         let fixed = earlier.iter().find_map(|it| it.timing.as_ref().or(it.noted_timing.as_ref()));
         let fixed = fixed.or((!is_of_lesser).then_some(stored));
         let only_adds = fixed.is_none_or(|it| theirs.changes().starts_with(it.changes()));
         rank == 0 || earlier.iter().all(|it| it.is_gone) && only_adds
     }
 
-    /// Notes that an upstream names the leaders that the node has for these slots.
-    pub async fn confirm(&self, rank: usize, agreed: &[RangeInclusive<u64>], host: &impl Host) {
+    /// Notes which of an upstream's `pieces` the node has, and returns the others.
+    pub async fn confirm(&self, rank: usize, pieces: Vec<Piece>, host: &impl Host) -> Vec<Piece> {
         let mut notes = self.notes.lock().await;
-        let slots = agreed.iter().flat_map(|it| self.open_to(rank, it, &notes, []));
-        let slots = RangeInclusiveSet::from_iter(slots);
-        Self::store(&mut notes, host, |it| self.claim(rank, &slots, it)).await;
+        let own = host.schedule();
+        let is_own = move |piece: &Piece| Piece::of(&own, piece.slots()).as_ref() == Some(piece);
+        let sort = move || pieces.into_iter().partition::<Vec<_>, _>(is_own);
+        let (agreed, lacking) = keelway_pool::run(Queue::Upkeep, sort).await;
+        let agreed = RangeInclusiveSet::from_iter(agreed.iter().map(Piece::slots));
+        let open = agreed.iter().flat_map(|it| self.open_to(rank, it, &notes, []));
+        let open = RangeInclusiveSet::from_iter(open);
+        let change = |notes: &mut Notes| {
+            self.claim(rank, &open, notes);
+            self.back(rank, agreed, notes);
+        };
+        Self::store(&mut notes, host, change).await;
+        lacking
     }
 
     /// Stores a piece of an upstream's schedule, but for the slots whose leaders a better one gave.
@@ -142,22 +157,32 @@ impl Ranking {
         host: &impl Host,
     ) -> Result<(), String> {
         let mut notes = self.notes.lock().await;
-        let (node, all) = (host.clone(), slots.clone());
+        let (node, all, named) = (host.clone(), slots.clone(), theirs.clone());
         let read = move || {
             let stored = node.upstreams_leaders();
-            let vacant = vacancies(&stored, all);
-            (stored, vacant)
+            let vacant = stretches(all.clone().filter(|&it| stored.leader(it).is_none()));
+            let differing = stretches(all.filter(|&it| stored.leader(it) != named.leader(it)));
+            (stored, vacant, differing)
         };
-        let (stored, vacant) = keelway_pool::run(Queue::Upkeep, read).await;
+        let (stored, vacant, differing) = keelway_pool::run(Queue::Upkeep, read).await;
         let open = self.open_to(rank, &slots, &notes, vacant);
+        let refused = &differing & &open.gaps(&slots).collect();
+        let agreed = RangeInclusiveSet::from_iter(refused.gaps(&slots));
         // The giver is stored first. After a crash, leaders without one would pass for the first upstream's.
-        Self::store(&mut notes, host, |it| self.claim(rank, &open, it)).await;
+        let change = |notes: &mut Notes| {
+            self.claim(rank, &open, notes);
+            notes.unback(&(&differing & &open), |_| true);
+            notes.unback(&refused, |key| Some(*key) == self.named[rank].key);
+        };
+        Self::store(&mut notes, host, change).await;
         let merge = move || {
             let kept =
                 open.gaps(&slots).flatten().filter_map(|slot| Some((slot, *stored.leader(slot)?)));
             theirs.corrected_by(&Schedule::from_leaders(kept))
         };
-        host.take_leaders(keelway_pool::run(Queue::Upkeep, merge).await).await
+        host.take_leaders(keelway_pool::run(Queue::Upkeep, merge).await).await?;
+        Self::store(&mut notes, host, |it| self.back(rank, agreed, it)).await;
+        Ok(())
     }
 
     /// Those of `slots` whose leaders this upstream may set. Leaders of unknown origin count as the first's.
@@ -181,6 +206,11 @@ impl Ranking {
     fn claim(&self, rank: usize, slots: &RangeInclusiveSet<u64>, notes: &mut Notes) {
         let Some(key) = self.named[rank].key else { return };
         slots.iter().for_each(|it| notes.set_giver(it.clone(), key));
+    }
+
+    fn back(&self, rank: usize, slots: RangeInclusiveSet<u64>, notes: &mut Notes) {
+        let Some(key) = self.named[rank].key else { return };
+        slots.into_iter().for_each(|it| notes.back(it, key));
     }
 
     /// Takes a word of `signer`, which an upstream that is named with its key has now.
@@ -224,12 +254,12 @@ impl Ranking {
     }
 }
 
-/// The stretches of `slots` that have no leader.
-fn vacancies(schedule: &Schedule, slots: RangeInclusive<u64>) -> Vec<RangeInclusive<u64>> {
+/// The runs of these rising slots.
+fn stretches(slots: impl Iterator<Item = u64>) -> RangeInclusiveSet<u64> {
     let mut all = Vec::<RangeInclusive<u64>>::new();
-    for slot in slots.filter(|&slot| schedule.leader(slot).is_none()) {
+    for slot in slots {
         let first = all.pop_if(|last| last.end() + 1 == slot).map_or(slot, |last| *last.start());
         all.push(first..=slot);
     }
-    all
+    all.into_iter().collect()
 }

@@ -97,19 +97,11 @@ impl<'a> Trust<'a> {
         call: &mut Call,
         host: &impl Host,
     ) -> io::Result<()> {
-        let Told::Pieces(mut pieces) = call.ask(&Ask::Pieces).await? else {
+        let Told::Pieces(pieces) = call.ask(&Ask::Pieces).await? else {
             return Err(wrong_answer());
         };
-        let own = host.schedule();
-        let lacking = move || {
-            let is_own = |piece: &mut Piece| Piece::of(&own, piece.slots()).as_ref() == Some(piece);
-            let agreed = Vec::from_iter(pieces.extract_if(.., is_own).map(|it| it.slots()));
-            pieces.sort_by_key(|piece| !piece.distance_to(tip.unwrap_or(u64::MAX)));
-            (pieces, agreed)
-        };
-        let agreed;
-        (self.to_fetch, agreed) = keelway_pool::run(Queue::Upkeep, lacking).await;
-        self.ranking.confirm(self.rank, &agreed, host).await;
+        self.to_fetch = self.ranking.confirm(self.rank, pieces, host).await;
+        self.to_fetch.sort_by_key(|piece| !piece.distance_to(tip.unwrap_or(u64::MAX)));
         (self.trouble, self.lists_at) = (None, Instant::now() + LONGEST_RETRY);
         Ok(())
     }

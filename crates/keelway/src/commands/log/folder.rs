@@ -83,7 +83,7 @@ impl Folder {
 
     /// The leaders of the named files and the stored epochs.
     pub fn schedule(&self) -> anyhow::Result<Schedule> {
-        Ok(self.epochs().leaders().corrected_by(&load_schedule(&self.schedule_files)?))
+        Ok(self.epochs().leaders_of_log().corrected_by(&load_schedule(&self.schedule_files)?))
     }
 
     pub fn read(&self, subfolder: &str) -> Result<LogReader, LogError> {

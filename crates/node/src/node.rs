@@ -368,7 +368,7 @@ fn open(
     let stored = Layers::stored(&settings);
     let (filed, schedule_files) = schedules::start(host.schedule, &settings, stored.timing())?;
     let layers = Layers { filed, ..stored };
-    let schedule = layers.schedule_of_log();
+    let (schedule, of_log) = (Arc::new(layers.schedule()), layers.schedule_of_log());
     let folder = DataFolder::open(&settings.data_dir).map_err(LedgerError::from)?;
     if settings.slot_ms_from_upstream {
         observing::start::store_timing(&*folder.disk, &settings.slot_timing());
@@ -413,11 +413,11 @@ fn open(
     log.headroom_bytes = Ledger::headroom_bytes(log);
     log.cache_bytes = log.cache_bytes.min(plan.log_cache_bytes);
     let ledger_settings = LedgerSettings { log, memory: plan.sets, mark: rand::random() };
-    let mut ledger = Ledger::start(disk, ledger_settings, &mut tracker, &schedule, now)?;
+    let mut ledger = Ledger::start(disk, ledger_settings, &mut tracker, &of_log, now)?;
     let reader = ledger.log().reader();
-    let schedule = Arc::new(Mutex::new(Arc::new(schedule)));
+    let schedule_of_log = Arc::new(Mutex::new(Arc::new(of_log)));
     let signers = ledger.follow_schedule({
-        let schedule = schedule.clone();
+        let schedule = schedule_of_log.clone();
         move || schedule.lock().clone()
     });
     let archive = Archive::new(reader.clone()).checked_by(signers);
@@ -427,7 +427,7 @@ fn open(
     let mut owner = Owner::new(plan.sets);
     owner.note_memory(room.measure(), now.monotonic);
     let shared = Shared::new(owner);
-    shared.set_schedule(schedule.lock().clone());
+    shared.set_schedule(schedule.clone());
 
     let core = Core {
         vain_searches: Default::default(),
@@ -438,8 +438,8 @@ fn open(
         clock,
         tip: Mutex::new(tracker),
         stored_pace: Mutex::new(stored_pace),
-        schedule: Mutex::new(Arc::new(layers.schedule())),
-        schedule_of_log: schedule,
+        schedule: Mutex::new(schedule),
+        schedule_of_log,
         layers: Mutex::new(layers),
         rpcs: rpc::shared::Rpcs::new(&settings.rpc),
         epoch_writer: Default::default(),

@@ -98,7 +98,7 @@ pub struct Readiness {
     pub peers: Result<(), String>,
     /// Subscriptions don't wait for `peers`, since the log would trim what they have yet to read.
     pub serves_early: bool,
-    /// No call of a consumer waits for `peers`, since those wait for an epoch from the host.
+    /// No call of a consumer waits for `peers`, since those wait for an epoch from the host, or have all gone.
     pub serves_all_calls: bool,
     /// Why the node is not up to date. Consumers are served all the same.
     pub lag: Option<String>,

@@ -83,6 +83,10 @@ pub(super) struct CatchUp {
     /// Peers that were replaced.
     failed: BTreeSet<PublicKey>,
     answered: BTreeSet<PublicKey>,
+    /// Those of them that can't be reached any more, or are sources that catch up again.
+    away: BTreeSet<PublicKey>,
+    /// Since when all of them are.
+    alone_since: Option<Duration>,
     /// The window at the first poll that was answered, or since the tip jumped.
     owed: Option<Range<u64>>,
     /// The most data indices that a fetch of a whole block has checked of each slot.
@@ -110,6 +114,8 @@ impl CatchUp {
             matched,
             failed,
             answered,
+            away: BTreeSet::new(),
+            alone_since: None,
             owed,
             fetched,
             tip,
@@ -146,14 +152,28 @@ impl CatchUp {
         }
     }
 
+    pub fn note_absence(&mut self, peer: PublicKey) {
+        self.away.extend(self.answered.get(&peer));
+    }
+
+    /// Whether the node has caught up with nobody, and has nobody to catch up with.
+    fn is_alone(&self) -> bool {
+        self.matched.is_empty() && self.answered.is_subset(&self.away)
+    }
+
     /// A peer has answered. Failures from before the first answer may have been this node's own
     /// network, or peers that had not started yet, so those peers are tried again.
     pub fn note_answer(&mut self, peer: PublicKey, poll: &OpenPoll) {
-        self.answered.insert(peer);
+        if self.is_alone() {
+            self.failed.clear();
+            self.owed.iter_mut().for_each(|owed| owed.end = owed.end.max(poll.slots.end));
+        }
         if self.owed.is_none() {
             (self.owed, self.polled_from) = (Some(poll.slots.clone()), poll.doubted_from);
-            self.failed.clear();
         }
+        self.answered.insert(peer);
+        self.away.remove(&peer);
+        self.alone_since = None;
     }
 
     /// Live slots don't count, or they would keep the node waiting for a withholder for ever.
@@ -240,7 +260,7 @@ impl CatchUp {
             self.failed.clear();
             self.gives_up_at = None;
         }
-        for peers in [&mut self.matched, &mut self.answered, &mut self.failed] {
+        for peers in [&mut self.matched, &mut self.answered, &mut self.away, &mut self.failed] {
             peers.retain(|peer| roster.list.index_of(peer).is_some());
         }
     }
@@ -274,7 +294,9 @@ impl CatchUp {
         if matched >= needed && (!roster.list.is_weighed() || roster.may_all_lie(unmatched)) {
             return Readiness::Ready;
         }
-        if self.owed.is_none() {
+        if self.is_alone() {
+            self.alone_since = self.alone_since.or(self.owed.as_ref().map(|_| now));
+            self.gives_up_at = None;
             if !is_any_untried {
                 self.failed.clear();
             }
@@ -367,6 +389,8 @@ impl Repairer {
             let wait = if lacks_no_more { WAIT_FOR_LEADERS } else { WAIT };
             self.has_let_host_in |= now >= *catch_up.lacks_leaders_since.get_or_insert(now) + wait;
         }
+        // Consumers wait no longer for peers that have gone than for those that withhold.
+        self.has_let_host_in |= catch_up.alone_since.is_some_and(|since| now >= since + WAIT);
         let mut slots_behind = 0;
         for partner in &self.partners {
             let Some(owed) = &partner.debt else { continue };

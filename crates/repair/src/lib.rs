@@ -158,7 +158,7 @@ pub struct Repairer {
     plans: BTreeMap<u64, SlotPlan>,
     /// `None` once the node is ready.
     catch_up: Option<CatchUp>,
-    /// Catching up has waited too long for leaders that only a consumer may be able to name.
+    /// Catching up has waited too long for peers that have gone, or for leaders that only a consumer may name.
     has_let_host_in: bool,
     contact: Contact,
     witnesses: Witnesses,
@@ -420,6 +420,7 @@ impl Repairer {
                 partner.set_offers(poll, offers, leaders);
                 (partner.debt, partner.beyond_poll) = (None, None);
                 self.roster.note_error(&partner.identity, SOURCE_UNREADY);
+                catch_up.note_absence(partner.identity);
                 return catch_up.note_failure(partner.identity);
             };
             // A source that lags and has offers gives them at every other poll.
@@ -604,9 +605,11 @@ impl Repairer {
         match fault {
             Fault::Silent => {
                 self.counters.silent_partners += 1;
-                match has_answered {
-                    true => self.comparisons.note_silence(identity),
-                    false => self.comparisons.note_absence(identity),
+                if has_answered {
+                    self.comparisons.note_silence(identity);
+                } else {
+                    self.comparisons.note_absence(identity);
+                    self.catch_up.iter_mut().for_each(|catch_up| catch_up.note_absence(identity));
                 }
             }
             Fault::Fruitless => self.counters.fruitless_partners += 1,

@@ -1052,6 +1052,28 @@ fn a_spare_catches_up_only_with_a_primary_that_has() {
 }
 
 #[test]
+fn a_node_whose_peers_go_away_while_it_catches_up_is_ready_only_with_its_window() {
+    // A spare whose primary restarts or dies, and a member whose only live peer dies.
+    for (me, members, away, back) in
+        [(77, 1, Some(Answer::CatchingUp), 0), (77, 1, None, 0), (3, 4, None, 1)]
+    {
+        let mut node = Node::new(me, members, 0, TIP - 10);
+        node.run(1, |peer, request| match (peer, request) {
+            (1.., _) | (_, Request::Sets { .. }) => None,
+            _ => serve(TIP - 10..TIP, 32, request),
+        });
+        node.run(3, |_, _| None);
+        node.run(60, |_, _| away.clone());
+        assert!(!node.is_ready() && node.repairer.serves_all_calls());
+        while !node.is_ready() {
+            assert!(node.now.as_secs() < 100);
+            node.step(|peer, request| serve(TIP - 10..TIP, 32, request).filter(|_| peer == back));
+        }
+        assert!((TIP - 10..TIP).all(|it| node.view.slots[&it].holding.ranges == block(32).ranges));
+    }
+}
+
+#[test]
 fn a_spare_catches_up_with_all_that_a_lagging_primary_has() {
     for held in [TIP..TIP, TIP - 10..TIP] {
         let (mut spare, mut was_warned) = (Node::new(77, 1, 0, TIP - 10), false);

@@ -144,7 +144,9 @@ impl Host for PeerHost {
         let serves_early = repairer.serves_consumers() && *repairer.readiness() != Readiness::Ready;
         if serves_early && repairer.serves_all_calls() {
             if !self.core.readiness.lock().serves_all_calls {
-                tracing::warn!("serving consumers before catching up, since it waits for an epoch");
+                tracing::warn!(
+                    "serving consumers before catching up, since it waits for an epoch or a peer"
+                );
                 self.core.change_readiness(|readiness| readiness.serves_all_calls = true);
             }
         } else if serves_early && !self.core.readiness.lock().serves_early {

@@ -314,6 +314,8 @@ impl Ledger {
         let torn = self.journal.torn_slots();
         torn.runs().flatten().for_each(|slot| self.load(slot, now));
         self.sequencer.note_torn(torn);
+        let unwritable = self.journal.write_backs.unwritable(&self.journal.log.reader());
+        self.sequencer.note_unwritable(unwritable);
         self.sequencer.settle(now, &mut self.journal);
         self.sequencer.doubt_closed(self.journal.signers.lacking());
         self.sequencer.tick(window.into(), now, &mut self.journal);

@@ -9,13 +9,15 @@ use std::time::Duration;
 use bytes::Bytes;
 use keelway_fragment::{SetKey, WholeSet};
 use keelway_log::{Entry, Log, LogReader, Position};
-use keelway_types::{Claim, Record};
+use keelway_types::{Claim, Record, SlotSet};
 
 use crate::decode_record;
 
 /// A bad sector takes long to read, so the pauses between tries grow up to this.
 const LONGEST_PAUSE: Duration = Duration::from_secs(30);
 const FIRST_PAUSE: Duration = Duration::from_millis(200);
+/// Once the pause is this long, the fault is no passing one.
+const LASTING_PAUSE: Duration = Duration::from_millis(800);
 
 /// Each with its record's position. It never waits for the disk.
 pub fn torn_sets(log: &LogReader) -> impl Iterator<Item = (Position, Claim)> + use<> {
@@ -67,6 +69,16 @@ impl WriteBacks {
             self.pause = (2 * self.pause).clamp(FIRST_PAUSE, LONGEST_PAUSE);
             self.next_try = now + self.pause;
         }
+    }
+
+    /// The slots whose torn sets have all come back, and keep failing to be written.
+    pub fn unwritable(&self, log: &LogReader) -> SlotSet {
+        if self.pause < LASTING_PAUSE {
+            return SlotSet::default();
+        }
+        let lacked = torn_sets(log).filter(|(position, _)| !self.waiting.contains_key(position));
+        let lacked = lacked.map(|(_, claim)| claim.key.slot).collect();
+        SlotSet::from_iter(self.waiting.values().map(|(key, _)| key.slot)).without(&lacked)
     }
 }
 

@@ -78,7 +78,7 @@ impl LogReader {
         let len = skip + RECORD_HEAD_BYTES + MAX_META_BYTES + blob.len();
         let stored = file.read_noting(start, len, &mut unreadable)?;
         // The first and the last block hold other records too, which must not get what a drive misread.
-        if !unreadable.is_empty() || file.read(start, len)? != stored {
+        if file.read(start, len)? != stored {
             return Err(folder.damaged(position));
         }
         let head = stored.get(skip..).and_then(|it| RecordHead::parse(folder.secret, position, it));
@@ -90,11 +90,20 @@ impl LogReader {
             return Ok(false);
         };
         let kept = KEPT_BLOB_BYTES.min(blob.len());
+        // A drive mends a bad sector when it is written, but only the blob's own bytes can be supplied.
+        let is_supplied = |at| place.start + kept <= at && at + BLOCK_BYTES <= place.end;
+        unreadable.retain(|at| ((at - start) as usize) < place.end);
+        if !unreadable.iter().all(|at| is_supplied((at - start) as usize)) {
+            return Err(folder.damaged(position));
+        }
         blocks[place.clone()][kept..].copy_from_slice(&blob[kept..]);
         if !head.matches(folder.secret, position, &blocks[place]) {
             return Ok(false);
         }
         file.write_durably(start, &blocks)?;
+        if !unreadable.is_empty() && file.read(start, blocks.len())? != blocks[..] {
+            return Err(folder.damaged(position));
+        }
         folder.torn.known.lock().remove(&position);
         folder.torn.ended.fetch_add(1, SeqCst);
         folder.torn.is_unsaved.store(true, SeqCst);

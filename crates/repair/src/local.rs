@@ -252,7 +252,9 @@ impl View {
             scheduled.chain(outside).filter(|&slot| !lacking.has_ended(slot)).filter_map(|slot| {
                 let ended = match sequencer.status(slot) {
                     SlotStatus::Unseen | SlotStatus::Open => false,
-                    SlotStatus::Complete | SlotStatus::Abandoned => !sequencer.is_block_torn(slot),
+                    SlotStatus::Complete | SlotStatus::Abandoned => {
+                        !sequencer.seeks_torn_sets(slot)
+                    }
                     // It takes no more packets. Its proof comes by a comparison.
                     SlotStatus::Closed => return None,
                 };

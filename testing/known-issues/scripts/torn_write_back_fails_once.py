@@ -2,6 +2,7 @@
 is sound from then on.
 
   how=flip     or `eio`, or `bad`: every read of that sector fails
+  mends=1      a write mends that bad sector, and then no set may stay torn
   nodes=1      with 3, the node is a member, and its peers have the block
   window=8     lets the slot leave the window
   control=1    every read is right
@@ -10,7 +11,7 @@ Exit 1 if `patience` (30) seconds later a follower lacks the block, although the
 again every second.
 """
 
-from rigs.basics import CONTROL, now, opt, sleep
+from rigs.basics import CONTROL, now, opt, sleep, until
 from rigs.chains import leaders, send_next
 from rigs.cluster import Node, main
 from rigs.commands import said
@@ -41,7 +42,7 @@ async def case(net):
         await node.start()
         await sleep(0.5)
         if not CONTROL:
-            drive.tell(opt("how", "flip"), 1)
+            drive.tell(opt("how", "flip"), 1 + opt("mends", 0))
         net.heal()
         net.send(block.sets[-1].fragments, [node])
         await sleep(0.5)
@@ -57,7 +58,9 @@ async def case(net):
         )
         follow.stop()
         print(*said(node, "tor"), sep="\n")
-        return not follow.has(block)
+        if opt("mends", 0) and not await until(lambda: torn_count(node) == 0, 20):
+            return True
+        return not (follow.has(block) and await until(node.ready, 15))
 
 
 main(case)

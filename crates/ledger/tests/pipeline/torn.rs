@@ -31,6 +31,23 @@ fn a_write_back_that_fails_is_tried_again() {
 }
 
 #[test]
+fn a_block_that_the_disk_will_not_take_back_is_sought_no_more() {
+    let (mut rig, sets) = (rig_with(Setup::default()), block(9, &[SMALL]));
+    let at = rig.tear(&sets[0]);
+    rig.disk.fail_reads_at("0000000000.segment", at.offset().into());
+    for has_come in [false, true] {
+        for _ in 0..5 {
+            rig.pass(Duration::from_secs(1));
+            rig.move_window(Window::EVERYTHING);
+        }
+        let sequencer = rig.pipeline.books.sequencer();
+        assert!(sequencer.lacks_block(9));
+        assert_eq!(sequencer.takes_block(9, Window::EVERYTHING), !has_come);
+        rig.send(&sets[0].fragments);
+    }
+}
+
+#[test]
 fn a_sync_that_fails_in_a_write_back_ends_the_ledger() {
     let (mut rig, sets) = (rig_with(Setup::default()), block(9, &[SMALL]));
     rig.tear(&sets[0]);

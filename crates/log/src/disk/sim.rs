@@ -150,6 +150,7 @@ struct State {
     misread: Option<(FileId, u64, u32)>,
     /// A byte of a file at which reads fail.
     bad_block: Option<(FileId, u64)>,
+    mends_by_writing: bool,
     /// A file that this user may not open.
     forbidden: Option<FileId>,
     allows_threads: bool,
@@ -233,6 +234,7 @@ impl SimDisk {
             hangs: false,
             misread: None,
             bad_block: None,
+            mends_by_writing: false,
             forbidden: None,
             allows_threads: false,
             clock: None,
@@ -393,6 +395,11 @@ impl SimDisk {
     pub fn fail_reads_at(&self, name: &str, offset: u64) {
         let mut state = self.0.lock();
         state.bad_block = state.held.names.get(name).map(|&file| (file, offset));
+    }
+
+    /// Has a write to that byte end the fault, as in a drive with spare sectors.
+    pub fn mend_by_writing(&self, mends: bool) {
+        self.0.lock().mends_by_writing = mends;
     }
 
     /// Lets this file be renamed and removed, but not opened, as if it were another user's.
@@ -567,6 +574,8 @@ impl DiskFile for SimFile {
     fn write(&self, offset: u64, blocks: &Blocks) -> io::Result<()> {
         let mut state = self.disk.0.lock();
         state.step()?;
+        let (mends, place) = (state.mends_by_writing, offset..offset + blocks.len() as u64);
+        state.bad_block.take_if(|(file, at)| mends && *file == self.file && place.contains(at));
         let room = state.free_bytes().unwrap_or(u64::MAX);
         let contents = self.contents(&mut state)?;
         let fits = room.saturating_add(contents.bytes.len() as u64).saturating_sub(offset);

@@ -244,6 +244,27 @@ fn a_ring_that_is_unreadable_or_overwritten_costs_nothing() {
 }
 
 #[test]
+fn a_blob_is_restored_over_a_bad_sector_only_if_that_is_its_own_and_then_reads() {
+    for (into_blob, is_mended) in [(5000, true), (5000, false), (SET.len() as u32, true)] {
+        let it = crashed(0);
+        it.lose_commit();
+        let mut log = start(&it.disk);
+        log.seal().unwrap();
+        it.disk.fail_reads_at(&segment_name(0), (it.set.offset() + into_blob).into());
+        it.disk.mend_by_writing(is_mended);
+        if (into_blob, is_mended) == (5000, true) {
+            assert!(log.restore(it.set, SET).unwrap());
+        } else {
+            assert!(log.restore(it.set, SET).is_err() && log.reader().torn().len() == 1);
+            it.disk.fail_reads_at("no file", 0);
+            assert!(log.restore(it.set, SET).unwrap());
+        }
+        it.disk.power_loss();
+        assert!(read_all(&start(&it.disk).reader()).unwrap() == it.records);
+    }
+}
+
+#[test]
 fn a_fault_in_a_blob_that_was_restored_is_damage() {
     for later_segments in 0..3 {
         let it = crashed(0);

@@ -151,6 +151,8 @@ pub struct Sequencer {
     doubted_closed: SlotSet,
     /// See [`Self::note_torn`].
     torn: SlotSet,
+    /// See [`Self::note_unwritable`].
+    unwritable: SlotSet,
     /// The slots whose links to other blocks are to be checked again, since a torn set may have hidden a conflict.
     mended: BTreeSet<u64>,
     unproven: BTreeMap<u64, torn::Unproven>,

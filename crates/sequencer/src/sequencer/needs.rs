@@ -110,7 +110,7 @@ impl Sequencer {
         let begins_at = self.begins_at.min(self.late.wanted.first().unwrap_or(u64::MAX));
         let begins_at = self.missed.floor.map_or(u64::MAX, |floor| floor.max(begins_at));
         let decided = (self.slots.iter())
-            .filter(|&(&slot, it)| !it.may_complete() && !self.is_block_torn(slot));
+            .filter(|&(&slot, it)| !it.may_complete() && !self.seeks_torn_sets(slot));
         let mut ended = self.late.wanted.clone();
         // In the regular window, repair goes on with an expired slot as with an open one.
         let mut gaps = self.missed.gaps.clone();
@@ -168,7 +168,7 @@ impl Sequencer {
         let lacking = self.lacking(window);
         lacking.has_ended(slot)
             || lacking.contains(slot) && slot >= window.first
-            || self.is_block_torn(slot)
+            || self.seeks_torn_sets(slot)
     }
 
     /// Whether the log accounts for this slot, and has no whole block of it.

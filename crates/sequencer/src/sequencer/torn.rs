@@ -70,6 +70,11 @@ impl Sequencer {
         }
     }
 
+    /// Takes those of them that lack nothing but a disk that takes their sets, in place of the last ones.
+    pub fn note_unwritable(&mut self, slots: SlotSet) {
+        self.unwritable = slots;
+    }
+
     /// The slot has broken a rule, and only a torn set could prove that. It delivers nothing until it is whole, and is
     /// then checked again.
     pub(super) fn park(&mut self, conflict: Unproven, turn: &mut Turn<'_>) {
@@ -114,7 +119,7 @@ impl Sequencer {
                     && state.ending != super::Ending::Abandoned
                     && !state.conflicts.iter().any(|kind| kind.abandons())
             }
-            None => self.is_block_torn(slot),
+            None => self.seeks_torn_sets(slot),
         }
     }
 
@@ -136,6 +141,11 @@ impl Sequencer {
                 Some(state) => state.ending == super::Ending::Complete,
                 None => self.closed.contains(slot),
             }
+    }
+
+    /// Whether the slot's block is torn, and a peer's copy would help.
+    pub fn seeks_torn_sets(&self, slot: u64) -> bool {
+        self.is_block_torn(slot) && !self.unwritable.contains(slot)
     }
 
     /// Takes a set of a whole block from a peer. Returns whether that block is of no other use.

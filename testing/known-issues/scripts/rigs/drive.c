@@ -7,7 +7,7 @@
 // `mark HEX` names the sector that holds these 16 bytes, once they are written. After `arm`, the
 // power fails during the flush after that write, and all other sectors reach the medium. The Nth next
 // read of that sector has a wrong bit after `flip N`, fails after `eio N`, and waits after `late MS N`.
-// Every read of it fails after `bad 1`.
+// Every read of it fails after `bad 1`, and until it is written after `bad 2`.
 //
 // Each answer has the misreads that are left, the reads of that sector, and whether the power is cut.
 #define _GNU_SOURCE
@@ -126,6 +126,8 @@ static void *serve(void *_) {
         seeks_mark = 0, sector = (w->offset + (marked - data)) & ~511L;
         memcpy(old_sector, bytes + sector, 512);
       }
+      if (is_bad == 2 && sector - w->offset < w->size)
+        is_bad = 0;
       memcpy(bytes + w->offset, data, w->size);
       if (durable && !is_cut) {
         *newest = malloc(sizeof **newest + w->size);

@@ -72,6 +72,7 @@ impl Assembly {
     }
 
     /// Takes a follower's next event, and calls `give` for each batch that this completes.
+    /// A batch that is left out is given as an empty one.
     /// `lacked` is what [`Self::lacks`] has asked for, if the log still has it.
     pub fn take(
         &mut self,
@@ -80,9 +81,6 @@ impl Assembly {
         give: impl FnMut(Part, &[u8]),
     ) {
         match event {
-            FollowKind::Range(range) if lacked.is_none() && self.lacks(event).is_some() => {
-                self.give_up(range.slot, "the log no longer has the start of a batch");
-            }
             FollowKind::Range(range) if !self.ended.contains(&range.slot) => {
                 self.cut(range, lacked.unwrap_or_default(), give);
                 self.make_room();
@@ -98,7 +96,6 @@ impl Assembly {
     }
 
     fn cut(&mut self, range: &Range, lacked: Vec<u8>, mut give: impl FnMut(Part, &[u8])) {
-        const TOO_LARGE: &str = "a batch is too large for the feed of entries";
         let (slot, mut start) = (range.slot, 0);
         let last_root = range.root[..].try_into().unwrap_or_default();
         for end in range.batch_ends.iter().map(|&end| end as usize) {
@@ -106,33 +103,41 @@ impl Assembly {
             let begun = self.begun.remove(&slot);
             let indices =
                 begun.as_ref().map_or(range.start, |it| it.whole.indices.start)..range.end;
+            let whole_bytes = begun.as_ref().map_or(0, |it| it.whole.bytes) + last_part.len();
             let entries = match begun {
                 Some(begun) => [&lacked[..], &begun.held, &last_part].concat().into(),
                 None => last_part,
             };
             let (bytes, bytes_after) = (entries.len(), range.data.len() - end);
-            match bytes {
+            match whole_bytes {
                 0 => {}
-                1..=LARGEST_BATCH_BYTES => {
+                1..=LARGEST_BATCH_BYTES if bytes == whole_bytes => {
                     give(Part { slot, indices, last_root, bytes, bytes_after }, &entries)
                 }
-                _ => return self.give_up(slot, TOO_LARGE),
+                _ => {
+                    let why = match whole_bytes > LARGEST_BATCH_BYTES {
+                        true => "it is too large",
+                        false => "the log no longer has its start",
+                    };
+                    tracing::warn!(slot, "the feed of entries leaves out a batch, since {why}");
+                    give(Part { slot, ..Part::default() }, &[])
+                }
             }
         }
         let rest = &range.data[start..];
         if rest.is_empty() {
             return;
         }
-        let Begun { whole, held, fed_by, .. } = self.begun.entry(slot).or_default();
+        let Begun { whole, let_go, held, fed_by } = self.begun.entry(slot).or_default();
         let first_index = if whole.bytes == 0 { range.start } else { whole.indices.start };
         let (indices, bytes) = (first_index..range.end, whole.bytes + rest.len());
-        if bytes > LARGEST_BATCH_BYTES {
-            return self.give_up(slot, TOO_LARGE);
-        }
         self.ranges_taken += 1;
         (*whole, *fed_by) =
             (Part { slot, indices, last_root, bytes, bytes_after: 0 }, self.ranges_taken);
-        held.extend_from_slice(rest);
+        match bytes > LARGEST_BATCH_BYTES {
+            true => (*let_go, *held) = (None, Vec::new()),
+            false => held.extend_from_slice(rest),
+        }
     }
 
     fn held_bytes(&self) -> usize {
@@ -145,11 +150,6 @@ impl Assembly {
             let Some(stalest) = holding.min_by_key(|it| it.fed_by) else { break };
             (stalest.let_go, stalest.held) = (Some(stalest.whole.clone()), Vec::new());
         }
-    }
-
-    fn give_up(&mut self, slot: u64, why: &str) {
-        tracing::warn!(slot, "{why}; that slot gives no more entries");
-        self.end(slot);
     }
 
     fn end(&mut self, slot: u64) {
@@ -201,12 +201,12 @@ mod tests {
     }
 
     #[test]
-    fn leaders_whose_batches_are_too_large_or_never_end_stop_only_their_own_slots() {
+    fn leaders_whose_batches_are_too_large_or_never_end_lose_only_those() {
         let large = vec![b'!'; 1 << 20];
         let mut events = vec![range(1, b"hon", &[])];
         events.extend([&[][..], &[], &[], &[1 << 20], &[1]].map(|ends| range(2, &large, ends)));
         events.extend((3..30).map(|slot| range(slot, &large, &[])));
         events.push(range(1, b"est", &[3]));
-        assert_eq!(given(events), ["1 honest"]);
+        assert_eq!(given(events), ["2 ", "2 !", "1 honest"]);
     }
 }

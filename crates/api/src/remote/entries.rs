@@ -127,6 +127,9 @@ async fn read_again<T: Send + 'static>(
     part: Part,
     then: impl FnOnce(Vec<u8>) -> T + Send + 'static,
 ) -> Option<T> {
+    if part.bytes == 0 {
+        return Some(then(Vec::new()));
+    }
     let archive = feed.archive_with(part.slot, part.indices.end).await;
     keelway_pool::run(Queue::Remote, move || part.read(&archive).map(then)).await
 }

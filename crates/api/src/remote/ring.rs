@@ -68,7 +68,12 @@ impl Piece {
 
 /// Adds a slot's next batch, which is `part` of the log, to `pieces` and their data.
 pub(super) fn add_batch(pieces: &mut Vec<(Piece, Vec<u8>)>, part: Part, batch: &[u8]) {
+    // It stands for bytes that are left out, and a piece can be read again only if its bytes are in a row.
+    if batch.is_empty() {
+        return pieces.push((Piece { part, lengths: vec![0] }, Vec::new()));
+    }
     if let Some((last, data)) = pieces.last_mut()
+        && !data.is_empty()
         && last.part.slot == part.slot
         && last.starts_message()
         && last.most_encoded_bytes() + HEAD_BYTES + batch.len() <= ENTRIES_PIECE_BYTES
@@ -174,6 +179,17 @@ mod tests {
         let lengths = pieces.iter().map(|(piece, _)| piece.part.bytes);
         assert_eq!(Vec::from_iter(lengths), [201, full, full, full, 1, 10]);
         assert!(pieces.iter().flat_map(|(piece, data)| piece.encode(data)).eq(messages));
+    }
+
+    #[test]
+    fn a_batch_that_is_left_out_is_an_empty_message_in_a_piece_of_its_own() {
+        let (mut pieces, batches) = (Vec::new(), ["a", "", "b"]);
+        for batch in batches {
+            let part = Part { slot: 1, bytes: batch.len(), ..Part::default() };
+            add_batch(&mut pieces, part, batch.as_bytes());
+        }
+        let decode = |it: Bytes| <Entry as prost::Message>::decode(&it[PREFIX_BYTES..]).unwrap();
+        assert!(pieces.iter().map(|(piece, data)| decode(piece.encode(data)).entries).eq(batches));
     }
 
     #[test]

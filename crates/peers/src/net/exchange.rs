@@ -210,8 +210,15 @@ impl Greeter {
             // itself alone.
             let own = self.directory.own_record().filter(|_| self.directory.is_joined());
             self.directory.update_later(|state| {
-                own.inspect(|own| state.file_own_word(own));
-                state.book.page_for(query)
+                own.iter().for_each(|own| state.file_own_word(own));
+                let mut page = state.book.page_for(query);
+                // To the only key with stake, this node's record would suggest that its stakes are old.
+                let is_only_member =
+                    state.membership.is_open() && !state.membership.stakes.names_other_than(&peer);
+                if let Some(own) = own.filter(|it| is_only_member && it.identity != peer) {
+                    page.retain(|record| record != own.bytes());
+                }
+                page
             })
         });
         let is_joined = self.directory.knows_members();

@@ -253,3 +253,19 @@ async fn a_node_does_not_join_while_its_stakes_name_none_of_the_running_members(
     sleep(DRAIN).await;
     assert_eq!(sources(&world, node), 3);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_wiped_node_joins_by_an_entrypoint_without_stake_only_if_no_other_key_has_any() {
+    for staked in [&[1][..], &[1, 2]] {
+        let (mut world, node) = (joined(&[1; 3], 2).await, (1, LISTED));
+        give_stakes(&world, &stakes_of(staked));
+        sleep(2 * DRAIN).await;
+        world.stop(node);
+        let mut folder = world.new_folder(node);
+        folder.stakes = stakes_of(staked).into();
+        world.folders.insert(node, folder);
+        world.start(node);
+        sleep(2 * DRAIN).await;
+        assert_eq!(world.directory(node).unwrap().is_joined(), staked == [1]);
+    }
+}

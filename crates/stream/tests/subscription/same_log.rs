@@ -255,6 +255,34 @@ fn no_late_follows_the_conflict_of_a_block_that_replaced_a_torn_one() {
     assert!(matches!(last_event(&node), Some(Kind::Conflict(_))), "{:?}", last_event(&node));
 }
 
+/// Bug 3606.
+#[test]
+fn a_lost_blocks_rival_is_in_no_doubt_for_one_who_reads_while_it_is_being_committed() {
+    use keelway_stream::IfTooOld;
+    let [torn, rival] = [0, 1].map(|filling| block_of(2, &[(4, 0), (4, filling)]));
+    let mut node = TestNode::with(Options::new(CHAIN, 512 << 20));
+    node.sync_once();
+    node.send(&torn.sets);
+    let set = Archive::new(node.log()).sets(2).unwrap()[1].position;
+    node.restart(|disk| disk.rot_at("0000000000.segment", u64::from(set.offset()) + 500));
+    let doubts = |subscription: &mut Subscription| {
+        let events = std::iter::from_fn(|| subscription.poll().unwrap()).flat_map(|it| it.events);
+        Vec::from_iter(events.filter_map(|event| match event.kind? {
+            Kind::Late(late) => Some(late.maybe_had),
+            _ => None,
+        }))
+    };
+    let mut subscriptions = [IfTooOld::Refuse, IfTooOld::Gap, IfTooOld::Fill]
+        .map(|it| Subscription::open_with(node.log(), &Start::Oldest, it).unwrap());
+    assert!(subscriptions.iter_mut().all(|it| doubts(it).is_empty()));
+    node.send(&rival.sets);
+    node.change(|ledger, now| ledger.take(Arrival::RivalOfTorn(2), now));
+    node.append_late(2, &rival, |_| {});
+    assert!(subscriptions.iter_mut().all(|it| doubts(it).is_empty()));
+    node.commit();
+    assert_eq!(subscriptions.each_mut().map(doubts), [[false]; 3]);
+}
+
 /// Bug 3110.
 #[test]
 fn no_late_names_a_torn_block_while_its_rival_is_being_committed() {

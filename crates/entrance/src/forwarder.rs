@@ -155,9 +155,16 @@ impl Forwarder {
         let parsed = proof.iter().flat_map(|it| Fragment::parse(it, reader.chain_version()));
         // One root under two names can be in two slots.
         for fragments in Vec::from_iter(parsed).chunk_by(|a, b| a.slot() == b.slot()) {
-            let (slot, mut whole) = (fragments[0].slot(), archive.sets(fragments[0].slot()).ok()?);
-            whole.retain(|set| fragments.iter().any(|it| it.key().index == set.start()));
-            let whole = archive.read_sets(whole).flatten().map(|set| Tag::of(set.root())).collect();
+            let (slot, mut whole) = (fragments[0].slot(), Vec::new());
+            for set in archive.sets(slot).ok()? {
+                let at_its_index = fragments.iter().filter(|it| it.key().index == set.start());
+                for root in at_its_index.map(|it| it.root()).filter(|it| set.may_have_root(it)) {
+                    // A damaged set has gone too, and only the start of its root is left to know it by.
+                    let read =
+                        archive.read_sets(vec![set]).map(|it| it.map_or(root, |it| *it.root()));
+                    whole.extend(read.map(|root| Tag::of(&root)));
+                }
+            }
             let lacks_roots = self.shared.owner().lacks_roots_of(slot);
             let begun = lacks_roots.then(|| archive.check_late(slot).ok()).flatten();
             let logged = [whole, begun.map(|it| it.roots()).unwrap_or_default()];

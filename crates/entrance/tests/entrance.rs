@@ -314,6 +314,19 @@ fn a_proof_that_comes_again_after_its_slot_has_closed_repeats_no_fragment() {
 }
 
 #[test]
+fn a_late_proof_repeats_no_fragment_of_a_set_that_the_disk_has_damaged() {
+    let (mut node, [one, other]) = (Node::new(), two_versions());
+    node.rig.send(&everything(&one));
+    node.close_slot();
+    node.restart();
+    let at = Archive::new(node.rig.pipeline.books.log().reader()).sets(SLOT).unwrap()[0].position;
+    node.rig.disk.rot_at("0000000000.segment", u64::from(at.offset()) + 500);
+    node.take_proof([&one[0], &other[0]]);
+    assert_eq!(node.forward(), 1);
+    assert!(node.gone.contains(&other[0].fragments[0]));
+}
+
+#[test]
 fn a_set_leaves_out_its_fragment_that_has_gone_as_evidence() {
     let (mut node, mut peer, [one, other]) = (Node::new(), Node::new(), two_versions());
     node.rig.send(&one[0].fragments[..1]);

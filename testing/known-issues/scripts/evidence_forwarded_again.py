@@ -4,28 +4,16 @@ version, and forwards that. Its peer's whole block takes the torn one's place, a
 Exit 1 if `forward-to` gets a fragment twice. control=1 sends no single fragment.
 """
 
-import socket
-
 from rigs.basics import CONTROL, until
 from rigs.blocks import flat
 from rigs.chains import leaders
 from rigs.cluster import Consumer, main
 from rigs.log_files import commits, flip, segments
+from rigs.network import Downstream
 
 
 async def case(net):
-    downstream = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
-    downstream.bind((net.new_address(), 8002))
-    downstream.setblocking(False)
-    forwarded = []
-
-    def has(fragment):
-        try:
-            while True:
-                forwarded.append(downstream.recv(2000))
-        except BlockingIOError:
-            return fragment in forwarded
-
+    downstream = Downstream(net)
     leaders(net)
     net.flags |= dict(log_limit="64MiB")
     node, peer = net.members(2)
@@ -40,12 +28,13 @@ async def case(net):
     _, records = commits(segments(node)[0])[0][-1]
     *_, at = [at for _, _, at, size in records if size > 10_000]
     flip(segments(node)[0], at + 1000)
-    await node.start(forward_to=f"{downstream.getsockname()[0]}:8002")
+    await node.start(forward_to=downstream.address)
     if not CONTROL:
         net.send(flat(other)[:1], [node])
-        assert await until(lambda: has(flat(other)[0]), 10)
+        assert await until(lambda: downstream.count(flat(other)[0]), 10)
     net.heal()
-    assert await until(lambda: has(flat(other)[-1]), 40)
+    assert await until(lambda: downstream.count(flat(other)[-1]), 40)
+    forwarded = downstream.packets
     net.say(len(forwarded), "fragments came, of which", len(set(forwarded)), "differ")
     return len(forwarded) > len(set(forwarded))
 

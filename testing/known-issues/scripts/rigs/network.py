@@ -175,3 +175,24 @@ def greeting(
 def run_ip(*commands):
     for words in commands:
         subprocess.run(["ip", *words.split()], check=True)
+
+
+class Downstream:
+    """A socket for `forward-to`."""
+
+    def __init__(self, net):
+        self.socket, self.packets = socket.socket(socket.AF_INET, socket.SOCK_DGRAM), []
+        self.socket.bind((net.new_address(), 8002))
+        self.socket.setblocking(False)
+        self.address = f"{self.socket.getsockname()[0]}:8002"
+
+    def read(self):
+        """All that has come so far."""
+        try:
+            while True:
+                self.packets.append(self.socket.recv(2000))
+        except BlockingIOError:
+            return self.packets
+
+    def count(self, fragment):
+        return self.read().count(fragment)

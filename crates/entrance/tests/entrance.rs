@@ -32,7 +32,11 @@ struct Node {
 
 impl Node {
     fn new() -> Self {
-        let rig = Rig::with(Setup { relay: Some(Arc::new(|_, _| true)), ..Setup::default() });
+        Self::with(Setup::default())
+    }
+
+    fn with(setup: Setup) -> Self {
+        let rig = Rig::with(Setup { relay: Some(Arc::new(|_, _| true)), ..setup });
         Self { forwarder: forwarder_of(&rig), rig, noted_records: 0, gone: BTreeSet::new() }
     }
 
@@ -324,6 +328,24 @@ fn a_late_proof_repeats_no_fragment_of_a_set_that_the_disk_has_damaged() {
     node.take_proof([&one[0], &other[0]]);
     assert_eq!(node.forward(), 1);
     assert!(node.gone.contains(&other[0].fragments[0]));
+}
+
+/// Bug 3608, which is open.
+#[test]
+#[should_panic(expected = "a repeat")]
+fn a_late_proof_repeats_no_fragment_of_a_set_that_is_trimmed() {
+    let setup = Setup { log_bytes: 8 << 20, ..Setup::default() };
+    let (mut node, [one, other]) = (Node::with(setup), two_versions());
+    node.rig.send(&everything(&one));
+    for slot in 10.. {
+        node.rig.send(&everything(&block(slot, &[EVEN; 20])));
+        if node.rig.pipeline.books.log().reader().segments().start > 0 {
+            break;
+        }
+    }
+    node.close_slot();
+    node.take_proof([&one[0], &other[0]]);
+    assert_eq!(node.forward(), 1);
 }
 
 #[test]

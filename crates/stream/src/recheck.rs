@@ -6,7 +6,7 @@ use keelway_fragment::Fragment;
 use keelway_ledger::LedgerError;
 use keelway_proto::{self as proto, Kind};
 
-use crate::archive::{Archive, Holdings, Proof, has_torn_set, has_torn_version};
+use crate::archive::{Archive, Holdings, Proof, has_torn_version};
 use crate::cursor::{Cursor, Refused};
 use crate::select::{bytes_of, conflict, own_event};
 
@@ -56,7 +56,7 @@ impl Recheck {
         let what =
             if signed.has_versions && !signed.is_replaced { Refused::Late } else { Refused::Range };
         let wanted = match signed.has_versions {
-            true => cursor.wants_another_block(slot),
+            true => cursor.wants_another_block(slot, has_torn_version(self.archive.reader(), slot)),
             false => cursor.wants_refused_block(slot),
         };
         // No block follows its slot's conflict.
@@ -82,10 +82,7 @@ impl Recheck {
                 give(own_event(cursor, conflict), cursor);
             }
         }
-        // A torn version is given up before its replacement is durable.
-        let is_being_replaced = has_torn_version(self.archive.reader(), slot)
-            && !has_torn_set(self.archive.reader(), slot);
-        if !signed.has_versions && !signed.has_refusals && !is_being_replaced {
+        if !signed.has_versions && !signed.has_refusals {
             for what in [Refused::Range, Refused::Late, Refused::Proof] {
                 cursor.clear_refused(what, slot);
             }

@@ -69,10 +69,12 @@ impl Cursor {
     }
 
     /// The same for a block by another key than the slot's last, which is news even after a `block`.
-    pub(crate) fn wants_another_block(&self, slot: u64) -> Option<bool> {
+    /// So is one that `replaces_torn`, but any block that a fill has given of that slot is as good.
+    pub(crate) fn wants_another_block(&self, slot: u64, replaces_torn: bool) -> Option<bool> {
         let is_owed = slot >= self.from_slot && !self.blockless.before_start.contains(&slot);
         // A fill does not report every block that it gives, and would take this `late` for that block's.
-        let may_be_filled = self.unfilled_from.is_none_or(|first| slot < first)
+        let may_be_filled = !replaces_torn
+            && self.unfilled_from.is_none_or(|first| slot < first)
             && !self.was_refused(Refused::Range, slot);
         is_owed.then(|| may_be_filled || !self.blockless.slots.contains(&slot))
     }

@@ -167,6 +167,7 @@ class Stock:
                                 slot=body.get(1, 0),
                                 last=body.get(2 if kind == "gap" else 1, 0),
                                 reason=body[2].decode() if kind == "abandoned" else "",
+                                is_doubted_late=kind == "late" and 5 in body,
                             )
                         )
                     self.cursor = repeated(batch, 2)[0].decode()

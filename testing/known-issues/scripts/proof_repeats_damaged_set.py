@@ -1,10 +1,10 @@
-"""A member forwards a block, and its log then loses the first set: how=damage or how=trim. Its peer
-gets the leader's other version, and sends the proof.
+"""A member forwards a block, and its disk then damages that block's set. Its peer gets the leader's
+other version, and sends the proof.
 
-Exit 1 if `forward-to` gets a fragment twice. control=1 leaves the set in the log.
+Exit 1 if `forward-to` gets a fragment twice. control=1 does no damage.
 """
 
-from rigs.basics import CONTROL, opt, until
+from rigs.basics import CONTROL, until
 from rigs.blocks import flat
 from rigs.chains import leaders, send_next
 from rigs.cluster import Consumer, main
@@ -19,7 +19,7 @@ async def case(net):
 
     leaders(net)
     downstream, (node, peer) = Downstream(net), net.members(2)
-    node.flags |= dict(log_limit="8MiB", window_behind=8, forward_to=downstream.address)
+    node.flags |= dict(log_limit="64MiB", window_behind=8, forward_to=downstream.address)
     peer.flags |= dict(log_limit="64MiB", window_behind=500)
     await net.start(net.nodes)
     slot = net.tip() + 1
@@ -30,19 +30,16 @@ async def case(net):
     path, at = place()
     while max(user.blocks) < slot + 30:
         await send_next(net, net.nodes, 1, sets=1, k=2)
-    while opt("how", "damage") == "trim" and not CONTROL and path.exists():
-        await send_next(net, net.nodes, 1, sets=60)
     await node.stop()
-    if path.exists() and not CONTROL:
+    if not CONTROL:
         flip(path, at)
     downstream.read()
     await node.start()
     assert await until(node.ready, 60)
     net.send(flat(other), [peer])
     assert await until(lambda: any(map(downstream.count, flat(other))), 60)
-    last = net.block(net.tip() + 1, sets=1, k=2)
-    net.send(flat(last), [node])
-    assert await until(lambda: any(map(downstream.count, flat(last))), 30)
+    await send_next(net, [node], 1, sets=1, k=2)
+    assert await until(lambda: any(map(downstream.count, flat(net.head))), 30)
     return max(map(downstream.count, flat(own))) > 1
 
 

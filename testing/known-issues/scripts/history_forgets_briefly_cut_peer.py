@@ -3,6 +3,7 @@ The caller can't reach its holder for the first seconds of a History call.
 
 Exit 1 if the call ends well without that version. control=1 has no cut.
 Options: cut=5 (seconds) blocks=10 sets=1 k=2
+  warm=1   makes another call just before, so that the connection is open
   hold=0   the reader takes nothing for so many seconds, so a long call outlasts the cut
 """
 
@@ -37,6 +38,8 @@ async def case(net):
 
     assert await until(are_held, 20)
     await sleep(opt("idle", 0))
+    if opt("warm", 0):
+        assert (await caller.command("history", old[0].slot, last.slot, patience=60))[0] == 0
     if not CONTROL:
         net.cut([far], [caller], "brief")
     began = now()

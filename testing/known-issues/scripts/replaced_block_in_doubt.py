@@ -1,5 +1,5 @@
-"""A member's block has a torn set, so a client with `gap_if_too_old` gets `lost`. A peer's other
-version then replaces that block, on a slow drive.
+"""A member's block has a torn set, and a client with `gap_if_too_old` starts live. A peer's other
+version then replaces that block.
 
 Exit 1 if the client's `late` has `maybe_had`. control=1 leaves out `gap_if_too_old`.
 """
@@ -9,7 +9,6 @@ from rigs.basics import CONTROL, until
 from rigs.blocks import flat
 from rigs.chains import chain, leaders
 from rigs.cluster import Consumer, main
-from rigs.disks import Drive
 from rigs.torn_sets import Forking, tear
 
 
@@ -17,26 +16,25 @@ async def case(net):
     leaders(net)
     net.flags |= dict(log_limit="16MiB", window_behind=8)
     node, bystander, peer = net.members(3)
-    with Drive(node, 100, write_us=30_000):
-        await net.start(net.nodes)
-        net.cut([node, bystander], [peer], "peer")
-        await bystander.stop()
-        slot = net.tip() + 1
-        own, other = (net.block(slot, None, rng=Forking(2)) for _ in range(2))
-        user = Consumer(node, "--from-slot", slot)
-        net.send(flat(other), [peer])
-        net.send(own.sets[0].fragments + own.sets[1].fragments, [node])
-        assert await until(lambda: sum(it["event"] == "range" for it in user.events) == 2, 30)
-        await tear(node, own.sets[2], always=True)
-        await net.at(slot + 12)
-        await net.start([node, bystander])
-        client = Stock(node, slot, gap_if_too_old=not CONTROL)
-        chain(net, net.nodes)
-        assert await until(lambda: slot in client.slots("abandoned"), 30), client.error
-        net.heal("peer")
-        assert await until(lambda: slot in client.slots("late"), 60), client.error
-        client.close()
-        return any(it["is_doubted_late"] for it in client.events)
+    await net.start(net.nodes)
+    net.cut([node, bystander], [peer], "peer")
+    await bystander.stop()
+    slot = net.tip() + 1
+    own, other = (net.block(slot, None, rng=Forking(2)) for _ in range(2))
+    user = Consumer(node, "--from-slot", slot)
+    net.send(flat(other), [peer])
+    net.send(own.sets[0].fragments + own.sets[1].fragments, [node])
+    assert await until(lambda: sum(it["event"] == "range" for it in user.events) == 2, 30)
+    await tear(node, own.sets[2], always=True)
+    await net.at(slot + 12)
+    await net.start([node, bystander])
+    client = Stock(node, "live", gap_if_too_old=not CONTROL)
+    chain(net, net.nodes)
+    assert await until(lambda: client.slots("block"), 30), client.error
+    net.heal("peer")
+    assert await until(lambda: slot in client.slots("late"), 60), client.error
+    client.close()
+    return any(it["is_doubted_late"] for it in client.events)
 
 
 main(case)

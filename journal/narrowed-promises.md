@@ -156,5 +156,5 @@ A model compared the manual and the records of 0.7.0 with the contract. Here a �
 | 19 | A delivered commit is discarded if its witness is damaged too | **Still narrowed.** It takes two faults. |
 | 20 | Under 400 ms, a capped member's duty passes its upload | **Still narrowed.** §7's cap and §13's common tree contradict each other there. |
 | 21 | Forged notes make a move take 10 s. Older kernels need root for 2,500 tickets. Anyone on the path can get a ticket suspended | **Still narrowed.** They cost time or priority. |
-| 22 | A batch of over 4 MiB ends its slot's entries with no word | Known issue 3804 † |
+| 22 | A batch of over 4 MiB ends its slot's entries with no word | Fixed as [bug 3804](bugs/3804-a-huge-batch-ends-its-slots-entries.md) |
 | | The default of `serve-rate` rose, and `--chain` has a peer list 64 slots | **Still narrowed.** Neither changes an answer. |

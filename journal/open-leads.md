@@ -90,7 +90,6 @@ Models that tested or wrote these parts named the following. None has a script.
 
 ## From the seeds that tear many sets
 
-- Four seeds that tear sets often show [bug 3606](bugs/3606-needless-maybe-had.md).
 
 ## From recorded runs under random faults
 

@@ -40,7 +40,13 @@ The skipped slots had pushed the oldest true gap out of the cursor, and a fill l
 
 **Why every rule has that cost.** A missed ancestor under a fork and a slot that the chain skipped give a node the same packets, and its peers the same answers. So a rule that names the first names the second, and both get the same event.
 Each missing block's parent is unknown in turn, so that holds for every hole back to the consumer's start, and a bounded cursor has to forget some of those gaps.
-A fix would need a new kind of event, which names a slot without making cursors and fills remember it.
+
+**Why a new kind of event would not end it either.** It could name a slot without making cursors and fills remember it, but the node must still choose when to name a hole:
+
+- *Before any block is missed.* Then every skipped slot of a sound chain is named, and no consumer can tell a skipped slot from a missed one. The same sentence of the contract promises that it can.
+- *Once a block is missed.* Its unseen ancestors may lie in any hole since the consumer's start, so all of those must be named, and no delivered slot may be. Over n slots that takes n bits. The cursor and the log are bounded and n is not, so two chains with different holes leave the same state, and one of them gets a wrong answer.
+
+So no design keeps all of that promise. A rule can only choose how deep it looks.
 
 | Not built | Why |
 | --- | --- |

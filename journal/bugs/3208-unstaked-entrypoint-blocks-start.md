@@ -1,13 +1,17 @@
 # 3208: a wiped only member does not join beside an unstaked entrypoint
 
-Status: open
+Status: fixed
 
 Found by a model testing the fix of [3205](3205-joins-with-old-stakes.md).
 
 **Trigger.** A cluster's only member is wiped, and its `entrypoint` also names a running node without stake. It does not join until it names only itself.
 
-**Cause.** A page of records that holds only strangers no longer counts as joining. That stays, since the node was otherwise ready without its blocks.
+**Cause.** An entrypoint that has lost its stake still gives its own record. To the caller that is a stranger's, which suggests that its own stakes are old, so it did not join.
 
-**Meanwhile.** Name only the node itself as its entrypoint.
+**Fix.** An entrypoint leaves its record out if, by its own stakes, no key but the caller's has any.
 
-**Test.** `unstaked_entrypoint_blocks_start.py`.
+**What would not do.** To let the caller ignore such a page when its stakes name no other key: they may be the last epoch's. To leave the record out whenever the entrypoint has no stake: members no longer talk to it, so it may not know of newer ones.
+
+**Tests.** `a_wiped_node_joins_by_an_entrypoint_without_stake_only_if_no_other_key_has_any`, and `unstaked_entrypoint_blocks_start.py`.
+
+**Cost.** None. The protocol is unchanged, so an entrypoint of 6c29d806 still keeps such a node out.

@@ -10,6 +10,7 @@ Found by a model testing the fix of [3602](3602-history-forgets-a-slow-peer.md).
 
 **What was tried.** 2a671858 ended the wait at the first try at which nothing came back from the machine, which took 8 s. But a cut of 3 s then made History omit a version, and exit with 0. Removed, since this bug only costs time. `history_forgets_briefly_cut_peer.py` guards against that.
 
-**A fix to try.** Ask for two such tries, and let the mark lapse.
+**Why it stays.** Until a cut heals, the caller sees the same as if the machine had vanished. With an open connection, cuts of 8, 12 and 16 s each gave both versions, in one run each. So any shorter wait, such as two tries in place of one, turns one of those right answers into an omission.
+A connection for transfers closes after 5 s without use. A call that came 40 s after the machine had vanished took 6 s.
 
-**Test.** `vanished_member_holds_history.py`.
+**Tests.** `vanished_member_holds_history.py` is expected to fail. `history_forgets_briefly_cut_peer.py warm=1 cut=12` guards the other side.

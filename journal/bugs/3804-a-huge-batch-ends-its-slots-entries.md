@@ -1,6 +1,6 @@
 # 3804: a batch of over 4 MiB ends its slot's entries, and the client is not told
 
-Status: open
+Status: fixed
 
 Found by a model that compared the manual with the contract.
 
@@ -8,12 +8,16 @@ Found by a model that compared the manual with the contract.
 
 **Cause.** A stock gRPC client takes no message over 4 MiB. The message has only a slot and the entries, so it can't say that some are left out.
 
-None of these was built, since each harms the clients that must work unchanged:
+**Fix.** The node never sent an empty batch, so a message with empty `entries` now stands for one that is left out. The slot's later batches follow. The same goes for a batch whose start the log has trimmed, which ended its slot in silence too.
+An unchanged client fails to decode that message. It has to survive that anyway, since any leader can sign a batch that does not decode.
 
-| Option | Harm |
+| Not built | Harm |
 | --- | --- |
 | Send it, or end the stream with an error | One leader then ends every client's stream at will. There is no resuming, so they lose other leaders' batches. |
 | Split it | A batch begins with its number of entries, so the node would have to parse transactions. A liar's batch need not parse, and one entry can be too large. |
-| Leave out only that batch | The later entries would come with a hole before them that nothing marks. Now a client has a true beginning of the slot. |
+| Send a valid batch of no entries | The leader did not sign those bytes, and an unchanged client would notice nothing. |
+| Let a client name a larger limit in a header | That helps only clients that are changed. |
 
-**A fix to try.** Let a client name a larger limit in a header. That helps only clients that are changed.
+**Tests.** `leaders_whose_batches_are_too_large_or_never_end_lose_only_those` replaces a test that asserted the silence. `a_batch_that_is_left_out_is_an_empty_message_in_a_piece_of_its_own` covers the encoding. The script now asks for exactly the empty message and the small batch.
+
+**Cost.** A client that ignores what it can't decode gets a slot with a hole, where it used to get the slot's beginning.

@@ -214,7 +214,7 @@ impl Repairer {
     }
 
     /// Whether consumers may also follow, fetch and read history. They may before the node is ready, if
-    /// it waits for an epoch: a host that replays learns the leaders from blocks.
+    /// its peers have gone, or if it waits for an epoch: a host that replays learns the leaders from blocks.
     pub fn serves_all_calls(&self) -> bool {
         self.catch_up.is_none() || self.has_let_host_in
     }

@@ -1,8 +1,8 @@
-"""A block's first batch has 4.5 MB, and a small one follows. A client of entries must get the small
-one, or an error. In the control the first has 3 MB.
+"""A block's first batch has 4.5 MB, and a small one follows. A client of entries must get an empty
+message and then the small one. In the control the first has 3 MB.
 """
 
-from rigs.basics import CONTROL, FIRST, sleep, until
+from rigs.basics import CONTROL, FIRST, until
 from rigs.blocks import Key, Version
 from rigs.chains import give
 from rigs.cluster import Consumer, Node, main
@@ -19,11 +19,13 @@ async def case(net):
     await node.set_tip(FIRST)
     assert await until(node.ready, 10)
     client, tail = Entries(node), Consumer(node, "--from-slot", FIRST)
-    await sleep(1)
+    probe = Version(key, FIRST + 3, None, sets=1, k=2, batch=1)
+    await give(net, probe, node)
+    assert await until(lambda: client.got[probe.slot], 30), client.error
     await give(net, block, node)
-    assert await until(lambda: block.slot in tail.blocks, 10), "the node lacks the block"
-    last = block.batches()[-1]
-    is_told = await until(lambda: client.error or last in client.got[block.slot], 5)
+    assert await until(lambda: block.slot in tail.blocks, 30), "the node lacks the block"
+    first, last = block.batches()
+    is_told = await until(lambda: client.got[block.slot] == [first if CONTROL else b"", last], 20)
     net.say(f"the client has {len(client.got[block.slot])} of 2 batches; error: {client.error}")
     return not is_told
 

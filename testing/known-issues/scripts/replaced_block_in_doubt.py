@@ -1,11 +1,11 @@
-"""A member's block has a torn set, and a client with `gap_if_too_old` starts live. A peer's other
+"""A member's block has a torn set, and a client starts live. A peer's other
 version then replaces that block.
 
-Exit 1 if the client's `late` has `maybe_had`. control=1 leaves out `gap_if_too_old`.
+Exit 1 if the client's `late` has `maybe_had`.
 """
 
 from rigs.api import Stock
-from rigs.basics import CONTROL, until
+from rigs.basics import until
 from rigs.blocks import flat
 from rigs.chains import chain, leaders
 from rigs.cluster import Consumer, main
@@ -28,7 +28,7 @@ async def case(net):
     await tear(node, own.sets[2], always=True)
     await net.at(slot + 12)
     await net.start([node, bystander])
-    client = Stock(node, "live", gap_if_too_old=not CONTROL)
+    client = Stock(node, "live")
     chain(net, net.nodes)
     assert await until(lambda: client.slots("block"), 30), client.error
     net.heal("peer")

@@ -38,6 +38,7 @@ pub enum Audience {
 pub(crate) struct Ahead {
     pub audience: Audience,
     most_memory_bytes: usize,
+    most_commit_memory_bytes: Option<usize>,
     /// When the last call left something for the next.
     due: Option<Duration>,
     pub last_commit: Duration,
@@ -56,6 +57,16 @@ impl Ledger {
     pub fn set_audience(&mut self, audience: Audience, most_memory_bytes: usize) {
         let ahead = &mut self.pace.ahead;
         (ahead.audience, ahead.most_memory_bytes) = (audience, most_memory_bytes);
+    }
+
+    /// Ends each commit once its records take so much memory.
+    pub fn limit_commit_memory(&mut self, bytes: usize) {
+        self.pace.ahead.most_commit_memory_bytes = Some(bytes);
+    }
+
+    pub(crate) fn has_commit_used_its_memory(&self) -> bool {
+        let bytes = self.log().pending_bytes() + self.log().pending_records() * RECORD_MEMORY_BYTES;
+        self.pace.ahead.most_commit_memory_bytes.is_some_and(|most| bytes >= most)
     }
 
     /// The memory of the records that are not durable yet.

@@ -420,11 +420,12 @@ impl Ledger {
         log.segment_bytes / 2 + (BYTES_PER_LOCK + LARGEST_SET_BYTES) as u64
     }
 
-    /// Whether to commit before applying more. Larger commits would take the log past its limit.
+    /// Whether to commit before applying more. Larger commits would take the log or the memory past its limit.
     pub fn commit_is_due(&self) -> bool {
         !self.journal.appended.is_empty()
-            && self.journal.log.pending_bytes()
+            && (self.journal.log.pending_bytes()
                 >= largest_commit_bytes(self.log_options, self.syncs_per_commit)
+                || self.has_commit_used_its_memory())
     }
 
     /// The records that have become durable since any were last returned.

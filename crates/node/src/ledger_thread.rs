@@ -186,6 +186,7 @@ impl LedgerThread {
             _ => Audience::Mixed,
         };
         self.ledger.set_audience(audience, core.room.most_undurable_bytes());
+        self.ledger.limit_commit_memory(core.room.most_commit_bytes());
         self.ledger.sequence(&core.shared, core.now());
         self.show_previews();
     }

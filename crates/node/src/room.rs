@@ -86,6 +86,11 @@ impl Room {
         self.bytes_of_sets() / 4 * 3
     }
 
+    /// For one commit's records. Several may be in flight, each with a copy, and the heap keeps what they took.
+    pub fn most_commit_bytes(&self) -> usize {
+        self.bytes_of_sets() / 8
+    }
+
     pub fn note_undurable(&self, bytes: usize) {
         self.undurable_bytes.store(bytes.saturating_sub(ONE_COMMIT_BYTES), Relaxed);
     }

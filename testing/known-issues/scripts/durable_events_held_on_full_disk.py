@@ -10,14 +10,13 @@ Options: seconds=130
 """
 
 import asyncio
-import subprocess
 
 from rigs.api import Stock
 from rigs.basics import CONTROL, now, opt, sleep, until
 from rigs.big_blocks import Big
 from rigs.blocks import Key
 from rigs.cluster import Node, main
-from rigs.disks import free_disk, give_disk, stall
+from rigs.disks import free_disk, give_disk, slow_writes, stall
 
 SECONDS = opt("seconds", 130)
 
@@ -25,10 +24,7 @@ SECONDS = opt("seconds", 130)
 async def start(net, node):
     await net.start([node])
     if not CONTROL:
-        calls = "pwrite64,pwritev,pwritev2,io_submit"
-        slow = ["-e", f"trace={calls}", "-e", f"inject={calls}:delay_enter={opt('ms', 30)}ms"]
-        strace = ["strace", "-f", "-qq", "-o", "/dev/null", "-p", str(node.process.pid)]
-        subprocess.Popen([*strace, *slow], stderr=subprocess.DEVNULL)
+        slow_writes(node, opt("ms", 30))
     return Stock(node, "live")
 
 

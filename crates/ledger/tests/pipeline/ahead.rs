@@ -48,6 +48,20 @@ fn sets_share_a_commit_for_5_ms_only_if_all_consumers_are_early_and_a_block_neve
     }
 }
 
+/// Bug 4003.
+#[test]
+fn a_commit_of_tiny_sets_ends_when_they_have_used_its_memory() {
+    let (mut rig, tiny) = (Rig::new(), keelway_fragment::Shape { k: 1, m: 1 });
+    rig.pipeline.books.limit_commit_memory(32 << 10);
+    let sets = block(SLOT, &[tiny; 100]);
+    let taken = sets[1..].iter().position(|set| {
+        rig.pipeline.ingest(&[from_network(&set.fragments[0])], rig.now, Load::Normal);
+        rig.pipeline.ingest(&[from_network(&set.fragments[1])], rig.now, Load::Normal);
+        rig.pipeline.books.commit_is_due()
+    });
+    assert!(taken.is_some_and(|it| (10..20).contains(&it)), "{taken:?}");
+}
+
 #[test]
 fn what_waits_for_a_stalled_disk_is_bounded_and_leaves_a_full_log_within_its_limit() {
     const LOG_BYTES: u64 = 32 << 20;

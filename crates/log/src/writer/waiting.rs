@@ -20,6 +20,11 @@ impl Log {
         !self.waiting.is_empty()
     }
 
+    /// How many records the commit has that is being appended to.
+    pub fn pending_records(&self) -> usize {
+        self.open_commit().iter().size_hint().0
+    }
+
     /// The size of all records that readers can't see yet.
     pub fn undurable_bytes(&self) -> usize {
         self.undurable().map(|records| records.bytes).sum()

@@ -164,3 +164,10 @@ class FreezingDisk:
             self.node.process.kill()
             self.node.process.wait()
         run("umount", "-l", self.node.disk)
+
+
+def slow_writes(node, ms):
+    calls = "pwrite64,pwritev,pwritev2,io_submit"
+    slow = ["-e", f"trace={calls}", "-e", f"inject={calls}:delay_enter={ms}ms"]
+    strace = ["strace", "-f", "-qq", "-o", "/dev/null", "-p", str(node.process.pid)]
+    subprocess.Popen([*strace, *slow], stderr=subprocess.DEVNULL)

@@ -8,7 +8,7 @@ It came with the fix of bug 3302. A model that tested that fix found it.
 
 **Cause.** The upstream kept a lookup in vain for 15 s, for any later request. A request could also join a running lookup whose quick peers had answered long before.
 
-**Fix.** A request does not say whether it repeats an earlier one, so each counts as a new caller's. If a lookup in vain began before the request came, all peers are asked again before the denial. Those that the lookup has already waited for in vain get 0.5 s, so the recheck fits into the request. An upstream that may depend on this node is asked only for its log, or a loop of observers would recheck without end.
+**Fix.** A request does not say whether it repeats an earlier one, so each counts as a new caller's. If a lookup in vain began before the request came, all peers are asked again before the denial. Those that the lookup has already waited for in vain get 0.5 s, so the recheck fits into the request, which was [bug 4601](4601-a-recheck-misses-a-far-holder.md). An upstream that may depend on this node is asked only for its log, or a loop of observers would recheck without end.
 
 **What is left.** No request lasts over 3 s. So a recheck that takes over 1.5 s stands, until 1 s after its end, for each asker that was waiting before it began. That takes over about 64 members, a slow peer or a queue for turns. A second caller on that same observer, for the same block, can then get answers that are as old as that recheck. Ending this needs a mark on a search's first request, which earlier builds don't send. That was not tried.
 

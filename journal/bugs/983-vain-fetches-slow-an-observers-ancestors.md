@@ -25,7 +25,7 @@ An observer's or a spare's searches have connections of their own.
 **A third queue.** With only that fix, two of four record checks with a short window still failed, with one ancestor every 4 to 13 s. A follower has one search at a time for each leader, so its true ancestors waited behind its own vain searches, and every follower repeated those.
 So now a node's followers repeat a failed search one at a time, after a rest of 16 times its length, or 8 s at most. The same four seeds then passed, and so did four new ones.
 
-**What stays.** A block that turns up during such a rest is found only after it. A block that none of those peers has logged needs a search, and waits for its turn in order of arrival. A peer charges 20 ms for a list, which is the 0.8 s above.
+**What stays.** A block that turns up during such a rest is found only after it. A block that none of those peers has logged needs a search, and waits for its turn in order of arrival. That became [bug 4603](4603-vain-searches-hold-up-lookups.md). A peer charges 20 ms for a list, which is the 0.8 s above.
 
 **Tried.**
 

@@ -48,7 +48,8 @@ pub async fn find_ancestor(node: NodeHandle, (slot, id): BlockName) -> Option<Wa
         return None;
     }
     let whole = draft.clone();
-    if !has_room(run(Queue::Host, move || whole.size().1).await) {
+    let bytes = run(Queue::Host, move || whole.size().1).await;
+    if !has_room(bytes) || !node.cluster.can_log_fetched() {
         // This draft has the sets as the log stores them, which is of no use to a caller.
         drop(draft);
         return search(&node, (slot, id)).await;

@@ -361,7 +361,7 @@ impl Archive {
         mut root: Root,
         indices: u32,
     ) -> Result<impl Iterator<Item = Result<WholeSet, LedgerError>>, LedgerError> {
-        let mut earlier = self.sets(slot)?;
+        let mut earlier = self.leaders_sets(slot)?;
         earlier.truncate(self.position_of(&earlier, &root)?.map_or(0, |at| at + 1));
         let from = earlier.last().map_or(0, |last| last.end().saturating_sub(indices.max(1)));
         earlier.retain(|set| set.end() > from);

@@ -231,6 +231,11 @@ impl Cluster {
         }
     }
 
+    /// False for a lone node, which runs no repair.
+    pub fn can_log_fetched(&self) -> bool {
+        self.peering().is_some()
+    }
+
     /// Logs a whole draft, as repair does with a block that it has fetched.
     pub async fn log_fetched(&self, draft: Arc<Draft>) {
         if let Some(peering) = self.peering() {

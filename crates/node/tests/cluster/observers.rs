@@ -799,6 +799,76 @@ async fn a_member_that_is_always_busy_does_not_keep_a_lookup_from_ending() {
 }
 
 #[tokio::test]
+async fn a_recheck_waits_in_full_for_a_member_that_has_come_back() {
+    let mut rig = Rig::new(4);
+    rig.settings.observers = 1;
+    (0..2).for_each(|node| rig.start(node));
+    rig.until_ready().await;
+    let (mut slow, lacking) = (rig.play_member(2).await, || Answer::Chain(Vec::new()));
+    rig.play_observer(4, 0).await;
+    assert_eq!(rig.look_up(4, 0, [1; 32]).await, Answer::CatchingUp);
+
+    // It was down when the lookup began.
+    let (mut far, count) = (rig.play_member(3).await, Arc::new(AtomicUsize::new(0)));
+    let answers = count.clone();
+    tokio::spawn(async move {
+        while let Some((_, give)) = far.recv().await {
+            tokio::time::sleep(Duration::from_secs(1)).await;
+            answers.fetch_add(1, Relaxed);
+            _ = give.send(lacking());
+        }
+    });
+    tokio::spawn(async move {
+        while let Some((_, give)) = slow.recv().await {
+            _ = give.send(lacking());
+        }
+    });
+    assert_eq!(rig.look_up_until_told(4, 0, [1; 32]).await, lacking());
+    assert!(count.load(Relaxed) > 0, "the far one may have the block");
+}
+
+#[tokio::test]
+async fn a_cut_off_upstream_counts_as_one_that_is_down() {
+    let mut rig = Rig::feeding(2, 2).await;
+    rig.start_as(2, 2, Settings { peers: None, ..rig.settings.clone() });
+    rig.observe(3, &[0, 2]);
+    rig.observe(4, &[0]);
+    until("it has both", || rig.nodes[&3].status().peer_reports.len() == 2).await;
+    rig.until_ready().await;
+    rig.stop(1);
+    let unknown = rig.nodes[&3].fetch_block(600, [1; 32]).await;
+    assert!(matches!(unknown, Err(Refusal::NotFound(_))), "{:?}", unknown.err());
+    let unknown = rig.nodes[&4].fetch_block(600, [1; 32]).await;
+    assert!(matches!(unknown, Err(Refusal::CatchingUp(_))), "{:?}", unknown.err());
+}
+
+#[tokio::test]
+async fn searches_in_vain_hold_up_no_block_that_an_upstream_can_look_up() {
+    let block = Block::new(600, 12, 0);
+    let (mut rig, mut asked) = Rig::with_played_member(&block).await;
+    rig.observe(3, &[0]);
+    rig.until_ready().await;
+    let (tell, mut sought) = tokio::sync::watch::channel(std::collections::BTreeSet::new());
+    tokio::spawn(async move {
+        while let Some((root, give)) = asked.recv().await {
+            tell.send_modify(|roots| _ = roots.insert(root));
+            _ = give.send(Answer::CatchingUp);
+        }
+    });
+    let observer = &rig.nodes[&3];
+    let vain = select_all([1, 2].map(|nth| observer.fetch_block(601, [nth; 32]).boxed()));
+    let fetch = async {
+        sought.wait_for(|roots| roots.len() == 2).await.unwrap();
+        observer.fetch_block(600, block.id()).await.unwrap()
+    };
+    tokio::select! {
+        biased;
+        _ = vain => panic!("the fetch waited for a search in vain"),
+        fetched = fetch => assert!(fetched.pieces.concat() == block.bytes),
+    }
+}
+
+#[tokio::test]
 async fn a_lookup_waits_for_the_log_of_a_distant_upstream_that_is_no_member() {
     let (mut rig, block) = (Rig::new(2), Block::new(600, 1, 0));
     rig.settings.observers = 4;

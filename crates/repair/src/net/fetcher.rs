@@ -27,6 +27,7 @@ use rustix::io::Errno;
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::{Instant, sleep_until};
 
+use super::lookups::ANSWER_TIME;
 use super::{Host, Service};
 use crate::Leaders;
 use crate::rivals::LARGEST_ANSWER_BYTES;
@@ -51,6 +52,8 @@ const BACK_OFF_PART: u32 = 8;
 const FIRST_PEERS: usize = 8;
 /// It does so once no turn has come free for this long. Peers ration their lists, so a quick queue is better.
 const SLOW_QUEUE: Duration = Duration::from_millis(100);
+/// After this long, the searches that have the turns are waiting for slow lookups.
+const STUCK_QUEUE: Duration = Duration::from_secs(1);
 pub(super) const LARGEST_FAR_LINKS_BYTES: usize = 64 + FarLink::MOST * size_of::<FarLink>();
 
 /// Even a set of one index is shorter, as an image, than a parity fragment.
@@ -64,12 +67,16 @@ pub(super) fn is_own_trouble(error: &io::Error) -> bool {
     Errno::from_io_error(error).is_some_and(|errno| own.contains(&errno))
 }
 
+/// Whether the peer's machine held the connection open, and the call's time ran out.
+pub(super) fn is_silence(error: &io::Error) -> bool {
+    is_caused_by::<Stalled>(error) || is_caused_by::<SlowHandshake>(error)
+}
+
 /// `EADDRNOTAVAIL` may be this node's lack of ports, so it is no refusal. But an IPv6 peer gives it for
 /// good on a host without IPv6, and as the node's own trouble it would let that peer fail every call.
 pub(super) fn miss_of(error: &io::Error) -> Miss {
     match error.kind() {
-        _ if is_caused_by::<Stalled>(error) || is_caused_by::<SlowHandshake>(error) => Miss::Busy,
-        _ if is_hang_up(error) => Miss::Busy,
+        _ if is_silence(error) || is_hang_up(error) => Miss::Busy,
         // A socket that is reset before its address is read gives `ENOTCONN`.
         io::ErrorKind::Interrupted | io::ErrorKind::NotConnected => Miss::Busy,
         io::ErrorKind::TimedOut | io::ErrorKind::AddrNotAvailable => Miss::Unreached,
@@ -160,10 +167,18 @@ impl<H: Host> Service<H> {
             return self.transfer(&self.links, &draft, plan, Vec::new(), None).await;
         }
         // A search in vain keeps its turn for seconds, so a block that is easy to find does not wait for one.
+        let without_turn = async {
+            match self.fetch_from_first_peers(&draft, plan.clone()).await {
+                None if self.parts.directory.is_downstream() => {
+                    self.try_upstreams(&draft, plan.clone()).await
+                }
+                report => report,
+            }
+        };
         let mut turn = tokio::select! {
             biased;
             turn = self.searches.acquire() => turn.ok(),
-            Some(report) = self.fetch_from_first_peers(&draft, plan.clone()) => return report,
+            Some(report) = without_turn => return report,
         };
         *self.searched_at.lock() = Instant::now();
         // An upstream answers in order, so there a search that waits does hold up the next.
@@ -177,10 +192,7 @@ impl<H: Host> Service<H> {
         draft: &Arc<Draft>,
         plan: Plan,
     ) -> Option<Report> {
-        let slow_at = || *self.searched_at.lock() + SLOW_QUEUE;
-        while Instant::now() < slow_at() {
-            sleep_until(slow_at()).await;
-        }
+        self.until_queue_has_stood(SLOW_QUEUE).await;
         let (mut peers, slot) = (self.search_order(draft), draft.slot());
         peers.truncate(FIRST_PEERS);
         // Unlike a request for sets, one for a list starts no lookup at an upstream.
@@ -195,6 +207,28 @@ impl<H: Host> Service<H> {
         }
         let report = self.transfer(&self.links, draft, plan, peers, None).await;
         draft.wanted().is_none().then_some(report)
+    }
+
+    /// Fetches the whole block, if an upstream looks up each of its sets within one request.
+    async fn try_upstreams(&self, draft: &Arc<Draft>, plan: Plan) -> Option<Report> {
+        let links = self.trial_links.lock().await;
+        self.until_queue_has_stood(STUCK_QUEUE).await;
+        let mut transfer = pin!(self.transfer(&links, draft, plan, self.search_order(draft), None));
+        loop {
+            let wanted = draft.wanted();
+            match timeout_awake(ANSWER_TIME, &mut transfer).await {
+                Ok(report) => return draft.wanted().is_none().then_some(report),
+                Err(_) if draft.wanted() == wanted => return None,
+                Err(_) => {}
+            }
+        }
+    }
+
+    async fn until_queue_has_stood(&self, time: Duration) {
+        let due = || *self.searched_at.lock() + time;
+        while Instant::now() < due() {
+            sleep_until(due()).await;
+        }
     }
 
     /// Every peer, with those first that have given sets of this block or of its child.

@@ -28,20 +28,21 @@ use tokio::sync::{Semaphore, watch};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
-use super::fetcher::{OVERSHOOT, image_bytes, is_own_trouble, miss_of};
+use super::fetcher::{OVERSHOOT, image_bytes, is_own_trouble, is_silence, miss_of};
+use super::server::DO_NOT_WAIT;
 use super::{Host, Service};
 use crate::Leaders;
 
 /// How long a request waits for its lookup, which is under an asker's least patience.
-const ANSWER_TIME: Duration = Duration::from_secs(3);
+pub(super) const ANSWER_TIME: Duration = Duration::from_secs(3);
 /// How long the peer that gave the block's last sets is asked alone.
 const GIVER_TIME: Duration = Duration::from_secs(1);
-/// How long a peer is waited for that is known to be silent, or that may in turn be waiting for this node.
+/// How long a peer is waited for that is silent right now, or that may in turn be waiting for this node.
 const SHORT_WAIT: Duration = Duration::from_millis(500);
 /// A request for so many indices starts no lookup, so its answer waits for nobody. No other request has this size.
 const FROM_LOG_ONLY: u32 = 2;
 /// How often a silent peer is asked again, before lookups wait for it anew.
-const WATCH_TRIES: usize = 8;
+const WATCH_TRIES: usize = 12;
 /// A peer whose machine is up, but which gives no answer, is asked once more after this.
 const RETRY_AFTER: Duration = Duration::from_millis(500);
 /// A member that is still busy this long after the others have answered counts as unreachable.
@@ -93,9 +94,9 @@ struct Lookup {
 
 type Awaited = watch::Receiver<Option<Arc<Outcome>>>;
 
-/// The peers that a lookup has waited for in vain. Its rechecks give them only [`SHORT_WAIT`].
+/// The members that stayed busy for [`BUSY_TIME`]. A recheck does not wait for one that says so again.
 #[derive(Clone)]
-struct Unreached {
+struct Overdue {
     peers: HashSet<PublicKey>,
     holds_until: Instant,
 }
@@ -104,7 +105,7 @@ struct Outcome {
     began_at: Instant,
     ended_at: Instant,
     is_recheck: bool,
-    unreached: Unreached,
+    overdue: Overdue,
     verdict: Verdict,
     was_given: AtomicBool,
 }
@@ -115,7 +116,9 @@ enum Verdict {
     Lacking,
     /// The same, but for these, which can't tell yet.
     Busy(Vec<PublicKey>),
-    /// None has said so, or this node could not ask them all.
+    /// No peer on the way to the members could be reached.
+    CutOff,
+    /// None can tell yet, or this node could not ask them all.
     Unsure,
 }
 
@@ -140,8 +143,8 @@ struct Question {
 struct Round {
     turns: Turns,
     /// Only a recheck has this.
-    earlier: Option<Unreached>,
-    unreached: Mutex<HashSet<PublicKey>>,
+    earlier: Option<Overdue>,
+    overdue: Mutex<HashSet<PublicKey>>,
 }
 
 /// One lookup's turns.
@@ -152,11 +155,6 @@ struct Turns {
 }
 
 type Answered = std::io::Result<(Answer, Room)>;
-
-/// Whether the peer's machine is up, but gave no answer.
-fn is_silence(answered: &Answered) -> bool {
-    answered.as_ref().is_err_and(|error| miss_of(error) == Miss::Busy)
-}
 
 impl Turns {
     async fn take(&self, peers: usize) {
@@ -176,7 +174,7 @@ impl Outcome {
         let spans_requests = self.is_recheck
             && self.ended_at >= self.began_at + SLOW_RECHECK
             && came_at < self.ended_at + KEPT_FOR;
-        matches!(self.verdict, Verdict::Lacking)
+        matches!(self.verdict, Verdict::Lacking | Verdict::CutOff)
             && self.began_at < if spans_requests { waits_since } else { came_at }
     }
 }
@@ -187,11 +185,11 @@ impl Round {
             self.turns.held.lock().detach_all();
         }
         let (ended_at, is_recheck) = (Instant::now(), self.earlier.is_some());
-        let unreached = self.earlier.unwrap_or_else(|| Unreached {
-            peers: self.unreached.into_inner(),
+        let overdue = self.earlier.unwrap_or_else(|| Overdue {
+            peers: self.overdue.into_inner(),
             holds_until: ended_at + ASKS_WITHIN,
         });
-        Outcome { began_at, ended_at, is_recheck, unreached, verdict, was_given: false.into() }
+        Outcome { began_at, ended_at, is_recheck, overdue, verdict, was_given: false.into() }
     }
 }
 
@@ -207,7 +205,7 @@ impl Lookup {
     fn stands(&self) -> bool {
         self.outcome.borrow().as_deref().is_none_or(|it| {
             let is_owed = !it.was_given.load(Relaxed) && self.asked_at.elapsed() < ASKS_WITHIN;
-            matches!(it.verdict, Verdict::Found(_) | Verdict::Lacking)
+            matches!(it.verdict, Verdict::Found(_) | Verdict::Lacking | Verdict::CutOff)
                 && (is_owed || it.ended_at.elapsed() < KEPT_FOR)
         })
     }
@@ -293,6 +291,7 @@ impl<H: Host> Service<H> {
             match &outcome.verdict {
                 Verdict::Found(found) => return Answer::Chain(found.first_sets(indices)),
                 Verdict::Lacking => return Answer::Chain(Vec::new()),
+                Verdict::CutOff => return DO_NOT_WAIT,
                 Verdict::Busy(_) | Verdict::Unsure => break,
             }
         }
@@ -317,8 +316,8 @@ impl<H: Host> Service<H> {
             let Some(stale) = outcome.filter(|it| it.is_stale(came_at, waits_since)) else {
                 return Some((lookup.outcome.clone(), waits_since));
             };
-            if came_at < stale.unreached.holds_until {
-                let (turns, earlier) = (lookup.askers_turns.clone(), stale.unreached.clone());
+            if came_at < stale.overdue.holds_until {
+                let (turns, earlier) = (lookup.askers_turns.clone(), stale.overdue.clone());
                 lookup.outcome = self.begin_round(question, None, peers, turns, Some(earlier));
                 return Some((lookup.outcome.clone(), waits_since));
             }
@@ -351,11 +350,11 @@ impl<H: Host> Service<H> {
         giver: Option<PublicKey>,
         peers: &[PublicKey],
         askers: Arc<Semaphore>,
-        earlier: Option<Unreached>,
+        earlier: Option<Overdue>,
     ) -> Awaited {
         let ((tell, outcome), service) = (watch::channel(None), self.clone());
         let turns = Turns { askers, shared: self.lookups.turns.clone(), held: Mutex::default() };
-        let round = Round { turns, earlier, unreached: Mutex::default() };
+        let round = Round { turns, earlier, overdue: Mutex::default() };
         let (began_at, peers) = (Instant::now(), peers.to_vec());
         tokio::spawn(async move {
             let verdict = tokio::select! {
@@ -383,7 +382,7 @@ impl<H: Host> Service<H> {
             && let Verdict::Busy(peers) = verdict
         {
             if Instant::now() >= ends_at {
-                round.unreached.lock().extend(peers);
+                round.overdue.lock().extend(peers);
                 return Verdict::Lacking;
             }
             sleep(RETRY_AFTER).await;
@@ -428,21 +427,13 @@ impl<H: Host> Service<H> {
         peer: PublicKey,
         mut question: Question,
     ) -> Option<Verdict> {
-        if let Some(earlier) = &round.earlier {
-            // Or observers that follow each other would set off each other's rechecks without end.
-            if !self.parts.directory.is_towards_members(&peer) {
-                question.indices = FROM_LOG_ONLY;
-            }
-            if earlier.peers.contains(&peer) {
-                let verdict = timeout(SHORT_WAIT, self.ask_for_sets(peer, question)).await.ok()?;
-                return verdict.filter(|it| !matches!(it, Verdict::Busy(_)));
-            }
+        // Or observers that follow each other would set off each other's rechecks without end.
+        if round.earlier.is_some() && !self.parts.directory.is_towards_members(&peer) {
+            question.indices = FROM_LOG_ONLY;
         }
+        let is_overdue = round.earlier.as_ref().is_some_and(|it| it.peers.contains(&peer));
         let verdict = self.ask_for_sets(peer, question).await;
-        if verdict.is_none() {
-            round.unreached.lock().insert(peer);
-        }
-        verdict
+        verdict.filter(|it| !(is_overdue && matches!(it, Verdict::Busy(_))))
     }
 
     /// Takes an answer from each of the `open` peers.
@@ -483,35 +474,39 @@ impl<H: Host> Service<H> {
                 Some(_) if !is_final => continue,
                 Some(Verdict::Busy(peers)) => busy.extend(peers),
                 Some(Verdict::Unsure) => is_sure = false,
-                None => {}
+                Some(Verdict::CutOff) | None => {}
             }
             sideways.remove(&peer);
         }
-        match is_sure && !is_cut_off {
-            true if busy.is_empty() => Verdict::Lacking,
-            true => Verdict::Busy(busy),
-            false => Verdict::Unsure,
+        // Observers that have all lost their members still answer each other.
+        match (is_cut_off || self.parts.directory.is_orphaned(), busy.is_empty()) {
+            (false, true) if is_sure => Verdict::Lacking,
+            (false, false) if is_sure => Verdict::Busy(busy),
+            (true, true) if is_sure => Verdict::CutOff,
+            _ => Verdict::Unsure,
         }
     }
 
-    /// It waits for as long as the answer moves, and tries twice.
-    async fn call_for_sets(&self, peer: PublicKey, question: Question) -> Answered {
+    /// It waits for as long as the answer moves.
+    async fn call_once(&self, peer: PublicKey, question: Question, patience: Duration) -> Answered {
         let Question { subject: Subject { slot, root, .. }, indices, .. } = question;
         let links = if indices == FROM_LOG_ONLY { &self.links } else { self.links_for_search() };
-        let call = |patience| {
-            let request = Request::Chain { slot, root, indices };
-            let most_bytes = image_bytes(indices as usize + OVERSHOOT);
-            links.call(peer, Query { request, patience, most_bytes, excess: None })
-        };
-        let answered = call(FIRST_PATIENCE).await;
-        if !is_silence(&answered) {
+        let request = Request::Chain { slot, root, indices };
+        let most_bytes = image_bytes(indices as usize + OVERSHOOT);
+        links.call(peer, Query { request, patience, most_bytes, excess: None }).await
+    }
+
+    async fn call_for_sets(&self, peer: PublicKey, question: Question) -> Answered {
+        let answered = self.call_once(peer, question, FIRST_PATIENCE).await;
+        if !answered.as_ref().is_err_and(|error| miss_of(error) == Miss::Busy) {
             return answered;
         }
         sleep(RETRY_AFTER).await;
-        call(2 * FIRST_PATIENCE).await
+        self.call_once(peer, question, 2 * FIRST_PATIENCE).await
     }
 
     /// Keeps a question open at a silent peer, so that not every lookup has to wait for it anew.
+    /// Anything but more silence ends that, since even a hang-up may be the peer's restart.
     fn watch(self: &Arc<Self>, peer: PublicKey, question: Question) {
         if !self.lookups.silent.lock().insert(peer) {
             return;
@@ -519,7 +514,8 @@ impl<H: Host> Service<H> {
         let (service, question) = (self.clone(), Question { indices: FROM_LOG_ONLY, ..question });
         tokio::spawn(async move {
             for _ in 0..WATCH_TRIES {
-                if !is_silence(&service.call_for_sets(peer, question).await) {
+                let answered = service.call_once(peer, question, 2 * FIRST_PATIENCE).await;
+                if !answered.as_ref().is_err_and(is_silence) {
                     break;
                 }
             }
@@ -543,7 +539,7 @@ impl<H: Host> Service<H> {
             answered = self.call_for_sets(giver, question) => answered,
             true = stays_silent => return None,
         };
-        if is_silence(&answered) {
+        if answered.as_ref().is_err_and(is_silence) {
             self.watch(giver, question);
         }
         let (images, _room) = match answered {

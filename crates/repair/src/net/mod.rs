@@ -105,6 +105,8 @@ pub struct Service<H> {
     links: Links,
     /// See [`Self::links_for_search`].
     lookup_links: Links,
+    /// For one waiting search at a time, since those that have the turns hold up the other connections.
+    trial_links: tokio::sync::Mutex<Links>,
     silent_spares: spares::SilentSpares,
     lookups: lookups::Lookups,
 }
@@ -114,7 +116,7 @@ impl<H: Host> Service<H> {
     pub fn new(parts: Parts<H>, tip: impl Fn() -> u64 + Send + Sync + 'static) -> Arc<Self> {
         let greeter = Arc::new(Greeter::new(parts.directory.clone(), tip));
         let new_links = || Links::new(parts.directory.clone(), parts.counters.clone());
-        let (links, lookup_links) = (new_links(), new_links());
+        let (links, lookup_links, trial_links) = (new_links(), new_links(), new_links().into());
         Arc::new(Self {
             parts,
             greeter,
@@ -127,6 +129,7 @@ impl<H: Host> Service<H> {
             searched_at: Mutex::new(Instant::now()),
             links,
             lookup_links,
+            trial_links,
             silent_spares: spares::SilentSpares::default(),
             lookups: lookups::Lookups::default(),
         })

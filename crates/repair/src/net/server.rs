@@ -37,6 +37,8 @@ const CONNECTIONS: usize = 192;
 const CONNECTIONS_PER_PEER: [usize; 2] = [3, keelway_transfer::links::MOST_PER_PEER];
 /// The requests of each kind that a peer may have made and not yet paid for.
 const TURNS: usize = 3;
+/// So many more may wait for lookups, which would otherwise hold up what the log can answer.
+const LOOKUP_TURNS: usize = 4;
 /// Long calls that wait to be worked on, and answers that wait for a peer to read them.
 const WAITING_BYTES: usize = 5 << 20;
 /// What TLS may buffer of an answer, which is counted with it.
@@ -88,6 +90,7 @@ struct Account {
     limit: RateLimit,
     /// For requests that are not charged yet. Each connection and each such request holds a reference.
     turns: [Arc<Semaphore>; 2],
+    lookup_turns: Arc<Semaphore>,
     /// See [`Server::must_warn`].
     was_warned: bool,
 }
@@ -184,12 +187,14 @@ impl<H: Host> Server<H> {
         let (own_permit, turns) = {
             let mut accounts = self.accounts.lock();
             accounts.retain(|_, kept| {
-                kept.turns.iter().any(|it| Arc::strong_count(it) > 1) || !kept.limit.is_paid(now)
+                let mut turns = kept.turns.iter().chain([&kept.lookup_turns]);
+                turns.any(|it| Arc::strong_count(it) > 1) || !kept.limit.is_paid(now)
             });
             let new = || Account {
                 connections: CONNECTIONS_PER_PEER.map(Permits::new),
                 limit: RateLimit::default(),
                 turns: [TURNS; 2].map(|count| Arc::new(Semaphore::new(count))),
+                lookup_turns: Arc::new(Semaphore::new(LOOKUP_TURNS)),
                 was_warned: false,
             };
             let account = accounts.entry(peer).or_insert_with(new);
@@ -278,7 +283,7 @@ impl<H: Host> Server<H> {
         self: Arc<Self>,
         Party { peer, is_transfer }: Party,
         Call { id, request }: Call,
-        (_turn, room): (OwnedSemaphorePermit, OwnedSemaphorePermit),
+        (mut turn, room): (OwnedSemaphorePermit, OwnedSemaphorePermit),
     ) -> Bytes {
         let request = Arc::new(request);
         let (mut answer, work) = self.answer(&request).await;
@@ -294,6 +299,7 @@ impl<H: Host> Server<H> {
             && (self.is_for_observers || self.service.is_primary_of(&peer))
         {
             drop(room);
+            self.trade_for_lookup_turn(&peer, &mut turn);
             answer = self.service.look_up(peer, (slot, root), indices).await;
             // Its observers must not deny a block that this node itself can't.
             if answer == Answer::Chain(Vec::new())
@@ -323,6 +329,13 @@ impl<H: Host> Server<H> {
             share.charge(bytes, relayed, parts.directory.upload(), now);
         }
         frame
+    }
+
+    fn trade_for_lookup_turn(&self, peer: &PublicKey, turn: &mut OwnedSemaphorePermit) {
+        let take = |it: &Account| it.lookup_turns.clone().try_acquire_owned().ok();
+        if let Some(other) = self.accounts.lock().get(peer).and_then(take) {
+            *turn = other;
+        }
     }
 
     /// Each History call and fetch waits anew for a peer that is catching up. Only that peer knows since

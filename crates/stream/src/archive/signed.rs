@@ -1,13 +1,13 @@
 //! Slots that two keys have signed, each while the schedule named it. The log keeps every version, and
 //! the schedule of the moment picks one, so a wrong schedule costs nothing once it is corrected.
 
-use keelway_ledger::LedgerError;
+use keelway_ledger::{Key, LedgerError, Order};
 use keelway_log::Position;
 use keelway_types::SlotSet;
 
 use super::row::Row;
 use super::version::Version;
-use super::{Archive, Holdings, read_fragments, read_set};
+use super::{Archive, ArchivedSet, Holdings, read_fragments, read_set, unless_overtaken};
 
 /// What the log has of a slot, under the present schedule.
 pub(crate) struct Signed {
@@ -47,6 +47,32 @@ impl Archive {
         }
         let has_refusals = self.signers.has_refused(slot, self.oldest()..);
         Ok(Signed { held, is_replaced, has_versions: self.has_versions(slot), has_refusals })
+    }
+
+    /// Like [`Self::sets`], but an incomplete version comes with the leader's others. A schedule that has
+    /// named another key for a while splits one block between two of them.
+    pub(super) fn leaders_sets(&self, slot: u64) -> Result<Vec<ArchivedSet>, LedgerError> {
+        let (sets, may_be_split) = self.look_up(slot, |it| {
+            Some((it.sets_in(&(0..u32::MAX))?, it.is_replaced.is_some() && !it.is_complete()))
+        })?;
+        if !may_be_split || sets.is_empty() {
+            return Ok(sets);
+        }
+        unless_overtaken(|| {
+            let (mut row, mut sets) = (Row::default(), sets.clone());
+            let mut search = self.search(Key::Slot, slot..=slot, Order::Log)?;
+            while let Some(found) = search.next_segment()? {
+                found.records.iter().flatten().for_each(|it| row.note(it.position, &it.record));
+            }
+            for version in &row.versions {
+                if self.is_signed(version)? {
+                    sets.extend(version.sets_in(&(0..u32::MAX)).into_iter().flatten());
+                }
+            }
+            sets.sort_by_key(|it| (it.start(), it.position));
+            sets.dedup_by_key(|it| it.position);
+            Ok(sets)
+        })
     }
 
     fn has_versions(&self, slot: u64) -> bool {

@@ -77,13 +77,6 @@ impl Cursor {
         let doubted =
             named.flat_map(|run| self.closed.within(*run.start()..run.end().saturating_add(1)));
         let doubted = Vec::from_iter(doubted);
-        // The first log had these blocks before the start, so no log's are news.
-        let unnamed = self.blockless.before_start.overlapping(&slots).filter(|_| !was_open);
-        let had = unnamed.flat_map(|run| {
-            let end = run.end().min(slots.end()).saturating_add(1);
-            self.blockless.lacked_at_start.holes(*run.start().max(slots.start())..end)
-        });
-        let doubted = [doubted, had.collect()].concat();
         self.note_told(slots.clone(), may_come_late);
         doubted.into_iter().for_each(|run| self.blockless.slots.remove(run.start..=run.end - 1));
         self.note_unknown_parent(slots);

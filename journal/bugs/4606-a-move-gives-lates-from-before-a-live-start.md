@@ -8,4 +8,9 @@ Found by a model that checked clients' records.
 
 **Cause.** The cursor notes that gap like any other, so a block of its slots is news. The first log had announced those before the start, but the second is read from its beginning.
 
+**Tried.** Commit 54ece980 lets only those slots of such a gap come late that the cursor lists as lacked at the start. The script and all tests of subscriptions passed.
+It was taken back because, by reading, that list is not complete. It omits a slot that was still open where the consumer's log began, and that expired afterwards. That slot's block would then never be announced, which is worse than a needless `late`.
+
+**What is left to try.** Leave out only the blocks that the new log had before the consumer began. For that the cursor must keep its first start, which it now lowers. That needs a new field in its text.
+
 **Test.** `live_start_gets_old_lates.py`.

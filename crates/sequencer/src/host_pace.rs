@@ -58,9 +58,9 @@ impl HostPace {
         self.borne_out.into_iter().chain([self.measured]).flatten().min()
     }
 
-    /// Whether blocks have borne out a pace of this run, at the current slot length.
-    pub fn is_borne_out(&self) -> bool {
-        self.kept_at.is_some()
+    /// The fastest pace that blocks have lately borne out in this run, at the current slot length.
+    pub fn fastest_borne_out(&self) -> Option<SlotLength> {
+        self.kept_at.and(self.borne_out.into_iter().flatten().min())
     }
 
     /// Notes that the tip is right at this monotonic time.

@@ -233,7 +233,9 @@ impl Run {
             }
         }
         for slot in (chain..=window.last.min(chain + 700)).filter(|_| phase.has_feed) {
-            if self.leader(slot) >= LEADERS - self.plan.early && !self.sent.contains_key(&slot) {
+            if (LEADERS - self.plan.early..LEADERS).contains(&self.leader(slot))
+                && !self.sent.contains_key(&slot)
+            {
                 self.send(slot);
             }
         }
@@ -269,6 +271,10 @@ impl Run {
         self.plan.phases.clone().into_iter().try_for_each(|phase| self.go_through(phase))?;
         let passed = self.chain_slot();
         self.go_through(phase(CALM.as_secs(), Rpc::Sound, true))?;
+        self.check_ended_below(passed)
+    }
+
+    fn check_ended_below(&self, passed: u64) -> Result<(), String> {
         let floor = self.rig.pipeline.books.sequencer().floor().unwrap();
         let owed = self.sent.range(..passed).flat_map(|(&slot, _)| [slot - 1, slot]);
         match owed.filter(|&slot| slot >= floor).find(|slot| !self.ended.contains(slot)) {
@@ -321,6 +327,21 @@ fn an_rpc_that_slows_down_does_not_slow_the_measured_pace() {
     for afterwards in [Rpc::Down, Rpc::AtPace(5)] {
         let plan = Plan { real: timing(&["200"]), is_member: true, ..Plan::calm(38) };
         check(plan.then(phase(10, Rpc::AtPace(5), true)).then(phase(45, afterwards, true)));
+    }
+}
+
+#[test]
+fn an_rpcs_slow_spells_delay_no_gap_where_few_leaders_are_heard() {
+    let mut run = Run::new(Plan::calm(38), &mut rng(0));
+    // One turn in four is heard, and each leader has one in four minutes.
+    let leader = |turn: u64| PublicKey([(turn % 4 * 64 + turn / 4 % 38) as u8; 32]);
+    run.schedule = Schedule::from_leaders((0..20_000).map(|it| (it, leader(it / 4))));
+    for second in 0..330 {
+        let rpc = if second % 50 < 36 { Rpc::Sound } else { Rpc::AtPace(5) };
+        run.go_through(phase(1, rpc, true)).unwrap();
+        // A timer starts once the RPC has passed its slot, which takes up to 7 s.
+        let due = run.plan.real.slot_at(run.time - Duration::from_secs(62 + 7));
+        run.check_ended_below(due).unwrap();
     }
 }
 

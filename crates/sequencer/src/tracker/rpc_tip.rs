@@ -236,14 +236,15 @@ impl WindowTracker {
         let around = passed.saturating_sub(WITNESSED_SLOTS as u64)..=passed;
         let scheduled = around.filter_map(|slot| schedule.leader(slot).copied());
         let heard = |slot| sequencer.first_heard(slot);
-        self.rpc.witnesses.note_signed(signed.into_iter(), heard, now.monotonic);
-        let (paced, lasts) = (self.paced_timing(), self.patience_at(tip) / 2);
-        let run_on = |slot, time| {
-            // A fast pace that only the RPC shows would let it speak for the leaders.
-            let most = if self.host_pace.is_borne_out() { &paced } else { &self.timing };
-            let reached = paced.slot_after(slot, time).min(most.slot_after(slot, time));
-            reached.saturating_add(self.ahead_of(slot))
-        };
+        let length = self.timing.length_at(tip);
+        // A fast pace that only the RPC shows would let it speak for the leaders.
+        let pace = self.host_pace().map_or(length, |it| it.max(length));
+        let pace = self.host_pace.fastest_borne_out().map_or(pace, |it| it.min(pace));
+        let speed = length.duration().div_duration_f64(pace.duration());
+        self.rpc.witnesses.note_signed(signed.into_iter(), heard, speed, now.monotonic);
+        let lasts = self.patience_at(tip) / 2;
+        let run_on =
+            |slot, time| self.timing.slot_after(slot, time).saturating_add(self.ahead_of(slot));
         let chain_at = self.rpc.witnesses.chain_at(scheduled, run_on, lasts, now.monotonic);
         self.rpc.witnessed = Some(self.near(Some(passed)).min(chain_at.unwrap_or(u64::MAX)));
     }

@@ -14,11 +14,15 @@ struct Word {
     /// The monotonic time at which it was heard if it `is_dated`, or else first noticed.
     at: Duration,
     is_dated: bool,
+    /// The time that the slots made since then are set to take.
+    run: Duration,
 }
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Witnesses {
     newest: BTreeMap<PublicKey, Word>,
+    /// The monotonic time up to which the words have run on.
+    run_to: Duration,
     /// The newest slot that came just when the RPC said that it would, its leader, and when.
     on_time: Option<(u64, PublicKey, Duration)>,
     /// The newest such slot of another leader.
@@ -43,14 +47,24 @@ impl Witnesses {
         self.second_on_time
     }
 
+    /// Lets the words run on at this multiple of the set pace. A pace counts only while it lasts, or a slow
+    /// spell would move old words far back.
+    fn run_on(&mut self, speed: f64, now: Duration) {
+        let run = now.saturating_sub(self.run_to).mul_f64(speed);
+        self.run_to = self.run_to.max(now);
+        self.newest.values_mut().for_each(|it| it.run += run);
+    }
+
     /// Takes the `signed` slots, newest first. `heard` says when one had its first fragment, if that is known.
     /// No leader's word goes back when its newest slot comes to count as early, since that would restart timers.
     pub fn note_signed(
         &mut self,
         signed: impl Iterator<Item = (u64, PublicKey)>,
         heard: impl Fn(u64) -> Option<Duration>,
+        speed: f64,
         now: Duration,
     ) {
+        self.run_on(speed, now);
         let before = std::mem::take(&mut self.newest);
         for (slot, leader) in signed {
             self.newest.entry(leader).or_insert_with(|| {
@@ -60,6 +74,7 @@ impl Witnesses {
                     slot,
                     at: heard.unwrap_or(now),
                     is_dated: heard.is_some(),
+                    run: now.saturating_sub(heard.unwrap_or(now)).mul_f64(speed),
                 })
             });
         }
@@ -78,7 +93,7 @@ impl Witnesses {
         lasts: Duration,
         now: Duration,
     ) -> Option<u64> {
-        let says = |it: &Word| run_on(it.slot, now.saturating_sub(it.at));
+        let says = |it: &Word| run_on(it.slot, it.run);
         let lowest_dated = self.newest.values().filter(|it| it.is_dated).map(says).min();
         let vote = |it: &Word| match it.is_dated || now < it.at + lasts {
             true => says(it),

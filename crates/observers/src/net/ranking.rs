@@ -41,7 +41,7 @@ pub(super) struct Ranking {
 
 #[derive(Clone)]
 struct Standing {
-    /// Its last call has failed.
+    /// Its last call has failed, or it is cut off itself.
     is_gone: bool,
     /// Since when it has not answered, or offers leaders that are not stored.
     awaited_since: Option<Instant>,
@@ -100,9 +100,15 @@ impl Ranking {
     }
 
     /// The first upstream that answers gives the slot lengths. A later one may only add to an earlier one's.
-    pub async fn take_timing(&self, rank: usize, theirs: SlotTiming, host: &impl Host) {
+    pub async fn take_timing(
+        &self,
+        rank: usize,
+        theirs: SlotTiming,
+        is_cut_off: bool,
+        host: &impl Host,
+    ) {
         let own = host.timing();
-        let counts = self.hear_timing(rank, &theirs, &own);
+        let counts = self.hear_timing(rank, &theirs, is_cut_off, &own);
         if theirs != own {
             if !counts {
                 return;
@@ -117,13 +123,24 @@ impl Ranking {
 
     /// Says whether an upstream's slot lengths may replace the node's `own`.
     /// Lengths of unknown origin count as the first upstream's.
-    fn hear_timing(&self, rank: usize, theirs: &SlotTiming, own: &SlotTiming) -> bool {
+    fn hear_timing(
+        &self,
+        rank: usize,
+        theirs: &SlotTiming,
+        is_cut_off: bool,
+        own: &SlotTiming,
+    ) -> bool {
         let stored = self.stored_timing.get_or_init(|| own.clone());
         let mut standings = self.standings.lock();
-        (standings[rank].is_gone, standings[rank].timing) = (false, Some(theirs.clone()));
+        (standings[rank].is_gone, standings[rank].timing) = (is_cut_off, Some(theirs.clone()));
         let (earlier, lesser) = standings.split_at(rank);
-        let is_of_lesser = lesser.iter().any(|it| it.noted_timing.as_ref() == Some(own))
-            || self.dropped_timing.as_ref() == Some(own);
+        let gave_own = |it: &Standing| it.noted_timing.as_ref() == Some(own);
+        let lacks_an_addition =
+            own.changes().starts_with(theirs.changes()) && lesser[1..].iter().any(gave_own);
+        if is_cut_off && lacks_an_addition {
+            return false;
+        }
+        let is_of_lesser = lesser.iter().any(gave_own) || self.dropped_timing.as_ref() == Some(own);
         let fixed = earlier.iter().find_map(|it| it.timing.as_ref().or(it.noted_timing.as_ref()));
         let fixed = fixed.or((!is_of_lesser).then_some(stored));
         let only_adds = fixed.is_none_or(|it| theirs.changes().starts_with(it.changes()));

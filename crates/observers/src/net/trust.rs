@@ -63,7 +63,8 @@ impl<'a> Trust<'a> {
         call: &mut Call,
         host: &impl Host,
     ) -> io::Result<Option<String>> {
-        self.ranking.take_timing(self.rank, welcome.timing().ok_or_else(wrong_answer)?, host).await;
+        let timing = welcome.timing().ok_or_else(wrong_answer)?;
+        self.ranking.take_timing(self.rank, timing, welcome.quality.is_cut_off(), host).await;
         // Such a node has its own tip too.
         if !host.takes_leaders() {
             return Ok(None);

@@ -42,6 +42,8 @@ It found these in our drafts, which had already passed the testers' scripts:
 | An RPC that led across a change of slot length set a fast pace, by which the leaders' word ran on during a break | 1 of 1,050 | a faster pace counts there only once blocks have borne it out |
 | A leader's word went back when its newest slot came to count as early, which restarted the timers | 1 of 450 more | it never goes back |
 
+Since bug 3304, a word runs on at each pace only while that pace lasts. Seeds 0 to 2,099 pass but for 1609 and 1961, which fail in the same way without that change. Each has an early signer's slots in the log, a restart beside an RPC that leads by 600 slots, and then no block for 90 s. With nobody heard since the restart, the old words stop holding the tip back, and a gap names coming slots. Holding it back for good would delay the gaps after any restart on an idle chain. We have not tried that case on real nodes.
+
 ## Options not taken
 
 - **Believe a tip that keeps pace with time.** One that is steadily 600 slots ahead does.

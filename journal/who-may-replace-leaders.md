@@ -26,10 +26,10 @@ A word stands until its RPC takes it back or leaves the setting. So nobody waits
 
 RP8 promises that leaders are replaced while no blocks come. Otherwise a wrong first RPC could keep every block out for an epoch. So in a lull an outranked reply is put on trial in two cases:
 
-- It changes most of the slots that the node has watched pass empty, so it could be the cure.
+- It changes most of the slots that the node has watched pass empty under the stored leaders, so it could be the cure.
 - No RPC that names the stored leaders has answered for 10 s.
 
-A fragment in a changed slot makes the trial final. Without one, the best word comes back as soon as other blocks come, or after 4 s. If the better RPC answers and the difference can't explain the lull, a trial would only swap the leaders to and fro, and let a wrong key in meanwhile. We read RP8 as not asking for that.
+A fragment in a changed slot makes the trial final. Without one, the best word comes back as soon as other blocks come, or when the trial ends. That takes as long as the empty slots did, from 1 to 4 s. If the better RPC answers and the difference can't explain the lull, a trial would only swap the leaders to and fro, and let a wrong key in meanwhile. We read RP8 as not asking for that.
 
 ### Turns
 
@@ -56,6 +56,7 @@ Two rows moved. In the first, the RPC that answered first used to win while it w
 
 ## Options not taken
 
+- **Trials of 4 s each** (2981bc01). In `wholly_wrong_rpc_at_start.py`, a wrong second RPC got them back to back, and cost 10 to 20 blocks in six runs. It now costs 2, and a wrong first one none. Before this rule, that was none and 1 or 2.
 - **The setting's order alone,** as for upstreams. A first RPC that turns wrong would undo what both had confirmed.
 - **The fewest changes win.** An RPC that had a wrong spell has changed twice, and would lose to one that turns wrong later.
 - **The older of two first words wins.** A wrong RPC that spoke once and died would then bar the right one for the epoch.

@@ -18,6 +18,8 @@ Found by a model testing the fixes of the tip, epochs and observers.
 
 We removed it. It ends one case of three, and it would also keep for good what a moment's fast pace adds to a word. That could turn a late gap into a false one. It passed the seeded test's usual 33 seeds, but earlier drafts failed only 1 in 1,000.
 
-**Left to try.** Keep the furthest slot, but run words on only at a pace that blocks have borne out. Date a word only if its slot was near the RPC's when it came. Run some thousand seeds on each.
+**Fixed in part.** A word now runs on at each pace only while that pace lasts, so it never goes back, and a moment's error counts only for that moment. The pace is the fastest that blocks have lately borne out, or the RPC's if that is faster, up to the set one. The longest waits are now 61 s for `how=chain` and 66 s for `how=rpc`, where the RPC passes a slot up to 7 s late. It costs one addition for each word and tick.
 
-**Tests.** The script, which is expected to fail.
+**What is left.** Those seconds, and `how=cut` at 79 s. We did not date repaired slots by when the RPC passed them. Old blocks beside a sound RPC look like new ones beside an RPC that leads, so with an early signer that would turn a late gap into a false one. A fix needs the sequencer to know which slots came by repair.
+
+**Tests.** `an_rpcs_slow_spells_delay_no_gap_where_few_leaders_are_heard`, which failed before, and the script with `how=cut`, which is expected to fail.

@@ -18,4 +18,4 @@ Found by a model testing the fixes of bugs 3301 and 3306.
 
 **Tests.** The script, the seeded test of the rule, and the case that the first try broke: `way_back_to_wrong_leaders.py`. Before the fix, the script without options failed one run of two, and with `restart=1` both.
 
-**Cost.** If the best RPC is wholly wrong and few leaders are heard, the right leaders get 4 s of each minute to bring a block.
+**Cost.** If the best RPC is wholly wrong and few leaders are heard, the right leaders get 4 s of each minute to bring a block. Until an epoch's first block has come, a wholly wrong lesser RPC can cost the blocks of one trial, which is 1 to 4 s.

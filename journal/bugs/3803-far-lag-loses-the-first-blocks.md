@@ -15,4 +15,7 @@ It is the cost of [bug 3003](3003-a-slow-chain-clock-opens-the-window.md)'s fix.
 | Open the far slots at once, until a block is on time or too many come (fea4f3f9) | No block was lost. But in `slow_chain_clock_opens_window.py` one leader got 840 future blocks delivered, up to 3,800 slots ahead. Removed. |
 | Keep the refused packets until the wait is over | Not built. They are 2 GB at full load, and unchecked, so a forger could crowd out a smaller store. |
 
-**A fix to try.** Open the far slots at once, but count them where packets are admitted, and not at the next tick. That changes the packet path, and would still let a liar in with about 32 slots.
+**Why no window can do it.** Take the first far block after a start. It is the true leader's beside a lagging RPC, or an early signer's beside a slow clock, and the node has heard the same in both cases. It must deliver the first and never the second, so it can neither admit nor refuse that block. Only keeping it is right.
+Staying unready for those 6.4 s would pass the script, and lose the same blocks.
+
+**A fix to try.** Keep the far packets whose signatures hold, with a share of memory for each leader, and admit them once the wait is over. That changes the packet path.

@@ -208,7 +208,6 @@ impl<'a> Follower<'a> {
         if epoch.end <= window.first {
             return Err(Trouble::Behind(slot, window.tip));
         }
-        core.rpcs.first_slot.get_or_init(|| slot);
         // The leaders come first. A tip without them would give up blocks that the node can't check.
         self.get_epoch(&chain, &epoch).await?;
         // One wrong reply must not move the tip past the window.

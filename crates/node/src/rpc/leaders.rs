@@ -19,8 +19,8 @@ use crate::requests::Request;
 
 /// While blocks come, the wait between looks at the stored leaders doubles from the first to the second.
 const RECHECK: [Duration; 2] = [Duration::from_secs(4), Duration::from_secs(600)];
-/// How long leaders that are tried in a lull have to bring a block.
-const TRIAL: Duration = Duration::from_secs(4);
+/// Leaders that are tried in a lull have as long to bring a block as the last ones had, within these bounds.
+const TRIAL: [Duration; 2] = [Duration::from_secs(1), Duration::from_secs(4)];
 /// Longer than one poll can hang.
 const SILENT_AFTER: Duration = Duration::from_secs(10);
 /// So near to its turn, an epoch that an RPC has got wrong is asked for in every slot.
@@ -150,10 +150,17 @@ impl Hearing<'_> {
         while let Some(heard) = self.judge(reply).await {
             let verdict = heard.verdict;
             if verdict == Verdict::Try {
-                *self.node.core.rpcs.trial.lock() = Some(Instant::now());
+                // Others see the new leaders before this call returns.
+                self.begin_trial();
             }
             if !self.node.add_rpcs_epoch(source, reply.clone(), heard).await? {
                 continue;
+            }
+            if verdict == Verdict::Try {
+                self.begin_trial();
+            }
+            if verdict != Verdict::Keep && self.slot >= first_slot {
+                *self.node.core.rpcs.in_force_since.lock() = Instant::now();
             }
             let url = &self.node.core.settings.rpc[self.rpc];
             match verdict {
@@ -185,9 +192,6 @@ impl Hearing<'_> {
             return Evidence::OnTrial;
         }
         let rpcs = &self.node.core.rpcs;
-        // The slots that passed while the node was down say nothing.
-        let unwatched = rpcs.first_slot.get().map_or(u64::MAX, |it| it.saturating_add(1));
-        let empty = empty.start.max(unwatched).max(self.slots.start)..empty.end;
         let explained = changed.iter().filter(|it| empty.contains(it)).count() as u64;
         let answered = rpcs.answered.lock();
         let silent = rpcs.names.iter().zip(&*answered).filter(|it| it.1.elapsed() > SILENT_AFTER);
@@ -197,14 +201,24 @@ impl Hearing<'_> {
         }
     }
 
-    /// The slots that have passed without a block, if the epoch has begun and none come.
+    /// The slots that have passed empty under these leaders in this run, if the epoch has begun and no blocks come.
     fn lull(&self) -> Option<Range<u64>> {
-        let core = &self.node.core;
-        core.tip.lock().lull_before(self.slot, core.now()).filter(|_| self.slot >= self.slots.start)
+        let (core, start) = (&self.node.core, self.slots.start);
+        let empty =
+            core.tip.lock().lull_before(self.slot, core.now()).filter(|_| self.slot >= start)?;
+        let lasted = core.rpcs.in_force_since.lock().elapsed();
+        let since = self.slot.saturating_sub(core.window().pace.slots_in(lasted));
+        Some(empty.start.max(since).max(start)..empty.end)
+    }
+
+    fn begin_trial(&self) {
+        let empty = self.lull().map_or(0, |it| it.end.saturating_sub(it.start));
+        let lasts = self.node.core.window().pace.time_of(empty).clamp(TRIAL[0], TRIAL[1]);
+        *self.node.core.rpcs.trial_ends.lock() = Some(Instant::now() + lasts);
     }
 
     fn is_on_trial(&self) -> bool {
-        self.node.core.rpcs.trial.lock().is_some_and(|since| since.elapsed() < TRIAL)
+        self.node.core.rpcs.trial_ends.lock().is_some_and(|end| Instant::now() < end)
     }
 
     fn is_doubted_at_its_turn(&self) -> bool {

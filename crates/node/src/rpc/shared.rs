@@ -16,10 +16,10 @@ pub struct Rpcs {
     pub(super) names: Vec<String>,
     /// When each last gave a slot of this chain, or else when the node started.
     pub(super) answered: Mutex<Vec<Instant>>,
-    /// The first slot that any gave in this run.
-    pub(super) first_slot: OnceLock<u64>,
-    /// When leaders were last put on trial.
-    pub(super) trial: Mutex<Option<Instant>>,
+    /// Since when this run has had the current leaders.
+    pub(super) in_force_since: Mutex<Instant>,
+    /// When the last trial of leaders is over.
+    pub(super) trial_ends: Mutex<Option<Instant>>,
 }
 
 impl Rpcs {
@@ -38,8 +38,8 @@ impl Rpcs {
             genesis: OnceLock::new(),
             names: urls.iter().enumerate().map(name).collect(),
             answered: Mutex::new(vec![Instant::now(); urls.len()]),
-            first_slot: OnceLock::new(),
-            trial: Mutex::default(),
+            in_force_since: Mutex::new(Instant::now()),
+            trial_ends: Mutex::default(),
         }
     }
 }

@@ -85,7 +85,8 @@ impl LedgerThread {
         let core = self.core.clone();
         core.ledger_thread.register();
         keelway_pool::ask_for_short_slices();
-        self.ledger.allow_commits_in_flight(keelway_pool::most_running() as u32);
+        let most_commits = keelway_pool::most_running().min(self.core.room.most_commits());
+        self.ledger.allow_commits_in_flight(most_commits as u32);
         let (mut jobs, mut last_idle, mut last_count) =
             (VecDeque::new(), Instant::now(), Instant::now());
         if !footprint::is_small(&core.settings) {
@@ -220,6 +221,7 @@ impl LedgerThread {
         }
         self.show_previews();
         let core = &self.core;
+        core.room.trim_heap_if_short();
         core.room.note_cache_loan(self.ledger.cache_loan_bytes());
         if let Some(window) = ticked {
             self.unlinked.offer(self.ledger.take_unlinked());

@@ -2,8 +2,8 @@
 
 use std::fs::File;
 use std::os::unix::fs::FileExt;
-use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicIsize, AtomicUsize};
 
 use keelway_ledger::CACHE_LOAN_BYTES;
 use keelway_types::{ROW_BYTES, SetMemory};
@@ -24,6 +24,8 @@ const TRANSFER_LOAN_BYTES: usize = 32 << 20;
 
 /// The plan has room for the log's write buffer, and the sets of the commit in it.
 const ONE_COMMIT_BYTES: usize = 2 << 20;
+const SET_BYTES_PER_COMMIT: usize = 8 << 20;
+const TRIM_STEP_BYTES: isize = 2 << 20;
 
 fn margin_bytes(limit: u64) -> u64 {
     LEAST_MARGIN_BYTES.clamp(limit / MARGIN_ONE_IN, limit / MOST_MARGIN_ONE_IN)
@@ -38,6 +40,9 @@ pub struct Room {
     cache_loan_bytes: AtomicUsize,
     /// The records that wait for the disk. Their sets have left the owner's count.
     undurable_bytes: AtomicUsize,
+    last_resident_bytes: AtomicIsize,
+    /// The least that was resident since the heap was last trimmed.
+    trimmed_to_bytes: AtomicIsize,
     /// Without `/proc`, the sets keep to what is reserved.
     statm: Option<File>,
 }
@@ -45,13 +50,46 @@ pub struct Room {
 impl Room {
     pub fn new(plan: MemoryPlan, limit_bytes: u64) -> Self {
         let statm = File::open("/proc/self/statm").ok();
-        let (most_rows_used, cache_loan_bytes, undurable_bytes) = Default::default();
-        Self { plan, limit_bytes, most_rows_used, cache_loan_bytes, undurable_bytes, statm }
+        let (
+            most_rows_used,
+            cache_loan_bytes,
+            undurable_bytes,
+            last_resident_bytes,
+            trimmed_to_bytes,
+        ) = Default::default();
+        Self {
+            plan,
+            limit_bytes,
+            most_rows_used,
+            cache_loan_bytes,
+            undurable_bytes,
+            last_resident_bytes,
+            trimmed_to_bytes,
+            statm,
+        }
     }
 
     /// Call it at each tick.
     pub fn note_rows(&self, in_use: usize) {
         self.most_rows_used.fetch_max(in_use, Relaxed);
+    }
+
+    /// Gives the heap's free pages back if half of the margin is gone. They belong to the thread that
+    /// took them, so the others take more. It can hold up those threads for milliseconds.
+    pub fn trim_heap_if_short(&self) {
+        let short_from = (self.limit_bytes - margin_bytes(self.limit_bytes) / 2) as isize;
+        let resident = self.last_resident_bytes.load(Relaxed);
+        // A process that stays past the limit, as an embedding host may, is trimmed again only if it grows.
+        let trimmed_to = self.trimmed_to_bytes.fetch_min(resident, Relaxed);
+        if resident > short_from.max(trimmed_to + TRIM_STEP_BYTES) {
+            // SAFETY: it takes no pointer, and any thread may call it.
+            #[cfg(target_env = "gnu")]
+            #[expect(unsafe_code, reason = "no safe wrapper has it")]
+            unsafe {
+                libc::malloc_trim(0)
+            };
+            self.trimmed_to_bytes.store(self.resident_bytes().unwrap_or(resident), Relaxed);
+        }
     }
 
     /// A host that embeds the node is usually past the limit by itself. Its sets keep to what is reserved.
@@ -91,6 +129,11 @@ impl Room {
         self.bytes_of_sets() / 8
     }
 
+    /// How many commits the memory allows in flight.
+    pub fn most_commits(&self) -> usize {
+        (self.plan.sets.set_bytes / SET_BYTES_PER_COMMIT).max(2)
+    }
+
     pub fn note_undurable(&self, bytes: usize) {
         self.undurable_bytes.store(bytes.saturating_sub(ONE_COMMIT_BYTES), Relaxed);
     }
@@ -113,7 +156,9 @@ impl Room {
         let mut line = [0; 128];
         let len = self.statm.as_ref()?.read_at(&mut line, 0).ok()?;
         let pages: isize = str::from_utf8(&line[..len]).ok()?.split(' ').nth(1)?.parse().ok()?;
-        Some(pages * rustix::param::page_size() as isize)
+        let bytes = pages * rustix::param::page_size() as isize;
+        self.last_resident_bytes.store(bytes, Relaxed);
+        Some(bytes)
     }
 }
 

@@ -11,6 +11,8 @@ use memmap2::{Advice, MmapMut, MmapRaw};
 use super::BLOCK_BYTES;
 
 const HUGE_PAGE_BYTES: usize = 2 << 20;
+/// The heap of each thread that has written a commit would keep a larger buffer after it is freed.
+const MAPPED_FROM_BYTES: usize = 1 << 20;
 
 /// Whole blocks at a block-aligned address, as direct I/O needs them.
 #[derive(Default)]
@@ -69,7 +71,13 @@ impl Blocks {
     pub(crate) fn reuse_for(&mut self, len: usize) {
         let len = len.next_multiple_of(BLOCK_BYTES);
         if len > self.capacity() {
-            *self = Self::zeroed(len.next_power_of_two());
+            let capacity = len.next_power_of_two();
+            *self = match (capacity >= MAPPED_FROM_BYTES).then(|| MmapMut::map_anon(capacity)) {
+                Some(Ok(map)) => {
+                    Self { memory: Memory::Mapped(Arc::new(map.into())), own: 0..capacity, len }
+                }
+                _ => Self::zeroed(capacity),
+            };
         }
         self.len = len;
     }

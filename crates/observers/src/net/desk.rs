@@ -62,11 +62,11 @@ impl<H: Host> ObserverDesk for Desk<H> {
                     return sender.send(&Told::Way(way)).await.map(drop);
                 }
                 Ask::Replacement(delegation) => {
-                    // A record has the member's address.
                     let word = self.directory.endpoint().replacement_of(&delegation);
-                    let word = word.filter(|it| {
-                        matches!(it, Appointment::Delegate(_)) || self.tells_addresses(&key)
-                    });
+                    let word = match self.tells_addresses(&key) {
+                        true => word,
+                        false => word.and_then(Appointment::without_address),
+                    };
                     return sender.send(&Told::Replacement(word)).await.map(drop);
                 }
                 _ => return Err(io::ErrorKind::InvalidData.into()),

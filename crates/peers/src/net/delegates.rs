@@ -10,6 +10,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use keelway_signature::{PublicKey, Signature};
 use tokio::sync::watch;
 
+use super::record::Presence;
 use super::state::State;
 use super::tls::Tie;
 use super::{Directory, Endpoint, Record, RecordError, UncheckedRecord};
@@ -22,6 +23,8 @@ struct Newest {
     delegation: Option<Box<Delegation>>,
     /// Proves that word to a delegate that it has replaced.
     record: Option<Record>,
+    /// What an observer may have in place of the record.
+    presence: Option<Box<Presence>>,
 }
 
 /// A member's signed word on who signs for it, as an observer gets it. Observers have no records.
@@ -31,6 +34,16 @@ pub enum Appointment {
     Delegate(Box<Delegation>),
     /// Its own key does. Holds a record under that key.
     Itself(Vec<u8>),
+    /// Likewise, for those who may not learn the record's address.
+    Present(Box<Presence>),
+}
+
+impl Appointment {
+    /// The same word as anyone may hear it. `None` for an older release's record.
+    pub fn without_address(self) -> Option<Self> {
+        let Self::Itself(record) = &self else { return Some(self) };
+        Some(Self::Present(UncheckedRecord::parse(record).ok()?.presence()?.into()))
+    }
 }
 
 /// All of a node's [`Endpoint`]s share one.
@@ -110,7 +123,8 @@ impl Delegates {
             return false;
         }
         let (delegation, record) = (by.delegation.map(Box::new), record.cloned());
-        let before = self.newest.insert(by.identity, Newest { issued, key, delegation, record });
+        let newest = Newest { issued, key, delegation, record, presence: None };
+        let before = self.newest.insert(by.identity, newest);
         before.is_some_and(|it| it.delegation.is_some() && it.key != key)
     }
 }
@@ -124,9 +138,10 @@ impl Endpoint {
     /// The word that has replaced this delegation, if this node knows of one.
     pub fn replacement_of(&self, delegation: &Delegation) -> Option<Appointment> {
         let delegates = self.delegates.lock();
-        let Newest { delegation, record, .. } = delegates.replacement(delegation)?;
+        let Newest { delegation, record, presence, .. } = delegates.replacement(delegation)?;
         let itself = || Some(Appointment::Itself(record.as_ref()?.bytes().to_vec()));
-        delegation.clone().map(Appointment::Delegate).or_else(itself)
+        let present = || presence.clone().map(Appointment::Present);
+        delegation.clone().map(Appointment::Delegate).or_else(itself).or_else(present)
     }
 
     /// Takes a word of an observer's `upstream`, and cuts off a delegate that it replaces. `None` if it is
@@ -137,24 +152,33 @@ impl Endpoint {
         word: &Appointment,
         was_in_force: bool,
     ) -> Option<bool> {
-        let (by, record) = match word {
-            Appointment::Delegate(it) => self
-                .is_sound(it)
-                .then_some((Signatory { identity: it.identity, delegation: Some(**it) }, None))?,
+        let (by, signed_at, record) = match word {
+            Appointment::Delegate(it) => {
+                let by = Signatory { identity: it.identity, delegation: Some(**it) };
+                self.is_sound(it).then_some((by, 0, None))?
+            }
             Appointment::Itself(bytes) => {
                 let record =
                     UncheckedRecord::parse(bytes).and_then(|it| self.check_record(it)).ok()?;
-                (record.signatory(), Some(record))
+                (record.signatory(), record.issued, Some(record))
+            }
+            Appointment::Present(it) => {
+                let by = Signatory { identity: upstream, delegation: None };
+                it.is_of(upstream, self.chain_version).then_some((by, it.issued, None))?
             }
         };
         let mut delegates = self.delegates.lock();
         (by.identity == upstream && (was_in_force || delegates.has_begun(by))).then_some(())?;
         delegates.upstreams.insert(upstream);
         let newest = |of: &Delegates| of.newest.get(&upstream).map(|it| (it.issued, it.key));
-        let (before, signed_at) = (newest(&delegates), record.as_ref().map_or(0, |it| it.issued));
+        let before = newest(&delegates);
         let has_replaced = delegates.note_begun(by, signed_at, record.as_ref());
         delegates.cut_lapsed_links();
-        (newest(&delegates) != before).then_some(has_replaced)
+        (newest(&delegates) != before).then_some(())?;
+        if let Appointment::Present(it) = word {
+            delegates.newest.get_mut(&upstream)?.presence = Some(it.clone());
+        }
+        Some(has_replaced)
     }
 
     /// Why the node's own delegation does not hold, if it has one.

@@ -2,13 +2,13 @@
 //!
 //! Its bytes are the signature and then the fields. A later release may add fields at the end: this one
 //! does not read them, but checks the signature over them and passes them on. The first such field is a
-//! delegate's delegation.
+//! delegate's delegation, or else the signature of the member's [`Presence`].
 
 use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use keelway_signature::{PublicKey, Signature, Signer};
+use keelway_signature::{PublicKey, Signature, Signer, verify_strict};
 use keelway_tickets::{TicketKey, TicketSecret};
 
 use super::{PROTOCOL_VERSIONS, Rank};
@@ -18,6 +18,28 @@ use crate::{Upload, Zone};
 const RECORD_PREFIX: &[u8] = b"keelway record of a member 1";
 /// After the fields, says that a delegation follows.
 const DELEGATED: u8 = 1;
+/// In its place, says that the signature of a [`Presence`] follows.
+const PRESENT: u8 = 2;
+const PRESENCE_PREFIX: &[u8] = b"keelway member without a delegate 1";
+
+/// A member's word that a node has its own key, which ends its earlier delegations. Its record says the same,
+/// but has an address, which not everyone may learn.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Presence {
+    /// That of its record.
+    pub(super) issued: u64,
+    signature: Signature,
+}
+
+impl Presence {
+    pub(super) fn is_of(&self, member: PublicKey, chain_version: u16) -> bool {
+        verify_strict(&member, &Self::text(member, self.issued, chain_version), &self.signature)
+    }
+
+    fn text(member: PublicKey, issued: u64, chain_version: u16) -> Vec<u8> {
+        [PRESENCE_PREFIX, &chain_version.to_le_bytes(), &member.0, &issued.to_le_bytes()].concat()
+    }
+}
 
 /// What a record says of its member, apart from the node's rank.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -78,6 +100,8 @@ pub struct UncheckedRecord {
     /// Where that node is.
     pub contact: Contact,
     delegation: Option<Box<Delegation>>,
+    /// Where the signature of its [`Presence`] is among the bytes.
+    presence_at: Option<usize>,
     bytes: Box<[u8]>,
 }
 
@@ -124,6 +148,7 @@ impl UncheckedRecord {
             rank,
             contact,
             delegation,
+            presence_at: rest.strip_prefix(&[PRESENT]).map(|it| bytes.len() - it.len()),
             bytes: bytes.into(),
         })
     }
@@ -151,6 +176,12 @@ impl UncheckedRecord {
         self.delegation.as_deref()
     }
 
+    /// Unchecked. A delegate's record has none, and nor has an older release's.
+    pub(super) fn presence(&self) -> Option<Presence> {
+        let signature = *self.bytes[self.presence_at?..].first_chunk()?;
+        Some(Presence { issued: self.issued, signature })
+    }
+
     pub(super) fn signatory(&self) -> Signatory {
         Signatory { identity: self.identity, delegation: self.delegation().copied() }
     }
@@ -172,7 +203,7 @@ impl UncheckedRecord {
 }
 
 impl Record {
-    /// About twice what this release writes without a delegation.
+    /// It leaves room for a later release's fields.
     pub const MAX_BYTES: usize = 448;
 
     /// Fails if no node can be at the contact's address.
@@ -198,7 +229,10 @@ impl Record {
             Fields { identity, issued, rank, address, upload_mbit, zone, version, ticket_key };
         let fields = match delegation {
             Some(delegation) => borsh::to_vec(&(fields, DELEGATED, delegation)),
-            None => borsh::to_vec(&fields),
+            None => {
+                let text = Presence::text(signer.identity(), issued, chain_version);
+                borsh::to_vec(&(fields, PRESENT, signer.sign(&text)))
+            }
         };
         let fields = fields.expect("a vector takes any write");
         let signature = signer.sign(&signed_text(chain_version, &fields));
@@ -256,10 +290,27 @@ mod tests {
             changed[bit / 8] ^= 1 << (bit % 8);
             assert!(read(&changed, 7).is_err(), "bit {bit}");
         }
-        for cut in 0..bytes.len() {
+        let fields_end = bytes.len() - 1 - size_of::<Signature>();
+        for cut in fields_end..bytes.len() {
+            assert_eq!(read(&bytes[..cut], 7), Err(RecordError::Forged));
+        }
+        for cut in 0..fields_end {
             assert!(matches!(read(&bytes[..cut], 7), Err(RecordError::Malformed(_))));
         }
         assert_eq!(read(&[&bytes[..], &[0]].concat(), 7), Err(RecordError::Forged));
+    }
+
+    #[test]
+    fn a_presence_holds_only_for_its_member_chain_and_time() {
+        let [member, other] = [1, 2].map(|it| Keypair::from_seed([it; 32]).public());
+        let presence = read(&signed_after(|_| {}), 7).unwrap().presence().unwrap();
+        assert!(presence.is_of(member, 7));
+        assert!(!presence.is_of(other, 7) && !presence.is_of(member, 8));
+        assert!(!Presence { issued: 6, ..presence }.is_of(member, 7));
+        for lacking in [1, 1 + size_of::<Signature>()] {
+            let shorter = signed_after(|fields| fields.truncate(fields.len() - lacking));
+            assert_eq!(read(&shorter, 7).unwrap().presence(), None);
+        }
     }
 
     #[test]
@@ -275,7 +326,7 @@ mod tests {
     fn signed_nonsense_is_refused_by_name() {
         let refusal = |change: &dyn Fn(&mut Fields)| {
             let bytes = signed_after(|bytes| {
-                let mut fields = borsh::from_slice(bytes).unwrap();
+                let mut fields = Fields::deserialize(&mut &bytes[..]).unwrap();
                 change(&mut fields);
                 *bytes = borsh::to_vec(&fields).unwrap();
             });

@@ -29,7 +29,9 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
         }
         let record = record.check(CHAIN).unwrap();
         let again = Record::sign(record.contact.clone(), (record.issued, record.rank), &key, CHAIN);
-        assert!(fields.starts_with(&again.unwrap().bytes()[64..]));
+        // It ends with a tag and a second signature, which the input need not have.
+        let again = again.unwrap();
+        assert!(fields.starts_with(&again.bytes()[64..again.bytes().len() - 65]));
     }
     if let Some((note, signature)) = Note::parse(bytes) {
         assert!(Mailbox::default().offer(bytes) && !note.is_signed(&signature, &OWN));

@@ -23,6 +23,7 @@ pub const TRAIL_KEYS: usize = 3;
 pub const TRAIL_CONTACTS: usize = 8;
 const MOST_SLOT_CHANGES: usize = 1024;
 const CHALLENGE_MAGIC: &[u8; 8] = b"keelway#";
+const BEACON_MAGIC: &[u8; 8] = b"keelway>";
 
 /// An observer's question.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -39,6 +40,25 @@ pub enum Ask {
     Trail,
     /// For what has replaced this delegation. It too is a call of its own.
     Replacement(Box<Delegation>),
+    /// To pass an [`Ask::Sought`] to a member or observer that has one of these keys. Each of the two is a call
+    /// of its own, and is answered with an empty [`Told::Way`].
+    Seek {
+        /// As in [`Ask::Way`].
+        keys: Vec<[u8; 32]>,
+        /// As in [`Follow`].
+        port: u16,
+        /// For the [`Beacon`].
+        token: u64,
+    },
+    /// From a member or an upstream: an observer looks for the callee.
+    Sought {
+        /// The key that the observer has proved.
+        by: [u8; 32],
+        /// Its UDP address.
+        at: SocketAddr,
+        /// What to send there, if the callee would feed that key.
+        beacon: Beacon,
+    },
 }
 
 impl Ask {
@@ -95,7 +115,7 @@ pub enum Told {
 pub struct Trail {
     /// The key that it has now, and then those under which it or its member may go on.
     pub keys: Vec<[u8; 32]>,
-    /// Its spares or its primary, and a few other members.
+    /// Its spares or its primary, and a few other members. An observer names its upstreams.
     pub contacts: Vec<SocketAddr>,
 }
 
@@ -229,11 +249,36 @@ pub struct Challenge {
 impl Challenge {
     /// The datagram.
     pub fn to_bytes(self) -> Vec<u8> {
-        borsh::to_vec(&(CHALLENGE_MAGIC, self)).expect("a vector takes any write")
+        datagram_of(CHALLENGE_MAGIC, self)
     }
 
     /// Reads a datagram.
     pub fn parse(datagram: &[u8]) -> Option<Self> {
         borsh::from_slice(datagram.strip_prefix(CHALLENGE_MAGIC)?).ok()
     }
+}
+
+/// A datagram by which an upstream tells an observer that seeks it where it is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Beacon {
+    /// That of the [`Ask::Seek`].
+    pub token: u64,
+    /// Where to call it.
+    pub address: SocketAddr,
+}
+
+impl Beacon {
+    /// The datagram.
+    pub fn to_bytes(self) -> Vec<u8> {
+        datagram_of(BEACON_MAGIC, self)
+    }
+
+    /// Reads a datagram.
+    pub fn parse(datagram: &[u8]) -> Option<Self> {
+        borsh::from_slice(datagram.strip_prefix(BEACON_MAGIC)?).ok()
+    }
+}
+
+fn datagram_of(magic: &[u8; 8], fields: impl BorshSerialize) -> Vec<u8> {
+    borsh::to_vec(&(magic, fields)).expect("a vector takes any write")
 }

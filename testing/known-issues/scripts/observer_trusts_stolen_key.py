@@ -7,20 +7,11 @@ delegate's key, gives the observer a false schedule and a block under it.
 Exit 1 if the observer's consumer gets that block.
 """
 
-from rigs.basics import CHAIN, CONTROL, opt, sleep, until
+from rigs.basics import CONTROL, opt, sleep, until
 from rigs.blocks import Key, flat
 from rigs.chains import write_schedule
 from rigs.cluster import Consumer, Node, main
-from rigs.commands import run
-
-
-def delegate(node, member, last_slot):
-    """Gives the node a new key of its own, and a delegation to that."""
-    own, file = Key(f"{node}'s own"), node.folder / "delegation.json"
-    vault = member.write(node.net.folder / "validator.json")
-    terms = "--to", own.text, "--chain-version", CHAIN, "--last-slot", last_slot
-    run(node.net.binary, "delegate", "--identity", vault, *terms, file).check_returncode()
-    node.flags |= dict(identity=own.write(node.folder / "own.json"), delegation=file)
+from rigs.commands import delegate
 
 
 async def case(net):

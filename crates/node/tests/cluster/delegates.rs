@@ -263,3 +263,24 @@ async fn an_observer_drops_a_replaced_delegate_for_good_and_lets_others_correct_
     until("it still refuses the thief", || trouble().contains("was replaced")).await;
     assert!(rig.goes_by(5, 2 * TIP, 0));
 }
+
+#[tokio::test]
+async fn members_that_feed_nobody_tell_an_observer_that_the_own_key_has_ended_a_delegation() {
+    const STOLEN: usize = 1;
+    let mut rig = Rig::new(3);
+    [0, 2].into_iter().for_each(|node| rig.start(node));
+    let thief = Settings { observers: 1, ..rig.delegate(STOLEN, renewal(STOLEN)) };
+    rig.start_with_key(STOLEN, OWN + STOLEN, thief);
+    rig.observe(5, &[STOLEN]);
+    rig.until_noted(5, "witness").await;
+
+    rig.start_as(6, STOLEN, rig.settings.clone());
+    let refuses = |rig: &Rig| rig.nodes[&5].status().upstreams[0].trouble.contains("was replaced");
+    until("it drops the thief", || refuses(&rig)).await;
+    let notes = std::fs::read_to_string(rig.folder.path().join("5/upstream-notes")).unwrap();
+    assert!(notes.contains(&format!("signer {} 02", key(STOLEN).public())), "it got the record");
+
+    [0, 2, 5, 6].into_iter().for_each(|node| rig.stop(node));
+    rig.observe(5, &[STOLEN]);
+    until("it still refuses the thief", || refuses(&rig)).await;
+}

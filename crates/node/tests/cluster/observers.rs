@@ -11,7 +11,7 @@ use keelway_node::proto::{ObservingStatus, SetEpochRequest};
 use keelway_node::settings::Upstream;
 use keelway_node::{HistoryItem, Host, Node, NodeError, Refusal, Schedule, Settings};
 use keelway_observers::Stripes;
-use keelway_observers::message::{Ask, Challenge, Follow, Refusal as NoPlace, Told};
+use keelway_observers::message::{Ask, Beacon, Challenge, Follow, Refusal as NoPlace, Told};
 use keelway_peers::net::{Protocol, Receiver, Sender};
 use keelway_peers::{Answer, Call, Peer, Reply, Request, StakeChange};
 use tokio::io::copy_bidirectional;
@@ -401,6 +401,13 @@ async fn observers_that_take_all_their_connections_for_repair_cost_a_member_none
 }
 
 impl Rig {
+    /// Waits until `observer` has stored a line of that `kind` about its upstreams.
+    pub async fn until_noted(&self, observer: usize, kind: &str) {
+        let path = self.folder.path().join(format!("{observer}/upstream-notes"));
+        until("it is noted", || std::fs::read_to_string(&path).is_ok_and(|it| it.contains(kind)))
+            .await;
+    }
+
     /// Waits until `observer` is fed by, and repairs from, its upstream at `node` with the key of `identity`.
     async fn until_followed(&self, observer: usize, node: usize, identity: usize) {
         let wanted = (key(identity).public().to_string(), self.address(node).to_string());
@@ -449,6 +456,66 @@ async fn a_named_upstream_is_followed_to_the_spare_that_takes_its_key() {
     rig.stop(0);
     rig.force_takeover(1, 0);
     rig.until_followed(5, 1, 0).await;
+}
+
+#[tokio::test]
+async fn an_upstream_is_found_through_members_that_feed_nobody_also_after_a_restart() {
+    let mut rig = Rig::new(3);
+    let feeding = Settings { observers: 1, ..rig.settings.clone() };
+    [0, 2].into_iter().for_each(|node| rig.start(node));
+    rig.start_as(1, 1, feeding.clone());
+    rig.until_ready().await;
+    rig.observe(5, &[1]);
+    rig.until_followed(5, 1, 1).await;
+    rig.until_noted(5, "trail").await;
+    [1, 5].into_iter().for_each(|node| rig.stop(node));
+    rig.start_as(6, 1, feeding);
+    rig.observe(5, &[1]);
+    rig.until_followed(5, 6, 1).await;
+}
+
+#[tokio::test]
+async fn an_upstream_that_is_an_observer_is_followed_to_a_new_address() {
+    let mut rig = Rig::feeding(1, 1).await;
+    rig.observe(1, &[0]);
+    rig.until_followed(1, 0, 0).await;
+    rig.observe(5, &[1]);
+    rig.until_followed(5, 1, 1).await;
+    rig.stop(1);
+    rig.nodes.insert(6, rig.try_observe(1, rig.observer_settings(6, &[0])).unwrap());
+    rig.until_followed(5, 6, 1).await;
+}
+
+#[tokio::test]
+async fn an_upstream_that_stays_unready_is_left_for_a_ready_node_with_its_key() {
+    let mut rig = Rig::feeding(3, 1).await;
+    rig.observe(4, &[0]);
+    rig.until_followed(4, 0, 0).await;
+    rig.observe(5, &[4]);
+    rig.until_followed(5, 4, 4).await;
+    // The upstream loses its member, and a node with its key comes to that contact's address.
+    rig.stop(0);
+    let settings = Settings { listen: rig.address(0), ..rig.observer_settings(6, &[1]) };
+    rig.nodes.insert(0, rig.try_observe(4, settings).unwrap());
+    rig.until_followed(5, 0, 4).await;
+}
+
+#[tokio::test]
+async fn a_sought_node_shows_itself_only_on_a_members_word_and_to_a_key_that_it_would_feed() {
+    let mut rig = Rig::new(2);
+    (rig.settings.observers, rig.settings.observer_keys) = (1, Some(vec![key(2).public()]));
+    rig.start(0);
+    let socket = tokio::net::UdpSocket::bind(rig.address(2)).await.unwrap();
+    let beacon = |token| Beacon { token, address: rig.address(0) };
+    for (token, caller, seeker) in [(0, 3, 2), (1, 1, 3), (2, 1, 2)] {
+        let mut caller = Caller::of(&rig, 0, caller).await;
+        let (by, at) = (key(seeker).public().0, rig.address(2));
+        caller.0.send(&Ask::Sought { by, at, beacon: beacon(token) }).await.unwrap();
+        assert_eq!(caller.1.receive().await.unwrap().0, Told::Way(None));
+    }
+    let mut first = [0; 64];
+    let size = tokio::time::timeout(PATIENCE, socket.recv(&mut first)).await.unwrap().unwrap();
+    assert_eq!(Beacon::parse(&first[..size]), Some(beacon(2)));
 }
 
 #[tokio::test]

@@ -15,16 +15,20 @@ use keelway_peers::net::{
 use keelway_pool::Queue;
 use keelway_signature::PublicKey;
 use parking_lot::Mutex;
+use rand::SeedableRng;
 use rand::seq::{IndexedRandom, SliceRandom};
+use rand_chacha::ChaCha8Rng;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
+use super::errands::Errands;
 use super::places::Lease;
-use super::{Host, Observing};
+use super::{Host, Observing, UpstreamReport};
 use crate::Quality;
 use crate::address::may_refer;
 use crate::leaders::{Leaders, MOST_PIECES, Piece};
 use crate::message::{
-    Ask, Flow, Follow, MOST_REFERRALS, Refusal, TRAIL_CONTACTS, TRAIL_KEYS, Told, Trail, Welcome,
+    Ask, Beacon, Flow, Follow, MOST_REFERRALS, Refusal, TRAIL_CONTACTS, TRAIL_KEYS, Told, Trail,
+    Welcome,
 };
 
 /// An observer that asks nothing for this long loses its place.
@@ -35,6 +39,8 @@ pub(super) const PIECE_TIME: Duration = Duration::from_secs(60);
 const ANSWER_GAP: Duration = Duration::from_millis(20);
 /// Work on the schedule takes one part in this many of one thread, for all observers together.
 const SCHEDULE_WORK_ONE_IN: u32 = 4;
+/// An observer stores its contacts whenever they change, so the same members are named for this long.
+const CONTACTS_LAST: Duration = Duration::from_secs(60);
 const WAITING_BYTES: usize = 2 * Told::MAX_BYTES;
 
 pub(super) struct Desk<H> {
@@ -47,6 +53,9 @@ pub(super) struct Desk<H> {
     pieces: tokio::sync::Mutex<(u64, Vec<Piece>)>,
     /// For answers that wait to be read.
     waiting: Mutex<Permits<PublicKey>>,
+    /// The two are apart, since anyone can be an observer that never answers.
+    errands_to_members: Errands,
+    errands_to_observers: Errands,
 }
 
 impl<H: Host> ObserverDesk for Desk<H> {
@@ -68,6 +77,20 @@ impl<H: Host> ObserverDesk for Desk<H> {
                         false => word.and_then(Appointment::without_address),
                     };
                     return sender.send(&Told::Replacement(word)).await.map(drop);
+                }
+                Ask::Seek { keys, port, token } => {
+                    self.pass_on(&keys, (key, SocketAddr::new(ip, port)), token);
+                    return sender.send(&Told::Way(None)).await.map(drop);
+                }
+                Ask::Sought { by, at, beacon } => {
+                    if let Some(places) = &self.node.places
+                        && places.allow_key(&PublicKey(by))
+                        && may_refer(ip, at)
+                        && self.is_neighbour(key)
+                    {
+                        places.feed.post(beacon.to_bytes(), at);
+                    }
+                    return sender.send(&Told::Way(None)).await.map(drop);
                 }
                 _ => return Err(io::ErrorKind::InvalidData.into()),
             };
@@ -100,9 +123,18 @@ impl<H: Host> ObserverDesk for Desk<H> {
 impl<H: Host> Desk<H> {
     /// It gets the directory's calls from observers until it is dropped.
     pub fn open(node: Arc<Observing>, host: H, directory: Arc<Directory>) -> Arc<Self> {
-        let (revision, pieces) = Default::default();
+        let (revision, pieces, errands_to_members, errands_to_observers) = Default::default();
         let waiting = Mutex::new(Permits::new(WAITING_BYTES));
-        let desk = Arc::new(Self { node, host, directory, revision, pieces, waiting });
+        let desk = Arc::new(Self {
+            node,
+            host,
+            directory,
+            revision,
+            pieces,
+            waiting,
+            errands_to_members,
+            errands_to_observers,
+        });
         desk.directory.set_observer_desk(Arc::downgrade(&desk) as _);
         desk
     }
@@ -114,7 +146,7 @@ impl<H: Host> Desk<H> {
         first: Follow,
         (mut sender, mut receiver): (Sender<Told>, Receiver<Ask>),
     ) -> io::Result<()> {
-        let mut ask = Ask::Follow(first);
+        let (mut ask, began, seed) = (Ask::Follow(first), Instant::now(), rand::random::<u64>());
         loop {
             let (next_answer, mut patience) = (Instant::now() + ANSWER_GAP, IDLE_TIME);
             let short_answer = match &ask {
@@ -122,9 +154,12 @@ impl<H: Host> Desk<H> {
                     lease.renew(follow);
                     Some(Told::Welcome(self.news(follow, address, version)))
                 }
-                Ask::Trail => Some(Told::Trail(self.trail(address))),
-                Ask::Way(_) | Ask::Replacement(_) => return Err(io::ErrorKind::InvalidData.into()),
+                Ask::Trail => {
+                    let draw = seed ^ (began.elapsed().as_secs() / CONTACTS_LAST.as_secs());
+                    Some(Told::Trail(self.trail(address, draw)))
+                }
                 Ask::Pieces | Ask::Leaders(_) => None,
+                _ => return Err(io::ErrorKind::InvalidData.into()),
             };
             if let Some(told) = short_answer {
                 timeout(patience, sender.send(&told)).await??;
@@ -199,10 +234,15 @@ impl<H: Host> Desk<H> {
         others
     }
 
-    fn trail(&self, asker: SocketAddr) -> Trail {
+    fn trail(&self, asker: SocketAddr, draw: u64) -> Trail {
         let (keys, mut contacts) = self.directory.successors(self.host.tip().unwrap_or(0));
         let list = self.directory.placement().borrow().list.clone();
-        let members = list.peers().choose_multiple(&mut rand::rng(), TRAIL_CONTACTS);
+        let members =
+            list.peers().choose_multiple(&mut ChaCha8Rng::seed_from_u64(draw), TRAIL_CONTACTS);
+        // In a loop, an upstream is an observer too, and those may be a secret.
+        let is_fed =
+            |it: &UpstreamReport| it.key.is_some_and(|key| self.directory.has_observer(&key));
+        contacts.extend(self.upstreams().filter(|it| !is_fed(it)).map(|it| it.address));
         contacts.extend(members.filter(|it| !keys.contains(&it.identity)).map(|it| it.address));
         contacts.retain(|&it| may_refer(asker.ip(), it));
         contacts.truncate(TRAIL_CONTACTS);
@@ -215,9 +255,36 @@ impl<H: Host> Desk<H> {
     }
 
     fn way_to(&self, keys: &[[u8; 32]], asker: &PublicKey) -> Option<SocketAddr> {
+        self.member_with(keys).filter(|_| self.tells_addresses(asker)).map(|it| it.1)
+    }
+
+    fn member_with(&self, keys: &[[u8; 32]]) -> Option<(PublicKey, SocketAddr)> {
         let list = self.directory.placement().borrow().list.clone();
-        let found = keys.iter().find_map(|&it| list.find(&PublicKey(it)));
-        found.filter(|_| self.tells_addresses(asker)).map(|it| it.address)
+        keys.iter().find_map(|&it| list.find(&PublicKey(it))).map(|it| (it.identity, it.address))
+    }
+
+    fn observer_with(&self, keys: &[[u8; 32]]) -> Option<(PublicKey, SocketAddr)> {
+        let mut all = self.node.places.as_ref()?.observers().into_iter();
+        all.find(|it| it.is_proved && keys.contains(&it.key.0)).map(|it| (it.key, it.address))
+    }
+
+    fn pass_on(&self, keys: &[[u8; 32]], (by, at): (PublicKey, SocketAddr), token: u64) {
+        let member = self.member_with(keys).zip(Some(&self.errands_to_members));
+        let observer = || self.observer_with(keys).zip(Some(&self.errands_to_observers));
+        if let Some((sought @ (_, address), errands)) = member.or_else(observer)
+            && may_refer(at.ip(), address)
+        {
+            let word = Ask::Sought { by: by.0, at, beacon: Beacon { token, address } };
+            errands.send(self.directory.endpoint(), sought, word);
+        }
+    }
+
+    fn is_neighbour(&self, key: PublicKey) -> bool {
+        self.directory.admits(&key) || self.upstreams().any(|it| it.key == Some(key))
+    }
+
+    fn upstreams(&self) -> impl Iterator<Item = UpstreamReport> {
+        self.node.following.iter().flat_map(|it| it.upstreams())
     }
 
     /// With its revision.

@@ -20,12 +20,13 @@ use tokio::time::{Instant, MissedTickBehavior, interval, sleep, sleep_until};
 use twox_hash::XxHash3_64;
 
 use super::call::{Call, welcome_in};
+use super::notes::Notes;
 use super::ranking::Ranking;
 use super::trust::Trust;
 use super::whereabouts::Whereabouts;
 use super::witnesses::Inquiry;
 use super::{Host, Places, Tickets};
-use crate::message::{Ask, Challenge, Follow, Refusal, Told, Welcome};
+use crate::message::{Ask, Beacon, Challenge, Follow, Refusal, Told, Welcome};
 use crate::{Audit, Chooser, Quality, Upstream};
 
 const RENEW_EVERY: Duration = Duration::from_millis(200);
@@ -37,8 +38,6 @@ const TRAILS_ONE_IN: u64 = 5;
 const UNREACHED_AFTER: u64 = 20;
 /// How often others are asked whether a delegate has been replaced. They are also asked before it gives leaders.
 const INQUIRE_EVERY: Duration = Duration::from_secs(10);
-/// An upstream that was found elsewhere, and is not ready for this long, is looked for again where it was named.
-const STAND_IN_PATIENCE: Duration = Duration::from_secs(10);
 /// Catching up goes by the upstreams that are known when it begins, so it waits this long for slow ones.
 const FIRST_CALLS_TIME: Duration = Duration::from_secs(1);
 
@@ -102,8 +101,9 @@ impl Following {
         tickets.directory.note_no_upstream("no upstream has answered yet".into());
         let addresses = named.iter().map(|it| it.address).collect();
         let chooser = Chooser::new(addresses, entrypoints.clone(), rand::random(), Duration::ZERO);
+        let notes = Notes::parse(notes);
         Self {
-            whereabouts: Whereabouts::new(&named, moves),
+            whereabouts: Whereabouts::new(&named, moves, &notes.trails, port),
             ranking: Ranking::new(&named, notes, &tickets.directory.endpoint()),
             named,
             entrypoints,
@@ -176,7 +176,12 @@ impl Following {
                 }
                 true
             }
-            None => Challenge::parse(packet.bytes).map(|it| self.take_challenge(it)).is_none(),
+            None => {
+                let challenge = Challenge::parse(packet.bytes).map(|it| self.take_challenge(it));
+                let beacon =
+                    || Beacon::parse(packet.bytes).map(|it| self.whereabouts.take_beacon(it));
+                challenge.or_else(beacon).is_none()
+            }
         });
     }
 
@@ -220,6 +225,14 @@ impl Following {
                 }
                 _ = changes.changed() => {}
             }
+        }
+    }
+
+    /// Apart from the connections, whose places a slow disk must not cost.
+    pub(super) async fn store_trails(&self, host: &impl Host) {
+        loop {
+            let trails = self.whereabouts.next_trails().await;
+            self.ranking.change_notes(host, |it| it.trails = trails).await;
         }
     }
 
@@ -296,8 +309,13 @@ impl Following {
                 self.inquire(upstream, delegation, host).await;
             }
         };
+        let has_trouble =
+            |at| self.chooser.lock().link(at).is_some_and(|it| it.trouble().is_some());
+        let is_useless = |at| at != upstream.address && has_trouble(at);
+        let seek = self.whereabouts.seek_better(|| self.directory.endpoint(), upstream, is_useless);
         let ended = tokio::select! {
             ended = self.keep_place(upstream, call, token, host, places) => ended,
+            never = seek, if upstream.key.is_some() => never,
             never = watch, if delegation.is_some() => never,
         };
         ended.map_err(|error| match reached == self.whereabouts.of(upstream).address {
@@ -332,7 +350,6 @@ impl Following {
             Some((stripes, self.secrets.lock().get(&token).copied().flatten()))
         };
         let (mut wished, mut delay_us) = (Default::default(), u32::MAX);
-        let mut was_ready_at = Instant::now();
         for renewals in 0u64.. {
             let ((stripes, secret), asked_at) = (wished, Instant::now());
             let follow = Follow {
@@ -357,16 +374,13 @@ impl Following {
                 let distance = if feeds_none { Chooser::FAR } else { round_trip };
                 self.chooser.lock().on_referrals(address, distance, referrals);
             }
-            let shun = || self.whereabouts.shun(upstream, call.address);
-            let welcome = welcome_in(told).inspect_err(|_| shun())?;
+            let shun = |_: &_| self.whereabouts.shun(upstream, call.address);
+            let welcome = welcome_in(told).inspect_err(shun)?;
             if renewals == 0 && self.whereabouts.settle(upstream, &call) {
                 let _turn = self.store_turn.lock().await;
                 host.store_moves(self.whereabouts.moves()).await;
             }
-            if !welcome.quality.is_cut_off() {
-                was_ready_at = asked_at;
-            } else if call.address != address && was_ready_at.elapsed() > STAND_IN_PATIENCE {
-                shun();
+            if self.whereabouts.note_readiness(upstream, !welcome.quality.is_cut_off()) {
                 return Err(io::Error::other("it is not ready, or is cut off"));
             }
             let party = Party { identity: call.key, ticket_key: welcome.ticket_key, address: None };

@@ -2,6 +2,7 @@
 
 mod call;
 mod desk;
+mod errands;
 mod following;
 mod notes;
 mod places;
@@ -104,7 +105,8 @@ impl Observing {
             }
         };
         let keep_fresh = OptionFuture::from(self.places.is_some().then_some(keep_fresh));
-        tokio::join!(OptionFuture::from(follow), keep_fresh, std::future::pending::<()>());
+        let store = OptionFuture::from(self.following.as_ref().map(|it| it.store_trails(&host)));
+        tokio::join!(OptionFuture::from(follow), store, keep_fresh, std::future::pending::<()>());
     }
 }
 

@@ -5,12 +5,14 @@ use std::fmt;
 use std::net::SocketAddr;
 use std::ops::RangeInclusive;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use keelway_peers::net::Appointment;
 use keelway_signature::PublicKey;
 use keelway_types::SlotTiming;
 use rangemap::{RangeInclusiveMap, RangeInclusiveSet};
 
 use crate::Upstream;
+use crate::message::Trail;
 
 /// Stands for a replaced delegate or a dropped upstream. No upstream has this key, so any may correct what it gave.
 pub(super) const NOBODY: PublicKey = PublicKey([0; 32]);
@@ -29,6 +31,8 @@ pub(super) struct Notes {
     pub appointments: BTreeMap<PublicKey, Appointment>,
     /// Nodes that can tell whether a delegate has been replaced.
     pub witnesses: Vec<SocketAddr>,
+    /// How to find each upstream again, by its name in the setting.
+    pub trails: Vec<(Upstream, Trail)>,
 }
 
 /// In the stored `notes`, hands on what the upstreams gave whose key `is_dropped`. It also gives the slots
@@ -91,10 +95,14 @@ impl Notes {
                 self.timings.insert(key.parse().ok()?, SlotTiming::new(changes?).ok()?);
             }
             ["signer", key, word] => {
-                let word = borsh::from_slice(&hex::decode(word).ok()?).ok()?;
+                let word = from_hex(word)?;
                 self.appointments.insert(key.parse().ok()?, word);
             }
             ["witness", address] => self.witnesses.push(address.parse().ok()?),
+            ["trail", upstream, trail] => {
+                let trail = from_hex(trail)?;
+                self.trails.push((upstream.parse().ok()?, trail));
+            }
             _ => {}
         }
         Some(())
@@ -137,6 +145,14 @@ impl Notes {
     }
 }
 
+fn to_hex(value: &impl BorshSerialize) -> String {
+    hex::encode(borsh::to_vec(value).expect("a vector takes any write"))
+}
+
+fn from_hex<T: BorshDeserialize>(text: &str) -> Option<T> {
+    borsh::from_slice(&hex::decode(text).ok()?).ok()
+}
+
 impl fmt::Display for Notes {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
         for (slots, key) in self.givers.iter() {
@@ -152,11 +168,10 @@ impl fmt::Display for Notes {
             writeln!(out, "lengths {key}{changes}")?;
         }
         for (key, word) in &self.appointments {
-            writeln!(
-                out,
-                "signer {key} {}",
-                hex::encode(borsh::to_vec(word).or(Err(fmt::Error))?)
-            )?;
+            writeln!(out, "signer {key} {}", to_hex(word))?;
+        }
+        for (upstream, trail) in &self.trails {
+            writeln!(out, "trail {upstream} {}", to_hex(trail))?;
         }
         self.witnesses.iter().try_for_each(|address| writeln!(out, "witness {address}"))
     }

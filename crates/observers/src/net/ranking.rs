@@ -52,9 +52,8 @@ struct Standing {
 
 impl Ranking {
     /// `notes` is what [`Host::store_notes`] got last.
-    pub fn new(named: &[Upstream], notes: &str, endpoint: &Endpoint) -> Self {
+    pub fn new(named: &[Upstream], notes: Notes, endpoint: &Endpoint) -> Self {
         let named = Vec::from_iter(named.iter().copied().filter(|it| it.key.is_some()));
-        let notes = Notes::parse(notes);
         notes
             .appointments
             .iter()

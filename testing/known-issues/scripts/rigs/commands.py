@@ -6,6 +6,7 @@ import subprocess
 from pathlib import Path
 
 from rigs.basics import CHAIN, now, sleep, until
+from rigs.blocks import Key
 from rigs.cluster import Node
 
 
@@ -96,6 +97,15 @@ class Box(Node):
 
 def run(*words):
     return subprocess.run(list(map(str, words)), capture_output=True, text=True)
+
+
+def delegate(node, member, last_slot):
+    """Gives the node a new key of its own, and a delegation to that."""
+    own, file = Key(f"{node}'s own"), node.folder / "delegation.json"
+    vault = member.write(node.net.folder / "validator.json")
+    terms = "--to", own.text, "--chain-version", CHAIN, "--last-slot", last_slot
+    run(node.net.binary, "delegate", "--identity", vault, *terms, file).check_returncode()
+    node.flags |= dict(identity=own.write(node.folder / "own.json"), delegation=file)
 
 
 def verify(node):

@@ -10,9 +10,6 @@ pub(crate) use shuttle::sync::{Mutex, MutexGuard};
 
 /// About 50 µs.
 const SPINS: usize = 128;
-/// After so many naps the holder has lost its core, and long spins only use up the node's share of busy cores.
-const HOPEFUL_NAPS: usize = 2;
-const FEW_SPINS: usize = 8;
 const LOCK_NAP: Duration = Duration::from_micros(200);
 
 /// It spins first, since sleeping and waking cost more than the lock is held for. If the holder has
@@ -23,9 +20,8 @@ pub(crate) fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
         // The test's scheduler picks who goes next, and must know who waits.
         return mutex.lock().unwrap_or_else(PoisonError::into_inner);
     }
-    let mut naps = 0;
     loop {
-        for _ in 0..if naps < HOPEFUL_NAPS { SPINS } else { FEW_SPINS } {
+        for _ in 0..SPINS {
             match mutex.try_lock() {
                 Ok(guard) => return guard,
                 // A panic stops the node, so poisoning tells nothing new.
@@ -34,6 +30,5 @@ pub(crate) fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
             }
         }
         std::thread::sleep(LOCK_NAP);
-        naps += 1;
     }
 }

@@ -99,6 +99,7 @@ impl Call for Following {
 
     fn take(&mut self, batch: &mut FollowBatch) -> Result<bool, Error> {
         self.has.forget_below(batch.from_slot);
+        self.has.note_read_to(batch.read_to);
         batch.from_slot = self.has.lowest_slot().unwrap_or_default();
         let sent = batch.events.len();
         batch.events.retain(|event| {

@@ -116,9 +116,9 @@ impl Forwarder {
         }
     }
 
-    /// Takes a proof, or else a few of the oldest sets if the relay `has_room`. `None` if nothing is owed.
+    /// Takes a proof, or else a few of the oldest sets, up to `most_sets`. `None` if nothing is owed.
     /// It waits for the disk. Only one thread at a time may call it.
-    pub fn step(&self, schedule: &Schedule, has_room: bool) -> Option<Forwarded> {
+    pub fn step(&self, schedule: &Schedule, most_sets: usize) -> Option<Forwarded> {
         let mut owed = self.owed.lock();
         let (mut fragments, mut lost) = (Vec::new(), std::mem::take(&mut owed.given_up));
         // Each stays owed until it has passed the marks, or its slot could close without keeping those.
@@ -127,11 +127,11 @@ impl Forwarder {
             fragments = self.proof_at(position, schedule).unwrap_or_default();
             self.owed.lock().proofs.remove(&conflict);
         } else if let mut run = owed.sets.first()?.clone()
-            && has_room
+            && most_sets > 0
         {
             drop(owed);
             let mut sets = self.archive.sets_in(run.start.slot, indices(&run)).unwrap_or_default();
-            if let Some(next) = sets.drain(sets.len().min(SETS_PER_STEP)..).next() {
+            if let Some(next) = sets.drain(sets.len().min(SETS_PER_STEP).min(most_sets)..).next() {
                 run.end.index = next.start().max(run.start.index + 1);
             }
             let (leader, mut lacking) = (schedule.leader(run.start.slot), indices(&run).len());

@@ -52,7 +52,7 @@ impl Node {
     fn forward(&mut self) -> usize {
         self.commit();
         let before = self.gone.len();
-        while let Some(step) = self.forwarder.step(&schedule_of(0..60), true) {
+        while let Some(step) = self.forwarder.step(&schedule_of(0..60), usize::MAX) {
             assert_eq!(step.lost, 0);
             assert!(step.fragments.into_iter().all(|it| self.gone.insert(it.bytes)), "a repeat");
         }
@@ -118,7 +118,7 @@ fn fetched_sets_are_logged_while_the_relay_is_full_and_go_later_without_what_the
         node.rig.send(&sets[1].fragments);
         node.rig.send(&sets[30].fragments[..3]);
         node.take_sets(&sets);
-        assert!(node.forwarder.step(&schedule_of(0..60), false).unwrap().fragments.is_empty());
+        assert!(node.forwarder.step(&schedule_of(0..60), 0).unwrap().fragments.is_empty());
         node.rig.assert_delivered(&sets);
         assert_eq!(node.rig.pipeline.counters().packets(), 11, "none went through a worker");
         if variant & 1 > 0 {

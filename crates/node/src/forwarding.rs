@@ -10,7 +10,7 @@ use keelway_ledger::Logged;
 use keelway_log::{BLOCK_BYTES, Blocks, Disk};
 use keelway_peers::Counter;
 use keelway_pool::Task;
-use keelway_relay::Relay;
+use keelway_relay::{BacklogPace, Relay};
 use twox_hash::XxHash3_64;
 
 use crate::core::Core;
@@ -42,6 +42,7 @@ impl Forwarding {
             step_due,
             store_due,
             has_file: false,
+            pace: BacklogPace::default(),
         };
         let task = Some(Task::new(steps, Steps::step));
         Self { core, relay, task }
@@ -72,6 +73,7 @@ struct Steps {
     step_due: Instant,
     store_due: Instant,
     has_file: bool,
+    pace: BacklogPace,
 }
 
 impl Steps {
@@ -92,11 +94,17 @@ impl Steps {
     }
 
     fn pass_on(&mut self, now: Instant) -> Option<()> {
-        let (core, has_room) = (&self.core, !self.relay.is_crowded());
-        let Forwarded { mut fragments, lost } = core.forwarder.step(&core.schedule(), has_room)?;
-        let rate = core.window().slot_length.scale(FRAGMENTS_PER_S);
+        let (core, window) = (&self.core, self.core.window());
+        let traffic = self.relay.traffic(core.settings.upload);
+        let sets = if self.relay.is_crowded() { 0 } else { self.pace.sets_due(traffic) };
+        let Forwarded { mut fragments, lost } = core.forwarder.step(&core.schedule(), sets)?;
+        if let Some(first) = fragments.first() {
+            let is_urgent = first.key.slot < window.held_below.midpoint(window.tip);
+            self.pace.note_step(fragments.len() as u64, is_urgent, traffic);
+        }
+        let rate = window.slot_length.scale(FRAGMENTS_PER_S);
         let pause = Duration::from_secs(fragments.len() as u64) / rate as u32;
-        self.step_due = now + if has_room { pause } else { RELAY_WAIT };
+        self.step_due = now + if sets > 0 { pause } else { RELAY_WAIT };
         self.relay.counters().add(Counter::RelayDropped, lost);
         self.relay.pass_on(&mut fragments);
         Some(())

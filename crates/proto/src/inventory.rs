@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 
-use crate::{BegunVersion, Block, Conflict, FollowKind, FollowRequest, Refusal};
+use crate::{BegunVersion, Block, Conflict, FollowKind, FollowRequest, ReadMark, Refusal};
 
 /// The most entries in a [`FollowRequest`]. A node also ends a call whose inventory outgrows this.
 pub const MOST_ENTRIES: usize = 32_768;
@@ -36,6 +36,7 @@ pub struct Inventory {
     begun: BTreeMap<u64, Begun>,
     /// By slot and kind.
     conflicts: BTreeSet<(u64, String)>,
+    read_to: Option<ReadMark>,
 }
 
 impl Inventory {
@@ -52,6 +53,16 @@ impl Inventory {
     /// Whether it asks for [early](Self::early) ranges.
     pub fn is_early(&self) -> bool {
         self.is_early
+    }
+
+    /// How far the last node has told of its `drop` and `overload` events.
+    pub fn read_to(&self) -> Option<ReadMark> {
+        self.read_to
+    }
+
+    /// Takes that from a batch.
+    pub fn note_read_to(&mut self, mark: Option<ReadMark>) {
+        self.read_to = mark;
     }
 
     /// `None` until a node has said which slot is the present one.
@@ -150,12 +161,12 @@ impl TryFrom<FollowRequest> for Inventory {
     type Error = Refusal;
 
     fn try_from(request: FollowRequest) -> Result<Self, Refusal> {
-        let FollowRequest { from_slot, blocks, begun, conflicts, early } = request;
+        let FollowRequest { from_slot, blocks, begun, conflicts, early, read_to } = request;
         if blocks.len() + begun.len() + conflicts.len() > MOST_ENTRIES {
             return Err(Self::too_long());
         }
         let invalid = |slot, what| Err(Refusal::Invalid(format!("slot {slot} is listed {what}")));
-        let mut has = Self { lowest_slot: from_slot, is_early: early, ..Self::default() };
+        let mut has = Self { lowest_slot: from_slot, is_early: early, read_to, ..Self::default() };
         for block in blocks {
             has.note(&FollowKind::Block(block))?;
         }
@@ -199,6 +210,7 @@ impl From<&Inventory> for FollowRequest {
             begun: begun.collect(),
             conflicts: has.conflicts.iter().cloned().map(conflict).collect(),
             early: has.is_early,
+            read_to: has.read_to,
         }
     }
 }

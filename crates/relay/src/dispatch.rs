@@ -168,15 +168,10 @@ impl<S: Slots> Dispatcher<S> {
         let mut round = Round::new(routes.upload());
         self.shared.add_reports(&mut round, routes, now);
         if !routes.forward_to.is_empty() {
-            round.add(
-                fragments
-                    .iter()
-                    .filter(|it| it.0 != Duty::Late)
-                    .map(|it| &it.1.bytes[..])
-                    .collect(),
-                &routes.forward_to,
-                false,
-            );
+            let forwarded = fragments.iter().filter(|it| it.0 != Duty::Late);
+            let datagrams = Vec::from_iter(forwarded.map(|it| &it.1.bytes[..]));
+            self.shared.forwarded.fetch_add(datagrams.len() as u64, Relaxed);
+            round.add(datagrams, &routes.forward_to, false);
         }
         let permitted = self.notary.exchange(&self.shared, &self.slots, routes, &routed.to_permit);
         self.add_permitted(&mut round, permitted);

@@ -180,7 +180,11 @@ impl Shared {
             let turn = self.spare.lock().take(batch.datagrams() as u64, round.upload, &duty, now);
             match turn {
                 Err(at) if relay.started + at < round.gives_up_at => std::thread::sleep(at - now),
-                turn => return turn.is_ok(),
+                Err(_) => return false,
+                Ok(()) => {
+                    relay.fed.fetch_add(batch.datagrams() as u64, Relaxed);
+                    return true;
+                }
             }
         }
     }

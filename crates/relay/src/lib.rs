@@ -3,6 +3,7 @@
 //! Slots share one queue fairly. It is bounded in length and in age, and what does not fit is
 //! counted and left to the erasure code and to repair.
 
+mod backlog;
 mod compass;
 mod departures;
 mod dispatch;
@@ -41,6 +42,7 @@ use keelway_signature::PublicKey;
 use keelway_tickets::{Keyring, Ticket};
 use parking_lot::{Condvar, Mutex};
 
+pub use self::backlog::{BacklogPace, Traffic};
 pub use self::compass::Compass;
 use self::dispatch::Dispatcher;
 pub use self::duty::{Duty, FULL_BLOCK_FRAGMENTS, Quotas, Reassigned};
@@ -109,6 +111,10 @@ struct Shared {
     tip: Box<dyn Fn() -> u64 + Send + Sync>,
     permitted: Mutex<late::Permitted>,
     uplink: Mutex<Uplink>,
+    /// How many fragments have gone to spares and `forward-to`.
+    forwarded: AtomicU64,
+    /// How many datagrams for observers have taken the upload.
+    fed: AtomicU64,
     started: Instant,
     counters: Arc<Counters>,
     tap: OnceLock<Arc<dyn Tap>>,
@@ -246,6 +252,8 @@ impl Relay {
             is_watching: AtomicBool::new(false),
             permitted: Mutex::default(),
             uplink: Mutex::default(),
+            forwarded: AtomicU64::new(0),
+            fed: AtomicU64::new(0),
             started: Instant::now(),
             counters: counters.clone(),
             tap: OnceLock::new(),

@@ -12,7 +12,7 @@ use super::route::{Routes, fragment_id};
 use keelway_peers::Upload;
 use keelway_peers::duty::WIRE_BYTES;
 
-/// By then the receivers have asked for repair.
+/// By then the members have asked for repair.
 pub const MAX_WAIT: Duration = Duration::from_secs(2);
 /// A round takes about this long at most, so that the fair queue decides what goes next. At
 /// 10 Gbit/s, a run for 2,500 members still fits.
@@ -159,13 +159,18 @@ impl RelayQueue {
             } else if !fragments.is_empty() && self.duty.debt(now) + copy_time > round_ends {
                 break;
             }
-            let Some((copies, (queued_at, mut duty, fragment))) = self.fragments.pop_of(flow)
+            let Some((copies, (queued_at, mut duty, mut fragment))) = self.fragments.pop_of(flow)
             else {
                 break;
             };
             if now > queued_at + MAX_WAIT {
-                dropped += 1;
-                continue;
+                if routes.forward_to.is_empty() || duty == Duty::Late {
+                    dropped += 1;
+                    continue;
+                }
+                // `forward-to` has no repair. So it still goes there, and like evidence to no member.
+                dropped += usize::from(duty != Duty::None && routes.is_fresh(&fragment, tip));
+                fragment.source = RelaySource::Evidence;
             }
             self.fragments.note_turn(flow, copies);
             let slot = fragment.key.slot;
@@ -268,6 +273,17 @@ mod tests {
 
     use super::*;
 
+    fn fragment(set: &u32) -> Relayed {
+        Relayed {
+            key: SetKey { slot: 1, index: 32 * set },
+            position: 0,
+            bytes: Vec::new(),
+            source: RelaySource::Recovered { repaired: false },
+            permit: None,
+            packets: 64,
+        }
+    }
+
     #[test]
     fn an_idle_relay_sends_a_run_once_it_is_whole_and_a_busy_one_gathers_more() {
         let peer = |n: u8| Peer::new(PublicKey([n; 32]), ([127, 0, 0, n], 1).into(), 1);
@@ -276,14 +292,6 @@ mod tests {
             (Routes::new(Some((list, PublicKey([1; 32]))), vec![]), batching_wait(100));
         let mut queue = RelayQueue::default();
         let mut sent_after = |sets: &[u32], now| {
-            let fragment = |set: &u32| Relayed {
-                key: SetKey { slot: 1, index: 32 * set },
-                position: 0,
-                bytes: Vec::new(),
-                source: RelaySource::Recovered { repaired: false },
-                permit: None,
-                packets: 64,
-            };
             queue.push(
                 sets.iter().map(|it| (Duty::Tree, fragment(it))).collect(),
                 &routes,
@@ -297,5 +305,16 @@ mod tests {
         assert_eq!(sent_after(&[34], 10 * wait), 4);
         assert_eq!(sent_after(&[36, 37, 38, 39], 11 * wait), 0);
         assert_eq!(sent_after(&[40], 12 * wait), 5);
+    }
+
+    #[test]
+    fn what_a_pause_has_aged_still_goes_to_forward_to_and_to_no_member() {
+        for forward_to in [vec![], vec![([127, 0, 0, 1], 1).into()]] {
+            let (mut queue, routes) = (RelayQueue::default(), Routes::new(None, forward_to));
+            queue.push(vec![(Duty::Tree, fragment(&0))], &routes, |_| false, Duration::ZERO);
+            let (taken, dropped) = queue.take(&routes, 1, 2 * MAX_WAIT);
+            assert_eq!((taken.len(), dropped), (routes.forward_to.len(), 1));
+            assert!(taken.iter().all(|it| it.0 == Duty::None && !routes.is_fresh(&it.1, 1)));
+        }
     }
 }

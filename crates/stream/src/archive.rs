@@ -19,6 +19,7 @@ mod summary_store;
 mod version;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::hash::{BuildHasher, RandomState};
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -77,6 +78,8 @@ pub struct Proof {
 pub struct Archive {
     reader: LogReader,
     pub(crate) signers: Signers,
+    /// Random, so that no position is taken for one of another log, or of this log before a rollback.
+    pub(crate) run: u64,
     /// `None` until the first refresh.
     slots: Arc<Mutex<Option<Slots>>>,
 }
@@ -84,7 +87,8 @@ pub struct Archive {
 impl Archive {
     /// Reads nothing, and takes no memory, until it is first used.
     pub fn new(reader: LogReader) -> Self {
-        Self { reader, signers: Signers::default(), slots: Arc::default() }
+        let run = RandomState::new().hash_one(());
+        Self { reader, signers: Signers::default(), run, slots: Arc::default() }
     }
 
     /// Gives no set or proof that `signers` refuse, and lists no slot once they have refused it.

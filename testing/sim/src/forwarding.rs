@@ -46,7 +46,7 @@ impl Forwarding {
         at: &mut Moment<'_>,
     ) -> Result<()> {
         let mut lost = 0;
-        while let Some(mut step) = self.forwarder.step(schedule, true) {
+        while let Some(mut step) = self.forwarder.step(schedule, usize::MAX) {
             at.tally.note_many("fragment forwarded from the log", step.fragments.len());
             at.tally.note_many("fragment lost before its forwarding", step.lost);
             all.append(&mut step.fragments);

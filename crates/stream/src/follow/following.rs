@@ -5,9 +5,10 @@ use std::time::Duration;
 use bytes::Bytes;
 use keelway_fragment::WholeSet;
 use keelway_ledger::{Previews, decode_record};
-use keelway_log::{LogError, LogReader, Position};
+use keelway_log::{Entry, LogError, LogReader, Position};
 use keelway_proto::{
-    self as proto, BlockName, FollowBatch, FollowKind, Inventory, MOST_ENTRIES, Range, Refusal,
+    self as proto, BlockName, FollowBatch, FollowKind, Inventory, MOST_ENTRIES, Range, ReadMark,
+    Refusal,
 };
 use keelway_types::{Event, Record, decode_fragments};
 
@@ -33,8 +34,10 @@ pub struct Following {
     lowest_slot: u64,
     /// The tip when a live call began, until the first range shows whether the chain was there.
     unproven_tip: Option<u64>,
-    /// The next record to read. What was logged before the call is the backlog's.
+    /// The next record to read.
     next: Position,
+    /// The log's end when the call began, or last met a loss. The blocks and conflicts before it are the backlog's.
+    news_from: Position,
     /// The archive's edition in which the backlog was begun.
     edition: u64,
     owes_batch: bool,
@@ -68,9 +71,12 @@ impl Following {
         let signers = archive.signers.clone();
         let early =
             Early { previews, next: Position::default(), has_passed_over: false, is_stale: false };
+        let news_from = archive.reader().end();
+        let read_to = has.read_to().filter(|mark| mark.run == archive.run);
         Ok(Self {
             early: has.is_early().then_some(early),
-            next: archive.reader().end(),
+            next: read_to.map_or(news_from, |mark| news_from.min(mark.position.into())),
+            news_from,
             edition: archive.edition(),
             gate: Gate::new(has, move |slot| signers.schedule().leader(slot).copied(), now),
             backlog: Backlog::new(archive.clone(), lowest_slot),
@@ -220,6 +226,7 @@ impl Following {
             events: self.gate.take_events(),
             from_slot: self.lowest_slot,
             log_stalled: self.early.is_some() && self.archive.reader().stall().is_some(),
+            read_to: Some(ReadMark { run: self.archive.run, position: self.next.into() }),
         })
     }
 
@@ -242,13 +249,21 @@ impl Following {
                 Ok(false) if self.gate.is_full() => break,
                 Ok(false) => {}
                 Err(fault) => {
-                    tolerate_loss(fault)?;
-                    self.next = log.end();
-                    self.backlog.add_all_from(self.lowest_slot);
+                    self.leave_to_backlog(fault)?;
+                    let segment = log.segments().start.max(self.next.segment() + 1);
+                    self.next = Position::start_of(segment).min(log.end());
                 }
             }
         }
         Ok(false)
+    }
+
+    /// For records that are trimmed or damaged. Skip no others, since the backlog gives no `drop` or `overload`.
+    fn leave_to_backlog(&mut self, fault: Fault) -> Result<(), Fault> {
+        tolerate_loss(fault)?;
+        self.news_from = self.archive.reader().end();
+        self.backlog.add_all_from(self.lowest_slot);
+        Ok(())
     }
 
     fn note_move(&mut self) {
@@ -314,12 +329,7 @@ impl Following {
         let page = log.entries(self.next, RECORDS_PER_LISTING)?;
         for entry in &page.entries {
             self.note_move();
-            if let Record::Event { seq, unix_us, event } = decode_record(entry)? {
-                if event.slot().is_none_or(|slot| slot >= self.lowest_slot) {
-                    self.take(log, entry.position, event, now)?;
-                }
-                self.progress = (seq + 1, unix_us);
-            }
+            self.read_entry(log, entry, now).or_else(|fault| self.leave_to_backlog(fault))?;
             self.next = entry.position.after();
             if self.gate.is_full() {
                 return Ok(false);
@@ -327,6 +337,18 @@ impl Following {
         }
         self.next = page.next;
         Ok(page.entries.is_empty())
+    }
+
+    fn read_entry(&mut self, log: &LogReader, entry: &Entry, now: Duration) -> Result<(), Fault> {
+        if let Record::Event { seq, unix_us, event } = decode_record(entry)? {
+            let is_news = entry.position >= self.news_from
+                || matches!(event, Event::Drop { .. } | Event::Overload { .. });
+            if is_news && event.slot().is_none_or(|slot| slot >= self.lowest_slot) {
+                self.take(log, entry.position, event, now)?;
+            }
+            self.progress = (seq + 1, unix_us);
+        }
+        Ok(())
     }
 
     /// If it fails, it has changed nothing.

@@ -348,3 +348,65 @@ fn damage_to_a_set_that_was_once_torn_loses_its_slot_and_is_not_listed_as_torn()
     assert_eq!(consumer.verdicts, ["abandoned as lost 2"]);
     assert!(node.log().torn().is_empty());
 }
+
+fn overload(node: &mut TestNode, lost: u64) {
+    node.change(|ledger, now| ledger.note_overload(lost, 0, now));
+}
+
+/// Drains the call, and returns the count in each `overload`.
+fn overloads(call: &mut Following, consumer: &mut Consumer) -> Vec<u64> {
+    let mut counts = Vec::new();
+    while let Some(batch) = call.poll(NOW).unwrap() {
+        counts.extend(batch.events.iter().filter_map(|event| match &event.kind {
+            Some(FollowKind::Overload(overload)) => Some(overload.lost_at_socket),
+            _ => None,
+        }));
+        consumer.list.note_read_to(batch.read_to);
+        consumer.take(batch.events);
+    }
+    counts
+}
+
+#[test]
+fn a_new_call_gets_the_overloads_that_the_last_left_unread_but_none_of_another_log() {
+    let (mut node, mut consumer) = (TestNode::new(ROOMY_BYTES), Consumer::from_slot(1));
+    overload(&mut node, 1);
+    let mut first = call(&node, &consumer);
+    overload(&mut node, 2);
+    assert_eq!(overloads(&mut first, &mut consumer), [2]);
+    node.send_blocks(1..4);
+    overload(&mut node, 3);
+    assert_eq!(overloads(&mut call(&node, &consumer), &mut consumer), [3]);
+    assert_eq!(consumer.verdicts, ["block 1", "block 2", "block 3"]);
+
+    let mut other = TestNode::beside(&node, ROOMY_BYTES);
+    other.send_blocks(1..9);
+    overload(&mut other, 4);
+    assert!(overloads(&mut call(&other, &consumer), &mut consumer).is_empty());
+}
+
+#[test]
+fn an_overload_behind_a_torn_range_comes() {
+    let mut node = TestNode::with(Options::new(CHAIN, 512 << 20));
+    node.sync_once();
+    node.send(&block(2).sets[1..2]);
+    let torn = Archive::new(node.log()).sets(2).unwrap()[0].position;
+    node.restart(|disk| disk.rot_at("0000000000.segment", u64::from(torn.offset()) + 500));
+    assert_eq!(node.log().torn().len(), 1);
+    let mut consumer = Consumer::from_slot(1);
+    let mut call = call(&node, &consumer);
+    drain(&mut call, &mut consumer);
+    node.send(&block(2).sets[..1]);
+    overload(&mut node, 1);
+    assert_eq!(overloads(&mut call, &mut consumer), [1]);
+}
+
+#[test]
+fn a_follower_that_the_trimming_overtakes_gets_the_overloads_that_are_left() {
+    let (mut node, mut consumer) = (TestNode::new(6 * SEGMENT_BYTES), Consumer::from_slot(1));
+    let mut call = call(&node, &consumer);
+    node.send_blocks(1..=40);
+    overload(&mut node, 1);
+    assert!(node.log().segments().start > 0);
+    assert_eq!(overloads(&mut call, &mut consumer), [1]);
+}

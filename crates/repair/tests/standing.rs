@@ -455,6 +455,20 @@ fn the_blocks_of_an_earlier_run_are_compared_again_once_their_schedule_has_come(
 }
 
 #[test]
+fn the_blocks_of_an_earlier_run_are_compared_again_once_a_wrong_clock_is_back() {
+    for wrong_tip in [850, TIP + 500] {
+        let mut node = Node::new(0, 4, 0, 800);
+        node.view.lacking = Lacking::new(800..TIP + 2, (900..950).collect(), SlotSet::default());
+        node.set_tip(wrong_tip);
+        node.run(20, |_, request| hold_nothing(request));
+        node.compared.clear();
+        node.set_tip(TIP);
+        node.run(20, |_, request| hold_nothing(request));
+        assert!(node.compared.contains(&(1, 900..TIP - 10)), "{:?}", node.compared);
+    }
+}
+
+#[test]
 fn a_window_that_moves_on_past_the_schedules_end_has_nothing_compared_until_the_next_comes() {
     let mut node = Node::new(0, 4, 0, 800);
     node.view.lacking = Lacking::new(800..TIP + 2, (900..950).collect(), SlotSet::default());
@@ -777,6 +791,23 @@ fn a_node_whose_host_is_silent_waits_for_blocks_beyond_all_that_it_admits() {
     node.set_tip(TIP + 40);
     node.run(5, peers);
     assert!(node.is_ready() && node.asked.contains(&(TIP + 30)));
+}
+
+#[test]
+fn a_node_waits_for_surveyed_blocks_that_its_window_has_moved_over() {
+    let mut node = Node::new(0, 4, 0, TIP - 10);
+    let peers = |_, request: &_| match request {
+        Request::Holdings { .. } => serve_with_newest(TIP + 10..TIP + 11, 32, request),
+        Request::Blocks { .. } => serve(TIP + 3..TIP + 5, 32, request),
+        _ => None,
+    };
+    for tip in [TIP, TIP + 5] {
+        node.set_tip(tip);
+        node.view.lacking.slots.end = TIP + 20;
+        (0..5).for_each(|_| node.step(peers));
+        assert!(!node.is_ready(), "at {tip}");
+    }
+    assert!(node.asked.contains(&(TIP + 3)));
 }
 
 #[test]

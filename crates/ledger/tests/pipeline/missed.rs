@@ -340,6 +340,15 @@ fn the_hosts_root_lowers_the_floor_and_what_lies_between_is_a_gap() {
 }
 
 #[test]
+fn the_floor_becomes_final_though_an_offer_holds_the_windows_tail() {
+    let mut rig = rig_at(1_000);
+    lead(&mut rig, 1_000..1_001);
+    rig.move_window(Window { first: 900, lost_below: 1_050, ..Window::around(1_200) });
+    let is_final = |it: &Logged| matches!(it.record, Record::Floor { final_below: 1_000, .. });
+    assert!(rig.logged.iter().any(is_final));
+}
+
+#[test]
 fn a_missed_blocks_ancestors_may_lie_under_a_floor_whose_own_slot_was_seen() {
     let mut rig = rig_at(1_000);
     send_child(&mut rig, 1_000, 400);

@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use keelway_fragment::Shape;
 use keelway_intake::Load;
-use keelway_types::{ConflictKind, MemoryLimits, Window};
+use keelway_sequencer::Arrival;
+use keelway_types::{ConflictKind, MemoryLimits, Record, Window};
 
 use crate::rig::*;
 
@@ -115,4 +116,27 @@ fn a_block_with_a_torn_set_counts_as_lacking_and_is_taken_behind_the_window() {
     assert_eq!(answers(&rig), [true; 2]);
     rig.send(&sets[0].fragments);
     assert_eq!(answers(&rig), [false; 2]);
+}
+
+#[test]
+fn a_parked_slot_is_judged_as_soon_as_it_is_mended_and_before_a_tick_can_close_it() {
+    for write_back_fails in [false, true] {
+        let (mut rig, sets) = (rig_with(Setup::default()), block(9, &[SMALL; 3]));
+        let at = rig.tear(&sets[0]);
+        rig.send(&sets[1].edited(|plan| plan.chained_root = [7; 32]).fragments);
+        assert!(rig.logged.iter().any(|it| matches!(it.record, Record::Parked { slot: 9 })));
+        if write_back_fails {
+            rig.disk.fail_reads_at("0000000000.segment", at.offset().into());
+        }
+        rig.pipeline.books.take(Arrival::Set { set: sets[0].signed(), logged_at: None }, rig.now);
+        if write_back_fails {
+            rig.disk.fail_reads_at("no file", 0);
+            rig.now.monotonic += Duration::from_secs(100);
+            rig.move_window(Window { expire_below: 10, ..Window::EVERYTHING });
+        } else {
+            assert!(rig.pipeline.books.has_pending());
+            rig.commit();
+        }
+        assert_eq!(rig.story(9), "rcA");
+    }
 }

@@ -21,8 +21,11 @@ use crate::rig::{
 const NOW: Duration = Duration::ZERO;
 
 fn call(node: &TestNode, consumer: &Consumer) -> Following {
-    Following::new(Archive::new(node.log()), Previews::default(), consumer.list.clone(), None, NOW)
-        .unwrap()
+    call_on(&Archive::new(node.log()), consumer)
+}
+
+fn call_on(archive: &Archive, consumer: &Consumer) -> Following {
+    Following::new(archive.clone(), Previews::default(), consumer.list.clone(), None, NOW).unwrap()
 }
 
 fn drain(call: &mut Following, consumer: &mut Consumer) {
@@ -371,12 +374,13 @@ fn overloads(call: &mut Following, consumer: &mut Consumer) -> Vec<u64> {
 fn a_new_call_gets_the_overloads_that_the_last_left_unread_but_none_of_another_log() {
     let (mut node, mut consumer) = (TestNode::new(ROOMY_BYTES), Consumer::from_slot(1));
     overload(&mut node, 1);
-    let mut first = call(&node, &consumer);
+    let archive = Archive::new(node.log());
+    let mut first = call_on(&archive, &consumer);
     overload(&mut node, 2);
     assert_eq!(overloads(&mut first, &mut consumer), [2]);
     node.send_blocks(1..4);
     overload(&mut node, 3);
-    assert_eq!(overloads(&mut call(&node, &consumer), &mut consumer), [3]);
+    assert_eq!(overloads(&mut call_on(&archive, &consumer), &mut consumer), [3]);
     assert_eq!(consumer.verdicts, ["block 1", "block 2", "block 3"]);
 
     let mut other = TestNode::beside(&node, ROOMY_BYTES);

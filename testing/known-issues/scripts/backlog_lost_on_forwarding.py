@@ -1,79 +1,46 @@
-"""A member with `forward-to` is down for 20 s, and catches up. The lone node behind it must then
-get every block. The chain takes 0.16 Gbit/s.
+"""A lone node behind a member's `forward-to` must get every block.
 
-  how=link   the member has a link of 1 Gbit/s, as its `upload` says, which queues 6 MB
-  how=pause  the link has no limit, but the member is paused for 2.5 s while it passes blocks on
-control=1: with how=link, the member stays up. With how=pause, it is not paused.
+  how=link   the member is down for a while, and catches up. Its link is as fast as its upload says
+  how=pause  the member is paused for 2.5 s while fragments wait in its relay's queue
+control=1: the link has no limit, or the queue is empty at the pause.
 """
 
 import signal
-import subprocess
-import sys
-import time
 
-from rigs.load import base58, opt
-from rigs.load_faults import Cluster
+from rigs.basics import CONTROL, opt, sleep, until
+from rigs.chains import leaders, send_next
+from rigs.cluster import Consumer, Node, light, listing, main
 
-HOW, CONTROL, MBIT = opt("how", "link"), opt("control", 0), opt("mbit", 1000)
-
-
-def wait_for(holds, seconds):
-    deadline = time.time() + seconds
-    while not (value := holds()) and time.time() < deadline:
-        time.sleep(0.01)
-    return value
+PAUSES = opt("how", "link") == "pause"
+UPLOAD = "10Gbit" if CONTROL else "1Mbit" if PAUSES else "20Mbit"
 
 
-def forwarded():
-    try:
-        return member.metrics().get("relay_packets_total", 0)
-    except OSError:
-        return 0
+async def case(net):
+    light(net)
+    leaders(net)
+    source, member = net.members(2)
+    listing(net, [(it, f"100 upload={UPLOAD}") for it in (source, member)])
+    lone = Node(net, "lone", peers=None, identity=None)
+    member.flags["forward_to"] = f"{lone.host}:8002"
+    await net.start([source, member, lone])
+    fed = member if PAUSES else source
+    tail, behind = Consumer(fed), Consumer(lone)
+    if not PAUSES:
+        await member.stop(signal.SIGTERM)
+    for _ in range(2 if PAUSES else 8):
+        await send_next(net, [fed], 1, sets=20)
+        assert await until(lambda: net.head.slot in tail.blocks, 30)
+    if PAUSES:
+        await until(lambda: not CONTROL or net.head.slot in behind.blocks, 30)
+        member.pause()
+        await sleep(2.5)
+        member.resume()
+    else:
+        net.throttle([lone], None if CONTROL else UPLOAD)
+        await net.start([member])
+    has_all = await until(lambda: set(behind.blocks) == set(net.signed), 25)
+    net.say(behind.account(net.signed))
+    return not has_all
 
 
-def run(*commands):
-    for words in commands:
-        subprocess.run(words.split(), check=True)
-
-
-net = Cluster(nodes=3, cluster=False, args=["--owners", "1", "--log-limit", "1500MiB"], lead_in=5)
-source, member, lone = net.nodes
-for node in member, lone:
-    node.ip = f"10.9.0.{node.i + 1}"
-    run(f"ip address add {node.ip}/32 dev lo")
-with open(net.dir + "/two.txt", "w") as peers:
-    for node, upload in (source, "10Gbit"), (member, f"{MBIT}Mbit"):
-        peers.write(f"{base58(node.key.pk)} {node.ip}:{node.port} 100 upload={upload}\n")
-        node.args += ["--identity", node.ident, "--peers", peers.name, "--upload", upload]
-member.args += ["--forward-to", f"{lone.ip}:{lone.port}"]
-if HOW == "link":
-    run(
-        "ip link set lo mtu 1500",
-        "tc qdisc add dev lo root handle 1: htb",
-        f"tc class add dev lo parent 1: classid 1:1 htb rate {MBIT}mbit quantum 60000",
-        f"tc qdisc add dev lo parent 1:1 pfifo limit {opt('queue', 100)}",
-        f"tc filter add dev lo parent 1: protocol ip u32 match ip src {member.ip}/32 flowid 1:1",
-    )
-else:
-    member.args += [w for port in range(3) for w in ("--forward-to", f"127.0.0.1:{13000 + port}")]
-net.up()
-stays_up = CONTROL and HOW == "link"
-if not stays_up:
-    member.kill(signal.SIGTERM)
-net.feed(range(1000, 1050), 100, to=lambda _: [source])
-if not stays_up:
-    member.start()
-for _ in range(8 if HOW == "pause" and not CONTROL else 0):
-    before = forwarded()
-    if not wait_for(lambda: forwarded() > before + 60_000, 5):
-        break
-    member.p.send_signal(signal.SIGSTOP)
-    time.sleep(2.5)
-    member.p.send_signal(signal.SIGCONT)
-assert wait_for(lambda: not net.record(member.tails[0]).lacks, 60)
-wait_for(lambda: not net.record(lone.tails[0]).lacks, 20)
-got = net.record(lone.tails[0])
-print("the lone node lacks", len(got.lacks), "of 50 blocks;", dict(got.count))
-print({k: v for k, v in member.metrics().items() if k.startswith("relay_") and "bytes" not in k})
-assert not got.lacks or not got.count["overload:"], "the lone node lost packets by itself"
-sys.exit(bool(got.lacks))
+main(case)

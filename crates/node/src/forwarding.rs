@@ -35,6 +35,7 @@ impl Forwarding {
     /// Call it before the first packet.
     pub fn start(core: Arc<Core>, relay: Relay) -> Self {
         restore(&core);
+        relay.set_unlisted_upload(core.settings.upload);
         let (step_due, store_due) = (Instant::now(), Instant::now());
         let steps = Steps {
             core: core.clone(),
@@ -95,7 +96,7 @@ impl Steps {
 
     fn pass_on(&mut self, now: Instant) -> Option<()> {
         let (core, window) = (&self.core, self.core.window());
-        let traffic = self.relay.traffic(core.settings.upload);
+        let traffic = self.relay.traffic();
         let sets = if self.relay.is_crowded() { 0 } else { self.pace.sets_due(traffic) };
         let Forwarded { mut fragments, lost } = core.forwarder.step(&core.schedule(), sets)?;
         if let Some(first) = fragments.first() {

@@ -34,18 +34,20 @@ pub struct Traffic {
 }
 
 impl Relay {
-    /// What it has sent so far. `upload` is for a node whose peer list does not give one.
-    pub fn traffic(&self, upload: Upload) -> Traffic {
-        let (shared, routes) = (&self.0.shared, self.0.shared.routes.load());
-        let upload = routes.own_entry().map_or(upload, |me| me.upload);
-        // What stays on this machine takes no upload.
-        let copies = routes.forward_to.iter().filter(|to| !to.ip().is_loopback()).count();
-        let datagram = upload.time_for(WIRE_BYTES);
+    /// Sets the upload that counts while no peer list gives one.
+    pub fn set_unlisted_upload(&self, upload: Upload) {
+        self.0.shared.queue.lock().waiting.unlisted_upload = upload;
+    }
+
+    /// What it has sent so far.
+    pub fn traffic(&self) -> Traffic {
+        let shared = &self.0.shared;
+        let (datagram, each) = shared.queue.lock().waiting.times(&shared.routes.load());
         Traffic {
             at: shared.now(),
             others: shared.uplink.lock().used + datagram.mul_f64(shared.fed.load(Relaxed) as f64),
             forwarded: shared.forwarded.load(Relaxed),
-            each: datagram * copies as u32,
+            each,
         }
     }
 }

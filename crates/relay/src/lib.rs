@@ -387,7 +387,7 @@ impl Relay {
 
     /// Whether it [forwards](Self::forwards), and even repaired fragments should wait.
     pub fn is_filling(&self) -> bool {
-        self.forwards() && self.0.shared.queue.lock().waiting.is_filling()
+        self.forwards() && self.0.shared.queue.lock().waiting.is_filling(self.0.shared.now())
     }
 
     /// Whether fragments that can wait should, so that the queue loses none.

@@ -61,6 +61,10 @@ pub struct RelayQueue {
     lacking: BTreeMap<(u64, u32, u8), u32>,
     /// The time that the upload needs for the duty of all rounds so far.
     duty: LeakyBucket,
+    /// The same for all that has come for spares and `forward-to`.
+    forwarding: LeakyBucket,
+    /// For a node whose peer list does not give one.
+    pub(super) unlisted_upload: Upload,
     reassigned: Reassigned,
     /// When a fragment of a slot whose turn it is was last taken.
     turn_served_at: Option<Duration>,
@@ -80,6 +84,8 @@ impl RelayQueue {
         let wait = batching_wait(if is_own(slot) { 0 } else { routes.members(slot) });
         let due_at = if self.completes_runs(&fragments, wait, now) { now } else { now + wait };
         self.due_at = Some(self.due_at.map_or(due_at, |known| known.min(due_at)));
+        self.forwarding.charge(self.times(routes).1 * fragments.len() as u32, now);
+        self.forwarding.cap(MAX_WAIT, now);
         let (waiting, mut dropped) = (&mut self.fragments, 0);
         waiting.advance(now);
         for (duty, fragment) in fragments {
@@ -207,8 +213,17 @@ impl RelayQueue {
         duty.patience()
     }
 
-    pub(super) fn is_filling(&self) -> bool {
-        self.fragments.items() >= QUEUED_FRAGMENTS / 4
+    /// How long the upload takes for a datagram, and for a fragment to all spares and `forward-to`.
+    pub(super) fn times(&self, routes: &Routes) -> (Duration, Duration) {
+        let upload = routes.own_entry().map_or(self.unlisted_upload, |me| me.upload);
+        // What stays on this machine takes no upload.
+        let copies = routes.forward_to.iter().filter(|to| !to.ip().is_loopback()).count();
+        let datagram = upload.time_for(WIRE_BYTES);
+        (datagram, datagram * copies as u32)
+    }
+
+    pub(super) fn is_filling(&self, now: Duration) -> bool {
+        self.fragments.items() >= QUEUED_FRAGMENTS / 4 || self.forwarding.debt(now) > BURST
     }
 
     pub(super) fn is_crowded(&self) -> bool {
@@ -305,6 +320,17 @@ mod tests {
         assert_eq!(sent_after(&[34], 10 * wait), 4);
         assert_eq!(sent_after(&[36, 37, 38, 39], 11 * wait), 0);
         assert_eq!(sent_after(&[40], 12 * wait), 5);
+    }
+
+    #[test]
+    fn repaired_fragments_wait_while_forward_to_fills_the_upload() {
+        for (host, waits) in [([192, 0, 2, 1], true), ([127, 0, 0, 1], false)] {
+            let routes = Routes::new(None, vec![(host, 1).into()]);
+            let mut queue =
+                RelayQueue { unlisted_upload: Upload::from_mbit(20), ..Default::default() };
+            queue.push(vec![(Duty::None, fragment(&0)); 64], &routes, |_| false, Duration::ZERO);
+            assert_eq!([Duration::ZERO, BURST].map(|now| queue.is_filling(now)), [waits, false]);
+        }
     }
 
     #[test]

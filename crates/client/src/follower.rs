@@ -1,7 +1,9 @@
-//! A `Follow` call that outlives connections. All that it keeps is the list of what it has given.
+//! A `Follow` call that outlives connections. It keeps the list of what it has given.
 
 use bytes::{Bytes, BytesMut};
-use keelway_proto::{FollowBatch, FollowRequest, Inventory, MOST_ENTRIES, encode_message};
+use keelway_proto::{
+    FollowBatch, FollowRequest, Inventory, MOST_ENTRIES, ReadMark, encode_message,
+};
 
 use crate::node_stream::{Call, NodeStream};
 use crate::{Client, Error};
@@ -19,6 +21,8 @@ pub struct Follower {
 
 struct Following {
     has: Inventory,
+    /// A new call hangs up on events that are unread, and the inventory says nothing of `drop` and `overload`.
+    read_to: Option<ReadMark>,
     /// The entries that the node still keeps for this call, though they are below the lowest slot.
     forgotten: usize,
     /// The node has sent something below the lowest slot, and may be fetching more of it.
@@ -43,7 +47,7 @@ impl Client {
     /// # }
     /// ```
     pub fn follow(&self, has: Inventory) -> Follower {
-        let call = Following { has, forgotten: 0, is_outdated: false };
+        let call = Following { has, read_to: None, forgotten: 0, is_outdated: false };
         Follower { stream: NodeStream::new(self.clone(), call) }
     }
 }
@@ -71,7 +75,7 @@ impl Follower {
 
     /// The next events. The first batch of a connection may be empty.
     pub async fn next_batch(&mut self) -> Result<FollowBatch, Error> {
-        let Following { has, forgotten, is_outdated } = &mut self.stream.call;
+        let Following { has, forgotten, is_outdated, .. } = &mut self.stream.call;
         let room = MOST_ENTRIES.saturating_sub(has.entries());
         if *is_outdated || *forgotten > room.min(MOST_FORGOTTEN) {
             (*forgotten, *is_outdated) = (0, false);
@@ -86,7 +90,8 @@ impl Call for Following {
     const METHOD: &str = "Follow";
 
     fn request(&self) -> Bytes {
-        encode_message(&FollowRequest::from(&self.has), &mut BytesMut::new())
+        let request = FollowRequest { read_to: self.read_to, ..FollowRequest::from(&self.has) };
+        encode_message(&request, &mut BytesMut::new())
     }
 
     fn has_events(batch: &FollowBatch) -> bool {
@@ -99,7 +104,7 @@ impl Call for Following {
 
     fn take(&mut self, batch: &mut FollowBatch) -> Result<bool, Error> {
         self.has.forget_below(batch.from_slot);
-        self.has.note_read_to(batch.read_to);
+        self.read_to = batch.read_to;
         batch.from_slot = self.has.lowest_slot().unwrap_or_default();
         let sent = batch.events.len();
         batch.events.retain(|event| {

@@ -55,14 +55,9 @@ impl Inventory {
         self.is_early
     }
 
-    /// How far the last node has told of its `drop` and `overload` events.
+    /// The `read_to` of the request that it was made from.
     pub fn read_to(&self) -> Option<ReadMark> {
         self.read_to
-    }
-
-    /// Takes that from a batch.
-    pub fn note_read_to(&mut self, mark: Option<ReadMark>) {
-        self.read_to = mark;
     }
 
     /// `None` until a node has said which slot is the present one.

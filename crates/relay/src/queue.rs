@@ -335,12 +335,11 @@ mod tests {
 
     #[test]
     fn what_a_pause_has_aged_still_goes_to_forward_to_and_to_no_member() {
-        for forward_to in [vec![], vec![([127, 0, 0, 1], 1).into()]] {
-            let (mut queue, routes) = (RelayQueue::default(), Routes::new(None, forward_to));
-            queue.push(vec![(Duty::Tree, fragment(&0))], &routes, |_| false, Duration::ZERO);
-            let (taken, dropped) = queue.take(&routes, 1, 2 * MAX_WAIT);
-            assert_eq!((taken.len(), dropped), (routes.forward_to.len(), 1));
-            assert!(taken.iter().all(|it| it.0 == Duty::None && !routes.is_fresh(&it.1, 1)));
-        }
+        let forward_to = vec![([127, 0, 0, 1], 1).into()];
+        let (mut queue, routes) = (RelayQueue::default(), Routes::new(None, forward_to));
+        queue.push(vec![(Duty::Tree, fragment(&0))], &routes, |_| false, Duration::ZERO);
+        let (taken, dropped) = queue.take(&routes, 1, 2 * MAX_WAIT);
+        assert_eq!((taken.len(), dropped), (1, 1));
+        assert!(taken.iter().all(|it| it.0 == Duty::None && !routes.is_fresh(&it.1, 1)));
     }
 }

@@ -807,7 +807,9 @@ fn a_node_waits_for_surveyed_blocks_that_its_window_has_moved_over() {
         (0..5).for_each(|_| node.step(peers));
         assert!(!node.is_ready(), "at {tip}");
     }
-    assert!(node.asked.contains(&(TIP + 3)));
+    node.set_tip(TIP + 12);
+    node.run(20, |_, request| serve(TIP + 3..TIP + 5, 32, request));
+    assert!(node.is_ready() && node.asked.contains(&(TIP + 3)));
 }
 
 #[test]

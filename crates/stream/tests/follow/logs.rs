@@ -5,7 +5,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use keelway_log::{Options, SimDisk};
-use keelway_proto::{Abandoned, Block, BlockName, FollowKind, Inventory, MOST_ENTRIES, SetEnd};
+use keelway_proto::{
+    Abandoned, Block, BlockName, FollowKind, FollowRequest, Inventory, MOST_ENTRIES, SetEnd,
+};
 use keelway_stream::archive::{Archive, Ending};
 use keelway_stream::follow::{Ancestor, Following};
 use keelway_stream::{Polled, Previews};
@@ -364,7 +366,8 @@ fn overloads(call: &mut Following, consumer: &mut Consumer) -> Vec<u64> {
             Some(FollowKind::Overload(overload)) => Some(overload.lost_at_socket),
             _ => None,
         }));
-        consumer.list.note_read_to(batch.read_to);
+        let request = FollowRequest { read_to: batch.read_to, ..(&consumer.list).into() };
+        consumer.list = request.try_into().unwrap();
         consumer.take(batch.events);
     }
     counts

@@ -168,8 +168,8 @@ fn a_commit_that_found_room_is_announced_though_the_next_finds_none() {
 }
 
 fn lower_limit(rig: &mut Rig) {
-    let log = keelway_log::Options::new(crate::rig::CHAIN, LOG_BYTES / 4);
-    let settings = keelway_ledger::LedgerSettings { log, memory: rig.setup.memory, mark: 2 };
+    rig.setup.log_bytes = LOG_BYTES / 4;
+    let settings = crate::rig::ledger_settings(&rig.setup, 2);
     let disk = Arc::new(rig.disk.clone());
     rig.pipeline.books =
         keelway_ledger::Ledger::open(disk, settings, rig.setup.window, rig.now).unwrap();
@@ -189,16 +189,19 @@ fn a_lower_limit_holds_new_records_up_for_one_commit() {
 
 #[test]
 fn a_log_that_is_far_over_its_limit_takes_no_set_and_overlaps_no_commit_until_it_has_trimmed() {
-    let mut rig = Rig::with(Setup { log_bytes: LOG_BYTES, ..Setup::default() });
+    let segment_bytes = Some(LOG_BYTES / 16);
+    let mut rig = Rig::with(Setup { log_bytes: LOG_BYTES, segment_bytes, ..Setup::default() });
     for set in (0..120).flat_map(|n| block(10 + 2 * n, &[EVEN; 3])) {
         rig.send(&set.fragments);
     }
     lower_limit(&mut rig);
     assert!(!rig.pipeline.books.log().may_overlap());
     send(&mut rig, &block(300, &[EVEN])[0]);
+    rig.now.monotonic += Duration::from_millis(100);
     let mut writes = Vec::new();
     step(&mut rig, &mut writes);
-    assert_eq!((rig.story(300).as_str(), writes.len()), ("", 0));
+    let is_new = |it: &Logged| matches!(it.record, Record::Set(set) if set.claim.key.slot == 300);
+    assert!(writes.is_empty() && !rig.logged.iter().any(is_new));
     for _ in 0..3 {
         step(&mut rig, &mut writes);
         writes.drain(..).for_each(|write| write.run());

@@ -119,7 +119,7 @@ fn a_block_with_a_torn_set_counts_as_lacking_and_is_taken_behind_the_window() {
 }
 
 #[test]
-fn a_parked_slot_is_judged_as_soon_as_it_is_mended_and_before_a_tick_can_close_it() {
+fn a_parked_slot_is_judged_in_the_step_that_mends_it() {
     for write_back_fails in [false, true] {
         let (mut rig, sets) = (rig_with(Setup::default()), block(9, &[SMALL; 3]));
         let at = rig.tear(&sets[0]);
@@ -128,15 +128,15 @@ fn a_parked_slot_is_judged_as_soon_as_it_is_mended_and_before_a_tick_can_close_i
         if write_back_fails {
             rig.disk.fail_reads_at("0000000000.segment", at.offset().into());
         }
+        let seq = rig.pipeline.books.sequencer().next_seq();
         rig.pipeline.books.take(Arrival::Set { set: sets[0].signed(), logged_at: None }, rig.now);
         if write_back_fails {
             rig.disk.fail_reads_at("no file", 0);
             rig.now.monotonic += Duration::from_secs(100);
-            rig.move_window(Window { expire_below: 10, ..Window::EVERYTHING });
-        } else {
-            assert!(rig.pipeline.books.has_pending());
-            rig.commit();
+            rig.pipeline.books.tick(Window::EVERYTHING, rig.now);
         }
+        assert_eq!(rig.pipeline.books.sequencer().next_seq(), seq + 2);
+        rig.commit();
         assert_eq!(rig.story(9), "rcA");
     }
 }

@@ -6,6 +6,7 @@ control=1: the link has no limit, or the queue is empty at the pause.
 """
 
 import signal
+import subprocess
 
 from rigs.basics import CONTROL, opt, sleep, until
 from rigs.chains import leaders, send_next
@@ -21,6 +22,9 @@ async def case(net):
     source, member = net.members(2)
     listing(net, [(it, f"100 upload={UPLOAD}") for it in (source, member)])
     lone = Node(net, "lone", peers=None, identity=None)
+    # A loopback address would take no upload.
+    lone.host = "10.9.0.1"
+    subprocess.run(["ip", "address", "add", lone.host, "dev", "lo"], check=True)
     member.flags["forward_to"] = f"{lone.host}:8002"
     await net.start([source, member, lone])
     fed = member if PAUSES else source

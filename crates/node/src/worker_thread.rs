@@ -338,9 +338,6 @@ impl WorkerThread {
         self.worker.window = core.window();
         let packet = |bytes| Packet { bytes, origin, received_unix };
         let packets: Vec<_> = fragments.iter().map(Bytes::as_ref).map(packet).collect();
-        if origin == Origin::Repair && self.relay.expect_repaired(packets.len()) {
-            core.shared.owner().defers_repaired = true;
-        }
         self.worker.step(&packets, core.now(), load);
         if origin == Origin::Host {
             let untaken = core.select(fragments, |owner, fragment| !owner.has_taken(fragment));

@@ -38,14 +38,6 @@ impl Relay {
         self.0.shared.queue.lock().waiting.unlisted_upload = upload;
     }
 
-    /// Takes note of repaired `fragments` before they are worked on, since one answer alone can be too much
-    /// for the upload. Returns whether the relay [is filling](Self::is_filling) with them and their parity.
-    pub fn expect_repaired(&self, fragments: usize) -> bool {
-        let (shared, routes) = (&self.0.shared, self.0.shared.routes.load());
-        shared.queue.lock().waiting.charge_forwarding(2 * fragments, &routes, shared.now());
-        self.is_filling()
-    }
-
     /// What it has sent so far.
     pub fn traffic(&self) -> Traffic {
         let shared = &self.0.shared;

@@ -84,7 +84,8 @@ impl RelayQueue {
         let wait = batching_wait(if is_own(slot) { 0 } else { routes.members(slot) });
         let due_at = if self.completes_runs(&fragments, wait, now) { now } else { now + wait };
         self.due_at = Some(self.due_at.map_or(due_at, |known| known.min(due_at)));
-        self.charge_forwarding(fragments.len(), routes, now);
+        self.forwarding.charge(self.times(routes).1 * fragments.len() as u32, now);
+        self.forwarding.cap(MAX_WAIT, now);
         let (waiting, mut dropped) = (&mut self.fragments, 0);
         waiting.advance(now);
         for (duty, fragment) in fragments {
@@ -219,11 +220,6 @@ impl RelayQueue {
         let copies = routes.forward_to.iter().filter(|to| !to.ip().is_loopback()).count();
         let datagram = upload.time_for(WIRE_BYTES);
         (datagram, datagram * copies as u32)
-    }
-
-    pub(super) fn charge_forwarding(&mut self, fragments: usize, routes: &Routes, now: Duration) {
-        self.forwarding.charge(self.times(routes).1 * fragments as u32, now);
-        self.forwarding.cap(MAX_WAIT, now);
     }
 
     pub(super) fn is_filling(&self, now: Duration) -> bool {

@@ -13,10 +13,11 @@ The newest slots come as repaired fragments, all at once, and the workers passed
 
 The node can't tell whether a receiver is behind that upload, or on a faster link of its own. So the backlog always gets a tenth of the upload. In the older half of the window it also goes a quarter faster than new fragments, since waiting would lose it too. Loopback addresses take no upload.
 
-**Cost.** A spare on a faster link than the upload gets a backlog later than before. The relay counts its `forward-to` addresses for each batch that it queues.
+**Cost.** A spare on a faster link than the upload gets a backlog later than before. A repaired fragment that joins the backlog reaches members later too. The relay counts its `forward-to` addresses for each batch that it queues.
 A link that new fragments fill by over 44% can't carry an old backlog within the window, and still loses a part. So does one that is slower than `upload` says.
 
-**What failed.** With only the forwarder paced, the first case passed, but at 20 Mbit/s the lone node still lacked 3 of 8 blocks. That showed the repaired fragments.
+**What failed.** With only the forwarder paced, the first case passed, but at 20 Mbit/s the lone node still lacked 1 to 4 of 8 blocks. That was the repaired fragments.
+Commit acc65ab4 also counted each answer of repair before it was worked on. It was written for losses that came from the script, whose lone node had a loopback address. It gained nothing in 29 runs, and was taken out.
 Keeping a set owed until the kernel takes it was not built. A switch drops without telling the sender, and a link that is kept full delays duty.
 
 **Tests.** `a_backlog_takes_what_duty_and_new_fragments_leave_of_the_upload` and the two beside it, `repaired_fragments_wait_while_forward_to_fills_the_upload`, and `backlog_lost_on_forwarding.py`.

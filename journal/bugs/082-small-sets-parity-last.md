@@ -48,3 +48,6 @@ The lock is not the only limit there. The data of 16,384 sets comes in 222 ms, w
 So such cores can't keep 50 ms until a set costs the ledger a third less. The idle machine above just could.
 
 **With the shards** it still shows. Three runs of 6c29d806 beside three other scripts had a p99 of 53 and 154 ms, and one lost a block while the VM's host was busy.
+
+**A pass is no fix.** On four quiet cores with AVX-512, the script's p99 was 7 and 14 ms, and 11 with 6c29d806. So it passes there because the cores are faster. Their AVX2 path gave 8 ms, and one run in a busier machine 57.
+Their portable path took all four cores, had a median of 5.4 s, and lost one block of 12 with its memory full.

@@ -23,3 +23,5 @@ No round now fills the link over 36 ms ahead. `396` is within its bound again, a
 
 **Test.** `relay_duty_beside_liar.py`, in testing/known-issues/scripts. CI runs it and expects it to fail. It shows the bug only on a busy machine: an idle one gave a p99 of 14 and 40 ms, and a most of 53 and 64.
 `small_sets_that_cost_the_relay_less_than_blocks_without_parity` runs `2009.2108` as an expected failure. No script shows the slow relay.
+
+**A pass is no fix.** On four quiet cores with AVX-512, the script's p99 was 2 ms, and 3 with 6c29d806. Their portable path gave 23. Loopback has no limit on the upload, so the script can show only a lack of CPU. The search still breaks its bound in `2009.2108`.

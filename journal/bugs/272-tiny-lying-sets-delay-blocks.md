@@ -16,3 +16,5 @@ At 6c29d806, three runs on a quiet machine had a p99 of 32 to 34 ms, and one on 
 **Proposed fix.** Trace the wait. If it is in the sockets, put a dear slot's packets aside by what its sets cost in all, before any wait grows.
 
 **Test.** `tiny_lies_delay_blocks.py`, in testing/known-issues/scripts. CI runs it and expects it to fail, though an idle machine may not show it.
+
+**A pass is no fix.** On four quiet cores with AVX-512, the p99 was 30 and 18 ms, and 33 with 6c29d806. Their AVX2 path gave 83 and 114 ms with a busy disk, and 31 and 46 with the log in memory. A [shorter spin for locks](932-shuffled-small-sets-on-shared-cores.md#against-the-promise) made it worse.

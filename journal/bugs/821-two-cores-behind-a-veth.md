@@ -15,3 +15,10 @@ The same flood on loopback cost nothing, and nor did a million a second through 
 [Random drops before the overflow](../drops-in-runs.md) confirmed the cause on a lone node, and saved most of its blocks. They also drop packets that the sockets would have ridden out, so they were taken back. They were not run behind a veth.
 
 **Test.** `peak_load_beside_liars.py cores=1` shows the cause on a lone node. The flood's senders need over 20 quiet cores.
+
+## Against the promise
+
+The contract gives full load four cores, and peak load eight. The script sends one core about 430,000 packets a second, which is over three times its part of peak load. So it is outside every promise of load.
+The promise on tickets names no count of cores, so the row stays for that.
+
+With the fix of [4401](4401-overload-spoils-every-block.md), the script's node finished 16 of 32 blocks where one beside it finished 4. Its `overload` events add up to the kernel's count. The flood behind a veth was not run again.

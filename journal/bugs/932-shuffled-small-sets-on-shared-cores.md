@@ -20,3 +20,28 @@ Found by a model that ran the scripts of fixed bugs on a busy machine. It is wha
 [Random drops before the overflow](../drops-in-runs.md) saved three more blocks of 12, in two runs of two. They still lost 3 and 5, and would cost blocks without parity, so they were taken back too.
 
 **Test.** `shuffled_blocks_lost.py spin=8 k=8`.
+
+## Against the promise
+
+The contract names four cores that four programs keep busy, at full load, which has 32:32 sets. These runs had four cores with AVX-512, in a machine whose other cores were all busy:
+
+| Load | Busy programs | Cores that the node got | Blocks |
+| --- | --- | --- | --- |
+| Full load, `busy-cores:5` | 4 | 1.6 | all, with a p99 of 6 ms |
+| Shuffled 8:8 | 4 | 1.5, 1.7, 1.8 | 24 of 24, 12 of 12, **17 of 24** |
+| The same | 6 | 1.6 to 1.7 | 9, 12 and 12 of 12 |
+| The same | 8 | 1.4 | 5, 8, 9 and 9 of 12 |
+
+So the script's eight programs are outside that promise. Beside four, shuffled 8:8 sets need about all that the node gets. The run that lost seven turned packets away only with its memory full, and lost none at the sockets.
+Beside eight the sockets still overflow, which breaks the promise that nothing is lost while memory is free. A node that stays so far behind now [finishes some blocks](4401-overload-spoils-every-block.md).
+
+"Try spinning less for a lock whose holder has lost its core" spins 3 µs from the third try on. Runs in turn:
+
+| Load | Without | With |
+| --- | --- | --- |
+| `spin=8 k=8`: blocks of 12 | 8, 9, 9 | 12, 8, 12 |
+| `spin=6 k=8` | 9, 12, 12 | 12, 12, 12 |
+| `tiny_lies_delay_blocks.py` with AVX2: p99 in ms | 114, 31, 46 | **234, 45, 72** |
+| `churn:9` with the log in memory | 17, 30 | **22, 36** |
+
+It was taken back: it saves blocks beyond the contract's load, and was slower in all five pairs within it.

@@ -24,3 +24,5 @@ That is by reasoning and by the fix's effect. 0.6.0 had a rule for lone parity, 
 That machine grew slower from run to run. The change's test is `tiny_sets_wait_for_a_cheap_slot_though_a_costlier_one_has_raised_their_share`.
 
 **What is left.** One run still missed the promise. In the liar's turns the workers took up to three cores before the change, and a ninth of that was spinning for locks.
+
+On four quiet cores with AVX-512 and the log in memory, three runs had a p99 of 17, 30 and 33 ms. Nothing was changed for that, so the margin is still thin. A run on a busy disk led to bug [4402](4402-stall-passes-memory-limit.md).

@@ -16,6 +16,8 @@ use crate::Settings;
 pub struct Layers {
     /// From schedule files and `add_schedule`. They win over the epochs' leaders.
     pub filed: Schedule,
+    /// From files that a reload no longer found. Any other source wins, since they may be gone for being wrong.
+    pub unfiled: Schedule,
     /// From the settings.
     pub set_timing: SlotTiming,
     pub epochs: Arc<Epochs>,
@@ -32,11 +34,12 @@ impl Layers {
             outranked.fold(stored.clone(), |rest, it| rest.without(it.source, *it.slots.start())),
         );
         epochs.faults().for_each(|fault| tracing::error!(fault, "a stored epoch is left out"));
-        Self { filed: Schedule::default(), set_timing: settings.slot_timing(), epochs }
+        let (filed, unfiled) = Default::default();
+        Self { filed, unfiled, set_timing: settings.slot_timing(), epochs }
     }
 
     pub fn schedule(&self) -> Schedule {
-        self.epochs.leaders().corrected_by(&self.filed)
+        self.unfiled.corrected_by(&self.epochs.leaders()).corrected_by(&self.filed)
     }
 
     /// What logged sets are held against.

@@ -205,7 +205,7 @@ impl NodeHandle {
         });
         let schedule = schedule.inspect_err(|error| reloads.note_refusal(error, false))?;
         let peers = self.cluster.reload(new).inspect_err(note_bad_file)?;
-        self.core.set_filed_schedule(schedule);
+        self.core.refile(schedule);
         *files = new_files;
         reloads.note_refusal("", false);
 

@@ -129,6 +129,13 @@ impl Schedule {
         joined
     }
 
+    /// The slots that `other` lacks.
+    pub fn without(&self, other: &Self) -> Self {
+        let mut rest = self.corrected_by(other);
+        rest.spans.retain(|span| other.leader(span.first_slot).is_none());
+        rest
+    }
+
     /// The highest slot that has another leader in `other`.
     pub fn last_change_in(&self, other: &Self) -> Option<u64> {
         let changes = self.spans.iter().flat_map(|own| {

@@ -9,25 +9,19 @@ use crate::NodeHandle;
 use crate::core::Core;
 
 impl ScheduleFiles {
-    /// The node's schedule with these files. It fails if a slot that has not expired would change its leader.
-    /// Of a deleted file only such slots stay, since it may have been deleted for being wrong.
+    /// The leaders of the host and these files. It fails if they change one that a file or the host
+    /// gave for a slot that has not expired.
     pub fn applied_to(&self, core: &Core) -> Result<Schedule, ScheduleError> {
-        self.with(core, &self.from_files, 0)
+        core.check_filed(&self.from_files).map(|()| self.filed())
     }
 
-    /// Keeps the running schedule's leaders for this many `expired` slots.
-    fn with(&self, core: &Core, more: &Schedule, expired: u64) -> Result<Schedule, ScheduleError> {
-        let (running, window) = (core.filed_schedule(), core.window());
-        let unexpired = window.first.min(window.expire_below);
-        running.since(unexpired).merged(more)?;
-        let recent = running.since(unexpired.saturating_sub(expired));
-        Ok(self.from_host.corrected_by(&self.from_files).corrected_by(&recent).corrected_by(more))
+    fn filed(&self) -> Schedule {
+        self.from_host.corrected_by(&self.from_files)
     }
 
     /// The first and last of the node's slots, from the tip on, that a start with these files would lack.
     pub fn lacked_of(&self, core: &Core) -> Option<RangeInclusive<u64>> {
-        let filed = self.from_host.corrected_by(&self.from_files);
-        let at_start = core.epochs().leaders().corrected_by(&filed);
+        let at_start = core.epochs().leaders().corrected_by(&self.filed());
         let coming = core.schedule().since(core.window().tip);
         let mut lacked = coming.iter().map(|it| it.0).filter(|it| at_start.leader(*it).is_none());
         let first = lacked.next()?;
@@ -41,8 +35,10 @@ impl NodeHandle {
     pub fn add_schedule(&self, more: &Schedule) -> Result<(), ScheduleError> {
         let mut files = self.core.schedule_files.lock();
         let slots_kept = self.core.window().slot_length.scale(SLOTS_KEPT);
-        let schedule = files.with(&self.core, more, slots_kept)?;
-        self.core.set_filed_schedule(schedule);
+        self.core.check_filed(more)?;
+        let kept_from = self.core.first_unexpired().saturating_sub(slots_kept);
+        let recent = self.core.filed_schedule().since(kept_from);
+        self.core.set_filed_schedule(files.filed().corrected_by(&recent).corrected_by(more));
         let mut kept = files.from_host.corrected_by(more);
         while kept.bytes() > MOST_HOST_BYTES
             && let Some(next) =
@@ -76,6 +72,25 @@ impl NodeHandle {
 }
 
 impl Core {
+    fn first_unexpired(&self) -> u64 {
+        let window = self.window();
+        window.first.min(window.expire_below)
+    }
+
+    fn check_filed(&self, more: &Schedule) -> Result<(), ScheduleError> {
+        self.filed_schedule().since(self.first_unexpired()).merged(more).map(drop)
+    }
+
+    /// Takes a reload's leaders. Of a deleted file, only the slots that have not expired stay.
+    pub fn refile(&self, filed: Schedule) {
+        let unexpired = self.first_unexpired();
+        let mut layers = self.layers.lock();
+        layers.unfiled =
+            layers.unfiled.corrected_by(&layers.filed).since(unexpired).without(&filed);
+        drop(layers);
+        self.set_filed_schedule(filed);
+    }
+
     /// Waits while a file that is still to be read could name the leader of `slot`, or of any slot.
     pub async fn wait_for_schedule(&self, slot: Option<u64>) {
         if slot.is_none_or(|slot| self.layers.lock().filed.leader(slot).is_none()) {

@@ -92,3 +92,24 @@ fn an_epoch_that_cannot_be_stored_is_not_in_force() {
     std::fs::remove_dir_all(obstacle.parent().unwrap()).unwrap();
     assert_eq!(node.set_epoch(epoch(TIP, &rig.leader)).unwrap().slots_left, 100);
 }
+
+#[tokio::test]
+async fn a_deleted_files_leaders_give_way_to_an_epochs_whichever_came_first() {
+    for is_epoch_first in [true, false] {
+        let (rig, wrong, slot) = (Rig::new(1), Keypair::from_seed([2; 32]), TIP + 12);
+        let path = rig.folder.path().join("schedules/1.json");
+        Schedule::from_leaders([(slot, wrong.public())]).write_file(&path).unwrap();
+        let node = rig.start();
+        if is_epoch_first {
+            node.set_epoch(epoch(TIP, &rig.leader)).unwrap();
+        }
+        std::fs::remove_file(path).unwrap();
+        for _ in 0..2 {
+            assert!(node.reload().unwrap().schedule.unwrap().last_slot >= slot);
+        }
+        node.set_epoch(epoch(TIP, &rig.leader)).unwrap();
+        let submit = |key| node.submit_fragments(Block::signed_by(key, slot, 1, 0).fragments());
+        assert!(matches!(submit(&wrong).await, Err(Refusal::Invalid(_))));
+        submit(&rig.leader).await.unwrap();
+    }
+}

@@ -160,3 +160,16 @@ fn bad_slot_lengths_are_named() {
     }
     assert!(load(REQUIRED, &["--slot-ms", "2001"]).unwrap_err().contains("from 100 to 2000"));
 }
+
+#[test]
+fn the_default_listen_takes_ipv6_if_fragments_will_come_that_way() {
+    let listen = |flags: &[&str]| load(REQUIRED, flags).map(|it| it.listen.to_string());
+    for source in ["--entrypoint=[2001:db8::1]:8002", "--upstream=[2001:db8::1]:8002"] {
+        assert_eq!(listen(&[source]).unwrap(), "[::]:8002");
+        assert_eq!(listen(&[source, "--advertise=192.0.2.2:1"]).unwrap(), "0.0.0.0:8002");
+        assert!(listen(&[source, "--listen=0.0.0.0:9"]).unwrap_err().contains("[::]:9"));
+    }
+    let both = ["--entrypoint=[2001:db8::1]:8002", "--entrypoint=192.0.2.1:8002"];
+    assert_eq!(listen(&both).unwrap(), "0.0.0.0:8002");
+    assert_eq!(listen(&[]).unwrap(), "0.0.0.0:8002");
+}

@@ -81,7 +81,8 @@ impl Member {
             zone: settings.zone.clone().unwrap_or_default(),
             primary: settings.primary,
             spares: settings.spares.clone(),
-            advertised_ip: settings.advertise.map(|at| at.ip()).filter(|ip| !ip.is_unspecified()),
+            advertised_ip: settings.advertised_ip(),
+            listen: Some(core.port.address),
         };
         let directory = Directory::new(membership, settings.advertise.unwrap_or(core.port.address))
             .map_err(in_list(settings))?;

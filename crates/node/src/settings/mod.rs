@@ -2,6 +2,7 @@
 //! flag of the same name, and a line of the commented config; its doc comment is their help.
 
 mod cores;
+mod family;
 mod machine;
 mod memory;
 mod observing;
@@ -369,6 +370,7 @@ impl Settings {
             );
         }
         self.validate_observing()?;
+        self.validate_family()?;
         if self.delegation.is_some() && (!self.has_peers() || self.is_observer(true)) {
             let why =
                 "is for a member or a spare, which has `entrypoint` or `peers` and no `upstream`";

@@ -61,9 +61,7 @@ impl SettingsArgs {
             .map_err(|error| SettingsError::Invalid { name: "flags", cause: error.to_string() })?;
         let given = |name: &str| in_file.contains_key(name) || self.has_flag(name);
         let missing = settings.required().iter().copied().filter(|name| !given(name)).collect();
-        let settings =
-            settings.scaled_unless(|name| in_file.contains_key(name) || self.has_flag(name));
-        Ok((settings, missing))
+        Ok((settings.with_fitting_defaults(given), missing))
     }
 }
 
@@ -105,8 +103,17 @@ impl FromArgMatches for SettingsArgs {
 impl Settings {
     /// Reads a TOML file. Settings that it leaves out keep their defaults.
     pub fn from_file(path: &Path) -> Result<Self, SettingsError> {
-        read_file(path)
-            .map(|(settings, in_file)| settings.scaled_unless(|name| in_file.contains_key(name)))
+        read_file(path).map(|(settings, in_file)| {
+            settings.with_fitting_defaults(|name| in_file.contains_key(name))
+        })
+    }
+
+    /// Some defaults depend on other settings.
+    fn with_fitting_defaults(mut self, is_given: impl Fn(&str) -> bool) -> Self {
+        if !is_given("listen") {
+            self.widen_listen();
+        }
+        self.scaled_unless(is_given)
     }
 
     /// The API socket that a TOML file leads to, even if its other lines are bad. A running node must

@@ -320,11 +320,13 @@ impl State {
     /// A peer has seen a call come from `seen`, which this node made from `local`. If the two differ,
     /// there is a NAT between them, and the node can't tell where it is reached.
     pub fn note_source(&mut self, local: IpAddr, seen: IpAddr) {
-        if self.book.own_ip.is_none() && local == seen {
+        let takes_ipv6 = self.membership.listen.is_none_or(|at| at.is_ipv6());
+        let is_heard = |ip: &IpAddr| takes_ipv6 || ip.to_canonical().is_ipv4();
+        if self.book.own_ip.is_none() && local == seen && is_heard(&local) {
             // A machine with several addresses stays at the one where its peers look for it.
             let known = self.location(&self.identity()).map(|at| at.address.ip());
             let is_here = |ip: &IpAddr| !ip.is_unspecified() && UdpSocket::bind((*ip, 0)).is_ok();
-            self.book.own_ip = known.filter(is_here).or(Some(local));
+            self.book.own_ip = known.filter(is_heard).filter(is_here).or(Some(local));
         }
     }
 }

@@ -51,6 +51,8 @@ pub struct Membership {
     pub spares: Vec<PublicKey>,
     /// The IP address at which peers reach the node, if the operator has named one.
     pub advertised_ip: Option<IpAddr>,
+    /// The address to which its port is bound, whatever it advertises.
+    pub listen: Option<SocketAddr>,
     /// The node's takeover of its key, in this run or an earlier one, or 0.
     pub takeover: u64,
     /// An earlier takeover that the node may have given up since. It counts once most peers follow the node, or
@@ -89,6 +91,7 @@ impl Membership {
             primary: None,
             spares: Vec::new(),
             advertised_ip: None,
+            listen: None,
             takeover: 0,
             doubtful_takeover: 0,
             is_new: false,

@@ -674,6 +674,18 @@ mod tests {
     }
 
     #[test]
+    fn a_node_that_listens_on_ipv4_takes_no_ipv6_address_for_its_own() {
+        let own = Keypair::from_seed([1; 32]);
+        let list = Arc::new(PeerList::of_one(own.public()));
+        let membership = Membership::new(Endpoint::new(Arc::new(own), 1), list);
+        let mut state = State::new(membership, StdRng::seed_from_u64(0)).unwrap();
+        state.membership.listen = Some(([0; 4], 1).into());
+        let sources = ["2001:db8::1", "192.0.2.1"].map(|it| it.parse().unwrap());
+        sources.iter().for_each(|&ip| state.note_source(ip, ip));
+        assert_eq!(state.book.own_ip, Some(sources[1]));
+    }
+
+    #[test]
     fn a_member_that_leaves_as_this_one_joins_is_a_peer() {
         assert_eq!(peers_after_move(2, "1 none@9", 3), 1);
     }

@@ -196,6 +196,7 @@ impl Member {
             member_identity: it.member.to_string(),
             stands_in: it.stands_in,
             uncalled: it.is_uncalled,
+            lacks_member: it.lacks_member,
             member_address: it.member_address.to_string(),
             listed_address: it.listed_address.to_string(),
             spares: placement.spares.iter().map(ToString::to_string).collect(),

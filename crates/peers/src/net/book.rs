@@ -146,6 +146,12 @@ impl State {
 
     /// Where to call a member. Any address will do for that, since the handshake proves the key.
     pub fn reach(&self, member: &PublicKey) -> Option<SocketAddr> {
+        let detour = (*member == self.member).then(|| self.detour_address()).flatten();
+        detour.or_else(|| self.named_address(member))
+    }
+
+    /// The member's location, or else the address in its record.
+    pub fn named_address(&self, member: &PublicKey) -> Option<SocketAddr> {
         let location = self.location(member)?.address;
         Some(self.book.address(member).filter(|_| location == Peer::UNKNOWN).unwrap_or(location))
     }

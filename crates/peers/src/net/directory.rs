@@ -150,6 +150,8 @@ pub struct Summary {
     pub stands_in: bool,
     /// It is the member and peers answer it, but none calls it, so its TCP port seems closed.
     pub is_uncalled: bool,
+    /// The node is a spare, and no member has answered it for some seconds.
+    pub lacks_member: bool,
     /// Spares that ask to follow this node, but do not answer when it calls them back.
     pub unreached_spares: Vec<SocketAddr>,
     /// Spares that follow this node, but get no fragments because it feeds enough others.
@@ -421,6 +423,7 @@ impl Directory {
             stands_in: state.stands_in(),
             is_uncalled: state.role != Role::Spare
                 && state.tenure.unreturned_calls >= MOST_UNRETURNED_CALLS,
+            lacks_member: state.lacks_member(),
             unreached_spares: state.unreached_spares(),
             unfed_spares: Vec::from_iter(followers.skip(MOST_FED).map(|it| it.address)),
             other_members: list.peers().len() - usize::from(state.member == state.identity()),

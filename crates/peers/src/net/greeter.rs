@@ -452,9 +452,11 @@ impl Greeter {
         }
         let is_probe = matches!(speech, Speech::Probe | Speech::Glance | Speech::Peek);
         let is_call = !is_probe && !matches!(speech, Speech::Answer(_));
+        let inside = state.inside_address(ends).filter(|_| peer == state.member);
+        let named_ip = inside.map(|at| at.ip()).or(state.membership.advertised_ip);
         let postscript = Some(Postscript {
             // A source can be trusted only if this node knows who took its call.
-            ip: state.membership.advertised_ip.or((!is_call).then_some(ends.local)),
+            ip: named_ip.or((!is_call).then_some(ends.local)),
             is_probe,
             spares: match speech {
                 Speech::Inquiry(key) => vec![key.0],
@@ -483,7 +485,7 @@ impl Greeter {
                 _ => Role::Member { takeover: rank.takeover },
             },
             member: state.member.0,
-            port: self.directory.address.port(),
+            port: inside.unwrap_or(self.directory.address).port(),
             slot,
             stakes: state.membership.list.fingerprint(slot..=slot),
             sees_you_at: ends.remote,

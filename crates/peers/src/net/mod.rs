@@ -5,6 +5,7 @@ mod announcement;
 mod book;
 mod claims;
 mod delegates;
+mod detour;
 mod directory;
 mod exchange;
 mod followers;

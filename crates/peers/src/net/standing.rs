@@ -113,7 +113,7 @@ impl Greeter {
         };
         let records =
             async { tokio::join!(self.read_notes(), self.keep_records(), self.exchange_records()) };
-        tokio::join!(rounds, self.look_back(), self.doubt_delegate(), records);
+        tokio::join!(rounds, self.look_back(), self.doubt_delegate(), self.keep_detour(), records);
     }
 
     /// The node that was the member before may not know of this one, and may reach no peer.
@@ -165,7 +165,9 @@ impl Greeter {
     async fn round(self: &Arc<Self>) {
         self.leave_retired_key().await;
         if let Some((member, address)) = self.directory.following() {
-            match self.answers(member, address, Speech::Call).await {
+            let reply = self.answers(member, address, Speech::Call).await;
+            self.directory.state().note_members_answer(reply.is_some());
+            match reply {
                 Some(reply) => {
                     self.visits.lock().primarys_run = reply.instance;
                     self.directory.state().has_member_met_others = reply.knows_cluster();

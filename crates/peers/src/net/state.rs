@@ -12,6 +12,7 @@ use tokio::sync::watch;
 use tokio::time::Instant;
 
 use super::book::Book;
+use super::detour::Detour;
 use super::directory::{LaterTakeover, Membership, Placement, Role};
 use super::followers::{Followers, Holder};
 use super::observers::Outsiders;
@@ -98,6 +99,9 @@ pub(super) struct State {
     pub was_only_member: bool,
     /// In a spare, whether its member named any other in its last answer.
     pub has_member_met_others: bool,
+    /// In a spare, since when no member has answered its calls.
+    pub member_silent_since: Option<Instant>,
+    pub detour: Option<Detour>,
     pub outsiders: Outsiders,
     pub rng: StdRng,
     followers: Followers,
@@ -128,6 +132,8 @@ impl State {
             has_lost_members: false,
             was_only_member: false,
             has_member_met_others: false,
+            member_silent_since: None,
+            detour: None,
             outsiders: Outsiders::default(),
             rng,
             followers: Followers::default(),
@@ -202,6 +208,9 @@ impl State {
             self.tenure = Tenure { since, is_followed: true, displaced, ..Tenure::default() };
         } else if !was_listed {
             self.role = Role::Joining;
+        }
+        if self.role != Role::Spare || member != before {
+            (self.member_silent_since, self.detour) = (None, None);
         }
         self.differing.clear();
         self.forget_strangers();

@@ -21,6 +21,11 @@ pub fn findings(interval: &Interval) -> Vec<Finding> {
         all.retain(|it| !["not_ready", "cut_off", "no_senders"].contains(&it.name));
         all.push(not_joined);
     }
+    if let Some(no_member) = no_member(&interval.after) {
+        // Those would point to the primary's other spares, or to the firewall.
+        all.retain(|it| !["not_fed", "much_repair"].contains(&it.name));
+        all.push(no_member);
+    }
     if let Some(delegation) = findings::delegation_of(&interval.after) {
         let follows = ["not_ready", "not_joined", "cut_off"];
         all.retain(|it| delegation.passed() || !follows.contains(&it.name));
@@ -204,6 +209,14 @@ fn stands_in(status: &NodeStatus) -> Option<Finding> {
         "a peer reports that another node took this key over; that one wins if it runs again";
     let fix = "start that node, or run `keelway set-identity` here to keep the place";
     status.member.as_ref()?.stands_in.then(|| Finding::warn("stands_in", detail, fix))
+}
+
+fn no_member(status: &NodeStatus) -> Option<Finding> {
+    let member = status.member.as_ref()?;
+    let detail =
+        format!("the key {} has no member that answers this spare", member.member_identity);
+    let fix = "start the member, or have it admit this spare; if no node shows `member`, run `keelway set-identity` on one";
+    member.lacks_member.then(|| Finding::fail("no_member", detail, fix))
 }
 
 fn uncalled(status: &NodeStatus) -> Option<Finding> {

@@ -204,6 +204,36 @@ async fn a_spare_joins_through_its_primary_and_takes_over() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_wiped_successor_follows_the_old_primary_and_both_say_that_they_lack_a_member() {
+    let (old, new) = ((1, LISTED), (1, SPARE));
+    for (chosen, other) in [(old, new), (new, old)] {
+        let mut world = joined(&[1; 4], 4).await;
+        let lack = |world: &World| {
+            [old, new].map(|it| world.directory(it).unwrap().summary().lacks_member)
+        };
+        world.start(new);
+        sleep(DRAIN).await;
+        world.take_over(new);
+        sleep(ms(15_000)).await;
+        assert_eq!(lack(&world), [false; 2]);
+
+        world.stop(new);
+        world.folders.remove(&new);
+        world.start(new);
+        sleep(ms(15_000)).await;
+        assert_eq!(world.role_names(1), ["spare"; 2]);
+        assert_eq!(lack(&world), [true; 2]);
+        assert_eq!(world.looks_at(new, 1), address(old));
+
+        world.take_over(chosen);
+        sleep(ms(5_000)).await;
+        assert_eq!(lack(&world), [false; 2]);
+        assert_eq!(world.looks_at(other, 1), address(chosen));
+        assert_eq!(world.sends_to((0, LISTED), 1), Some(address(chosen)));
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_bad_record_is_refused_by_name_and_changes_nothing() {
     let world = joined(&[1; 3], 2).await;
     let (node, later) = (world.greeter((0, LISTED)).unwrap(), record_of(1, (1, 1), u64::MAX));

@@ -267,6 +267,17 @@ fn a_member_without_stake_is_told_that_and_not_to_check_its_network() {
 }
 
 #[test]
+fn a_spare_without_a_member_is_told_that_and_not_to_check_its_firewall() {
+    let change = |status: &mut NodeStatus| {
+        repaired_block(status);
+        (status.recoveries, status.repaired_sets) = (100, 100);
+        let member = status.member.get_or_insert_default();
+        (member.role, member.lacks_member) = ("spare".into(), true);
+    };
+    assert_eq!(names(&[PROBE, HONEST], change), ["no_member"]);
+}
+
+#[test]
 fn a_spare_that_is_not_fed_is_named_on_both_nodes() {
     let on_primary = |status: &mut NodeStatus| {
         block_of(TIP)(status);

@@ -65,7 +65,7 @@ impl Core {
     }
 
     /// The lock of the `layers` keeps the changes in order.
-    fn apply_leaders(&self, layers: &Layers) {
+    pub fn apply_leaders(&self, layers: &Layers) {
         let [of_log, schedule] = [layers.schedule_of_log(), layers.schedule()].map(Arc::new);
         // First, since the ledger must know a leader before a worker reports its sets.
         *self.schedule_of_log.lock() = of_log;

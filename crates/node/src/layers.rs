@@ -18,9 +18,20 @@ pub struct Layers {
     pub filed: Schedule,
     /// From files that a reload no longer found. Any other source wins, since they may be gone for being wrong.
     pub unfiled: Schedule,
-    /// From the settings.
+    /// As `timing_giver` gave them.
     pub set_timing: SlotTiming,
+    pub timing_giver: TimingGiver,
+    /// What upstreams gave last, even if it is overruled. Until then, the lengths of the start.
+    pub upstreams_timing: SlotTiming,
     pub epochs: Arc<Epochs>,
+}
+
+/// Who gives the slot lengths to which the epochs add their changes.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum TimingGiver {
+    Upstream,
+    Settings,
+    Host,
 }
 
 impl Layers {
@@ -35,7 +46,12 @@ impl Layers {
         );
         epochs.faults().for_each(|fault| tracing::error!(fault, "a stored epoch is left out"));
         let (filed, unfiled) = Default::default();
-        Self { filed, unfiled, set_timing: settings.slot_timing(), epochs }
+        let (set_timing, upstreams_timing) = (settings.slot_timing(), settings.slot_timing());
+        let timing_giver = match settings.takes_timing_from_upstream() {
+            true => TimingGiver::Upstream,
+            false => TimingGiver::Settings,
+        };
+        Self { filed, unfiled, set_timing, timing_giver, upstreams_timing, epochs }
     }
 
     pub fn schedule(&self) -> Schedule {

@@ -213,10 +213,7 @@ impl NodeHandle {
         let keeps_peers = old.joins_like(new);
         let mut need_restart = old.differences(new);
         need_restart.retain(|name| name != "slot-ms");
-        if reloads.source.is_some()
-            && !new.slot_ms_from_upstream
-            && self.set_slot_timing(new.slot_timing()).is_err()
-        {
+        if reloads.source.is_some() && !self.reload_timing(new) {
             need_restart.push("slot-ms".into());
         }
         need_restart.retain(|name| !RELOADED.contains(&&**name));

@@ -13,9 +13,9 @@ use keelway_pool::Queue;
 use keelway_types::{SlotLength, SlotTiming};
 use parking_lot::MutexGuard;
 
-use crate::NodeHandle;
 use crate::core::Core;
-use crate::layers::Layers;
+use crate::layers::{Layers, TimingGiver};
+use crate::{NodeHandle, Settings};
 
 const FILE_NAME: &str = "host-pace";
 const STORE_EVERY: Duration = Duration::from_millis(500);
@@ -23,13 +23,49 @@ const STORE_EVERY: Duration = Duration::from_millis(500);
 const STORED_ERROR_ONE_IN: u64 = 16;
 
 impl NodeHandle {
-    /// Replaces the slot lengths of the settings until the node stops.
+    /// Replaces the slot lengths of the settings or an upstream until the node stops.
     ///
     /// While the clock moves the tip, it refuses lengths by which the current slot started at another time.
     pub fn set_slot_timing(&self, timing: SlotTiming) -> Result<(), Refusal> {
+        self.give_timing(self.core.layers.lock(), TimingGiver::Host, timing)
+    }
+
+    pub(crate) fn take_upstreams_timing(&self, timing: SlotTiming) {
         let mut layers = self.core.layers.lock();
+        if layers.timing_giver == TimingGiver::Upstream {
+            layers.set_timing = timing.clone();
+        }
+        layers.upstreams_timing = timing;
+        self.apply_timing(layers);
+    }
+
+    /// Returns false if the `new` settings change the lengths in a way that only a restart applies.
+    pub(crate) fn reload_timing(&self, new: &Settings) -> bool {
+        let (old, layers) = (&self.core.settings, self.core.layers.lock());
+        let stated = |it: &Settings| {
+            let is_upstreams = it.leaves_slot_ms_open() && old.may_take_timing_from_upstream();
+            (!is_upstreams).then(|| it.slot_timing())
+        };
+        let (giver, timing) = match stated(new) {
+            asked if layers.timing_giver == TimingGiver::Host => {
+                return asked == stated(old) || asked.as_ref() == Some(&layers.set_timing);
+            }
+            // That upstream counts only after a restart.
+            Some(_) if new.slot_ms_from_upstream => return true,
+            Some(timing) => (TimingGiver::Settings, timing),
+            None => (TimingGiver::Upstream, layers.upstreams_timing.clone()),
+        };
+        self.give_timing(layers, giver, timing).is_ok()
+    }
+
+    fn give_timing(
+        &self,
+        mut layers: MutexGuard<Layers>,
+        giver: TimingGiver,
+        timing: SlotTiming,
+    ) -> Result<(), Refusal> {
         self.check_timing(&layers.epochs.timing(&timing))?;
-        layers.set_timing = timing;
+        (layers.timing_giver, layers.set_timing) = (giver, timing);
         self.apply_timing(layers);
         Ok(())
     }

@@ -40,10 +40,13 @@ impl Host for NodeHandle {
         self.core.settings.takes_leaders_from_upstream()
     }
 
+    fn upstreams_timing(&self) -> SlotTiming {
+        self.core.layers.lock().upstreams_timing.clone()
+    }
+
     fn take_timing(&self, timing: SlotTiming) {
-        if self.core.settings.takes_timing_from_upstream()
-            && self.set_slot_timing(timing.clone()).is_ok()
-        {
+        if self.core.settings.may_take_timing_from_upstream() {
+            self.take_upstreams_timing(timing.clone());
             let (folder, reloads) = (self.core.folder.disk.clone(), self.reloads.clone());
             keelway_pool::spawn(Queue::Upkeep, move || {
                 if start::store_timing(&*folder, &timing) {

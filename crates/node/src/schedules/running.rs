@@ -87,8 +87,8 @@ impl Core {
         let mut layers = self.layers.lock();
         layers.unfiled =
             layers.unfiled.corrected_by(&layers.filed).since(unexpired).without(&filed);
-        drop(layers);
-        self.set_filed_schedule(filed);
+        layers.filed = filed;
+        self.apply_leaders(&layers);
     }
 
     /// Waits while a file that is still to be read could name the leader of `slot`, or of any slot.

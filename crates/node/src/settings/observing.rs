@@ -60,9 +60,17 @@ impl Settings {
     }
 
     pub(crate) fn takes_timing_from_upstream(&self) -> bool {
-        let is_open = self.slot_ms_from_upstream || self.slot_ms == Self::default().slot_ms;
-        // A genesis means nothing without the slot lengths that go with it.
-        is_open && !self.is_slot_ms_pinned && self.trusts_an_upstream() && !self.has_clock()
+        self.leaves_slot_ms_open() && self.may_take_timing_from_upstream()
+    }
+
+    pub(crate) fn leaves_slot_ms_open(&self) -> bool {
+        !self.is_slot_ms_pinned
+            && (self.slot_ms_from_upstream || self.slot_ms == Self::default().slot_ms)
+    }
+
+    /// A genesis means nothing without the slot lengths that go with it.
+    pub(crate) fn may_take_timing_from_upstream(&self) -> bool {
+        self.trusts_an_upstream() && !self.has_clock()
     }
 
     pub(super) fn validate_observing(&self) -> Result<(), SettingsError> {

@@ -1107,6 +1107,32 @@ async fn a_slot_length_in_the_config_outranks_an_upstreams_even_if_it_is_the_def
 }
 
 #[tokio::test]
+async fn a_reload_takes_the_slot_length_from_the_upstream_and_gives_it_back() {
+    let mut rig = Rig::new(1);
+    (rig.settings.observers, rig.settings.slot_ms) = (1, vec!["800".parse().unwrap()]);
+    rig.start(0);
+    let config = rig.folder.path().join("observer.toml");
+    let (upstream, listen, file) = (rig.trusted(0), rig.address(1), config.clone());
+    let text = format!("upstream = '{upstream}'\nlisten = '{listen}'\ndata-dir = '1'\nowners = 1");
+    let write = |line| std::fs::write(&config, format!("{text}\n{line}")).unwrap();
+    write("slot-ms = 500");
+    let read = Arc::new(move || Settings::from_file(&file));
+    let host = Host { settings: Some(read.clone()), ..Host::default() };
+    let node = Node::start_with(read().unwrap(), host).unwrap();
+    for (line, length) in [("", 800), ("slot-ms = 400", 400), ("", 800)] {
+        write(line);
+        assert_eq!(node.reload().unwrap().need_restart, [""; 0]);
+        // The second tip comes in a later answer than the lengths that came with the first.
+        for _ in 0..2 {
+            let tip = rig.nodes[&0].status().window.unwrap().tip + 1;
+            rig.nodes[&0].set_tip(Some(tip));
+            until("it has the tip", || node.status().window.unwrap().tip >= tip).await;
+        }
+        assert_eq!(node.status().window.unwrap().slot_ms, length);
+    }
+}
+
+#[tokio::test]
 async fn a_restart_is_not_called_safe_once_the_upstreams_slots_need_more_memory() {
     let mut rig = Rig::new(1);
     rig.settings.observers = 1;

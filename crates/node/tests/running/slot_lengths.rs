@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
 use keelway_node::settings::{Size, TipSource};
-use keelway_node::{Host, Node, Schedule, SlotChange};
+use keelway_node::{Host, Node, Schedule, SlotChange, SlotTiming};
 use parking_lot::Mutex;
 
 use crate::rig::*;
@@ -87,6 +87,21 @@ fn a_reload_takes_a_coming_change_but_none_that_would_move_the_clocks_tip() {
     assert!(node.reload().unwrap().need_restart.is_empty());
     let window = node.set_tip(Some(4_000));
     assert_eq!((window.first, window.last), (3_400, 4_064));
+}
+
+#[test]
+fn a_reload_keeps_the_hosts_lengths_and_names_a_setting_that_they_overrule() {
+    let rig = Rig::new(1);
+    let config = Arc::new(Mutex::new(rig.settings.clone()));
+    let (source, mut host) = (config.clone(), Host::default());
+    host.settings = Some(Arc::new(move || Ok(source.lock().clone())));
+    let node = Node::start_with(rig.settings.clone(), host).unwrap();
+    node.set_slot_timing(SlotTiming::new(lengths("800@3000")).unwrap()).unwrap();
+    for (setting, named) in [("400", &[][..]), ("600@3000", &["slot-ms"]), ("800@3000", &[])] {
+        config.lock().slot_ms = lengths(setting);
+        assert_eq!(node.reload().unwrap().need_restart, named);
+        assert_eq!(node.set_tip(Some(4_000)).slot_ms, 800);
+    }
 }
 
 /// Bug 501. With 400 ms slots, the window would be behind this chain within a second of silence.

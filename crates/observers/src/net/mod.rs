@@ -41,6 +41,8 @@ pub trait Host: Clone + Send + Sync + 'static {
     fn chain_version(&self) -> u16;
     /// Its slot lengths.
     fn timing(&self) -> SlotTiming;
+    /// The lengths that it has from upstreams, which its own sources may overrule.
+    fn upstreams_timing(&self) -> SlotTiming;
     /// The tip that it was last given, which no packet has moved.
     fn tip(&self) -> Option<u64>;
     /// Whether it is up to date, and can log.

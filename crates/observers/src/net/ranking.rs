@@ -106,7 +106,7 @@ impl Ranking {
         is_cut_off: bool,
         host: &impl Host,
     ) {
-        let own = host.timing();
+        let own = host.upstreams_timing();
         let counts = self.hear_timing(rank, &theirs, is_cut_off, &own);
         if theirs != own {
             if !counts {

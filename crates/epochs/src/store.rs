@@ -209,6 +209,17 @@ impl Epochs {
         SlotTiming::new(by_slot.into_values()).expect("a map has each slot once")
     }
 
+    /// An upstream's lengths, without its changes in epochs whose length the host has stated.
+    pub fn overrule(&self, upstreams: &SlotTiming) -> SlotTiming {
+        let states = |epoch: &Epoch, slot| {
+            epoch.change.is_some() && epoch.slots.contains(&slot)
+                || epoch.inherited_changes.iter().any(|it| it.from_slot == slot)
+        };
+        let is_open = |it: &SlotChange| !self.iter().any(|epoch| states(epoch, it.from_slot));
+        let left = upstreams.changes().iter().copied().filter(is_open);
+        SlotTiming::new(left).expect("it had each slot once")
+    }
+
     /// Checks a new epoch, and gives `None` if it is stored already. To make room, it picks the
     /// oldest epochs that end before the slot `needed_from`. An upstream's epoch replaces those that
     /// upstreams gave for its slots, since their bounds move as the upstream's schedule grows.

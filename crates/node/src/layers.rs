@@ -64,7 +64,15 @@ impl Layers {
     }
 
     pub fn timing(&self) -> SlotTiming {
-        self.epochs.timing(&self.set_timing)
+        self.epochs.timing(&self.timing_over_epochs())
+    }
+
+    /// What wins over the epochs' changes.
+    pub fn timing_over_epochs(&self) -> SlotTiming {
+        match self.timing_giver {
+            TimingGiver::Upstream => self.epochs.overrule(&self.set_timing),
+            TimingGiver::Settings | TimingGiver::Host => self.set_timing.clone(),
+        }
     }
 }
 

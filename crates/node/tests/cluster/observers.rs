@@ -1133,6 +1133,29 @@ async fn a_reload_takes_the_slot_length_from_the_upstream_and_gives_it_back() {
 }
 
 #[tokio::test]
+async fn the_slot_length_of_the_hosts_epoch_outranks_an_upstreams() {
+    let (mut rig, first) = (Rig::new(1), TIP + 5000);
+    let changes = [format!("800@{first}"), format!("600@{}", first + 100)];
+    (rig.settings.observers, rig.settings.slot_ms) =
+        (1, changes.map(|it| it.parse().unwrap()).into());
+    rig.start(0);
+    let settings = Settings {
+        upstream: vec![rig.trusted(0)],
+        listen: rig.address(1),
+        data_dir: rig.folder.path().join("1"),
+        owners: Some(1),
+        ..Settings::default()
+    };
+    let node = Node::start(settings).unwrap();
+    let epoch = SetEpochRequest::new(first, [key(0).public().0; 100], [(key(0).public().0, 1)]);
+    node.set_epoch(SetEpochRequest { slot_ms: Some(500), ..epoch }).unwrap();
+    assert_eq!(
+        node.status().pace_ms_from_slot,
+        [(0, 400), (first, 500), (first + 100, 600)].into()
+    );
+}
+
+#[tokio::test]
 async fn a_restart_is_not_called_safe_once_the_upstreams_slots_need_more_memory() {
     let mut rig = Rig::new(1);
     rig.settings.observers = 1;

@@ -173,3 +173,18 @@ fn the_default_listen_takes_ipv6_if_fragments_will_come_that_way() {
     assert_eq!(listen(&both).unwrap(), "0.0.0.0:8002");
     assert_eq!(listen(&[]).unwrap(), "0.0.0.0:8002");
 }
+
+#[test]
+fn an_embedded_node_does_not_start_on_a_file_without_a_chain_version() {
+    let folder = tempfile::tempdir().unwrap();
+    let read = |line| {
+        let (path, rest) = (folder.path().join("node.toml"), "listen = '127.0.0.1:0'");
+        std::fs::write(&path, format!("data-dir = 'data'\n{rest}\n{line}")).unwrap();
+        Settings::from_file(&path).unwrap()
+    };
+    let refusal = keelway_node::Node::start(read("")).err().unwrap().to_string();
+    assert!(refusal.contains("`chain-version` is not set"), "{refusal}");
+    Settings { chain_version: 7, ..read("") }.validate().unwrap();
+    read("chain-version = 0").validate().unwrap();
+    read("rpc = 'http://127.0.0.1:1'").validate().unwrap();
+}

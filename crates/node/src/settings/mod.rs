@@ -199,6 +199,10 @@ pub struct Settings {
     #[arg(skip)]
     #[serde(skip)]
     pub slot_ms_from_upstream: bool,
+    /// [`Self::from_file`] sets this if the file has no `chain-version`, so that its 0 is not taken for one.
+    #[arg(skip)]
+    #[serde(skip)]
+    pub is_chain_version_left_out: bool,
 }
 
 /// What moves the window's tip. No packet ever does.
@@ -279,6 +283,7 @@ impl Default for Settings {
             pinned: BTreeSet::new(),
             is_slot_ms_pinned: false,
             slot_ms_from_upstream: false,
+            is_chain_version_left_out: false,
         }
     }
 }
@@ -342,6 +347,9 @@ impl Settings {
         let invalid = |name, cause| Err(SettingsError::Invalid { name, cause });
         if self.data_dir.as_os_str().is_empty() {
             return Err(SettingsError::Missing("data-dir"));
+        }
+        if self.is_chain_version_left_out && self.chain_version == 0 && !self.is_told_of_chain() {
+            return Err(SettingsError::Missing("chain-version"));
         }
         if let Err(error) = SlotTiming::new(self.slot_ms.iter().copied()) {
             return invalid("slot-ms", error.to_string());

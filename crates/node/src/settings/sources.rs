@@ -103,9 +103,9 @@ impl FromArgMatches for SettingsArgs {
 impl Settings {
     /// Reads a TOML file. Settings that it leaves out keep their defaults.
     pub fn from_file(path: &Path) -> Result<Self, SettingsError> {
-        read_file(path).map(|(settings, in_file)| {
-            settings.with_fitting_defaults(|name| in_file.contains_key(name))
-        })
+        let (mut settings, in_file) = read_file(path)?;
+        settings.is_chain_version_left_out = !in_file.contains_key("chain-version");
+        Ok(settings.with_fitting_defaults(|name| in_file.contains_key(name)))
     }
 
     /// Some defaults depend on other settings.

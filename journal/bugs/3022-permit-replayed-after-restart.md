@@ -12,6 +12,8 @@ Found by a model testing the changes since 6c29d806, which does not have it. It 
 
 **Fix.** A node whose log has any slot ignores late permits up to the end of its first regular window, or up to the log's highest slot if that is higher. The log's highest slot alone would miss a slot that was relayed but had no record yet.
 
+An empty log needs no such guard. A clean stop logs a `drop` for each incomplete set: a new node that had only those passed on 0 of 78 fragments again. What a crash repeats is bug 97.
+
 **Not chosen.** Storing the marks at a stop would leave the repeats after a crash.
 
 **Cost.** For about 6 s after a restart, a substitute does not pass on a fragment that it already had, as in 6c29d806 at all times. Permits that come in time work as before.

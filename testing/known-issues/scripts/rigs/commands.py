@@ -176,6 +176,15 @@ async def report(node):
     return lines[0] if lines else {}
 
 
+async def needs_no_repair(node):
+    """Whether it gets blocks in the next 12 slots, and no fragment by repair."""
+    before = await report(node)
+    await node.net.at(node.net.tip() + 12)
+    both = before, await report(node)
+    repaired = {it["peers"]["repair_fragments_received"] for it in both}
+    return len(repaired) == 1 and len({it.get("last_block_unix_ms") for it in both}) == 2
+
+
 async def for_people(node, *words):
     """A command's exit code, and all that it prints."""
     code, out, err = await run_command(node.net.binary, *words, "--data-dir", node.data)

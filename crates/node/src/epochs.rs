@@ -10,6 +10,7 @@ use keelway_epochs::{Addition, EPOCH_FOLDER, Epoch, Epochs, Source, Verdict, Wor
 use keelway_fragment::Schedule;
 use keelway_log::{LogError, RealDisk, WriteError};
 use keelway_pool::Queue;
+use keelway_types::SlotTiming;
 use parking_lot::MutexGuard;
 
 use crate::NodeHandle;
@@ -38,6 +39,11 @@ fn invalid(first_slot: u64, why: &str) -> Refusal {
 impl Core {
     pub fn epochs(&self) -> Arc<Epochs> {
         self.layers.lock().epochs.clone()
+    }
+
+    fn epochs_and_timing(&self) -> (Arc<Epochs>, SlotTiming) {
+        let layers = self.layers.lock();
+        (layers.epochs.clone(), layers.timing_over_epochs())
     }
 
     /// Reads an epoch's stakes, and keeps the outcome for `status` and for the RPC that can mend the file.
@@ -110,7 +116,7 @@ impl NodeHandle {
     ) -> Result<bool, Refusal> {
         self.in_turn(move |node| {
             let (mut folder, first_slot) = (node.lock_epoch_folder()?, reply.first_slot);
-            let Layers { epochs, set_timing, .. } = node.core.layers.lock().clone();
+            let (epochs, set_timing) = node.core.epochs_and_timing();
             let is_it = |it: &&Epoch| it.source != Source::Host && *it.slots.start() == first_slot;
             let stored = epochs.iter().find(is_it);
             if stored.is_some_and(|it| it.leaders.len() != reply.leaders.len()) {
@@ -150,7 +156,7 @@ impl NodeHandle {
     fn add_epoch(&self, source: Source, epoch: SetEpochRequest) -> Result<ScheduleStatus, Refusal> {
         let (core, first_slot) = (&self.core, epoch.first_slot);
         let mut folder = self.lock_epoch_folder()?;
-        let Layers { epochs, set_timing, .. } = core.layers.lock().clone();
+        let (epochs, set_timing) = core.epochs_and_timing();
         let needed_from = self.needed_from(&epochs, first_slot);
         let refuse = |why: String| invalid(first_slot, &why);
         let mut planned =

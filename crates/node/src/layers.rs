@@ -60,7 +60,7 @@ impl Layers {
 
     /// What logged sets are held against.
     pub fn schedule_of_log(&self) -> Schedule {
-        self.epochs.leaders_of_log().corrected_by(&self.filed)
+        self.epochs.leaders_of_log().corrected_by(&self.schedule())
     }
 
     pub fn timing(&self) -> SlotTiming {

@@ -103,6 +103,7 @@ impl Greeter {
         let was_member = own_ip.is_some_and(|ip| member.address == (ip, own.port()).into());
         let ask = async |address: SocketAddr| {
             let reply = self.greet(member.key, address, Speech::Probe).await.ok()?;
+            (reply.instance != self.directory.state().instance).then_some(())?;
             let (named, is_spare) = (reply.address(address.ip()), reply.role == Role::Spare);
             // A member that names the address called is followed there by the usual rule.
             let is_sought =

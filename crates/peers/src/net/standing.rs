@@ -21,7 +21,7 @@ use super::directory::Role;
 use super::greeter::{Greeter, Speech};
 use super::greeting::{Greeting, Move};
 use super::rank::BY_A_MINORITY;
-use super::state::Location;
+use super::state::{Location, State};
 
 /// Between a member's greetings, and between those of any other node.
 const MEMBER_ROUND: Duration = Duration::from_secs(3);
@@ -342,11 +342,14 @@ impl Greeter {
         };
         let tally = self.collect_votes(VOTERS).await;
         let is_won = tally.is_won(was_member);
-        let goes_on = self.directory.update(|state| {
-            state.count_reports();
+        let doubt_reports = |state: &mut State| {
             if state.membership.list.is_weighed() && is_won && !was_member {
                 state.doubt_reports_above(tally.vouched_takeover());
             }
+        };
+        let goes_on = self.directory.update(|state| {
+            state.count_reports();
+            doubt_reports(state);
             if state.role != role || role == Role::Spare || tally.here.len() + tally.against == 0 {
                 return false;
             } else if !is_won {
@@ -371,6 +374,8 @@ impl Greeter {
         let now = (self.directory.clock)();
         self.directory.update(|state| {
             if state.role == role {
+                // A voter that was not waited for may have answered meanwhile.
+                doubt_reports(state);
                 state.elect(tally.is_majority().then_some(now));
                 state.tenure.is_followed = true;
             }

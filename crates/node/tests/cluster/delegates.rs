@@ -277,8 +277,8 @@ async fn members_that_feed_nobody_tell_an_observer_that_the_own_key_has_ended_a_
     rig.start_as(6, STOLEN, rig.settings.clone());
     let refuses = |rig: &Rig| rig.nodes[&5].status().upstreams[0].trouble.contains("was replaced");
     until("it drops the thief", || refuses(&rig)).await;
-    let notes = std::fs::read_to_string(rig.folder.path().join("5/upstream-notes")).unwrap();
-    assert!(notes.contains(&format!("signer {} 02", key(STOLEN).public())), "it got the record");
+    // The word of kind 2 has no address.
+    rig.until_noted(5, &format!("signer {} 02", key(STOLEN).public())).await;
 
     [0, 2, 5, 6].into_iter().for_each(|node| rig.stop(node));
     rig.observe(5, &[STOLEN]);

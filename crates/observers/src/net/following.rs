@@ -294,7 +294,7 @@ impl Following {
 
     /// Keeps a place at one upstream, until that fails or the chooser drops it.
     async fn converse(
-        &self,
+        self: &Arc<Self>,
         upstream: Upstream,
         token: u64,
         host: &impl Host,
@@ -306,7 +306,10 @@ impl Following {
         let watch = async {
             loop {
                 sleep(INQUIRE_EVERY).await;
-                self.inquire(upstream, delegation, host).await;
+                // A task of its own, since it ends this connection before it has stored why.
+                let (this, host) = (self.clone(), host.clone());
+                let inquiry = async move { this.inquire(upstream, delegation, &host).await };
+                _ = tokio::spawn(inquiry).await;
             }
         };
         let has_trouble =

@@ -31,7 +31,28 @@ None of these needed a change to the node.
 - **The pace over a path of 80 ms** has 6 s. With 3 s, the link's queue is 1.5 s at 12 MB/s, and 365 ms at 125 MB/s, against a limit of 50 ms. That is [bug 860](bugs/860-catching-up-fills-the-link-at-first.md).
 - **The audit allows 2 s more for an ending after a cut** (6448d006). Timers run for 2 s into a cut, and get that time back, or a slot could end before any peer had been asked. All slots share one clock, so one whose timer starts within those 2 s ends late too. A fix needs a clock for each slot, and was not tried.
 - **Bug 127's script cuts the holder off until the conflict is read** (98696e4e). A fill finishes a block that it has begun, as [that bug's file](bugs/127-block-after-conflict.md) explains.
-- **The pinned seeds** of testing/sim/tests/seeds.rs may pass without the fixes that they were pinned for. Seed 6277 did, and its bug 931 has since been fixed with direct tests. The others were not gone through.
+- **The pinned seeds** of testing/sim/tests/seeds.rs mostly pass without the fixes that they were pinned for. Each fix of the node now has [a direct test](#the-pinned-seeds).
+
+## The pinned seeds
+
+Any change moves a seed's course. So each fix was taken out in turn, and its seeds and the direct tests around it were run. Only seed 5683 still fails without its fix. The seeds stay, as plain runs.
+
+| Seeds | Fix | What was taken out | The direct test that then fails | That test is |
+| --- | --- | --- | --- | --- |
+| 28793 | bf8ad3a6 | `is_far_over_limit` in `Ledger::begin`, and by itself in `may_overlap` | `a_log_that_is_far_over_its_limit_takes_no_set_and_overlaps_no_commit_until_it_has_trimmed` | new |
+| 10131, 17110 | 0ddb5725 | `lost_below` in `move_floor` | `the_floor_becomes_final_though_an_offer_holds_the_windows_tail` | new |
+| 9321 | f827742c | comparing again after a jump of the window | `the_blocks_of_an_earlier_run_are_compared_again_once_a_wrong_clock_is_back` | new |
+| 1899 | f827742c | comparing again once the schedule has come | `the_blocks_of_an_earlier_run_are_compared_again_once_their_schedule_has_come` | old |
+| 13773 | pinned in e8b708bf | `awaits` in `note_delivery` | `a_matched_peers_delivery_buys_a_withholder_no_second_wait` | old |
+| 95154 | 99bbbe87 | offers within the window, in `judge_readiness` | `a_node_waits_for_surveyed_blocks_that_its_window_has_moved_over` | new |
+| 20967 | f31a2d33 | the current slots in `skip_slots_before` | `a_trimmed_slot_that_is_still_under_way_is_lost_and_in_no_gap` | old |
+| 5683 | 87390f62 | the closed commit in `has_unwritten` | `a_closed_commit_is_written_though_it_holds_only_a_checkpoint` | old |
+| 3860 | c6a4a0b4 | `settle` in `take_set`, and by itself in `Ledger::tick` | `a_parked_slot_is_judged_in_the_step_that_mends_it` | new |
+
+The first drafts of the first and last tests passed without their fixes too. The last looked only after a commit, which settles every slot anyway.
+
+Seeds 54120, 51256, 57008, 25092 and 14108 (2d9c8e17) and 4340 (a52838c6) were pinned for changes to the simulator's own checks and host. They have no fix in the node, and were not run without those changes.
+Seed 6277 passed without its fix, and its bug 931 has since been fixed with direct tests.
 
 ## Loosened since
 

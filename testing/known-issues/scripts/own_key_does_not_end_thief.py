@@ -3,7 +3,10 @@ own key, as docs/delegation.md says. The cluster has a peer list, and its other 
 observers. The observer must drop the thief, and take no false leaders or blocks from it.
 
 control=1: the validator delegates to a new key instead.    feed=1: the other members feed anyone.
+restart=1: the observer then restarts, and reaches only the thief.
 """
+
+import signal
 
 from rigs.basics import CONTROL, opt, until
 from rigs.blocks import Key, flat
@@ -38,6 +41,12 @@ async def case(net):
     net.say("the thief's role:", await stolen.role(), "; the observer has dropped it:", is_dropped)
 
     await stolen.stop()
+    if opt("restart", 0):
+        await until(lambda: f"signer {stolen.key.text} 00" not in notes.read_text(), 10)
+        net.cut([observer], [*others, new])
+        await observer.stop(signal.SIGTERM)
+        assert await observer.start()
+        user = Consumer(observer)
     net.leader = dict.fromkeys(net.leader, Key("thief"))
     write_schedule(net, stolen.folder / "schedule.json", 0, 4000)
     net.cut([stolen], [*others, new])

@@ -105,6 +105,17 @@ impl Repairer {
         self.budget.is_paused((indices, is_of_window), open, view, now)
     }
 
+    /// Tells the budget whether the log will grow by live blocks alone until the next step.
+    pub(super) fn note_growth(&mut self, view: &View, now: Duration) {
+        if self.catch_up.is_some() {
+            let window_from = self.window_from(view);
+            let is_fetching_old = (self.open_requests().map(|open| open.slot))
+                .any(|slot| slot < window_from || self.is_owed(slot))
+                || self.late.open_slots().next().is_some();
+            self.budget.note_growth(is_fetching_old, view, now);
+        }
+    }
+
     /// Whether the log has room for a slot behind the window. One that is begun is finished.
     fn may_fill(&mut self, slot: u64, window_from: u64, view: &View, now: Duration) -> bool {
         if self.open_requests().any(|open| open.slot == slot)

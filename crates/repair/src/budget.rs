@@ -7,7 +7,8 @@
 //!
 //! A node that has just started waits for the consumers whose places it remembers, before it fetches
 //! what would trim those. It may have others, so until they have had time to call, it adds little
-//! to a log that is mostly full.
+//! to a log that is mostly full. If live blocks will trim a place anyway, the window waits for it
+//! only until they have taken a quarter of the log.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -31,6 +32,18 @@ const CONSUMERS_HEAD_START: Duration = Duration::from_secs(1);
 /// For that long after a start, a log that is mostly full grows by only this part of an outage's
 /// half. That is 256 MiB by default, so a usual start does not wait.
 const FIRST_GROWTH_ONE_IN: u64 = 32;
+/// The window waits for any place until live blocks have taken this part of an outage's half. That is
+/// over 30 s of full load by default. Much later, peers with logs of this size would trim the window.
+const LIVE_WAIT_ONE_IN: u64 = 2;
+
+/// How the log has grown while nothing old was being fetched.
+#[derive(Debug, Default)]
+struct LiveGrowth {
+    bytes: u64,
+    time: Duration,
+    /// The log's growth and the time at the last step, if that left no such fetch open.
+    idle_from: Option<(u64, Duration)>,
+}
 
 #[derive(Debug)]
 struct Outage {
@@ -73,6 +86,7 @@ pub(super) struct FillBudget {
     pub serving_since: Option<Duration>,
     /// By then, each consumer that was waiting for the node to start has called.
     first_calls_by: Duration,
+    live: LiveGrowth,
 }
 
 impl FillBudget {
@@ -212,6 +226,26 @@ impl FillBudget {
         }
     }
 
+    /// Call at the end of each step.
+    pub fn note_growth(&mut self, is_fetching_old: bool, view: &View, now: Duration) {
+        let Some((_, grown)) = view.kept_and_grown_bytes else { return };
+        if let Some((before, at)) = self.live.idle_from {
+            self.live.bytes += grown.saturating_sub(before);
+            self.live.time += now - at;
+        }
+        self.live.idle_from = (!is_fetching_old).then_some((grown, now));
+    }
+
+    /// The least room before any place that live blocks will leave in the log for as long as it is spared.
+    fn room_before_lasting_places(&self, view: &View) -> u64 {
+        if self.live.bytes < view.fill_limit_bytes / LIVE_WAIT_ONE_IN {
+            return 0;
+        }
+        let coming =
+            self.live.bytes as f64 * view.places_spared_for.div_duration_f64(self.live.time);
+        (coming as u64).saturating_sub(view.place_margin_bytes)
+    }
+
     /// When consumers have had the time to connect.
     fn head_start_ends(&self) -> Option<Duration> {
         self.serving_since.map(|since| since + CONSUMERS_HEAD_START)
@@ -236,8 +270,10 @@ impl FillBudget {
         let growth = view.kept_and_grown_bytes.map(|(kept, grown)| (kept, grown + open + own));
         let growth =
             growth.filter(|(_, growth)| *growth > view.fill_limit_bytes / FIRST_GROWTH_ONE_IN);
-        let nears_consumer = |room| match is_of_window {
-            true => growth.is_some() && own + open > room,
+        let nears_consumer = |room: u64| match is_of_window {
+            true => {
+                growth.is_some() && own + open > room.max(self.room_before_lasting_places(view))
+            }
             // Readiness waits for the window, so older slots leave it the room that it still needs.
             false => own + open + self.window_indices.map_or(0, |(_, owed)| bytes_of(owed)) > room,
         };
@@ -317,5 +353,28 @@ mod tests {
             budget.judge_serving(false, &view, PAUSE);
             assert_eq!(budget.serving_since, None);
         }
+    }
+
+    #[test]
+    fn the_window_stops_waiting_only_for_a_place_that_live_blocks_will_trim_anyway() {
+        // The log holds so many seconds of what it grows by.
+        let wait_ends = |log_seconds: u64, is_fetching_old| {
+            let mut budget = FillBudget::default();
+            (0..30).find(|&second| {
+                let view = View {
+                    fill_limit_bytes: 8_000_000,
+                    kept_and_grown_bytes: Some((0, 16_000_000 * second / log_seconds)),
+                    room_before_consumer_bytes: Some(0),
+                    place_margin_bytes: 2_000_000,
+                    places_spared_for: Duration::from_secs(30 - second),
+                    ..View::default()
+                };
+                let now = Duration::from_secs(second);
+                budget.note_growth(is_fetching_old, &view, now);
+                !budget.is_paused((300, true), [].into_iter(), &view, now)
+            })
+        };
+        assert_eq!([160, 80, 40].map(|it| wait_ends(it, false)), [None, None, Some(10)]);
+        assert_eq!(wait_ends(40, true), None);
     }
 }

@@ -481,6 +481,7 @@ impl Repairer {
             self.nudge(view, leaders, now, out);
         }
         self.renew_holds(view, now);
+        self.note_growth(view, now);
 
         let polled = self.plans.range(view.polled.clone());
         let open_slots = polled.filter(|(slot, _)| view.slot(**slot).is_some_and(|it| !it.ended));

@@ -36,6 +36,8 @@ impl LogRoom {
         view.logged_bytes = Some(self.logged_bytes());
         view.kept_and_grown_bytes = Some(self.kept_and_grown_bytes());
         view.room_before_consumer_bytes = room::for_catching_up(&self.core);
+        view.place_margin_bytes = room::margin_bytes(&self.core);
+        view.places_spared_for = room::time_to_return(&self.core);
         view.consumers_keep_up = self.consumers_keep_up();
     }
 

@@ -22,9 +22,17 @@ pub fn places(core: &Core) -> Vec<u64> {
     core.feed.places().since(core.reader.segments().start)
 }
 
+pub fn time_to_return(core: &Core) -> Duration {
+    TIME_TO_RETURN.saturating_sub(core.clock.monotonic())
+}
+
+pub fn margin_bytes(core: &Core) -> u64 {
+    core.reader.room().capacity_bytes() / MARGIN_ONE_IN
+}
+
 /// `None` if no place is spared.
 pub fn for_catching_up(core: &Core) -> Option<u64> {
-    (core.clock.monotonic() < TIME_TO_RETURN).then_some(())?;
+    (!time_to_return(core).is_zero()).then_some(())?;
     Some(before(core, *places(core).first()?))
 }
 
@@ -39,5 +47,5 @@ fn before(core: &Core, segment: u64) -> u64 {
     let (newest, capacity) = (usual.max(core.reader.end().offset().into()), room.capacity_bytes());
     // The log keeps a spare file, and the consumer may be a segment behind what it was sent.
     let taken = room.sealed_bytes_from(segment.saturating_sub(1)) + newest + usual;
-    capacity.saturating_sub(taken + capacity / MARGIN_ONE_IN)
+    capacity.saturating_sub(taken + margin_bytes(core))
 }

@@ -48,6 +48,10 @@ impl Unread {
         *self.from.lock()
     }
 
+    pub fn count_from(&self, end: Position) {
+        self.from.lock().iter_mut().for_each(|from| *from = end);
+    }
+
     /// A new range needs its set, which may have been logged long before.
     pub fn note_commit(&self, logged: &[Logged]) {
         let Some(from) = &mut *self.from.lock() else { return };

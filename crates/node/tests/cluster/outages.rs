@@ -450,34 +450,53 @@ async fn a_node_that_cannot_catch_up_lets_consumers_read_before_it_trims() {
     let mut rig = Rig::new(2);
     rig.settings.log_limit = Size::mib(8);
     rig.start(0);
-    let (node, blocks) = (&rig.nodes[&0], chain(TIP - 23..=TIP, 8));
-    for block in &blocks[..12] {
-        node.submit_fragments(block.fragments()).await.unwrap();
-    }
-    assert!(node.subscribe(Start::Oldest).await.is_err());
-    for block in &blocks[12..] {
-        node.submit_fragments(block.fragments()).await.unwrap();
-    }
-    until_consumers_are_let_in(&rig).await;
-    // No slot waits for another, so the tip's block need not be the last.
-    let (mut subscriber, mut events) = (node.subscribe(Start::Oldest).await.unwrap(), Vec::new());
-    for block in &blocks {
-        if !events.iter().any(is_block(block.slot)) {
-            events.extend(read_until(&mut subscriber, is_block(block.slot)).await.unwrap());
+    // Over twice what the log holds.
+    let (node, blocks) = (&rig.nodes[&0], chain(TIP - 71..=TIP, 8));
+    let (mut start, mut events) = (Start::Slot(blocks[0].slot), Vec::new());
+    let mut submitted = 0;
+    for _ in 0..3 {
+        let read = events.iter().filter(|it| matches!(it, Kind::Block(_))).count();
+        for end in [read + 12, read + 24] {
+            assert!(matches!(node.subscribe(start.clone()).await, Err(Refusal::CatchingUp(_))));
+            for block in &blocks[std::mem::replace(&mut submitted, end)..end] {
+                node.submit_fragments(block.fragments()).await.unwrap();
+            }
         }
+        let mut subscriber = until_let_in(&rig, start).await;
+        for new in [Start::Oldest, Start::Live] {
+            assert!(matches!(node.subscribe(new).await, Err(Refusal::CatchingUp(_))));
+        }
+        start = read_until_refused(&mut subscriber, &mut events).await;
     }
-    assert_delivered(&events, &blocks);
-    assert!(node.readiness().is_err());
+    assert_delivered(&events, &blocks[..40]);
 }
 
-/// Node 0 reaches no peer, and must let consumers in all the same.
-async fn until_consumers_are_let_in(rig: &Rig) {
+/// Node 0 reaches no peer, and must let this consumer read all the same.
+async fn until_let_in(rig: &Rig, start: Start) -> Subscriber {
     let (node, since) = (&rig.nodes[&0], Instant::now());
-    while node.subscribe(Start::Oldest).await.is_err() {
-        assert!(since.elapsed() < PATIENCE, "consumers are still refused");
+    loop {
+        if let Ok(subscriber) = node.subscribe(start.clone()).await {
+            assert!(node.readiness().is_err());
+            return subscriber;
+        }
+        assert!(since.elapsed() < PATIENCE, "the consumer is still refused");
         tokio::time::sleep(Duration::from_millis(2)).await;
     }
-    assert!(node.readiness().is_err());
+}
+
+/// The call must end with `catching_up`. Returns where to resume.
+async fn read_until_refused(subscriber: &mut Subscriber, events: &mut Vec<Kind>) -> Start {
+    let mut cursor = String::new();
+    loop {
+        match tokio::time::timeout(PATIENCE, subscriber.next_batch()).await.unwrap() {
+            Ok(batch) => {
+                events.extend(batch.events.into_iter().flat_map(|it| it.kind));
+                cursor = batch.cursor;
+            }
+            Err(Refusal::CatchingUp(_)) => return Start::Cursor(cursor),
+            Err(refusal) => panic!("{refusal}"),
+        }
+    }
 }
 
 #[tokio::test]
@@ -488,13 +507,16 @@ async fn what_an_earlier_run_kept_from_consumers_counts_as_unread() {
     for (run, blocks) in blocks.chunks(12).enumerate() {
         (run > 0).then(|| rig.stop(0));
         rig.start(0);
-        assert!(rig.nodes[&0].subscribe(Start::Oldest).await.is_err());
+        assert!(rig.nodes[&0].subscribe(Start::Slot(TIP - 23)).await.is_err());
         for block in blocks {
             rig.nodes[&0].submit_fragments(block.fragments()).await.unwrap();
         }
     }
-    until_consumers_are_let_in(&rig).await;
+    until_let_in(&rig, Start::Slot(TIP - 23)).await;
     rig.stop(0);
+    let alone = rig.try_start(0, Settings { peers: None, ..rig.settings.clone() }).unwrap();
+    crate::until("it is ready", || alone.status().ready).await;
+    alone.stop().unwrap();
     assert!(!rig.folder.path().join("0/unread").exists());
 }
 
@@ -515,9 +537,9 @@ async fn an_old_set_counts_as_unread_once_catching_up_has_given_its_range() {
     for block in &blocks[12..] {
         rig.nodes[&0].submit_fragments(block.fragments()).await.unwrap();
     }
-    assert!(rig.nodes[&0].subscribe(Start::Oldest).await.is_err());
+    assert!(rig.nodes[&0].subscribe(Start::Slot(TIP - 23)).await.is_err());
     rig.nodes[&0].submit_fragments(first_set).await.unwrap();
-    until_consumers_are_let_in(&rig).await;
+    until_let_in(&rig, Start::Slot(TIP - 23)).await;
 }
 
 #[tokio::test]
@@ -540,15 +562,10 @@ async fn a_consumer_that_is_half_the_log_behind_reads_its_old_events_and_nobody_
     }
     let node = &rig.nodes[&0];
     let (mut subscriber, mut events) = (node.subscribe(behind).await.unwrap(), Vec::new());
-    let (refusal, mut cursor) = (&mut None, String::new());
-    while let Ok(batch) = subscriber.next_batch().await.map_err(|it| *refusal = Some(it)) {
-        events.extend(batch.events.into_iter().flat_map(|it| it.kind));
-        cursor = batch.cursor;
-    }
+    let cursor = read_until_refused(&mut subscriber, &mut events).await;
     assert_delivered(&events, &blocks[..12]);
     assert!(!blocks[12..].iter().any(|it| events.iter().any(is_block(it.slot))));
-    assert!(matches!(refusal, Some(Refusal::CatchingUp(_))), "{refusal:?}");
-    for start in [Start::Cursor(cursor), Start::Oldest, Start::Live] {
+    for start in [cursor, Start::Oldest, Start::Live] {
         assert!(matches!(node.subscribe(start).await, Err(Refusal::CatchingUp(_))));
     }
 }

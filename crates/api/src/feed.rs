@@ -9,7 +9,7 @@ use keelway_pool::Queue;
 use keelway_proto::{ConsumerStatus, Inventory, Refusal, Start, SubscribeRequest};
 use keelway_stream::archive::Archive;
 use keelway_stream::follow::Following;
-use keelway_stream::{IfTooOld, Present, Previews, Subscription, place_of_cursor};
+use keelway_stream::{CursorPlace, IfTooOld, Present, Previews, Subscription, place_of_cursor};
 use tokio::sync::{Semaphore, watch};
 
 use crate::client::Caller;
@@ -17,7 +17,7 @@ use crate::follower::SearchTasks;
 use crate::progress::Consumers;
 use crate::quota::Quota;
 use crate::tasks::wake_here;
-use crate::{FindAncestor, Follower, Latencies, Places, Subscriber};
+use crate::{FindAncestor, Follower, Latencies, NamedPlace, Places, Subscriber};
 
 /// Bounds the work of opening one subscription.
 pub(crate) const MOST_FILLED: usize = 1024;
@@ -292,9 +292,10 @@ impl Feed {
             filled.iter().for_each(|block| subscription.note_filled(block.slot, block.parent_slot));
             Ok::<_, Refusal>(subscription)
         });
-        let subscription = opening.await?;
+        let mut subscription = opening.await?;
         let segment = subscription.needs_segment().filter(|_| consumer.caller.steers());
-        let place = segment.map(|it| self.places.begin(it, subscription.is_resumed()));
+        let place = segment.map(|it| self.places.begin(it, subscription.resumed_name()));
+        place.iter().for_each(|it| subscription.set_name(it.name()));
         Ok(Subscriber::new(
             subscription,
             place,
@@ -335,10 +336,12 @@ impl Feed {
         // Consumers retry in step, so without a queue the same one could be passed over each time.
         let _turn = self.look_ups.acquire().await;
         let look_up = keelway_pool::run(Queue::Host, move || place_of_cursor(&log, &cursor));
-        let Some((place, old_seqs)) = look_up.await else { return self.released_end() };
+        let Some(CursorPlace { segment, old_seqs, name }) = look_up.await else {
+            return self.released_end();
+        };
         let room = self.log.room();
-        self.places.note_refused(place.segment(), self.log.segments().start);
-        let unread = room.sealed_bytes_from(place.segment()) + u64::from(self.log.end().offset());
+        self.places.note_refused(NamedPlace { segment, name });
+        let unread = room.sealed_bytes_from(segment) + u64::from(self.log.end().offset());
         let old_end = (unread >= room.capacity_bytes() / 2).then_some(old_seqs.end);
         old_end.max(self.released_end()).filter(|&end| old_seqs.start < end)
     }

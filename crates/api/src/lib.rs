@@ -34,7 +34,7 @@ use futures_util::stream::BoxStream;
 pub use keelway_proto::{self as proto, FetchedBlock, HistoryItem, NodeStatus, Refusal, Start};
 pub use latency::Latencies;
 pub use memory::{MOST_MEMORY_BYTES, USUAL_MEMORY_BYTES};
-pub use places::Places;
+pub use places::{NamedPlace, Places};
 pub use progress::MOST_SUBSCRIBERS;
 pub use server::{MOST_CONNECTIONS, Server};
 pub use subscriber::Subscriber;

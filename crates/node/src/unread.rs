@@ -9,6 +9,7 @@ pub mod upkeep;
 use std::io;
 use std::time::Duration;
 
+use keelway_api::NamedPlace;
 use keelway_ledger::Logged;
 use keelway_log::{BLOCK_BYTES, Blocks, Disk, Position};
 use keelway_types::{Event, Record};
@@ -26,21 +27,22 @@ pub struct Unread {
     from: Mutex<Option<Position>>,
     /// What the file says. It is locked while the disk is waited for.
     stored: Mutex<Option<Position>>,
-    stored_places: Mutex<Vec<u64>>,
+    stored_places: Mutex<Vec<NamedPlace>>,
 }
 
 impl Unread {
     /// A wrong place only lets consumers in sooner or later, so the files have no checksum.
     pub fn restore(folder: &dyn Disk, log_end: Position) -> Self {
         let stored =
-            read(folder, FILE_NAME).map(|it| Position::from(*it.first().unwrap_or(&u64::MAX)));
+            read(folder, FILE_NAME).map(|it| Position::from(it.trim().parse().unwrap_or(u64::MAX)));
         let from = stored.map_or(log_end, |stored| stored.min(log_end));
-        let stored_places = read(folder, PLACES_FILE_NAME).unwrap_or_default().into();
+        let places = read(folder, PLACES_FILE_NAME).unwrap_or_default();
+        let stored_places = Vec::from_iter(places.split_whitespace().flat_map(parse_place)).into();
         Self { from: Some(from).into(), stored: stored.into(), stored_places }
     }
 
-    /// The segments in which the last run's consumers were, until the file is written again.
-    pub fn stored_places(&self) -> Vec<u64> {
+    /// Where the last run's consumers were, until the file is written again.
+    pub fn stored_places(&self) -> Vec<NamedPlace> {
         self.stored_places.lock().clone()
     }
 
@@ -63,14 +65,24 @@ impl Unread {
     }
 }
 
-fn read(folder: &dyn Disk, name: &str) -> Option<Vec<u64>> {
-    let bytes = folder.open(name).and_then(|file| file.read(0, BLOCK_BYTES)).ok()?;
-    Some(String::from_utf8_lossy(&bytes).split_whitespace().flat_map(str::parse).collect())
+/// Reads `SEGMENT` or `SEGMENT:NAME`.
+fn parse_place(word: &str) -> Option<NamedPlace> {
+    let (segment, name) = word.split_once(':').unwrap_or((word, ""));
+    Some(NamedPlace { segment: segment.parse().ok()?, name: name.parse().ok() })
 }
 
-/// A file without numbers is removed.
-fn write(folder: &dyn Disk, name: &str, numbers: impl IntoIterator<Item = u64>) -> io::Result<()> {
-    let text = Vec::from_iter(numbers.into_iter().map(|it| it.to_string())).join(" ");
+fn word_of(&NamedPlace { segment, name }: &NamedPlace) -> String {
+    name.map_or(segment.to_string(), |name| format!("{segment}:{name}"))
+}
+
+fn read(folder: &dyn Disk, name: &str) -> Option<String> {
+    let bytes = folder.open(name).and_then(|file| file.read(0, BLOCK_BYTES)).ok()?;
+    Some(String::from_utf8_lossy(&bytes).into())
+}
+
+/// A file without words is removed.
+fn write(folder: &dyn Disk, name: &str, words: impl IntoIterator<Item = String>) -> io::Result<()> {
+    let text = Vec::from_iter(words).join(" ");
     if !text.is_empty() {
         let text = format!("{text:<0$}\n", BLOCK_BYTES - 1);
         folder.open_or_create(name)?.write_durably(0, &Blocks::holding(text.as_bytes()))?;

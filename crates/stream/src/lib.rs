@@ -20,6 +20,6 @@ mod walk;
 pub use cursor::Cursor;
 pub use keelway_ledger::{Previews, Signers};
 pub use keelway_proto::{self as proto, Event, EventBatch, Kind, Printer, Refusal, Start, Style};
-pub use start::{IfTooOld, Present, place_of_cursor};
+pub use start::{CursorPlace, IfTooOld, Present, place_of_cursor};
 pub use subscription::{ParentTimer, Polled, Subscription};
 pub use transcript::Transcript;

@@ -1,5 +1,6 @@
 //! Reads the log for one consumer, a batch at a time.
 
+use std::num::NonZeroU32;
 use std::time::Duration;
 
 use keelway_ancestry::SlotSet;
@@ -332,9 +333,14 @@ impl Subscription {
         (self.cursor.next_seq, self.cursor.unix_us)
     }
 
-    /// Whether it began at a cursor of this log.
-    pub fn is_resumed(&self) -> bool {
-        self.is_resumed
+    /// The name in the cursor that it began at, if that is of this log.
+    pub fn resumed_name(&self) -> Option<NonZeroU32> {
+        self.cursor.name.filter(|_| self.is_resumed)
+    }
+
+    /// Puts a name in its cursors, by which the node knows the consumer when it comes back.
+    pub fn set_name(&mut self, name: NonZeroU32) {
+        *self.cursor.name = Some(name);
     }
 
     /// The segment of the log that it has read up to. `None` if it fetches what is trimmed by itself.

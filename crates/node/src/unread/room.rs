@@ -3,6 +3,7 @@
 
 use std::time::Duration;
 
+use keelway_api::NamedPlace;
 use keelway_log::Options;
 
 use crate::Settings;
@@ -17,8 +18,8 @@ pub fn segment_bytes(settings: &Settings) -> u64 {
     Options::new(settings.chain_version, settings.log_limit.0).segment_bytes
 }
 
-/// The segments in which consumers will read on, oldest first.
-pub fn places(core: &Core) -> Vec<u64> {
+/// Where consumers will read on, oldest first.
+pub fn places(core: &Core) -> Vec<NamedPlace> {
     core.feed.places().since(core.reader.segments().start)
 }
 
@@ -33,7 +34,7 @@ pub fn margin_bytes(core: &Core) -> u64 {
 /// `None` if no place is spared.
 pub fn for_catching_up(core: &Core) -> Option<u64> {
     (!time_to_return(core).is_zero()).then_some(())?;
-    Some(before(core, *places(core).first()?))
+    Some(before(core, places(core).first()?.segment))
 }
 
 /// An ancestor without room is given unlogged, which delays nobody. So a connected consumer is always spared.

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use keelway_pool::Queue;
 
 use super::room::places;
-use super::{FILE_NAME, PLACES_FILE_NAME, STORE_EVERY, STORE_PLACES_EVERY, Unread, write};
+use super::{FILE_NAME, PLACES_FILE_NAME, STORE_EVERY, STORE_PLACES_EVERY, Unread, word_of, write};
 use crate::core::Core;
 
 /// Brings the files up to date. It waits for the disk.
@@ -17,12 +17,12 @@ pub fn store(core: &Core) -> io::Result<()> {
     }
     let from = core.unread.from();
     if from != *stored {
-        write(disk, FILE_NAME, from.map(u64::from))?;
+        write(disk, FILE_NAME, from.map(|it| u64::from(it).to_string()))?;
         *stored = from;
     }
     let places = places(core);
     if places != *core.unread.stored_places.lock() {
-        write(disk, PLACES_FILE_NAME, places.iter().copied())?;
+        write(disk, PLACES_FILE_NAME, places.iter().map(word_of))?;
         *core.unread.stored_places.lock() = places;
     }
     Ok(())

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
+use keelway_api::Subscriber;
 use keelway_fragment::{BlockEncoder, BlockPlan, Shape};
 use keelway_node::proto::{FollowKind, Inventory, Kind, Refusal};
 use keelway_node::settings::Size;

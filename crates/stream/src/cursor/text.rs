@@ -94,10 +94,9 @@ impl Cursor {
         );
         let mut bytes = postcard::to_extend(&parts, bytes).expect("every length is known");
         let (lacked, reread) = (&blockless.lacked_at_start, self.moves.reread_until_unix_us);
-        let has_last_part = !lacked.is_empty()
-            || reread > 0
-            || blockless.unlisted_below > 0
-            || !self.chains.is_empty();
+        let has_chains_part = !self.chains.is_empty() || self.name.is_some();
+        let has_last_part =
+            !lacked.is_empty() || reread > 0 || blockless.unlisted_below > 0 || has_chains_part;
         if has_last_part
             || self.refused.iter().any(|slots| !slots.is_empty())
             || !self.leaders.is_empty()
@@ -110,8 +109,11 @@ impl Cursor {
             let part = (RunsOf(|| lacked.runs()), reread, blockless.unlisted_below);
             bytes = postcard::to_extend(&part, bytes).expect("every length is known");
         }
-        if !self.chains.is_empty() {
+        if has_chains_part {
             bytes = postcard::to_extend(&*self.chains, bytes).expect("every length is known");
+        }
+        if let Some(name) = *self.name {
+            bytes = postcard::to_extend(&name, bytes).expect("every length is known");
         }
         bytes.extend(self.unfilled_from.into_iter().flat_map(unfilled::part));
         bytes
@@ -130,6 +132,7 @@ impl Cursor {
             self.refused.take_change(),
             self.leaders.take_change(),
             self.chains.take_change(),
+            self.name.take_change(),
         ];
         changes.iter().any(|&change| change != Change::Nothing)
     }
@@ -159,6 +162,7 @@ impl Cursor {
         let (lacked, reread, unlisted_below): (Slots, u64, u64) = take(rest)?.unwrap_or_default();
         *it.chains = take(rest)?.unwrap_or_default();
         (it.chains.len() <= MOST_CHAINS && it.chains.is_sorted()).then_some(())?;
+        *it.name = take(rest)?;
         it.blockless.unlisted_below =
             if owed.is_some() { unlisted_below } else { newest.unwrap_or(0) };
         (it.blockless.lacked_at_start, it.moves.reread_until_unix_us) = (lacked.set(), reread);

@@ -14,6 +14,7 @@ use crate::{NodeHandle, fetch};
 
 /// Repair usually has the block by then, and needs only the sets that the log lacks.
 const HEAD_START_OF_REPAIR: Duration = Duration::from_millis(250);
+const ROOM_POLL: Duration = Duration::from_millis(100);
 
 impl NodeHandle {
     /// Gives every block from the inventory's lowest slot on, and their ancestors, but for what it lists.
@@ -31,11 +32,10 @@ pub fn check_caught_up(node: &NodeHandle) -> Result<(), Refusal> {
     node.core.readiness.lock().may_serve().map_err(Refusal::CatchingUp)
 }
 
-/// Returns the block only if the log can't take it, or has no room for it. Otherwise it has the block logged, so that
+/// Returns the block only if the log can't take it. Otherwise it has the block logged, so that
 /// the follower gets it from there once it is durable.
 pub async fn find_ancestor(node: NodeHandle, (slot, id): BlockName) -> Option<WaitingBlock> {
-    let has_room = |bytes| room::for_ancestors(&node.core).is_none_or(|room| bytes < room);
-    if !can_log(&node, (slot, id)).await? || !has_room(0) {
+    if !can_log(&node, (slot, id)).await? {
         return search(&node, (slot, id)).await;
     }
     tokio::time::sleep(HEAD_START_OF_REPAIR).await;
@@ -47,12 +47,16 @@ pub async fn find_ancestor(node: NodeHandle, (slot, id): BlockName) -> Option<Wa
     if draft.wanted().is_some() {
         return None;
     }
-    let whole = draft.clone();
-    let bytes = run(Queue::Host, move || whole.size().1).await;
-    if !has_room(bytes) || !node.cluster.can_log_fetched() {
+    if !node.cluster.can_log_fetched() {
         // This draft has the sets as the log stores them, which is of no use to a caller.
         drop(draft);
         return search(&node, (slot, id)).await;
+    }
+    let whole = draft.clone();
+    let bytes = run(Queue::Host, move || whole.size().1).await;
+    while room::holds_ancestor(&node.core, bytes) {
+        (!node.core.is_stopping()).then_some(())?;
+        tokio::time::sleep(ROOM_POLL).await;
     }
     node.cluster.log_fetched(draft).await;
     None

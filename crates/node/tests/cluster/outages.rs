@@ -642,17 +642,27 @@ async fn a_followers_ancestors_trim_no_place_of_a_subscriber_that_was_up_to_date
     crate::until("it is ready", || node.status().ready).await;
     let mut follower = node.follow(Inventory::from_slot(blocks[0].slot)).unwrap();
     let (mut count, mut bytes) = (0, BTreeMap::<u64, Vec<u8>>::new());
+    let mut left_off = Some(left_off);
     while count < blocks.len() {
+        let mut is_waiting = false;
         for kind in follower.next_batch().await.unwrap().events.into_iter().flat_map(|it| it.kind) {
             match kind {
                 FollowKind::Range(it) => bytes.entry(it.slot).or_default().extend(it.data),
                 FollowKind::Block(_) => count += 1,
+                FollowKind::Missing(_) => is_waiting = true,
                 _ => {}
+            }
+        }
+        if let Some(cursor) = left_off.take_if(|_| is_waiting || count == blocks.len()) {
+            let resumed = node.subscribe(Start::Cursor(cursor)).await;
+            if node.status().uptime_ms < 30_000 {
+                assert!(resumed.is_ok(), "{:?}", resumed.err());
+                assert!(is_waiting, "the log had no room for all that the follower got");
+            }
+            if let Ok(mut subscriber) = resumed {
+                tokio::spawn(async move { while subscriber.next_batch().await.is_ok() {} });
             }
         }
     }
     assert!(blocks.iter().all(|block| bytes[&block.slot] == block.bytes), "wrong bytes");
-    let resumed = node.subscribe(Start::Cursor(left_off)).await;
-    let is_still_spared = node.status().uptime_ms < 30_000;
-    assert!(resumed.is_ok() || !is_still_spared, "{:?}", resumed.err());
 }

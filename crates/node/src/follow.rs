@@ -9,6 +9,7 @@ use keelway_api::{Follower, Refusal, Turn, WaitingBlock};
 use keelway_pool::{Queue, run};
 use keelway_transfer::{Plan, Report};
 
+use crate::core::Core;
 use crate::unread::room;
 use crate::{NodeHandle, fetch};
 
@@ -58,8 +59,27 @@ pub async fn find_ancestor(node: NodeHandle, (slot, id): BlockName) -> Option<Wa
         (!node.core.is_stopping()).then_some(())?;
         tokio::time::sleep(ROOM_POLL).await;
     }
+    let _admitted = Admitted::new(&node.core, slot);
+    node.core.with_ledger(|_| ()).await?;
     node.cluster.log_fetched(draft).await;
     None
+}
+
+/// Has the log take the sets of a slot behind the window, though repair may not be fetching that far.
+struct Admitted<'a>(&'a Core, u64);
+
+impl<'a> Admitted<'a> {
+    fn new(core: &'a Core, slot: u64) -> Self {
+        core.tip.lock().hold_for_ancestor(slot);
+        core.tick_soon();
+        Self(core, slot)
+    }
+}
+
+impl Drop for Admitted<'_> {
+    fn drop(&mut self) {
+        self.0.tip.lock().release_ancestor(self.1);
+    }
 }
 
 /// For a remote reader, which gets the block without its being logged.
@@ -81,8 +101,13 @@ async fn search(node: &NodeHandle, block: BlockName) -> Option<WaitingBlock> {
 /// It answers once all that it saw is durable, or with `None` if the node stops first.
 async fn can_log(node: &NodeHandle, (slot, id): BlockName) -> Option<bool> {
     let (window, archive) = (node.core.window(), node.core.archive.clone());
-    let takes_a_block =
-        node.core.with_ledger(move |ledger| ledger.sequencer().takes_block(slot, window)).await?;
+    let takes_a_block = node
+        .core
+        .with_ledger(move |ledger| {
+            let sequencer = ledger.sequencer();
+            sequencer.takes_block(slot, window) || sequencer.lacking(window).contains(slot)
+        })
+        .await?;
     // A slot whose block is torn takes only that block.
     Some(takes_a_block && !run(Queue::Host, move || archive.has_torn_rival(slot, id)).await)
 }

@@ -3,6 +3,8 @@ node is stopped, misses 12 blocks and starts. A local `keelway follow` gets a `b
 the node is killed.
 Exit 1 if the log lacks one of those: none is trimmed, conflicted or another version. In the control
 no `tail` is run.
+
+With tail=0 missed=28 none is run either, but the outage is more than the node fills by itself.
 """
 
 import asyncio
@@ -30,7 +32,7 @@ async def case(net):
             made.append(slot)
         return made
 
-    once = None if CONTROL else Consumer(node, name="once")
+    once = None if CONTROL or not opt("tail", 1) else Consumer(node, name="once")
     await blocks(3, nodes)
     if once:
         assert await until(lambda: len(once.blocks) == 3, 5)
@@ -38,7 +40,7 @@ async def case(net):
     await blocks(30, nodes)
     await sleep(0.5)
     await node.stop(signal.SIGTERM)
-    missed = await blocks(opt("missed", 12), [holder])
+    missed = await blocks(12 if CONTROL else opt("missed", 12), [holder])
     asyncio.ensure_future(blocks(999, nodes, sets=1))
     await sleep(4)
     await net.start([node])

@@ -60,7 +60,6 @@ pub async fn find_ancestor(node: NodeHandle, (slot, id): BlockName) -> Option<Wa
         tokio::time::sleep(ROOM_POLL).await;
     }
     let _admitted = Admitted::new(&node.core, slot);
-    node.core.with_ledger(|_| ()).await?;
     node.cluster.log_fetched(draft).await;
     None
 }

@@ -275,8 +275,8 @@ impl FillBudget {
     ) -> bool {
         let [own, open] = [indices, open_indices.sum()].map(bytes_of);
         let growth = view.kept_and_grown_bytes.map(|(kept, grown)| (kept, grown + open + own));
-        let growth =
-            growth.filter(|(_, growth)| *growth > view.fill_limit_bytes / FIRST_GROWTH_ONE_IN);
+        let free_growth = self.live.bytes + view.fill_limit_bytes / FIRST_GROWTH_ONE_IN;
+        let growth = growth.filter(|(_, growth)| *growth > free_growth);
         let nears_consumer = |room: u64| match is_of_window {
             true => {
                 growth.is_some() && own + open > room.max(self.room_before_lasting_places(view))

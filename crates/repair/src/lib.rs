@@ -170,6 +170,11 @@ pub struct Repairer {
     sweep: Sweep,
     late: LateFetches,
     budget: FillBudget,
+    started_at: Duration,
+    /// Where the chain seemed to be when a partner first served.
+    first_present: Option<u64>,
+    /// Slots from here on wait for no consumer, however their blocks come.
+    new_from: u64,
     /// The kinds of proof that each slot had at the last step. `None` before the first.
     known_proofs: Option<BTreeMap<u64, u8>>,
     counters: RepairCounters,
@@ -196,6 +201,9 @@ impl Repairer {
             downlink: Downlink::default(),
             late: LateFetches::default(),
             budget: FillBudget::new(now),
+            started_at: now,
+            first_present: None,
+            new_from: u64::MAX,
             known_proofs: None,
             counters: RepairCounters::default(),
             records: PeerRecords::default(),
@@ -475,6 +483,7 @@ impl Repairer {
         self.sweep(view, now, out);
         self.survey(view, now, out);
         let next_poll = self.keep_pace(view, now, out);
+        self.find_new_slots(view, now);
         self.fetch_late(view, leaders, now, out);
         if !view.congested {
             self.ask(view, leaders, now, out);

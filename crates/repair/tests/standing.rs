@@ -585,6 +585,16 @@ fn a_start_adds_little_to_a_full_log_until_consumers_have_had_time_to_call() {
 }
 
 #[test]
+fn a_slot_that_began_after_the_start_waits_for_no_consumers_place() {
+    let mut node = Node::new(0, 2, 0, TIP - 10);
+    node.view.kept_and_grown_bytes = Some((0, node.view.fill_limit_bytes));
+    node.view.room_before_consumer_bytes = Some(0);
+    node.run(2, |_, request| serve(TIP - 10..TIP, 32, request));
+    node.run(3, |_, request| serve(TIP - 10..TIP + 4, 32, request));
+    assert_eq!(BTreeSet::from_iter(node.asked), (TIP + 1..TIP + 4).collect());
+}
+
+#[test]
 fn a_false_size_costs_an_outage_none_of_its_blocks() {
     let mut node = Node::new(0, 4, 0, 900).caught_up();
     node.view.fill_limit_bytes = 60 * 32_000;

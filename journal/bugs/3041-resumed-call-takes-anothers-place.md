@@ -14,6 +14,6 @@ Found by a model testing the fix of [2010](2010-catching-up-trims-unread-events.
 
 **Not chosen.** A name in the cursor would be exact, but cursors would then differ between consumers and grow.
 
-**What that leaves.** Consumers have no names. One that goes back to an older cursor than its last can still be taken for another that left off in between.
+**What that left.** One that went back to an older cursor than its last could still be taken for another. Bug 3047's fix replaced these rules with names.
 
 **Tests.** `a_consumer_that_resumes_twice_erases_no_others_place`, and `resumed_call_takes_anothers_place.py`. `restart_forgets_absent_place.py` and `returned_subscriber_delays_readiness.py` guard against the wrong try.

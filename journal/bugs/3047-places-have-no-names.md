@@ -1,15 +1,18 @@
 # 3047: the node mistakes which subscriber has resumed
 
-Status: open
+Status: fixed
 
 Found by a model testing the fix of [3041](3041-resumed-call-takes-anothers-place.md).
 
-**Trigger.** A subscriber resumes from an older cursor than its last, or where another once resumed. Then the node restarts with a full log. Another subscriber gets `too_old` within the promised 30 s, or the missed blocks wait 30 s for nobody.
+**Trigger.** A subscriber resumes from an older cursor than its last, or where another once resumed. Then the node restarts with a full log. Another subscriber got `too_old` within the promised 30 s, or the missed blocks waited 30 s for nobody.
 
-**Cause.** Consumers have no names, so a resume is matched to a place by its position. The lost place is older than that fix. The needless wait came with it, and stays because the other choice loses events.
+**Cause.** Consumers had no names, so a resume was matched to a place by its position. 3041 has two rules for that, which each err in other cases.
 
-**What was tried.** 3041 has two rules, which each err in other cases.
+**Fix.** Each subscription gets a random name, which its cursors and the file `consumers` carry. A resume takes over only the place with its name. If there is none at or after its cursor, it gets a new name, since it may have a copy of another's cursor.
+Where over 64 places make two merge, the one that stays loses its name. The name is a new part at the cursor's end, which older releases read past.
 
-**A fix to try.** A name for the subscription in its cursor.
+**Cost.** A cursor is up to 19 characters longer, and two subscribers get different cursors for one event. A place that an older release stored has no name, so the first start after an upgrade can wait 30 s for it.
 
-**Test.** `saved_cursor_erases_place.py` and `two_returned_subscribers.py`.
+**What the node can't know.** A second program that resumes from a copy of an absent consumer's cursor is taken for that consumer.
+
+**Tests.** `saved_cursor_erases_place.py`, `two_returned_subscribers.py`, and those in `crates/api/src/places.rs`.

@@ -10,7 +10,7 @@ Found by the audit's scenarios `cluster`, `big-blocks` and `sized-log`, which fa
 
 **Cause.** For 30 s, the node fetched nothing that would bring the trim near a remembered place. The audit's sleeping consumer holds such a place, as a `tail` that was run once would.
 
-**Two promises meet here.** A start spares each place for 30 s. It is also to be ready within 30 s, which needs its window in the log. If the window's blocks would trim a place, and the log may not pass its limit, both can't hold for a consumer that never calls.
+**Two promises meet here.** A start spares each place for 30 s. After 30 s down at full load, it is also to be live within 30 s, which needs its window in the log. If the window's blocks would trim a place, and the log may not pass its limit, both can't hold for a consumer that never calls.
 Waiting costs time and trimming costs events, so the node waits.
 
 | Try | Verdict |
@@ -23,14 +23,11 @@ Waiting costs time and trimming costs events, so the node waits.
 **What is fixed.** The wait used to let every subscriber in before the node had caught up, and so did one far consumer's call. That was a wrong answer, which the audit's `caught-up` saw 28 times in one run.
 Now only a subscriber that resumes half the log behind is let in, and only for the events from before the start. Blocks behind the window also leave the window its room, so they can't cause the wait.
 
-**The audit's check changed with it.** `caught-up` took any first answer for the end of catching up. It now passes over a resumed call that was half the log behind and gave only events from before the start, since the node must give those to keep its other promise.
+The wait also lost blocks where logs are short, which is [bug 4201](4201-wait-for-a-place-outlasts-the-peers-logs.md), and held up new ones, which is [bug 4210](4210-new-blocks-wait-for-a-place.md).
+[The audit's violations](../what-the-audit-found-beside-full-logs.md) are traced one by one.
 
-**What is left.** The wait itself, of up to 30 s. The audit's `cluster` and `sized-log` fail `keeps-running` on it, and stop there.
-A copy of the audit that waited 45 s went on, on an overloaded machine. It found no wrong byte, but `caught-up` failed 209 and 29 times, and in `sized-log` `complete` failed 6 times and `fetch` 5, with `busy`.
-Both scenarios have windows of 30 s or less. A wait that outlasts the window turns the missed blocks into a `gap` and `late` events, which a small run confirmed: all were logged before the node was ready. In `sized-log`, live blocks also brought on [bug 3805](3805-subscribers-served-before-catching-up.md).
-We first guessed that the node forgot the blocks that it was owed. It does not. The violations were not traced one by one.
-
-**A fix to try.** Fetch the window into temporary files during the wait, and serve from those.
+**What is left.** The wait itself, of up to 30 s, for a place that live blocks leave in the log. No design ends that. In the script, the place and the window take 47 blocks, and `log-limit` has room for 37.
+Until the 30 s are over, the node can't tell this subscriber from one that calls at the last moment. Files beside the log would not help, since fetched blocks count against the same limit.
 
 **Tests.** `a_consumer_that_is_half_the_log_behind_reads_its_old_events_and_nobody_gets_more` and `older_slots_leave_the_window_its_room_before_a_consumer_and_no_wait_lets_consumers_in`.
 `absent_subscriber_delays_readiness.py` shows what is left, and `refused_consumer_counts_as_idle.py` guards against the second try.

@@ -590,8 +590,8 @@ fn a_slot_that_began_after_the_start_waits_for_no_consumers_place() {
     node.view.kept_and_grown_bytes = Some((0, node.view.fill_limit_bytes));
     node.view.room_before_consumer_bytes = Some(0);
     node.run(2, |_, request| serve(TIP - 10..TIP, 32, request));
-    node.run(3, |_, request| serve(TIP - 10..TIP + 4, 32, request));
-    assert_eq!(BTreeSet::from_iter(node.asked), (TIP + 1..TIP + 4).collect());
+    node.run(3, |_, request| serve(TIP - 10..TIP + 2, 32, request));
+    assert_eq!(BTreeSet::from_iter(node.asked), [TIP + 1].into());
 }
 
 #[test]

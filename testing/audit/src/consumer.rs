@@ -295,6 +295,8 @@ impl Consumer {
             let fetch = fetcher::fetch(&self.link, slot, id, &[], Duration::ZERO).await;
             match fetch.answer.as_ref().map_err(Option::as_deref) {
                 Err(Some("busy")) => sleep(RETRY).await,
+                // The call may be giving events that are about to be trimmed, so those are read first.
+                Err(Some("catching_up")) if !self.draining() => break,
                 Err(None | Some("catching_up" | "stopping")) => {
                     return Err(Status::aborted("the node has gone"));
                 }

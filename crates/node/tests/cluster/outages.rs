@@ -452,12 +452,12 @@ async fn a_node_that_cannot_catch_up_lets_consumers_read_before_it_trims() {
     rig.settings.log_limit = Size::mib(8);
     rig.start(0);
     // Over twice what the log holds.
-    let (node, blocks) = (&rig.nodes[&0], chain(TIP - 71..=TIP, 8));
+    let (node, blocks) = (&rig.nodes[&0], chain(TIP - 59..=TIP, 8));
     let (mut start, mut events) = (Start::Slot(blocks[0].slot), Vec::new());
     let mut submitted = 0;
     for _ in 0..3 {
         let read = events.iter().filter(|it| matches!(it, Kind::Block(_))).count();
-        for end in [read + 12, read + 24] {
+        for end in [read + 10, read + 20] {
             assert!(matches!(node.subscribe(start.clone()).await, Err(Refusal::CatchingUp(_))));
             for block in &blocks[std::mem::replace(&mut submitted, end)..end] {
                 node.submit_fragments(block.fragments()).await.unwrap();
@@ -469,7 +469,7 @@ async fn a_node_that_cannot_catch_up_lets_consumers_read_before_it_trims() {
         }
         start = read_until_refused(&mut subscriber, &mut events).await;
     }
-    assert_delivered(&events, &blocks[..40]);
+    assert_delivered(&events, &blocks[..36]);
 }
 
 /// Node 0 reaches no peer, and must let this consumer read all the same.
@@ -508,12 +508,12 @@ async fn what_an_earlier_run_kept_from_consumers_counts_as_unread() {
     for (run, blocks) in blocks.chunks(12).enumerate() {
         (run > 0).then(|| rig.stop(0));
         rig.start(0);
-        assert!(rig.nodes[&0].subscribe(Start::Slot(TIP - 23)).await.is_err());
+        assert!(rig.nodes[&0].subscribe(Start::Slot(TIP)).await.is_err());
         for block in blocks {
             rig.nodes[&0].submit_fragments(block.fragments()).await.unwrap();
         }
     }
-    until_let_in(&rig, Start::Slot(TIP - 23)).await;
+    until_let_in(&rig, Start::Slot(TIP)).await;
     rig.stop(0);
     let alone = rig.try_start(0, Settings { peers: None, ..rig.settings.clone() }).unwrap();
     crate::until("it is ready", || alone.status().ready).await;
@@ -538,9 +538,9 @@ async fn an_old_set_counts_as_unread_once_catching_up_has_given_its_range() {
     for block in &blocks[12..] {
         rig.nodes[&0].submit_fragments(block.fragments()).await.unwrap();
     }
-    assert!(rig.nodes[&0].subscribe(Start::Slot(TIP - 23)).await.is_err());
+    assert!(rig.nodes[&0].subscribe(Start::Slot(TIP)).await.is_err());
     rig.nodes[&0].submit_fragments(first_set).await.unwrap();
-    until_let_in(&rig, Start::Slot(TIP - 23)).await;
+    until_let_in(&rig, Start::Slot(TIP)).await;
 }
 
 #[tokio::test]

@@ -613,11 +613,24 @@ async fn catching_up_waits_for_a_consumer_that_was_far_behind_before_the_start()
     let node = &rig.nodes[&0];
     // Polls go on for longer than any consumer that calls all the while would need.
     crate::until("seconds have passed", || node.status().uptime_ms >= 3000).await;
-    let mut subscriber = node.subscribe(Start::Cursor(behind)).await.unwrap();
-    let mut count = 0;
-    while count < blocks.len() {
-        let events = subscriber.next_batch().await.unwrap().events;
-        count += events.iter().filter(|it| matches!(it.kind, Some(Kind::Block(_)))).count();
+    let (mut cursor, mut count, since) = (behind, 0, Instant::now());
+    let mut read_on = async || {
+        let mut subscriber = node.subscribe(Start::Cursor(cursor.clone())).await?;
+        while count < blocks.len() {
+            let batch = subscriber.next_batch().await?;
+            count +=
+                batch.events.iter().filter(|it| matches!(it.kind, Some(Kind::Block(_)))).count();
+            cursor = batch.cursor;
+        }
+        Ok(())
+    };
+    // If the peer was ready first, the node is still catching up, and ends the call after its old events.
+    while let Err(refusal) = read_on().await {
+        assert!(
+            matches!(refusal, Refusal::CatchingUp(_)) && since.elapsed() < PATIENCE,
+            "{refusal}"
+        );
+        tokio::time::sleep(Duration::from_millis(2)).await;
     }
 }
 

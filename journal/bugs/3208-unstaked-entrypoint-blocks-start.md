@@ -8,10 +8,10 @@ Found by a model testing the fix of [3205](3205-joins-with-old-stakes.md).
 
 **Cause.** An entrypoint that has lost its stake still gives its own record. To the caller that is a stranger's, which suggests that its own stakes are old, so it did not join.
 
-**Fix.** An entrypoint leaves its record out if, by its own stakes, no key but the caller's has any.
+**Fix.** At first, an entrypoint left its record out if by its own stakes only the caller had any. That caused [4311](4311-stale-entrypoint-lets-join-alone.md), which has the present rule.
 
 **What would not do.** To let the caller ignore such a page when its stakes name no other key: they may be the last epoch's. To leave the record out whenever the entrypoint has no stake: members no longer talk to it, so it may not know of newer ones.
 
-**Tests.** `a_wiped_node_joins_by_an_entrypoint_without_stake_only_if_no_other_key_has_any`, and `unstaked_entrypoint_blocks_start.py`.
+**Tests.** `a_wiped_node_joins_beside_a_retired_one_only_as_the_first_and_if_both_know_no_other_key`, and `unstaked_entrypoint_blocks_start.py`.
 
 **Cost.** None. The protocol is unchanged, so an entrypoint of 6c29d806 still keeps such a node out.

@@ -41,6 +41,12 @@ impl Stakes {
         self.epochs.values().flat_map(BTreeMap::keys).any(|it| it != key)
     }
 
+    /// Whether the present epoch and the later ones name no key besides `key`.
+    pub(crate) fn is_only_key_left(&self, key: &PublicKey) -> bool {
+        let from = self.epochs.range(..=self.present).next_back().map_or(0, |(first, _)| *first);
+        self.epochs.range(from..).flat_map(|(_, stakes)| stakes.keys()).all(|it| it == key)
+    }
+
     /// The list of these `members`. It has no addresses, since each must first prove its key.
     pub(crate) fn list_of(&self, members: BTreeMap<PublicKey, Upload>) -> Option<PeerList> {
         let line = |(identity, upload)| {

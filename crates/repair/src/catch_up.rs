@@ -80,6 +80,8 @@ pub(super) struct CatchUp {
     pub readiness: Readiness,
     /// Peers of which the node has everything.
     matched: BTreeSet<PublicKey>,
+    /// Those that were matched while they were catching up themselves, and so had named no block.
+    starters: BTreeSet<PublicKey>,
     /// Peers that were replaced.
     failed: BTreeSet<PublicKey>,
     answered: BTreeSet<PublicKey>,
@@ -112,6 +114,7 @@ impl CatchUp {
         Self {
             readiness,
             matched,
+            starters: BTreeSet::new(),
             failed,
             answered,
             away: BTreeSet::new(),
@@ -147,6 +150,10 @@ impl CatchUp {
     }
 
     pub fn note_failure(&mut self, peer: PublicKey) {
+        // Its answer showed only that this node was not cut off, which may no longer be so.
+        if self.starters.remove(&peer) && self.matched.remove(&peer) {
+            self.answered.remove(&peer);
+        }
         if !self.matched.contains(&peer) {
             self.failed.insert(peer);
         }
@@ -410,7 +417,9 @@ impl Repairer {
             let mut polled = partner.requests.iter().filter(|r| r.slot >= catch_up.polled_from);
             if owed.is_empty() && polled.all(|r| !matches!(r.want, Want::Proofs(_))) {
                 catch_up.failed.remove(&partner.identity);
-                catch_up.matched.insert(partner.identity);
+                if catch_up.matched.insert(partner.identity) && !partner.is_serving {
+                    catch_up.starters.insert(partner.identity);
+                }
             }
         }
         catch_up.readiness = catch_up.judge(&self.roster, (&self.partners, slots_behind), now);

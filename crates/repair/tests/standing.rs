@@ -1116,6 +1116,34 @@ fn a_node_whose_peers_go_away_while_it_catches_up_is_ready_only_with_its_window(
     }
 }
 
+/// A member that has heard one peer's holdings, and that another peer is catching up too.
+fn beside_a_starter() -> Node {
+    let mut node = Node::new(2, 3, 0, TIP - 10);
+    node.run(1, |peer, request| match (peer, request) {
+        (1, _) => Some(Answer::CatchingUp),
+        (_, Request::Sets { .. }) => None,
+        _ => serve(TIP - 10..TIP, 32, request),
+    });
+    node
+}
+
+#[test]
+fn a_node_that_is_cut_off_beside_a_starter_is_ready_only_with_its_window() {
+    let mut node = beside_a_starter();
+    node.run(60, |_, _| None);
+    assert!(!node.is_ready());
+    node.run(40, |_, request| serve(TIP - 10..TIP, 32, request));
+    assert!(node.is_ready());
+    assert!((TIP - 10..TIP).all(|it| node.view.slots[&it].holding.ranges == block(32).ranges));
+}
+
+#[test]
+fn a_holder_that_has_died_does_not_keep_two_starters_unready() {
+    let mut node = beside_a_starter();
+    node.run(40, |peer, _| (peer == 1).then_some(Answer::CatchingUp));
+    assert!(node.is_ready());
+}
+
 #[test]
 fn a_spare_catches_up_with_all_that_a_lagging_primary_has() {
     for held in [TIP..TIP, TIP - 10..TIP] {

@@ -47,6 +47,9 @@ const CALLERS_WAIT: Duration = Duration::from_secs(3);
 /// called this many.
 const MOST_SUCCESSORS: usize = 8;
 const RECORDS_BETWEEN_YIELDS: usize = 16;
+/// A page's `instance` if, by the callee's stakes, only the caller's key has any left. Older releases
+/// could not read a further field.
+const TO_THE_ONLY_KEY: u64 = u64::MAX;
 
 const NO_STAKES: &str = "it has no stakes yet, which come from `rpc` or the host's SetEpoch";
 const ONLY_STRANGERS: &str = "none of its members has stake in the epochs that this node has";
@@ -68,7 +71,7 @@ pub struct Query {
 /// The answer to a [`Query`].
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Page {
-    /// Random for each run. By it a node knows that it has called itself.
+    /// Random for each run, or `TO_THE_ONLY_KEY`. By it a node knows that it has called itself.
     pub instance: u64,
     /// The caller's IP address, as the callee sees it.
     pub sees_you_at: IpAddr,
@@ -175,6 +178,8 @@ enum Callee {
     ThisNode,
     Joining,
     Joined,
+    /// It has no stake, so it may not hear of new members. It neither lets a node in nor keeps it out.
+    Retired,
 }
 
 impl Greeter {
@@ -210,19 +215,16 @@ impl Greeter {
             // itself alone.
             let own = self.directory.own_record().filter(|_| self.directory.is_joined());
             self.directory.update_later(|state| {
-                own.iter().for_each(|own| state.file_own_word(own));
-                let mut page = state.book.page_for(query);
-                // To the only key with stake, this node's record would suggest that its stakes are old.
-                let is_only_member =
-                    state.membership.is_open() && !state.membership.stakes.names_other_than(&peer);
-                if let Some(own) = own.filter(|it| is_only_member && it.identity != peer) {
-                    page.retain(|record| record != own.bytes());
-                }
-                page
+                own.inspect(|own| state.file_own_word(own));
+                state.book.page_for(query)
             })
         });
         let is_joined = self.directory.knows_members();
-        let instance = self.directory.state().instance;
+        let state = self.directory.state();
+        let is_only_key = state.membership.is_open()
+            && ![state.identity(), state.member].contains(&peer)
+            && state.membership.stakes.is_only_key_left(&peer);
+        let instance = if is_only_key { TO_THE_ONLY_KEY } else { state.instance };
         Page { instance, sees_you_at: from, is_joined, records }
     }
 
@@ -291,7 +293,10 @@ impl Greeter {
             && !self.directory.is_joined()
             && !self.directory.state().has_record_of_a_peer()
         {
-            return Err(io::Error::other(ONLY_STRANGERS));
+            // Either side's stakes may be old.
+            let both_agree =
+                page.instance == TO_THE_ONLY_KEY && !self.directory.state().may_be_others();
+            return both_agree.then_some(Callee::Retired).ok_or(io::Error::other(ONLY_STRANGERS));
         }
         Ok(match page.is_joined {
             _ if page.instance == self.directory.state().instance => Callee::ThisNode,
@@ -452,7 +457,10 @@ impl Greeter {
         // A first node that has a further entrypoint waits for that one too.
         let is_first = count(Callee::ThisNode) > 0 && failure.is_none();
         if !(is_first || was_only_member || is_called) {
-            let why = "its entrypoint has not joined yet; the first node must name itself";
+            let why = match count(Callee::Retired) {
+                0 => "its entrypoint has not joined yet; the first node must name itself",
+                _ => "its entrypoint has no stake; the only member must name itself",
+            };
             return Err(failure.unwrap_or(why.into()));
         }
         has_address()?;

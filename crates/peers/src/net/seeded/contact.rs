@@ -255,17 +255,29 @@ async fn a_node_does_not_join_while_its_stakes_name_none_of_the_running_members(
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_wiped_node_joins_by_an_entrypoint_without_stake_only_if_no_other_key_has_any() {
-    for staked in [&[1][..], &[1, 2]] {
+async fn a_wiped_node_joins_beside_a_retired_one_only_as_the_first_and_if_both_know_no_other_key() {
+    let just_retired = [(0, [(key(0), 1), (key(1), 1)].into()), (TIP, [(key(1), 1)].into())];
+    for (theirs, own, further_entrypoints, joins) in [
+        (stakes_of(&[1]), &[1, 2][..], &[2][..], false),
+        (stakes_of(&[1]), &[1, 2], &[1], false),
+        (stakes_of(&[1, 2]), &[1], &[1], false),
+        (stakes_of(&[1, 2]), &[1, 2], &[], false),
+        (stakes_of(&[1]), &[1], &[], false),
+        (stakes_of(&[1]), &[1], &[1, 2], false),
+        (stakes_of(&[1]), &[1], &[1], true),
+        (Stakes::new(just_retired.into(), TIP + 1), &[1], &[1], true),
+    ] {
         let (mut world, node) = (joined(&[1; 3], 2).await, (1, LISTED));
-        give_stakes(&world, &stakes_of(staked));
+        give_stakes(&world, &theirs);
         sleep(2 * DRAIN).await;
         world.stop(node);
         let mut folder = world.new_folder(node);
-        folder.stakes = stakes_of(staked).into();
+        folder.stakes = stakes_of(own).into();
+        folder.entrypoints.extend(further_entrypoints.iter().map(|&it| address((it, LISTED))));
         world.folders.insert(node, folder);
         world.start(node);
         sleep(2 * DRAIN).await;
-        assert_eq!(world.directory(node).unwrap().is_joined(), staked == [1]);
+        let is_joined = world.directory(node).unwrap().is_joined();
+        assert_eq!(is_joined, joins, "{theirs:?}, {own:?}, {further_entrypoints:?}");
     }
 }

@@ -19,17 +19,27 @@ async def case(net):
     await node.stop()
     await starter.stop()
     await send_next(net, holders, 24, sets=12, k=16)
-    if CONTROL:
-        await net.start([starter])
-    net.throttle([node, starter], "4mbit")
-    if not CONTROL:
-        await starter.start()
-    await node.start()
 
     async def blocks():
         return (await report(node))["blocks"]
 
-    assert await until(blocks, 30)
+    async def has_matched():
+        return "that 0 of" not in await why_not_ready(node)
+
+    # Holders that miss their first polls bring on bug 4315, and leave no catching up to cut.
+    for _ in range(4):
+        if CONTROL:
+            await net.start([starter])
+        net.throttle([node, starter], "4mbit")
+        if not CONTROL:
+            await starter.start()
+        await node.start()
+        assert await until(blocks, 30) and await until(has_matched, 90)
+        if "peers held" in await why_not_ready(node) or await blocks() >= 18:
+            break
+        for it in node, starter:
+            await it.stop()
+            it.wipe()
     net.say("before the cut:", await why_not_ready(node))
     net.cut([node], holders + [starter])
     net.throttle([node], "4mbit")

@@ -1,0 +1,30 @@
+"""Two of five members start together, and lack the window. For their first seconds, they
+reach only each other.
+
+Exit 1 if one says ready without the window, which the other three hold. control=1 cuts no link.
+"""
+
+from rigs.basics import CONTROL, until
+from rigs.chains import leaders, send_next
+from rigs.cluster import main
+from rigs.commands import report
+
+
+async def case(net):
+    net.flags |= dict(owners=1, window_behind=400)
+    leaders(net)
+    *holders, starter, node = net.members(5)
+    await net.start(holders)
+    await send_next(net, holders, 12, sets=1, k=4)
+    if not CONTROL:
+        net.cut([node, starter], holders)
+    await starter.start()
+    await node.start()
+    if not await until(node.ready, 10):
+        net.heal()
+        assert await until(node.ready, 60)
+    net.say("ready with", held := (await report(node))["blocks"], "of 12 blocks")
+    return held < 9
+
+
+main(case)

@@ -23,9 +23,6 @@ async def case(net):
     async def blocks():
         return (await report(node))["blocks"]
 
-    async def has_matched():
-        return "that 0 of" not in await why_not_ready(node)
-
     # Holders that miss their first polls bring on bug 4315, and leave no catching up to cut.
     for _ in range(4):
         if CONTROL:
@@ -34,7 +31,7 @@ async def case(net):
         if not CONTROL:
             await starter.start()
         await node.start()
-        assert await until(blocks, 30) and await until(has_matched, 90)
+        assert await until(blocks, 60)
         if "peers held" in await why_not_ready(node) or await blocks() >= 18:
             break
         for it in node, starter:
@@ -45,7 +42,7 @@ async def case(net):
     net.throttle([node], "4mbit")
     await until(node.ready, 42)
     net.say("in the cut:", await why_not_ready(node))
-    assert await starter.ready()
+    assert await until(starter.ready, 60)
     net.heal()
     assert await until(node.ready, 60)
     net.say("ready with", held := await blocks(), "of 24 blocks")

@@ -29,7 +29,10 @@ class Hosts(Epochs):
 async def case(net):
     retired, node = cluster(net, 2)
     second = member(net, "second", node, window_behind=100)
-    staked = lambda e: [retired, node] if e < 1 else [node] if e < 6 else [node, second]
+
+    def staked(e):
+        return [retired, node] if e < 1 else [node] if e < 6 else [node, second]
+
     net.flags |= dict(window_behind=8)
     epochs = Hosts(net, 12, lambda e: {n.key: 10 for n in staked(e)})
     await net.start([retired, node])

@@ -6,6 +6,7 @@
 
 use std::io::{self, Read};
 use std::ops::Range;
+use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
@@ -211,10 +212,25 @@ pub enum Answer {
 /// A request with the number that its reply will carry.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Call {
-    /// Chosen by the asker.
+    /// Chosen by the asker. Transfers are answered in order, so there it may hold a [`Self::search_age`].
     pub id: u64,
     /// What it asks.
     pub request: Request,
+}
+
+impl Call {
+    /// The id's other bits then count milliseconds. Older releases only repeat them.
+    const HAS_AGE: u64 = 1 << 63;
+
+    /// A transfer's call.
+    pub fn with_search_age(request: Request, age: Option<Duration>) -> Self {
+        Self { id: age.map_or(0, |it| Self::HAS_AGE | it.as_millis() as u64), request }
+    }
+
+    /// How long the asker says that its search had run when it sent this. No older answer may deny its block.
+    pub fn search_age(&self) -> Option<Duration> {
+        self.id.checked_sub(Self::HAS_AGE).map(Duration::from_millis)
+    }
 }
 
 /// An answer with the number of its call.

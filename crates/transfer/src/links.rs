@@ -110,6 +110,7 @@ struct Link {
 /// One that is dropped unanswered has failed through no fault of its own, and is tried again.
 struct Job {
     query: Query,
+    sought_since: Option<Instant>,
     done: oneshot::Sender<io::Result<(Answer, Room)>>,
 }
 
@@ -149,9 +150,19 @@ impl Links {
 
     /// Makes one request.
     pub async fn call(&self, peer: PublicKey, query: Query) -> io::Result<(Answer, Room)> {
+        self.call_in_search(peer, query, None).await
+    }
+
+    /// The same, and tells the peer when the search began. See [`Call::search_age`].
+    pub async fn call_in_search(
+        &self,
+        peer: PublicKey,
+        query: Query,
+        sought_since: Option<Instant>,
+    ) -> io::Result<(Answer, Room)> {
         for _ in 0..2 {
             let (done, outcome) = oneshot::channel();
-            let _caller = self.queue(peer, Job { query: query.clone(), done });
+            let _caller = self.queue(peer, Job { query: query.clone(), sought_since, done });
             if let Ok(outcome) = outcome.await {
                 return outcome;
             }
@@ -270,7 +281,8 @@ impl Carrier {
                 self.finish(job, Err(ErrorKind::Interrupted.into()));
                 continue;
             }
-            let call = Call { id: 0, request: job.query.request.clone() };
+            let age = job.sought_since.map(|it| it.elapsed());
+            let call = Call::with_search_age(job.query.request.clone(), age);
             let _ = sent.send(job);
             self.shared.counters.add(Counter::SentBytes, sender.send(&call).await?);
         }

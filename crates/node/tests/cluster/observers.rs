@@ -3,7 +3,7 @@
 use std::net::UdpSocket;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures_util::FutureExt;
 use futures_util::future::{join_all, select_all};
@@ -668,10 +668,20 @@ impl Rig {
 
     /// Asks `upstream` for the last sets of a block of slot 600, with the key of `caller`.
     async fn look_up(&self, caller: usize, upstream: usize, root: [u8; 32]) -> Answer {
+        self.look_up_since(caller, upstream, root, None).await
+    }
+
+    async fn look_up_since(
+        &self,
+        caller: usize,
+        upstream: usize,
+        root: [u8; 32],
+        since: Option<Instant>,
+    ) -> Answer {
         let link = endpoint(caller).connect(key(upstream).public(), self.address(upstream)).await;
         let (mut calls, mut replies) = link.unwrap();
         let request = Request::Chain { slot: 600, root, indices: 32 };
-        calls.send(&Call { id: 1, request }).await.unwrap();
+        calls.send(&Call::with_search_age(request, since.map(|it| it.elapsed()))).await.unwrap();
         replies.receive().await.unwrap().0.answer
     }
 
@@ -851,6 +861,59 @@ async fn a_member_that_is_slower_than_any_request_does_not_keep_a_lookup_from_en
     });
     rig.play_observer(3, 0).await;
     assert_eq!(rig.look_up_until_told(3, 0, [1; 32]).await, Answer::Chain(Vec::new()));
+}
+
+#[tokio::test]
+async fn a_slow_recheck_denies_nothing_to_a_search_that_began_after_it() {
+    let (mut rig, mut asked) = Rig::with_played_member(&Block::new(600, 1, 0)).await;
+    rig.observe(3, &[0]);
+    rig.until_ready().await;
+    let (tell, mut rounds) = tokio::sync::watch::channel(0);
+    tokio::spawn(async move {
+        while let Some((_, give)) = asked.recv().await {
+            tell.send_modify(|it| *it += 1);
+            tokio::time::sleep(Duration::from_millis(3200)).await;
+            _ = give.send(Answer::Chain(Vec::new()));
+        }
+    });
+    for upstream in [0, 3] {
+        rig.play_observer(4, upstream).await;
+        let search = async |rounds: tokio::sync::watch::Receiver<usize>| {
+            let (before, since) = (*rounds.borrow(), Some(Instant::now()));
+            let mut answer = Answer::CatchingUp;
+            while answer == Answer::CatchingUp {
+                answer = rig.look_up_since(4, upstream, [upstream as u8; 32], since).await;
+            }
+            assert_eq!(answer, Answer::Chain(Vec::new()));
+            assert!(*rounds.borrow() > before, "another member may have the block by now");
+        };
+        let all = async {
+            search(rounds.clone()).await;
+            rounds.mark_unchanged();
+            tokio::join!(search(rounds.clone()), async {
+                rounds.changed().await.unwrap();
+                search(rounds.clone()).await;
+            });
+        };
+        tokio::time::timeout(2 * PATIENCE, all).await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn observers_in_a_loop_deny_nothing_without_the_word_of_a_member() {
+    let mut rig = Rig::feeding(2, 4).await;
+    rig.observe(2, &[0, 3]);
+    rig.observe(3, &[2]);
+    until("it has both", || rig.nodes[&2].status().peer_reports.len() == 2).await;
+    rig.until_ready().await;
+    rig.play_observer(4, 2).await;
+    rig.stop(1);
+    let (fetched, told) = tokio::join!(
+        rig.nodes[&2].fetch_block(600, [1; 32]),
+        rig.look_up_until_told(4, 2, [2; 32])
+    );
+    assert!(matches!(fetched, Err(Refusal::CatchingUp(_))), "{:?}", fetched.err());
+    assert_ne!(told, Answer::Chain(Vec::new()));
 }
 
 #[tokio::test]

@@ -8,7 +8,6 @@ use std::mem::replace;
 use std::ops::Range;
 use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures_util::StreamExt;
@@ -89,8 +88,9 @@ struct NetRoute<'a, H> {
     links: &'a Links,
     draft: &'a Arc<Draft>,
     excess: Arc<Semaphore>,
-    /// A spare's answer does not show that the node reaches the cluster.
-    has_member_answered: AtomicBool,
+    began_at: Instant,
+    /// Without spares, whose answer does not show that the node reaches the cluster.
+    answerers: Mutex<BTreeSet<PublicKey>>,
     /// The peers whose last answer was that they can't tell yet.
     undecided: Mutex<BTreeSet<PublicKey>>,
     /// A search's turn, and the peers that it has yet to ask. After the last it mostly waits, and needs none.
@@ -118,7 +118,7 @@ impl<H: Host> Route for NetRoute<'_, H> {
             excess: Some(self.excess.clone()),
         };
         self.turn.lock().take_if(|(_, unasked)| unasked.remove(&peer) && unasked.is_empty());
-        let answered = self.links.call(peer, query).await;
+        let answered = self.links.call_in_search(peer, query, Some(self.began_at)).await;
         match &answered {
             Ok((Answer::CatchingUp, _)) => _ = self.undecided.lock().insert(peer),
             Ok(_) => _ = self.undecided.lock().remove(&peer),
@@ -127,7 +127,7 @@ impl<H: Host> Route for NetRoute<'_, H> {
         match answered {
             Ok((Answer::Chain(images), _room)) => {
                 let is_member = self.service.list().find(&peer).is_some();
-                self.has_member_answered.fetch_or(is_member, Relaxed);
+                self.answerers.lock().extend(is_member.then_some(peer));
                 let draft = self.draft.clone();
                 let add = move || draft.add_images(images, root);
                 Outcome::Gain(keelway_pool::run(Queue::Host, add).await)
@@ -252,17 +252,24 @@ impl<H: Host> Service<H> {
             links,
             draft,
             excess: Arc::new(Semaphore::new(image_bytes(EXCESS_INDICES))),
-            has_member_answered: AtomicBool::new(false),
+            began_at: Instant::now(),
+            answerers: Mutex::default(),
             undecided: Mutex::default(),
             turn: Mutex::new(turn.map(|it| (it, everyone.iter().copied().collect()))),
         };
         // Such a node has only its upstreams' word, which they may still be looking up.
         let needs_each_word = plan.scope == Scope::Everyone && self.parts.directory.is_downstream();
+        let directory = &self.parts.directory;
+        let is_nearest = |peer: &PublicKey| directory.is_towards_members(peer);
+        let were_nearest = Vec::from_iter(everyone.iter().copied().filter(is_nearest));
         let mut report = self.transfers.run(&route, plan, || everyone).await;
         report.is_unfinished |=
             needs_each_word && draft.wanted().is_some() && !route.undecided.lock().is_empty();
         draft.note_givers(report.givers.iter().copied());
-        Report { is_answered: route.has_member_answered.into_inner(), ..report }
+        // Any other upstream may have had nobody to ask but this node.
+        let is_answered = !directory.is_orphaned()
+            && route.answerers.lock().iter().any(|it| is_nearest(it) || were_nearest.contains(it));
+        Report { is_answered, ..report }
     }
 
     /// Makes a call for the images of so many data indices, and checks them away from live work.

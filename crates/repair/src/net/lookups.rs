@@ -4,7 +4,8 @@
 //! nobody else. So the node asks its own peers. The asker checks that like any answer.
 //!
 //! A lookup is a task of its own, which may outlast many requests. Until it ends, they are told to ask again.
-//! Any request may be for a new caller, so a lookup in vain that began before it is checked again.
+//! A denial needs a chain of answers from a member, each given after the asker's search began. So an older
+//! lookup in vain is checked again.
 
 use std::collections::{HashMap, HashSet};
 use std::pin::pin;
@@ -87,7 +88,7 @@ struct Lookup {
     asker: PublicKey,
     askers_turns: Arc<Semaphore>,
     asked_at: Instant,
-    /// Since when each asker has been waiting for a denial.
+    /// Since when each asker has been waiting for a denial. It stands in for a search's age that is not told.
     waiting: HashMap<PublicKey, Instant>,
     outcome: Awaited,
 }
@@ -103,6 +104,8 @@ struct Overdue {
 
 struct Outcome {
     began_at: Instant,
+    /// No member gave its answer before this. `None` if upstreams were not told what is too old.
+    fresh_from: Option<Instant>,
     ended_at: Instant,
     is_recheck: bool,
     overdue: Overdue,
@@ -135,6 +138,8 @@ struct Question {
     subject: Subject,
     leader: PublicKey,
     indices: u32,
+    /// When the asker's search began. Older releases don't tell.
+    sought_since: Option<Instant>,
     /// Some peer has already said that it lacks them, so this node is not cut off.
     is_repeat: bool,
 }
@@ -142,6 +147,8 @@ struct Question {
 /// One pass over all peers.
 struct Round {
     turns: Turns,
+    /// The upstreams that may depend on this node. They can give sets, but don't speak for the members.
+    sideways: HashSet<PublicKey>,
     /// Only a recheck has this.
     earlier: Option<Overdue>,
     overdue: Mutex<HashSet<PublicKey>>,
@@ -169,18 +176,22 @@ impl Turns {
 
 impl Outcome {
     /// Whether it denies the sets on answers that are too old for a request that `came_at` this time.
-    fn is_stale(&self, came_at: Instant, waits_since: Instant) -> bool {
+    fn is_stale(&self, question: Question, came_at: Instant, waits_since: Instant) -> bool {
+        if !matches!(self.verdict, Verdict::Lacking | Verdict::CutOff) {
+            return false;
+        } else if question.sought_since.is_some() {
+            return self.fresh_from < question.sought_since;
+        }
         // No request lasts as long as a slow recheck, so there an asker's requests count as one.
         let spans_requests = self.is_recheck
             && self.ended_at >= self.began_at + SLOW_RECHECK
             && came_at < self.ended_at + KEPT_FOR;
-        matches!(self.verdict, Verdict::Lacking | Verdict::CutOff)
-            && self.began_at < if spans_requests { waits_since } else { came_at }
+        self.began_at < if spans_requests { waits_since } else { came_at }
     }
 }
 
 impl Round {
-    fn end(self, began_at: Instant, verdict: Verdict) -> Outcome {
+    fn end(self, began_at: Instant, fresh_from: Option<Instant>, verdict: Verdict) -> Outcome {
         if !matches!(verdict, Verdict::Found(_)) {
             self.turns.held.lock().detach_all();
         }
@@ -189,7 +200,8 @@ impl Round {
             peers: self.overdue.into_inner(),
             holds_until: ended_at + ASKS_WITHIN,
         });
-        Outcome { began_at, ended_at, is_recheck, overdue, verdict, was_given: false.into() }
+        let was_given = false.into();
+        Outcome { began_at, fresh_from, ended_at, is_recheck, overdue, verdict, was_given }
     }
 }
 
@@ -263,18 +275,24 @@ impl<H: Host> Service<H> {
         asker: PublicKey,
         (slot, root): (u64, Root),
         indices: u32,
+        sought_since: Option<Instant>,
     ) -> Answer {
         let leader = self.parts.host.chain().leader(slot);
         let mut peers = [self.relatives(), self.peers_to_ask(leader)].concat();
         let without = peers.extract_if(.., |it| *it == asker).next();
-        let Some(leader) = leader.filter(|_| !peers.is_empty() && indices != FROM_LOG_ONLY) else {
+        let Some(leader) = leader.filter(|_| indices != FROM_LOG_ONLY) else {
             return Answer::Chain(Vec::new());
         };
+        if peers.is_empty() {
+            let is_cut_off = self.parts.directory.is_downstream();
+            return if is_cut_off { DO_NOT_WAIT } else { Answer::Chain(Vec::new()) };
+        }
         let subject = Subject { slot, root, without };
         let question = Question {
             subject,
             leader,
             indices: indices.clamp(FROM_LOG_ONLY + 1, MOST_INDICES),
+            sought_since,
             is_repeat: false,
         };
         let came_at = Instant::now();
@@ -283,7 +301,7 @@ impl<H: Host> Service<H> {
         {
             _ = timeout_at(came_at + ANSWER_TIME, awaited.wait_for(Option::is_some)).await;
             let Some(outcome) = awaited.borrow().clone() else { break };
-            if outcome.is_stale(came_at, waits_since) {
+            if outcome.is_stale(question, came_at, waits_since) {
                 continue;
             }
             outcome.was_given.store(true, Relaxed);
@@ -313,7 +331,8 @@ impl<H: Host> Service<H> {
             lookup.asked_at = Instant::now();
             let waits_since = came_at.min(*lookup.waiting.entry(asker).or_insert(came_at));
             let outcome = lookup.outcome.borrow().clone();
-            let Some(stale) = outcome.filter(|it| it.is_stale(came_at, waits_since)) else {
+            let Some(stale) = outcome.filter(|it| it.is_stale(question, came_at, waits_since))
+            else {
                 return Some((lookup.outcome.clone(), waits_since));
             };
             if came_at < stale.overdue.holds_until {
@@ -354,14 +373,19 @@ impl<H: Host> Service<H> {
     ) -> Awaited {
         let ((tell, outcome), service) = (watch::channel(None), self.clone());
         let turns = Turns { askers, shared: self.lookups.turns.clone(), held: Mutex::default() };
-        let round = Round { turns, earlier, overdue: Mutex::default() };
+        let is_sideways = |it: &PublicKey| !self.parts.directory.is_towards_members(it);
+        let sideways = peers.iter().copied().filter(is_sideways).collect();
+        let round = Round { turns, sideways, earlier, overdue: Mutex::default() };
         let (began_at, peers) = (Instant::now(), peers.to_vec());
+        // An upstream may answer from a lookup that is older than this round.
+        let is_downstream = self.parts.directory.is_downstream();
+        let fresh_from = if is_downstream { question.sought_since } else { Some(began_at) };
         tokio::spawn(async move {
             let verdict = tokio::select! {
                 verdict = service.search(question, giver, peers, &round) => verdict,
                 () = service.lookups.until_given_up(question.subject) => Verdict::Unsure,
             };
-            tell.send_replace(Some(Arc::new(round.end(began_at, verdict))));
+            tell.send_replace(Some(Arc::new(round.end(began_at, fresh_from, verdict))));
             service.lookups.forget_old();
         });
         outcome
@@ -418,7 +442,7 @@ impl<H: Host> Service<H> {
         let others = in_turn.map(ask).buffer_unordered(PEERS_PER_TURN).boxed();
         let first = stream::once(async { if is_open { first.await } else { early } });
         let answers = stream::select(first.filter_map(std::future::ready), others);
-        self.verdict_of(question, all, answers).await
+        self.verdict_of(round, question, all, answers).await
     }
 
     async fn ask_in(
@@ -428,7 +452,7 @@ impl<H: Host> Service<H> {
         mut question: Question,
     ) -> Option<Verdict> {
         // Or observers that follow each other would set off each other's rechecks without end.
-        if round.earlier.is_some() && !self.parts.directory.is_towards_members(&peer) {
+        if round.earlier.is_some() && round.sideways.contains(&peer) {
             question.indices = FROM_LOG_ONLY;
         }
         let is_overdue = round.earlier.as_ref().is_some_and(|it| it.peers.contains(&peer));
@@ -439,16 +463,16 @@ impl<H: Host> Service<H> {
     /// Takes an answer from each of the `open` peers.
     async fn verdict_of(
         self: &Arc<Self>,
+        round: &Round,
         question: Question,
         open: Vec<PublicKey>,
         answers: impl stream::Stream<Item = (PublicKey, Option<Verdict>)>,
     ) -> Verdict {
+        let relatives = self.relatives();
+        let mut is_cut_off = !question.is_repeat && open.iter().any(|it| !relatives.contains(it));
         // Waiting only for the lookups of peers that are nearer to the members leaves no loop in which all wait.
         let (mut awaited, mut sideways): (HashSet<_>, HashSet<_>) =
-            open.into_iter().partition(|it| self.parts.directory.is_towards_members(it));
-        let relatives = self.relatives();
-        let mut is_cut_off =
-            !question.is_repeat && awaited.iter().any(|it| !relatives.contains(it));
+            open.into_iter().partition(|it| !round.sideways.contains(it));
         let (mut answers, mut is_sure, mut busy) = (pin!(answers), true, Vec::new());
         let from_log = Question { indices: FROM_LOG_ONLY, ..question };
         let (mut logs, mut has_asked_logs) = (FuturesUnordered::new(), false);
@@ -470,7 +494,9 @@ impl<H: Host> Service<H> {
             };
             match verdict {
                 Some(found @ Verdict::Found(_)) => return found,
-                Some(Verdict::Lacking) => is_cut_off &= relatives.contains(&peer),
+                Some(Verdict::Lacking) => {
+                    is_cut_off &= relatives.contains(&peer) || round.sideways.contains(&peer);
+                }
                 Some(_) if !is_final => continue,
                 Some(Verdict::Busy(peers)) => busy.extend(peers),
                 Some(Verdict::Unsure) => is_sure = false,

@@ -17,7 +17,7 @@ use parking_lot::Mutex;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::task::{JoinSet, yield_now};
-use tokio::time::{sleep, sleep_until, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::{Host, Service};
 use crate::Readiness;
@@ -282,10 +282,12 @@ impl<H: Host> Server<H> {
     async fn reply_and_charge(
         self: Arc<Self>,
         Party { peer, is_transfer }: Party,
-        Call { id, request }: Call,
+        call: Call,
         (mut turn, room): (OwnedSemaphorePermit, OwnedSemaphorePermit),
     ) -> Bytes {
-        let request = Arc::new(request);
+        // Any delay on the way makes this later, which is the safe side.
+        let sought_since = call.search_age().and_then(|age| Instant::now().checked_sub(age));
+        let (id, request) = (call.id, Arc::new(call.request));
         let (mut answer, work) = self.answer(&request).await;
         let spares = self.service.spares_for(&peer);
         let mut room = Some(room);
@@ -300,7 +302,7 @@ impl<H: Host> Server<H> {
         {
             drop(room);
             self.trade_for_lookup_turn(&peer, &mut turn);
-            answer = self.service.look_up(peer, (slot, root), indices).await;
+            answer = self.service.look_up(peer, (slot, root), indices, sought_since).await;
             // Its observers must not deny a block that this node itself can't.
             if answer == Answer::Chain(Vec::new())
                 && self.service.parts.directory.may_have_unmet_members()

@@ -16,7 +16,7 @@ use keelway_pool::Queue;
 use keelway_sequencer::FarLink;
 use keelway_stream::Cursor;
 use keelway_transfer::history::{self, BlockName, Fetched, Listing, Sources, Step};
-use keelway_transfer::{Miss, Plan, Report};
+use keelway_transfer::{Limit, Miss, Plan, Report};
 use keelway_types::SlotSet;
 use parking_lot::Mutex;
 
@@ -297,11 +297,18 @@ impl Sources for LogAndPeers {
             Some((_, ahead)) => ahead.into_draft().await,
             None => None,
         };
+        // An upstream lists its own log even while it is cut off, so the check of contact would pass.
+        let needs_answer = plan.limit == Limit::Needed && self.node.cluster.is_spare();
         match fetch::find_within(&self.node, slot, id, plan, begun, &self.turn, report).await {
             Ok(waiting) => {
                 let parent_id = Root::try_from(&waiting.block.parent_id[..]).unwrap_or_default();
                 let parent = (waiting.block.parent_slot, parent_id);
                 Ok(Fetched::Block(waiting, parent))
+            }
+            Err(Refusal::NotFound(_))
+                if needs_answer && report.has_asked && !report.is_answered =>
+            {
+                Err(fetch::cut_off())
             }
             Err(Refusal::NotFound(_)) => Ok(Fetched::Missing),
             Err(Refusal::DamagedLog(error)) => {

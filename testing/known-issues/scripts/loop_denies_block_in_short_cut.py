@@ -4,6 +4,7 @@ from its cluster for a few seconds. Meanwhile the observer is asked for a block 
 Exit 1 if fetch says `not_found`, or History names a gap for it. A delay or a refusal is right.
   call=fetch|history    both=1 (the second follows the member too)    cut=4 (seconds)
   old=KEELWAY_6C29 which=second|observer|upstream    control=1 (no loop)
+  late=1 (the calls come only once the member says that it is not ready)
 """
 
 import asyncio
@@ -54,6 +55,11 @@ async def case(net):
 
     assert CONTROL or await until(is_loop, 30)
     net.cut([upstream], members[1:])
+
+    async def is_unready():
+        return not await upstream.ready()
+
+    assert not opt("late", 0) or await until(is_unready, 30)
     words = dict(fetch=block.id, history=slot + 1)
     name, began = opt("call", "fetch"), now()
     call = asyncio.ensure_future(observer.command(name, slot, words[name]))

@@ -1,0 +1,17 @@
+# 4611: an observer denies a block during a short cut of its upstream
+
+Status: fixed
+
+It came with the fix of bug 4602. A model that tested that fix found it.
+
+**How it showed.** An observer followed a member, and a second observer that followed it back. The member was cut off for 4 s from the holder of a block. After 2 s, a fetch said `not_found`, and History named a gap.
+
+**Cause.** The member said "don't wait" before the observers knew of the cut. The second observer had nobody to ask but the asker, and said "lacking". That counted as the cluster's word.
+
+**Fix.** A denial needs a chain of answers that begins at a member. At each hop, only an upstream that is a ready member, or else the one nearest to those, continues the chain. The asker checks that, since 6c29d806 says "lacking" in any case. An observer that has nobody to ask says "don't wait".
+
+**Wrong guess.** That was expected to fix History too, which still named the gap. It checks its contact by asking for a list, and a cut-off upstream gives that from its own log. It now needs the same chain before it calls a parent missing.
+
+**Tests.** `observers_in_a_loop_deny_nothing_without_the_word_of_a_member`, and `loop_denies_block_in_short_cut.py`, also with `call=history` and `both=1 old=KEELWAY_6C29`.
+
+**Cost.** While the nearest upstream is cut off and has not said so yet, a miss is an error that can be retried, even if a farther one is sound.

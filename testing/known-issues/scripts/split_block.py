@@ -13,21 +13,9 @@ from rigs.basics import CONTROL, opt, until
 from rigs.blocks import Block, Key, flat
 from rigs.chains import chain, leaders
 from rigs.cluster import Node, main, write_leaders
+from rigs.outcomes import settle
 from rigs.readers import Reader
 from rigs.rpc import PlainRpc
-
-
-async def settle(node, fragments):
-    async def counted():
-        outcomes = (await node.command("status"))[1][0]["outcomes"]
-        return sum(outcomes.values()) - outcomes["malformed"] - outcomes["probe"]
-
-    async def is_settled():
-        return await counted() >= before + len(fragments)
-
-    before = await counted()
-    node.net.send(fragments, [node])
-    assert await until(is_settled, 10)
 
 
 async def case(net):

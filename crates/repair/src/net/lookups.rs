@@ -519,7 +519,8 @@ impl<H: Host> Service<H> {
         let links = if indices == FROM_LOG_ONLY { &self.links } else { self.links_for_search() };
         let request = Request::Chain { slot, root, indices };
         let most_bytes = image_bytes(indices as usize + OVERSHOOT);
-        links.call(peer, Query { request, patience, most_bytes, excess: None }).await
+        let query = Query { request, patience, most_bytes, excess: None };
+        links.call_in_search(peer, query, question.sought_since).await
     }
 
     async fn call_for_sets(&self, peer: PublicKey, question: Question) -> Answered {

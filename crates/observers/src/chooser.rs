@@ -30,6 +30,8 @@ const HOP: Duration = Duration::from_millis(1);
 const SLACK: Duration = Duration::from_millis(100);
 /// A node is cut off if no member's word has reached it for this long, through any number of observers.
 const CUT_OFF_AFTER: Duration = Duration::from_secs(4);
+/// Observers that lose a member together have had their last words from it within this time.
+const SAME_WORD: Duration = Duration::from_secs(1);
 const LEAD_UNIT: Duration = Duration::from_micros(100);
 const NAMED_PAUSE: Duration = Duration::from_millis(200);
 /// The wait before another node is called again, and the shorter one of an observer that gets nothing and
@@ -165,6 +167,8 @@ pub struct Chooser {
     missing_since: Option<Duration>,
     /// Until then, no claim displaces an upstream that is on trial, since one has lately been false.
     wary_until: Duration,
+    /// The nearest upstream, as it was when it last had word from the members.
+    last_nearest: Option<Link>,
     rng: ChaCha8Rng,
 }
 
@@ -197,6 +201,7 @@ impl Chooser {
             delivered_at: now,
             missing_since: None,
             wary_until: now,
+            last_nearest: None,
             rng: ChaCha8Rng::seed_from_u64(seed),
         }
     }
@@ -216,7 +221,16 @@ impl Chooser {
         let age = |it: &&Link| it.quality.source_age_ms;
         let members = self.links.iter().filter(|it| age(it) == 0);
         let observer = self.links.iter().min_by_key(age).filter(|it| age(it) > 0);
-        members.chain(observer).map(|it| it.address).collect()
+        members.chain(observer.filter(|it| !self.may_echo(it))).map(|it| it.address).collect()
+    }
+
+    /// Whether the nearest upstream is lost, and this one's word may be that one's last, back from a loop.
+    fn may_echo(&self, link: &Link) -> bool {
+        let age = |it: &Link| Duration::from_millis(it.quality.source_age_ms.into());
+        self.last_nearest.as_ref().is_some_and(|last| {
+            self.link(last.address).is_none_or(|it| it.quality.is_cut_off())
+                && link.heard_at + age(last) < last.heard_at + age(link) + SAME_WORD
+        })
     }
 
     /// What to tell this node's own observers.
@@ -324,6 +338,10 @@ impl Chooser {
             }
         }
         self.deal(now);
+        let nearest = self.nearest().first().and_then(|it| self.link(*it));
+        if let Some(link) = nearest.filter(|it| !it.quality.is_cut_off()) {
+            self.last_nearest = Some(link.clone());
+        }
     }
 
     /// A call has failed or was refused, or an upstream's connection has ended.

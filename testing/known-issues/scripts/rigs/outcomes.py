@@ -1,6 +1,6 @@
 """Sends a node fragments, and waits until it has counted them."""
 
-from .basics import until
+from rigs.basics import until
 
 
 async def settle(node, fragments):

@@ -3,18 +3,20 @@ from its cluster for a few seconds. Meanwhile the observer is asked for a block 
 
 Exit 1 if fetch says `not_found`, or History names a gap for it. A delay or a refusal is right.
   call=fetch|history    both=1 (the second follows the member too)    cut=4 (seconds)
-  old=KEELWAY_6C29 which=second|observer|upstream    control=1 (no loop)
+  old=6c29d806 which=second|observer|upstream    control=1 (no loop)
   late=1 (the calls come only once the member says that it is not ready)
 """
 
 import asyncio
-import os
 
 from rigs.basics import CONTROL, now, opt, until
 from rigs.blocks import Block, flat
+from rigs.builds import release
 from rigs.chains import TINY, chain, leaders
 from rigs.cluster import Consumer, main
 from rigs.observers import Observer, keyed
+
+OLD = release(opt("old", "")) if opt("old", "") else None
 
 
 async def case(net):
@@ -29,8 +31,7 @@ async def case(net):
     old = dict(observer=observer, upstream=upstream, second=second)[opt("which", "second")]
 
     async def start(*nodes):
-        binary = os.environ.get(opt("old", ""))
-        await asyncio.gather(*(it.start(binary if it is old else None) for it in nodes))
+        await asyncio.gather(*(it.start(OLD if it is old else None) for it in nodes))
         for node in nodes:
             assert await until(node.ready, 30)
 

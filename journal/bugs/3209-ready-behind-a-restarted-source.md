@@ -15,3 +15,6 @@ Found by a model testing the fix of [3203](3203-caught-up-with-unready-source.md
 **Tests.** `a_node_whose_peers_go_away_while_it_catches_up_is_ready_only_with_its_window`, and `source_restarts_meanwhile.py cut=36`.
 
 **Cost.** If a primary dies before its spare has caught up, the takeover needs `--force`. It used to need that for 30 s.
+
+**A test that changed.** `peers_that_answered_and_then_failed_are_tried_for_30_s_before_the_node_serves` had asked for `ready` beside peers that were all silent, which is this bug. It now asks that consumers get in at the same time, and that such a node is not ready.
+It showed that the first fix began the 30 s anew when the last peer had gone.

@@ -87,7 +87,7 @@ pub(super) struct CatchUp {
     answered: BTreeSet<PublicKey>,
     /// Those of them that can't be reached any more, or are sources that catch up again.
     away: BTreeSet<PublicKey>,
-    /// Since when all of them are.
+    /// If all of them are: since when the node has waited for the last ones.
     alone_since: Option<Duration>,
     /// The window at the first poll that was answered, or since the tip jumped.
     owed: Option<Range<u64>>,
@@ -302,8 +302,8 @@ impl CatchUp {
             return Readiness::Ready;
         }
         if self.is_alone() {
-            self.alone_since = self.alone_since.or(self.owed.as_ref().map(|_| now));
-            self.gives_up_at = None;
+            let waits_since = self.gives_up_at.take().map_or(now, |at| at - WAIT);
+            self.alone_since = self.alone_since.or(self.owed.as_ref().map(|_| waits_since));
             if !is_any_untried {
                 self.failed.clear();
             }

@@ -370,7 +370,7 @@ fn a_spare_is_cut_off_while_its_primary_does_not_serve() {
 }
 
 #[test]
-fn peers_that_answered_and_then_failed_are_tried_for_30_s_before_the_node_is_ready() {
+fn peers_that_answered_and_then_failed_are_tried_for_30_s_before_the_node_serves() {
     let is_ready = |node: &Node| *node.repairer.readiness() == Readiness::Ready;
     for is_silent in [true, false] {
         let mut node = Node::new(0, list(5), 0, &[]);
@@ -379,8 +379,10 @@ fn peers_that_answered_and_then_failed_are_tried_for_30_s_before_the_node_is_rea
         let withholding =
             |request: &_| holding(&[TIP - 5], request).unwrap_or(Answer::Fragments(Vec::new()));
         let failing = |_, request: &_| (!is_silent).then(|| withholding(request));
-        assert!(!node.run_until(secs(29), failing, is_ready));
-        assert!(node.run_until(secs(7), failing, is_ready));
+        let serves = |node: &Node| node.repairer.serves_all_calls();
+        assert!(!node.run_until(secs(29), failing, |node| is_ready(node) || serves(node)));
+        assert!(node.run_until(secs(7), failing, serves));
+        assert_eq!(is_ready(&node), !is_silent, "a node that reaches no peer is not ready");
     }
 }
 

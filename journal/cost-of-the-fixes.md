@@ -18,3 +18,17 @@ bench/compare.py --rounds 1 --floor-seconds 0 --flags='--start-in=2 --settle=0.7
 | `peak-liars` | 10.2, 7.8, 9.2 | 9.0, 7.8, 10.2 | 4.17, 4.08, 4.05 | 4.11, 4.05, 4.41 |
 
 Every honest block came in every run, and memory was within 3 MiB. Only `follow` was slower in all three pairs, by 0.2 to 0.4 ms. We did not trace that to one fix.
+
+## The later fixes
+
+Those of bugs 3118, 4001 to 4003, 4401, 4402, 4801 and 4802 were timed together in the same way, as f0e872fd against ddc2850c.
+
+| Case | p99 before, ms | After | Cores before | After |
+| --- | --- | --- | --- | --- |
+| `follow` | 2.2, 2.4, 2.2 | 2.3, 2.4, 2.4 | 1.82, 1.93, 1.85 | 1.89, 1.91, 1.92 |
+| `early` | 0.81, 0.83, 0.72 | 0.73, 0.73, 0.75 | 1.84, 1.82, 1.72 | 1.77, 1.75, 1.77 |
+| `data-only` | 2.3, 2.8, 2.2 | 2.5, 2.4, 2.1 | 1.89, 1.93, 1.84 | 1.73, 1.95, 1.84 |
+| `peak` | 3.3, 3.7, 3.4 | 3.3, 3.3, 3.1 | 3.84, 3.95, 3.97 | 3.72, 3.50, 3.70 |
+| `peak-liars` | 7.7, 8.4, 8.4 | 10.5, 8.7, 9.0 | 4.04, 4.14, 4.09 | 4.09, 3.88, 4.24 |
+
+Every honest block came. `peak-liars` was slower in all three pairs, by 0.3 to 2.8 ms, and one run of `early` had a p99.9 of 4.5 ms against 1.05. These are lone nodes, so the relay's changes were not exercised.

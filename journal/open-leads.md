@@ -95,9 +95,16 @@ Models that tested or wrote these parts named the following. None has a script.
 
 None of these was traced.
 
-- A live subscriber that moves between nodes got hundreds of `late` from before its start, also on 6c29d806. In a like run, a parent never ended.
-- With `--rpc`, a member that led no slot of an epoch got blocks 8 s late, or was refused by its peers for that epoch. Once its History denied a kept block.
-- A spare with a log of 4 MiB stayed at "0 slots to go" for 22 s.
-- After wipes, a fill lacked an old block that peers held.
-- After power cuts beside lying leaders, one set stayed torn.
-- By reading, a lookup's recheck gives a holder that has just returned only 0.5 s, which a distant one may miss.
+- With `--rpc`, the History of a member that led no slot of an epoch once denied a kept block.
+- A spare with a log of 4 MiB stayed at "0 slots to go" for 22 s, and a liar kept a member there for 36 s.
+- Sets stayed torn after power cuts, but only in runs where peers may never have had them.
+- Beside a liar that is slow or lists blocks falsely, History took over 25 s. A member that was cut off once took 54 s to refuse it.
+- An unready spare's proof had not reached three members after 38 s.
+- Just after its member was cut off, an observer's History once named a gap where the member refused.
+- A promoted spare listed itself as a `failing_peer`, four times.
+
+## From the fixes of those runs' finds
+
+- In three tries at [bug 3608](bugs/3608-a-fragment-is-relayed-twice.md) on real nodes, the proof was not forwarded at all.
+- `late_sets_at_least_memory.py own_k=4 sets=3000 rate=200000` lost a block in one of six runs of f0e872fd, on a busy machine.
+- By reading, a submitted or fetched set is not checked against a leader that was corrected while it waited for room. The ledger refuses it, but the owner then forgets its whole slot.

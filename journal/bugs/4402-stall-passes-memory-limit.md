@@ -9,9 +9,11 @@ Found by a model that ran the benchmark of bug [993](993-dropped-sets-raise-a-li
 **Cause.** Recovered sets wait for the disk in the heap, and old sets are dropped to make room. But a dropped set's witnesses keep its pages until the drop is logged. The reports' limit took no account of that, so the heap grew and no page went back.
 That is by reading and by the fix's effect. The run with 374 MiB was not traced, and did not come again.
 
-**Fix.** While the process is full because of idle cells, recovered sets get only a sixteenth of their room, or 6 MiB. Further sets wait as fragments, which use those cells.
+**Fix.** Sets borrow only up to an eighth below the limit, where it was a sixteenth. The script then peaked at 487 and 492 MiB of 512.
 
-| Peak in MiB, one run each | Before | Idle cells come off the reports' limit | The fix |
+**The first fix (a41373b3)** lost honest blocks, which is [bug 4403](4403-short-stall-beside-a-liar-loses-blocks.md), and was taken out. While the process is full because of idle cells, recovered sets got only a sixteenth of their room, or 6 MiB. Further sets waited as fragments, which used those cells.
+
+| Peak in MiB, one run each | Before | Idle cells come off the reports' limit | The first fix |
 | --- | --- | --- | --- |
 | Lying 8:8 sets, limit 512 | 534 | 528 | 481 |
 | The same, limit 256 | 263 | 263 | 247 |
@@ -21,8 +23,8 @@ That is by reading and by the fix's effect. The run with 374 MiB was not traced,
 The first form also cut the smallest pools. `late_sets_at_least_memory.py own_k=4 sets=3000 rate=200000` then lost a block in 3 runs of 7, against 1 of 6 without any fix. So a reserved part of up to 64 MiB is left as it was, and may still pass the limit. That script then passed 6 runs of 6.
 We also held back a ledger that runs ahead of the disk for early followers. With `early=1` the old node kept its limit in two runs, so that was left out.
 
-**Tests.** `stall_passes_memory_limit.py memory=512`, and `sets_wait_as_fragments_while_idle_cells_fill_the_process_and_their_block_still_comes`. Both fail without the fix. With it, the script peaked at 480 to 487 MiB in 21 runs.
+**Test.** `stall_passes_memory_limit.py memory=512`.
 
-**Cost.** In such a stall, early ranges can wait for the disk too, and a waiting set takes a third more memory than its report would.
+**Cost.** At the default limit, incomplete sets have 32 MiB less.
 
-**What stays.** At the default limit no honest block was lost, before or after. At 256 MiB, the liar and the stall together have honest packets turned away, with `overload`: `churn:9` with hung syncs lost 2 of 15 blocks before, 1 after, and none without the liar. The contract promises a sync of 1 s only at the default limit.
+**What stays.** The margin covers the growth that we saw, and does not bound it. At 256 MiB, the liar and the stall together had honest packets turned away, with `overload`: `churn:9` with hung syncs lost 2 of 15 blocks before any fix. The contract promises a sync of 1 s only at the default limit.

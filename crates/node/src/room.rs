@@ -11,7 +11,7 @@ use keelway_types::{ROW_BYTES, SetMemory};
 use crate::settings::MemoryPlan;
 
 /// The sets leave this part of the limit free, for what the rest takes between two measurements.
-const MARGIN_ONE_IN: u64 = 16;
+const MARGIN_ONE_IN: u64 = 8;
 /// Clients of the API can take nearly this much at once, even at the smallest limit.
 const LEAST_MARGIN_BYTES: u64 = 16 << 20;
 /// A larger part would have sets dropped while a quarter of the limit is free.
@@ -207,6 +207,6 @@ mod tests {
         };
         let with_a_request = MemoryPlan::new(&settings).unwrap().api_bytes as u64 + (4 << 20);
         assert!(margin_bytes(memory_limit.0) >= with_a_request);
-        assert_eq!(margin_bytes(512 << 20), 32 << 20);
+        assert_eq!(margin_bytes(512 << 20), 64 << 20);
     }
 }

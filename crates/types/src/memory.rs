@@ -50,10 +50,3 @@ pub struct SetMemory {
     /// What the pages of fragments hold beyond those fragments. It takes from the reserved part.
     pub idle_bytes: usize,
 }
-
-impl SetMemory {
-    /// Whether the process is full only because of idle cells. Dropping sets may then free no page.
-    pub fn is_pinned(self) -> bool {
-        self.free_bytes.is_some_and(|free| free < 0 && free.unsigned_abs() <= self.idle_bytes)
-    }
-}

@@ -172,7 +172,6 @@ impl Owner {
             self.lagging_pool_bytes.min(used + SLACK_BYTES).max(self.pool_bytes);
         let by_pages = memory.reserved_bytes.saturating_sub(memory.idle_bytes).max(with_loan);
         self.sets.pinned_bytes = self.pool_bytes - by_pages;
-        self.reports.is_pinned = memory.is_pinned();
         self.measured_bytes = used + memory.idle_bytes;
         (self.reports.limit, self.measured_at) = (memory.reserved_bytes, Some(now));
     }
@@ -180,9 +179,7 @@ impl Owner {
     /// The monotonic time by which [`Owner::note_memory`] is wanted. It may be past.
     pub fn measure_due(&self) -> Option<Duration> {
         let is_in_use = self.used_bytes().max(self.measured_bytes) > self.reports.limit / 4;
-        self.measured_at
-            .filter(|_| is_in_use || self.reports.is_pinned)
-            .map(|at| at + MEASURE_EVERY)
+        self.measured_at.filter(|_| is_in_use).map(|at| at + MEASURE_EVERY)
     }
 
     /// Shorter slots make a window of more slots, so each one's guaranteed share of memory is smaller.

@@ -20,11 +20,6 @@ const FILING_BYTES: usize = 2048;
 /// Reports that waited for a slow commit make up for this much of it, or the disk would set the pace.
 const LONGEST_MADE_UP: Duration = Duration::from_millis(25);
 
-/// Recovered sets may take this much even in a full process, which keeps the log busy.
-const LEAST_PINNED_BYTES: usize = 6 << 20;
-/// A limit up to this is never cut, since honest small sets need all of it beside a liar's drops.
-const SMALL_LIMIT_BYTES: usize = 64 << 20;
-
 /// An entry of the queue.
 pub(crate) enum Queued {
     /// A place for a set's news, which is made when its turn comes, if the set still has this `ticket`.
@@ -97,8 +92,6 @@ pub(super) struct Reports {
     pub limit: usize,
     /// What recovered sets leave unused of that, so that they push out none of the host's incomplete sets.
     for_host: usize,
-    /// Idle cells fill the process. A report can't use those, so sets wait in them as fragments.
-    pub is_pinned: bool,
     /// See [`forced_bytes`].
     pub forced: usize,
     /// The same for each slot that has any.
@@ -138,10 +131,7 @@ impl Reports {
     /// Recovered sets leave a sixteenth of the limit to the claims of incomplete ones. Drops have a quarter
     /// of their own. Otherwise a liar's would keep the queue too full for an honest slot with small sets.
     pub fn has_room(&self, slot: u64, coming_bytes: usize) -> bool {
-        let mut limit = self.limit.saturating_sub(self.for_host);
-        if self.is_pinned && self.limit > SMALL_LIMIT_BYTES {
-            limit = limit.min(self.forced / 15 * 16 + (limit / 16).max(LEAST_PINNED_BYTES));
-        }
+        let limit = self.limit.saturating_sub(self.for_host);
         let drops = if self.drops > 0 { self.forced.min(self.limit / 4) } else { 0 };
         self.queue.has_room_beside(drops, slot, coming_bytes, limit / 16 * 15, PRICE)
     }

@@ -254,18 +254,3 @@ fn in_a_stall_data_alone_of_one_shape_is_recovered_past_sets_that_never_came() {
     let shapes = [Shape { k: 8, m: 11 }; 20];
     assert_eq!(recovered_in_a_stall(&shapes, [2, 3, 9, 17, 6, 12]), 6);
 }
-
-#[test]
-fn sets_wait_as_fragments_while_idle_cells_fill_the_process_and_their_block_still_comes() {
-    let mut setup = Setup::default();
-    setup.memory.set_bytes = 128 << 20;
-    let (mut rig, sets) = (Rig::with(setup), block(1_000, &[EVEN; 600]));
-    let (reserved_bytes, free_bytes, idle_bytes) = (128 << 20, Some(-1 << 20), 32 << 20);
-    let memory = keelway_types::SetMemory { reserved_bytes, free_bytes, idle_bytes };
-    // No further measurement falls due.
-    rig.pipeline.shared.owner().note_memory(memory, rig.now.monotonic + Duration::from_secs(60));
-    sets.iter().for_each(|set| receive(&mut rig, &set.fragments));
-    assert!(rig.pipeline.shared.owner().report_bytes() <= 8 << 20);
-    run(&mut rig, Window::around(1_000), Duration::from_secs(2));
-    assert_eq!(rig.pipeline.shared.counters().recoveries, 600);
-}

@@ -250,10 +250,11 @@ impl Consumer {
                 taken += 1;
                 match self.role {
                     Role::Visitor if taken > 1500 || at_us > hang_up_us => return Ok(After::Leave),
-                    Role::Newcomer if logged_us > opened_us => {
-                        if logged_us > *caught_up_us.get_or_insert(at_us) {
-                            return Ok(After::Leave);
-                        }
+                    Role::Newcomer
+                        if logged_us > opened_us
+                            && logged_us > *caught_up_us.get_or_insert(at_us) =>
+                    {
+                        return Ok(After::Leave);
                     }
                     _ if self.draining() => {}
                     Role::Fickle | Role::Nomad

@@ -20,16 +20,17 @@ An epoch's file has each RPC's last word: a digest of the leaders that it named,
 
 A reply replaces the stored leaders if it names the best ones, or if no RPC in the setting names the stored ones any more. It never does once a slot that it would change has a fragment, or the epoch is over.
 
-A word stands until its RPC takes it back or leaves the setting. So nobody waits for an RPC, and one that is down, hung or slow counts as it did before. Words and leaders share one file and one write, so a crash can't part them. The leaders in an earlier release's file count as the first RPC's word. That release skips the new field.
+A word stands until its RPC takes it back or leaves the setting. So nobody waits for an RPC, and one that is down, hung or slow counts as it did before. Words and leaders share one file and one write, so a crash can't part them. The leaders in an earlier release's file count as the first RPC's word until it speaks (4123). That release skips the new field.
 
 ### Lulls
 
-RP8 promises that leaders are replaced while no blocks come. Otherwise a wrong first RPC could keep every block out for an epoch. So in a lull an outranked reply is put on trial in two cases:
+RP8 promises that leaders are replaced while no blocks come. Otherwise a wrong first RPC could keep every block out for an epoch. So in a lull an outranked reply is put on trial in three cases:
 
 - It changes most of the slots that the node has watched pass empty under the stored leaders, so it could be the cure.
+- Those slots span 30 s, it changes one of them, and the next that it changes is within 70 s (4121).
 - No RPC that names the stored leaders has answered for 10 s.
 
-A fragment in a changed slot makes the trial final. Without one, the best word comes back as soon as other blocks come, or when the trial ends. That takes as long as the empty slots did, from 1 to 4 s. If the better RPC answers and the difference can't explain the lull, a trial would only swap the leaders to and fro, and let a wrong key in meanwhile. We read RP8 as not asking for that.
+A fragment in a changed slot makes the trial final. Without one, the best word comes back as soon as other blocks come, or when the trial ends. That takes as long as the empty slots did, from 1 to 4 s, and in a long lull also until the next changed slot. If the best word's RPC then fails the call, a copy in memory stands in for its reply (4122). If the better RPC answers and the difference can't explain the lull, a trial would only swap the leaders to and fro, and let a wrong key in meanwhile. We read RP8 as not asking for that.
 
 ### Turns
 
@@ -60,7 +61,7 @@ Two rows moved. In the first, the RPC that answered first used to win while it w
 - **The setting's order alone,** as for upstreams. A first RPC that turns wrong would undo what both had confirmed.
 - **The fewest changes win.** An RPC that had a wrong spell has changed twice, and would lose to one that turns wrong later.
 - **The older of two first words wins.** A wrong RPC that spoke once and died would then bar the right one for the epoch.
-- **A hash of the whole URL as an RPC's name.** A weak password could be guessed from the file. The name is the scheme, host and port, with a count among namesakes.
+- **A hash of the whole URL as an RPC's name.** A weak password could be guessed from the file. The name is the scheme, host and port, and among namesakes also 16 bits of the path's hash (4124) and a count.
 
 ## Tests
 

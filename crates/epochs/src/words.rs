@@ -25,6 +25,9 @@ struct Word {
     /// An epoch's leaders never change, so such an RPC has been wrong.
     #[prost(bool, tag = 3)]
     has_changed: bool,
+    /// The RPC may never have named them.
+    #[prost(bool, tag = 4)]
+    is_assumed: bool,
 }
 
 /// How an RPC's last word relates to the leaders in force.
@@ -51,7 +54,7 @@ pub enum Evidence {
     OnTrial,
     /// No blocks come.
     Lull {
-        /// The reply changes most of the slots that have passed empty.
+        /// The reply changes most of the slots that have passed empty, or in a long lull some.
         is_explained: bool,
         /// The RPCs that have stopped answering.
         silent: Vec<String>,
@@ -72,15 +75,24 @@ pub enum Verdict {
 impl Words {
     /// For `leaders` that only this RPC has named.
     pub fn of(rpc: &str, leaders: u64) -> Self {
-        Self { in_force: leaders, all: vec![Word { rpc: rpc.into(), leaders, has_changed: false }] }
+        let word = Word { rpc: rpc.into(), leaders, ..Word::default() };
+        Self { in_force: leaders, all: vec![word] }
+    }
+
+    /// For `leaders` whose giver is unknown. They count as the word of `rpc` until it speaks.
+    pub fn assumed(rpc: &str, leaders: u64) -> Self {
+        let mut words = Self::of(rpc, leaders);
+        words.all[0].is_assumed = true;
+        words
     }
 
     /// Notes that `rpc` names these `leaders`, and says whether they come into force.
     pub fn hear(&mut self, named: &[String], rpc: &str, leaders: u64, by: &Evidence) -> Verdict {
-        let last = self.last_of(rpc);
-        self.all.retain(|it| named.contains(&it.rpc) && (it.rpc != rpc || it.leaders == leaders));
+        let last = self.spoken_by(rpc);
+        self.all.retain(|it| named.contains(&it.rpc) && (it.rpc != rpc || last == Some(leaders)));
         if last != Some(leaders) {
-            self.all.push(Word { rpc: rpc.into(), leaders, has_changed: last.is_some() });
+            let has_changed = last.is_some();
+            self.all.push(Word { rpc: rpc.into(), leaders, has_changed, is_assumed: false });
         }
         let givers = || self.all.iter().filter(|it| it.leaders == self.in_force);
         let verdict = match by {
@@ -115,6 +127,16 @@ impl Words {
     /// Whether an RPC is known to have named wrong leaders for this epoch.
     pub fn show_an_error(&self) -> bool {
         self.all.iter().any(|it| it.has_changed || it.leaders != self.in_force)
+    }
+
+    /// Whether no word outranks the leaders in force.
+    pub fn is_best_in_force(&self, named: &[String]) -> bool {
+        self.best(named) == Some(self.in_force)
+    }
+
+    /// The leaders that `rpc` itself last named.
+    pub fn spoken_by(&self, rpc: &str) -> Option<u64> {
+        self.all.iter().find(|it| it.rpc == rpc && !it.is_assumed).map(|it| it.leaders)
     }
 
     fn last_of(&self, rpc: &str) -> Option<u64> {

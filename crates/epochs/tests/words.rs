@@ -158,3 +158,16 @@ fn an_rpc_that_was_mended_outranks_one_that_turns_wrong_later() {
         }
     }
 }
+
+#[test]
+fn an_rpcs_first_word_is_no_change_from_an_assumed_one() {
+    let named = ["a", "b"].map(String::from);
+    let mut words = Words::assumed("a", 2);
+    assert_eq!(words.hear(&named, "a", RIGHT, &Evidence::None), Verdict::Replace);
+    assert_eq!(words.hear(&named, "b", 2, &Evidence::None), Verdict::Keep);
+
+    let mut words = Words::assumed("a", RIGHT);
+    for (rpc, leaders) in [("b", RIGHT), ("a", RIGHT), ("a", 2)] {
+        assert_eq!(words.hear(&named, rpc, leaders, &Evidence::None), Verdict::Keep);
+    }
+}

@@ -32,6 +32,11 @@ impl RpcUrl {
         self.target().is_some()
     }
 
+    /// Without the query. It may hold a secret.
+    pub fn path(&self) -> String {
+        self.target().map(|it| it.uri.path().into()).unwrap_or_default()
+    }
+
     pub(crate) fn target(&self) -> Option<Target> {
         let whole: Uri = self.0.parse().ok()?;
         let scheme = whole.scheme_str().filter(|scheme| ["http", "https"].contains(scheme))?;

@@ -155,7 +155,11 @@ impl<'a> Follower<'a> {
                     && recheck.try_now(&self.hearing(&slots))
                     && let Err(trouble) = self.fetch_epoch(&present.chain, &slots).await
                 {
-                    tracing::debug!(%trouble, "the stored leaders stay");
+                    tracing::debug!(%trouble, "the RPC's last word stands");
+                    if let Some(word) = self.hearing(&slots).displaced_word() {
+                        let source = Source::Rpc { genesis: present.chain.genesis };
+                        _ = self.hearing(&slots).store(source, &word).await;
+                    }
                 }
             }
         }

@@ -4,6 +4,7 @@
 
 use std::hash::Hasher;
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use keelway_api::Refusal;
@@ -21,6 +22,10 @@ use crate::requests::Request;
 const RECHECK: [Duration; 2] = [Duration::from_secs(4), Duration::from_secs(600)];
 /// Leaders that are tried in a lull have as long to bring a block as the last ones had, within these bounds.
 const TRIAL: [Duration; 2] = [Duration::from_secs(1), Duration::from_secs(4)];
+/// After so long without blocks, even one misnamed leader may be why.
+const LONG_LULL: Duration = Duration::from_secs(30);
+/// A trial waits at most so long for a slot that it changes. That spans the wait between two replies.
+const TRIAL_REACH: Duration = LONGEST_RETRY.saturating_add(SILENT_AFTER);
 /// Longer than one poll can hang.
 const SILENT_AFTER: Duration = Duration::from_secs(10);
 /// So near to its turn, an epoch that an RPC has got wrong is asked for in every slot.
@@ -107,6 +112,12 @@ fn digest<'a>(leaders: impl Iterator<Item = &'a [u8]>) -> u64 {
     digest.finish()
 }
 
+fn changed_slots(stored: &Epoch, reply: &SetEpochRequest) -> Vec<u64> {
+    let own = stored.leaders.iter().map(|(_, key)| &key.0[..]);
+    let pairs = stored.slots.clone().zip(own.zip(leaders_of(reply)));
+    pairs.filter(|(_, (a, b))| a != b).map(|(slot, _)| slot).collect()
+}
+
 impl Hearing<'_> {
     pub fn stored(&self) -> Option<Epoch> {
         let slots = self.slots.start..=self.slots.end - 1;
@@ -123,6 +134,20 @@ impl Hearing<'_> {
         self.words().map_or(Standing::Unheard, |it| it.standing(names, &names[self.rpc]))
     }
 
+    fn has_best_leaders(&self, epoch: &Epoch) -> bool {
+        epoch.words.as_ref().is_some_and(|it| it.is_best_in_force(&self.node.core.rpcs.names))
+    }
+
+    /// The RPC's last word, if it ranks first and a trial has displaced it.
+    pub fn displaced_word(&self) -> Option<Arc<SetEpochRequest>> {
+        let rpcs = &self.node.core.rpcs;
+        let kept = rpcs.displaced.lock().clone()?;
+        let is_it = self.standing() == Standing::Best
+            && kept.first_slot == self.slots.start
+            && self.words()?.spoken_by(&rpcs.names[self.rpc]) == Some(digest(leaders_of(&kept)));
+        is_it.then_some(kept)
+    }
+
     /// What the RPC's `reply` changes in the store, if anything.
     pub async fn judge(&self, reply: &SetEpochRequest) -> Option<Heard> {
         let (names, named) = (&self.node.core.rpcs.names, digest(leaders_of(reply)));
@@ -131,10 +156,10 @@ impl Hearing<'_> {
             return Some(Heard { before: None, words, verdict: Verdict::Keep, takes_reply: true });
         };
         let own = || stored.leaders.iter().map(|(_, key)| &key.0[..]);
-        let pairs = self.slots.clone().zip(own().zip(leaders_of(reply)));
-        let changed = Vec::from_iter(pairs.filter(|(_, (a, b))| a != b).map(|(slot, _)| slot));
+        let changed = changed_slots(&stored, reply);
         // Earlier releases noted no giver.
-        let mut words = stored.words.clone().unwrap_or_else(|| Words::of(&names[0], digest(own())));
+        let mut words =
+            stored.words.clone().unwrap_or_else(|| Words::assumed(&names[0], digest(own())));
         let verdict = words.hear(names, &names[self.rpc], named, &self.evidence(&changed).await);
         let is_damaged = self.node.core.epochs().is_damaged(&stored);
         let stake = reply.validators.iter().fold(0, |sum, it| it.stake.saturating_add(sum));
@@ -149,15 +174,21 @@ impl Hearing<'_> {
         let first_slot = self.slots.start;
         while let Some(heard) = self.judge(reply).await {
             let verdict = heard.verdict;
-            if verdict == Verdict::Try {
+            let displaced = self.stored().filter(|_| verdict == Verdict::Try);
+            let trial = displaced.as_ref().map(|it| self.trial_length(&changed_slots(it, reply)));
+            if let Some(best) = displaced.filter(|it| self.has_best_leaders(it)) {
+                *self.node.core.rpcs.displaced.lock() =
+                    Some(Arc::new(best.with_counts_for_stakes()));
+            }
+            if let Some(lasts) = trial {
                 // Others see the new leaders before this call returns.
-                self.begin_trial();
+                self.begin_trial(lasts);
             }
             if !self.node.add_rpcs_epoch(source, reply.clone(), heard).await? {
                 continue;
             }
-            if verdict == Verdict::Try {
-                self.begin_trial();
+            if let Some(lasts) = trial {
+                self.begin_trial(lasts);
             }
             if verdict != Verdict::Keep && self.slot >= first_slot {
                 *self.node.core.rpcs.in_force_since.lock() = Instant::now();
@@ -196,7 +227,8 @@ impl Hearing<'_> {
         let answered = rpcs.answered.lock();
         let silent = rpcs.names.iter().zip(&*answered).filter(|it| it.1.elapsed() > SILENT_AFTER);
         Evidence::Lull {
-            is_explained: 2 * explained > empty.end.saturating_sub(empty.start),
+            is_explained: 2 * explained > empty.end.saturating_sub(empty.start)
+                || self.wait_in_long_lull(changed).is_some(),
             silent: silent.map(|it| it.0.clone()).collect(),
         }
     }
@@ -211,9 +243,23 @@ impl Hearing<'_> {
         Some(empty.start.max(since).max(start)..empty.end)
     }
 
-    fn begin_trial(&self) {
+    /// In a long lull in which a `changed` slot has passed empty, the time until the next, if that is near.
+    fn wait_in_long_lull(&self, changed: &[u64]) -> Option<Duration> {
+        let (empty, pace) = (self.lull()?, self.node.core.window().pace);
+        let (past, coming) = changed.split_at(changed.partition_point(|&it| it <= self.slot));
+        let wait = pace.time_of(coming.first()? - self.slot);
+        let is_long = pace.time_of(empty.end.saturating_sub(empty.start)) >= LONG_LULL;
+        (is_long && wait <= TRIAL_REACH && past.iter().any(|it| empty.contains(it))).then_some(wait)
+    }
+
+    fn trial_length(&self, changed: &[u64]) -> Duration {
         let empty = self.lull().map_or(0, |it| it.end.saturating_sub(it.start));
         let lasts = self.node.core.window().pace.time_of(empty).clamp(TRIAL[0], TRIAL[1]);
+        // The chain may be slower than its pace says.
+        lasts + self.wait_in_long_lull(changed).unwrap_or_default() * 5 / 4
+    }
+
+    fn begin_trial(&self, lasts: Duration) {
         *self.node.core.rpcs.trial_ends.lock() = Some(Instant::now() + lasts);
     }
 

@@ -1,11 +1,12 @@
 //! What the followers of a node's RPCs share.
 
-use std::sync::OnceLock;
+use std::sync::{Arc, OnceLock};
 use std::time::Instant;
 
-use keelway_api::proto::RpcStatus;
+use keelway_api::proto::{RpcStatus, SetEpochRequest};
 use keelway_rpc::RpcUrl;
 use parking_lot::Mutex;
+use twox_hash::XxHash3_64;
 
 pub struct Rpcs {
     /// In the order of the setting.
@@ -20,6 +21,8 @@ pub struct Rpcs {
     pub(super) in_force_since: Mutex<Instant>,
     /// When the last trial of leaders is over.
     pub(super) trial_ends: Mutex<Option<Instant>>,
+    /// The best leaders that a trial last displaced. Their RPC may not send them again.
+    pub(super) displaced: Mutex<Option<Arc<SetEpochRequest>>>,
 }
 
 impl Rpcs {
@@ -29,9 +32,16 @@ impl Rpcs {
             trouble: "it has not answered yet".into(),
             ..RpcStatus::default()
         };
+        let stem = |url: &RpcUrl| {
+            if urls.iter().all(|it| it.to_string() != url.to_string() || it.path() == url.path()) {
+                return url.to_string();
+            }
+            // Too few bits to give away a token in the path.
+            format!("{url}/{:04x}", XxHash3_64::oneshot(url.path().as_bytes()) & 0xffff)
+        };
         let name = |(place, url): (usize, &RpcUrl)| {
-            let namesakes = urls[..place].iter().filter(|it| it.to_string() == url.to_string());
-            format!("{url} {}", namesakes.count())
+            let namesakes = urls[..place].iter().filter(|it| stem(it) == stem(url));
+            format!("{} {}", stem(url), namesakes.count())
         };
         Self {
             statuses: Mutex::new(urls.iter().map(unheard).collect()),
@@ -40,6 +50,7 @@ impl Rpcs {
             answered: Mutex::new(vec![Instant::now(); urls.len()]),
             in_force_since: Mutex::new(Instant::now()),
             trial_ends: Mutex::default(),
+            displaced: Mutex::default(),
         }
     }
 }

@@ -240,9 +240,12 @@ impl<H: Host> Desk<H> {
         let members =
             list.peers().choose_multiple(&mut ChaCha8Rng::seed_from_u64(draw), TRAIL_CONTACTS);
         // In a loop, an upstream is an observer too, and those may be a secret.
-        let is_fed =
-            |it: &UpstreamReport| it.key.is_some_and(|key| self.directory.has_observer(&key));
-        contacts.extend(self.upstreams().filter(|it| !is_fed(it)).map(|it| it.address));
+        let private = self.node.places.as_ref().filter(|it| !it.are_public());
+        let is_secret = |it: &UpstreamReport| {
+            it.key.is_some_and(|key| self.directory.has_observer(&key))
+                || private.is_some_and(|places| it.key.is_none_or(|key| places.allow_key(&key)))
+        };
+        contacts.extend(self.upstreams().filter(|it| !is_secret(it)).map(|it| it.address));
         contacts.extend(members.filter(|it| !keys.contains(&it.identity)).map(|it| it.address));
         contacts.retain(|&it| may_refer(asker.ip(), it));
         contacts.truncate(TRAIL_CONTACTS);

@@ -383,7 +383,7 @@ impl Following {
                 let _turn = self.store_turn.lock().await;
                 host.store_moves(self.whereabouts.moves()).await;
             }
-            if self.whereabouts.note_readiness(upstream, !welcome.quality.is_cut_off()) {
+            if self.whereabouts.note_readiness(upstream, welcome.whole_quality()) {
                 return Err(io::Error::other("it is not ready, or is cut off"));
             }
             let party = Party { identity: call.key, ticket_key: welcome.ticket_key, address: None };

@@ -18,9 +18,9 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
 
 use super::call::{Call, welcome_in, wrong_answer};
-use crate::Upstream;
 use crate::address::may_refer;
 use crate::message::{Ask, Beacon, Follow, Told, Trail};
+use crate::{Quality, Upstream};
 
 /// The least time between two rounds of calls to a lost upstream's contacts.
 const SEARCH_GAP: Duration = Duration::from_secs(1);
@@ -45,7 +45,9 @@ struct Named {
     leads: BTreeMap<SocketAddr, (u64, Option<SocketAddr>)>,
     /// Since when the node at `held` is not ready.
     unready_since: Option<Instant>,
-    /// Another node that has one of its keys, is ready and has a place. It is called next.
+    /// Since when no fragments come to that node.
+    idle_since: Option<Instant>,
+    /// Another node that has one of its keys, is of more use and has a place. It is called next.
     better: Option<SocketAddr>,
 }
 
@@ -102,6 +104,7 @@ impl Whereabouts {
                 shunned: BTreeMap::new(),
                 leads: BTreeMap::new(),
                 unready_since: None,
+                idle_since: None,
                 better: None,
             }
         };
@@ -214,8 +217,11 @@ impl Whereabouts {
     }
 
     /// Takes what `upstream` says in a welcome. Returns whether to leave that node for a better one.
-    pub fn note_readiness(&self, upstream: Upstream, is_ready: bool) -> bool {
+    pub fn note_readiness(&self, upstream: Upstream, quality: Quality) -> bool {
+        let is_ready = !quality.is_cut_off();
         let note = |it: &mut Named| {
+            it.idle_since =
+                (!quality.is_receiving).then(|| it.idle_since.unwrap_or_else(Instant::now));
             if is_ready || it.unready_since.is_none() {
                 (it.unready_since, it.search, it.better) =
                     ((!is_ready).then(Instant::now), None, None);
@@ -237,6 +243,11 @@ impl Whereabouts {
             it.better.is_none()
                 && it.unready_since.is_some_and(|at| at.elapsed() > UNREADY_PATIENCE)
         };
+        let is_idle =
+            |it: &mut Named| it.idle_since.is_some_and(|at| at.elapsed() > UNREADY_PATIENCE);
+        let is_better = |other: Quality| {
+            !other.is_cut_off() || other.is_receiving && self.with(upstream, is_idle) == Some(true)
+        };
         loop {
             sleep(SEARCH_GAP).await;
             let keys = self.with(upstream, |it| is_due(it).then(|| it.keys())).flatten();
@@ -252,7 +263,7 @@ impl Whereabouts {
                     && !is_of_another(&self.all.lock(), upstream, &call)
                     && let Ok(welcome) =
                         call.ask(&Ask::Follow(Follow::default())).await.and_then(welcome_in)
-                    && !welcome.quality.is_cut_off()
+                    && is_better(welcome.whole_quality())
                 {
                     self.with(upstream, |it| it.better = Some(call.address));
                     break;
@@ -283,7 +294,7 @@ impl Whereabouts {
             it.held = None;
             // A long search beside an unready node must not slow the one for a lost node.
             it.search.take_if(|_| it.unready_since.is_some());
-            it.unready_since = None;
+            (it.unready_since, it.idle_since) = (None, None);
         });
     }
 

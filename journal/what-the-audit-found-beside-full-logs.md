@@ -19,3 +19,7 @@ We followed the first violations of each kind, and not all of them. The three of
 The audit could also hold more than four fetches at one node, since its consumers fetch `late` blocks too. It then rightly got `busy`. They now take turns.
 
 `caught-up` now also takes a status that says ready for an answer. With these changes, `sized-log` had no violation of it.
+
+## Taken back
+
+Bug 3805's fix lost blocks, and a model that read the changes to `caught-up` and `fetch` (a26c5bec) found both looser. So those are out again, with the turns for fetches. Only the consumer that reads on stays.

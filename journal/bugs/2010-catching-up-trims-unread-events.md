@@ -14,7 +14,7 @@ Found by a model following the journal's leads, at 6c29d806. It is what was left
 2. A follower's ancestors were logged with no regard for any place.
 3. The distance to the trim was counted in segments of the usual size. In a small log, one commit can be larger than a segment.
 
-**Fix.** Every place is stored. The distance is counted in the sizes of the files, as the trim counts it. Catching up and ancestors both go by that one figure, and an ancestor that has no room waits for it, since bug 3044.
+**Fix.** Every place is stored. The distance is counted in the sizes of the files, as the trim counts it. Catching up and ancestors both go by that one figure, and an ancestor that has no room is given unlogged.
 The time is 30 s again, at the cost that bug 994 describes. The first form of this fix bred bugs [3030](3030-unlogged-ancestor-has-wrong-bytes.md) and [3031](3031-many-places-push-out-the-far-one.md).
 
 **Cost.** A small synced write whenever a subscriber moves to another segment, at most once a second.

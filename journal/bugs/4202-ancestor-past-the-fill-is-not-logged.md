@@ -1,6 +1,6 @@
 # 4202: an ancestor that repair is not fetching comes unlogged
 
-Status: fixed
+Status: open
 
 Found by a model whose test for [3044](3044-ancestors-without-room-are-not-logged.md) failed in one run of three.
 
@@ -8,8 +8,8 @@ Found by a model whose test for [3044](3044-ancestors-without-room-are-not-logge
 
 **Cause.** The log takes a slot behind the window only once it has ended, or while repair is fetching it. Repair stops at half of the log, and needs a moment to begin. Any other slot passed for one that the log can't take.
 
-**Fix.** An ancestor whose slot the log lacks is fetched whole. The window then admits that slot while it is being logged. A search in vain admits nothing.
+**What was tried (c5c6ccf6).** The window admitted any lacking ancestor's slot while it was being logged. Removed for [bug 4203](4203-ancestors-overwrite-the-log.md).
 
-**Cost.** A follower's ancestors can take more than half of the log.
+**A fix to try.** The same, with ancestors charged to the half of the log that an outage may take. Past that half they would still come unlogged.
 
-**Tests.** `idle_subscriber_makes_blocks_undurable.py tail=0 missed=28`, and the test of bug 3044.
+**Test.** `idle_subscriber_makes_blocks_undurable.py tail=0 missed=28`.

@@ -24,7 +24,7 @@ Waiting costs time and trimming costs events, so the node waits.
 Now only a subscriber that resumes half the log behind is let in, and only for the events from before the start. Blocks behind the window also leave the window its room, so they can't cause the wait.
 
 The wait also lost blocks where logs are short, which is [bug 4201](4201-wait-for-a-place-outlasts-the-peers-logs.md), and held up new ones, which is [bug 4210](4210-new-blocks-wait-for-a-place.md).
-[The audit's violations](../what-the-audit-found-beside-full-logs.md) are traced one by one.
+[The audit's violations](../what-the-audit-found-beside-full-logs.md) are partly traced.
 
 **What is left.** The wait itself, of up to 30 s, for a place that live blocks leave in the log. No design ends that. In the script, the place and the window take 47 blocks, and `log-limit` has room for 37.
 Until the 30 s are over, the node can't tell this subscriber from one that calls at the last moment. Files beside the log would not help, since fetched blocks count against the same limit.

@@ -1,6 +1,5 @@
 //! What a node tells its consumers' subscriptions, and who may open one.
 
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -52,7 +51,6 @@ pub struct Feed {
     places: Arc<Places>,
     /// While the node catches up, one cursor is looked up at a time.
     look_ups: Arc<Semaphore>,
-    released_below: Arc<AtomicU64>,
     present: Arc<OnceLock<Box<dyn Fn() -> Present + Send + Sync>>>,
 }
 
@@ -73,7 +71,6 @@ impl Feed {
             consumers: Arc::default(),
             places: Arc::default(),
             look_ups: Arc::new(Semaphore::new(1)),
-            released_below: Arc::default(),
             present: Arc::default(),
         }
     }
@@ -177,12 +174,6 @@ impl Feed {
         });
     }
 
-    /// Gives the events below `seq` to calls with a cursor or a slot, though the node is catching up.
-    /// Call it before the log trims those. Other calls are owed none of them.
-    pub fn release_below(&self, seq: u64) {
-        self.released_below.store(seq, Relaxed);
-    }
-
     /// Refuses new consumers, and ends each subscription once it has had all events.
     pub fn close(&self) {
         self.serving.send_modify(|serving| *serving = Err(Refusal::Stopping));
@@ -270,15 +261,14 @@ impl Feed {
             (true, true) => IfTooOld::Fill,
         };
         let (heartbeats, start) = (request.heartbeats, Start::from(request));
-        let withheld_from = match (self.check_serving(), &start) {
+        let old_seqs_end = match (self.check_serving(), &start) {
             (Err(Refusal::CatchingUp(_)), Start::Cursor(cursor)) if caller.steers() => {
                 self.end_of_events_at_risk(cursor.clone()).await
             }
-            (Err(Refusal::CatchingUp(_)), Start::Cursor(_) | Start::Slot(_)) => self.released_end(),
             _ => None,
         };
         match self.check_serving() {
-            Err(Refusal::CatchingUp(_)) if withheld_from.is_some() => {}
+            Err(Refusal::CatchingUp(_)) if old_seqs_end.is_some() => {}
             serving => serving?,
         }
         let consumer = self.consumers.admit(caller, false)?;
@@ -303,7 +293,7 @@ impl Feed {
             self.serving.subscribe(),
             consumer,
             heartbeats,
-            withheld_from,
+            old_seqs_end,
         ))
     }
 
@@ -321,29 +311,17 @@ impl Feed {
         &self.places
     }
 
-    fn released_end(&self) -> Option<u64> {
-        Some(self.released_below.load(Relaxed)).filter(|&end| end > 0)
-    }
-
-    /// Spares the cursor's place, and says up to which event it may read while the node catches up.
-    /// That may need the room of a consumer that is half the log behind, which therefore gets what was
-    /// logged before this start.
+    /// Catching up may need the room of a consumer that is half the log behind. That one may read what was
+    /// logged before this start, which ends at the number returned. Any other only has its place spared.
     async fn end_of_events_at_risk(&self, cursor: String) -> Option<u64> {
-        let log = self.log.clone();
-        if log.stall().is_some() {
-            return self.released_end();
-        }
+        let log = Some(self.log.clone()).filter(|log| log.stall().is_none())?;
         // Consumers retry in step, so without a queue the same one could be passed over each time.
         let _turn = self.look_ups.acquire().await;
         let look_up = keelway_pool::run(Queue::Host, move || place_of_cursor(&log, &cursor));
-        let Some(CursorPlace { segment, old_seqs, name }) = look_up.await else {
-            return self.released_end();
-        };
-        let room = self.log.room();
+        let (CursorPlace { segment, old_seqs, name }, room) = (look_up.await?, self.log.room());
         self.places.note_refused(NamedPlace { segment, name });
         let unread = room.sealed_bytes_from(segment) + u64::from(self.log.end().offset());
-        let old_end = (unread >= room.capacity_bytes() / 2).then_some(old_seqs.end);
-        old_end.max(self.released_end()).filter(|&end| old_seqs.start < end)
+        (unread >= room.capacity_bytes() / 2 && !old_seqs.is_empty()).then_some(old_seqs.end)
     }
 
     pub(crate) fn check_serving(&self) -> Result<(), Refusal> {

@@ -111,7 +111,7 @@ impl Subscriber {
         }
     }
 
-    /// Ends the call at the first event that is withheld, unless the node has caught up by then.
+    /// Ends the call at the first event of this run, unless the node has caught up by then.
     fn withhold(&mut self, batch: &mut EventBatch, next_seq: u64) -> Result<(), Refusal> {
         let Some(first) = self.withheld_from.take_if(|first| next_seq >= *first) else {
             return Ok(());

@@ -96,6 +96,8 @@ pub struct Readiness {
     pub mark_is_logged: bool,
     /// What the cluster has to say against it.
     pub peers: Result<(), String>,
+    /// Subscriptions don't wait for `peers`, since the log would trim what they have yet to read.
+    pub serves_early: bool,
     /// No call of a consumer waits for `peers`, since those wait for an epoch from the host, or have all gone.
     pub serves_all_calls: bool,
     /// Why the node is not up to date. Consumers are served all the same.
@@ -105,6 +107,10 @@ pub struct Readiness {
 impl Readiness {
     pub fn verdict(&self) -> Result<(), String> {
         self.may_serve().and(self.peers.clone()).and_then(|()| self.lag.clone().map_or(Ok(()), Err))
+    }
+
+    pub fn may_subscribe(&self) -> Result<(), String> {
+        if self.serves_early && self.mark_is_logged { Ok(()) } else { self.may_serve() }
     }
 
     pub fn may_serve(&self) -> Result<(), String> {
@@ -260,7 +266,7 @@ impl Core {
     pub fn change_readiness(&self, change: impl FnOnce(&mut Readiness)) {
         let mut readiness = self.readiness.lock();
         change(&mut readiness);
-        self.feed.set_readiness(readiness.may_serve());
+        self.feed.set_readiness(readiness.may_subscribe());
     }
 
     /// Has the workers stop, which the other threads then follow. Only the first failure is kept.

@@ -9,13 +9,11 @@ use keelway_api::{Follower, Refusal, Turn, WaitingBlock};
 use keelway_pool::{Queue, run};
 use keelway_transfer::{Plan, Report};
 
-use crate::core::Core;
 use crate::unread::room;
 use crate::{NodeHandle, fetch};
 
 /// Repair usually has the block by then, and needs only the sets that the log lacks.
 const HEAD_START_OF_REPAIR: Duration = Duration::from_millis(250);
-const ROOM_POLL: Duration = Duration::from_millis(100);
 
 impl NodeHandle {
     /// Gives every block from the inventory's lowest slot on, and their ancestors, but for what it lists.
@@ -33,10 +31,11 @@ pub fn check_caught_up(node: &NodeHandle) -> Result<(), Refusal> {
     node.core.readiness.lock().may_serve().map_err(Refusal::CatchingUp)
 }
 
-/// Returns the block only if the log can't take it. Otherwise it has the block logged, so that
+/// Returns the block only if the log can't take it, or has no room for it. Otherwise it has the block logged, so that
 /// the follower gets it from there once it is durable.
 pub async fn find_ancestor(node: NodeHandle, (slot, id): BlockName) -> Option<WaitingBlock> {
-    if !can_log(&node, (slot, id)).await? {
+    let has_room = |bytes| room::for_ancestors(&node.core).is_none_or(|room| bytes < room);
+    if !can_log(&node, (slot, id)).await? || !has_room(0) {
         return search(&node, (slot, id)).await;
     }
     tokio::time::sleep(HEAD_START_OF_REPAIR).await;
@@ -48,37 +47,15 @@ pub async fn find_ancestor(node: NodeHandle, (slot, id): BlockName) -> Option<Wa
     if draft.wanted().is_some() {
         return None;
     }
-    if !node.cluster.can_log_fetched() {
+    let whole = draft.clone();
+    let bytes = run(Queue::Host, move || whole.size().1).await;
+    if !has_room(bytes) || !node.cluster.can_log_fetched() {
         // This draft has the sets as the log stores them, which is of no use to a caller.
         drop(draft);
         return search(&node, (slot, id)).await;
     }
-    let whole = draft.clone();
-    let bytes = run(Queue::Host, move || whole.size().1).await;
-    while room::holds_ancestor(&node.core, bytes) {
-        (!node.core.is_stopping()).then_some(())?;
-        tokio::time::sleep(ROOM_POLL).await;
-    }
-    let _admitted = Admitted::new(&node.core, slot);
     node.cluster.log_fetched(draft).await;
     None
-}
-
-/// Has the log take the sets of a slot behind the window, though repair may not be fetching that far.
-struct Admitted<'a>(&'a Core, u64);
-
-impl<'a> Admitted<'a> {
-    fn new(core: &'a Core, slot: u64) -> Self {
-        core.tip.lock().hold_for_ancestor(slot);
-        core.tick_soon();
-        Self(core, slot)
-    }
-}
-
-impl Drop for Admitted<'_> {
-    fn drop(&mut self) {
-        self.0.tip.lock().release_ancestor(self.1);
-    }
 }
 
 /// For a remote reader, which gets the block without its being logged.
@@ -100,13 +77,8 @@ async fn search(node: &NodeHandle, block: BlockName) -> Option<WaitingBlock> {
 /// It answers once all that it saw is durable, or with `None` if the node stops first.
 async fn can_log(node: &NodeHandle, (slot, id): BlockName) -> Option<bool> {
     let (window, archive) = (node.core.window(), node.core.archive.clone());
-    let takes_a_block = node
-        .core
-        .with_ledger(move |ledger| {
-            let sequencer = ledger.sequencer();
-            sequencer.takes_block(slot, window) || sequencer.lacking(window).contains(slot)
-        })
-        .await?;
+    let takes_a_block =
+        node.core.with_ledger(move |ledger| ledger.sequencer().takes_block(slot, window)).await?;
     // A slot whose block is torn takes only that block.
     Some(takes_a_block && !run(Queue::Host, move || archive.has_torn_rival(slot, id)).await)
 }

@@ -296,9 +296,9 @@ impl LedgerThread {
                     core.feed.committed_in_bulk()
                 }
             }
+            core.unread.note_commit(&logged);
             self.forwarding.note_commit(&logged);
             core.history.lock().note_commit(&logged, &self.ledger, sync_time, now);
-            core.unread.note_commit(&logged);
             if logged.iter().any(|logged| matches!(logged.record, Record::Started { .. })) {
                 core.change_readiness(|readiness| readiness.mark_is_logged = true);
             }

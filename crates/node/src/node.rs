@@ -469,6 +469,7 @@ fn open(
         readiness: Mutex::new(Readiness {
             mark_is_logged: false,
             peers: Ok(()),
+            serves_early: false,
             serves_all_calls: false,
             lag: None,
         }),

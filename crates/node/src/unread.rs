@@ -28,7 +28,6 @@ pub struct Unread {
     /// What the file says. It is locked while the disk is waited for.
     stored: Mutex<Option<Position>>,
     stored_places: Mutex<Vec<NamedPlace>>,
-    ancestors_wait: Mutex<room::AncestorsWait>,
 }
 
 impl Unread {
@@ -39,12 +38,7 @@ impl Unread {
         let from = stored.map_or(log_end, |stored| stored.min(log_end));
         let places = read(folder, PLACES_FILE_NAME).unwrap_or_default();
         let stored_places = Vec::from_iter(places.split_whitespace().flat_map(parse_place)).into();
-        Self {
-            from: Some(from).into(),
-            stored: stored.into(),
-            stored_places,
-            ancestors_wait: Mutex::default(),
-        }
+        Self { from: Some(from).into(), stored: stored.into(), stored_places }
     }
 
     /// Where the last run's consumers were, until the file is written again.
@@ -54,10 +48,6 @@ impl Unread {
 
     pub fn from(&self) -> Option<Position> {
         *self.from.lock()
-    }
-
-    pub fn count_from(&self, end: Position) {
-        self.from.lock().iter_mut().for_each(|from| *from = end);
     }
 
     /// A new range needs its set, which may have been logged long before.

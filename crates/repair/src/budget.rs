@@ -2,7 +2,7 @@
 //!
 //! One outage may take half of the log. Only logged bytes spend that: the size in an offer is a
 //! peer's word, and decides about that offer alone. Live blocks can't be held back, so a node that
-//! is still catching up lets consumers read before its log wraps. A spent budget is renewed once the
+//! is still catching up lets consumers in before its log wraps. A spent budget is renewed once the
 //! window has moved on, if consumers have read what it brought.
 //!
 //! A node that has just started waits for the consumers whose places it remembers, before it fetches
@@ -83,11 +83,7 @@ pub(super) struct FillBudget {
     /// The tip when an outage was last found to be spent, unless more of one has come since.
     spent_at_tip: Option<u64>,
     /// Since when consumers may read.
-    serving_since: Option<Duration>,
-    /// They may read only what the log was about to trim.
-    is_serving_early: bool,
-    /// As of the last step.
-    pub is_wrapping: bool,
+    pub serving_since: Option<Duration>,
     /// By then, each consumer that was waiting for the node to start has called.
     first_calls_by: Duration,
     live: LiveGrowth,
@@ -223,13 +219,10 @@ impl FillBudget {
         }
     }
 
-    /// Gives consumers a head start when the node has caught up, and each time that they must not wait for that.
+    /// Lets consumers in if the node has caught up, or if they must not wait for that.
     pub fn judge_serving(&mut self, has_caught_up: bool, view: &View, now: Duration) {
-        self.is_wrapping = view.logged_bytes.is_some_and(|unread| is_wrapping(unread, view));
-        if !has_caught_up && !self.is_wrapping {
-            self.serving_since.take_if(|since| now >= *since + CONSUMERS_HEAD_START);
-        } else if self.serving_since.is_none() {
-            (self.serving_since, self.is_serving_early) = (Some(now), !has_caught_up);
+        if has_caught_up || view.logged_bytes.is_some_and(|unread| is_wrapping(unread, view)) {
+            self.serving_since.get_or_insert(now);
         }
     }
 
@@ -293,8 +286,7 @@ impl FillBudget {
             growth.is_some_and(|(kept, growth)| is_wrapping(kept + growth, view));
         // Its own size is left out here, or the log would never reach the mark that lets consumers in.
         let is_due = view.logged_bytes.is_some_and(|unread| is_wrapping(unread + open, view));
-        let has_released = self.is_serving_early && self.serving_since.is_some();
-        is_due || has_released || (outruns_first_calls && now < self.first_calls_by)
+        is_due || (outruns_first_calls && now < self.first_calls_by)
     }
 
     /// The fill is still at work on `slot`, however long that takes.

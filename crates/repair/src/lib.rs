@@ -215,10 +215,10 @@ impl Repairer {
         self.catch_up.as_ref().map_or(&Readiness::Ready, |catch_up| &catch_up.readiness)
     }
 
-    /// Whether consumers may read what is logged by now. They may before the node is ready, if its log
-    /// would otherwise trim events that they have had no chance to read.
+    /// Whether consumers may subscribe. They may before the node is ready, if its log would
+    /// otherwise trim events that they have had no chance to read.
     pub fn serves_consumers(&self) -> bool {
-        self.serves_all_calls() || self.budget.is_wrapping
+        self.budget.serving_since.is_some()
     }
 
     /// Whether consumers may also follow, fetch and read history. They may before the node is ready, if

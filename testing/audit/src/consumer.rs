@@ -39,7 +39,6 @@ pub struct Link {
     /// The validator sets no tip.
     pub host_is_silent: AtomicBool,
     pub prompt: Mutex<Place>,
-    pub fetch_turns: fetcher::Turns,
 }
 
 impl Link {
@@ -235,8 +234,6 @@ impl Consumer {
         }
         self.note(opened_us, Seen::Opened { run, log_changed: batch.log_changed });
         let (hang_up_us, mut taken) = (opened_us + self.rng.random_range(0..SECOND), 0);
-        // A call can open before the node has caught up, but gets no later event until then.
-        let mut caught_up_us = None;
         loop {
             let at_us = now_us();
             for mut event in batch.events {
@@ -250,12 +247,7 @@ impl Consumer {
                 taken += 1;
                 match self.role {
                     Role::Visitor if taken > 1500 || at_us > hang_up_us => return Ok(After::Leave),
-                    Role::Newcomer
-                        if logged_us > opened_us
-                            && logged_us > *caught_up_us.get_or_insert(at_us) =>
-                    {
-                        return Ok(After::Leave);
-                    }
+                    Role::Newcomer if logged_us > opened_us => return Ok(After::Leave),
                     _ if self.draining() => {}
                     Role::Fickle | Role::Nomad
                         if at_us > hang_up_us && self.rng.random_bool(0.3) =>

@@ -7,7 +7,6 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
-use tokio::sync::Semaphore;
 use tokio::task::{JoinHandle, JoinSet};
 use tokio::time::sleep;
 use tonic::{Code, Status};
@@ -22,15 +21,6 @@ use crate::wire::Root;
 /// The most that the API allows.
 pub const AT_ONCE: usize = 4;
 const REST: Duration = Duration::from_secs(3);
-
-/// The node counts the fetches of a whole process, so those of `late` blocks must queue with the rest.
-pub struct Turns(Semaphore);
-
-impl Default for Turns {
-    fn default() -> Self {
-        Self(Semaphore::new(AT_ONCE))
-    }
-}
 
 /// Asks one node for several blocks at once, again and again.
 pub struct Fetchers {
@@ -70,7 +60,7 @@ async fn run(
             let Some((&slot, signed)) = newest else { continue };
             let (link, id) = (link.clone(), signed.sets.last().expect("it has sets").root);
             let sizes: Vec<_> = signed.sets.iter().map(|set| set.bytes).collect();
-            round.spawn(async move { fetch_beside_trims(&link, slot, id, &sizes, stall).await });
+            round.spawn(async move { fetch(&link, slot, id, &sizes, stall).await });
         }
         fetches.extend(round.join_all().await);
         sleep(REST).await;
@@ -78,29 +68,8 @@ async fn run(
     fetches
 }
 
-/// A fetch holds no trim back, so a block that goes while it is read ends its call with `busy`.
-/// That counts as `not_found` if the next call says so, and is then judged as of the first call.
-async fn fetch_beside_trims(
-    link: &Link,
-    slot: u64,
-    id: Root,
-    sizes: &[usize],
-    stall: Duration,
-) -> Fetch {
-    let first = fetch(link, slot, id, sizes, stall).await;
-    let is_refused = |it: &Fetch, name| matches!(&it.answer, Err(Some(got)) if got == name);
-    if is_refused(&first, "busy") {
-        let second = fetch(link, slot, id, sizes, Duration::ZERO).await;
-        if is_refused(&second, "not_found") {
-            return Fetch { time: first.time, ..second };
-        }
-    }
-    first
-}
-
 /// `sizes` are those of the block's sets. With none, the node's own are taken. The caller stalls after the first part.
 pub async fn fetch(link: &Link, slot: u64, id: Root, sizes: &[usize], stall: Duration) -> Fetch {
-    let _turn = link.fetch_turns.0.acquire().await;
     let asked_us = now_us();
     let read = async {
         let reply = link.client().fetch_block(FetchBlockRequest { slot, id: id.into() }).await?;

@@ -188,9 +188,6 @@ impl Node {
             }
             if let Some(status) = &status {
                 self.run().up_us.get_or_insert(now_us());
-                if status.ready {
-                    self.run().ready_us.get_or_insert(now_us());
-                }
                 if status.ready || !ready {
                     return Ok(());
                 }

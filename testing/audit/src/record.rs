@@ -229,8 +229,6 @@ pub struct Run {
     pub started_us: u64,
     /// When it first answered, if it did.
     pub up_us: Option<u64>,
-    /// When it was first seen to be ready.
-    pub ready_us: Option<u64>,
     /// It could reach no peer at first.
     pub began_cut_off: bool,
     /// How far its clock was ahead.

@@ -45,8 +45,7 @@ async def case(net):
     await sleep(4)
     await net.start([node])
     follower = Reader(node, "follow", "--from-slot", missed[0])
-    # The log has no room for them during the 30 s in which the place is spared.
-    assert await until(lambda: all(follower.of(s, "block") for s in missed), 30 + 25)
+    assert await until(lambda: all(follower.of(s, "block") for s in missed), 25)
     await sleep(3)
     await node.stop()
     await holder.stop()

@@ -67,9 +67,7 @@ async def case(net):
 
     follower = asyncio.ensure_future(follow())
     net.heal()
-    # After a start, the log has no room for them during the 30 s in which the place is spared.
-    patience = 25 if is_cut else 30 + 25
-    await until(lambda: follower.done() or all(it.slot in sizes for it in missed), patience)
+    await until(lambda: follower.done() or all(it.slot in sizes for it in missed), 25)
     lacking = [it.slot for it in missed if it.slot not in sizes]
     signed = {slot: b"".join(net.signed[slot].payloads) for slot in sizes}
     wrong = [s for s in sizes if data[s] != signed[s] or sizes[s] != len(signed[s])]

@@ -149,8 +149,9 @@ impl Host for PeerHost {
                 );
                 self.core.change_readiness(|readiness| readiness.serves_all_calls = true);
             }
-        } else if serves_early && self.core.readiness.lock().mark_is_logged {
-            self.log_room.release();
+        } else if serves_early && !self.core.readiness.lock().serves_early {
+            tracing::warn!("serving consumers before catching up, since the log is about to wrap");
+            self.core.change_readiness(|readiness| readiness.serves_early = true);
         }
         let lag = repairer.lag().map(ToString::to_string);
         let before = std::mem::replace(&mut self.core.readiness.lock().lag, lag.clone());

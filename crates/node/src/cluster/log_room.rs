@@ -41,16 +41,6 @@ impl LogRoom {
         view.consumers_keep_up = self.consumers_keep_up();
     }
 
-    /// Lets consumers read on to the log's present end, and counts what is unread from there.
-    pub fn release(&self) {
-        self.core.unread.count_from(self.core.reader.end());
-        let next_seq = self.core.history.lock().log.next_seq;
-        self.core.feed.release_below(next_seq);
-        tracing::warn!(
-            "still catching up and the log is about to wrap, so consumers may read up to here"
-        );
-    }
-
     /// Asks the kernel about each consumer's socket, so the answer is kept for a while.
     fn consumers_keep_up(&self) -> bool {
         let mut last = self.consumers.lock();
@@ -82,7 +72,7 @@ impl LogRoom {
     /// About how much the log has grown since consumers were last able to read it.
     fn logged_bytes(&self) -> u64 {
         let mut from = self.unread_from.lock();
-        *from = self.core.unread.from().unwrap_or(*from);
+        *from = self.core.unread.from().map_or(*from, |it| it.min(*from));
         // In a small log, segments can be larger than usual.
         self.grown_since(*from).max(self.core.reader.room().sealed_bytes_from(from.segment() + 1))
     }

@@ -37,28 +37,10 @@ pub fn for_catching_up(core: &Core) -> Option<u64> {
     Some(before(core, places(core).first()?.segment))
 }
 
-/// Whether a follower's ancestor of this size must wait before it is logged.
-///
-/// Ancestors come faster than live blocks, so a connected consumer gets time to read on, however long
-/// the node has run. That time is bounded, since a slow consumer must not set a follower's pace.
-pub fn holds_ancestor(core: &Core, bytes: u64) -> bool {
-    let reading = core.feed.places().oldest_reading(core.reader.segments().start);
-    let is_in_the_way = reading.is_some_and(|segment| before(core, segment) <= bytes);
-    (is_in_the_way && core.unread.ancestors_wait.lock().goes_on(core.clock.monotonic()))
-        || for_catching_up(core).is_some_and(|room| room <= bytes)
-}
-
-/// When connected consumers were first and last in the way of ancestors.
-#[derive(Default)]
-pub struct AncestorsWait(Option<(Duration, Duration)>);
-
-impl AncestorsWait {
-    fn goes_on(&mut self, now: Duration) -> bool {
-        let recent = self.0.filter(|&(_, last)| now < last + TIME_TO_RETURN);
-        let first = recent.map_or(now, |(first, _)| first);
-        self.0 = Some((first, now));
-        now < first + TIME_TO_RETURN
-    }
+/// An ancestor without room is given unlogged, which delays nobody. So a connected consumer is always spared.
+pub fn for_ancestors(core: &Core) -> Option<u64> {
+    let reading = || core.feed.places().oldest_reading(core.reader.segments().start);
+    for_catching_up(core).or_else(|| Some(before(core, reading()?)))
 }
 
 fn before(core: &Core, segment: u64) -> u64 {
@@ -67,16 +49,4 @@ fn before(core: &Core, segment: u64) -> u64 {
     // The log keeps a spare file, and the consumer may be a segment behind what it was sent.
     let taken = room.sealed_bytes_from(segment.saturating_sub(1)) + newest + usual;
     capacity.saturating_sub(taken + margin_bytes(core))
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_consumer_that_stays_in_the_way_holds_ancestors_up_only_once() {
-        let mut wait = AncestorsWait::default();
-        let waits = [100, 129, 130, 155, 180, 210].map(|it| wait.goes_on(Duration::from_secs(it)));
-        assert_eq!(waits, [true, true, false, false, false, true]);
-    }
 }

@@ -12,7 +12,7 @@ use crate::core::Core;
 /// Brings the files up to date. It waits for the disk.
 pub fn store(core: &Core) -> io::Result<()> {
     let (mut stored, disk) = (core.unread.stored.lock(), &*core.folder.disk);
-    if core.readiness.lock().may_serve().is_ok() {
+    if core.readiness.lock().may_subscribe().is_ok() {
         *core.unread.from.lock() = None;
     }
     let from = core.unread.from();

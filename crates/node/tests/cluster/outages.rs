@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
-use keelway_api::Subscriber;
 use keelway_fragment::{BlockEncoder, BlockPlan, Shape};
 use keelway_node::proto::{FollowKind, Inventory, Kind, Refusal};
 use keelway_node::settings::Size;
@@ -451,53 +450,34 @@ async fn a_node_that_cannot_catch_up_lets_consumers_read_before_it_trims() {
     let mut rig = Rig::new(2);
     rig.settings.log_limit = Size::mib(8);
     rig.start(0);
-    // Over twice what the log holds.
-    let (node, blocks) = (&rig.nodes[&0], chain(TIP - 59..=TIP, 8));
-    let (mut start, mut events) = (Start::Slot(blocks[0].slot), Vec::new());
-    let mut submitted = 0;
-    for _ in 0..3 {
-        let read = events.iter().filter(|it| matches!(it, Kind::Block(_))).count();
-        for end in [read + 10, read + 20] {
-            assert!(matches!(node.subscribe(start.clone()).await, Err(Refusal::CatchingUp(_))));
-            for block in &blocks[std::mem::replace(&mut submitted, end)..end] {
-                node.submit_fragments(block.fragments()).await.unwrap();
-            }
-        }
-        let mut subscriber = until_let_in(&rig, start).await;
-        for new in [Start::Oldest, Start::Live] {
-            assert!(matches!(node.subscribe(new).await, Err(Refusal::CatchingUp(_))));
-        }
-        start = read_until_refused(&mut subscriber, &mut events).await;
+    let (node, blocks) = (&rig.nodes[&0], chain(TIP - 23..=TIP, 8));
+    for block in &blocks[..12] {
+        node.submit_fragments(block.fragments()).await.unwrap();
     }
-    assert_delivered(&events, &blocks[..36]);
+    assert!(node.subscribe(Start::Oldest).await.is_err());
+    for block in &blocks[12..] {
+        node.submit_fragments(block.fragments()).await.unwrap();
+    }
+    until_consumers_are_let_in(&rig).await;
+    // No slot waits for another, so the tip's block need not be the last.
+    let (mut subscriber, mut events) = (node.subscribe(Start::Oldest).await.unwrap(), Vec::new());
+    for block in &blocks {
+        if !events.iter().any(is_block(block.slot)) {
+            events.extend(read_until(&mut subscriber, is_block(block.slot)).await.unwrap());
+        }
+    }
+    assert_delivered(&events, &blocks);
+    assert!(node.readiness().is_err());
 }
 
-/// Node 0 reaches no peer, and must let this consumer read all the same.
-async fn until_let_in(rig: &Rig, start: Start) -> Subscriber {
+/// Node 0 reaches no peer, and must let consumers in all the same.
+async fn until_consumers_are_let_in(rig: &Rig) {
     let (node, since) = (&rig.nodes[&0], Instant::now());
-    loop {
-        if let Ok(subscriber) = node.subscribe(start.clone()).await {
-            assert!(node.readiness().is_err());
-            return subscriber;
-        }
-        assert!(since.elapsed() < PATIENCE, "the consumer is still refused");
+    while node.subscribe(Start::Oldest).await.is_err() {
+        assert!(since.elapsed() < PATIENCE, "consumers are still refused");
         tokio::time::sleep(Duration::from_millis(2)).await;
     }
-}
-
-/// The call must end with `catching_up`. Returns where to resume.
-async fn read_until_refused(subscriber: &mut Subscriber, events: &mut Vec<Kind>) -> Start {
-    let mut cursor = String::new();
-    loop {
-        match tokio::time::timeout(PATIENCE, subscriber.next_batch()).await.unwrap() {
-            Ok(batch) => {
-                events.extend(batch.events.into_iter().flat_map(|it| it.kind));
-                cursor = batch.cursor;
-            }
-            Err(Refusal::CatchingUp(_)) => return Start::Cursor(cursor),
-            Err(refusal) => panic!("{refusal}"),
-        }
-    }
+    assert!(node.readiness().is_err());
 }
 
 #[tokio::test]
@@ -508,16 +488,13 @@ async fn what_an_earlier_run_kept_from_consumers_counts_as_unread() {
     for (run, blocks) in blocks.chunks(12).enumerate() {
         (run > 0).then(|| rig.stop(0));
         rig.start(0);
-        assert!(rig.nodes[&0].subscribe(Start::Slot(TIP)).await.is_err());
+        assert!(rig.nodes[&0].subscribe(Start::Oldest).await.is_err());
         for block in blocks {
             rig.nodes[&0].submit_fragments(block.fragments()).await.unwrap();
         }
     }
-    until_let_in(&rig, Start::Slot(TIP)).await;
+    until_consumers_are_let_in(&rig).await;
     rig.stop(0);
-    let alone = rig.try_start(0, Settings { peers: None, ..rig.settings.clone() }).unwrap();
-    crate::until("it is ready", || alone.status().ready).await;
-    alone.stop().unwrap();
     assert!(!rig.folder.path().join("0/unread").exists());
 }
 
@@ -538,9 +515,9 @@ async fn an_old_set_counts_as_unread_once_catching_up_has_given_its_range() {
     for block in &blocks[12..] {
         rig.nodes[&0].submit_fragments(block.fragments()).await.unwrap();
     }
-    assert!(rig.nodes[&0].subscribe(Start::Slot(TIP)).await.is_err());
+    assert!(rig.nodes[&0].subscribe(Start::Oldest).await.is_err());
     rig.nodes[&0].submit_fragments(first_set).await.unwrap();
-    until_let_in(&rig, Start::Slot(TIP)).await;
+    until_consumers_are_let_in(&rig).await;
 }
 
 #[tokio::test]
@@ -563,10 +540,15 @@ async fn a_consumer_that_is_half_the_log_behind_reads_its_old_events_and_nobody_
     }
     let node = &rig.nodes[&0];
     let (mut subscriber, mut events) = (node.subscribe(behind).await.unwrap(), Vec::new());
-    let cursor = read_until_refused(&mut subscriber, &mut events).await;
+    let (refusal, mut cursor) = (&mut None, String::new());
+    while let Ok(batch) = subscriber.next_batch().await.map_err(|it| *refusal = Some(it)) {
+        events.extend(batch.events.into_iter().flat_map(|it| it.kind));
+        cursor = batch.cursor;
+    }
     assert_delivered(&events, &blocks[..12]);
     assert!(!blocks[12..].iter().any(|it| events.iter().any(is_block(it.slot))));
-    for start in [cursor, Start::Oldest, Start::Live] {
+    assert!(matches!(refusal, Some(Refusal::CatchingUp(_))), "{refusal:?}");
+    for start in [Start::Cursor(cursor), Start::Oldest, Start::Live] {
         assert!(matches!(node.subscribe(start).await, Err(Refusal::CatchingUp(_))));
     }
 }
@@ -613,24 +595,11 @@ async fn catching_up_waits_for_a_consumer_that_was_far_behind_before_the_start()
     let node = &rig.nodes[&0];
     // Polls go on for longer than any consumer that calls all the while would need.
     crate::until("seconds have passed", || node.status().uptime_ms >= 3000).await;
-    let (mut cursor, mut count, since) = (behind, 0, Instant::now());
-    let mut read_on = async || {
-        let mut subscriber = node.subscribe(Start::Cursor(cursor.clone())).await?;
-        while count < blocks.len() {
-            let batch = subscriber.next_batch().await?;
-            count +=
-                batch.events.iter().filter(|it| matches!(it.kind, Some(Kind::Block(_)))).count();
-            cursor = batch.cursor;
-        }
-        Ok(())
-    };
-    // If the peer was ready first, the node is still catching up, and ends the call after its old events.
-    while let Err(refusal) = read_on().await {
-        assert!(
-            matches!(refusal, Refusal::CatchingUp(_)) && since.elapsed() < PATIENCE,
-            "{refusal}"
-        );
-        tokio::time::sleep(Duration::from_millis(2)).await;
+    let mut subscriber = node.subscribe(Start::Cursor(behind)).await.unwrap();
+    let mut count = 0;
+    while count < blocks.len() {
+        let events = subscriber.next_batch().await.unwrap().events;
+        count += events.iter().filter(|it| matches!(it.kind, Some(Kind::Block(_)))).count();
     }
 }
 
@@ -655,27 +624,17 @@ async fn a_followers_ancestors_trim_no_place_of_a_subscriber_that_was_up_to_date
     crate::until("it is ready", || node.status().ready).await;
     let mut follower = node.follow(Inventory::from_slot(blocks[0].slot)).unwrap();
     let (mut count, mut bytes) = (0, BTreeMap::<u64, Vec<u8>>::new());
-    let mut left_off = Some(left_off);
     while count < blocks.len() {
-        let mut is_waiting = false;
         for kind in follower.next_batch().await.unwrap().events.into_iter().flat_map(|it| it.kind) {
             match kind {
                 FollowKind::Range(it) => bytes.entry(it.slot).or_default().extend(it.data),
                 FollowKind::Block(_) => count += 1,
-                FollowKind::Missing(_) => is_waiting = true,
                 _ => {}
-            }
-        }
-        if let Some(cursor) = left_off.take_if(|_| is_waiting || count == blocks.len()) {
-            let resumed = node.subscribe(Start::Cursor(cursor)).await;
-            if node.status().uptime_ms < 30_000 {
-                assert!(resumed.is_ok(), "{:?}", resumed.err());
-                assert!(is_waiting, "the log had no room for all that the follower got");
-            }
-            if let Ok(mut subscriber) = resumed {
-                tokio::spawn(async move { while subscriber.next_batch().await.is_ok() {} });
             }
         }
     }
     assert!(blocks.iter().all(|block| bytes[&block.slot] == block.bytes), "wrong bytes");
+    let resumed = node.subscribe(Start::Cursor(left_off)).await;
+    let is_still_spared = node.status().uptime_ms < 30_000;
+    assert!(resumed.is_ok() || !is_still_spared, "{:?}", resumed.err());
 }

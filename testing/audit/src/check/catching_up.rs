@@ -22,13 +22,11 @@ pub(super) fn first_answers(record: &Record, scenario: &Scenario, findings: &mut
                 Seen::Opened { run, .. } => Some((run, entry.at_us)),
                 _ => None,
             });
-            let Some((run, opened_us)) = opens.next() else { continue };
             // What it read from a later process says nothing of this one.
-            let served_us = served_us(scenario, node, run).filter(|_| opens.all(|it| it.0 == run));
-            let (started_us, Some(served_us)) = (node.runs[run].started_us, served_us) else {
-                continue;
-            };
-            let read_through = life.events().any(|(_, got)| got.unix_us > opened_us.max(served_us));
+            let (Some((run, opened_us)), None) = (opens.next(), opens.next()) else { continue };
+            let (started_us, served_us) =
+                (node.runs[run].started_us, served_us(scenario, node, run));
+            let read_through = life.events().any(|(_, got)| got.unix_us > opened_us);
             let steady = peers().all(|peer| record.nodes[peer].undisturbed(started_us..served_us));
             if !read_through || !steady {
                 continue;
@@ -79,63 +77,44 @@ fn log_at(node: &NodeRecord, run: usize, at_us: u64) -> BTreeMap<u64, &Got> {
         .collect()
 }
 
-/// When `run` first said that it was ready, or told a consumer anything but "catching up" and events that were at risk.
-fn served_us(scenario: &Scenario, node: &NodeRecord, run: usize) -> Option<u64> {
+/// The first event of a call with these entries, if it read only events from before the node's start.
+fn first_if_all_old(entries: &[Entry], started_us: u64) -> Option<u64> {
+    let call = entries.iter().take_while(|it| matches!(it.seen, Seen::Event(_) | Seen::Fetched(_)));
+    let mut logged = call.filter_map(|entry| match &entry.seen {
+        Seen::Event(got) if got.seq > 0 => Some(got),
+        _ => None,
+    });
+    let first = logged.clone().next()?.seq;
+    logged.all(|got| got.unix_us < started_us).then_some(first)
+}
+
+/// When `run` first told any consumer something other than "catching up". One that is half the log behind
+/// may get its events from before the start, since the node needs their room.
+fn served_us(scenario: &Scenario, node: &NodeRecord, run: usize) -> u64 {
     let answers = node.lives.iter().flat_map(|life| {
-        life.entries.iter().enumerate().filter_map(move |(at, it)| match &it.seen {
-            Seen::Opened { run: opened, .. } if *opened == run => {
-                let Some(until_us) = at_risk_until_us(scenario, node, run, life, at) else {
-                    return Some(it.at_us);
+        let has_opened =
+            |at| life.entries[..at].iter().any(|it| matches!(it.seen, Seen::Opened { .. }));
+        life.entries.iter().enumerate().filter(move |&(at, it)| match &it.seen {
+            Seen::Opened { run: opened, log_changed } => {
+                let is_resumed = || has_opened(at) && !log_changed;
+                let rest = &life.entries[at + 1..];
+                let is_far_behind = |seq: u64| {
+                    let log = log_at(node, run, it.at_us);
+                    let unread: usize = log.range(seq..).map(|(_, got)| got.bytes).sum();
+                    // Half of the four fifths that are ranges in a full log.
+                    unread as u64 >= (scenario.log_limit_mib << 20) * 2 / 5
                 };
-                Some(call(life, at).find(|(_, got)| got.unix_us >= until_us)?.0)
+                let first = || first_if_all_old(rest, node.runs[run].started_us);
+                *opened == run && !(is_resumed() && first().is_some_and(is_far_behind))
             }
             // A consumer that stalls may read a refusal long after its process has ended.
-            Seen::Refused { name, .. } if life.role == Role::Newcomer && name == "too_old" => {
-                (node.run_at(it.at_us) == run).then_some(it.at_us)
+            Seen::Refused { name, .. } => {
+                life.role == Role::Newcomer && name == "too_old" && node.run_at(it.at_us) == run
             }
-            _ => None,
+            Seen::Event(_) | Seen::Fetched(_) | Seen::Moved { .. } | Seen::Drained => false,
         })
     });
-    answers.chain(node.runs[run].ready_us).min()
-}
-
-/// The logged events of the call that opened at this entry, and when each came.
-fn call(life: &Life, opened: usize) -> impl Iterator<Item = (u64, &Got)> {
-    let rest = life.entries[opened + 1..].iter();
-    let call = rest.take_while(|it| matches!(it.seen, Seen::Event(_) | Seen::Fetched(_)));
-    call.filter_map(|entry| match &entry.seen {
-        Seen::Event(got) if got.seq > 0 => Some((entry.at_us, got)),
-        _ => None,
-    })
-}
-
-/// A node that is catching up must let this call read what was logged before the time returned, or it would trim that.
-fn at_risk_until_us(
-    scenario: &Scenario,
-    node: &NodeRecord,
-    run: usize,
-    life: &Life,
-    opened: usize,
-) -> Option<u64> {
-    let Entry { at_us, seen } = &life.entries[opened];
-    let has_cursor = life.entries[..opened].iter().any(|it| matches!(it.seen, Seen::Opened { .. }));
-    let is_early = node.runs[run].ready_us.is_none_or(|ready_us| *at_us < ready_us);
-    (is_early && (has_cursor || matches!(life.start, Start::FromSlot(_)))).then_some(())?;
-
-    let log = log_at(node, run, *at_us);
-    let eighths = |counts: &dyn Fn(&Got) -> bool| {
-        let bytes: usize = log.values().filter(|got| counts(got)).map(|got| got.bytes).sum();
-        // The node counts whole segments, with the sets of liars that give no range.
-        8 * bytes as u64 / ((scenario.log_limit_mib << 20) * 3 / 5)
-    };
-    let last_ready = node.runs[..run].iter().rposition(|it| it.ready_us.is_some());
-    let unread_from_us = node.runs[last_ready.map_or(0, |it| it + 1)].started_us;
-    if eighths(&|got| got.unix_us >= unread_from_us) >= 5 {
-        return Some(*at_us);
-    }
-    let is_resumed = has_cursor && matches!(seen, Seen::Opened { log_changed: false, .. });
-    let first = call(life, opened).next()?.1.seq;
-    (is_resumed && eighths(&|got| got.seq >= first) >= 4).then_some(node.runs[run].started_us)
+    answers.map(|(_, entry)| entry.at_us).min().expect("a newcomer was served")
 }
 
 /// The blocks of this log, with the times at which they were logged, that lie below the slot

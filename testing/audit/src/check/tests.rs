@@ -501,32 +501,6 @@ fn only_a_block_that_was_logged_in_time_and_rightly_trimmed_may_be_missing() {
 }
 
 #[test]
-fn only_events_at_risk_may_be_given_before_a_node_has_caught_up() {
-    // The wiped node logs so much, lets a call in, logs one more event, and only then the block.
-    let caught = |kib: usize, start: Start, gets_next_event: bool, ready_us| {
-        let mut record = trimmed_after_a_wipe();
-        got(&mut record, 1).bytes = kib << 10;
-        got(&mut record, 2).unix_us = STOP_US + 5;
-        record.nodes[0].runs[1].ready_us = ready_us;
-        let opened =
-            Entry { at_us: STOP_US + 2, seen: Seen::Opened { run: 1, log_changed: false } };
-        let next = Entry { at_us: STOP_US + 4, seen: Seen::Event(got(&mut record, 3).clone()) };
-        let entries = [opened].into_iter().chain(gets_next_event.then_some(next)).collect();
-        record.nodes[0].lives.push(Life { role: Role::Visitor, start, entries });
-        let mut findings = Findings::default();
-        let scenario = Scenario { log_limit_mib: 1, ..Name::QuickNode.scenario() };
-        super::catching_up::first_answers(&record, &scenario, &mut findings);
-        assert_eq!(findings.promises["caught-up"].checked, 1);
-        findings.broken() == ["caught-up"]
-    };
-    assert!(!caught(400, Start::FromSlot(95), false, None));
-    assert!(caught(350, Start::FromSlot(95), false, None), "too little is unread");
-    assert!(caught(400, Start::Oldest(Oldest {}), false, None), "it is owed nothing");
-    assert!(caught(400, Start::FromSlot(95), true, None), "it got a new event");
-    assert!(caught(400, Start::FromSlot(95), false, Some(STOP_US + 4)), "it said ready");
-}
-
-#[test]
 fn a_log_of_the_documented_size_excuses_no_trim() {
     // With one set in each slot, 1 MiB is enough for a window of 12.
     for (window_behind, broken) in [(12, &["caught-up"][..]), (13, &[])] {

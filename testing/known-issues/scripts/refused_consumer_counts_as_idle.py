@@ -3,9 +3,9 @@ node starts while it is cut off, and refuses the consumer for `cut` seconds as `
 operator mends the network and restarts the node. The consumer calls again `late`
 seconds after that start.
 Exit 1 if it gets `too_old`, though a start promises to spare its place for 30 s. The control is cut
-off for 3 s.
+off for 3 s. From about 18 blocks on, it is half the log behind, and is not refused.
 
-Options: behind=18 missed=26 cut=32 late=3
+Options: behind=17 missed=27 cut=32 late=3
 """
 
 import asyncio
@@ -36,7 +36,7 @@ async def case(net):
     await blocks(3, nodes)
     assert await until(lambda: len(slow.blocks) == 3, 5)
     await slow.stop()
-    await blocks(opt("behind", 18), nodes)
+    await blocks(opt("behind", 17), nodes)
     await node.stop(signal.SIGTERM)
     net.cut([node], [holder])
     await node.start()
@@ -49,7 +49,7 @@ async def case(net):
     if LATE:
         await slow.stop()
     net.heal()
-    await blocks(opt("missed", 26), [holder])
+    await blocks(opt("missed", 27), [holder])
     asyncio.ensure_future(blocks(999, nodes, sets=1, k=1))
     await node.start()
     if LATE:

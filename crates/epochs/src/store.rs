@@ -210,13 +210,22 @@ impl Epochs {
     }
 
     /// An upstream's lengths, without its changes in epochs whose length the host has stated.
+    /// One that comes after such an epoch's first slot counts from the epoch's end.
     pub fn overrule(&self, upstreams: &SlotTiming) -> SlotTiming {
         let states = |epoch: &Epoch, slot| {
             epoch.change.is_some() && epoch.slots.contains(&slot)
                 || epoch.inherited_changes.iter().any(|it| it.from_slot == slot)
         };
         let is_open = |it: &SlotChange| !self.iter().any(|epoch| states(epoch, it.from_slot));
-        let left = upstreams.changes().iter().copied().filter(is_open);
+        let put_off = upstreams.changes().iter().filter_map(|it| {
+            let hides = |epoch: &&Epoch| {
+                epoch.change.is_some_and(|own| own.from_slot < it.from_slot)
+                    && epoch.slots.contains(&it.from_slot)
+            };
+            let from_slot = self.iter().find(hides)?.slots.end().checked_add(1)?;
+            Some(SlotChange { from_slot, length: upstreams.length_at(from_slot) })
+        });
+        let left = upstreams.changes().iter().copied().chain(put_off).filter(is_open);
         SlotTiming::new(left).expect("it had each slot once")
     }
 

@@ -10,6 +10,7 @@ use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
 use crate::Settings;
+use crate::observing::start::stored_timing;
 
 /// What the node's schedule and slot lengths are made of.
 #[derive(Clone)]
@@ -21,7 +22,7 @@ pub struct Layers {
     /// As `timing_giver` gave them.
     pub set_timing: SlotTiming,
     pub timing_giver: TimingGiver,
-    /// What upstreams gave last, even if it is overruled. Until then, the lengths of the start.
+    /// What upstreams gave last, even if it is overruled. Until then, the default.
     pub upstreams_timing: SlotTiming,
     pub epochs: Arc<Epochs>,
 }
@@ -46,10 +47,10 @@ impl Layers {
         );
         epochs.faults().for_each(|fault| tracing::error!(fault, "a stored epoch is left out"));
         let (filed, unfiled) = Default::default();
-        let (set_timing, upstreams_timing) = (settings.slot_timing(), settings.slot_timing());
-        let timing_giver = match settings.takes_timing_from_upstream() {
-            true => TimingGiver::Upstream,
-            false => TimingGiver::Settings,
+        let set_timing = settings.slot_timing();
+        let (timing_giver, upstreams_timing) = match settings.takes_timing_from_upstream() {
+            true => (TimingGiver::Upstream, set_timing.clone()),
+            false => (TimingGiver::Settings, stored_timing(settings).unwrap_or_default()),
         };
         Self { filed, unfiled, set_timing, timing_giver, upstreams_timing, epochs }
     }

@@ -109,7 +109,7 @@ async fn ask(settings: &Settings, signer: Arc<dyn Signer>) -> Result<Welcome, St
     Err(format!("no upstream has given the chain version to {key}: {}", failures.join("; ")))
 }
 
-fn stored_timing(settings: &Settings) -> Option<SlotTiming> {
+pub fn stored_timing(settings: &Settings) -> Option<SlotTiming> {
     let text = read_text(&RealDisk::open_read_only(&settings.data_dir).ok()?, TIMING_FILE);
     let changes = text.split_whitespace().map(|word| word.parse().ok());
     SlotTiming::new(changes.collect::<Option<Vec<_>>>()?).ok()

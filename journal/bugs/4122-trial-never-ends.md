@@ -13,3 +13,5 @@ Found by a model testing [the rule for RPCs that disagree](../who-may-replace-le
 **What is left.** A restart during a trial loses that copy. The epoch's file would have to hold both sets of leaders, which we have not tried.
 
 **Tests.** The script, which failed before. With `restart=1` it is expected to fail.
+
+**After an upgrade** it takes no restart, since the leaders of an older file are not kept for the way back. `trial_never_ends_after_upgrade.py` shows that.

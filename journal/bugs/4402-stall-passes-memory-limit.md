@@ -1,6 +1,6 @@
 # 4402: a stall of the disk takes a node past `memory-limit` once a liar has filled it
 
-Status: fixed
+Status: open
 
 Found by a model that ran the benchmark of bug [993](993-dropped-sets-raise-a-liars-share.md) on a busy disk.
 
@@ -9,7 +9,7 @@ Found by a model that ran the benchmark of bug [993](993-dropped-sets-raise-a-li
 **Cause.** Recovered sets wait for the disk in the heap, and old sets are dropped to make room. But a dropped set's witnesses keep its pages until the drop is logged. The reports' limit took no account of that, so the heap grew and no page went back.
 That is by reading and by the fix's effect. The run with 374 MiB was not traced, and did not come again.
 
-**Fix.** Sets borrow only up to an eighth below the limit, where it was a sixteenth. The script then peaked at 487 and 492 MiB of 512.
+**What is fixed.** Sets borrow only up to an eighth below the limit, where it was a sixteenth. The script then peaked at 487 and 492 MiB of 512.
 
 **The first fix (a41373b3)** lost honest blocks, which is [bug 4403](4403-short-stall-beside-a-liar-loses-blocks.md), and was taken out. While the process is full because of idle cells, recovered sets got only a sixteenth of their room, or 6 MiB. Further sets waited as fragments, which used those cells.
 
@@ -27,4 +27,4 @@ We also held back a ledger that runs ahead of the disk for early followers. With
 
 **Cost.** At the default limit, incomplete sets have 32 MiB less.
 
-**What stays.** The margin covers the growth that we saw, and does not bound it. At 256 MiB, the liar and the stall together had honest packets turned away, with `overload`: `churn:9` with hung syncs lost 2 of 15 blocks before any fix. The contract promises a sync of 1 s only at the default limit.
+**What stays.** The margin does not bound that growth. A model that tested it got 267 MiB of 256, 395 of 384, and 525 of 512 with `k=12 blocks=4`. A fix must free the pages of dropped sets, say by copying their witnesses. At 256 MiB, the liar and the stall together had honest packets turned away, with `overload`: `churn:9` with hung syncs lost 2 of 15 blocks before any fix. The contract promises a sync of 1 s only at the default limit.

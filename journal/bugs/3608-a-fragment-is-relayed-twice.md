@@ -14,3 +14,5 @@ Found by the simulator, in seed 938035 at 42c53823.
 A proof with a fragment of each then comes. The first run must send only B's, and the second only A's. To send neither would hide the conflict from `forward-to`, so the node sends both, and a receiver that has one counts a duplicate. Marks for complete slots would only move the limit, and would push out those that late blocks need.
 
 **Test.** `a_late_proof_repeats_no_fragment_of_a_set_that_is_trimmed`, which is expected to fail. In three tries on real nodes no such proof was forwarded at all. The reason was not traced.
+
+Seed 951939 at 0a641d43 has the same course: a closed slot, a trim, and then a proof from a peer.

@@ -61,6 +61,8 @@ pub struct Forwarded {
     pub fragments: Vec<Relayed>,
     /// Data fragments that were owed and will never go, such as those that the log has trimmed.
     pub lost: usize,
+    /// How much of their block the sets are, up to its last index that is owed. A proof counts as a whole block.
+    pub share_of_block: f64,
 }
 
 impl Forwarder {
@@ -121,6 +123,7 @@ impl Forwarder {
     pub fn step(&self, schedule: &Schedule, most_sets: usize) -> Option<Forwarded> {
         let mut owed = self.owed.lock();
         let (mut fragments, mut lost) = (Vec::new(), std::mem::take(&mut owed.given_up));
+        let mut share_of_block = 1.0;
         // Each stays owed until it has passed the marks, or its slot could close without keeping those.
         if let Some((&conflict, &position)) = owed.proofs.first_key_value() {
             drop(owed);
@@ -129,6 +132,8 @@ impl Forwarder {
         } else if let mut run = owed.sets.first()?.clone()
             && most_sets > 0
         {
+            let rest = run.start..SetKey { index: u32::MAX, ..run.start };
+            let end = owed.sets.overlapping(&rest).fold(1, |_, it| it.end.index);
             drop(owed);
             let mut sets = self.archive.sets_in(run.start.slot, indices(&run)).unwrap_or_default();
             if let Some(next) = sets.drain(sets.len().min(SETS_PER_STEP).min(most_sets)..).next() {
@@ -142,9 +147,10 @@ impl Forwarder {
                 fragments.append(&mut unsent);
             }
             lost += lacking;
+            share_of_block = indices(&run).len() as f64 / f64::from(end);
             self.owed.lock().sets.remove(run);
         }
-        Some(Forwarded { fragments, lost })
+        Some(Forwarded { fragments, lost, share_of_block })
     }
 
     /// Only the first conflict of each kind has a proof.
@@ -184,11 +190,12 @@ impl Forwarder {
         (marks != StoredMarks::default() || !owed.sets.is_empty()).then(|| owed.stored(marks, None))
     }
 
-    /// What is owed, if that is much, for the run after a crash. That repeats what has gone since this call.
-    pub fn backlog(&self) -> Option<Vec<u8>> {
+    /// What is owed, if that is much or `has_lasted`, for the run after a crash. That repeats what has gone since this call.
+    pub fn backlog(&self, has_lasted: bool) -> Option<Vec<u8>> {
         let owed = self.owed.lock();
-        let is_large = owed.sets.iter().flat_map(indices).nth(LEAST_BACKLOG).is_some();
-        is_large.then(|| owed.stored(StoredMarks::default(), Some(owed.noted)))
+        let least = if has_lasted { 0 } else { LEAST_BACKLOG };
+        let is_due = owed.sets.iter().flat_map(indices).nth(least).is_some();
+        is_due.then(|| owed.stored(StoredMarks::default(), Some(owed.noted)))
     }
 
     /// Takes either. Call it before the first packet. After a crash, it reads the records that came later.

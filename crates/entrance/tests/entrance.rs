@@ -243,9 +243,10 @@ fn the_marks_that_version_0_6_0_stored_still_count() {
 fn a_crash_loses_neither_a_stored_backlog_nor_what_was_logged_after_it() {
     let (mut node, sets) = (Node::new(), block(SLOT, &[EVEN; 300]));
     node.take_sets(&sets[..10]);
-    assert_eq!((node.forwarder.backlog(), node.forward()), (None, 640));
+    assert!(node.forwarder.backlog(true).is_some());
+    assert_eq!((node.forwarder.backlog(false), node.forward()), (None, 640));
     node.take_sets(&sets[10..280]);
-    let stored = node.forwarder.backlog().unwrap();
+    let stored = node.forwarder.backlog(false).unwrap();
     node.take_sets(&sets[280..]);
     node.crash();
     node.forwarder.restore(&stored);

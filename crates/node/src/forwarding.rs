@@ -19,7 +19,9 @@ use crate::core::Core;
 /// window moves, and that receiver's sockets can still take it beside the live load.
 const FRAGMENTS_PER_S: u64 = 400_000;
 const RELAY_WAIT: Duration = Duration::from_millis(1);
-/// A large backlog is stored this often. So a crash loses none of it, and repeats what went in this time.
+/// A backlog that has lasted this long is stored whatever its size, as a slow upload may need seconds for it.
+const STORE_AFTER: Duration = Duration::from_millis(250);
+/// A large or lasting backlog is stored this often. So a crash loses none of it, and repeats what went in this time.
 const STORE_EVERY: Duration = Duration::from_secs(1);
 const FILE_NAME: &str = "relayed";
 /// Twice what a window of the largest slots needs.
@@ -43,6 +45,7 @@ impl Forwarding {
             step_due,
             store_due,
             has_file: false,
+            owes_since: None,
             pace: BacklogPace::default(),
         };
         let task = Some(Task::new(steps, Steps::step));
@@ -74,6 +77,7 @@ struct Steps {
     step_due: Instant,
     store_due: Instant,
     has_file: bool,
+    owes_since: Option<Instant>,
     pace: BacklogPace,
 }
 
@@ -83,11 +87,14 @@ impl Steps {
         (!self.core.is_stopping()).then_some(())?;
         let now = Instant::now();
         let owes = now < self.step_due || self.pass_on(now).is_some();
+        self.owes_since = owes.then(|| self.owes_since.unwrap_or(now));
+        let has_lasted = self.owes_since.is_some_and(|since| now >= since + STORE_AFTER);
         if now >= self.store_due || !owes {
-            if let Some(backlog) = self.core.forwarder.backlog() {
+            if let Some(backlog) = self.core.forwarder.backlog(has_lasted) {
                 (self.store_due, self.has_file) = (now + STORE_EVERY, true);
                 _ = save(&self.core, &backlog);
             } else if std::mem::take(&mut self.has_file) {
+                self.store_due = self.store_due.min(now + STORE_AFTER);
                 _ = remove(&self.core);
             }
         }
@@ -98,10 +105,14 @@ impl Steps {
         let (core, window) = (&self.core, self.core.window());
         let traffic = self.relay.traffic();
         let sets = if self.relay.is_crowded() { 0 } else { self.pace.sets_due(traffic) };
-        let Forwarded { mut fragments, lost } = core.forwarder.step(&core.schedule(), sets)?;
+        let Forwarded { mut fragments, lost, share_of_block } =
+            core.forwarder.step(&core.schedule(), sets)?;
         if let Some(first) = fragments.first() {
             let is_urgent = first.key.slot < window.held_below.midpoint(window.tip);
             self.pace.note_step(fragments.len() as u64, is_urgent, traffic);
+            if is_urgent {
+                self.pace.outrun_window(window.slot_length.duration().mul_f64(share_of_block));
+            }
         }
         let rate = window.slot_length.scale(FRAGMENTS_PER_S);
         let pause = Duration::from_secs(fragments.len() as u64) / rate as u32;

@@ -91,6 +91,12 @@ impl BacklogPace {
         self.latest = now.at + Duration::from_secs_f64(fragments as f64 / least_per_s);
         (self.before, self.fragments) = (now, fragments);
     }
+
+    /// Call it after an urgent step, with the part of a slot's time that its sets stand for.
+    /// Windows move in slots, however small the new blocks are.
+    pub fn outrun_window(&mut self, chain_time: Duration) {
+        self.latest = self.latest.min(self.before.at + chain_time.div_f64(URGENT_PACE));
+    }
 }
 
 #[cfg(test)]

@@ -15,4 +15,4 @@ A proof with a fragment of each then comes. The first run must send only B's, an
 
 **Test.** `a_late_proof_repeats_no_fragment_of_a_set_that_is_trimmed`, which is expected to fail. In three tries on real nodes no such proof was forwarded at all. The reason was not traced.
 
-Seed 951939 at 0a641d43 has the same course: a closed slot, a trim, and then a proof from a peer.
+Seeds 951939, 956709 and 959333 at 0a641d43 also repeat a fragment when a proof comes just after its slot has closed. We did not check that their sets were trimmed.

@@ -11,3 +11,5 @@ Found by a model fixing [4712](4712-unset-slot-ms-stays.md). It shows without th
 **Fix.** None tried yet. The node must note that no upstream gave the default, as it does for the lengths of a dropped upstream.
 
 **Tests.** `unset_slot_ms_stays.py ms=200`.
+
+Since bug 4712's fix, a reload shows it too, where only a restart did. `right_slot_ms_taken_out.py` has that case.

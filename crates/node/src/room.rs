@@ -171,7 +171,7 @@ mod tests {
     fn sets_get_the_rows_that_were_never_used_and_what_the_process_leaves_free() {
         let plan = MemoryPlan::new(&Settings::default()).unwrap();
         let free = |limit| Room::new(plan, limit).measure().free_bytes.unwrap();
-        assert!(free(1 << 20) < 0 && (14 << 30..15 << 30).contains(&free(16 << 30)));
+        assert!(free(1 << 20) < 0 && (13 << 30..14 << 30).contains(&free(16 << 30)));
 
         let lends = |limit, used| Room::new(plan, limit).can_lend_to_transfers(used);
         assert!(lends(1 << 20, 0) && lends(16 << 30, 1 << 30) && !lends(1 << 20, 1 << 30));

@@ -27,13 +27,21 @@ fn clash(one: SocketAddr, other: SocketAddr) -> bool {
     covers(one, other) || covers(other, one)
 }
 
-/// The addresses of the machine's UDP sockets, or of its TCP listeners, with repeats. `protocol` is `udp` or `tcp`.
+/// Every address on which a port of the node is bound, with repeats.
+///
+/// Linux gives a table a page at a time. In UDP's it goes on by counting rows, so it skips some if
+/// earlier sockets have closed meanwhile. A port's rows are together, so a read that lacks the node's
+/// own shows nothing. Any other is whole, unless a page ended just among them.
+fn sharers(protocol: &str, port: u16) -> impl Iterator<Item = SocketAddr> {
+    let read = move |_| Vec::from_iter(bound_addresses(protocol).filter(|it| it.port() == port));
+    let reads = if protocol == "udp" { 16 } else { 1 };
+    (0..reads * 16).map(read).filter(|rows| !rows.is_empty()).take(reads).flatten()
+}
+
+/// The addresses of the machine's UDP sockets, or of its TCP listeners. `protocol` is `udp` or `tcp`.
 fn bound_addresses(protocol: &str) -> impl Iterator<Item = SocketAddr> {
     const LISTENING: &str = "0A";
-    // Linux gives a table a page at a time. In UDP's it goes on by counting rows, so it skips one
-    // if an earlier socket has closed meanwhile. That won't be the same row each time.
-    let reads = if protocol == "udp" { 16 } else { 1 };
-    let tables = ["", "6"].repeat(reads).into_iter();
+    let tables = ["", "6"].into_iter();
     let tables = tables.flat_map(move |it| File::open(format!("/proc/self/net/{protocol}{it}")));
     let rows = tables.flat_map(|it| BufReader::new(it).lines().map_while(Result::ok));
     rows.filter_map(move |row| match Vec::from_iter(row.split_whitespace())[..] {
@@ -67,7 +75,8 @@ fn address_to_try(
         return Ok(address);
     }
     let is_own = |bound| own.iter().any(|&own| covers(own, bound));
-    if !is_own(address) && bound_addresses(protocol).any(|it| covers(address, it) && !is_own(it)) {
+    let is_in_the_way = |bound| covers(address, bound) && !is_own(bound);
+    if !is_own(address) && sharers(protocol, address.port()).any(is_in_the_way) {
         return Err(NodeError::Bind { setting, address, cause: ErrorKind::AddrInUse.into() });
     }
     let mut any_port = address;

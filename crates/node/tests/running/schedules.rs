@@ -215,9 +215,11 @@ fn another_programs_port_is_found_while_other_sockets_come_and_go() {
     use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
     use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-    // No other test uses this port, and the kernel gives out only higher ones.
-    let [own, other, wide] = [[127, 0, 0, 1].into(), [127, 0, 0, 2].into(), Ipv4Addr::UNSPECIFIED]
-        .map(|ip| SocketAddr::from((ip, 16417)));
+    // No other test uses this port, and the process id keeps two runs of this one apart.
+    let [_, _, high, low] = std::process::id().to_be_bytes();
+    let ip = |last| Ipv4Addr::new(127, high | 128, low, last);
+    let [own, other, wide] =
+        [ip(1), ip(2), Ipv4Addr::UNSPECIFIED].map(|ip| SocketAddr::from((ip, 16417)));
     let _taken = [own, other].map(|it| UdpSocket::bind(it).unwrap());
     let running = Settings { listen: own, ..Settings::default() };
     let (next, is_done) = (Settings { listen: wide, ..running.clone() }, AtomicBool::new(false));
@@ -225,9 +227,7 @@ fn another_programs_port_is_found_while_other_sockets_come_and_go() {
         scope.spawn(|| {
             while !is_done.load(Relaxed) {
                 // The table is in the order of ports, and only earlier rows make a later one move.
-                drop(Vec::from_iter(
-                    (16317..16416).map(|port| UdpSocket::bind(("127.0.0.3", port))),
-                ));
+                drop(Vec::from_iter((16317..16416).map(|port| UdpSocket::bind((ip(3), port)))));
             }
         });
         let overlooked = (0..2000).filter(|_| next.check_vacancy(Some(&running)).is_ok()).count();

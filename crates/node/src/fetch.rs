@@ -23,6 +23,20 @@ pub fn drafts(core: &Core) -> Drafts {
     Drafts { archive: core.archive.clone(), chain_version: core.settings.chain_version }
 }
 
+/// A block, and how its call ends if every holder trims it between the check and the last piece.
+#[derive(Clone, Copy)]
+pub struct Wanted {
+    block: proto::BlockName,
+    if_gone: fn(String) -> Refusal,
+}
+
+impl Wanted {
+    /// For a call that has more to give, and so must be made again.
+    pub fn among_others(block: proto::BlockName) -> Self {
+        Self { block, if_gone: Refusal::Busy }
+    }
+}
+
 /// Finds and checks the whole block. Its bytes stay on the disk until they are read.
 pub async fn find(
     node: &NodeHandle,
@@ -31,20 +45,20 @@ pub async fn find(
     turn: &Turn,
 ) -> Result<WaitingBlock, Refusal> {
     node.core.readiness.lock().may_serve().map_err(Refusal::CatchingUp)?;
-    find_anywhere(node, (slot, id), None, turn).await
+    find_anywhere(node, Wanted { block: (slot, id), if_gone: Refusal::NotFound }, None, turn).await
 }
 
 /// Asks the log, and then every peer for what it and a `begun` draft lack. This is how an ancestor is found too.
 pub async fn find_anywhere(
     node: &NodeHandle,
-    (slot, id): proto::BlockName,
+    wanted: Wanted,
     begun: Option<Arc<Draft>>,
     turn: &Turn,
 ) -> Result<WaitingBlock, Refusal> {
-    let mut report = Report::default();
+    let (slot, mut report) = (wanted.block.0, Report::default());
     // A member that is met during the search may not be asked.
     let is_alone = node.cluster.may_have_unmet_members();
-    match find_within(node, slot, id, Plan::ANYWHERE, begun, turn, &mut report).await {
+    match find_within(node, wanted, Plan::ANYWHERE, begun, turn, &mut report).await {
         Err(Refusal::NotFound(_)) if is_alone && node.core.schedule().leader(slot).is_some() => {
             Err(alone())
         }
@@ -104,8 +118,7 @@ pub fn unreadable(error: LedgerError) -> Refusal {
 /// Asks the log, and then peers for what it and a `begun` draft lack. What they did goes in `report`.
 pub async fn find_within(
     node: &NodeHandle,
-    slot: u64,
-    id: Root,
+    wanted @ Wanted { block: (slot, id), .. }: Wanted,
     plan: Plan,
     begun: Option<Arc<Draft>>,
     turn: &Turn,
@@ -152,13 +165,18 @@ pub async fn find_within(
         })?;
     let (id, parent_id) = (id.to_vec().into(), parent_id.to_vec().into());
     let block = proto::Block { slot, id, parent_slot, parent_id, bytes: bytes.into() };
-    let pieces = stream::try_unfold((node.clone(), parts), next_piece).boxed();
+    let next = move |reading| next_piece(wanted, reading);
+    let pieces = stream::try_unfold((node.clone(), parts), next).boxed();
     Ok(WaitingBlock { block, batch_ends, sets, conflict: None, pieces })
 }
 
 type Reading = (NodeHandle, Parts);
 
-async fn next_piece((node, mut parts): Reading) -> Result<Option<(Bytes, Reading)>, Refusal> {
+async fn next_piece(
+    wanted: Wanted,
+    (node, mut parts): Reading,
+) -> Result<Option<(Bytes, Reading)>, Refusal> {
+    let mut report = Report::default();
     loop {
         // After the last piece, the file is closed on the pool too, since freeing a large one takes time.
         let Some((part, rest)) = run(Queue::Host, || Some((parts.next()?, parts))).await else {
@@ -167,7 +185,7 @@ async fn next_piece((node, mut parts): Reading) -> Result<Option<(Bytes, Reading
         parts = rest;
         match part {
             Ok(piece) => return Ok(Some((piece, (node, parts)))),
-            Err(Unfound::Again(draft)) => node.cluster.fetch_again(draft).await,
+            Err(Unfound::Again(draft)) => report = node.cluster.fetch_again(draft).await,
             Err(_) if node.core.is_stopping() => return Err(Refusal::Stopping),
             Err(Unfound::DamagedLog(error)) => return Err(unreadable(error)),
             Err(Unfound::Unwritable(error)) => {
@@ -178,7 +196,12 @@ async fn next_piece((node, mut parts): Reading) -> Result<Option<(Bytes, Reading
             Err(Unfound::Missing) => {
                 let why =
                     "the block had no room within `log-limit`, and nobody gave it a second time";
-                return Err(Refusal::Busy(why.into()));
+                let is_gone = !report.is_unfinished
+                    && report.stalled.is_empty()
+                    && !node.cluster.may_have_unmet_members()
+                    && !is_cut_off(&node, wanted.block.0, &report).await?;
+                let refuse = if is_gone { wanted.if_gone } else { Refusal::Busy };
+                return Err(refuse(why.into()));
             }
         }
     }

@@ -68,7 +68,7 @@ pub async fn read_ancestor(node: &NodeHandle, block: BlockName) -> Option<Waitin
 
 async fn search(node: &NodeHandle, block: BlockName) -> Option<WaitingBlock> {
     let turn = Turn::default();
-    let search = fetch::find_anywhere(node, block, None, &turn);
+    let search = fetch::find_anywhere(node, fetch::Wanted::among_others(block), None, &turn);
     let is_vain = |found: &Result<_, _>| matches!(found, Err(Refusal::NotFound(_)));
     let found = node.core.vain_searches.run(block, search, is_vain).await?;
     found.inspect_err(|why| tracing::debug!(%why, "a follower lacks an ancestor")).ok()

@@ -299,7 +299,8 @@ impl Sources for LogAndPeers {
         };
         // An upstream lists its own log even while it is cut off, so the check of contact would pass.
         let needs_answer = plan.limit == Limit::Needed && self.node.cluster.is_spare();
-        match fetch::find_within(&self.node, slot, id, plan, begun, &self.turn, report).await {
+        let (wanted, turn) = (fetch::Wanted::among_others((slot, id)), &self.turn);
+        match fetch::find_within(&self.node, wanted, plan, begun, turn, report).await {
             Ok(waiting) => {
                 let parent_id = Root::try_from(&waiting.block.parent_id[..]).unwrap_or_default();
                 let parent = (waiting.block.parent_slot, parent_id);

@@ -225,10 +225,9 @@ impl Cluster {
     }
 
     /// Adds to the draft of a stretch that found no room on the disk.
-    pub async fn fetch_again(&self, draft: Arc<Draft>) {
-        if let Some(peering) = self.peering() {
-            peering.run(|service| service.fetch_again(draft)).await;
-        }
+    pub async fn fetch_again(&self, draft: Arc<Draft>) -> Report {
+        let Some(peering) = self.peering() else { return Report::default() };
+        peering.run(|service| service.fetch_again(draft)).await.unwrap_or_default()
     }
 
     /// False for a lone node, which runs no repair.

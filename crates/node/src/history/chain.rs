@@ -128,9 +128,13 @@ impl Chain {
             Some(draft) => Some(draft),
             None => self.begin(block).await,
         };
-        let found =
-            fetch::find_anywhere(&self.sources.node, block, draft.clone(), &self.sources.turn)
-                .await?;
+        let found = fetch::find_anywhere(
+            &self.sources.node,
+            fetch::Wanted::among_others(block),
+            draft.clone(),
+            &self.sources.turn,
+        )
+        .await?;
         self.givers = draft.map(|it| it.givers()).unwrap_or_default();
         self.is_last_small = found.block.bytes <= SMALL_BYTES;
         Ok(found)

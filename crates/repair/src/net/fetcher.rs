@@ -152,13 +152,15 @@ impl<H: Host> Service<H> {
     }
 
     /// Fetches the draft of an [`Unfound::Again`](keelway_transfer::draft::Unfound::Again).
-    pub async fn fetch_again(self: Arc<Self>, draft: Arc<Draft>) {
+    pub async fn fetch_again(self: Arc<Self>, draft: Arc<Draft>) -> Report {
         let givers = Plan { scope: Scope::Holders(draft.givers()), limit: Limit::Needed };
+        let mut report = Report::default();
         for plan in [givers, Plan::ANYWHERE] {
             if draft.wanted().is_some() {
-                self.clone().fetch(draft.clone(), plan).await;
+                report = self.clone().fetch(draft.clone(), plan).await;
             }
         }
+        report
     }
 
     /// Adds to `draft` what peers have, until it wants no more or none gives any.

@@ -110,5 +110,3 @@ None of these was traced.
 - By reading, a submitted or fetched set is not checked against a leader that was corrected while it waited for room. The ledger refuses it, but the owner then forgets its whole slot.
 - By reading, an observer whose upstream is unready may move to a thief that has not been replaced yet, and a stranger's repeated `Seek` may crowd out real ones.
 - Each miss takes an observer 20 s once one named upstream has vanished, though a second is sound.
-- `another_programs_port_is_found_while_other_sockets_come_and_go` once could not bind its port, and we did not find who had it. It is outside the range that the kernel gives out.
-  On other ports, beside the audit, the node overlooked the taken one in 2 of 2,000 tries. So bug 3019's 16 reads are not always enough.

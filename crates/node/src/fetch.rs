@@ -197,7 +197,6 @@ async fn next_piece(
                 let why =
                     "the block had no room within `log-limit`, and nobody gave it a second time";
                 let is_gone = !report.is_unfinished
-                    && report.stalled.is_empty()
                     && !node.cluster.may_have_unmet_members()
                     && !is_cut_off(&node, wanted.block.0, &report).await?;
                 let refuse = if is_gone { wanted.if_gone } else { Refusal::Busy };

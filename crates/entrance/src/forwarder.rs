@@ -61,6 +61,8 @@ pub struct Forwarded {
     pub fragments: Vec<Relayed>,
     /// Data fragments that were owed and will never go, such as those that the log has trimmed.
     pub lost: usize,
+    /// The data indices that are no longer owed.
+    pub indices: usize,
     /// How much of their block the sets are, up to its last index that is owed. A proof counts as a whole block.
     pub share_of_block: f64,
 }
@@ -123,7 +125,7 @@ impl Forwarder {
     pub fn step(&self, schedule: &Schedule, most_sets: usize) -> Option<Forwarded> {
         let mut owed = self.owed.lock();
         let (mut fragments, mut lost) = (Vec::new(), std::mem::take(&mut owed.given_up));
-        let mut share_of_block = 1.0;
+        let (mut taken, mut share_of_block) = (0, 1.0);
         // Each stays owed until it has passed the marks, or its slot could close without keeping those.
         if let Some((&conflict, &position)) = owed.proofs.first_key_value() {
             drop(owed);
@@ -139,7 +141,8 @@ impl Forwarder {
             if let Some(next) = sets.drain(sets.len().min(SETS_PER_STEP).min(most_sets)..).next() {
                 run.end.index = next.start().max(run.start.index + 1);
             }
-            let (leader, mut lacking) = (schedule.leader(run.start.slot), indices(&run).len());
+            taken = indices(&run).len();
+            let (leader, mut lacking) = (schedule.leader(run.start.slot), taken);
             for (set, leader) in self.archive.read_sets(sets).flatten().zip(leader.iter().cycle()) {
                 lacking = lacking.saturating_sub(set.coding().shape.k.into());
                 let mut unsent = Relayed::all_of(&set);
@@ -147,10 +150,22 @@ impl Forwarder {
                 fragments.append(&mut unsent);
             }
             lost += lacking;
-            share_of_block = indices(&run).len() as f64 / f64::from(end);
+            share_of_block = taken as f64 / f64::from(end);
             self.owed.lock().sets.remove(run);
         }
-        Some(Forwarded { fragments, lost, share_of_block })
+        Some(Forwarded { fragments, lost, indices: taken, share_of_block })
+    }
+
+    /// The slots that have sets owed, in the order that they go, each with its number of data indices.
+    pub fn owed_slots(&self) -> Vec<(u64, usize)> {
+        let mut slots = Vec::new();
+        for run in self.owed.lock().sets.iter() {
+            match slots.last_mut() {
+                Some((slot, owed)) if *slot == run.start.slot => *owed += indices(run).len(),
+                _ => slots.push((run.start.slot, indices(run).len())),
+            }
+        }
+        slots
     }
 
     /// Only the first conflict of each kind has a proof.

@@ -88,6 +88,9 @@ impl Steps {
         let now = Instant::now();
         let owes = now < self.step_due || self.pass_on(now).is_some();
         self.owes_since = owes.then(|| self.owes_since.unwrap_or(now));
+        if !owes {
+            self.pace.end_backlog();
+        }
         let has_lasted = self.owes_since.is_some_and(|since| now >= since + STORE_AFTER);
         if now >= self.store_due || !owes {
             if let Some(backlog) = self.core.forwarder.backlog(has_lasted) {
@@ -105,13 +108,12 @@ impl Steps {
         let (core, window) = (&self.core, self.core.window());
         let traffic = self.relay.traffic();
         let sets = if self.relay.is_crowded() { 0 } else { self.pace.sets_due(traffic) };
-        let Forwarded { mut fragments, lost, share_of_block } =
+        let Forwarded { mut fragments, lost, indices, share_of_block } =
             core.forwarder.step(&core.schedule(), sets)?;
         if let Some(first) = fragments.first() {
-            let is_urgent = first.key.slot < window.held_below.midpoint(window.tip);
-            self.pace.note_step(fragments.len() as u64, is_urgent, traffic);
-            if is_urgent {
-                self.pace.outrun_window(window.slot_length.duration().mul_f64(share_of_block));
+            self.pace.note_step(fragments.len() as u64, indices as u64, traffic);
+            if first.key.slot < window.held_below.midpoint(window.tip) {
+                self.pace.meet_deadlines(&core.forwarder.owed_slots(), &window, share_of_block);
             }
         }
         let rate = window.slot_length.scale(FRAGMENTS_PER_S);

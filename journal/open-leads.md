@@ -105,7 +105,6 @@ None of these was traced.
 
 ## From the fixes of those runs' finds
 
-- In three tries at [bug 3608](bugs/3608-a-fragment-is-relayed-twice.md) on real nodes, the proof was not forwarded at all.
 - `late_sets_at_least_memory.py own_k=4 sets=3000 rate=200000` lost a block in one of six runs of f0e872fd, on a busy machine.
 - By reading, a submitted or fetched set is not checked against a leader that was corrected while it waited for room. The ledger refuses it, but the owner then forgets its whole slot.
 - By reading, an observer whose upstream is unready may move to a thief that has not been replaced yet, and a stranger's repeated `Seek` may crowd out real ones.

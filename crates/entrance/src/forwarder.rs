@@ -12,7 +12,7 @@ use keelway_fragment::{Fragment, Schedule, SetKey};
 use keelway_intake::{Relayed, Shared, StoredMarks};
 use keelway_ledger::{Logged, decode_record};
 use keelway_log::Position;
-use keelway_stream::archive::Archive;
+use keelway_stream::archive::{Archive, ArchivedSet};
 use keelway_types::{ConflictKind, Event, Record, Tag, decode_fragments};
 use parking_lot::Mutex;
 use rangemap::RangeSet;
@@ -40,6 +40,8 @@ struct Owed {
     sets: RangeSet<SetKey>,
     proofs: BTreeMap<(u64, ConflictKind), Position>,
     given_up: usize,
+    /// The highest slot of which something was owed, and never went.
+    last_lost_slot: Option<u64>,
     /// The last record that it has taken.
     noted: Position,
 }
@@ -47,6 +49,11 @@ struct Owed {
 impl Owed {
     fn stored(&self, marks: StoredMarks, noted: Option<Position>) -> Vec<u8> {
         borsh::to_vec(&(marks, Vec::from_iter(self.sets.iter()), noted)).expect("writing to memory")
+    }
+
+    fn remove(&mut self, run: Range<SetKey>, is_lost: bool) {
+        self.last_lost_slot = self.last_lost_slot.max(is_lost.then_some(run.start.slot));
+        self.sets.remove(run);
     }
 
     fn has_any_of(&self, slot: u64) -> bool {
@@ -90,7 +97,7 @@ impl Forwarder {
         }
         while let Some(run) = owed.sets.first().filter(|_| owed.sets.len() > MOST_RUNS).cloned() {
             owed.given_up += indices(&run).len();
-            owed.sets.remove(run);
+            owed.remove(run, true);
         }
         for logged in logged {
             if let Record::Closed { slot } = logged.record {
@@ -151,7 +158,7 @@ impl Forwarder {
             }
             lost += lacking;
             share_of_block = taken as f64 / f64::from(end);
-            self.owed.lock().sets.remove(run);
+            self.owed.lock().remove(run, lacking > 0);
         }
         Some(Forwarded { fragments, lost, indices: taken, share_of_block })
     }
@@ -177,14 +184,16 @@ impl Forwarder {
         // One root under two names can be in two slots.
         for fragments in Vec::from_iter(parsed).chunk_by(|a, b| a.slot() == b.slot()) {
             let (slot, mut whole) = (fragments[0].slot(), Vec::new());
-            for set in archive.sets(slot).ok()? {
+            for set in [archive.sets(slot).ok()?, self.gone_and_trimmed(slot)].concat() {
                 let at_its_index = fragments.iter().filter(|it| it.key().index == set.start());
-                for root in at_its_index.map(|it| it.root()).filter(|it| set.may_have_root(it)) {
-                    // A damaged set has gone too, and only the start of its root is left to know it by.
-                    let read =
-                        archive.read_sets(vec![set]).map(|it| it.map_or(root, |it| *it.root()));
-                    whole.extend(read.map(|root| Tag::of(&root)));
-                }
+                let mut roots = at_its_index.map(|it| it.root()).filter(|it| set.may_have_root(it));
+                let Some(root) = roots.next() else { continue };
+                // Only the start of its root is left of a damaged or trimmed set, and a liar can give two roots one start.
+                let only = roots.all(|it| it == root).then_some(root);
+                let read = archive
+                    .read_sets(vec![set])
+                    .flat_map(|it| it.map_or(only, |it| Some(*it.root())));
+                whole.extend(read.map(|root| Tag::of(&root)));
             }
             let lacks_roots = self.shared.owner().lacks_roots_of(slot);
             let begun = lacks_roots.then(|| archive.check_late(slot).ok()).flatten();
@@ -196,6 +205,14 @@ impl Forwarder {
             ));
         }
         Some(unsent)
+    }
+
+    /// A node seeks a proof against a block while it has that, but a trim can come before the proof does.
+    fn gone_and_trimmed(&self, slot: u64) -> Vec<ArchivedSet> {
+        let (mut sets, owed) = (self.archive.trimmed_sets(slot), self.owed.lock());
+        let is_owed = |index| owed.sets.contains(&SetKey { slot, index });
+        sets.retain(|set| Some(slot) > owed.last_lost_slot && !is_owed(set.start()));
+        sets
     }
 
     /// What is owed and what has gone, for the run after a stop. `None` if that needs neither.

@@ -331,22 +331,46 @@ fn a_late_proof_repeats_no_fragment_of_a_set_that_the_disk_has_damaged() {
     assert!(node.gone.contains(&other[0].fragments[0]));
 }
 
-/// Bug 3608, which is open.
-#[test]
-#[should_panic(expected = "a repeat")]
-fn a_late_proof_repeats_no_fragment_of_a_set_that_is_trimmed() {
+/// A block is looked up, as before any request for a proof, and its first set is trimmed before that comes.
+/// If it `is_split`, its second set stays. If it `is_owed`, the first never went. Returns how many of the proof's fragments go.
+fn forwarded_after_a_trim(is_split: bool, is_owed: bool) -> usize {
     let setup = Setup { log_bytes: 8 << 20, ..Setup::default() };
     let (mut node, [one, other]) = (Node::with(setup), two_versions());
-    node.rig.send(&everything(&one));
-    for slot in 10.. {
-        node.rig.send(&everything(&block(slot, &[EVEN; 20])));
-        if node.rig.pipeline.books.log().reader().segments().start > 0 {
-            break;
-        }
+    let (archive, mut slots) = (Archive::new(node.rig.pipeline.books.log().reader()), 10..);
+    node.forwarder = Forwarder::new(node.rig.pipeline.shared.clone(), archive.clone()).into();
+    let mut next_block = || block(slots.next().unwrap(), &[EVEN; 20]);
+    if is_owed {
+        node.take_sets(&one[..1]);
+    } else {
+        node.rig.send(&one[0].fragments);
+    }
+    while is_split && archive.reader().segments().end < 4 {
+        node.rig.send(&everything(&next_block()));
+    }
+    node.rig.send(&one[1].fragments);
+    assert_eq!(archive.sets(SLOT).unwrap().len(), 2);
+    while !archive.is_trimmed() {
+        archive.refresh().unwrap();
+        node.rig.send(&everything(&next_block()));
     }
     node.close_slot();
+    assert_eq!(archive.sets(SLOT).unwrap().len(), usize::from(is_split));
+    let step = node.forwarder.step(&schedule_of(0..60), usize::MAX);
+    assert_eq!(step.is_some_and(|it| it.lost > 0), is_owed);
     node.take_proof([&one[0], &other[0]]);
-    assert_eq!(node.forward(), 1);
+    let count = node.forward();
+    assert!([one, other].iter().all(|it| node.gone.contains(&it[0].fragments[0])));
+    count
+}
+
+#[test]
+fn a_late_proof_repeats_no_fragment_of_a_set_that_is_trimmed() {
+    assert_eq!([false, true].map(|is_split| forwarded_after_a_trim(is_split, false)), [1, 1]);
+}
+
+#[test]
+fn a_late_proof_goes_whole_if_its_set_was_trimmed_before_its_turn() {
+    assert_eq!(forwarded_after_a_trim(false, true), 2);
 }
 
 #[test]

@@ -322,6 +322,14 @@ impl Archive {
         self.look_up(slot, |version| version.sets_in(&indices))
     }
 
+    /// The sets that the log has trimmed since the slot was closed or looked up, if that was lately. It reads only memory.
+    pub fn trimmed_sets(&self, slot: u64) -> Vec<ArchivedSet> {
+        let oldest = self.oldest();
+        self.with_slots(|slots| Some(slots.get(slot)?.sets_before(oldest)))
+            .flatten()
+            .unwrap_or_default()
+    }
+
     /// Reads these sets in this order, ahead of their use. Those that are torn, or that their leader did not sign, are left out.
     pub fn read_sets(
         &self,

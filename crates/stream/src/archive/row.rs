@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use keelway_log::Position;
 use keelway_types::Record;
 
-use super::version::Version;
+use super::version::{ArchivedSet, Version};
 
 /// A full block of 32:32 sets has 1,300. A list longer than this is the first to be let go.
 const USUAL_MOST_SETS: usize = 2048;
@@ -21,6 +21,8 @@ pub struct Row {
     /// The latest try at a late block. It counts only once its end is logged.
     arriving: Option<Box<Version>>,
     lists_no_sets: bool,
+    /// The sets of an earlier row of the slot that the log had trimmed when this one was read.
+    inherited: Vec<ArchivedSet>,
 }
 
 impl Row {
@@ -74,6 +76,17 @@ impl Row {
         self.versions.push(version);
     }
 
+    /// The sets that it knows to have been logged before `end`.
+    pub fn sets_before(&self, end: Position) -> Vec<ArchivedSet> {
+        let listed = self.versions.iter().flat_map(|it| it.sets_in(&(0..u32::MAX))).flatten();
+        listed.chain(self.inherited.iter().copied()).filter(|it| it.position < end).collect()
+    }
+
+    pub fn inherit(&mut self, earlier: &Self) {
+        self.inherited =
+            self.versions.first().map_or(Vec::new(), |it| earlier.sets_before(it.first));
+    }
+
     /// Whether a trim up to `oldest` has taken none of the records that it was made from.
     pub fn is_kept(&self, oldest: Position) -> bool {
         self.versions.iter().all(|version| version.first >= oldest)
@@ -82,7 +95,8 @@ impl Row {
     /// The memory that it takes.
     pub fn bytes(&self) -> usize {
         let versions = self.versions.iter().chain(self.arriving.as_deref());
-        size_of::<Self>() + versions.map(Version::bytes).sum::<usize>()
+        let inherited = self.inherited.capacity() * size_of::<ArchivedSet>();
+        size_of::<Self>() + inherited + versions.map(Version::bytes).sum::<usize>()
     }
 }
 

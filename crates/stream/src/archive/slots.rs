@@ -145,7 +145,8 @@ impl Slots {
         }
     }
 
-    fn cache(&mut self, slot: u64, row: Row) {
+    fn cache(&mut self, slot: u64, mut row: Row) {
+        self.cached.get(&slot).inspect(|earlier| row.inherit(earlier));
         self.cached_bytes += row.bytes();
         if let Some(replaced) = self.cached.insert(slot, row) {
             self.cached_bytes -= replaced.bytes();

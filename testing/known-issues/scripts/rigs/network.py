@@ -186,6 +186,11 @@ class Downstream:
         self.socket.setblocking(False)
         self.address = f"{self.socket.getsockname()[0]}:8002"
 
+    def hold(self, size):
+        """Has it keep so many bytes between two reads, past the system's limit."""
+        so_rcvbufforce = 33
+        self.socket.setsockopt(socket.SOL_SOCKET, so_rcvbufforce, size)
+
     def read(self):
         """All that has come so far."""
         try:

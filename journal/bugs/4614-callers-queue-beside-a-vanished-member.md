@@ -1,13 +1,20 @@
 # 4614: callers queue for one miss beside a vanished member
 
-Status: open
+Status: fixed
 
-It came with the fix of [bug 4612](4612-a-vanished-member-makes-a-denial-stale.md), and a model that tested that fix found it. The fix stays, since a false denial is worse than a wait.
+It came with the fix of [bug 4612](4612-a-vanished-member-makes-a-denial-stale.md), and a model that tested that fix found it.
 
-**How it shows.** While a member's machine drops packets, each further caller that asks an observer or spare for the same missing block adds 2 s. The slowest of 20 waited 35 s, up from 4. Beside 40, a block that members held took 19 s, up from 4.
+**How it showed.** While a member's machine dropped packets, each further caller that asked an observer or spare for the same missing block added 2 s. The slowest of 10 waited 19 s.
 
-**Cause, by reading.** A search's age is taken from the time at which its call is read. A call that has waited in the socket thus seems newer than the last round, and starts another.
+**Cause.** An observer runs two searches at once, and counted a search's age from when it got its turn. A caller that had waited thus seemed newer than the upstream's last round, and started another.
 
-**A fix to try.** Stamp each call when it arrives.
+**Fix.** The age counts from before that wait. A denial is still of a round that began after the call did. The slowest of 10 now waits 3.9 s, and so does the slowest of 20 over two hops.
 
-**Test.** `callers_queue_beside_vanished_member.py`.
+**A wrong guess.** By reading, calls were thought to wait in the upstream's socket, and to need a stamp there. But the two searches have a connection each.
+
+**Cost.** None.
+
+**Tests.** `callers_that_wait_for_one_missing_block_share_a_lookup`, and `callers_queue_beside_vanished_member.py`.
+
+**Beside a vanished upstream,** a miss takes an observer 20 s. A member took 20.0 s in the same run: it is the stated time after which a silent peer counts as unreachable, and [bug 3607](3607-vanished-member-holds-history.md) shows what a shorter one costs.
+Of three misses at once, the observer's third took 40 s, since it waited for a turn. A block that the sound upstream held came at once. Lending those turns was not built: searches would pile up on the silent upstream's connections, and if it came back, the last would run out of time and deny a block that it has.

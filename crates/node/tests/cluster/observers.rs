@@ -900,6 +900,28 @@ async fn a_slow_recheck_denies_nothing_to_a_search_that_began_after_it() {
 }
 
 #[tokio::test]
+async fn callers_that_wait_for_one_missing_block_share_a_lookup() {
+    const CALLERS: usize = 24;
+    let (mut rig, mut asked) = Rig::with_played_member(&Block::new(600, 1, 0)).await;
+    rig.observe(3, &[0]);
+    rig.until_ready().await;
+    let rounds = Arc::new(AtomicUsize::new(0));
+    let counted = rounds.clone();
+    tokio::spawn(async move {
+        while let Some((_, give)) = asked.recv().await {
+            counted.fetch_add(1, Relaxed);
+            tokio::time::sleep(Duration::from_millis(300)).await;
+            _ = give.send(Answer::Chain(Vec::new()));
+        }
+    });
+    let calls = (0..CALLERS).map(|_| rig.nodes[&3].fetch_block(600, [1; 32]));
+    for fetched in join_all(calls).await {
+        assert!(matches!(fetched, Err(Refusal::NotFound(_))), "{:?}", fetched.err());
+    }
+    assert!(rounds.load(Relaxed) <= CALLERS / 4, "{rounds:?}");
+}
+
+#[tokio::test]
 async fn observers_in_a_loop_deny_nothing_without_the_word_of_a_member() {
     let mut rig = Rig::feeding(2, 4).await;
     rig.observe(2, &[0, 3]);

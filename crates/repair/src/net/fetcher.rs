@@ -83,6 +83,13 @@ pub(super) fn miss_of(error: &io::Error) -> Miss {
     }
 }
 
+struct Fetch {
+    draft: Arc<Draft>,
+    plan: Plan,
+    /// Before any wait for a turn, so that one lookup at an upstream serves all who have waited.
+    began_at: Instant,
+}
+
 struct NetRoute<'a, H> {
     service: &'a Service<H>,
     links: &'a Links,
@@ -165,15 +172,14 @@ impl<H: Host> Service<H> {
 
     /// Adds to `draft` what peers have, until it wants no more or none gives any.
     pub async fn fetch(self: Arc<Self>, draft: Arc<Draft>, plan: Plan) -> Report {
-        if plan.scope != Scope::Everyone {
-            return self.transfer(&self.links, &draft, plan, Vec::new(), None).await;
+        let fetch = Fetch { draft, plan, began_at: Instant::now() };
+        if fetch.plan.scope != Scope::Everyone {
+            return self.transfer(&self.links, &fetch, Vec::new(), None).await;
         }
         // A search in vain keeps its turn for seconds, so a block that is easy to find does not wait for one.
         let without_turn = async {
-            match self.fetch_from_first_peers(&draft, plan.clone()).await {
-                None if self.parts.directory.is_downstream() => {
-                    self.try_upstreams(&draft, plan.clone()).await
-                }
+            match self.fetch_from_first_peers(&fetch).await {
+                None if self.parts.directory.is_downstream() => self.try_upstreams(&fetch).await,
                 report => report,
             }
         };
@@ -185,15 +191,12 @@ impl<H: Host> Service<H> {
         *self.searched_at.lock() = Instant::now();
         // An upstream answers in order, so there a search that waits does hold up the next.
         let lent = turn.take_if(|_| !self.parts.directory.is_downstream());
-        self.transfer(self.links_for_search(), &draft, plan, self.search_order(&draft), lent).await
+        self.transfer(self.links_for_search(), &fetch, self.search_order(&fetch.draft), lent).await
     }
 
     /// Fetches the whole block, if one of the peers that a search would ask first lists it.
-    async fn fetch_from_first_peers(
-        self: &Arc<Self>,
-        draft: &Arc<Draft>,
-        plan: Plan,
-    ) -> Option<Report> {
+    async fn fetch_from_first_peers(self: &Arc<Self>, fetch: &Fetch) -> Option<Report> {
+        let draft = &fetch.draft;
         self.until_queue_has_stood(SLOW_QUEUE).await;
         let (mut peers, slot) = (self.search_order(draft), draft.slot());
         peers.truncate(FIRST_PEERS);
@@ -207,15 +210,15 @@ impl<H: Host> Service<H> {
         if !answers.any(ready).await {
             return None;
         }
-        let report = self.transfer(&self.links, draft, plan, peers, None).await;
+        let report = self.transfer(&self.links, fetch, peers, None).await;
         draft.wanted().is_none().then_some(report)
     }
 
     /// Fetches the whole block, if an upstream looks up each of its sets within one request.
-    async fn try_upstreams(&self, draft: &Arc<Draft>, plan: Plan) -> Option<Report> {
-        let links = self.trial_links.lock().await;
+    async fn try_upstreams(&self, fetch: &Fetch) -> Option<Report> {
+        let (draft, links) = (&fetch.draft, self.trial_links.lock().await);
         self.until_queue_has_stood(STUCK_QUEUE).await;
-        let mut transfer = pin!(self.transfer(&links, draft, plan, self.search_order(draft), None));
+        let mut transfer = pin!(self.transfer(&links, fetch, self.search_order(draft), None));
         loop {
             let wanted = draft.wanted();
             match timeout_awake(ANSWER_TIME, &mut transfer).await {
@@ -244,8 +247,7 @@ impl<H: Host> Service<H> {
     async fn transfer(
         &self,
         links: &Links,
-        draft: &Arc<Draft>,
-        plan: Plan,
+        Fetch { draft, plan, began_at }: &Fetch,
         everyone: Vec<PublicKey>,
         turn: Option<SemaphorePermit<'_>>,
     ) -> Report {
@@ -254,7 +256,7 @@ impl<H: Host> Service<H> {
             links,
             draft,
             excess: Arc::new(Semaphore::new(image_bytes(EXCESS_INDICES))),
-            began_at: Instant::now(),
+            began_at: *began_at,
             answerers: Mutex::default(),
             undecided: Mutex::default(),
             turn: Mutex::new(turn.map(|it| (it, everyone.iter().copied().collect()))),
@@ -264,7 +266,7 @@ impl<H: Host> Service<H> {
         let directory = &self.parts.directory;
         let is_nearest = |peer: &PublicKey| directory.is_towards_members(peer);
         let were_nearest = Vec::from_iter(everyone.iter().copied().filter(is_nearest));
-        let mut report = self.transfers.run(&route, plan, || everyone).await;
+        let mut report = self.transfers.run(&route, plan.clone(), || everyone).await;
         report.is_unfinished |=
             needs_each_word && draft.wanted().is_some() && !route.undecided.lock().is_empty();
         draft.note_givers(report.givers.iter().copied());

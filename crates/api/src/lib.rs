@@ -11,6 +11,7 @@ mod fetches;
 mod follower;
 mod frame_ends;
 mod frames;
+mod header_table;
 mod latency;
 mod memory;
 mod places;

@@ -9,6 +9,7 @@ use keelway_api::{Follower, Refusal, Turn, WaitingBlock};
 use keelway_pool::{Queue, run};
 use keelway_transfer::{Plan, Report};
 
+use crate::core::Core;
 use crate::unread::room;
 use crate::{NodeHandle, fetch};
 
@@ -34,11 +35,18 @@ pub fn check_caught_up(node: &NodeHandle) -> Result<(), Refusal> {
 /// Returns the block only if the log can't take it, or has no room for it. Otherwise it has the block logged, so that
 /// the follower gets it from there once it is durable.
 pub async fn find_ancestor(node: NodeHandle, (slot, id): BlockName) -> Option<WaitingBlock> {
-    let has_room = |bytes| room::for_ancestors(&node.core).is_none_or(|room| bytes < room);
-    if !can_log(&node, (slot, id)).await? || !has_room(0) {
+    let way = way_into_log(&node, (slot, id)).await?;
+    let has_room = |bytes| match way {
+        Way::Open => room::for_ancestors(&node.core).is_none_or(|room| bytes < room),
+        Way::PastRepair => bytes < room::past_repair(&node.core),
+        Way::Shut => false,
+    };
+    if !has_room(0) {
         return search(&node, (slot, id)).await;
     }
-    tokio::time::sleep(HEAD_START_OF_REPAIR).await;
+    if way == Way::Open {
+        tokio::time::sleep(HEAD_START_OF_REPAIR).await;
+    }
     let (leader, drafts) = (*node.core.schedule().leader(slot)?, fetch::drafts(&node.core));
     let draft = run(Queue::Host, move || Arc::new(drafts.for_log((slot, id), leader))).await;
     let fetch = node.cluster.fetch(draft.clone(), Plan::ANYWHERE);
@@ -54,8 +62,39 @@ pub async fn find_ancestor(node: NodeHandle, (slot, id): BlockName) -> Option<Wa
         drop(draft);
         return search(&node, (slot, id)).await;
     }
+    let admitted = (way == Way::PastRepair).then(|| Admitted::new(&node.core, slot));
+    if admitted.is_some() {
+        // The ledger must have the wider window before the first set.
+        node.core.with_ledger(|_| ()).await?;
+    }
     node.cluster.log_fetched(draft).await;
     None
+}
+
+/// Whether the log would take a block.
+#[derive(Clone, Copy, PartialEq)]
+enum Way {
+    Open,
+    /// Only while it is [`Admitted`]: its slot has left the window without ending, and repair is not fetching it.
+    PastRepair,
+    Shut,
+}
+
+/// Keeps a slot in the window.
+struct Admitted<'a>(&'a Core, u64);
+
+impl<'a> Admitted<'a> {
+    fn new(core: &'a Core, slot: u64) -> Self {
+        core.tip.lock().hold_for_ancestor(slot);
+        core.tick_soon();
+        Self(core, slot)
+    }
+}
+
+impl Drop for Admitted<'_> {
+    fn drop(&mut self) {
+        self.0.tip.lock().release_ancestor(self.1);
+    }
 }
 
 /// For a remote reader, which gets the block without its being logged.
@@ -75,10 +114,16 @@ async fn search(node: &NodeHandle, block: BlockName) -> Option<WaitingBlock> {
 }
 
 /// It answers once all that it saw is durable, or with `None` if the node stops first.
-async fn can_log(node: &NodeHandle, (slot, id): BlockName) -> Option<bool> {
+async fn way_into_log(node: &NodeHandle, (slot, id): BlockName) -> Option<Way> {
     let (window, archive) = (node.core.window(), node.core.archive.clone());
-    let takes_a_block =
-        node.core.with_ledger(move |ledger| ledger.sequencer().takes_block(slot, window)).await?;
+    let way = node.core.with_ledger(move |ledger| match ledger.sequencer() {
+        it if it.takes_block(slot, window) => Way::Open,
+        it if it.lacking(window).contains(slot) => Way::PastRepair,
+        _ => Way::Shut,
+    });
+    let way = way.await?;
     // A slot whose block is torn takes only that block.
-    Some(takes_a_block && !run(Queue::Host, move || archive.has_torn_rival(slot, id)).await)
+    let is_shut =
+        way == Way::Shut || run(Queue::Host, move || archive.has_torn_rival(slot, id)).await;
+    Some(if is_shut { Way::Shut } else { way })
 }

@@ -28,6 +28,7 @@ pub struct Unread {
     /// What the file says. It is locked while the disk is waited for.
     stored: Mutex<Option<Position>>,
     stored_places: Mutex<Vec<NamedPlace>>,
+    recent: Mutex<room::Recent>,
 }
 
 impl Unread {
@@ -38,7 +39,8 @@ impl Unread {
         let from = stored.map_or(log_end, |stored| stored.min(log_end));
         let places = read(folder, PLACES_FILE_NAME).unwrap_or_default();
         let stored_places = Vec::from_iter(places.split_whitespace().flat_map(parse_place)).into();
-        Self { from: Some(from).into(), stored: stored.into(), stored_places }
+        let recent = room::Recent::from_segment(from.segment()).into();
+        Self { from: Some(from).into(), stored: stored.into(), stored_places, recent }
     }
 
     /// Where the last run's consumers were, until the file is written again.

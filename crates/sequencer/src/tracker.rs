@@ -73,6 +73,8 @@ pub struct WindowTracker {
     /// The tip, the monotonic time and [`Window::waited`] when the tip last jumped.
     steady_since: (u64, Duration, Duration),
     repair_from: Option<u64>,
+    /// The slots of which a follower's ancestor is being logged.
+    ancestors: Vec<u64>,
     /// The lowest slot that a partner is delivering. A mere offer must hold no ending back.
     delivering_from: u64,
     /// See [`Window::waited`], and the monotonic time up to which that is counted.
@@ -110,6 +112,7 @@ impl WindowTracker {
             newest_signed: 0,
             steady_since: (0, now.monotonic, Duration::ZERO),
             repair_from: None,
+            ancestors: Vec::new(),
             delivering_from: u64::MAX,
             waited: Duration::ZERO,
             counted_to: now.monotonic,
@@ -212,6 +215,16 @@ impl WindowTracker {
     /// Admits packets from the oldest slot that repair is fetching on, or lets go of that.
     pub fn hold_for_repair(&mut self, from: Option<u64>) {
         self.repair_from = from;
+    }
+
+    /// Admits this slot too, until [`Self::release_ancestor`].
+    pub fn hold_for_ancestor(&mut self, slot: u64) {
+        self.ancestors.push(slot);
+    }
+
+    /// Undoes one [`Self::hold_for_ancestor`].
+    pub fn release_ancestor(&mut self, slot: u64) {
+        self.ancestors.extract_if(.., |it| *it == slot).next();
     }
 
     /// Whether the window means anything yet.
@@ -360,7 +373,8 @@ impl WindowTracker {
         let believed_tail = tail_by(to_shut_out);
         let root = self.root.unwrap_or(u64::MAX);
         let tail = self.tail_of(least).min(root);
-        let sought_from = tail.min(self.repair_from.unwrap_or(u64::MAX));
+        let sought_from =
+            self.ancestors.iter().copied().chain(self.repair_from).fold(tail, u64::min);
         let highest = self.highest_possible(most, now);
         let awaited_from = tail.min(self.delivering_from);
         // Unlike a gap, the end of a begun slot can't be false. So it waits only for time, as the log's own do.

@@ -1,6 +1,7 @@
 //! How many bytes of old blocks may be logged before a trim comes near a consumer's place.
 //! Catching up and followers' ancestors both go by this.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use keelway_api::NamedPlace;
@@ -43,10 +44,58 @@ pub fn for_ancestors(core: &Core) -> Option<u64> {
     for_catching_up(core).or_else(|| Some(before(core, reading()?)))
 }
 
+/// For ancestors that catching up has left alone. Each consumer's place is spared, also if it is away, and so
+/// is all that was logged too lately for an unknown one to have come for it.
+pub fn past_repair(core: &Core) -> u64 {
+    let recent = core.unread.recent.lock().first_segment();
+    let before_places = places(core).first().map_or(u64::MAX, |it| before(core, it.segment));
+    before_places.min(until_trim_of(core, recent))
+}
+
+/// The oldest segment that consumers could not yet have read, at moments that span [`TIME_TO_RETURN`].
+pub(super) struct Recent(VecDeque<(Duration, u64)>);
+
+impl Recent {
+    pub fn from_segment(segment: u64) -> Self {
+        Self([(Duration::ZERO, segment)].into())
+    }
+
+    pub fn note(&mut self, now: Duration, segment: u64) {
+        self.0.push_back((now, segment));
+        while self.0[1].0 + TIME_TO_RETURN <= now {
+            self.0.pop_front();
+        }
+    }
+
+    fn first_segment(&self) -> u64 {
+        self.0.iter().map(|it| it.1).min().unwrap_or(0)
+    }
+}
+
 fn before(core: &Core, segment: u64) -> u64 {
+    // The consumer may be a segment behind what it was sent.
+    until_trim_of(core, segment.saturating_sub(1)).saturating_sub(margin_bytes(core))
+}
+
+fn until_trim_of(core: &Core, segment: u64) -> u64 {
     let (room, usual) = (core.reader.room(), segment_bytes(&core.settings));
     let (newest, capacity) = (usual.max(core.reader.end().offset().into()), room.capacity_bytes());
-    // The log keeps a spare file, and the consumer may be a segment behind what it was sent.
-    let taken = room.sealed_bytes_from(segment.saturating_sub(1)) + newest + usual;
-    capacity.saturating_sub(taken + margin_bytes(core))
+    // The log keeps a spare file.
+    let taken = room.sealed_bytes_from(segment) + newest + usual;
+    capacity.saturating_sub(taken)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_segment_is_recent_until_consumers_have_had_the_time_to_return() {
+        let mut recent = Recent::from_segment(100);
+        for second in 1..100 {
+            recent.note(Duration::from_secs(second), 100 + second);
+            let expected = 100 + second.saturating_sub(TIME_TO_RETURN.as_secs());
+            assert_eq!(recent.first_segment(), expected);
+        }
+    }
 }

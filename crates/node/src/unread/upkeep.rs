@@ -31,7 +31,9 @@ pub fn store(core: &Core) -> io::Result<()> {
 /// A write that fails, as on a full disk, is tried again.
 pub async fn keep_stored(core: Arc<Core>) {
     loop {
-        let Unread { stored, stored_places, .. } = &core.unread;
+        let Unread { stored, stored_places, recent, .. } = &core.unread;
+        let unread_from = core.unread.from().unwrap_or_else(|| core.reader.end());
+        recent.lock().note(core.clock.monotonic(), unread_from.segment());
         let is_done =
             core.unread.from().is_none() && stored.try_lock().is_some_and(|it| it.is_none());
         tokio::time::sleep(if is_done { STORE_PLACES_EVERY } else { STORE_EVERY }).await;

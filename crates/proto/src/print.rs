@@ -38,6 +38,8 @@ pub struct Printer {
     prints_times: bool,
     /// A follower's events have no number.
     prints_seq: bool,
+    /// The follower's event that is being printed has that mark.
+    unlogged: bool,
     /// For each open slot seen from index 0: the next index, and the hash so far.
     open_slots: HashMap<u64, (u32, Sha256)>,
 }
@@ -54,6 +56,8 @@ struct Line<'a> {
     ready_unix_us: Option<u64>,
     #[serde(skip_serializing_if = "str::is_empty")]
     cursor: &'a str,
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    unlogged: bool,
 }
 
 #[derive(Serialize)]
@@ -130,7 +134,13 @@ enum Fields<'a> {
 impl Printer {
     /// A printer that has seen nothing.
     pub fn new(style: Style) -> Self {
-        Self { style, prints_times: false, prints_seq: true, open_slots: HashMap::new() }
+        Self {
+            style,
+            prints_times: false,
+            prints_seq: true,
+            unlogged: false,
+            open_slots: HashMap::new(),
+        }
     }
 
     /// Adds `unix_us`, and a range's `ready_unix_us`, to the JSON of events that have them.
@@ -172,6 +182,7 @@ impl Printer {
     ) -> io::Result<()> {
         let Some(kind) = &event.kind else { return Ok(()) };
         match self.style {
+            Style::Human if self.unlogged => writeln!(out, "{kind}, unlogged"),
             Style::Human if !self.prints_seq => writeln!(out, "{kind}"),
             Style::Human => writeln!(out, "{:>8}  {kind}", event.seq),
             Style::Json => {
@@ -180,7 +191,8 @@ impl Printer {
                     .map(|time| (self.prints_times && time > 0).then_some(time));
                 let seq = self.prints_seq.then_some(event.seq);
                 let (fields, cursor) = (self.fields(kind, hash), &event.cursor[..]);
-                let line = Line { seq, fields, unix_us, ready_unix_us, cursor };
+                let line =
+                    Line { seq, fields, unix_us, ready_unix_us, cursor, unlogged: self.unlogged };
                 serde_json::to_writer(&mut *out, &line)?;
                 writeln!(out)
             }

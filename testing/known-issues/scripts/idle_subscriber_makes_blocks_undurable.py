@@ -5,6 +5,7 @@ Exit 1 if the log lacks one of those: none is trimmed, conflicted or another ver
 no `tail` is run.
 
 With tail=0 missed=28 none is run either, but the outage is more than the node fills by itself.
+With marks=1, the log may lack the blocks that came with `unlogged`.
 """
 
 import asyncio
@@ -55,7 +56,9 @@ async def case(net):
     _, lines, _ = await node.command("history", missed[0], missed[-1])
     lacking = set(missed) - {it["slot"] for it in lines if it["event"] == "block"}
     net.say(f"of {len(missed)} blocks that the follower was given, the log lacks {spans(lacking)}")
-    return lacking
+    marked = {it["slot"] for it in follower.events if it.get("unlogged")}
+    net.say("these came with `unlogged`:", spans(marked))
+    return lacking - marked if opt("marks", 0) else lacking
 
 
 main(case)

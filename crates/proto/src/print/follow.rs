@@ -17,7 +17,13 @@ impl FollowPrinter {
     /// Writes one line for each event of a kind that this version knows.
     pub fn print(&mut self, batch: FollowBatch, out: &mut impl Write) -> io::Result<()> {
         let mut events = Vec::new();
-        for kind in batch.events.into_iter().filter_map(|event| event.kind) {
+        for (kind, unlogged) in
+            batch.events.into_iter().filter_map(|it| Some((it.kind?, it.unlogged)))
+        {
+            if unlogged != self.0.unlogged {
+                self.0.print_all(&std::mem::take(&mut events), out)?;
+                self.0.unlogged = unlogged;
+            }
             let kind = match kind {
                 FollowKind::Range(it) => Kind::Range(it),
                 FollowKind::Block(it) => Kind::Block(it),

@@ -126,6 +126,14 @@ impl Gate {
         true
     }
 
+    /// The same for a block that does not come from the log. Its event says so.
+    pub(super) fn offer_unlogged_block(&mut self, block: Block, now: Duration) -> bool {
+        let earlier = self.events.len();
+        let is_done = self.offer_block(block, now);
+        self.events[earlier..].iter_mut().for_each(|event| event.unlogged = true);
+        is_done
+    }
+
     /// Has the consumer discard what it has begun of this slot, if anything.
     pub fn abandon(&mut self, slot: u64, reason: &str) {
         if let Some(Begun { next_index: end, last_root }) = self.has.begun(slot) {
@@ -176,7 +184,7 @@ impl Gate {
     pub(super) fn give(&mut self, kind: FollowKind) {
         if kind.slot().is_none_or(|slot| self.has.wants(slot)) {
             self.has.note(&kind).expect("the node's own roots are whole");
-            let event = FollowEvent { kind: Some(kind) };
+            let event = FollowEvent { kind: Some(kind), unlogged: false };
             self.event_bytes += event.encoded_len();
             self.events.push(event);
         }

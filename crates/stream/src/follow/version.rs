@@ -174,6 +174,8 @@ impl Version {
     pub fn advance(&mut self, gate: &mut Gate, now: Duration) -> Result<bool, Fault> {
         let next = self.read.pop_front().or_else(|| self.ranges.next());
         self.is_starved = matches!(next, Some(Ok(None)));
+        let offer_block =
+            if self.is_fetched { Gate::offer_unlogged_block } else { Gate::offer_block };
         match next {
             Some(Ok(None)) => return Ok(true),
             // A peer can withhold what it gave before. The search begins again, and the ranges given stand.
@@ -195,7 +197,7 @@ impl Version {
                 gate.abandon(self.slot, LOST);
             }
             // The archive leaves out sets that are not by the slot's present leader.
-            None if self.block.clone().is_some_and(|block| !gate.offer_block(block, now)) => {
+            None if self.block.clone().is_some_and(|block| !offer_block(gate, block, now)) => {
                 gate.abandon(self.slot, DIVERGED);
             }
             None => {}

@@ -236,9 +236,6 @@ impl Sequencer {
                     false => Block::new(parent_slot, &parent_id),
                 };
                 self.ancestry.note_block(Block::new(slot, &id), (!starts_chain).then_some(parent));
-                if !starts_chain && parent_slot + 1 < slot {
-                    self.ancestry.owe_holes_under(slot..=slot);
-                }
                 if !self.slots.contains_key(&slot) {
                     self.ancestry.retire(slot, |it| self.slots.contains_key(&it));
                 }

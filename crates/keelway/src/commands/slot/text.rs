@@ -42,8 +42,8 @@ fn verdict(report: &Report) -> String {
             "is missing: a later slot builds on it, but none of its sets is logged here.".into()
         }
         Finding::Unseen => {
-            "has no record here. Its leader skipped it, it lies outside the time that this \
-            node ran, or none of its sets has been completed or dropped yet."
+            "has no record here. Its leader skipped it, this node missed it or was not \
+            running, or none of its sets has been completed or dropped yet."
                 .into()
         }
         Finding::Forgotten => {

@@ -38,6 +38,16 @@ Then a chain of 950 slots, with nearly a third skipped, had three blocks missed,
 
 The skipped slots had pushed the oldest true gap out of the cursor, and a fill leaves such a slot alone. So the try costs real blocks in ordinary use. It did not end the bug either: with 400 slots before the first missed block, the holes below slot 96 were forgotten, and got no event.
 
+**A fourth try** names every hole under a block that passes over a slot, a window later, whether or not any block is missed. It is the one rule that needs no memory of old holes, and so reaches any depth.
+It is the commit "Try naming every skipped slot", which the next one takes back. The script passed. Then a real node missed one block, a sound chain skipped 111 slots, and the consumer moved to a node that had the block:
+
+| Rule | Gaps | The missed block came as | Repeats with `maybe_had` |
+| --- | --- | --- | --- |
+| Stop at 32 seen slots | 1 | `late` | 2 |
+| Name every skipped slot | 112 | `late` with `maybe_had`, which a fill leaves alone | 19 |
+
+One run of each. Ten tests of the ledger failed. A cursor could forget first the gaps that its chain links across, but the ancestor of this bug is just such a one, since the fork links across it. And a skipped slot would get the same event as a missed one on every chain.
+
 **Why every rule has that cost.** A missed ancestor under a fork and a slot that the chain skipped give a node the same packets, and its peers the same answers. So a rule that names the first names the second, and both get the same event.
 Each missing block's parent is unknown in turn, so that holds for every hole back to the consumer's start, and a bounded cursor has to forget some of those gaps.
 
@@ -56,6 +66,7 @@ So no design keeps all of that promise. A rule can only choose how deep it looks
 | A field in `gap` for how far the doubt reaches | It would always say the same: the unknown parent's own parent is unknown too. |
 
 So the doubt is now part of what `gap` means, in the manual and in `keelway.proto`. They used to say that a slot without an event was skipped.
+`keelway slot` now also says of a slot without a record that the node may have missed it.
 
 Meanwhile the consumer has the missing block's `gap`, and so knows that its chain is broken there. The ancestor is named once that block turns up.
 

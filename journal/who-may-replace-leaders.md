@@ -30,7 +30,7 @@ RP8 promises that leaders are replaced while no blocks come. Otherwise a wrong f
 - Those slots span 30 s, it changes one of them, and the next that it changes is within 70 s (4121).
 - No RPC that names the stored leaders has answered for 10 s.
 
-A fragment in a changed slot makes the trial final. Without one, the best word comes back as soon as other blocks come, or when the trial ends. That takes as long as the empty slots did, from 1 to 4 s, and in a long lull also until the next changed slot. If the best word's RPC then fails the call, a copy in memory stands in for its reply (4122). If the better RPC answers and the difference can't explain the lull, a trial would only swap the leaders to and fro, and let a wrong key in meanwhile. We read RP8 as not asking for that.
+A fragment in a changed slot makes the trial final. Without one, the best word comes back as soon as other blocks come, or when the trial ends. That takes as long as the empty slots did, from 1 to 4 s, and in a long lull also until the next changed slot. If the best word's RPC then fails the call, a copy in the epoch's file stands in for its reply (4122). It also comes back [as soon as one of its leaders signs](holding-packets.md) a changed slot (4125). If the better RPC answers and the difference can't explain the lull, a trial would only swap the leaders to and fro, and let a wrong key in meanwhile. We read RP8 as not asking for that.
 
 ### Turns
 

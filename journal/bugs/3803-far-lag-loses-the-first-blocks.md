@@ -1,6 +1,6 @@
 # 3803: a start on RPCs that lag far loses 6.4 s of blocks
 
-Status: open
+Status: fixed
 
 It is the cost of [bug 3003](3003-a-slow-chain-clock-opens-the-window.md)'s fix. A model that compared the manual with the contract named it.
 
@@ -18,4 +18,8 @@ It is the cost of [bug 3003](3003-a-slow-chain-clock-opens-the-window.md)'s fix.
 **Why no window can do it.** Take the first far block after a start. It is the true leader's beside a lagging RPC, or an early signer's beside a slow clock, and the node has heard the same in both cases. It must deliver the first and never the second, so it can neither admit nor refuse that block. Only keeping it is right.
 Staying unready for those 6.4 s would pass the script, and lose the same blocks.
 
-**A fix to try.** Keep the far packets whose signatures hold, with a share of memory for each leader, and admit them once the wait is over. That changes the packet path.
+**Fix.** The node [holds the far packets](../holding-packets.md) that their leaders have signed. When the wait is over, the window of that moment admits or refuses them.
+
+**Cost.** Those blocks come up to 6.4 s late. What does not fit in half of the sets' memory is turned away, with an `overload` event.
+
+**Tests.** The script, also with `early=300` for a leader who tries to crowd the others out. Both failed before. Bug 3003's script still passes.

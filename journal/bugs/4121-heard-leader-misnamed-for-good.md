@@ -12,6 +12,6 @@ Found by a model testing [the rule for RPCs that disagree](../who-may-replace-le
 
 **Not taken.** A trial that waits for a changed slot however far it is would keep a third RPC's word out for that long.
 
-**Cost.** In such a lull, a wrong lesser RPC's leaders can be in force for up to 92 s at a time. The misnamed leader's blocks are then refused, and the wrong key's are taken. If a reply also changes leaders that are not heard, a trial may end before the heard one's turn, and the cure takes more than one.
+**Cost.** In such a lull, a wrong lesser RPC's leaders can be in force for up to 92 s at a time. The wrong key's blocks are then taken, and until bug 4125 was fixed the misnamed leader's were refused. If a reply also changes leaders that are not heard, a trial may end before the heard one's turn, and the cure takes more than one.
 
 **Tests.** The script, also with `late=1`. Both failed before.

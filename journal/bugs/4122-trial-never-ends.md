@@ -1,6 +1,6 @@
 # 4122: a trial never ends unless the better RPC sends its leaders again
 
-Status: open
+Status: fixed
 
 Found by a model testing [the rule for RPCs that disagree](../who-may-replace-leaders.md).
 
@@ -8,10 +8,10 @@ Found by a model testing [the rule for RPCs that disagree](../who-may-replace-le
 
 **Cause.** A trial overwrites the only copy of the best leaders. A word is just their digest.
 
-**Fixed in part.** The node keeps the displaced leaders in memory. If their RPC fails the call for them, they stand in for its reply. It costs one epoch's leaders in memory, about 2 MB.
+**A first try** kept the displaced leaders in memory. A restart during a trial lost that copy, and after an upgrade it never stood in, since no RPC had named those leaders itself.
 
-**What is left.** A restart during a trial loses that copy. The epoch's file would have to hold both sets of leaders, which we have not tried.
+**Fix.** The epoch's file holds the displaced leaders too, in the write that begins the trial. They come back if their RPC answers polls but fails the call for them, or [once one of them signs](../holding-packets.md), which takes no RPC at all.
 
-**Tests.** The script, which failed before. With `restart=1` it is expected to fail.
+**Cost.** During a trial, the epoch takes twice the memory and disk. Earlier releases skip the new field.
 
-**After an upgrade** it takes no restart, since the leaders of an older file are not kept for the way back. `trial_never_ends_after_upgrade.py` shows that.
+**Tests.** The script, also with `restart=1`, and `trial_never_ends_after_upgrade.py`. Each failed before.

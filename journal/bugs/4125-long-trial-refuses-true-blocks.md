@@ -1,6 +1,6 @@
 # 4125: a long trial of a wrong RPC's leaders refuses true blocks
 
-Status: open
+Status: fixed
 
 It is the cost of [bug 4121](4121-heard-leader-misnamed-for-good.md)'s fix, and a model that tested that fix found it. The fix stays, since a wrong first RPC otherwise keeps every block out.
 
@@ -8,6 +8,6 @@ It is the cost of [bug 4121](4121-heard-leader-misnamed-for-good.md)'s fix, and 
 
 **Cause.** A trial puts one schedule in force, so the other's leader is refused meanwhile.
 
-**A fix to try.** Keep the packets that a trial refuses, and end it as soon as one holds under the best leaders.
+**Fix.** The node [holds the packets](../holding-packets.md) that a displaced leader has signed. The first one ends the trial, and all are then taken. A fragment that the host submits ends it too. That page has the cost.
 
-**Test.** `long_trial_loses_blocks.py`.
+**Tests.** `long_trial_loses_blocks.py`, and `trial_refuses_true_leader.py` for a restart, forgeries and the host. They failed before. With `first=false`, it shows that a trial which has brought a block still stands.

@@ -52,6 +52,8 @@ pub struct Epoch {
     pub leaders: Schedule,
     /// What each RPC last named, if RPCs gave it and its file says so.
     pub words: Option<Words>,
+    /// The leaders of the best word, while others are on trial in their place.
+    pub displaced: Option<Schedule>,
     staked_validators: u32,
     /// The same for the same stakes in any order.
     pub(crate) stakes_digest: u64,
@@ -83,6 +85,9 @@ impl Epoch {
             Err(error) => Err(format!("`slot_ms` {error}")),
         };
         let inherited = content.inherited_slot_ms.iter().map(|(&slot, &ms)| change(slot, ms));
+        let displaced = content.displaced.as_ref().and_then(|it| {
+            Schedule::from_indices(first_slot, identities(&it.validators).ok()?, &it.leaders)
+        });
         Ok(Self {
             source: match content.rpc_genesis.as_deref() {
                 Some(hash) => Source::Rpc { genesis: hash.try_into().or(Err("a bad genesis"))? },
@@ -94,6 +99,7 @@ impl Epoch {
             leaders: Schedule::from_indices(first_slot, keys, leaders)
                 .ok_or("`leaders` has an index that is past the end of `validators`")?,
             words: content.words.clone(),
+            displaced: displaced.filter(|it| it.len() == count),
             staked_validators: stakes.len() as u32,
             stakes_digest: digest.finish(),
             change: slot_ms.map(|ms| change(first_slot, ms)).transpose()?,
@@ -114,7 +120,12 @@ impl Epoch {
 
     /// As much of it as memory has.
     pub fn with_counts_for_stakes(&self) -> SetEpochRequest {
-        let leaders = || self.leaders.iter().map(|(_, key)| key.0);
+        self.led_by(&self.leaders)
+    }
+
+    /// The same with other `leaders`.
+    pub fn led_by(&self, leaders: &Schedule) -> SetEpochRequest {
+        let leaders = || leaders.iter().map(|(_, key)| key.0);
         SetEpochRequest::new(*self.slots.start(), leaders(), leaders().map(|key| (key, 1)))
     }
 

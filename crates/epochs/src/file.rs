@@ -12,8 +12,8 @@ use crate::Words;
 
 /// Its name until it is whole and durable.
 const UNFINISHED: &str = "unfinished";
-/// More than the largest valid epoch takes.
-const MOST_BYTES: usize = 8 << 20;
+/// More than the largest valid epoch takes, with displaced leaders.
+const MOST_BYTES: usize = 12 << 20;
 
 #[derive(Message)]
 pub struct Content {
@@ -31,6 +31,8 @@ pub struct Content {
     pub is_from_upstream: bool,
     #[prost(message, optional, tag = 6)]
     pub words: Option<Words>,
+    #[prost(message, optional, tag = 7)]
+    pub displaced: Option<SetEpochRequest>,
 }
 
 pub fn write(disk: &dyn Disk, name: &str, content: &Content) -> io::Result<()> {

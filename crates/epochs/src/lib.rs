@@ -11,7 +11,7 @@ mod words;
 
 pub use epoch::{Epoch, Source};
 pub use store::{Addition, Epochs, MOST_EPOCHS};
-pub use words::{Evidence, Standing, Verdict, Words};
+pub use words::{Evidence, RpcNotes, Standing, Verdict, Words};
 
 /// The epochs' folder within a data folder.
 pub const EPOCH_FOLDER: &str = "epochs";

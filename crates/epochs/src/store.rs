@@ -11,7 +11,7 @@ use keelway_proto::SetEpochRequest;
 use keelway_types::{SlotChange, SlotTiming, Window};
 
 use crate::file::{self, Content};
-use crate::{EPOCH_FOLDER, Epoch, Source, Words};
+use crate::{EPOCH_FOLDER, Epoch, RpcNotes, Source};
 
 /// How many epochs are kept, if they are small.
 pub const MOST_EPOCHS: usize = 256;
@@ -239,7 +239,7 @@ impl Epochs {
         needed_from: u64,
         settings: &SlotTiming,
     ) -> Result<Option<Addition>, String> {
-        self.plan_beside(self, source, request, None, needed_from, settings)
+        self.plan_beside(self, source, request, RpcNotes::default(), needed_from, settings)
     }
 
     /// As [`Self::plan`], but it takes the file of the epoch that `source` gave for the same first slot.
@@ -247,12 +247,12 @@ impl Epochs {
         &self,
         source: Source,
         request: SetEpochRequest,
-        words: Option<Words>,
+        notes: RpcNotes,
         needed_from: u64,
         settings: &SlotTiming,
     ) -> Result<Option<Addition>, String> {
         let others = self.without(source, request.first_slot);
-        self.plan_beside(&others, source, request, words, needed_from, settings)
+        self.plan_beside(&others, source, request, notes, needed_from, settings)
     }
 
     /// The new epoch must not contradict the `others`.
@@ -261,7 +261,7 @@ impl Epochs {
         others: &Self,
         source: Source,
         request: SetEpochRequest,
-        words: Option<Words>,
+        notes: RpcNotes,
         needed_from: u64,
         settings: &SlotTiming,
     ) -> Result<Option<Addition>, String> {
@@ -275,7 +275,8 @@ impl Epochs {
             request,
             inherited_slot_ms: BTreeMap::new(),
             is_from_upstream: source == Source::Upstream,
-            words,
+            words: notes.words,
+            displaced: notes.displaced,
         };
         let mut new = Epoch::check(&content)?;
         if source != Source::Upstream && others.has_already(&new)? {
@@ -361,7 +362,9 @@ impl Epochs {
         let all = || self.iter().chain(self.revoked.values()).chain([new]);
         let sum = |size: fn(&Epoch) -> usize| all().map(size).sum::<usize>();
         all().count() <= MOST_EPOCHS
-            && sum(|epoch| epoch.leaders.bytes()) <= MOST_MEMORY_BYTES
+            && sum(|epoch| {
+                epoch.leaders.bytes() + epoch.displaced.as_ref().map_or(0, Schedule::bytes)
+            }) <= MOST_MEMORY_BYTES
             && sum(|epoch| epoch.file_bytes) <= MOST_DISK_BYTES
     }
 }

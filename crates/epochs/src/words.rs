@@ -4,7 +4,17 @@
 
 use std::cmp::Reverse;
 
+use keelway_proto::SetEpochRequest;
 use prost::Message;
+
+/// What an epoch's file has beside its leaders, if RPCs gave them.
+#[derive(Default)]
+pub struct RpcNotes {
+    /// See [`Epoch::words`](crate::Epoch::words).
+    pub words: Option<Words>,
+    /// See [`Epoch::displaced`](crate::Epoch::displaced).
+    pub displaced: Option<SetEpochRequest>,
+}
 
 /// The leaders that each RPC last named for one epoch. They are stored in that epoch's file.
 #[derive(Clone, PartialEq, Message)]
@@ -129,13 +139,18 @@ impl Words {
         self.all.iter().any(|it| it.has_changed || it.leaders != self.in_force)
     }
 
-    /// Whether no word outranks the leaders in force.
-    pub fn is_best_in_force(&self, named: &[String]) -> bool {
-        self.best(named) == Some(self.in_force)
+    /// The best leaders, unless they are in force.
+    pub fn displaced(&self, named: &[String]) -> Option<u64> {
+        self.best(named).filter(|&it| it != self.in_force)
+    }
+
+    /// Puts those in force.
+    pub fn end_trial(&mut self, named: &[String]) {
+        self.in_force = self.best(named).unwrap_or(self.in_force);
     }
 
     /// The leaders that `rpc` itself last named.
-    pub fn spoken_by(&self, rpc: &str) -> Option<u64> {
+    fn spoken_by(&self, rpc: &str) -> Option<u64> {
         self.all.iter().find(|it| it.rpc == rpc && !it.is_assumed).map(|it| it.leaders)
     }
 

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use keelway_epochs::{Epochs, Evidence, Source, Standing, Verdict, Words};
+use keelway_epochs::{Epochs, Evidence, RpcNotes, Source, Standing, Verdict, Words};
 use keelway_log::SimDisk;
 use keelway_proto::SetEpochRequest;
 use keelway_types::SlotTiming;
@@ -57,7 +57,8 @@ impl Node {
         let kept = stored.filter(|_| keeps).map(|it| it.leaders.leader(epoch).unwrap().0);
         let key = kept.unwrap_or([leaders as u8; 32]);
         let (request, timing) = (SetEpochRequest::new(epoch, [key], []), SlotTiming::default());
-        let planned = self.epochs.plan_anew(RPC, request, Some(words.clone()), 0, &timing);
+        let notes = RpcNotes { words: Some(words.clone()), displaced: None };
+        let planned = self.epochs.plan_anew(RPC, request, notes, 0, &timing);
         let addition = planned.unwrap().unwrap();
         addition.store(&self.disk).unwrap();
         self.epochs = addition.after;

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use keelway_api::Refusal;
 use keelway_api::proto::{ScheduleStatus, SetEpochRequest};
-use keelway_epochs::{Addition, EPOCH_FOLDER, Epoch, Epochs, Source, Verdict, Words};
+use keelway_epochs::{Addition, EPOCH_FOLDER, Epoch, Epochs, RpcNotes, Source, Verdict, Words};
 use keelway_fragment::Schedule;
 use keelway_log::{LogError, RealDisk, WriteError};
 use keelway_pool::Queue;
@@ -27,6 +27,7 @@ pub struct Heard {
     /// The words beside which it was judged.
     pub before: Option<Words>,
     pub words: Words,
+    pub displaced: Option<SetEpochRequest>,
     pub verdict: Verdict,
     /// Otherwise the stored leaders and stakes stay.
     pub takes_reply: bool,
@@ -130,8 +131,8 @@ impl NodeHandle {
                 read.unwrap_or_else(|_| stored.with_counts_for_stakes())
             });
             let needed_from = node.needed_from(&epochs, first_slot);
-            let planned =
-                epochs.plan_anew(source, epoch, Some(heard.words), needed_from, &set_timing);
+            let notes = RpcNotes { words: Some(heard.words), displaced: heard.displaced };
+            let planned = epochs.plan_anew(source, epoch, notes, needed_from, &set_timing);
             let planned = planned.map_err(|why| invalid(first_slot, &why))?;
             planned.map_or(Ok(()), |it| node.store_epoch(&mut folder, source, first_slot, it))?;
             Ok(true)
@@ -166,8 +167,9 @@ impl NodeHandle {
             && let Some(stored) = epochs.given_by(source, first_slot)
             && self.in_epoch_folder(&mut folder, |disk| stored.verify(disk)).is_err()
         {
+            let notes = RpcNotes::default();
             planned =
-                epochs.plan_anew(source, epoch, None, needed_from, &set_timing).map_err(refuse)?;
+                epochs.plan_anew(source, epoch, notes, needed_from, &set_timing).map_err(refuse)?;
         }
         planned.map_or(Ok(()), |it| self.store_epoch(&mut folder, source, first_slot, it))?;
         Ok(status::schedule(core))

@@ -65,6 +65,7 @@ mod footprint;
 mod forecast;
 mod forwarding;
 mod handle;
+mod held;
 mod history;
 mod intake;
 mod layers;

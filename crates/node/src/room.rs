@@ -40,6 +40,8 @@ pub struct Room {
     cache_loan_bytes: AtomicUsize,
     /// The records that wait for the disk. Their sets have left the owner's count.
     undurable_bytes: AtomicUsize,
+    /// See [`crate::held`].
+    held_bytes: AtomicUsize,
     last_resident_bytes: AtomicIsize,
     /// The least that was resident since the heap was last trimmed.
     trimmed_to_bytes: AtomicIsize,
@@ -65,6 +67,7 @@ impl Room {
             undurable_bytes,
             last_resident_bytes,
             trimmed_to_bytes,
+            held_bytes: AtomicUsize::new(0),
             statm,
         }
     }
@@ -138,8 +141,17 @@ impl Room {
         self.undurable_bytes.store(bytes.saturating_sub(ONE_COMMIT_BYTES), Relaxed);
     }
 
+    pub fn most_held_bytes(&self) -> usize {
+        self.bytes_of_sets() / 2
+    }
+
+    pub fn note_held(&self, bytes: usize) {
+        self.held_bytes.store(bytes, Relaxed);
+    }
+
     fn reserved_bytes(&self) -> usize {
-        self.bytes_of_sets() - self.undurable_bytes.load(Relaxed).min(self.most_undurable_bytes())
+        let lent = self.undurable_bytes.load(Relaxed) + self.held_bytes.load(Relaxed);
+        self.bytes_of_sets() - lent.min(self.most_undurable_bytes())
     }
 
     fn bytes_of_sets(&self) -> usize {

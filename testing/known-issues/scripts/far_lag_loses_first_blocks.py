@@ -2,10 +2,13 @@
 the blocks that come once it is ready. With `peers`, all go by that RPC. In the control it is
 100 slots behind.
 
-Options: far=600 peers=2
+With `early`, one leader first signs so many of its future slots.
+
+Options: far=600 peers=2 early=0
 """
 
 from rigs.basics import CONTROL, opt, until
+from rigs.blocks import any_set
 from rigs.chains import leaders, send_next
 from rigs.cluster import Consumer, Node, main
 from rigs.rpc import MockRpc
@@ -18,7 +21,10 @@ async def case(net):
     rpc.error = -100 if CONTROL else -opt("far", 600)
     net.flags |= dict(rpc=rpc.url, schedule=None, genesis_unix_ms=None)
     nodes = net.members(1 + peers) if (peers := opt("peers", 2)) else [Node(net, "node")]
+    future = range(net.tip() + 300, 4000, 3)[: opt("early", 0)]
+    lies = [any_set(net.leader[slot], slot, 1, 1, last=True).data[0] for slot in future]
     await net.start(nodes)
+    net.send(lies, nodes)
     await net.at(net.tip() + 3)
     tail = Consumer(nodes[0], "--from-slot", net.tip())
     await send_next(net, nodes, 30, sets=1, k=2)

@@ -67,6 +67,7 @@ pub struct Follower<'a> {
     /// Whether the last poll gave no slot, or one that is behind.
     is_doubted: bool,
     has_trouble: bool,
+    has_offered_tip: bool,
     neighbours: Option<Retry>,
     /// Where it was at its last poll.
     slot: u64,
@@ -110,6 +111,7 @@ impl<'a> Follower<'a> {
             chain: None,
             is_doubted: true,
             has_trouble: false,
+            has_offered_tip: false,
             neighbours: None,
             slot: 0,
         }
@@ -156,10 +158,7 @@ impl<'a> Follower<'a> {
                     && let Err(trouble) = self.fetch_epoch(&present.chain, &slots).await
                 {
                     tracing::debug!(%trouble, "the RPC's last word stands");
-                    if let Some(word) = self.hearing(&slots).displaced_word() {
-                        let source = Source::Rpc { genesis: present.chain.genesis };
-                        _ = self.hearing(&slots).store(source, &word).await;
-                    }
+                    self.hearing(&slots).repeat_displaced_word().await;
                 }
             }
         }
@@ -227,8 +226,10 @@ impl<'a> Follower<'a> {
             return Ok(Some(Trouble::Ahead(slot, live)));
         }
         present.send_replace(Some(Present { chain, epoch, slot }));
-        let lag = self.offer_tip(read);
         let is_untested = core.tip.lock().is_tip_untested(core.now());
+        let is_first = !std::mem::replace(&mut self.has_offered_tip, true);
+        let _until_dated = (is_untested && is_first).then(|| core.hold_far_packets());
+        let lag = self.offer_tip(read);
         // An RPC may leave this call out.
         if is_untested && let Ok((slot, made_unix)) = self.rpc.clock().await {
             core.tip.lock().date_tip(slot, made_unix, core.now());

@@ -4,12 +4,12 @@
 
 use std::hash::Hasher;
 use std::ops::Range;
-use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use keelway_api::Refusal;
 use keelway_api::proto::SetEpochRequest;
 use keelway_epochs::{Epoch, Evidence, Source, Standing, Verdict, Words};
+use keelway_fragment::Schedule;
 use tokio::sync::oneshot;
 use twox_hash::XxHash3_64;
 
@@ -112,9 +112,12 @@ fn digest<'a>(leaders: impl Iterator<Item = &'a [u8]>) -> u64 {
     digest.finish()
 }
 
-fn changed_slots(stored: &Epoch, reply: &SetEpochRequest) -> Vec<u64> {
-    let own = stored.leaders.iter().map(|(_, key)| &key.0[..]);
-    let pairs = stored.slots.clone().zip(own.zip(leaders_of(reply)));
+fn keys_of(leaders: &Schedule) -> impl Iterator<Item = &[u8]> {
+    leaders.iter().map(|(_, key)| &key.0[..])
+}
+
+fn changed_slots<'a>(stored: &'a Epoch, others: impl Iterator<Item = &'a [u8]>) -> Vec<u64> {
+    let pairs = stored.slots.clone().zip(keys_of(&stored.leaders).zip(others));
     pairs.filter(|(_, (a, b))| a != b).map(|(slot, _)| slot).collect()
 }
 
@@ -134,18 +137,16 @@ impl Hearing<'_> {
         self.words().map_or(Standing::Unheard, |it| it.standing(names, &names[self.rpc]))
     }
 
-    fn has_best_leaders(&self, epoch: &Epoch) -> bool {
-        epoch.words.as_ref().is_some_and(|it| it.is_best_in_force(&self.node.core.rpcs.names))
-    }
-
-    /// The RPC's last word, if it ranks first and a trial has displaced it.
-    pub fn displaced_word(&self) -> Option<Arc<SetEpochRequest>> {
-        let rpcs = &self.node.core.rpcs;
-        let kept = rpcs.displaced.lock().clone()?;
-        let is_it = self.standing() == Standing::Best
-            && kept.first_slot == self.slots.start
-            && self.words()?.spoken_by(&rpcs.names[self.rpc]) == Some(digest(leaders_of(&kept)));
-        is_it.then_some(kept)
+    /// For an RPC that has failed to send its leaders. If a trial has displaced them, the stored ones stand in.
+    pub async fn repeat_displaced_word(&self) {
+        let Some(stored) = self.stored().filter(|_| self.standing() == Standing::Best) else {
+            return;
+        };
+        let Some(best) = &stored.displaced else { return };
+        let changed = changed_slots(&stored, keys_of(best));
+        if matches!(self.evidence(&changed).await, Evidence::None | Evidence::Lull { .. }) {
+            self.node.end_trial(&stored, Verdict::Replace).await;
+        }
     }
 
     /// What the RPC's `reply` changes in the store, if anything.
@@ -153,42 +154,54 @@ impl Hearing<'_> {
         let (names, named) = (&self.node.core.rpcs.names, digest(leaders_of(reply)));
         let Some(stored) = self.stored() else {
             let words = Words::of(&names[self.rpc], named);
-            return Some(Heard { before: None, words, verdict: Verdict::Keep, takes_reply: true });
+            let (displaced, verdict) = (None, Verdict::Keep);
+            return Some(Heard { before: None, words, displaced, verdict, takes_reply: true });
         };
-        let own = || stored.leaders.iter().map(|(_, key)| &key.0[..]);
-        let changed = changed_slots(&stored, reply);
+        let own = || keys_of(&stored.leaders);
+        let changed = changed_slots(&stored, leaders_of(reply));
         // Earlier releases noted no giver.
         let mut words =
             stored.words.clone().unwrap_or_else(|| Words::assumed(&names[0], digest(own())));
-        let verdict = words.hear(names, &names[self.rpc], named, &self.evidence(&changed).await);
+        let evidence = self.evidence(&changed).await;
+        let verdict = words.hear(names, &names[self.rpc], named, &evidence);
         let is_damaged = self.node.core.epochs().is_damaged(&stored);
         let stake = reply.validators.iter().fold(0, |sum, it| it.stake.saturating_add(sum));
         let has_exact_stakes = stake != reply.leaders.len() as u64;
         let takes_reply = verdict != Verdict::Keep || changed.is_empty() && has_exact_stakes;
         let is_news = takes_reply || is_damaged || stored.words.as_ref() != Some(&words);
-        is_news.then_some(Heard { before: stored.words, words, verdict, takes_reply })
+        is_news.then_some(())?;
+        let displaced = words.displaced(names).and_then(|best| {
+            if best == named && evidence == Evidence::OnTrial {
+                return Some(reply.clone());
+            }
+            let mut known = stored.displaced.iter().chain([&stored.leaders]);
+            known.find(|it| digest(keys_of(it)) == best).map(|it| stored.led_by(it))
+        });
+        Some(Heard { before: stored.words, words, displaced, verdict, takes_reply })
     }
 
     /// Stores what the `reply` changes. If another RPC's is stored meanwhile, it is judged again.
     pub async fn store(&self, source: Source, reply: &SetEpochRequest) -> Result<(), Refusal> {
-        let first_slot = self.slots.start;
+        let (first_slot, mut holding) = (self.slots.start, None);
         while let Some(heard) = self.judge(reply).await {
             let verdict = heard.verdict;
             let displaced = self.stored().filter(|_| verdict == Verdict::Try);
-            let trial = displaced.as_ref().map(|it| self.trial_length(&changed_slots(it, reply)));
-            if let Some(best) = displaced.filter(|it| self.has_best_leaders(it)) {
-                *self.node.core.rpcs.displaced.lock() =
-                    Some(Arc::new(best.with_counts_for_stakes()));
+            if let Some(displaced) = displaced.as_ref().filter(|_| holding.is_none()) {
+                // The lull may end during the write, and the trial would drop what has come by then.
+                holding = Some(self.node.core.hold_packets_of(&displaced.leaders));
+                continue;
             }
+            let trial =
+                displaced.map(|it| self.trial_length(&changed_slots(&it, leaders_of(reply))));
             if let Some(lasts) = trial {
                 // Others see the new leaders before this call returns.
-                self.begin_trial(lasts);
+                self.node.bar_trials(lasts);
             }
             if !self.node.add_rpcs_epoch(source, reply.clone(), heard).await? {
                 continue;
             }
             if let Some(lasts) = trial {
-                self.begin_trial(lasts);
+                self.node.bar_trials(lasts);
             }
             if verdict != Verdict::Keep && self.slot >= first_slot {
                 *self.node.core.rpcs.in_force_since.lock() = Instant::now();
@@ -215,7 +228,7 @@ impl Hearing<'_> {
         if changed.is_empty() {
             return Evidence::None;
         }
-        if self.slot >= self.slots.end || self.has_seen_any(changed.into()).await {
+        if self.slot >= self.slots.end || self.node.has_seen_any(changed.into()).await {
             return Evidence::Settled;
         }
         let Some(empty) = self.lull() else { return Evidence::None };
@@ -259,10 +272,6 @@ impl Hearing<'_> {
         lasts + self.wait_in_long_lull(changed).unwrap_or_default() * 5 / 4
     }
 
-    fn begin_trial(&self, lasts: Duration) {
-        *self.node.core.rpcs.trial_ends.lock() = Some(Instant::now() + lasts);
-    }
-
     fn is_on_trial(&self) -> bool {
         self.node.core.rpcs.trial_ends.lock().is_some_and(|end| Instant::now() < end)
     }
@@ -274,11 +283,63 @@ impl Hearing<'_> {
             && self.slot.saturating_sub(self.slots.start) <= NEAR_TURN_SLOTS
             && self.words().is_some_and(|it| it.show_an_error())
     }
+}
+
+impl NodeHandle {
+    /// Ends the trial in `epoch` if a changed slot has a fragment, or else if a displaced leader `has_signed`.
+    pub(super) async fn decide_trial(&self, epoch: &Epoch, has_signed: bool) {
+        let Some(best) = &epoch.displaced else { return };
+        if *epoch.slots.end() < self.core.window().first {
+            return;
+        }
+        if has_signed {
+            // The lull lasts until the workers have had the packets.
+            self.bar_trials(TRIAL[1]);
+        }
+        if self.has_seen_any(changed_slots(epoch, keys_of(best))).await {
+            self.end_trial(epoch, Verdict::Keep).await;
+        } else if has_signed {
+            self.end_trial(epoch, Verdict::Replace).await;
+        }
+    }
+
+    /// Keeps the tried leaders for good, or replaces them with the displaced ones. Callers try again.
+    async fn end_trial(&self, epoch: &Epoch, verdict: Verdict) {
+        let Some((best, mut words)) = epoch.displaced.as_ref().zip(epoch.words.clone()) else {
+            return;
+        };
+        let (rpcs, first_slot) = (&self.core.rpcs, *epoch.slots.start());
+        // The setting may have changed since.
+        let takes_reply = verdict == Verdict::Replace
+            && words.displaced(&rpcs.names) == Some(digest(keys_of(best)));
+        if takes_reply {
+            words.end_trial(&rpcs.names);
+        }
+        let heard =
+            Heard { before: epoch.words.clone(), words, displaced: None, verdict, takes_reply };
+        match self.add_rpcs_epoch(epoch.source, epoch.led_by(best), heard).await {
+            Ok(true) if takes_reply => {
+                *rpcs.in_force_since.lock() = Instant::now();
+                tracing::warn!(first_slot, "the trial of an RPC's leaders is undone");
+            }
+            Ok(_) => {}
+            Err(refusal) => {
+                tracing::debug!(first_slot, %refusal, "a trial goes on");
+                // Or each packet would cost a write to a failing disk.
+                tokio::time::sleep(POLL_EVERY).await;
+            }
+        }
+    }
+
+    /// For so long, no reply replaces the leaders in a lull.
+    fn bar_trials(&self, lasts: Duration) {
+        *self.core.rpcs.trial_ends.lock() = Some(Instant::now() + lasts);
+    }
 
     /// Whether the node has a fragment of one of these sorted slots. A node that is stopping says yes.
     async fn has_seen_any(&self, slots: Vec<u64>) -> bool {
         let (answer, answered) = oneshot::channel();
-        self.node.core.ask_ledger(Request::Look(Box::new(move |ledger| {
+        self.core.ask_ledger(Request::Look(Box::new(move |ledger| {
             let seen = ledger.sequencer().seen_slots_newest_first();
             let mut seen = seen.take_while(|slot| Some(slot) >= slots.first());
             _ = answer.send(seen.any(|slot| slots.binary_search(&slot).is_ok()));

@@ -3,6 +3,7 @@
 //! Each RPC is followed by itself, so one that hangs holds up no other. The highest slot moves the tip,
 //! and an epoch comes from whichever gives it first. A better one may replace its leaders.
 
+pub mod doubts;
 mod follower;
 mod leaders;
 pub mod shared;
@@ -35,8 +36,11 @@ pub fn follow(node: &NodeHandle) -> Result<(), NodeError> {
     block_on(urls.len(), async {
         tokio::select! {
             _ = join_all(followers) => {}
+            () = node.keep_deciding_trials() => {}
+            () = node.core.keep_releasing() => {}
             () = stop => {}
         }
+        node.core.turn_held_away();
     })
 }
 

@@ -1,9 +1,10 @@
 //! What the followers of a node's RPCs share.
 
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::Instant;
 
-use keelway_api::proto::{RpcStatus, SetEpochRequest};
+use keelway_api::proto::RpcStatus;
+use keelway_fragment::Schedule;
 use keelway_rpc::RpcUrl;
 use parking_lot::Mutex;
 use twox_hash::XxHash3_64;
@@ -21,8 +22,10 @@ pub struct Rpcs {
     pub(super) in_force_since: Mutex<Instant>,
     /// When the last trial of leaders is over.
     pub(super) trial_ends: Mutex<Option<Instant>>,
-    /// The best leaders that a trial last displaced. Their RPC may not send them again.
-    pub(super) displaced: Mutex<Option<Arc<SetEpochRequest>>>,
+    /// The leaders that a trial is about to displace.
+    pub(super) challenged: Mutex<Weak<Schedule>>,
+    /// Shared by each follower that has yet to learn how old its first slot is.
+    pub(super) dating: Arc<()>,
 }
 
 impl Rpcs {
@@ -50,7 +53,8 @@ impl Rpcs {
             answered: Mutex::new(vec![Instant::now(); urls.len()]),
             in_force_since: Mutex::new(Instant::now()),
             trial_ends: Mutex::default(),
-            displaced: Mutex::default(),
+            challenged: Mutex::default(),
+            dating: Arc::default(),
         }
     }
 }

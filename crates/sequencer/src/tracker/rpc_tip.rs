@@ -388,11 +388,20 @@ impl WindowTracker {
     /// A far lag opens very many slots to early signers (bug 3003). So it counts only once the leaders at
     /// the RPC's slot have had a few turns, and while none of them has come on time.
     fn trial_slots(&self, now: Now) -> u64 {
+        let far = self.unrefuted_far_lag().filter(|_| !self.is_far_lag_undecided(now));
+        far.map_or(0, |(slots, _)| slots).max(self.rpc.trial_slots)
+    }
+
+    /// Whether the chain's clock shows a far lag that neither counts yet nor is refuted.
+    pub fn is_far_lag_undecided(&self, now: Now) -> bool {
         let tip = self.host().tip.unwrap_or(0);
+        let is_new = |(_, since)| self.is_within(self.ahead_of(tip), (tip, since), now);
+        self.unrefuted_far_lag().is_some_and(is_new)
+    }
+
+    fn unrefuted_far_lag(&self) -> Option<(u64, Duration)> {
         let is_refuted = self.rpc.is_far_lag_flooded || self.rpc.witnesses.last_on_time().is_some();
-        let is_due =
-            |&(_, since): &_| !is_refuted && !self.is_within(self.ahead_of(tip), (tip, since), now);
-        self.rpc.far_lag.filter(is_due).map_or(0, |(slots, _)| slots).max(self.rpc.trial_slots)
+        self.rpc.far_lag.filter(|_| !is_refuted)
     }
 
     fn has_trial(&self, now: Now) -> bool {

@@ -1,6 +1,6 @@
 # 4605: fragments are passed on twice after their leader is changed and changed back
 
-Status: open
+Status: fixed
 
 Found by a model that tested the fix of bug 4001.
 
@@ -8,6 +8,8 @@ Found by a model that tested the fix of bug 4001.
 
 **Cause.** Since bug 2005, the owner forgets a slot's relay marks whenever its leader changes. Marks name only indices, so the old key's would hold back the new key's fragments.
 
-**Why it is open.** No fix was tried. One would set the marks aside under their leader's key, within a bound on memory, and take them back when that key returns. Each repeat takes two changes of the schedule, so no loop can live on it.
+**Fix.** The owner sets the marks aside under their leader's key, and takes them back when that key opens the slot again. They come with the roots of the forgotten sets, or a repeat would pass for a rival and go on as evidence.
 
-**Test.** `leader_changed_and_back.py judge=forward`.
+**Cost.** Up to 1 MiB. Past that, or across a restart between the two changes, the marks are still lost.
+
+**Test.** `leader_changed_and_back.py judge=forward`, which failed before.

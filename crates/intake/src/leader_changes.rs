@@ -23,13 +23,17 @@ impl LeaderChanges {
         Arc::ptr_eq(&self.schedule, schedule)
     }
 
-    /// Takes the next schedule, and returns those of `slots` that had another leader before, in order.
-    pub fn follow(&mut self, next: Arc<Schedule>, slots: impl Iterator<Item = u64>) -> Vec<u64> {
+    /// Takes the next schedule, and returns those of `slots` that had another leader before, in order and with that leader.
+    pub fn follow(
+        &mut self,
+        next: Arc<Schedule>,
+        slots: impl Iterator<Item = u64>,
+    ) -> Vec<(u64, PublicKey)> {
         let (lapsed, mut changed) = (std::mem::take(&mut self.lapsed), Vec::new());
         for slot in slots {
             match (self.schedule.leader(slot).or(lapsed.get(&slot)), next.leader(slot)) {
                 (Some(old), None) => _ = self.lapsed.insert(slot, *old),
-                (Some(old), Some(new)) if old != new => changed.push(slot),
+                (Some(old), Some(new)) if old != new => changed.push((slot, *old)),
                 _ => {}
             }
         }

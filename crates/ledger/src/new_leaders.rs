@@ -34,7 +34,7 @@ impl Ledger {
         let admitted_below = (sequencer.window())
             .map_or(u64::MAX, |it| it.last.saturating_add(it.last.saturating_sub(it.first)));
         *checks_below = journal.signers.unchanged_from().min(admitted_below).max(*checks_below);
-        for slot in changes.follow(schedule, sequencer.tracked_slots()) {
+        for (slot, _) in changes.follow(schedule, sequencer.tracked_slots()) {
             sequencer.note_other_leader(slot, journal);
         }
     }

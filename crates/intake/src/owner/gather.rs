@@ -42,7 +42,13 @@ impl Owner {
         key: SetKey,
         change: impl FnOnce(&mut Shard) -> R,
     ) -> R {
-        let counts = self.sets.slots.entry(key.slot).or_default().counts.clone();
+        let begin = || {
+            let mut slot = super::sets::Slot::default();
+            slot.marks =
+                self.former_marks.take(key.slot, self.leaders.leader(key.slot)).unwrap_or_default();
+            slot
+        };
+        let counts = self.sets.slots.entry(key.slot).or_insert_with(begin).counts.clone();
         self.change_shard(shard_of(key), |shard| {
             shard.add_slot(key.slot, &counts);
             change(shard)

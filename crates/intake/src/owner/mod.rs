@@ -127,6 +127,7 @@ pub struct Owner {
     /// Counts the slots whose sets it has forgotten. Workers read it without the lock.
     pub(crate) forgettings: Arc<AtomicU64>,
     closed_marks: relay_marks::ClosedMarks,
+    former_marks: relay_marks::FormerMarks,
     pub(crate) shards: Arc<Shards>,
     pub(crate) sets: Sets,
     /// Empty, and kept for its memory.
@@ -208,6 +209,7 @@ impl Owner {
             Command::Finish { key, set } => _ = self.finish(key, set),
             Command::Close { slot } => {
                 self.closed.insert(slot);
+                self.former_marks.forget(slot);
                 if let Some((state, rows)) = self.forget_sets(slot) {
                     self.close_marks(slot, state.marks, &rows);
                 }
@@ -239,8 +241,11 @@ impl Owner {
     /// Forgets all that another key has signed for a slot than the leader that it has now.
     pub(crate) fn follow_schedule(&mut self, schedule: &Arc<Schedule>) {
         if !self.leaders.follows(schedule) {
-            for slot in self.leaders.follow(schedule.clone(), self.sets.slots.keys().copied()) {
-                self.forget_sets(slot);
+            let open = self.sets.slots.keys().copied();
+            for (slot, leader) in self.leaders.follow(schedule.clone(), open) {
+                if let Some((state, rows)) = self.forget_sets(slot) {
+                    self.former_marks.put(slot, leader, state.marks, &rows);
+                }
             }
         }
     }

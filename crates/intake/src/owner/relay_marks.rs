@@ -30,6 +30,8 @@ pub(crate) struct Marks {
     kinds: u8,
     /// The [`name_of`] each fragment that has gone as evidence, since an index can't tell it from its rival.
     evidence: Vec<u64>,
+    /// Of the sets that were forgotten while the slot had another leader, in order. Their fragments are no rivals.
+    former_roots: Vec<Tag>,
 }
 
 impl Marks {
@@ -45,6 +47,18 @@ impl Marks {
         let before = self.kinds;
         self.kinds |= 1 << kind;
         self.kinds != before && !self.has_named(fragment) && self.name(fragment)
+    }
+
+    pub fn is_of_former_set(&self, fragment: Fragment<'_>) -> bool {
+        !self.former_roots.is_empty()
+            && self.former_roots.binary_search(&Tag::of(&fragment.root())).is_ok()
+    }
+
+    fn bytes(&self) -> usize {
+        SLOT_OVERHEAD_BYTES
+            + self.indices.iter().map(|it| it.len() / 8).sum::<usize>()
+            + self.evidence.capacity() * size_of::<u64>()
+            + self.former_roots.capacity() * size_of::<Tag>()
     }
 
     fn has_named(&self, fragment: Fragment<'_>) -> bool {
@@ -106,9 +120,7 @@ struct Closed {
 
 impl Closed {
     fn bytes(&self) -> usize {
-        SLOT_OVERHEAD_BYTES
-            + self.marks.indices.iter().map(|it| it.len() / 8).sum::<usize>()
-            + self.marks.evidence.capacity() * size_of::<u64>()
+        self.marks.bytes()
             + self.logged.capacity() * size_of::<SetIndices>()
             + self.roots.capacity() * size_of::<Tag>()
     }
@@ -138,6 +150,38 @@ impl ClosedMarks {
             self.bytes -= lowest.bytes();
         }
         self.slots.insert(slot, closed);
+    }
+}
+
+/// The marks of the leaders that open slots had before, in case the schedule names one of them again.
+#[derive(Default)]
+pub(super) struct FormerMarks {
+    slots: BTreeMap<(u64, PublicKey), Marks>,
+    bytes: usize,
+}
+
+impl FormerMarks {
+    pub fn put(&mut self, slot: u64, leader: PublicKey, mut marks: Marks, rows: &[Rows]) {
+        marks.former_roots.extend(rows.iter().flat_map(|it| it.from(0)).map(|(_, row)| row.root));
+        marks.former_roots.sort_unstable();
+        marks.former_roots.dedup();
+        self.take(slot, Some(&leader));
+        self.bytes += marks.bytes();
+        self.slots.insert((slot, leader), marks);
+        while self.bytes > MOST_BYTES
+            && let Some((_, lowest)) = self.slots.pop_first()
+        {
+            self.bytes -= lowest.bytes();
+        }
+    }
+
+    pub fn take(&mut self, slot: u64, leader: Option<&PublicKey>) -> Option<Marks> {
+        self.slots.remove(&(slot, *leader?)).inspect(|it| self.bytes -= it.bytes())
+    }
+
+    pub fn forget(&mut self, slot: u64) {
+        let all = (slot, PublicKey([0; 32]))..=(slot, PublicKey([u8::MAX; 32]));
+        self.slots.extract_if(all, |_, _| true).for_each(|(_, it)| self.bytes -= it.bytes());
     }
 }
 
@@ -353,6 +397,7 @@ impl Owner {
             count: 0,
             kinds,
             evidence: evidence.remove(&slot).unwrap_or_default(),
+            former_roots: Vec::new(),
         };
         for (slot, words, kinds) in open {
             self.sets.slots.entry(slot).or_default().marks = marks(slot, words, kinds);

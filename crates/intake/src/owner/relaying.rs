@@ -69,6 +69,7 @@ impl Owner {
         let kind = 2 * evidence as u8 + u8::from(fragment.is_data());
         if self.relay_filter.as_ref().is_some_and(|wanted| wanted(key, position))
             && let Some(slot) = self.sets.slots.get_mut(&key.slot)
+            && !(matches!(evidence, Evidence::Overlapping) && slot.marks.is_of_former_set(fragment))
             && slot.marks.mark_evidence(kind, fragment)
         {
             let packets = slot.packets_since_relay.take();

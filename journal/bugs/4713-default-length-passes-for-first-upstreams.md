@@ -1,6 +1,6 @@
 # 4713: the default slot length passes for the first upstream's
 
-Status: open
+Status: fixed
 
 Found by a model fixing [4712](4712-unset-slot-ms-stays.md). It shows without that fix too.
 
@@ -8,8 +8,12 @@ Found by a model fixing [4712](4712-unset-slot-ms-stays.md). It shows without th
 
 **Cause.** A node that has no upstream's lengths takes the default, and a start stores it in `upstream-slot-ms`. Lengths of unknown origin count as the first upstream's, so the second may only add to them.
 
-**Fix.** None tried yet. The node must note that no upstream gave the default, as it does for the lengths of a dropped upstream.
+**Fix.** A start that finds no stored lengths notes that no upstream gave the default, as for the lengths of a dropped upstream.
 
-**Tests.** `unset_slot_ms_stays.py ms=200`.
+**Wrong try.** It first did so where `stored_timing` gave nothing. But that reads a missing file as the default.
 
-Since bug 4712's fix, a reload shows it too, where only a restart did. `right_slot_ms_taken_out.py` has that case.
+**Not taken.** To let any upstream replace a default of unknown origin needs no note. But in an older release's folder, those 400 ms may well be the first upstream's.
+
+**Cost.** One more small write at such a start. After the reload, slots last 400 ms until an upstream's next answer.
+
+**Tests.** `unset_slot_ms_stays.py ms=200` and `right_slot_ms_taken_out.py`. Both failed before.

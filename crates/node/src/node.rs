@@ -370,9 +370,7 @@ fn open(
     let layers = Layers { filed, ..stored };
     let (schedule, of_log) = (Arc::new(layers.schedule()), layers.schedule_of_log());
     let folder = DataFolder::open(&settings.data_dir).map_err(LedgerError::from)?;
-    if settings.slot_ms_from_upstream {
-        observing::start::store_timing(&*folder.disk, &settings.slot_timing());
-    }
+    observing::start::store_first_timing(&*folder.disk, &settings);
     let disk = match host.disk {
         Some(disk) => disk,
         None => Arc::new(folder.disk.subfolder(LOG_FOLDER).map_err(LedgerError::from)?),

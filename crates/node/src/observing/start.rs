@@ -9,7 +9,7 @@ use keelway_ledger::{LOG_FOLDER, LedgerError};
 use keelway_log::{Disk, RealDisk};
 use keelway_observers::Upstream;
 use keelway_observers::message::Welcome;
-use keelway_observers::net::{ask_chain, without_dropped};
+use keelway_observers::net::{ask_chain, with_default_timing, without_dropped};
 use keelway_peers::net::Endpoint;
 use keelway_types::SlotTiming;
 
@@ -113,6 +113,18 @@ pub fn stored_timing(settings: &Settings) -> Option<SlotTiming> {
     let text = read_text(&RealDisk::open_read_only(&settings.data_dir).ok()?, TIMING_FILE);
     let changes = text.split_whitespace().map(|word| word.parse().ok());
     SlotTiming::new(changes.collect::<Option<Vec<_>>>()?).ok()
+}
+
+/// Stores the slot lengths that a start has taken, or would take without the setting.
+pub fn store_first_timing(folder: &dyn Disk, settings: &Settings) {
+    // First, since stored lengths without a note count as the first upstream's.
+    if settings.may_take_timing_from_upstream() && read_text(folder, TIMING_FILE).trim().is_empty()
+    {
+        store_notes(folder, with_default_timing(&stored_notes(folder)));
+    }
+    if settings.slot_ms_from_upstream {
+        store_timing(folder, &settings.slot_timing());
+    }
 }
 
 /// Says whether the file has changed. If that fails, the next start has the old lengths until an upstream answers.

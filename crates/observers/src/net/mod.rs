@@ -26,7 +26,7 @@ use keelway_types::SlotTiming;
 pub use self::call::ask_chain;
 use self::desk::Desk;
 pub use self::following::{Following, UpstreamReport};
-pub use self::notes::without_dropped;
+pub use self::notes::{with_default_timing, without_dropped};
 pub use self::places::{ObserverReport, Places};
 pub use self::tickets::Tickets;
 use crate::{Quality, Upstream};

@@ -64,6 +64,13 @@ pub fn without_dropped(
     (notes.to_string(), orphans.into_iter().collect())
 }
 
+/// Adds to the stored `notes` that no upstream gave the default slot lengths, so any may replace them.
+pub fn with_default_timing(notes: &str) -> String {
+    let mut notes = Notes::parse(notes);
+    notes.timings.insert(NOBODY, SlotTiming::default());
+    notes.to_string()
+}
+
 fn parse_slots(first: &str, last: &str) -> Option<RangeInclusive<u64>> {
     Some(first.parse().ok()?..=last.parse().ok()?).filter(|it| !it.is_empty())
 }

@@ -20,6 +20,9 @@ We removed it. It ends one case of three, and it would also keep for good what a
 
 **Fixed in part.** A word now runs on at each pace only while that pace lasts, so it never goes back, and a moment's error counts only for that moment. The pace is the fastest that blocks have lately borne out, or the RPC's if that is faster, up to the set one. The longest waits are now 61 s for `how=chain` and 66 s for `how=rpc`, where the RPC passes a slot up to 7 s late. It costs one addition for each word and tick.
 
-**What is left.** Those seconds, and `how=cut` at 79 s. We did not date repaired slots by when the RPC passed them. Old blocks beside a sound RPC look like new ones beside an RPC that leads, so with an early signer that would turn a late gap into a false one. A fix needs the sequencer to know which slots came by repair.
+**What is left.** Those seconds, and `how=cut` at 79 s. We did not date repaired slots by when the RPC passed them. Old blocks beside a sound RPC look like new ones beside an RPC that leads, so with an early signer that would turn a late gap into a false one.
+
+**Why knowing what came by repair is no fix.** After the cut, the node has old turns of about 19 leaders from its peers, and new ones of a few leaders that are on time by the RPC. It hears just the same, by the same ways, if its RPC is ahead, the leaders of the newer half of those turns sign early, and the honest leaders' blocks come only by repair. Those liars are a minority of the leaders heard, and a twentieth of all.
+G6 wants the gap within 62 s in the first case. In the second it forbids one until a window after the slot's own time, and G2 forbids one over coming slots. So no design keeps both until most of the leaders heard bear the tip out. The node errs to the late side, which loses nothing. We did not build that change.
 
 **Tests.** `an_rpcs_slow_spells_delay_no_gap_where_few_leaders_are_heard`, which failed before, and the script with `how=cut`, which is expected to fail.

@@ -13,7 +13,7 @@ That alone did not help the follower: its search handed the whole block to repai
 
 **Wrong guess.** The report said that History gave the block, so `Follow` was the first suspect. The script had taken the id in History's gap for a block.
 
-**What stays.** A lone node's subscriber gets `abandoned` and no `late`, unless the first set comes again. It has to fetch the block.
+**What stayed** is [bug 4613](4613-a-split-block-without-a-child-is-not-listed.md).
 
 **Test.** `leader_changed_and_back.py`.
 

@@ -1,6 +1,6 @@
 # 4613: a block that is split between two versions is not listed, unless a child names it
 
-Status: open
+Status: fixed
 
 It is what is left of [bug 4604](4604-a-block-is-split-between-versions.md). A model that tested that fix found it.
 
@@ -8,6 +8,12 @@ It is what is left of [bug 4604](4604-a-block-is-split-between-versions.md). A m
 
 **Cause.** Only a read by root joins the leader's versions. Lists take the one version that `Archive::choose` picks, and no record says that the block is whole.
 
-**Options.** Neither was built. Joining the versions in `choose` would mend History. But followers go by the log's events, and repair might take sets of two rival blocks for a whole one. Logging the joined block as late would serve all readers, but only repair does that, and a lone node runs none.
+**Fix.** Once the leader's first set of a new version is logged, the node reads that leader's sets in earlier versions, and takes them as if they had come again. So the newest version becomes whole, and its `late` serves every reader. A start does the same for the slots that it still tracks.
 
-**Test.** `split_block.py fork=1`.
+**What failed first.** The fill then passed that `late` on without its block, since after a change of leader it has `maybe_had`. A fill now ignores that doubt for a slot that it still wants, whose block it would also take from History.
+
+**Not taken.** Joining the versions in `choose` would mend only History, and repair might take sets of two rival blocks for a whole one.
+
+**Cost.** The earlier sets are logged twice. Each commit's records are looked through once more.
+
+**Test.** `split_block.py fork=1`, which failed before.

@@ -421,7 +421,7 @@ impl LogReader {
         (offset < commits.len()).then(|| commits.slice(offset..))
     }
 
-    fn file(&self, segment: u64) -> Result<SegmentFile, LogError> {
+    pub(crate) fn file(&self, segment: u64) -> Result<SegmentFile, LogError> {
         if self.memory_only {
             return Err(LogError::NotInMemory);
         }

@@ -64,6 +64,19 @@ impl LogReader {
         self.folder().torn.ended.load(SeqCst)
     }
 
+    /// The start of a torn blob, which its witness has kept. No checksum covers it.
+    pub fn kept_of_torn(&self, position: Position) -> Result<[u8; KEPT_BLOB_BYTES], LogError> {
+        let (folder, skip) = (self.folder(), position.offset() as usize % BLOCK_BYTES);
+        let len = skip + RECORD_HEAD_BYTES + MAX_META_BYTES + KEPT_BLOB_BYTES;
+        let file = self.file(position.segment())?;
+        let stored = file.read(position.offset() - skip as u32, len)?;
+        let kept = stored.get(skip..).and_then(|record| {
+            let head = RecordHead::parse(folder.secret, position, record)?;
+            record.get(head.blob_range().start..)?.first_chunk().copied()
+        });
+        kept.ok_or_else(|| folder.damaged(position))
+    }
+
     /// Writes a torn blob back durably, and returns false if `blob` is not the one that was appended there.
     /// Its first [`KEPT_BLOB_BYTES`] may differ, since the log has kept those.
     pub fn restore(&self, position: Position, blob: &[u8]) -> Result<bool, LogError> {

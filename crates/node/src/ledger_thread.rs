@@ -19,6 +19,7 @@ use crate::core::Core;
 use crate::footprint;
 use crate::forwarding::Forwarding;
 use crate::requests::{Answer, Request};
+use crate::split_blocks::SplitBlocks;
 use crate::unlinked::LinkChecks;
 
 const FULL_DISK_RETRY: Duration = Duration::from_millis(200);
@@ -39,6 +40,7 @@ pub struct LedgerThread {
     page_supply: Option<Task<()>>,
     archive_refresh: Task<Archive>,
     unlinked: LinkChecks,
+    split_blocks: SplitBlocks,
     /// Each waits until the log is durable up to its position.
     answers: VecDeque<(Position, Answer)>,
     oldest_segment: u64,
@@ -61,6 +63,8 @@ impl LedgerThread {
         // An error is left to the next reader, which meets it too.
         let archive_refresh = Task::new(core.archive.clone(), |it| it.refresh().ok().and(None));
         let unlinked = LinkChecks::new(core.clone());
+        let with_versions = ledger.sequencer().tracked_slots_with_versions().collect();
+        let split_blocks = SplitBlocks::new(core.clone(), with_versions);
         let (answers, oldest_segment) = (VecDeque::new(), core.reader.segments().start);
         let forwarding = Forwarding::start(core.clone(), relay);
         let mut this = Self {
@@ -70,6 +74,7 @@ impl LedgerThread {
             page_supply,
             archive_refresh,
             unlinked,
+            split_blocks,
             answers,
             oldest_segment,
             forwarding,
@@ -298,6 +303,7 @@ impl LedgerThread {
             }
             core.unread.note_commit(&logged);
             self.forwarding.note_commit(&logged);
+            self.split_blocks.note_commit(&logged);
             core.history.lock().note_commit(&logged, &self.ledger, sync_time, now);
             if logged.iter().any(|logged| matches!(logged.record, Record::Started { .. })) {
                 core.change_readiness(|readiness| readiness.mark_is_logged = true);

@@ -86,6 +86,7 @@ pub mod settings;
 mod slot_timing;
 mod socket_wait;
 mod sources;
+mod split_blocks;
 mod submit;
 mod tip_and_root;
 mod torn;

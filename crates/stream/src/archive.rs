@@ -35,6 +35,7 @@ pub use self::audit::{Audit, audit_checksums, audit_segment};
 pub use self::late::LateCheck;
 pub use self::lists::{Conflicts, cut_to_page};
 use self::look_up::Damage;
+pub(crate) use self::signed::TornSigner;
 use self::slots::Slots;
 pub use self::summary::{ConflictSummary, DropSummary, SlotSummary};
 pub use self::summary_store::{

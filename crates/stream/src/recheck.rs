@@ -6,7 +6,7 @@ use keelway_fragment::Fragment;
 use keelway_ledger::LedgerError;
 use keelway_proto::{self as proto, Kind};
 
-use crate::archive::{Archive, Holdings, Proof, has_torn_version};
+use crate::archive::{Archive, Holdings, Proof};
 use crate::cursor::{Cursor, Refused};
 use crate::select::{bytes_of, conflict, own_event};
 
@@ -56,7 +56,10 @@ impl Recheck {
         let what =
             if signed.has_versions && !signed.is_replaced { Refused::Late } else { Refused::Range };
         let wanted = match signed.has_versions {
-            true => cursor.wants_another_block(slot, has_torn_version(self.archive.reader(), slot)),
+            true => cursor.wants_another_block(
+                slot,
+                self.archive.signer_of_torn(self.archive.reader(), slot)?,
+            ),
             false => cursor.wants_refused_block(slot),
         };
         // No block follows its slot's conflict.

@@ -298,7 +298,7 @@ fn choose(
             let is_signed = is_another_block_signed(log, signers, logged)?;
             let wanted = match is_signed {
                 None => cursor.wants_block(slot),
-                Some(true) => cursor.wants_another_block(slot, has_torn_version(log, slot)),
+                Some(true) => cursor.wants_another_block(slot, archive.signer_of_torn(log, slot)?),
                 Some(false) => {
                     cursor.note_refused(Refused::Late, slot);
                     None

@@ -338,12 +338,17 @@ impl Fill {
 
     /// Returns false if the consumer is to get the event itself.
     fn take_late(&mut self, late: &mut Late) -> bool {
-        let Progress { wanted, given, doubted_below, fetches, .. } = &mut self.progress;
+        let Progress { wanted, open, given, doubted_below, fetches, .. } = &mut self.progress;
         let slot = late.slot;
         if !late.maybe_had && given.contains(&slot) {
             return true;
         }
-        late.maybe_had |= slot < *doubted_below && !wanted.overlaps(&(slot..=slot));
+        if !wanted.overlaps(&(slot..=slot)) {
+            late.maybe_had |= slot < *doubted_below;
+        } else if !open.contains_key(&slot) {
+            // The node can't know that History has given nothing of this slot.
+            late.maybe_had = false;
+        }
         let is_under_way = fetches.iter().any(|fetch| fetch.slot == slot && fetch.late.is_none());
         if !is_under_way && (late.maybe_had || self.takes_no_more) {
             // The consumer fetches this block itself, so the fill must not give it too.

@@ -67,6 +67,11 @@ impl Sequencer {
         self.doubted.iter().copied()
     }
 
+    /// The tracked slots that have had a [`Record::NewLeader`].
+    pub fn tracked_slots_with_versions(&self) -> impl Iterator<Item = u64> {
+        self.late.with_new_leaders().filter(|slot| self.slots.contains_key(slot))
+    }
+
     /// Takes the slots of which readers found no set by the present leader, each with how far they had
     /// read, in place of the last ones. Those that are closed want a late block.
     pub fn doubt_closed(&mut self, slots: impl IntoIterator<Item = (u64, Position)>) {

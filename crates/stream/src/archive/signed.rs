@@ -1,8 +1,9 @@
 //! Slots that two keys have signed, each while the schedule named it. The log keeps every version, and
 //! the schedule of the moment picks one, so a wrong schedule costs nothing once it is corrected.
 
-use keelway_ledger::{Key, LedgerError, Order};
-use keelway_log::Position;
+use keelway_ledger::{Key, LedgerError, Order, replaced_sets, torn_sets};
+use keelway_log::{LogError, LogReader, Position};
+use keelway_signature::verify_strict;
 use keelway_types::SlotSet;
 
 use super::row::Row;
@@ -19,6 +20,13 @@ pub(crate) struct Signed {
     pub has_versions: bool,
     /// Some record of the slot has failed a check.
     pub has_refusals: bool,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum TornSigner {
+    Leader,
+    /// At least one set is another key's, or its signature can't be read.
+    Stranger,
 }
 
 impl Archive {
@@ -73,6 +81,41 @@ impl Archive {
             sets.dedup_by_key(|it| it.position);
             Ok(sets)
         })
+    }
+
+    /// The leader's sets in earlier versions, if it has also begun the newest, and none is complete.
+    pub fn sets_left_behind(&self, slot: u64) -> Result<Vec<ArchivedSet>, LedgerError> {
+        let begun_at = self.look_up(slot, |it| {
+            Some((it.is_replaced == Some(false) && !it.is_complete()).then_some(it.first))
+        })?;
+        let mut sets = self.leaders_sets(slot)?;
+        sets.retain(|it| Some(it.position) < begun_at);
+        Ok(sets)
+    }
+
+    /// Who signed the slot's torn sets, if it has any. The `log` keeps their signatures.
+    pub(crate) fn signer_of_torn(
+        &self,
+        log: &LogReader,
+        slot: u64,
+    ) -> Result<Option<TornSigner>, LogError> {
+        let (schedule, mut signer) = (self.signers.schedule(), None);
+        for (at, claim) in
+            torn_sets(log).chain(replaced_sets(log)).filter(|it| it.1.key.slot == slot)
+        {
+            let is_leaders = match (schedule.leader(slot), log.kept_of_torn(at)) {
+                (_, Err(LogError::NotInMemory)) => return Err(LogError::NotInMemory),
+                (Some(leader), kept) => {
+                    kept.is_ok_and(|it| verify_strict(leader, &claim.root, &it))
+                }
+                (None, _) => true,
+            };
+            if !is_leaders {
+                return Ok(Some(TornSigner::Stranger));
+            }
+            signer = Some(TornSigner::Leader);
+        }
+        Ok(signer)
     }
 
     fn has_versions(&self, slot: u64) -> bool {

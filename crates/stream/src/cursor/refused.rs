@@ -4,6 +4,7 @@
 use keelway_ancestry::SlotSet;
 
 use super::Cursor;
+use crate::archive::TornSigner;
 
 /// Past this many, runs are joined. A slot between them costs only a look.
 const MOST_RUNS: usize = 32;
@@ -69,13 +70,16 @@ impl Cursor {
     }
 
     /// The same for a block by another key than the slot's last, which is news even after a `block`.
-    /// So is one that `replaces_torn`, but any block that a fill has given of that slot is as good.
-    pub(crate) fn wants_another_block(&self, slot: u64, replaces_torn: bool) -> Option<bool> {
+    /// So is one that replaces a `torn` one. If the leader signed that, any block that a fill has given is as good.
+    pub(crate) fn wants_another_block(&self, slot: u64, torn: Option<TornSigner>) -> Option<bool> {
         let is_owed = slot >= self.from_slot && !self.blockless.before_start.contains(&slot);
         // A fill does not report every block that it gives, and would take this `late` for that block's.
-        let may_be_filled = !replaces_torn
-            && self.unfilled_from.is_none_or(|first| slot < first)
-            && !self.was_refused(Refused::Range, slot);
+        let may_be_filled = self.unfilled_from.is_none_or(|first| slot < first)
+            && match torn {
+                // The tear may be why the slot was refused.
+                Some(signer) => signer == TornSigner::Stranger,
+                None => !self.was_refused(Refused::Range, slot),
+            };
         is_owed.then(|| may_be_filled || !self.blockless.slots.contains(&slot))
     }
 

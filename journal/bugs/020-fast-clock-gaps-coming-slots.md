@@ -20,6 +20,8 @@ Until the clock is within a window of that slot, gaps go by it and by monotonic 
 **A wrong try.** I first asked for that third at every start. Simulator seeds 159 and 184 then had silent holes: a wiped node had seen several leaders, but under a third.
 
 **What no design can do.** If no honest packet reaches the node, it sees the same as after downtime on a chain with two producing leaders. The contract asks for the gap there, since a gap waits only for a second leader, and forbids it here.
+In both cases it has the same folder, the same clock and the same packets, and a lone node on the clock has nobody to ask.
+One case could still be told apart. If the machine has not rebooted and the folder is kept, a stored reading of its uptime would show how short the downtime was. We have not built that: it does nothing for a first start or a reboot, and a restart would no longer cure a true jump.
 The node gives the gap, and the manual says so. CI runs `fast_clock_hears_only_liars.py`, and expects it to fail.
 
 **Tests.** `after_a_jump_of_the_clock_a_gap_takes_more_than_two_leaders` and `while_leaders_are_heard_behind_the_window_a_gap_takes_over_a_third_of_them` failed without their fixes. On real processes, `fast_clock_gaps_coming_slots` passes.

@@ -43,3 +43,7 @@ None was built.
 
 A worker reads one flag for each batch. During a doubt it parses each packet twice, and hashes the whole proof of each one in a doubted slot. The block that ends a trial waits for one write of the epoch's file.
 If the best word is the wrong one, its wrong key can now end a trial too. Before, it had to sign between two trials.
+
+## Not covered
+
+Only packets from the port are held. By the code, a changed slot that repair or the host fills during the very write that begins a trial still counts for the tried leaders. We have not shown that.

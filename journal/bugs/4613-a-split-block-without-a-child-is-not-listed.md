@@ -10,7 +10,7 @@ It is what is left of [bug 4604](4604-a-block-is-split-between-versions.md). A m
 
 **Fix.** Once the leader's first set of a new version is logged, the node reads that leader's sets in earlier versions, and takes them as if they had come again. So the newest version becomes whole, and its `late` serves every reader. A start does the same for the slots that it still tracks.
 
-**What failed first.** The fill then passed that `late` on without its block, since after a change of leader it has `maybe_had`. A fill now ignores that doubt for a slot that it still wants, whose block it would also take from History.
+**What failed first.** The fill then passed that `late` on without its block, since after a change of leader it has `maybe_had`. A fill now ignores that doubt for a slot that it saw end as `diverged` and still wants, whose block it would also take from History. To ignore it for every wanted slot broke the rule that such a `late` after a `gap` is left to the consumer.
 
 **Not taken.** Joining the versions in `choose` would mend only History, and repair might take sets of two rival blocks for a whole one.
 

@@ -79,6 +79,8 @@ pub struct Fill {
     turns: Turns,
     /// Wanted slots that surely have a block. The cursor does not say which, so a resumed fill takes all missing ones.
     named: Runs,
+    /// Slots that have ended as `diverged` in this run.
+    diverged: Runs,
     /// The parents of the node's last blocks. A block may come before the gap for its parent.
     parents: Runs,
     fetch_retry_at: Option<Duration>,
@@ -323,6 +325,11 @@ impl Fill {
                 open.insert(*slot, OpenSlot { next_index: *end, last_root: root_prefix.to_vec() });
                 true
             }
+            Kind::Abandoned(it) if it.reason == "diverged" => {
+                self.diverged.insert(slots.clone());
+                keelway_proto::runs::pop_excess(&mut self.diverged);
+                false
+            }
             // A gap is held back to keep slots in order, which is pointless below a block that the
             // consumer has. A leader could otherwise cause such waits.
             Kind::Gap(gap) => is_own && gap.last_slot >= self.newest_block,
@@ -338,15 +345,15 @@ impl Fill {
 
     /// Returns false if the consumer is to get the event itself.
     fn take_late(&mut self, late: &mut Late) -> bool {
-        let Progress { wanted, open, given, doubted_below, fetches, .. } = &mut self.progress;
+        let Progress { wanted, given, doubted_below, fetches, .. } = &mut self.progress;
         let slot = late.slot;
         if !late.maybe_had && given.contains(&slot) {
             return true;
         }
         if !wanted.overlaps(&(slot..=slot)) {
             late.maybe_had |= slot < *doubted_below;
-        } else if !open.contains_key(&slot) {
-            // The node can't know that History has given nothing of this slot.
+        } else if self.diverged.contains(&slot) {
+            // After a change of leader, the node can't know that History has given nothing of this slot.
             late.maybe_had = false;
         }
         let is_under_way = fetches.iter().any(|fetch| fetch.slot == slot && fetch.late.is_none());

@@ -367,6 +367,10 @@ impl Greeter {
             return;
         }
         self.note_support(&tally);
+        if self.directory.state().tenure.has_inherited {
+            // Until they hear of that, peers would follow the replaced node without asking this one.
+            self.announce_once();
+        }
         if role == Role::Joining {
             // Peers give a silent member little time, but a move can be undone, and an election can't.
             join_all(tally.left().into_keys().map(|at| self.greet(me, at, Speech::Probe))).await;

@@ -65,7 +65,7 @@ pub(super) struct Tenure {
     reported_at: BTreeMap<PublicKey, Option<SocketAddr>>,
     /// How many of the member's routine greetings peers have answered since one last called it.
     pub unreturned_calls: u32,
-    has_inherited: bool,
+    pub has_inherited: bool,
     /// The takeover of the node to which this one gave way.
     winners_takeover: u64,
 }

@@ -20,6 +20,7 @@ use super::directory::Role;
 use super::greeter::{Greeter, Speech, Witness};
 use super::note::Note;
 use super::pacing::LEAST_AT_ONCE;
+use super::rank::Rank;
 use super::record::{Contact, Record};
 use super::state::Location;
 use super::wire::CONNECT_TIME;
@@ -126,9 +127,7 @@ impl Greeter {
     pub(super) async fn visit(&self, peer: PublicKey, address: SocketAddr) -> bool {
         let is_news = self.directory.state().is_news(peer, address);
         if is_news && self.visits.lock().checking.insert((peer, address)) {
-            return self
-                .check_record(peer, Location { address, takeover: 0 }, Duration::ZERO)
-                .await;
+            return self.check_record(peer, address, None).await;
         }
         self.ask(peer, address, Duration::ZERO).await.is_some()
     }
@@ -151,23 +150,45 @@ impl Greeter {
         visits.join_all().await.into_iter().flatten().collect()
     }
 
-    /// Asks `peer` at an address that its record names, and at the known one meanwhile. The caller has
-    /// put the address into `checking`. Returns whether it answered there.
-    async fn check_record(&self, peer: PublicKey, claimed: Location, grace: Duration) -> bool {
-        let _cleanup = Cleanup(self, |visits| _ = visits.checking.remove(&(peer, claimed.address)));
-        let Some(known) = self.directory.state().location(&peer) else { return false };
-        let is_contested = claimed.takeover <= known.takeover;
-        let challenge = async { self.hear_incumbent(peer, is_contested.then_some(known)?).await };
-        let (answer, incumbent) = tokio::join!(self.ask(peer, claimed.address, grace), challenge);
+    /// Asks `peer` at an address that its record names, and at the known one meanwhile. `claimant` is the
+    /// node that has just shown that record, if any. The caller has put the address into `checking`.
+    /// Returns whether it answered there.
+    async fn check_record(
+        &self,
+        peer: PublicKey,
+        address: SocketAddr,
+        claimant: Option<Rank>,
+    ) -> bool {
+        let _cleanup = Cleanup(self, |visits| _ = visits.checking.remove(&(peer, address)));
+        let challenge = async |takeover| {
+            let known = self.directory.state().location(&peer)?;
+            let is_contested = takeover <= known.takeover;
+            let incumbent =
+                if is_contested { self.hear_incumbent(peer, known).await } else { None };
+            Some((known, is_contested, incumbent))
+        };
+        let (takeover, grace) = claimant.map(|it| (it.takeover, MOVERS_DELAY)).unwrap_or_default();
+        let proof = async {
+            let answer = self.ask(peer, address, grace).await?;
+            // An address that only passes notes on gets an answer that names the true one.
+            let record = answer.filter(|it| it.contact.address == address);
+            let mut again = None;
+            // Another node may have started only now, after the incumbent came back or rose in rank.
+            if let Some(rank) = record.as_ref().map(|it| it.rank)
+                && claimant.is_none_or(|it| it.instance != rank.instance)
+            {
+                again = challenge(rank.takeover).await;
+            }
+            Some((record, again))
+        };
+        let (proof, first) = tokio::join!(proof, challenge(takeover));
         // A greeting may have moved the member meanwhile. It takes this node's call for a sign that this
         // node knows where it is, and so would not say again that it is still there.
-        if incumbent.is_some() {
+        if let Some((known, _, Some(_))) = first {
             self.follow_report(peer, known.address).await;
         }
-        // An address that only passes notes on gets an answer that names the true one.
-        if let Some(record) =
-            answer.clone().flatten().filter(|it| it.contact.address == claimed.address)
-        {
+        let Some((record, again)) = proof else { return false };
+        if let Some((record, (known, is_contested, incumbent))) = record.zip(again.or(first)) {
             let witnesses = (Witness::of_record(&record), incumbent);
             self.visits.lock().has_move |= known.address != crate::Peer::UNKNOWN;
             self.directory.update_later(|state| {
@@ -175,7 +196,7 @@ impl Greeter {
                 state.file_own_word(&record);
             });
         }
-        answer.is_some()
+        true
     }
 
     /// What the node at a member's known address says. Notes can be lost, and 0.6.0 answers none, so
@@ -291,9 +312,9 @@ impl Greeter {
             && visits.claims.admit(peer, claimed, Instant::now())
         {
             visits.checking.insert((peer, address));
-            let this = self.clone();
+            let (this, rank) = (self.clone(), record.rank);
             tokio::spawn(async move {
-                this.check_record(peer, claimed, MOVERS_DELAY).await;
+                this.check_record(peer, address, Some(rank)).await;
                 if !this.directory.state().is_news(peer, address) {
                     this.visits.lock().claims.note_move(&peer);
                 }

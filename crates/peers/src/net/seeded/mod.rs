@@ -17,7 +17,7 @@ use tokio::time::{Instant, sleep};
 
 use self::world::{LISTED, Machine, SPARE, World, address, key};
 use super::tls::Ends;
-use super::{Greeting, Postscript, Role};
+use super::{Greeting, Membership, Postscript, Role};
 
 const FAULTS: usize = 25;
 /// What is in flight when the faults end has landed by then.
@@ -347,6 +347,67 @@ async fn a_node_on_a_new_folder_gives_the_place_back_to_a_takeover_that_was_only
         assert_eq!(world.role_names(1), ["spare", "member"]);
         assert_eq!(world.looks_at((0, LISTED), 1), address((1, SPARE)));
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_replaced_node_gains_nothing_from_a_check_that_began_before_its_start() {
+    let (heir, replaced, peers) = ((1, 1), (1, SPARE), [0, 2, 3].map(|it| (it, LISTED)));
+    // The check finds the heir down, or yet to inherit.
+    let mut outcomes = Vec::new();
+    for is_down in [false, true] {
+        let mut world = failed_over().await;
+        let all_follow =
+            |world: &World| peers.iter().all(|it| world.looks_at(*it, 1) == address(heir));
+        world.stop(replaced);
+        world.start(heir);
+        assert!(comes_true(|| all_follow(&world)).await);
+        assert_eq!(world.role_names(1), ["joining"]);
+        if is_down {
+            sleep(DRAIN).await;
+            world.stop(heir);
+        }
+        for greeter in peers.map(|it| world.greeter(it).unwrap()) {
+            tokio::spawn(async move { greeter.visit(key(1), address(replaced)).await });
+        }
+        let before_last_question = sleep(ms(899));
+        sleep(ms(650)).await;
+        world.start(heir);
+        before_last_question.await;
+        assert_eq!(world.role_names(1), ["member"]);
+        world.start(replaced);
+        let has_any_left = comes_true(|| !all_follow(&world)).await;
+        outcomes.push(!has_any_left && world.role_names(1) == ["member", "spare"]);
+    }
+    assert_eq!(outcomes, [true; 2]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_heir_tells_its_takeover_as_soon_as_it_is_the_member() {
+    for closed_for in (300..4000).step_by(300) {
+        let (mut world, heir) = (failed_over().await, (1, 1));
+        world.stop((1, SPARE));
+        // Peers follow its notes before it can ask for their votes.
+        world.network.lock().closed.extend([0, 2, 3].map(|it| address((it, LISTED))));
+        let records = world.directory((0, LISTED)).unwrap().state().stored_records();
+        world.folders.get_mut(&(1, SPARE)).unwrap().records = records.clone();
+        world.folders.insert(heir, Membership { records, ..world.new_folder(heir) });
+        world.start(heir);
+        sleep(ms(closed_for)).await;
+        world.network.lock().closed.clear();
+        assert!(comes_true(|| world.role_names(1) == ["member"]).await);
+        sleep(ms(50)).await;
+        world.start((1, SPARE));
+        sleep(2 * DRAIN).await;
+        assert_eq!(world.role_names(1), ["member", "spare"], "{closed_for}");
+    }
+}
+
+async fn comes_true(condition: impl Fn() -> bool) -> bool {
+    let began = Instant::now();
+    while !condition() && began.elapsed() < DRAIN {
+        sleep(ms(1)).await;
+    }
+    condition()
 }
 
 #[tokio::test(start_paused = true)]

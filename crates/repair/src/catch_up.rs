@@ -84,6 +84,8 @@ pub(super) struct CatchUp {
     starters: BTreeSet<PublicKey>,
     /// Peers that were replaced.
     failed: BTreeSet<PublicKey>,
+    /// Those that may be running all the same, since not even a refusal came at the last try.
+    silent: BTreeSet<PublicKey>,
     answered: BTreeSet<PublicKey>,
     /// Those of them that can't be reached any more, or are sources that catch up again.
     away: BTreeSet<PublicKey>,
@@ -116,6 +118,7 @@ impl CatchUp {
             matched,
             starters: BTreeSet::new(),
             failed,
+            silent: BTreeSet::new(),
             answered,
             away: BTreeSet::new(),
             alone_since: None,
@@ -140,7 +143,14 @@ impl CatchUp {
     }
 
     pub fn has_tried(&self, peer: &PublicKey) -> bool {
-        self.matched.contains(peer) || self.failed.contains(peer)
+        let is_due_again =
+            self.gives_up_at.is_some() && self.seeks_silent() && self.silent.contains(peer);
+        self.matched.contains(peer) || (self.failed.contains(peer) && !is_due_again)
+    }
+
+    /// Starters say nothing of the window. So while it has matched no others, silent peers get the wait too.
+    fn seeks_silent(&self) -> bool {
+        self.matched.is_subset(&self.starters)
     }
 
     /// How many partners to have beside the usual ones.
@@ -157,6 +167,12 @@ impl CatchUp {
         if !self.matched.contains(&peer) {
             self.failed.insert(peer);
         }
+        self.silent.remove(&peer);
+    }
+
+    /// Call it after [`Self::note_failure`].
+    pub fn note_silence(&mut self, peer: PublicKey) {
+        self.silent.extend(self.failed.get(&peer));
     }
 
     pub fn note_absence(&mut self, peer: PublicKey) {
@@ -180,6 +196,7 @@ impl CatchUp {
         }
         self.answered.insert(peer);
         self.away.remove(&peer);
+        self.silent.remove(&peer);
         self.alone_since = None;
     }
 
@@ -267,7 +284,8 @@ impl CatchUp {
             self.failed.clear();
             self.gives_up_at = None;
         }
-        for peers in [&mut self.matched, &mut self.answered, &mut self.away, &mut self.failed] {
+        let Self { matched, answered, away, failed, silent, .. } = self;
+        for peers in [matched, answered, away, failed, silent] {
             peers.retain(|peer| roster.list.index_of(peer).is_some());
         }
     }
@@ -310,7 +328,10 @@ impl CatchUp {
             return Readiness::NoPeerReached { last_error: roster.last_error.clone() };
         }
         if !is_any_untried {
-            if self.awaited() == 0 || now >= *self.gives_up_at.get_or_insert(now + WAIT) {
+            let awaits_silent =
+                self.seeks_silent() && !self.silent.is_empty() && !roster.may_all_lie(&self.silent);
+            let awaits_any = self.awaited() > 0 || awaits_silent;
+            if !awaits_any || now >= *self.gives_up_at.get_or_insert(now + WAIT) {
                 return Readiness::Ready;
             }
             self.failed.retain(|peer| !self.answered.contains(peer));

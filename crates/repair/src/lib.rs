@@ -321,6 +321,12 @@ impl Repairer {
         }
     }
 
+    /// A failure in which nothing came from `peer`'s machine, so that `peer` may be running.
+    pub fn on_silence(&mut self, peer: PublicKey, why: &str, now: Duration, out: &mut Vec<Action>) {
+        self.on_failure(peer, why, now, out);
+        self.catch_up.iter_mut().for_each(|catch_up| catch_up.note_silence(peer));
+    }
+
     /// Takes a reply.
     pub fn on_reply(
         &mut self,
@@ -593,7 +599,8 @@ impl Repairer {
                 let is_silent = now >= partner.waiting_since + PATIENCE;
                 let why = if is_silent { "no answer within 2 s" } else { "it left a call open" };
                 self.late.note_timeout(partner);
-                self.replace(at, Fault::Silent, why, now, out);
+                let peer = partner.identity;
+                self.on_silence(peer, why, now, out);
             }
         }
     }

@@ -1145,6 +1145,49 @@ fn a_holder_that_has_died_does_not_keep_two_starters_unready() {
 }
 
 #[test]
+fn two_starters_wait_for_peers_that_are_silent_at_first() {
+    for silent_for in [3, 10, 28] {
+        let mut node = Node::new(4, 5, 0, TIP - 10);
+        while !node.is_ready() {
+            assert!(node.now.as_secs() < silent_for + 6);
+            let is_cut = node.now.as_secs() < silent_for;
+            node.step(|peer, request| match peer {
+                3 => Some(Answer::CatchingUp),
+                _ => serve(TIP - 10..TIP, 32, request).filter(|_| !is_cut),
+            });
+        }
+        assert!((TIP - 10..TIP).all(|it| node.view.slots[&it].holding.ranges == block(32).ranges));
+    }
+}
+
+#[test]
+fn silent_peers_hold_a_start_for_30_s_and_only_if_they_are_a_third_and_no_other_serves() {
+    for (members, is_served, seconds) in [(5, false, 30..36), (4, false, 0..3), (5, true, 0..6)] {
+        let mut node = Node::new(0, members, 0, TIP - 10);
+        while !node.is_ready() && node.now.as_secs() < seconds.end {
+            node.step(|peer, request| match peer {
+                1 if is_served => serve(TIP - 10..TIP, 32, request),
+                1 | 2 => Some(Answer::CatchingUp),
+                _ => None,
+            });
+        }
+        assert!(seconds.contains(&node.now.as_secs()), "{members} {is_served}: {:?}", node.now);
+    }
+}
+
+#[test]
+fn starters_do_not_wait_for_peers_that_refuse_connections() {
+    let mut node = Node::new(0, 5, 0, TIP - 10);
+    let answer = |peer, _: &Request| (peer == 1).then_some(Answer::CatchingUp);
+    node.run(10, answer);
+    while !node.is_ready() {
+        assert!(node.now.as_secs() < 13);
+        node.step(answer);
+        (2..5).for_each(|it| node.repairer.on_failure(key(it), "refused", node.now, &mut vec![]));
+    }
+}
+
+#[test]
 fn a_spare_catches_up_with_all_that_a_lagging_primary_has() {
     for held in [TIP..TIP, TIP - 10..TIP] {
         let (mut spare, mut was_warned) = (Node::new(77, 1, 0, TIP - 10), false);

@@ -23,20 +23,13 @@ async def case(net):
     async def blocks():
         return (await report(node))["blocks"]
 
-    # Holders that miss their first polls bring on bug 4315, and leave no catching up to cut.
-    for _ in range(4):
-        if CONTROL:
-            await net.start([starter])
-        net.throttle([node, starter], "4mbit")
-        if not CONTROL:
-            await starter.start()
-        await node.start()
-        assert await until(blocks, 60)
-        if "peers held" in await why_not_ready(node) or await blocks() >= 18:
-            break
-        for it in node, starter:
-            await it.stop()
-            it.wipe()
+    if CONTROL:
+        await net.start([starter])
+    net.throttle([node, starter], "4mbit")
+    if not CONTROL:
+        await starter.start()
+    await node.start()
+    assert await until(blocks, 60)
     net.say("before the cut:", await why_not_ready(node))
     net.cut([node], holders + [starter])
     net.throttle([node], "4mbit")

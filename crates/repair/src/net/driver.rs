@@ -211,7 +211,13 @@ impl<H: Host> Driver<H> {
             }
             Err(error) => {
                 self.hang_up(peer);
-                self.repairer.on_failure(peer, &error.to_string(), now, &mut self.actions);
+                let (why, out) = (error.to_string(), &mut self.actions);
+                match error.kind() {
+                    io::ErrorKind::HostUnreachable | io::ErrorKind::NetworkUnreachable => {
+                        self.repairer.on_silence(peer, &why, now, out);
+                    }
+                    _ => self.repairer.on_failure(peer, &why, now, out),
+                }
                 self.act(None);
             }
         }

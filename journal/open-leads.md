@@ -108,3 +108,15 @@ None of these was traced.
 - `late_sets_at_least_memory.py own_k=4 sets=3000 rate=200000` lost a block in one of six runs of f0e872fd, on a busy machine.
 - By reading, a submitted or fetched set is not checked against a leader that was corrected while it waited for room. The ledger refuses it, but the owner then forgets its whole slot.
 - By reading, an observer whose upstream is unready may move to a thief that has not been replaced yet, and a stranger's repeated `Seek` may crowd out real ones.
+
+## From later recorded runs, and the operator's tools
+
+None of these was traced.
+
+- Catching up once took 12 s more after a narrow link was freed.
+- An early signer with a third of the slots once moved an observer's tip.
+- History lacked old blocks after wipes in four runs. Lost logs or epochs would explain that.
+- Cursors of 0.2.0 gave the same events in another order.
+- Followers of a wiped observer once lacked up to five blocks, which may have been forks.
+- On slow links, `tail --fill` moves three times a block's bytes, and `read_blocks.py` drops sound connections.
+- By reading, a holder that can't read its proofs says that it has none.

@@ -23,3 +23,24 @@ The audit could also hold more than four fetches at one node, since its consumer
 ## Taken back
 
 Bug 3805's fix lost blocks, and a model that read the changes to `caught-up` and `fetch` (a26c5bec) found both looser. So those are out again, with the turns for fetches. Only the consumer that reads on stays.
+
+## On cores of their own
+
+Later each scenario ran with seed 1 on 8 to 16 cores, with a disk that other programs shared.
+
+| Scenario | Result |
+| --- | --- |
+| `hostile`, `sprawl` | Passed at 5ace9086. |
+| `load` | Passed on 16 cores, with a p99 of 32 ms. An earlier run shared eight with a compiler, and the trim passed its prompt consumer. |
+| `load-wipes` | Only `fetch` and the offered load failed, for [bug 5001](bugs/5001-fetch-of-a-trimmed-block-says-busy.md) and a late sender. |
+| `cluster`, `big-blocks` | Beside bug 5001, only `caught-up` failed. |
+| `sized-log` | `caught-up` failed in three runs of three. In one, a prompt consumer that was 38 s behind was passed by the trim. In another, two blocks came only as a `gap`. |
+
+No run had a wrong byte, a splice or a repeat. Each violation of `caught-up` that we traced comes from sparing subscribers' places:
+
+- The node reached 5/8 of its log, or a subscriber resumed half the log behind ([bug 3805](bugs/3805-subscribers-served-before-catching-up.md)).
+- The node waited 10 to 18 s for a place ([bug 994](bugs/994-absent-subscriber-delays-catching-up.md)), and live blocks trimmed the oldest of its window meanwhile. The newcomer got a true `too_old`.
+
+The two blocks were missed in a kill. The node waited 10 s for a place, was rolled back, and was then wiped before it had fetched them again.
+
+The check weighs a log by its ranges, and liars' sets give none. Counting those too (3654421e) did not make `cluster` pass, and a model that read it found it looser, so it is out again.

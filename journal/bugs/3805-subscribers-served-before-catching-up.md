@@ -14,4 +14,9 @@ It is the cost of bug 57's fix. A model that compared the manual with the contra
 
 Giving only the events so far, and only to calls with a cursor or a slot (85d1fd9f). Removed for [bug 4205](4205-waiting-subscriber-loses-blocks.md).
 
-**A fix to try.** The same, but also for a start at the oldest event, with a newcomer's place spared from the fill. That narrows it, but can't end it.
+Ending [the wait for a doomed place](4201-wait-for-a-place-outlasts-the-peers-logs.md) sooner (fab6b06e). That wait lets live blocks take 2/8 of the log, and in a log of 2.7 windows the window takes 3/8 more.
+`wait_for_place_outlasts_peers_log.py missed=30` shows that way to the mark, and passed with this. The audit's `sized-log` no longer reached the mark either. Removed for [bug 5003](5003-a-burst-dooms-a-place.md): no pace so far tells what the next 30 s will bring.
+
+**No design ends it.** Live blocks come at a pace that the node can't slow, and a peer can be as slow as it likes. So the log can wrap before the window is in, and the node must then serve early, trim unread events, or pass `log-limit`.
+Only the first loses nothing. The events are true, each missing block still comes, and the status and `/ready` say that the node has not caught up.
+The same holds for a subscriber that resumes half the log behind, and gets the events from before the start.

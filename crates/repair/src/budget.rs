@@ -8,7 +8,7 @@
 //! A node that has just started waits for the consumers whose places it remembers, before it fetches
 //! what would trim those. It may have others, so until they have had time to call, it adds little
 //! to a log that is mostly full. If live blocks will trim a place anyway, the window waits for it
-//! only until they have taken a quarter of the log, or what the window leaves of one half.
+//! only until they have taken a quarter of the log.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -35,8 +35,6 @@ const FIRST_GROWTH_ONE_IN: u64 = 32;
 /// The window waits for any place until live blocks have taken this part of an outage's half. That is
 /// over 30 s of full load by default. Much later, peers with logs of this size would trim the window.
 const LIVE_WAIT_ONE_IN: u64 = 2;
-/// Fewer live bytes than this part of an outage's half say too little about their pace.
-const LEAST_LIVE_WAIT_ONE_IN: u64 = 8;
 
 /// How the log has grown while nothing old was being fetched.
 #[derive(Debug, Default)]
@@ -45,12 +43,6 @@ struct LiveGrowth {
     time: Duration,
     /// The log's growth and the time at the last step, if that left no such fetch open.
     idle_from: Option<(u64, Duration)>,
-}
-
-impl LiveGrowth {
-    fn bytes_in(&self, time: Duration) -> u64 {
-        (self.bytes as f64 * time.div_duration_f64(self.time)) as u64
-    }
 }
 
 #[derive(Debug)]
@@ -246,21 +238,12 @@ impl FillBudget {
 
     /// The least room before any place that live blocks will leave in the log for as long as it is spared.
     fn room_before_lasting_places(&self, view: &View) -> u64 {
-        // With a longer wait, the window would bring the log to the mark that lets consumers in.
-        // What it owes is a peer's word, so that counts only up to a window of live blocks.
-        let window = view.slot_length.time_of(view.tip.saturating_sub(view.polled.start));
-        let owed = self.owed_window_bytes().min(self.live.bytes_in(window));
-        let grown = view.kept_and_grown_bytes.map_or(0, |(_, grown)| grown);
-        let has_room = grown.saturating_add(owed) < view.fill_limit_bytes;
-        let one_in = if has_room { LIVE_WAIT_ONE_IN } else { LEAST_LIVE_WAIT_ONE_IN };
-        if self.live.bytes < view.fill_limit_bytes / one_in {
+        if self.live.bytes < view.fill_limit_bytes / LIVE_WAIT_ONE_IN {
             return 0;
         }
-        self.live.bytes_in(view.places_spared_for).saturating_sub(view.place_margin_bytes)
-    }
-
-    fn owed_window_bytes(&self) -> u64 {
-        self.window_indices.map_or(0, |(_, owed)| bytes_of(owed))
+        let coming =
+            self.live.bytes as f64 * view.places_spared_for.div_duration_f64(self.live.time);
+        (coming as u64).saturating_sub(view.place_margin_bytes)
     }
 
     /// When consumers have had the time to connect.
@@ -292,7 +275,7 @@ impl FillBudget {
                 growth.is_some() && own + open > room.max(self.room_before_lasting_places(view))
             }
             // Readiness waits for the window, so older slots leave it the room that it still needs.
-            false => own + open + self.owed_window_bytes() > room,
+            false => own + open + self.window_indices.map_or(0, |(_, owed)| bytes_of(owed)) > room,
         };
         if view.room_before_consumer_bytes.is_some_and(nears_consumer) {
             return true;
@@ -375,12 +358,10 @@ mod tests {
     #[test]
     fn the_window_stops_waiting_only_for_a_place_that_live_blocks_will_trim_anyway() {
         // The log holds so many seconds of what it grows by.
-        let wait_ends_with = |log_seconds: u64, is_fetching_old, (window, owed)| {
-            let window_indices = Some((0, owed));
-            let mut budget = FillBudget { window_indices, ..FillBudget::default() };
+        let wait_ends = |log_seconds: u64, is_fetching_old| {
+            let mut budget = FillBudget::default();
             (0..30).find(|&second| {
                 let view = View {
-                    tip: window,
                     fill_limit_bytes: 8_000_000,
                     kept_and_grown_bytes: Some((0, 16_000_000 * second / log_seconds)),
                     room_before_consumer_bytes: Some(0),
@@ -393,10 +374,7 @@ mod tests {
                 !budget.is_paused((300, true), [].into_iter(), &view, now)
             })
         };
-        let wait_ends = |seconds, is_fetching_old| wait_ends_with(seconds, is_fetching_old, (0, 0));
         assert_eq!([160, 80, 40].map(|it| wait_ends(it, false)), [None, None, Some(10)]);
         assert_eq!(wait_ends(40, true), None);
-        // A window of 16 s leaves 4 s of one half, however much more a liar offers.
-        assert_eq!([6400, 1 << 30].map(|owed| wait_ends_with(40, false, (40, owed))), [Some(4); 2]);
     }
 }

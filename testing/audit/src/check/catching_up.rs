@@ -25,7 +25,7 @@ pub(super) fn first_answers(record: &Record, scenario: &Scenario, findings: &mut
             // What it read from a later process says nothing of this one.
             let (Some((run, opened_us)), None) = (opens.next(), opens.next()) else { continue };
             let (started_us, served_us) =
-                (node.runs[run].started_us, served_us(record, scenario, node, run));
+                (node.runs[run].started_us, served_us(scenario, node, run));
             let read_through = life.events().any(|(_, got)| got.unix_us > opened_us);
             let steady = peers().all(|peer| record.nodes[peer].undisturbed(started_us..served_us));
             if !read_through || !steady {
@@ -77,35 +77,6 @@ fn log_at(node: &NodeRecord, run: usize, at_us: u64) -> BTreeMap<u64, &Got> {
         .collect()
 }
 
-/// The bytes of the sets that `log` holds from the event `seq` on. Beside those of its ranges, these are
-/// the sets that gave none: those that the node heard in between, behind a hole, before their slot ended.
-fn bytes_from(record: &Record, node: &NodeRecord, log: &BTreeMap<u64, &Got>, seq: u64) -> u64 {
-    let events = || log.range(seq..).map(|(_, got)| *got);
-    let (Some(first), Some(last)) = (events().next(), events().next_back()) else { return 0 };
-    let (mut given, mut ended) = (BTreeMap::new(), BTreeMap::new());
-    for got in log.values() {
-        match &got.kind {
-            Some(Kind::Range(range)) => _ = given.insert(range.slot, range.end),
-            Some(Kind::Block(it)) => _ = ended.insert(it.slot, got.unix_us),
-            Some(Kind::Abandoned(it)) => _ = ended.insert(it.slot, got.unix_us),
-            _ => {}
-        }
-    }
-    let without_range = record.sent.slots.iter().flat_map(|(slot, signed)| {
-        let heard = first.unix_us..*ended.get(slot).unwrap_or(&last.unix_us);
-        let given = *given.get(slot).unwrap_or(&0);
-        signed.sets.iter().filter(move |set| {
-            let is_whole = set.starved_at.is_none() && !set.culprit;
-            let writer = node.run_at(set.first_sent_us);
-            let was_up = node.runs[writer].up_us.is_some_and(|it| it < set.first_sent_us)
-                && set.enough_sent_us < node.runs[writer].stopped_us
-                && node.inherits(node.run_at(last.unix_us), writer);
-            is_whole && was_up && set.start >= given && heard.contains(&set.enough_sent_us)
-        })
-    });
-    events().map(|got| got.bytes).chain(without_range.map(|set| set.bytes)).sum::<usize>() as u64
-}
-
 /// The first event of a call with these entries, if it read only events from before the node's start.
 fn first_if_all_old(entries: &[Entry], started_us: u64) -> Option<u64> {
     let call = entries.iter().take_while(|it| matches!(it.seen, Seen::Event(_) | Seen::Fetched(_)));
@@ -119,7 +90,7 @@ fn first_if_all_old(entries: &[Entry], started_us: u64) -> Option<u64> {
 
 /// When `run` first told any consumer something other than "catching up". One that is half the log behind
 /// may get its events from before the start, since the node needs their room.
-fn served_us(record: &Record, scenario: &Scenario, node: &NodeRecord, run: usize) -> u64 {
+fn served_us(scenario: &Scenario, node: &NodeRecord, run: usize) -> u64 {
     let answers = node.lives.iter().flat_map(|life| {
         let has_opened =
             |at| life.entries[..at].iter().any(|it| matches!(it.seen, Seen::Opened { .. }));
@@ -129,8 +100,9 @@ fn served_us(record: &Record, scenario: &Scenario, node: &NodeRecord, run: usize
                 let rest = &life.entries[at + 1..];
                 let is_far_behind = |seq: u64| {
                     let log = log_at(node, run, it.at_us);
-                    // Half of the four fifths that are sets in a full log.
-                    bytes_from(record, node, &log, seq) >= (scenario.log_limit_mib << 20) * 2 / 5
+                    let unread: usize = log.range(seq..).map(|(_, got)| got.bytes).sum();
+                    // Half of the four fifths that are ranges in a full log.
+                    unread as u64 >= (scenario.log_limit_mib << 20) * 2 / 5
                 };
                 let first = || first_if_all_old(rest, node.runs[run].started_us);
                 *opened == run && !(is_resumed() && first().is_some_and(is_far_behind))
@@ -167,7 +139,8 @@ fn rightly_refused(
     let log = log_at(node, run, refused_us);
 
     // A fifth is for summaries, a spare and a trimmed segment, heads and padding.
-    let full = bytes_from(record, node, &log, oldest_seq) >= (scenario.log_limit_mib << 20) * 4 / 5;
+    let kept_bytes: usize = log.range(oldest_seq..).map(|(_, got)| got.bytes).sum();
+    let full = kept_bytes as u64 >= (scenario.log_limit_mib << 20) * 4 / 5;
 
     // A live slot's sets are logged as they come, which may be well before its first event.
     let live = record.sent.slots.get(&last_trimmed).and_then(SignedSlot::sending).filter(|sent| {

@@ -46,6 +46,24 @@ impl Cell {
         Self(cell)
     }
 
+    /// Moves to the witnesses' pages, unless it is there. Its clones stay where they are.
+    pub fn set_apart(&mut self) {
+        if !self.contents().buffer.is_for_witness() {
+            self.move_to(Buffer::for_witness());
+        }
+    }
+
+    /// Moves to an idle cell of an earlier page, so that later pages can empty.
+    pub fn pack(&mut self) {
+        if let Some(buffer) = self.contents().buffer.in_earlier_page() {
+            self.move_to(buffer);
+        }
+    }
+
+    fn move_to(&mut self, buffer: Buffer) {
+        *self = Self::new(buffer, self.bytes(), *self.leaf());
+    }
+
     /// The fragment, and after a data fragment some bytes that mean nothing.
     #[inline]
     pub fn bytes(&self) -> &[u8] {

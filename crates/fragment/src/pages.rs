@@ -10,7 +10,7 @@
 //!
 //! One fragment keeps a whole page. So fragments share no page with anything else, and dropping
 //! incomplete sets always brings their [idle cells](idle_fragment_bytes) back. The same holds for the
-//! [small values](crate::Paged) that go with those sets.
+//! [small values](crate::Paged) that go with those sets. Witnesses outlast their sets, so they have pages of their own.
 //!
 //! Each thread that copies fragments has a [`Cache`] of up to one page, so it seldom needs the lock.
 
@@ -51,25 +51,30 @@ struct Page {
     bits: [u64; PAGE_BYTES / LEAST_BUFFER_BYTES / 64],
 }
 
-/// What a page is cut into: buffers of so many bytes.
+/// What a page is cut into: buffers of so many bytes. The lowest bit only tells two kinds of one size apart.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct Cut(u32);
 
 const FRAGMENTS: Cut = Cut(FRAGMENT_CELL_BYTES as u32);
+const WITNESSES: Cut = Cut(FRAGMENTS.0 | 1);
 
 impl Cut {
+    fn bytes(self) -> usize {
+        self.0 as usize & !1
+    }
+
     fn of_cells(cells: usize) -> Self {
         Self((cells * CELL_BYTES) as u32)
     }
 
     fn has_room_after(self, taken: u16) -> bool {
-        (usize::from(taken) + 1) * self.0 as usize <= PAGE_BYTES
+        (usize::from(taken) + 1) * self.bytes() <= PAGE_BYTES
     }
 
     /// What counts as idle of a page with so many buffers taken.
     fn idle_bytes(self, taken: u16) -> usize {
-        let is_counted = taken > 0 && self <= FRAGMENTS;
-        usize::from(is_counted) * (PAGE_BYTES - usize::from(taken) * self.0 as usize)
+        let is_counted = taken > 0 && self <= WITNESSES;
+        usize::from(is_counted) * (PAGE_BYTES - usize::from(taken) * self.bytes())
     }
 }
 
@@ -135,7 +140,7 @@ impl Pages {
         if !cut.has_room_after(*taken) {
             self.with_room.remove(&(cut, page));
         }
-        let offset = usize::from(number) * cut.0 as usize;
+        let offset = usize::from(number) * cut.bytes();
         Some((Place { cut, page, number }, memory.as_mut_ptr().wrapping_add(offset)))
     }
 
@@ -261,6 +266,20 @@ impl Buffer {
         CACHE.try_with(|cache| cache.borrow_mut().take()).unwrap_or_else(|_| Self::empty(FRAGMENTS))
     }
 
+    pub(crate) fn for_witness() -> Self {
+        Self::empty(WITNESSES)
+    }
+
+    pub(crate) fn is_for_witness(&self) -> bool {
+        self.place.cut == WITNESSES
+    }
+
+    /// One for this fragment in a page that is filled before its own, if such a page has room.
+    pub(crate) fn in_earlier_page(&self) -> Option<Self> {
+        let other = (self.place.cut == FRAGMENTS).then(Self::for_fragment);
+        other.filter(|other| other.place.page < self.place.page)
+    }
+
     /// Drops fragments' buffers with one turn at the pages' lock at most.
     pub(crate) fn drop_all<const N: usize>(mut buffers: ArrayVec<Self, N>) {
         _ = CACHE.try_with(|cache| {
@@ -290,7 +309,7 @@ impl Buffer {
     }
 
     pub(crate) fn capacity(&self) -> usize {
-        self.place.cut.0 as usize
+        self.place.cut.bytes()
     }
 
     /// Panics past the capacity.

@@ -188,6 +188,20 @@ impl PartialSet {
         self.last_data.into_iter().chain(self.any_parity).map(|it| self.fragment_of(it))
     }
 
+    /// Moves the witnesses to pages of their own. Call it before making clones that may outlast the set,
+    /// or those keep the pages of all its other fragments.
+    pub fn set_witnesses_apart(&mut self) {
+        for witness in self.last_data.into_iter().chain(self.any_parity) {
+            self.fragments[usize::from(witness.number)].cell.set_apart();
+        }
+    }
+
+    /// Moves its fragments to idle cells. Once all sets have done so, they keep no more pages than they need.
+    pub fn pack(&mut self) {
+        self.fragments.iter().for_each(|it| it.cell.prefetch_owners());
+        self.fragments.iter_mut().for_each(|it| it.cell.pack());
+    }
+
     /// Whether the shape is known and `k` positions are held.
     pub fn is_recoverable(&self) -> bool {
         self.coding().is_some_and(|coding| self.fragments.len() >= coding.shape.k.into())

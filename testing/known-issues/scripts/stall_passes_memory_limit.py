@@ -3,8 +3,10 @@ honest blocks come, as many as a second of full load has. They come again after 
 
 Exit 1 if the node passes `memory-limit`, or lacks an honest block in the end.
 Options: memory=256 (MiB) k=8. early=1 adds an early follower. control=1 has no liar.
+shuffle=1 sends the liar's fragments in random order, so that old and new sets share every page.
 """
 
+import random
 import re
 import subprocess
 from pathlib import Path
@@ -33,6 +35,8 @@ async def case(net):
         one = any_set(net.leader[slot], slot, K, K, index, index, root, 1, False)
         lies += one.data[2:] + one.parity[:1]
         root = one.root
+    if opt("shuffle", 0):
+        random.Random(0).shuffle(lies)
 
     async def send(packets):
         for at in range(0, len(packets), 120):

@@ -11,6 +11,7 @@ mod backlog;
 mod gather;
 mod host;
 mod invariants;
+mod packing;
 mod parity_ends;
 mod recovery;
 mod relay_marks;
@@ -122,6 +123,7 @@ pub struct Owner {
     measured_at: Option<Duration>,
     /// What the sets' pages held then, idle cells included.
     measured_bytes: usize,
+    packing: packing::Packing,
     closed: SlotSet,
     leaders: LeaderChanges,
     /// Counts the slots whose sets it has forgotten. Workers read it without the lock.
@@ -174,6 +176,7 @@ impl Owner {
         let by_pages = memory.reserved_bytes.saturating_sub(memory.idle_bytes).max(with_loan);
         self.sets.pinned_bytes = self.pool_bytes - by_pages;
         self.measured_bytes = used + memory.idle_bytes;
+        self.packing.take_turn_if_due(memory, &self.shards, now);
         (self.reports.limit, self.measured_at) = (memory.reserved_bytes, Some(now));
     }
 

@@ -153,6 +153,7 @@ impl Incomplete {
         let outline = Some(self.outline());
         (std::mem::replace(&mut self.reported, outline) != outline).then(|| {
             (self.is_announced, self.ticket) = (false, self.ticket + 1);
+            self.partial.set_witnesses_apart();
             Report::Claim { facts: self.facts(), held: self.partial.held() }
         })
     }

@@ -217,11 +217,9 @@ impl Repairer {
             if is_streamed && sharing == Sharing::Avoided {
                 continue;
             }
-            let awaited = self.open_requests().filter(|it| it.is_whole && it.answered_at.is_none());
-            let mut on_the_way = awaited.map(OpenRequest::indices).sum();
             let partner = &mut self.partners[at];
             while let Some(room) = partner.room(need)
-                && (need != Need::Images || self.downlink.is_open(on_the_way, now))
+                && (need != Need::Images || now >= self.downlink.opens_at())
                 && let Some(want) = taken.next_want(mine, &partner.offers[&slot], room)
                 && (matches!(want, Want::Sets(_))
                     || need != Need::Images
@@ -244,9 +242,8 @@ impl Repairer {
                 self.counters.requests += 1;
                 let reservation = partner.reservation(is_repair, is_whole);
                 let id = partner.call(request, now, out);
-                let mut open = OpenRequest {
+                let open = OpenRequest {
                     id,
-                    on_the_way,
                     slot,
                     want,
                     is_whole,
@@ -257,8 +254,6 @@ impl Repairer {
                 };
                 if is_whole {
                     self.downlink.note_request(open.indices(), now);
-                    on_the_way += open.indices();
-                    open.on_the_way = on_the_way;
                 }
                 partner.requests.push(open);
             }

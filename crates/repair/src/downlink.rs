@@ -1,8 +1,8 @@
 //! Holds the fetching of a backlog a little under the most that the node has been seen to take in.
 //!
 //! The node is not told the rate of its link, and TCP alone would keep that link's queue full, ahead
-//! of live packets. So until its rate stops growing, it has little more on the way than the link has been seen
-//! to hold. It then asks at a pace just below the best. Now and then it tries a faster one. Only deliveries are measured, since a busy
+//! of live packets. So it fetches freely until its rate stops growing, and then asks at a pace just
+//! below the best. Now and then it tries a faster one. Only deliveries are measured, since a busy
 //! machine delays answers just as a queue does. journal/catching-up-by-measured-room.md has the figures.
 
 use std::time::Duration;
@@ -14,7 +14,7 @@ const PERIOD: Duration = Duration::from_millis(250);
 /// One period of each cycle tries a faster pace. A cycle in which the rate has not grown by a quarter ends the start.
 const CYCLE_PERIODS: u32 = 6;
 /// The usual pace, as a part of the best rate.
-const CRUISE: f64 = 0.88;
+const CRUISE: f64 = 0.85;
 /// A try is this much above the best rate. One that succeeds is followed by another, with twice the step.
 const FIRST_STEP: f64 = 0.15;
 /// The best rate shrinks to this in each period, since the room may have shrunk.
@@ -25,10 +25,6 @@ const BURST: Duration = Duration::from_millis(100);
 const ROUND_TRIPS_ON_THE_WAY: u32 = 3;
 /// A partner may sit on its requests, and those must not stop the others for long.
 const MOST_DRAINED: Duration = Duration::from_millis(500);
-/// During the start, what is on the way may queue for this long, or for two fifths of a far path's time.
-const START_QUEUE: Duration = Duration::from_millis(30);
-/// So many indices may always be on the way.
-const LEAST_ON_THE_WAY: u32 = 384;
 
 #[derive(Debug, Default)]
 pub(super) struct Downlink {
@@ -43,26 +39,9 @@ pub(super) struct Downlink {
     /// How far above the best the next try goes. `None` during the start.
     step: Option<f64>,
     asked: LeakyBucket,
-    quickest_answer: Option<Duration>,
-    /// The indices that may be on the way during the start.
-    most_on_the_way: u32,
 }
 
 impl Downlink {
-    /// Takes an answer's time, and the indices that were on the way once it was asked for. One quick
-    /// answer raises the limit and no slow one lowers it, so delays of a busy machine hold up little.
-    pub fn note_answer(&mut self, took: Duration, on_the_way: u32) {
-        let quickest = self.quickest_answer.map_or(took, |it| it.min(took));
-        let room = (quickest + START_QUEUE.max(quickest / 5 * 2)).div_duration_f64(took);
-        self.most_on_the_way = self.most_on_the_way.max((f64::from(on_the_way) * room) as u32);
-        self.quickest_answer = Some(quickest);
-    }
-
-    pub fn is_open(&self, on_the_way: u32, now: Duration) -> bool {
-        let has_room = on_the_way < self.most_on_the_way.max(LEAST_ON_THE_WAY);
-        now >= self.opens_at() && (has_room || self.step.is_some())
-    }
-
     pub fn note_delivery(&mut self, indices: u32) {
         self.delivered_indices += indices;
     }

@@ -386,9 +386,6 @@ impl Repairer {
         let mut awaited = partner.requests.iter_mut().filter(|open| open.answered_at.is_none());
         let open = awaited.find(|open| if is_whole { open.id == reply.id } else { !open.is_whole });
         let Some(open) = open.filter(|open| open.id == reply.id) else { return };
-        if is_whole {
-            self.downlink.note_answer(now - open.sent_at, open.on_the_way);
-        }
         if let Answer::Sets(sets) = &reply.answer
             && !sets.is_empty()
         {

@@ -68,8 +68,6 @@ pub(super) struct OpenRequest {
     pub sent_at: Duration,
     /// For how long other partners leave it to this one.
     pub reservation: Duration,
-    /// The indices of all images that were awaited once it was sent.
-    pub on_the_way: u32,
     pub answered_at: Option<Duration>,
     /// Its answer had a packet that the leader did not sign.
     pub is_junk: bool,

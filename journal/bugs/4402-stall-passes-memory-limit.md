@@ -43,4 +43,5 @@ The margin did not bound that growth. A model that tested it got 267 MiB of 256,
 **Cost.** At the default limit, the margin leaves incomplete sets 32 MiB less. Each claim copies up to two fragments under its shard's lock; a set that is recovered before its turn makes none.
 Packing moves up to 4,096 fragments every 5 ms under the owner's lock. We did not time either.
 
-**What stays.** At 256 MiB, the liar and the stall together can have honest packets turned away, with `overload`, as before any fix. The contract promises a sync of 1 s only at the default limit.
+**What stays.** Witnesses' pages are not packed, so the bound is measured and not proved. The closest runs had 380 to 383 MiB of 384, with shuffled 4:4 or 5:5 sets on two crowded cores. At the default limit, 4:4 sets gave 479.
+Below the default limit, the liar and the stall together can have honest packets turned away, with `overload`, as before any fix. The contract promises a sync of 1 s only at the default limit.

@@ -155,7 +155,6 @@ impl RelayQueue {
         while fragments.len() < FRAGMENTS_PER_ROUND
             && let Some(flow) = self.fragments.next(|_| true)
         {
-            let price = if flow == flows(flow >> 1)[0] { 3.0 * price } else { price };
             let is_expensive = self.fragments.cost_per_packet(flow) > price;
             if is_expensive
                 && !self.fragments.is_shared_turn()

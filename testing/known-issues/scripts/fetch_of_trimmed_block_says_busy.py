@@ -4,6 +4,7 @@ Exit 1 if the call ends with `busy`, though nobody has the block. control=1 trim
 """
 
 import grpc
+
 from rigs.api import field, number_field
 from rigs.basics import CONTROL, until
 from rigs.chains import lone_with_consumer

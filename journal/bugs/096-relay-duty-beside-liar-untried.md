@@ -19,6 +19,18 @@ No round now fills the link over 36 ms ahead. `396` is within its bound again, a
   To forgive each slot one run, which takes 10 ms there, would let 55 liars put 570 ms ahead of it.
 - In `50`, honest 2:2 sets are dear by themselves, and share what is spare with a liar's 2:1. They wait 107 ms beyond twice their own wait.
 
+**Why no order keeps the promise.** Take a run in which eight slots each bring the same: an honest block without parity. The link can't carry all that the relay owes for them, so some slot's fragments are over 50 ms late.
+Now call that slot's leader honest and the other seven liars. The node gets the same packets, so it does the same. To send faster breaks the promise to keep to `upload`. Only less duty would help, and a set with more parity than data needs less still.
+
+**What failed.** "Try a higher price for the fragments that a leader sent" let those count as expensive only at three times the price, so that an honest slot would not wait after its own run. Liars gain as much. The table has the search's delays in ms.
+
+| Attack | As it is | Three times the price | No such limit |
+| --- | --- | --- | --- |
+| `5008.5132.5171` | 54 | 60 | 60 |
+| `2009.2108` | 957 | 992 | 992 |
+| `50` | 109 | 110 | 115 |
+| `2009.2108.2130` | within 50 | 52 | 52 |
+
 **Before 0.7.0,** one run of the script on 16 cores did not show it: the p99 was 14 ms beside the liar, and 9 without. Nothing has changed for the three attacks above, so it stays open.
 
 **Test.** `relay_duty_beside_liar.py`, in testing/known-issues/scripts. CI runs it and expects it to fail. It shows the bug only on a busy machine: an idle one gave a p99 of 14 and 40 ms, and a most of 53 and 64.

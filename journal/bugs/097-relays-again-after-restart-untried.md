@@ -27,6 +27,9 @@ To choose the second, a node must make each note durable before it sends. Such a
 | Keep the marks in a mapped file, which needs no call | In a trial outside the node, one store to such a page waited for all 2 s of a frozen ext4. A power cut still loses them |
 | Keep the marks in shared memory | It outlasts a kill, but not a power cut or a new container, and it is state outside the data folder |
 
+So three promises can't all hold. Let the disk stall for 1 s, which the contract allows. A fragment that comes then must leave within 50 ms, and the power fails before the stall ends.
+The disk is now the same as if that fragment had never come. If it comes after the restart, the node must pass it on in the one run, and must not in the other. `forward-to` is plain UDP, so the receiver can't be asked.
+
 The [forwarder](../one-entrance.md) makes the same choice. After a crash it repeats up to a second of a large backlog, and does not lose the rest.
 
 Each run still passes an index on at most once, so loops die out.

@@ -108,6 +108,16 @@ fn a_member_has_room_for_records_within_the_least_limit_of_0_6() {
 }
 
 #[test]
+fn a_primary_has_room_for_its_spares_within_the_least_limit_of_0_6() {
+    let set_bytes = |spares| {
+        let (memory_limit, peers) = (Size::mib(253), Some("peers".into()));
+        let settings = Settings { memory_limit, peers, spares, ..Settings::default() };
+        MemoryPlan::new(&settings).unwrap().sets.set_bytes
+    };
+    assert!(set_bytes(vec![keelway_fragment::PublicKey([1; 32])]) < set_bytes(Vec::new()));
+}
+
+#[test]
 fn the_default_owners_never_outgrow_the_memory_limit() {
     let with =
         |owners, mib| Settings { owners, memory_limit: Size::mib(mib), ..Settings::default() };

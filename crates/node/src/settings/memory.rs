@@ -63,8 +63,10 @@ fn window_slots(settings: &Settings) -> usize {
 
 /// These come out of the sets' part, so that every config of 0.6.0 still starts.
 /// The buffers are nearly always empty, and the sets then borrow that memory back.
-fn record_bytes(settings: &Settings) -> usize {
-    if settings.has_peers() { RECORD_BUFFER_BYTES } else { 0 }
+fn buffer_bytes(settings: &Settings) -> usize {
+    let only_spares_look_up = settings.observers == 0 && !settings.spares.is_empty();
+    usize::from(settings.has_peers()) * RECORD_BUFFER_BYTES
+        + usize::from(only_spares_look_up) * LOOKUP_BYTES
 }
 
 /// The parts that grow with the limit, in the order in which they are filled. The least for rows is
@@ -76,7 +78,7 @@ fn parts(settings: &Settings) -> [[usize; 2]; 6] {
     // difference.
     let lent = if half < rows { (rows / 20).min(API_BYTES[0]) } else { 0 };
     let (rows, api) = ([half - lent, rows], [API_BYTES[0] + lent, API_BYTES[1]]);
-    let sets = SET_BYTES.map(|bytes| bytes - record_bytes(settings));
+    let sets = SET_BYTES.map(|bytes| bytes - buffer_bytes(settings));
     [api, rows, LOG_CACHES_BYTES, sets, MORE_API_BYTES, SLACK_BYTES]
 }
 
@@ -96,10 +98,9 @@ fn least_bytes(settings: &Settings, owners: usize) -> usize {
         + tables
         + settings.rpc.len() * RPC_BYTES
         + settings.upstream.iter().filter(|it| it.key.is_some()).count() * UPSTREAM_BYTES
-        + usize::from(settings.observers > 0) * OBSERVER_BYTES
-        + usize::from(settings.observers > 0 || !settings.spares.is_empty()) * LOOKUP_BYTES
+        + usize::from(settings.observers > 0) * (OBSERVER_BYTES + LOOKUP_BYTES)
         + cluster
-        + record_bytes(settings)
+        + buffer_bytes(settings)
         + parts
 }
 

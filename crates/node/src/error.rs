@@ -6,7 +6,7 @@ use std::path::PathBuf;
 
 use keelway_fragment::ScheduleError;
 use keelway_ledger::LedgerError;
-use keelway_log::LogError;
+use keelway_log::{LogError, WriteError};
 use keelway_peers::{DelegationError, PeerListError};
 use keelway_relay::OldKernel;
 use keelway_signature::KeypairError;
@@ -100,5 +100,50 @@ impl NodeError {
     /// Whether the disk had no room, so that a later start may work.
     pub fn is_disk_full(&self) -> bool {
         matches!(self, Self::Ledger(LedgerError::Log(LogError::Full { .. })))
+            || self.io_cause().is_some_and(WriteError::is_full)
+    }
+
+    /// Whether a disk has failed a call. Unlike a bad setting, a lack of permission or damage, that can pass.
+    pub fn is_disk_fault(&self) -> bool {
+        self.io_cause().is_some_and(is_disk_fault)
+    }
+
+    fn io_cause(&self) -> Option<&io::Error> {
+        match self {
+            Self::Ledger(LedgerError::Log(LogError::Io { cause, .. })) => Some(cause),
+            Self::Identity(KeypairError { cause, .. }) | Self::System(cause) => Some(cause),
+            _ => None,
+        }
+    }
+}
+
+fn is_disk_fault(error: &io::Error) -> bool {
+    use libc::{EDQUOT, EIO, ENODATA, ENOLINK, ENOSPC, ENOTCONN, EREMOTEIO, ESTALE, ETIMEDOUT};
+    // The log wraps a failed sync's error, so that nothing retries it.
+    let inner = error.get_ref().and_then(|it| it.downcast_ref()).unwrap_or(error);
+    matches!(
+        inner.raw_os_error(),
+        Some(EIO | ENOSPC | EDQUOT | ENODATA | ENOLINK | ENOTCONN | EREMOTEIO | ESTALE | ETIMEDOUT)
+    )
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_disks_fault_is_told_from_the_operators() {
+        let os = io::Error::from_raw_os_error;
+        let of_log = |cause| NodeError::Ledger(LogError::io("write", "log".into(), cause).into());
+        let of_key = |cause| NodeError::Identity(KeypairError { path: "key".into(), cause });
+        for wrap in [of_log, of_key, NodeError::System] {
+            assert!(wrap(os(libc::ENOSPC)).is_disk_full() && wrap(os(libc::EDQUOT)).is_disk_full());
+            assert!(wrap(os(libc::EIO)).is_disk_fault());
+            let failed_sync = wrap(io::Error::other(os(libc::ENOSPC)));
+            assert!(failed_sync.is_disk_fault() && !failed_sync.is_disk_full());
+            for lasting in [libc::EACCES, libc::ENOENT, libc::ENOTDIR, libc::EROFS] {
+                assert!(!wrap(os(lasting)).is_disk_fault() && !wrap(os(lasting)).is_disk_full());
+            }
+        }
     }
 }

@@ -134,6 +134,10 @@ fn run_node(source: SettingsArgs, stderr: &Stderr) -> anyhow::Result<ExitCode> {
                     return Ok(ExitCode::SUCCESS);
                 }
             }
+            Err(error) if error.is_disk_fault() => {
+                tracing::error!("the start failed: {error}");
+                return Ok(ExitCode::FAILURE);
+            }
             started => break started?,
         }
     };

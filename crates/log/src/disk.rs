@@ -64,6 +64,10 @@ pub trait Disk: Send + Sync {
     fn free_bytes(&self) -> Option<u64> {
         None
     }
+    /// Names the file system that holds `name`, or else the folder, if that is known.
+    fn device(&self, _name: &str) -> Option<u64> {
+        None
+    }
     /// A new file without a name, by default in the system's folder for those.
     fn temporary_file(&self) -> io::Result<Box<dyn FileExt + Send + Sync>> {
         Ok(Box::new(tempfile::tempfile()?))

@@ -85,6 +85,7 @@ impl Keeper {
         spare: Option<SegmentFile>,
     ) -> Result<Self, LogError> {
         let saved_peak_bytes = folder.saved_peak();
+        folder.room.note_disk(&*folder.disk);
         let gauge = Gauge::new(folder.room.clone(), options, saved_peak_bytes);
         let work = Arc::new(Work {
             folder,

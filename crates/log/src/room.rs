@@ -8,8 +8,8 @@
 //! journal/full-disk.md has the alternatives.
 
 use std::io;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
@@ -57,6 +57,8 @@ pub struct Room(Arc<Shared>);
 struct Shared {
     /// Whether a write has found no room since the last measurement.
     was_refused: AtomicBool,
+    /// See [`Disk::device`].
+    device: OnceLock<u64>,
     shares: Mutex<Shares>,
     temporaries: Temporaries,
     sealed_sizes: Arc<Mutex<Sizes>>,
@@ -96,6 +98,29 @@ impl Room {
     pub fn write<T, E: WriteError>(
         &self,
         patience: Duration,
+        write: impl FnMut() -> Result<T, E>,
+    ) -> Result<T, E> {
+        self.retry(patience, || true, write)
+    }
+
+    /// Like [`Self::write`], for `name` in another folder. If that is on another disk, the log can make no
+    /// room there, and must not take the refusal for a quota of its own.
+    pub fn write_beside<T, E: WriteError>(
+        &self,
+        (folder, name): (&dyn Disk, &str),
+        patience: Duration,
+        write: impl FnMut() -> Result<T, E>,
+    ) -> Result<T, E> {
+        let is_here =
+            || self.0.device.get().zip(folder.device(name)).is_none_or(|it| *it.0 == it.1);
+        self.retry(patience, is_here, write)
+    }
+
+    /// It waits on another device too, since subvolumes of one pool share their room.
+    fn retry<T, E: WriteError>(
+        &self,
+        patience: Duration,
+        is_on_logs_disk: impl Fn() -> bool,
         mut write: impl FnMut() -> Result<T, E>,
     ) -> Result<T, E> {
         let began = Instant::now();
@@ -104,12 +129,18 @@ impl Room {
             if !outcome.as_ref().is_err_and(E::is_full) {
                 return outcome;
             }
-            self.note_refusal();
+            if is_on_logs_disk() {
+                self.note_refusal();
+            }
             if began.elapsed() >= patience || !self.shares().can_give {
                 return outcome;
             }
             std::thread::sleep(RETRY_PAUSE);
         }
+    }
+
+    pub(crate) fn note_disk(&self, disk: &dyn Disk) {
+        disk.device(".").into_iter().for_each(|it| _ = self.0.device.set(it));
     }
 
     pub(crate) fn note_refusal(&self) {
@@ -229,5 +260,24 @@ impl Gauge {
         }
         (self.left_bytes, self.had_margin) = (left, left.saturating_sub(log_bytes) >= margin);
         left
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::RealDisk;
+
+    #[test]
+    fn only_a_refusal_on_the_logs_own_disk_counts() {
+        let (folder, room) = (tempfile::tempdir().unwrap(), Room::default());
+        let data = RealDisk::open_unlocked(folder.path()).unwrap();
+        room.note_disk(&data.subfolder("log").unwrap());
+        std::os::unix::fs::symlink("/proc", folder.path().join("elsewhere")).unwrap();
+        for (name, counts) in [("elsewhere", false), ("new", true)] {
+            let write = || Err::<(), _>(io::Error::from(io::ErrorKind::StorageFull));
+            room.write_beside((&data, name), Duration::ZERO, write).unwrap_err();
+            assert_eq!(room.was_refused(), counts);
+        }
     }
 }

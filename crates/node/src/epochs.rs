@@ -200,10 +200,14 @@ impl NodeHandle {
         }
 
         let store = || self.in_epoch_folder(folder, |disk| addition.store(disk));
-        core.reader.room().write(ROOM_WAIT, store).map_err(|error| {
-            let why = if error.is_full() { "the disk is full".into() } else { error.to_string() };
-            Refusal::NotStored(format!("the epoch is neither stored nor in force: {why}"))
-        })?;
+        core.reader
+            .room()
+            .write_beside((&*core.folder.disk, EPOCH_FOLDER), ROOM_WAIT, store)
+            .map_err(|error| {
+                let why =
+                    if error.is_full() { "the disk is full".into() } else { error.to_string() };
+                Refusal::NotStored(format!("the epoch is neither stored nor in force: {why}"))
+            })?;
 
         let mut layers = core.layers.lock();
         layers.epochs = Arc::new(addition.after);

@@ -125,7 +125,7 @@ pub fn not_joined(status: &keelway_node::NodeStatus) -> Option<Finding> {
     Some(Finding::fail("not_joined", why, if is_observer(status) { UPSTREAM_FIX } else { fix }))
 }
 
-pub const UPSTREAM_FIX: &str = "the node goes on trying; an upstream must be ready and have a place free in `observers`, and this node's UDP port must be open";
+pub const UPSTREAM_FIX: &str = "the node goes on trying; an upstream must have the key that `upstream` names, be ready and have a place free in `observers`, and this node's UDP port must be open";
 
 pub fn is_observer(status: &keelway_node::NodeStatus) -> bool {
     status.observing.is_some_and(|it| it.is_observer)

@@ -270,6 +270,11 @@ impl Disk for RealDisk {
         (disk.f_blocks > 0).then(|| disk.f_bavail * disk.f_frsize)
     }
 
+    fn device(&self, name: &str) -> Option<u64> {
+        let stat = |name| rustix::fs::statat(&self.folder, name, AtFlags::empty()).ok();
+        Some(stat(name).or_else(|| stat("."))?.st_dev)
+    }
+
     fn temporary_file(&self) -> io::Result<Box<dyn FileExt + Send + Sync>> {
         match self.open_at(".", OFlags::TMPFILE | OFlags::RDWR) {
             Err(cause) if Errno::from_io_error(&cause) == Some(Errno::OPNOTSUPP) => {

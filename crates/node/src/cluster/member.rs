@@ -15,6 +15,7 @@ use super::last_seen::{self, LastSeenFile};
 use super::peering::{NO_TIP, endpoint};
 use super::records::{self, RecordsFile};
 use super::stakes::Around;
+use super::succession::SuccessionFile;
 use super::takeover::{Receipt, Record, TakeoverFile};
 use crate::core::Core;
 use crate::reload::is_read_once;
@@ -26,8 +27,11 @@ pub struct Member {
     pub directory: Arc<Directory>,
     delegation: HeldDelegation,
     takeover: TakeoverFile,
+    /// The identity that the node started with, if the key came from the data folder.
+    stored_identity: Option<PublicKey>,
     has_taken_over: Notify,
     last_seen: LastSeenFile,
+    succession: SuccessionFile,
     _records: RecordsFile,
 }
 
@@ -40,6 +44,7 @@ impl Member {
     ) -> Result<Self, NodeError> {
         let settings = &core.settings;
         let (list, record) = (read_list(settings, &*configured)?, Record::read(&*core.folder.disk));
+        let record = delegation.iter().fold(record, |it, by| it.under(by, &*configured));
         let delegation = HeldDelegation::new(delegation, configured.public());
         let is_open = !settings.entrypoint.is_empty();
         // If they can't be read, `stakes::follow` says so and tries again.
@@ -62,6 +67,8 @@ impl Member {
             }
             None => configured.clone(),
         };
+        let stored_identity = (signer.public() != configured.public())
+            .then(|| delegation.identity_of(signer.public()));
         let seen = last_seen::read(&*core.folder.disk);
         let membership = Membership {
             takeover: stored.filter(|it| it.identity == signer.public()).map_or(0, |it| it.number),
@@ -92,9 +99,11 @@ impl Member {
         let last_seen = LastSeenFile::new(core.folder.disk.clone(), directory.clone());
         let member = Self {
             _records: RecordsFile::new(core.folder.disk.clone(), directory.clone()),
+            succession: SuccessionFile::open(core.folder.disk.clone(), directory.clone()),
             directory,
             delegation,
             takeover,
+            stored_identity,
             has_taken_over: Notify::new(),
             last_seen,
         };
@@ -130,8 +139,43 @@ impl Member {
         let key = (signer.public(), seed);
         self.delegation.check_takeover(key.0, core, &self.directory)?;
         let endpoint = self.delegation.apply(endpoint(core, signer));
-        let take_over = || self.directory.take_over(endpoint).map_err(in_list(&core.settings));
+        let take_over = || {
+            let (before, next) = (self.directory.endpoint(), endpoint.identity());
+            let number = self.directory.take_over(endpoint).map_err(in_list(&core.settings))?;
+            // The member's key must not vouch for that of a spare, whose observers should find the member.
+            if number > 0 {
+                self.directory
+                    .set_succession(self.directory.succession().followed_by(&before, next));
+                self.succession.note_change();
+            }
+            Ok(number)
+        };
         self.takeover.store(key, take_over).inspect(|_| self.has_taken_over.notify_one())
+    }
+
+    /// A start judges the key in the data folder by stakes that are as old as that folder. If later ones show
+    /// it to be no member's, and the node is not served, this goes back to the configured key, as a restart would.
+    pub async fn watch_stored_key(&self, core: &Core) {
+        let directory = &self.directory;
+        while self.stored_identity == Some(directory.identity()) && self.takeover.count() == 0 {
+            let is_served = core.readiness.lock().peers.is_ok();
+            self.takeover.unless_switched(|configured| {
+                let own = self.delegation.identity_of(configured.public());
+                // With a member's key, the switch would be a takeover.
+                if !is_served
+                    && directory.has_unlisted_key()
+                    && !directory.may_be_member(&own)
+                    && directory
+                        .take_over(self.delegation.apply(endpoint(core, configured)))
+                        .is_ok()
+                {
+                    tracing::info!(
+                        "dropped the key that it took over, which is no member's any more"
+                    );
+                }
+            });
+            tokio::time::sleep(IDENTITY_READ_EVERY).await;
+        }
     }
 
     /// Stores what the next run needs of the placement. Call it whenever that has changed.

@@ -10,6 +10,7 @@ mod peering;
 mod records;
 mod relay;
 mod stakes;
+mod succession;
 mod takeover;
 mod tickets;
 
@@ -97,6 +98,12 @@ impl Cluster {
         let cluster = Arc::new(Self { core, relay, member, serving, forward_to, routed });
         cluster.set_routes();
         if let Some(peering) = cluster.peering().filter(|_| cluster.member.is_some()) {
+            let watcher = cluster.clone();
+            peering.runtime.spawn(async move {
+                if let Some(member) = &watcher.member {
+                    member.watch_stored_key(&watcher.core).await;
+                }
+            });
             let (cluster, mut placement) = (cluster.clone(), peering.directory.placement());
             peering.runtime.spawn(async move {
                 while placement.changed().await.is_ok() {

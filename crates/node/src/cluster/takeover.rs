@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 
 use keelway_fragment::{PublicKey, Signer};
 use keelway_log::{BLOCK_BYTES, Blocks, Disk, Room};
+use keelway_peers::Delegation;
 use keelway_peers::net::Takeover;
 use keelway_pool::Task;
 use parking_lot::Mutex;
@@ -79,6 +80,23 @@ impl Record {
 
     pub fn takeover(self) -> Option<Takeover> {
         if let Self::Takeover(takeover) = self { Some(takeover) } else { None }
+    }
+
+    /// Drops the validator's key if that has signed `delegation` since, as a start with the key would end the
+    /// delegation. The delegate inherits the takeover. A later takeover has ended the delegation itself.
+    pub fn under(self, delegation: &Delegation, configured: &dyn Signer) -> Self {
+        let is_outdated = |it: &Takeover| {
+            it.has_key()
+                && it.identity == delegation.identity
+                && it.identity != configured.public()
+                && it.number <= delegation.issued_unix_ms
+        };
+        let Some(old) = self.takeover().filter(is_outdated) else { return self };
+        tracing::info!(identity = %old.identity, "dropping the key that it took over, since that has a delegate now");
+        Self::Takeover(match delegation.delegate == configured.public() {
+            true => Takeover::new(delegation.delegate, old.number, None, configured),
+            false => old.given_up(),
+        })
     }
 
     fn line(self) -> Option<String> {
@@ -195,6 +213,14 @@ impl TakeoverFile {
         self.set(&mut contents, record);
     }
 
+    /// Runs `work` with the configured key, unless this run has had a takeover. None comes meanwhile.
+    pub fn unless_switched(&self, work: impl FnOnce(Arc<dyn Signer>)) {
+        let contents = self.contents.lock();
+        if contents.takeovers == 0 {
+            work(contents.configured.clone());
+        }
+    }
+
     /// Whether another key in the config could change the file.
     pub fn depends_on_config(&self) -> bool {
         let contents = self.contents.lock();
@@ -300,7 +326,11 @@ impl Writer {
         let is_renewed =
             !std::mem::replace(&mut self.has_renewed, true) && self.renew(&line).is_ok();
         let write = || self.write(FILE_NAME, &line).and_then(|()| self.folder.sync_folder());
-        let outcome = if is_renewed { Ok(()) } else { self.room.write(Duration::ZERO, write) };
+        let outcome = if is_renewed {
+            Ok(())
+        } else {
+            self.room.write_beside((&*self.folder, FILE_NAME), Duration::ZERO, write)
+        };
         let mut contents = self.contents.lock();
         let Err(error) = outcome else {
             (contents.stored, contents.last_error) = (change, None);
@@ -336,5 +366,36 @@ impl Writer {
 impl Drop for Writer {
     fn drop(&mut self) {
         self.step();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use keelway_fragment::Keypair;
+
+    use super::*;
+    use crate::Grant;
+
+    #[test]
+    fn only_a_later_delegation_by_the_stored_key_ends_it() {
+        let [validator, own, other] = &[1, 2, 3].map(|it| Keypair::from_seed([it; 32]));
+        let left = |taken: &Keypair, delegate: &Keypair, issued_unix_ms| {
+            let grant = Grant {
+                identity: validator.public(),
+                delegate: delegate.public(),
+                chain_version: 7,
+                first_slot: 0,
+                last_slot: 9,
+                issued_unix_ms,
+            };
+            let record =
+                Record::Takeover(Takeover::new(taken.public(), 50, Some(taken.seed()), own));
+            let it = record.under(&grant.sign(validator).unwrap(), own).takeover().unwrap();
+            (it.identity, it.number, it.has_key())
+        };
+        assert_eq!(left(validator, own, 51), (own.public(), 50, false));
+        assert_eq!(left(validator, other, 51), (validator.public(), 0, false));
+        assert_eq!(left(validator, own, 49), (validator.public(), 50, true));
+        assert_eq!(left(other, other, 51), (other.public(), 50, true));
     }
 }

@@ -18,7 +18,7 @@ const BIND_RETRY: Duration = Duration::from_millis(200);
 pub fn bind_api(core: &Core) -> io::Result<Option<Server>> {
     let path = core.settings.api_socket_path();
     let bound = match path.parent() == Some(core.folder.disk.folder()) {
-        true => core.reader.room().write(Duration::ZERO, || {
+        true => core.reader.room().write_beside((&*core.folder.disk, "."), Duration::ZERO, || {
             core.folder.disk.with_reserve(|| Server::bind_in(core.folder.disk.handle(), &path))
         }),
         false => Server::bind(&path),

@@ -437,6 +437,18 @@ impl Directory {
         self.state().membership.endpoint.clone()
     }
 
+    /// Whether `key` is a member, or would be one with a record.
+    pub fn may_be_member(&self, key: &PublicKey) -> bool {
+        self.state().may_be_member(key)
+    }
+
+    /// Whether the node follows its primary, since its own key is known to be no member's.
+    pub fn has_unlisted_key(&self) -> bool {
+        let state = self.state();
+        let lacks_stakes = state.membership.is_open() && state.membership.stakes.is_empty();
+        !lacks_stakes && !state.may_be_member(&state.identity())
+    }
+
     /// Whether `key` is served.
     pub fn admits(&self, key: &PublicKey) -> bool {
         self.state().admits(key)

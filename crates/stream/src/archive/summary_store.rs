@@ -223,9 +223,16 @@ impl Stage {
         let open = || open_store(data_folder, *limit_bytes, log.chain_version());
         let mut follower = match self.follower.take() {
             Some(follower) => follower,
-            None => match log.room().write(Duration::ZERO, open) {
+            None => match log.room().write_beside(
+                (&**data_folder, SUMMARY_FOLDER),
+                Duration::ZERO,
+                open,
+            ) {
                 Err(error) if error.is_temporary() => return Ok(Some(RETRY_AFTER)),
-                store => Follower::open(store?, log.clone(), leader_of.clone())?.into(),
+                store => {
+                    Follower::open(data_folder.clone(), store?, log.clone(), leader_of.clone())?
+                        .into()
+                }
             },
         };
         let pause = follower.step(is_last)?;
@@ -255,6 +262,7 @@ fn open_store(
 type LeaderOf = Arc<dyn Fn(u64) -> Option<PublicKey> + Send + Sync>;
 
 struct Follower {
+    data_folder: Arc<RealDisk>,
     log: LogReader,
     store: Log,
     leader_of: LeaderOf,
@@ -276,7 +284,12 @@ struct Follower {
 }
 
 impl Follower {
-    fn open(store: Log, log: LogReader, leader_of: LeaderOf) -> Result<Self, LedgerError> {
+    fn open(
+        data_folder: Arc<RealDisk>,
+        store: Log,
+        log: LogReader,
+        leader_of: LeaderOf,
+    ) -> Result<Self, LedgerError> {
         let saved = find_last(&store.reader(), |_, key| {
             Ok(if let Key::ReadTo(to) = key { Some(to) } else { None })
         })?;
@@ -284,6 +297,7 @@ impl Follower {
         let summed_up_to = saved.filter(|saved| *saved <= log.end()).unwrap_or_default();
         Ok(Self {
             unsealed_from: saved.map(|_| 0),
+            data_folder,
             log,
             store,
             leader_of,
@@ -439,7 +453,8 @@ impl Follower {
 
     fn save(&mut self) -> Result<(), LogError> {
         self.append(&Key::ReadTo(self.summed_up_to), Bytes::new());
-        match self.log.room().write(Duration::ZERO, || self.store.commit()) {
+        let place = (&*self.data_folder as _, SUMMARY_FOLDER);
+        match self.log.room().write_beside(place, Duration::ZERO, || self.store.commit()) {
             Ok(()) => (self.unsaved, self.unsealed_from) = (None, self.unsaved_from.take()),
             Err(error) if error.is_temporary() => {
                 self.unsaved = Some((Instant::now() + RETRY_AFTER, u64::MAX));

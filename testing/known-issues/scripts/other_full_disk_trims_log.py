@@ -12,11 +12,11 @@ from rigs.disks import fill_disk, give_disk
 
 
 async def case(net):
-    node = Node(net, "node", owners=1, log_limit="27MiB", window_behind=10)
+    node = Node(net, "node", owners=1, log_limit="42MiB", window_behind=10)
     give_disk(node, 16)
     log = node.data / "log"
     log.mkdir(parents=True)
-    run("mount", "-t", "tmpfs", "-o", "size=32m", "tmpfs", log).check_returncode()
+    run("mount", "-t", "tmpfs", "-o", "size=48m", "tmpfs", log).check_returncode()
     net.schedule(lambda slot: node.key)
     await net.start([node])
     consumer = Consumer(node)
@@ -25,7 +25,7 @@ async def case(net):
         return shutil.disk_usage(log).used >> 20
 
     leader = net.lead([node], sets=8, k=32)
-    assert await until(lambda: mib() >= 21, 120)
+    assert await until(lambda: mib() >= 28, 120)
     leader.cancel()
     net.lead([node], sets=1, k=4)
     before, first, oldest = mib(), sorted(consumer.blocks)[:20], min(log.glob("*.segment"))

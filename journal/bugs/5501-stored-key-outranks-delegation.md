@@ -15,3 +15,5 @@ Found by a model testing the operator's tools.
 **Cost.** It trusts the clocks. If the signing machine's is so slow that the delegation seems older than the takeover, the key stays. Peers take such a delegation for replaced anyway.
 
 **Tests.** `only_a_later_delegation_by_the_stored_key_ends_it`, `restored_spare_ends_delegation.py`, `returning_spare_ends_delegation.py` and `takeover_outranks_delegation.py`. The last one's `back=1` guards against the simpler rule.
+
+The first two begin their chain only after the set-up's restarts. With blocks from the start, and some 20 clusters on two cores, a restarted node had not caught up after 10 to 30 s, with or without this fix. We suspect that the peers' low-priority threads starve, but have not traced it.

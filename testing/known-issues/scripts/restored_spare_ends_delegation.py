@@ -26,7 +26,6 @@ async def case(net):
     primary.flags["spares"] = spare.key.text
     net.schedule(lambda slot: others[0].key)
     await net.start([primary, *others, spare])
-    net.lead(others)
     assert await spare.set_identity(primary.key)
     assert await gets_role(primary, "spare", 10) and await until(primary.ready, 20)
     if not CONTROL:
@@ -43,6 +42,7 @@ async def case(net):
     spare.flags["delegation"] = primary.flags["delegation"]
     await net.start([primary, spare])
     assert await gets_role(primary, "member", 10) and await gets_role(spare, "spare", 10)
+    net.lead(others)
 
     await spare.stop(signal.SIGTERM)
     spare.wipe()

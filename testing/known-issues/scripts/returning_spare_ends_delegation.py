@@ -18,7 +18,6 @@ async def case(net):
     primary.flags["spares"] = spare.key.text
     net.schedule(lambda slot: others[0].key)
     await net.start([primary, *others, spare])
-    net.lead(others)
     if not CONTROL:
         assert await spare.set_identity(primary.key) and await gets_role(primary, "spare", 10)
     await spare.stop()
@@ -27,6 +26,7 @@ async def case(net):
     delegate(primary, primary.key, 10**7)
     await net.start([primary])
     assert await gets_role(primary, "member", 10)
+    net.lead(others)
 
     await spare.start(delegation=primary.flags["delegation"])
     wanted = range(net.tip() + 2, net.tip() + 42)

@@ -24,9 +24,11 @@ async def case(net):
     def mib():
         return shutil.disk_usage(log).used >> 20
 
-    leader = net.lead([node], sets=8, k=32)
-    assert await until(lambda: mib() >= 28, 120)
-    leader.cancel()
+    # `lead` skips no slot, so it would fall out of the window on a busy machine.
+    while mib() < 28:
+        await net.at(slot := net.tip() + 1)
+        for one in net.block(slot, sets=8, k=32).sets:
+            await node.submit(one.fragments)
     net.lead([node], sets=1, k=4)
     before, first, oldest = mib(), sorted(consumer.blocks)[:20], min(log.glob("*.segment"))
     if not CONTROL:

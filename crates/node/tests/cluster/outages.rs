@@ -595,7 +595,6 @@ async fn catching_up_waits_for_a_consumer_that_was_far_behind_before_the_start()
     let node = &rig.nodes[&0];
     // Polls go on for longer than any consumer that calls all the while would need.
     crate::until("seconds have passed", || node.status().uptime_ms >= 3000).await;
-    crate::until("it has its window", || node.status().ready).await;
     let mut subscriber = node.subscribe(Start::Cursor(behind)).await.unwrap();
     let mut count = 0;
     while count < blocks.len() {

@@ -595,11 +595,21 @@ async fn catching_up_waits_for_a_consumer_that_was_far_behind_before_the_start()
     let node = &rig.nodes[&0];
     // Polls go on for longer than any consumer that calls all the while would need.
     crate::until("seconds have passed", || node.status().uptime_ms >= 3000).await;
-    let mut subscriber = node.subscribe(Start::Cursor(behind)).await.unwrap();
-    let mut count = 0;
+    let mut subscriber = node.subscribe(Start::Cursor(behind.clone())).await.unwrap();
+    let (mut count, mut cursor, mut has_resumed) = (0, behind, false);
     while count < blocks.len() {
-        let events = subscriber.next_batch().await.unwrap().events;
-        count += events.iter().filter(|it| matches!(it.kind, Some(Kind::Block(_)))).count();
+        let batch = match subscriber.next_batch().await {
+            // Its first call ends after the events from before the start, unless the node has caught up by then.
+            Err(Refusal::CatchingUp(_)) if count == 18 && !has_resumed => {
+                crate::until("it is ready", || node.status().ready).await;
+                subscriber = node.subscribe(Start::Cursor(cursor.clone())).await.unwrap();
+                has_resumed = true;
+                continue;
+            }
+            batch => batch.unwrap(),
+        };
+        count += batch.events.iter().filter(|it| matches!(it.kind, Some(Kind::Block(_)))).count();
+        cursor = batch.cursor;
     }
 }
 

@@ -38,7 +38,11 @@ async def case(net):
         assert await until(lambda: sum(it["event"] == "range" for it in user.events) == 2, 30)
         await tear(node, wrong.sets[2])
         await net.at(slot + 12)
-        await net.start([node, bystander])
+        # Two starters that reach only each other would wait for the peer.
+        net.heal("peer")
+        await net.start([bystander])
+        net.cut([node, bystander], [peer], "peer")
+        await net.start([node])
         client = Stock(node, slot, gap_if_too_old=True)
         chain(net, net.nodes)
         assert await until(lambda: any(it > slot + 14 for it in client.slots("block")), 30)

@@ -4,7 +4,7 @@
 use std::time::{Duration, Instant};
 
 use keelway_fragment::{Fragment, WholeSet};
-use keelway_pool::Task;
+use keelway_pool::{Task, rest_for};
 use keelway_types::{CheckedProof, Claim, ConflictKind};
 
 use crate::core::Core;
@@ -28,7 +28,7 @@ impl<C: Checker> Paced<C> {
             if began < *rests_until {
                 return Some(*rests_until - began);
             }
-            let rest = checker.check_next()?.max(began.elapsed() * REST_PER_WORK);
+            let rest = checker.check_next()?.max(rest_for(began.elapsed(), REST_PER_WORK));
             *rests_until = Instant::now() + rest;
             Some(rest)
         }))

@@ -23,6 +23,8 @@ use tokio::sync::oneshot;
 
 /// Enough reads in flight to keep a fast drive busy.
 pub const USUAL_THREADS: usize = 8;
+/// A peer may owe three at once, and must still be answered within its patience of 2 s.
+const LONGEST_REST: Duration = Duration::from_millis(400);
 
 static POOL: Pool = Pool::new();
 static BATCH: Mutex<Option<Arc<Batch>>> = Mutex::new(None);
@@ -106,6 +108,12 @@ pub fn run<T: Send + 'static>(
         }
     });
     async { has_result.await.expect("every job runs").unwrap_or_else(|panic| resume_unwind(panic)) }
+}
+
+/// The rest that pays for a job which `took` so long: so many `times` that, but never long. The clock
+/// also runs while the process is paused or the disk hangs, and no later job may suffer for that.
+pub fn rest_for(took: Duration, times: u32) -> Duration {
+    took.saturating_mul(times).min(LONGEST_REST)
 }
 
 fn spawn_after(pause: Duration, queue: Queue, job: impl FnOnce() + Send + 'static) {

@@ -318,7 +318,7 @@ impl<H: Host> Desk<H> {
             known.1.sort_by_key(|piece| piece.distance_to(tip));
             Told::Pieces(known.1.iter().take(MOST_PIECES).cloned().collect())
         };
-        sleep(began.elapsed() * (SCHEDULE_WORK_ONE_IN - 1)).await;
+        sleep(keelway_pool::rest_for(began.elapsed(), SCHEDULE_WORK_ONE_IN - 1)).await;
         told
     }
 }

@@ -317,8 +317,8 @@ impl<H: Host> Server<H> {
         }
         let frame = keelway_peers::Message::encode(&Reply { id, answer });
         let (rate, now) = (self.service.parts.serve_bytes_per_s, self.service.now());
-        let work =
-            work * self.service.parts.host.socket_wait().map_or(1, |_| RateLimit::BACKED_UP_COST);
+        let times = self.service.parts.host.socket_wait().map_or(1, |_| RateLimit::BACKED_UP_COST);
+        let work = keelway_pool::rest_for(work, times);
         self.with_limit(&peer, |limit| {
             limit.charge((&request, is_transfer), frame.len(), work, rate, now)
         });

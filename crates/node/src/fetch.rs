@@ -58,11 +58,16 @@ pub async fn find_anywhere(
     let (slot, mut report) = (wanted.block.0, Report::default());
     // A member that is met during the search may not be asked.
     let is_alone = node.cluster.may_have_unmet_members();
+    let is_settled = node.cluster.is_settled();
     match find_within(node, wanted, Plan::ANYWHERE, begun, turn, &mut report).await {
         Err(Refusal::NotFound(_)) if is_alone && node.core.schedule().leader(slot).is_some() => {
             Err(alone())
         }
         Err(Refusal::NotFound(_)) if is_cut_off(node, slot, &report).await? => Err(cut_off()),
+        Err(Refusal::NotFound(_)) if !is_settled && node.core.schedule().leader(slot).is_some() => {
+            node.cluster.settle().await.then_some(()).ok_or_else(cut_off)?;
+            Box::pin(find_anywhere(node, wanted, None, turn)).await
+        }
         found => found,
     }
 }

@@ -29,6 +29,8 @@ use crate::{NodeHandle, fetch};
 pub struct History(Kind);
 
 enum Kind {
+    /// A plain history asks the nodes that are known as it begins, so it first lets the node settle.
+    Unbegun(NodeHandle, Box<dyn Fn() -> Plain + Send + Sync>),
     Plain(Box<Plain>),
     Chain(Box<Chain>),
 }
@@ -68,24 +70,26 @@ impl History {
             return Err(Refusal::Invalid("a request can't have both `chain` and `again`".into()));
         }
         node.core.readiness.lock().may_serve().map_err(Refusal::CatchingUp)?;
-        let proofs = Arc::<Proofs>::default();
-        let store = LogAndPeers {
-            node: node.clone(),
-            turn,
-            ahead: Mutex::default(),
-            proofs: proofs.clone(),
-            began_alone: node.cluster.may_have_unmet_members(),
-        };
         if let Some(head) = head {
+            let store = LogAndPeers::new(node, turn);
             return Ok(Self(Kind::Chain(Chain::new(store, head, first_slot..=last_slot).into())));
         }
-        let steps = match again.is_empty() {
-            true if skip_last_round => history::History::new(store, slots).without_last_round(),
-            true => history::History::new(store, slots),
-            false => history::History::again(store, &runs),
+        let handle = node.clone();
+        let begin = move || {
+            let (store, slots) = (LogAndPeers::new(node.clone(), turn.clone()), slots.clone());
+            let proofs = store.proofs.clone();
+            let steps = match again.is_empty() {
+                true if skip_last_round => history::History::new(store, slots).without_last_round(),
+                true => history::History::new(store, slots),
+                false => history::History::again(store, &runs),
+            };
+            let owes_last_of_all = last_slot == u64::MAX && again.is_empty();
+            Plain { node: node.clone(), steps, proofs, missing: None, owes_last_of_all }
         };
-        let owes_last_of_all = last_slot == u64::MAX && again.is_empty();
-        Ok(Self(Kind::Plain(Plain { node, steps, proofs, missing: None, owes_last_of_all }.into())))
+        Ok(Self(match handle.cluster.is_settled() {
+            true => Kind::Plain(begin().into()),
+            false => Kind::Unbegun(handle, Box::new(begin)),
+        }))
     }
 
     /// The next block or gap, or `None` at the end. The block is the host's memory, outside the
@@ -102,9 +106,15 @@ impl History {
     pub(crate) async fn next_waiting(
         &mut self,
     ) -> Result<Option<HistoryItem<WaitingBlock>>, Refusal> {
-        match &mut self.0 {
-            Kind::Plain(plain) => plain.next().await,
-            Kind::Chain(chain) => chain.next().await,
+        loop {
+            match &mut self.0 {
+                Kind::Unbegun(node, begin) => {
+                    node.cluster.settle().await;
+                    self.0 = Kind::Plain(begin().into());
+                }
+                Kind::Plain(plain) => return plain.next().await,
+                Kind::Chain(chain) => return chain.next().await,
+            }
         }
     }
 }
@@ -177,6 +187,22 @@ struct LogAndPeers {
     proofs: Arc<Proofs>,
     /// A history asks the peers that were known at its start.
     began_alone: bool,
+    began_settled: bool,
+}
+
+impl LogAndPeers {
+    fn new(node: NodeHandle, turn: Turn) -> Self {
+        let (began_alone, began_settled) =
+            (node.cluster.may_have_unmet_members(), node.cluster.is_settled());
+        Self {
+            node,
+            turn,
+            ahead: Mutex::default(),
+            proofs: Arc::default(),
+            began_alone,
+            began_settled,
+        }
+    }
 }
 
 impl Sources for LogAndPeers {
@@ -209,7 +235,7 @@ impl Sources for LogAndPeers {
     }
 
     fn has_no_word_of_cluster(&self) -> bool {
-        self.began_alone || fetch::is_cut_off_with_primary(&self.node)
+        self.began_alone || !self.began_settled || fetch::is_cut_off_with_primary(&self.node)
     }
 
     fn is_overloaded(&self) -> bool {

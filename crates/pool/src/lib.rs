@@ -125,6 +125,12 @@ mod tests {
     use super::*;
 
     #[test]
+    fn a_job_that_a_pause_has_stretched_costs_only_a_short_rest() {
+        let ms = Duration::from_millis;
+        assert_eq!([2, 15_000].map(|took| rest_for(ms(took), 50)), [ms(100), ms(400)]);
+    }
+
+    #[test]
     fn settling_outlasts_earlier_jobs_for_every_caller() {
         let held = Arc::new(());
         for _ in 0..2 * USUAL_THREADS {

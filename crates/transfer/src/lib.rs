@@ -137,6 +137,8 @@ pub struct Report {
     pub is_answered: bool,
     /// It ended before each peer had been asked, so it does not show that they lack the block.
     pub is_unfinished: bool,
+    /// How long this node was paused meanwhile, for which no peer is to blame.
+    pub paused: Duration,
 }
 
 /// All transfers of one node.

@@ -189,6 +189,7 @@ impl<'a> Race<'a> {
     fn excuse_waits(&mut self, shared: &Shared, elapsed: Duration, now: Duration) {
         if now > self.due_at + QUICK {
             self.progress.excuse(now - self.due_at, now);
+            self.report.paused += now - self.due_at;
         } else if self.is_awaited() {
             let is_overloaded = shared.load.is_over(now);
             let slowdown = self.candidates().map(|it| self.slowdown(it, is_overloaded)).max();

@@ -266,6 +266,20 @@ impl Cluster {
         self.peering().is_some_and(|it| it.directory.may_have_unmet_members())
     }
 
+    /// Whether a search that begins now would ask every spare and member that can be reached.
+    pub fn is_settled(&self) -> bool {
+        self.member.as_ref().is_none_or(|it| it.directory.is_settled())
+    }
+
+    /// Waits some seconds at most until the node is settled, and returns whether it is.
+    pub async fn settle(&self) -> bool {
+        if let Some(peering) = self.peering().filter(|_| !self.is_settled()) {
+            let directory = peering.directory.clone();
+            peering.run(|_| async move { directory.settle().await }).await;
+        }
+        self.is_settled()
+    }
+
     /// The other nodes of this member, such as its spares.
     pub fn relatives(&self) -> Vec<PublicKey> {
         self.peering().map(Peering::relatives).unwrap_or_default()

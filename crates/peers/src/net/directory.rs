@@ -485,6 +485,7 @@ impl Directory {
             endpoint.open(stream, node.key, protocol).await
         };
         let mut connection = tie.guard(open).await?;
+        self.note_contact(&node.key);
         connection.tie = Some(tie);
         Ok(connection)
     }

@@ -11,7 +11,7 @@ use sha2::{Digest, Sha256};
 use tokio::time::Instant;
 
 /// A spare follows for this long after it last asked.
-const LEASE: Duration = Duration::from_secs(3);
+pub(super) const LEASE: Duration = Duration::from_secs(3);
 /// Each of these costs its primary a copy of the whole stream.
 pub(super) const MOST_FED: usize = 4;
 /// The others are still asked for blocks that only they may hold.
@@ -77,10 +77,9 @@ impl Followers {
         self.unreached.iter().filter(|it| it.1.elapsed() < UNREACHED_FOR).map(|it| *it.0)
     }
 
-    /// Returns whether any had lapsed.
-    pub fn end_lapsed(&mut self) -> bool {
-        let (before, now) = (self.leases.len(), Instant::now());
-        self.leases.retain(|(_, end)| *end > now);
-        self.leases.len() < before
+    /// Returns those that had lapsed.
+    pub fn end_lapsed(&mut self) -> Vec<Holder> {
+        let now = Instant::now();
+        self.leases.extract_if(.., |(_, end)| *end <= now).map(|it| it.0).collect()
     }
 }

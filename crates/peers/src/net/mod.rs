@@ -20,6 +20,7 @@ mod permits;
 mod protocol;
 mod rank;
 mod record;
+mod reunion;
 mod rotation;
 #[cfg(test)]
 mod seeded;

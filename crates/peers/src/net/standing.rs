@@ -101,6 +101,8 @@ impl Tally {
 impl Greeter {
     /// Greets for as long as it is polled.
     pub async fn run(self: &Arc<Self>) {
+        // The log may have taken long to open, and no spare could call meanwhile.
+        self.directory.state().note_arrival();
         let rounds = async {
             self.directory.until_joined().await;
             loop {
@@ -113,7 +115,26 @@ impl Greeter {
         };
         let records =
             async { tokio::join!(self.read_notes(), self.keep_records(), self.exchange_records()) };
-        tokio::join!(rounds, self.look_back(), self.doubt_delegate(), self.keep_detour(), records);
+        tokio::join!(
+            rounds,
+            self.recall_moves(),
+            self.look_back(),
+            self.doubt_delegate(),
+            self.keep_detour(),
+            records
+        );
+    }
+
+    /// Tries each member where an earlier run knew it. In a large cluster, reports take minutes to do that.
+    async fn recall_moves(&self) {
+        let known = {
+            let state = self.directory.state();
+            let peers = state.peers().filter(|_| state.role != Role::Spare);
+            Vec::from_iter(peers.filter_map(|it| Some((it.identity, state.hint(&it.identity)?))))
+        };
+        for some in known.chunks(super::pacing::MOST_AT_ONCE) {
+            join_all(some.iter().map(|&(member, at)| self.follow_report(member, at))).await;
+        }
     }
 
     /// The node that was the member before may not know of this one, and may reach no peer.

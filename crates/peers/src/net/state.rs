@@ -17,6 +17,7 @@ use super::directory::{LaterTakeover, Membership, Placement, Role};
 use super::followers::{Followers, Holder};
 use super::observers::Outsiders;
 use super::rank::{BY_A_MINORITY, NOT_ELECTED, Rank, UNINHERITED};
+use super::reunion::Reunion;
 use super::rotation::are_staked_together;
 use super::standing::VOTERS;
 use super::tls::Tie;
@@ -103,6 +104,7 @@ pub(super) struct State {
     pub member_silent_since: Option<Instant>,
     pub detour: Option<Detour>,
     pub outsiders: Outsiders,
+    pub reunion: Option<Reunion>,
     pub rng: StdRng,
     followers: Followers,
     links: Vec<Link>,
@@ -135,6 +137,7 @@ impl State {
             member_silent_since: None,
             detour: None,
             outsiders: Outsiders::default(),
+            reunion: None,
             rng,
             followers: Followers::default(),
             links: Vec::new(),
@@ -148,6 +151,7 @@ impl State {
         state.forget_strangers();
         state.restore_locations(&stored);
         state.was_only_member = state.book.has_only(&state.identity());
+        state.note_arrival();
         Ok(state)
     }
 
@@ -211,6 +215,9 @@ impl State {
         }
         if self.role != Role::Spare || member != before {
             (self.member_silent_since, self.detour) = (None, None);
+        }
+        if !stays_member {
+            self.note_arrival();
         }
         self.differing.clear();
         self.forget_strangers();
@@ -621,7 +628,10 @@ impl State {
     }
 
     pub fn end_lapsed_leases(&mut self) {
-        self.is_changed |= self.followers.end_lapsed();
+        for follower in self.followers.end_lapsed() {
+            self.note_lapsed(follower.address);
+            self.is_changed = true;
+        }
     }
 
     pub fn placement(&self) -> Placement {

@@ -149,6 +149,14 @@ async fn acquire(of: &Arc<Semaphore>) -> io::Result<OwnedSemaphorePermit> {
     of.clone().acquire_owned().await.map_err(io::Error::other)
 }
 
+/// Whether the asker would conclude that this member's side lacks some block.
+fn rules_out_blocks(request: &Request, answer: &Answer) -> bool {
+    match (request, answer) {
+        (Request::Chain { .. }, Answer::Chain(sets)) => sets.is_empty(),
+        (_, answer) => matches!(answer, Answer::Blocks { .. } | Answer::FarLinks(_)),
+    }
+}
+
 /// Loss-based congestion control crawls on long links with random loss. BBR is taken only where the
 /// operator allows it, so that no kernel module is loaded. Accepted connections inherit it.
 fn prefer_bbr(listener: &TcpListener) {
@@ -221,6 +229,7 @@ impl<H: Host> Server<H> {
             if !self.admits(&peer) {
                 return Ok(());
             }
+            service.parts.directory.note_contact(&peer);
             let turn = acquire(&turns).await?;
             let opens_at = self.with_limit(&peer, |limit| limit.opens_at(is_transfer));
             if opens_at > service.now() {
@@ -289,6 +298,8 @@ impl<H: Host> Server<H> {
         let sought_since = call.search_age().and_then(|age| Instant::now().checked_sub(age));
         let (id, request) = (call.id, Arc::new(call.request));
         let (mut answer, work) = self.answer(&request).await;
+        let directory = &self.service.parts.directory;
+        let lacks_spares = is_transfer && !self.is_for_observers && directory.awaits_spares();
         let spares = self.service.spares_for(&peer);
         let mut room = Some(room);
         if !spares.is_empty() && !self.is_for_observers {
@@ -302,13 +313,17 @@ impl<H: Host> Server<H> {
         {
             drop(room);
             self.trade_for_lookup_turn(&peer, &mut turn);
-            answer = self.service.look_up(peer, (slot, root), indices, sought_since).await;
+            answer = match directory.is_settling() {
+                true => Answer::CatchingUp,
+                false => self.service.look_up(peer, (slot, root), indices, sought_since).await,
+            };
             // Its observers must not deny a block that this node itself can't.
-            if answer == Answer::Chain(Vec::new())
-                && self.service.parts.directory.may_have_unmet_members()
-            {
+            if answer == Answer::Chain(Vec::new()) && directory.may_have_unmet_members() {
                 answer = DO_NOT_WAIT;
             }
+        }
+        if lacks_spares && rules_out_blocks(&request, &answer) {
+            answer = Answer::CatchingUp;
         }
         if self.must_warn(&peer, &request, &answer) {
             answer = Answer::CatchingUp;

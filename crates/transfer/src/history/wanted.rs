@@ -159,7 +159,7 @@ impl<S: Sources> History<S> {
         let limit = if is_doubted { Limit::Doubted } else { limit };
         let fetched = self.store.fetch(name, Plan { scope, limit }, &mut report).await?;
         let now = self.store.now();
-        let took = now - began;
+        let took = (now - began).saturating_sub(report.paused);
         self.pace.ahead =
             if took < QUICK_BLOCK { (2 * self.pace.ahead).clamp(1, MOST_AHEAD) } else { 0 };
         if let Fetched::Block(block, parent) = fetched {

@@ -281,3 +281,33 @@ async fn a_wiped_node_joins_beside_a_retired_one_only_as_the_first_and_if_both_k
         assert_eq!(is_joined, joins, "{theirs:?}, {own:?}, {further_entrypoints:?}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_member_that_was_away_settles_once_its_spare_is_back_or_has_had_its_time() {
+    let (mut world, spare) = (joined(&[1; 3], 3).await, (0, SPARE));
+    let spares_once_settled = async |world: &World| {
+        let (directory, began) = (world.directory(FIRST).unwrap(), tokio::time::Instant::now());
+        while !directory.is_settled() {
+            assert!(began.elapsed() < ms(10_000));
+            sleep(ms(1)).await;
+        }
+        directory.followers().len()
+    };
+    world.start(spare);
+    sleep(DRAIN).await;
+    world.stop(FIRST);
+    world.start(FIRST);
+    assert_eq!(spares_once_settled(&world).await, 1);
+
+    cut_off(&world, &[FIRST]);
+    sleep(ms(20_000)).await;
+    let directory = world.directory(FIRST).unwrap();
+    assert!(!directory.is_settled() && !directory.is_settling());
+    cut_off(&world, &[]);
+    assert_eq!(spares_once_settled(&world).await, 1);
+
+    world.stop(spare);
+    world.stop(FIRST);
+    world.start(FIRST);
+    assert_eq!(spares_once_settled(&world).await, 0);
+}

@@ -108,6 +108,7 @@ None of these was traced.
 - `late_sets_at_least_memory.py own_k=4 sets=3000 rate=200000` lost a block in one of six runs of f0e872fd, on a busy machine.
 - By reading, a submitted or fetched set is not checked against a leader that was corrected while it waited for room. The ledger refuses it, but the owner then forgets its whole slot.
 - By reading, an observer whose upstream is unready may move to a thief that has not been replaced yet, and a stranger's repeated `Seek` may crowd out real ones.
+- By reading, a History call that is under way when its member is paused for over 3 s may give up the spare, whose lease ends just as the member resumes. A member that was paused or cut off during another's move may deny that one's blocks until its next greeting.
 
 ## From later recorded runs, and the operator's tools
 

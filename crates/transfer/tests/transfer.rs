@@ -332,3 +332,16 @@ async fn a_pause_of_the_node_runs_out_no_peers_time() {
     assert!(timeout_awake(secs(2.0), std::future::pending::<()>()).await.is_err());
     assert_eq!(began.elapsed(), secs(2.0));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_report_tells_how_long_the_node_was_paused() {
+    let node = Node::new(&[Peer::Baits]);
+    let (_, (_, report)) = tokio::join!(
+        async {
+            sleep(secs(1.0)).await;
+            advance(secs(60.0)).await;
+        },
+        node.search(1)
+    );
+    assert!((secs(59.0)..=secs(60.0)).contains(&report.paused), "{:?}", report.paused);
+}

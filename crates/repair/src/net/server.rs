@@ -31,6 +31,8 @@ pub(super) const DO_NOT_WAIT: Answer = Answer::Taken;
 /// How long after its start transfers wait for a node that has not begun to catch up, and for one that has.
 const AWAITED_IF_IDLE: Duration = Duration::from_secs(20);
 const AWAITED_IF_CATCHING_UP: Duration = Duration::from_secs(60);
+/// 0.6.0 takes "catching up" for a refusal, so an answer first waits two of a missing spare's rounds.
+const HELD_FOR_SPARES: Duration = Duration::from_secs(1);
 /// TLS buffers up to 50 kB for each.
 const CONNECTIONS: usize = 192;
 /// For each peer, by whether they are for transfers. One of protocol 2 calls them all repair.
@@ -299,9 +301,13 @@ impl<H: Host> Server<H> {
         let (id, request) = (call.id, Arc::new(call.request));
         let (mut answer, work) = self.answer(&request).await;
         let directory = &self.service.parts.directory;
-        let lacks_spares = is_transfer && !self.is_for_observers && directory.awaits_spares();
-        let spares = self.service.spares_for(&peer);
+        let lacks_spares = || is_transfer && !self.is_for_observers && directory.awaits_spares();
         let mut room = Some(room);
+        if rules_out_blocks(&request, &answer) && lacks_spares() {
+            drop(room.take());
+            _ = timeout(HELD_FOR_SPARES, directory.settle()).await;
+        }
+        let (lacks_spares, spares) = (lacks_spares(), self.service.spares_for(&peer));
         if !spares.is_empty() && !self.is_for_observers {
             // Other peers must not wait for a spare too.
             drop(room.take());

@@ -10,7 +10,9 @@ Found by a model checking a record of clients' requests. 6c29d806 has it too.
 
 **Fix.** After a start, a takeover or the end of a lease, the node is not settled until each awaited spare follows it, or 3 s have passed since its next contact with a member. Counting from that contact covers a cut of any length. It awaits its named and inherited spares, those whose leases ended, and a node with its own key if it has moved or taken over.
 
-Until then, History waits before it picks whom to ask, and a fetch that finds nothing waits and searches again. A list or an empty answer for a peer's transfer waits up to 1 s, and then becomes "catching up". The first version said that at once, but a peer of 0.6.0 took it for a refusal and still said `not_found`. It still can if the spare needs over 1 s. A node that reaches no member for 4 s waits no longer, and refuses as any node that is cut off does.
+Until then, History waits before it picks whom to ask, and a fetch that finds nothing waits and searches again. A list or an empty answer for a peer's transfer waits up to 1 s, and then becomes "catching up".
+
+**A wrong guess.** A peer of 0.6.0 still said `not_found`. That wait of 1 s was added in the belief that 0.6.0 takes "catching up" for a refusal. It does not, and the wait changed nothing: see [bug 5706](5706-old-peers-transfers-count-as-repair.md). A node that reaches no member for 4 s waits no longer, and refuses as any node that is cut off does.
 
 **Not chosen.** A later readiness would hold up live blocks, and would not cover a cut. To call a spare's last address for ever would make a vanished spare slow down every call.
 

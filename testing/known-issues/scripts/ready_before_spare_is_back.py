@@ -3,13 +3,14 @@ The member is away for a while. Once it is back and ready, it is asked for that 
 
 Exit 1 if it says `not_found`, or History passes over the slot. A delay or a refusal is right.
   how=restart|cut|pause    secs=8    call=history|fetch    at=member|peer    rounds=3
-  control=1 (the member stays)
+  old=1 (the peer runs 0.6.0)    control=1 (the member stays)
 """
 
 import signal
 
 from rigs.basics import CONTROL, now, opt, sleep, until
 from rigs.blocks import flat
+from rigs.builds import LAST_RELEASE, release
 from rigs.chains import TINY, chain, leaders
 from rigs.cluster import Node, main
 
@@ -40,7 +41,9 @@ async def case(net):
     block = net.block(net.tip() - 140, **TINY)
     assert await spare.submit(flat(block))
     await net.at(block.slot + 155)
-    await net.start(members)
+    await peer.start(release(LAST_RELEASE) if opt("old", 0) else None)
+    await net.start([it for it in members if it is not peer])
+    assert await until(peer.ready, 30)
     assert await until(spare.ready, 30)
     chain(net, members)
     asker, name = peer if opt("at", "") == "peer" else primary, opt("call", "history")

@@ -31,7 +31,7 @@ pub(super) const DO_NOT_WAIT: Answer = Answer::Taken;
 /// How long after its start transfers wait for a node that has not begun to catch up, and for one that has.
 const AWAITED_IF_IDLE: Duration = Duration::from_secs(20);
 const AWAITED_IF_CATCHING_UP: Duration = Duration::from_secs(60);
-/// 0.6.0 takes "catching up" for a refusal, so an answer first waits two of a missing spare's rounds.
+/// An answer waits for two of a missing spare's greetings before the peer is told to ask again.
 const HELD_FOR_SPARES: Duration = Duration::from_secs(1);
 /// TLS buffers up to 50 kB for each.
 const CONNECTIONS: usize = 192;

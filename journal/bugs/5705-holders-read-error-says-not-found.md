@@ -10,4 +10,6 @@ Found by a model testing earlier fixes.
 
 **A fix left to try.** Answer "catching up" for an error that may pass, as lists do, but only after spares and lookups have been asked. A bad sector gives EIO for good, so check that it makes no observer say `busy` for ever.
 
+**Tried.** That answer for `OutOfFiles` and `Io` errors passed `how=files` twice, but failed `how=eio` twice. It is not on main.
+
 **Tests.** `holders_read_error_says_not_found.py`, with `how=eio` and `how=files`.

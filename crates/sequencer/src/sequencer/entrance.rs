@@ -5,6 +5,7 @@
 //! | --- | --- | --- |
 //! | tracked | is taken as if it had been recovered | is reported like a conflict between its own sets |
 //! | unseen, and in the window | the same | is left to its fragments, which open the slot |
+//! | behind the window, and not ended | ends the slot, and comes late | is taken only if the slot is tracked |
 //! | ended, and wants a block | is logged as a late set | ends the wait |
 //! | closed for good | mends a torn set, or is refused | is reported once |
 //!
@@ -89,6 +90,9 @@ impl Sequencer {
             return true;
         }
         self.want_if_recalled(key.slot, turn);
+        if key.index == 0 {
+            self.end_if_left_behind(key.slot, turn);
+        }
         if !self.is_collecting(key.slot) {
             return self.log_late_set(&set, logged_at, turn).is_some();
         }

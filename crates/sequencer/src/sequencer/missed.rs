@@ -199,18 +199,6 @@ impl Sequencer {
         self.log_gaps(&owed, &held, turn);
     }
 
-    /// A whole block has come, which such a slot can take only as a late one. So its timer is cut short.
-    pub(super) fn end_if_left_behind(&mut self, slot: u64, turn: &mut Turn<'_>) {
-        let is_behind = self.window.is_some_and(|window| self.is_left_behind(slot, window));
-        if !is_behind || self.spared.contains(slot) || self.backlog.cost_of(slot) > 0 {
-            return;
-        }
-        match self.is_open(slot) {
-            true => self.abandon(slot, AbandonReason::Expired, turn),
-            false => self.log_gap(slot..slot + 1, turn),
-        }
-    }
-
     /// Takes on what any record says of links, gaps and the host.
     pub(super) fn note_links(&mut self, record: &Record) {
         match *record {
@@ -291,12 +279,10 @@ impl Sequencer {
         for slot in unlogged.map(|(&slot, _)| slot).collect::<BTreeSet<_>>() {
             self.log_one_claim(slot, turn);
         }
-        holes.within(0..u64::MAX).for_each(|hole| self.log_gap(hole, turn));
-    }
-
-    fn log_gap(&mut self, Range { start, end }: Range<u64>, turn: &mut Turn<'_>) {
-        self.append(Record::GivenUp { start, end }, Bytes::new(), turn);
-        self.emit(Event::Gap { start, end }, Bytes::new(), turn);
+        for Range { start, end } in holes.within(0..u64::MAX) {
+            self.append(Record::GivenUp { start, end }, Bytes::new(), turn);
+            self.emit(Event::Gap { start, end }, Bytes::new(), turn);
+        }
     }
 
     /// A log without a `Floor` record has no `GivenUp` records for its gaps either. This makes those gaps

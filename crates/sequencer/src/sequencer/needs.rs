@@ -163,7 +163,7 @@ impl Sequencer {
         }
     }
 
-    /// Whether the log would take a whole block of this slot now, as sets in the window or as a late block.
+    /// Whether the log would take a whole block of this slot now, as ranges or as a late block.
     pub fn takes_block(&self, slot: u64, window: Window) -> bool {
         let lacking = self.lacking(window);
         lacking.has_ended(slot)

@@ -34,15 +34,24 @@ pub fn check_caught_up(node: &NodeHandle) -> Result<(), Refusal> {
 
 /// Returns the block only if the log can't take it, or has no room for it. Otherwise it has the block logged, so that
 /// the follower gets it from there once it is durable.
-pub async fn find_ancestor(node: NodeHandle, (slot, id): BlockName) -> Option<WaitingBlock> {
-    let way = way_into_log(&node, (slot, id)).await?;
+pub async fn find_ancestor(node: NodeHandle, block: BlockName) -> Option<WaitingBlock> {
+    let CannotLog = log_ancestor(&node, block).await?;
+    search(&node, block).await
+}
+
+/// The log can't take the block, or has no room for it.
+pub struct CannotLog;
+
+/// Looks once for the block, and logs it if it is found.
+pub async fn log_ancestor(node: &NodeHandle, (slot, id): BlockName) -> Option<CannotLog> {
+    let way = way_into_log(node, (slot, id)).await?;
     let has_room = |bytes| match way {
         Way::Open => room::for_ancestors(&node.core).is_none_or(|room| bytes < room),
         Way::PastRepair => bytes < room::past_repair(&node.core),
         Way::Shut => false,
     };
     if !has_room(0) {
-        return search(&node, (slot, id)).await;
+        return Some(CannotLog);
     }
     if way == Way::Open {
         tokio::time::sleep(HEAD_START_OF_REPAIR).await;
@@ -58,9 +67,7 @@ pub async fn find_ancestor(node: NodeHandle, (slot, id): BlockName) -> Option<Wa
     let whole = draft.clone();
     let bytes = run(Queue::Host, move || whole.size().1).await;
     if !has_room(bytes) || !node.cluster.can_log_fetched() {
-        // This draft has the sets as the log stores them, which is of no use to a caller.
-        drop(draft);
-        return search(&node, (slot, id)).await;
+        return Some(CannotLog);
     }
     let admitted = (way == Way::PastRepair).then(|| Admitted::new(&node.core, slot));
     if admitted.is_some() {

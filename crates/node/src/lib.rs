@@ -92,6 +92,7 @@ mod tip_and_root;
 mod torn;
 mod udp;
 mod unlinked;
+mod unoffered;
 mod unread;
 mod vain_searches;
 mod wake;

@@ -89,7 +89,8 @@ impl Node {
         settings.validate()?;
         settings.check_machine()?;
         keelway_relay::check_kernel()?;
-        let is_small = footprint::is_small(&settings);
+        // The peers' thread waits for the signer, and a host's may be slow.
+        let shares_thread = footprint::is_small(&settings) && host.signer.is_none();
         keelway_pool::reserve(footprint::pool_threads(&settings)).map_err(NodeError::Thread)?;
         let mut signer = match (&host.signer, &settings.identity) {
             (None, Some(path)) => Some(Arc::new(Keypair::read(path)?) as Arc<dyn Signer>),
@@ -146,7 +147,7 @@ impl Node {
         let api_threads = node.start_api_threads()?;
         let services = serve(node.handle(), server, api_threads, metrics, plan);
         match serve_peers {
-            Some((runtime, peers)) if is_small => node.spawn("kw-api".into(), move || {
+            Some((runtime, peers)) if shares_thread => node.spawn("kw-api".into(), move || {
                 runtime.block_on(async { tokio::try_join!(peers, services).map(drop) })
             })?,
             serve_peers => {
@@ -504,6 +505,7 @@ async fn serve(
     }
     tokio::spawn(monitor::summary::run(node.core.clone()));
     tokio::spawn(crate::torn::fetch_blocks(node.clone()));
+    tokio::spawn(crate::unoffered::fetch_blocks(node.clone()));
     tokio::spawn(node.reloads.clone().relieve_pool());
     tokio::spawn(crate::sources::keep_counting(node.core.clone()));
     tokio::spawn(data_folder::upkeep::watch(node.core.clone()));

@@ -321,8 +321,16 @@ impl Cluster {
     /// Whether the node reaches the cluster only through others, as a spare or an observer does.
     pub fn is_spare(&self) -> bool {
         let role = |member: &Member| member.directory.placement().borrow().role;
-        self.member.as_ref().map(role) == Some(Role::Spare)
-            || self.peering().is_some_and(|it| it.standing == Standing::Observer)
+        self.member.as_ref().map(role) == Some(Role::Spare) || self.is_observer()
+    }
+
+    pub fn is_observer(&self) -> bool {
+        self.peering().is_some_and(|it| it.standing == Standing::Observer)
+    }
+
+    /// Whether partners offer past slots that repair has yet to fetch.
+    pub fn has_slots_to_fill(&self) -> bool {
+        self.peering().is_some_and(|it| it.status().slots_to_fill > 0)
     }
 
     /// Whether many peers have been slow to answer lately.

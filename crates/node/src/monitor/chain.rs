@@ -39,7 +39,7 @@ pub struct Chain {
     /// The blocks that count only once their torn sets are back.
     torn: Vec<Link>,
     outcomes: BTreeMap<u64, Outcome>,
-    missing_ancestor: Option<u64>,
+    pub missing_ancestor: Option<Block>,
     owed_slots: u64,
     gaps: u64,
     late_blocks: u64,
@@ -104,7 +104,7 @@ impl Chain {
         let is_lacking =
             |it: &Block| sequencer.lacks_block(it.slot) || self.descent.has_rival_of(*it);
         let last = sequencer.window().map_or(u64::MAX, |window| window.held_above);
-        self.missing_ancestor = self.descent.common_end(last).filter(is_lacking).map(|it| it.slot);
+        self.missing_ancestor = self.descent.common_end(last).filter(is_lacking);
         self.owed_slots = sequencer.owed_slots().count() as u64;
     }
 }

@@ -21,7 +21,8 @@ pub fn status(core: &Core, root: Option<u64>, timing: &SlotTiming) -> ChainStatu
     let chain = core.history.lock().chain.clone();
     let chain = chain.lock();
     let Chain { owed_slots, gaps, late_blocks, .. } = *chain;
-    let missing_ancestor = chain.missing_ancestor.filter(|&slot| Some(slot) > root);
+    let missing_ancestor =
+        chain.missing_ancestor.map(|it| it.slot).filter(|&slot| Some(slot) > root);
     let outcomes = Vec::from_iter(chain.outcomes.iter().map(|(&slot, &it)| (slot, it)));
     let waits = chain.waits.clone();
     drop(chain);

@@ -1,0 +1,50 @@
+//! Fetches by id the chain's blocks that no partner offers.
+//!
+//! Partners offer only what their own logs hold. A member's repair comes to every member in turn, but an
+//! observer or a spare reaches the others only by a search.
+
+use std::time::Duration;
+
+use keelway_api::proto::BlockName;
+use keelway_pool::{Queue, run};
+use keelway_types::Block;
+
+use crate::{NodeHandle, follow};
+
+/// Repair has had its offers by then.
+const FIRST_PAUSE: Duration = Duration::from_secs(4);
+/// A search in vain goes through the whole cluster.
+const LONGEST_PAUSE: Duration = Duration::from_secs(16);
+
+pub async fn fetch_blocks(node: NodeHandle) {
+    let (mut pause, mut sought) = (FIRST_PAUSE, None);
+    loop {
+        tokio::time::sleep(pause).await;
+        let earlier = std::mem::replace(&mut sought, missing_block(&node).await);
+        if sought.is_none() || sought != earlier {
+            pause = FIRST_PAUSE;
+            continue;
+        }
+        while let Some(block) = sought {
+            follow::log_ancestor(&node, block).await;
+            sought = missing_block(&node).await;
+            if sought == Some(block) {
+                break;
+            }
+        }
+        pause = (2 * pause).min(LONGEST_PAUSE);
+    }
+}
+
+/// The block from which most of the newest ones descend, so that no lone liar can start a search.
+async fn missing_block(node: &NodeHandle) -> Option<BlockName> {
+    (node.cluster.is_spare() && !node.cluster.has_slots_to_fill()).then_some(())?;
+    follow::check_caught_up(node).ok()?;
+    let (chain, archive) = (node.core.history.lock().chain.clone(), node.core.archive.clone());
+    // The ledger answers once it has noted all that it has logged.
+    node.core.with_ledger(|_| ()).await?;
+    let missing = chain.lock().missing_ancestor?;
+    let children = run(Queue::Upkeep, move || archive.children(missing.slot)).await.ok()?;
+    let link = children.iter().find(|it| Block::new(it.parent, &it.id) == missing)?;
+    Some((link.parent, link.id))
+}

@@ -40,8 +40,14 @@ impl NodeHandle {
     ///
     /// If any is malformed, outside the window, of a closed slot or not signed by its slot's leader, the
     /// call takes none and fails with [`Refusal::Invalid`]. If a slot closes or leaves the window during
-    /// the call, it fails with [`Refusal::PartlyTaken`].
+    /// the call, it fails with [`Refusal::PartlyTaken`]. An observer refuses every call as invalid.
     pub async fn submit_fragments(&self, fragments: Vec<Bytes>) -> Result<(), Refusal> {
+        if self.cluster.is_observer() {
+            return Err(Refusal::Invalid(
+                "an observer can't send a block to the cluster; submit it to a member or a spare"
+                    .into(),
+            ));
+        }
         let core = &self.core;
         if let Some(first) = fragments.first() {
             self.decide_trial_by(first).await;

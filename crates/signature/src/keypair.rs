@@ -29,6 +29,11 @@ pub trait Signer: Send + Sync {
     }
 }
 
+/// `None` if the signature does not verify, which is how a remote signer fails.
+pub fn sign_checked(signer: &dyn Signer, message: &[u8]) -> Option<Signature> {
+    Some(signer.sign(message)).filter(|it| crate::verify_strict(&signer.public(), message, it))
+}
+
 /// A secret key held in memory, and wiped when dropped.
 #[derive(Clone)]
 pub struct Keypair(SigningKey);

@@ -9,7 +9,7 @@ mod secrets;
 mod vector;
 mod verifier;
 
-pub use keypair::{Keypair, KeypairError, Signer};
+pub use keypair::{Keypair, KeypairError, Signer, sign_checked};
 pub use public_key::{ParseKeyError, PublicKey};
 pub use secrets::{path_without_secret, without_secrets};
 pub use verifier::{Check, Verifier};

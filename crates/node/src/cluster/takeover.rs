@@ -137,6 +137,8 @@ struct Contents {
 pub struct Receipt {
     contents: Arc<Mutex<Contents>>,
     deadline: Instant,
+    /// The host's signer failed, so the file lacks the key.
+    is_unsealed: bool,
 }
 
 struct Writer {
@@ -184,7 +186,9 @@ impl TakeoverFile {
         contents.takeovers += 1;
         self.set(&mut contents, Record::Takeover(takeover));
         let deadline = Instant::now() + PATIENCE;
-        Ok(Receipt { contents: self.contents.clone(), deadline })
+        let needs_seal = seed.is_some() && identity != contents.configured.public();
+        let is_unsealed = needs_seal && !takeover.has_key();
+        Ok(Receipt { contents: self.contents.clone(), deadline, is_unsealed })
     }
 
     /// `look` gives the node's key, whether it is a spare, and its takeover once it has had a role.
@@ -303,6 +307,10 @@ impl Receipt {
     }
 
     fn outcome(&self) -> Option<Result<(), NodeError>> {
+        if self.is_unsealed {
+            let cause = "the host's signer failed to seal the key; set the identity again";
+            return Some(Err(NodeError::TakeoverNotStored(cause.into())));
+        }
         let contents = self.contents.lock();
         // The next start opens the key with the one that the config names by now.
         let awaits_config = contents.fresh_seed.is_some()

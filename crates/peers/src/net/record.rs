@@ -8,7 +8,7 @@ use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use keelway_signature::{PublicKey, Signature, Signer, verify_strict};
+use keelway_signature::{PublicKey, Signature, Signer, sign_checked, verify_strict};
 use keelway_tickets::{TicketKey, TicketSecret};
 
 use super::{PROTOCOL_VERSIONS, Rank};
@@ -206,7 +206,7 @@ impl Record {
     /// It leaves room for a later release's fields.
     pub const MAX_BYTES: usize = 448;
 
-    /// Fails if no node can be at the contact's address.
+    /// Fails if no node can be at the contact's address, or if the signer does.
     pub fn sign(
         contact: Contact,
         issue: (u64, Rank),
@@ -227,15 +227,17 @@ impl Record {
         let (identity, upload_mbit, zone) = (signer.identity().0, upload.mbit(), zone.to_string());
         let fields =
             Fields { identity, issued, rank, address, upload_mbit, zone, version, ticket_key };
+        // A remote signer can't report a failure, and a record is kept for long.
+        let sign = |text: &[u8]| sign_checked(signer, text).ok_or(RecordError::Forged);
         let fields = match delegation {
             Some(delegation) => borsh::to_vec(&(fields, DELEGATED, delegation)),
             None => {
                 let text = Presence::text(signer.identity(), issued, chain_version);
-                borsh::to_vec(&(fields, PRESENT, signer.sign(&text)))
+                borsh::to_vec(&(fields, PRESENT, sign(&text)?))
             }
         };
         let fields = fields.expect("a vector takes any write");
-        let signature = signer.sign(&signed_text(chain_version, &fields));
+        let signature = sign(&signed_text(chain_version, &fields))?;
         Ok(Self(Arc::new(UncheckedRecord::parse(&[&signature[..], &fields].concat())?)))
     }
 }

@@ -1,6 +1,6 @@
 //! A takeover in the form in which a node stores it.
 
-use keelway_signature::{Keypair, PublicKey, Signer};
+use keelway_signature::{Keypair, PublicKey, Signer, sign_checked};
 use sha2::{Digest, Sha256};
 
 const SEAL_PREFIX: &[u8] = b"keelway sealed identity 1";
@@ -27,7 +27,11 @@ impl Takeover {
         configured: &dyn Signer,
     ) -> Self {
         let seed = seed.filter(|_| identity != configured.public());
-        Self { identity, number, sealed_seed: seed.map(|seed| seal(seed, identity, configured)) }
+        Self {
+            identity,
+            number,
+            sealed_seed: seed.and_then(|seed| seal(seed, identity, configured)),
+        }
     }
 
     /// Reads what [`Self::line`] gave.
@@ -40,7 +44,7 @@ impl Takeover {
 
     /// The key that was taken over, if the config still has the key that sealed it.
     pub fn keypair(&self, configured: &dyn Signer) -> Option<Keypair> {
-        let keypair = Keypair::from_seed(seal(self.sealed_seed?, self.identity, configured));
+        let keypair = Keypair::from_seed(seal(self.sealed_seed?, self.identity, configured)?);
         (keypair.public() == self.identity).then_some(keypair)
     }
 
@@ -93,14 +97,30 @@ fn with_checksum(line: &str) -> String {
 
 /// Seals a seed, or opens a sealed one, so that a copy of the data folder gives no key away. The pad
 /// comes from a signature that only `configured` can make, and is never used for another identity.
-fn seal(seed: [u8; 32], identity: PublicKey, configured: &dyn Signer) -> [u8; 32] {
-    let pad = Sha256::digest(configured.sign(&[SEAL_PREFIX, &identity.0].concat()));
-    std::array::from_fn(|byte| seed[byte] ^ pad[byte])
+fn seal(seed: [u8; 32], identity: PublicKey, configured: &dyn Signer) -> Option<[u8; 32]> {
+    let pad = Sha256::digest(sign_checked(configured, &[SEAL_PREFIX, &identity.0].concat())?);
+    Some(std::array::from_fn(|byte| seed[byte] ^ pad[byte]))
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_signer_that_fails_seals_no_key() {
+        struct Failing;
+        impl Signer for Failing {
+            fn public(&self) -> PublicKey {
+                Keypair::from_seed([2; 32]).public()
+            }
+
+            fn sign(&self, _: &[u8]) -> [u8; 64] {
+                [0; 64]
+            }
+        }
+        let taken = Keypair::from_seed([1; 32]);
+        assert!(!Takeover::new(taken.public(), 1, Some(taken.seed()), &Failing).has_key());
+    }
 
     #[test]
     fn a_file_outlasts_any_flipped_bit_and_a_cut_one_never_reads_as_another() {

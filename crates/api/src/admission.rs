@@ -9,6 +9,7 @@ use futures_util::future::BoxFuture;
 use http_body_util::{BodyExt, Full};
 use hyper::{Request, Response};
 use keelway_proto::{LARGEST_MESSAGE_BYTES, PREFIX_BYTES, Refusal, keelway_server};
+use tokio::time::{Instant, timeout_at};
 use tonic::body::Body;
 use tonic::service::Routes;
 use tonic::{Code, Status};
@@ -30,8 +31,10 @@ const LARGEST_REQUEST_BYTES: usize = PREFIX_BYTES + LARGEST_MESSAGE_BYTES;
 const MOST_REQUEST_BYTES: usize = 16 << 20;
 /// Not charged, so that large requests can't crowd out `SetTip`. It is all that the stock services get.
 const SMALL_REQUEST_BYTES: usize = 4 << 10;
-/// A request that never ends would hold its bytes for ever.
+/// How far a request may fall behind the least rate. One that never ends would hold its bytes for ever.
 pub(crate) const REQUEST_TIME: Duration = Duration::from_secs(10);
+/// The least rate is 32 kbit/s.
+const TIME_PER_BYTE: Duration = Duration::from_micros(250);
 
 pub(crate) type Answer = BoxFuture<'static, Result<Response<Body>, Refusal>>;
 
@@ -100,9 +103,7 @@ impl Admission {
         let (service, method) = head.uri.path().rsplit_once('/').unwrap_or_default();
         let mut failure = None::<Failure>;
         let (body, more_bytes) = if service.get(1..) == Some(keelway_server::SERVICE_NAME) {
-            let read = tokio::time::timeout(REQUEST_TIME, read_whole(body, &mut bytes)).await;
-            let late = |_| Refusal::Busy(format!("the request took over {REQUEST_TIME:?} to send"));
-            let mut whole = read.map_err(late)??;
+            let mut whole = read_whole(body, &mut bytes).await?;
             let more_bytes = method_bytes(method, whole.get(PREFIX_BYTES..).unwrap_or_default());
             if method == "Follow" {
                 let decoded = decoded_list_bytes(whole.get(PREFIX_BYTES..).unwrap_or_default())?;
@@ -165,9 +166,13 @@ fn is_one_plain_message(mut body: &[u8]) -> bool {
 /// Reads on after a refusal, since a client that is cut off while it sends may never see the answer.
 async fn read_whole(body: RequestBody, permit: &mut Permit) -> Result<Bytes, Refusal> {
     let (mut body, mut whole) = (pin!(body), Ok(BytesMut::new()));
-    while let Some(frame) = body.frame().await {
+    let late = |_| Refusal::Busy(format!("the request fell {REQUEST_TIME:?} behind 32 kbit/s"));
+    let mut deadline = Instant::now() + REQUEST_TIME;
+    while let Some(frame) = timeout_at(deadline, body.frame()).await.map_err(late)? {
         let frame = frame.map_err(|error| Refusal::Invalid(error.to_string()))?;
         if let (Ok(so_far), Some(data)) = (&mut whole, frame.data_ref()) {
+            let earned = TIME_PER_BYTE * data.len() as u32;
+            deadline = (deadline + earned).min(Instant::now() + REQUEST_TIME);
             whole = append(so_far, data, permit).map(|()| std::mem::take(so_far));
         }
     }

@@ -222,6 +222,10 @@ impl Feed {
         self.follow_as(caller, has, searches)
     }
 
+    pub(crate) fn present(&self) -> Present {
+        self.present.get().map(|present| present()).unwrap_or_default()
+    }
+
     pub(crate) fn follow_as(
         &self,
         caller: Caller,
@@ -230,7 +234,7 @@ impl Feed {
     ) -> Result<Follower, Refusal> {
         self.check_serving()?;
         let consumer = self.consumers.admit(caller, has.is_early())?;
-        let present = self.present.get().map(|present| present()).unwrap_or_default();
+        let present = self.present();
         let previewed = has.is_early().then(|| self.previewed.subscribe());
         let (archive, previews) = (self.archive.clone(), self.previews.clone());
         let following = Following::at(archive, previews, has, present, Duration::ZERO)?;

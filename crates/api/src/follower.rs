@@ -160,6 +160,11 @@ impl Follower {
         })
     }
 
+    /// See [`Following::skip_old_below`].
+    pub(crate) fn skip_old_below(&mut self, slot: u64) {
+        self.following.iter_mut().for_each(|it| it.skip_old_below(slot));
+    }
+
     /// Waits for the next events or heartbeat, on a tokio runtime with time. The first batch comes
     /// at once. Dropping a pending call loses no event.
     pub async fn next_batch(&mut self) -> Result<FollowBatch, Refusal> {

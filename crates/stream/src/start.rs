@@ -55,6 +55,8 @@ pub struct Present {
     pub tip: Option<u64>,
     /// See [`Window::next_block_from`].
     pub next_block_from: Option<u64>,
+    /// The oldest slot of the window.
+    pub window_from: u64,
     /// The node's clock.
     pub unix_us: u64,
     /// What the log's files take, which tells whether its first trim is near.
@@ -64,6 +66,11 @@ pub struct Present {
 }
 
 impl Present {
+    /// The tip, or a lower slot if the next block may be there.
+    pub fn live_from(&self) -> Option<u64> {
+        self.tip.map(|tip| tip.min(self.next_block_from.unwrap_or(tip)))
+    }
+
     /// The present of a node with this window and clock.
     pub fn of(window: &Window, unix: Duration) -> Self {
         // A tip of 0 is one that the host has yet to set.
@@ -71,6 +78,7 @@ impl Present {
         Self {
             tip,
             next_block_from: Some(window.next_block_from),
+            window_from: window.first,
             unix_us: unix.as_micros() as u64,
             log_bytes: 0,
             slot_length: window.slot_length,

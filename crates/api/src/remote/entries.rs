@@ -44,8 +44,13 @@ impl<B> Entries<B> {
         if let Some(ring) = ring.upgrade() {
             return Ok(ring.subscribe());
         }
-        let has = Inventory::default().early(true);
-        let (feed, follower) = (self.feed.clone(), follow(&self.feed, &has)?);
+        let (feed, present) = (self.feed.clone(), self.feed.present());
+        let no_tip = || Refusal::CatchingUp("catching up: the node has no tip yet".into());
+        let live_from = present.live_from().ok_or_else(no_tip)?;
+        // The chain may be anywhere in the window.
+        let has = Inventory::from_slot(present.window_from.min(live_from)).early(true);
+        let mut follower = follow(&feed, &has)?;
+        follower.skip_old_below(live_from);
         let sender = Arc::new(Sender::default());
         let receiver = sender.subscribe();
         *ring = Arc::downgrade(&sender);

@@ -32,6 +32,8 @@ pub struct Following {
     gate: Gate,
     backlog: Backlog,
     lowest_slot: u64,
+    /// The call has no use for what the log held of lower slots when it began, and has met no range of one since.
+    old_from: u64,
     /// The tip when a live call began, until the first range shows whether the chain was there.
     unproven_tip: Option<u64>,
     /// The next record to read.
@@ -82,6 +84,7 @@ impl Following {
             backlog: Backlog::new(archive.clone(), lowest_slot),
             archive,
             lowest_slot,
+            old_from: 0,
             unproven_tip: None,
             owes_batch: true,
             progress: (u64::MAX, 0),
@@ -94,12 +97,18 @@ impl Following {
         archive: Archive,
         previews: Previews,
         has: Inventory,
-        Present { tip, next_block_from, .. }: Present,
+        present: Present,
         now: Duration,
     ) -> Result<Self, Refusal> {
-        let start = tip.map(|tip| tip.min(next_block_from.unwrap_or(tip)));
+        let (tip, start) = (present.tip, present.live_from());
         let unproven_tip = tip.filter(|_| has.lowest_slot().is_none() && start < tip);
         Ok(Self { unproven_tip, ..Self::new(archive, previews, has, start, now)? })
+    }
+
+    /// Gives a slot below this one only if the log gets more of it. Call it before the first poll.
+    pub fn skip_old_below(&mut self, slot: u64) {
+        self.old_from = slot;
+        self.backlog = Backlog::new(self.archive.clone(), slot.max(self.lowest_slot));
     }
 
     /// Spares a live call the search for ancestors from before it began.
@@ -237,7 +246,7 @@ impl Following {
         }
         let edition = self.archive.edition();
         if std::mem::replace(&mut self.edition, edition) != edition {
-            self.backlog.add_all_from(self.lowest_slot);
+            self.backlog.add_all_from(self.lowest_slot.max(self.old_from));
         }
         for _ in 0..LISTINGS_PER_POLL {
             match self.read_listing(log, now) {
@@ -262,7 +271,7 @@ impl Following {
     fn leave_to_backlog(&mut self, fault: Fault) -> Result<(), Fault> {
         tolerate_loss(fault)?;
         self.news_from = self.archive.reader().end();
-        self.backlog.add_all_from(self.lowest_slot);
+        self.backlog.add_all_from(self.lowest_slot.max(self.old_from));
         Ok(())
     }
 
@@ -308,6 +317,7 @@ impl Following {
             return Ok(true);
         };
         self.settle_start(slot);
+        self.old_from = self.old_from.min(slot);
         match self.gate.fit_of(slot, start..end, &root, &chained_root) {
             _ if !self.gate.lacks_version(slot, None) => {}
             Fit::Behind => {}

@@ -1,5 +1,7 @@
 //! A leader's calls. See journal/submitting.md.
 
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use bytes::{Bytes, BytesMut};
@@ -9,6 +11,7 @@ use keelway_proto::{
     encode_message,
 };
 use tokio::runtime::{self, Handle};
+use tokio::sync::RwLock;
 
 use crate::batches::Batches;
 use crate::connection::Connection;
@@ -64,7 +67,7 @@ impl Client {
     /// Hands the node fragments of the host's own block, to verify, log, deliver and relay.
     ///
     /// Those that fit one request, about 3,400, are refused whole if one is bad. More take several
-    /// requests, and a bad one after the first gives [`Refusal::PartlyTaken`].
+    /// requests, and a bad or busy one after the first gives [`Refusal::PartlyTaken`].
     pub async fn submit_fragments(&self, fragments: &[Bytes]) -> Result<(), Error> {
         let bytes: usize = fragments.iter().map(|it| it.len() + FIELD_HEAD_BYTES).sum();
         if bytes <= LARGEST_MESSAGE_BYTES && fragments.len() <= MOST_FRAGMENTS {
@@ -73,7 +76,7 @@ impl Client {
         let parts = fragments.chunks(FRAGMENTS_PER_REQUEST);
         for (taken, part) in (0..).step_by(FRAGMENTS_PER_REQUEST).zip(parts) {
             self.request(part.to_vec()).await.map_err(|error| match error {
-                Error::Refused(Refusal::Invalid(why)) if taken > 0 => {
+                Error::Refused(Refusal::Invalid(why) | Refusal::Busy(why)) if taken > 0 => {
                     Error::Refused(Refusal::PartlyTaken(format!(
                         "the node took {taken} fragments; of the rest, {why}"
                     )))
@@ -88,15 +91,46 @@ impl Client {
     ///
     /// It sends each set as it comes, and does not wait for the node's answer to the last. That is several
     /// times as fast as a call for each. A bad fragment gives [`Refusal::PartlyTaken`], since other sets
-    /// may have been taken.
+    /// may have been taken. A request that finds the node busy is sent again by itself. If that fails too,
+    /// the answer is [`Refusal::Busy`] only if nothing was taken.
     pub async fn submit_sets(&self, sets: impl Stream<Item = Vec<Bytes>>) -> Result<(), Error> {
         let requests = sets.ready_chunks(SETS_PER_REQUEST).flat_map(|sets| {
             let fragments = sets.concat();
             let parts = fragments.chunks(FRAGMENTS_PER_REQUEST).map(<[_]>::to_vec);
             stream::iter(Vec::from_iter(parts))
         });
-        let answers = requests.map(|fragments| self.request(fragments));
-        answers.buffer_unordered(REQUESTS_IN_FLIGHT).try_collect().await.map_err(maybe_taken)
+        let has_taken_any = RwLock::default();
+        let answers = requests.map(|fragments| self.request_beside(fragments, &has_taken_any));
+        answers.buffer_unordered(REQUESTS_IN_FLIGHT).try_collect().await
+    }
+
+    /// Each open request of a submission holds its lock, so one that takes it for writing is alone.
+    async fn request_beside(
+        &self,
+        fragments: Vec<Bytes>,
+        has_taken_any: &RwLock<AtomicBool>,
+    ) -> Result<(), Error> {
+        let shared = has_taken_any.read().await;
+        let outcome = self.request_noting(fragments.clone(), &shared).await;
+        drop(shared);
+        match outcome {
+            Err(Error::Refused(Refusal::Busy(_))) => {
+                let alone = has_taken_any.write().await;
+                let outcome = self.request_noting(fragments, &alone).await;
+                if alone.load(Relaxed) { outcome.map_err(maybe_taken) } else { outcome }
+            }
+            outcome => outcome,
+        }
+    }
+
+    async fn request_noting(&self, fragments: Vec<Bytes>, taken: &AtomicBool) -> Result<(), Error> {
+        match self.request(fragments).await {
+            busy @ Err(Error::Refused(Refusal::Busy(_))) => busy,
+            outcome => {
+                taken.store(true, Relaxed);
+                outcome.map_err(maybe_taken)
+            }
+        }
     }
 
     async fn request(&self, fragments: Vec<Bytes>) -> Result<(), Error> {
@@ -129,10 +163,12 @@ impl Client {
     }
 }
 
-/// `Invalid` would promise that nothing has gone out.
+/// `Invalid` or `Busy` would promise that nothing has gone out.
 fn maybe_taken(error: Error) -> Error {
     match error {
-        Error::Refused(Refusal::Invalid(why)) => Error::Refused(Refusal::PartlyTaken(why)),
+        Error::Refused(Refusal::Invalid(why) | Refusal::Busy(why)) => {
+            Error::Refused(Refusal::PartlyTaken(why))
+        }
         error => error,
     }
 }

@@ -25,6 +25,8 @@ KEPT_BLOCKS = 10_000
 LEAST_PATIENCE, MOST_PATIENCE = 2.0, 64.0
 # Seconds without an event before the nodes are asked for their status, and for each to answer.
 QUIET_TIME, STATUS_TIME = 2.0, 1.0
+# No retry cures these, or a refused token. It ends once every node in a row has answered so.
+FINAL_CODES = grpc.StatusCode.INVALID_ARGUMENT, grpc.StatusCode.UNIMPLEMENTED
 # A streaming call. grpcio gives its class no public name.
 Call = Any
 
@@ -109,7 +111,9 @@ blocks: list[Any] = []
 ranges: dict[int, list[Any]] = {}
 reported: dict[str, str | None] = {}
 watchdog = Watchdog(nodes)
+refusals = 0
 for node in itertools.cycle(nodes):
+    refusals_before, refusals = refusals, 0
     begun = [dict(slot=s, next_index=r[-1].end, last_root=r[-1].root) for s, r in ranges.items()]
     request = messages.FollowRequest(from_slot=root, blocks=blocks, begun=begun, early=True)
     try:
@@ -131,13 +135,16 @@ for node in itertools.cycle(nodes):
                         ranges = {slot: r for slot, r in ranges.items() if slot >= root}
                         break
     except grpc.RpcError as error:
-        if error.code() in (grpc.StatusCode.INVALID_ARGUMENT, grpc.StatusCode.UNIMPLEMENTED):
-            raise
-        if refusal_of(error) in ("bad_token", "forbidden"):
-            sys.exit(f"{refusal_of(error)}: {error.details()}")
+        is_final = error.code() in FINAL_CODES or refusal_of(error) in ("bad_token", "forbidden")
+        refusals = refusals_before + 1 if is_final else 0
+        why = error.details()
+        if is_final:
+            why = f"{refusal_of(error) or error.code().name}: {why}"
+        if refusals == len(nodes):
+            sys.exit(why)
         has_left = error.code() == grpc.StatusCode.CANCELLED
-        why = watchdog.why if has_left else error.details()
-        if (has_left or isinstance(node, Remote)) and reported.get(str(node)) != why:
+        why = watchdog.why if has_left else why
+        if (has_left or is_final or isinstance(node, Remote)) and reported.get(str(node)) != why:
             reported[str(node)] = why
             print(f"waiting: {why}", file=sys.stderr)
         time.sleep(0.1)

@@ -103,6 +103,17 @@ None of these was traced.
 - Just after its member was cut off, an observer's History once named a gap where the member refused.
 - A promoted spare listed itself as a `failing_peer`, four times.
 
+## From the clients
+
+All but the first two are by reading, and none was traced.
+
+- At 64 to 256 kbit/s, `tail --fill` moves three times a late block's bytes, and read_blocks.py drops a sound connection with "ping timeout". Both finish, so no promise is broken.
+- An embedded host's descriptors rose from 18 to 20 in 60 restarts.
+- With `owners = 1` and a key file, the API shares the peers' thread. A `Signer` that the host gives later, with `set_identity`, can then stop the API as in bug 5604.
+- The node signs a new record of its own under the directory's lock, so a `Signer` that hangs just then may hold up `Status`.
+- A `Signer` that fails at a start can't open a sealed takeover. The node logs an error, and runs under its configured key.
+- An embedded `Follower` that moves to another runtime never repeats a search that the old runtime cancelled.
+
 ## From the fixes of those runs' finds
 
 - `late_sets_at_least_memory.py own_k=4 sets=3000 rate=200000` lost a block in one of six runs of f0e872fd, on a busy machine.

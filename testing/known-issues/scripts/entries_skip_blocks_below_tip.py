@@ -4,11 +4,14 @@ Exit 1 if it lacks a block whose every fragment came after it had connected. In 
 client has been connected since before the chain fell behind. Options: behind=10
 """
 
+import asyncio
+import contextlib
+
 from rigs.api import fields
-from rigs.basics import CONTROL, opt, spans
+from rigs.basics import CONTROL, opt, spans, until
 from rigs.blocks import Version
 from rigs.chains import leaders
-from rigs.cluster import Node, main
+from rigs.cluster import Consumer, Node, main
 from rigs.remote import channel, open_ports
 
 
@@ -20,7 +23,7 @@ async def case(net):
 
     async def connect():
         way = channel(node, "entries")
-        call = way.unary_stream("/shredstream.ShredstreamProxy/SubscribeEntries")(b"", timeout=60)
+        call = way.unary_stream("/shredstream.ShredstreamProxy/SubscribeEntries")(b"")
         await call.initial_metadata()
         return way, call
 
@@ -32,12 +35,17 @@ async def case(net):
             net.send(chain[-1].fragments(), [node])
 
     _other = CONTROL and await connect()
+    tail = Consumer(node)
     await lead(10)
+    assert await until(lambda: chain[-1].slot in tail.blocks, 30)
     _way, call = await connect()
     await lead(behind + 5)
     lacking = {it.slot for it in chain[10:]}
-    while chain[-1].slot in lacking:
-        lacking.discard(fields(await call.read())[1])
+    with contextlib.suppress(TimeoutError):
+        while lacking:
+            slot = fields(await asyncio.wait_for(call.read(), 20))[1]
+            assert CONTROL or slot >= chain[10].slot, "a block from before it connected"
+            lacking.discard(slot)
     net.say("it connected before slot", chain[10].slot, "and lacks", spans(lacking))
     return lacking
 

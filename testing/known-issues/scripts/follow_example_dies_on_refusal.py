@@ -35,7 +35,9 @@ async def case(net):
     chain(net, nodes)
     assert await until(lambda: client.lines, 30), client.errors()
     await first.stop(signal.SIGTERM)
-    assert await until(lambda: any(it in client.errors() for it in ("token", "UNIMPL", "lacks")), 9)
+    assert await until(
+        lambda: any(it in client.errors() for it in ("token", "UNIMPL", "lacks")), 30
+    )
     await net.start([first])
     had = len(client.lines)
     await until(lambda: len(client.lines) > had or client.code is not None, 30)

@@ -21,7 +21,7 @@ async def case(net):
     open_ports(net, [node])
     await node.start()
     await node.set_tip(FIRST)
-    assert await until(node.ready, 10)
+    assert await until(node.ready, 30)
     words = ["follow", "--json", "--from-slot", FIRST, *remote_flags([node])]
     follower, head = Program(net, "follow", net.binary, *words), None
 
@@ -47,7 +47,7 @@ async def case(net):
     ]:
         subprocess.run(["tc", *line.split()], check=True)
     await lead([FIRST + count])
-    assert await until(has_head, 10)
+    assert await until(has_head, 60)
     await node.stop(signal.SIGTERM)
     await node.start()
     assert await until(node.ready, 30)

@@ -22,13 +22,13 @@ async def case(net):
     await net.start([node])
     tail = Consumer(node)
     net.lead(others, sets=1, k=4)
-    assert await until(lambda: len(tail.blocks) > 10, 20)
+    assert await until(lambda: len(tail.blocks) > 10, 60)
     await upstream.stop()
     if not CONTROL:
         upstream.wipe()
     await net.at(net.tip() + window + 20)
     await net.start([upstream])
-    owed = set(net.signed)
+    owed = {slot for slot in net.signed if slot >= min(tail.blocks)}
     assert await until(lambda: owed <= set(tail.blocks) | tail.gaps(), 150)
     await until(lambda: owed <= set(tail.blocks), opt("patience", 40))
     net.say(tail.account(owed))

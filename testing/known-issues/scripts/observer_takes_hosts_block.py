@@ -21,9 +21,10 @@ async def case(net):
     await net.start([spare, observer])
     tail, block = Consumer(members[1]), net.block(net.tip())
     is_taken = await (spare if CONTROL else observer).submit(flat(block))
-    has_spread = is_taken and await until(lambda: tail.blocks, 30)
+    assert is_taken or await member.submit(flat(block)), "the block itself is at fault"
+    has_spread = await until(lambda: tail.blocks, 30)
     net.say("Ok:", is_taken, "| a member has it:", bool(has_spread))
-    return is_taken and not has_spread
+    return not has_spread
 
 
 main(case)

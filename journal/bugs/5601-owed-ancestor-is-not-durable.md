@@ -8,10 +8,15 @@ Found by a model testing the clients.
 
 **Cause.** The log took a whole block in the window, and once its slot had ended, but not in between. The follower took that for a block that the log can't take.
 
-**Fix.** A slot that the log accounts for takes a whole block as ranges until it ends, wherever the window is. Its packets are still refused.
+**Fix.** That of bug 4202, which has the same cause: the window admits such a slot while its block is being logged, so the block comes as ranges.
 
-**What failed.** The first try ended the slot when its block came, and logged the block as `late`: see the commit "Try ending a slot early when its whole block comes behind the window". It passed the scripts, but G6 promises that no owed slot ends before a window has passed. We did not build a third way, in which the follower waits for the `gap`, since that would stop a validator for a minute.
+**What failed.** We first took this for another bug than 4202, since the log was nearly empty, and built two fixes. Both passed the scripts.
 
-**Cost.** Such a slot stays in memory until its timer runs out, under the same bounds as one that repair has held the window back for. It is the ledger's code, but no packet comes that way.
+- "Try ending a slot early when its whole block comes behind the window" logged the block as `late`. But G6 promises that no owed slot ends before a window has passed.
+- "Log an ancestor that has left the window and has not ended" had the sequencer take the block as ranges, wherever the window was. It did not tell these ancestors from others, so it would have bypassed the rule of 4202 on what they may trim.
 
-**Tests.** `a_whole_block_of_an_owed_slot_behind_the_window_comes_as_ranges`, and `owed_ancestor_not_durable.py`, also with `how=fork`.
+We did not build a third, in which the follower waits for the `gap`, since that would stop a validator for a minute.
+
+**Cost.** None beyond that of 4202.
+
+**Tests.** `owed_ancestor_not_durable.py`, also with `how=fork`.

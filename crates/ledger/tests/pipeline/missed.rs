@@ -92,32 +92,6 @@ fn downtime_is_a_gap_only_once_a_block_shows_it_and_is_reported_once() {
 }
 
 #[test]
-fn a_whole_block_of_an_owed_slot_behind_the_window_comes_as_ranges() {
-    for (is_begun, crashes) in [(false, false), (false, true), (true, false), (true, true)] {
-        let (mut rig, sets) = (rig_at(1_000), block_on(1_005, &[SMALL; 2], ID, 0));
-        lead(&mut rig, 1_000..1_001);
-        rig.send(&sets[1].fragments[..is_begun.into()]);
-        let window = Window { patience: WINDOW, ..Window::around(1_300) };
-        rig.move_window(Window { waited: rig.setup.window.waited, ..window });
-        send_child(&mut rig, 1_300, 1_006);
-        let takes = |slot| rig.pipeline.books.sequencer().takes_block(slot, window);
-        assert_eq!([999, 1_000, 1_005].map(takes), [false, false, true]);
-        let take = |rig: &mut Rig, set: &Set| {
-            let arrival = Arrival::Set { set: set.signed(), logged_at: None };
-            assert!(rig.pipeline.books.take(arrival, rig.now));
-            rig.commit();
-        };
-        if crashes {
-            take(&mut rig, &sets[0]);
-            rig.crash_and_start();
-        }
-        sets.iter().for_each(|set| take(&mut rig, set));
-        rig.crash_and_start();
-        assert_eq!((rig.story(1_005), gaps(&rig)), ("rrB".into(), vec![]));
-    }
-}
-
-#[test]
 fn restarts_put_no_ending_off() {
     // A crash may lose half of a run, and the last run has 2 s for its peers.
     for (restart, most_seconds) in

@@ -5,7 +5,6 @@
 //! | --- | --- | --- |
 //! | tracked | is taken as if it had been recovered | is reported like a conflict between its own sets |
 //! | unseen, and in the window | the same | is left to its fragments, which open the slot |
-//! | unseen, behind the window, and not ended | the same, if the log accounts for it | is dropped |
 //! | ended, and wants a block | is logged as a late set | ends the wait |
 //! | closed for good | mends a torn set, or is refused | is reported once |
 //!
@@ -99,11 +98,9 @@ impl Sequencer {
         true
     }
 
-    /// Whether the slot's sets get rows. Behind the window they do until it ends, since no `late` may come before that.
+    /// Whether the slot's sets get rows. An open slot behind the window is about to end, and gives no more ranges.
     fn is_collecting(&self, slot: u64) -> bool {
-        let is_admitted = self.window.is_some_and(|it| {
-            (it.first..=it.last).contains(&slot) || self.is_left_behind(slot, it)
-        });
+        let is_admitted = self.window.is_some_and(|it| (it.first..=it.last).contains(&slot));
         match self.slots.get(&slot) {
             _ if self.closing.contains_key(&slot) => false,
             Some(state) => is_admitted || state.ending == Ending::Expired,

@@ -163,29 +163,19 @@ impl Sequencer {
         }
     }
 
-    /// Whether the log would take a whole block of this slot now, as ranges or as a late block.
+    /// Whether the log would take a whole block of this slot now, as sets in the window or as a late block.
     pub fn takes_block(&self, slot: u64, window: Window) -> bool {
         let lacking = self.lacking(window);
         lacking.has_ended(slot)
             || lacking.contains(slot) && slot >= window.first
-            || self.is_left_behind(slot, window)
             || self.seeks_torn_sets(slot)
-    }
-
-    /// Whether the slot has left the window, and has yet to end.
-    pub(super) fn is_left_behind(&self, slot: u64, window: Window) -> bool {
-        let is_hole = self.status(slot) == SlotStatus::Unseen && self.accounts_for(slot);
-        slot < window.first && (is_hole || self.is_open(slot))
-    }
-
-    fn accounts_for(&self, slot: u64) -> bool {
-        self.missed.floor.is_some_and(|it| slot >= it.max(self.begins_at))
     }
 
     /// Whether the log accounts for this slot, and has no whole block of it.
     pub fn lacks_block(&self, slot: u64) -> bool {
+        let is_accounted = self.missed.floor.is_some_and(|it| slot >= it.max(self.begins_at));
         self.is_block_torn(slot)
-            || self.accounts_for(slot)
+            || is_accounted
                 && match self.status(slot) {
                     SlotStatus::Complete => false,
                     SlotStatus::Closed => {

@@ -3,8 +3,10 @@
 //! Partners offer only what their own logs hold. A member's repair comes to every member in turn, but an
 //! observer or a spare reaches the others only by a search.
 
+use std::iter::once;
 use std::time::Duration;
 
+use futures_util::future::join_all;
 use keelway_api::proto::BlockName;
 use keelway_pool::{Queue, run};
 use keelway_types::Block;
@@ -15,6 +17,8 @@ use crate::{NodeHandle, follow};
 const FIRST_PAUSE: Duration = Duration::from_secs(4);
 /// A search in vain goes through the whole cluster.
 const LONGEST_PAUSE: Duration = Duration::from_secs(16);
+const MOST_ASKED: usize = 8;
+const LIST_PATIENCE: Duration = Duration::from_secs(2);
 
 pub async fn fetch_blocks(node: NodeHandle) {
     let (mut pause, mut sought) = (FIRST_PAUSE, None);
@@ -25,7 +29,9 @@ pub async fn fetch_blocks(node: NodeHandle) {
             pause = FIRST_PAUSE;
             continue;
         }
-        while let Some(block) = sought {
+        while let Some(block) = sought
+            && !is_offered(&node, block).await
+        {
             follow::log_ancestor(&node, block).await;
             sought = missing_block(&node).await;
             if sought == Some(block) {
@@ -36,9 +42,16 @@ pub async fn fetch_blocks(node: NodeHandle) {
     }
 }
 
+/// Repair decides about such a block, and may leave it out to spare the log.
+async fn is_offered(node: &NodeHandle, block @ (slot, _): BlockName) -> bool {
+    let list = |peer| node.cluster.list_blocks(peer, once(slot..slot + 1).collect(), LIST_PATIENCE);
+    let lists = join_all(node.cluster.peers_to_ask().into_iter().take(MOST_ASKED).map(list)).await;
+    lists.iter().flatten().flatten().any(|it| it.blocks.contains(&block))
+}
+
 /// The block from which most of the newest ones descend, so that no lone liar can start a search.
 async fn missing_block(node: &NodeHandle) -> Option<BlockName> {
-    (node.cluster.is_spare() && !node.cluster.has_slots_to_fill()).then_some(())?;
+    node.cluster.is_spare().then_some(())?;
     follow::check_caught_up(node).ok()?;
     let (chain, archive) = (node.core.history.lock().chain.clone(), node.core.archive.clone());
     // The ledger answers once it has noted all that it has logged.

@@ -328,11 +328,6 @@ impl Cluster {
         self.peering().is_some_and(|it| it.standing == Standing::Observer)
     }
 
-    /// Whether partners offer past slots that repair has yet to fetch.
-    pub fn has_slots_to_fill(&self) -> bool {
-        self.peering().is_some_and(|it| it.status().slots_to_fill > 0)
-    }
-
     /// Whether many peers have been slow to answer lately.
     pub fn is_overloaded(&self) -> bool {
         self.peering().is_some_and(Peering::is_overloaded)

@@ -105,9 +105,10 @@ None of these was traced.
 
 ## From the clients
 
-All but the first two are by reading, and none was traced.
+All but the first three are by reading, and none was traced.
 
 - At 64 to 256 kbit/s, `tail --fill` moves three times a late block's bytes, and read_blocks.py drops a sound connection with "ping timeout". Both finish, so no promise is broken.
+- On busy cores, `examples_on_slow_link.py` twice got no Ok for a small submission, for which it waits 3 s. In 18 more runs it did not happen.
 - An embedded host's descriptors rose from 18 to 20 in 60 restarts.
 - With `owners = 1` and a key file, the API shares the peers' thread. A `Signer` that the host gives later, with `set_identity`, can then stop the API as in bug 5604.
 - The node signs a new record of its own under the directory's lock, so a `Signer` that hangs just then may hold up `Status`.

@@ -233,8 +233,10 @@ impl Endpoint {
             .expect(SUPPORTED)
             .with_client_cert_verifier(Arc::new(KeyProof))
             .with_cert_resolver(Arc::new(keys));
-        server.alpn_protocols =
-            Protocol::ALL.map(|it| it.names(versions.clone(), chain_version)).concat();
+        // For a transfer, 0.6.0 offers the name of repair too.
+        let mut taken = Protocol::ALL;
+        taken.sort_by_key(|it| *it != Protocol::Transfer);
+        server.alpn_protocols = taken.map(|it| it.names(versions.clone(), chain_version)).concat();
         server.session_storage = Arc::new(NoServerSessionStorage {});
         server.send_tls13_tickets = 0;
 

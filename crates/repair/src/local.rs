@@ -212,9 +212,15 @@ impl Store for LocalLog {
         self.archive.read_sets(sets.collect()).map_while(|set| self.read(set)).collect()
     }
 
-    fn chain(&self, slot: u64, root: &Root, indices: u32) -> Vec<WholeSet> {
-        let sets = self.read(self.archive.chain(slot, *root, indices)).into_iter().flatten();
-        sets.map_while(|set| self.read(set)).collect()
+    fn chain(&self, slot: u64, root: &Root, indices: u32) -> Option<Vec<WholeSet>> {
+        let mut sets = Vec::new();
+        let chain = self.archive.chain(slot, *root, indices);
+        let read = chain.and_then(|mut it| it.try_for_each(|set| set.map(|set| sets.push(set))));
+        let may_pass = read.as_ref().is_err_and(|error| {
+            error.is_temporary() || matches!(error, LedgerError::Log(LogError::Io { .. }))
+        });
+        self.read(read);
+        (!may_pass || !sets.is_empty()).then_some(sets)
     }
 
     fn far_links(&self, first_slot: u64) -> Answer {

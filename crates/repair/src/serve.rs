@@ -28,8 +28,8 @@ pub trait Store {
     /// The sets behind [`Holding::ranges`] that meet `indices`, in order.
     fn sets(&self, slot: u64, indices: Range<u32>) -> Vec<WholeSet>;
     /// The set of any version with this root and those before it, last first, until they cover
-    /// `indices` indices.
-    fn chain(&self, slot: u64, root: &Root, indices: u32) -> Vec<WholeSet>;
+    /// `indices` indices. `None` if the log can't be read just now.
+    fn chain(&self, slot: u64, root: &Root, indices: u32) -> Option<Vec<WholeSet>>;
     /// The slot's proofs, one of each kind.
     fn proofs(&self, slot: u64) -> Vec<Proof>;
     /// The [`Answer::FarLinks`] for parents from this slot on.
@@ -74,7 +74,8 @@ pub fn answer(request: &Request, store: &(impl Store + ?Sized)) -> Answer {
             Answer::Proofs(proofs)
         }
         Request::Chain { slot, root, indices } => {
-            Answer::Chain(store.chain(*slot, root, *indices).iter().map(WholeSet::image).collect())
+            let Some(sets) = store.chain(*slot, root, *indices) else { return Answer::CatchingUp };
+            Answer::Chain(sets.iter().map(WholeSet::image).collect())
         }
         Request::TakeProof(_) => Answer::Taken,
         Request::Blocks { slots } => store.blocks(slots),

@@ -141,8 +141,8 @@ impl Store for Log<'_> {
         Vec::new()
     }
 
-    fn chain(&self, _: u64, _: &Root, _: u32) -> Vec<WholeSet> {
-        Vec::new()
+    fn chain(&self, _: u64, _: &Root, _: u32) -> Option<Vec<WholeSet>> {
+        Some(Vec::new())
     }
 
     fn proofs(&self, _: u64) -> Vec<Proof> {

@@ -300,6 +300,13 @@ impl<H: Host> Server<H> {
         let sought_since = call.search_age().and_then(|age| Instant::now().checked_sub(age));
         let (id, request) = (call.id, Arc::new(call.request));
         let (mut answer, work) = self.answer(&request).await;
+        // A spare or a lookup may still give what the log can't.
+        let is_unread = answer == Answer::CatchingUp
+            && matches!(*request, Request::Chain { .. })
+            && *self.service.parts.readiness.borrow() == Readiness::Ready;
+        if is_unread {
+            answer = Answer::Chain(Vec::new());
+        }
         let directory = &self.service.parts.directory;
         let lacks_spares = || is_transfer && !self.is_for_observers && directory.awaits_spares();
         let mut room = Some(room);
@@ -328,7 +335,7 @@ impl<H: Host> Server<H> {
                 answer = DO_NOT_WAIT;
             }
         }
-        if lacks_spares && rules_out_blocks(&request, &answer) {
+        if (lacks_spares || is_unread) && rules_out_blocks(&request, &answer) {
             answer = Answer::CatchingUp;
         }
         if self.must_warn(&peer, &request, &answer) {

@@ -8,8 +8,10 @@ Found by a model testing earlier fixes.
 
 **Cause.** `LocalLog::chain` turns an error into an empty list of sets, which means that the log lacks them.
 
-**A fix left to try.** Answer "catching up" for an error that may pass, as lists do, but only after spares and lookups have been asked. A bad sector gives EIO for good, so check that it makes no observer say `busy` for ever.
+**What is fixed.** For a lack of descriptors, the holder answers "catching up", once it has asked its spares and done its lookup.
 
-**Tried.** That answer for `OutOfFiles` and `Io` errors passed `how=files` twice, but failed `how=eio` twice. It is not on main.
+**What is left.** That did not help `how=eio`, since the log takes EIO for a bad sector, and reports it as damage.
+
+**A fix left to try.** Have the log tell EIO from a wrong checksum, and answer so for the first 20 s of a run of them. A bad sector gives EIO for good, and must make no observer say `busy` for ever.
 
 **Tests.** `holders_read_error_says_not_found.py`, with `how=eio` and `how=files`.

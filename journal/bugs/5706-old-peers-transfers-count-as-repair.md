@@ -1,6 +1,6 @@
 # 5706: a peer of 0.6.0 denies what a restarted member's spare holds
 
-Status: open
+Status: fixed
 
 Found by the model that fixed [bug 5703](5703-ready-before-its-spare-is-back.md), in a mixed cluster.
 
@@ -8,6 +8,6 @@ Found by the model that fixed [bug 5703](5703-ready-before-its-spare-is-back.md)
 
 **Cause.** For a transfer, 0.6.0 offers the ALPN names of both transfers and repair. The callee takes the first of its own names, which is repair's. So it treats those transfers as repair, which waits for no spare.
 
-**A fix left to try.** Put the transfers' names first among the callee's. That passed the script three times, but came too late for the crates' tests, and is not on main.
+**Fix.** The transfers' names come first among the callee's. Those of 0.6.0 now have the limits of transfers too.
 
 **Tests.** `ready_before_spare_is_back.py at=peer old=1`.

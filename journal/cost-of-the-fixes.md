@@ -32,3 +32,18 @@ Those of bugs 3118, 4001 to 4003, 4401, 4402, 4801 and 4802 were timed together 
 | `peak-liars` | 7.7, 8.4, 8.4 | 10.5, 8.7, 9.0 | 4.04, 4.14, 4.09 | 4.09, 3.88, 4.24 |
 
 Every honest block came. `peak-liars` was slower in all three pairs, by 0.3 to 2.8 ms, and one run of `early` had a p99.9 of 4.5 ms against 1.05. These are lone nodes, so the relay's changes were not exercised.
+
+## At 88c56772
+
+This has held packets (bugs 3803, 4122 and 4125), the look for split blocks in each commit (4613), relay marks (4605) and the packing of fragments (4402). They were timed together, on lone nodes, in three pairs against 5ace9086. Every block came.
+
+| p99, ms | Before | After |
+| --- | --- | --- |
+| `follow:4` | 9.0, 7.8, 10.2 | 2.5, 2.3, 2.5 |
+| `early:4` | 9.0, 6.5, 7.2 | 1.1, 2.9, 2.9 |
+| `data-only:4` | 19.5, 2.4, 3.3 | 2.4, 3.8, 3.1 |
+| `peak:3` | 9.7, 10.8, 10.2 | 9.5, 19.5, 3.4 |
+| `peak-liars:4` | 58, 135, 61 | 9.7, 55, 14.6 |
+| `churn:9` | 131, 63, 193 | 18.9, 29, 15.4 |
+
+**These show no gain.** The machine's host held back 42 to 62 s of CPU time from each run before, and 7 to 27 s from those after. A run used 240 to 241 s of CPU before, and 235 to 238 after, so they show no large cost either.

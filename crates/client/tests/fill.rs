@@ -175,6 +175,16 @@ fn a_late_block_comes_whole_and_what_can_not_be_filled_is_passed_on() {
 }
 
 #[test]
+fn a_doubted_late_follows_another_block_of_its_slot_even_after_a_resume() {
+    let other = Late { slot: 1, id: root(9, 2), maybe_had: true, ..Late::default() };
+    let stream = vec![(0, abandoned(1, "diverged", 1)), (1, Kind::Late(other))];
+    let node = Node { searched_for: vec![1], ..Node::with_chain([1], stream) };
+    let events = node.fill_from("");
+    assert_eq!(without_ranges(story(&events)), ["diverged 1", "block 1", "maybe 1"]);
+    assert_eq!(node.story(&events[events.len() - 2].1.cursor), ["maybe 1"]);
+}
+
+#[test]
 fn a_gap_in_doubt_is_passed_on_and_not_filled() {
     let doubt = Kind::Gap(Gap { first_slot: 1, last_slot: 1, maybe_had: true });
     let node = Node::with_chain(1..=2, vec![(0, doubt), (0, gap(2, 2))]);

@@ -271,6 +271,7 @@ impl Fill {
 
     /// Notes that the fill is done with the block's slot.
     fn finish(&mut self, block: &Block) {
+        let is_doubted = block.slot < self.progress.doubted_below;
         let Progress { wanted, untold, open, fetches, given, unreported, .. } = &mut self.progress;
         let (slot, parent) = (block.slot, parent_of(block));
         let announced = fetches.iter().find(|it| it.slot == slot && it.late.is_some());
@@ -283,7 +284,8 @@ impl Fill {
         wanted.remove(slot..=slot);
         untold.remove(slot..=slot);
         open.remove(&slot);
-        fetches.retain(|fetch| fetch.slot != slot);
+        fetches
+            .retain(|it| it.slot != slot || is_doubted && it.is_late_of_another(slot, &block.id));
         self.named.remove(slot..=slot);
         self.note_parent(block.parent_slot);
     }

@@ -192,6 +192,7 @@ impl Fill {
     /// The consumer's next events, if there is any news. Each cursor resumes a fill.
     pub fn poll(&mut self, now: Duration) -> Option<EventBatch> {
         self.fetch_retry_at.take_if(|at| *at <= now);
+        self.pass_doubted_lates_on();
         // The consumer's time over a block must not count as waiting for History. So held events move on,
         // and their wait starts, only once it has taken the batch that is ready.
         if self.ready.is_none() {
@@ -350,6 +351,17 @@ impl Fill {
         if !late.maybe_had && given.contains(&slot) {
             return true;
         }
+        let is_fills_own = given.contains(&slot)
+            || self.diverged.contains(&slot)
+            || fetches.iter().any(|fetch| fetch.slot == slot);
+        if late.maybe_had && is_fills_own && !self.takes_no_more {
+            // The leader may change back, and the node does not repeat its doubt in that `late`.
+            *doubted_below = slot.saturating_add(1).max(*doubted_below);
+            given.remove(slot..=slot);
+        }
+        if slot < *doubted_below {
+            fetches.retain(|it| !it.is_late_of_another(slot, &late.id));
+        }
         if !wanted.overlaps(&(slot..=slot)) {
             late.maybe_had |= slot < *doubted_below;
         } else if self.diverged.contains(&slot) {
@@ -368,6 +380,13 @@ impl Fill {
         let parent = (late.parent_slot, late.parent_id.to_vec());
         fetches.push_back(Fetch::new(slot, late.id.to_vec(), Some(parent)));
         true
+    }
+
+    /// Gives each waiting `late` whose slot may have had a block meanwhile.
+    fn pass_doubted_lates_on(&mut self) {
+        while let Some(late) = self.progress.take_doubted_late() {
+            self.push_own(Kind::Late(late));
+        }
     }
 
     /// Has History asked for a block that the node has announced. Returns whether the cursor keeps the slot.

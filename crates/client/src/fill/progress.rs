@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 
 use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
 use keelway_proto::runs::{self, Runs};
-use keelway_proto::{Refusal, unfilled};
+use keelway_proto::{Late, Refusal, unfilled};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -62,6 +62,11 @@ impl Fetch {
     pub fn new(slot: u64, id: Vec<u8>, late: Option<(u64, Vec<u8>)>) -> Self {
         Self { slot, id, late, is_slow: false }
     }
+
+    /// Whether a `late` announced it, for this slot but with another id.
+    pub fn is_late_of_another(&self, slot: u64, id: &[u8]) -> bool {
+        self.slot == slot && self.late.is_some() && self.id != id
+    }
 }
 
 impl Progress {
@@ -96,6 +101,26 @@ impl Progress {
         for run in within(&gaps, self.doubted_below..=u64::MAX) {
             self.given.gaps(&run).for_each(|run| self.wanted.insert(run, Prospect::Unasked));
         }
+    }
+
+    /// Takes out a fetch whose slot may have had its block, and returns the `late` for it.
+    pub fn take_doubted_late(&mut self) -> Option<Late> {
+        let is_doubted = |&Fetch { slot, ref late, .. }: &Fetch| {
+            late.is_some()
+                && slot < self.doubted_below
+                && !self.wanted.overlaps(&(slot..=slot))
+                && !self.open.contains_key(&slot)
+        };
+        let place = self.fetches.iter().position(is_doubted)?;
+        let Fetch { slot, id, late, .. } = self.fetches.remove(place)?;
+        let (parent_slot, parent_id) = late?;
+        Some(Late {
+            slot,
+            id: id.into(),
+            parent_slot,
+            parent_id: parent_id.into(),
+            maybe_had: true,
+        })
     }
 
     /// For a cursor with no record of what a fill gave. Any slot that it has ended may have been filled.

@@ -10,7 +10,7 @@ use keelway_fragment::SignedSet;
 use keelway_ledger::{LedgerError, Logged};
 use keelway_pool::Task;
 use keelway_stream::archive::ArchivedSet;
-use keelway_types::{Record, SlotSet, Window};
+use keelway_types::{Record, SlotSet};
 use parking_lot::Mutex;
 
 use crate::core::Core;
@@ -82,7 +82,7 @@ impl Joiner {
             && let Some(set) = SignedSet::check(set?, leader)
         {
             // The slot may be tracked behind the window. The owner refuses a closed one.
-            core.shared.owner().take_whole(vec![set], Window::EVERYTHING, core.now());
+            core.shared.owner().take_again(set, core.now());
             core.ledger_thread.unpark();
         }
         Ok(Some(Duration::ZERO))

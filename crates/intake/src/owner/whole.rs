@@ -16,14 +16,24 @@ impl Owner {
     /// That one is enough to end the slot.
     pub fn take_whole(&mut self, sets: Vec<SignedSet>, window: Window, now: Now) {
         let admitted = window.first..=window.last;
-        for set in sets.into_iter().filter(|set| admitted.contains(&set.key().slot)) {
+        let sets = sets.into_iter().filter(|set| admitted.contains(&set.key().slot));
+        self.file_whole(sets.map(|set| (set.coding().shape.k, set)), now);
+    }
+
+    /// The same for a set from the node's own log. It is not logged as repaired, so it is not forwarded again.
+    pub fn take_again(&mut self, set: SignedSet, now: Now) {
+        self.file_whole([(0, set)], now);
+    }
+
+    fn file_whole(&mut self, sets: impl IntoIterator<Item = (u8, SignedSet)>, now: Now) {
+        for (repaired, set) in sets {
             let (key, known, coding) = (set.key(), KnownSet::whole(&set), set.coding());
-            let repaired = coding.shape.k;
+            let packets = usize::from(coding.shape.k).div_ceil(INDICES_PER_PACKET);
             let report = Report::Recovered { set, repaired, received_unix: now.unix };
             if self.finish(key, known) {
                 self.note_coding(key, coding);
                 self.counters.recoveries += 1;
-                self.note_accepted(key.slot, usize::from(repaired).div_ceil(INDICES_PER_PACKET));
+                self.note_accepted(key.slot, packets);
                 self.verdicts.push(report.into());
             } else if self.report_if_rival(key, known.root, report) {
                 break;

@@ -4,13 +4,13 @@
 //! See journal/holding-packets.md.
 
 use std::collections::{BTreeMap, HashSet};
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::Duration;
 
 use bytes::Bytes;
 use keelway_fragment::{Fragment, PARITY_BYTES, PublicKey, Root, Verifier};
-use keelway_intake::{Outcome, Packet};
+use keelway_intake::{Origin, Outcome, Packet};
 use keelway_types::{LeakyBucket, Window};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
@@ -25,6 +25,8 @@ const BYTES_PER_PACKET: usize = LONGEST_BYTES + 192;
 /// Checks that fail get one part in this many of a worker's time.
 const FORGERIES_ONE_IN: u32 = 4;
 const FORGERIES_BURST: Duration = Duration::from_millis(200);
+/// Past this many, addresses are probably spoofed, so one that has not failed yet is no better.
+const MOST_SUSPECTS: usize = 256;
 /// A chain makes one `window-ahead` of far slots while they are held. Over four would count as a flood.
 const FAR_SLOTS_PER_SLOT_AHEAD: u64 = 3;
 
@@ -117,15 +119,45 @@ impl HeldSlots {
     }
 }
 
+/// Who has sent a packet that failed its check. Only they go unchecked once the time for forgeries is spent.
+#[derive(Default)]
+struct Suspects {
+    addresses: HashSet<IpAddr>,
+    holders: HashSet<u32>,
+}
+
+impl Suspects {
+    fn has(&self, origin: Origin) -> bool {
+        match origin {
+            Origin::Network(from) => {
+                self.addresses.len() >= MOST_SUSPECTS || self.addresses.contains(&from.ip())
+            }
+            _ => origin.holder().is_some_and(|it| self.holders.contains(&it)),
+        }
+    }
+
+    fn add(&mut self, origin: Origin) {
+        match origin {
+            Origin::Network(from) if !self.has(origin) => _ = self.addresses.insert(from.ip()),
+            _ => self.holders.extend(origin.holder()),
+        }
+    }
+}
+
 /// One worker's part.
 pub struct Holder {
     verifier: Verifier,
     forgeries: LeakyBucket,
+    suspects: Suspects,
 }
 
 impl Holder {
     pub fn new() -> Self {
-        Self { verifier: Verifier::new(0), forgeries: LeakyBucket::default() }
+        Self {
+            verifier: Verifier::new(0),
+            forgeries: LeakyBucket::default(),
+            suspects: Suspects::default(),
+        }
     }
 
     /// Takes out the authentic packets of slots in doubt. If it has looked, the rest must be judged by the
@@ -135,10 +167,12 @@ impl Holder {
             return None;
         }
         let (doubts, began) = (Doubts::of(core), core.clock.monotonic());
-        if self.forgeries.debt(began) > FORGERIES_BURST {
-            return None;
+        let debt = self.forgeries.debt(began);
+        if debt.is_zero() {
+            self.suspects = Suspects::default();
         }
         let doubted = packets.iter().enumerate().filter_map(|(place, packet)| {
+            (debt <= FORGERIES_BURST || !self.suspects.has(packet.origin)).then_some(())?;
             let fragment = Fragment::parse(packet.bytes, core.settings.chain_version).ok()?;
             Some((fragment, (place, doubts.about(fragment.slot())?, packet.origin.source()?)))
         });
@@ -156,7 +190,10 @@ impl Holder {
         for ((fragment, root), (place, (doubt, leader), source)) in
             fragments.iter().zip(roots).zip(doubted)
         {
-            let Some(root) = root else { continue };
+            let Some(root) = root else {
+                self.suspects.add(packets[place].origin);
+                continue;
+            };
             let (slot, position) = (fragment.slot(), (root, fragment.position()));
             let bytes = packets[place].bytes;
             repeats += u64::from(!held.add(Signed { leader, slot, position, source, bytes }));

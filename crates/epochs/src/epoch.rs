@@ -129,6 +129,18 @@ impl Epoch {
         SetEpochRequest::new(*self.slots.start(), leaders(), leaders().map(|key| (key, 1)))
     }
 
+    /// If `epoch` has counts for stakes, gives it those that the file has with the same leaders, displaced or not.
+    pub fn restore_stakes(&self, disk: &dyn Disk, epoch: &mut SetEpochRequest) -> io::Result<()> {
+        if !has_exact_stakes(epoch) {
+            let Content { request, displaced, .. } = file::read(disk, &self.file_name())?;
+            let mut known = [request].into_iter().chain(displaced);
+            if let Some(same) = known.find(|it| leaders_of(it).eq(leaders_of(epoch))) {
+                (epoch.validators, epoch.leaders) = (same.validators, same.leaders);
+            }
+        }
+        Ok(())
+    }
+
     /// As [`Self::read`], but it fails unless a start would find this epoch in its file.
     pub fn verify(&self, disk: &dyn Disk) -> io::Result<SetEpochRequest> {
         let content = file::read(disk, &self.file_name())?;
@@ -153,6 +165,17 @@ impl Epoch {
     pub(crate) fn file_name(&self) -> String {
         format!("{}.{}", self.slots.start(), self.source.name())
     }
+}
+
+/// The key of each slot's leader.
+pub fn leaders_of(epoch: &SetEpochRequest) -> impl Iterator<Item = &[u8]> {
+    epoch.leaders.iter().filter_map(|&it| Some(&epoch.validators.get(it as usize)?.identity[..]))
+}
+
+/// The opposite of [`Epoch::has_counts_for_stakes`].
+pub fn has_exact_stakes(epoch: &SetEpochRequest) -> bool {
+    let stake = epoch.validators.iter().fold(0, |sum, it| it.stake.saturating_add(sum));
+    stake != epoch.leaders.len() as u64
 }
 
 fn identities(validators: &[Validator]) -> Result<Vec<PublicKey>, String> {

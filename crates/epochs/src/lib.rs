@@ -9,7 +9,7 @@ mod file;
 mod store;
 mod words;
 
-pub use epoch::{Epoch, Source};
+pub use epoch::{Epoch, Source, has_exact_stakes, leaders_of};
 pub use store::{Addition, Epochs, MOST_EPOCHS};
 pub use words::{Evidence, RpcNotes, Standing, Verdict, Words};
 

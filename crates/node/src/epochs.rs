@@ -126,12 +126,18 @@ impl NodeHandle {
             if stored.and_then(|it| it.words.as_ref()) != heard.before.as_ref() {
                 return Ok(false);
             }
-            let epoch = stored.filter(|_| !heard.takes_reply).map_or(reply, |stored| {
+            let mut epoch = stored.filter(|_| !heard.takes_reply).map_or(reply, |stored| {
                 let read = node.in_epoch_folder(&mut folder, |disk| stored.verify(disk));
                 read.unwrap_or_else(|_| stored.with_counts_for_stakes())
             });
+            let mut notes = RpcNotes { words: Some(heard.words), displaced: heard.displaced };
+            if let Some(stored) = stored {
+                for it in notes.displaced.iter_mut().chain([&mut epoch]) {
+                    // The leaders must change even if the file can't be read.
+                    _ = node.in_epoch_folder(&mut folder, |disk| stored.restore_stakes(disk, it));
+                }
+            }
             let needed_from = node.needed_from(&epochs, first_slot);
-            let notes = RpcNotes { words: Some(heard.words), displaced: heard.displaced };
             let planned = epochs.plan_anew(source, epoch, notes, needed_from, &set_timing);
             let planned = planned.map_err(|why| invalid(first_slot, &why))?;
             planned.map_or(Ok(()), |it| node.store_epoch(&mut folder, source, first_slot, it))?;

@@ -7,13 +7,13 @@ use std::time::{Duration, Instant};
 
 use keelway_api::Refusal;
 use keelway_api::proto::SetEpochRequest;
-use keelway_epochs::{Epoch, Source, Standing};
+use keelway_epochs::{Epoch, Source, Standing, leaders_of};
 use keelway_fragment::PublicKey;
 use keelway_rpc::{Chain, Fault, Rpc};
 use keelway_types::SlotLength;
 use tokio::sync::watch;
 
-use super::leaders::{Hearing, Recheck, leaders_of};
+use super::leaders::{Hearing, Recheck};
 use crate::NodeHandle;
 
 /// Well within the 3.2 s after which the default window counts its tip as silent.

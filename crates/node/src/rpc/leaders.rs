@@ -8,7 +8,9 @@ use std::time::{Duration, Instant};
 
 use keelway_api::Refusal;
 use keelway_api::proto::SetEpochRequest;
-use keelway_epochs::{Epoch, Evidence, Source, Standing, Verdict, Words};
+use keelway_epochs::{
+    Epoch, Evidence, Source, Standing, Verdict, Words, has_exact_stakes, leaders_of,
+};
 use keelway_fragment::Schedule;
 use tokio::sync::oneshot;
 use twox_hash::XxHash3_64;
@@ -102,10 +104,6 @@ impl Recheck {
     }
 }
 
-pub fn leaders_of(epoch: &SetEpochRequest) -> impl Iterator<Item = &[u8]> {
-    epoch.leaders.iter().map(|&it| &epoch.validators[it as usize].identity[..])
-}
-
 fn digest<'a>(leaders: impl Iterator<Item = &'a [u8]>) -> u64 {
     let mut digest = XxHash3_64::new();
     leaders.for_each(|key| digest.write(key));
@@ -165,9 +163,7 @@ impl Hearing<'_> {
         let evidence = self.evidence(&changed).await;
         let verdict = words.hear(names, &names[self.rpc], named, &evidence);
         let is_damaged = self.node.core.epochs().is_damaged(&stored);
-        let stake = reply.validators.iter().fold(0, |sum, it| it.stake.saturating_add(sum));
-        let has_exact_stakes = stake != reply.leaders.len() as u64;
-        let takes_reply = verdict != Verdict::Keep || changed.is_empty() && has_exact_stakes;
+        let takes_reply = verdict != Verdict::Keep || changed.is_empty() && has_exact_stakes(reply);
         let is_news = takes_reply || is_damaged || stored.words.as_ref() != Some(&words);
         is_news.then_some(())?;
         let displaced = words.displaced(names).and_then(|best| {

@@ -18,7 +18,8 @@ async def case(net):
     node, bystander, peer = net.members(3)
     await net.start(net.nodes)
     net.cut([node, bystander], [peer], "peer")
-    await bystander.stop()
+    # It stays up, since two starters that reach only each other would wait for the peer.
+    net.cut([node], [bystander], "bystander")
     slot = net.tip() + 1
     own, other = (net.block(slot, None, rng=Forking(2)) for _ in range(2))
     user = Consumer(node, "--from-slot", slot)
@@ -27,7 +28,8 @@ async def case(net):
     assert await until(lambda: sum(it["event"] == "range" for it in user.events) == 2, 30)
     await tear(node, own.sets[2], always=True)
     await net.at(slot + 12)
-    await net.start([node, bystander])
+    net.heal("bystander")
+    await net.start([node])
     client = Stock(node, "live")
     chain(net, net.nodes)
     assert await until(lambda: client.slots("block"), 30), client.error

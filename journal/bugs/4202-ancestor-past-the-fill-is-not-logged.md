@@ -19,3 +19,5 @@ Giving the last 30 s the margin of a consumer's place left one or two blocks unl
 **Cost.** A follower's ancestors can take more than half of the log, so History loses its oldest blocks sooner. Each of them now waits for a sync.
 
 **Tests.** `idle_subscriber_makes_blocks_undurable.py tail=0 missed=28`, and `a_segment_is_recent_until_consumers_have_had_the_time_to_return` for the 30 s. A test with embedded nodes passed without the fix too, so it was dropped.
+
+Its first form bred [bug 5313](5313-ancestors-overwrite-the-log.md).

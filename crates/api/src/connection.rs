@@ -112,11 +112,10 @@ fn register(socket: Arc<UnixStream>, interest: Interest) -> io::Result<AsyncFd<A
 }
 
 /// A long read amid a large request does not end the connection's turn.
-fn note_read(frames: &mut FrameEnds, bytes: &[u8]) -> io::Result<()> {
-    if frames.pass(bytes)? && bytes.len() > LARGEST_READ_BYTES / 2 {
+fn note_read(frames: &mut FrameEnds, bytes: &[u8]) {
+    if frames.pass(bytes) && bytes.len() > LARGEST_READ_BYTES / 2 {
         keep_turn_to_read();
     }
-    Ok(())
 }
 
 /// The reading half of any other stream, which is read in the same small turns as a [`Connection`].
@@ -153,7 +152,7 @@ impl<R: AsyncRead + Unpin> AsyncRead for Paced<R> {
             keep_turn_to_read();
             return Poll::Pending;
         }
-        note_read(frames, room.filled())?;
+        note_read(frames, room.filled());
         let bytes = room.filled().len();
         *read_bytes += bytes;
         if *read_bytes >= PACED_TURN_BYTES {
@@ -181,7 +180,7 @@ impl AsyncRead for Connection {
             Ok(read) => read?,
             Err(_nothing_yet) => return self.poll_read(cx, buf),
         };
-        note_read(&mut self.frames, &room[..bytes])?;
+        note_read(&mut self.frames, &room[..bytes]);
         buf.advance(bytes);
         Poll::Ready(Ok(()))
     }

@@ -3,50 +3,43 @@
 //! Reads are kept small because each frame may start a call, and because a frame that waits for its call keeps
 //! its whole read buffer alive. Only the frames of a large request, which fill their buffers, are read in a row.
 
-use std::io;
-
-use crate::header_table::HeaderTable;
-
 /// What a client sends before its first frame.
-pub(crate) const PREFACE_BYTES: usize = 24;
+const PREFACE_BYTES: usize = 24;
 /// A frame's head, whose first three bytes give the length of its payload.
 const HEAD_BYTES: usize = 9;
 const DATA_TYPE: u8 = 0;
 const LEAST_BULK_BYTES: usize = 4 << 10;
 
-#[derive(Default)]
 pub(crate) struct FrameEnds {
     /// What is still to come of the current frame's payload.
     pub payload_left: usize,
-    head: [u8; HEAD_BYTES],
     head_bytes_seen: usize,
+    length: usize,
     /// Whether the current frame is a large part of a request.
     is_bulk: bool,
-    table: HeaderTable,
 }
 
 impl FrameEnds {
     pub fn new() -> Self {
-        Self { payload_left: PREFACE_BYTES, ..Self::default() }
+        Self { payload_left: PREFACE_BYTES, head_bytes_seen: 0, length: 0, is_bulk: false }
     }
 
     /// Takes the connection's next bytes, and returns whether they hold only large frames of requests.
-    /// It fails if the [`HeaderTable`] refuses them.
-    pub fn pass(&mut self, mut bytes: &[u8]) -> io::Result<bool> {
+    pub fn pass(&mut self, mut bytes: &[u8]) -> bool {
         let mut is_bulk = self.is_bulk || self.payload_left == 0;
         loop {
             let skipped = self.payload_left.min(bytes.len());
-            self.table.pass(&bytes[..skipped], self.payload_left)?;
             self.payload_left -= skipped;
-            let Some((&byte, rest)) = bytes[skipped..].split_first() else { return Ok(is_bulk) };
-            self.head[self.head_bytes_seen] = byte;
-            (bytes, self.head_bytes_seen) = (rest, (self.head_bytes_seen + 1) % HEAD_BYTES);
-            if self.head_bytes_seen == 0 {
-                let [high, middle, low, kind, ..] = self.head;
-                self.payload_left = u32::from_be_bytes([0, high, middle, low]) as usize;
-                self.is_bulk = kind == DATA_TYPE && self.payload_left >= LEAST_BULK_BYTES;
-                is_bulk &= self.is_bulk;
-                self.table.begin_frame(&self.head, self.payload_left)?;
+            let Some((&byte, rest)) = bytes[skipped..].split_first() else { return is_bulk };
+            (bytes, self.head_bytes_seen) = (rest, self.head_bytes_seen + 1);
+            match self.head_bytes_seen {
+                ..=3 => self.length = self.length << 8 | usize::from(byte),
+                4 => self.is_bulk = byte == DATA_TYPE && self.length >= LEAST_BULK_BYTES,
+                HEAD_BYTES => {
+                    (self.payload_left, self.length, self.head_bytes_seen) = (self.length, 0, 0);
+                    is_bulk &= self.is_bulk;
+                }
+                _ => {}
             }
         }
     }
@@ -65,11 +58,11 @@ mod tests {
     fn frames_are_found_wherever_the_reads_end() {
         let frames = [0, 5, 0, 300].map(|length| frame(0xFF, length));
         let mut ends = FrameEnds::new();
-        ends.pass(&[b'P'; PREFACE_BYTES]).unwrap();
+        ends.pass(&[b'P'; PREFACE_BYTES]);
         for (head, payload) in frames.iter().map(|it| it.split_at(HEAD_BYTES)) {
-            ends.pass(head).unwrap();
+            ends.pass(head);
             assert_eq!((ends.head_bytes_seen, ends.payload_left), (0, payload.len()));
-            ends.pass(payload).unwrap();
+            ends.pass(payload);
         }
         let stream = [vec![b'P'; PREFACE_BYTES], frames.concat()].concat();
         let all_but_seven = &stream[..stream.len() - 7];
@@ -88,9 +81,9 @@ mod tests {
         {
             for read_bytes in [1, 1000, 8 << 10, usize::MAX] {
                 let mut ends = FrameEnds::new();
-                ends.pass(&[b'P'; PREFACE_BYTES]).unwrap();
+                ends.pass(&[b'P'; PREFACE_BYTES]);
                 let stream = [&large[..], &middle, &large].concat();
-                assert_eq!(stream.chunks(read_bytes).all(|read| ends.pass(read).unwrap()), is_bulk);
+                assert_eq!(stream.chunks(read_bytes).all(|read| ends.pass(read)), is_bulk);
             }
         }
     }

@@ -11,7 +11,6 @@ mod fetches;
 mod follower;
 mod frame_ends;
 mod frames;
-mod header_table;
 mod latency;
 mod memory;
 mod places;

@@ -168,7 +168,6 @@ pub(crate) fn serve_calls(
         .max_concurrent_streams(calls as u32)
         .initial_connection_window_size(window_bytes)
         .initial_stream_window_size(window_bytes.max(LEAST_CALL_WINDOW_BYTES))
-        .header_table_size(0)
         .max_send_buf_size(STREAM_BUFFER_BYTES)
         .serve_connection(TokioIo::new(stream), answer);
     watcher.watch(connection).map(drop)

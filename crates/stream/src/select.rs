@@ -228,9 +228,7 @@ fn is_wanted(cursor: &Cursor, Logged { event, unix_us, .. }: &Logged) -> bool {
     let is_from_before = cursor.is_before_its_time(*unix_us)
         && match *event {
             Event::Gap { .. } => false,
-            _ => event
-                .slot()
-                .is_none_or(|it| cursor.is_below_start(it) || cursor.was_held_at_start(it)),
+            _ => event.slot().is_none_or(|slot| cursor.is_below_start(slot)),
         };
     is_from_slot
         && !is_from_before
@@ -276,11 +274,6 @@ fn choose(
                     || signers.has_refused(slot, ..logged.position)) =>
         {
             cursor.note_refused(Refused::Range, slot);
-            return Ok(Choice::Skip);
-        }
-        Event::Block { slot, .. } if cursor.was_held_at_start(slot) => return Ok(Choice::Skip),
-        Event::Abandoned { slot, reason: AbandonReason::Expired } if cursor.is_closed(slot) => {
-            cursor.note_unseen_expiry(slot);
             return Ok(Choice::Skip);
         }
         Event::Range { slot, .. } | Event::Abandoned { slot, .. } if cursor.is_closed(slot) => {

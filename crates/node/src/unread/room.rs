@@ -49,7 +49,10 @@ pub fn for_ancestors(core: &Core) -> Option<u64> {
 pub fn past_repair(core: &Core) -> u64 {
     let recent = core.unread.recent.lock().first_segment();
     let before_places = places(core).first().map_or(u64::MAX, |it| before(core, it.segment));
-    before_places.min(until_trim_of(core, recent))
+    // Segments differ in size, so a trim may come early. What it frees is no new room.
+    let slack = 2 * segment_bytes(&core.settings);
+    let is_kept = recent >= core.reader.segments().start;
+    before_places.min(if is_kept { until_trim_of(core, recent).saturating_sub(slack) } else { 0 })
 }
 
 /// The oldest segment that consumers could not yet have read, at moments that span [`TIME_TO_RETURN`].

@@ -23,8 +23,6 @@ pub(super) struct Blockless {
     pub before_start: Runs,
     /// Those of them that ended without a block. Their blocks are news, if a log gets them after the start.
     pub lacked_at_start: SlotSet,
-    /// The slots that a gap has taken out of `before_start`, though the first log did not lack their blocks.
-    pub held_at_start: Runs,
     /// A hole below this slot may have had a gap that the cursor's text did not list.
     pub unlisted_below: u64,
 }
@@ -45,35 +43,6 @@ impl Cursor {
         }
         while let Some(lowest) = runs::pop_beyond(blockless, most_runs) {
             self.ancestry.distrust_below(lowest.end().saturating_add(1));
-        }
-    }
-
-    /// Notes that a gap will name these slots, which are all from before the start.
-    pub(super) fn note_held_at_start(&mut self, slots: &RangeInclusive<u64>) {
-        let most_runs = self.scaled(MOST_RUNS);
-        let first = self.ancestry.forgotten_below().max(*slots.start());
-        let Blockless { lacked_at_start, held_at_start, .. } = &mut *self.blockless;
-        let held = lacked_at_start.holes(first..first.max(slots.end().saturating_add(1)));
-        held_at_start.extend(held.filter(|it| !it.is_empty()).map(|it| it.start..=it.end - 1));
-        while runs::pop_beyond(held_at_start, most_runs).is_some() {}
-    }
-
-    /// Whether this is another log, and the first had the slot's block before the consumer began.
-    pub(crate) fn was_held_at_start(&self, slot: u64) -> bool {
-        self.blockless.has_left_a_log
-            && self.blockless.held_at_start.contains(&slot)
-            && self.is_closed(slot)
-    }
-
-    /// Notes that a slot which is closed for the consumer has expired in the log. If that is its first,
-    /// the slot was still open at the start.
-    pub(crate) fn note_unseen_expiry(&mut self, slot: u64) {
-        if self.blockless.has_left_a_log {
-            return;
-        }
-        self.blockless.held_at_start.remove(slot..=slot);
-        if self.blockless.before_start.contains(&slot) {
-            self.note_lacked_at_start(&SlotSet::from_iter([slot]));
         }
     }
 
@@ -145,7 +114,7 @@ impl Cursor {
             return Some(self.gap_for_lacked(slot));
         }
         self.wants_block(slot).filter(|_| self.owed_from.is_some_and(|first| first <= slot))?;
-        self.unnamed_above(slot).inspect(|slots| self.note_held_at_start(slots))
+        self.unnamed_above(slot)
     }
 
     /// A gap for one slot splits a run of `before_start`. Once those are many, it takes the lacked slots above too.

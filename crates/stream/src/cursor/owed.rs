@@ -98,7 +98,6 @@ impl Cursor {
         // No event has named the slots that ended before the consumer began.
         let below_start = self.owed_from.and_then(|first| first.checked_sub(1));
         while let Some(slots) = below_start.and_then(|below| self.unnamed_above(below)) {
-            self.note_held_at_start(&slots);
             self.blockless.before_start.remove(slots.clone());
             self.closed.remove_slots(slots.clone());
             self.ancestry.reopen(slots.clone());

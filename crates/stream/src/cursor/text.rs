@@ -4,7 +4,7 @@
 //! consumer can move between the nodes of a cluster while they are being upgraded.
 //! The client's fill reads the text too, as far as the slots that ended without a block.
 
-use std::{fmt, num::NonZeroU32, ops::RangeInclusive, str::FromStr, time::Duration};
+use std::{fmt, ops::RangeInclusive, str::FromStr, time::Duration};
 
 use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
 use keelway_ancestry::{Debt, Doubt, SlotSet, Wanted};
@@ -94,8 +94,7 @@ impl Cursor {
         );
         let mut bytes = postcard::to_extend(&parts, bytes).expect("every length is known");
         let (lacked, reread) = (&blockless.lacked_at_start, self.moves.reread_until_unix_us);
-        let has_name_part = self.name.is_some() || !blockless.held_at_start.is_empty();
-        let has_chains_part = !self.chains.is_empty() || has_name_part;
+        let has_chains_part = !self.chains.is_empty() || self.name.is_some();
         let has_last_part =
             !lacked.is_empty() || reread > 0 || blockless.unlisted_below > 0 || has_chains_part;
         if has_last_part
@@ -113,13 +112,8 @@ impl Cursor {
         if has_chains_part {
             bytes = postcard::to_extend(&*self.chains, bytes).expect("every length is known");
         }
-        if has_name_part {
-            let name = self.name.map_or(0, NonZeroU32::get);
+        if let Some(name) = *self.name {
             bytes = postcard::to_extend(&name, bytes).expect("every length is known");
-        }
-        if !blockless.held_at_start.is_empty() {
-            let held = RunsOf(|| blockless.held_at_start.iter().cloned());
-            bytes = postcard::to_extend(&held, bytes).expect("every length is known");
         }
         bytes.extend(self.unfilled_from.into_iter().flat_map(unfilled::part));
         bytes
@@ -168,8 +162,7 @@ impl Cursor {
         let (lacked, reread, unlisted_below): (Slots, u64, u64) = take(rest)?.unwrap_or_default();
         *it.chains = take(rest)?.unwrap_or_default();
         (it.chains.len() <= MOST_CHAINS && it.chains.is_sorted()).then_some(())?;
-        *it.name = take(rest)?.and_then(NonZeroU32::new);
-        it.blockless.held_at_start = take::<Slots>(rest)?.unwrap_or_default().0;
+        *it.name = take(rest)?;
         it.blockless.unlisted_below =
             if owed.is_some() { unlisted_below } else { newest.unwrap_or(0) };
         (it.blockless.lacked_at_start, it.moves.reread_until_unix_us) = (lacked.set(), reread);

@@ -1,6 +1,5 @@
 //! Blocks of slots that have ended for a consumer, and slots that ended before it began.
 
-use keelway_ledger::Checkpoint;
 use keelway_log::SimDisk;
 use keelway_stream::{IfTooOld, Kind, Start, Subscription};
 
@@ -196,60 +195,6 @@ fn a_live_start_names_the_slots_between_an_old_block_and_the_new_ones() {
     step_through(&mut consumer, &node);
     assert_eq!(consumer.gaps, [4..=6]);
     assert!(consumer.ended.into_keys().eq([2, 3, 7]));
-}
-
-#[test]
-fn another_log_announces_only_those_blocks_of_such_a_gap_that_the_first_lacked_at_the_start() {
-    let chain = Chain::of(1..=9);
-    for had_them_at_the_start in [true, false] {
-        let (mut first, _) = with_slots(&chain, &[1..=1, 3..=4, 6..=8]);
-        first.send(&chain.0[&5].sets[..1]);
-        first.expire_below(6);
-        let mut second = TestNode::beside(&first, ROOMY_BYTES);
-        if had_them_at_the_start {
-            chain.send(&mut second, 1..=8);
-            first.wait_for(&second);
-        }
-        let mut live = Consumer::starting(&first, Start::Live, 8);
-        chain.send(&mut first, 2..=2);
-        step_through(&mut live, &first);
-        chain.send(&mut second, 1..=9);
-        step_through(&mut live, &second);
-        assert_eq!((live.gaps, live.late), (vec![3..=8], vec![5]));
-        assert!(live.ended.into_keys().eq([2, 9]));
-    }
-}
-
-#[test]
-fn a_slot_of_such_a_gap_that_expires_after_the_start_comes_late_from_any_log() {
-    for moves in [false, true] {
-        let mut first = TestNode::new(6 * SEGMENT_BYTES);
-        let open = 100;
-        let is_cut = |node: &TestNode, slot| {
-            let oldest = Checkpoint::read(&node.log(), node.log().segments().start).unwrap();
-            oldest.sequencer.open.contains(slot)
-        };
-        first.send(&block(open).sets[..1]);
-        for slot in open + 1..200 {
-            if !is_cut(&first, open) {
-                first.send_blocks([slot]);
-            }
-        }
-        assert!(is_cut(&first, open));
-        let mut consumer = Consumer::default();
-        consumer.read_on(&first);
-        first.send_blocks([99]);
-        consumer.read_on(&first);
-        assert!(consumer.gaps.iter().any(|gap| gap.contains(&open)), "{:?}", consumer.gaps);
-        if moves {
-            first = TestNode::beside(&first, ROOMY_BYTES);
-            first.send_blocks([open, open + 1]);
-        } else {
-            first.send_late(open, &block(open));
-        }
-        step_through(&mut consumer, &first);
-        assert_eq!(consumer.late, [open], "{moves}");
-    }
 }
 
 #[test]

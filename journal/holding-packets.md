@@ -24,12 +24,12 @@ The workers, the owner and the log still know one leader for each slot, and one 
 
 | Against | Bound |
 | --- | --- |
-| forgeries | Signatures are checked first. Failed checks get a quarter of a worker's time, and past that its packets are judged at once. |
+| forgeries | Signatures are checked first. Failed checks get a quarter of a worker's time, and past that [their senders'](bugs/5115-forgeries-end-holding.md) packets are judged at once. |
 | repeats | Each position of a root is held once. |
 | an early signer | The leader with the most slots or packets loses its newest slot. Far slots are at most three times `window-ahead`, which the tracker does not take for a flood. |
 | memory | Half of what the sets have, which they lack meanwhile. The rest counts as `turned_away`, so consumers get `overload`. |
 
-Full load brings 2 GB in 6.4 s, so most of that is still turned away. No design keeps it within the default `memory-limit`, short of writing packets to the disk.
+Full load brings 2 GB in 6.4 s, so most of that is [still turned away](bugs/5116-held-packets-overflow.md). No design keeps it within the default `memory-limit`, short of writing packets to the disk.
 
 ## Options not taken
 

@@ -5,11 +5,13 @@ fragment of that key comes, and a schedule file and a reload bring the true lead
                  or a follower does not give that block, though the log has all of its sets
   judge=late     the whole block came before, and comes again. Exit 1 if a subscriber gets it twice
   judge=forward  the same, with no fragment of the wrong key. Exit 1 if any is forwarded twice
+  judge=join     as `follow`, with a clean restart. Exit 1 if a fragment is forwarded twice or never
   control=1      `SetEpoch` names the true leader
 """
 
 import collections
 import contextlib
+import signal
 import socket
 import subprocess
 
@@ -23,6 +25,7 @@ from rigs.readers import Reader
 from rigs.rpc import PlainRpc
 
 JUDGE = opt("judge", "follow")
+IS_SPLIT = JUDGE in ("follow", "join")
 
 
 async def case(net):
@@ -39,8 +42,8 @@ async def case(net):
     slot = net.tip()
     tail, follower = (Reader(node, it, "--from-slot", slot) for it in ("tail", "follow"))
     true = net.block(slot)
-    await settle(node, flat(true)[: 32 if JUDGE == "follow" else None])
-    assert await until(lambda: tail.of(slot, "range" if JUDGE == "follow" else "block"), 10)
+    await settle(node, flat(true)[: 32 if IS_SPLIT else None])
+    assert await until(lambda: tail.of(slot, "range" if IS_SPLIT else "block"), 10)
     named = net.leader[slot] if CONTROL else stranger
     assert await node.call("SetEpoch", epoch_request(slot, {named: 1}, [named]), 8)
     await settle(node, flat(Block(stranger, slot, None))[: JUDGE != "forward"])
@@ -48,9 +51,12 @@ async def case(net):
     await net.at(slot + 1)
     await settle(node, flat(child := net.block(slot + 1)))
     assert await until(lambda: tail.has(child), 10)
+    if JUDGE == "join":
+        await node.stop(signal.SIGTERM)
+        await net.start([node])
     write_leaders(files / "true.json", {slot: net.leader[slot]})
     subprocess.run([net.binary, "reload", "--data-dir", node.data], check=True, capture_output=True)
-    await settle(node, flat(true)[32 if JUDGE == "follow" else 0 :])
+    await settle(node, flat(true)[32 if IS_SPLIT else 0 :])
     await net.at(slot + 2)
     chain(net, [node])
     last, new = net.tip() + opt("slots", 25), Reader(node, "follow", "--from-slot", slot)
@@ -69,7 +75,8 @@ async def case(net):
     net.say("maybe_had of each late:", [it.get("maybe_had") for it in lates])
     lacks = not (true.id in history and is_followed)
     repeats = any(not it.get("maybe_had") for it in lates)
-    return dict(follow=lacks, late=repeats, forward=twice)[JUDGE]
+    never = any(it[:1203] not in forwarded for it in flat(true))
+    return dict(follow=lacks, late=repeats, forward=twice, join=lacks or twice or never)[JUDGE]
 
 
 main(case)

@@ -127,9 +127,9 @@ impl Forwarder {
         }
     }
 
-    /// Takes a proof, or else a few of the oldest sets, up to `most_sets`. `None` if nothing is owed.
-    /// It waits for the disk. Only one thread at a time may call it.
-    pub fn step(&self, schedule: &Schedule, most_sets: usize) -> Option<Forwarded> {
+    /// Takes a proof, or else a few of the oldest sets: those that fit in `most_fragments`, and one unless that is 0.
+    /// `None` if nothing is owed. It waits for the disk. Only one thread at a time may call it.
+    pub fn step(&self, schedule: &Schedule, most_fragments: usize) -> Option<Forwarded> {
         let mut owed = self.owed.lock();
         let (mut fragments, mut lost) = (Vec::new(), std::mem::take(&mut owed.given_up));
         let (mut taken, mut share_of_block) = (0, 1.0);
@@ -139,23 +139,33 @@ impl Forwarder {
             fragments = self.proof_at(position, schedule).unwrap_or_default();
             self.owed.lock().proofs.remove(&conflict);
         } else if let mut run = owed.sets.first()?.clone()
-            && most_sets > 0
+            && most_fragments > 0
         {
             let rest = run.start..SetKey { index: u32::MAX, ..run.start };
             let end = owed.sets.overlapping(&rest).fold(1, |_, it| it.end.index);
             drop(owed);
             let mut sets = self.archive.sets_in(run.start.slot, indices(&run)).unwrap_or_default();
-            if let Some(next) = sets.drain(sets.len().min(SETS_PER_STEP).min(most_sets)..).next() {
+            // Only reading a set tells its parity, which is mostly as much as its data.
+            let may_fit =
+                |set: &&ArchivedSet| 2 * (run.start.index..set.start()).len() < most_fragments;
+            let to_read = sets.iter().take(SETS_PER_STEP).take_while(may_fit).count();
+            if let Some(next) = sets.drain(to_read..).next() {
                 run.end.index = next.start().max(run.start.index + 1);
             }
-            taken = indices(&run).len();
-            let (leader, mut lacking) = (schedule.leader(run.start.slot), taken);
+            let (leader, mut found) = (schedule.leader(run.start.slot), 0);
             for (set, leader) in self.archive.read_sets(sets).flatten().zip(leader.iter().cycle()) {
-                lacking = lacking.saturating_sub(set.coding().shape.k.into());
+                let shape = set.coding().shape;
+                if !fragments.is_empty() && fragments.len() + shape.total() > most_fragments {
+                    run.end.index = set.key().index.max(run.start.index + 1);
+                    break;
+                }
+                found += usize::from(shape.k);
                 let mut unsent = Relayed::all_of(&set);
                 self.shared.owner().relay_set(&set, &mut unsent, leader);
                 fragments.append(&mut unsent);
             }
+            taken = indices(&run).len();
+            let lacking = taken.saturating_sub(found);
             lost += lacking;
             share_of_block = taken as f64 / f64::from(end);
             self.owed.lock().remove(run, lacking > 0);

@@ -132,6 +132,18 @@ fn fetched_sets_are_logged_while_the_relay_is_full_and_go_later_without_what_the
 }
 
 #[test]
+fn a_step_takes_the_sets_that_fit_in_its_fragments_and_at_least_one() {
+    let (mut node, mut owed) = (Node::new(), 40 * 8);
+    node.take_sets(&block(SLOT, &[SMALL; 40]));
+    for (most, expected) in [(1, 8), (15, 8), (16, 16), (63, 56), (64, 64), (1000, 128)] {
+        let step = node.forwarder.step(&schedule_of(0..60), most).unwrap();
+        assert_eq!((step.fragments.len(), step.indices, step.lost), (expected, expected / 2, 0));
+        owed -= expected;
+    }
+    assert_eq!(node.forward(), owed);
+}
+
+#[test]
 fn a_block_gives_ranges_in_an_open_slot_and_ends_the_owners_work_on_it() {
     let (mut node, sets) = (Node::new(), block(SLOT, &[SMALL; 2]));
     node.rig.send(&sets[1].fragments[..1]);

@@ -107,9 +107,13 @@ impl Steps {
     fn pass_on(&mut self, now: Instant) -> Option<()> {
         let (core, window) = (&self.core, self.core.window());
         let traffic = self.relay.traffic();
-        let sets = if self.relay.is_crowded() { 0 } else { self.pace.sets_due(traffic) };
+        let (due, wait) = if self.relay.is_crowded() {
+            (0, RELAY_WAIT)
+        } else {
+            (self.pace.fragments_due(traffic), self.pace.wait(traffic).min(RELAY_WAIT))
+        };
         let Forwarded { mut fragments, lost, indices, share_of_block } =
-            core.forwarder.step(&core.schedule(), sets)?;
+            core.forwarder.step(&core.schedule(), due)?;
         if let Some(first) = fragments.first() {
             self.pace.note_step(fragments.len() as u64, indices as u64, traffic);
             if first.key.slot < window.held_below.midpoint(window.tip) {
@@ -118,7 +122,7 @@ impl Steps {
         }
         let rate = window.slot_length.scale(FRAGMENTS_PER_S);
         let pause = Duration::from_secs(fragments.len() as u64) / rate as u32;
-        self.step_due = now + if sets > 0 { pause } else { RELAY_WAIT };
+        self.step_due = now + pause.max(wait);
         self.relay.counters().add(Counter::RelayDropped, lost);
         self.relay.pass_on(&mut fragments);
         Some(())

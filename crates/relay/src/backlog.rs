@@ -5,13 +5,12 @@
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use keelway_fragment::Shape;
 use keelway_peers::Upload;
 use keelway_types::Window;
 
 use crate::Relay;
 
-/// A step leaves at once, so it takes about this much of the upload at most.
+/// A step leaves at once, so it has about what the pace allows in this time.
 const BURST: Duration = Duration::from_millis(5);
 /// The rest of the upload is for what the relay does not see, such as repair.
 const MOST_FILL: f64 = 0.9;
@@ -72,15 +71,24 @@ pub struct BacklogPace {
 }
 
 impl BacklogPace {
-    /// How many sets may go now.
-    pub fn sets_due(&self, now: Traffic) -> usize {
+    /// The time until the next step is due, unless more traffic comes.
+    pub fn wait(&self, now: Traffic) -> Duration {
         let forwarded = self.fragments.max(now.forwarded - self.before.forwarded);
         let busy =
             now.each.mul_f64(forwarded as f64) + now.others.saturating_sub(self.before.others);
-        if now.at < self.latest.min(self.before.at + busy.div_f64(MOST_FILL)) {
+        self.latest.min(self.before.at + busy.div_f64(MOST_FILL)).saturating_sub(now.at)
+    }
+
+    /// How many fragments may go now.
+    pub fn fragments_due(&self, now: Traffic) -> usize {
+        if !self.wait(now).is_zero() {
             return 0;
         }
-        (BURST.div_duration_f64(now.each) as usize / Shape::STANDARD.total()).max(1)
+        let mut each = now.each;
+        if self.is_urgent {
+            each = each.min((self.latest - self.before.at) / self.fragments.max(1) as u32);
+        }
+        (BURST.div_duration_f64(each) as usize).max(1)
     }
 
     /// Call it before the relay gets these `fragments`, which are for so many data `indices`.
@@ -152,7 +160,7 @@ mod tests {
         let (mut pace, mut sent) = (BacklogPace::default(), 0);
         let mut now = Traffic { each: TICK / 100, ..Traffic::default() };
         for ms in 0..20_000 {
-            let fragments = 64 * pace.sets_due(now) as u64;
+            let fragments = pace.fragments_due(now) as u64;
             assert!(now.each * fragments as u32 <= BURST);
             if fragments > 0 {
                 pace.note_step(fragments, fragments / 2, now);
@@ -173,7 +181,7 @@ mod tests {
         let mut now = Traffic { each: Duration::from_secs(2) / 6400, ..Traffic::default() };
         while let Some((slot, indices)) = owed.first_mut() {
             let window = Window::around(1000 + age + now.at.as_millis() as u64 / 400);
-            if pace.sets_due(now) > 0 {
+            if pace.fragments_due(now) > 0 {
                 let is_early = now.at < pace.before.at + now.each * pace.fragments as u32;
                 hurried.extend(is_early.then_some(*slot));
                 *indices -= 32;
@@ -216,9 +224,25 @@ mod tests {
     }
 
     #[test]
+    fn a_step_has_what_the_pace_in_force_allows_in_a_burst() {
+        let (mut pace, mut now) =
+            (BacklogPace::default(), Traffic { each: TICK / 20, ..Traffic::default() });
+        pace.note_step(4, 2, now);
+        assert!((TICK / 5..TICK / 4).contains(&pace.wait(now)));
+        now.at += TICK;
+        assert_eq!(pace.fragments_due(now), 100);
+        // A block of 32,000 fragments must then go in 320 ms.
+        let window = Window::around(1000);
+        pace.meet_deadlines(&[(window.held_below, 16_000)], &window, 1.0 / 8000.0);
+        assert_eq!(pace.fragments_due(now), 500);
+        pace.end_backlog();
+        assert_eq!(pace.fragments_due(now), 100);
+    }
+
+    #[test]
     fn a_backlog_that_stays_on_this_machine_does_not_wait() {
         let (mut pace, now) = (BacklogPace::default(), Traffic::default());
         pace.note_step(1024, 512, now);
-        assert!(pace.sets_due(Traffic { others: Duration::from_secs(2), ..now }) > 16);
+        assert!(pace.fragments_due(Traffic { others: Duration::from_secs(2), ..now }) >= 17 * 64);
     }
 }

@@ -6,7 +6,7 @@ use std::net::SocketAddr;
 use borsh::{BorshDeserialize, BorshSerialize};
 use keelway_peers::Delegation;
 use keelway_peers::Message;
-use keelway_peers::net::{Appointment, Record, Succession};
+use keelway_peers::net::{Appointment, Record};
 use keelway_relay::Stripes;
 use keelway_types::{SlotChange, SlotLength, SlotTiming};
 
@@ -59,8 +59,6 @@ pub enum Ask {
         /// What to send there, if the callee would feed that key.
         beacon: Beacon,
     },
-    /// For its changes of key since it had one of these. It is a call of its own.
-    Succession(Vec<[u8; 32]>),
 }
 
 impl Ask {
@@ -110,8 +108,6 @@ pub enum Told {
     Trail(Trail),
     /// For [`Ask::Replacement`]. `None` if it knows of none, or does not tell this caller.
     Replacement(Option<Appointment>),
-    /// For [`Ask::Succession`].
-    Succession(Succession),
 }
 
 /// How to find an upstream again, once it has another address or key.
@@ -235,7 +231,7 @@ impl Message for Told {
             Self::Replacement(Some(Appointment::Itself(record))) => {
                 record.len() <= Record::MAX_BYTES
             }
-            Self::Leaders(_) | Self::Way(_) | Self::Replacement(_) | Self::Succession(_) => true,
+            Self::Leaders(_) | Self::Way(_) | Self::Replacement(_) => true,
         }
     }
 }

@@ -18,7 +18,7 @@ use keelway_pool::Task;
 const FILE_NAME: &str = "addresses";
 /// Many members may move at once, and one may never stop.
 const WRITE_AFTER: Duration = Duration::from_millis(200);
-pub const RETRY_AFTER: Duration = Duration::from_secs(5);
+const RETRY_AFTER: Duration = Duration::from_secs(5);
 /// More than the longest list needs.
 const MOST_BYTES: u64 = 24 << 20;
 

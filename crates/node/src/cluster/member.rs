@@ -15,7 +15,6 @@ use super::last_seen::{self, LastSeenFile};
 use super::peering::{NO_TIP, endpoint};
 use super::records::{self, RecordsFile};
 use super::stakes::Around;
-use super::succession::SuccessionFile;
 use super::takeover::{Receipt, Record, TakeoverFile};
 use crate::core::Core;
 use crate::reload::is_read_once;
@@ -31,7 +30,6 @@ pub struct Member {
     stored_identity: Option<PublicKey>,
     has_taken_over: Notify,
     last_seen: LastSeenFile,
-    succession: SuccessionFile,
     _records: RecordsFile,
 }
 
@@ -99,7 +97,6 @@ impl Member {
         let last_seen = LastSeenFile::new(core.folder.disk.clone(), directory.clone());
         let member = Self {
             _records: RecordsFile::new(core.folder.disk.clone(), directory.clone()),
-            succession: SuccessionFile::open(core.folder.disk.clone(), directory.clone()),
             directory,
             delegation,
             takeover,
@@ -139,17 +136,7 @@ impl Member {
         let key = (signer.public(), seed);
         self.delegation.check_takeover(key.0, core, &self.directory)?;
         let endpoint = self.delegation.apply(endpoint(core, signer));
-        let take_over = || {
-            let (before, next) = (self.directory.endpoint(), endpoint.identity());
-            let number = self.directory.take_over(endpoint).map_err(in_list(&core.settings))?;
-            // The member's key must not vouch for that of a spare, whose observers should find the member.
-            if number > 0 {
-                self.directory
-                    .set_succession(self.directory.succession().followed_by(&before, next));
-                self.succession.note_change();
-            }
-            Ok(number)
-        };
+        let take_over = || self.directory.take_over(endpoint).map_err(in_list(&core.settings));
         self.takeover.store(key, take_over).inspect(|_| self.has_taken_over.notify_one())
     }
 

@@ -10,7 +10,6 @@ mod peering;
 mod records;
 mod relay;
 mod stakes;
-mod succession;
 mod takeover;
 mod tickets;
 

@@ -27,20 +27,9 @@ pub(super) struct Call {
     receiver: Receiver<Told>,
 }
 
-#[derive(Debug, thiserror::Error)]
-#[error("it has the identity {key}, not {wanted}")]
-struct OtherKey {
-    key: PublicKey,
-    wanted: PublicKey,
-}
-
 /// Asks an upstream what chain it is on. The `endpoint`'s own chain version plays no part.
 pub async fn ask_chain(endpoint: &Endpoint, upstream: Upstream) -> io::Result<Welcome> {
-    let (address, keys) = (upstream.address, upstream.key.as_slice());
-    let mut call = match Call::open(endpoint, address, keys).await {
-        Ok(call) => call,
-        Err(failure) => Call::open_to_successor(endpoint, address, (keys, None), failure).await?,
-    };
+    let mut call = Call::open(endpoint, upstream.address, upstream.key.as_slice()).await?;
     welcome_in(call.ask(&Ask::Follow(Follow::default())).await?)
 }
 
@@ -71,29 +60,11 @@ impl Call {
         let (delegation, version) = (connection.delegation(), connection.version);
         let (key, (sender, receiver)) = (connection.key, connection.split());
         match keys.first().filter(|_| !keys.contains(&key)) {
-            Some(&wanted) => Err(io::Error::other(OtherKey { key, wanted })),
+            Some(wanted) => {
+                Err(io::Error::other(format!("it has the identity {key}, not {wanted}")))
+            }
             None => Ok(Self { key, delegation, address, version, sender, receiver }),
         }
-    }
-
-    /// Goes on after a `failure` of [`Self::open`], if the callee shows that one of `keys` has named the key that
-    /// it has now. A first start knows no `chain` yet.
-    pub async fn open_to_successor(
-        endpoint: &Endpoint,
-        address: SocketAddr,
-        (keys, chain): (&[PublicKey], Option<u16>),
-        failure: io::Error,
-    ) -> io::Result<Self> {
-        let ask = Ask::Succession(keys.iter().map(|it| it.0).collect());
-        if failure.get_ref().is_some_and(|it| it.is::<OtherKey>())
-            && let Ok(mut call) = Self::open(endpoint, address, &[]).await
-            && call.knows(&ask)
-            && let Ok(Told::Succession(succession)) = call.ask(&ask).await
-            && succession.leads(chain, keys, call.key)
-        {
-            return Self::open(endpoint, address, &[call.key]).await;
-        }
-        Err(failure)
     }
 
     /// Whether the upstream's release knows that question.

@@ -78,10 +78,6 @@ impl<H: Host> ObserverDesk for Desk<H> {
                     };
                     return sender.send(&Told::Replacement(word)).await.map(drop);
                 }
-                Ask::Succession(keys) => {
-                    let told = Told::Succession(self.directory.succession().since(&keys));
-                    return sender.send(&told).await.map(drop);
-                }
                 Ask::Seek { keys, port, token } => {
                     self.pass_on(&keys, (key, SocketAddr::new(ip, port)), token);
                     return sender.send(&Told::Way(None)).await.map(drop);

@@ -1,7 +1,7 @@
 //! Follows an upstream that is named with its key to a new address or a new key.
 //!
 //! Only the upstream itself can name a further key, on a connection on which it has proved one that was
-//! trusted before, or by that one's signature. Anyone may name an address, since the key must be proved there.
+//! trusted before. Anyone may name an address, since the key must be proved there.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
@@ -53,13 +53,8 @@ struct Named {
 
 impl Named {
     fn keys(&self) -> Vec<PublicKey> {
-        let told = self.latest_keys().into_iter().skip(1);
+        let told = self.trail.keys.iter().copied().map(PublicKey);
         self.present.key.into_iter().chain(self.named.key).chain(told).collect()
-    }
-
-    /// The named key's signature could lead to a key that has been given up since.
-    fn latest_keys(&self) -> Vec<PublicKey> {
-        self.present.key.into_iter().chain(self.trail.keys.iter().copied().map(PublicKey)).collect()
     }
 
     fn shunned(&mut self) -> Vec<SocketAddr> {
@@ -188,10 +183,10 @@ impl Whereabouts {
                 return Ok(call);
             }
         }
-        let Some(failure) = failure else { return call_last().await };
-        let latest = self.with(upstream, |it| it.latest_keys()).unwrap_or_default();
-        let trusted = (&latest[..], Some(endpoint.chain_version()));
-        self.hold(upstream, Call::open_to_successor(endpoint, *last, trusted, failure).await?)
+        match failure {
+            Some(failure) => Err(failure),
+            None => call_last().await,
+        }
     }
 
     /// One round of calls to wherever else `upstream` may be.

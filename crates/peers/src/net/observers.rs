@@ -10,7 +10,7 @@ use futures_util::future::BoxFuture;
 use keelway_signature::PublicKey;
 
 use super::followers::Holder;
-use super::{Connection, Directory, Membership, Role, Succession};
+use super::{Connection, Directory, Membership, Role};
 use crate::{Peer, PeerList, Upload};
 
 /// Takes the connections of [`Protocol::Upstream`](super::Protocol::Upstream).
@@ -29,7 +29,6 @@ pub(super) struct Outsiders {
     nearest: Vec<SocketAddr>,
     observers: BTreeSet<PublicKey>,
     is_orphaned: bool,
-    succession: Succession,
     desk: Option<Weak<dyn ObserverDesk>>,
 }
 
@@ -139,16 +138,6 @@ impl Directory {
                 .chain(state.relatives().map(|it| it.address))
                 .collect(),
         )
-    }
-
-    /// The node's last changes of key.
-    pub fn succession(&self) -> Succession {
-        self.state().outsiders.succession.clone()
-    }
-
-    /// See [`Self::succession`].
-    pub fn set_succession(&self, succession: Succession) {
-        self.state().outsiders.succession = succession;
     }
 
     /// Without a desk, observers are hung up on.

@@ -168,11 +168,6 @@ impl Endpoint {
         Self::speaking(PROTOCOL_VERSIONS, signer, chain_version)
     }
 
-    /// The version of its chain.
-    pub fn chain_version(&self) -> u16 {
-        self.chain_version
-    }
-
     /// Like [`Self::new`], but its handshakes name these `versions` of the peer protocol.
     pub fn speaking(
         versions: RangeInclusive<u16>,

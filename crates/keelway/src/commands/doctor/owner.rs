@@ -13,11 +13,10 @@ use crate::commands::findings::Finding;
 use crate::commands::quoted;
 
 /// The data folder itself, and the node's files at its top.
-const AT_THE_TOP: [&str; 10] = [
+const AT_THE_TOP: [&str; 9] = [
     "",
     "takeover",
     "addresses",
-    "succession",
     "relayed",
     "host-pace",
     "unread",

@@ -5,7 +5,7 @@ control=1: the data folder's disk keeps its room.
 
 import shutil
 
-from rigs.basics import CONTROL, until
+from rigs.basics import CONTROL, now, until
 from rigs.cluster import Consumer, Node, main
 from rigs.commands import run, served, warnings
 from rigs.disks import fill_disk, give_disk
@@ -25,7 +25,9 @@ async def case(net):
         return shutil.disk_usage(log).used >> 20
 
     # `lead` skips no slot, so it would fall out of the window on a busy machine.
+    deadline = now() + 120
     while mib() < 28:
+        assert now() < deadline, f"the log has only {mib()} MiB"
         await net.at(slot := net.tip() + 1)
         for one in net.block(slot, sets=8, k=32).sets:
             await node.submit(one.fragments)

@@ -1,21 +1,22 @@
 # 5507: an observer that misses its upstream's rotation gets no block again
 
-Status: fixed
+Status: open
 
 Found by a model testing the operator's tools.
 
-**How it showed.** Without a peer list, an observer restarted or was cut off while its upstream ran `set-identity`. It then refused the new key for ever.
+**How it shows.** Without a peer list, an observer restarts or is cut off while its upstream runs `set-identity`. It then refuses the new key until its operator corrects `upstream`.
 
-**Cause.** Only the old key can name a further one, and it did so only on a connection that was open at the switch.
+**Cause.** Only the old key can name a further one, and it does so only on a connection that is open at the switch.
 
-**Fix.** At a switch to a member's key, the old key signs the new one. The node keeps the last eight of those in the file `succession`. An observer that finds another key at its upstream's last address, and the old key nowhere else, asks for them in a call of its own.
+**What we tried.** At a switch to a member's key, the old key signed the new one, and the node kept the last eight such signatures in a file. An observer that found another key at its upstream's last address asked for them, and followed if they led there from a key that it last knew. That passed `observer_misses_rotation.py`. The code is in "Drop outdated stored keys, sign a node's next key, and trim only for the log's disk", and "Take out the signed changes of key, which could be replayed" removed it.
 
-**Why it is safe.** Whoever has the old key could name a further one before, too. A delegate signs none, because of [bug 975](975-delegate-names-a-further-key.md). A node that gives the member's key back signs none, so that observers go on looking for the member. The signatures count only from the keys that the observer last knew, so they don't bring back one that it has left behind.
+**Why it failed.**
 
-**Cost.** `set-identity` takes one more signature and a small write in the background. An observer makes one more call each time that it meets a wrong key. One with an empty folder trusts every key in the chain, as it does the named one, so a leaked key still calls for a new `upstream`.
+- A signature had no date, and nothing could revoke it. So a key that had been given up could be trusted again, and the observer emitted forged blocks: [bug 5511](5511-observer-trusts-key-given-up.md). That is worse than an observer that stops.
+- Only the node that switched had the signatures, and only the last address was asked. An observer still missed a rotation that followed a failover, or whose signature a full disk had lost.
 
-**What is left.** Only the node that switched has the signatures. If it loses its folder, or ran an older release, or got its new key only by a restart, the observer's operator must correct `upstream`. `status` now names that check.
+We also first checked each signature under the observer's chain version, which one with an empty folder does not know yet. `wipe=1` showed that.
 
-**What failed.** We first checked each signature under the observer's chain version, which one with an empty folder does not know yet. `wipe=1` showed that.
+**What a fix needs.** The observer must be able to tell that a change of key is the latest. Numbering the changes would do for one that saw the later change, but not for one that was away or has lost its folder. None of that was built.
 
-**Tests.** Those of `succession.rs` in `keelway-peers`, and `observer_misses_rotation.py`.
+**Tests.** `observer_misses_rotation.py`, and `observer_misses_rotation_still.py` for a rotation after a failover.

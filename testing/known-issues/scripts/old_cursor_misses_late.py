@@ -5,12 +5,14 @@ moves to node b, which gets that slot's block only now.
 Exit 1 if no `late` comes for it. In the control, a runs this build from the start.
 """
 
-import os
 import signal
 
 from rigs.basics import CONTROL, until
+from rigs.builds import release
 from rigs.chains import TINY, chain, leaders, send, send_next
 from rigs.cluster import Consumer, Node, light, main, short
+
+OLD = None if CONTROL else release("0.5.0")
 
 
 async def case(net):
@@ -20,7 +22,7 @@ async def case(net):
     await net.start([b])
     await send_next(net, [b], 2, **TINY)
     await net.at((old := net.head).slot + 12)
-    await a.start(None if CONTROL else os.environ["KEELWAY_0_5"])
+    await a.start(OLD)
     assert await until(a.ready, 30)
     log_a, log_b = Consumer(a), Consumer(b)
     await send_next(net, both, 3, **TINY)

@@ -10,7 +10,7 @@ use keelway_proto::{
     self as proto, BlockName, FollowBatch, FollowKind, Inventory, MOST_ENTRIES, Range, ReadMark,
     Refusal,
 };
-use keelway_types::{Event, Record, decode_fragments};
+use keelway_types::{Event, Record, SlotSet, decode_fragments};
 
 use super::backlog::{Backlog, OldRead};
 use super::gate::{Fit, Gate};
@@ -32,8 +32,10 @@ pub struct Following {
     gate: Gate,
     backlog: Backlog,
     lowest_slot: u64,
-    /// The call has no use for what the log held of lower slots when it began, and has met no range of one since.
+    /// The call has no use for what the log held of lower slots when it began.
     old_from: u64,
+    /// The lower slots of which the log has got more since.
+    grown: SlotSet,
     /// The tip when a live call began, until the first range shows whether the chain was there.
     unproven_tip: Option<u64>,
     /// The next record to read.
@@ -85,6 +87,7 @@ impl Following {
             archive,
             lowest_slot,
             old_from: 0,
+            grown: SlotSet::default(),
             unproven_tip: None,
             owes_batch: true,
             progress: (u64::MAX, 0),
@@ -246,7 +249,7 @@ impl Following {
         }
         let edition = self.archive.edition();
         if std::mem::replace(&mut self.edition, edition) != edition {
-            self.backlog.add_all_from(self.lowest_slot.max(self.old_from));
+            self.begin_backlog_anew();
         }
         for _ in 0..LISTINGS_PER_POLL {
             match self.read_listing(log, now) {
@@ -271,8 +274,19 @@ impl Following {
     fn leave_to_backlog(&mut self, fault: Fault) -> Result<(), Fault> {
         tolerate_loss(fault)?;
         self.news_from = self.archive.reader().end();
-        self.backlog.add_all_from(self.lowest_slot.max(self.old_from));
+        self.begin_backlog_anew();
         Ok(())
+    }
+
+    fn begin_backlog_anew(&mut self) {
+        self.backlog.add_all_from(self.lowest_slot.max(self.old_from));
+        self.grown.runs().flatten().for_each(|slot| self.backlog.add_old(slot));
+    }
+
+    fn note_growth(&mut self, slot: u64) {
+        if (self.lowest_slot..self.old_from).contains(&slot) {
+            self.grown.insert(slot);
+        }
     }
 
     fn note_move(&mut self) {
@@ -317,7 +331,7 @@ impl Following {
             return Ok(true);
         };
         self.settle_start(slot);
-        self.old_from = self.old_from.min(slot);
+        self.note_growth(slot);
         match self.gate.fit_of(slot, start..end, &root, &chained_root) {
             _ if !self.gate.lacks_version(slot, None) => {}
             Fit::Behind => {}
@@ -354,6 +368,9 @@ impl Following {
             let is_news = entry.position >= self.news_from
                 || matches!(event, Event::Drop { .. } | Event::Overload { .. });
             if is_news && event.slot().is_none_or(|slot| slot >= self.lowest_slot) {
+                if let Event::Range { slot, .. } | Event::Late { slot, .. } = event {
+                    self.note_growth(slot);
+                }
                 self.take(log, entry.position, event, now)?;
             }
             self.progress = (seq + 1, unix_us);

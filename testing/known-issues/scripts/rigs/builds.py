@@ -60,7 +60,7 @@ if __name__ == "__main__":
         CHECKOUT / "crates/keelway/examples/lead.rs",
     ]
     print(
-        *map(release, [LAST_RELEASE, "6c29d806", "0.3.0", "0.2.0"]),
+        *map(release, [LAST_RELEASE, "6c29d806", "0.5.0", "0.3.0", "0.2.0"]),
         *map(program, sources),
         sep="\n",
     )

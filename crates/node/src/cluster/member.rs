@@ -145,7 +145,7 @@ impl Member {
     pub async fn watch_stored_key(&self, core: &Core) {
         let directory = &self.directory;
         while self.stored_identity == Some(directory.identity()) && self.takeover.count() == 0 {
-            let is_served = core.readiness.lock().verdict().is_ok();
+            let is_served = core.readiness.lock().peers.is_ok();
             self.takeover.unless_switched(|configured| {
                 let own = self.delegation.identity_of(configured.public());
                 // With a member's key, the switch would be a takeover.

@@ -52,10 +52,14 @@ impl HeldDelegation {
         *self.filed.lock() = delegation;
     }
 
+    pub fn filed(&self) -> Option<Delegation> {
+        *self.filed.lock()
+    }
+
     /// Whether `key` acts for a member now, but would not after a restart.
     pub fn is_unfiled(&self, key: PublicKey) -> bool {
         let parties = |it: Delegation| (it.identity, it.delegate);
-        self.to(key).is_some_and(|it| self.filed.lock().map(parties) != Some(parties(it)))
+        self.to(key).is_some_and(|it| self.filed().map(parties) != Some(parties(it)))
     }
 
     /// The delegation, if it is to `key`.

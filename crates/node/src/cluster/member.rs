@@ -142,14 +142,17 @@ impl Member {
 
     /// A start judges the key in the data folder by stakes that are as old as that folder. If later ones show
     /// it to be no member's, and the node is not served, this goes back to the configured key, as a restart would.
+    /// Only a primary with stake shows that the key was retired. Otherwise its own stake may come back.
     pub async fn watch_stored_key(&self, core: &Core) {
         let directory = &self.directory;
         while self.stored_identity == Some(directory.identity()) && self.takeover.count() == 0 {
             let is_served = core.readiness.lock().peers.is_ok();
+            let follows_stake = !self.place(core.window().tip).lacks_stake;
             self.takeover.unless_switched(|configured| {
                 let own = self.delegation.identity_of(configured.public());
                 // With a member's key, the switch would be a takeover.
                 if !is_served
+                    && follows_stake
                     && directory.has_unlisted_key()
                     && !directory.may_be_member(&own)
                     && directory
@@ -187,6 +190,8 @@ impl Member {
             Some(
                 "a restart would undo its takeover, since the config has no `delegation` to that key",
             )
+        } else if self.delegation.filed().is_some_and(|it| self.takeover.is_ended_by(&it)) {
+            Some("a restart would undo its takeover, since the config's `delegation` is later")
         } else {
             None
         }

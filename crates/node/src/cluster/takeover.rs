@@ -85,17 +85,20 @@ impl Record {
     /// Drops the validator's key if that has signed `delegation` since, as a start with the key would end the
     /// delegation. The delegate inherits the takeover. A later takeover has ended the delegation itself.
     pub fn under(self, delegation: &Delegation, configured: &dyn Signer) -> Self {
-        let is_outdated = |it: &Takeover| {
-            it.has_key()
-                && it.identity == delegation.identity
-                && it.identity != configured.public()
-                && it.number <= delegation.issued_unix_ms
-        };
-        let Some(old) = self.takeover().filter(is_outdated) else { return self };
+        let Some(old) = self.outdated_by(delegation, configured) else { return self };
         tracing::info!(identity = %old.identity, "dropping the key that it took over, since that has a delegate now");
         Self::Takeover(match delegation.delegate == configured.public() {
             true => Takeover::new(delegation.delegate, old.number, None, configured),
             false => old.given_up(),
+        })
+    }
+
+    fn outdated_by(self, delegation: &Delegation, configured: &dyn Signer) -> Option<Takeover> {
+        self.takeover().filter(|it| {
+            it.has_key()
+                && it.identity == delegation.identity
+                && it.identity != configured.public()
+                && it.number <= delegation.issued_unix_ms
         })
     }
 
@@ -231,6 +234,13 @@ impl TakeoverFile {
         contents.record.takeover().is_some_and(|it| it.has_key())
             || contents.fresh_seed.is_some()
             || contents.former_seal.is_some()
+    }
+
+    /// Whether a start with `delegation` would give the takeover up. See [`Record::under`].
+    pub fn is_ended_by(&self, delegation: &Delegation) -> bool {
+        let contents = self.contents.lock();
+        delegation.delegate != contents.configured.public()
+            && contents.record.outdated_by(delegation, &*contents.configured).is_some()
     }
 
     /// Whether this run has had a takeover, and the file is behind.

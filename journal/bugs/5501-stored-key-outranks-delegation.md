@@ -12,7 +12,7 @@ Found by a model testing the operator's tools.
 
 **Not chosen.** To erase the key whenever there is such a delegation is simpler. But `set-identity` with the validator's key ends the delegation on purpose, and a restart would then go back to one that peers refuse. So the two times decide, as they do at the peers.
 
-**Cost.** It trusts the clocks. If the signing machine's is so slow that the delegation seems older than the takeover, the key stays. Peers take such a delegation for replaced anyway.
+**Cost.** It trusts the clocks. If the signing machine's is so slow that the delegation seems older than the takeover, the key stays. Peers take such a delegation for replaced anyway. A spare that is still the member loses its place too: bugs [5512](5512-safe-restart-loses-takeover.md) and [5513](5513-later-delegation-undoes-takeover.md).
 
 **Tests.** `only_a_later_delegation_by_the_stored_key_ends_it`, `restored_spare_ends_delegation.py`, `returning_spare_ends_delegation.py` and `takeover_outranks_delegation.py`. The last one's `back=1` guards against the simpler rule.
 

@@ -8,7 +8,9 @@ use bytes::{Buf, Bytes, BytesMut};
 use futures_util::future::BoxFuture;
 use http_body_util::{BodyExt, Full};
 use hyper::{Request, Response};
-use keelway_proto::{LARGEST_MESSAGE_BYTES, PREFIX_BYTES, Refusal, keelway_server};
+use keelway_proto::{
+    LARGEST_MESSAGE_BYTES, MOST_TIME_PER_BYTE, PREFIX_BYTES, Refusal, keelway_server,
+};
 use tokio::time::{Instant, timeout_at};
 use tonic::body::Body;
 use tonic::service::Routes;
@@ -33,8 +35,6 @@ const MOST_REQUEST_BYTES: usize = 16 << 20;
 const SMALL_REQUEST_BYTES: usize = 4 << 10;
 /// How far a request may fall behind the least rate. One that never ends would hold its bytes for ever.
 pub(crate) const REQUEST_TIME: Duration = Duration::from_secs(10);
-/// The least rate is 32 kbit/s.
-const TIME_PER_BYTE: Duration = Duration::from_micros(250);
 
 pub(crate) type Answer = BoxFuture<'static, Result<Response<Body>, Refusal>>;
 
@@ -171,7 +171,7 @@ async fn read_whole(body: RequestBody, permit: &mut Permit) -> Result<Bytes, Ref
     while let Some(frame) = timeout_at(deadline, body.frame()).await.map_err(late)? {
         let frame = frame.map_err(|error| Refusal::Invalid(error.to_string()))?;
         if let (Ok(so_far), Some(data)) = (&mut whole, frame.data_ref()) {
-            let earned = TIME_PER_BYTE * data.len() as u32;
+            let earned = MOST_TIME_PER_BYTE * data.len() as u32;
             deadline = (deadline + earned).min(Instant::now() + REQUEST_TIME);
             whole = append(so_far, data, permit).map(|()| std::mem::take(so_far));
         }

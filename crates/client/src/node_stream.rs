@@ -1,11 +1,14 @@
 //! The batches of whichever node answers, from one connection after another.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
 use futures_util::FutureExt;
 use futures_util::future::{BoxFuture, OptionFuture, Shared};
-use keelway_proto::{EventBatch, FilledBlock, Start, SubscribeRequest, encode_message};
+use keelway_proto::{
+    EventBatch, FilledBlock, MOST_TIME_PER_BYTE, Start, SubscribeRequest, encode_message,
+};
 use tokio::time::{Instant, timeout_at};
 
 use crate::batches::Batches;
@@ -77,6 +80,8 @@ pub(crate) struct NodeStream<C> {
     pub on_wait: Box<dyn FnMut(&Error) + Send>,
     /// Kept here, since a fill's work may interrupt the wait for it.
     opening: Option<BoxFuture<'static, Result<Batches, Error>>>,
+    /// The time that its request would take on the slowest link that a node accepts.
+    sending: Range<Instant>,
     batches: Option<Batches>,
     is_new_connection: bool,
     /// When the present wait counts as silence.
@@ -106,6 +111,7 @@ impl<C: Call> NodeStream<C> {
             call,
             on_wait,
             opening,
+            sending: Instant::now()..Instant::now(),
             batches,
             is_new_connection,
             silent_at,
@@ -129,8 +135,7 @@ impl<C: Call> NodeStream<C> {
                 biased;
                 received = self.receive_in_time() => received,
                 Some((place, why)) = better_node => {
-                    // A batch that fills a slow link also holds up the node's status.
-                    if self.last_progress().is_some_and(|at| at.elapsed() < self.patience()) {
+                    if self.may_fill_link() {
                         self.better_node = None;
                         continue;
                     }
@@ -196,7 +201,17 @@ impl<C: Call> NodeStream<C> {
 
     fn patience(&self) -> Duration {
         let rounds = self.trouble.silences / (1 + self.client.fallbacks.len() as u32);
-        FIRST_PATIENCE.saturating_mul(2u32.saturating_pow(rounds)).min(MOST_PATIENCE)
+        let most = match self.batches {
+            None => MOST_PATIENCE.max(self.sending.end - self.sending.start),
+            Some(_) => MOST_PATIENCE,
+        };
+        FIRST_PATIENCE.saturating_mul(2u32.saturating_pow(rounds)).min(most)
+    }
+
+    /// A request or a batch that fills a slow link also holds up the node's status.
+    fn may_fill_link(&self) -> bool {
+        self.opening.is_some() && self.sending.contains(&Instant::now())
+            || self.last_progress().is_some_and(|at| at.elapsed() < self.patience())
     }
 
     fn last_progress(&self) -> Option<Instant> {
@@ -227,8 +242,9 @@ impl<C: Call> NodeStream<C> {
             Some(batches) => batches,
             none => {
                 let opening = self.opening.get_or_insert_with(|| {
-                    open(self.client.clone(), C::METHOD, self.call.request(), self.trouble.pause)
-                        .boxed()
+                    let (request, now) = (self.call.request(), Instant::now());
+                    self.sending = now..now + MOST_TIME_PER_BYTE * request.len() as u32;
+                    open(self.client.clone(), C::METHOD, request, self.trouble.pause).boxed()
                 });
                 let opened = opening.await;
                 (self.opening, self.is_new_connection) = (None, true);

@@ -47,6 +47,8 @@ pub const CHAIN_HEADER: &str = "keelway-chain";
 pub const PREFIX_BYTES: usize = 5;
 /// The default limit of stock clients, which the node keeps to as well.
 pub const LARGEST_MESSAGE_BYTES: usize = 4 << 20;
+/// A request must keep up with 32 kbit/s.
+pub const MOST_TIME_PER_BYTE: std::time::Duration = std::time::Duration::from_micros(250);
 /// The most fragments in one request: more than fit, unless they are too short to be fragments.
 pub const MOST_FRAGMENTS: usize = 4096;
 /// The most runs in the `again` of a [`HistoryRequest`].

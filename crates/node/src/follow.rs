@@ -35,18 +35,22 @@ pub fn check_caught_up(node: &NodeHandle) -> Result<(), Refusal> {
 /// Returns the block only if the log can't take it, or has no room for it. Otherwise it has the block logged, so that
 /// the follower gets it from there once it is durable.
 pub async fn find_ancestor(node: NodeHandle, block: BlockName) -> Option<WaitingBlock> {
-    let CannotLog = log_ancestor(&node, block).await?;
+    let CannotLog = log_ancestor(&node, block, room::for_ancestors).await?;
     search(&node, block).await
 }
 
 /// The log can't take the block, or has no room for it.
 pub struct CannotLog;
 
-/// Looks once for the block, and logs it if it is found.
-pub async fn log_ancestor(node: &NodeHandle, (slot, id): BlockName) -> Option<CannotLog> {
+/// Looks once for the block, and logs it if it is found. `open_room` bounds a block that repair could log too.
+pub async fn log_ancestor(
+    node: &NodeHandle,
+    (slot, id): BlockName,
+    open_room: fn(&Core) -> u64,
+) -> Option<CannotLog> {
     let way = way_into_log(node, (slot, id)).await?;
     let has_room = |bytes| match way {
-        Way::Open => room::for_ancestors(&node.core).is_none_or(|room| bytes < room),
+        Way::Open => bytes < open_room(&node.core),
         Way::PastRepair => bytes < room::past_repair(&node.core),
         Way::Shut => false,
     };

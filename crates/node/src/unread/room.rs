@@ -39,9 +39,9 @@ pub fn for_catching_up(core: &Core) -> Option<u64> {
 }
 
 /// An ancestor without room is given unlogged, which delays nobody. So a connected consumer is always spared.
-pub fn for_ancestors(core: &Core) -> Option<u64> {
+pub fn for_ancestors(core: &Core) -> u64 {
     let reading = || core.feed.places().oldest_reading(core.reader.segments().start);
-    for_catching_up(core).or_else(|| Some(before(core, reading()?)))
+    for_catching_up(core).or_else(|| Some(before(core, reading()?))).unwrap_or(u64::MAX)
 }
 
 /// For ancestors that catching up has left alone. Each consumer's place is spared, also if it is away, and so

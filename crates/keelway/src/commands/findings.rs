@@ -122,10 +122,22 @@ pub fn delegation_of(status: &keelway_node::NodeStatus) -> Option<Finding> {
 pub fn not_joined(status: &keelway_node::NodeStatus) -> Option<Finding> {
     let why = status.not_ready_reason.strip_prefix(keelway_node::NOT_JOINED)?;
     let fix = "it goes on trying; it needs stake for its key, the present epoch, and a running entrypoint with an open TCP port";
-    Some(Finding::fail("not_joined", why, if is_observer(status) { UPSTREAM_FIX } else { fix }))
+    Some(Finding::fail(
+        "not_joined",
+        why,
+        if is_observer(status) { upstream_fix(status) } else { fix },
+    ))
 }
 
-pub const UPSTREAM_FIX: &str = "the node goes on trying; an upstream must have the key that `upstream` names, be ready and have a place free in `observers`, and this node's UDP port must be open";
+pub fn upstream_fix(status: &keelway_node::NodeStatus) -> &'static str {
+    let troubles = || status.upstreams.iter().map(|it| &it.trouble);
+    // While one upstream serves this chain, the log is of use.
+    if troubles().any(|it| it.contains("another chain")) && !troubles().any(String::is_empty) {
+        "if the chain has restarted, wait until the upstream is on the new one, stop this node and run `keelway log reset`; if not, check `upstream` and its release"
+    } else {
+        "the node goes on trying; an upstream must have the key that `upstream` names, be ready and have a place free in `observers`, and this node's UDP port must be open"
+    }
+}
 
 pub fn is_observer(status: &keelway_node::NodeStatus) -> bool {
     status.observing.is_some_and(|it| it.is_observer)

@@ -48,7 +48,7 @@ fn of_the_node(interval: &Interval) -> Vec<Finding> {
     }
     if tip == 0 && status.observing.is_some_and(|it| it.tip_from_upstream) {
         let detail = "no upstream with a key has given a tip, so no slot is taken";
-        return vec![Finding::fail("no_tip", detail, findings::UPSTREAM_FIX)];
+        return vec![Finding::fail("no_tip", detail, findings::upstream_fix(status))];
     }
     if tip == 0 && status.window.unwrap_or_default().tip_from_host {
         // All else that looks wrong follows from this.
@@ -105,7 +105,7 @@ fn not_ready(status: &NodeStatus) -> Option<Finding> {
     let fix = if status.not_ready_reason.contains("no longer leads") {
         "have the service start after the mount, with RequiresMountsFor"
     } else if findings::is_observer(status) {
-        findings::UPSTREAM_FIX
+        findings::upstream_fix(status)
     } else if is_spare(status) {
         "check that the primary runs and has this key in `spares`; if it is dead, run `keelway set-identity --force`"
     } else {

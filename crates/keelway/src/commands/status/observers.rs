@@ -6,7 +6,7 @@ use keelway_client::NodeStatus;
 use keelway_client::proto::{ObserverStatus, UpstreamStatus};
 
 use super::interval::Interval;
-use crate::commands::findings::{Finding, UPSTREAM_FIX, is_observer};
+use crate::commands::findings::{Finding, is_observer, upstream_fix};
 use crate::commands::units::span;
 
 /// `--json` has them all.
@@ -46,7 +46,11 @@ fn observer(it: &ObserverStatus) -> String {
 pub fn findings(interval: &Interval) -> impl Iterator<Item = Finding> {
     let troubled = interval.after.upstreams.iter().filter(|it| !it.trouble.is_empty());
     let troubles = troubled.map(|it| {
-        Finding::warn("upstream_trouble", format!("{}: {}", it.address, it.trouble), UPSTREAM_FIX)
+        Finding::warn(
+            "upstream_trouble",
+            format!("{}: {}", it.address, it.trouble),
+            upstream_fix(&interval.after),
+        )
     });
     let dropped = interval.rise(|it: &NodeStatus| it.observing.unwrap_or_default().dropped);
     let detail = format!("{dropped} packets/s for observers are left to their repair");

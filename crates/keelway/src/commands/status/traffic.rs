@@ -12,7 +12,7 @@ use keelway_node::paced_timing;
 use super::interval::{
     Interval, age, is_silent, is_spare, lacks_stake, pace, packets, repaired, sum,
 };
-use crate::commands::findings::{Finding, UPSTREAM_FIX, is_observer};
+use crate::commands::findings::{Finding, is_observer, upstream_fix};
 use crate::commands::units::span;
 
 /// A block is recent for this long, or for the slots of three absent leaders if those take longer.
@@ -200,9 +200,11 @@ fn idle(status: &NodeStatus) -> Finding {
         None => "no block since the start".into(),
     };
     match &status.peers {
-        Some(peers) if is_observer(status) && peers.connected == 0 => {
-            Finding::fail("cut_off", format!("{since}, and no upstream answers"), UPSTREAM_FIX)
-        }
+        Some(peers) if is_observer(status) && peers.connected == 0 => Finding::fail(
+            "cut_off",
+            format!("{since}, and no upstream answers"),
+            upstream_fix(status),
+        ),
         Some(_) if is_observer(status) => {
             Finding::ok("idle_chain", format!("{since}, and its upstreams have nothing new either"))
         }

@@ -26,10 +26,6 @@ pub(crate) struct Batches {
 }
 
 impl Batches {
-    pub async fn open(address: &Address, method: &str, request: Bytes) -> Result<Self, Error> {
-        Self::open_on(Connection::open(address).await?, address, method, request).await
-    }
-
     pub async fn open_on(
         mut connection: Connection,
         address: &Address,

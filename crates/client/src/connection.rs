@@ -10,6 +10,7 @@ use std::task::{Context, Poll, Waker, ready};
 use bytes::Bytes;
 use futures_util::FutureExt;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::sync::watch;
 use tokio::time::Instant;
 
 use crate::address::{Address, Stream};
@@ -28,15 +29,18 @@ pub(crate) struct Connection {
     pub last_read: Option<Instant>,
 }
 
+/// When a socket last took bytes.
+pub(crate) type LastWrite = watch::Sender<Option<Instant>>;
+
 impl Connection {
-    pub async fn open(address: &Address) -> Result<Self, Error> {
+    pub async fn open(address: &Address, last_write: LastWrite) -> Result<Self, Error> {
         let stream = address.connect().await?;
         let has_read = Arc::new(AtomicBool::new(false));
         let (calls, mut http2) = h2::client::Builder::new()
             .initial_window_size(RECEIVE_WINDOW_BYTES)
             .initial_connection_window_size(RECEIVE_WINDOW_BYTES)
             .max_frame_size(LARGEST_FRAME_BYTES)
-            .handshake(Socket { stream, has_read: has_read.clone() })
+            .handshake(Socket { stream, has_read: has_read.clone(), last_write })
             .await
             .map_err(disconnected)?;
         let keep_alive = http2.ping_pong().filter(|_| address.is_remote()).map(KeepAlive::new);
@@ -85,6 +89,14 @@ impl Connection {
 struct Socket {
     stream: Box<dyn Stream>,
     has_read: Arc<AtomicBool>,
+    last_write: LastWrite,
+}
+
+impl Socket {
+    fn note_write(&self, bytes: usize) -> usize {
+        self.last_write.send_replace(Some(Instant::now()));
+        bytes
+    }
 }
 
 impl AsyncRead for Socket {
@@ -108,7 +120,7 @@ impl AsyncWrite for Socket {
         cx: &mut Context<'_>,
         bytes: &[u8],
     ) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.stream).poll_write(cx, bytes)
+        Pin::new(&mut self.stream).poll_write(cx, bytes).map_ok(|it| self.note_write(it))
     }
 
     fn poll_write_vectored(
@@ -116,7 +128,7 @@ impl AsyncWrite for Socket {
         cx: &mut Context<'_>,
         slices: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.stream).poll_write_vectored(cx, slices)
+        Pin::new(&mut self.stream).poll_write_vectored(cx, slices).map_ok(|it| self.note_write(it))
     }
 
     fn is_write_vectored(&self) -> bool {

@@ -12,6 +12,7 @@ use keelway_proto::{
 use tokio::time::{Instant, timeout_at};
 
 use crate::batches::Batches;
+use crate::connection::{Connection, LastWrite};
 use crate::failover::better_node;
 use crate::{Client, Error};
 
@@ -82,6 +83,7 @@ pub(crate) struct NodeStream<C> {
     opening: Option<BoxFuture<'static, Result<Batches, Error>>>,
     /// The time that its request would take on the slowest link that a node accepts.
     sending: Range<Instant>,
+    last_write: LastWrite,
     batches: Option<Batches>,
     is_new_connection: bool,
     /// When the present wait counts as silence.
@@ -112,6 +114,7 @@ impl<C: Call> NodeStream<C> {
             on_wait,
             opening,
             sending: Instant::now()..Instant::now(),
+            last_write: LastWrite::default(),
             batches,
             is_new_connection,
             silent_at,
@@ -210,15 +213,21 @@ impl<C: Call> NodeStream<C> {
 
     /// A request or a batch that fills a slow link also holds up the node's status.
     fn may_fill_link(&self) -> bool {
-        self.opening.is_some() && self.sending.contains(&Instant::now())
-            || self.last_progress().is_some_and(|at| at.elapsed() < self.patience())
+        match &self.batches {
+            Some(it) => it.last_progress().is_some_and(|at| at.elapsed() < self.patience()),
+            None => self.sending.contains(&Instant::now()),
+        }
     }
 
     fn last_progress(&self) -> Option<Instant> {
-        self.batches.as_ref()?.last_progress()
+        match &self.batches {
+            Some(batches) => batches.last_progress(),
+            // What is written later can only be a ping.
+            None => self.last_write.borrow().filter(|at| self.sending.contains(at)),
+        }
     }
 
-    /// `None` if the node has been silent for too long. It is not while a batch is coming in.
+    /// `None` if the node has been silent for too long. It is not while a request or a batch is under way.
     async fn receive_in_time(&mut self) -> Option<Result<C::Batch, Error>> {
         let patience = self.patience();
         let mut silent_at = *self.silent_at.get_or_insert_with(|| Instant::now() + patience);
@@ -244,7 +253,9 @@ impl<C: Call> NodeStream<C> {
                 let opening = self.opening.get_or_insert_with(|| {
                     let (request, now) = (self.call.request(), Instant::now());
                     self.sending = now..now + MOST_TIME_PER_BYTE * request.len() as u32;
-                    open(self.client.clone(), C::METHOD, request, self.trouble.pause).boxed()
+                    self.last_write = LastWrite::default();
+                    let (pause, last_write) = (self.trouble.pause, self.last_write.clone());
+                    open(self.client.clone(), C::METHOD, request, pause, last_write).boxed()
                 });
                 let opened = opening.await;
                 (self.opening, self.is_new_connection) = (None, true);
@@ -260,11 +271,13 @@ async fn open(
     method: &str,
     request: Bytes,
     pause: Duration,
+    last_write: LastWrite,
 ) -> Result<Batches, Error> {
     if !pause.is_zero() {
         tokio::time::sleep(pause).await;
     }
-    Batches::open(&client.address, method, request).await
+    let connection = Connection::open(&client.address, last_write).await?;
+    Batches::open_on(connection, &client.address, method, request).await
 }
 
 #[cfg(test)]

@@ -144,7 +144,7 @@ impl Client {
     }
 
     async fn request_anew(&self, request: &SubmitFragmentsRequest) -> Result<(), Error> {
-        let connection = Connection::open(&self.address).await?;
+        let connection = Connection::open(&self.address, Default::default()).await?;
         let line = Line { connection, buffer: BytesMut::new(), runtime: Handle::current().id() };
         self.request_on(line, request).await
     }

@@ -15,6 +15,9 @@ use super::{Action, LateBlock, Repairer, View};
 const PEERS_NEEDED: usize = 3;
 /// With no other peer left, the node waits this long for those that have answered to deliver.
 const WAIT: Duration = Duration::from_secs(30);
+/// Peers that have never answered get this long, if only starters have. Their machines may be off,
+/// so nothing prolongs it.
+const WAIT_FOR_SILENT: Duration = Duration::from_secs(14);
 /// For a block that may be liars' work, each data index that comes adds only this: 1 s for 10 MB.
 const WAIT_PER_INDEX: Duration = Duration::from_micros(100);
 /// If all that a node waits for may be liars, an index of any other block adds this. It takes 150 ms
@@ -86,6 +89,8 @@ pub(super) struct CatchUp {
     failed: BTreeSet<PublicKey>,
     /// Those that may be running all the same, since not even a refusal came at the last try.
     silent: BTreeSet<PublicKey>,
+    /// When the wait for those ends. It runs from the start, or from the last round that reached nobody.
+    silent_until: Duration,
     answered: BTreeSet<PublicKey>,
     /// Those of them that can't be reached any more, or are sources that catch up again.
     away: BTreeSet<PublicKey>,
@@ -119,6 +124,7 @@ impl CatchUp {
             starters: BTreeSet::new(),
             failed,
             silent: BTreeSet::new(),
+            silent_until: started_at + WAIT_FOR_SILENT,
             answered,
             away: BTreeSet::new(),
             alone_since: None,
@@ -148,7 +154,7 @@ impl CatchUp {
         self.matched.contains(peer) || (self.failed.contains(peer) && !is_due_again)
     }
 
-    /// Starters say nothing of the window. So while it has matched no others, silent peers get the wait too.
+    /// Starters say nothing of the window. So while it has matched no others, it tries silent peers again.
     fn seeks_silent(&self) -> bool {
         self.matched.is_subset(&self.starters)
     }
@@ -324,12 +330,15 @@ impl CatchUp {
             self.alone_since = self.alone_since.or(self.owed.as_ref().map(|_| waits_since));
             if !is_any_untried {
                 self.failed.clear();
+                self.silent_until = now + WAIT_FOR_SILENT;
             }
             return Readiness::NoPeerReached { last_error: roster.last_error.clone() };
         }
         if !is_any_untried {
-            let awaits_silent =
-                self.seeks_silent() && !self.silent.is_empty() && !roster.may_all_lie(&self.silent);
+            let awaits_silent = now < self.silent_until
+                && self.seeks_silent()
+                && !self.silent.is_empty()
+                && !roster.may_all_lie(&self.silent);
             let awaits_any = self.awaited() > 0 || awaits_silent;
             if !awaits_any || now >= *self.gives_up_at.get_or_insert(now + WAIT) {
                 return Readiness::Ready;

@@ -1146,7 +1146,7 @@ fn a_holder_that_has_died_does_not_keep_two_starters_unready() {
 
 #[test]
 fn two_starters_wait_for_peers_that_are_silent_at_first() {
-    for silent_for in [3, 10, 28] {
+    for silent_for in [3, 10, 12] {
         let mut node = Node::new(4, 5, 0, TIP - 10);
         while !node.is_ready() {
             assert!(node.now.as_secs() < silent_for + 6);
@@ -1161,8 +1161,8 @@ fn two_starters_wait_for_peers_that_are_silent_at_first() {
 }
 
 #[test]
-fn silent_peers_hold_a_start_for_30_s_and_only_if_they_are_a_third_and_no_other_serves() {
-    for (members, is_served, seconds) in [(5, false, 30..36), (4, false, 0..3), (5, true, 0..6)] {
+fn silent_peers_hold_a_start_for_14_s_and_only_if_they_are_a_third_and_no_other_serves() {
+    for (members, is_served, seconds) in [(5, false, 14..15), (4, false, 0..3), (5, true, 0..6)] {
         let mut node = Node::new(0, members, 0, TIP - 10);
         while !node.is_ready() && node.now.as_secs() < seconds.end {
             node.step(|peer, request| match peer {
@@ -1172,6 +1172,16 @@ fn silent_peers_hold_a_start_for_30_s_and_only_if_they_are_a_third_and_no_other_
             });
         }
         assert!(seconds.contains(&node.now.as_secs()), "{members} {is_served}: {:?}", node.now);
+    }
+}
+
+#[test]
+fn stalls_do_not_prolong_the_wait_for_silent_peers() {
+    let mut node = Node::new(0, 3, 0, TIP - 10);
+    while !node.is_ready() {
+        assert!(node.now.as_secs() < 15);
+        node.view.congested = node.now.as_secs() % 5 == 4;
+        node.step(|peer, _| (peer == 1).then_some(Answer::CatchingUp));
     }
 }
 

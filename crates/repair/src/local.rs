@@ -216,9 +216,7 @@ impl Store for LocalLog {
         let mut sets = Vec::new();
         let chain = self.archive.chain(slot, *root, indices);
         let read = chain.and_then(|mut it| it.try_for_each(|set| set.map(|set| sets.push(set))));
-        let may_pass = read.as_ref().is_err_and(|error| {
-            error.is_temporary() || matches!(error, LedgerError::Log(LogError::Io { .. }))
-        });
+        let may_pass = read.as_ref().is_err_and(LedgerError::is_temporary);
         self.read(read);
         (!may_pass || !sets.is_empty()).then_some(sets)
     }

@@ -9,7 +9,7 @@ use keelway_signature::PublicKey;
 
 use super::partner::{OpenPoll, Partner, Want};
 use super::roster::Roster;
-use super::{Action, LateBlock, Repairer, View};
+use super::{Action, Answer, LateBlock, Repairer, View};
 
 /// A node is ready once it has all that this many peers held.
 const PEERS_NEEDED: usize = 3;
@@ -83,8 +83,10 @@ pub(super) struct CatchUp {
     pub readiness: Readiness,
     /// Peers of which the node has everything.
     matched: BTreeSet<PublicKey>,
-    /// Those that were matched while they were catching up themselves, and so had named no block.
+    /// Those that were matched while they were catching up themselves.
     starters: BTreeSet<PublicKey>,
+    /// Peers that have given an answer which no starter gives.
+    ready: BTreeSet<PublicKey>,
     /// Peers that were replaced.
     failed: BTreeSet<PublicKey>,
     /// Those that may be running all the same, since not even a refusal came at the last try.
@@ -122,6 +124,7 @@ impl CatchUp {
             readiness,
             matched,
             starters: BTreeSet::new(),
+            ready: BTreeSet::new(),
             failed,
             silent: BTreeSet::new(),
             silent_until: started_at + WAIT_FOR_SILENT,
@@ -156,7 +159,19 @@ impl CatchUp {
 
     /// Starters say nothing of the window. So while it has matched no others, it tries silent peers again.
     fn seeks_silent(&self) -> bool {
-        self.matched.is_subset(&self.starters)
+        self.matched.intersection(&self.ready).all(|peer| self.starters.contains(peer))
+    }
+
+    /// Offers don't show that a peer is ready, since a starter offers the blocks that it has led.
+    pub fn note_reply(&mut self, peer: PublicKey, answer: &Answer) {
+        match answer {
+            Answer::Blocks(_) => _ = self.ready.insert(peer),
+            Answer::Holdings(offers) if offers.is_empty() => _ = self.ready.insert(peer),
+            Answer::CatchingUp if !self.ready.contains(&peer) => {
+                self.starters.extend(self.matched.get(&peer));
+            }
+            _ => {}
+        }
     }
 
     /// How many partners to have beside the usual ones.
@@ -172,6 +187,7 @@ impl CatchUp {
         }
         if !self.matched.contains(&peer) {
             self.failed.insert(peer);
+            self.ready.remove(&peer);
         }
         self.silent.remove(&peer);
     }
@@ -290,8 +306,8 @@ impl CatchUp {
             self.failed.clear();
             self.gives_up_at = None;
         }
-        let Self { matched, answered, away, failed, silent, .. } = self;
-        for peers in [matched, answered, away, failed, silent] {
+        let Self { matched, answered, away, failed, silent, ready, .. } = self;
+        for peers in [matched, answered, away, failed, silent, ready] {
             peers.retain(|peer| roster.list.index_of(peer).is_some());
         }
     }

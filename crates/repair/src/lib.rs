@@ -337,6 +337,7 @@ impl Repairer {
         out: &mut Vec<Action>,
     ) {
         let Some(at) = self.position(&peer) else { return };
+        self.catch_up.iter_mut().for_each(|catch_up| catch_up.note_reply(peer, &reply.answer));
         let partner = &mut self.partners[at];
         let poll = partner.open_poll.take_if(|poll| poll.id == reply.id);
         if let Some(open) = &poll {

@@ -1176,6 +1176,20 @@ fn silent_peers_hold_a_start_for_14_s_and_only_if_they_are_a_third_and_no_other_
 }
 
 #[test]
+fn a_starter_that_has_led_a_slot_does_not_end_the_wait_for_silent_peers() {
+    let mut node = Node::new(4, 5, 0, TIP - 10);
+    node.run(10, |peer, request| match (peer, request) {
+        (3, Request::Blocks { .. }) => Some(Answer::CatchingUp),
+        (3, _) => serve(TIP..TIP + 1, 32, request),
+        _ => None,
+    });
+    assert!(node.asked.contains(&TIP) && !node.is_ready());
+    node.run(5, |_, request| serve(TIP - 10..TIP, 32, request));
+    assert!(node.is_ready());
+    assert!((TIP - 10..TIP).all(|it| node.view.slots[&it].holding.ranges == block(32).ranges));
+}
+
+#[test]
 fn stalls_do_not_prolong_the_wait_for_silent_peers() {
     let mut node = Node::new(0, 3, 0, TIP - 10);
     while !node.is_ready() {

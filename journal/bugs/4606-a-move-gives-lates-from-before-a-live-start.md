@@ -17,3 +17,11 @@ It was taken back because, by reading, that list is not complete. It omits a slo
 
 **Tried later.** The cursor kept the slots of such a gap that its first log did not lack, and another log announced none of those (78a6df79). The script passed.
 Removed for [bug 5312](5312-an-old-cursor-misses-a-late.md), since a needless `late` does less harm than a missing one. It could work if the cursor also said whether its list of lacked slots is complete.
+
+**Why that was not built.** These are from reading:
+
+- A complete list is not enough. The first log may have announced a block that it has since trimmed, or that a stranger signed under a wrong schedule. Another log's `late` is then the only sign that the block can be had.
+- No release's list is sure to be complete. It comes from the slots that the log still wants, which leaves out those beyond its reach.
+- A new part must follow the cursor's name. 5ace9086 refuses a name of 0, so a cursor without a name can't have one.
+
+`a_slot_of_such_a_gap_that_expires_after_the_start_comes_late_from_any_log` guards against the first attempt's loss. It allows this bug's needless `late`.

@@ -1,5 +1,6 @@
 //! Blocks of slots that have ended for a consumer, and slots that ended before it began.
 
+use keelway_ledger::Checkpoint;
 use keelway_log::SimDisk;
 use keelway_stream::{IfTooOld, Kind, Start, Subscription};
 
@@ -195,6 +196,40 @@ fn a_live_start_names_the_slots_between_an_old_block_and_the_new_ones() {
     step_through(&mut consumer, &node);
     assert_eq!(consumer.gaps, [4..=6]);
     assert!(consumer.ended.into_keys().eq([2, 3, 7]));
+}
+
+#[test]
+fn a_slot_of_such_a_gap_that_expires_after_the_start_comes_late_from_any_log() {
+    for moves in [false, true] {
+        let mut first = TestNode::new(6 * SEGMENT_BYTES);
+        let open = 100;
+        let is_cut = |node: &TestNode, slot| {
+            let oldest = Checkpoint::read(&node.log(), node.log().segments().start).unwrap();
+            oldest.sequencer.open.contains(slot)
+        };
+        first.send(&block(open).sets[..1]);
+        for slot in open + 1..200 {
+            if !is_cut(&first, open) {
+                first.send_blocks([slot]);
+            }
+        }
+        assert!(is_cut(&first, open));
+        let mut consumer = Consumer::default();
+        consumer.read_on(&first);
+        first.send_blocks([99]);
+        consumer.read_on(&first);
+        assert!(consumer.gaps.iter().any(|gap| gap.contains(&open)), "{:?}", consumer.gaps);
+        if moves {
+            first = TestNode::beside(&first, ROOMY_BYTES);
+            first.send_blocks([open, open + 1]);
+        } else {
+            first.send_late(open, &block(open));
+        }
+        step_through(&mut consumer, &first);
+        // Bug 4606 gives this one needlessly. No fix of it may lose the other.
+        consumer.late.retain(|&slot| !(moves && slot == open + 1));
+        assert_eq!(consumer.late, [open], "{moves}");
+    }
 }
 
 #[test]

@@ -219,12 +219,8 @@ pub(crate) fn may_read_set(cursor: &Cursor, logged: &Logged) -> bool {
 
 fn is_wanted(cursor: &Cursor, Logged { event, unix_us, .. }: &Logged) -> bool {
     let is_from_slot = event.slot().is_none_or(|slot| slot >= cursor.from_slot);
-    let cursor_can_tell = match *event {
-        Event::Range { .. } | Event::Block { .. } | Event::Abandoned { .. } => true,
-        Event::Gap { .. } | Event::Late { .. } => true,
-        Event::Conflict { slot, .. } => cursor.remembers_conflicts_of(slot),
-        _ => false,
-    };
+    // These tell only of the node. Any other event may be news however old it is, since the last log may lack it.
+    let is_report = matches!(event, Event::Drop { .. } | Event::Overload { .. } | Event::Restart);
     let is_from_before = cursor.is_before_its_time(*unix_us)
         && match *event {
             Event::Gap { .. } => false,
@@ -240,9 +236,7 @@ fn is_wanted(cursor: &Cursor, Logged { event, unix_us, .. }: &Logged) -> bool {
                     .slot()
                     .is_some_and(|it| cursor.open.contains_key(&it) || cursor.is_early(it)),
             },
-            Some(Backlog::Shared { until_unix_us, .. }) => {
-                cursor_can_tell || *unix_us > until_unix_us
-            }
+            Some(Backlog::Shared { until_unix_us, .. }) => !is_report || *unix_us > until_unix_us,
         }
 }
 

@@ -182,6 +182,27 @@ fn a_conflict_that_may_be_a_repeat_says_so() {
     assert_eq!(doubts_from(&second), [true; 8]);
 }
 
+#[test]
+fn an_earlier_runs_conflict_comes_though_it_is_older_than_all_that_the_cursor_remembers() {
+    let equivocate = |node: &mut TestNode, slot| {
+        (0..2).for_each(|filling| node.send(&block_of(slot, &[(1, filling)]).sets));
+    };
+    let mut first = TestNode::new(ROOMY_BYTES);
+    let (mut second, mut consumer) = (younger_than(&first), Consumer::default());
+    equivocate(&mut second, 1);
+    second.restart(|_| {});
+    first.wait_for(&second);
+    first.send(&block_of(1, &[(1, 0)]).sets);
+    (2..=40).for_each(|slot| equivocate(&mut first, slot));
+    consumer.catch_up(&first);
+    let events = second.read(&consumer.start).unwrap();
+    let kinds = Vec::from_iter(events.into_iter().flat_map(|event| event.kind));
+    assert!(
+        matches!(&kinds[..], [Kind::Conflict(it)] if it.slot == 1 && it.maybe_had),
+        "{kinds:?}"
+    );
+}
+
 /// The cursor has forgotten the holes under slot 200. The consumer got the block of slot 402 from History.
 fn after_a_fill_of_a_child_of(parent: u64, is_wiped: bool) -> Consumer {
     let chain = Chain::of((1..400).step_by(2).chain([400, 402, 403]));

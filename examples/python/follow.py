@@ -19,8 +19,9 @@ from typing import Any
 import grpc
 from read_blocks import Remote, connect, messages, refusal_of, services
 
-# A validator forgets what its root has passed. This has no root, so it keeps its newest blocks.
-KEPT_BLOCKS = 10_000
+# A validator forgets what its root has passed. This has no root, so it keeps its newest entries.
+# A node allows 32,768. It counts begun versions and conflicts too, of which a liar can make many.
+KEPT_ENTRIES = 10_000
 # Seconds. The least is five heartbeats.
 LEAST_PATIENCE, MOST_PATIENCE = 2.0, 64.0
 # Seconds without an event before the nodes are asked for their status, and for each to answer.
@@ -39,6 +40,19 @@ def is_ready(node: Path | Remote) -> bool | None:
             return bool(ask(messages.StatusRequest(), timeout=STATUS_TIME).ready)
     except grpc.RpcError:
         return None
+
+
+class Version:
+    """A begun block. It keeps no bytes, since a lying leader may leave every block unfinished."""
+
+    def __init__(self) -> None:
+        self.hash = hashlib.sha256()
+        self.end, self.root = 0, b""
+
+    def add(self, data: bytes, end: int, root: bytes) -> None:
+        """A validator would replay the range here."""
+        self.hash.update(data)
+        self.end, self.root = end, root
 
 
 class Watchdog:
@@ -108,32 +122,41 @@ if not nodes or not all(url.startswith(("http://", "https://")) for url in args.
 
 root = args.from_slot
 blocks: list[Any] = []
-ranges: dict[int, list[Any]] = {}
+versions: dict[int, Version] = {}
+conflicts: list[Any] = []
 reported: dict[str, str | None] = {}
 watchdog = Watchdog(nodes)
 refusals = 0
 for node in itertools.cycle(nodes):
     refusals_before, refusals = refusals, 0
-    begun = [dict(slot=s, next_index=r[-1].end, last_root=r[-1].root) for s, r in ranges.items()]
-    request = messages.FollowRequest(from_slot=root, blocks=blocks, begun=begun, early=True)
+    begun = [dict(slot=s, next_index=v.end, last_root=v.root) for s, v in versions.items()]
+    request = messages.FollowRequest(
+        from_slot=root, blocks=blocks, begun=begun, conflicts=conflicts, early=True
+    )
     try:
         with connect(node) as channel:
             batches = watchdog.batches(node, services.KeelwayStub(channel).Follow(request))
             for event in (event for batch in batches for event in batch.events):
                 if event.HasField("range"):
-                    ranges.setdefault(event.range.slot, []).append(event.range)
+                    part = event.range
+                    versions.setdefault(part.slot, Version()).add(part.data, part.end, part.root)
                 elif event.HasField("abandoned"):
-                    ranges.pop(event.abandoned.slot, None)
+                    versions.pop(event.abandoned.slot, None)
+                elif event.HasField("conflict"):
+                    slot, kind = event.conflict.slot, event.conflict.kind
+                    conflicts.append(messages.Conflict(slot=slot, kind=kind))
                 elif event.HasField("block"):
-                    data = b"".join(r.data for r in ranges.pop(event.block.slot))
-                    print(event.block.slot, hashlib.sha256(data).hexdigest(), flush=True)
+                    slot = event.block.slot
+                    print(slot, versions.pop(slot).hash.hexdigest(), flush=True)
                     # A copy, since the event would keep its whole batch in memory.
                     blocks.append(messages.Block.FromString(event.block.SerializeToString()))
-                    if len(blocks) >= 2 * KEPT_BLOCKS:
-                        root = sorted(block.slot for block in blocks)[-KEPT_BLOCKS]
-                        blocks = [block for block in blocks if block.slot >= root]
-                        ranges = {slot: r for slot, r in ranges.items() if slot >= root}
-                        break
+                if len(blocks) + len(versions) + len(conflicts) >= 2 * KEPT_ENTRIES:
+                    slots = [*versions, *(entry.slot for entry in blocks + conflicts)]
+                    root = sorted(slots)[-KEPT_ENTRIES]
+                    blocks = [block for block in blocks if block.slot >= root]
+                    versions = {slot: v for slot, v in versions.items() if slot >= root}
+                    conflicts = [conflict for conflict in conflicts if conflict.slot >= root]
+                    break
     except grpc.RpcError as error:
         is_final = error.code() in FINAL_CODES or refusal_of(error) in ("bad_token", "forbidden")
         refusals = refusals_before + 1 if is_final else 0

@@ -40,6 +40,8 @@ pub struct Chain {
     torn: Vec<Link>,
     outcomes: BTreeMap<u64, Outcome>,
     pub missing_ancestor: Option<Block>,
+    /// The newest missing ancestor that the log could take.
+    pub loggable_ancestor: Option<Block>,
     owed_slots: u64,
     gaps: u64,
     late_blocks: u64,
@@ -105,6 +107,9 @@ impl Chain {
             |it: &Block| sequencer.lacks_block(it.slot) || self.descent.has_rival_of(*it);
         let last = sequencer.window().map_or(u64::MAX, |window| window.held_above);
         self.missing_ancestor = self.descent.common_end(last).filter(is_lacking);
+        let lacks = |slot| sequencer.lacks_block(slot);
+        self.loggable_ancestor =
+            self.missing_ancestor.and_then(|end| self.descent.first_lacking(end, lacks));
         self.owed_slots = sequencer.owed_slots().count() as u64;
     }
 }

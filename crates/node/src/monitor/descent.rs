@@ -4,6 +4,7 @@
 //! validator once most of the newest blocks descend from it.
 
 use std::collections::BTreeMap;
+use std::iter::successors;
 
 use keelway_types::Block;
 
@@ -12,6 +13,8 @@ pub const MOST_BLOCKS: usize = 4096;
 /// Four leaders' turns, so that a majority takes three of them.
 const NEWEST_BLOCKS: usize = 16;
 const LEAST_DESCENDANTS: usize = 3;
+/// Bounds the work for each block that is logged.
+const MOST_RIVALS: usize = 64;
 
 #[derive(Default)]
 pub struct Descent {
@@ -57,6 +60,17 @@ impl Descent {
         ends.clone().find(|&end| ends.clone().filter(|&it| it == end).count() >= needed)?
     }
 
+    /// The first block that the log `lacks`, from `end` down. The log can't take one of which it has another
+    /// version, and does not know its parent. So most of the blocks before it show the way, or else that version.
+    pub fn first_lacking(&self, end: Block, lacks: impl Fn(u64) -> bool) -> Option<Block> {
+        let is_missing = |it: &Block| lacks(it.slot) || self.has_rival_of(*it);
+        let below = |end: &Block| {
+            let common = self.common_end(end.slot.checked_sub(1)?).filter(is_missing);
+            common.or(self.blocks.get(&end.slot)?.end.filter(is_missing))
+        };
+        successors(Some(end), below).take(MOST_RIVALS).find(|&it| !self.has_rival_of(it))
+    }
+
     /// Whether the log has another version of this block.
     pub fn has_rival_of(&self, block: Block) -> bool {
         self.blocks.get(&block.slot).is_some_and(|logged| !names(block, logged.block))
@@ -93,5 +107,22 @@ mod tests {
         assert_eq!(end_after(&mut run(38..50)), Some(37));
         assert_eq!(end_after(&mut run(37..38)), Some(36));
         assert_eq!(end_after(&mut run(36..37)), Some(9));
+    }
+
+    #[test]
+    fn a_hole_is_found_below_a_slot_with_another_version() {
+        // The log's version is far above the hole and names a false parent, or is just above it.
+        for (twice, its_parent) in [(40, 2), (22, 21)] {
+            let mut descent = Descent::default();
+            for slot in (1..20).chain(21..60) {
+                match slot == twice {
+                    true => descent.note_block(Block::new(slot, &[2; 32]), block(its_parent)),
+                    false => descent.note_block(block(slot), block(slot - 1)),
+                }
+            }
+            assert_eq!(descent.common_end(99), Some(block(twice)));
+            assert_eq!(descent.first_lacking(block(twice), |slot| slot == 20), Some(block(20)));
+            assert_eq!(descent.first_lacking(block(twice), |_| false), None);
+        }
     }
 }

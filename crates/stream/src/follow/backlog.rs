@@ -248,6 +248,15 @@ impl Backlog {
                 let free = self.fetched.iter().position(|it| !self.is_giving(it.block.slot));
                 let ancestor = (free.map(|at| self.fetched.remove(at)))
                     .filter(|it| gate.lacks_version(it.block.slot, Some(root_of(&it.block.id))));
+                // Only the log can give it as durable.
+                if let Some(Ancestor { block, .. }) = &ancestor
+                    && let name @ (slot, id) = (block.slot, root_of(&block.id))
+                    && self.holdings(slot).is_ok_and(|held| held.block_id() == Some(id))
+                    && gate.searches.leave_to_log(name)
+                {
+                    self.old.insert(slot);
+                    return Ok(None);
+                }
                 return Ok(ancestor.map(|ancestor| Version::fetched(gate, ancestor)));
             }
             Source::Current => &self.current,

@@ -85,6 +85,8 @@ struct Wanted {
     leaders: Vec<Leader>,
     /// False for a damaged block that no block of the consumer names. That is `lost`, and not `missing`.
     is_ancestor: bool,
+    /// The log has this block, but could not give it.
+    has_tried_log: bool,
     /// `None` once the consumer has been told.
     missing_at: Option<Duration>,
     due: Duration,
@@ -116,6 +118,7 @@ impl Searches {
         if !self.wanted.contains_key(&block) {
             self.add(block, &[leader], now).missing_at = (!is_told).then_some(now + MISSING_AFTER);
         }
+        self.wanted.entry(block).and_modify(|it| it.has_tried_log = true);
     }
 
     fn add(&mut self, block: BlockName, leaders: &[Leader], now: Duration) -> &mut Wanted {
@@ -124,6 +127,7 @@ impl Searches {
         let new = Wanted {
             leaders: Vec::new(),
             is_ancestor: false,
+            has_tried_log: false,
             missing_at: None,
             due: now,
             pause: FIRST_PAUSE,
@@ -226,6 +230,13 @@ impl Searches {
     pub fn note_found(&mut self, block: BlockName, bytes: u64, now: Duration) {
         self.charge(block, BLOCK_COST + Duration::from_nanos(bytes * NANOS_PER_BYTE), now);
         self.running.entry(block).and_modify(|it| it.seeks_since = None);
+    }
+
+    /// Ends the search for a block that the log has meanwhile, unless that has had its chance. Says whether it did.
+    pub(super) fn leave_to_log(&mut self, block: BlockName) -> bool {
+        let wanted = self.wanted.get_mut(&block);
+        wanted.is_some_and(|it| !std::mem::replace(&mut it.has_tried_log, true))
+            && self.running.remove(&block).is_some()
     }
 
     /// The search has ended without giving the block, and will begin again.

@@ -223,6 +223,43 @@ mod tests {
         assert!((1..=10).contains(&hurried), "{hurried} of a backlog that is too large");
     }
 
+    /// The share of the upload in percent that an old backlog takes in its first second, beside these shares of duty and
+    /// of new fragments. With its parity it needs so many `seconds` of the upload, and it is due in 20 s.
+    /// It has had 60 s to measure the others and its parity.
+    fn old_share(seconds: usize, duty: u32, new: u64) -> u64 {
+        let (mut pace, mut sent, window) = (BacklogPace::default(), 0, Window::around(1000));
+        let mut now = Traffic { each: TICK / 100, ..Traffic::default() };
+        let owed = [(window.held_below + 55, seconds * 50_000)];
+        for ms in 0..61_000 {
+            let fragments = pace.fragments_due(now) as u64;
+            if fragments > 0 {
+                pace.note_step(fragments, fragments / 2, now);
+            }
+            if fragments > 0 && ms >= 60_000 {
+                // A chain of such blocks would fill the upload twice.
+                pace.meet_deadlines(&owed, &window, fragments as f64 / 80_000.0);
+                sent += fragments;
+            }
+            now.at += TICK;
+            now.others += now.each * duty;
+            now.forwarded += fragments + new;
+        }
+        sent / 1000
+    }
+
+    #[test]
+    fn an_old_backlog_outruns_the_chain_only_if_duty_and_new_fragments_leave_it_too_little() {
+        for (duty, new, fits, too_much) in
+            [(0, 0, 17, 22), (20, 16, 10, 14), (60, 0, 5, 9), (0, 70, 3, 7)]
+        {
+            let all = old_share(fits, duty, new) + u64::from(duty) + new;
+            assert!((80..=90).contains(&all), "{all}% with {duty}% and {new}%");
+            assert!(old_share(too_much, duty, new) > 200, "with {duty}% and {new}%");
+        }
+        assert!((9..=10).contains(&old_share(1, 0, 200)));
+        assert!(old_share(3, 0, 200) > 200);
+    }
+
     #[test]
     fn a_step_has_what_the_pace_in_force_allows_in_a_burst() {
         let (mut pace, mut now) =

@@ -15,7 +15,7 @@ use keelway_log::Position;
 use keelway_stream::archive::{Archive, ArchivedSet};
 use keelway_types::{ConflictKind, Event, Record, Tag, decode_fragments};
 use parking_lot::Mutex;
-use rangemap::RangeSet;
+use rangemap::{RangeMap, RangeSet};
 
 /// 1,024 fragments in 32:32 sets, which is a sixteenth of the relay's queue.
 const SETS_PER_STEP: usize = 16;
@@ -38,6 +38,12 @@ struct Owed {
     is_on: bool,
     /// Data indices. No run spans two slots.
     sets: RangeSet<SetKey>,
+    /// Data indices that a step did not find, or that were owed when their slot's leader changed, and where the log was then.
+    /// They are owed again if they are logged again, as when that leader comes back.
+    missed: RangeMap<SetKey, Position>,
+    /// Whether that has happened since the last step began.
+    is_owed_again: bool,
+    last_closed_slot: Option<u64>,
     proofs: BTreeMap<(u64, ConflictKind), Position>,
     given_up: usize,
     /// The highest slot of which something was owed, and never went.
@@ -48,7 +54,36 @@ struct Owed {
 
 impl Owed {
     fn stored(&self, marks: StoredMarks, noted: Option<Position>) -> Vec<u8> {
-        borsh::to_vec(&(marks, Vec::from_iter(self.sets.iter()), noted)).expect("writing to memory")
+        let (sets, missed) = (Vec::from_iter(self.sets.iter()), Vec::from_iter(self.missed.iter()));
+        borsh::to_vec(&(marks, sets, noted, missed)).expect("writing to memory")
+    }
+
+    fn note_sets(&mut self, record: &Record, position: Position, has_gone: impl Fn() -> bool) {
+        let again = match *record {
+            Record::Set(set) => Some(run_of(set.claim.key, set.claim.end())),
+            Record::NewLeader { slot } => {
+                let runs = self.sets.overlapping(all_of(slot));
+                return self.missed.extend(runs.map(|run| (run.clone(), position)));
+            }
+            _ => None,
+        };
+        let again = again.filter(|run| self.missed.overlaps(run));
+        self.is_owed_again |= again.is_some();
+        self.sets.extend(again.or(owed_by(record)).filter(|_| !has_gone()));
+    }
+
+    /// A step has found all of the `run` but its `holes`, in sets of which the `newest` was logged there.
+    fn settle(&mut self, run: Range<SetKey>, holes: RangeSet<SetKey>, newest: Option<Position>) {
+        // A set that came after the change may be the other leader's.
+        if self.missed.overlapping(&run).all(|(_, &since)| newest <= Some(since)) {
+            self.missed.remove(run.clone());
+        }
+        self.remove(run, !holes.is_empty());
+        self.missed.extend(holes.into_iter().map(|hole| (hole, self.noted)));
+    }
+
+    fn awaits_sets(&self) -> bool {
+        self.missed.last_range_value().map(|(run, _)| run.start.slot) > self.last_closed_slot
     }
 
     fn remove(&mut self, run: Range<SetKey>, is_lost: bool) {
@@ -57,8 +92,7 @@ impl Owed {
     }
 
     fn has_any_of(&self, slot: u64) -> bool {
-        let [first, end] = [0, u32::MAX].map(|index| SetKey { slot, index });
-        self.sets.overlaps(&(first..end)) || self.proofs.keys().any(|it| it.0 == slot)
+        self.sets.overlaps(&all_of(slot)) || self.proofs.keys().any(|it| it.0 == slot)
     }
 }
 
@@ -84,11 +118,12 @@ impl Forwarder {
     /// Returns whether a [step](Self::step) is due. It never waits for the disk.
     pub fn note_commit(&self, logged: &[Logged], schedule: Option<&Schedule>) -> bool {
         let mut owed = self.owed.lock();
+        let awaited_sets = owed.awaits_sets();
         owed.is_on = schedule.is_some();
         owed.noted = logged.last().map_or(owed.noted, |last| last.position);
         for &Logged { position, ref record } in logged.iter().filter(|_| schedule.is_some()) {
             let has_gone = || matches!(record, Record::Set(set) if self.shared.owner().has_relayed(&set.claim));
-            owed.sets.extend(owed_by(record).filter(|_| !has_gone()));
+            owed.note_sets(record, position, has_gone);
             if let Record::Event { event: Event::Conflict { slot, kind, .. }, .. } = *record
                 && kind.abandons()
             {
@@ -99,13 +134,24 @@ impl Forwarder {
             owed.given_up += indices(&run).len();
             owed.remove(run, true);
         }
+        while owed.missed.len() > MOST_RUNS
+            && let Some(run) = owed.missed.first_range_value().map(|it| it.0.clone())
+        {
+            owed.missed.remove(run);
+        }
         for logged in logged {
             if let Record::Closed { slot } = logged.record {
+                owed.last_closed_slot = owed.last_closed_slot.max(Some(slot));
                 let sets = self.shared.owner().review_marks(slot, schedule, owed.has_any_of(slot));
                 self.mark_unless_owed(slot, sets, &owed);
             }
         }
-        !owed.sets.is_empty() || !owed.proofs.is_empty()
+        !owed.sets.is_empty() || !owed.proofs.is_empty() || awaited_sets
+    }
+
+    /// Whether sets that never went may soon be logged again. It has a [backlog](Self::backlog) to store meanwhile.
+    pub fn awaits_sets(&self) -> bool {
+        self.owed.lock().awaits_sets()
     }
 
     /// A late block repeats the sets that the log has of its slot. Those have gone, though a crash may have cost their marks.
@@ -119,9 +165,10 @@ impl Forwarder {
         }
     }
 
-    /// Takes the parity and data indices of logged sets. Each has gone, unless it is still owed.
+    /// Takes the parity and data indices of logged sets. Each has gone, unless it is still owed or was missed.
     fn mark_unless_owed(&self, slot: u64, mut sets: Vec<[Range<u32>; 2]>, owed: &Owed) {
-        sets.retain(|[_, data]| !owed.sets.contains(&SetKey { slot, index: data.start }));
+        let has_gone = |key| !owed.sets.contains(&key) && !owed.missed.contains_key(&key);
+        sets.retain(|[_, data]| has_gone(SetKey { slot, index: data.start }));
         if !sets.is_empty() {
             self.shared.owner().mark_sets(slot, &sets);
         }
@@ -141,8 +188,9 @@ impl Forwarder {
         } else if let mut run = owed.sets.first()?.clone()
             && most_fragments > 0
         {
-            let rest = run.start..SetKey { index: u32::MAX, ..run.start };
+            let rest = run_of(run.start, u32::MAX);
             let end = owed.sets.overlapping(&rest).fold(1, |_, it| it.end.index);
+            owed.is_owed_again = false;
             drop(owed);
             let mut sets = self.archive.sets_in(run.start.slot, indices(&run)).unwrap_or_default();
             // Only reading a set tells its parity, which is mostly as much as its data.
@@ -152,23 +200,27 @@ impl Forwarder {
             if let Some(next) = sets.drain(to_read..).next() {
                 run.end.index = next.start().max(run.start.index + 1);
             }
-            let (leader, mut found) = (schedule.leader(run.start.slot), 0);
+            let (leader, mut found) = (schedule.leader(run.start.slot), RangeSet::new());
+            let newest = sets.iter().map(|set| set.position).max();
             for (set, leader) in self.archive.read_sets(sets).flatten().zip(leader.iter().cycle()) {
                 let shape = set.coding().shape;
                 if !fragments.is_empty() && fragments.len() + shape.total() > most_fragments {
                     run.end.index = set.key().index.max(run.start.index + 1);
                     break;
                 }
-                found += usize::from(shape.k);
+                found.insert(run_of(set.key(), set.end()));
                 let mut unsent = Relayed::all_of(&set);
                 self.shared.owner().relay_set(&set, &mut unsent, leader);
                 fragments.append(&mut unsent);
             }
             taken = indices(&run).len();
-            let lacking = taken.saturating_sub(found);
-            lost += lacking;
             share_of_block = taken as f64 / f64::from(end);
-            self.owed.lock().remove(run, lacking > 0);
+            let (holes, mut owed) = (RangeSet::from_iter(found.gaps(&run)), self.owed.lock());
+            // What it lacked may have been logged just after it looked.
+            if holes.is_empty() || !owed.is_owed_again {
+                lost += holes.iter().map(|hole| indices(hole).len()).sum::<usize>();
+                owed.settle(run, holes, newest);
+            }
         }
         Some(Forwarded { fragments, lost, indices: taken, share_of_block })
     }
@@ -229,14 +281,15 @@ impl Forwarder {
     pub fn stored(&self) -> Option<Vec<u8>> {
         let owed = self.owed.lock();
         let marks = self.shared.owner().relay_marks(|slot| owed.has_any_of(slot));
-        (marks != StoredMarks::default() || !owed.sets.is_empty()).then(|| owed.stored(marks, None))
+        let has_runs = !owed.sets.is_empty() || !owed.missed.is_empty();
+        (marks != StoredMarks::default() || has_runs).then(|| owed.stored(marks, None))
     }
 
     /// What is owed, if that is much or `has_lasted`, for the run after a crash. That repeats what has gone since this call.
     pub fn backlog(&self, has_lasted: bool) -> Option<Vec<u8>> {
         let owed = self.owed.lock();
         let least = if has_lasted { 0 } else { LEAST_BACKLOG };
-        let is_due = owed.sets.iter().flat_map(indices).nth(least).is_some();
+        let is_due = owed.sets.iter().flat_map(indices).nth(least).is_some() || owed.awaits_sets();
         is_due.then(|| owed.stored(StoredMarks::default(), Some(owed.noted)))
     }
 
@@ -245,14 +298,21 @@ impl Forwarder {
         self.shared.owner().restore_relay_marks(&mut stored);
         let (runs, noted) =
             <(Vec<Range<SetKey>>, Option<Position>)>::deserialize(&mut stored).unwrap_or_default();
-        let mut sets = RangeSet::from_iter(runs.into_iter().filter(|run| !run.is_empty()));
+        let missed = Vec::<(Range<SetKey>, Position)>::deserialize(&mut stored).unwrap_or_default();
+        let mut owed = Owed::default();
+        owed.sets.extend(runs.into_iter().filter(|run| !run.is_empty()));
+        owed.missed.extend(missed.into_iter().filter(|(run, _)| !run.is_empty()));
         if let Some(noted) = noted {
             _ = self.archive.reader().visit_entries(noted.segment(), |entry| {
-                let run = decode_record(entry).map(|record| owed_by(&record));
-                run.map(|run| sets.extend(run.filter(|_| entry.position > noted)))
+                decode_record(entry).map(|record| {
+                    if entry.position > noted {
+                        owed.note_sets(&record, entry.position, || false);
+                    }
+                })
             });
         }
-        self.owed.lock().sets = sets;
+        let mut own = self.owed.lock();
+        (own.sets, own.missed) = (owed.sets, owed.missed);
     }
 }
 
@@ -263,7 +323,15 @@ fn owed_by(record: &Record) -> Option<Range<SetKey>> {
         Record::LateSet { set, .. } if set.claim.ends_block => (set.claim, 0),
         _ => return None,
     };
-    Some(SetKey { index: first, ..claim.key }..SetKey { index: claim.end(), ..claim.key })
+    Some(run_of(SetKey { index: first, ..claim.key }, claim.end()))
+}
+
+fn run_of(start: SetKey, end: u32) -> Range<SetKey> {
+    start..SetKey { index: end, ..start }
+}
+
+fn all_of(slot: u64) -> Range<SetKey> {
+    run_of(SetKey { slot, index: 0 }, u32::MAX)
 }
 
 fn indices(run: &Range<SetKey>) -> Range<u32> {

@@ -132,6 +132,27 @@ fn fetched_sets_are_logged_while_the_relay_is_full_and_go_later_without_what_the
 }
 
 #[test]
+fn a_late_block_brings_the_sets_that_missed_their_turn() {
+    for variant in 0..3 {
+        let (mut node, sets) = (Node::new(), block(SLOT, &[SMALL; 3]));
+        node.rig.send(&sets[0].fragments);
+        node.take_sets(&sets[1..2]);
+        assert_eq!(node.forwarder.step(&schedule_of(0..SLOT), usize::MAX).unwrap().lost, 4);
+        let backlog = node.forwarder.backlog(false).unwrap_or_default();
+        if variant == 1 {
+            node.restart();
+        } else if variant == 2 {
+            node.crash();
+            node.forwarder.restore(&backlog);
+        }
+        node.close_slot();
+        assert!(node.forwarder.backlog(false).is_none(), "the syncs must end");
+        assert!(node.take_block(&sets));
+        assert_eq!(node.forward(), 16, "variant {variant}");
+    }
+}
+
+#[test]
 fn a_step_takes_the_sets_that_fit_in_its_fragments_and_at_least_one() {
     let (mut node, mut owed) = (Node::new(), 40 * 8);
     node.take_sets(&block(SLOT, &[SMALL; 40]));

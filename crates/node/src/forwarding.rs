@@ -87,12 +87,14 @@ impl Steps {
         (!self.core.is_stopping()).then_some(())?;
         let now = Instant::now();
         let owes = now < self.step_due || self.pass_on(now).is_some();
+        let has_ended = !owes && self.owes_since.is_some();
         self.owes_since = owes.then(|| self.owes_since.unwrap_or(now));
         if !owes {
             self.pace.end_backlog();
         }
         let has_lasted = self.owes_since.is_some_and(|since| now >= since + STORE_AFTER);
-        if now >= self.store_due || !owes {
+        // Each commit brings a step while sets are awaited, and must not cost a sync.
+        if now >= self.store_due || has_ended || !(owes || self.core.forwarder.awaits_sets()) {
             if let Some(backlog) = self.core.forwarder.backlog(has_lasted) {
                 (self.store_due, self.has_file) = (now + STORE_EVERY, true);
                 _ = save(&self.core, &backlog);

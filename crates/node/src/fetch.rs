@@ -17,6 +17,8 @@ use crate::core::Core;
 
 /// How many peers are called to see whether the node is cut off. Its partners come first.
 const CONTACT_PEERS: usize = 32;
+/// A search is repeated if a spare was away, and one on a bad link must not keep that up for ever.
+const MOST_SEARCHES: usize = 3;
 
 /// What the node's fetches start from.
 pub fn drafts(core: &Core) -> Drafts {
@@ -52,24 +54,29 @@ pub async fn find(
 pub async fn find_anywhere(
     node: &NodeHandle,
     wanted: Wanted,
-    begun: Option<Arc<Draft>>,
+    mut begun: Option<Arc<Draft>>,
     turn: &Turn,
 ) -> Result<WaitingBlock, Refusal> {
-    let (slot, mut report) = (wanted.block.0, Report::default());
-    // A member that is met during the search may not be asked.
-    let is_alone = node.cluster.may_have_unmet_members();
-    let is_settled = node.cluster.is_settled();
-    match find_within(node, wanted, Plan::ANYWHERE, begun, turn, &mut report).await {
-        Err(Refusal::NotFound(_)) if is_alone && node.core.schedule().leader(slot).is_some() => {
-            Err(alone())
+    let slot = wanted.block.0;
+    let is_scheduled = || node.core.schedule().leader(slot).is_some();
+    for _ in 0..MOST_SEARCHES {
+        // A member that is met during the search may not be asked.
+        let is_alone = node.cluster.may_have_unmet_members();
+        let (mark, mut report) = (node.cluster.settled_mark(), Report::default());
+        match find_within(node, wanted, Plan::ANYWHERE, begun.take(), turn, &mut report).await {
+            Err(Refusal::NotFound(_)) if is_alone && is_scheduled() => return Err(alone()),
+            Err(Refusal::NotFound(_)) if is_cut_off(node, slot, &report).await? => {
+                return Err(cut_off());
+            }
+            Err(Refusal::NotFound(_))
+                if !node.cluster.has_stayed_settled(mark) && is_scheduled() =>
+            {
+                node.cluster.settle().await.then_some(()).ok_or_else(cut_off)?;
+            }
+            found => return found,
         }
-        Err(Refusal::NotFound(_)) if is_cut_off(node, slot, &report).await? => Err(cut_off()),
-        Err(Refusal::NotFound(_)) if !is_settled && node.core.schedule().leader(slot).is_some() => {
-            node.cluster.settle().await.then_some(()).ok_or_else(cut_off)?;
-            Box::pin(find_anywhere(node, wanted, None, turn)).await
-        }
-        found => found,
     }
+    Err(Refusal::Busy("a spare kept coming and going during the search".into()))
 }
 
 /// Whether a search that found nothing reached no peer, or reaches none now that it is over.
@@ -181,7 +188,7 @@ async fn next_piece(
     wanted: Wanted,
     (node, mut parts): Reading,
 ) -> Result<Option<(Bytes, Reading)>, Refusal> {
-    let mut report = Report::default();
+    let (mark, mut report) = (node.cluster.settled_mark(), Report::default());
     loop {
         // After the last piece, the file is closed on the pool too, since freeing a large one takes time.
         let Some((part, rest)) = run(Queue::Host, || Some((parts.next()?, parts))).await else {
@@ -203,7 +210,8 @@ async fn next_piece(
                     "the block had no room within `log-limit`, and nobody gave it a second time";
                 let is_gone = !report.is_unfinished
                     && !node.cluster.may_have_unmet_members()
-                    && !is_cut_off(&node, wanted.block.0, &report).await?;
+                    && !is_cut_off(&node, wanted.block.0, &report).await?
+                    && node.cluster.has_stayed_settled(mark);
                 let refuse = if is_gone { wanted.if_gone } else { Refusal::Busy };
                 return Err(refuse(why.into()));
             }

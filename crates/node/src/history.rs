@@ -12,6 +12,7 @@ use std::time::Duration;
 use keelway_api::proto::MOST_RUNS_AGAIN;
 use keelway_api::{HistoryItem, Refusal, Turn, WaitingBlock, proto};
 use keelway_fragment::{PublicKey, Root};
+use keelway_peers::net::SettledMark;
 use keelway_pool::Queue;
 use keelway_sequencer::FarLink;
 use keelway_stream::Cursor;
@@ -187,20 +188,20 @@ struct LogAndPeers {
     proofs: Arc<Proofs>,
     /// A history asks the peers that were known at its start.
     began_alone: bool,
-    began_settled: bool,
+    settled_mark: Option<SettledMark>,
 }
 
 impl LogAndPeers {
     fn new(node: NodeHandle, turn: Turn) -> Self {
-        let (began_alone, began_settled) =
-            (node.cluster.may_have_unmet_members(), node.cluster.is_settled());
+        let (began_alone, settled_mark) =
+            (node.cluster.may_have_unmet_members(), node.cluster.settled_mark());
         Self {
             node,
             turn,
             ahead: Mutex::default(),
             proofs: Arc::default(),
             began_alone,
-            began_settled,
+            settled_mark,
         }
     }
 }
@@ -235,7 +236,9 @@ impl Sources for LogAndPeers {
     }
 
     fn has_no_word_of_cluster(&self) -> bool {
-        self.began_alone || !self.began_settled || fetch::is_cut_off_with_primary(&self.node)
+        self.began_alone
+            || !self.node.cluster.has_stayed_settled(self.settled_mark)
+            || fetch::is_cut_off_with_primary(&self.node)
     }
 
     fn is_overloaded(&self) -> bool {

@@ -23,7 +23,7 @@ use keelway_api::proto::{MemberStatus, NodeStatus};
 use keelway_fragment::{PublicKey, Signer, peek_key};
 use keelway_intake::Origin;
 use keelway_observers::net::Observing;
-use keelway_peers::net::{Placement, Role};
+use keelway_peers::net::{Placement, Role, SettledMark};
 use keelway_peers::{Counters, Delegation, Peer};
 use keelway_relay::{Relay, Routes};
 use keelway_transfer::draft::Draft;
@@ -268,6 +268,17 @@ impl Cluster {
     /// Whether a search that begins now would ask every spare and member that can be reached.
     pub fn is_settled(&self) -> bool {
         self.member.as_ref().is_none_or(|it| it.directory.is_settled())
+    }
+
+    /// What a search notes as it begins, for [`Self::has_stayed_settled`].
+    pub fn settled_mark(&self) -> Option<SettledMark> {
+        self.member.as_ref()?.directory.settled_mark()
+    }
+
+    /// Whether a search that began at `mark` could ask every spare and member that can be reached.
+    pub fn has_stayed_settled(&self, mark: Option<SettledMark>) -> bool {
+        let Some(member) = &self.member else { return true };
+        mark.is_some_and(|mark| member.directory.has_stayed_settled(mark))
     }
 
     /// Waits some seconds at most until the node is settled, and returns whether it is.

@@ -45,5 +45,6 @@ pub use self::permits::Permits;
 pub use self::protocol::{PROTOCOL_VERSIONS, Protocol};
 pub use self::rank::{Rank, RankProof};
 pub use self::record::{Contact, Record, RecordError, UncheckedRecord};
+pub use self::reunion::SettledMark;
 pub use self::takeover::Takeover;
 pub use self::tls::{Connection, Endpoint, Receiver, Sender};

@@ -34,6 +34,20 @@ struct Arrival {
     reported: BTreeMap<PublicKey, SocketAddr>,
 }
 
+/// How often a reunion has begun, by its cause.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Absences {
+    arrivals: u64,
+    lapses: u64,
+}
+
+/// A moment at which the node was settled.
+#[derive(Clone, Copy, Debug)]
+pub struct SettledMark {
+    absences: Absences,
+    is_spare: bool,
+}
+
 impl State {
     fn open_reunion(&self) -> Option<&Reunion> {
         let reunion = self.reunion.as_ref().filter(|_| self.role != Role::Spare)?;
@@ -51,10 +65,12 @@ impl State {
 
     /// The node has started, or has taken a member's place.
     pub fn note_arrival(&mut self) {
+        self.absences.arrivals += 1;
         self.begin_reunion().arrival = Some(Arrival::default());
     }
 
     pub fn note_lapsed(&mut self, follower: SocketAddr) {
+        self.absences.lapses += 1;
         self.begin_reunion().lapsed.insert(follower);
     }
 
@@ -117,6 +133,23 @@ impl Directory {
     /// Whether a search that begins now would ask every spare and member that can be reached.
     pub fn is_settled(&self) -> bool {
         self.state().is_settled()
+    }
+
+    /// What a search notes as it begins, for [`Self::has_stayed_settled`]. `None` if the node is not settled.
+    pub fn settled_mark(&self) -> Option<SettledMark> {
+        let state = self.state();
+        let mark = SettledMark { absences: state.absences, is_spare: state.role == Role::Spare };
+        state.is_settled().then_some(mark)
+    }
+
+    /// Whether a search that began at `mark` could ask every node that can be reached now. It could
+    /// not if this node's role has changed, or a spare has been away, unless all have gone for good.
+    pub fn has_stayed_settled(&self, mark: SettledMark) -> bool {
+        let state = self.state();
+        let have_all_gone = || state.is_settled() && state.relatives().next().is_none();
+        mark.is_spare == (state.role == Role::Spare)
+            && mark.absences.arrivals == state.absences.arrivals
+            && (mark.absences.lapses == state.absences.lapses || have_all_gone())
     }
 
     /// Whether the node is not [settled](Self::is_settled), but will be in seconds or turn out to be cut off.

@@ -17,7 +17,7 @@ use super::directory::{LaterTakeover, Membership, Placement, Role};
 use super::followers::{Followers, Holder};
 use super::observers::Outsiders;
 use super::rank::{BY_A_MINORITY, NOT_ELECTED, Rank, UNINHERITED};
-use super::reunion::Reunion;
+use super::reunion::{Absences, Reunion};
 use super::rotation::are_staked_together;
 use super::standing::VOTERS;
 use super::tls::Tie;
@@ -105,6 +105,7 @@ pub(super) struct State {
     pub detour: Option<Detour>,
     pub outsiders: Outsiders,
     pub reunion: Option<Reunion>,
+    pub absences: Absences,
     pub rng: StdRng,
     followers: Followers,
     links: Vec<Link>,
@@ -138,6 +139,7 @@ impl State {
             detour: None,
             outsiders: Outsiders::default(),
             reunion: None,
+            absences: Absences::default(),
             rng,
             followers: Followers::default(),
             links: Vec::new(),

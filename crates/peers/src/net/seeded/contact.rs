@@ -311,3 +311,24 @@ async fn a_member_that_was_away_settles_once_its_spare_is_back_or_has_had_its_ti
     world.start(FIRST);
     assert_eq!(spares_once_settled(&world).await, 0);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_search_across_a_spares_absence_counts_only_if_that_has_gone_for_good() {
+    let (mut world, spare) = (joined(&[1; 3], 3).await, (0, SPARE));
+    world.start(spare);
+    sleep(DRAIN).await;
+    let directory = world.directory(FIRST).unwrap().clone();
+    let mark = directory.settled_mark().unwrap();
+    assert!(directory.has_stayed_settled(mark));
+    cut_off(&world, &[FIRST]);
+    sleep(ms(8000)).await;
+    assert!(!directory.has_stayed_settled(mark));
+    cut_off(&world, &[]);
+    sleep(ms(10_000)).await;
+    assert!(!directory.has_stayed_settled(mark));
+
+    let mark = directory.settled_mark().unwrap();
+    world.stop(spare);
+    sleep(ms(15_000)).await;
+    assert!(directory.has_stayed_settled(mark));
+}

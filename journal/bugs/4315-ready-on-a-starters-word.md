@@ -8,12 +8,12 @@ Found by a model repeating the script of [4312](4312-ready-after-cut-beside-a-st
 
 **Cause.** A starter counts as holding nothing. Once every other peer had failed one poll, `CatchUp::judge` awaited nobody. Only peers that had answered got the last peers' 30 s.
 
-**Fix.** While a node has matched only starters, silent peers get those 30 s too, and are tried again and again. A peer is silent if its last try timed out or found no route. A refusal shows that no node runs there, so a cluster that starts bit by bit does not wait. Nor does a node wait for peers that are few enough to be liars.
+**Fix.** While a node has matched only starters, silent peers get 14 s ([at first 30](6101-dead-peers-hold-a-start-for-30-s.md)), and are tried again and again. A peer is silent if its last try timed out or found no route. A refusal shows that no node runs there, so a cluster that starts bit by bit does not wait. Nor does a node wait for peers that are few enough to be liars.
 
-**What is left.** After a cut of over 30 s, the two are still ready without the window. They see just what they would if the whole cluster started and three machines stayed off, and then they must become ready. A firewall that answers with refusals looks like nodes that are down. And three starters are still the three peers that a node needs.
+**What is left.** After a cut of over 14 s, the two are still ready without the window. They see just what they would if the whole cluster started and three machines stayed off, and then they must become ready. A firewall that answers with refusals looks like nodes that are down. And three starters are still the three peers that a node needs.
 
-**What would not do.** To wait for peers that refuse, too. The first two or three nodes of any new cluster would then take 30 s.
+**What would not do.** To wait for peers that refuse, too. The first two or three nodes of any new cluster would then take 14 s.
 
-**Cost.** Two or three members that start together take 30 s to be ready if no other runs and a third of the members' machines are off or hang.
+**Cost.** Two or three members that start together take 14 s to be ready if no other runs and a third of the members' machines are off or hang.
 
-**Tests.** `two_starters_wait_for_peers_that_are_silent_at_first` and `ready_on_a_starters_word.py`. `silent_peers_hold_a_start_for_30_s_and_only_if_they_are_a_third_and_no_other_serves` and `starters_do_not_wait_for_peers_that_refuse_connections` bound the cost.
+**Tests.** `two_starters_wait_for_peers_that_are_silent_at_first` and `ready_on_a_starters_word.py`. `silent_peers_hold_a_start_for_14_s_and_only_if_they_are_a_third_and_no_other_serves` and `starters_do_not_wait_for_peers_that_refuse_connections` bound the cost.

@@ -106,9 +106,10 @@ struct Shared {
     /// Likewise.
     is_summoned: AtomicBool,
     compass: Mutex<Compass>,
-    /// [`Slots::leader`] and [`Slots::tip`], for the workers.
+    /// [`Slots::leader`], [`Slots::tip`] and [`Slots::is_catching_up`], for the workers.
     leader: Box<dyn Fn(u64) -> Option<PublicKey> + Send + Sync>,
     tip: Box<dyn Fn() -> u64 + Send + Sync>,
+    is_catching_up: Box<dyn Fn() -> bool + Send + Sync>,
     permitted: Mutex<late::Permitted>,
     uplink: Mutex<Uplink>,
     /// How many fragments have gone to spares and `forward-to`.
@@ -247,6 +248,10 @@ impl Relay {
             witness: Mutex::default(),
             is_summoned: AtomicBool::new(false),
             tip: Box::new(move || clock.tip()),
+            is_catching_up: Box::new({
+                let slots = slots.clone();
+                move || slots.is_catching_up()
+            }),
             compass: Mutex::default(),
             leader: Box::new(move |slot| schedule.leader(slot)),
             is_watching: AtomicBool::new(false),
@@ -387,7 +392,11 @@ impl Relay {
 
     /// Whether it [forwards](Self::forwards), and even repaired fragments should wait.
     pub fn is_filling(&self) -> bool {
-        self.forwards() && self.0.shared.queue.lock().waiting.is_filling(self.0.shared.now())
+        let shared = &self.0.shared;
+        self.forwards() && {
+            let (routes, is_catching_up) = (shared.routes.load(), (shared.is_catching_up)());
+            shared.queue.lock().waiting.is_filling(&routes, is_catching_up, shared.now())
+        }
     }
 
     /// Whether fragments that can wait should, so that the queue loses none.

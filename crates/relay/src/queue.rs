@@ -222,8 +222,11 @@ impl RelayQueue {
         (datagram, datagram * copies as u32)
     }
 
-    pub(super) fn is_filling(&self, now: Duration) -> bool {
-        self.fragments.items() >= QUEUED_FRAGMENTS / 4 || self.forwarding.debt(now) > BURST
+    pub(super) fn is_filling(&self, routes: &Routes, is_catching_up: bool, now: Duration) -> bool {
+        // A catch-up would keep the link a whole burst ahead, beside the backlog. No member gets its fragments.
+        (is_catching_up && !self.times(routes).1.is_zero())
+            || self.fragments.items() >= QUEUED_FRAGMENTS / 4
+            || self.forwarding.debt(now) > BURST
     }
 
     pub(super) fn is_crowded(&self) -> bool {
@@ -329,7 +332,11 @@ mod tests {
             let mut queue =
                 RelayQueue { unlisted_upload: Upload::from_mbit(20), ..Default::default() };
             queue.push(vec![(Duty::None, fragment(&0)); 64], &routes, |_| false, Duration::ZERO);
-            assert_eq!([Duration::ZERO, BURST].map(|now| queue.is_filling(now)), [waits, false]);
+            assert_eq!(
+                [Duration::ZERO, BURST].map(|now| queue.is_filling(&routes, false, now)),
+                [waits, false]
+            );
+            assert_eq!(queue.is_filling(&routes, true, BURST), waits, "in a catch-up");
         }
     }
 

@@ -2,6 +2,7 @@
 behind its `forward-to` has a link with no limit. Exit 1 if that node lacks one of those blocks.
 
 Options: blocks=30 sets=1300 k=2 window=50 upload=200Mbit. control=1: the upload is 10Gbit.
+limit=1: the link is as fast as `upload` says.
 """
 
 import signal
@@ -39,6 +40,8 @@ async def case(net):
             await sleep(0.002)
     assert await until(lambda: set(owed) <= set(tail.blocks), 30), tail.account(owed)
     chain(net, [source, member])
+    if opt("limit", 0):
+        net.throttle([lone], UPLOAD)
     await net.start([member])
     assert await until(lambda: set(owed) <= set(own.blocks), 60)
     megabits = sum(len(it) for block in blocks for it in flat(block)) * 8 // 10**6

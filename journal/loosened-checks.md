@@ -54,6 +54,10 @@ The first drafts of the first and last tests passed without their fixes too. The
 Seeds 54120, 51256, 57008, 25092 and 14108 (2d9c8e17) and 4340 (a52838c6) were pinned for changes to the simulator's own checks and host. They have no fix in the node, and were not run without those changes.
 Seed 6277 passed without its fix, and its bug 931 has since been fixed with direct tests.
 
+Seed 972064 failed on a wrong check. A dawdler had restarted, and only two honest peers and a boaster answered its first polls. The contract gives the boaster 30 s, and the check came after 27.
+A dawdler now has the same 36 s as an honest node. `a_boaster_holds_a_start_for_only_30_s_if_the_third_honest_peer_is_silent` has the case.
+To try the silent peers again would end that wait sooner, but among many dead peers it would take turns from those that have answered, so we did not build it.
+
 ## Loosened since
 
 A model that read these changes found each looser than before. None has been mended.

@@ -2,9 +2,10 @@
 reach only each other.
 
 Exit 1 if one says ready without the window, which the other three hold. control=1 cuts no link.
+Options: cut=10, in seconds
 """
 
-from rigs.basics import CONTROL, until
+from rigs.basics import CONTROL, opt, until
 from rigs.chains import leaders, send_next
 from rigs.cluster import main
 from rigs.commands import report
@@ -20,7 +21,7 @@ async def case(net):
         net.cut([node, starter], holders)
     await starter.start()
     await node.start()
-    if not await until(node.ready, 10):
+    if not await until(node.ready, opt("cut", 10)):
         net.heal()
         assert await until(node.ready, 60)
     net.say("ready with", held := (await report(node))["blocks"], "of 12 blocks")

@@ -316,8 +316,19 @@ fn outlast_catching_up(
     known_halfway: &mut BTreeSet<u64>,
     at: &mut Moment<'_>,
 ) -> Result<Duration> {
+    wait_until_ready(nodes, Conduct::Honest, at)?;
+    let ready_at = at.now;
+    for _ in 0..2 {
+        *known_halfway = known_to_the_honest(nodes, at);
+        run_for(nodes, REPAIR / 2, at)?;
+    }
+    Ok(ready_at)
+}
+
+/// Fails once the nodes of this conduct have waited longer than a withholder may make them.
+fn wait_until_ready(nodes: &mut [Node], whose: Conduct, at: &mut Moment<'_>) -> Result<()> {
     let conduct = &at.scenario.conduct;
-    let is_waiting = |node: &Node| conduct[node.index] == Conduct::Honest && !node.is_ready();
+    let is_waiting = |node: &Node| conduct[node.index] == whose && !node.is_ready();
     // Where liars are few, only blocks that honest members led are a reason to go on waiting.
     let chain = &at.scenario.chain;
     let is_vouched =
@@ -335,12 +346,7 @@ fn outlast_catching_up(
             fed_at = at.now;
         }
     }
-    let ready_at = at.now;
-    for _ in 0..2 {
-        *known_halfway = known_to_the_honest(nodes, at);
-        run_for(nodes, REPAIR / 2, at)?;
-    }
-    Ok(ready_at)
+    Ok(())
 }
 
 /// What honest nodes had halfway through the calm has spread before any hostile peer is stopped.
@@ -393,9 +399,20 @@ fn outlast_dawdlers(nodes: &mut [Node], at: &mut Moment<'_>) -> Result<()> {
     if !nodes.iter().all(Node::is_ready) {
         let before: Vec<_> = nodes.iter().map(|node| node.history.sets_and_proofs()).collect();
         run_for(nodes, DAWDLING, at)?;
+        let mut has_starved = false;
         for (node, before) in nodes.iter().zip(before) {
             let was_fed = node.history.sets_and_proofs() > before;
-            ensure!(node.is_ready() || was_fed, "node {} is stuck catching up", node.index);
+            let is_judged_below = conduct[node.index] == Conduct::Dawdles;
+            has_starved |= is_judged_below && !node.is_ready() && !was_fed;
+            ensure!(
+                node.is_ready() || was_fed || is_judged_below,
+                "node {} is stuck catching up",
+                node.index
+            );
+        }
+        // A dawdler asks as an honest node does, so a withholder may hold it up for as long.
+        if has_starved {
+            wait_until_ready(nodes, Conduct::Dawdles, at)?;
         }
     }
     for node in nodes.iter_mut().filter(|node| conduct[node.index] == Conduct::Dawdles) {

@@ -66,6 +66,16 @@ fn dead_peers_are_given_up_on_when_none_is_left() {
 }
 
 #[test]
+fn a_boaster_holds_a_start_for_only_30_s_if_the_third_honest_peer_is_silent() {
+    let mut cluster = ready_cluster(5, chain(1, 1, 0));
+    cluster.set_conduct(3, Conduct::Boasts);
+    cluster.set_conduct(4, Conduct::Silent);
+    cluster.wipe(0);
+    let took = cluster.run_until(secs(36), Cluster::is_ready);
+    assert!(took >= secs(30), "{took:?}");
+}
+
+#[test]
 fn a_wiped_node_is_ready_only_once_it_has_every_block_and_proof() {
     for seed in SEEDS {
         let chain = Chain { lies: vec![Lie::Equivocation], lie_every: 101, ..chain(101, 2, seed) };

@@ -47,3 +47,16 @@ This has held packets (bugs 3803, 4122 and 4125), the look for split blocks in e
 | `churn:9` | 131, 63, 193 | 18.9, 29, 15.4 |
 
 **These show no gain.** The machine's host held back 42 to 62 s of CPU time from each run before, and 7 to 27 s from those after. A run used 240 to 241 s of CPU before, and 235 to 238 after, so they show no large cost either.
+
+## At ab790a12
+
+This adds the fixes of bugs 5113, 5115, 5411, 6201 and 6202. It was timed in three pairs against 5ace9086 too, on a quiet host. Every block came.
+
+| Case | p99 before, ms | After | Cores before | After |
+| --- | --- | --- | --- | --- |
+| `follow:4` | 1.9, 2.2, 2.0 | 2.0, 2.0, 2.3 | 1.79, 1.90, 1.87 | 1.81, 1.87, 1.99 |
+| `early:4` | 0.72, 0.80, 0.90 | 0.81, 0.70, 0.81 | 1.75, 1.83, 1.94 | 1.91, 1.72, 1.83 |
+| `peak:3` | 3.1, 3.1, 3.6 | 3.3, 3.3, 3.4 | 3.70, 3.67, 3.85 | 3.96, 3.56, 4.05 |
+| `follow:4`, with `forward-to` on loopback | 2.2, 2.6, 2.6 | 2.7, 2.4, 2.4 | 2.23, 2.27, 2.51 | 2.23, 2.28, 2.38 |
+
+No case was slower in all three pairs. No run had a backlog to forward.

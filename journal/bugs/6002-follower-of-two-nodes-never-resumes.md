@@ -10,7 +10,7 @@ Found by a model that tested the fix of [bug 5606](5606-long-list-never-resumes.
 
 **Fix.** While a request may still be going out at 32 kbit/s, only patience ends the call. It counts from when the socket last took bytes, and may grow to that time.
 
-**Cost.** A follower with a long list leaves a hung node by its patience alone. That is 2 s at first, and doubles while no node answers.
+**Cost.** A remote follower with a long list leaves a hung node by its patience alone. That is 2 s at first, and doubles while no node answers.
 
 **Not chosen.** To wait the request's whole time at once would resume sooner on a slow link. But a follower on a fast link would then wait minutes for a hung node.
 

@@ -10,6 +10,8 @@ It came with the fix of [bug 5602](5602-observer-never-mends-a-gap.md). A model 
 
 **Fix.** No consumer waits for these blocks, so the search always spares each consumer's place and the last 30 s.
 
-**Cost.** After an outage larger than the log, the blocks come in turns, 30 s apart. While a subscriber that has left for good has its place near the log's start, none comes.
+**Cost.** [Bug 6009](6009-a-departed-subscriber-stops-the-search.md).
+
+**A wrong guess.** We expected the blocks of an outage larger than the log to come in turns. Only 54 of 150 came, and 56 without the fix. That is about where the log first trims.
 
 **Test.** `observer_search_overruns_log.py`.

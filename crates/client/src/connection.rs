@@ -29,7 +29,10 @@ pub(crate) struct Connection {
     pub last_read: Option<Instant>,
 }
 
-/// When a socket last took bytes.
+/// Pings and their like are smaller.
+const LEAST_REQUEST_PIECE_BYTES: usize = 256;
+
+/// When a socket last took a piece of a request.
 pub(crate) type LastWrite = watch::Sender<Option<Instant>>;
 
 impl Connection {
@@ -94,7 +97,9 @@ struct Socket {
 
 impl Socket {
     fn note_write(&self, bytes: usize) -> usize {
-        self.last_write.send_replace(Some(Instant::now()));
+        if bytes >= LEAST_REQUEST_PIECE_BYTES {
+            self.last_write.send_replace(Some(Instant::now()));
+        }
         bytes
     }
 }

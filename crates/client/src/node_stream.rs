@@ -222,8 +222,7 @@ impl<C: Call> NodeStream<C> {
     fn last_progress(&self) -> Option<Instant> {
         match &self.batches {
             Some(batches) => batches.last_progress(),
-            // What is written later can only be a ping.
-            None => self.last_write.borrow().filter(|at| self.sending.contains(at)),
+            None => *self.last_write.borrow(),
         }
     }
 
@@ -252,7 +251,8 @@ impl<C: Call> NodeStream<C> {
             none => {
                 let opening = self.opening.get_or_insert_with(|| {
                     let (request, now) = (self.call.request(), Instant::now());
-                    self.sending = now..now + MOST_TIME_PER_BYTE * request.len() as u32;
+                    let on_link = if self.client.address.is_remote() { request.len() } else { 0 };
+                    self.sending = now..now + MOST_TIME_PER_BYTE * on_link as u32;
                     self.last_write = LastWrite::default();
                     let (pause, last_write) = (self.trouble.pause, self.last_write.clone());
                     open(self.client.clone(), C::METHOD, request, pause, last_write).boxed()

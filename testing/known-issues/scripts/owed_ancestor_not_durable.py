@@ -5,12 +5,15 @@ Exit 1 if the node's log, which reaches further back and has room, lacks one of 
 how=upstream: an observer's upstream comes back on a new disk. In the control it keeps its disk.
 how=fork: a member is cut off for longer than the window, and the chain then builds on its blocks.
 how=cut: the node itself is cut off for that long. In both controls the cut is short.
+kills=3 kills the node meanwhile, and also fails on a `gap` for one of those blocks.
 """
 
-from rigs.basics import CONTROL, opt, spans, until
-from rigs.cluster import main
+from rigs.basics import CONTROL, opt, sleep, spans, until
+from rigs.cluster import Consumer, main
 from rigs.observers import Observer, keyed
 from rigs.readers import Reader
+
+KILLS = opt("kills", 0)
 
 
 async def case(net):
@@ -29,7 +32,8 @@ async def case(net):
     async def lead(count, at=others[1]):
         for _ in range(count):
             await net.at(slot := net.tip() + 1)
-            assert await at.submit(net.block(slot, sets=1, k=4).sets[0].fragments)
+            block = net.block(slot, **dict(sets=8, k=32) if KILLS else dict(sets=1, k=4))
+            assert await at.submit([it for one in block.sets for it in one.fragments])
 
     await lead(10)
     if how == "upstream":
@@ -51,7 +55,19 @@ async def case(net):
         net.heal()
         net.head = hidden
     await lead(3)
+    for kill in range(KILLS):
+        # Each kill meets the fetching at another moment.
+        await sleep(0.1 * (kill + 1))
+        await node.stop()
+        await net.start([node])
+    await lead(KILLS)
     assert await until(lambda: all(map(follower.has, net.signed.values())), 60)
+    if KILLS:
+        tail = Consumer(node)
+        await until(lambda: set(net.signed) <= set(tail.blocks), 30)
+        if gaps := tail.gaps() & set(net.signed):
+            net.say("the stream has a gap for", spans(gaps))
+            return gaps
     for other in members:
         if other is not node:
             await other.stop()

@@ -1,0 +1,13 @@
+# 6011: a follower with a long list stays on a hung node
+
+Status: fixed
+
+It came with the fix of [bug 6002](6002-follower-of-two-nodes-never-resumes.md). A model that tested that fix found it, and no release had it.
+
+**How it showed.** Both of a follower's nodes paused, and one resumed. Behind gRPC proxies, it stayed on the other for 95 s. On Unix sockets, after a longer pause, it took 28 s. Before that fix, each took 2 s.
+
+**Cause.** Each ping counted as the request's progress. And a Unix socket was taken to be as slow as the slowest link.
+
+**Fix.** Only writes of 256 bytes or more count, and only a remote request gets time to go out.
+
+**Tests.** `follower_waits_on_hung_node.py`, also with `proxy=1 pause=14`.

@@ -17,7 +17,7 @@ use parking_lot::Mutex;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::task::{JoinSet, yield_now};
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
 use super::{Host, Service};
 use crate::Readiness;
@@ -309,10 +309,10 @@ impl<H: Host> Server<H> {
         }
         let directory = &self.service.parts.directory;
         let lacks_spares = || is_transfer && !self.is_for_observers && directory.awaits_spares();
-        let mut room = Some(room);
+        let (mut room, held_until) = (Some(room), Instant::now() + HELD_FOR_SPARES);
         if rules_out_blocks(&request, &answer) && lacks_spares() {
             drop(room.take());
-            _ = timeout(HELD_FOR_SPARES, directory.settle()).await;
+            _ = timeout_at(held_until, directory.settle()).await;
         }
         let (lacks_spares, spares) = (lacks_spares(), self.service.spares_for(&peer));
         if !spares.is_empty() && !self.is_for_observers {
@@ -327,7 +327,11 @@ impl<H: Host> Server<H> {
             drop(room);
             self.trade_for_lookup_turn(&peer, &mut turn);
             answer = match directory.is_settling() {
-                true => Answer::CatchingUp,
+                true => {
+                    // The asker calls again at once, as it does while a lookup runs.
+                    _ = timeout_at(held_until, directory.settle()).await;
+                    Answer::CatchingUp
+                }
                 false => self.service.look_up(peer, (slot, root), indices, sought_since).await,
             };
             // Its observers must not deny a block that this node itself can't.

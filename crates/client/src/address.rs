@@ -23,6 +23,9 @@ use crate::{Error, trust};
 
 /// For the name's look-up, TCP and TLS together.
 const CONNECT_TIME: Duration = Duration::from_secs(10);
+/// A socket that queues little takes bytes as the link carries them, so its writes show progress.
+#[cfg(target_os = "linux")]
+const MOST_UNSENT_BYTES: u32 = 64 << 10;
 /// How long one address of a name is tried alone, as in RFC 8305.
 const HEAD_START: Duration = Duration::from_millis(250);
 /// A machine that loses power sends nothing. This ends a stream from it sooner than a ping does.
@@ -108,6 +111,8 @@ impl Remote {
         let stream = connect_any(lookup_host((&self.host[..], self.port)).await?).await?;
         stream.set_nodelay(true)?;
         SockRef::from(&stream).set_tcp_keepalive(&KEEPALIVE)?;
+        #[cfg(target_os = "linux")]
+        SockRef::from(&stream).set_tcp_notsent_lowat(MOST_UNSENT_BYTES)?;
         let Some((tls, name)) = &self.tls else { return Ok(Box::new(stream)) };
         Ok(Box::new(tls.connect(name.clone(), stream).await.map_err(trust::explain)?))
     }

@@ -454,6 +454,12 @@ impl Directory {
         self.state().admits(key)
     }
 
+    /// Whether `key` is named as a spare, and is not the member's own.
+    pub fn names_spare(&self, key: &PublicKey) -> bool {
+        let state = self.state();
+        *key != state.member && state.spares().any(|it| it == key)
+    }
+
     /// Whether one of this node's spares is at `ip`, or was when it last followed.
     pub fn has_spare_at(&self, ip: IpAddr) -> bool {
         self.state().has_spare_at(ip.to_canonical())

@@ -339,6 +339,14 @@ impl<H: Host> Server<H> {
                 answer = DO_NOT_WAIT;
             }
         }
+        // A spare takes its primary's word for the whole cluster's, and may not know yet that this is no longer it.
+        if is_transfer
+            && answer == Answer::Chain(Vec::new())
+            && !self.is_for_observers
+            && self.service.is_stray_spare(&peer)
+        {
+            answer = DO_NOT_WAIT;
+        }
         if (lacks_spares || is_unread) && rules_out_blocks(&request, &answer) {
             answer = Answer::CatchingUp;
         }

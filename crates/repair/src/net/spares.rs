@@ -71,6 +71,13 @@ impl<H: Host> Service<H> {
         !is_spare && directory.followers().iter().any(is_asker)
     }
 
+    /// Whether `asker` has a spare's key, and this node is not its primary.
+    pub(super) fn is_stray_spare(&self, asker: &PublicKey) -> bool {
+        self.parts.directory.names_spare(asker)
+            && self.list().index_of(asker).is_none()
+            && !self.is_primary_of(asker)
+    }
+
     /// Adds what `spares` hold to the log's `own` answer.
     pub(super) async fn add_spares(
         &self,

@@ -6,7 +6,7 @@ It came with the fix of [bug 5701](5701-pause-is-charged-to-a-peer.md). A test f
 
 **How it showed.** The test failed in 40 of 150 runs, since the node refused its handshake.
 
-**Cause.** A lookup's "ask again" used to take a second. A node that was settling said it at once, so the test's observer, which connects for each request, went past the pace of handshakes.
+**Cause.** A lookup's "ask again" used to take 3 s. A node that was settling said it at once, so the test's observer, which connects for each request, went past the pace of handshakes.
 
 **Fix.** The node holds that answer until it has settled, for a second at most. The test is unchanged, and passed 150 of 150 runs.
 

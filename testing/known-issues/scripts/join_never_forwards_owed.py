@@ -7,6 +7,7 @@ and the node behind it never does.
   wrong=64   a whole set of the wrong key comes
   stop=TERM  the member restarts before the leader is back. So it does with stop=KILL
   early=1    the leader is back before the slot's turn
+  hold=14    the chain goes on for so many seconds before the leader is back. Also window=150
   control=1  `SetEpoch` names the true leader
 """
 
@@ -30,6 +31,7 @@ async def case(net):
     source, member = net.members(2)
     listing(net, [(source, "100 upload=10Gbit"), (member, "100 upload=5Mbit")])
     member.flags |= PlainRpc(net).flags() | dict(schedule=files, memory_limit="300MiB")
+    member.flags["window_behind"] = opt("window", 150)
     lone = Node(net, "lone", peers=None, identity=None)
     lone.host, member.flags["forward_to"] = "10.9.0.1", "10.9.0.1:8002"
     subprocess.run(["ip", "address", "add", lone.host, "dev", "lo"], check=True)
@@ -52,6 +54,10 @@ async def case(net):
     net.send(flat(Block(stranger, slot, None))[: opt("wrong", 1)], [member])
     assert opt("early", 0) or await until(lambda: before in behind.blocks, 30)
     await sleep(1)
+    if hold := opt("hold", 0):
+        live = chain(net, [source, member])
+        await sleep(hold)
+        live.cancel()
     if stop := opt("stop", ""):
         await member.stop(signal.Signals[f"SIG{stop}"])
         await member.start()

@@ -218,6 +218,11 @@ impl WholeSet {
         crate::signed::count_signed(std::slice::from_ref(self), leader) == 1
     }
 
+    /// Whether the bytes give the root, whoever signed it. It costs as much as encoding the set.
+    pub fn gives_its_root(&self) -> bool {
+        crate::Workspace::default().root_of(self) == *self.root()
+    }
+
     /// Whether `leader` signed the root. It is for a set whose bytes are known to give that root.
     pub fn root_is_signed_by(&self, leader: &crate::PublicKey) -> bool {
         keelway_signature::verify_strict(leader, self.root(), self.signature())

@@ -17,7 +17,7 @@ use bytes::Bytes;
 use futures_util::future::OptionFuture;
 use futures_util::stream::FuturesUnordered;
 use futures_util::{StreamExt, stream};
-use keelway_fragment::Root;
+use keelway_fragment::{Root, WholeSet};
 use keelway_peers::{Answer, Request};
 use keelway_pool::Queue;
 use keelway_signature::PublicKey;
@@ -127,6 +127,7 @@ enum Verdict {
 
 struct Found {
     giver: PublicKey,
+    /// None if this node lacks the leader's key, and so can't tell the sets from a liar's copies.
     images: Vec<Bytes>,
     /// How many data indices each image covers.
     indices: Vec<u32>,
@@ -136,7 +137,7 @@ struct Found {
 #[derive(Clone, Copy)]
 struct Question {
     subject: Subject,
-    leader: PublicKey,
+    leader: Option<PublicKey>,
     indices: u32,
     /// When the asker's search began. Older releases don't tell.
     sought_since: Option<Instant>,
@@ -280,9 +281,9 @@ impl<H: Host> Service<H> {
         let leader = self.parts.host.chain().leader(slot);
         let mut peers = [self.relatives(), self.peers_to_ask(leader)].concat();
         let without = peers.extract_if(.., |it| *it == asker).next();
-        let Some(leader) = leader.filter(|_| indices != FROM_LOG_ONLY) else {
+        if indices == FROM_LOG_ONLY {
             return Answer::Chain(Vec::new());
-        };
+        }
         if peers.is_empty() {
             let is_cut_off = self.parts.directory.is_downstream();
             return if is_cut_off { DO_NOT_WAIT } else { Answer::Chain(Vec::new()) };
@@ -307,6 +308,7 @@ impl<H: Host> Service<H> {
             outcome.was_given.store(true, Relaxed);
             self.lookups.all.lock().entry(subject).and_modify(|it| _ = it.waiting.remove(&asker));
             match &outcome.verdict {
+                Verdict::Found(found) if found.images.is_empty() => return DO_NOT_WAIT,
                 Verdict::Found(found) => return Answer::Chain(found.first_sets(indices)),
                 Verdict::Lacking => return Answer::Chain(Vec::new()),
                 Verdict::CutOff => return DO_NOT_WAIT,
@@ -577,6 +579,11 @@ impl<H: Host> Service<H> {
         };
         // The sets are checked here too, or one quick liar could hide every honest answer.
         let check = move || {
+            let Some(leader) = leader else {
+                let set = WholeSet::from_image(images.first()?.clone()).ok()?;
+                let exists = *set.root() == root && set.gives_its_root();
+                return exists.then_some(Found { giver, images: Vec::new(), indices: Vec::new() });
+            };
             let sets = proven_sets(images.clone(), root, leader);
             let indices = Vec::from_iter(sets.map(|set| set.end() - set.key().index));
             let is_good = !images.is_empty() && indices.len() == images.len();

@@ -182,6 +182,11 @@ impl Schedule {
         })
     }
 
+    /// The scheduled slots in order, as runs that may touch.
+    pub fn runs(&self) -> impl Iterator<Item = std::ops::Range<u64>> {
+        self.spans.iter().map(|span| span.first_slot..span.last_slot.saturating_add(1))
+    }
+
     /// The number of scheduled slots.
     pub fn len(&self) -> usize {
         self.spans.iter().map(|span| (span.last_slot - span.first_slot) as usize + 1).sum()

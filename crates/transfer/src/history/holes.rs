@@ -38,6 +38,9 @@ pub struct History<S: Sources> {
     pub(super) passed: u64,
     /// A missing parent from this slot on puts no slot of the range in doubt. `None` until that is known.
     doubts_end: Option<u64>,
+    /// The slots that have had no leader at some time in the call. An epoch that comes meanwhile may
+    /// be too late for the peers' lists.
+    unscheduled: SlotSet,
     /// What is yet to be given.
     pub(super) steps: VecDeque<Step<S::Block>>,
     /// The last block that had to wait for its parent, and that parent.
@@ -61,6 +64,7 @@ impl<S: Sources> History<S> {
             tip: store.tip(),
             passed: slots.start,
             doubts_end: None,
+            unscheduled: SlotSet::default(),
             steps: VecDeque::new(),
             waiting: None,
             far_links: None,
@@ -77,6 +81,8 @@ impl<S: Sources> History<S> {
         }
         while self.steps.is_empty() && !self.is_done {
             let end_of_use = self.end_of_use();
+            let unscheduled = self.store.unscheduled();
+            unscheduled.within(self.slots.clone()).for_each(|run| self.unscheduled.insert_run(run));
             self.list_on(end_of_use).await?;
             let lowest = self.wanted.keys().next().map_or(u64::MAX, |(slot, _)| *slot);
             if self.passed < self.slots.end && lowest >= self.slots.end {
@@ -96,6 +102,11 @@ impl<S: Sources> History<S> {
     /// Whether the log is damaged at any of these slots, as far as the call has found.
     pub fn has_damage(&self, slots: Range<u64>) -> bool {
         self.search.damaged.within(slots).next().is_some()
+    }
+
+    /// Whether any of these slots has had no leader during the call.
+    pub fn has_unscheduled(&self, slots: Range<u64>) -> bool {
+        self.unscheduled.within(slots).next().is_some()
     }
 
     /// The slot up to which blocks are read. The answer for a slot must not depend on where the range
@@ -129,12 +140,14 @@ impl<S: Sources> History<S> {
         if let Some(hole) = untold {
             return self.name_gap(hole.start, None).await;
         }
-        let unshown = Vec::from_iter(self.holes(self.skipped_below()..self.slots.end));
+        let mut unshown = SlotSet::from_runs(self.holes(self.skipped_below()..self.slots.end));
+        let unscheduled = self.unscheduled.within(self.slots.clone());
+        unscheduled.flat_map(|run| self.holes(run)).for_each(|hole| unshown.insert_run(hole));
         let last_hole = self.holes(self.slots.clone()).last();
         if let Some(hole) = last_hole.filter(|_| self.doubts_contact() || !unshown.is_empty()) {
             self.check_contact(hole.start).await?;
         }
-        unshown.into_iter().for_each(|hole| self.name_slots(hole, None));
+        unshown.within(self.slots.clone()).for_each(|hole| self.name_slots(hole, None));
         self.is_done = true;
         Ok(())
     }
@@ -183,7 +196,8 @@ impl<S: Sources> History<S> {
     }
 
     /// Moves on to `end`. That tells the caller that no peer has a block of the empty slots on the way,
-    /// so it fails while no peer answers. Those that are yet to come, or that the log can't read, are gaps.
+    /// so it fails while no peer answers. Those that are yet to come, have no leader, or that the log
+    /// can't read, are gaps.
     async fn pass_over(&mut self, end: u64) -> Result<(), S::Error> {
         let holes = Vec::from_iter(self.holes(self.passed..end));
         let mut gaps = SlotSet::default();
@@ -192,6 +206,7 @@ impl<S: Sources> History<S> {
             // Those at the end of the range are named last, together with the empty slots before them.
             if end < self.slots.end {
                 gaps.insert_run(hole.start.max(self.tip)..hole.end);
+                self.unscheduled.within(hole.clone()).for_each(|run| gaps.insert_run(run));
             }
         }
         if let Some(hole) = holes.first().filter(|_| self.doubts_contact() || !gaps.is_empty()) {

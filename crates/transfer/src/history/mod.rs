@@ -55,6 +55,10 @@ pub trait Sources {
     fn tip(&self) -> u64;
     /// The slot's scheduled leader.
     fn leader(&self, slot: u64) -> Option<PublicKey>;
+    /// The slots that have no [leader](Self::leader). No peer's block of them is listed.
+    fn unscheduled(&self) -> SlotSet {
+        SlotSet::default()
+    }
     /// The error for a hole that can't be judged, because no peer answers.
     fn cut_off(&self) -> Self::Error;
     /// Whether the peers can't speak for the cluster even if all answer. A spare's primary may be cut

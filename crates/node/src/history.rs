@@ -165,8 +165,9 @@ impl Plain {
         if last_slot < *slots.end() {
             self.missing = Some((last_slot + 1..=*slots.end(), id.take()));
         }
-        let reason = match is_scheduled {
-            _ if self.steps.has_damage(first_slot..last_slot.saturating_add(1)) => "damaged_log",
+        let named = first_slot..last_slot.saturating_add(1);
+        let reason = match is_scheduled && !self.steps.has_unscheduled(named.clone()) {
+            _ if self.steps.has_damage(named) => "damaged_log",
             true => "not_found",
             false => "unscheduled",
         };
@@ -229,6 +230,14 @@ impl Sources for LogAndPeers {
 
     fn leader(&self, slot: u64) -> Option<PublicKey> {
         self.node.core.schedule().leader(slot).copied()
+    }
+
+    fn unscheduled(&self) -> SlotSet {
+        SlotSet::from_runs(SlotSet::from_runs(self.node.core.schedule().runs()).holes(0..u64::MAX))
+    }
+
+    async fn settle(&self) {
+        self.node.cluster.settle().await;
     }
 
     fn cut_off(&self) -> Refusal {

@@ -283,7 +283,7 @@ impl Cluster {
 
     /// Waits some seconds at most until the node is settled, and returns whether it is.
     pub async fn settle(&self) -> bool {
-        if let Some(peering) = self.peering().filter(|_| !self.is_settled()) {
+        if let Some(peering) = self.peering().filter(|it| it.directory.is_settling()) {
             let directory = peering.directory.clone();
             peering.run(|_| async move { directory.settle().await }).await;
         }

@@ -24,6 +24,7 @@ mod reunion;
 mod rotation;
 #[cfg(test)]
 mod seeded;
+mod silence;
 mod standing;
 mod state;
 mod takeover;

@@ -14,7 +14,9 @@ use super::greeting::Move;
 use super::state::State;
 
 /// A node that no member has reached in this time is cut off, and nobody waits for it to settle.
-const CONTACT_TIME: Duration = Duration::from_secs(4);
+pub(super) const CONTACT_TIME: Duration = Duration::from_secs(4);
+/// On a bad link, one wait may run into the next.
+const LONGEST_SETTLING: Duration = Duration::from_secs(15);
 const LOOK_GAP: Duration = Duration::from_millis(20);
 
 /// Begins at a start, a takeover or the end of a lease, which may be this node's own doing. It ends one
@@ -69,15 +71,23 @@ impl State {
         self.begin_reunion().arrival = Some(Arrival::default());
     }
 
+    /// A move that the node hears of late voids its open searches, as an arrival does.
+    pub fn note_move(&mut self) {
+        self.absences.arrivals += u64::from(self.may_have_missed_moves());
+    }
+
+    fn is_other_member(&self, peer: &PublicKey) -> bool {
+        *peer != self.member && self.membership.list.find(peer).is_some()
+    }
+
     pub fn note_lapsed(&mut self, follower: SocketAddr) {
         self.absences.lapses += 1;
         self.begin_reunion().lapsed.insert(follower);
     }
 
     pub fn note_contact(&mut self, peer: &PublicKey) {
-        if let Some(reunion) = self.reunion.as_mut().filter(|it| it.contact_at.is_none())
-            && *peer != self.member
-            && self.membership.list.find(peer).is_some()
+        if self.is_other_member(peer)
+            && let Some(reunion) = self.reunion.as_mut().filter(|it| it.contact_at.is_none())
         {
             reunion.contact_at = Some(Instant::now());
         }
@@ -148,25 +158,32 @@ impl Directory {
         let state = self.state();
         let have_all_gone = || state.is_settled() && state.relatives().next().is_none();
         mark.is_spare == (state.role == Role::Spare)
+            && !state.may_have_missed_moves()
             && mark.absences.arrivals == state.absences.arrivals
             && (mark.absences.lapses == state.absences.lapses || have_all_gone())
     }
 
-    /// Whether the node is not [settled](Self::is_settled), but will be in seconds or turn out to be cut off.
+    /// Whether the node is not [settled](Self::is_settled) or may have missed a move. That ends in seconds,
+    /// or it turns out to be cut off.
     pub fn is_settling(&self) -> bool {
         let state = self.state();
-        !state.lacks_contact() && !state.is_settled()
+        !state.lacks_contact() && !state.is_settled() || state.will_soon_know_moves()
     }
 
     /// Waits while the node [is settling](Self::is_settling).
     pub async fn settle(&self) {
-        while self.is_settling() {
+        let began = Instant::now();
+        while self.is_settling() && began.elapsed() < LONGEST_SETTLING {
             sleep(LOOK_GAP).await;
         }
     }
 
-    /// Notes that a request has come from `peer`, so that spares can reach this node too.
+    /// Notes that a request or an answer has come from `peer`, so that spares can reach this node too.
     pub fn note_contact(&self, peer: &PublicKey) {
-        self.state().note_contact(peer);
+        let mut state = self.state();
+        state.note_contact(peer);
+        if state.is_other_member(peer) {
+            state.silence.note_member();
+        }
     }
 }

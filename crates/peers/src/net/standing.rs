@@ -33,8 +33,8 @@ const LONE_WAIT: Duration = Duration::from_millis(3500);
 pub(super) const VOTERS: usize = 8;
 /// Where peers are weighed by stake, a node stops after this many draws, however few voters it has.
 const MOST_DRAWS: usize = 64;
-/// A spare that has lost its member asks this many peers where it is.
-const GUIDES: usize = 3;
+/// A node that may have lost a member asks this many peers where it is.
+pub(super) const GUIDES: usize = 3;
 /// A peer takes up to 0.6 s to check this node's claim, so it is asked again a few times.
 const ASKS: usize = 8;
 const ASK_GAP: Duration = Duration::from_millis(150);
@@ -118,6 +118,7 @@ impl Greeter {
         tokio::join!(
             rounds,
             self.recall_moves(),
+            self.ask_after_silences(),
             self.look_back(),
             self.doubt_delegate(),
             self.keep_detour(),
@@ -260,7 +261,7 @@ impl Greeter {
 
     /// One peer is drawn evenly, so that each is met in time. Several are drawn by stake, so that
     /// many keys with little stake can't outvote the rest.
-    fn random_peers(&self, count: usize) -> Vec<PublicKey> {
+    pub(super) fn random_peers(&self, count: usize) -> Vec<PublicKey> {
         let slot = (self.tip)();
         let mut state = self.directory.state();
         let stake = |peer: &crate::Peer| peer.stake_at(slot).filter(|_| count > 1).unwrap_or(0);

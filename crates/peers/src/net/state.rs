@@ -19,6 +19,7 @@ use super::observers::Outsiders;
 use super::rank::{BY_A_MINORITY, NOT_ELECTED, Rank, UNINHERITED};
 use super::reunion::{Absences, Reunion};
 use super::rotation::are_staked_together;
+use super::silence::Silence;
 use super::standing::VOTERS;
 use super::tls::Tie;
 use crate::list::{Peer, PeerList, PeerListError};
@@ -106,6 +107,7 @@ pub(super) struct State {
     pub outsiders: Outsiders,
     pub reunion: Option<Reunion>,
     pub absences: Absences,
+    pub silence: Silence,
     pub rng: StdRng,
     followers: Followers,
     links: Vec<Link>,
@@ -139,6 +141,7 @@ impl State {
             detour: None,
             outsiders: Outsiders::default(),
             reunion: None,
+            silence: Silence::default(),
             absences: Absences::default(),
             rng,
             followers: Followers::default(),
@@ -385,6 +388,7 @@ impl State {
             }
             self.book.note_change(member);
             self.vacate(new.address, member);
+            self.note_move();
             self.is_changed = true;
         }
         if new.takeover < old.takeover {

@@ -374,6 +374,7 @@ async fn carry<H: Host>(
         let own_memory = Arc::new(Semaphore::new(OWN_ANSWER_BYTES));
         loop {
             let size = receiver.next_size().await?;
+            service.parts.directory.note_contact(&peer);
             let room = tokio::select! {
                 biased;
                 room = own_memory.clone().acquire_many_owned(size as u32), if size <= OWN_ANSWER_BYTES => room,

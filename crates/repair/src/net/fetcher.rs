@@ -133,6 +133,7 @@ impl<H: Host> Route for NetRoute<'_, H> {
         }
         match answered {
             Ok((Answer::Chain(images), _room)) => {
+                self.service.parts.directory.note_contact(&peer);
                 let is_member = self.service.list().find(&peer).is_some();
                 self.answerers.lock().extend(is_member.then_some(peer));
                 let draft = self.draft.clone();
@@ -350,6 +351,7 @@ impl<H: Host> Service<H> {
             match timeout_awake(SHORT_ANSWER_TIME + patience, &mut call).await {
                 Ok(Ok((Answer::CatchingUp, _))) => break Miss::Busy,
                 Ok(Ok((answer, _))) => {
+                    self.parts.directory.note_contact(&peer);
                     self.transfers.note_answer(peer, began.elapsed(), self.now());
                     return Ok(Ok(answer));
                 }

@@ -382,11 +382,17 @@ impl<H: Host> Service<H> {
         // An upstream may answer from a lookup that is older than this round.
         let is_downstream = self.parts.directory.is_downstream();
         let fresh_from = if is_downstream { question.sought_since } else { Some(began_at) };
+        let mark = self.parts.directory.settled_mark();
         tokio::spawn(async move {
-            let verdict = tokio::select! {
+            let mut verdict = tokio::select! {
                 verdict = service.search(question, giver, peers, &round) => verdict,
                 () = service.lookups.until_given_up(question.subject) => Verdict::Unsure,
             };
+            let has_asked_all =
+                mark.is_some_and(|it| service.parts.directory.has_stayed_settled(it));
+            if matches!(verdict, Verdict::Lacking) && !is_downstream && !has_asked_all {
+                verdict = Verdict::Unsure;
+            }
             tell.send_replace(Some(Arc::new(round.end(began_at, fresh_from, verdict))));
             service.lookups.forget_old();
         });

@@ -66,6 +66,10 @@ pub trait Sources {
     fn has_no_word_of_cluster(&self) -> bool {
         false
     }
+    /// Waits some seconds at most, if that may end [`Self::has_no_word_of_cluster`].
+    fn settle(&self) -> impl Future<Output = ()> + Send {
+        async {}
+    }
     /// Lists the log.
     fn list_log(
         &self,

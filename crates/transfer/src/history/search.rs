@@ -248,6 +248,9 @@ impl<S: Sources> History<S> {
 
     /// Fails unless a member that counts as reachable answers now. A node without peers passes.
     pub(super) async fn check_contact(&mut self, slot: u64) -> Result<(), S::Error> {
+        if self.store.has_no_word_of_cluster() {
+            self.store.settle().await;
+        }
         let (store, sources, now) = (&self.store, &self.search.sources, self.store.now());
         if store.has_no_word_of_cluster() {
             return Err(store.cut_off());

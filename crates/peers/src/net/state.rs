@@ -396,6 +396,10 @@ impl State {
             self.displaced.insert(member, (old, Instant::now()));
         }
         self.moves.insert(member, new);
+        // The change may be published later, and a search that begins now must not ask the replaced node.
+        if ![new.address, Peer::UNKNOWN].contains(&old.address) {
+            self.cut_stale_links();
+        }
     }
 
     /// `member` has proved its key at `address`, so whoever was there before has gone. Otherwise that

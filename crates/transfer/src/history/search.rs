@@ -248,13 +248,8 @@ impl<S: Sources> History<S> {
 
     /// Fails unless a member that counts as reachable answers now. A node without peers passes.
     pub(super) async fn check_contact(&mut self, slot: u64) -> Result<(), S::Error> {
-        if self.store.has_no_word_of_cluster() {
-            self.store.settle().await;
-        }
+        Self::check_word(&self.store).await?;
         let (store, sources, now) = (&self.store, &self.search.sources, self.store.now());
-        if store.has_no_word_of_cluster() {
-            return Err(store.cut_off());
-        }
         let mut peers = self.search.sources_where(|it| it.peer.is_some() && it.is_reachable(now));
         peers.retain(|&number| number <= self.search.members);
         peers.sort_by_key(|&number| (sources[number].is_silent(), !sources[number].is_followed));
@@ -267,7 +262,15 @@ impl<S: Sources> History<S> {
         {}
         // No peer is really asked about an unscheduled slot.
         self.search.doubts_contact &= store.leader(slot).is_none();
-        Ok(())
+        // The node may have been away while it waited for that answer.
+        Self::check_word(store).await
+    }
+
+    async fn check_word(store: &S) -> Result<(), S::Error> {
+        if store.has_no_word_of_cluster() {
+            store.settle().await;
+        }
+        if store.has_no_word_of_cluster() { Err(store.cut_off()) } else { Ok(()) }
     }
 }
 

@@ -1,7 +1,7 @@
 """An observer has an old epoch's leaders, and its upstream, a new member, lacks them.
 
 Exit 1 if the observer says `not_found` of a block of that epoch, which the upstream's three peers
-hold, or never says it of a block that nobody has. In the control the upstream has those leaders too.
+hold, or never says it of a block that nobody has. In the control the upstream has the epoch too.
 """
 
 from rigs.basics import CONTROL, sleep, until

@@ -222,7 +222,8 @@ impl<C: Call> NodeStream<C> {
     fn last_progress(&self) -> Option<Instant> {
         match &self.batches {
             Some(batches) => batches.last_progress(),
-            None => *self.last_write.borrow(),
+            // The last bytes wait in buffers, and the longer the slower the link is.
+            None => self.last_write.borrow().map(|at| at + (at - self.sending.start)),
         }
     }
 

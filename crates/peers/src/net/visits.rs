@@ -160,11 +160,15 @@ impl Greeter {
         claimant: Option<Rank>,
     ) -> bool {
         let _cleanup = Cleanup(self, |visits| _ = visits.checking.remove(&(peer, address)));
-        let challenge = async |takeover| {
+        let challenge = async |takeover, answer: Option<Witness>| {
             let known = self.directory.state().location(&peer)?;
             let is_contested = takeover <= known.takeover;
-            let incumbent =
-                if is_contested { self.hear_incumbent(peer, known).await } else { None };
+            let incumbent = match answer {
+                _ if !is_contested => None,
+                // A greeting has moved the member there meanwhile.
+                Some(answer) if known.address == address => Some(answer),
+                _ => self.hear_incumbent(peer, known).await,
+            };
             Some((known, is_contested, incumbent))
         };
         let (takeover, grace) = claimant.map(|it| (it.takeover, MOVERS_DELAY)).unwrap_or_default();
@@ -177,11 +181,11 @@ impl Greeter {
             if let Some(rank) = record.as_ref().map(|it| it.rank)
                 && claimant.is_none_or(|it| it.instance != rank.instance)
             {
-                again = challenge(rank.takeover).await;
+                again = challenge(rank.takeover, record.as_ref().map(Witness::of_record)).await;
             }
             Some((record, again))
         };
-        let (proof, first) = tokio::join!(proof, challenge(takeover));
+        let (proof, first) = tokio::join!(proof, challenge(takeover, None));
         // A greeting may have moved the member meanwhile. It takes this node's call for a sign that this
         // node knows where it is, and so would not say again that it is still there.
         if let Some((known, _, Some(_))) = first {

@@ -55,7 +55,7 @@ Seeds 54120, 51256, 57008, 25092 and 14108 (2d9c8e17) and 4340 (a52838c6) were p
 Seed 6277 passed without its fix, and its bug 931 has since been fixed with direct tests.
 
 Seed 972064 failed on a wrong check. A dawdler had restarted, and only two honest peers and a boaster answered its first polls. The contract gives the boaster 30 s, and the check came after 27.
-A dawdler now has the same 36 s as an honest node. `a_boaster_holds_a_start_for_only_30_s_if_the_third_honest_peer_is_silent` has the case.
+A dawdler now has the same 36 s as an honest node. A model that read the change found it justified but looser: that time starts only after the earlier waits, so this seed gets 63 s in all. Any node's progress renews it, and the other nodes run on meanwhile. `a_boaster_holds_a_start_for_only_30_s_if_the_third_honest_peer_is_silent` has the case.
 To try the silent peers again would end that wait sooner, but among many dead peers it would take turns from those that have answered, so we did not build it.
 
 ## Loosened since

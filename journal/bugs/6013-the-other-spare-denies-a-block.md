@@ -12,6 +12,6 @@ Found by a model that tested the fix of [bug 6107](6107-fetch-during-a-takeover-
 
 **Cost.** Those fetches get an error that can be retried.
 
-**What remains.** From reading, a spare that has the member's own key can't be told from the member here, and is answered as before.
+**What remains.** From reading, a spare that has the member's own key can't be told from the member here, and is answered as before. A spare of a primary on 6c29d806 also denies such blocks, with or without this fix.
 
 **Test.** `other_spare_denies_block.py`.

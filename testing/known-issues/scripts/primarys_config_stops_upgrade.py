@@ -4,13 +4,15 @@ It has `memory-limit = "256MiB"`, `owners = 2` and a spare. No upgrade step asks
 control=1: it names no spare.
 """
 
-import os
 import signal
 
 from rigs.basics import CONTROL, until
 from rigs.blocks import Key
+from rigs.builds import release
 from rigs.cluster import light, main
 from rigs.commands import starts
+
+OLD = release("0.6.0")
 
 
 async def case(net):
@@ -19,7 +21,7 @@ async def case(net):
     net.schedule(lambda slot: other.key)
     primary.flags = dict(owners=2, spares=None if CONTROL else Key("spare").text)
     await other.start()
-    await primary.start(os.environ["KEELWAY_0_6"])
+    await primary.start(OLD)
     assert await until(primary.ready, 20)
     await primary.stop(signal.SIGTERM)
     return not await starts(primary)

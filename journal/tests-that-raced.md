@@ -1,4 +1,4 @@
-# Four cluster tests that failed on a busy machine
+# Cluster tests that failed on a busy machine
 
 Each failed once in a full run of the checks beside other work. In each, the node was right.
 
@@ -13,3 +13,9 @@ A model that had not written these changes found each as strict as before, with 
 And `slots_to_fill` counts old slots only once a partner has delivered one, so a node whose window comes first could be ready with a count of 0. That was not seen.
 
 A first try at the third counted blocks in the predicate of `events_until`, and failed 48 of 48: that helper asks again about every event after each batch.
+
+## A leader that did not stop
+
+`source_restarts_meanwhile.py cut=36` once found its spare unready 60 s after the cut. Twelve reruns passed, and we suspected the spare's wait for its source. Then 3 of 96 runs failed, 32 at a time. The nodes had over 100 blocks where the script means to lead 40.
+
+Python 3.11's `wait_for` drops a cancellation that comes together with the result. So the rig's leader went on, with more than the spare's link carries. The rig's calls now use `asyncio.timeout`, and 192 runs of 192 passed. No check, limit or workload changed.

@@ -92,7 +92,9 @@ async def grpc(path, method, message=b"", patience=3):
             writer.close()
 
     try:
-        return await asyncio.wait_for(call(), patience)
+        # `wait_for` drops a cancellation that comes with the answer, and a leader would go on.
+        async with asyncio.timeout(patience):
+            return await call()
     except (TimeoutError, OSError, asyncio.IncompleteReadError):
         return None
 

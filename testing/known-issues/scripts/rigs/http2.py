@@ -53,7 +53,8 @@ async def call_over_tcp(
                 return
 
     try:
-        await asyncio.wait_for(call(), patience)
+        async with asyncio.timeout(patience):
+            await call()
     except TimeoutError:
         pass
     except (OSError, EOFError):

@@ -14,6 +14,6 @@ Found by a model testing the operator's tools.
 
 **Cost.** Such a spare joins up to a second after it has the new stakes. Its primary must still admit its own key, as after any later restart.
 
-**What is left.** A spare that had caught up before it was refused: [bug 5514](5514-caught-up-spare-keeps-retired-key.md).
+**What it missed.** A spare that had caught up before it was refused: [bug 5514](5514-caught-up-spare-keeps-retired-key.md).
 
 **Tests.** `old_spare_keeps_retired_key.py`.

@@ -1,6 +1,6 @@
 # 5516: a restart during epochs without stake undoes a takeover
 
-Status: open
+Status: fixed
 
 Found by a model looking for [bug 5515](5515-unstaked-epochs-undo-takeover.md). It is older than the fix that caused that one.
 
@@ -8,6 +8,10 @@ Found by a model looking for [bug 5515](5515-unstaked-epochs-undo-takeover.md). 
 
 **Cause.** A start uses a stored key only if the stakes in the folder name it, and never looks again.
 
-**Why it is open.** No fix was built. A start could keep the key while neither its primary nor its own key has stake. But that also brings a retired key back on each spare whose `primary` is out of date. And it would not help after a rotation, since a node whose `primary` names another key becomes a spare when its stake goes, and erases the stored key.
+**Fix.** A key without stake counts as retired only if the primary has stake, as in bug 5515. A start now keeps the stored key while neither `primary` nor `identity` has stake. A running node keeps its takeover by the same rule. Before, one whose `primary` named its key from before a rotation became a spare when its stake went, and erased the key.
 
-**Test.** `unstaked_epochs_undo_takeover.py stop=254 start=254`.
+A node that does become another key's spare forgets its takeover. Otherwise it would claim its old key when that primary's stake went.
+
+**Cost.** A spare with a retired key and an outdated `primary` starts with that key. It had no member to follow under its own key either.
+
+**Test.** `unstaked_epochs_undo_takeover.py stop=254 start=254`, also with `rotated=1`.

@@ -41,6 +41,7 @@ impl NodeHandle {
     /// If any is malformed, outside the window, of a closed slot or not signed by its slot's leader, the
     /// call takes none and fails with [`Refusal::Invalid`]. If a slot closes or leaves the window during
     /// the call, it fails with [`Refusal::PartlyTaken`]. An observer refuses every call as invalid.
+    /// A spare that has no way to the other members takes none, and fails with [`Refusal::CatchingUp`].
     pub async fn submit_fragments(&self, fragments: Vec<Bytes>) -> Result<(), Refusal> {
         if self.cluster.is_observer() {
             return Err(Refusal::Invalid(
@@ -61,6 +62,13 @@ impl NodeHandle {
         }
         let mut slots = SlotSet::default();
         fragments.iter().filter_map(|bytes| peek_key(bytes)).for_each(|key| slots.insert(key.slot));
+        if slots.runs().flatten().any(|slot| self.cluster.is_stranded(slot)) {
+            return Err(Refusal::CatchingUp(
+                "this spare can't send a block to the cluster while its member does not answer; \
+                 submit it again, or run `keelway set-identity` if this node should be the member"
+                    .into(),
+            ));
+        }
         let untaken = self.hand_over(parts).await;
         core.note_hosts_slots(&slots);
         match self.slot_not_logged(untaken).await? {

@@ -5,50 +5,21 @@ control=1: the spare had not taken over.
 outage=1: the primary admits only the old key, and is cut off for a while.
 """
 
-from rigs.basics import CONTROL, opt, until
-from rigs.blocks import Key
-from rigs.cluster import Consumer, Node, main
-from rigs.commands import gets_role, said, why_not_ready
-from rigs.epochs import AgaveRpc, Chain, as_member
+from rigs.basics import opt, until
+from rigs.cluster import main
+from rigs.commands import said
+from rigs.retired_key import lacks_blocks, start_after_rotation
 
 
 async def case(net):
-    first, second, primary, spare = nodes = [Node(net, it) for it in ("a", "b", "primary", "spare")]
-    old, new = primary.key, Key("new")
-    chain = Chain(net, [], first=5000, epoch=40)
-    chain.staked = lambda epoch: [first.key, second.key, old if epoch < 126 else new]
-    rpc = await AgaveRpc(chain).start()
-    for node in nodes:
-        as_member(node, rpc, first, owners=1, log_limit="64MiB", window_behind=20)
-    primary.flags["spares"] = spare.key.text
-    spare.flags |= dict(primary=old.text, entrypoint=[f"{it.host}:8002" for it in (primary, first)])
-    await net.start(nodes)
-    chain.lead([first, second])
-    if not CONTROL:
-        assert await spare.set_identity(old) and await gets_role(primary, "spare", 10)
-    await spare.stop()
-    assert await until(lambda: primary.set_identity(old), 10)
-    if opt("outage", 0):
-        await primary.stop()
-        primary.flags["spares"] = old.text
-        await net.start([primary])
-    await chain.at(126 * 40)
-    assert await until(lambda: primary.set_identity(new), 10)
-    await chain.at(126 * 40 + 5)
-    assert await gets_role(primary, "member", 10) and await primary.ready()
-    spare.flags["primary"] = new.text
-    await spare.start()
+    spare = await start_after_rotation(net, 126, admits_only_old_key=opt("outage", 0))
     assert await until(spare.ready, 12)
-    await chain.at(128 * 40 + 5)
+    await net.at(128 * 40 + 5)
     if opt("outage", 0):
-        net.cut([spare], nodes[:3])
+        net.cut([spare], net.nodes[:3])
         await until(lambda: said(spare, "no member's any more"), 30)
         net.heal()
-    consumer = Consumer(spare, "--from-slot", chain.tip())
-    has_blocks = await until(lambda: len(consumer.blocks) > 10, 40)
-    net.say(len(consumer.blocks), "blocks;", await spare.role(), await why_not_ready(spare))
-    net.say(*said(spare, "took over"))
-    return not has_blocks
+    return await lacks_blocks(net, spare, 40)
 
 
 main(case)

@@ -7,44 +7,18 @@ control=1: the spare had not taken over. again=1: it is started a second time.
 
 import signal
 
-from rigs.basics import CONTROL, opt, until
-from rigs.blocks import Key
-from rigs.cluster import Consumer, Node, main
-from rigs.commands import gets_role, said, why_not_ready
-from rigs.epochs import AgaveRpc, Chain, as_member
+from rigs.basics import opt, until
+from rigs.cluster import main
+from rigs.retired_key import lacks_blocks, start_after_rotation
 
 
 async def case(net):
-    first, second, primary, spare = nodes = [Node(net, it) for it in ("a", "b", "primary", "spare")]
-    old, new = primary.key, Key("new")
-    chain = Chain(net, [], first=5000, epoch=40)
-    chain.staked = lambda epoch: [first.key, second.key, old if epoch < 126 else new]
-    rpc = await AgaveRpc(chain).start()
-    for node in nodes:
-        as_member(node, rpc, first, owners=1, log_limit="64MiB", window_behind=20)
-    primary.flags["spares"] = spare.key.text
-    spare.flags |= dict(primary=old.text, entrypoint=[f"{it.host}:8002" for it in (primary, first)])
-    await net.start(nodes)
-    chain.lead([first, second])
-    if not CONTROL:
-        assert await spare.set_identity(old) and await gets_role(primary, "spare", 10)
-    await spare.stop()
-    assert await until(lambda: primary.set_identity(old), 10)
-    await chain.at(126 * 40)
-    assert await until(lambda: primary.set_identity(new), 10)
-    await chain.at(opt("epoch", 129) * 40 + 5)
-    assert await gets_role(primary, "member", 10) and await primary.ready()
-    spare.flags["primary"] = new.text
-    await spare.start()
+    spare = await start_after_rotation(net, opt("epoch", 129))
     if opt("again", 0):
         await until(spare.ready, 10)
         await spare.stop(signal.SIGTERM)
         await spare.start()
-    consumer = Consumer(spare, "--from-slot", chain.tip())
-    has_blocks = await until(lambda: len(consumer.blocks) > 10, 60)
-    net.say(len(consumer.blocks), "blocks;", await spare.role(), await why_not_ready(spare))
-    net.say(*said(spare, "took over"))
-    return not has_blocks
+    return await lacks_blocks(net, spare, 60)
 
 
 main(case)

@@ -58,7 +58,12 @@ impl Member {
                 "the key in the file `takeover` is damaged, or was sealed under another `identity`"
             );
         }
-        let signer = match taken.filter(|it| is_member(delegation.identity_of(it.public()))) {
+        let is_members_key = |key| is_member(delegation.identity_of(key));
+        // Unless a key in the config has stake, nothing shows that the taken one was retired.
+        let may_regain_stake = is_open
+            && settings.primary.is_some_and(|it| !stakes.names(&it))
+            && !stakes.names(&delegation.identity_of(configured.public()));
+        let signer = match taken.filter(|it| is_members_key(it.public()) || may_regain_stake) {
             Some(taken) => {
                 tracing::info!(identity = %taken.public(), "keeping the key that it took over");
                 Arc::new(taken)
@@ -146,7 +151,7 @@ impl Member {
     pub async fn watch_stored_key(&self, core: &Core) {
         let directory = &self.directory;
         while self.stored_identity == Some(directory.identity()) && self.takeover.count() == 0 {
-            let is_served = core.readiness.lock().peers.is_ok();
+            let is_served = !directory.is_refused() && core.readiness.lock().peers.is_ok();
             let follows_stake = !self.place(core.window().tip).lacks_stake;
             self.takeover.unless_switched(|configured| {
                 let own = self.delegation.identity_of(configured.public());

@@ -334,6 +334,11 @@ impl Cluster {
         self.member.as_ref().map(role) == Some(Role::Spare) || self.is_observer()
     }
 
+    /// Whether the node is a spare that can't get a block of `slot` to the other members.
+    pub fn is_stranded(&self, slot: u64) -> bool {
+        self.is_spare() && self.member.as_ref().is_some_and(|it| it.directory.is_stranded(slot))
+    }
+
     pub fn is_observer(&self) -> bool {
         self.peering().is_some_and(|it| it.standing == Standing::Observer)
     }

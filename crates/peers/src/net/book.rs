@@ -75,7 +75,10 @@ impl Membership {
         let staked = book.records.values().filter(|it| self.stakes.names(&it.identity));
         let mut members = BTreeMap::from_iter(staked.map(|it| (it.identity, it.contact.upload)));
         let me = self.endpoint.identity();
-        let member = self.primary.filter(|_| !self.stakes.names(&me)).unwrap_or(me);
+        // A takeover outlasts epochs without stake, unless the primary has stake in them.
+        let may_follow = |primary: &PublicKey| self.takeover == 0 || self.stakes.names(primary);
+        let member =
+            self.primary.filter(|it| !self.stakes.names(&me) && may_follow(it)).unwrap_or(me);
         members.entry(member).or_insert(self.upload);
         self.stakes.list_of(members).into_iter().for_each(|list| self.list = Arc::new(list));
     }

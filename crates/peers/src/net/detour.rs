@@ -53,6 +53,7 @@ impl State {
 
     /// A spare has called its member.
     pub fn note_members_answer(&mut self, has_answered: bool) {
+        self.is_stranger_to_member &= !has_answered;
         let since = &mut self.member_silent_since;
         *since = (!has_answered).then(|| since.unwrap_or_else(Instant::now));
     }

@@ -27,6 +27,8 @@ use crate::{Stakes, Upload, Zone};
 
 /// Peers call a member at least as often as it calls them, so this many in a row have odds of one in a million.
 const MOST_UNRETURNED_CALLS: u32 = 20;
+/// Of a set with as much parity as data.
+const SHARE_TO_RECOVER: f64 = 0.5;
 
 /// What the operator says of this node's place in the cluster.
 #[derive(Clone)]
@@ -447,6 +449,28 @@ impl Directory {
         let state = self.state();
         let lacks_stakes = state.membership.is_open() && state.membership.stakes.is_empty();
         !lacks_stakes && !state.may_be_member(&state.identity())
+    }
+
+    /// Whether the node is a spare whose member has said that it does not serve this key.
+    pub fn is_refused(&self) -> bool {
+        let state = self.state();
+        state.is_stranger_to_member && state.lacks_member()
+    }
+
+    /// Whether the node is a spare that has no way to get a block of `slot` to the other members: its
+    /// own does not answer, and the relays that it has addresses for carry too little to recover a set.
+    pub fn is_stranded(&self, slot: u64) -> bool {
+        let state = self.state();
+        let is_unheard = state.member_silent_since.is_some() || !self.is_joined();
+        if state.role != Role::Spare || !is_unheard || !(state.has_peers() || state.may_be_others())
+        {
+            return false;
+        }
+        let list = self.placement.borrow().list.clone();
+        let tree = list.tree(slot);
+        let is_reached = |it: &Peer| it.identity != state.member && it.address != Peer::UNKNOWN;
+        let relays = tree.members().iter().filter(|&&it| is_reached(list.peer(it)));
+        relays.map(|&it| tree.duty(it)).sum::<f64>() < SHARE_TO_RECOVER
     }
 
     /// Whether `key` is served.

@@ -268,6 +268,9 @@ impl Greeter {
             Query { record, spares_ticket_key, salt, digests: state.book.digests(salt) }
         };
         let (page, ends) = self.wire.query(address, &query).await?;
+        if self.directory.following().is_some_and(|(_, at)| at == address) {
+            self.directory.state().is_stranger_to_member = page.records == Err(Denial::Stranger);
+        }
         let mut records = page.records.map_err(io::Error::other)?;
         if let Some(member) = only {
             records.retain(|it| UncheckedRecord::parse(it).is_ok_and(|it| it.identity == member));

@@ -103,6 +103,8 @@ pub(super) struct State {
     pub has_member_met_others: bool,
     /// In a spare, since when no member has answered its calls.
     pub member_silent_since: Option<Instant>,
+    /// In a spare, whether the last page from its member's address turned its key away.
+    pub is_stranger_to_member: bool,
     pub detour: Option<Detour>,
     pub outsiders: Outsiders,
     pub reunion: Option<Reunion>,
@@ -138,6 +140,7 @@ impl State {
             was_only_member: false,
             has_member_met_others: false,
             member_silent_since: None,
+            is_stranger_to_member: false,
             detour: None,
             outsiders: Outsiders::default(),
             reunion: None,
@@ -206,6 +209,10 @@ impl State {
         }
         if member != self.identity() {
             (self.role, self.tenure) = (Role::Spare, Tenure::default());
+            if self.membership.is_open() {
+                // Or the node would claim its key again if its primary's stake went.
+                self.membership.takeover = 0;
+            }
         } else if let Some(now) = takes_over_at {
             // The clock orders takeovers by nodes that have not heard of each other.
             let known = self.location(&member);

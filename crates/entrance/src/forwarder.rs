@@ -293,7 +293,14 @@ impl Forwarder {
         is_due.then(|| owed.stored(StoredMarks::default(), Some(owed.noted)))
     }
 
-    /// Takes either. Call it before the first packet. After a crash, it reads the records that came later.
+    /// Only the sets that missed their turn, if any. Unlike a backlog, that stays true while others are forwarded.
+    pub fn missed(&self) -> Option<Vec<u8>> {
+        let missed = self.owed.lock().missed.clone();
+        (!missed.is_empty())
+            .then(|| Owed { missed, ..Owed::default() }.stored(StoredMarks::default(), None))
+    }
+
+    /// Takes any of the three. Call it before the first packet. After a crash, it reads the records that came later.
     pub fn restore(&self, mut stored: &[u8]) {
         self.shared.owner().restore_relay_marks(&mut stored);
         let (runs, noted) =

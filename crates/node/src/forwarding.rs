@@ -44,7 +44,8 @@ impl Forwarding {
             relay: relay.clone(),
             step_due,
             store_due,
-            has_file: false,
+            has_stored_backlog: false,
+            stored_missed: None,
             owes_since: None,
             pace: BacklogPace::default(),
         };
@@ -76,7 +77,9 @@ struct Steps {
     relay: Relay,
     step_due: Instant,
     store_due: Instant,
-    has_file: bool,
+    has_stored_backlog: bool,
+    /// What the file holds between backlogs.
+    stored_missed: Option<Vec<u8>>,
     owes_since: Option<Instant>,
     pace: BacklogPace,
 }
@@ -96,14 +99,25 @@ impl Steps {
         // Each commit brings a step while sets are awaited, and must not cost a sync.
         if now >= self.store_due || has_ended || !(owes || self.core.forwarder.awaits_sets()) {
             if let Some(backlog) = self.core.forwarder.backlog(has_lasted) {
-                (self.store_due, self.has_file) = (now + STORE_EVERY, true);
+                (self.store_due, self.has_stored_backlog) = (now + STORE_EVERY, true);
                 _ = save(&self.core, &backlog);
-            } else if std::mem::take(&mut self.has_file) {
+            } else if std::mem::take(&mut self.has_stored_backlog) {
                 self.store_due = self.store_due.min(now + STORE_AFTER);
-                _ = remove(&self.core);
+                self.store_missed();
+            } else if !owes && self.core.forwarder.missed() != self.stored_missed {
+                self.store_missed();
             }
         }
         owes.then(|| self.step_due.saturating_duration_since(Instant::now()))
+    }
+
+    /// A late block can bring those sets long after their slot has closed, and after a crash.
+    fn store_missed(&mut self) {
+        self.stored_missed = self.core.forwarder.missed();
+        _ = match &self.stored_missed {
+            Some(missed) => save(&self.core, missed),
+            None => remove(&self.core),
+        };
     }
 
     fn pass_on(&mut self, now: Instant) -> Option<()> {

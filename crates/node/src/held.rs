@@ -48,7 +48,7 @@ impl Held {
 pub struct HeldSlots {
     by_leader: BTreeMap<PublicKey, BTreeMap<u64, HeldSlot>>,
     packets: usize,
-    /// Those that made room for others, until they are counted.
+    /// Those that went unchecked or made room for others, until they are counted.
     pub turned_away: u64,
 }
 
@@ -171,10 +171,17 @@ impl Holder {
         if debt.is_zero() {
             self.suspects = Suspects::default();
         }
+        let (mut stays, mut unchecked) = (vec![true; packets.len()], 0);
         let doubted = packets.iter().enumerate().filter_map(|(place, packet)| {
-            (debt <= FORGERIES_BURST || !self.suspects.has(packet.origin)).then_some(())?;
             let fragment = Fragment::parse(packet.bytes, core.settings.chain_version).ok()?;
-            Some((fragment, (place, doubts.about(fragment.slot())?, packet.origin.source()?)))
+            let (doubt, source) = (doubts.about(fragment.slot())?, packet.origin.source()?);
+            let is_checked = debt <= FORGERIES_BURST || !self.suspects.has(packet.origin);
+            // It may be authentic, and `too_new` would hide that loss from consumers.
+            if !is_checked && matches!(doubt, (Doubt::Far, _)) {
+                stays[place] = false;
+                unchecked += 1;
+            }
+            is_checked.then_some((fragment, (place, doubt, source)))
         });
         let (fragments, doubted): (Vec<_>, Vec<_>) = doubted.unzip();
         let leaders = doubted.iter().map(|&(_, (_, leader), _)| leader);
@@ -186,7 +193,8 @@ impl Holder {
         self.forgeries.cap(2 * FORGERIES_BURST, began);
 
         let (mut held, mut repeats) = (core.held.slots.lock(), 0);
-        let (mut stays, mut has_far) = (vec![true; packets.len()], false);
+        held.turned_away += unchecked;
+        let mut has_far = false;
         for ((fragment, root), (place, (doubt, leader), source)) in
             fragments.iter().zip(roots).zip(doubted)
         {

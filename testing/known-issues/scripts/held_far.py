@@ -2,6 +2,7 @@
 
 Exit 1 if one is lost (RP5).
   forged=N    so many forgeries come in a second, from the leaders' address if spoofed=1
+  judge=word  exit 1 only if no `overload` tells of the loss
   liars=N     so many keys each sign four slots of their own first
   sets=1 k=4 memory=256MiB      control=1: the RPC is 100 slots behind
 """
@@ -57,7 +58,10 @@ async def case(net):
     status = await report(node)
     net.say(tail.account(wanted))
     net.say({k: v for k, v in status["outcomes"].items() if v})
-    net.say("overloads:", sum(it["event"] == "overload" for it in tail.events), net.crashes)
+    overloads = sum(it["event"] == "overload" for it in tail.events)
+    net.say("overloads:", overloads, net.crashes)
+    if opt("judge", "blocks") == "word":
+        return not (has_all or overloads) or net.crashes
     return not has_all or net.crashes
 
 

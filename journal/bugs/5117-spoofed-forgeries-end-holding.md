@@ -8,6 +8,8 @@ It is what is left of [bug 5115](5115-forgeries-end-holding.md). A model that fi
 
 **Cause.** Failed checks get a quarter of a worker's time, and only a check tells these packets apart.
 
-**Why it is open.** No fix was built. More time for checks would be taken from the slots in the window, and unchecked packets would fill the memory.
+**Fix of the silence.** A far packet that goes unchecked now counts as `turned_away`, so consumers get `overload`. They get it even if all of those were forged, since the node can't tell. During a trial, such a packet still goes on to the tried leader's check, and no `overload` comes.
 
-**Test.** `held_far.py forged=8000 spoofed=1`.
+**Why it is open.** No fix of the loss was built. More time for checks would be taken from the slots in the window, and unchecked packets would fill the memory.
+
+**Test.** `held_far.py forged=8000 spoofed=1`. With `judge=word` it tests only for the `overload`, and failed before.

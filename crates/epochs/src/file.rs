@@ -8,7 +8,7 @@ use keelway_proto::SetEpochRequest;
 use prost::Message;
 use twox_hash::XxHash3_64;
 
-use crate::Words;
+use crate::{Words, leaders_of};
 
 /// Its name until it is whole and durable.
 const UNFINISHED: &str = "unfinished";
@@ -35,7 +35,42 @@ pub struct Content {
     pub displaced: Option<SetEpochRequest>,
 }
 
+/// 6c29d806 writes an epoch's file anew without its words and displaced leaders. So during a trial, the file has
+/// a copy under a name that older releases leave alone.
+fn trial_copy(name: &str) -> String {
+    format!("{name}.trial")
+}
+
 pub fn write(disk: &dyn Disk, name: &str, content: &Content) -> io::Result<()> {
+    if content.displaced.is_some() {
+        write_one(disk, &trial_copy(name), content)?;
+    }
+    write_one(disk, name, content)?;
+    if content.words.is_some() && content.displaced.is_none() {
+        _ = disk.remove(&trial_copy(name)).and_then(|()| disk.sync_folder());
+    }
+    Ok(())
+}
+
+pub fn read(disk: &dyn Disk, name: &str) -> io::Result<Content> {
+    let mut content = read_one(disk, name)?;
+    if content.rpc_genesis.is_some()
+        && content.words.is_none()
+        && let Ok(copy) = read_one(disk, &trial_copy(name))
+        && (copy.chain_version, &copy.rpc_genesis) == (content.chain_version, &content.rpc_genesis)
+        && leaders_of(&copy.request).eq(leaders_of(&content.request))
+    {
+        (content.words, content.displaced) = (copy.words, copy.displaced);
+    }
+    Ok(content)
+}
+
+pub fn remove(disk: &dyn Disk, name: &str) -> io::Result<()> {
+    _ = disk.remove(&trial_copy(name));
+    disk.remove(name)
+}
+
+fn write_one(disk: &dyn Disk, name: &str, content: &Content) -> io::Result<()> {
     let body = content.encode_to_vec();
     let head = [XxHash3_64::oneshot(&body), body.len() as u64].map(u64::to_le_bytes);
     let mut bytes = [head.as_flattened(), &body].concat();
@@ -48,7 +83,7 @@ pub fn write(disk: &dyn Disk, name: &str, content: &Content) -> io::Result<()> {
     disk.sync_folder()
 }
 
-pub fn read(disk: &dyn Disk, name: &str) -> io::Result<Content> {
+fn read_one(disk: &dyn Disk, name: &str) -> io::Result<Content> {
     let file = disk.open(name)?;
     let size = (file.size()? as usize).min(MOST_BYTES);
     let bytes = file.read(0, size.next_multiple_of(BLOCK_BYTES))?;

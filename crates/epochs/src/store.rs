@@ -374,7 +374,7 @@ impl Addition {
     pub fn store(&self, disk: &dyn Disk) -> io::Result<()> {
         file::write(disk, &self.name, &self.content)?;
         // A file that stays is read by the next start, and goes with the first epoch after that.
-        self.obsolete_files.iter().for_each(|name| _ = disk.remove(name));
+        self.obsolete_files.iter().for_each(|name| _ = file::remove(disk, name));
         Ok(())
     }
 }

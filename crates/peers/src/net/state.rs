@@ -182,7 +182,8 @@ impl State {
         let (before, was_listed) = (self.member, self.member == self.identity());
         let had_peers = self.has_peers() && !self.book.has_only(&before);
         let was_at = self.hint(&before).or(self.location(&before).map(|at| at.address));
-        let stays_member = self.role != Role::Spare && member == new.endpoint.identity();
+        let was_spare = self.role == Role::Spare;
+        let stays_member = !was_spare && member == new.endpoint.identity();
         if new.spares != self.membership.spares {
             self.fellow_spares.clear();
         }
@@ -228,7 +229,8 @@ impl State {
         if self.role != Role::Spare || member != before {
             (self.member_silent_since, self.detour) = (None, None);
         }
-        if !stays_member {
+        let stays_spare = was_spare && self.role == Role::Spare && member == before;
+        if !stays_member && !stays_spare {
             self.note_arrival();
         }
         self.differing.clear();

@@ -1,5 +1,6 @@
 """All machines have IPv4 and IPv6. A member with the default `listen` names an IPv6 entrypoint.
-With what=observer it is an observer, and names an IPv6 upstream.
+With what=observer it is an observer, and names an IPv6 upstream. With what=list the members have
+a peer list of IPv6 addresses.
 
 Exit 1 if fragments reach it only by repair.
 control=1 sets `listen = "[::]:8002"`.
@@ -24,6 +25,11 @@ async def case(net):
     a.config["observers"] = 4
     if is_observer:
         node.config |= dict(entrypoint=None, upstream=f"{a.key.text}@{first}")
+    if opt("what", "") == "list":
+        lines = [f"{it.key.text} [2001:db8::{n}]:8002 100\n" for n, it in enumerate(net.nodes, 11)]
+        for it in net.nodes:
+            it.peers.write_text("".join(lines))
+            it.config |= dict(entrypoint=None, peers=str(it.peers))
     if not CONTROL:
         node.config["listen"] = None
     members = [a, b] if is_observer else [a, b, node]

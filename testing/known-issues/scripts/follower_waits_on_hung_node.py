@@ -7,11 +7,10 @@ proxy=1 puts each node behind a gRPC proxy, which answers pings. Options: pause=
 
 import grpc
 
-from rigs.basics import CONTROL, FIRST, now, opt, sleep, until
-from rigs.blocks import Key, Version
-from rigs.cluster import Node, main, write_leaders
-from rigs.readers import Program
-from rigs.remote import API_PORT, open_ports, remote_flags
+from rigs.basics import CONTROL, now, opt, sleep, until
+from rigs.cluster import main
+from rigs.long_list import LongList
+from rigs.remote import API_PORT, remote_flags
 
 
 async def proxy(net, node):
@@ -41,42 +40,21 @@ async def proxy(net, node):
 
 
 async def case(net):
-    key, count = Key("leader"), 2 if CONTROL else opt("blocks", 5000)
-    write_leaders(net.folder / "schedule.json", dict.fromkeys(range(FIRST + count + 1000), key))
-    nodes = [Node(net, f"node{n}", tip="host", log_limit="512MiB") for n in range(2)]
-    open_ports(net, nodes)
-    for node in nodes:
-        await node.start()
-        await node.set_tip(FIRST)
-        assert await until(node.ready, 30)
+    rig = LongList(net, nodes=2, blocks=2 if CONTROL else opt("blocks", 5000))
+    nodes = rig.nodes
+    await rig.start_nodes()
     proxies = [await proxy(net, it) for it in nodes] if opt("proxy", 0) else []
     local = [word for it in nodes for word in ("--data-dir", it.data)]
-    named = remote_flags(nodes, port=8011) if proxies else local
-    words = ["follow", "--json", "--from-slot", FIRST, *named]
-    follower, head = Program(net, "follow", net.binary, *words), None
-
-    async def lead(slots):
-        nonlocal head
-        blocks = [head := Version(key, slot, head, sets=1, k=1) for slot in slots]
-        for node in nodes:
-            await node.set_tip(slots[-1])
-            assert await node.submit([f for it in blocks for f in it.fragments()], 20)
-
-    def has_head():
-        return any(e.get("id") == head.id.hex() for e in follower.lines[-400:])
-
-    for slot in range(FIRST, FIRST + count, 100):
-        await lead(range(slot, min(slot + 100, FIRST + count)))
-    assert await until(lambda: len(follower.blocks()) == count, 60), follower.errors()
+    follower = await rig.follow(remote_flags(nodes, port=8011) if proxies else local)
     for node in nodes:
         node.pause()
     await sleep(opt("pause", 65))
     nodes[1].resume()
     hung, nodes = nodes[0], nodes[1:]
     assert await until(nodes[0].ready, 30)
-    await lead([FIRST + count])
+    await rig.lead(nodes)
     began = now()
-    await until(has_head, 200)
+    await until(rig.has_head, 200)
     net.say(f"took {now() - began:.1f} s", follower.errors().splitlines()[-3:])
     is_late = now() - began > 12
     hung.resume()

@@ -9,38 +9,17 @@ import signal
 import subprocess
 from pathlib import Path
 
-from rigs.basics import CONTROL, FIRST, opt, until
-from rigs.blocks import Key, Version
-from rigs.cluster import Node, main, write_leaders
-from rigs.readers import Program
-from rigs.remote import API_PORT, open_ports, remote_flags
+from rigs.basics import CONTROL, opt, until
+from rigs.cluster import main
+from rigs.long_list import LongList
+from rigs.remote import API_PORT, remote_flags
 
 
 async def case(net):
-    key, count = Key("leader"), opt("blocks", 20000)
-    write_leaders(net.folder / "schedule.json", dict.fromkeys(range(FIRST + count + 1000), key))
-    nodes = [Node(net, f"node{n}", tip="host", log_limit="512MiB") for n in range(opt("nodes", 1))]
-    open_ports(net, nodes)
-    for node in nodes:
-        await node.start()
-        await node.set_tip(FIRST)
-        assert await until(node.ready, 30)
-    words = ["follow", "--json", "--from-slot", FIRST, *remote_flags(nodes)]
-    follower, head = Program(net, "follow", net.binary, *words), None
-
-    async def lead(slots):
-        nonlocal head
-        blocks = [head := Version(key, slot, head, sets=1, k=1) for slot in slots]
-        for node in nodes:
-            await node.set_tip(slots[-1])
-            assert await node.submit([f for it in blocks for f in it.fragments()], 20)
-
-    def has_head():
-        return any(e.get("id") == head.id.hex() for e in follower.lines[-400:])
-
-    for slot in range(FIRST, FIRST + count, 100):
-        await lead(range(slot, slot + 100))
-    assert await until(lambda: len(follower.blocks()) == count, 60), follower.errors()
+    rig = LongList(net, nodes=opt("nodes", 1), blocks=opt("blocks", 20000))
+    nodes = rig.nodes
+    await rig.start_nodes()
+    follower = await rig.follow(remote_flags(nodes))
     subprocess.run(["ip", "link", "set", "lo", "gso_max_size", "1500"], check=True)
     rate = "1gbit" if CONTROL else opt("rate", "1mbit")
     if len(nodes) > 1:
@@ -56,14 +35,14 @@ async def case(net):
         ]
     for line in lines:
         subprocess.run(["tc", *line.split()], check=True)
-    await lead([FIRST + count])
-    assert await until(has_head, 60)
+    await rig.lead(nodes)
+    assert await until(rig.has_head, 60)
     node = nodes[0]
     await node.stop(signal.SIGTERM)
     await node.start()
     assert await until(node.ready, 30)
-    await lead([FIRST + count + 1])
-    went_on = await until(has_head, 90 if len(nodes) == 1 else 270)
+    await rig.lead(nodes)
+    went_on = await until(rig.has_head, 90 if len(nodes) == 1 else 270)
     net.say("the next block came:", went_on, "| it said:", follower.errors().splitlines()[-3:])
     return not went_on
 

@@ -100,6 +100,8 @@ struct Trouble {
     silences: u32,
     /// Nodes in a row whose answer no waiting can cure. A batch without events does not end the row.
     refusals: usize,
+    /// A request was given up for a ready node. Perhaps it was only waiting in the buffers of a slow link.
+    has_left_request: bool,
     /// The causes that have been reported, at most one for each node.
     reported: Vec<String>,
 }
@@ -145,6 +147,7 @@ impl<C: Call> NodeStream<C> {
                     self.tell(&Error::Disconnected(why));
                     // This node has not refused, and may be the only one that keeps the cursor.
                     self.trouble.refusals = 0;
+                    self.trouble.has_left_request |= self.batches.is_none();
                     (0..=place).for_each(|_| self.move_on());
                     continue;
                 }
@@ -215,7 +218,11 @@ impl<C: Call> NodeStream<C> {
     fn may_fill_link(&self) -> bool {
         match &self.batches {
             Some(it) => it.last_progress().is_some_and(|at| at.elapsed() < self.patience()),
-            None => self.sending.contains(&Instant::now()),
+            None => {
+                let is_going = self.last_progress().is_some_and(|at| at.elapsed() < FIRST_PATIENCE);
+                (is_going || self.trouble.has_left_request)
+                    && self.sending.contains(&Instant::now())
+            }
         }
     }
 

@@ -11,7 +11,7 @@ use futures_util::{FutureExt, StreamExt};
 use keelway_pool::Queue;
 use keelway_proto::shredstream::shredstream_proxy_server::ShredstreamProxy;
 use keelway_proto::shredstream::{Entry, SubscribeEntriesRequest};
-use keelway_proto::{Inventory, LARGEST_MESSAGE_BYTES, Refusal};
+use keelway_proto::{Inventory, LARGEST_MESSAGE_BYTES, MOST_ENTRIES, Refusal};
 use parking_lot::Mutex;
 use tokio::sync::watch::{Receiver, Sender};
 use tonic::{Request, Response, Status};
@@ -22,10 +22,15 @@ use crate::client::Caller;
 use crate::frames::Opened;
 use crate::{Backend, Feed, Follower};
 
-/// The follower forgets the older half of its slots when it has this many. That is more than a window.
-const MOST_REMEMBERED: usize = 4096;
-/// The ring, the batches that have begun, and one that is being encoded.
-pub(super) const SHARED_BYTES: usize = RING_BYTES + MOST_BEGUN_BYTES + 2 * LARGEST_MESSAGE_BYTES;
+/// With this many blocks, begun versions and conflicts, the follower forgets the older half, but for the window's.
+const USUALLY_REMEMBERED: usize = 4096;
+/// With this many it forgets even those, since a follower that passes [`MOST_ENTRIES`] is refused.
+const MOST_REMEMBERED: usize = MOST_ENTRIES - USUALLY_REMEMBERED;
+/// Three copies of that list, at 192 bytes an entry: ours, the follower's, and that of the follower which replaces it.
+const LIST_BYTES: usize = 3 * 192 * MOST_ENTRIES;
+/// The lists, the ring, the batches that have begun, and one that is being encoded.
+pub(super) const SHARED_BYTES: usize =
+    LIST_BYTES + RING_BYTES + MOST_BEGUN_BYTES + 2 * LARGEST_MESSAGE_BYTES;
 
 pub(super) struct Entries<B> {
     backend: Arc<B>,
@@ -55,7 +60,7 @@ impl<B> Entries<B> {
         let receiver = sender.subscribe();
         *ring = Arc::downgrade(&sender);
         tokio::spawn(async move {
-            if let Err(refusal) = fill(&sender, &feed, follower, has).await {
+            if let Err(refusal) = fill(&sender, &feed, follower, has, live_from).await {
                 sender.send_modify(|ring| ring.failure = Some(refusal));
             }
         });
@@ -145,8 +150,10 @@ async fn fill(
     feed: &Feed,
     mut follower: Follower,
     mut has: Inventory,
+    live_from: u64,
 ) -> Result<(), Refusal> {
     let mut assembly = Assembly::default();
+    let mut forget_at = USUALLY_REMEMBERED;
     while ring.receiver_count() > 0 {
         let (batch, mut pieces) = (follower.next_batch().await?, Vec::new());
         has.forget_below(batch.from_slot);
@@ -161,12 +168,18 @@ async fn fill(
             assembly.take(event, lacked, |part, batch| add_batch(&mut pieces, part, batch));
         }
         send(pieces, ring).await;
-        if has.entries() > MOST_REMEMBERED
-            && let Some(slot) = has.middle_slot()
+        if has.entries() > forget_at
+            && let Some(middle) = has.middle_slot()
         {
-            has.forget_below(slot);
-            assembly.forget_below(slot);
-            follower = follow(feed, &has)?;
+            let has_room = has.entries() <= MOST_REMEMBERED;
+            let slot = if has_room { middle.min(feed.present().window_from) } else { middle };
+            // A new follower from a lower slot would give blocks from before the first call.
+            if slot >= live_from || !has_room {
+                has.forget_below(slot);
+                assembly.forget_below(slot);
+                follower = follow(feed, &has)?;
+            }
+            forget_at = (has.entries() + USUALLY_REMEMBERED / 2).min(MOST_REMEMBERED);
         }
     }
     Ok(())

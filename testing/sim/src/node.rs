@@ -348,7 +348,8 @@ impl Node {
         // A parked slot that is whole again gets its conflict at once.
         let counters = ledger.sequencer().counters();
         ensure!(
-            is_trimmed || counters.abandoned <= counters.conflicts,
+            is_trimmed
+                || counters.abandoned <= counters.abandoned_for_conflict.min(counters.conflicts),
             "a slot expired at a start"
         );
         self.history.catch_up(&ledger.log().reader(), at.tally)?;

@@ -101,6 +101,8 @@ pub struct SequencerCounters {
     pub blocks: u64,
     /// Slots abandoned.
     pub abandoned: u64,
+    /// Those of them that a conflict ended.
+    pub abandoned_for_conflict: u64,
     /// Conflicts found, those that were only counted included.
     pub conflicts: u64,
     /// Incomplete sets let go.
@@ -447,6 +449,7 @@ impl Sequencer {
     fn abandon(&mut self, slot: u64, reason: AbandonReason, turn: &mut Turn<'_>) {
         if self.slots.get(&slot).is_some_and(|state| state.ending == Ending::Open) {
             self.counters.abandoned += 1;
+            self.counters.abandoned_for_conflict += u64::from(reason == AbandonReason::Conflict);
             self.emit(Event::Abandoned { slot, reason }, Bytes::new(), turn);
         }
     }

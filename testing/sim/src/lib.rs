@@ -35,6 +35,7 @@ mod run;
 mod scenario;
 pub mod search;
 mod senders;
+mod starving;
 mod tally;
 mod trust;
 mod truth;

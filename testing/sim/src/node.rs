@@ -31,6 +31,7 @@ use crate::history::History;
 use crate::network::Delivery;
 use crate::requests::Requests;
 use crate::run::Run;
+use crate::starving::Starving;
 use crate::trust::{check_not_behind, check_record};
 use crate::world::Moment;
 
@@ -59,6 +60,7 @@ pub(crate) struct Node {
     pub first_ready_at: Option<Duration>,
     /// The same, after the storm.
     pub ready_in_calm_at: Option<Duration>,
+    pub starving: Starving,
     /// When it first logged each block, late or not.
     pub block_times: BTreeMap<u64, Duration>,
     /// The runs that wrote this log, in which the slots' timers have run too.
@@ -87,6 +89,7 @@ impl Node {
             first_logged_in: None,
             first_ready_at: None,
             ready_in_calm_at: None,
+            starving: Starving::default(),
             block_times: BTreeMap::new(),
             earlier_runs: Vec::new(),
             largest_commit_bytes: 0,

@@ -22,6 +22,7 @@ use crate::node::Node;
 use crate::owed::{check_none_lost, check_ranges, kept_by_any};
 use crate::probe::Probe;
 use crate::scenario::CHAIN_VERSION;
+use crate::starving::check_starving;
 use crate::trust::{are_liars_few, check_sides_compared};
 use crate::truth::Truth;
 use crate::verdict::{
@@ -40,7 +41,7 @@ const DAWDLING: Duration = Duration::from_millis(4800);
 /// Once the way to a block is open, it takes 25 s and its transfer.
 const LONGEST_SEARCH: Duration = Duration::from_secs(25 + 3);
 /// Peers that have answered are tried again for 30 s, once each has had its 2 s.
-const LONGEST_CATCHING_UP: Duration = Duration::from_secs(30 + 6);
+pub(crate) const LONGEST_CATCHING_UP: Duration = Duration::from_secs(30 + 6);
 /// History may wait for each silent peer at each hole, and no promise bounds that.
 const LONGEST_PROBE: Duration = Duration::from_secs(300);
 /// One fault in this many hits every node at once.
@@ -211,6 +212,7 @@ pub(crate) fn run(scenario: &Scenario) -> Result<Tally> {
 }
 
 pub(crate) fn step(nodes: &mut [Node], at: &mut Moment<'_>, length: Duration) -> Result<()> {
+    nodes.iter_mut().try_for_each(|node| check_starving(node, at))?;
     for node in &mut *nodes {
         node.step(at).with_context(|| format!("node {} at {:?}", node.index, at.now))?;
         if let Some(run) = node.run.as_ref().filter(|_| !at.scenario.is_measured) {

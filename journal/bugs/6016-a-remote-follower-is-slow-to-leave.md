@@ -1,6 +1,6 @@
 # 6016: after a long outage, a remote follower is slow to leave a hung node
 
-Status: open
+Status: fixed
 
 It came with the fix of [bug 6002](6002-follower-of-two-nodes-never-resumes.md), and is what is left of [bug 6011](6011-a-follower-stays-on-a-hung-node.md). A model that tested those fixes found it.
 
@@ -8,6 +8,10 @@ It came with the fix of [bug 6002](6002-follower-of-two-nodes-never-resumes.md),
 
 **Cause.** It ignores a ready node for as long as its request could take at 32 kbit/s, even if that has left at once. Its patience has doubled during the outage.
 
-**Why it is open.** No fix was built. The fix of 6002 stays, since that follower never resumed at all. One to try is to ignore the ready node only while the request's last progress is a few seconds old.
+**Fix.** It leaves for a ready node once its request has made no progress for 2 s. It does so only once between two batches, since that request may only have been waiting in a slow link's buffers. It now goes on in under 2 s after either pause.
+
+**Not chosen.** To leave every time could bring bug 6002 back for a request that fits in the buffers.
+
+**Cost.** A follower on a slow link can lose one more try. At 128 kbit/s, two runs of bug 6002's script passed in 225 and 230 s, set-up included. If the ready node hangs too before its first batch, the follower is as slow to leave it as before.
 
 **Test.** `follower_waits_on_hung_node.py proxy=1`.

@@ -1,6 +1,6 @@
 # 6010: liars make the entries forget slots of a wide window
 
-Status: open
+Status: fixed
 
 Found by a model that read the code for the mistake of bug 6302.
 
@@ -8,6 +8,10 @@ Found by a model that read the code for the mistake of bug 6302.
 
 **Cause.** The entries' follower forgets its older half at 4,096 entries, and each conflict is one.
 
-**Why it is open.** No fix was built. It could forget only below the window until it nears 32,768 entries, but that memory must first be added to the node's plan.
+**Fix.** It forgets only slots below the window, until it has 28,672 entries. It also waits until the window has passed the first call's start, or it would give blocks from before that call.
+
+**Cost.** `entries-listen` takes 94 MiB of `memory-limit`, up from 76.
+
+**What remains.** At 28,672 entries it still forgets its older half, since its memory must be bounded. That takes about seven times the window that showed this bug.
 
 **Test.** `entries_skip_block_in_window.py`.

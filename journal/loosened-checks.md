@@ -55,16 +55,16 @@ Seeds 54120, 51256, 57008, 25092 and 14108 (2d9c8e17) and 4340 (a52838c6) were p
 Seed 6277 passed without its fix, and its bug 931 has since been fixed with direct tests.
 
 Seed 972064 failed on a wrong check. A dawdler had restarted, and only two honest peers and a boaster answered its first polls. The contract gives the boaster 30 s, and the check came after 27.
-A dawdler now has the same 36 s as an honest node. A model that read the change found it justified but looser: that time starts only after the earlier waits, so this seed gets 63 s in all. Any node's progress renews it, and the other nodes run on meanwhile. `a_boaster_holds_a_start_for_only_30_s_if_the_third_honest_peer_is_silent` has the case.
+A dawdler now has the same 36 s as an honest node. A model that read the change found it justified but looser: that time starts only after the earlier waits, so this seed got 63 s in all. Now each dawdler also has a clock of its own, of 36 s from the storm's end, which only its own sets and proofs renew. Seeds 0 to 7999 pass. `a_boaster_holds_a_start_for_only_30_s_if_the_third_honest_peer_is_silent` has the case.
 To try the silent peers again would end that wait sooner, but among many dead peers it would take turns from those that have answered, so we did not build it.
 
 ## Loosened since
 
-A model that read these changes found each looser than before. None has been mended.
+A model that read these changes found each looser than before. Only one part has been mended: at a start, an unrelated conflict could hide an expiry (e47bf68d). Now only a slot that a conflict ended is excused.
 
 | Commit | Check |
 | --- | --- |
 | 674bdf85 | Two tests of History keep their times only for a fill. A whole call may take 22 and 28 s, up from 2 and 4, which is the cost of [bug 3602's](bugs/3602-history-forgets-a-slow-peer.md) fix |
 | f69d34a9 | The simulator allows `maybe_had` for a liar's replaced version |
-| e47bf68d | It asks for no early range of a torn set, and at a start an unrelated conflict can hide an expiry |
+| e47bf68d | It asks for no early range of a torn set |
 | 3da3a982, ac4c5e9a | On a rotted disk, it allows one `lost` for a slot of which no range came |

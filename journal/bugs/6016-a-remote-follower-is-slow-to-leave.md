@@ -12,6 +12,6 @@ It came with the fix of [bug 6002](6002-follower-of-two-nodes-never-resumes.md),
 
 **Not chosen.** To leave every time could bring bug 6002 back for a request that fits in the buffers.
 
-**Cost.** A follower on a slow link can lose one more try. At 128 kbit/s, two runs of bug 6002's script passed in 225 and 230 s, set-up included. If the ready node hangs too before its first batch, the follower is as slow to leave it as before.
+**Cost.** A follower on a slow link can lose one more try. At 128 kbit/s, bug 6002's script passed in 116, 220, 225 and 230 s, against 119 s twice before. If the ready node hangs too before its first batch, the follower is as slow to leave it as before.
 
 **Test.** `follower_waits_on_hung_node.py proxy=1`.

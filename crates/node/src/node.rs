@@ -62,6 +62,9 @@ pub struct Host {
     pub settings: Option<SettingsSource>,
     /// Says at each reload why the host would not start a node with these settings.
     pub start_check: Option<StartCheck>,
+    /// Says that the process holds little but the node, which then trims glibc's heap however large
+    /// that is. It is off since a trim of 4 GiB holds up delivery for 0.25 s. See journal/bugs/7501.
+    pub owns_heap: bool,
 }
 
 /// A running node. It derefs to its [`NodeHandle`], and dropping it is a clean stop.
@@ -421,7 +424,10 @@ fn open(
     });
     let archive = Archive::new(reader.clone()).checked_by(signers);
 
-    let room = Room::new(plan, settings.memory_limit.0);
+    let mut room = Room::new(plan, settings.memory_limit.0);
+    if !host.owns_heap {
+        room.share_heap();
+    }
     room.note_rows(ledger.sequencer().rows_in_use());
     let mut owner = Owner::new(plan.sets);
     owner.note_memory(room.measure(), now.monotonic);

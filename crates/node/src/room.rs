@@ -45,6 +45,8 @@ pub struct Room {
     last_resident_bytes: AtomicIsize,
     /// The least that was resident since the heap was last trimmed.
     trimmed_to_bytes: AtomicIsize,
+    /// See [`crate::Host::owns_heap`].
+    owns_heap: bool,
     /// Without `/proc`, the sets keep to what is reserved.
     statm: Option<File>,
 }
@@ -68,8 +70,15 @@ impl Room {
             last_resident_bytes,
             trimmed_to_bytes,
             held_bytes: AtomicUsize::new(0),
+            owns_heap: true,
             statm,
         }
+    }
+
+    /// For a node that shares the heap with its host, which may be past the limit already.
+    pub fn share_heap(&mut self) {
+        self.owns_heap = false;
+        self.trimmed_to_bytes = self.resident_bytes().unwrap_or_default().into();
     }
 
     /// Call it at each tick.
@@ -80,11 +89,8 @@ impl Room {
     /// Gives the heap's free pages back if half of the margin is gone. They belong to the thread that
     /// took them, so the others take more. It can hold up those threads for milliseconds.
     pub fn trim_heap_if_short(&self) {
-        let short_from = (self.limit_bytes - margin_bytes(self.limit_bytes) / 2) as isize;
         let resident = self.last_resident_bytes.load(Relaxed);
-        // A process that stays past the limit, as an embedding host may, is trimmed again only if it grows.
-        let trimmed_to = self.trimmed_to_bytes.fetch_min(resident, Relaxed);
-        if resident > short_from.max(trimmed_to + TRIM_STEP_BYTES) {
+        if self.is_trim_due(resident) {
             // SAFETY: it takes no pointer, and any thread may call it.
             #[cfg(target_env = "gnu")]
             #[expect(unsafe_code, reason = "no safe wrapper has it")]
@@ -93,6 +99,15 @@ impl Room {
             };
             self.trimmed_to_bytes.store(self.resident_bytes().unwrap_or(resident), Relaxed);
         }
+    }
+
+    fn is_trim_due(&self, resident: isize) -> bool {
+        let short_from = (self.limit_bytes - margin_bytes(self.limit_bytes) / 2) as isize;
+        // A process that stays short is trimmed again only if it grows.
+        let trimmed_to = self.trimmed_to_bytes.fetch_min(resident, Relaxed);
+        // What a trim leaves above the limit is the host's. The next would walk all of that in vain.
+        let is_hosts = !self.owns_heap && trimmed_to > self.limit_bytes as isize;
+        !is_hosts && resident > short_from.max(trimmed_to + TRIM_STEP_BYTES)
     }
 
     /// A host that embeds the node is usually past the limit by itself. Its sets keep to what is reserved.
@@ -205,6 +220,23 @@ mod tests {
         assert!(room.can_lend_to_cache());
         room.note_rows(plan.sets.rows);
         assert!(!room.can_lend_to_cache());
+    }
+
+    #[test]
+    fn a_hosts_heap_is_trimmed_only_while_that_can_keep_the_process_within_the_limit() {
+        let plan = MemoryPlan::new(&Settings::default()).unwrap();
+        // No trim brings this process under such a limit.
+        let [own, mut shared] = [(); 2].map(|()| Room::new(plan, 1 << 20));
+        shared.share_heap();
+        assert!(!shared.is_trim_due(4 << 30));
+
+        // The host shrinks, and grows again.
+        assert!(!shared.is_trim_due(0) && shared.is_trim_due(4 << 20));
+        for room in [&own, &shared] {
+            room.last_resident_bytes.store(4 << 20, Relaxed);
+            room.trim_heap_if_short();
+        }
+        assert!(own.is_trim_due(4 << 30) && !shared.is_trim_due(4 << 30));
     }
 
     #[test]

@@ -93,6 +93,7 @@ fn run_node(source: SettingsArgs, stderr: &Stderr) -> anyhow::Result<ExitCode> {
             new.check_credentials().map_err(|it| it.to_string())?;
             limits::check(new, inherited).map_err(|it| it.to_string())
         })),
+        owns_heap: true,
         ..Host::default()
     };
     let (mut has_warned, mut rpc_trouble) = (false, None);

@@ -1,9 +1,7 @@
 //! A `Follow` call that outlives connections. It keeps the list of what it has given.
 
 use bytes::{Bytes, BytesMut};
-use keelway_proto::{
-    FollowBatch, FollowRequest, Inventory, MOST_ENTRIES, ReadMark, encode_message,
-};
+use keelway_proto::{FollowBatch, FollowRequest, Inventory, MOST_ENTRIES, encode_message};
 
 use crate::node_stream::{Call, NodeStream};
 use crate::{Client, Error};
@@ -21,8 +19,6 @@ pub struct Follower {
 
 struct Following {
     has: Inventory,
-    /// A new call hangs up on events that are unread, and the inventory says nothing of `drop` and `overload`.
-    read_to: Option<ReadMark>,
     /// The entries that the node still keeps for this call, though they are below the lowest slot.
     forgotten: usize,
     /// The node has sent something below the lowest slot, and may be fetching more of it.
@@ -47,7 +43,7 @@ impl Client {
     /// # }
     /// ```
     pub fn follow(&self, has: Inventory) -> Follower {
-        let call = Following { has, read_to: None, forgotten: 0, is_outdated: false };
+        let call = Following { has, forgotten: 0, is_outdated: false };
         Follower { stream: NodeStream::new(self.clone(), call) }
     }
 }
@@ -90,8 +86,7 @@ impl Call for Following {
     const METHOD: &str = "Follow";
 
     fn request(&self) -> Bytes {
-        let request = FollowRequest { read_to: self.read_to, ..FollowRequest::from(&self.has) };
-        encode_message(&request, &mut BytesMut::new())
+        encode_message(&FollowRequest::from(&self.has), &mut BytesMut::new())
     }
 
     fn has_events(batch: &FollowBatch) -> bool {
@@ -104,7 +99,7 @@ impl Call for Following {
 
     fn take(&mut self, batch: &mut FollowBatch) -> Result<bool, Error> {
         self.has.forget_below(batch.from_slot);
-        self.read_to = batch.read_to;
+        self.has.note_read_to(batch.read_to);
         batch.from_slot = self.has.lowest_slot().unwrap_or_default();
         let sent = batch.events.len();
         batch.events.retain(|event| {

@@ -31,7 +31,8 @@ pub async fn follow(
         };
         let most_entries = has.entries() + ENTRIES_PER_CALL;
         while has.entries() < most_entries {
-            for event in chain.next_batch().await?.events.into_iter().filter_map(|it| it.kind) {
+            let batch = chain.next_batch().await?;
+            for event in batch.events.into_iter().filter_map(|it| it.kind) {
                 has.note(&event)?;
                 if let FollowKind::Block(block) = event
                     && on_block(block).is_break()
@@ -39,6 +40,7 @@ pub async fn follow(
                     return Ok(());
                 }
             }
+            has.note_read_to(batch.read_to);
         }
     }
 }

@@ -106,6 +106,7 @@ async fn each_range_comes_once_through_a_kill_a_wipe_with_another_version_and_a_
         ["abandoned as diverged 101", "block 101", "block 100", "block 102"]
     );
     assert!([honest, other].iter().all(|block| consumer.blocks[&block.name].1 == block.bytes));
+    consumer.list.note_read_to(Some(follower.inventory().read_to().unwrap()));
     assert_eq!(*follower.inventory(), consumer.list);
 }
 

@@ -55,7 +55,13 @@ impl Inventory {
         self.is_early
     }
 
-    /// The `read_to` of the request that it was made from.
+    /// Takes in a batch's `read_to`, after its events. The next call then gives the `drop` and
+    /// `overload` events since that batch.
+    pub fn note_read_to(&mut self, read_to: Option<ReadMark>) {
+        self.read_to = read_to;
+    }
+
+    /// The `read_to` of the last batch that it has.
     pub fn read_to(&self) -> Option<ReadMark> {
         self.read_to
     }

@@ -168,3 +168,24 @@ async fn a_client_leaves_a_node_whose_early_ranges_go_on_without_a_block() {
     }
     panic!("the client stayed with the node that can't log");
 }
+
+#[tokio::test]
+async fn a_kept_inventory_gets_the_drops_between_two_calls() {
+    let mut rig = Rig::new(1);
+    rig.settings.window_behind = 4;
+    let node = rig.start();
+    let client = keelway_client::Client::for_data_dir(&rig.settings.data_dir);
+    let mut first = client.follow(Inventory::from_slot(TIP));
+    first.next_batch().await.unwrap();
+    rig.send(&node, &rig.block(TIP, 2).fragments()[..1]);
+    node.set_tip(Some(TIP + 8));
+    crate::support::events_until(&node, |it| matches!(it, keelway_client::Kind::Drop(_))).await;
+
+    let mut second = node.follow(first.inventory().clone()).unwrap();
+    let is_drop = |it| matches!(it, keelway_client::FollowKind::Drop(_));
+    let reading = async {
+        let mut next = async || second.next_batch().await.unwrap().events;
+        while !next().await.into_iter().filter_map(|it| it.kind).any(is_drop) {}
+    };
+    timeout(PATIENCE, reading).await.expect("the drop");
+}

@@ -7,13 +7,35 @@ use crate::Error;
 
 /// The blocks of a range of slots, oldest first, or newest first along a chain. It holds one block at a time.
 pub struct History {
-    pub(crate) parts: Streaming<HistoryPart>,
-    pub(crate) assembly: Assembly,
+    parts: Streaming<HistoryPart>,
+    assembly: Assembly,
+    /// `parts` gives its error once, and then ends as if it were whole.
+    failure: Option<Error>,
 }
 
 impl History {
+    pub(crate) fn new(parts: Streaming<HistoryPart>) -> Self {
+        Self { parts, assembly: Assembly::default(), failure: None }
+    }
+
     /// The next block or gap, or `None` at the end. Dropping a pending call loses nothing.
+    /// After an error, every call gives that error again.
     pub async fn next(&mut self) -> Result<Option<HistoryItem>, Error> {
+        let failure = match self.failure.take() {
+            Some(failure) => failure,
+            None => match self.read().await {
+                Err(failure) => failure,
+                item => return item,
+            },
+        };
+        Err(match self.failure.insert(failure) {
+            Error::Refused(refusal) => refusal.clone().into(),
+            Error::Disconnected(why) => Error::Disconnected(why.clone()),
+            other => Error::Disconnected(other.to_string()),
+        })
+    }
+
+    async fn read(&mut self) -> Result<Option<HistoryItem>, Error> {
         while let Some(part) = self.parts.message().await? {
             match part.kind {
                 Some(Kind::Part(part)) => {

@@ -203,7 +203,7 @@ impl Client {
             let why = "this node is too old for History along a chain";
             return Err(Error::Refused(Refusal::Invalid(why.into())));
         }
-        Ok(History { parts: answer.into_inner(), assembly: Assembly::default() })
+        Ok(History::new(answer.into_inner()))
     }
 
     /// Sets the window's tip. `None` hands it back to the clock.

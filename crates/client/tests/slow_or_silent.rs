@@ -19,7 +19,7 @@ const LONG: Duration = Duration::from_secs(100);
 
 struct Mock {
     client: Client,
-    /// The `Subscribe` calls, each after its first, empty batch.
+    /// The `Subscribe` and `History` calls, each after its first, empty batch.
     calls: UnboundedReceiver<(SubscribeRequest, SendStream<Bytes>)>,
     connections: Arc<AtomicUsize>,
     /// The connections before this one carry nothing more, and stay open.
@@ -50,7 +50,10 @@ async fn mock() -> Mock {
                 let mut unanswered = Vec::new();
                 loop {
                     let (request, mut respond) = connection.accept().await?.ok()?;
-                    if !request.uri().path().ends_with("/Subscribe") {
+                    if !["/Subscribe", "/History"]
+                        .iter()
+                        .any(|it| request.uri().path().ends_with(it))
+                    {
                         unanswered.push((request, respond));
                         continue;
                     }
@@ -123,6 +126,19 @@ async fn a_fill_that_is_switched_on_midway_tells_the_node() {
     tokio::spawn(async move { events.fill_gaps().next().await });
     let (second, _) = timeout(LONG, node.calls.recv()).await.unwrap().unwrap();
     assert!(second.gap_if_too_old);
+}
+
+#[tokio::test]
+async fn a_history_that_has_failed_never_looks_complete() {
+    let mut node = mock().await;
+    let mut history = node.client.history(0, 0).await.unwrap();
+    let (_, mut body) = node.calls.recv().await.unwrap();
+    let mut trailers = Default::default();
+    tonic::Status::unavailable("stopping").add_header(&mut trailers).unwrap();
+    body.send_trailers(trailers).unwrap();
+    let first = history.next().await.err().map(|it| it.to_string());
+    assert!(first.is_some());
+    assert_eq!(history.next().await.err().map(|it| it.to_string()), first);
 }
 
 #[tokio::test]

@@ -76,7 +76,7 @@ impl SearchTasks {
 
     fn keep_up_with(&mut self, following: &mut Following, now: Duration) {
         while let Some(outcome) = self.tasks.try_join_next() {
-            Self::report(outcome, following, now);
+            self.report(outcome, following, now);
         }
         loop {
             let needless = self.running.extract_if(.., |&block, _| !following.needs_search(block));
@@ -103,11 +103,23 @@ impl SearchTasks {
         }
     }
 
-    fn report(outcome: Result<Outcome, JoinError>, following: &mut Following, now: Duration) {
-        match outcome.map_err(JoinError::try_into_panic) {
+    fn report(
+        &self,
+        outcome: Result<Outcome, JoinError>,
+        following: &mut Following,
+        now: Duration,
+    ) {
+        match outcome {
             Ok((block, found)) => following.end_search(block, found, now),
-            Err(Ok(panic)) => std::panic::resume_unwind(panic),
-            Err(Err(_aborted)) => {}
+            Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
+            // A needless search has left `running`. One that is still there has ended with its runtime.
+            Err(aborted) => {
+                if let Some((&block, _)) = self.running.iter().find(|it| it.1.id() == aborted.id())
+                    && following.needs_search(block)
+                {
+                    following.end_search(block, None, now);
+                }
+            }
         }
     }
 }
@@ -219,7 +231,7 @@ impl Follower {
                     changed = self.commits.changed() => changed.map_err(|_| Refusal::Stopping)?,
                     Some(Ok(())) = OptionFuture::from(self.previewed.as_mut().map(|it| it.changed())) => {}
                     Some(outcome) = self.searches.tasks.join_next() => {
-                        SearchTasks::report(outcome, following, self.began.elapsed());
+                        self.searches.report(outcome, following, self.began.elapsed());
                     }
                     () = self.searches.piece_came.notified() => following.note_piece(),
                     () = async { tokio::time::sleep(SCAN_PERIOD).await }, if following.lacks_ancestors() => {}

@@ -54,6 +54,37 @@ async fn an_ancestor_that_the_log_can_take_is_logged_before_its_block_comes() {
 }
 
 #[tokio::test]
+async fn a_search_that_ends_with_its_runtime_begins_again() {
+    let (rig, parent) = (Rig::new(2), Served::honest(999, [0; 32], 5, b"parent"));
+    serve_only_by_id(&rig, vec![parent.clone()]).await;
+    let subject = Subject::start(&rig, schedule(0..2000), 150, 1000);
+    subject.ready().await;
+    let mut consumer = Consumer::from_slot(999);
+    let mut follower = subject.node.follow(consumer.list.clone()).unwrap();
+    let child = Served::honest(1000, parent.id, 1, b"child");
+    let other = Served::honest(999, [0; 32], 1, b"other");
+    for block in [other, child] {
+        subject.node.submit_fragments(block.fragments).await.unwrap();
+        subject.node.flush().await.unwrap();
+    }
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    while runtime.metrics().num_alive_tasks() == 0 {
+        tokio::time::sleep(std::time::Duration::from_millis(1)).await;
+        let _entered = runtime.enter();
+        if let Some(batch) = futures_util::FutureExt::now_or_never(follower.next_batch()) {
+            consumer.take(batch.unwrap().events);
+        }
+    }
+    runtime.shutdown_background();
+    let reading = async {
+        while !consumer.blocks.contains_key(&(999, parent.id)) {
+            consumer.take(follower.next_batch().await.unwrap().events);
+        }
+    };
+    tokio::time::timeout(PATIENCE, reading).await.expect("the ancestor");
+}
+
+#[tokio::test]
 async fn an_ancestor_in_a_gap_is_logged_as_late() {
     let (rig, parent) = (Rig::new(2), Served::honest(950, [0; 32], 5, b"parent"));
     serve_only_by_id(&rig, vec![parent.clone()]).await;

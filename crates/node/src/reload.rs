@@ -227,7 +227,8 @@ impl NodeHandle {
         need_restart.retain(|name| !(name == "delegation" && renews));
         let schedule = status::schedule(&self.core);
         tracing::info!(schedule.last_slot, ?need_restart, "reloaded");
-        Ok(ReloadReply { schedule: Some(schedule), peers, need_restart })
+        let settings_unread = reloads.source.is_none();
+        Ok(ReloadReply { schedule: Some(schedule), peers, need_restart, settings_unread })
     }
 
     /// Tries what only a start applies, as far as that can be done beside the running node.

@@ -39,6 +39,10 @@ pub fn reload(args: ReloadArgs) -> anyhow::Result<ExitCode> {
                 reply.need_restart.join(", ")
             );
         }
+        if reply.settings_unread {
+            text +=
+                "\nthe settings were not read again: the node's host gives them only at a start";
+        }
         Ok(text)
     })
 }

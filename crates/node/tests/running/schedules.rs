@@ -250,3 +250,8 @@ fn a_restart_is_not_called_safe_while_no_file_has_the_leaders_of_coming_slots() 
     node.set_tip(Some(TIP + 11));
     assert!(!lacks_file());
 }
+
+#[test]
+fn a_reload_says_if_the_host_gives_no_settings() {
+    assert!(Rig::new(1).start().reload().unwrap().settings_unread);
+}

@@ -47,7 +47,7 @@ pub struct CheckedReply {
 /// An [`Answer`] of the kind that its request calls for, less whatever was not asked for.
 #[derive(Clone, Debug)]
 pub enum CheckedAnswer {
-    /// The peer is not ready.
+    /// The peer is not ready, or can't tell just now.
     CatchingUp,
     /// For a poll: the polled slots, and at most two others.
     Holdings(Offers),
@@ -100,6 +100,10 @@ pub struct Page {
     pub listed_below: u64,
     /// The peer says that its log has trimmed no slot from this one on.
     pub reaches_from: u64,
+    /// See [`Answer::Partial`].
+    pub unreachable: u32,
+    /// See [`Answer::Partial`].
+    pub is_cut_off: bool,
 }
 
 /// Packets of which none names a set that was not asked for. The workers check their signatures.
@@ -122,8 +126,8 @@ impl Reply {
 }
 
 fn check(request: &Request, answer: Answer, leaders: &impl Leaders) -> Option<CheckedAnswer> {
-    Some(match (request, answer) {
-        (_, Answer::CatchingUp) => CheckedAnswer::CatchingUp,
+    Some(match (request, answer.into_parts().0) {
+        (_, Answer::CatchingUp | Answer::Unknown) => CheckedAnswer::CatchingUp,
         (Request::TakeProof(_), Answer::Taken) => CheckedAnswer::Taken,
         (Request::Holdings { first_slot, fingerprints, .. }, Answer::Holdings(held)) => {
             let polled = *first_slot..first_slot.saturating_add(fingerprints.len() as u64);
@@ -176,6 +180,8 @@ fn check(request: &Request, answer: Answer, leaders: &impl Leaders) -> Option<Ch
 impl Page {
     /// The page in the answer to a [`Request::Blocks`] for the `asked` slots, if it leads on.
     pub fn check(asked: &[Range<u64>], answer: Answer) -> Option<Self> {
+        let is_cut_off = matches!(answer, Answer::Partial { is_cut_off: true, .. });
+        let (answer, unreachable) = answer.into_parts();
         let Answer::Blocks { mut held, listed_below, reaches_from } = answer else { return None };
         let is_asked = |slot: &u64| {
             let run = asked.get(asked.partition_point(|run| run.end <= *slot));
@@ -183,8 +189,8 @@ impl Page {
         };
         held.retain(|(slot, _)| is_asked(slot));
         let blocks = held.iter().filter_map(|(slot, held)| Some((*slot, held.id?))).collect();
-        let page =
-            Self { held: Offers(BTreeMap::from_iter(held)), blocks, listed_below, reaches_from };
+        let held = Offers(BTreeMap::from_iter(held));
+        let page = Self { held, blocks, listed_below, reaches_from, unreachable, is_cut_off };
         (listed_below > asked.first()?.start).then_some(page)
     }
 }

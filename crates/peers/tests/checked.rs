@@ -100,3 +100,16 @@ fn a_poll_keeps_no_more_ranges_than_an_honest_answer_has() {
     let CheckedAnswer::Holdings(offers) = answer else { panic!() };
     assert_eq!(Vec::from_iter(offers.values().map(|it| it.ranges.capacity())), [1, 8193, 1, 1, 1]);
 }
+
+#[test]
+fn a_partial_answer_survives_the_wire_and_nested_ones_are_refused() {
+    use keelway_peers::Message;
+
+    let reply = Reply { id: 1, answer: Answer::Chain(Vec::new()).without(2, false) };
+    let frame = reply.encode();
+    assert_eq!(Reply::decode(&frame), Some(reply));
+    let (id, (mark, rest)) = (&frame[..8], frame[8..].split_at(6));
+    for depth in [2, 200_000] {
+        assert_eq!(Reply::decode(&[id, &mark.repeat(depth), rest].concat()), None);
+    }
+}

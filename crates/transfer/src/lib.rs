@@ -15,6 +15,7 @@ mod limit;
 pub mod links;
 mod race;
 mod shared;
+pub mod verdict;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::future::pending;

@@ -7,8 +7,9 @@ use std::ops::RangeInclusive;
 
 /// The versions of repair, transfers and the relay tree that a node speaks. To add a request, raise
 /// the end, and send it only where [`Connection::version`](super::Connection::version) allows.
-/// Raising the start cuts off the releases that speak nothing newer: 0.6.0 speaks up to 3.
-pub const PROTOCOL_VERSIONS: RangeInclusive<u16> = 3..=3;
+/// Raising the start cuts off the releases that speak nothing newer: 0.7.0 speaks only 3.
+/// Version 4 adds [`Answer::Unknown`](crate::Answer::Unknown) and [`Answer::Partial`](crate::Answer::Partial).
+pub const PROTOCOL_VERSIONS: RangeInclusive<u16> = 3..=4;
 /// Greetings have a version of their own, since 0.6.0 takes them only under this one.
 const GREETING_VERSION: u16 = 2;
 const GREETING_SUFFIX: &str = "/postscript/greeting";

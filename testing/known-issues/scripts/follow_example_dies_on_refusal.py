@@ -4,18 +4,17 @@ Exit 1 if the example ends, and does not go on with the first node. The control 
 Options: how=token (the second node has another token) | old (it runs 0.6.0, which lacks Follow)
 """
 
-import os
 import signal
 import sys
 
 from rigs.basics import CONTROL, opt, until
-from rigs.builds import CHECKOUT, LAST_RELEASE, release
+from rigs.builds import CHECKOUT, release
 from rigs.chains import chain, leaders
 from rigs.cluster import Node, main
 from rigs.readers import Program
 from rigs.remote import open_ports, remote_flags
 
-OLD = opt("how", "token") == "old" and (os.environ.get("KEELWAY_0_6") or release(LAST_RELEASE))
+OLD = opt("how", "token") == "old" and release("0.6.0")
 
 
 async def case(net):

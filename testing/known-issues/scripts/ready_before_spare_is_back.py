@@ -3,7 +3,7 @@ The member is away for a while. Once it is back and ready, it is asked for that 
 
 Exit 1 if it says `not_found`, or History passes over the slot. A delay or a refusal is right.
   how=restart|cut|pause    secs=8    call=history|fetch    at=member|peer    rounds=3
-  old=1 (the peer runs 0.6.0)    control=1 (the member stays)
+  old=1 (the peer runs the last release)    control=1 (the member stays)
 """
 
 import signal

@@ -27,7 +27,7 @@ async def submit(world, block):
     """If the leader's node does not take it, a feed brings it to the others."""
     node = next(it for it in world.voters if it.key is world.leader[block.slot])
     try:
-        token = None if node.is_old or block.slot % 3 else HOST_TOKEN
+        token = None if block.slot % 3 else HOST_TOKEN
         async with Connection(node, token) as api:
             for one in block.sets:
                 request = pb.SubmitFragmentsRequest(fragments=one.fragments)

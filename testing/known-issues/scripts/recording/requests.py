@@ -148,9 +148,9 @@ async def ask(world, calls, gap):
     while True:
         await sleep(gap)
         node, call = random.choice(world.nodes), random.choice(calls)
-        if not world.head or not node.up or node.is_old and call not in (fetch, history):
+        if not world.head or not node.up:
             continue
-        token = None if node.is_old else random.choice([None, None, READ_TOKEN])
+        token = random.choice([None, None, READ_TOKEN])
         try:
             async with Connection(node, token) as api:
                 await call(world, node, api)

@@ -46,9 +46,9 @@ class Stock(Recorder):
         while True:
             await sleep(0.05)
             node = random.choice(self.nodes)
-            if not node.process or node.is_old and self.words[0] != "tail":
+            if not node.process:
                 continue
-            is_remote = "remote" in self.words and not node.is_old
+            is_remote = "remote" in self.words
             try:
                 async with Connection(node, READ_TOKEN if is_remote else None) as api:
                     await self.call(node, api, random.uniform(0.05, 3) if self.nodes[1:] else None)

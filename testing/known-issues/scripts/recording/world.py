@@ -67,10 +67,9 @@ class Machine(Node):
         if "primary" in self.flags and "entrypoint" in self.flags:
             ways_in = self.net.pair[0], self.net.voters[0]
             self.flags["entrypoint"] = [f"{it.host}:8002" for it in ways_in]
-        if self.is_old:
-            return await super().start(self.net.old_binary, memory_limit=MEMORY_LIMIT)
         files = self.net.folder
         return await super().start(
+            self.net.old_binary if self.is_old else None,
             memory_limit=MEMORY_LIMIT,
             api_listen=f"{self.host}:{API_PORT}",
             entries_listen=f"{self.host}:{ENTRIES_PORT}",

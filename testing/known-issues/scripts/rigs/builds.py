@@ -13,7 +13,7 @@ CHECKOUT = Path(__file__).resolve().parents[4]
 
 BUILDS = Path(os.environ.get("CARGO_TARGET_DIR", CHECKOUT / "target")).resolve() / "known-issues"
 
-LAST_RELEASE = "0.6.0"
+LAST_RELEASE = "0.7.0"
 
 MANIFEST = """[package]
 name = "programs"
@@ -60,7 +60,7 @@ if __name__ == "__main__":
         CHECKOUT / "crates/keelway/examples/lead.rs",
     ]
     print(
-        *map(release, [LAST_RELEASE, "6c29d806", "0.5.0", "0.3.0", "0.2.0"]),
+        *map(release, [LAST_RELEASE, "6c29d806", "0.6.0", "0.5.0", "0.3.0", "0.2.0"]),
         *map(program, sources),
         sep="\n",
     )

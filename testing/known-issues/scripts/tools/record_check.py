@@ -38,12 +38,12 @@ BEHIND = "seconds in which the checker was behind"
 
 
 def start_consumers(world, first):
-    nodes, new = world.nodes, [it for it in world.nodes if not it.is_old]
+    nodes = world.nodes
     users = [Subscriber(world, "roaming tail", nodes, first, "tail", "remote")]
     for words in ("durable", "early", "early remote", "early rooting", "durable remote"):
         users.append(Follower(world, f"roaming {words}", nodes, first, "follow", *words.split()))
     for words in ("follow --early", "tail --fill"):
-        users.append(Recorder(world, words, new[::-1], *words.split(), "--from-slot", first))
+        users.append(Recorder(world, words, nodes[::-1], *words.split(), "--from-slot", first))
     for number, node in enumerate(nodes):
         word = ["early", "durable"][number % 2]
         users.append(Subscriber(world, f"{node} tail", [node], first, "tail"))
@@ -67,9 +67,7 @@ def lacking(world, user):
     owed = {name for name in held if name[0] >= first and world.is_honest(name[0])}
     if user.words[0] == "follow":
         parents = filter(None, (world.signed_as(*name).parent for name in user.blocks))
-        # A primary of the last release asks no peer for its spare.
-        has_old_primary = user.nodes[0] in world.pair and world.pair[0].is_old
-        owed |= set() if has_old_primary else held & {(it.slot, it.id) for it in parents}
+        owed |= held & {(it.slot, it.id) for it in parents}
     lowest = getattr(user, "lowest", 0)
     return [slot for slot, it in owed if slot >= lowest and not user.has(world.signed_as(slot, it))]
 
@@ -82,8 +80,7 @@ def silent_holes(world, user):
 
 
 async def settle(world, users):
-    running = [it for it in users if not it.task.done()]
-    served = [it for it in running if it.words[0] == "tail" or not it.nodes[0].is_old]
+    served = [it for it in users if not it.task.done()]
 
     async def is_settled():
         await sleep(1)

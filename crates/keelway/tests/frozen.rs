@@ -190,19 +190,32 @@ impl Frozen {
 
 #[tokio::test]
 async fn a_folder_of_0_7_0_opens_whole_and_each_cursor_resumes_exactly() {
+    Frozen::open("0.7.0-final.tar.xz", 11).await.assert_whole();
+}
+
+#[tokio::test]
+async fn a_folder_of_an_early_0_7_0_opens_whole_and_each_cursor_resumes_exactly() {
     Frozen::open("0.7.0.tar.xz", 5).await.assert_whole();
 }
 
 #[tokio::test]
 async fn a_joined_member_of_0_7_0_keeps_its_epoch_and_its_peer_and_mends_its_torn_set() {
-    const NAME: &str = "0.7.0-joined.tar.xz";
+    assert_joined_member_opens("0.7.0-final-joined.tar.xz", [12, 13]).await;
+}
+
+#[tokio::test]
+async fn a_joined_member_of_an_early_0_7_0_does_so_too() {
+    assert_joined_member_opens("0.7.0-joined.tar.xz", [6, 9]).await;
+}
+
+async fn assert_joined_member_opens(name: &str, addresses: [u8; 2]) {
     let has_torn_set = |folder: &TempDir| {
         let verified = command(folder, "log verify").output().unwrap();
         String::from_utf8_lossy(&verified.stdout).contains("Torn sets: 1")
     };
-    assert!(has_torn_set(&unpack(NAME)));
-    let member =
-        Frozen::open_with(NAME, 6, "--identity identity.json --entrypoint 127.77.60.2:8002").await;
+    assert!(has_torn_set(&unpack(name)));
+    let flags = "--identity identity.json --entrypoint 127.77.60.2:8002";
+    let member = Frozen::open_with(name, addresses[0], flags).await;
     let status = member.node.client.status().await.unwrap();
     assert_eq!((status.epochs.len(), status.epoch_faults.len()), (1, 0));
     assert_eq!(
@@ -212,7 +225,7 @@ async fn a_joined_member_of_0_7_0_keeps_its_epoch_and_its_peer_and_mends_its_tor
     );
 
     // A member that reaches no peer serves nobody, so the log is read on a lone node.
-    let frozen = Frozen::open(NAME, 9).await;
+    let frozen = Frozen::open(name, addresses[1]).await;
     until(async || !has_torn_set(&frozen.folder)).await;
     let read = lines_of(&frozen.folder, "plain.jsonl");
     let unread = [json!({"event": "restart"}), json!({"event": "drop", "reason": "shutdown"})];

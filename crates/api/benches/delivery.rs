@@ -78,6 +78,19 @@ impl Backend for NoHost {
     ) -> Result<WaitingBlock, Refusal> {
         Err(Refusal::Stopping)
     }
+    async fn may_lead(&self, _: proto::MayLeadRequest) -> Result<proto::MayLeadReply, Refusal> {
+        Err(Refusal::Stopping)
+    }
+
+    async fn produce(
+        &self,
+        _: futures_util::stream::BoxStream<'static, Result<proto::ProduceRequest, Refusal>>,
+        _: impl Fn(proto::ProduceReply) + Send + Sync,
+        _: impl FnMut(usize) -> Result<(), Refusal> + Send,
+    ) -> Result<(), Refusal> {
+        Err(Refusal::Stopping)
+    }
+
     async fn submit_fragments(&self, _: Vec<Bytes>) -> Result<(), Refusal> {
         Err(Refusal::Stopping)
     }

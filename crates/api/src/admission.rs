@@ -22,6 +22,7 @@ use crate::connection::holding;
 use crate::fetches::Fetches;
 use crate::frames::Opened;
 use crate::memory::{BULK_BYTE, CALL, decoded_list_bytes, method_bytes};
+use crate::produce::Unread;
 use crate::quota::{Permit, Quota};
 use crate::request_body::{Failure, RequestBody};
 use crate::seats::OpenCall;
@@ -102,7 +103,11 @@ impl Admission {
         head.extensions.insert(self.method_bytes.clone());
         let (service, method) = head.uri.path().rsplit_once('/').unwrap_or_default();
         let mut failure = None::<Failure>;
-        let (body, more_bytes) = if service.get(1..) == Some(keelway_server::SERVICE_NAME) {
+        let is_keelway = service.get(1..) == Some(keelway_server::SERVICE_NAME);
+        let (body, more_bytes) = if is_keelway && method == "Produce" {
+            head.extensions.insert(Unread::new(body));
+            (Body::empty(), method_bytes(method, &[]))
+        } else if is_keelway {
             let mut whole = read_whole(body, &mut bytes).await?;
             let more_bytes = method_bytes(method, whole.get(PREFIX_BYTES..).unwrap_or_default());
             if method == "Follow" {

@@ -35,6 +35,10 @@ const CURSOR_GROWTH: usize = 8;
 pub(crate) const FETCH_BYTES: usize = 2 << 20;
 /// Several of Solana's batches. A stream can say why it ends only between two messages.
 pub(crate) const ENTRIES_PIECE_BYTES: usize = 256 << 10;
+/// What is read ahead of a `Produce` call.
+pub(crate) const PRODUCE_BUFFER_BYTES: usize = 256 << 10;
+/// That, a block's roots, and the few sets whose fragments are being made. Messages and unsigned sets are extra.
+const PRODUCE_BYTES: usize = 1 << 20;
 const HISTORY_BYTES: usize = 5 << 20;
 const LISTED_FRAGMENT_BYTES: usize = 128;
 const VALIDATOR_BYTES: usize = 128;
@@ -83,6 +87,7 @@ pub(crate) fn method_bytes(method: &str, message: &[u8]) -> Result<usize, Refusa
         "History" => HISTORY_BYTES + CURSOR_GROWTH * message.len(),
         "SubscribeEntries" => STREAM_BUFFER_BYTES + 2 * ENTRIES_PIECE_BYTES,
         "ServerReflectionInfo" => 2 * STREAM_BUFFER_BYTES,
+        "Produce" => PRODUCE_BYTES,
         "SubmitFragments" => count_fragments(message)? * LISTED_FRAGMENT_BYTES,
         // A leader's index can be one byte on the wire.
         "SetEpoch" => {

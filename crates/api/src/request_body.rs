@@ -13,7 +13,7 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use http_body_util::{BodyExt, Limited, StreamBody};
 use hyper::body::{Body, Frame, Incoming};
 use keelway_proto::Refusal;
-use tokio::io::AsyncWriteExt;
+use tokio::io::{AsyncWriteExt, DuplexStream};
 use tokio::sync::oneshot;
 use tokio_util::io::ReaderStream;
 use tonic::Status;
@@ -32,6 +32,25 @@ pub(crate) struct RequestBody {
 impl RequestBody {
     pub fn new(body: Incoming, tasks: Tasks) -> Self {
         Self { body: Some(body), tasks }
+    }
+
+    /// For a stream of any length, of which so many bytes wait in a copy. It goes on until the sender is dropped.
+    pub fn copy_ahead(self, most_bytes: usize) -> (DuplexStream, oneshot::Sender<()>) {
+        let ((copy, mut writer), (stop, stopped)) =
+            (tokio::io::duplex(most_bytes), oneshot::channel());
+        self.tasks.clone().spawn(async move {
+            let mut frames = self.into_data_stream();
+            let copy_all = async {
+                while let Ok(Some(data)) = frames.try_next().await
+                    && writer.write_all(&data).await.is_ok()
+                {}
+            };
+            tokio::select! {
+                () = copy_all => {}
+                _ = stopped => {}
+            }
+        });
+        (copy, stop)
     }
 
     /// For a service that reads at its own pace. The request waits in a copy, and fails past `most_bytes`.

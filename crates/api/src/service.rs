@@ -9,21 +9,21 @@ use futures_util::{
 };
 use keelway_proto::{
     BlockPart, CHAIN_HEADER, EventBatch, FetchBlockRequest, FollowBatch, FollowRequest,
-    HEARTBEAT_HEADER, HistoryItem, HistoryPart, HistoryRequest, Inventory, MemberStatus,
-    NodeStatus, Refusal, ReloadReply, ReloadRequest, ScheduleStatus, SetEpochRequest,
-    SetIdentityRequest, SetRootRequest, SetTipRequest, StatusRequest, SubmitFragmentsReply,
-    SubmitFragmentsRequest, SubscribeRequest, Window, block_id, history_part,
-    keelway_server::Keelway,
+    HEARTBEAT_HEADER, HistoryItem, HistoryPart, HistoryRequest, Inventory, MayLeadReply,
+    MayLeadRequest, MemberStatus, NodeStatus, ProduceReply, ProduceRequest, Refusal, ReloadReply,
+    ReloadRequest, ScheduleStatus, SetEpochRequest, SetIdentityRequest, SetRootRequest,
+    SetTipRequest, StatusRequest, SubmitFragmentsReply, SubmitFragmentsRequest, SubscribeRequest,
+    Window, block_id, history_part, keelway_server::Keelway,
 };
 use prost::Message;
-use tonic::{Request, Response, Status};
+use tonic::{Request, Response, Status, Streaming};
 
 use crate::admission::{ListedBytes, Undecoded};
 use crate::client::Caller;
 use crate::follower::SearchTasks;
 use crate::frames::Opened;
 use crate::quota::Quota;
-use crate::{Backend, Feed, Turn, WaitingBlock, WaitingHistory};
+use crate::{Backend, Feed, Turn, WaitingBlock, WaitingHistory, produce};
 
 const LARGEST_PART_BYTES: usize = 1 << 20;
 /// The longest time between two of a node's calls of [`Feed::heartbeat`].
@@ -57,6 +57,7 @@ impl<B: Backend> Keelway for Service<B> {
     type SubscribeStream = BoxStream<'static, Result<EventBatch, Status>>;
     type FetchBlockStream = BoxStream<'static, Result<BlockPart, Status>>;
     type HistoryStream = BoxStream<'static, Result<HistoryPart, Status>>;
+    type ProduceStream = BoxStream<'static, Result<ProduceReply, Status>>;
 
     async fn follow(&self, mut request: Request<FollowRequest>) -> Reply<Self::FollowStream> {
         self.backend.check_caught_up()?;
@@ -130,6 +131,20 @@ impl<B: Backend> Keelway for Service<B> {
             response.metadata_mut().insert(CHAIN_HEADER, 1.into());
         }
         Ok(response)
+    }
+
+    async fn may_lead(&self, request: Request<MayLeadRequest>) -> Reply<MayLeadReply> {
+        Ok(Response::new(self.backend.may_lead(request.into_inner()).await?))
+    }
+
+    async fn produce(
+        &self,
+        mut request: Request<Streaming<ProduceRequest>>,
+    ) -> Reply<Self::ProduceStream> {
+        let body = request.extensions_mut().remove().expect("admission adds it");
+        let memory = request.extensions().get().expect("admission adds it");
+        let replies = produce::serve(self.backend.clone(), body, memory, &caller(&request).client)?;
+        Ok(Response::new(replies.err_into().boxed()))
     }
 
     async fn submit_fragments(

@@ -97,6 +97,19 @@ impl Backend for FakeHost {
         Ok(WaitingBlock { block, batch_ends, sets, conflict, pieces })
     }
 
+    async fn may_lead(&self, _: proto::MayLeadRequest) -> Result<proto::MayLeadReply, Refusal> {
+        Err(Refusal::Stopping)
+    }
+
+    async fn produce(
+        &self,
+        _: futures_util::stream::BoxStream<'static, Result<proto::ProduceRequest, Refusal>>,
+        _: impl Fn(proto::ProduceReply) + Send + Sync,
+        _: impl FnMut(usize) -> Result<(), Refusal> + Send,
+    ) -> Result<(), Refusal> {
+        Err(Refusal::Stopping)
+    }
+
     async fn submit_fragments(&self, fragments: Vec<Bytes>) -> Result<(), Refusal> {
         if fragments.iter().any(Bytes::is_empty) {
             return Err(Refusal::Invalid("a fragment is empty".into()));

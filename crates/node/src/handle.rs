@@ -4,6 +4,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use futures_util::stream::BoxStream;
 use keelway_api::{
     Backend, FetchedBlock, NodeStatus, Refusal, Subscriber, Turn, WaitingBlock, WaitingHistory,
     proto,
@@ -27,6 +28,7 @@ pub struct NodeHandle {
     pub(crate) reloads: Arc<Reloads>,
     /// For the host's own fragments.
     pub(crate) verifier: Verifier,
+    pub(crate) producer: Arc<keelway_produce::Producer>,
 }
 
 impl NodeHandle {
@@ -167,6 +169,22 @@ impl Backend for ApiBackend {
             History::new(self.0.clone(), request, turn)?,
             next,
         )))
+    }
+
+    async fn may_lead(
+        &self,
+        request: proto::MayLeadRequest,
+    ) -> Result<proto::MayLeadReply, Refusal> {
+        self.0.producer.may_lead(self, request).await
+    }
+
+    async fn produce(
+        &self,
+        requests: BoxStream<'static, Result<proto::ProduceRequest, Refusal>>,
+        reply: impl Fn(proto::ProduceReply) + Send + Sync,
+        hold: impl FnMut(usize) -> Result<(), Refusal> + Send,
+    ) -> Result<(), Refusal> {
+        self.0.producer.produce(self, requests, reply, hold).await
     }
 
     async fn submit_fragments(&self, fragments: Vec<Bytes>) -> Result<(), Refusal> {

@@ -43,12 +43,7 @@ impl NodeHandle {
     /// the call, it fails with [`Refusal::PartlyTaken`]. An observer refuses every call as invalid.
     /// A spare that has no way to the other members takes none, and fails with [`Refusal::CatchingUp`].
     pub async fn submit_fragments(&self, fragments: Vec<Bytes>) -> Result<(), Refusal> {
-        if self.cluster.is_observer() {
-            return Err(Refusal::Invalid(
-                "an observer can't send a block to the cluster; submit it to a member or a spare"
-                    .into(),
-            ));
-        }
+        self.check_not_observer()?;
         let core = &self.core;
         if let Some(first) = fragments.first() {
             self.decide_trial_by(first).await;
@@ -78,6 +73,11 @@ impl NodeHandle {
                  all of its fragments were taken; don't sign it again"
             ))),
         }
+    }
+
+    pub(crate) fn check_not_observer(&self) -> Result<(), Refusal> {
+        let why = "an observer can't send a block to the cluster; submit it to a member or a spare";
+        if self.cluster.is_observer() { Err(Refusal::Invalid(why.into())) } else { Ok(()) }
     }
 
     /// Waits until each set that the host's fragments have completed is durable, also one that came

@@ -53,6 +53,12 @@ pub enum Refusal {
     /// The node has not taken all of the call's fragments, but may have taken and relayed some.
     #[error("{0}")]
     PartlyTaken(String),
+    /// The slot was begun with other bytes, or with roots that are no longer known. To sign could be to equivocate.
+    #[error("{0}")]
+    AlreadyBegun(String),
+    /// The host has kept the node waiting for too long.
+    #[error("{0}")]
+    Stalled(String),
     /// A call over TCP has no token, or one that the node does not know.
     #[error("{0}")]
     BadToken(String),
@@ -64,7 +70,14 @@ pub enum Refusal {
 impl Refusal {
     /// Whether the same call may succeed later.
     pub fn is_temporary(&self) -> bool {
-        matches!(self, Self::CatchingUp(_) | Self::Busy(_) | Self::Stopping | Self::NotStored(_))
+        matches!(
+            self,
+            Self::CatchingUp(_)
+                | Self::Busy(_)
+                | Self::Stopping
+                | Self::NotStored(_)
+                | Self::Stalled(_)
+        )
     }
 
     /// The value of the `keelway-error` trailer.
@@ -85,6 +98,8 @@ impl Refusal {
             Self::Invalid(_) => ("invalid", Code::InvalidArgument),
             Self::NotStored(_) => ("not_stored", Code::Unavailable),
             Self::PartlyTaken(_) => ("partly_taken", Code::Aborted),
+            Self::AlreadyBegun(_) => ("already_begun", Code::FailedPrecondition),
+            Self::Stalled(_) => ("stalled", Code::DeadlineExceeded),
             Self::BadToken(_) => ("bad_token", Code::Unauthenticated),
             Self::Forbidden(_) => ("forbidden", Code::PermissionDenied),
         }
@@ -108,6 +123,8 @@ impl Refusal {
             "not_found" => Self::NotFound(text),
             "not_stored" => Self::NotStored(text),
             "partly_taken" => Self::PartlyTaken(text),
+            "already_begun" => Self::AlreadyBegun(text),
+            "stalled" => Self::Stalled(text),
             "bad_token" => Self::BadToken(text),
             "forbidden" => Self::Forbidden(text),
             _ => Self::Invalid(text),
@@ -145,6 +162,8 @@ mod tests {
             Refusal::Invalid,
             Refusal::NotStored,
             Refusal::PartlyTaken,
+            Refusal::AlreadyBegun,
+            Refusal::Stalled,
             Refusal::BadToken,
             Refusal::Forbidden,
         ];

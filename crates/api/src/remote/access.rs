@@ -26,6 +26,7 @@ impl Role {
                 | "/grpc.reflection.v1alpha.ServerReflection",
                 "ServerReflectionInfo",
             ) => &[Self::Reader, Self::Host],
+            (KEELWAY, "MayLead" | "Produce") => &[Self::Host],
             (KEELWAY, "SubmitFragments" | "SetTip" | "SetRoot" | "SetEpoch") => &[Self::Host],
             ("/shredstream.ShredstreamProxy", "SubscribeEntries") => &[Self::Entries],
             _ => &[],

@@ -13,9 +13,10 @@ use crate::commands::findings::Finding;
 use crate::commands::quoted;
 
 /// The data folder itself, and the node's files at its top.
-const AT_THE_TOP: [&str; 9] = [
+const AT_THE_TOP: [&str; 10] = [
     "",
     "takeover",
+    "begun-slots",
     "addresses",
     "relayed",
     "host-pace",

@@ -1,0 +1,122 @@
+//! The slots that a node has begun, and the roots that it has offered for them.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use keelway_fragment::{BlockPlan, Root};
+use keelway_proto::Refusal;
+use parking_lot::Mutex;
+
+/// So many of the highest begun slots are listed. Any slot below them counts as begun.
+const MOST_LISTED: usize = 256;
+/// The roots of so many unfinished slots are kept, at up to 64 KiB each.
+const MOST_ATTEMPTS: usize = 64;
+
+/// All the roots that a node has ever offered for one slot. Every call for that slot shares it.
+pub struct Attempt {
+    /// Lets a host tell this from another node's, or from one after a wipe.
+    pub name: [u8; 16],
+    /// As the first call named it.
+    pub plan: BlockPlan,
+    roots: Mutex<Vec<Root>>,
+}
+
+impl Attempt {
+    /// Whether `root` may be offered for the set with this number, which follows those of the same call.
+    pub fn admits(&self, number: usize, root: Root) -> bool {
+        let mut roots = self.roots.lock();
+        if number == roots.len() {
+            roots.push(root);
+        }
+        roots[number] == root
+    }
+}
+
+/// The part that outlasts a restart.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct BegunSlots {
+    pub all_below: u64,
+    pub listed: BTreeSet<u64>,
+}
+
+#[derive(Default)]
+pub struct Begun {
+    pub slots: BegunSlots,
+    attempts: BTreeMap<u64, Arc<Attempt>>,
+}
+
+impl Begun {
+    pub fn after_restart(slots: BegunSlots) -> Self {
+        Self { slots, attempts: BTreeMap::new() }
+    }
+
+    pub fn contains(&self, slot: u64) -> bool {
+        slot < self.slots.all_below || self.slots.listed.contains(&slot)
+    }
+
+    pub fn attempt(&self, slot: u64) -> Option<Arc<Attempt>> {
+        self.attempts.get(&slot).cloned()
+    }
+
+    /// The slot's attempt, which gets `name` if it is new. Store [`Self::slots`] before offering a root.
+    pub fn begin(&mut self, plan: BlockPlan, name: [u8; 16]) -> Result<Arc<Attempt>, Refusal> {
+        let slot = plan.slot;
+        if let Some(attempt) = self.attempt(slot) {
+            return Ok(attempt);
+        } else if self.contains(slot) {
+            return Err(Refusal::AlreadyBegun(format!(
+                "slot {slot} may have been begun here, and the node no longer knows the roots that \
+                 it offered, as after a restart; leave the slot"
+            )));
+        }
+        let BegunSlots { all_below, listed } = &mut self.slots;
+        listed.insert(slot);
+        if listed.len() > MOST_LISTED {
+            *all_below = listed.pop_first().map_or(0, |lowest| lowest + 1).max(*all_below);
+        }
+        if self.attempts.len() == MOST_ATTEMPTS {
+            self.attempts.pop_first();
+        }
+        let attempt = Arc::new(Attempt { name, plan, roots: Mutex::default() });
+        self.attempts.insert(slot, attempt.clone());
+        Ok(attempt)
+    }
+
+    /// Lets go of the roots of a slot whose block the log has.
+    pub fn finish(&mut self, slot: u64) {
+        self.attempts.remove(&slot);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::{Rng, SeedableRng};
+    use rand_chacha::ChaCha8Rng;
+
+    use super::*;
+
+    #[test]
+    fn no_slot_gets_two_attempts_however_many_are_begun_and_in_whatever_order() {
+        let (mut random, mut begun) = (ChaCha8Rng::seed_from_u64(1), Begun::default());
+        let mut names = BTreeMap::new();
+        for step in 0..20_000_u64 {
+            let slot = (step / 10).saturating_sub(random.random_range(0..40_u64).pow(2));
+            let plan = BlockPlan { chain_version: 7, slot, parent_offset: 1, parent_id: [0; 32] };
+            match begun.begin(plan, random.random()) {
+                Ok(attempt) => assert_eq!(*names.entry(slot).or_insert(attempt.name), attempt.name),
+                Err(_) => {
+                    assert!(names.range(slot..).count() >= MOST_LISTED || names.contains_key(&slot))
+                }
+            }
+            match random.random_range(0..1000) {
+                0 => begun = Begun::after_restart(begun.slots),
+                1..100 => begun.finish(slot),
+                _ => {}
+            }
+            assert!(
+                begun.slots.listed.len() <= MOST_LISTED && begun.attempts.len() <= MOST_ATTEMPTS
+            );
+        }
+        assert!(names.len() > 2 * MOST_LISTED);
+    }
+}

@@ -1,0 +1,158 @@
+//! The file in which a node notes the slots that it has begun.
+//!
+//! It has one line of numbers, and then that line's checksum: the chain version, the slot below which all count as
+//! begun, and the begun slots above that.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use keelway_log::{BLOCK_BYTES, Blocks, Disk, LogReader};
+use keelway_pool::Queue;
+use keelway_proto::Refusal;
+use parking_lot::Mutex;
+use tokio::sync::OnceCell;
+
+use crate::begun::{Begun, BegunSlots};
+
+/// In the data folder. A reset of the log leaves it.
+const NOTE_FILE: &str = "begun-slots";
+const NEXT_FILE: &str = "begun-slots.next";
+/// The longest list fits.
+const MOST_BYTES: usize = 2 * BLOCK_BYTES;
+const PATIENCE: Duration = Duration::from_secs(3);
+
+pub struct Note {
+    chain_version: u16,
+    folder: Arc<dyn Disk>,
+    log: LogReader,
+    begun: OnceCell<Mutex<Begun>>,
+    /// A job holds it until its write ends, also if its caller has given up.
+    writing: Arc<tokio::sync::Mutex<()>>,
+}
+
+impl Note {
+    pub fn new(chain_version: u16, folder: Arc<dyn Disk>, log: LogReader) -> Self {
+        Self { chain_version, folder, log, begun: OnceCell::new(), writing: Arc::default() }
+    }
+
+    /// Reads the file at the first call. If it is damaged, every slot up to `last_in_window` counts as begun.
+    pub async fn begun(&self, last_in_window: u64) -> Result<&Mutex<Begun>, Refusal> {
+        let load = async || {
+            let (folder, chain_version) = (self.folder.clone(), self.chain_version);
+            let slots =
+                keelway_pool::run(Queue::Host, move || read(&*folder, chain_version)).await?;
+            Ok(Mutex::new(Begun::after_restart(slots.unwrap_or_else(|| {
+                tracing::warn!(
+                    "{NOTE_FILE} is damaged, so slots up to {last_in_window} count as begun"
+                );
+                BegunSlots { all_below: last_in_window.saturating_add(1), ..Default::default() }
+            }))))
+        };
+        self.in_time("read", self.begun.get_or_try_init(load)).await
+    }
+
+    /// Makes the slots that are begun by now durable.
+    pub async fn store(&self, begun: &Mutex<Begun>) -> Result<(), Refusal> {
+        let store = async {
+            let writing = self.writing.clone().lock_owned().await;
+            let text = to_text(self.chain_version, &begun.lock().slots);
+            let (folder, log) = (self.folder.clone(), self.log.clone());
+            let job = move || {
+                let _held = writing;
+                log.room().write_beside((&*folder, "."), Duration::ZERO, || write(&*folder, &text))
+            };
+            keelway_pool::run(Queue::Host, job).await
+        };
+        self.in_time("write", store).await
+    }
+
+    /// A name for a new attempt.
+    pub fn random_name(&self) -> [u8; 16] {
+        (u128::from(self.folder.random()) << 64 | u128::from(self.folder.random())).to_le_bytes()
+    }
+
+    async fn in_time<T>(
+        &self,
+        verb: &str,
+        work: impl Future<Output = io::Result<T>>,
+    ) -> Result<T, Refusal> {
+        let outcome = tokio::time::timeout(PATIENCE, work).await;
+        outcome.unwrap_or_else(|_| Err(io::Error::other("the disk hangs"))).map_err(|error| {
+            let path = self.folder.folder().join(NOTE_FILE);
+            Refusal::NotStored(format!(
+                "can't {verb} {}, so no root is offered: {error}",
+                path.display()
+            ))
+        })
+    }
+}
+
+/// `None` if the file is damaged.
+fn read(folder: &dyn Disk, chain_version: u16) -> io::Result<Option<BegunSlots>> {
+    match folder.open(NOTE_FILE) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Some(BegunSlots::default())),
+        file => Ok(from_text(chain_version, &String::from_utf8_lossy(&file?.read(0, MOST_BYTES)?))),
+    }
+}
+
+/// A crash leaves the old text or the new.
+fn write(folder: &dyn Disk, text: &str) -> io::Result<()> {
+    let file = folder.open_or_create(NEXT_FILE)?;
+    file.write_durably(0, &Blocks::holding(text.as_bytes()))?;
+    folder.rename(NEXT_FILE, NOTE_FILE)?;
+    folder.sync_folder()
+}
+
+fn to_text(chain_version: u16, BegunSlots { all_below, listed }: &BegunSlots) -> String {
+    let listed: String = listed.iter().map(|slot| format!(" {slot}")).collect();
+    let line = format!("{chain_version} {all_below}{listed}");
+    let text = format!("{line}\n{}\n", crc32fast::hash(line.as_bytes()));
+    format!("{text:\n<0$}", text.len().next_multiple_of(BLOCK_BYTES))
+}
+
+fn from_text(chain_version: u16, text: &str) -> Option<BegunSlots> {
+    let mut lines = text.lines();
+    let line = lines.next()?;
+    (lines.next()?.parse() == Ok(crc32fast::hash(line.as_bytes()))).then_some(())?;
+    let mut numbers = line.split(' ').map(|word| word.parse().ok());
+    if numbers.next()?? != u64::from(chain_version) {
+        // Each root covers its chain version, so another chain may use the slots again.
+        return Some(BegunSlots::default());
+    }
+    Some(BegunSlots { all_below: numbers.next()??, listed: numbers.collect::<Option<_>>()? })
+}
+
+#[cfg(test)]
+mod tests {
+    use keelway_log::SimDisk;
+
+    use super::*;
+
+    #[test]
+    fn a_loss_of_power_at_any_step_leaves_the_old_note_or_the_new() {
+        let old = BegunSlots { all_below: 3, listed: [5].into() };
+        let longest = BegunSlots { all_below: 9, listed: (u64::MAX - 255..=u64::MAX).collect() };
+        for (seed, steps) in (0..20).flat_map(|seed| (0..8).map(move |steps| (seed, steps))) {
+            let disk = SimDisk::new(seed);
+            write(&disk, &to_text(7, &old)).unwrap();
+            disk.crash_after(steps);
+            let is_stored = write(&disk, &to_text(7, &longest)).is_ok();
+            disk.power_loss();
+            let found = read(&disk, 7).unwrap().unwrap();
+            assert!(found == longest || (found == old && !is_stored), "{seed} {steps}");
+            assert!(is_stored || steps < 7);
+        }
+    }
+
+    #[test]
+    fn damage_is_told_from_a_missing_file_and_from_another_chain() {
+        let (disk, slots) = (SimDisk::new(0), BegunSlots { all_below: 3, listed: [5].into() });
+        assert_eq!(read(&disk, 7).unwrap(), Some(BegunSlots::default()));
+        write(&disk, &to_text(7, &slots)).unwrap();
+        assert_eq!(read(&disk, 8).unwrap(), Some(BegunSlots::default()));
+        disk.rot_at(NOTE_FILE, 4);
+        assert_eq!(read(&disk, 7).unwrap(), None);
+        assert_eq!(from_text(7, ""), None);
+    }
+}

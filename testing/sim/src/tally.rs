@@ -13,7 +13,8 @@ impl Tally {
         self.note_many(what, 1);
     }
 
-    pub(crate) fn note_many(&mut self, what: impl fmt::Display, count: usize) {
+    /// Adds to a count.
+    pub fn note_many(&mut self, what: impl fmt::Display, count: usize) {
         *self.0.entry(what.to_string()).or_default() += count as u64;
     }
 

@@ -1,0 +1,124 @@
+//! A host's fetches and histories. The blocks must be the leader's, and a denial must be true.
+
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use keelway_node::{FetchedBlock, HistoryItem, NodeHandle, Refusal};
+use keelway_testnet::check::fetched_version;
+use rand::seq::IteratorRandom;
+use tokio::time::sleep;
+
+use crate::consumers::accept_refusal;
+use crate::os;
+use crate::world::{World, fail, scenario, trace, world};
+
+/// The mean pause between two calls.
+const PAUSE: Duration = Duration::from_secs(1);
+const LONGEST_HISTORY: u64 = 12;
+/// A peer must be found once it has served, and its links have been sound, for this long.
+const REACH_TIME: Duration = Duration::from_secs(5);
+
+/// Mostly asks for blocks that the node lacks.
+pub async fn call(node: NodeHandle, index: usize) {
+    loop {
+        sleep(PAUSE.mul_f64(rand::random_range(0.0..2.0))).await;
+        let wanted = {
+            let (world, rng) = (world(), &mut rand::rng());
+            let old = world.honest_blocks().filter(|&slot| slot + 2 < scenario().tip());
+            let lacking =
+                old.clone().filter(|it| !world.nodes[index].holdings.blocks.contains_key(it));
+            lacking.choose(rng).filter(|_| rand::random_ratio(3, 4)).or_else(|| old.choose(rng))
+        };
+        let Some(slot) = wanted else { continue };
+        let (call, outcome) = if rand::random() {
+            ("FetchBlock", fetch(&node, index, slot).await)
+        } else {
+            let last = (slot + rand::random_range(0..LONGEST_HISTORY)).min(scenario().tip() - 2);
+            ("History", history(&node, index, slot..=last).await)
+        };
+        if let Err(refusal) = outcome {
+            accept_refusal(call, index, refusal).await;
+        }
+    }
+}
+
+fn check_block(fetched: &FetchedBlock) {
+    let (slot, world) = (fetched.block.slot, &mut *world());
+    let version = world.signed.get(&slot).and_then(|signed| {
+        let roots = signed.sets.iter().map(|set| set.root).zip(signed.chained_roots.clone());
+        fetched_version(fetched, &signed.plan, &Vec::from_iter(roots))
+    });
+    if version.is_none() {
+        fail(format_args!("a fetched block of slot {slot} is not what its leader signed"));
+    }
+    world.count("blocks fetched");
+}
+
+/// A node that has held the block since before the call, and that the caller could reach all the while.
+fn holder_in_reach(world: &World, index: usize, slot: u64, asked: Duration) -> Option<usize> {
+    let since = asked.saturating_sub(REACH_TIME);
+    let is_in_reach = |&other: &usize| {
+        world.nodes[other].has_served_since(since) && world.are_linked_since(index, other, since)
+    };
+    let mut sources = world.sources_of(index).into_iter().filter(is_in_reach).chain([index]);
+    sources.find(|&node| world.nodes[node].holdings.has_held(slot, asked))
+}
+
+fn check_denial(index: usize, slots: RangeInclusive<u64>, asked: Duration, words: &str) {
+    let world = &mut *world();
+    for slot in slots {
+        if let Some(holder) = holder_in_reach(world, index, slot, asked) {
+            let asked = asked.as_secs_f64();
+            fail(format_args!(
+                "node {holder} holds block {slot}, but a call of {asked:.3} s {words}"
+            ));
+        }
+    }
+}
+
+async fn fetch(node: &NodeHandle, index: usize, slot: u64) -> Result<(), Refusal> {
+    let (id, asked) = (world().signed[&slot].id().expect("it is honest"), os::now());
+    trace(format_args!("fetches block {slot}"));
+    match node.fetch_block(slot, id).await {
+        Ok(fetched) if fetched.block.id == id[..] => check_block(&fetched),
+        Ok(_) => fail(format_args!("a fetch of block {slot} gave another")),
+        Err(Refusal::NotFound(why)) => {
+            world().count("fetches denied");
+            check_denial(index, slot..=slot, asked, &format!("says not_found: {why}"));
+        }
+        Err(refusal) => return Err(refusal),
+    }
+    Ok(())
+}
+
+async fn history(
+    node: &NodeHandle,
+    index: usize,
+    slots: RangeInclusive<u64>,
+) -> Result<(), Refusal> {
+    trace(format_args!("asks for the history of {slots:?}"));
+    let (mut history, asked) = (node.history(*slots.start(), *slots.end())?, os::now());
+    let (mut given, mut gaps) = (Vec::new(), Vec::new());
+    while let Some(item) = history.next().await? {
+        match item {
+            HistoryItem::Block(fetched) => {
+                check_block(&fetched);
+                given.push(fetched.block.slot);
+            }
+            HistoryItem::Gap(gap) => gaps.push(gap),
+        }
+    }
+    if !given.is_sorted() {
+        fail(format_args!("a history gave its blocks in the order {given:?}"));
+    }
+    for slot in slots.filter(|slot| !given.contains(slot)) {
+        match gaps.iter().find(|gap| (gap.first_slot..=gap.last_slot).contains(&slot)) {
+            Some(gap) => {
+                check_denial(index, slot..=slot, asked, &format!("names a gap: {}", gap.reason))
+            }
+            None => check_denial(index, slot..=slot, asked, "passes over it"),
+        }
+    }
+    world().count("histories");
+    Ok(())
+}

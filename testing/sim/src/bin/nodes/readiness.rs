@@ -1,0 +1,85 @@
+//! Checks that a node is ready only if it has a tip, leaders, and what its peers held.
+
+use std::time::Duration;
+
+use keelway_node::NodeHandle;
+use tokio::time::sleep;
+
+use crate::host::POLL;
+use crate::os;
+use crate::world::{Life, World, fail, scenario, trace, world};
+
+/// A starting node may give up on peers that have answered once, and then been silent for this long.
+const GIVES_UP_AFTER: Duration = Duration::from_secs(30);
+
+pub async fn watch(node: NodeHandle, index: usize) {
+    let mut has_been_ready = false;
+    loop {
+        let unready = node.readiness().err();
+        if world().nodes[index].life().unready != unready {
+            trace(unready.as_ref().map_or("ready".into(), |why| format!("not ready: {why}")));
+        }
+        if unready.is_none() && !std::mem::replace(&mut has_been_ready, true) {
+            tokio::spawn(check_start(node.clone(), index));
+        }
+        world().nodes[index].life().unready = unready;
+        sleep(POLL).await;
+    }
+}
+
+async fn check_start(node: NodeHandle, index: usize) {
+    let (status, ready_at) = (node.status(), os::now());
+    let window = status.window.unwrap_or_default();
+    if status.schedule.is_none_or(|it| !(it.first_slot..=it.last_slot).contains(&window.tip)) {
+        fail(format_args!("it is ready without a leader for its tip {}", window.tip));
+    }
+    let first = window
+        .first
+        .max(window.sought_from)
+        .max(scenario().tip() - scenario().slots_in(scenario().window_behind));
+    world().nodes[index].holdings.owed_from.get_or_insert(first);
+    _ = node.flush().await;
+    let next_seq = node.status().log.unwrap_or_default().next_seq;
+    while world().nodes[index].life().seen_seq + 1 < next_seq {
+        sleep(POLL).await;
+    }
+    let world = &mut *world();
+    let began = world.nodes[index].life().began;
+    if !world.places.contains(&index) || ready_at > began + GIVES_UP_AFTER {
+        return;
+    }
+    let held = &world.nodes[index].holdings.blocks;
+    let lacks = |slot: &u64| held.get(slot).is_none_or(|&(_, seq)| seq >= next_seq);
+    for slot in world.honest_blocks().filter(|&slot| slot >= first).filter(lacks) {
+        if is_owed_to_starter(world, index, slot, began, ready_at) {
+            let ready_at = ready_at.as_secs_f64();
+            fail(format_args!(
+                "it was ready at {ready_at:.3} s without block {slot}, which its peers held"
+            ));
+        }
+    }
+    world.count("starts checked");
+}
+
+/// A starter may trust any peer that serves, and may do without a third of the members. So it must have a block
+/// if each peer that served meanwhile held it, and over a third of the members held it and were not starting.
+fn is_owed_to_starter(
+    world: &World,
+    index: usize,
+    slot: u64,
+    began: Duration,
+    ready_at: Duration,
+) -> bool {
+    let is_meanwhile =
+        |life: &&Life| life.began <= ready_at && life.ended.is_none_or(|at| at >= began);
+    let mut holders = 0;
+    for peer in world.sources_of(index).into_iter().map(|peer| &world.nodes[peer]) {
+        let mut lives = peer.lives.iter().filter(is_meanwhile);
+        if peer.holdings.has_held(slot, began) {
+            holders += usize::from(lives.all(|life| life.caught_up.is_some_and(|at| at <= began)));
+        } else if lives.any(|life| life.caught_up.is_some_and(|at| at < ready_at - POLL)) {
+            return false;
+        }
+    }
+    3 * holders > scenario().members
+}

@@ -1,0 +1,152 @@
+//! What a seed picks: the cluster, the chain, and the faults.
+
+use std::net::SocketAddr;
+use std::ops::Range;
+use std::time::Duration;
+
+use keelway_testnet::traffic::{Seed, Shapes};
+use rand::Rng;
+use rand::seq::IndexedRandom;
+
+use crate::faults::{self, Fault};
+use crate::os;
+
+/// Faults begin and end within this time.
+pub const STORM: Duration = Duration::from_secs(40);
+/// No run lasts longer.
+pub const LONGEST_RUN: Duration = Duration::from_secs(180);
+/// The machine of the RPC with the number 0. The nodes' machines are numbered from 0.
+pub const FIRST_RPC: usize = 100;
+/// The machine of the simulator itself, and of the leaders that lie.
+pub const OUTSIDE: usize = 200;
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum Role {
+    Member,
+    /// Of member 0.
+    Spare,
+    Observer {
+        upstreams: Vec<usize>,
+    },
+}
+
+/// Where members and spares get the tip and the leaders.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Source {
+    ClockAndSchedule,
+    ClockAndEpochs,
+    HostAndEpochs,
+    Rpcs(usize),
+}
+
+#[derive(Debug)]
+pub struct Scenario {
+    pub seed: Seed,
+    /// The members come first, and all have the same stake.
+    pub roles: Vec<Role>,
+    pub members: usize,
+    pub source: Source,
+    /// Otherwise there is a peer list.
+    pub joins_by_entrypoint: bool,
+    pub workers: usize,
+    pub slot_time: Duration,
+    /// The slot at the start of the run.
+    pub first_slot: u64,
+    pub epoch_slots: u64,
+    pub window_behind: Duration,
+    pub block_bytes: usize,
+    pub shapes: Shapes,
+    pub has_lying_leaders: bool,
+    /// The longest one-way delay.
+    pub delay: Duration,
+    /// Whether the RPCs refuse each node's calls beyond five a second.
+    pub rpcs_throttle: bool,
+    /// The share of the chain's rate at which a follower reads, once all else is checked.
+    pub slow_follower: Option<f64>,
+    pub faults: Vec<Fault>,
+}
+
+impl Scenario {
+    pub fn new(seed: u64) -> Self {
+        let (seed, rng) = (Seed(seed), &mut Seed(seed).rng("whole nodes", 0));
+        let slow_follower = rng.random_ratio(1, 10).then(|| rng.random_range(0.5..1.0));
+        let sizes: &[usize] =
+            if slow_follower.is_some() { &[1, 2] } else { &[1, 2, 2, 3, 3, 3, 4, 4, 5, 5, 6] };
+        let members = *sizes.choose(rng).expect("there are some");
+        let mut roles = vec![Role::Member; members];
+        roles.extend(rng.random_ratio(1, 3).then_some(Role::Spare));
+        if rng.random_ratio(1, 3) {
+            let count = rng.random_range(1..=members.min(2));
+            let upstreams = rand::seq::index::sample(rng, members, count).into_vec();
+            roles.push(Role::Observer { upstreams });
+        }
+        let source = match rng.random_range(0..6) {
+            0 => Source::ClockAndSchedule,
+            1 => Source::ClockAndEpochs,
+            2 | 3 => Source::HostAndEpochs,
+            _ => Source::Rpcs(rng.random_range(1..=2)),
+        };
+        let mut scenario = Self {
+            seed,
+            roles,
+            members,
+            source,
+            joins_by_entrypoint: source != Source::ClockAndSchedule && members > 1 && rng.random(),
+            workers: if rng.random_ratio(1, 4) { 2 } else { 1 },
+            slot_time: Duration::from_millis(if rng.random_ratio(1, 5) { 200 } else { 400 }),
+            first_slot: rng.random_range(10_000..20_000),
+            epoch_slots: if rng.random() { 128 } else { 1024 },
+            window_behind: Duration::from_secs(if rng.random() { 60 } else { 12 }),
+            block_bytes: slow_follower.map_or(rng.random_range(1000..10_000), |_| 200_000),
+            shapes: if slow_follower.is_some() { Shapes::Even } else { Shapes::Small },
+            has_lying_leaders: rng.random_ratio(1, 5),
+            delay: Duration::from_millis(*[1, 10, 60].choose(rng).expect("there are some")),
+            rpcs_throttle: rng.random_ratio(1, 4),
+            slow_follower,
+            faults: Vec::new(),
+        };
+        scenario.faults = faults::draw(&scenario, rng);
+        scenario
+    }
+
+    pub fn rpcs(&self) -> Range<usize> {
+        FIRST_RPC..FIRST_RPC + if let Source::Rpcs(count) = self.source { count } else { 0 }
+    }
+
+    pub fn spare(&self) -> Option<usize> {
+        self.roles.iter().position(|role| *role == Role::Spare)
+    }
+
+    pub fn slots_in(&self, time: Duration) -> u64 {
+        (time.as_nanos() / self.slot_time.as_nanos()) as u64
+    }
+
+    /// The chain's true slot.
+    pub fn tip(&self) -> u64 {
+        self.first_slot + self.slots_in(os::now())
+    }
+
+    pub fn start_of(&self, slot: u64) -> Duration {
+        self.slot_time * (slot - self.first_slot) as u32
+    }
+
+    /// Sleeps until the next slot has begun, and returns it.
+    pub async fn next_slot(&self) -> u64 {
+        tokio::time::sleep(self.start_of(self.tip() + 1).saturating_sub(os::now())).await;
+        self.tip()
+    }
+
+    pub fn genesis_unix(&self) -> Duration {
+        os::BOOT_UNIX - self.slot_time * self.first_slot as u32
+    }
+
+    pub fn epoch_of(&self, slot: u64) -> Range<u64> {
+        let first = slot / self.epoch_slots * self.epoch_slots;
+        first..first + self.epoch_slots
+    }
+}
+
+/// Where the node or RPC on a machine listens.
+pub fn address(machine: usize) -> SocketAddr {
+    (os::address_of(machine), 8002).into()
+}

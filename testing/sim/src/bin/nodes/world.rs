@@ -1,0 +1,153 @@
+//! What the simulator knows: the blocks that were signed, who holds them, and what state each node is in.
+
+use std::collections::BTreeMap;
+use std::fmt::Display;
+use std::sync::OnceLock;
+use std::time::Duration;
+
+use keelway_testnet::traffic::{Chain, SignedBlock};
+use parking_lot::{Mutex, MutexGuard};
+
+use crate::consumers::Consumers;
+use crate::disk::Drive;
+use crate::rpc::RpcState;
+use crate::scenario::{Role, Scenario};
+use crate::{leaders, os};
+
+static SETUP: OnceLock<(Scenario, bool)> = OnceLock::new();
+static WORLD: OnceLock<Mutex<World>> = OnceLock::new();
+
+pub struct World {
+    /// A slot counts as skipped until its leader signs.
+    pub chain: Chain,
+    pub signed: BTreeMap<u64, SignedBlock>,
+    pub nodes: Vec<NodeState>,
+    /// For each member, the node that has its place.
+    pub places: Vec<usize>,
+    pub rpcs: BTreeMap<usize, RpcState>,
+    /// Until when each pair of machines, the lower first, has a fault on a link between them.
+    pub link_trouble: BTreeMap<(usize, usize), Duration>,
+    pub counts: BTreeMap<String, u64>,
+}
+
+/// What a node's log is known to hold.
+#[derive(Clone, Default)]
+pub struct Holdings {
+    /// The honest blocks, each with the time at which that was seen and the number of its event.
+    pub blocks: BTreeMap<u64, (Duration, u64)>,
+    /// The start of its window when it was first ready. It need not get older blocks.
+    pub owed_from: Option<u64>,
+}
+
+impl Holdings {
+    pub fn has_held(&self, slot: u64, since: Duration) -> bool {
+        self.blocks.get(&slot).is_some_and(|&(seen, _)| seen <= since)
+    }
+}
+
+/// One process of a node.
+pub struct Life {
+    pub process: os::Process,
+    pub began: Duration,
+    pub ended: Option<Duration>,
+    /// When it first served consumers.
+    pub caught_up: Option<Duration>,
+    /// Why it is not ready, as of the last look.
+    pub unready: Option<String>,
+    /// The number of the last event that is in [`Holdings`].
+    pub seen_seq: u64,
+    pub must_stop: bool,
+    pub has_stopped: bool,
+}
+
+#[derive(Default)]
+pub struct NodeState {
+    pub lives: Vec<Life>,
+    pub drive: Drive,
+    pub holdings: Holdings,
+    pub consumers: Consumers,
+    /// Until when its process is paused.
+    pub paused_until: Duration,
+    pub must_take_over: bool,
+    pub must_follow_slowly: bool,
+}
+
+impl NodeState {
+    pub fn life(&mut self) -> &mut Life {
+        self.lives.last_mut().expect("it has been started")
+    }
+
+    pub fn is_running(&self) -> bool {
+        self.lives.last().is_some_and(|life| life.ended.is_none())
+    }
+
+    /// Whether it has served all the time since then.
+    pub fn has_served_since(&self, time: Duration) -> bool {
+        let has_caught_up = |life: &Life| life.caught_up.is_some_and(|at| at <= time);
+        self.is_running()
+            && self.lives.last().is_some_and(has_caught_up)
+            && self.paused_until <= time
+    }
+}
+
+impl World {
+    pub fn count(&mut self, what: impl Into<String>) {
+        *self.counts.entry(what.into()).or_default() += 1;
+    }
+
+    pub fn honest_blocks(&self) -> impl DoubleEndedIterator<Item = u64> + Clone {
+        self.signed.keys().copied().filter(|&slot| self.chain.is_honest(slot))
+    }
+
+    /// Whether two nodes have had no fault between them since then.
+    pub fn are_linked_since(&self, a: usize, b: usize, time: Duration) -> bool {
+        self.link_trouble.get(&(a.min(b), a.max(b))).is_none_or(|&until| until <= time)
+    }
+
+    /// The nodes that this one asks for blocks.
+    pub fn sources_of(&self, node: usize) -> Vec<usize> {
+        match &scenario().roles[node] {
+            Role::Observer { upstreams } => upstreams.iter().map(|&it| self.places[it]).collect(),
+            _ if !self.places.contains(&node) => vec![self.places[0]],
+            _ => self.places.iter().copied().filter(|&other| other != node).collect(),
+        }
+    }
+}
+
+pub fn create(scenario: Scenario, traces: bool) {
+    let (scenario, _) = SETUP.get_or_init(|| (scenario, traces));
+    WORLD.get_or_init(|| {
+        Mutex::new(World {
+            chain: leaders::chain(scenario),
+            signed: BTreeMap::new(),
+            nodes: scenario.roles.iter().map(|_| NodeState::default()).collect(),
+            places: (0..scenario.members).collect(),
+            rpcs: scenario.rpcs().map(|machine| (machine, RpcState::default())).collect(),
+            link_trouble: BTreeMap::new(),
+            counts: BTreeMap::new(),
+        })
+    });
+}
+
+pub fn scenario() -> &'static Scenario {
+    &SETUP.get().expect("the run has begun").0
+}
+
+/// Don't wait while you hold it, since the thread may be killed there.
+pub fn world() -> MutexGuard<'static, World> {
+    WORLD.get().expect("the run has begun").lock()
+}
+
+/// Prints a line if the run is traced.
+pub fn trace(what: impl Display) {
+    let line = format!("{:8.3} machine {}: {what}", os::now().as_secs_f64(), os::machine());
+    if SETUP.get().is_some_and(|&(_, traces)| traces) {
+        eprintln!("{}", line.trim_end());
+    }
+}
+
+/// Ends the run, since a promise is broken.
+pub fn fail(what: impl Display) -> ! {
+    println!("at {:.3} s on machine {}: {what}", os::now().as_secs_f64(), os::machine());
+    std::process::exit(1)
+}

@@ -214,7 +214,7 @@ impl Follower {
             }
             match following.poll_memory(now) {
                 Polled::Batch(batch) => return Ok((batch, following.progress())),
-                Polled::NeedsDisk => match following.begin_old_read() {
+                Polled::NeedsDisk => match following.begin_old_read(now) {
                     Some(read) => {
                         let queue = self.consumer.caller.queue(Queue::Subscribers);
                         self.old_read = Some(keelway_pool::run(queue, || read.run()).boxed());

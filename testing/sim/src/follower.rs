@@ -226,7 +226,7 @@ impl Follower {
                     outcome => outcome?,
                 }
             } else if self.old_read.is_none() && self.polls_made.is_multiple_of(2) {
-                self.old_read = call.begin_old_read().map(OldRead::run);
+                self.old_read = call.begin_old_read(now).map(OldRead::run);
             }
             let batch = match call.poll(now) {
                 Ok(Some(batch)) => batch,

@@ -79,13 +79,25 @@ pub(super) struct Backlog {
     reading: Option<Reading>,
     /// A look-up can see a slot abandoned before the reader of new records comes to its ranges.
     abandoned: SlotSet,
+    may_be_trimmed: bool,
 }
 
 impl Backlog {
     pub fn new(archive: Archive, lowest_slot: u64) -> Self {
         let (current, old, fetched, giving, reading, abandoned) = Default::default();
         let unlisted_from = Some(lowest_slot);
-        Self { archive, current, old, unlisted_from, fetched, giving, turn: 0, reading, abandoned }
+        Self {
+            archive,
+            current,
+            old,
+            unlisted_from,
+            fetched,
+            giving,
+            turn: 0,
+            reading,
+            abandoned,
+            may_be_trimmed: false,
+        }
     }
 
     pub fn add_current(&mut self, slot: u64) {
@@ -129,6 +141,16 @@ impl Backlog {
         self.unlisted_from.or(self.old.first()).is_some()
             || self.reading.is_some()
             || self.giving[Source::Old as usize].is_some()
+    }
+
+    /// Whether it is reading, or could be.
+    pub fn has_work(&self) -> bool {
+        self.reading.is_some() || !self.is_idle()
+    }
+
+    /// Whether the old slot that it last began lies in the older half of a full log.
+    pub fn may_be_trimmed(&self) -> bool {
+        self.may_be_trimmed && self.has_old()
     }
 
     pub fn is_empty(&self) -> bool {
@@ -190,14 +212,27 @@ impl Backlog {
     }
 
     /// Gives up to one batch, from the next source that has any. It waits for the disk.
-    pub fn work(&mut self, gate: &mut Gate, now: Duration) -> Result<(), Fault> {
+    /// With `oldest_first`, slots with new events get no turns of their own.
+    pub fn work(
+        &mut self,
+        gate: &mut Gate,
+        oldest_first: bool,
+        now: Duration,
+    ) -> Result<(), Fault> {
+        if oldest_first {
+            std::mem::take(&mut self.current)
+                .runs()
+                .flatten()
+                .for_each(|slot| self.old.insert(slot));
+        }
         for slots in [&mut self.current, &mut self.old, &mut self.abandoned] {
             slots.fill_narrowest_holes(MOST_RUNS);
         }
+        let before = gate.event_bytes();
         for _ in SOURCES {
             self.turn = (self.turn + 1) % SOURCES.len();
             self.work_on(SOURCES[self.turn], gate, now)?;
-            if gate.has_events() {
+            if gate.event_bytes() > before {
                 break;
             }
         }
@@ -278,8 +313,14 @@ impl Backlog {
             id = held.block_id();
             self.look_up(slot, held, gate)
         });
-        if version.as_ref().is_err_and(Fault::is_damage) {
-            gate.note_damage(slot, id, now);
+        match (source, &version) {
+            (_, Err(fault)) if fault.is_damage() => gate.note_damage(slot, id, now),
+            (Source::Old, Ok(Some(Version { logged_at: Some(position), .. }))) => {
+                let room = self.archive.reader().room();
+                let bytes_after = room.sealed_bytes_from(position.segment());
+                self.may_be_trimmed = bytes_after > room.capacity_bytes() / 2;
+            }
+            _ => {}
         }
         version
     }

@@ -14,6 +14,7 @@ use keelway_types::{Event, Record, SlotSet, decode_fragments};
 
 use super::backlog::{Backlog, OldRead};
 use super::gate::{Fit, Gate};
+use super::pace::Pace;
 use super::version::{Ancestor, tolerate_loss};
 use crate::archive::{Archive, has_torn_set};
 use crate::fault::Fault;
@@ -31,6 +32,7 @@ pub struct Following {
     archive: Archive,
     gate: Gate,
     backlog: Backlog,
+    pace: Pace,
     lowest_slot: u64,
     /// The call has no use for what the log held of lower slots when it began.
     old_from: u64,
@@ -78,6 +80,7 @@ impl Following {
         let news_from = archive.reader().end();
         let read_to = has.read_to().filter(|mark| mark.run == archive.run);
         Ok(Self {
+            pace: Pace::new(has.read_to().is_some_and(|mark| mark.slow), now),
             early: has.is_early().then_some(early),
             next: read_to.map_or(news_from, |mark| news_from.min(mark.position.into())),
             news_from,
@@ -191,14 +194,17 @@ impl Following {
 
     /// The next long read of old slots, for another thread. Polls leave those slots alone until it has
     /// [ended](Self::end_old_read). If nobody asks for it, [`Self::poll`] reads them while new ranges wait.
-    pub fn begin_old_read(&mut self) -> Option<OldRead> {
-        self.backlog.begin_old_read()
+    pub fn begin_old_read(&mut self, now: Duration) -> Option<OldRead> {
+        self.backlog.begin_old_read().inspect(|_| self.pace.note_reading(true, now))
     }
 
     /// Takes back a read that has [run](OldRead::run). The next poll gives its events.
     pub fn end_old_read(&mut self, read: OldRead, now: Duration) -> Result<(), Refusal> {
         self.note_move();
+        let before = self.gate.event_bytes();
         let outcome = self.backlog.end_old_read(read, &mut self.gate, now);
+        self.pace.note_reading(false, now);
+        self.pace.note_turn(self.gate.event_bytes() - before);
         outcome.map_err(|fault| fault.into_refusal(self.archive.reader()))
     }
 
@@ -208,14 +214,16 @@ impl Following {
         let mut read = || {
             let is_at_end = self.read_news(&log, now)?;
             // New ranges don't wait while the disk is read for old ones.
-            if is_at_end && !self.gate.has_events() {
+            if is_at_end && !self.has_batch_due() {
                 if !self.backlog.is_empty() {
                     self.note_move();
                 }
-                self.backlog.work(&mut self.gate, now)?;
+                let before = self.gate.event_bytes();
+                self.backlog.work(&mut self.gate, self.pace.is_slow(), now)?;
+                self.pace.note_turn(self.gate.event_bytes() - before);
             }
-            let may_fit_now =
-                self.early.as_ref().is_some_and(|it| it.is_stale && it.has_passed_over);
+            let may_fit_now = !self.pace.is_slow()
+                && self.early.as_ref().is_some_and(|it| it.is_stale && it.has_passed_over);
             Ok(self.batch(!is_at_end || !self.backlog.is_idle() || may_fit_now))
         };
         read().map_err(|fault: Fault| fault.into_refusal(&log))
@@ -226,9 +234,18 @@ impl Following {
         let read = self.read_news(&self.archive.reader().memory_only(), now);
         // A consumer that is slower than the heartbeats must still get its backlog.
         let is_idle = matches!(read, Ok(true)) && self.backlog.is_idle();
-        match is_idle || self.gate.has_events() {
+        match is_idle || self.has_batch_due() {
             true => self.batch(false).map_or(Polled::CaughtUp, Polled::Batch),
             false => Polled::NeedsDisk,
+        }
+    }
+
+    /// Whether the gate's events go out before the backlog has a turn. A slow follower would find
+    /// a new `drop` or the like at each call, so those travel with its next ranges.
+    fn has_batch_due(&self) -> bool {
+        match self.pace.is_slow() {
+            true => self.gate.has_ranges() || self.gate.is_full(),
+            false => self.gate.has_events(),
         }
     }
 
@@ -238,12 +255,27 @@ impl Following {
             events: self.gate.take_events(),
             from_slot: self.lowest_slot,
             log_stalled: self.early.is_some() && self.archive.reader().stall().is_some(),
-            read_to: Some(ReadMark { run: self.archive.run, position: self.next.into() }),
+            read_to: Some(ReadMark {
+                run: self.archive.run,
+                position: self.next.into(),
+                slow: self.pace.is_slow(),
+            }),
         })
     }
 
     /// Returns whether it reached the end of the log.
     fn read_news(&mut self, log: &LogReader, now: Duration) -> Result<bool, Fault> {
+        self.pace.update(self.backlog.has_work(), now);
+        let before = self.gate.event_bytes();
+        let is_at_end = self.read_records(log, now);
+        let bytes = self.gate.event_bytes() - before;
+        if bytes > 0 && !self.backlog.is_idle() {
+            self.pace.note_overtaken(bytes, self.backlog.may_be_trimmed(), now);
+        }
+        is_at_end
+    }
+
+    fn read_records(&mut self, log: &LogReader, now: Duration) -> Result<bool, Fault> {
         if self.gate.has().entries() > MOST_ENTRIES {
             return Err(Fault::Refused(Inventory::too_long()));
         }
@@ -295,7 +327,7 @@ impl Following {
 
     /// Goes on from the log's end. Returns whether it has read them all.
     fn read_previews(&mut self, log: &LogReader) -> Result<bool, Fault> {
-        let Some(mut early) = self.early.take() else { return Ok(true) };
+        let Some(mut early) = self.early.take_if(|_| !self.pace.is_slow()) else { return Ok(true) };
         let is_done = self.read_previews_of(&mut early, log);
         self.early = Some(early);
         is_done
@@ -391,11 +423,16 @@ impl Following {
             Event::Range { slot, .. } if !gate.lacks_version(slot, None) => {}
             Event::Range { slot, start, end, root, chained_root, .. }
                 if gate.fit_of(slot, start..end, &root, &chained_root) == Fit::Behind => {}
-            // A consumer that has fallen this far behind gets the newest ranges first.
-            Event::Range { slot, .. } if position < log.in_memory_from() => backlog.add_old(slot),
-            Event::Range { slot, .. } => {
+            Event::Range { slot, bytes, .. }
+                if self.pace.is_slow() || position < log.in_memory_from() =>
+            {
+                backlog.add_old(slot);
+                self.pace.note_growth(bytes as usize, now);
+            }
+            Event::Range { slot, bytes, .. } => {
                 if !self.take_range(log, event, |set| log.blob(set))? {
                     self.backlog.add_current(slot);
+                    self.pace.note_growth(bytes as usize, now);
                 }
             }
             Event::Block { slot, id, parent_slot, parent_id, bytes, .. } => {

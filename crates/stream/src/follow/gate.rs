@@ -194,6 +194,14 @@ impl Gate {
         !self.events.is_empty()
     }
 
+    pub(super) fn has_ranges(&self) -> bool {
+        self.events.iter().rev().any(|it| matches!(it.kind, Some(FollowKind::Range(_))))
+    }
+
+    pub(super) fn event_bytes(&self) -> usize {
+        self.event_bytes
+    }
+
     pub(super) fn is_full(&self) -> bool {
         self.event_bytes >= BATCH_BYTES
     }

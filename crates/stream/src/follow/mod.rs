@@ -10,6 +10,7 @@
 mod backlog;
 mod following;
 mod gate;
+mod pace;
 mod searches;
 mod version;
 

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
 use keelway_fragment::Root;
+use keelway_log::Position;
 use keelway_proto::{Begun, Block, BlockName, Range, Refusal, SetEnd};
 
 use super::gate::{Gate, root_of};
@@ -30,6 +31,8 @@ type Ranges = Box<dyn Iterator<Item = Result<Option<Range>, Fault>> + Send>;
 
 pub(super) struct Version {
     pub slot: u64,
+    /// Where the log has the first set that it will give.
+    pub logged_at: Option<Position>,
     /// They may start with some that the consumer has. `None` is one that has yet to come.
     ranges: Ranges,
     /// What has been taken from `ranges` and is still to be offered.
@@ -80,10 +83,12 @@ impl Version {
             Some(block) if counts_bytes => block.bytes = 0,
             _ => _ = sets.drain(..had),
         }
+        let logged_at = sets.first().map(|set| set.position);
         let ranges = Box::new(archive.read_sets(sets).map(|set| Ok(Some(range_of(&set?)))));
         let read = VecDeque::new();
         Ok(Some(Self {
             slot,
+            logged_at,
             ranges,
             read,
             block,
@@ -133,6 +138,7 @@ impl Version {
         });
         Self {
             slot,
+            logged_at: None,
             ranges: Box::new(ranges),
             read: VecDeque::new(),
             block: Some(block),

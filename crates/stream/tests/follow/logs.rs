@@ -65,7 +65,7 @@ fn new_ranges_come_while_old_slots_are_being_read() {
     (1..4).for_each(|slot| node.send(&block_of(slot, &[(32, 0); 8]).sets));
     let (mut call, mut slot) = (call(&node, &consumer), 10);
     while !consumer.verdicts.contains(&"block 3".into()) {
-        let Some(read) = call.begin_old_read() else {
+        let Some(read) = call.begin_old_read(NOW) else {
             assert_eq!(call.poll(NOW).unwrap().unwrap().events, [], "a poll read an old set");
             continue;
         };

@@ -3,6 +3,7 @@
 mod consumer;
 mod gate;
 mod logs;
+mod pace;
 #[path = "../subscription/rig.rs"]
 mod rig;
 

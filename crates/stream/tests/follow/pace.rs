@@ -1,0 +1,206 @@
+//! Followers that read at a fixed share of the chain's rate.
+
+use std::time::Duration;
+
+use keelway_log::Options;
+use keelway_proto::{BlockName, FollowBatch, FollowKind};
+use keelway_stream::archive::Archive;
+use keelway_stream::follow::{Following, OldRead};
+use keelway_stream::{Polled, Previews};
+
+use crate::consumer::Consumer;
+use crate::rig::{CHAIN, TestNode, block_of, child_of};
+
+const SETS: usize = 8;
+const K: u8 = 32;
+const SET_TIME: Duration = Duration::from_millis(50);
+/// About 80 blocks.
+const LOG_BYTES: u64 = 24 << 20;
+
+/// A chain that grows by one set in each step, and a follower that is polled as the API polls it.
+struct Run {
+    node: TestNode,
+    now: Duration,
+    chain: Vec<BlockName>,
+    has_liars: bool,
+    consumer: Consumer,
+    call: Option<Following>,
+    /// A read, and when the disk will have done it.
+    old_read: Option<(OldRead, Duration)>,
+    disk_time: Duration,
+    calls_again_at_each_block: bool,
+    /// How many sets it may still read.
+    credit: f64,
+    sets_read: usize,
+    /// The steps after which it lacked the newest range.
+    late_steps: usize,
+}
+
+impl Run {
+    /// The follower starts this many blocks behind.
+    fn behind(blocks: usize) -> Self {
+        let options = Options { cache_bytes: 512 << 10, ..Options::new(CHAIN, LOG_BYTES) };
+        let mut run = Self {
+            node: TestNode::with(Options { segment_bytes: 512 << 10, ..options }),
+            now: Duration::ZERO,
+            chain: Vec::new(),
+            has_liars: false,
+            consumer: Consumer::from_slot(1),
+            call: None,
+            old_read: None,
+            disk_time: Duration::ZERO,
+            calls_again_at_each_block: false,
+            credit: 0.0,
+            sets_read: 0,
+            late_steps: 0,
+        };
+        run.grow(blocks, 0.0);
+        run.late_steps = 0;
+        assert_eq!(run.next_batch().unwrap().events, []);
+        run
+    }
+
+    fn grow(&mut self, blocks: usize, share: f64) {
+        for _ in 0..blocks {
+            let parent = self.chain.last().copied().unwrap_or((0, [9; 32]));
+            let slot = parent.0 + 2;
+            let block = child_of(parent, slot, &[(K, 0); SETS]);
+            self.chain.push((slot, block.sets[SETS - 1].root));
+            for set in &block.sets {
+                if self.has_liars {
+                    self.node.change(|ledger, now| ledger.note_overload(1, 0, now));
+                }
+                self.node.send([set]);
+                self.read(share);
+                let begun = self.consumer.begun.get(&slot).and_then(|ranges| ranges.last());
+                let has_it = begun.is_some_and(|range| range.root == set.root[..])
+                    || self.consumer.blocks.contains_key(&(slot, set.root));
+                self.late_steps += usize::from(!has_it);
+            }
+            if self.has_liars {
+                // One signs two versions, and the next names a parent that does not exist.
+                let (slot, lie) = (slot + 1, slot / 2 % 2);
+                self.node.send(&child_of((slot - 2, [7; 32]), slot, &[(1, 0); 2]).sets);
+                self.node.send(block_of(slot, &[(1, 1)]).sets.iter().filter(|_| lie == 0));
+            }
+        }
+    }
+
+    fn read(&mut self, sets: f64) {
+        self.now += SET_TIME;
+        self.credit = self.credit.min(0.0) + sets;
+        while self.credit > 0.0
+            && let Some(batch) = self.next_batch()
+        {
+            let is_honest_range = |kind: &Option<FollowKind>| matches!(kind, Some(FollowKind::Range(range)) if range.slot % 2 == 0);
+            let sets = batch.events.iter().filter(|it| is_honest_range(&it.kind)).count();
+            (self.credit, self.sets_read) = (self.credit - sets as f64, self.sets_read + sets);
+            let blocks = self.consumer.blocks.len();
+            self.consumer.list.note_read_to(batch.read_to);
+            self.consumer.take(batch.events);
+            if self.calls_again_at_each_block && self.consumer.blocks.len() > blocks {
+                (self.call, self.old_read) = (None, None);
+            }
+        }
+    }
+
+    fn next_batch(&mut self) -> Option<FollowBatch> {
+        let now = self.now;
+        let call = self.call.get_or_insert_with(|| {
+            let (archive, has) = (Archive::new(self.node.log()), self.consumer.list.clone());
+            Following::new(archive, Previews::default(), has, None, now).unwrap()
+        });
+        loop {
+            if let Some((read, _)) = self.old_read.take_if(|(_, done)| *done <= now) {
+                call.end_old_read(read.run(), now).unwrap();
+            }
+            match call.poll_memory(now) {
+                Polled::Batch(batch) => return Some(batch),
+                Polled::CaughtUp if self.old_read.as_ref().is_some_and(|it| it.1 <= now) => {}
+                Polled::CaughtUp => return None,
+                Polled::NeedsDisk => match call.begin_old_read(now) {
+                    Some(read) => self.old_read = Some((read, now + self.disk_time)),
+                    None => return call.poll(now).unwrap(),
+                },
+            }
+        }
+    }
+
+    fn unbroken_blocks(&self) -> usize {
+        self.chain.iter().take_while(|block| self.consumer.blocks.contains_key(block)).count()
+    }
+
+    fn assert_gets_all(mut self) {
+        (0..1000).for_each(|_| self.read(100.0));
+        assert_eq!(self.unbroken_blocks(), self.chain.len());
+    }
+}
+
+#[test]
+fn a_slow_followers_chain_grows_by_what_it_reads_and_it_loses_no_block() {
+    for (share, behind) in [(0.5, 0), (0.5, 5), (0.95, 0), (0.95, 5), (0.95, 50)] {
+        for has_liars in [false, true] {
+            let mut run = Run { has_liars, ..Run::behind(behind) };
+            run.grow(100, share);
+            let (chain, read) = (run.unbroken_blocks() * SETS, run.sets_read);
+            assert!(chain * 10 >= read * 9, "{chain} of {read} sets at {share}, {behind} behind");
+            assert!(run.node.log().segments().start > 0);
+            run.assert_gets_all();
+        }
+    }
+}
+
+#[test]
+fn a_slow_follower_that_calls_again_as_its_root_moves_stays_in_order() {
+    let mut run = Run::behind(10);
+    run.grow(5, 0.5);
+    run.calls_again_at_each_block = true;
+    run.grow(80, 0.5);
+    assert!(run.unbroken_blocks() * SETS * 10 >= run.sets_read * 9);
+}
+
+#[test]
+fn a_slow_follower_is_told_of_a_missing_ancestor() {
+    let mut run = Run { has_liars: true, ..Run::behind(0) };
+    run.grow(40, 0.95);
+    // That is the word for `missing` here, since the archive has no schedule.
+    let verdicts = run.consumer.verdicts;
+    assert!(verdicts.iter().any(|it| it.starts_with("unscheduled")), "{verdicts:?}");
+}
+
+#[test]
+fn a_follower_that_is_barely_faster_than_the_chain_is_not_overtaken_by_the_trimming() {
+    for has_liars in [false, true] {
+        let mut run = Run { has_liars, ..Run::behind(20) };
+        run.grow(150, 1.05);
+        run.assert_gets_all();
+    }
+}
+
+#[test]
+fn a_faster_follower_gets_new_ranges_first_even_from_the_start_of_a_full_log() {
+    for (share, behind) in [(5.0, 10), (5.0, 70)] {
+        let mut run = Run::behind(behind);
+        run.grow(20, share);
+        assert_eq!(run.late_steps, 0, "{behind} behind");
+        assert_eq!(run.unbroken_blocks(), run.chain.len());
+    }
+}
+
+#[test]
+fn a_follower_that_has_caught_up_gets_new_ranges_first_again() {
+    let mut run = Run::behind(0);
+    run.grow(20, 0.5);
+    assert!(run.consumer.list.read_to().unwrap().slow);
+    run.grow(10, 5.0);
+    assert!(!run.consumer.list.read_to().unwrap().slow);
+}
+
+#[test]
+fn new_ranges_do_not_wait_for_a_disk_that_is_slower_than_the_chain() {
+    for disk_time in [10 * SET_TIME, Duration::from_secs(100)] {
+        let mut run = Run { disk_time, ..Run::behind(50) };
+        run.grow(20, 5.0);
+        assert_eq!(run.late_steps, 0);
+    }
+}

@@ -146,3 +146,33 @@ fn a_peer_that_is_asked_afresh_still_owes_what_it_first_offered() {
     withhold(&mut repairer, &view, 4, &[]);
     assert_eq!(repairer.readiness(), &Readiness::Ready);
 }
+
+/// Bug 8013. Each answer takes 220 ms, and by then another slot has stalled.
+#[test]
+fn polls_for_stalled_slots_do_not_keep_a_far_partner_from_being_asked_about_the_whole_window() {
+    let (mut repairer, mut view) = start(1, 100);
+    let mut replies = std::collections::VecDeque::<(u64, _, _)>::new();
+    let mut whole_polls = Vec::new();
+    for millis in (0..9000).step_by(20) {
+        let now = Duration::from_millis(millis);
+        view.slots.get_mut(&(1 + millis / 100)).unwrap().holding.ranges = vec![32..64, 96..128];
+        if let Some((_, peer, reply)) = replies.pop_front_if(|(due, ..)| *due <= millis) {
+            repairer.on_reply(peer, reply, &Unlisted, now, &mut Vec::new());
+        }
+        let mut actions = Vec::new();
+        repairer.step(&view, &Unlisted, now, &mut actions);
+        for action in actions {
+            let Action::Call { peer, call } = action else { continue };
+            let answer = match scripted::request(&call) {
+                Request::Holdings { first_slot, .. } => {
+                    whole_polls.extend((first_slot == 0).then_some(millis));
+                    Answer::Holdings(Vec::new())
+                }
+                _ => Answer::Blocks { held: Vec::new(), listed_below: u64::MAX, reaches_from: 0 },
+            };
+            replies.push_back((millis + 220, peer, scripted::reply(&call, answer, &Unlisted)));
+        }
+    }
+    whole_polls.push(9000);
+    assert!(whole_polls.windows(2).all(|pair| pair[1] - pair[0] < 3000), "{whole_polls:?}");
+}

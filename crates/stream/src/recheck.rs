@@ -65,7 +65,10 @@ impl Recheck {
         // No block follows its slot's conflict.
         let has_had_conflict = !was_proof_refused && proofs.iter().any(|it| it.kind.abandons());
         let wanted = wanted.filter(|_| cursor.was_refused(what, slot) && !has_had_conflict);
-        if signed.held.is_some() {
+        // The consumer may go back to a log that has the block, and resume there past its event.
+        let may_be_elsewhere = signed.held.as_ref().and_then(Holdings::block_id).is_none()
+            && cursor.awaits_elsewhere(slot);
+        if signed.held.is_some() && !may_be_elsewhere {
             cursor.clear_refused(what, slot);
         }
         if let Some(late) = signed.held.zip(wanted).and_then(|(held, had)| late(slot, &held, had)) {
@@ -86,8 +89,10 @@ impl Recheck {
             }
         }
         if !signed.has_versions && !signed.has_refusals {
-            for what in [Refused::Range, Refused::Late, Refused::Proof] {
-                cursor.clear_refused(what, slot);
+            cursor.clear_refused(Refused::Proof, slot);
+            if !may_be_elsewhere {
+                cursor.clear_refused(Refused::Range, slot);
+                cursor.clear_refused(Refused::Late, slot);
             }
         }
         Ok(())

@@ -21,8 +21,7 @@ use crate::fetch::Fetcher;
 
 pub(crate) struct Entrance {
     site: Rc<SimSite>,
-    /// By the numbers that repair gave them.
-    /// By number, each with its slot.
+    /// By the numbers that repair gave them, each with its slot.
     fetches: BTreeMap<u64, (u64, Task<LateEnd>)>,
 }
 
@@ -62,14 +61,17 @@ impl Entrance {
         self.fetches.remove(&number);
     }
 
-    /// Returns how the fetches ended that did.
-    pub fn step(&mut self, ledger: &mut Ledger, now: Now) -> Vec<LateEnd> {
+    /// Lets each fetch go on, and returns how those ended that did.
+    pub fn poll_fetches(&mut self) -> Vec<LateEnd> {
         let mut ends = Vec::new();
         self.fetches.retain(|_, (_, task)| task.poll().map(|end| ends.push(end)).is_none());
+        ends
+    }
+
+    pub fn give_to(&mut self, ledger: &mut Ledger, now: Now) {
         for (arrivals, answer) in self.site.requests.take() {
             _ = answer.send(arrivals.into_iter().all(|it| ledger.take(it, now)));
         }
-        ends
     }
 }
 

@@ -186,7 +186,12 @@ impl Member {
         if self.comparisons.step(&mut self.repairer, &self.entrance, at.now, at.tally) {
             self.due = at.now;
         }
-        for end in self.entrance.step(&mut pipeline.books, now) {
+        self.poll_fetches(at);
+        self.entrance.give_to(&mut pipeline.books, now);
+    }
+
+    fn poll_fetches(&mut self, at: &Moment<'_>) {
+        for end in self.entrance.poll_fetches() {
             self.repairer.on_late_done(end, at.now, &mut self.actions);
             self.due = at.now;
         }
@@ -202,6 +207,8 @@ impl Member {
         at: &mut Moment<'_>,
     ) -> Result<()> {
         let was_ready = self.is_ready();
+        // As on a node, a fetch ends before a view shows its block. Otherwise its holders would earn nothing.
+        self.poll_fetches(at);
         self.wiretap.keep_to(window, &self.schedule.get());
         let (tip, slots) = (at.scenario.tip(at.now), &at.scenario.chain.slots);
         let past =

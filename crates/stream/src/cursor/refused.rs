@@ -63,6 +63,11 @@ impl Cursor {
         slots.fill_narrowest_holes(MOST_RUNS);
     }
 
+    /// Whether the consumer waits for this slot's block, and may have been refused it by a log that it has left.
+    pub(crate) fn awaits_elsewhere(&self, slot: u64) -> bool {
+        self.blockless.has_left_a_log && self.blockless.slots.contains(&slot)
+    }
+
     /// Whether the consumer wants to hear of a block of a refused slot, and if so whether it may have had it.
     pub(crate) fn wants_refused_block(&self, slot: u64) -> Option<bool> {
         let is_awaited = self.blockless.slots.contains(&slot);

@@ -438,3 +438,25 @@ fn damage_that_hides_the_block_of_a_consumers_gap_is_not_stepped_over() {
     consumer.take_all(&mut fill);
     assert!(consumer.ended[&45].is_ok() && consumer.gaps == [10..=10]);
 }
+
+/// Bug 8013.
+#[test]
+fn a_torn_block_that_comes_back_is_announced_after_a_visit_to_a_log_without_it() {
+    for sets_on_other_log in [0, 1] {
+        let mut node = TestNode::with(keelway_log::Options::new(CHAIN, 512 << 20));
+        node.sync_once();
+        node.send(&block(2).sets);
+        let set = keelway_stream::archive::Archive::new(node.log()).sets(2).unwrap()[3].position;
+        node.restart(|disk| disk.rot_at("0000000000.segment", u64::from(set.offset()) + 500));
+        let mut consumer = Consumer::default();
+        consumer.read_on(&node);
+        assert_eq!(consumer.ended[&2], Err("lost".into()));
+
+        let mut other = TestNode::beside(&node, ROOMY_BYTES);
+        other.send(&block(2).sets[..sets_on_other_log]);
+        consumer.read_on(&other);
+        node.send(&block(2).sets);
+        consumer.read_on(&node);
+        assert_eq!(consumer.late, [2]);
+    }
+}

@@ -1,6 +1,6 @@
 # 20: a fast clock and two early signers give a `gap` over coming slots
 
-Status: open
+Status: limit
 
 It is fixed for a clock that jumps, and for a start with a fast clock while honest packets come. What is left can't be fixed.
 

@@ -1,6 +1,6 @@
 # 34: an ancestor under a long fork gets no event
 
-Status: open
+Status: limit
 
 It was a known limit of 0.5.0, and a model showed it on real nodes.
 

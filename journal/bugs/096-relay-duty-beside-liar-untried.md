@@ -1,6 +1,6 @@
 # 96: some attacks make the relay late
 
-Status: open
+Status: limit
 
 It was a known limit of 0.5.0, and a model showed it on real nodes. The search found the attacks.
 

@@ -1,6 +1,6 @@
 # 97: fragments are relayed again after a crash
 
-Status: open
+Status: limit
 
 It was a known limit of 0.5.0, found by a model reading the code. A clean restart is fixed. A crash and the second part are not.
 

@@ -1,6 +1,6 @@
 # 3304: gaps come late where few leaders are heard
 
-Status: open
+Status: limit
 
 Found by a model testing the fixes of the tip, epochs and observers.
 

@@ -1,6 +1,6 @@
 # 3607: the first History after a member vanishes takes 24 s
 
-Status: open
+Status: limit
 
 Found by a model testing the fix of [3602](3602-history-forgets-a-slow-peer.md).
 

@@ -1,6 +1,6 @@
 # 4606: a move gives a live subscriber `late` for blocks from before its start
 
-Status: open
+Status: limit
 
 Found by a model that checked clients' records.
 

@@ -1,6 +1,6 @@
 # 5507: an observer that misses its upstream's rotation gets no block again
 
-Status: open
+Status: limit
 
 Found by a model testing the operator's tools.
 

@@ -10,7 +10,7 @@ HERE = Path(__file__).resolve().parent
 LIST = HERE / "bugs.toml"
 SCRIPTS = HERE / "scripts"
 ROOT = HERE.parents[1]
-README = ROOT / "README.md"
+KNOWN_ISSUES = ROOT / "docs/known-issues.md"
 JOURNAL = ROOT / "journal/bugs"
 ROW = re.compile(r"^\| (\d+) \|.*\n", re.MULTILINE)
 
@@ -39,7 +39,7 @@ class Bug:
 
 
 def read_list() -> dict[int, Bug]:
-    bugs, fixed = {}, fixed_bugs()
+    bugs, fixed = {}, with_status("fixed")
     for key, entry in tomllib.loads(LIST.read_text()).items():
         number = int(key)
         status = {"fixed": number in fixed}
@@ -55,24 +55,20 @@ def journal_files() -> dict[int, list[Path]]:
     return dict(files)
 
 
-def fixed_bugs() -> set[int]:
+def with_status(status: str) -> set[int]:
     return {
         number
         for number, files in journal_files().items()
-        if any(re.search(r"^Status: fixed", it.read_text(), re.MULTILINE) for it in files)
+        if any(re.search(f"^Status: {status}", it.read_text(), re.MULTILINE) for it in files)
     }
-
-
-def known_issues() -> str:
-    """That section of the README."""
-    return README.read_text().partition("\n## Known issues\n")[2].split("\n## ")[0]
 
 
 def disagreements() -> list[str]:
     """What is wrong with the list. None of it depends on timing or on the machine."""
     bugs, journal = read_list(), journal_files()
-    still_open = journal.keys() - fixed_bugs()
-    rows = {int(it) for it in ROW.findall(known_issues())}
+    unfixed = journal.keys() - with_status("fixed")
+    still_open = unfixed - with_status("limit")
+    rows = {int(it) for it in ROW.findall(KNOWN_ISSUES.read_text())}
     untested = {number for number, bug in bugs.items() if bug.untested}
     tested = {number for number, bug in bugs.items() if bug.tests}
     faults = {
@@ -80,8 +76,8 @@ def disagreements() -> list[str]:
         f"is in {LIST.name}, but has no journal file": bugs.keys() - journal.keys(),
         "is open, but not in the known issues": still_open - rows,
         "is in the known issues, but is not open": rows - still_open,
-        f"is open, but has no test and no reason in {LIST.name}": still_open - tested - untested,
-        f"is not open, but {LIST.name} calls it untested": untested - still_open,
+        f"is unfixed, but has no test and no reason in {LIST.name}": unfixed - tested - untested,
+        f"is fixed, but {LIST.name} calls it untested": untested - unfixed,
     }
     wrong = [f"bug {n} {fault}" for fault, numbers in faults.items() for n in sorted(numbers)]
 

@@ -162,7 +162,8 @@ fn a_slow_follower_that_calls_again_as_its_root_moves_stays_in_order() {
 #[test]
 fn a_slow_follower_is_told_of_a_missing_ancestor() {
     let mut run = Run { has_liars: true, ..Run::behind(0) };
-    run.grow(40, 0.95);
+    run.grow(2, 0.0);
+    run.grow(20, 0.95);
     // That is the word for `missing` here, since the archive has no schedule.
     let verdicts = run.consumer.verdicts;
     assert!(verdicts.iter().any(|it| it.starts_with("unscheduled")), "{verdicts:?}");

@@ -6,7 +6,7 @@
 
 use bytes::{Buf, Bytes, BytesMut};
 use futures_util::FutureExt;
-use keelway_proto::{HEARTBEAT_HEADER, LARGEST_MESSAGE_BYTES, PREFIX_BYTES, Refusal};
+use keelway_proto::{HEARTBEAT_HEADER, LARGEST_MESSAGE_BYTES, PREFIX_BYTES};
 use prost::Message;
 use tokio::time::Instant;
 use tonic::codegen::http::{HeaderMap, Request, header};
@@ -14,6 +14,7 @@ use tonic::{Code, Status};
 
 use crate::address::Address;
 use crate::connection::Connection;
+use crate::http_status::check_is_grpc;
 use crate::{Error, user_agent};
 
 /// The batches of one call. Dropping a pending [`next`](Self::next) loses none.
@@ -44,7 +45,7 @@ impl Batches {
         sending.send_data(request, true).map_err(disconnected)?;
 
         let response = connection.read_until(|cx| response.poll_unpin(cx)).await;
-        let (head, body) = response.map_err(disconnected)?.into_parts();
+        let (head, body) = check_is_grpc(response.map_err(disconnected)?)?.into_parts();
         connection.last_read = None;
         match error_in(&head.headers) {
             Some(error) => Err(error),
@@ -90,14 +91,7 @@ impl Batches {
 }
 
 fn error_in(headers: &HeaderMap) -> Option<Error> {
-    let status = Status::from_header_map(headers)?;
-    match status.code() {
-        Code::Ok => None,
-        Code::Unimplemented => {
-            Some(Refusal::Invalid("the node's version lacks this call; upgrade it".into()).into())
-        }
-        _ => Some(status.into()),
-    }
+    Status::from_header_map(headers).filter(|status| status.code() != Code::Ok).map(Error::from)
 }
 
 pub(crate) fn disconnected(cause: impl ToString) -> Error {

@@ -1,4 +1,4 @@
-//! Leads one slot through a running node, as a validator does. See docs/leading.md.
+//! Leads one slot with fragments of its own, as a host does that won't trust its node's roots. See docs/leading.md.
 //!
 //! `cargo run --example lead -- DATA_DIR KEYPAIR SLOT BLOCK_FILE [PARENT_SLOT PARENT_ID]`
 

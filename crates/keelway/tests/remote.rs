@@ -116,6 +116,22 @@ async fn each_token_allows_only_its_own_calls_and_strangers_shut_nobody_out() {
 }
 
 #[tokio::test]
+async fn only_the_hosts_token_may_produce_and_a_block_may_outgrow_its_memory() {
+    let folder = folder();
+    let (folder, _node) = (folder.path(), start(folder.path(), 1).await);
+    for (token, expected) in [("none", "bad_token"), ("read", "forbidden"), ("host", "ok")] {
+        let key = std::sync::Arc::new(leader());
+        let host =
+            keelway_client::Leader::new(remote(folder, 1, token), key, folder.join("signed"));
+        let produced = host.produce(100, None, vec![7; 20 << 20]).await.map_err(|it| match it {
+            keelway_client::ProduceError::Node(error) => error,
+            other => panic!("{other}"),
+        });
+        assert_eq!([outcome(produced), outcome(host.may_lead().await)], [expected; 2]);
+    }
+}
+
+#[tokio::test]
 async fn a_client_refuses_a_certificate_that_is_anothers_or_expired_or_for_another_name() {
     let (folder, other) = (folder(), folder());
     let refusal = async |trusted: &TempDir, number| {

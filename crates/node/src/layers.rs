@@ -19,6 +19,8 @@ pub struct Layers {
     pub filed: Schedule,
     /// From files that a reload no longer found. Any other source wins, since they may be gone for being wrong.
     pub unfiled: Schedule,
+    /// From the setting `rotation`. Any other source wins.
+    pub rotated: Schedule,
     /// As `timing_giver` gave them.
     pub set_timing: SlotTiming,
     pub timing_giver: TimingGiver,
@@ -46,17 +48,20 @@ impl Layers {
             outranked.fold(stored.clone(), |rest, it| rest.without(it.source, *it.slots.start())),
         );
         epochs.faults().for_each(|fault| tracing::error!(fault, "a stored epoch is left out"));
-        let (filed, unfiled) = Default::default();
+        let (filed, unfiled, rotated) = Default::default();
         let set_timing = settings.slot_timing();
         let (timing_giver, upstreams_timing) = match settings.takes_timing_from_upstream() {
             true => (TimingGiver::Upstream, set_timing.clone()),
             false => (TimingGiver::Settings, stored_timing(settings).unwrap_or_default()),
         };
-        Self { filed, unfiled, set_timing, timing_giver, upstreams_timing, epochs }
+        Self { filed, unfiled, rotated, set_timing, timing_giver, upstreams_timing, epochs }
     }
 
     pub fn schedule(&self) -> Schedule {
-        self.unfiled.corrected_by(&self.epochs.leaders()).corrected_by(&self.filed)
+        self.rotated
+            .corrected_by(&self.unfiled)
+            .corrected_by(&self.epochs.leaders())
+            .corrected_by(&self.filed)
     }
 
     /// What logged sets are held against.

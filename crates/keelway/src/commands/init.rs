@@ -14,7 +14,7 @@ use keelway_signature::Keypair;
 use super::log_room::{describe_cover, room_bytes};
 use super::quoted;
 
-const CONFIG_NAME: &str = "keelway.toml";
+pub const CONFIG_NAME: &str = "keelway.toml";
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -43,6 +43,7 @@ pub fn run(Args { folder, settings }: Args) -> anyhow::Result<ExitCode> {
     if settings.schedule.is_empty()
         && !settings.is_told_of_chain()
         && settings.entrypoint.is_empty()
+        && settings.rotation.is_empty()
         && settings.tip != TipSource::Host
     {
         settings.schedule.push("schedules".into());
@@ -104,7 +105,7 @@ fn log_limit_for(room_bytes: u64) -> Size {
 }
 
 /// A flag's path starts at the working folder, but the same text in the config would start there.
-fn make_paths_absolute(settings: &mut Settings) -> anyhow::Result<()> {
+pub fn make_paths_absolute(settings: &mut Settings) -> anyhow::Result<()> {
     for path in settings.paths_mut() {
         *path = path::absolute(&path)?;
         ensure!(path.to_str().is_some(), "{path:?} is not UTF-8, so a config can't name it");

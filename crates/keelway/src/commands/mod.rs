@@ -18,6 +18,7 @@ mod history;
 mod init;
 mod log;
 mod log_room;
+mod new_chain;
 mod node;
 mod peers;
 mod playback;
@@ -27,6 +28,7 @@ mod run;
 mod schedule;
 mod slot;
 mod status;
+mod submit;
 mod tail;
 mod testnet;
 mod units;
@@ -38,6 +40,8 @@ pub enum Command {
     Run(run::Args),
     /// Write a commented config and an identity key
     Init(init::Args),
+    /// Start a chain of your own, which needs no RPC
+    Chain(new_chain::Args),
     /// Check this machine and config, and print the fix for each problem
     Doctor(doctor::Args),
     /// Show what a running node is doing
@@ -54,6 +58,8 @@ pub enum Command {
     Peers(peers::Args),
     /// Print every block from a slot on, and their ancestors, as a validator gets them
     Follow(follow::Args),
+    /// Make a file the block of a slot that your key leads
+    Submit(submit::Args),
     /// Print a running node's events as they come
     Tail(tail::Args),
     /// Get a block by slot and id, from the log or from peers
@@ -81,6 +87,7 @@ impl Command {
         match self {
             Self::Run(args) => run::run(args),
             Self::Init(args) => init::run(args),
+            Self::Chain(args) => new_chain::run(args),
             Self::Doctor(args) => doctor::run(args),
             Self::Status(args) => status::run(args),
             Self::Reload(args) => control::reload(args),
@@ -89,6 +96,7 @@ impl Command {
             Self::Schedule(args) => schedule::run(args),
             Self::Peers(args) => peers::run(args),
             Self::Follow(args) => follow::run(args),
+            Self::Submit(args) => submit::run(args),
             Self::Tail(args) => tail::run(args),
             Self::Fetch(args) => fetch::run(args),
             Self::History(args) => history::run(args),

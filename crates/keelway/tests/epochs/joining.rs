@@ -1,6 +1,6 @@
 //! Node processes that have a key, one address and a source of epochs, and no other file.
 
-#[path = "../../examples/validator.rs"]
+#[path = "../../examples/epoch_host.rs"]
 #[expect(dead_code, reason = "its main")]
 mod validator;
 

@@ -21,7 +21,8 @@ impl ScheduleFiles {
 
     /// The first and last of the node's slots, from the tip on, that a start with these files would lack.
     pub fn lacked_of(&self, core: &Core) -> Option<RangeInclusive<u64>> {
-        let at_start = core.epochs().leaders().corrected_by(&self.filed());
+        let rotated = core.layers.lock().rotated.clone();
+        let at_start = rotated.corrected_by(&core.epochs().leaders()).corrected_by(&self.filed());
         let coming = core.schedule().since(core.window().tip);
         let mut lacked = coming.iter().map(|it| it.0).filter(|it| at_start.leader(*it).is_none());
         let first = lacked.next()?;

@@ -1,4 +1,4 @@
-"""Runs examples/validator.rs beside each of four nodes for five epochs. They have no file but
+"""Runs examples/epoch_host.rs beside each of four nodes for five epochs. They have no file but
 their keys. In the folder above, run:
 
     PYTHONPATH=. python3 tools/toy_validators.py KEELWAY validator=PROGRAM [wipe=1]

@@ -58,7 +58,9 @@ pub fn schedule(settings: &Settings, epochs: &Epochs) -> Finding {
         Err(error) => return Finding::fail("schedule", error, findings::SCHEDULE_FIX),
     };
     let (Some(first_slot), Some(last_slot)) = (schedule.first_slot(), schedule.last_slot()) else {
-        if settings.is_told_of_chain() {
+        if settings.rotation.iter().any(|it| it.stake > 0) {
+            return Finding::ok("schedule", "the keys of `rotation` lead in turn");
+        } else if settings.is_told_of_chain() {
             return Finding::ok(
                 "schedule",
                 "the node will ask the RPC or upstream; `keelway status` shows how that goes",

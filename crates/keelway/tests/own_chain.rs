@@ -1,0 +1,122 @@
+//! A chain from `keelway chain new`, led with `keelway submit` and by the example validator.
+
+mod support;
+#[path = "../examples/validator.rs"]
+#[expect(dead_code, reason = "its main")]
+mod validator;
+
+use std::cell::RefCell;
+use std::collections::BTreeSet;
+use std::fs;
+use std::path::Path;
+use std::process::{Output, Stdio};
+
+use keelway_client::{Client, Leader};
+use keelway_fragment::Keypair;
+use serde_json::Value;
+use support::Running;
+use support::member::{own_address, until};
+
+fn run(folder: &Path, words: &str) -> Output {
+    support::keelway(folder, words.split(' ')).output().unwrap()
+}
+
+fn start(folder: &Path, words: &str) -> Running {
+    let mut command = support::keelway(folder, words.split(' '));
+    Running(command.stdout(Stdio::piped()).stderr(Stdio::null()).spawn().unwrap())
+}
+
+fn refusal(folder: &Path, words: &str) -> String {
+    let output = run(folder, words);
+    assert_eq!(output.status.code(), Some(2), "{output:?}");
+    String::from_utf8(output.stderr).unwrap()
+}
+
+#[tokio::test]
+async fn four_validators_lead_their_own_files_with_three_commands_each() {
+    let top = tempfile::tempdir().unwrap();
+    let members = [1, 2, 3, 4].map(|it| format!("--member {}", own_address(it))).join(" ");
+    assert!(run(top.path(), &format!("chain new chain {members} --owners 1")).status.success());
+    let machines = [1, 2, 3, 4].map(|number| {
+        let machine = top.path().join(format!("machine {number}"));
+        fs::rename(top.path().join(format!("chain/{number}")), &machine).unwrap();
+        fs::write(machine.join("file"), format!("of {number}\n").repeat(number * 9000)).unwrap();
+        machine
+    });
+    let submit = "submit file --identity identity.json --config keelway.toml";
+    let _nodes = machines.each_ref().map(|it| start(it, "run --config keelway.toml"));
+    let submits = machines.each_ref().map(|it| start(it, &format!("{submit} --next --json")));
+    let led = submits.map(|mut it| {
+        assert_eq!(it.exit_code(), Some(0));
+        serde_json::from_reader::<_, Value>(it.0.stdout.take().unwrap()).unwrap()
+    });
+
+    let follow = "follow --from-slot 0 --out blocks --config keelway.toml";
+    for machine in &machines {
+        let _follower = start(machine, follow);
+        for (leader, block) in machines.iter().zip(&led) {
+            let file = machine.join(format!("blocks/{}.block", block["slot"]));
+            until(async || file.exists()).await;
+            assert!(fs::read(file).unwrap() == fs::read(leader.join("file")).unwrap());
+        }
+    }
+
+    let (machine, slot) = (&machines[0], &led[0]["slot"]);
+    let again = run(machine, &format!("{submit} --slot {slot}")).stdout;
+    assert_eq!(again, format!("{slot}:{}\n", led[0]["id"].as_str().unwrap()).as_bytes());
+    assert!(refusal(machine, &format!("{submit} --slot {}", led[1]["slot"])).contains("is led by"));
+    fs::write(machine.join("file"), "other").unwrap();
+    assert!(refusal(machine, &format!("{submit} --slot {slot}")).contains("other bytes"));
+    Keypair::generate().write_new(machine.join("stranger")).unwrap();
+    let stranger = submit.replace("identity.json", "stranger");
+    assert!(refusal(machine, &format!("{stranger} --next")).contains("no further slot"));
+    let status = Client::for_data_dir(machine.join("data")).status().await.unwrap();
+    assert_eq!(status.conflicts.values().sum::<u64>(), 0);
+}
+
+#[tokio::test]
+async fn the_example_validators_replay_each_others_blocks_on_a_chain_that_is_years_old() {
+    let top = tempfile::tempdir().unwrap();
+    let keys = [5, 6].map(|it| Keypair::from_seed([it; 32]));
+    let members = [0, 1].map(|it| format!("{}@{}=7", keys[it].public(), own_address(5 + it as u8)));
+    let new = format!("chain new . --member {} --owners 1 --genesis-unix-ms 1", members.join(" "));
+    assert!(run(top.path(), &new).status.success());
+    let replayed = [(); 2].map(|()| RefCell::new(BTreeSet::new()));
+    let validate = async |place: usize| {
+        let machine = top.path().join((place + 1).to_string());
+        keys[place].write_new(machine.join("identity.json")).unwrap();
+        let _node = start(&machine, "run --config keelway.toml");
+        let node = Client::for_data_dir(machine.join("data"));
+        let leader = Leader::open(node.clone(), machine.join("identity.json")).unwrap();
+        let replay = |_, bytes: &[u8]| _ = replayed[place].borrow_mut().insert(bytes.to_vec());
+        validator::validate(node, leader, replay).await
+    };
+    let expected =
+        BTreeSet::from(keys.each_ref().map(|it| format!("by {}", it.public()).into_bytes()));
+    tokio::select! {
+        ended = validate(0) => panic!("{ended:?}"),
+        ended = validate(1) => panic!("{ended:?}"),
+        () = until(async || replayed.iter().all(|it| *it.borrow() == expected)) => {}
+    }
+}
+
+#[test]
+fn a_chain_that_could_not_run_is_refused_and_nothing_is_written_or_replaced() {
+    let top = tempfile::tempdir().unwrap();
+    let key = Keypair::from_seed([1; 32]).public();
+    for (members, cause) in [
+        ("node.test:1", "IP address"),
+        ("nokey@127.0.0.1:1", "base58"),
+        ("127.0.0.1:1=0", "needs stake"),
+        ("0.0.0.0:1", "can't be reached"),
+        ("127.0.0.1:1 127.0.0.1:1", "127.0.0.1:1"),
+        (&format!("{key}@127.0.0.1:1 {key}@127.0.0.1:2"), "twice"),
+        ("127.0.0.1:1 --listen 127.0.0.1:2", "leave it out"),
+    ] {
+        let why = refusal(top.path(), &format!("chain new chain --member {members}"));
+        assert!(why.contains(cause) && !top.path().join("chain").exists(), "{why}");
+    }
+    let new = "chain new chain --member 127.0.0.1:1";
+    assert!(run(top.path(), new).status.success());
+    assert!(refusal(top.path(), new).contains("not empty"));
+}

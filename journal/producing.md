@@ -18,7 +18,7 @@ Roots chain on roots, not on signatures. So the node offers each root without wa
 | Shape | Always 32:32 | Small shapes for small batches save upload, but Agave takes only 32:32 |
 | Where is "may I lead now?" | In the node, as `MayLead`, which can wait | In each of three clients, from `Status`. It would be written three times, and polled |
 
-Each set is thus coded three times: for its root, for its fragments, and in the check that `SubmitFragments` shares. That has not been measured or tuned. The first two could be one while few sets are unsigned, and the third could be a bare signature check.
+Each set is thus coded three times: for its root, for its fragments, and in the check that `SubmitFragments` shares. That has not been tuned. A block of 40 MB cost the API's thread 0.77 s in a development build on an overloaded machine, which is the only figure so far. The first two could be one while few sets are unsigned, and the third could be a bare signature check.
 
 ## Never two roots
 

@@ -9,7 +9,7 @@ pub(crate) fn check_is_grpc<B>(response: Response<B>) -> Result<Response<B>, Sta
     let (status, headers) = (response.status(), response.headers());
     let is_grpc = |kind: &header::HeaderValue| kind.as_bytes().starts_with(b"application/grpc");
     if headers.contains_key(Status::GRPC_STATUS)
-        || (status == StatusCode::OK && headers.get(header::CONTENT_TYPE).is_some_and(is_grpc))
+        || (status == StatusCode::OK && headers.get(header::CONTENT_TYPE).is_none_or(is_grpc))
     {
         return Ok(response);
     }

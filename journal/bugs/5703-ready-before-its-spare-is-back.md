@@ -21,3 +21,5 @@ Until then, History waits before it picks whom to ask, and a fetch that finds no
 **Not covered.** After a restart, a member that has never moved or taken over does not await a second node with its own key, since nothing in its folder tells of that node.
 
 **Tests.** `ready_before_spare_is_back.py`, and `a_member_that_was_away_settles_once_its_spare_is_back_or_has_had_its_time`.
+
+**Since 0.8.0.** [The three answers](../has-lacks-or-does-not-know.md) have replaced this fix, and its Rust tests. The scripts are unchanged.

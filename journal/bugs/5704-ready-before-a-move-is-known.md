@@ -15,3 +15,5 @@ Found by a model checking a record of clients' requests. 6c29d806 has it too.
 **Not covered.** Among over 128 members, reports are followed slowly. So a node that was down during a move may need more than the 3 s to learn of it.
 
 **Tests.** `ready_before_move_is_known.py`, with History and with a fetch.
+
+**Since 0.8.0.** [The three answers](../has-lacks-or-does-not-know.md) have replaced this fix, and its Rust tests. The scripts are unchanged.

@@ -1,6 +1,6 @@
 # 5705: a holder's passing read error makes peers say `not_found`
 
-Status: open
+Status: fixed
 
 Found by a model testing earlier fixes.
 
@@ -8,10 +8,8 @@ Found by a model testing earlier fixes.
 
 **Cause.** `LocalLog::chain` turns an error into an empty list of sets, which means that the log lacks them.
 
-**What is fixed.** For a lack of descriptors, the holder answers "catching up", once it has asked its spares and done its lookup.
+**Fix.** By [the three answers](../has-lacks-or-does-not-know.md), any failed read but that of a trimmed record is `Unknown`, and so is a member's answer while one of its spares does not know. The asker tries again for 5 s, and then counts the peer as unreachable. If that was its only peer, the call ends with `catching_up`.
 
-**What is left.** That did not help `how=eio`, since the log takes EIO for a bad sector, and reports it as damage. Nor does it help when a segment can't be opened, which may last for good (bug 6103), or on a spare without descriptors. We guess that such a spare counts as unreachable.
-
-**A fix left to try.** Have the log tell EIO from a wrong checksum, and answer so for the first 20 s of a run of them. A bad sector gives EIO for good, and must make no observer say `busy` for ever.
+**Cost.** A bad sector looks like a passing error. So a node whose only peer has one gets `catching_up` for that block for good, where it got `not_found`.
 
 **Tests.** `holders_read_error_says_not_found.py`, with `how=eio` and `how=files`, `unopened_segment_says_not_found.py` and `spare_without_descriptors.py`.

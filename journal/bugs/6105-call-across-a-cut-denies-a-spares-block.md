@@ -13,3 +13,5 @@ Found by two models testing earlier fixes. The fix of bug 5703 missed it.
 **Cost.** A History that is open during a spare's absence or a takeover can end with `catching_up` at its next hole, and must be called again.
 
 **Tests.** `fetch_across_a_cut_denies_spares_block.py`, `open_call_denies_spares_block.py call=history`, and `a_search_across_a_spares_absence_counts_only_if_that_has_gone_for_good`.
+
+**Since 0.8.0.** [The three answers](../has-lacks-or-does-not-know.md) have replaced this fix, and its Rust tests. The scripts are unchanged.

@@ -11,3 +11,5 @@ Found by a model testing the core. 5ace9086 says `busy`.
 **Fix.** It follows the rule of bug 6105, and otherwise says `busy`.
 
 **Tests.** `open_call_denies_spares_block.py call=fetch eager=1`.
+
+**Since 0.8.0.** [The three answers](../has-lacks-or-does-not-know.md) have replaced this fix, and its Rust tests. The scripts are unchanged.

@@ -11,3 +11,5 @@ Found by a model checking a record of clients' requests.
 **Fix.** By the rule of bug 6105, the fetch searches again after a takeover or a change of role.
 
 **Tests.** `takeover_denies_block.py`.
+
+**Since 0.8.0.** [The three answers](../has-lacks-or-does-not-know.md) have replaced this fix, and its Rust tests. The scripts are unchanged.

@@ -19,3 +19,5 @@ Found by a model checking a record of clients' requests.
 **Not covered.** A member that still hears from some other member while it misses a move notices no silence. It learns of the move from its routine greetings, one every 3 s. Among over 128 members, reports are followed slowly, as in bug 5704.
 
 **Test.** `absent_member_denies_block.py`, with a cut and a move, and with a pause and a takeover.
+
+**Since 0.8.0.** [The three answers](../has-lacks-or-does-not-know.md) have replaced this fix, and its Rust tests. The scripts are unchanged.

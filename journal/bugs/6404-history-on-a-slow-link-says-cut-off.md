@@ -1,6 +1,6 @@
 # 6404: History on a very slow link says that the node is cut off
 
-Status: open
+Status: fixed
 
 It came with the fix of [bug 6403](6403-absent-member-denies-a-block.md). A model that tested that fix found it.
 
@@ -8,6 +8,6 @@ It came with the fix of [bug 6403](6403-absent-member-denies-a-block.md). A mode
 
 **Cause, from reading.** The call's own fetches fill the link, and only whole answers count as contact. After 4 s of that, `check_contact` fails without asking a peer. A fetch spends one of its three searches on each silence.
 
-**Why it is open.** No fix was built. The fix of 6403 stays, since that bug was a wrong answer. One to try is to count received bytes as contact, and to ask a peer first if silence is the only doubt.
+**Fix.** Silence alone no longer voids a search: `silence.rs` is gone, in favour of [the three answers](../has-lacks-or-does-not-know.md). History ends with `catching_up` only if no member answers it, or if it has given up on a peer in a call during which the node had no contact.
 
-**Test.** `history_on_slow_link.py`, which shows it in only some runs.
+**Test.** `history_on_slow_link.py`, which showed it in only some runs.

@@ -129,7 +129,7 @@ impl Node {
                 fill.fetch().filter(|it| !self.searched_for.contains(&it.0))
             {
                 let found = self.parents.get(&slot).map(|&parent| block(slot, parent));
-                fill.on_fetch(found.ok_or(Refusal::NotFound(String::new()).into()), now);
+                fill.on_fetch(found.ok_or(Refusal::NotFound(Default::default()).into()), now);
             } else if call.is_some() && now < self.cut_off_until {
                 fill.on_history(Err(Refusal::CatchingUp(String::new()).into()), now);
                 call = None;
@@ -388,7 +388,7 @@ fn a_late_block_is_fetched_afresh_if_a_search_from_before_its_late_fails() {
     fill.on_batch(EventBatch { events: vec![late], cursor: "2".into(), log_changed: false });
     let now = Duration::from_secs(10);
     assert_eq!(fill.poll(now).unwrap().events, []);
-    fill.on_fetch(Err(Refusal::NotFound(String::new()).into()), now);
+    fill.on_fetch(Err(Refusal::NotFound(Default::default()).into()), now);
     assert_eq!((fill.poll(now), fill.fetch()), (None, Some((1, root(1, 2)))));
     fill.on_fetch(Ok(block(1, 0)), now);
     assert_eq!(next_story(&mut fill), ["range 1.1", "block 1"]);
@@ -734,7 +734,7 @@ fn lacking_after_return(parents: &BTreeMap<u64, u64>, rare: &[u64], resumes: boo
         let is_away = |slot: u64| now < returns_at && rare.contains(&slot);
         if let Some((slot, _)) = fill.fetch() {
             let found = Some(block(slot, parents[&slot])).filter(|_| !is_away(slot));
-            fill.on_fetch(found.ok_or(Refusal::NotFound(String::new()).into()), now);
+            fill.on_fetch(found.ok_or(Refusal::NotFound(Default::default()).into()), now);
         }
         if call.as_ref() != fill.history_request() {
             call = fill.history_request().cloned();

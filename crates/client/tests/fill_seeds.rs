@@ -297,8 +297,11 @@ impl Process {
         self.history.take_if(|(slots, _)| self.fill.history().as_ref() != Some(slots));
         if let Some((slot, id)) = self.fill.fetch().filter(|_| rng.random_bool(0.5)) {
             let found = Some((slot, id[8])).filter(|it| way == Way::Open && chain.has(*it, now));
-            let error =
-                if way == Way::Down { failure() } else { Refusal::NotFound(String::new()).into() };
+            let error = if way == Way::Down {
+                failure()
+            } else {
+                Refusal::NotFound(Default::default()).into()
+            };
             self.fill.on_fetch(found.map(|it| chain.fetched(it)).ok_or(error), now);
         } else if let Some(slots) = self.fill.history() {
             let (first_slot, last_slot) = slots.clone().into_inner();

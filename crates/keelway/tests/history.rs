@@ -243,6 +243,7 @@ async fn history_along_a_chain_gives_only_a_blocks_ancestors_newest_first() {
     assert_blocks(blocks, 61..=70);
     let named = serde_json::json!({
         "event": "gap", "first_slot": 10, "last_slot": 60, "id": id(60), "reason": "not_found",
+        "unreachable_peers": 0,
     });
     assert_eq!((code, gap), (1, &named));
     let (code, lines) = along("10 20", 80);

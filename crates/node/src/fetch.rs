@@ -1,24 +1,19 @@
 //! Whole blocks by slot and id.
 
-use std::iter::once;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
+use keelway_api::proto::NotFound;
 use keelway_api::{FetchedBlock, Refusal, Turn, WaitingBlock, proto};
 use keelway_fragment::Root;
 use keelway_ledger::LedgerError;
 use keelway_pool::{Queue, run};
 use keelway_transfer::draft::{Draft, Drafts, Found, Parts, Unfound};
-use keelway_transfer::{FIRST_PATIENCE, Plan, Report, Scope};
+use keelway_transfer::{Plan, Report, Scope};
 
 use crate::NodeHandle;
 use crate::core::Core;
-
-/// How many peers are called to see whether the node is cut off. Its partners come first.
-const CONTACT_PEERS: usize = 32;
-/// A search is repeated if a spare was away, and one on a bad link must not keep that up for ever.
-const MOST_SEARCHES: usize = 3;
 
 /// What the node's fetches start from.
 pub fn drafts(core: &Core) -> Drafts {
@@ -29,13 +24,13 @@ pub fn drafts(core: &Core) -> Drafts {
 #[derive(Clone, Copy)]
 pub struct Wanted {
     block: proto::BlockName,
-    if_gone: fn(String) -> Refusal,
+    if_gone: fn(NotFound) -> Refusal,
 }
 
 impl Wanted {
     /// For a call that has more to give, and so must be made again.
     pub fn among_others(block: proto::BlockName) -> Self {
-        Self { block, if_gone: Refusal::Busy }
+        Self { block, if_gone: |it| Refusal::Busy(it.why) }
     }
 }
 
@@ -54,64 +49,32 @@ pub async fn find(
 pub async fn find_anywhere(
     node: &NodeHandle,
     wanted: Wanted,
-    mut begun: Option<Arc<Draft>>,
+    begun: Option<Arc<Draft>>,
     turn: &Turn,
 ) -> Result<WaitingBlock, Refusal> {
-    let slot = wanted.block.0;
-    let is_scheduled = || node.core.schedule().leader(slot).is_some();
-    for _ in 0..MOST_SEARCHES {
-        // A member that is met during the search may not be asked.
-        let is_alone = node.cluster.may_have_unmet_members();
-        let (mark, mut report) = (node.cluster.settled_mark(), Report::default());
-        match find_within(node, wanted, Plan::ANYWHERE, begun.take(), turn, &mut report).await {
-            Err(Refusal::NotFound(_)) if is_alone && is_scheduled() => return Err(alone()),
-            Err(Refusal::NotFound(_)) if is_cut_off(node, slot, &report).await? => {
-                return Err(cut_off());
-            }
-            Err(Refusal::NotFound(_))
-                if !node.cluster.has_stayed_settled(mark) && is_scheduled() =>
-            {
-                node.cluster.settle().await.then_some(()).ok_or_else(cut_off)?;
-            }
-            found => return found,
-        }
+    let mut report = Report::default();
+    match find_within(node, wanted, Plan::ANYWHERE, begun, turn, &mut report).await {
+        Err(Refusal::NotFound(_)) if report.is_cut_off => Err(cut_off(node)),
+        found => found,
     }
-    Err(Refusal::Busy("a spare kept coming and going during the search".into()))
 }
 
-/// Whether a search that found nothing reached no peer, or reaches none now that it is over.
-async fn is_cut_off(node: &NodeHandle, slot: u64, report: &Report) -> Result<bool, Refusal> {
-    let peers = node.cluster.peers_to_ask();
-    if peers.is_empty() || !report.has_asked {
-        return Ok(false);
-    } else if !report.is_answered || is_cut_off_with_primary(node) {
-        return Ok(true);
-    }
-    for peer in peers.into_iter().take(CONTACT_PEERS).filter(|_| !report.stalled.is_empty()) {
-        let slots = once(slot..slot.saturating_add(1)).collect();
-        if node.cluster.list_blocks(peer, slots, FIRST_PATIENCE).await.map_err(cannot_ask)?.is_ok()
-        {
-            return Ok(false);
-        }
-    }
-    Ok(!report.stalled.is_empty())
-}
-
-/// A spare asks only its primary, which answers from its own log even while it is cut off or behind.
-pub fn is_cut_off_with_primary(node: &NodeHandle) -> bool {
-    let is_lagging = node.core.readiness.lock().lag.is_some();
-    is_lagging && node.cluster.is_spare()
+fn not_found(what: &str, unreachable_peers: u32) -> NotFound {
+    let why = match unreachable_peers {
+        0 => what.into(),
+        1 => format!("{what}, but 1 peer was unreachable and may have it"),
+        count => format!("{what}, but {count} peers were unreachable and may have it"),
+    };
+    NotFound { why, unreachable_peers }
 }
 
 /// The refusal for what only a peer could tell, while none answers.
-pub fn cut_off() -> Refusal {
-    Refusal::CatchingUp("cut off: the log lacks what was asked for, and no peer answers".into())
-}
-
-/// The same, for a first node that has met no other member.
-pub fn alone() -> Refusal {
-    let why = "cut off: the log lacks what was asked for, and no other member has joined or called";
-    Refusal::CatchingUp(why.into())
+pub fn cut_off(node: &NodeHandle) -> Refusal {
+    let why = match node.cluster.may_have_unmet_members() {
+        true => "no other member has joined or called",
+        false => "no peer gives a usable answer",
+    };
+    Refusal::CatchingUp(format!("cut off: the log lacks what was asked for, and {why}"))
 }
 
 /// The refusal for a request that this node could not send.
@@ -166,9 +129,10 @@ pub async fn find_within(
             Unfound::Missing if leader.is_none() => Refusal::NotFound(format!(
                 "slot {slot} is unscheduled: the log has no checked copy of that block, and none can be \
                  checked without the leader's key. Add that epoch's schedule, and run `keelway reload`"
-            )),
+            ).into()),
             Unfound::Missing | Unfound::Again(_) => {
-                Refusal::NotFound(format!("no block of slot {slot} with that id was found"))
+                let what = format!("no block of slot {slot} with that id was found");
+ Refusal::NotFound(not_found(&what, report.unreachable))
             }
             Unfound::DamagedLog(error) => unreadable(error),
             Unfound::Unwritable(error) => {
@@ -188,7 +152,7 @@ async fn next_piece(
     wanted: Wanted,
     (node, mut parts): Reading,
 ) -> Result<Option<(Bytes, Reading)>, Refusal> {
-    let (mark, mut report) = (node.cluster.settled_mark(), Report::default());
+    let mut report = Report::default();
     loop {
         // After the last piece, the file is closed on the pool too, since freeing a large one takes time.
         let Some((part, rest)) = run(Queue::Host, || Some((parts.next()?, parts))).await else {
@@ -208,12 +172,13 @@ async fn next_piece(
             Err(Unfound::Missing) => {
                 let why =
                     "the block had no room within `log-limit`, and nobody gave it a second time";
-                let is_gone = !report.is_unfinished
-                    && !node.cluster.may_have_unmet_members()
-                    && !is_cut_off(&node, wanted.block.0, &report).await?
-                    && node.cluster.has_stayed_settled(mark);
-                let refuse = if is_gone { wanted.if_gone } else { Refusal::Busy };
-                return Err(refuse(why.into()));
+                // A peer gave it a moment ago, so one that is unreachable now is likely to have it.
+                let is_gone = !report.is_unfinished && report.unreachable == 0;
+                return Err(if is_gone {
+                    (wanted.if_gone)(why.into())
+                } else {
+                    Refusal::Busy(why.into())
+                });
             }
         }
     }

@@ -63,7 +63,8 @@ pub async fn log_ancestor(
     let (leader, drafts) = (*node.core.schedule().leader(slot)?, fetch::drafts(&node.core));
     let draft = run(Queue::Host, move || Arc::new(drafts.for_log((slot, id), leader))).await;
     let fetch = node.cluster.fetch(draft.clone(), Plan::ANYWHERE);
-    let is_vain = |report: &Report| report.is_answered && draft.wanted().is_some();
+    let is_vain =
+        |report: &Report| report.is_answered && !report.is_cut_off && draft.wanted().is_some();
     node.core.vain_searches.run((slot, id), fetch, is_vain).await;
     if draft.wanted().is_some() {
         return None;

@@ -12,14 +12,16 @@ use std::time::Duration;
 use keelway_api::proto::MOST_RUNS_AGAIN;
 use keelway_api::{HistoryItem, Refusal, Turn, WaitingBlock, proto};
 use keelway_fragment::{PublicKey, Root};
-use keelway_peers::net::SettledMark;
+use keelway_peers::net::Directory;
 use keelway_pool::Queue;
 use keelway_sequencer::FarLink;
 use keelway_stream::Cursor;
 use keelway_transfer::history::{self, BlockName, Fetched, Listing, Sources, Step};
+use keelway_transfer::verdict::{ASK_AGAIN_PAUSE, ASK_AGAIN_TIME};
 use keelway_transfer::{Limit, Miss, Plan, Report};
 use keelway_types::SlotSet;
 use parking_lot::Mutex;
+use tokio::time::Instant;
 
 use self::chain::Chain;
 use self::proofs::Proofs;
@@ -30,7 +32,7 @@ use crate::{NodeHandle, fetch};
 pub struct History(Kind);
 
 enum Kind {
-    /// A plain history asks the nodes that are known as it begins, so it first lets the node settle.
+    /// A plain history asks the nodes that are known as it begins, so it first awaits spares.
     Unbegun(NodeHandle, Box<dyn Fn() -> Plain + Send + Sync>),
     Plain(Box<Plain>),
     Chain(Box<Chain>),
@@ -45,6 +47,8 @@ struct Plain {
     missing: Option<(RangeInclusive<u64>, Option<Root>)>,
     /// The call asks about slot `u64::MAX`, which no `Range` holds. The chain never passes it, so it is a gap.
     owes_last_of_all: bool,
+    /// The spares that the call could not ask.
+    absent_spares: u32,
 }
 
 impl History {
@@ -85,11 +89,19 @@ impl History {
                 false => history::History::again(store, &runs),
             };
             let owes_last_of_all = last_slot == u64::MAX && again.is_empty();
-            Plain { node: node.clone(), steps, proofs, missing: None, owes_last_of_all }
+            let absent_spares = node.cluster.directory().map_or(0, Directory::absent_spares);
+            Plain {
+                node: node.clone(),
+                steps,
+                proofs,
+                missing: None,
+                owes_last_of_all,
+                absent_spares,
+            }
         };
-        Ok(Self(match handle.cluster.is_settled() {
-            true => Kind::Plain(begin().into()),
-            false => Kind::Unbegun(handle, Box::new(begin)),
+        Ok(Self(match awaits_spares(&handle) {
+            true => Kind::Unbegun(handle, Box::new(begin)),
+            false => Kind::Plain(begin().into()),
         }))
     }
 
@@ -110,7 +122,7 @@ impl History {
         loop {
             match &mut self.0 {
                 Kind::Unbegun(node, begin) => {
-                    node.cluster.settle().await;
+                    await_spares(node).await;
                     self.0 = Kind::Plain(begin().into());
                 }
                 Kind::Plain(plain) => return plain.next().await,
@@ -134,7 +146,7 @@ impl Plain {
         let (slots, id) = match step? {
             Some(Step::Block(mut given)) => {
                 // Not at its fetch: a block may be let go while its parents are fetched, and be fetched again.
-                given.conflict = self.proofs.fetch(&self.node, given.block.slot).await;
+                given.conflict = self.proofs.fetch(&self.node, given.block.slot).await?;
                 return Ok(Some(HistoryItem::Block(given)));
             }
             Some(Step::Missing { slots, id: None })
@@ -172,7 +184,20 @@ impl Plain {
             false => "unscheduled",
         };
         let id = id.map(|id| id.to_vec().into()).unwrap_or_default();
-        proto::HistoryGap { first_slot, last_slot, id, reason: reason.into() }
+        let unreachable_peers = self.steps.unreachable().saturating_add(self.absent_spares);
+        proto::HistoryGap { first_slot, last_slot, id, reason: reason.into(), unreachable_peers }
+    }
+}
+
+fn awaits_spares(node: &NodeHandle) -> bool {
+    node.cluster.directory().is_some_and(Directory::awaits_spares)
+}
+
+/// On a bad link one wait may run into the next, so this has a limit.
+async fn await_spares(node: &NodeHandle) {
+    let began = Instant::now();
+    while awaits_spares(node) && began.elapsed() < ASK_AGAIN_TIME {
+        tokio::time::sleep(ASK_AGAIN_PAUSE).await;
     }
 }
 
@@ -187,22 +212,24 @@ struct LogAndPeers {
     turn: Turn,
     ahead: Mutex<BTreeMap<BlockName, Ahead>>,
     proofs: Arc<Proofs>,
-    /// A history asks the peers that were known at its start.
+    began_at: Instant,
+    /// A history asks the nodes that it could call at its start.
     began_alone: bool,
-    settled_mark: Option<SettledMark>,
+    began_as_spare: bool,
+    relatives: Vec<PublicKey>,
 }
 
 impl LogAndPeers {
     fn new(node: NodeHandle, turn: Turn) -> Self {
-        let (began_alone, settled_mark) =
-            (node.cluster.may_have_unmet_members(), node.cluster.settled_mark());
         Self {
+            began_at: Instant::now(),
+            began_alone: node.cluster.may_have_unmet_members(),
+            began_as_spare: node.cluster.is_spare(),
+            relatives: node.cluster.relatives(),
             node,
             turn,
             ahead: Mutex::default(),
             proofs: Arc::default(),
-            began_alone,
-            settled_mark,
         }
     }
 }
@@ -216,7 +243,7 @@ impl Sources for LogAndPeers {
     }
 
     fn relatives(&self) -> Vec<PublicKey> {
-        self.node.cluster.relatives()
+        self.relatives.clone()
     }
 
     fn now(&self) -> Duration {
@@ -236,18 +263,28 @@ impl Sources for LogAndPeers {
         SlotSet::from_runs(SlotSet::from_runs(self.node.core.schedule().runs()).holes(0..u64::MAX))
     }
 
-    async fn settle(&self) {
-        self.node.cluster.settle().await;
+    async fn await_spares(&self) {
+        await_spares(&self.node).await;
     }
 
     fn cut_off(&self) -> Refusal {
-        if self.began_alone { fetch::alone() } else { fetch::cut_off() }
+        fetch::cut_off(&self.node)
+    }
+
+    fn has_been_cut_off(&self) -> bool {
+        let since = Some(self.began_at.elapsed());
+        self.node.cluster.directory().is_some_and(|it| it.in_contact_for() < since)
     }
 
     fn has_no_word_of_cluster(&self) -> bool {
+        let (cluster, is_lagging) =
+            (&self.node.cluster, self.node.core.readiness.lock().lag.is_some());
+        // A spare asks only its primary, which lists its own log even while it is behind.
         self.began_alone
-            || !self.node.cluster.has_stayed_settled(self.settled_mark)
-            || fetch::is_cut_off_with_primary(&self.node)
+            || cluster.is_spare() && is_lagging
+            || cluster.is_spare() != self.began_as_spare
+            || cluster.relatives().iter().any(|it| !self.relatives.contains(it))
+            || awaits_spares(&self.node)
     }
 
     fn is_overloaded(&self) -> bool {
@@ -344,11 +381,7 @@ impl Sources for LogAndPeers {
                 let parent = (waiting.block.parent_slot, parent_id);
                 Ok(Fetched::Block(waiting, parent))
             }
-            Err(Refusal::NotFound(_))
-                if needs_answer && report.has_asked && !report.is_answered =>
-            {
-                Err(fetch::cut_off())
-            }
+            Err(Refusal::NotFound(_)) if needs_answer && report.is_cut_off => Err(self.cut_off()),
             Err(Refusal::NotFound(_)) => Ok(Fetched::Missing),
             Err(Refusal::DamagedLog(error)) => {
                 tracing::warn!(%error, slot, "a block can't be read, and no peer made up for it");

@@ -6,6 +6,29 @@ use tonic::{Code, Status};
 const NAME_TRAILER: &str = "keelway-error";
 const OLDEST_SEQ_TRAILER: &str = "keelway-oldest-seq";
 const OLDEST_SLOT_TRAILER: &str = "keelway-oldest-slot";
+const UNREACHABLE_TRAILER: &str = "keelway-unreachable-peers";
+
+/// Why a block was not found.
+#[derive(Clone, Debug, Default, PartialEq, Eq, thiserror::Error)]
+#[error("{why}")]
+pub struct NotFound {
+    /// A whole message for people.
+    pub why: String,
+    /// How many peers gave no usable answer, and so may have the block.
+    pub unreachable_peers: u32,
+}
+
+impl From<String> for NotFound {
+    fn from(why: String) -> Self {
+        Self { why, unreachable_peers: 0 }
+    }
+}
+
+impl From<&str> for NotFound {
+    fn from(why: &str) -> Self {
+        why.to_owned().into()
+    }
+}
 
 /// Why a node refused a call or ended a stream. Each text is a whole message for people.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -40,9 +63,9 @@ pub enum Refusal {
     /// The cursor is not one that a node gave out.
     #[error("{0}")]
     BadCursor(String),
-    /// Neither the log nor any peer has that block.
+    /// Neither the log nor any peer that answered has that block.
     #[error("{0}")]
-    NotFound(String),
+    NotFound(NotFound),
     /// The request, or a file that it made the node read, is wrong. Nothing changed.
     #[error("{0}")]
     Invalid(String),
@@ -120,7 +143,10 @@ impl Refusal {
             "other_chain" => Self::OtherChain(text),
             "damaged_log" => Self::DamagedLog(text),
             "bad_cursor" => Self::BadCursor(text),
-            "not_found" => Self::NotFound(text),
+            "not_found" => {
+                let count = trailer(UNREACHABLE_TRAILER).and_then(|it| it.parse().ok());
+                Self::NotFound(NotFound { why: text, unreachable_peers: count.unwrap_or(0) })
+            }
             "not_stored" => Self::NotStored(text),
             "partly_taken" => Self::PartlyTaken(text),
             "already_begun" => Self::AlreadyBegun(text),
@@ -138,6 +164,9 @@ impl From<Refusal> for Status {
         let mut status = Self::new(code, refusal.to_string());
         let trailers = status.metadata_mut();
         trailers.insert(NAME_TRAILER, tonic::metadata::MetadataValue::from_static(name));
+        if let Refusal::NotFound(NotFound { unreachable_peers, .. }) = refusal {
+            trailers.insert(UNREACHABLE_TRAILER, unreachable_peers.into());
+        }
         if let Refusal::TooOld { oldest_seq, oldest_slot } = refusal {
             trailers.insert(OLDEST_SEQ_TRAILER, oldest_seq.into());
             trailers.insert(OLDEST_SLOT_TRAILER, oldest_slot.into());
@@ -158,7 +187,6 @@ mod tests {
             Refusal::OtherChain,
             Refusal::DamagedLog,
             Refusal::BadCursor,
-            Refusal::NotFound,
             Refusal::Invalid,
             Refusal::NotStored,
             Refusal::PartlyTaken,
@@ -167,7 +195,11 @@ mod tests {
             Refusal::BadToken,
             Refusal::Forbidden,
         ];
-        let others = [Refusal::Stopping, Refusal::TooOld { oldest_seq: 5, oldest_slot: u64::MAX }];
+        let others = [
+            Refusal::NotFound(NotFound { why: "why".into(), unreachable_peers: 2 }),
+            Refusal::Stopping,
+            Refusal::TooOld { oldest_seq: 5, oldest_slot: u64::MAX },
+        ];
         for refusal in with_text.map(|make| make("why".into())).into_iter().chain(others) {
             assert_eq!(Refusal::from_status(&refusal.clone().into()), Some(refusal));
         }

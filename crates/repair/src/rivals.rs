@@ -92,7 +92,7 @@ fn judge(
     };
     proof.kind().abandons().then_some(())?;
     // This can read a window's records, so it comes only after the evidence.
-    let known = log.proofs(slot);
+    let known = log.proofs(slot).unwrap_or_default();
     Some(known.iter().all(|it| it.kind == ConflictKind::ParentRoot as u8).then_some(proof))
 }
 

@@ -11,7 +11,7 @@ use keelway_peers::{
     Answer, Holding, MAX_ANSWER_RANGES, MAX_POLL_SLOTS, MAX_REPLY_FRAGMENTS, Proof, Request, Upload,
 };
 
-/// A node's durable records. What is trimmed or damaged is left out.
+/// A node's durable records. What is trimmed is left out.
 pub trait Store {
     /// The slots among `slots` of which something is held, in order. Must not wait for the disk.
     fn holdings(&self, slots: Range<u64>) -> Vec<(u64, Holding)>;
@@ -28,10 +28,10 @@ pub trait Store {
     /// The sets behind [`Holding::ranges`] that meet `indices`, in order.
     fn sets(&self, slot: u64, indices: Range<u32>) -> Vec<WholeSet>;
     /// The set of any version with this root and those before it, last first, until they cover
-    /// `indices` indices. `None` if the log can't be read just now.
+    /// `indices` indices. `None` if the first can't be read.
     fn chain(&self, slot: u64, root: &Root, indices: u32) -> Option<Vec<WholeSet>>;
-    /// The slot's proofs, one of each kind.
-    fn proofs(&self, slot: u64) -> Vec<Proof>;
+    /// The slot's proofs, one of each kind. `None` if they can't be read.
+    fn proofs(&self, slot: u64) -> Option<Vec<Proof>>;
     /// The [`Answer::FarLinks`] for parents from this slot on.
     fn far_links(&self, _first_slot: u64) -> Answer {
         Answer::FarLinks(Vec::new())
@@ -69,12 +69,12 @@ pub fn answer(request: &Request, store: &(impl Store + ?Sized)) -> Answer {
         }
         Request::FarLinks { first_slot } => store.far_links(*first_slot),
         Request::Proofs { slot, kinds } => {
-            let mut proofs = store.proofs(*slot);
+            let Some(mut proofs) = store.proofs(*slot) else { return Answer::Unknown };
             proofs.retain(|proof| kinds >> proof.kind & 1 == 1);
             Answer::Proofs(proofs)
         }
         Request::Chain { slot, root, indices } => {
-            let Some(sets) = store.chain(*slot, root, *indices) else { return Answer::CatchingUp };
+            let Some(sets) = store.chain(*slot, root, *indices) else { return Answer::Unknown };
             Answer::Chain(sets.iter().map(WholeSet::image).collect())
         }
         Request::TakeProof(_) => Answer::Taken,

@@ -1,4 +1,4 @@
-//! Answers to polls.
+//! Answers to polls, and to requests that the log fails.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -10,7 +10,7 @@ use keelway_repair::serve::{Store, answer};
 const HOSTILE_SLOTS: u64 = 50;
 const HOLES: u32 = 4096;
 
-/// The lowest slots are full of holes. The others are whole blocks.
+/// The lowest slots are full of holes. The others are whole blocks. No set or proof can be read.
 struct Log;
 
 impl Store for Log {
@@ -36,11 +36,19 @@ impl Store for Log {
     }
 
     fn chain(&self, _: u64, _: &Root, _: u32) -> Option<Vec<WholeSet>> {
-        Some(Vec::new())
+        None
     }
 
-    fn proofs(&self, _: u64) -> Vec<Proof> {
-        Vec::new()
+    fn proofs(&self, _: u64) -> Option<Vec<Proof>> {
+        None
+    }
+}
+
+#[test]
+fn a_log_that_cannot_be_read_does_not_know() {
+    let sets = Request::Chain { slot: 1, root: [1; 32], indices: 32 };
+    for request in [sets, Request::Proofs { slot: 1, kinds: 1 }] {
+        assert_eq!(answer(&request, &Log), Answer::Unknown);
     }
 }
 

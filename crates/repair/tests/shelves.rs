@@ -126,7 +126,7 @@ fn every_late_proof_of_the_log_is_served_and_offered() {
         for slot in SLOTS.step_by(499) {
             let listed = log.blocks(std::slice::from_ref(&(slot..slot + 1)));
             assert!(matches!(listed, Answer::Blocks { held, .. } if held[0].1.is_conflicted()));
-            assert!(log.proofs(slot).iter().any(|proof| proof.kind == kind as u8));
+            assert!(log.proofs(slot).unwrap().iter().any(|proof| proof.kind == kind as u8));
         }
         log.refresh();
         let offered = BTreeSet::from_iter((0..10_000).filter_map(|draw| log.late_proof(draw)));

@@ -108,6 +108,8 @@ pub enum Miss {
     Unreached,
     /// Its machine took the connection, so it is up, and may answer if it is given time. It may be catching up.
     Busy,
+    /// It was refused or unreached, or does not know, but has not had its [time](verdict::ASK_AGAIN_TIME) yet.
+    Unknown,
 }
 
 /// What one answer was worth.
@@ -136,10 +138,29 @@ pub struct Report {
     pub has_asked: bool,
     /// A peer answered, with sets or without.
     pub is_answered: bool,
+    /// Nobody who speaks for the cluster answered. See [`Verdict::CutOff`](verdict::Verdict::CutOff).
+    pub is_cut_off: bool,
+    /// How many peers may have the block, though they did not give it.
+    pub unreachable: u32,
+    /// Those that kept refusing the connection, or saying that they don't know.
+    pub unknown: Vec<PublicKey>,
     /// It ended before each peer had been asked, so it does not show that they lack the block.
     pub is_unfinished: bool,
     /// How long this node was paused meanwhile, for which no peer is to blame.
     pub paused: Duration,
+}
+
+impl Report {
+    /// Adds what the peers did in an `earlier` transfer of the same block.
+    pub fn follow(&mut self, earlier: Self) {
+        let is_news = |it: &PublicKey| !self.givers.contains(it) && !self.stalled.contains(it);
+        self.stalled.extend(Vec::from_iter(earlier.stalled.into_iter().filter(is_news)));
+        self.givers.extend(earlier.givers);
+        self.answered_after.extend(earlier.answered_after);
+        self.has_asked |= earlier.has_asked;
+        self.is_answered |= earlier.is_answered;
+        self.paused += earlier.paused;
+    }
 }
 
 /// All transfers of one node.

@@ -111,7 +111,7 @@ impl Waits {
         self.0.retain(|_, it| now < it.until + MEMORY);
         let wait = self.0.entry(peer).or_insert(Wait { length: Duration::ZERO, until: asked_at });
         let from = wait.until.max(asked_at.saturating_sub(2 * ASK_AGAIN_PAUSE));
-        *wait = Wait { length: wait.length + now.saturating_sub(from), until: now };
+        *wait = Wait { length: wait.length + now.saturating_sub(from), until: wait.until.max(now) };
     }
 
     /// What the peer's lack of an answer counts as. `in_contact_for` is how long the node has been hearing

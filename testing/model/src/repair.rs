@@ -145,8 +145,8 @@ impl Store for Log<'_> {
         Some(Vec::new())
     }
 
-    fn proofs(&self, _: u64) -> Vec<Proof> {
-        Vec::new()
+    fn proofs(&self, _: u64) -> Option<Vec<Proof>> {
+        Some(Vec::new())
     }
 }
 

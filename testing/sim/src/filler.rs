@@ -108,7 +108,8 @@ impl Filler {
             return Ok(false);
         };
         self.fetch = None;
-        self.fill.on_fetch(found.ok_or_else(|| Refusal::NotFound(String::new()).into()), at.now);
+        self.fill
+            .on_fetch(found.ok_or_else(|| Refusal::NotFound(Default::default()).into()), at.now);
         Ok(true)
     }
 

@@ -283,8 +283,12 @@ impl Member {
                     self.comparisons.start(peer, slots);
                 }
                 Action::RelayProofs { slot, kinds, peers } => {
-                    for proof in
-                        self.log.proofs(slot).into_iter().filter(|one| kinds >> one.kind & 1 == 1)
+                    for proof in self
+                        .log
+                        .proofs(slot)
+                        .into_iter()
+                        .flatten()
+                        .filter(|one| kinds >> one.kind & 1 == 1)
                     {
                         let call = Call { id: 0, request: Request::TakeProof(proof) };
                         peers.iter().try_for_each(|&peer| self.call(peer, call.clone(), at))?;

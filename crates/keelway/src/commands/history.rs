@@ -80,7 +80,7 @@ fn file_name(FetchedBlock { block, .. }: &FetchedBlock, is_further_version: bool
 }
 
 fn describe_gap(
-    HistoryGap { first_slot, last_slot, id, reason }: HistoryGap,
+    HistoryGap { first_slot, last_slot, id, reason, unreachable_peers }: HistoryGap,
     is_along_chain: bool,
     json: bool,
 ) -> String {
@@ -88,6 +88,7 @@ fn describe_gap(
     if json {
         let line = serde_json::json!({
             "event": "gap", "first_slot": first_slot, "last_slot": last_slot, "id": id, "reason": reason,
+            "unreachable_peers": unreachable_peers,
         });
         return line.to_string();
     }
@@ -96,9 +97,23 @@ fn describe_gap(
             "the node's schedule lacks their leaders, so it can't check a peer's blocks"
         }
         "damaged_log" => "the log is damaged there, and no peer made up for it",
+        _ if unreachable_peers > 0 && is_along_chain => {
+            "the chain can't be followed past a block that no peer gave"
+        }
+        _ if unreachable_peers > 0 => {
+            "neither the log nor a peer that answered has a block of them"
+        }
         _ if is_along_chain => "the chain can't be followed past a block that nobody has",
         _ => "neither the log nor a peer has a block of them",
     };
     let parent = id.map(|id| format!("; the block of slot {last_slot} has the id {id}"));
-    format!("gap        slots {first_slot} to {last_slot}: {why}{}", parent.unwrap_or_default())
+    let unreachable = match unreachable_peers {
+        0 => String::new(),
+        1 => "; 1 peer was unreachable".into(),
+        count => format!("; {count} peers were unreachable"),
+    };
+    format!(
+        "gap        slots {first_slot} to {last_slot}: {why}{unreachable}{}",
+        parent.unwrap_or_default()
+    )
 }

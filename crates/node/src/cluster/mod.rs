@@ -23,7 +23,7 @@ use keelway_api::proto::{MemberStatus, NodeStatus};
 use keelway_fragment::{PublicKey, Signer, peek_key};
 use keelway_intake::Origin;
 use keelway_observers::net::Observing;
-use keelway_peers::net::{Placement, Role, SettledMark};
+use keelway_peers::net::{Directory, Placement, Role};
 use keelway_peers::{Counters, Delegation, Peer};
 use keelway_relay::{Relay, Routes};
 use keelway_transfer::draft::Draft;
@@ -265,29 +265,9 @@ impl Cluster {
         self.peering().is_some_and(|it| it.directory.may_have_unmet_members())
     }
 
-    /// Whether a search that begins now would ask every spare and member that can be reached.
-    pub fn is_settled(&self) -> bool {
-        self.member.as_ref().is_none_or(|it| it.directory.is_settled())
-    }
-
-    /// What a search notes as it begins, for [`Self::has_stayed_settled`].
-    pub fn settled_mark(&self) -> Option<SettledMark> {
-        self.member.as_ref()?.directory.settled_mark()
-    }
-
-    /// Whether a search that began at `mark` could ask every spare and member that can be reached.
-    pub fn has_stayed_settled(&self, mark: Option<SettledMark>) -> bool {
-        let Some(member) = &self.member else { return true };
-        mark.is_some_and(|mark| member.directory.has_stayed_settled(mark))
-    }
-
-    /// Waits some seconds at most until the node is settled, and returns whether it is.
-    pub async fn settle(&self) -> bool {
-        if let Some(peering) = self.peering().filter(|it| it.directory.is_settling()) {
-            let directory = peering.directory.clone();
-            peering.run(|_| async move { directory.settle().await }).await;
-        }
-        self.is_settled()
+    /// What the node knows of its peers and spares, unless it stands alone.
+    pub fn directory(&self) -> Option<&Directory> {
+        self.peering().map(|it| &*it.directory)
     }
 
     /// The other nodes of this member, such as its spares.

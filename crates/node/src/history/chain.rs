@@ -56,15 +56,16 @@ impl Chain {
                 continue;
             }
             let found = match id {
-                NO_ID => Err(Refusal::NotFound(String::new())),
+                NO_ID => Err(Refusal::NotFound(Default::default())),
                 _ => self.fetch(block).await,
             };
-            let reason = match found {
+            let (reason, unreachable_peers) = match found {
                 Ok(mut found) => {
                     let parent_id = proto::block_id(&found.block.parent_id)?;
                     if is_wanted {
                         _ = self.sources.list_log(slot..slot.saturating_add(1)).await;
-                        found.conflict = self.sources.proofs.fetch(&self.sources.node, slot).await;
+                        found.conflict =
+                            self.sources.proofs.fetch(&self.sources.node, slot).await?;
                     }
                     self.go_on(slot, (found.block.parent_slot, parent_id)).await?;
                     match is_wanted {
@@ -72,15 +73,23 @@ impl Chain {
                         false => continue,
                     }
                 }
-                Err(Refusal::DamagedLog(_)) => "damaged_log",
-                Err(Refusal::NotFound(_)) if self.sources.leader(slot).is_none() => "unscheduled",
-                Err(Refusal::NotFound(_)) => "not_found",
+                Err(Refusal::DamagedLog(_)) => ("damaged_log", 0),
+                Err(Refusal::NotFound(_)) if self.sources.leader(slot).is_none() => {
+                    ("unscheduled", 0)
+                }
+                Err(Refusal::NotFound(it)) => ("not_found", it.unreachable_peers),
                 Err(refusal) => return Err(refusal),
             };
             self.next = None;
             let (first_slot, last_slot) = (*self.slots.start(), slot.min(*self.slots.end()));
             let id = if is_wanted && id != NO_ID { id.to_vec().into() } else { Default::default() };
-            let gap = proto::HistoryGap { first_slot, last_slot, id, reason: reason.into() };
+            let gap = proto::HistoryGap {
+                first_slot,
+                last_slot,
+                id,
+                reason: reason.into(),
+                unreachable_peers,
+            };
             return Ok(Some(HistoryItem::Gap(gap)));
         }
         Ok(None)

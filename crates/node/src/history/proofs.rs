@@ -3,14 +3,15 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use keelway_api::proto;
+use keelway_api::{Refusal, proto};
 use keelway_fragment::PublicKey;
+use keelway_ledger::LedgerError;
 use keelway_pool::{Queue, run};
 use keelway_transfer::history::Listing;
 use keelway_types::{CheckedProof, ConflictKind};
 use parking_lot::Mutex;
 
-use crate::NodeHandle;
+use crate::{NodeHandle, fetch};
 
 /// A peer that has failed to give this many proofs in a row is asked for no more in the call.
 const MOST_FAILURES: u32 = 3;
@@ -41,16 +42,25 @@ impl Proofs {
     }
 
     /// The first proof of the slot that a source gives, if possible one that ends the slot. Each slot's is given once.
-    pub async fn fetch(&self, node: &NodeHandle, slot: u64) -> Option<proto::Conflict> {
+    /// It fails if the log has one that it can't read just now, and no peer makes up for that.
+    pub async fn fetch(
+        &self,
+        node: &NodeHandle,
+        slot: u64,
+    ) -> Result<Option<proto::Conflict>, Refusal> {
         let mut sources = {
             let mut claims = self.claims.lock();
             *claims = claims.split_off(&slot.saturating_sub(SLOTS_KEPT_BEHIND));
-            Vec::from_iter(claims.remove(&slot)?)
+            Vec::from_iter(claims.remove(&slot).unwrap_or_default())
         };
         sources.sort_by_key(|(_, kind)| !kind.abandons());
+        let mut unread = None;
         for (source, kind) in sources {
             let proof = match source {
-                None => read_logged(node, slot, kind).await,
+                None => read_logged(node, slot, kind).await.unwrap_or_else(|error| {
+                    unread = Some(error).filter(LedgerError::is_temporary);
+                    None
+                }),
                 Some(_) if self.failures.lock().get(&source) >= Some(&MOST_FAILURES) => continue,
                 Some(peer) => node.cluster.fetch_proof(peer, (slot, kind)).await,
             };
@@ -62,18 +72,30 @@ impl Proofs {
             // A fill notes only those of its stream's conflicts that end a slot, so it could repeat another.
             let (set, maybe_had) = (proof.key().index, !kind.abandons());
             let proof = proof.fragments().iter().cloned().map(Bytes::from_owner).collect();
-            return Some(proto::Conflict { slot, set, kind: kind.to_string(), proof, maybe_had });
+            return Ok(Some(proto::Conflict {
+                slot,
+                set,
+                kind: kind.to_string(),
+                proof,
+                maybe_had,
+            }));
         }
-        None
+        unread.map_or(Ok(None), |error| Err(fetch::unreadable(error)))
     }
 }
 
-async fn read_logged(node: &NodeHandle, slot: u64, kind: ConflictKind) -> Option<CheckedProof> {
+async fn read_logged(
+    node: &NodeHandle,
+    slot: u64,
+    kind: ConflictKind,
+) -> Result<Option<CheckedProof>, LedgerError> {
     let core = node.core.clone();
     let read = move || {
-        let proof = core.archive.proofs(slot).ok()?.into_iter().find(|it| it.kind == kind)?;
+        let proof = core.archive.proofs(slot)?.into_iter().find(|it| it.kind == kind);
         let version = core.settings.chain_version;
-        CheckedProof::check(kind, slot, &proof.fragments, &core.schedule(), version).ok()
+        Ok(proof.and_then(|it| {
+            CheckedProof::check(kind, slot, &it.fragments, &core.schedule(), version).ok()
+        }))
     };
     run(Queue::Host, read).await
 }

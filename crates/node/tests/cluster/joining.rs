@@ -233,6 +233,8 @@ async fn nor_do_its_spare_and_its_observer() {
     for machine in [6, 7] {
         let fetched = chain.rig.nodes[&machine].fetch_block(slot, [7; 32]).await;
         assert!(matches!(fetched, Err(Refusal::CatchingUp(_))), "node {machine}");
+        let told = chain.rig.nodes[&machine].history(slot, slot).unwrap().next().await;
+        assert!(matches!(told, Err(Refusal::CatchingUp(_))), "node {machine}");
     }
     chain.start(1, 1);
     chain.until_settled(&[0, 1]).await;

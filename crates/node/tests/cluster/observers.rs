@@ -713,26 +713,25 @@ async fn a_lookup_says_that_nobody_has_a_block_only_once_the_slow_and_the_busy_h
     let (rig, mut asked) = Rig::with_played_member(&Block::new(600, 1, 0)).await;
     rig.play_observer(3, 0).await;
     assert_eq!(rig.look_up(3, 0, [1; 32]).await, Answer::CatchingUp, "one is slow");
-    for (root, said) in [([2; 32], Answer::CatchingUp), ([3; 32], Answer::Chain(Vec::new()))] {
+    let lacking = || Answer::Chain(Vec::new());
+    for (root, said, expected) in [
+        ([2; 32], Answer::CatchingUp, lacking_with_one_unreachable()),
+        ([3; 32], lacking(), lacking()),
+    ] {
         let answer_all = async {
             loop {
                 _ = asked.recv().await.unwrap().1.send(said.clone());
             }
         };
-        let ask_until_told = async {
-            while rig.look_up(3, 0, root).await != said {
-                assert_ne!(said, Answer::CatchingUp, "one is busy");
-            }
-        };
         tokio::select! {
             () = answer_all => {}
-            told = tokio::time::timeout(PATIENCE, ask_until_told) => told.unwrap(),
+            told = rig.look_up_until_told(3, 0, root) => assert_eq!(told, expected),
         }
     }
 }
 
 #[tokio::test]
-async fn an_observer_does_not_deny_a_block_while_one_of_its_upstreams_cannot_tell() {
+async fn an_observer_says_that_a_member_beyond_one_of_its_upstreams_could_not_tell() {
     let (mut rig, mut asked) = Rig::with_played_member(&Block::new(600, 1, 0)).await;
     tokio::spawn(async move {
         while let Some((_, give)) = asked.recv().await {
@@ -744,7 +743,8 @@ async fn an_observer_does_not_deny_a_block_while_one_of_its_upstreams_cannot_tel
     until("it has both", || rig.nodes[&4].status().peer_reports.len() == 2).await;
     until("it is ready", || rig.nodes[&4].readiness().is_ok()).await;
     let unknown = rig.nodes[&4].fetch_block(600, [1; 32]).await;
-    assert!(matches!(unknown, Err(Refusal::Busy(_))), "{:?}", unknown.err());
+    let Err(Refusal::NotFound(told)) = unknown else { panic!("{:?}", unknown.err()) };
+    assert_eq!(told.unreachable_peers, 1, "{told}");
 }
 
 #[tokio::test]
@@ -771,14 +771,20 @@ async fn observers_that_all_follow_each_other_agree_that_nobody_has_a_block() {
     let is_linked = |node| rig.nodes[&node].status().observers.len() == 2;
     until("the loops are closed", || (1..4).all(is_linked)).await;
     let unknown = rig.nodes[&1].fetch_block(600, [1; 32]).await;
-    assert!(matches!(unknown, Err(Refusal::NotFound(_))), "{:?}", unknown.err());
+    let Err(Refusal::NotFound(told)) = unknown else { panic!("{:?}", unknown.err()) };
+    assert_eq!(told.unreachable_peers, 0, "{told}");
+}
+
+fn lacking_with_one_unreachable() -> Answer {
+    Answer::Chain(Vec::new()).without(1, false)
 }
 
 impl Rig {
     async fn look_up_until_told(&self, caller: usize, upstream: usize, root: [u8; 32]) -> Answer {
+        let since = Some(Instant::now());
         let ask = async {
             loop {
-                match self.look_up(caller, upstream, root).await {
+                match self.look_up_since(caller, upstream, root, since).await {
                     Answer::CatchingUp => {}
                     answer => return answer,
                 }
@@ -792,8 +798,8 @@ impl Rig {
 async fn lookups_do_not_wait_anew_for_a_member_that_is_still_silent() {
     let (rig, _silent) = Rig::with_played_member(&Block::new(600, 1, 0)).await;
     rig.play_observer(3, 0).await;
-    assert_eq!(rig.look_up_until_told(3, 0, [1; 32]).await, Answer::Chain(Vec::new()));
-    assert_eq!(rig.look_up(3, 0, [2; 32]).await, Answer::Chain(Vec::new()));
+    assert_eq!(rig.look_up_until_told(3, 0, [1; 32]).await, lacking_with_one_unreachable());
+    assert_eq!(rig.look_up(3, 0, [2; 32]).await, lacking_with_one_unreachable());
 }
 
 #[tokio::test]
@@ -935,7 +941,7 @@ async fn observers_in_a_loop_deny_nothing_without_the_word_of_a_member() {
         rig.look_up_until_told(4, 2, [2; 32])
     );
     assert!(matches!(fetched, Err(Refusal::CatchingUp(_))), "{:?}", fetched.err());
-    assert_ne!(told, Answer::Chain(Vec::new()));
+    assert!(matches!(told, Answer::Partial { is_cut_off: true, .. }), "{told:?}");
 }
 
 #[tokio::test]
@@ -947,7 +953,7 @@ async fn a_member_that_is_always_busy_does_not_keep_a_lookup_from_ending() {
         }
     });
     rig.play_observer(3, 0).await;
-    assert_eq!(rig.look_up_until_told(3, 0, [1; 32]).await, Answer::Chain(Vec::new()));
+    assert_eq!(rig.look_up_until_told(3, 0, [1; 32]).await, lacking_with_one_unreachable());
 }
 
 #[tokio::test]

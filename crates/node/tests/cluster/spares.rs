@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
-use keelway_node::{HistoryItem, Node, Refusal};
+use keelway_node::{HistoryItem, Node, Refusal, Settings};
 use keelway_peers::net::{Directory, Greeter, Membership, Protocol};
 use keelway_peers::{Answer, Call, Holding, PeerList, Reply, Request};
 use tokio::net::TcpListener;
@@ -79,6 +79,27 @@ async fn spares_get_a_version_that_their_primary_has_not_logged() {
     }
     let unknown = rig.nodes[&2].fetch_block(OLD, Block::new(OLD, 1, 2).id()).await;
     assert!(matches!(unknown, Err(Refusal::NotFound(_))));
+}
+
+#[tokio::test]
+async fn a_miss_says_how_many_members_and_spares_were_unreachable() {
+    let mut rig = Rig::new(3);
+    (0..2).for_each(|node| rig.start(node));
+    rig.settings.spares = vec![key(3).public()];
+    rig.start(2);
+    rig.start_as(3, 3, Settings { primary: Some(key(2).public()), ..rig.settings.clone() });
+    rig.until_ready().await;
+    for (stopped, expected) in [(None, 0), (Some(3), 1), (Some(1), 2)] {
+        stopped.inspect(|&node| rig.stop(node));
+        until("its lease has ended", || stopped.is_none() || rig.member(2).spares.is_empty()).await;
+        for node in [0, 2].map(|it| &rig.nodes[&it]) {
+            let fetched = node.fetch_block(OLD, [1; 32]).await;
+            let Err(Refusal::NotFound(told)) = fetched else { panic!("{:?}", fetched.err()) };
+            assert_eq!(told.unreachable_peers, expected, "{told}");
+            let item = node.history(OLD, OLD).unwrap().next().await.unwrap();
+            assert!(matches!(item, Some(HistoryItem::Gap(it)) if it.unreachable_peers == expected));
+        }
+    }
 }
 
 #[tokio::test]
@@ -159,9 +180,9 @@ async fn a_member_waits_for_a_spare_that_is_catching_up_but_not_for_ever() {
         tokio::time::sleep(Duration::from_millis(20)).await;
         let request = Request::Blocks { slots: Vec::from_iter(Some(OLD - 5..OLD + 5)) };
         calls.send(&Call { id: 0, request }).await.unwrap();
-        let Answer::Blocks { held, .. } = replies.receive().await.unwrap().0.answer else {
-            panic!("no list");
-        };
+        let (answer, unreachable) = replies.receive().await.unwrap().0.answer.into_parts();
+        let Answer::Blocks { held, .. } = answer else { panic!("no list") };
+        assert_eq!(unreachable, u32::from(held.len() == 1), "a list says whom it leaves out");
         Vec::from_iter(held.into_iter().map(|(slot, _)| slot))
     };
     assert_eq!(listed().await, [OLD - 1, OLD, OLD + 1]);
@@ -182,7 +203,7 @@ async fn a_node_that_never_gets_a_tip_stops_telling_transfers_to_wait_for_it() {
         let (mut calls, mut replies) = connection.split::<Call, Reply>();
         calls.send(&Call { id: 0, request }).await.unwrap();
         let answer = replies.receive().await.unwrap().0.answer;
-        assert!(matches!(answer, Answer::CatchingUp | Answer::Taken), "{answer:?}");
+        assert!(matches!(answer, Answer::CatchingUp | Answer::Unknown), "{answer:?}");
         answer == Answer::CatchingUp
     };
     while is_told_to_wait(Protocol::Transfer, Request::Blocks { slots: slots.clone() }).await {

@@ -113,7 +113,6 @@ impl Greeter {
     /// It checks one move, then two, and so on, and stops when one does not hold. So a liar gets at
     /// most one more call made than the news that it gave.
     pub(super) async fn follow_moves(self: Arc<Self>, mut moves: Vec<Move>) {
-        self.directory.state().note_reported_moves(&moves);
         moves.retain(|&(key, address, _)| {
             let (state, member) = (self.directory.state(), PublicKey(key));
             let members = state.membership.list.peers().len();
@@ -399,7 +398,6 @@ impl Greeter {
             if state.location(&peer).is_none() {
                 return;
             }
-            state.note_contact(&peer);
             if let Role::Member { takeover } = theirs.role {
                 state.note_takeover(peer, address, takeover);
                 let is_rival = peer == state.identity() && state.role != Role::Spare;

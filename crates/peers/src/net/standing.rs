@@ -118,7 +118,6 @@ impl Greeter {
         tokio::join!(
             rounds,
             self.recall_moves(),
-            self.ask_after_silences(),
             self.look_back(),
             self.doubt_delegate(),
             self.keep_detour(),

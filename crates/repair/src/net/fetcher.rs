@@ -1,6 +1,6 @@
 //! Runs transfers over real connections, and asks peers which blocks they have.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::future::ready;
 use std::io;
 use std::iter::once;
@@ -24,8 +24,9 @@ use parking_lot::Mutex;
 use rand::seq::SliceRandom;
 use rustix::io::Errno;
 use tokio::sync::{Semaphore, SemaphorePermit};
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until};
 
+use super::inquiry::{Inquiry, Said};
 use super::lookups::ANSWER_TIME;
 use super::{Host, Service};
 use crate::Leaders;
@@ -34,7 +35,10 @@ use keelway_peers::checked::{CheckedReply, Page};
 use keelway_peers::{Answer, Call, Reply, Request};
 use keelway_transfer::draft::Draft;
 use keelway_transfer::history::Listing;
-use keelway_transfer::{Ask, FIRST_PATIENCE, Limit, Miss, Outcome, Plan, Report, Route, Scope};
+use keelway_transfer::verdict::{ASK_AGAIN_PAUSE, ASK_AGAIN_TIME, Verdict};
+use keelway_transfer::{
+    Ask, FIRST_PATIENCE, Gain, Limit, Miss, Outcome, Plan, Report, Route, Scope,
+};
 
 /// An answer's last set may reach this far beyond the indices asked for.
 pub(super) const OVERSHOOT: usize = MAX_SHARDS as usize - 1;
@@ -96,10 +100,8 @@ struct NetRoute<'a, H> {
     draft: &'a Arc<Draft>,
     excess: Arc<Semaphore>,
     began_at: Instant,
-    /// Without spares, whose answer does not show that the node reaches the cluster.
-    answerers: Mutex<BTreeSet<PublicKey>>,
-    /// The peers whose last answer was that they can't tell yet.
-    undecided: Mutex<BTreeSet<PublicKey>>,
+    /// Each peer's last answer in this round, and the root that it was about.
+    answers: Mutex<BTreeMap<PublicKey, (Root, Said)>>,
     /// A search's turn, and the peers that it has yet to ask. After the last it mostly waits, and needs none.
     turn: Mutex<Option<(SemaphorePermit<'a>, BTreeSet<PublicKey>)>>,
 }
@@ -125,27 +127,33 @@ impl<H: Host> Route for NetRoute<'_, H> {
             excess: Some(self.excess.clone()),
         };
         self.turn.lock().take_if(|(_, unasked)| unasked.remove(&peer) && unasked.is_empty());
+        let asked_at = self.now();
         let answered = self.links.call_in_search(peer, query, Some(self.began_at)).await;
-        match &answered {
-            Ok((Answer::CatchingUp, _)) => _ = self.undecided.lock().insert(peer),
-            Ok(_) => _ = self.undecided.lock().remove(&peer),
-            Err(_) => {}
+        let before = self.answers.lock().get(&peer).filter(|it| it.0 == root).map(|it| it.1);
+        let said = match before {
+            // A request can wait behind others while the upstream's lookup goes on.
+            Some(Said::Searching) if answered.is_err() => Said::Searching,
+            Some(Said::Unknown(since, _)) => self.service.said_by(&answered, since),
+            _ => self.service.said_by(&answered, asked_at),
+        };
+        self.answers.lock().insert(peer, (root, said));
+        if answered.is_ok() {
+            self.service.parts.directory.note_contact(&peer);
         }
         match answered {
             Ok((Answer::Chain(images), _room)) => {
-                self.service.parts.directory.note_contact(&peer);
-                let is_member = self.service.list().find(&peer).is_some();
-                self.answerers.lock().extend(is_member.then_some(peer));
+                self.service.waits.lock().note_answer(&peer);
                 let draft = self.draft.clone();
                 let add = move || draft.add_images(images, root);
                 Outcome::Gain(keelway_pool::run(Queue::Host, add).await)
             }
+            Ok((Answer::Partial { is_cut_off: false, .. }, _)) => Outcome::Gain(Gain::default()),
             Ok((Answer::CatchingUp, _)) => Outcome::Busy,
             Ok(_) => Outcome::Refused,
             Err(error) if is_caused_by::<Stalled>(&error) => Outcome::Stalled,
             Err(error) if is_own_trouble(&error) => Outcome::Unsent,
             Err(error) => match miss_of(&error) {
-                Miss::Refused => Outcome::Refused,
+                Miss::Refused | Miss::Unknown => Outcome::Refused,
                 Miss::Unreached => Outcome::Interrupted,
                 Miss::Busy => Outcome::Busy,
             },
@@ -175,7 +183,7 @@ impl<H: Host> Service<H> {
     pub async fn fetch(self: Arc<Self>, draft: Arc<Draft>, plan: Plan) -> Report {
         let fetch = Fetch { draft, plan, began_at: Instant::now() };
         if fetch.plan.scope != Scope::Everyone {
-            return self.transfer(&self.links, &fetch, Vec::new(), None).await;
+            return self.inquire(&self.links, &fetch, None).await;
         }
         // A search in vain keeps its turn for seconds, so a block that is easy to find does not wait for one.
         let without_turn = async {
@@ -192,7 +200,7 @@ impl<H: Host> Service<H> {
         *self.searched_at.lock() = Instant::now();
         // An upstream answers in order, so there a search that waits does hold up the next.
         let lent = turn.take_if(|_| !self.parts.directory.is_downstream());
-        self.transfer(self.links_for_search(), &fetch, self.search_order(&fetch.draft), lent).await
+        self.inquire(self.links_for_search(), &fetch, lent).await
     }
 
     /// Fetches the whole block, if one of the peers that a search would ask first lists it.
@@ -211,7 +219,7 @@ impl<H: Host> Service<H> {
         if !answers.any(ready).await {
             return None;
         }
-        let report = self.transfer(&self.links, fetch, peers, None).await;
+        let (report, _) = self.race(&self.links, fetch, peers, None).await;
         draft.wanted().is_none().then_some(report)
     }
 
@@ -219,11 +227,11 @@ impl<H: Host> Service<H> {
     async fn try_upstreams(&self, fetch: &Fetch) -> Option<Report> {
         let (draft, links) = (&fetch.draft, self.trial_links.lock().await);
         self.until_queue_has_stood(STUCK_QUEUE).await;
-        let mut transfer = pin!(self.transfer(&links, fetch, self.search_order(draft), None));
+        let mut transfer = pin!(self.race(&links, fetch, self.search_order(draft), None));
         loop {
             let wanted = draft.wanted();
             match timeout_awake(ANSWER_TIME, &mut transfer).await {
-                Ok(report) => return draft.wanted().is_none().then_some(report),
+                Ok((report, _)) => return draft.wanted().is_none().then_some(report),
                 Err(_) if draft.wanted() == wanted => return None,
                 Err(_) => {}
             }
@@ -245,36 +253,92 @@ impl<H: Host> Service<H> {
         all
     }
 
-    async fn transfer(
+    /// Races the peers for the block, and again those that don't know, until there is a verdict.
+    async fn inquire(
+        &self,
+        links: &Links,
+        fetch @ Fetch { draft, plan, .. }: &Fetch,
+        mut turn: Option<SemaphorePermit<'_>>,
+    ) -> Report {
+        let is_everyone = plan.scope == Scope::Everyone;
+        let peers = || match &plan.scope {
+            Scope::Everyone => self.search_order(draft),
+            Scope::Holders(holders) => holders.clone(),
+        };
+        let (mut inquiry, mut report) = (Inquiry::new(self, peers()), Report::default());
+        loop {
+            let wanted = draft.wanted();
+            let (mut round, mut answers) =
+                self.race(links, fetch, inquiry.asked(), turn.take()).await;
+            if plan.limit == Limit::Listed
+                && round.is_out_of_time
+                && draft.wanted().is_some()
+                && let [giver, _, ..] = draft.givers()[..]
+            {
+                // Racing holders send the same sets, so this node's own link may be what was too slow.
+                let earlier = round;
+                (round, answers) = self.race(links, fetch, vec![giver], None).await;
+                round.follow(earlier);
+            }
+            round.follow(report);
+            report = round;
+            let Some(root) = draft.wanted() else {
+                return Report { is_unfinished: false, ..report };
+            };
+            if Some(root) != wanted {
+                inquiry.start_over();
+            }
+            for peer in inquiry.asked() {
+                let answer = answers.get(&peer).filter(|it| it.0 == root);
+                inquiry.note(peer, answer.map(|it| it.1));
+            }
+            let may_repeat = match plan.limit {
+                Limit::Needed => true,
+                Limit::Listed | Limit::Doubted => !report.is_out_of_time,
+                Limit::Background | Limit::Small | Limit::Within(_) => false,
+            };
+            // Such a node has only its upstreams' word, which they may still be looking up.
+            report.is_unfinished |= is_everyone && inquiry.has_heard(Said::Searching);
+            let verdict = inquiry.end_round(&peers(), is_everyone);
+            if verdict.is_none() && may_repeat && !report.is_unfinished {
+                inquiry.pause().await;
+                continue;
+            }
+            let mut unknown = inquiry.unknown();
+            report.unreachable = match verdict {
+                Some(Verdict::Missing { unreachable }) => unreachable,
+                _ => unknown.len().max(1) as u32,
+            };
+            unknown.retain(|it| may_repeat && !report.stalled.contains(it));
+            report.is_unfinished |= verdict == Some(Verdict::AskAgain);
+            return Report { is_cut_off: verdict == Some(Verdict::CutOff), unknown, ..report };
+        }
+    }
+
+    /// One round. Also gives each peer's last answer, and the root that it was about.
+    async fn race(
         &self,
         links: &Links,
         Fetch { draft, plan, began_at }: &Fetch,
-        everyone: Vec<PublicKey>,
+        peers: Vec<PublicKey>,
         turn: Option<SemaphorePermit<'_>>,
-    ) -> Report {
+    ) -> (Report, BTreeMap<PublicKey, (Root, Said)>) {
         let route = NetRoute {
             service: self,
             links,
             draft,
             excess: Arc::new(Semaphore::new(image_bytes(EXCESS_INDICES))),
             began_at: *began_at,
-            answerers: Mutex::default(),
-            undecided: Mutex::default(),
-            turn: Mutex::new(turn.map(|it| (it, everyone.iter().copied().collect()))),
+            answers: Mutex::default(),
+            turn: Mutex::new(turn.map(|it| (it, peers.iter().copied().collect()))),
         };
-        // Such a node has only its upstreams' word, which they may still be looking up.
-        let needs_each_word = plan.scope == Scope::Everyone && self.parts.directory.is_downstream();
-        let directory = &self.parts.directory;
-        let is_nearest = |peer: &PublicKey| directory.is_towards_members(peer);
-        let were_nearest = Vec::from_iter(everyone.iter().copied().filter(is_nearest));
-        let mut report = self.transfers.run(&route, plan.clone(), || everyone).await;
-        report.is_unfinished |=
-            needs_each_word && draft.wanted().is_some() && !route.undecided.lock().is_empty();
+        let scope = match plan.scope {
+            Scope::Everyone => Scope::Everyone,
+            Scope::Holders(_) => Scope::Holders(peers.clone()),
+        };
+        let report = self.transfers.run(&route, Plan { scope, limit: plan.limit }, || peers).await;
         draft.note_givers(report.givers.iter().copied());
-        // Any other upstream may have had nobody to ask but this node.
-        let is_answered = !directory.is_orphaned()
-            && route.answerers.lock().iter().any(|it| is_nearest(it) || were_nearest.contains(it));
-        Report { is_answered, ..report }
+        (report, route.answers.into_inner())
     }
 
     /// Makes a call for the images of so many data indices, and checks them away from live work.
@@ -300,10 +364,11 @@ impl<H: Host> Service<H> {
         patience: Duration,
     ) -> io::Result<Result<Vec<FarLink>, Miss>> {
         let request = Request::FarLinks { first_slot };
-        match self.ask(peer, request, LARGEST_FAR_LINKS_BYTES, patience).await {
-            Ok(Ok(Answer::FarLinks(links))) => Ok(Ok(links)),
-            other => Ok(other?.and(Err(Miss::Refused))),
-        }
+        let answer = self.ask(peer, request, LARGEST_FAR_LINKS_BYTES, patience).await?;
+        Ok(answer.and_then(|it| match it.into_parts().0 {
+            Answer::FarLinks(links) => Ok(links),
+            _ => Err(Miss::Refused),
+        }))
     }
 
     /// The peer's proof of this kind of conflict, if it gives one.
@@ -313,7 +378,15 @@ impl<H: Host> Service<H> {
         (slot, kind): (u64, ConflictKind),
     ) -> Option<CheckedProof> {
         let request = Request::Proofs { slot, kinds: 1 << kind as u8 };
-        let answer = self.links.call_briefly(peer, request, LARGEST_ANSWER_BYTES).await?;
+        let began = self.now();
+        let answer = loop {
+            let answer =
+                self.links.call_briefly(peer, request.clone(), LARGEST_ANSWER_BYTES).await?;
+            if answer != Answer::Unknown || self.now() >= began + ASK_AGAIN_TIME {
+                break answer;
+            }
+            sleep(ASK_AGAIN_PAUSE).await;
+        };
         let (Answer::Proofs(proofs), chain) = (answer, self.parts.host.chain()) else {
             return None;
         };
@@ -350,7 +423,9 @@ impl<H: Host> Service<H> {
             let given = self.transfers.given_by(&peer);
             match timeout_awake(SHORT_ANSWER_TIME + patience, &mut call).await {
                 Ok(Ok((Answer::CatchingUp, _))) => break Miss::Busy,
+                Ok(Ok((Answer::Unknown, _))) => break Miss::Refused,
                 Ok(Ok((answer, _))) => {
+                    self.waits.lock().note_answer(&peer);
                     self.parts.directory.note_contact(&peer);
                     self.transfers.note_answer(peer, began.elapsed(), self.now());
                     return Ok(Ok(answer));
@@ -366,10 +441,14 @@ impl<H: Host> Service<H> {
                 }
             }
         };
-        if miss != Miss::Refused {
-            sleep_until(began + patience / BACK_OFF_PART).await;
-        }
-        Ok(Err(miss))
+        let is_final = miss == Miss::Busy || self.gives_up_on(peer, began - self.started);
+        let pause = match miss {
+            Miss::Refused if is_final => Duration::ZERO,
+            Miss::Refused => ASK_AGAIN_PAUSE,
+            _ => patience / BACK_OFF_PART,
+        };
+        sleep_until(began + pause).await;
+        Ok(Err(if is_final { miss } else { Miss::Unknown }))
     }
 
     /// See [`Transfers::is_overloaded`](keelway_transfer::Transfers::is_overloaded).

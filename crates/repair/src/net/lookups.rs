@@ -4,8 +4,7 @@
 //! nobody else. So the node asks its own peers. The asker checks that like any answer.
 //!
 //! A lookup is a task of its own, which may outlast many requests. Until it ends, they are told to ask again.
-//! A denial needs a chain of answers from a member, each given after the asker's search began. So an older
-//! lookup in vain is checked again.
+//! No denial is cached: one counts only for the searches that began before its lookup did.
 
 use std::collections::{HashMap, HashSet};
 use std::pin::pin;
@@ -23,14 +22,15 @@ use keelway_pool::Queue;
 use keelway_signature::PublicKey;
 use keelway_transfer::fetch::proven_sets;
 use keelway_transfer::links::{Links, Query, Room};
+use keelway_transfer::verdict::Verdict;
 use keelway_transfer::{FIRST_PATIENCE, Miss};
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, watch};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
-use super::fetcher::{OVERSHOOT, image_bytes, is_own_trouble, is_silence, miss_of};
-use super::server::DO_NOT_WAIT;
+use super::fetcher::{OVERSHOOT, image_bytes, is_silence, miss_of};
+use super::inquiry::{Inquiry, Said};
 use super::{Host, Service};
 use crate::Leaders;
 
@@ -46,14 +46,10 @@ const FROM_LOG_ONLY: u32 = 2;
 const WATCH_TRIES: usize = 12;
 /// A peer whose machine is up, but which gives no answer, is asked once more after this.
 const RETRY_AFTER: Duration = Duration::from_millis(500);
-/// A member that is still busy this long after the others have answered counts as unreachable.
-const BUSY_TIME: Duration = Duration::from_secs(40);
 /// An outcome that has been given stands this long from its end, for others that have been told to ask again.
 const KEPT_FOR: Duration = Duration::from_secs(1);
 /// An asker's next request can wait behind those of its other searches. After this long it has given up.
 const ASKS_WITHIN: Duration = Duration::from_secs(15);
-/// One request can wait for two quicker rechecks: the one that it finds running, and its own.
-const SLOW_RECHECK: Duration = Duration::from_millis(1500);
 /// The sets of so many lookups are kept.
 const MOST_FOUND: usize = 8;
 /// Turns are given in order, and one asker has only two in the queue. So askers alternate.
@@ -88,41 +84,23 @@ struct Lookup {
     asker: PublicKey,
     askers_turns: Arc<Semaphore>,
     asked_at: Instant,
-    /// Since when each asker has been waiting for a denial. It stands in for a search's age that is not told.
-    waiting: HashMap<PublicKey, Instant>,
     outcome: Awaited,
 }
 
 type Awaited = watch::Receiver<Option<Arc<Outcome>>>;
 
-/// The members that stayed busy for [`BUSY_TIME`]. A recheck does not wait for one that says so again.
-#[derive(Clone)]
-struct Overdue {
-    peers: HashSet<PublicKey>,
-    holds_until: Instant,
-}
-
 struct Outcome {
-    began_at: Instant,
-    /// No member gave its answer before this. `None` if upstreams were not told what is too old.
-    fresh_from: Option<Instant>,
+    /// No member gave its answer before this.
+    fresh_from: Instant,
     ended_at: Instant,
-    is_recheck: bool,
-    overdue: Overdue,
-    verdict: Verdict,
+    ending: Ending,
     was_given: AtomicBool,
 }
 
-enum Verdict {
+enum Ending {
     Found(Found),
-    /// All who could be reached have said so.
-    Lacking,
-    /// The same, but for these, which can't tell yet.
-    Busy(Vec<PublicKey>),
-    /// No peer on the way to the members could be reached.
-    CutOff,
-    /// None can tell yet, or this node could not ask them all.
-    Unsure,
+    /// No peer gave the sets.
+    Vain(Verdict),
 }
 
 struct Found {
@@ -139,20 +117,10 @@ struct Question {
     subject: Subject,
     leader: Option<PublicKey>,
     indices: u32,
-    /// When the asker's search began. Older releases don't tell.
-    sought_since: Option<Instant>,
-    /// Some peer has already said that it lacks them, so this node is not cut off.
+    /// When the asker's search began.
+    sought_since: Instant,
+    /// It replaces a lookup whose denial was too old.
     is_repeat: bool,
-}
-
-/// One pass over all peers.
-struct Round {
-    turns: Turns,
-    /// The upstreams that may depend on this node. They can give sets, but don't speak for the members.
-    sideways: HashSet<PublicKey>,
-    /// Only a recheck has this.
-    earlier: Option<Overdue>,
-    overdue: Mutex<HashSet<PublicKey>>,
 }
 
 /// One lookup's turns.
@@ -176,33 +144,10 @@ impl Turns {
 }
 
 impl Outcome {
-    /// Whether it denies the sets on answers that are too old for a request that `came_at` this time.
-    fn is_stale(&self, question: Question, came_at: Instant, waits_since: Instant) -> bool {
-        if !matches!(self.verdict, Verdict::Lacking | Verdict::CutOff) {
-            return false;
-        } else if question.sought_since.is_some() {
-            return self.fresh_from < question.sought_since;
-        }
-        // No request lasts as long as a slow recheck, so there an asker's requests count as one.
-        let spans_requests = self.is_recheck
-            && self.ended_at >= self.began_at + SLOW_RECHECK
-            && came_at < self.ended_at + KEPT_FOR;
-        self.began_at < if spans_requests { waits_since } else { came_at }
-    }
-}
-
-impl Round {
-    fn end(self, began_at: Instant, fresh_from: Option<Instant>, verdict: Verdict) -> Outcome {
-        if !matches!(verdict, Verdict::Found(_)) {
-            self.turns.held.lock().detach_all();
-        }
-        let (ended_at, is_recheck) = (Instant::now(), self.earlier.is_some());
-        let overdue = self.earlier.unwrap_or_else(|| Overdue {
-            peers: self.overdue.into_inner(),
-            holds_until: ended_at + ASKS_WITHIN,
-        });
-        let was_given = false.into();
-        Outcome { began_at, fresh_from, ended_at, is_recheck, overdue, verdict, was_given }
+    /// Whether it denies the sets on answers that are older than the asker's search.
+    fn is_stale(&self, question: Question) -> bool {
+        matches!(self.ending, Ending::Vain(it) if it != Verdict::AskAgain)
+            && self.fresh_from < question.sought_since
     }
 }
 
@@ -210,7 +155,7 @@ impl Lookup {
     /// Who gave its sets, and when.
     fn given(&self) -> Option<(Instant, PublicKey)> {
         match self.outcome.borrow().as_deref()? {
-            Outcome { ended_at, verdict: Verdict::Found(it), .. } => Some((*ended_at, it.giver)),
+            Outcome { ended_at, ending: Ending::Found(it), .. } => Some((*ended_at, it.giver)),
             _ => None,
         }
     }
@@ -218,7 +163,7 @@ impl Lookup {
     fn stands(&self) -> bool {
         self.outcome.borrow().as_deref().is_none_or(|it| {
             let is_owed = !it.was_given.load(Relaxed) && self.asked_at.elapsed() < ASKS_WITHIN;
-            matches!(it.verdict, Verdict::Found(_) | Verdict::Lacking | Verdict::CutOff)
+            !matches!(it.ending, Ending::Vain(Verdict::AskAgain))
                 && (is_owed || it.ended_at.elapsed() < KEPT_FOR)
         })
     }
@@ -279,70 +224,63 @@ impl<H: Host> Service<H> {
         sought_since: Option<Instant>,
     ) -> Answer {
         let leader = self.parts.host.chain().leader(slot);
-        let mut peers = [self.relatives(), self.peers_to_ask(leader)].concat();
+        let mut peers = self.peers_to_look_at(leader, None);
         let without = peers.extract_if(.., |it| *it == asker).next();
-        if indices == FROM_LOG_ONLY {
-            return Answer::Chain(Vec::new());
+        let lacking = Answer::Chain(Vec::new());
+        // An observer whose only upstream asks has its own log to speak for, and no more.
+        if indices == FROM_LOG_ONLY || peers.is_empty() && self.parts.directory.is_downstream() {
+            return lacking.without(0, indices != FROM_LOG_ONLY);
         }
-        if peers.is_empty() {
-            let is_cut_off = self.parts.directory.is_downstream();
-            return if is_cut_off { DO_NOT_WAIT } else { Answer::Chain(Vec::new()) };
-        }
-        let subject = Subject { slot, root, without };
+        let came_at = Instant::now();
         let question = Question {
-            subject,
+            subject: Subject { slot, root, without },
             leader,
             indices: indices.clamp(FROM_LOG_ONLY + 1, MOST_INDICES),
-            sought_since,
+            sought_since: sought_since.unwrap_or(came_at),
             is_repeat: false,
         };
-        let came_at = Instant::now();
-        while let Some((mut awaited, waits_since)) =
-            self.join_lookup(asker, came_at, question, &peers)
-        {
+        while let Some(mut awaited) = self.join_lookup(asker, question) {
             _ = timeout_at(came_at + ANSWER_TIME, awaited.wait_for(Option::is_some)).await;
             let Some(outcome) = awaited.borrow().clone() else { break };
-            if outcome.is_stale(question, came_at, waits_since) {
+            if outcome.is_stale(question) {
                 continue;
             }
             outcome.was_given.store(true, Relaxed);
-            self.lookups.all.lock().entry(subject).and_modify(|it| _ = it.waiting.remove(&asker));
-            match &outcome.verdict {
-                Verdict::Found(found) if found.images.is_empty() => return DO_NOT_WAIT,
-                Verdict::Found(found) => return Answer::Chain(found.first_sets(indices)),
-                Verdict::Lacking => return Answer::Chain(Vec::new()),
-                Verdict::CutOff => return DO_NOT_WAIT,
-                Verdict::Busy(_) | Verdict::Unsure => break,
-            }
+            return match outcome.ending {
+                Ending::Found(ref found) if !found.images.is_empty() => {
+                    Answer::Chain(found.first_sets(indices))
+                }
+                Ending::Vain(Verdict::Missing { unreachable }) => {
+                    lacking.without(unreachable, false)
+                }
+                Ending::Found(_) | Ending::Vain(Verdict::CutOff) => lacking.without(1, true),
+                Ending::Vain(_) => break,
+            };
         }
         Answer::CatchingUp
     }
 
-    /// Begins or rechecks it, unless it runs or stands. Also gives since when the asker waits for it.
-    /// `None` if the asker has too many.
-    fn join_lookup(
-        self: &Arc<Self>,
-        asker: PublicKey,
-        came_at: Instant,
-        question: Question,
-        peers: &[PublicKey],
-    ) -> Option<(Awaited, Instant)> {
+    fn peers_to_look_at(
+        &self,
+        leader: Option<PublicKey>,
+        without: Option<PublicKey>,
+    ) -> Vec<PublicKey> {
+        let all = [self.relatives(), self.peers_to_ask(leader)].concat();
+        all.into_iter().filter(|it| Some(*it) != without).collect()
+    }
+
+    /// Begins it, unless it runs or stands. `None` if the asker has too many.
+    fn join_lookup(self: &Arc<Self>, asker: PublicKey, mut question: Question) -> Option<Awaited> {
         self.lookups.forget_old();
         let mut all = self.lookups.all.lock();
         if let Some(lookup) = all.get_mut(&question.subject) {
             lookup.asked_at = Instant::now();
-            let waits_since = came_at.min(*lookup.waiting.entry(asker).or_insert(came_at));
-            let outcome = lookup.outcome.borrow().clone();
-            let Some(stale) = outcome.filter(|it| it.is_stale(question, came_at, waits_since))
-            else {
-                return Some((lookup.outcome.clone(), waits_since));
-            };
-            if came_at < stale.overdue.holds_until {
-                let (turns, earlier) = (lookup.askers_turns.clone(), stale.overdue.clone());
-                lookup.outcome = self.begin_round(question, None, peers, turns, Some(earlier));
-                return Some((lookup.outcome.clone(), waits_since));
+            question.is_repeat =
+                lookup.outcome.borrow().as_ref().is_some_and(|it| it.is_stale(question));
+            if question.is_repeat {
+                lookup.outcome = self.begin_lookup(question, None, lookup.askers_turns.clone());
             }
-            all.remove(&question.subject);
+            return Some(lookup.outcome.clone());
         }
         let mut askers = all.values().filter(|it| it.asker == asker);
         if askers.clone().filter(|it| it.given().is_none()).count() >= MOST_PER_ASKER {
@@ -353,74 +291,62 @@ impl<H: Host> Service<H> {
         let of_slot = all.iter().filter(|(key, _)| key.slot == question.subject.slot);
         let giver = of_slot.filter_map(|(_, it)| it.given()).max().map(|it| it.1);
         let giver = giver.filter(|it| Some(*it) != question.subject.without);
-        let outcome = self.begin_round(question, giver, peers, askers_turns.clone(), None);
-        let lookup = Lookup {
-            asker,
-            askers_turns,
-            asked_at: Instant::now(),
-            waiting: HashMap::from([(asker, came_at)]),
-            outcome: outcome.clone(),
-        };
+        let outcome = self.begin_lookup(question, giver, askers_turns.clone());
+        let lookup =
+            Lookup { asker, askers_turns, asked_at: Instant::now(), outcome: outcome.clone() };
         all.insert(question.subject, lookup);
-        Some((outcome, came_at))
+        Some(outcome)
     }
 
-    fn begin_round(
+    fn begin_lookup(
         self: &Arc<Self>,
         question: Question,
         giver: Option<PublicKey>,
-        peers: &[PublicKey],
         askers: Arc<Semaphore>,
-        earlier: Option<Overdue>,
     ) -> Awaited {
         let ((tell, outcome), service) = (watch::channel(None), self.clone());
         let turns = Turns { askers, shared: self.lookups.turns.clone(), held: Mutex::default() };
-        let is_sideways = |it: &PublicKey| !self.parts.directory.is_towards_members(it);
-        let sideways = peers.iter().copied().filter(is_sideways).collect();
-        let round = Round { turns, sideways, earlier, overdue: Mutex::default() };
-        let (began_at, peers) = (Instant::now(), peers.to_vec());
-        // An upstream may answer from a lookup that is older than this round.
+        // An upstream may answer from a lookup that is older than this one.
         let is_downstream = self.parts.directory.is_downstream();
-        let fresh_from = if is_downstream { question.sought_since } else { Some(began_at) };
-        let mark = self.parts.directory.settled_mark();
+        let fresh_from = if is_downstream { question.sought_since } else { Instant::now() };
         tokio::spawn(async move {
-            let mut verdict = tokio::select! {
-                verdict = service.search(question, giver, peers, &round) => verdict,
-                () = service.lookups.until_given_up(question.subject) => Verdict::Unsure,
+            let ending = tokio::select! {
+                ending = service.search(question, giver, &turns) => ending,
+                () = service.lookups.until_given_up(question.subject) => Ending::Vain(Verdict::AskAgain),
             };
-            let has_asked_all =
-                mark.is_some_and(|it| service.parts.directory.has_stayed_settled(it));
-            if matches!(verdict, Verdict::Lacking) && !is_downstream && !has_asked_all {
-                verdict = Verdict::Unsure;
+            if matches!(ending, Ending::Vain(_)) {
+                turns.held.lock().detach_all();
             }
-            tell.send_replace(Some(Arc::new(round.end(began_at, fresh_from, verdict))));
+            let (ended_at, was_given) = (Instant::now(), false.into());
+            tell.send_replace(Some(Arc::new(Outcome { fresh_from, ended_at, ending, was_given })));
             service.lookups.forget_old();
         });
         outcome
     }
 
-    /// Asks all, and then the busy members again. An upstream is never given up, since it may be searching too.
+    /// Asks all, and again those that don't know. An upstream that is searching too is never given up.
     async fn search(
         self: &Arc<Self>,
         question: Question,
-        giver: Option<PublicKey>,
-        peers: Vec<PublicKey>,
-        round: &Round,
-    ) -> Verdict {
-        let mut verdict = self.ask_each(question, giver, peers, round).await;
-        let (again, ends_at) =
-            (Question { is_repeat: true, ..question }, Instant::now() + BUSY_TIME);
-        while !self.parts.directory.is_downstream()
-            && let Verdict::Busy(peers) = verdict
-        {
-            if Instant::now() >= ends_at {
-                round.overdue.lock().extend(peers);
-                return Verdict::Lacking;
+        mut giver: Option<PublicKey>,
+        turns: &Turns,
+    ) -> Ending {
+        let peers = || self.peers_to_look_at(question.leader, question.subject.without);
+        let mut inquiry = Inquiry::new(self, peers());
+        loop {
+            match self.ask_each(question, giver.take(), inquiry.asked(), turns).await {
+                Ok(found) => return Ending::Found(found),
+                Err(answers) => {
+                    answers.into_iter().for_each(|(peer, said)| inquiry.note(peer, Some(said)))
+                }
             }
-            sleep(RETRY_AFTER).await;
-            verdict = self.ask_each(again, None, peers, round).await;
+            if inquiry.has_heard(Said::Searching) || inquiry.has_heard(Said::Unsent) {
+                return Ending::Vain(Verdict::AskAgain);
+            } else if let Some(verdict) = inquiry.end_round(&peers(), true) {
+                return Ending::Vain(verdict);
+            }
+            inquiry.pause().await;
         }
-        verdict
     }
 
     /// A block's `giver` is asked without a turn, or each of its sets would wait for one.
@@ -429,13 +355,21 @@ impl<H: Host> Service<H> {
         question: Question,
         giver: Option<PublicKey>,
         mut peers: Vec<PublicKey>,
-        round: &Round,
-    ) -> Verdict {
-        let ask = |peer| async move { (peer, self.ask_in(round, peer, question).await) };
+        turns: &Turns,
+    ) -> Result<Found, Vec<(PublicKey, Said)>> {
+        // These upstreams may depend on this node.
+        let is_sideways = |it: &PublicKey| !self.parts.directory.is_towards_members(it);
+        let sideways = HashSet::<_>::from_iter(peers.iter().copied().filter(is_sideways));
+        let ask = |peer| {
+            // Or observers that follow each other would set off each other's lookups without end.
+            let is_log_only = question.is_repeat && sideways.contains(&peer);
+            let indices = if is_log_only { FROM_LOG_ONLY } else { question.indices };
+            async move { (peer, self.ask_for_sets(peer, Question { indices, ..question }).await) }
+        };
         let mut first = pin!(OptionFuture::from(giver.map(ask)));
         let (mut early, mut is_open) = (None, false);
         match timeout(GIVER_TIME, &mut first).await {
-            Ok(Some((_, Some(found @ Verdict::Found(_))))) => return found,
+            Ok(Some((_, Ok(found)))) => return Ok(found),
             Ok(answer) => early = answer,
             Err(_) => is_open = true,
         }
@@ -443,49 +377,30 @@ impl<H: Host> Service<H> {
         let (all, count) = (Vec::from_iter(peers.iter().copied().chain(giver)), peers.len());
         let in_turn = stream::iter(peers).enumerate().then(|(nth, peer)| async move {
             if nth % PEERS_PER_TURN == 0 {
-                round.turns.take(PEERS_PER_TURN.min(count - nth)).await;
+                turns.take(PEERS_PER_TURN.min(count - nth)).await;
             }
             peer
         });
         let others = in_turn.map(ask).buffer_unordered(PEERS_PER_TURN).boxed();
         let first = stream::once(async { if is_open { first.await } else { early } });
         let answers = stream::select(first.filter_map(std::future::ready), others);
-        self.verdict_of(round, question, all, answers).await
+        let open = all.into_iter().partition(|it| !sideways.contains(it));
+        self.collect(question, open, answers).await
     }
 
-    async fn ask_in(
+    /// Takes an answer from each peer. Waiting only for the lookups of the `awaited` ones, which are
+    /// nearer to the members, leaves no loop in which all wait.
+    async fn collect(
         self: &Arc<Self>,
-        round: &Round,
-        peer: PublicKey,
-        mut question: Question,
-    ) -> Option<Verdict> {
-        // Or observers that follow each other would set off each other's rechecks without end.
-        if round.earlier.is_some() && round.sideways.contains(&peer) {
-            question.indices = FROM_LOG_ONLY;
-        }
-        let is_overdue = round.earlier.as_ref().is_some_and(|it| it.peers.contains(&peer));
-        let verdict = self.ask_for_sets(peer, question).await;
-        verdict.filter(|it| !(is_overdue && matches!(it, Verdict::Busy(_))))
-    }
-
-    /// Takes an answer from each of the `open` peers.
-    async fn verdict_of(
-        self: &Arc<Self>,
-        round: &Round,
         question: Question,
-        open: Vec<PublicKey>,
-        answers: impl stream::Stream<Item = (PublicKey, Option<Verdict>)>,
-    ) -> Verdict {
-        let relatives = self.relatives();
-        let mut is_cut_off = !question.is_repeat && open.iter().any(|it| !relatives.contains(it));
-        // Waiting only for the lookups of peers that are nearer to the members leaves no loop in which all wait.
-        let (mut awaited, mut sideways): (HashSet<_>, HashSet<_>) =
-            open.into_iter().partition(|it| !round.sideways.contains(it));
-        let (mut answers, mut is_sure, mut busy) = (pin!(answers), true, Vec::new());
+        (mut awaited, mut sideways): (HashSet<PublicKey>, HashSet<PublicKey>),
+        answers: impl stream::Stream<Item = (PublicKey, Result<Found, Said>)>,
+    ) -> Result<Found, Vec<(PublicKey, Said)>> {
+        let (mut answers, mut all) = (pin!(answers), Vec::new());
         let from_log = Question { indices: FROM_LOG_ONLY, ..question };
         let (mut logs, mut has_asked_logs) = (FuturesUnordered::new(), false);
         while !awaited.is_empty() || !sideways.is_empty() {
-            let ((peer, verdict), is_final) = tokio::select! {
+            let ((peer, answer), is_final) = tokio::select! {
                 biased;
                 Some(answer) = answers.next() => {
                     let is_final = awaited.remove(&answer.0);
@@ -498,27 +413,16 @@ impl<H: Host> Service<H> {
                     has_asked_logs = true;
                     continue;
                 }
-                else => return Verdict::Unsure,
+                else => break,
             };
-            match verdict {
-                Some(found @ Verdict::Found(_)) => return found,
-                Some(Verdict::Lacking) => {
-                    is_cut_off &= relatives.contains(&peer) || round.sideways.contains(&peer);
-                }
-                Some(_) if !is_final => continue,
-                Some(Verdict::Busy(peers)) => busy.extend(peers),
-                Some(Verdict::Unsure) => is_sure = false,
-                Some(Verdict::CutOff) | None => {}
+            match answer {
+                Ok(found) => return Ok(found),
+                Err(Said::Searching | Said::Unsent) if !is_final => continue,
+                Err(said) => all.push((peer, said)),
             }
             sideways.remove(&peer);
         }
-        // Observers that have all lost their members still answer each other.
-        match (is_cut_off || self.parts.directory.is_orphaned(), busy.is_empty()) {
-            (false, true) if is_sure => Verdict::Lacking,
-            (false, false) if is_sure => Verdict::Busy(busy),
-            (true, true) if is_sure => Verdict::CutOff,
-            _ => Verdict::Unsure,
-        }
+        Err(all)
     }
 
     /// It waits for as long as the answer moves.
@@ -528,7 +432,7 @@ impl<H: Host> Service<H> {
         let request = Request::Chain { slot, root, indices };
         let most_bytes = image_bytes(indices as usize + OVERSHOOT);
         let query = Query { request, patience, most_bytes, excess: None };
-        links.call_in_search(peer, query, question.sought_since).await
+        links.call_in_search(peer, query, Some(question.sought_since)).await
     }
 
     async fn call_for_sets(&self, peer: PublicKey, question: Question) -> Answered {
@@ -558,13 +462,13 @@ impl<H: Host> Service<H> {
         });
     }
 
-    /// `None` if the peer is down, or stays silent.
     async fn ask_for_sets(
         self: &Arc<Self>,
         giver: PublicKey,
         question: Question,
-    ) -> Option<Verdict> {
+    ) -> Result<Found, Said> {
         let Question { subject: Subject { root, .. }, leader, .. } = question;
+        let asked_at = self.now();
         let stays_silent = async {
             sleep(SHORT_WAIT).await;
             self.lookups.silent.lock().contains(&giver)
@@ -572,17 +476,16 @@ impl<H: Host> Service<H> {
         let answered = tokio::select! {
             biased;
             answered = self.call_for_sets(giver, question) => answered,
-            true = stays_silent => return None,
+            true = stays_silent => return Err(Said::Unknown(asked_at, self.now())),
         };
-        if answered.as_ref().is_err_and(is_silence) {
+        if answered.is_ok() {
+            self.parts.directory.note_contact(&giver);
+        } else if answered.as_ref().is_err_and(is_silence) {
             self.watch(giver, question);
         }
-        let (images, _room) = match answered {
-            Ok((Answer::Chain(images), room)) => (images, room),
-            Ok((Answer::CatchingUp, _)) => return Some(Verdict::Busy(vec![giver])),
-            Err(error) if is_own_trouble(&error) => return Some(Verdict::Unsure),
-            _ => return None,
-        };
+        let said = self.said_by(&answered, asked_at);
+        let Ok((Answer::Chain(images), _room)) = answered else { return Err(said) };
+        self.waits.lock().note_answer(&giver);
         // The sets are checked here too, or one quick liar could hide every honest answer.
         let check = move || {
             let Some(leader) = leader else {
@@ -595,6 +498,6 @@ impl<H: Host> Service<H> {
             let is_good = !images.is_empty() && indices.len() == images.len();
             is_good.then_some(Found { giver, images, indices })
         };
-        Some(keelway_pool::run(Queue::Peers, check).await.map_or(Verdict::Lacking, Verdict::Found))
+        keelway_pool::run(Queue::Peers, check).await.ok_or(said)
     }
 }

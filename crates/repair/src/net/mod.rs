@@ -3,6 +3,7 @@
 mod compare;
 mod driver;
 mod fetcher;
+mod inquiry;
 mod lookups;
 mod server;
 mod spares;
@@ -15,6 +16,7 @@ use bytes::Bytes;
 use keelway_fragment::SignedSet;
 use keelway_signature::PublicKey;
 use keelway_transfer::links::Links;
+use keelway_transfer::verdict::Waits;
 use keelway_types::{CheckedProof, SlotSet};
 use parking_lot::Mutex;
 use tokio::net::TcpListener;
@@ -109,6 +111,7 @@ pub struct Service<H> {
     trial_links: tokio::sync::Mutex<Links>,
     silent_spares: spares::SilentSpares,
     lookups: lookups::Lookups,
+    waits: Mutex<Waits>,
 }
 
 impl<H: Host> Service<H> {
@@ -132,6 +135,7 @@ impl<H: Host> Service<H> {
             trial_links,
             silent_spares: spares::SilentSpares::default(),
             lookups: lookups::Lookups::default(),
+            waits: Mutex::default(),
         })
     }
 

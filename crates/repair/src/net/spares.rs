@@ -17,7 +17,6 @@ use keelway_peers::{
 };
 use keelway_signature::PublicKey;
 use keelway_stream::archive::cut_to_page;
-use keelway_transfer::Miss;
 use keelway_transfer::links::{Query, timeout_awake};
 use keelway_types::SlotSet;
 use parking_lot::Mutex;
@@ -26,9 +25,7 @@ use tokio::time::sleep;
 
 use super::fetcher::{
     EXCESS_INDICES, LARGEST_FAR_LINKS_BYTES, LARGEST_LISTING_BYTES, OVERSHOOT, image_bytes,
-    is_own_trouble, miss_of,
 };
-use super::server::DO_NOT_WAIT;
 use super::{Host, Service};
 
 /// How long a spare's answer may take. A partner waits twice as long for the member's.
@@ -51,7 +48,7 @@ pub(super) struct SilentSpares {
 
 impl<H: Host> Service<H> {
     /// The spares whose blocks this node offers to `asker`. A spare offers none, so no request goes in a circle.
-    pub(super) fn spares_for(&self, asker: &PublicKey) -> Vec<PublicKey> {
+    fn spares_for(&self, asker: &PublicKey) -> Vec<PublicKey> {
         let directory = &self.parts.directory;
         let mut spares = directory.followers();
         // Several nodes can have the member's own key.
@@ -78,24 +75,34 @@ impl<H: Host> Service<H> {
             && !self.is_primary_of(asker)
     }
 
-    /// Adds what `spares` hold to the log's `own` answer.
+    /// Adds what this node's spares hold to the log's `own` answer. Also gives how many a list leaves out.
     pub(super) async fn add_spares(
         &self,
-        spares: Vec<PublicKey>,
+        asker: &PublicKey,
         (request, is_transfer): (&Request, bool),
         mut own: Answer,
-    ) -> Answer {
-        let Some(rest) = &self.left_to_ask(request, is_transfer, &mut own) else { return own };
+    ) -> (Answer, u32) {
+        let spares = self.spares_for(asker);
+        let rest = (!spares.is_empty()).then(|| self.left_to_ask(request, is_transfer, &mut own));
+        let Some(Some(rest)) = &rest else { return (own, 0) };
         let ask = |spare| self.ask_spare(spare, rest, is_transfer);
-        let mut answers = FuturesUnordered::from_iter(spares.into_iter().map(ask));
-        while let Some(theirs) = answers.next().await {
-            match theirs {
-                Some(theirs) if rest.slot().is_none() => merge(rest, &mut own, theirs),
-                Some(theirs) if !is_empty(&theirs) => return theirs,
+        let (mut answers, mut unknown) =
+            (FuturesUnordered::from_iter(spares.into_iter().map(ask)), 0);
+        while let Some(answer) = answers.next().await {
+            match answer.into_parts() {
+                (Answer::Unknown, _) => unknown += 1,
+                (theirs, left_out) if rest.slot().is_none() => {
+                    merge(rest, &mut own, theirs);
+                    unknown += left_out.min(1);
+                }
+                (theirs, _) if !is_empty(&theirs) => return (theirs, 0),
                 _ => {}
             }
         }
-        own
+        // A list is of use without them, but an empty answer would say that none of them has it.
+        let is_denial =
+            is_transfer && matches!(request, Request::Chain { .. } | Request::Proofs { .. });
+        if is_denial && unknown > 0 { (Answer::Unknown, 0) } else { (own, unknown) }
     }
 
     /// The part of `request` that `own` leaves open. A page is shortened if that is too much for one request.
@@ -128,17 +135,12 @@ impl<H: Host> Service<H> {
 
     /// A transfer takes its answer to be final, so it waits for a silent spare until that is given up.
     /// Repair asks again by itself.
-    async fn ask_spare(
-        &self,
-        spare: PublicKey,
-        request: &Request,
-        is_transfer: bool,
-    ) -> Option<Answer> {
+    async fn ask_spare(&self, spare: PublicKey, request: &Request, is_transfer: bool) -> Answer {
         let (silent, began) = (&self.silent_spares, self.now());
         loop {
             if !silent.requests.lock().contains_key(&spare) {
                 match self.call_spare(spare, request.clone()).await {
-                    Some(Answer::CatchingUp) => {}
+                    Answer::CatchingUp => {}
                     answer => return answer,
                 }
                 silent.requests.lock().entry(spare).or_insert((self.now(), request.clone()));
@@ -146,14 +148,14 @@ impl<H: Host> Service<H> {
             }
             let since = silent.requests.lock().get(&spare).map_or(began, |it| began.min(it.0));
             if !is_transfer || self.now() >= since + GIVEN_UP_AFTER {
-                return None;
+                return Answer::Unknown;
             }
             sleep(RETRY_PAUSE).await;
         }
     }
 
-    /// "Catching up" stands for any spare that may yet answer, and `None` for one that is down.
-    async fn call_spare(&self, spare: PublicKey, request: Request) -> Option<Answer> {
+    /// "Catching up" stands for any spare that may yet answer. One that does not know may still answer other requests.
+    async fn call_spare(&self, spare: PublicKey, request: Request) -> Answer {
         let sets = |indices: u32| image_bytes(indices as usize + 2 * OVERSHOOT);
         let (most_bytes, time) = match &request {
             Request::Blocks { .. } => (LARGEST_LISTING_BYTES, ANSWER_TIME),
@@ -165,9 +167,11 @@ impl<H: Host> Service<H> {
         let excess = Some(Arc::new(Semaphore::new(image_bytes(EXCESS_INDICES))));
         let query = Query { request, patience: PATIENCE, most_bytes, excess };
         match timeout_awake(time, self.links.call(spare, query)).await {
-            Ok(Ok((answer, _room))) => Some(answer).filter(|it| *it != DO_NOT_WAIT),
-            Ok(Err(error)) if miss_of(&error) == Miss::Refused && !is_own_trouble(&error) => None,
-            _ => Some(Answer::CatchingUp),
+            // That is how a spare of protocol 3 says it.
+            Ok(Ok((Answer::Taken, _))) => Answer::Unknown,
+            Ok(Ok((answer, _room))) => answer,
+            _ if self.parts.directory.resolve(&spare).is_none() => Answer::Unknown,
+            _ => Answer::CatchingUp,
         }
     }
 
@@ -180,7 +184,7 @@ impl<H: Host> Service<H> {
                 silent.added.notified().await;
             }
             let retry = |(spare, (_, request))| async move {
-                if self.call_spare(spare, request).await != Some(Answer::CatchingUp) {
+                if self.call_spare(spare, request).await != Answer::CatchingUp {
                     silent.requests.lock().remove(&spare);
                 }
             };

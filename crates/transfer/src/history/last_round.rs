@@ -170,6 +170,8 @@ impl<S: Sources> Round<'_, S> {
                 let rest = first..slots.end;
                 let Answer { listing, took, .. } = ask(store, number, &source, vec![rest]).await?;
                 listing.map(|listing| {
+                    source.note_listing(&listing);
+                    has_failed |= listing.is_cut_off;
                     source.listed_all_below = listing.next.min(slots.end);
                     // It needs no search for empty slots here, unless a trusted source fails.
                     source.next = source.next.max(source.listed_all_below);

@@ -23,6 +23,10 @@ pub struct Listing {
     pub next: u64,
     /// Its oldest slot, if it has trimmed its log, and otherwise 0.
     pub trimmed_below: u64,
+    /// How many of the nodes that the source answers for are left out.
+    pub unreachable: u32,
+    /// The source is an upstream or a primary that has no word of the other members.
+    pub is_cut_off: bool,
 }
 
 impl Listing {
@@ -42,12 +46,13 @@ impl From<Held> for Listing {
         });
         let proofs = proofs.collect();
         let whole = slots.into_iter().filter_map(|(slot, held)| Some((slot, held.whole_id()?)));
-        Self { blocks: whole.collect(), proofs, damaged, next, trimmed_below: 0 }
+        Self { blocks: whole.collect(), proofs, damaged, next, ..Self::default() }
     }
 }
 
 impl From<Page> for Listing {
-    fn from(Page { held, blocks, listed_below, reaches_from, .. }: Page) -> Self {
+    fn from(page: Page) -> Self {
+        let Page { held, blocks, listed_below, reaches_from, unreachable, is_cut_off, .. } = page;
         let proofs = held.iter().filter(|(_, held)| held.proof_kinds != 0);
         let proofs = proofs
             .map(|(&slot, held)| {
@@ -60,6 +65,8 @@ impl From<Page> for Listing {
             damaged: BTreeSet::new(),
             next: listed_below,
             trimmed_below: reaches_from,
+            unreachable,
+            is_cut_off,
         }
     }
 }

@@ -66,8 +66,12 @@ pub trait Sources {
     fn has_no_word_of_cluster(&self) -> bool {
         false
     }
-    /// Waits some seconds at most, if that may end [`Self::has_no_word_of_cluster`].
-    fn settle(&self) -> impl Future<Output = ()> + Send {
+    /// Whether the node has been without contact to any member at some time in the call.
+    fn has_been_cut_off(&self) -> bool {
+        false
+    }
+    /// Waits some seconds at most for spares that may be about to follow this node.
+    fn await_spares(&self) -> impl Future<Output = ()> + Send {
         async {}
     }
     /// Lists the log.

@@ -19,6 +19,7 @@ use super::source::Source;
 use super::{BlockName, Listing, Sources};
 use crate::Miss;
 use crate::breadth::Breadth;
+use crate::verdict::{Verdict, Voice, Word};
 
 /// Each followed peer may be a page ahead. A node with no more peers than this follows all of them.
 const MOST_FOLLOWED: usize = 32;
@@ -46,6 +47,8 @@ pub(super) struct Search {
     /// No source is followed, and blocks of slots that have ended are of no use.
     pub is_for_holes: bool,
     pub breadth: Breadth,
+    /// The most peers that one of the call's fetches found unreachable, which may lie beyond an upstream.
+    pub unreachable_in_fetch: u32,
 }
 
 impl Search {
@@ -65,6 +68,7 @@ impl Search {
             doubts_contact: false,
             is_for_holes: false,
             breadth: Breadth::default(),
+            unreachable_in_fetch: 0,
         }
     }
 
@@ -76,6 +80,15 @@ impl Search {
     /// The numbers of the sources that pass the test.
     pub fn sources_where(&self, test: impl Fn(&Source) -> bool) -> Vec<usize> {
         (0..self.sources.len()).filter(|&number| test(&self.sources[number])).collect()
+    }
+
+    /// What the peers' answers prove, if those in `unknown` count as unreachable too.
+    pub fn verdict(&self, unknown: &[PublicKey], now: Duration) -> Verdict {
+        Verdict::of(self.sources.iter().enumerate().filter_map(|(number, source)| {
+            let voice = if number <= self.members { Voice::Member } else { Voice::Aside };
+            let is_unknown = unknown.contains(&source.peer?);
+            Some((voice, if is_unknown { Word::Unreachable } else { source.word(now) }))
+        }))
     }
 
     pub fn is_small(&self) -> bool {
@@ -205,7 +218,7 @@ impl<S: Sources> History<S> {
     /// Returns whether the answer lists a block that the caller has not been told of.
     fn take_in(&mut self, Answer { source: number, slots, listing, took }: Answer) -> bool {
         let (source, now) = (&mut self.search.sources[number], self.store.now());
-        let Listing { mut blocks, damaged, next, .. } = match listing {
+        let listing = match listing {
             Ok(listing) => listing,
             Err(miss) => {
                 source.note_miss(miss, took, self.store.is_overloaded(), now);
@@ -214,6 +227,9 @@ impl<S: Sources> History<S> {
             }
         };
         source.note_answer();
+        source.note_listing(&listing);
+        self.search.doubts_contact |= listing.is_cut_off;
+        let Listing { mut blocks, damaged, next, .. } = listing;
         source.next = next.min(slots.end);
         if !source.has_skipped && slots.start <= source.listed_all_below {
             source.listed_all_below = source.next;
@@ -242,6 +258,15 @@ impl<S: Sources> History<S> {
         holders.extend((!holders.contains(&holder)).then_some(holder));
     }
 
+    /// How many peers may have blocks of the slots that the call has named as missing so far.
+    pub fn unreachable(&self) -> u32 {
+        let listers = match self.search.verdict(&[], self.store.now()) {
+            Verdict::Missing { unreachable } => unreachable,
+            _ => self.search.members as u32,
+        };
+        listers.max(self.search.unreachable_in_fetch)
+    }
+
     pub(super) fn doubts_contact(&self) -> bool {
         self.search.doubts_contact || self.store.has_no_word_of_cluster()
     }
@@ -256,10 +281,15 @@ impl<S: Sources> History<S> {
         let ask_one = move |number: usize| {
             ask(store, number, &sources[number], once(slot..slot + 1).collect())
         };
+        let is_contact = |answer: Answer| answer.listing.is_ok_and(|it| !it.is_cut_off);
         let mut answers = pin!(stream::iter(peers).map(ask_one).buffer_unordered(FIRST_FOLLOWED));
         while self.search.members > 0
-            && answers.next().await.ok_or_else(|| store.cut_off())??.listing.is_err()
+            && !is_contact(answers.next().await.ok_or_else(|| store.cut_off())??)
         {}
+        // That peer may have been given up for this node's own trouble.
+        if store.has_been_cut_off() && sources.iter().any(|it| !it.is_reachable(now)) {
+            return Err(store.cut_off());
+        }
         // No peer is really asked about an unscheduled slot.
         self.search.doubts_contact &= store.leader(slot).is_none();
         // The node may have been away while it waited for that answer.
@@ -267,9 +297,7 @@ impl<S: Sources> History<S> {
     }
 
     async fn check_word(store: &S) -> Result<(), S::Error> {
-        if store.has_no_word_of_cluster() {
-            store.settle().await;
-        }
+        store.await_spares().await;
         if store.has_no_word_of_cluster() { Err(store.cut_off()) } else { Ok(()) }
     }
 }

@@ -1,15 +1,17 @@
 //! What one call of History knows of the log or of a peer.
 //!
 //! A peer's record decides only when it is asked. It is left out of an answer only while it counts
-//! as unreachable: it is down or out of reach at two tries in a row, or has given no block for
-//! [`GIVEN_UP_AFTER`]. A busy peer always gets that time.
+//! as unreachable: it is down, out of reach or unable to tell at two tries in a row and has had its time, or has
+//! given no block for [`GIVEN_UP_AFTER`]. A busy peer always gets that time.
 
 use std::time::Duration;
 
 use keelway_signature::PublicKey;
 
+use super::Listing;
 use crate::breadth::OVERLOAD_PATIENCE;
 use crate::shared::BUSY_PATIENCE;
+use crate::verdict::Word;
 use crate::{FIRST_PATIENCE, Miss};
 
 /// A peer that has cost this much time for nothing is asked only about slots that seem empty.
@@ -46,6 +48,8 @@ pub(super) struct Source {
     pub has_held_up: bool,
     /// The listed blocks that it has failed to give since it last gave one.
     pub failures: u32,
+    /// At some time in the call, it has not told all that it or its spares may hold.
+    pub has_left_out: bool,
     /// The requests that it has not answered since it last answered one.
     misses: u32,
     /// One of those showed that it is up.
@@ -68,6 +72,7 @@ impl Source {
             has_lied: false,
             has_held_up: false,
             failures: 0,
+            has_left_out: false,
             misses: 0,
             is_busy: false,
             waste: Duration::ZERO,
@@ -96,6 +101,18 @@ impl Source {
         FIRST_PATIENCE.saturating_mul(2u32.saturating_pow(self.misses)).min(most)
     }
 
+    /// What it has said of the slots that the call names as missing.
+    pub fn word(&self, now: Duration) -> Word {
+        match self.is_reachable(now) {
+            true => Word::Lacks { unreachable: (self.has_left_out || self.is_silent()).into() },
+            false => Word::Unreachable,
+        }
+    }
+
+    pub fn note_listing(&mut self, listing: &Listing) {
+        self.has_left_out |= listing.unreachable > 0 || listing.is_cut_off;
+    }
+
     pub fn note_answer(&mut self) {
         (self.misses, self.is_busy) = (0, false);
     }
@@ -105,8 +122,8 @@ impl Source {
         self.charge(waited / if is_overloaded { OVERLOAD_PATIENCE } else { 1 }, now);
         (self.is_followed, self.misses) = (false, self.misses + 1);
         // A busy machine whose queue of connections is full lets some go unanswered.
-        self.is_busy = miss == Miss::Busy || (self.is_busy && miss == Miss::Unreached);
-        if self.misses > 1 && !self.is_busy && self.is_reachable(now) {
+        self.is_busy = miss == Miss::Busy || (self.is_busy && miss != Miss::Refused);
+        if self.misses > 1 && miss != Miss::Unknown && !self.is_busy && self.is_reachable(now) {
             self.rest(now);
         }
     }
@@ -140,6 +157,6 @@ impl Source {
     fn rest(&mut self, now: Duration) {
         let times = REST_PER_WASTE << self.rests.min(16);
         self.rests_until = now + std::mem::take(&mut self.waste).max(LEAST_RESTED_WASTE) * times;
-        (self.rests, self.is_followed) = (self.rests + 1, false);
+        (self.rests, self.is_followed, self.has_left_out) = (self.rests + 1, false, true);
     }
 }

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use super::holes::{History, Linked};
 use super::{BlockName, Fetched, Sources};
+use crate::verdict::Verdict;
 use crate::{Limit, Plan, Report, Scope, VERSIONS_TIME};
 
 /// Small blocks that are fetched ahead of their turn. Each would otherwise take its own round trips.
@@ -174,6 +175,13 @@ impl<S: Sources> History<S> {
             self.search.damaged.insert(name.0);
         }
         self.search.doubts_contact = true;
+        self.search.unreachable_in_fetch = self.search.unreachable_in_fetch.max(report.unreachable);
+        // A peer can list blocks that it can't read, so a list would pass for contact.
+        if !report.unknown.is_empty()
+            && self.search.verdict(&report.unknown, now) == Verdict::CutOff
+        {
+            return Err(self.store.cut_off());
+        }
         if limit == Limit::Listed && !report.stalled.is_empty() {
             self.pace.doubts_until = now + took * DOUBT_PER_WAIT;
         }

@@ -283,52 +283,35 @@ async fn a_wiped_node_joins_beside_a_retired_one_only_as_the_first_and_if_both_k
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_member_that_was_away_settles_once_its_spare_is_back_or_has_had_its_time() {
+async fn a_member_that_was_away_awaits_its_spare_and_then_counts_it_as_absent() {
     let (mut world, spare) = (joined(&[1; 3], 3).await, (0, SPARE));
-    let spares_once_settled = async |world: &World| {
+    // Gives how many spares follow, and how many are absent. Repair's polls make the contact.
+    let spares_once_awaited = async |world: &World| {
         let (directory, began) = (world.directory(FIRST).unwrap(), tokio::time::Instant::now());
-        while !directory.is_settled() {
+        let peer = world.directory((1, LISTED)).unwrap().identity();
+        while {
+            directory.note_contact(&peer);
+            directory.awaits_spares()
+        } {
             assert!(began.elapsed() < ms(10_000));
             sleep(ms(1)).await;
         }
-        directory.followers().len()
+        (directory.followers().len(), directory.absent_spares())
     };
     world.start(spare);
     sleep(DRAIN).await;
     world.stop(FIRST);
     world.start(FIRST);
-    assert_eq!(spares_once_settled(&world).await, 1);
+    assert_eq!(spares_once_awaited(&world).await, (1, 0));
 
     cut_off(&world, &[FIRST]);
     sleep(ms(20_000)).await;
-    let directory = world.directory(FIRST).unwrap();
-    assert!(!directory.is_settled() && !directory.is_settling());
+    assert_eq!(world.directory(FIRST).unwrap().in_contact_for(), None);
     cut_off(&world, &[]);
-    assert_eq!(spares_once_settled(&world).await, 1);
+    assert_eq!(spares_once_awaited(&world).await, (1, 0));
 
     world.stop(spare);
     world.stop(FIRST);
     world.start(FIRST);
-    assert_eq!(spares_once_settled(&world).await, 0);
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_search_across_a_spares_absence_counts_only_if_that_has_gone_for_good() {
-    let (mut world, spare) = (joined(&[1; 3], 3).await, (0, SPARE));
-    world.start(spare);
-    sleep(DRAIN).await;
-    let directory = world.directory(FIRST).unwrap().clone();
-    let mark = directory.settled_mark().unwrap();
-    assert!(directory.has_stayed_settled(mark));
-    cut_off(&world, &[FIRST]);
-    sleep(ms(8000)).await;
-    assert!(!directory.has_stayed_settled(mark));
-    cut_off(&world, &[]);
-    sleep(ms(10_000)).await;
-    assert!(!directory.has_stayed_settled(mark));
-
-    let mark = directory.settled_mark().unwrap();
-    world.stop(spare);
-    sleep(ms(15_000)).await;
-    assert!(directory.has_stayed_settled(mark));
+    assert_eq!(spares_once_awaited(&world).await, (0, 1));
 }

@@ -61,7 +61,7 @@ fn holder_in_reach(world: &World, index: usize, slot: u64, asked: Duration) -> O
         world.nodes[other].has_served_since(since) && world.are_linked_since(index, other, since)
     };
     let mut sources = world.sources_of(index).into_iter().filter(is_in_reach).chain([index]);
-    sources.find(|&node| world.nodes[node].holdings.has_held(slot, asked))
+    sources.find(|&node| world.has_held(node, slot, asked))
 }
 
 fn check_denial(index: usize, slots: RangeInclusive<u64>, asked: Duration, words: &str) {
@@ -113,6 +113,8 @@ async fn history(
     }
     for slot in slots.filter(|slot| !given.contains(slot)) {
         match gaps.iter().find(|gap| (gap.first_slot..=gap.last_slot).contains(&slot)) {
+            Some(gap)
+                if gap.reason == "damaged_log" && scenario().has_failed_reads(index, asked) => {}
             Some(gap) => {
                 check_denial(index, slot..=slot, asked, &format!("names a gap: {}", gap.reason))
             }

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use keelway_node::proto::{FollowEvent, FollowKind, Inventory, Kind};
+use keelway_node::proto::{FollowEvent, FollowKind, Inventory, Kind, SubscribeRequest};
 use keelway_node::{NodeHandle, Refusal, Start};
 use keelway_testnet::CHAIN_VERSION;
 use keelway_testnet::check::{FollowRules, StreamRules};
@@ -50,13 +50,10 @@ impl Consumers {
 /// Fails the run unless the host may try the call again, and waits before it does.
 pub async fn accept_refusal(call: &str, index: usize, refusal: Refusal) {
     trace(format_args!("{call} is refused: {refusal}"));
-    let has_had_read_errors = |it: &crate::faults::Fault| {
-        it.kind == crate::faults::Kind::ReadErrors
-            && it.victims.contains(&index)
-            && it.time.start <= os::now()
-    };
+
     let is_damage = matches!(refusal, Refusal::DamagedLog(_));
-    if !(refusal.is_temporary() || is_damage && scenario().faults.iter().any(has_had_read_errors)) {
+    if !(refusal.is_temporary() || is_damage && scenario().has_failed_reads(index, Duration::ZERO))
+    {
         fail(format_args!("{call} is refused as {}: {refusal}", refusal.name()));
     }
     sleep(POLL).await;
@@ -69,12 +66,17 @@ async fn stall(index: usize) {
     }
 }
 
+/// A small log may trim what a subscriber has yet to read.
+fn request(start: Start, index: usize) -> SubscribeRequest {
+    SubscribeRequest { gap_if_too_old: scenario().small_log == Some(index), ..start.into() }
+}
+
 /// Reads the whole log, as fast as it can, so that the simulator knows what the node holds.
 pub async fn note_holdings(node: NodeHandle, index: usize) {
     let mut start = Start::Oldest;
     loop {
         let mut read = async || -> Result<(), Refusal> {
-            let mut events = node.subscribe(start.clone()).await?;
+            let mut events = node.subscribe(request(start.clone(), index)).await?;
             world().nodes[index].life().caught_up.get_or_insert(os::now());
             loop {
                 let batch = events.next_batch().await?;
@@ -136,7 +138,11 @@ fn trace_unusual(stream: &str, kind: &Kind) {
 pub async fn subscribe(node: NodeHandle, index: usize) {
     let read = async || -> Result<(), Refusal> {
         let cursor = world().nodes[index].consumers.cursor.clone();
-        let mut events = node.subscribe(cursor.map_or(Start::Oldest, Start::Cursor)).await?;
+        let mut events =
+            node.subscribe(request(cursor.map_or(Start::Oldest, Start::Cursor), index)).await?;
+        if scenario().small_log == Some(index) {
+            world().nodes[index].consumers.events.note_trim();
+        }
         loop {
             stall(index).await;
             let batch = events.next_batch().await?;

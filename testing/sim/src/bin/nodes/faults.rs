@@ -11,7 +11,7 @@ use tokio::time::sleep;
 
 use crate::disk::{Troubles, copy_folder, data_dir};
 use crate::rpc::RpcState;
-use crate::scenario::{OUTSIDE, STORM, Scenario, Source};
+use crate::scenario::{OUTSIDE, STORM, Scenario};
 use crate::world::{World, scenario, trace, world};
 use crate::{host, os};
 
@@ -84,7 +84,9 @@ pub fn draw(scenario: &Scenario, rng: &mut impl Rng) -> Vec<Fault> {
         let longest = *[1.0, 8.0, 30.0].choose(rng).expect("there are some");
         let ends = begins + Duration::from_secs_f64(rng.random_range(0.0..longest));
         let time = begins.min(STORM)..ends.min(STORM);
-        faults.push(Fault { kind, victims, time, strength: rng.random() });
+        let fault = Fault { kind, victims, time, strength: rng.random() };
+        let follow_up = (fault.stops_nodes() && rng.random()).then(|| fault.follow_up(nodes, rng));
+        faults.extend([fault].into_iter().chain(follow_up));
     }
     // A node that loses the record of a takeover needs an operator.
     if faults.iter().any(|fault| fault.kind == Kind::Takeover) {
@@ -96,12 +98,42 @@ pub fn draw(scenario: &Scenario, rng: &mut impl Rng) -> Vec<Fault> {
 }
 
 impl Fault {
-    /// Whether it has this node down now.
-    pub fn keeps_down(&self, node: usize) -> bool {
+    fn stops_nodes(&self) -> bool {
         use Kind::{CleanStop, Kill, LateStart, PowerCut, Wipe};
         matches!(self.kind, LateStart | CleanStop | Kill | PowerCut | Wipe)
-            && self.victims.contains(&node)
-            && self.time.contains(&os::now())
+    }
+
+    /// Whether it has this node down now.
+    pub fn keeps_down(&self, node: usize) -> bool {
+        self.stops_nodes() && self.victims.contains(&node) && self.time.contains(&os::now())
+    }
+
+    /// A fault that meets the victims as they start again, in their links or in all their peers.
+    fn follow_up(&self, nodes: usize, rng: &mut impl Rng) -> Self {
+        use Kind::{Cut, CutInbound, CutOutbound, Kill, Pause, ReadErrors, SlowDisk, SlowLinks};
+        let kinds = [Cut, CutInbound, CutOutbound, SlowLinks, Kill, Pause, ReadErrors, SlowDisk];
+        let begins = self.time.end.saturating_sub(Duration::from_millis(200));
+        let begins = (begins + Duration::from_millis(rng.random_range(0..400))).min(STORM);
+        Self {
+            kind: *kinds.choose(rng).expect("there are some"),
+            victims: (0..nodes).filter(|node| !self.victims.contains(node)).collect(),
+            time: begins..begins + (STORM - begins).mul_f64(rng.random()),
+            strength: rng.random(),
+        }
+    }
+
+    /// Whether it has cut these nodes off from each other ever since then.
+    pub fn has_separated(&self, a: usize, b: usize, since: Duration) -> bool {
+        let is_throughout = self.time.start <= since && os::now() < self.time.end;
+        self.kind == Kind::Cut
+            && is_throughout
+            && self.victims.contains(&a) != self.victims.contains(&b)
+    }
+
+    /// Whether it has made this node's reads fail at some time since then.
+    pub fn has_failed_reads(&self, node: usize, since: Duration) -> bool {
+        let is_meanwhile = self.time.start <= os::now() && self.time.end >= since;
+        self.kind == Kind::ReadErrors && self.victims.contains(&node) && is_meanwhile
     }
 
     /// Begins it at its time, and ends it. Nodes that are down are started by [`host::supervise`].
@@ -120,7 +152,11 @@ impl Fault {
         trace(format_args!("{:?} of {:?} ends", self.kind, self.victims));
         let world = &mut *world();
         self.switch(world, false);
-        for (node, log, holdings, copy) in old_disks {
+        for (node, log, mut holdings, copy) in old_disks {
+            // The node may have been without a block meanwhile.
+            for (slot, (seen, _)) in &mut holdings.blocks {
+                *seen = world.nodes[node].holdings.blocks.get(slot).map_or(os::now(), |it| it.0);
+            }
             wipe(world, node);
             world.nodes[node].drive.log.rollback(&log);
             world.nodes[node].holdings = holdings;
@@ -132,7 +168,8 @@ impl Fault {
         let step = |count: u32| if is_on { count + 1 } else { count - 1 };
         match self.kind {
             Kind::RpcsLag => self.change_rpcs(world, |rpc| {
-                rpc.lag_slots = if is_on { (self.strength * 100.0) as u64 } else { 0 };
+                rpc.lag_slots =
+                    if is_on { (self.strength * self.strength * 400.0) as u64 } else { 0 };
             }),
             Kind::RpcsFail => self.change_rpcs(world, |rpc| rpc.failures = step(rpc.failures)),
             Kind::RpcsHang => self.change_rpcs(world, |rpc| rpc.hangs = step(rpc.hangs)),
@@ -186,10 +223,7 @@ impl Fault {
 
     /// A clock that moves the tip stays within the window, as the guarantees ask.
     fn clock_error_ms(&self) -> i64 {
-        let most_ms = match scenario().source {
-            Source::ClockAndSchedule | Source::ClockAndEpochs => 5000.0,
-            Source::HostAndEpochs | Source::Rpcs(_) => 100_000.0,
-        };
+        let most_ms = if scenario().source.is_clock() { 5000.0 } else { 100_000.0 };
         ((self.strength * 2.0 - 1.0) * most_ms) as i64
     }
 
@@ -200,7 +234,7 @@ impl Fault {
         [inbound, outbound]: [bool; 2],
         change: impl Fn(&mut os::Link),
     ) {
-        let others = (0..world.nodes.len()).chain([OUTSIDE]);
+        let others = (0..world.nodes.len()).chain(scenario().liar()).chain([OUTSIDE]);
         for other in others.filter(|other| !self.victims.contains(other)) {
             let until = world.link_trouble.entry((node.min(other), node.max(other))).or_default();
             *until = self.time.end.max(*until);

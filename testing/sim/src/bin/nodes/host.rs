@@ -18,11 +18,13 @@ use crate::{callers, consumers, leaders, os, readiness};
 /// How often hosts and the supervisor look for something to do.
 pub const POLL: Duration = Duration::from_millis(100);
 const START_RETRY: Duration = Duration::from_secs(1);
+const ROOT_LAG: Duration = Duration::from_secs(3);
 const PEER_LIST: &str = "peers";
 
 pub fn write_peer_list() {
     let peer = |member| Peer::new(scenario().seed.identity(member).public(), address(member), 1);
-    let list = PeerList::new((0..scenario().members).map(peer).collect()).expect("it is valid");
+    let list = PeerList::new((0..scenario().members).chain(scenario().liar()).map(peer).collect())
+        .expect("it is valid");
     list.write_file(PEER_LIST.as_ref()).expect("it can be written");
 }
 
@@ -41,6 +43,7 @@ pub async fn supervise(node: usize) {
                     ended: None,
                     caught_up: None,
                     unready: Some("it is starting".into()),
+                    role: String::new(),
                     seen_seq: 0,
                     must_stop: false,
                     has_stopped: false,
@@ -77,25 +80,35 @@ fn settings(node: usize) -> Settings {
         listen: address(node),
         data_dir: data_dir(node),
         owners: Some(scenario.workers),
-        log_limit: Size::mib(if scenario.slow_follower.is_some() { 512 } else { 64 }),
+        log_limit: Size::mib(match scenario.slow_follower {
+            _ if scenario.small_log == Some(node) => 1,
+            Some(_) => 512,
+            None => 64,
+        }),
         window_behind: scenario.slots_in(scenario.window_behind) as u32,
         ..Settings::default()
     };
     if let Role::Observer { upstreams } = &scenario.roles[node] {
         let named = |&it: &usize| format!("{}@{}", key(it), address(it)).parse();
         settings.upstream = upstreams.iter().flat_map(named).collect();
-        return settings;
+        if !scenario.observers_use_clock {
+            return settings;
+        }
     }
     let slot_ms = scenario.slot_time.as_millis().to_string();
     settings.slot_ms = vec![slot_ms.parse().expect("it is valid")];
-    settings.observers =
-        scenario.roles.iter().filter(|it| matches!(it, Role::Observer { .. })).count();
+
     settings.rpc =
         scenario.rpcs().flat_map(|it| format!("http://{}", address(it)).parse()).collect();
     if settings.rpc.is_empty() {
         settings.chain_version = CHAIN_VERSION;
         settings.genesis_unix_ms = scenario.genesis_unix().as_millis() as u64;
     }
+    if !settings.upstream.is_empty() {
+        return settings;
+    }
+    settings.observers =
+        scenario.roles.iter().filter(|it| matches!(it, Role::Observer { .. })).count();
     if scenario.source == Source::HostAndEpochs {
         settings.tip = TipSource::Host;
     }
@@ -158,6 +171,9 @@ async fn serve(node: NodeHandle, index: usize) {
         tokio::spawn(tell_of_chain(node.clone()));
         tokio::spawn(leaders::lead(node.clone(), index));
     }
+    if scenario().hosts_set_roots && scenario().small_log != Some(index) {
+        tokio::spawn(set_roots(node.clone(), index));
+    }
     tokio::spawn(readiness::watch(node.clone(), index));
     tokio::spawn(consumers::note_holdings(node.clone(), index));
     tokio::spawn(consumers::subscribe(node.clone(), index));
@@ -184,6 +200,24 @@ fn take_over(node: &NodeHandle, index: usize) {
         match node.force_identity(Arc::new(scenario().seed.identity(0))) {
             Ok(_) | Err(NodeError::TakeoverNotStored { .. }) => world().count("takeovers"),
             Err(error) => fail(format_args!("the takeover failed: {error}")),
+        }
+    }
+}
+
+/// The root is the newest block that the follower has had for a while.
+async fn set_roots(node: NodeHandle, index: usize) {
+    loop {
+        sleep(ROOT_LAG).await;
+        let (old_below, node) = (scenario().tip() - scenario().slots_in(ROOT_LAG), node.clone());
+        let root = {
+            let world = world();
+            let is_had = |&slot: &u64| world.nodes[index].consumers.followed.has_block_in(slot);
+            world.honest_blocks().filter(is_had).rfind(|&slot| slot < old_below)
+        };
+        if root.is_some()
+            && let Ok(Err(refusal)) = tokio::task::spawn_blocking(move || node.set_root(root)).await
+        {
+            consumers::accept_refusal("SetRoot", index, refusal).await;
         }
     }
 }

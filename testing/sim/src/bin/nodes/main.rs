@@ -9,6 +9,7 @@ mod disk;
 mod faults;
 mod host;
 mod leaders;
+mod liar;
 mod os;
 mod readiness;
 mod rpc;
@@ -24,11 +25,14 @@ use anyhow::{Result, bail, ensure};
 use clap::Parser;
 use keelway_sim::Tally;
 use rayon::prelude::*;
+use tempfile::TempDir;
 
 use crate::scenario::Scenario;
 
 /// Real time after which a seed is taken to spin. One takes seconds.
 const HANG: Duration = Duration::from_secs(300);
+
+const FOLDER_PREFIX: &str = "keelway-sim-";
 
 /// Runs whole nodes through seeded faults in virtual time, and checks what their hosts see.
 #[derive(Parser)]
@@ -52,7 +56,8 @@ struct Args {
 
 /// What the seed's process has printed: a hash of the run, and then a line for each thing that it counted.
 fn run_apart(seed: u64, trace: bool) -> Result<String> {
-    let folder = tempfile::tempdir_in("/dev/shm").or_else(|_| tempfile::tempdir())?;
+    let folder = TempDir::with_prefix_in(FOLDER_PREFIX, "/dev/shm")
+        .or_else(|_| TempDir::with_prefix(FOLDER_PREFIX))?;
     let mut child = Command::new("/proc/self/exe")
         .args(["--here", "--first", &seed.to_string()])
         .args(trace.then_some("--trace"))
@@ -75,7 +80,10 @@ fn run_apart(seed: u64, trace: bool) -> Result<String> {
 
 fn check(seed: u64, args: &Args) -> Result<Tally> {
     let said = run_apart(seed, args.trace)?;
-    ensure!(!args.twice || run_apart(seed, false)? == said, "a second run differs");
+    ensure!(
+        !args.twice || run_apart(seed, false).is_ok_and(|it| it == said),
+        "a second run differs"
+    );
     let mut tally = Tally::default();
     for (count, what) in said.lines().skip(1).filter_map(|line| line.split_once(' ')) {
         tally.note_many(what, count.parse()?);
@@ -90,6 +98,7 @@ fn main() -> ExitCode {
     } else if args.seeds == 1 {
         println!("{:#?}", Scenario::new(args.first));
     }
+    os::fix_addresses_of_children();
     let outcomes = (args.first..args.first + args.seeds).par_bridge().map(|seed| {
         let failed = |error| {
             eprintln!("seed {seed} failed: {error:#}");

@@ -12,10 +12,24 @@ use crate::world::{Life, World, fail, scenario, trace, world};
 /// A starting node may give up on peers that have answered once, and then been silent for this long.
 const GIVES_UP_AFTER: Duration = Duration::from_secs(30);
 
+/// A node that has lost all its peers says so within 5 s, and is then seen to.
+const NOTICES_CUT_AFTER: Duration = Duration::from_millis(5200);
+/// A node that was ready on the word of starters asks them again. Meanwhile the window's oldest slots leave it.
+const ASKS_WITHIN: Duration = Duration::from_secs(2);
+/// The status is read at one look in so many.
+const LOOKS_PER_STATUS: usize = 10;
+
 pub async fn watch(node: NodeHandle, index: usize) {
     let mut has_been_ready = false;
-    loop {
+    for look in 0.. {
         let unready = node.readiness().err();
+        if unready.is_none() && is_long_cut_off(&world(), index) {
+            fail("it is ready, though it has long reached no peer");
+        }
+        if look % LOOKS_PER_STATUS == 0 {
+            let role = node.status().member.unwrap_or_default().role;
+            world().nodes[index].life().role = role;
+        }
         if world().nodes[index].life().unready != unready {
             trace(unready.as_ref().map_or("ready".into(), |why| format!("not ready: {why}")));
         }
@@ -25,6 +39,21 @@ pub async fn watch(node: NodeHandle, index: usize) {
         world().nodes[index].life().unready = unready;
         sleep(POLL).await;
     }
+}
+
+/// Without a list, the first node may be ready before it has met anyone.
+fn is_long_cut_off(world: &World, index: usize) -> bool {
+    let (scenario, since) = (scenario(), os::now().saturating_sub(NOTICES_CUT_AFTER));
+    let is_out_of_reach = |peer: usize| {
+        let has_ended = |life: &Life| life.ended.is_some_and(|at| at <= since);
+        world.nodes.get(peer).is_some_and(|it| it.lives.iter().all(has_ended))
+            || scenario.faults.iter().any(|fault| fault.has_separated(index, peer, since))
+    };
+    let peers = (0..scenario.members).chain(scenario.spare()).chain(scenario.liar());
+    scenario.members > 1
+        && !scenario.joins_by_entrypoint
+        && world.nodes[index].has_served_since(since)
+        && peers.filter(|&peer| peer != index).all(is_out_of_reach)
 }
 
 async fn check_start(node: NodeHandle, index: usize) {
@@ -37,7 +66,7 @@ async fn check_start(node: NodeHandle, index: usize) {
         .first
         .max(window.sought_from)
         .max(scenario().tip() - scenario().slots_in(scenario().window_behind));
-    world().nodes[index].holdings.owed_from.get_or_insert(first);
+    world().nodes[index].holdings.owed_from.get_or_insert(first + scenario().slots_in(ASKS_WITHIN));
     _ = node.flush().await;
     let next_seq = node.status().log.unwrap_or_default().next_seq;
     while world().nodes[index].life().seen_seq + 1 < next_seq {
@@ -50,7 +79,9 @@ async fn check_start(node: NodeHandle, index: usize) {
     }
     let held = &world.nodes[index].holdings.blocks;
     let lacks = |slot: &u64| held.get(slot).is_none_or(|&(_, seq)| seq >= next_seq);
-    for slot in world.honest_blocks().filter(|&slot| slot >= first).filter(lacks) {
+    for slot in
+        world.honest_blocks().filter(|slot| (first..=window.last).contains(slot)).filter(lacks)
+    {
         if is_owed_to_starter(world, index, slot, began, ready_at) {
             let ready_at = ready_at.as_secs_f64();
             fail(format_args!(
@@ -73,13 +104,13 @@ fn is_owed_to_starter(
     let is_meanwhile =
         |life: &&Life| life.began <= ready_at && life.ended.is_none_or(|at| at >= began);
     let mut holders = 0;
-    for peer in world.sources_of(index).into_iter().map(|peer| &world.nodes[peer]) {
-        let mut lives = peer.lives.iter().filter(is_meanwhile);
-        if peer.holdings.has_held(slot, began) {
+    for peer in world.sources_of(index) {
+        let mut lives = world.nodes[peer].lives.iter().filter(is_meanwhile);
+        if world.has_held(peer, slot, began) {
             holders += usize::from(lives.all(|life| life.caught_up.is_some_and(|at| at <= began)));
         } else if lives.any(|life| life.caught_up.is_some_and(|at| at < ready_at - POLL)) {
             return false;
         }
     }
-    3 * holders > scenario().members
+    3 * holders > scenario().members && scenario().liar().is_none()
 }

@@ -10,7 +10,7 @@ use tokio::time::sleep;
 use crate::host::{self, POLL};
 use crate::scenario::{OUTSIDE, STORM, Scenario};
 use crate::world::{self, World, fail, scenario, trace, world};
-use crate::{leaders, os, rpc};
+use crate::{leaders, liar, os, rpc};
 
 /// Within this time of the last fault's end, every node is ready and every consumer has every block.
 const RECOVERY: Duration = Duration::from_secs(60);
@@ -66,7 +66,7 @@ pub fn run(scenario: Scenario, traces: bool) -> ! {
 
 async fn storm_and_calm() {
     let (scenario, nodes) = (scenario(), 0..scenario().roles.len());
-    let machines = nodes.clone().chain(scenario.rpcs()).chain([OUTSIDE]);
+    let machines = nodes.clone().chain(scenario.rpcs()).chain(scenario.liar()).chain([OUTSIDE]);
     let rng = &mut scenario.seed.rng("delays", 0);
     for (from, to) in machines.clone().flat_map(|from| machines.clone().map(move |to| (from, to))) {
         let delay = scenario.delay.mul_f64(rng.random_range(0.2..1.0));
@@ -76,6 +76,9 @@ async fn storm_and_calm() {
         os::Process::spawn(machine, move || {
             runtime().block_on(rpc::serve(machine)).expect("it listens")
         });
+    }
+    if let Some(machine) = scenario.liar() {
+        os::Process::spawn(machine, || runtime().block_on(liar::serve()).expect("it listens"));
     }
     host::write_peer_list();
     scenario.faults.iter().for_each(|fault| _ = tokio::spawn(fault.inflict()));
@@ -93,6 +96,7 @@ async fn storm_and_calm() {
     .await;
     until(deadline, |world| {
         all_ready(world)?;
+        have_true_roles(world)?;
         (0..world.nodes.len()).try_for_each(|node| has_all(world, node, calm_from..=last_owed))
     })
     .await;
@@ -138,26 +142,39 @@ fn all_ready(world: &mut World) -> Result<(), String> {
     })
 }
 
+fn have_true_roles(world: &mut World) -> Result<(), String> {
+    (0..scenario().members).chain(scenario().spare()).try_for_each(|node| {
+        let due = if world.places.contains(&node) { "member" } else { "spare" };
+        let role = &world.nodes[node].life().role;
+        require(role == due, || format!("node {node} calls itself {role:?}, but is a {due}"))
+    })
+}
+
 /// The node's log and both its streams have the `calm` blocks, and each earlier one that its sources hold.
 fn has_all(world: &World, node: usize, calm: std::ops::RangeInclusive<u64>) -> Result<(), String> {
     let (state, sources) = (&world.nodes[node], world.sources_of(node));
-    let holds = |node: usize, slot: u64| world.nodes[node].holdings.blocks.contains_key(&slot);
+    let holds = |node, slot| world.has_held(node, slot, Duration::MAX);
     let is_to_be_had = |slot| sources.iter().any(|&source| holds(source, slot));
     let (events, followed) = (&state.consumers.events, &state.consumers.followed);
-    let owed_from = state.holdings.owed_from.unwrap_or(0);
+    // What a small log misses, or trims unread, is left to History and to the search for ancestors.
+    let is_small = scenario().small_log == Some(node);
+    let owed_from = if is_small { u64::MAX } else { state.holdings.owed_from.unwrap_or(0) };
     for slot in world.honest_blocks().take_while(|slot| slot <= calm.end()) {
-        if holds(node, slot) {
+        if holds(node, slot) || (is_small && slot > *calm.start()) {
             require(followed.has_block_in(slot), || {
-                format!("the follower of node {node} never gets block {slot} of its log")
+                format!("the follower of node {node} never gets block {slot}")
             })?;
             let has_it = events.has_block(slot) || events.has_late(slot);
-            require(has_it, || {
-                format!("the subscriber of node {node} never gets block {slot} of its log")
-            })?;
+            require(has_it, || format!("the subscriber of node {node} never gets block {slot}"))?;
         } else {
             let is_owed = slot > *calm.start() || (slot >= owed_from && is_to_be_had(slot));
             require(!is_owed, || format!("node {node} never gets block {slot}"))?;
         }
+    }
+    if let Some(slot) = events.holes(&world.chain).into_iter().find(|&slot| slot >= owed_from) {
+        return Err(format!(
+            "the subscriber of node {node} is never told of the ancestor in slot {slot}"
+        ));
     }
     if let Some((slot, _)) =
         followed.missing_parents(&world.chain).find(|&(slot, _)| is_to_be_had(slot))

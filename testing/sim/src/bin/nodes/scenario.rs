@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::ops::Range;
 use std::time::Duration;
 
-use keelway_testnet::traffic::{Seed, Shapes};
+use keelway_testnet::traffic::{PeerLie, Seed, Shapes};
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
@@ -15,10 +15,15 @@ use crate::os;
 pub const STORM: Duration = Duration::from_secs(40);
 /// No run lasts longer.
 pub const LONGEST_RUN: Duration = Duration::from_secs(180);
+/// The machine, and the number of the key, of the peer that lies.
+pub const LIAR: usize = 50;
 /// The machine of the RPC with the number 0. The nodes' machines are numbered from 0.
 pub const FIRST_RPC: usize = 100;
 /// The machine of the simulator itself, and of the leaders that lie.
 pub const OUTSIDE: usize = 200;
+/// How far windows reach back. Outages outlast the shorter ones.
+const WINDOWS: [Duration; 3] =
+    [Duration::from_secs(8), Duration::from_secs(20), Duration::from_secs(60)];
 
 #[derive(Clone, Debug, PartialEq)]
 pub enum Role {
@@ -39,6 +44,12 @@ pub enum Source {
     Rpcs(usize),
 }
 
+impl Source {
+    pub fn is_clock(self) -> bool {
+        matches!(self, Self::ClockAndSchedule | Self::ClockAndEpochs)
+    }
+}
+
 #[derive(Debug)]
 pub struct Scenario {
     pub seed: Seed,
@@ -57,6 +68,13 @@ pub struct Scenario {
     pub block_bytes: usize,
     pub shapes: Shapes,
     pub has_lying_leaders: bool,
+    /// If there are any, the list has one more member, which tells them.
+    pub peer_lies: Vec<PeerLie>,
+    /// A node whose log is trimmed within the run.
+    pub small_log: Option<usize>,
+    pub hosts_set_roots: bool,
+    /// Otherwise an observer takes the chain's settings and tip from its upstreams.
+    pub observers_use_clock: bool,
     /// The longest one-way delay.
     pub delay: Duration,
     /// Whether the RPCs refuse each node's calls beyond five a second.
@@ -96,21 +114,41 @@ impl Scenario {
             slot_time: Duration::from_millis(if rng.random_ratio(1, 5) { 200 } else { 400 }),
             first_slot: rng.random_range(10_000..20_000),
             epoch_slots: if rng.random() { 128 } else { 1024 },
-            window_behind: Duration::from_secs(if rng.random() { 60 } else { 12 }),
+            window_behind: *WINDOWS.choose(rng).expect("there are some"),
             block_bytes: slow_follower.map_or(rng.random_range(1000..10_000), |_| 200_000),
             shapes: if slow_follower.is_some() { Shapes::Even } else { Shapes::Small },
             has_lying_leaders: rng.random_ratio(1, 5),
+            peer_lies: Vec::new(),
+            small_log: None,
+            hosts_set_roots: rng.random_ratio(1, 4),
+            observers_use_clock: source.is_clock() && rng.random(),
             delay: Duration::from_millis(*[1, 10, 60].choose(rng).expect("there are some")),
             rpcs_throttle: rng.random_ratio(1, 4),
             slow_follower,
             faults: Vec::new(),
         };
+        if members >= 3 && !scenario.joins_by_entrypoint && rng.random_ratio(1, 3) {
+            let count = rng.random_range(1..=3);
+            scenario.peer_lies = PeerLie::ALL.choose_multiple(rng, count).copied().collect();
+        }
+        if scenario.window_behind == WINDOWS[0] && slow_follower.is_none() && rng.random() {
+            scenario.small_log = Some(rng.random_range(0..scenario.roles.len()));
+        }
         scenario.faults = faults::draw(&scenario, rng);
         scenario
     }
 
     pub fn rpcs(&self) -> Range<usize> {
         FIRST_RPC..FIRST_RPC + if let Source::Rpcs(count) = self.source { count } else { 0 }
+    }
+
+    /// Whether the node's reads have failed at some time since then.
+    pub fn has_failed_reads(&self, node: usize, since: Duration) -> bool {
+        self.faults.iter().any(|fault| fault.has_failed_reads(node, since))
+    }
+
+    pub fn liar(&self) -> Option<usize> {
+        (!self.peer_lies.is_empty()).then_some(LIAR)
     }
 
     pub fn spare(&self) -> Option<usize> {

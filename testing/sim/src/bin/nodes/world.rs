@@ -39,12 +39,6 @@ pub struct Holdings {
     pub owed_from: Option<u64>,
 }
 
-impl Holdings {
-    pub fn has_held(&self, slot: u64, since: Duration) -> bool {
-        self.blocks.get(&slot).is_some_and(|&(seen, _)| seen <= since)
-    }
-}
-
 /// One process of a node.
 pub struct Life {
     pub process: os::Process,
@@ -54,6 +48,8 @@ pub struct Life {
     pub caught_up: Option<Duration>,
     /// Why it is not ready, as of the last look.
     pub unready: Option<String>,
+    /// What its status calls it, as of the last look.
+    pub role: String,
     /// The number of the last event that is in [`Holdings`].
     pub seen_seq: u64,
     pub must_stop: bool,
@@ -97,6 +93,12 @@ impl World {
 
     pub fn honest_blocks(&self) -> impl DoubleEndedIterator<Item = u64> + Clone {
         self.signed.keys().copied().filter(|&slot| self.chain.is_honest(slot))
+    }
+
+    /// Whether a node is sure to have held a block ever since then. A small log may have trimmed it.
+    pub fn has_held(&self, node: usize, slot: u64, since: Duration) -> bool {
+        let seen = self.nodes[node].holdings.blocks.get(&slot);
+        scenario().small_log != Some(node) && seen.is_some_and(|&(seen, _)| seen <= since)
     }
 
     /// Whether two nodes have had no fault between them since then.

@@ -19,6 +19,7 @@ use std::time::Duration;
 use keelway_testnet::traffic::Seed;
 use rand_chacha::ChaCha8Rng;
 
+pub use self::calls::fix_addresses_of_children;
 use self::descriptors::{Descriptors, ObjectId};
 use self::network::Network;
 pub use self::network::{Link, address_of};

@@ -43,7 +43,7 @@ mod threads;
 use std::time::Duration;
 
 pub use self::files::release;
-pub use self::threads::check_linking;
+pub use self::threads::{check_linking, fix_addresses_of_children};
 
 fn is_ours(descriptor: i32) -> bool {
     descriptor >= super::descriptors::FIRST_DESCRIPTOR

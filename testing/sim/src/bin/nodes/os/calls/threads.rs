@@ -35,6 +35,14 @@ pub fn check_linking() {
     assert_eq!(found.cast_const(), getrandom as *const c_void, "the linker hides `getrandom`");
 }
 
+/// Some hashers take their seeds from addresses, which Linux would pick at random for each program.
+pub fn fix_addresses_of_children() {
+    // SAFETY: it takes only a number.
+    if unsafe { libc::personality(libc::ADDR_NO_RANDOMIZE as _) } < 0 {
+        eprintln!("this system keeps addresses random, so a few seeds will not repeat exactly");
+    }
+}
+
 extern "C" fn run_thread(start: *mut c_void) -> *mut c_void {
     // SAFETY: `pthread_create` has leaked it for this thread.
     let start = unsafe { &*start.cast::<Start>() };

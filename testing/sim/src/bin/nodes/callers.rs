@@ -82,6 +82,7 @@ async fn fetch(node: &NodeHandle, index: usize, slot: u64) -> Result<(), Refusal
     match node.fetch_block(slot, id).await {
         Ok(fetched) if fetched.block.id == id[..] => check_block(&fetched),
         Ok(_) => fail(format_args!("a fetch of block {slot} gave another")),
+        Err(Refusal::NotFound(_)) if slot < world().knows_leaders_from(index) => {}
         Err(Refusal::NotFound(why)) => {
             world().count("fetches denied");
             check_denial(index, slot..=slot, asked, &format!("says not_found: {why}"));
@@ -115,6 +116,8 @@ async fn history(
         match gaps.iter().find(|gap| (gap.first_slot..=gap.last_slot).contains(&slot)) {
             Some(gap)
                 if gap.reason == "damaged_log" && scenario().has_failed_reads(index, asked) => {}
+            Some(gap)
+                if gap.reason == "unscheduled" && slot < world().knows_leaders_from(index) => {}
             Some(gap) => {
                 check_denial(index, slot..=slot, asked, &format!("names a gap: {}", gap.reason))
             }

@@ -23,6 +23,8 @@ pub enum Kind {
     Kill,
     PowerCut,
     Wipe,
+    /// The node comes back at another address.
+    Move,
     /// The node is killed at the fault's end, and comes back with its disk as of the beginning.
     OldDisk,
     Pause,
@@ -39,7 +41,7 @@ pub enum Kind {
     RpcsLag,
     RpcsFail,
     RpcsHang,
-    /// The spare takes its primary's place, whoever the victims are.
+    /// The first spare takes its primary's place, whoever the victims are.
     Takeover,
 }
 
@@ -57,7 +59,8 @@ pub struct Fault {
 pub fn draw(scenario: &Scenario, rng: &mut impl Rng) -> Vec<Fault> {
     let has_use = |kind: &Kind| match kind {
         Kind::RpcsLag | Kind::RpcsFail | Kind::RpcsHang => !scenario.rpcs().is_empty(),
-        Kind::Takeover => scenario.spare().is_some(),
+        Kind::Takeover => !scenario.spares().is_empty(),
+        Kind::Move => scenario.mover().is_some(),
         _ => true,
     };
     let usable = Vec::from_iter(Kind::VARIANTS.iter().copied().filter(has_use));
@@ -68,6 +71,7 @@ pub fn draw(scenario: &Scenario, rng: &mut impl Rng) -> Vec<Fault> {
         let kind = *kinds.choose(rng).expect("there are some");
         let earlier = faults.choose(rng);
         let victims = match (earlier, rng.random_range(0..4)) {
+            _ if kind == Kind::Move => Vec::from_iter(scenario.mover()),
             (Some(earlier), 0 | 1) => earlier.victims.clone(),
             (Some(it), 2) => (0..nodes).filter(|node| !it.victims.contains(node)).collect(),
             _ => {
@@ -91,7 +95,7 @@ pub fn draw(scenario: &Scenario, rng: &mut impl Rng) -> Vec<Fault> {
     // A node that loses the record of a takeover needs an operator.
     if faults.iter().any(|fault| fault.kind == Kind::Takeover) {
         for fault in faults.iter_mut().filter(|it| matches!(it.kind, Kind::Wipe | Kind::OldDisk)) {
-            fault.victims.retain(|&node| node != 0 && Some(node) != scenario.spare());
+            fault.victims.retain(|&node| node != 0 && node != scenario.spares().start);
         }
     }
     faults
@@ -99,8 +103,8 @@ pub fn draw(scenario: &Scenario, rng: &mut impl Rng) -> Vec<Fault> {
 
 impl Fault {
     fn stops_nodes(&self) -> bool {
-        use Kind::{CleanStop, Kill, LateStart, PowerCut, Wipe};
-        matches!(self.kind, LateStart | CleanStop | Kill | PowerCut | Wipe)
+        use Kind::{CleanStop, Kill, LateStart, Move, PowerCut, Wipe};
+        matches!(self.kind, LateStart | CleanStop | Kill | PowerCut | Wipe | Move)
     }
 
     /// Whether it has this node down now.
@@ -174,7 +178,7 @@ impl Fault {
             Kind::RpcsFail => self.change_rpcs(world, |rpc| rpc.failures = step(rpc.failures)),
             Kind::RpcsHang => self.change_rpcs(world, |rpc| rpc.hangs = step(rpc.hangs)),
             Kind::Takeover if is_on && world.places[0] == 0 => {
-                world.nodes[scenario().spare().expect("it has one")].must_take_over = true;
+                world.nodes[scenario().spares().start].must_take_over = true;
             }
             _ => self.victims.iter().for_each(|&node| self.strike(world, node, is_on)),
         }
@@ -197,6 +201,10 @@ impl Fault {
             Kind::Kill if is_on => host::kill(state, node, false),
             Kind::PowerCut if is_on => host::kill(state, node, true),
             Kind::Wipe if is_on => wipe(world, node),
+            Kind::Move if is_on => {
+                host::kill(state, node, true);
+                os::move_machine(node);
+            }
             Kind::Pause if state.is_running() => {
                 state.paused_until = state.paused_until.max(self.time.end);
                 let is_paused = state.paused_until > os::now();

@@ -11,7 +11,7 @@ use keelway_testnet::CHAIN_VERSION;
 use tokio::time::sleep;
 
 use crate::disk::data_dir;
-use crate::scenario::{Role, Source, address};
+use crate::scenario::{ENTRYPOINTS, Role, Source, address, listed_address};
 use crate::world::{Life, NodeState, fail, scenario, trace, world};
 use crate::{callers, consumers, leaders, os, readiness};
 
@@ -22,7 +22,8 @@ const ROOT_LAG: Duration = Duration::from_secs(3);
 const PEER_LIST: &str = "peers";
 
 pub fn write_peer_list() {
-    let peer = |member| Peer::new(scenario().seed.identity(member).public(), address(member), 1);
+    let peer =
+        |member| Peer::new(scenario().seed.identity(member).public(), listed_address(member), 1);
     let list = PeerList::new((0..scenario().members).chain(scenario().liar()).map(peer).collect())
         .expect("it is valid");
     list.write_file(PEER_LIST.as_ref()).expect("it can be written");
@@ -37,6 +38,7 @@ pub async fn supervise(node: usize) {
                 kill(state, node, false);
             }
             if !state.is_running() && !scenario().faults.iter().any(|it| it.keeps_down(node)) {
+                state.holdings.snapshot.get_or_insert(scenario().tip());
                 state.lives.push(Life {
                     process: os::Process::spawn(node, move || main(node)),
                     began: os::now(),
@@ -113,12 +115,16 @@ fn settings(node: usize) -> Settings {
         settings.tip = TipSource::Host;
     }
     match scenario.joins_by_entrypoint {
-        true => settings.entrypoint = vec![address(0), address(1)],
+        true => settings.entrypoint = ENTRYPOINTS.map(listed_address).collect(),
         false => settings.peers = Some(PEER_LIST.into()),
     }
     match key_of(node) {
-        0 => settings.spares.extend(scenario.spare().map(key)),
-        own if Some(own) == scenario.spare() => settings.primary = Some(key(0)),
+        0 => settings.spares.extend(scenario.spares().map(key)),
+        own if scenario.spares().contains(&own) => {
+            // It feeds the others if it takes over.
+            settings.spares.extend(scenario.spares().filter(|&other| other != own).map(key));
+            settings.primary = Some(key(0));
+        }
         _ => {}
     }
     settings
@@ -168,7 +174,7 @@ fn main(index: usize) {
 /// Runs until the node fails, or must stop.
 async fn serve(node: NodeHandle, index: usize) {
     if !matches!(scenario().roles[index], Role::Observer { .. }) {
-        tokio::spawn(tell_of_chain(node.clone()));
+        tokio::spawn(tell_of_chain(node.clone(), index));
         tokio::spawn(leaders::lead(node.clone(), index));
     }
     if scenario().hosts_set_roots && scenario().small_log != Some(index) {
@@ -223,8 +229,8 @@ async fn set_roots(node: NodeHandle, index: usize) {
 }
 
 /// Sets the tip and the epochs, where the scenario leaves those to the host.
-async fn tell_of_chain(node: NodeHandle) {
-    let (scenario, mut told_below) = (scenario(), 0);
+async fn tell_of_chain(node: NodeHandle, index: usize) {
+    let (scenario, mut told_below) = (scenario(), world().knows_leaders_from(index));
     if !matches!(scenario.source, Source::ClockAndEpochs | Source::HostAndEpochs) {
         return;
     }
@@ -233,7 +239,7 @@ async fn tell_of_chain(node: NodeHandle) {
             node.set_tip(Some(scenario.tip()));
         }
         // A validator knows the epochs since its snapshot, and the next one.
-        let epoch = scenario.epoch_of(told_below.max(scenario.first_slot));
+        let epoch = scenario.epoch_of(told_below);
         if epoch.start <= scenario.epoch_of(scenario.tip()).end {
             told_below = epoch.end;
             let epoch = leaders::epoch(epoch);

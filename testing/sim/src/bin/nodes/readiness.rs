@@ -49,7 +49,7 @@ fn is_long_cut_off(world: &World, index: usize) -> bool {
         world.nodes.get(peer).is_some_and(|it| it.lives.iter().all(has_ended))
             || scenario.faults.iter().any(|fault| fault.has_separated(index, peer, since))
     };
-    let peers = (0..scenario.members).chain(scenario.spare()).chain(scenario.liar());
+    let peers = (0..scenario.members).chain(scenario.spares()).chain(scenario.liar());
     scenario.members > 1
         && !scenario.joins_by_entrypoint
         && world.nodes[index].has_served_since(since)
@@ -65,7 +65,8 @@ async fn check_start(node: NodeHandle, index: usize) {
     let first = window
         .first
         .max(window.sought_from)
-        .max(scenario().tip() - scenario().slots_in(scenario().window_behind));
+        .max(scenario().tip() - scenario().slots_in(scenario().window_behind))
+        .max(world().knows_leaders_from(index));
     world().nodes[index].holdings.owed_from.get_or_insert(first + scenario().slots_in(ASKS_WITHIN));
     _ = node.flush().await;
     let next_seq = node.status().log.unwrap_or_default().next_seq;

@@ -143,7 +143,7 @@ fn all_ready(world: &mut World) -> Result<(), String> {
 }
 
 fn have_true_roles(world: &mut World) -> Result<(), String> {
-    (0..scenario().members).chain(scenario().spare()).try_for_each(|node| {
+    (0..scenario().members).chain(scenario().spares()).try_for_each(|node| {
         let due = if world.places.contains(&node) { "member" } else { "spare" };
         let role = &world.nodes[node].life().role;
         require(role == due, || format!("node {node} calls itself {role:?}, but is a {due}"))
@@ -154,7 +154,9 @@ fn have_true_roles(world: &mut World) -> Result<(), String> {
 fn has_all(world: &World, node: usize, calm: std::ops::RangeInclusive<u64>) -> Result<(), String> {
     let (state, sources) = (&world.nodes[node], world.sources_of(node));
     let holds = |node, slot| world.has_held(node, slot, Duration::MAX);
-    let is_to_be_had = |slot| sources.iter().any(|&source| holds(source, slot));
+    let is_to_be_had = |slot| {
+        slot >= world.knows_leaders_from(node) && sources.iter().any(|&source| holds(source, slot))
+    };
     let (events, followed) = (&state.consumers.events, &state.consumers.followed);
     // What a small log misses, or trims unread, is left to History and to the search for ancestors.
     let is_small = scenario().small_log == Some(node);

@@ -15,12 +15,15 @@ use crate::os;
 pub const STORM: Duration = Duration::from_secs(40);
 /// No run lasts longer.
 pub const LONGEST_RUN: Duration = Duration::from_secs(180);
+/// The members that all name as their entrypoints.
+pub const ENTRYPOINTS: Range<usize> = 0..2;
 /// The machine, and the number of the key, of the peer that lies.
 pub const LIAR: usize = 50;
 /// The machine of the RPC with the number 0. The nodes' machines are numbered from 0.
 pub const FIRST_RPC: usize = 100;
 /// The machine of the simulator itself, and of the leaders that lie.
 pub const OUTSIDE: usize = 200;
+const PORT: u16 = 8002;
 /// How far windows reach back. Outages outlast the shorter ones.
 const WINDOWS: [Duration; 3] =
     [Duration::from_secs(8), Duration::from_secs(20), Duration::from_secs(60)];
@@ -92,7 +95,8 @@ impl Scenario {
             if slow_follower.is_some() { &[1, 2] } else { &[1, 2, 2, 3, 3, 3, 4, 4, 5, 5, 6] };
         let members = *sizes.choose(rng).expect("there are some");
         let mut roles = vec![Role::Member; members];
-        roles.extend(rng.random_ratio(1, 3).then_some(Role::Spare));
+        roles
+            .extend(vec![Role::Spare; *[0, 0, 0, 0, 1, 1, 2].choose(rng).expect("there are some")]);
         if rng.random_ratio(1, 3) {
             let count = rng.random_range(1..=members.min(2));
             let upstreams = rand::seq::index::sample(rng, members, count).into_vec();
@@ -151,8 +155,18 @@ impl Scenario {
         (!self.peer_lies.is_empty()).then_some(LIAR)
     }
 
-    pub fn spare(&self) -> Option<usize> {
-        self.roles.iter().position(|role| *role == Role::Spare)
+    pub fn spares(&self) -> Range<usize> {
+        self.members..self.members + self.roles.iter().filter(|role| **role == Role::Spare).count()
+    }
+
+    /// The member that may move: one whose address no setting names.
+    pub fn mover(&self) -> Option<usize> {
+        let is_upstream = |member| {
+            self.roles
+                .iter()
+                .any(|it| matches!(it, Role::Observer { upstreams } if upstreams.contains(&member)))
+        };
+        (ENTRYPOINTS.end..self.members).find(|&member| !is_upstream(member))
     }
 
     pub fn slots_in(&self, time: Duration) -> u64 {
@@ -184,7 +198,12 @@ impl Scenario {
     }
 }
 
-/// Where the node or RPC on a machine listens.
+/// Where lists and settings say that the node or RPC on a machine is.
+pub fn listed_address(machine: usize) -> SocketAddr {
+    (os::first_address(machine), PORT).into()
+}
+
+/// Where it listens now.
 pub fn address(machine: usize) -> SocketAddr {
-    (os::address_of(machine), 8002).into()
+    (os::address_of(machine), PORT).into()
 }

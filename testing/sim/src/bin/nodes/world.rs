@@ -11,7 +11,7 @@ use parking_lot::{Mutex, MutexGuard};
 use crate::consumers::Consumers;
 use crate::disk::Drive;
 use crate::rpc::RpcState;
-use crate::scenario::{Role, Scenario};
+use crate::scenario::{Role, Scenario, Source};
 use crate::{leaders, os};
 
 static SETUP: OnceLock<(Scenario, bool)> = OnceLock::new();
@@ -37,6 +37,8 @@ pub struct Holdings {
     pub blocks: BTreeMap<u64, (Duration, u64)>,
     /// The start of its window when it was first ready. It need not get older blocks.
     pub owed_from: Option<u64>,
+    /// The tip at the first start on this disk. The host knows no earlier epoch.
+    pub snapshot: Option<u64>,
 }
 
 /// One process of a node.
@@ -104,6 +106,18 @@ impl World {
     /// Whether two nodes have had no fault between them since then.
     pub fn are_linked_since(&self, a: usize, b: usize, time: Duration) -> bool {
         self.link_trouble.get(&(a.min(b), a.max(b))).is_none_or(|&until| until <= time)
+    }
+
+    /// The slot from which on the node has been given every leader. It can't check older blocks.
+    pub fn knows_leaders_from(&self, node: usize) -> u64 {
+        let scenario = scenario();
+        if !matches!(scenario.source, Source::ClockAndEpochs | Source::HostAndEpochs) {
+            return 0;
+        }
+        let is_observer = matches!(scenario.roles[node], Role::Observer { .. });
+        let givers = self.sources_of(node).into_iter().filter(|_| is_observer).chain([node]);
+        let snapshots = givers.map(|it| self.nodes[it].holdings.snapshot.unwrap_or(scenario.tip()));
+        scenario.epoch_of(snapshots.max().expect("there is one")).start
     }
 
     /// The nodes that this one asks for blocks.

@@ -13,6 +13,7 @@ mod udp;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{DefaultHasher, Hash, Hasher};
+use std::net::Ipv4Addr;
 use std::sync::{Mutex, MutexGuard};
 use std::time::Duration;
 
@@ -22,7 +23,7 @@ use rand_chacha::ChaCha8Rng;
 pub use self::calls::fix_addresses_of_children;
 use self::descriptors::{Descriptors, ObjectId};
 use self::network::Network;
-pub use self::network::{Link, address_of};
+pub use self::network::{Link, first_address};
 use self::scheduler::{Cause, Thread, ThreadId};
 
 /// The true Unix time at which a run begins.
@@ -161,6 +162,16 @@ pub fn trace() -> (u64, u64) {
 /// Makes a machine's wall clock fast by so much, or slow if that is negative.
 pub fn set_clock_error(machine: usize, error_ms: i64) {
     with(|kernel| kernel.clock_errors.insert(machine, error_ms));
+}
+
+/// Where a machine is now.
+pub fn address_of(machine: usize) -> Ipv4Addr {
+    with(|kernel| kernel.network.address_of(machine))
+}
+
+/// Gives a machine a new address. The old one falls silent.
+pub fn move_machine(machine: usize) {
+    with(|kernel| *kernel.network.moves.entry(machine).or_default() += 1);
 }
 
 /// Changes the way from one machine to another, but not the way back.

@@ -11,15 +11,9 @@ use super::{Errno, Kernel};
 
 const FIRST_FREE_PORT: u16 = 20_000;
 
-/// A machine's only address.
-pub fn address_of(machine: usize) -> Ipv4Addr {
+/// A machine's first address.
+pub fn first_address(machine: usize) -> Ipv4Addr {
     Ipv4Addr::new(10, machine as u8, 0, 1)
-}
-
-/// The machine at an address. Any other leads to a machine that is never on.
-pub fn machine_at(address: SocketAddrV4) -> usize {
-    let machine = address.ip().octets()[1].into();
-    if address_of(machine) == *address.ip() { machine } else { usize::MAX }
 }
 
 /// The way from one machine to another.
@@ -60,11 +54,25 @@ pub enum Protocol {
 pub struct Network {
     links: BTreeMap<(usize, usize), Link>,
     pub unpowered: BTreeSet<usize>,
+    /// How often each machine has changed its address.
+    pub moves: BTreeMap<usize, u8>,
     pub bound: BTreeMap<(Protocol, SocketAddrV4), ObjectId>,
     ports_given: u16,
 }
 
 impl Network {
+    /// A machine's only address.
+    pub fn address_of(&self, machine: usize) -> Ipv4Addr {
+        let moves = self.moves.get(&machine).copied().unwrap_or(0);
+        Ipv4Addr::from_bits(first_address(machine).to_bits() + (u32::from(moves) << 8))
+    }
+
+    /// The machine at an address. Any other leads to a machine that is never on.
+    pub fn machine_at(&self, address: SocketAddrV4) -> usize {
+        let machine = address.ip().octets()[1].into();
+        if self.address_of(machine) == *address.ip() { machine } else { usize::MAX }
+    }
+
     pub fn link(&mut self, from: usize, to: usize) -> &mut Link {
         self.links.entry((from, to)).or_default()
     }
@@ -83,7 +91,7 @@ impl Kernel {
     }
 
     pub(super) fn bind(&mut self, id: ObjectId, asked: SocketAddrV4) -> Result<(), Errno> {
-        let own = address_of(self.entry(id).machine);
+        let own = self.network.address_of(self.descriptors.entries[id].machine);
         if !asked.ip().is_unspecified() && *asked.ip() != own {
             return Err(libc::EADDRNOTAVAIL);
         }

@@ -7,7 +7,7 @@ use std::net::SocketAddrV4;
 use std::time::Duration;
 
 use super::descriptors::{Object, ObjectId};
-use super::network::{Protocol, machine_at};
+use super::network::Protocol;
 use super::{Errno, Kernel, Timer};
 
 /// The bytes that a writer can be ahead of its reader.
@@ -91,7 +91,8 @@ impl Kernel {
     }
 
     fn ends(&mut self, id: ObjectId) -> (usize, usize) {
-        (self.entry(id).machine, machine_at(self.known_stream(id).remote))
+        let remote = self.known_stream(id).remote;
+        (self.entry(id).machine, self.network.machine_at(remote))
     }
 
     pub(super) fn connect(&mut self, id: ObjectId, to: SocketAddrV4) -> Result<(), Errno> {

@@ -5,7 +5,7 @@ use std::net::SocketAddrV4;
 use std::time::Duration;
 
 use super::descriptors::{Object, ObjectId};
-use super::network::{Protocol, machine_at};
+use super::network::Protocol;
 use super::{Errno, Kernel, Timer};
 
 /// A slow link drops a datagram that would wait longer.
@@ -52,7 +52,7 @@ impl Kernel {
         datagrams: impl IntoIterator<Item = &'a [u8]>,
     ) -> Result<(), Errno> {
         let from = self.source_of(id)?;
-        let (sender, receiver) = (machine_at(from), machine_at(to));
+        let (sender, receiver) = (self.entry(id).machine, self.network.machine_at(to));
         let delay = self.draw_delay(sender, receiver);
         for bytes in datagrams {
             self.record((to, bytes));
@@ -69,7 +69,7 @@ impl Kernel {
 
     pub(super) fn deliver_datagram(&mut self, datagram: Datagram) {
         let Some(&id) = self.network.bound.get(&(Protocol::Udp, datagram.to)) else { return };
-        let arrived = self.wall_clock(machine_at(datagram.to));
+        let arrived = self.wall_clock(self.descriptors.entries[id].machine);
         let Ok(port) = self.port(id) else { return };
         if port.queued_bytes() >= port.buffer_bytes {
             port.drops += 1;

@@ -6,9 +6,7 @@ use std::ops::RangeInclusive;
 use super::{SETTLING_US, delivery::delays_us};
 use crate::findings::{Findings, hold};
 use crate::proto::{event::Kind, subscribe_request::Start};
-use crate::record::{
-    Conduct, Entry, Got, Life, MS, NodeRecord, Record, Role, SLOT_US, Seen, SignedSlot,
-};
+use crate::record::{Conduct, Got, Life, MS, NodeRecord, Record, Role, SLOT_US, Seen, SignedSlot};
 use crate::scenario::{DOWNTIME_US, Scenario};
 
 /// When a node first serves a consumer, it has each block of the window that all its peers had at
@@ -24,8 +22,7 @@ pub(super) fn first_answers(record: &Record, scenario: &Scenario, findings: &mut
             });
             // What it read from a later process says nothing of this one.
             let (Some((run, opened_us)), None) = (opens.next(), opens.next()) else { continue };
-            let (started_us, served_us) =
-                (node.runs[run].started_us, served_us(scenario, node, run));
+            let (started_us, served_us) = (node.runs[run].started_us, served_us(node, run));
             let read_through = life.events().any(|(_, got)| got.unix_us > opened_us);
             let steady = peers().all(|peer| record.nodes[peer].undisturbed(started_us..served_us));
             if !read_through || !steady {
@@ -77,36 +74,11 @@ fn log_at(node: &NodeRecord, run: usize, at_us: u64) -> BTreeMap<u64, &Got> {
         .collect()
 }
 
-/// The first event of a call with these entries, if it read only events from before the node's start.
-fn first_if_all_old(entries: &[Entry], started_us: u64) -> Option<u64> {
-    let call = entries.iter().take_while(|it| matches!(it.seen, Seen::Event(_) | Seen::Fetched(_)));
-    let mut logged = call.filter_map(|entry| match &entry.seen {
-        Seen::Event(got) if got.seq > 0 => Some(got),
-        _ => None,
-    });
-    let first = logged.clone().next()?.seq;
-    logged.all(|got| got.unix_us < started_us).then_some(first)
-}
-
-/// When `run` first told any consumer something other than "catching up". One that is half the log behind
-/// may get its events from before the start, since the node needs their room.
-fn served_us(scenario: &Scenario, node: &NodeRecord, run: usize) -> u64 {
+/// When `run` first told any consumer something other than "catching up".
+fn served_us(node: &NodeRecord, run: usize) -> u64 {
     let answers = node.lives.iter().flat_map(|life| {
-        let has_opened =
-            |at| life.entries[..at].iter().any(|it| matches!(it.seen, Seen::Opened { .. }));
-        life.entries.iter().enumerate().filter(move |&(at, it)| match &it.seen {
-            Seen::Opened { run: opened, log_changed } => {
-                let is_resumed = || has_opened(at) && !log_changed;
-                let rest = &life.entries[at + 1..];
-                let is_far_behind = |seq: u64| {
-                    let log = log_at(node, run, it.at_us);
-                    let unread: usize = log.range(seq..).map(|(_, got)| got.bytes).sum();
-                    // Half of the four fifths that are ranges in a full log.
-                    unread as u64 >= (scenario.log_limit_mib << 20) * 2 / 5
-                };
-                let first = || first_if_all_old(rest, node.runs[run].started_us);
-                *opened == run && !(is_resumed() && first().is_some_and(is_far_behind))
-            }
+        life.entries.iter().filter(move |it| match &it.seen {
+            Seen::Opened { run: opened, .. } => *opened == run,
             // A consumer that stalls may read a refusal long after its process has ended.
             Seen::Refused { name, .. } => {
                 life.role == Role::Newcomer && name == "too_old" && node.run_at(it.at_us) == run
@@ -114,7 +86,7 @@ fn served_us(scenario: &Scenario, node: &NodeRecord, run: usize) -> u64 {
             Seen::Event(_) | Seen::Fetched(_) | Seen::Moved { .. } | Seen::Drained => false,
         })
     });
-    answers.map(|(_, entry)| entry.at_us).min().expect("a newcomer was served")
+    answers.map(|entry| entry.at_us).min().expect("a newcomer was served")
 }
 
 /// The blocks of this log, with the times at which they were logged, that lie below the slot

@@ -44,3 +44,5 @@ Each new test was seen to fail with its defence taken out, and `testing/planted/
 ## Cost
 
 A start that logs 5/8 of the log takes a second longer. No format or protocol changes.
+
+**Withdrawn in 0.8.** The node no longer keeps anything for a subscriber, and [the log trims whoever is reading](../the-log-trims-whoever-is-reading.md). The code and tests that did so are gone.

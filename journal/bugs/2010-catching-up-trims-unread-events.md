@@ -20,3 +20,5 @@ The time is 30 s again, at the cost that bug 994 describes. The first form of th
 **Cost.** A small synced write whenever a subscriber moves to another segment, at most once a second.
 
 **Tests.** `a_followers_ancestors_trim_no_place_of_a_subscriber_that_was_up_to_date` fails if ancestors ignore the room. `start_trims_consumers_place.py` has a run for each cause.
+
+**Withdrawn in 0.8.** The node no longer keeps anything for a subscriber, and [the log trims whoever is reading](../the-log-trims-whoever-is-reading.md). The code and tests that did so are gone.

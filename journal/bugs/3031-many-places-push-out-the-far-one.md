@@ -13,3 +13,5 @@ Found by a model testing the fix of [2010](2010-catching-up-trims-unread-events.
 **Fix.** It forgets the place that lies closest after another, and never the oldest.
 
 **Tests.** `many_calls_that_come_and_go_push_out_no_place_that_is_far_from_the_others`, and `many_places_push_out_far_one.py`.
+
+**Withdrawn in 0.8.** The node no longer keeps anything for a subscriber, and [the log trims whoever is reading](../the-log-trims-whoever-is-reading.md). The code and tests that did so are gone.

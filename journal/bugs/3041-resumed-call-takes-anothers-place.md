@@ -17,3 +17,5 @@ Found by a model testing the fix of [2010](2010-catching-up-trims-unread-events.
 **What that left.** One that went back to an older cursor than its last could still be taken for another. Bug 3047's fix replaced these rules with names.
 
 **Tests.** `a_consumer_that_resumes_twice_erases_no_others_place`, and `resumed_call_takes_anothers_place.py`. `restart_forgets_absent_place.py` and `returned_subscriber_delays_readiness.py` guard against the wrong try.
+
+**Withdrawn in 0.8.** The node no longer keeps anything for a subscriber, and [the log trims whoever is reading](../the-log-trims-whoever-is-reading.md). The code and tests that did so are gone.

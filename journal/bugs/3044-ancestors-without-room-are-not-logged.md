@@ -1,6 +1,6 @@
 # 3044: `Follow` gives a `block` that is not logged, to spare a subscriber's place
 
-Status: open
+Status: fixed
 
 Found by a model testing the fix of [2010](2010-catching-up-trims-unread-events.md), whose cost it is.
 
@@ -26,3 +26,5 @@ For any limit, a longer outage gives the same. A synced file beside the log coun
 **What the node says.** Such a `block` has [the mark `unlogged`](5301-an-unlogged-block-looks-durable.md).
 
 **Test.** `idle_subscriber_makes_blocks_undurable.py` is expected to fail.
+
+**Fix, in 0.8.** The first premise is withdrawn, and [the log trims whoever is reading](../the-log-trims-whoever-is-reading.md). `idle_subscriber_makes_blocks_undurable.py` passes.

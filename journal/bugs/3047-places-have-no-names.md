@@ -16,3 +16,5 @@ Where over 64 places make two merge, the one that stays loses its name. The name
 **What the node can't know.** A second program that resumes from a copy of an absent consumer's cursor is taken for that consumer.
 
 **Tests.** `saved_cursor_erases_place.py`, `two_returned_subscribers.py`, and those in `crates/api/src/places.rs`.
+
+**Withdrawn in 0.8.** The node no longer keeps anything for a subscriber, and [the log trims whoever is reading](../the-log-trims-whoever-is-reading.md). The code and tests that did so are gone.

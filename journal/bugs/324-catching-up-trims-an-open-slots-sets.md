@@ -13,3 +13,5 @@ Status: fixed
 **Test.** `an_old_set_counts_as_unread_once_catching_up_has_given_its_range` failed without the fix.
 
 **Cost.** One lock for each commit, and a look at its records until consumers are let in.
+
+**Withdrawn in 0.8.** The node no longer keeps anything for a subscriber, and [the log trims whoever is reading](../the-log-trims-whoever-is-reading.md). The code and tests that did so are gone.

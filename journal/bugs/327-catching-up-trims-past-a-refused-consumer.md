@@ -14,3 +14,5 @@ Letting only that consumer in was not chosen: the fill would still run ahead of 
 **Test.** `a_consumer_that_is_half_the_log_behind_reads_its_old_events_and_nobody_gets_more`, under its earlier name, failed without the fix.
 
 **Cost.** A refusal reads two checkpoints and two indexes, for one caller at a time. One consumer that is far behind lets all others in early. A cursor of another log, or a start from a slot, is not looked up.
+
+**Withdrawn in 0.8.** The node no longer keeps anything for a subscriber, and [the log trims whoever is reading](../the-log-trims-whoever-is-reading.md). The code and tests that did so are gone.

@@ -1,6 +1,6 @@
 # 3805: a node that can't catch up in time serves subscribers
 
-Status: open
+Status: fixed
 
 It is the cost of bug 57's fix. A model that compared the manual with the contract named it.
 
@@ -20,3 +20,5 @@ Ending [the wait for a doomed place](4201-wait-for-a-place-outlasts-the-peers-lo
 **No design ends it.** Live blocks come at a pace that the node can't slow, and a peer can be as slow as it likes. So the log can wrap before the window is in, and the node must then serve early, trim unread events, or pass `log-limit`.
 Only the first loses nothing. The events are true, each missing block still comes, and the status and `/ready` say that the node has not caught up.
 The same holds for a subscriber that resumes half the log behind, and gets the events from before the start.
+
+**Fix, in 0.8.** The second promise is withdrawn, and [the log trims whoever is reading](../the-log-trims-whoever-is-reading.md). Nobody is let in early. `served_before_caught_up.py` and `a_node_that_cannot_catch_up_serves_nobody_and_trims_what_a_subscriber_has_not_read` test it.

@@ -46,3 +46,5 @@ Places that are over 1/8 of the log behind go into the file `consumers`, so a no
 [Bug 994](994-absent-subscriber-delays-catching-up.md) and [bug 2010](2010-catching-up-trims-unread-events.md) have since changed whose places are stored, and which blocks wait.
 
 The place of a consumer that was reading was at first taken too far on. See [801](801-place-runs-ahead-of-its-consumer.md).
+
+**Withdrawn in 0.8.** The node no longer keeps anything for a subscriber, and [the log trims whoever is reading](../the-log-trims-whoever-is-reading.md). The code and tests that did so are gone.

@@ -21,3 +21,5 @@ Giving the last 30 s the margin of a consumer's place left one or two blocks unl
 **Tests.** `idle_subscriber_makes_blocks_undurable.py tail=0 missed=28`, and `a_segment_is_recent_until_consumers_have_had_the_time_to_return` for the 30 s. A test with embedded nodes passed without the fix too, so it was dropped.
 
 Its first form bred [bug 5313](5313-ancestors-overwrite-the-log.md).
+
+**Since 0.8,** [the log trims whoever is reading](../the-log-trims-whoever-is-reading.md), and an old block is logged if it trims only older slots.

@@ -9,3 +9,5 @@ It came with a fix of [bug 4202](4202-ancestor-past-the-fill-is-not-logged.md) (
 **Fix.** That fix was taken out, so bug 4202 is open again.
 
 **Test.** `ancestors_beside_subscriber.py how=away`.
+
+**Since 0.8,** [the log trims whoever is reading](../the-log-trims-whoever-is-reading.md), and an old block is logged if it trims only older slots.

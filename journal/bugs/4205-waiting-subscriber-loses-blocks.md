@@ -9,3 +9,5 @@ It came with a fix of [bug 3805](3805-subscribers-served-before-catching-up.md) 
 **Fix.** That fix was taken out, so bug 3805 is open again.
 
 **Test.** `slow_catch_up_consumers.py`.
+
+**Withdrawn in 0.8.** The node no longer keeps anything for a subscriber, and [the log trims whoever is reading](../the-log-trims-whoever-is-reading.md). The code and tests that did so are gone.

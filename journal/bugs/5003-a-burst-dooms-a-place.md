@@ -11,3 +11,5 @@ It came with a try at [bug 3805](3805-subscribers-served-before-catching-up.md) 
 **Fix.** That try was taken out. Serving early loses nothing, and this lost events.
 
 **Test.** `short_burst_dooms_place.py`.
+
+**Withdrawn in 0.8.** The node no longer keeps anything for a subscriber, and [the log trims whoever is reading](../the-log-trims-whoever-is-reading.md). The code and tests that did so are gone.

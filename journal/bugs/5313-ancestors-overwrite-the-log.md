@@ -13,3 +13,5 @@ It came with the fix of [bug 4202](4202-ancestor-past-the-fill-is-not-logged.md)
 **Cost.** Two segments fewer of ancestors are logged.
 
 **Test.** `ancestors_and_fill_overrun_log.py`.
+
+**Since 0.8,** [the log trims whoever is reading](../the-log-trims-whoever-is-reading.md), and an old block is logged if it trims only older slots.

@@ -15,3 +15,5 @@ It came with the fix of [bug 5602](5602-observer-never-mends-a-gap.md). A model 
 **A wrong guess.** We expected the blocks of an outage larger than the log to come in turns. Only 54 of 150 came, and 56 without the fix. That is about where the log first trims.
 
 **Test.** `observer_search_overruns_log.py`.
+
+**Since 0.8,** [the log trims whoever is reading](../the-log-trims-whoever-is-reading.md), and an old block is logged if it trims only older slots.

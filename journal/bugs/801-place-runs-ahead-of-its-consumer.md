@@ -13,3 +13,5 @@ lifted the protection, and catching up raced the consumer. No release has places
 
 **Script.** With the fix, no consumer was overtaken while it read, in 66 runs. The script's consumer is less than a segment from the trim, though. If its sender stalls and skips about ten slots,
 the log's own records fill that segment, at the latest in the restart, and the consumer gets `too_old` with no new block ("lacks 52"). That failed 5 of 14 runs on stalling cores, and 14 of 16 with slots skipped on purpose.
+
+**Withdrawn in 0.8.** The node no longer keeps anything for a subscriber, and [the log trims whoever is reading](../the-log-trims-whoever-is-reading.md). The code and tests that did so are gone.

@@ -1,6 +1,6 @@
 # 994: a subscriber that does not come back delays catching up
 
-Status: open
+Status: fixed
 
 Found by the audit's scenarios `cluster`, `big-blocks` and `sized-log`, which failed in four runs of four. It is the cost of [bug 415](415-catching-up-outruns-a-consumer.md)'s second fix, which we had accepted without running them.
 
@@ -31,3 +31,5 @@ Until the 30 s are over, the node can't tell this subscriber from one that calls
 
 **Tests.** `a_consumer_that_is_half_the_log_behind_reads_its_old_events_and_nobody_gets_more` and `older_slots_leave_the_window_its_room_before_a_consumer_and_no_wait_lets_consumers_in`.
 `absent_subscriber_delays_readiness.py` shows what is left, and `refused_consumer_counts_as_idle.py` guards against the second try.
+
+**Fix, in 0.8.** The promise to spare a place is withdrawn, and [the log trims whoever is reading](../the-log-trims-whoever-is-reading.md). So nothing waits. `absent_subscriber_delays_readiness.py` passes.

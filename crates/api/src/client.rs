@@ -82,7 +82,7 @@ impl Caller {
         Self { client, name: "entries".into(), unread: Unread::default() }
     }
 
-    /// Whether the node fits its catching up to this consumer's pace and its place in the log.
+    /// Whether this consumer may have old blocks logged, by its searches or by keeping up.
     pub fn steers(&self) -> bool {
         matches!(self.client.role(), None | Some(Role::Host))
     }

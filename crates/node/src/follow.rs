@@ -7,10 +7,10 @@ use futures_util::FutureExt;
 use keelway_api::proto::{BlockName, Inventory};
 use keelway_api::{Follower, Refusal, Turn, WaitingBlock};
 use keelway_pool::{Queue, run};
+use keelway_stream::has_room_for_old_block;
 use keelway_transfer::{Plan, Report};
 
 use crate::core::Core;
-use crate::unread::room;
 use crate::{NodeHandle, fetch};
 
 /// Repair usually has the block by then, and needs only the sets that the log lacks.
@@ -32,29 +32,20 @@ pub fn check_caught_up(node: &NodeHandle) -> Result<(), Refusal> {
     node.core.readiness.lock().may_serve().map_err(Refusal::CatchingUp)
 }
 
-/// Returns the block only if the log can't take it, or has no room for it. Otherwise it has the block logged, so that
+/// Returns the block only if the log can't take it. Otherwise it has the block logged, so that
 /// the follower gets it from there once it is durable.
 pub async fn find_ancestor(node: NodeHandle, block: BlockName) -> Option<WaitingBlock> {
-    let CannotLog = log_ancestor(&node, block, room::for_ancestors).await?;
+    let CannotLog = log_ancestor(&node, block).await?;
     search(&node, block).await
 }
 
-/// The log can't take the block, or has no room for it.
+/// The block's slot is trimmed or about to be, has a conflict, or has another version.
 pub struct CannotLog;
 
-/// Looks once for the block, and logs it if it is found. `open_room` bounds a block that repair could log too.
-pub async fn log_ancestor(
-    node: &NodeHandle,
-    (slot, id): BlockName,
-    open_room: fn(&Core) -> u64,
-) -> Option<CannotLog> {
+/// Looks once for the block, and logs it if it is found.
+pub async fn log_ancestor(node: &NodeHandle, (slot, id): BlockName) -> Option<CannotLog> {
     let way = way_into_log(node, (slot, id)).await?;
-    let has_room = |bytes| match way {
-        Way::Open => bytes < open_room(&node.core),
-        Way::PastRepair => bytes < room::past_repair(&node.core),
-        Way::Shut => false,
-    };
-    if !has_room(0) {
+    if way == Way::Shut || !has_room(&node.core, slot, 0).await {
         return Some(CannotLog);
     }
     if way == Way::Open {
@@ -71,7 +62,7 @@ pub async fn log_ancestor(
     }
     let whole = draft.clone();
     let bytes = run(Queue::Host, move || whole.size().1).await;
-    if !has_room(bytes) || !node.cluster.can_log_fetched() {
+    if !has_room(&node.core, slot, bytes).await || !node.cluster.can_log_fetched() {
         return Some(CannotLog);
     }
     let admitted = (way == Way::PastRepair).then(|| Admitted::new(&node.core, slot));
@@ -81,6 +72,12 @@ pub async fn log_ancestor(
     }
     node.cluster.log_fetched(draft).await;
     None
+}
+
+async fn has_room(core: &Core, slot: u64, bytes: u64) -> bool {
+    let (log, segment_bytes, window) = (core.reader.clone(), core.segment_bytes(), core.window());
+    let check = move || has_room_for_old_block(&log, segment_bytes, bytes, slot + 1..=window.last);
+    slot + u64::from(core.settings.window_behind) >= window.tip || run(Queue::Host, check).await
 }
 
 /// Whether the log would take a block.

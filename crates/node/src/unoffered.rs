@@ -11,7 +11,6 @@ use keelway_api::proto::BlockName;
 use keelway_pool::{Queue, run};
 use keelway_types::Block;
 
-use crate::unread::room;
 use crate::{NodeHandle, follow};
 
 /// Repair has had its offers by then.
@@ -33,8 +32,7 @@ pub async fn fetch_blocks(node: NodeHandle) {
         while let Some(block) = sought
             && !is_offered(&node, block).await
         {
-            // Nobody waits for it, so it spares the consumers that are away too.
-            follow::log_ancestor(&node, block, room::past_repair).await;
+            follow::log_ancestor(&node, block).await;
             sought = missing_block(&node).await;
             if sought == Some(block) {
                 break;

@@ -74,64 +74,17 @@ impl Repairer {
         }
         for sharing in order {
             for lane in lanes {
-                let mut is_paused = false;
                 for &slot in lane {
                     let is_full =
                         |p: &Partner| p.offers.is_empty() || p.room(Need::Images).is_none();
-                    if is_paused && slot < self.new_from {
-                        continue;
-                    } else if self.partners.iter().all(is_full) {
+                    if self.partners.iter().all(is_full) {
                         break;
-                    } else if self.is_paused(Some(slot), costs[&slot], view, now) {
-                        is_paused = true;
-                        continue;
                     }
                     if slot >= window_from || self.may_fill(slot, window_from, view, now) {
                         self.ask_for_slot(slot, view, sharing, now, out);
                     }
                 }
             }
-        }
-    }
-
-    /// Whether a fetch of so many indices, of this slot or else of any, waits for consumers. What is on its
-    /// way counts as logged.
-    pub(super) fn is_paused(
-        &self,
-        slot: Option<u64>,
-        indices: usize,
-        view: &View,
-        now: Duration,
-    ) -> bool {
-        if slot.is_some_and(|it| it >= self.new_from) {
-            return false;
-        }
-        let is_of_window = slot.is_none_or(|it| it >= self.window_from(view) || self.is_owed(it));
-        let open = self.open_requests().map(|open| open.indices() as usize);
-        let open = open.chain([self.late.open_indices()]);
-        self.budget.is_paused((indices, is_of_window), open, view, now)
-    }
-
-    /// Finds the slots that began after the start. The tip may be stale, and so may the first partner. So
-    /// such a slot is past where the chain then seemed to be, and also within the run's length of where it is.
-    pub(super) fn find_new_slots(&mut self, view: &View, now: Duration) {
-        if self.partners.iter().any(|partner| partner.is_serving) {
-            let newest = self.partners_newest_block();
-            let present = if newest < view.polled.end { view.tip } else { newest };
-            let first = *self.first_present.get_or_insert(present);
-            let passed = (now - self.started_at).div_duration_f64(view.slot_length.duration());
-            self.new_from =
-                first.saturating_add(1).max(present.saturating_sub(passed.ceil() as u64));
-        }
-    }
-
-    /// Tells the budget whether the log will grow by live blocks alone until the next step.
-    pub(super) fn note_growth(&mut self, view: &View, now: Duration) {
-        if !view.places_spared_for.is_zero() {
-            let is_fetching_old = (self.open_requests().map(|open| open.slot))
-                .chain(self.late.open_slots())
-                .any(|slot| slot < self.new_from);
-            self.budget.note_growth(is_fetching_old, view, now);
         }
     }
 

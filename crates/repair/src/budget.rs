@@ -1,14 +1,8 @@
-//! Keeps fetching from trimming events that consumers have had no chance to read.
+//! Limits how much of the log an outage's old blocks may take.
 //!
 //! One outage may take half of the log. Only logged bytes spend that: the size in an offer is a
-//! peer's word, and decides about that offer alone. Live blocks can't be held back, so a node that
-//! is still catching up lets consumers in before its log wraps. A spent budget is renewed once the
-//! window has moved on, if consumers have read what it brought.
-//!
-//! A node that has just started waits for the consumers whose places it remembers, before it fetches
-//! what would trim those. It may have others, so until they have had time to call, it adds little
-//! to a log that is mostly full. If live blocks will trim a place anyway, the window waits for it
-//! only until they have taken a quarter of the log.
+//! peer's word, and decides about that offer alone. A spent budget is renewed once the window has
+//! moved on, if consumers have read what it brought.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -25,25 +19,6 @@ const PAUSE: Duration = Duration::from_secs(10);
 const MOST_OUTAGES: usize = 64;
 /// A window that falls back by more than this many default slots was in the wrong place.
 const MOST_TAIL_DOUBT: u64 = 16;
-/// Consumers are let in once so many quarters of an outage's half of the log are unread.
-const QUARTERS_UNREAD: u64 = 5;
-/// With that much unread, fetching waits until consumers have had this long to connect.
-const CONSUMERS_HEAD_START: Duration = Duration::from_secs(1);
-/// For that long after a start, a log that is mostly full grows by only this part of an outage's
-/// half. That is 256 MiB by default, so a usual start does not wait.
-const FIRST_GROWTH_ONE_IN: u64 = 32;
-/// The window waits for any place until live blocks have taken this part of an outage's half. That is
-/// over 30 s of full load by default. Much later, peers with logs of this size would trim the window.
-const LIVE_WAIT_ONE_IN: u64 = 2;
-
-/// How the log has grown while nothing old was being fetched.
-#[derive(Debug, Default)]
-struct LiveGrowth {
-    bytes: u64,
-    time: Duration,
-    /// The log's growth and the time at the last step, if that left no such fetch open.
-    idle_from: Option<(u64, Duration)>,
-}
 
 #[derive(Debug)]
 struct Outage {
@@ -76,24 +51,15 @@ pub(super) struct FillBudget {
     /// The slots that did not fit. The node no longer looks for them.
     left_to_history: RangeSet<u64>,
     /// While the node is catching up, the data indices of its window that are held, and those that
-    /// are owed. Consumers can't read yet, so those and the old slots together must fit.
+    /// are owed. Those and the old slots together must fit, or the window could be trimmed unserved.
     pub window_indices: Option<(usize, usize)>,
     /// Where the regular window started at the last step.
     regular_from: u64,
     /// The tip when an outage was last found to be spent, unless more of one has come since.
     spent_at_tip: Option<u64>,
-    /// Since when consumers may read.
-    pub serving_since: Option<Duration>,
-    /// By then, each consumer that was waiting for the node to start has called.
-    first_calls_by: Duration,
-    live: LiveGrowth,
 }
 
 impl FillBudget {
-    pub fn new(started_at: Duration) -> Self {
-        Self { first_calls_by: started_at + CONSUMERS_HEAD_START, ..Self::default() }
-    }
-
     /// Judges an offer of so many data indices, while requests for `open_indices` of other old slots
     /// are open. Once the outage has no room for a usual block, its rest is left to History.
     pub fn admit(
@@ -219,76 +185,6 @@ impl FillBudget {
         }
     }
 
-    /// Lets consumers in if the node has caught up, or if they must not wait for that.
-    pub fn judge_serving(&mut self, has_caught_up: bool, view: &View, now: Duration) {
-        if has_caught_up || view.logged_bytes.is_some_and(|unread| is_wrapping(unread, view)) {
-            self.serving_since.get_or_insert(now);
-        }
-    }
-
-    /// Call at the end of each step.
-    pub fn note_growth(&mut self, is_fetching_old: bool, view: &View, now: Duration) {
-        let Some((_, grown)) = view.kept_and_grown_bytes else { return };
-        if let Some((before, at)) = self.live.idle_from {
-            self.live.bytes += grown.saturating_sub(before);
-            self.live.time += now - at;
-        }
-        self.live.idle_from = (!is_fetching_old).then_some((grown, now));
-    }
-
-    /// The least room before any place that live blocks will leave in the log for as long as it is spared.
-    fn room_before_lasting_places(&self, view: &View) -> u64 {
-        if self.live.bytes < view.fill_limit_bytes / LIVE_WAIT_ONE_IN {
-            return 0;
-        }
-        let coming =
-            self.live.bytes as f64 * view.places_spared_for.div_duration_f64(self.live.time);
-        (coming as u64).saturating_sub(view.place_margin_bytes)
-    }
-
-    /// When consumers have had the time to connect.
-    fn head_start_ends(&self) -> Option<Duration> {
-        self.serving_since.map(|since| since + CONSUMERS_HEAD_START)
-    }
-
-    /// The times at which a pause may end.
-    pub fn pause_ends(&self, view: &View) -> impl Iterator<Item = Duration> {
-        let first_calls_by = view.kept_and_grown_bytes.map(|_| self.first_calls_by);
-        first_calls_by.into_iter().chain(self.head_start_ends())
-    }
-
-    /// Whether a slot that is not live and lacks so many indices waits, so that consumers are ahead
-    /// of the trim.
-    pub fn is_paused(
-        &self,
-        (indices, is_of_window): (usize, bool),
-        open_indices: impl Iterator<Item = usize>,
-        view: &View,
-        now: Duration,
-    ) -> bool {
-        let [own, open] = [indices, open_indices.sum()].map(bytes_of);
-        let growth = view.kept_and_grown_bytes.map(|(kept, grown)| (kept, grown + open + own));
-        let free_growth = self.live.bytes + view.fill_limit_bytes / FIRST_GROWTH_ONE_IN;
-        let growth = growth.filter(|(_, growth)| *growth > free_growth);
-        let nears_consumer = |room: u64| match is_of_window {
-            true => {
-                growth.is_some() && own + open > room.max(self.room_before_lasting_places(view))
-            }
-            // Readiness waits for the window, so older slots leave it the room that it still needs.
-            false => own + open + self.window_indices.map_or(0, |(_, owed)| bytes_of(owed)) > room,
-        };
-        if view.room_before_consumer_bytes.is_some_and(nears_consumer) {
-            return true;
-        } else if self.head_start_ends().is_some_and(|end| now >= end) {
-            return false;
-        }
-        let outruns_first_calls =
-            growth.is_some_and(|(kept, growth)| is_wrapping(kept + growth, view));
-        // Its own size is left out here, or the log would never reach the mark that lets consumers in.
-        let is_due = view.logged_bytes.is_some_and(|unread| is_wrapping(unread + open, view));
-        is_due || (outruns_first_calls && now < self.first_calls_by)
-    }
-
     /// The fill is still at work on `slot`, however long that takes.
     pub fn note_fetching(&mut self, slot: u64, now: Duration) {
         let outage = self.outages.iter_mut().find(|it| slot < it.end);
@@ -307,11 +203,6 @@ impl FillBudget {
 
 fn bytes_of(indices: usize) -> u64 {
     indices as u64 * BYTES_PER_INDEX
-}
-
-/// Whether the log will soon trim what consumers could not read.
-fn is_wrapping(unread_bytes: u64, view: &View) -> bool {
-    unread_bytes / QUARTERS_UNREAD > view.fill_limit_bytes / 4
 }
 
 #[cfg(test)]
@@ -334,47 +225,5 @@ mod tests {
         assert_eq!(filled, [330_000, 630_000, 930_000, 930_000]);
         assert_eq!(fetch(933, 300, 2 * PAUSE), 930_000);
         assert_eq!(fetch(940, 50, 2 * PAUSE), 980_000);
-    }
-
-    #[test]
-    fn older_slots_leave_the_window_its_room_before_a_consumer_and_no_wait_lets_consumers_in() {
-        // Whether an older block waits, and whether one of the window does.
-        for (room, waits) in [(200_000, [false, false]), (150_000, [true, false]), (0, [true; 2])] {
-            let mut budget = FillBudget { window_indices: Some((0, 100)), ..FillBudget::default() };
-            let view = View {
-                fill_limit_bytes: 1_000_000,
-                kept_and_grown_bytes: Some((0, 0)),
-                room_before_consumer_bytes: Some(room),
-                ..View::default()
-            };
-            let is_paused =
-                |is_of_window| budget.is_paused((100, is_of_window), [].into_iter(), &view, PAUSE);
-            assert_eq!([false, true].map(is_paused), waits, "{room}");
-            budget.judge_serving(false, &view, PAUSE);
-            assert_eq!(budget.serving_since, None);
-        }
-    }
-
-    #[test]
-    fn the_window_stops_waiting_only_for_a_place_that_live_blocks_will_trim_anyway() {
-        // The log holds so many seconds of what it grows by.
-        let wait_ends = |log_seconds: u64, is_fetching_old| {
-            let mut budget = FillBudget::default();
-            (0..30).find(|&second| {
-                let view = View {
-                    fill_limit_bytes: 8_000_000,
-                    kept_and_grown_bytes: Some((0, 16_000_000 * second / log_seconds)),
-                    room_before_consumer_bytes: Some(0),
-                    place_margin_bytes: 2_000_000,
-                    places_spared_for: Duration::from_secs(30 - second),
-                    ..View::default()
-                };
-                let now = Duration::from_secs(second);
-                budget.note_growth(is_fetching_old, &view, now);
-                !budget.is_paused((300, true), [].into_iter(), &view, now)
-            })
-        };
-        assert_eq!([160, 80, 40].map(|it| wait_ends(it, false)), [None, None, Some(10)]);
-        assert_eq!(wait_ends(40, true), None);
     }
 }

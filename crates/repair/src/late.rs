@@ -215,7 +215,7 @@ impl Repairer {
         out.extend(unwanted.map(|(block, _)| Action::CancelLate(block.number)));
         self.late.running.iter().for_each(|(it, _)| self.budget.note_fetching(it.slot, now));
         self.fetch_from_slow_holders(view, leaders, now, out);
-        if view.congested || self.is_paused(None, 0, view, now) {
+        if view.congested {
             return;
         }
         // Older blocks must take neither the holders nor the link from those that readiness waits for.
@@ -245,9 +245,6 @@ impl Repairer {
         view: &View,
         now: Duration,
     ) -> Admission {
-        if self.is_paused(Some(slot), indices, view, now) {
-            return Admission::Later;
-        }
         if self.is_owed(slot) {
             return Admission::Now;
         }

@@ -379,7 +379,7 @@ fn peers_that_answered_and_then_failed_are_tried_for_30_s_before_the_node_serves
         let withholding =
             |request: &_| holding(&[TIP - 5], request).unwrap_or(Answer::Fragments(Vec::new()));
         let failing = |_, request: &_| (!is_silent).then(|| withholding(request));
-        let serves = |node: &Node| node.repairer.serves_all_calls();
+        let serves = |node: &Node| node.repairer.serves_consumers();
         assert!(!node.run_until(secs(29), failing, |node| is_ready(node) || serves(node)));
         assert!(node.run_until(secs(7), failing, serves));
         assert_eq!(is_ready(&node), !is_silent, "a node that reaches no peer is not ready");

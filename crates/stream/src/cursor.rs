@@ -18,7 +18,7 @@ mod text;
 mod watched;
 mod writer;
 
-use std::{collections::BTreeMap, num::NonZeroU32, ops::RangeInclusive, time::Duration};
+use std::{collections::BTreeMap, ops::RangeInclusive, time::Duration};
 
 use keelway_ancestry::{Ancestry, SlotSet};
 use keelway_ledger::Checkpoint;
@@ -74,8 +74,6 @@ pub struct Cursor {
     refused: Watched<[SlotSet; 3]>,
     leaders: Watched<Leaders>,
     chains: Watched<Vec<HadChain>>,
-    /// Tells the node which remembered place is this consumer's. It changes no event.
-    pub(crate) name: Watched<Option<NonZeroU32>>,
     /// No fill has given a block of this slot or a higher one. `None` if that is not known.
     unfilled_from: Option<u64>,
     /// The present subscriber says that it fills. This is not in the text, since the next one may not.

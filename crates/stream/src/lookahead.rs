@@ -38,11 +38,6 @@ impl Lookahead {
         self.next.segment()
     }
 
-    /// The segment of the record that is taken next. Listing runs hundreds of records ahead of that.
-    pub fn first_untaken_segment(&self) -> u64 {
-        self.records.front().map_or(self.next, |&(position, _)| position).segment()
-    }
-
     /// Lists more if few are left. Returns false if none is left, here or in the log.
     pub fn refill(&mut self, log: &LogReader, cursor: &Cursor) -> Result<bool, Fault> {
         if let Some(&(first, _)) = self.records.front()

@@ -133,26 +133,6 @@ pub(crate) fn locate(
     }
 }
 
-/// Where a log goes on for a cursor of its own.
-pub struct CursorPlace {
-    /// The segment of its next event.
-    pub segment: u64,
-    /// From its next event to the first of the present run.
-    pub old_seqs: std::ops::Range<u64>,
-    /// See [`Subscription::set_name`](crate::Subscription::set_name).
-    pub name: Option<std::num::NonZeroU32>,
-}
-
-/// `None` for a cursor of another log, and if its place is gone.
-pub fn place_of_cursor(log: &LogReader, text: &str) -> Option<CursorPlace> {
-    let cursor: Cursor = text.parse().ok()?;
-    let head = (!log.segments().is_empty()).then(|| Head::read(log).ok())??;
-    let old_seqs = cursor.is_of_log(&head).then(|| cursor.next_seq..head.run().first_seq)?;
-    let name = *cursor.name;
-    let segment = seek_seq(log, cursor.next_seq, cursor).ok()?.position.segment();
-    Some(CursorPlace { segment, old_seqs, name })
-}
-
 /// The oldest segment that is not about to go, and the state before it.
 fn oldest_lasting(log: &LogReader, log_bytes: u64) -> Result<(u64, SequencerSnapshot), Fault> {
     let kept = oldest_checkpoint(log)?.0..log.segments().end;

@@ -1,6 +1,5 @@
 //! Reads the log for one consumer, a batch at a time.
 
-use std::num::NonZeroU32;
 use std::time::Duration;
 
 use keelway_ancestry::SlotSet;
@@ -331,21 +330,6 @@ impl Subscription {
     /// The number of the first event that it has not read, and when the one before was logged, or 0.
     pub fn progress(&self) -> (u64, u64) {
         (self.cursor.next_seq, self.cursor.unix_us)
-    }
-
-    /// The name in the cursor that it began at, if that is of this log.
-    pub fn resumed_name(&self) -> Option<NonZeroU32> {
-        self.cursor.name.filter(|_| self.is_resumed)
-    }
-
-    /// Puts a name in its cursors, by which the node knows the consumer when it comes back.
-    pub fn set_name(&mut self, name: NonZeroU32) {
-        *self.cursor.name = Some(name);
-    }
-
-    /// The segment of the log that it has read up to. `None` if it fetches what is trimmed by itself.
-    pub fn needs_segment(&self) -> Option<u64> {
-        (self.if_too_old != IfTooOld::Fill).then(|| self.lookahead.first_untaken_segment())
     }
 
     /// As [`poll`](Self::poll), without ever waiting for the disk. It leaves errors to that too.

@@ -44,7 +44,6 @@ async def case(net):
     assert await until(lambda: last in user.blocks, 10)
     await sleep(1.5)
     await node.stop(signal.SIGTERM)
-    net.say("stored places:", (node.data / "consumers").read_text().split())
     last = await blocks(opt("missed", 20), [holder])
     asyncio.ensure_future(blocks(999, nodes, sets=1))
     await sleep(4)

@@ -1,5 +1,6 @@
 """A member with a small log can't catch up while live blocks fill it twice. Then it can.
-Exit 1 if a `tail` that called all the while lacks a live block, or gets an event twice.
+Exit 1 if a `tail` that called all the while gets an event twice, or lacks a live block. One without
+a fill may be told that it lacks them, by `too_old` or a `gap`.
 The control has a large log.
 """
 
@@ -47,7 +48,9 @@ async def case(net):
         )
         twice = [s for s, n in ends.items() if n > 1]
         net.say(it.account(live), "twice:", twice, [e[3][-170:] for e in it.exits])
-        bad |= bool(twice or live - set(it.blocks))
+        is_told = not it.fill and any("no longer reaches back" in e[3] for e in it.exits)
+        lacking = live - set(it.blocks) - (set() if it.fill else it.gaps())
+        bad |= bool(twice or lacking and not is_told)
     return bad
 
 

@@ -77,7 +77,7 @@ async fn a_reader_has_no_say_in_catching_up_trimming_or_commits_and_the_host_has
         let (ports, feed) = (Ports::beside(&running), &running.feed);
         let client = ports.client(token);
         let (_events, cursor) = try_subscribe(&client, Start::Oldest).await.unwrap();
-        assert_eq!([feed.steering_consumers(0).len(), feed.places().since(0).len()], [say; 2]);
+        assert_eq!(feed.steering_consumers(0).len(), say);
         let mut early = client.follow(Inventory::from_slot(1).early(true));
         early.next_batch().await.unwrap();
         assert_eq!((feed.early_and_other_consumers(), feed.subscribers()), ((say, say), 2));
@@ -85,7 +85,6 @@ async fn a_reader_has_no_say_in_catching_up_trimming_or_commits_and_the_host_has
         let restarted = Running::unready(&socket.with_extension("next"), &node);
         let ports = Ports::beside(&restarted);
         assert!(try_subscribe(&ports.client(token), Start::Cursor(cursor)).await.is_none());
-        assert_eq!(restarted.feed.places().since(0).len(), say);
     }
 }
 

@@ -1,4 +1,4 @@
-//! How much catching up may log before it trims what consumers have yet to read.
+//! What repair needs to know of the log to keep an outage within its half.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -7,37 +7,23 @@ use keelway_log::Position;
 use keelway_repair::View;
 
 use crate::core::Core;
-use crate::unread::room::{self, segment_bytes};
 
 const MOST_CONSUMER_LAG: Duration = Duration::from_secs(1);
 
 pub struct LogRoom {
     core: Arc<Core>,
-    /// The log's oldest segment and its end, as of the start.
-    log_at_start: (u64, Position),
-    /// The oldest place that consumers have been kept from reading.
-    unread_from: parking_lot::Mutex<Position>,
+    end_at_start: Position,
     /// When it was last asked whether consumers keep up, and the answer.
     consumers: parking_lot::Mutex<(Instant, bool)>,
 }
 
 impl LogRoom {
     pub fn new(core: Arc<Core>) -> Self {
-        core.unread.stored_places().into_iter().for_each(|it| core.feed.places().remember(it));
-        Self {
-            log_at_start: (core.reader.segments().start, core.reader.end()),
-            unread_from: core.reader.end().into(),
-            consumers: (Instant::now(), false).into(),
-            core,
-        }
+        Self { end_at_start: core.reader.end(), consumers: (Instant::now(), false).into(), core }
     }
 
     pub fn complete(&self, view: &mut View) {
         view.logged_bytes = Some(self.logged_bytes());
-        view.kept_and_grown_bytes = Some(self.kept_and_grown_bytes());
-        view.room_before_consumer_bytes = room::for_catching_up(&self.core);
-        view.place_margin_bytes = room::margin_bytes(&self.core);
-        view.places_spared_for = room::time_to_return(&self.core);
         view.consumers_keep_up = self.consumers_keep_up();
     }
 
@@ -53,27 +39,13 @@ impl LogRoom {
         last.1
     }
 
-    /// About how much was ever logged before this position.
-    fn bytes_before(&self, at: Position) -> u64 {
-        at.segment() * segment_bytes(&self.core.settings) + u64::from(at.offset())
-    }
-
-    fn grown_since(&self, at: Position) -> u64 {
-        self.bytes_before(self.core.reader.end()).saturating_sub(self.bytes_before(at))
-    }
-
-    fn kept_and_grown_bytes(&self) -> (u64, u64) {
-        let (oldest, end) = self.log_at_start;
-        let kept =
-            self.bytes_before(end).saturating_sub(oldest * segment_bytes(&self.core.settings));
-        (kept, self.grown_since(end))
-    }
-
-    /// About how much the log has grown since consumers were last able to read it.
+    /// About how much the log has grown since the start.
     fn logged_bytes(&self) -> u64 {
-        let mut from = self.unread_from.lock();
-        *from = self.core.unread.from().map_or(*from, |it| it.min(*from));
+        let (reader, from) = (&self.core.reader, self.end_at_start);
+        let before =
+            |at: Position| at.segment() * self.core.segment_bytes() + u64::from(at.offset());
+        let grown = before(reader.end()).saturating_sub(before(from));
         // In a small log, segments can be larger than usual.
-        self.grown_since(*from).max(self.core.reader.room().sealed_bytes_from(from.segment() + 1))
+        grown.max(reader.room().sealed_bytes_from(from.segment() + 1))
     }
 }

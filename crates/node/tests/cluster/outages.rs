@@ -1,7 +1,7 @@
 //! Outages of several windows, the host's root, and readiness.
 
 use std::collections::BTreeMap;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use keelway_fragment::{BlockEncoder, BlockPlan, Shape};
 use keelway_node::proto::{FollowKind, Inventory, Kind, Refusal};
@@ -446,144 +446,11 @@ async fn a_late_block_from_behind_the_window_is_forwarded_and_no_fragment_twice(
 }
 
 #[tokio::test]
-async fn a_node_that_cannot_catch_up_lets_consumers_read_before_it_trims() {
+async fn a_node_that_cannot_catch_up_serves_nobody_and_trims_what_a_subscriber_has_not_read() {
     let mut rig = Rig::new(2);
     rig.settings.log_limit = Size::mib(8);
-    rig.start(0);
-    let (node, blocks) = (&rig.nodes[&0], chain(TIP - 23..=TIP, 8));
-    for block in &blocks[..12] {
-        node.submit_fragments(block.fragments()).await.unwrap();
-    }
-    assert!(node.subscribe(Start::Oldest).await.is_err());
-    for block in &blocks[12..] {
-        node.submit_fragments(block.fragments()).await.unwrap();
-    }
-    until_consumers_are_let_in(&rig).await;
-    // No slot waits for another, so the tip's block need not be the last.
-    let (mut subscriber, mut events) = (node.subscribe(Start::Oldest).await.unwrap(), Vec::new());
-    for block in &blocks {
-        if !events.iter().any(is_block(block.slot)) {
-            events.extend(read_until(&mut subscriber, is_block(block.slot)).await.unwrap());
-        }
-    }
-    assert_delivered(&events, &blocks);
-    assert!(node.readiness().is_err());
-}
-
-/// Node 0 reaches no peer, and must let consumers in all the same.
-async fn until_consumers_are_let_in(rig: &Rig) {
-    let (node, since) = (&rig.nodes[&0], Instant::now());
-    while node.subscribe(Start::Oldest).await.is_err() {
-        assert!(since.elapsed() < PATIENCE, "consumers are still refused");
-        tokio::time::sleep(Duration::from_millis(2)).await;
-    }
-    assert!(node.readiness().is_err());
-}
-
-#[tokio::test]
-async fn what_an_earlier_run_kept_from_consumers_counts_as_unread() {
-    let mut rig = Rig::new(2);
-    rig.settings.log_limit = Size::mib(8);
-    let blocks = chain(TIP - 23..=TIP, 8);
-    for (run, blocks) in blocks.chunks(12).enumerate() {
-        (run > 0).then(|| rig.stop(0));
-        rig.start(0);
-        assert!(rig.nodes[&0].subscribe(Start::Oldest).await.is_err());
-        for block in blocks {
-            rig.nodes[&0].submit_fragments(block.fragments()).await.unwrap();
-        }
-    }
-    until_consumers_are_let_in(&rig).await;
-    rig.stop(0);
-    assert!(!rig.folder.path().join("0/unread").exists());
-}
-
-#[tokio::test]
-async fn an_old_set_counts_as_unread_once_catching_up_has_given_its_range() {
-    let mut rig = Rig::new(2);
-    rig.settings.log_limit = Size::mib(8);
-    let blocks = chain(TIP - 23..=TIP, 8);
-    let mut first_set = blocks[0].fragments();
-    let alone = rig.try_start(0, Settings { peers: None, ..rig.settings.clone() }).unwrap();
-    alone.set_tip(Some(TIP));
-    alone.submit_fragments(first_set.split_off(64)).await.unwrap();
-    for block in &blocks[1..12] {
-        alone.submit_fragments(block.fragments()).await.unwrap();
-    }
-    alone.stop().unwrap();
-    rig.start(0);
-    for block in &blocks[12..] {
-        rig.nodes[&0].submit_fragments(block.fragments()).await.unwrap();
-    }
-    assert!(rig.nodes[&0].subscribe(Start::Oldest).await.is_err());
-    rig.nodes[&0].submit_fragments(first_set).await.unwrap();
-    until_consumers_are_let_in(&rig).await;
-}
-
-#[tokio::test]
-async fn a_consumer_that_is_half_the_log_behind_reads_its_old_events_and_nobody_gets_more() {
-    let mut rig = Rig::new(2);
-    rig.settings.log_limit = Size::mib(8);
-    let blocks = chain(TIP - 23..=TIP, 8);
-    let alone = rig.try_start(0, Settings { peers: None, ..rig.settings.clone() }).unwrap();
-    alone.set_tip(Some(TIP));
-    let mut subscriber = alone.subscribe(Start::Oldest).await.unwrap();
-    let behind = Start::Cursor(subscriber.next_batch().await.unwrap().cursor);
-    for block in &blocks[..12] {
-        alone.submit_fragments(block.fragments()).await.unwrap();
-    }
-    drop(subscriber);
-    alone.stop().unwrap();
-    rig.start(0);
-    for block in &blocks[12..] {
-        rig.nodes[&0].submit_fragments(block.fragments()).await.unwrap();
-    }
-    let node = &rig.nodes[&0];
-    let (mut subscriber, mut events) = (node.subscribe(behind).await.unwrap(), Vec::new());
-    let (refusal, mut cursor) = (&mut None, String::new());
-    while let Ok(batch) = subscriber.next_batch().await.map_err(|it| *refusal = Some(it)) {
-        events.extend(batch.events.into_iter().flat_map(|it| it.kind));
-        cursor = batch.cursor;
-    }
-    assert_delivered(&events, &blocks[..12]);
-    assert!(!blocks[12..].iter().any(|it| events.iter().any(is_block(it.slot))));
-    assert!(matches!(refusal, Some(Refusal::CatchingUp(_))), "{refusal:?}");
-    for start in [Start::Cursor(cursor), Start::Oldest, Start::Live] {
-        assert!(matches!(node.subscribe(start).await, Err(Refusal::CatchingUp(_))));
-    }
-}
-
-#[tokio::test]
-async fn a_refused_consumer_counts_though_others_call_at_the_same_moment() {
-    let mut rig = Rig::new(2);
-    rig.settings.log_limit = Size::mib(8);
-    let blocks = chain(TIP - 23..=TIP, 8);
-    let alone = rig.try_start(0, Settings { peers: None, ..rig.settings.clone() }).unwrap();
-    alone.set_tip(Some(TIP));
-    let mut subscriber = alone.subscribe(Start::Oldest).await.unwrap();
-    let behind = subscriber.next_batch().await.unwrap().cursor;
-    for block in &blocks {
-        alone.submit_fragments(block.fragments()).await.unwrap();
-    }
-    subscriber = alone.subscribe(Start::Live).await.unwrap();
-    let ahead = subscriber.next_batch().await.unwrap().cursor;
-    drop(subscriber);
-    alone.stop().unwrap();
-    rig.start(0);
-    let call = |cursor: &String| rig.nodes[&0].subscribe(Start::Cursor(cursor.clone()));
-    assert!(call(&ahead).await.is_err());
-    let answers = tokio::join!(call(&ahead), call(&ahead), call(&behind));
-    assert!(matches!(answers, (Err(_), Err(_), Ok(_))));
-    assert!(rig.nodes[&0].readiness().is_err());
-}
-
-#[tokio::test]
-async fn catching_up_waits_for_a_consumer_that_was_far_behind_before_the_start() {
-    let mut rig = Rig::new(2);
-    let blocks = chain(TIP - 35..=TIP, 8);
-    rig.preload(1, &Vec::from_iter(&blocks)).await;
-    rig.start(1);
-    rig.settings.log_limit = Size::mib(8);
+    // Nearly twice what the log holds.
+    let blocks = chain(TIP - 55..=TIP, 8);
     let alone = rig.try_start(0, Settings { peers: None, ..rig.settings.clone() }).unwrap();
     alone.set_tip(Some(TIP));
     let behind = alone.subscribe(Start::Oldest).await.unwrap().next_batch().await.unwrap().cursor;
@@ -593,58 +460,55 @@ async fn catching_up_waits_for_a_consumer_that_was_far_behind_before_the_start()
     alone.stop().unwrap();
     rig.start(0);
     let node = &rig.nodes[&0];
-    // Polls go on for longer than any consumer that calls all the while would need.
-    crate::until("seconds have passed", || node.status().uptime_ms >= 3000).await;
-    let mut subscriber = node.subscribe(Start::Cursor(behind.clone())).await.unwrap();
-    let (mut count, mut cursor, mut has_resumed) = (0, behind, false);
-    while count < blocks.len() {
-        let batch = match subscriber.next_batch().await {
-            // Its first call ends after the events from before the start, unless the node has caught up by then.
-            Err(Refusal::CatchingUp(_)) if count == 18 && !has_resumed => {
-                crate::until("it is ready", || node.status().ready).await;
-                subscriber = node.subscribe(Start::Cursor(cursor.clone())).await.unwrap();
-                has_resumed = true;
-                continue;
-            }
-            batch => batch.unwrap(),
-        };
-        count += batch.events.iter().filter(|it| matches!(it.kind, Some(Kind::Block(_)))).count();
-        cursor = batch.cursor;
+    for block in &blocks[18..] {
+        node.submit_fragments(block.fragments()).await.unwrap();
+        for start in [Start::Cursor(behind.clone()), Start::Oldest, Start::Live] {
+            assert!(matches!(node.subscribe(start).await, Err(Refusal::CatchingUp(_))));
+        }
     }
+    rig.start(1);
+    rig.until_ready().await;
+    let refusal = rig.nodes[&0].subscribe(Start::Cursor(behind)).await.err();
+    assert!(matches!(refusal, Some(Refusal::TooOld { .. })), "{refusal:?}");
 }
 
 #[tokio::test]
-async fn a_followers_ancestors_trim_no_place_of_a_subscriber_that_was_up_to_date() {
+async fn a_followers_ancestors_are_logged_until_they_would_trim_a_newer_block() {
     let mut rig = Rig::new(2);
-    // Nearly twice what node 0's log holds.
-    let blocks = chain(TIP - 55..=TIP, 8);
-    rig.preload(1, &Vec::from_iter(&blocks)).await;
+    // The last 56 are nearly twice what node 0's log holds.
+    let blocks = chain(TIP - 79..=TIP, 8);
+    let (before, missed) = blocks.split_at(24);
+    rig.preload(1, &Vec::from_iter(missed)).await;
     rig.start(1);
     (rig.settings.log_limit, rig.settings.window_behind) = (Size::mib(8), 4);
     let alone = rig.try_start(0, Settings { peers: None, ..rig.settings.clone() }).unwrap();
-    alone.set_tip(Some(blocks[0].slot));
-    alone.submit_fragments(blocks[0].fragments()).await.unwrap();
-    let mut subscriber = alone.subscribe(Start::Oldest).await.unwrap();
-    let left_off = subscriber.next_batch().await.unwrap().cursor;
+    alone.set_tip(Some(before[0].slot));
+    // A subscriber that has read nothing keeps no block out of the log.
+    let subscriber = alone.subscribe(Start::Oldest).await.unwrap();
+    for block in before {
+        alone.set_tip(Some(block.slot));
+        alone.submit_fragments(block.fragments()).await.unwrap();
+        events_until(&alone, is_block(block.slot)).await;
+    }
     alone.stop().unwrap();
     drop(subscriber);
 
     rig.start(0);
     let node = &rig.nodes[&0];
     crate::until("it is ready", || node.status().ready).await;
-    let mut follower = node.follow(Inventory::from_slot(blocks[0].slot)).unwrap();
-    let (mut count, mut bytes) = (0, BTreeMap::<u64, Vec<u8>>::new());
-    while count < blocks.len() {
-        for kind in follower.next_batch().await.unwrap().events.into_iter().flat_map(|it| it.kind) {
-            match kind {
-                FollowKind::Range(it) => bytes.entry(it.slot).or_default().extend(it.data),
-                FollowKind::Block(_) => count += 1,
+    let mut follower = node.follow(Inventory::from_slot(missed[0].slot)).unwrap();
+    let (mut logged, mut bytes) = (Vec::new(), BTreeMap::<u64, Vec<u8>>::new());
+    while logged.len() < missed.len() {
+        for event in follower.next_batch().await.unwrap().events {
+            match event.kind {
+                Some(FollowKind::Range(it)) => bytes.entry(it.slot).or_default().extend(it.data),
+                Some(FollowKind::Block(_)) => logged.push(!event.unlogged),
                 _ => {}
             }
         }
     }
-    assert!(blocks.iter().all(|block| bytes[&block.slot] == block.bytes), "wrong bytes");
-    let resumed = node.subscribe(Start::Cursor(left_off)).await;
-    let is_still_spared = node.status().uptime_ms < 30_000;
-    assert!(resumed.is_ok() || !is_still_spared, "{:?}", resumed.err());
+    assert!(missed.iter().all(|block| bytes[&block.slot] == block.bytes), "wrong bytes");
+    assert!(logged.iter().filter(|it| **it).count() >= 16, "{logged:?}");
+    let window = node.subscribe(Start::Slot(TIP - 4)).await;
+    assert!(window.is_ok(), "{:?}", window.err());
 }

@@ -94,7 +94,7 @@ impl Cursor {
         );
         let mut bytes = postcard::to_extend(&parts, bytes).expect("every length is known");
         let (lacked, reread) = (&blockless.lacked_at_start, self.moves.reread_until_unix_us);
-        let has_chains_part = !self.chains.is_empty() || self.name.is_some();
+        let has_chains_part = !self.chains.is_empty();
         let has_last_part =
             !lacked.is_empty() || reread > 0 || blockless.unlisted_below > 0 || has_chains_part;
         if has_last_part
@@ -111,9 +111,6 @@ impl Cursor {
         }
         if has_chains_part {
             bytes = postcard::to_extend(&*self.chains, bytes).expect("every length is known");
-        }
-        if let Some(name) = *self.name {
-            bytes = postcard::to_extend(&name, bytes).expect("every length is known");
         }
         bytes.extend(self.unfilled_from.into_iter().flat_map(unfilled::part));
         bytes
@@ -132,7 +129,6 @@ impl Cursor {
             self.refused.take_change(),
             self.leaders.take_change(),
             self.chains.take_change(),
-            self.name.take_change(),
         ];
         changes.iter().any(|&change| change != Change::Nothing)
     }
@@ -162,7 +158,8 @@ impl Cursor {
         let (lacked, reread, unlisted_below): (Slots, u64, u64) = take(rest)?.unwrap_or_default();
         *it.chains = take(rest)?.unwrap_or_default();
         (it.chains.len() <= MOST_CHAINS && it.chains.is_sorted()).then_some(())?;
-        *it.name = take(rest)?;
+        // Release 0.7.0 gave each subscription a name, which changes no event.
+        take::<std::num::NonZeroU32>(rest)?;
         it.blockless.unlisted_below =
             if owed.is_some() { unlisted_below } else { newest.unwrap_or(0) };
         (it.blockless.lacked_at_start, it.moves.reread_until_unix_us) = (lacked.set(), reread);

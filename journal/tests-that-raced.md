@@ -19,3 +19,9 @@ A first try at the third counted blocks in the predicate of `events_until`, and 
 `source_restarts_meanwhile.py cut=36` once found its spare unready 60 s after the cut. Twelve reruns passed, and we suspected the spare's wait for its source. Then 3 of 96 runs failed, 32 at a time. The nodes had over 100 blocks where the script means to lead 40.
 
 Python 3.11's `wait_for` drops a cancellation that comes together with the result. So the rig's leader went on, with more than the spare's link carries. The rig's calls now use `asyncio.timeout`, and 192 runs of 192 passed. No check, limit or workload changed.
+
+## An audit whose own leader signed twice
+
+`lost-syncs` failed once with wrong bytes and a false accusation, all in one slot. We first suspected packets from another scenario. The record showed a block of four sets, and 2.8 s later the usual leader's.
+
+The scenario's liar signs the next slot that the usual leaders skip. Once faults end they skip none, so a leader signed that slot again, and its entry replaced the liar's in the record. The node was right about both. The leaders now leave such a slot out. No check changed.

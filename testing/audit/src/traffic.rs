@@ -182,6 +182,8 @@ fn lead(chain: Chain, scenario: &Scenario, shared: &Shared, out: &mpsc::SyncSend
         }
         let conduct = match slot % 10 {
             _ if early.remove(&slot) => continue,
+            // A fault has had a liar sign it ahead of time.
+            9 if shared.sent.lock().slots.contains_key(&slot) => continue,
             // A leader that a busy machine has made late misses its slot.
             _ if now_us() > chain.start_us(slot) => continue,
             _ if !slot.is_multiple_of(scenario.block_every) => continue,

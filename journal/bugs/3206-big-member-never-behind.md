@@ -1,6 +1,6 @@
 # 3206: a member with over two thirds of the stake is never behind
 
-Status: open
+Status: fixed
 
 Found by a model checking a record of clients' requests, at 4fbcbcee.
 
@@ -22,3 +22,5 @@ The node gets the same calls and the same signed bytes at the same times in both
 **What it does.** It logs once that peers with too little stake to be believed are ahead. That is no fix.
 
 **Tests.** The script is `big_member_never_behind.py`, which is expected to fail.
+
+**Fix, in 0.8.** In the second run the chain has halted, so being unready costs nothing. While its own tip stands still, the node is now [unready when unsure](../unready-when-unsure.md). `--trust-own-tip` overrides that. The script and `a_large_member_is_behind_most_of_the_others_only_while_its_tip_stands_still` test it.

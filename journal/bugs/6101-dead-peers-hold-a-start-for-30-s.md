@@ -15,3 +15,5 @@ Found by the simulator's tests. The fix of bug 4315 caused it.
 **Cost.** Two starters are ready without the window after a cut of about 14 s, down from 30. Two tests of bug 4315 now have that bound.
 
 **Tests.** `dead_peers_are_given_up_on_when_none_is_left`. `stalls_keep_starter_unready.py control=1 wait=28` shows it on processes.
+
+**Since 0.8,** two of 20 no longer start by themselves, since a node is [unready when unsure](../unready-when-unsure.md). The test became `two_starters_stay_unready_until_the_silent_peers_answer`. The 14 s are left for just a third that is silent, which the script shows.

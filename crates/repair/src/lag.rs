@@ -2,6 +2,9 @@
 //!
 //! No signature can show that the chain has left a node behind, since a leader may sign early. So
 //! partners only raise the question, and it takes more members than can be liars to settle it.
+//!
+//! A node with most of the stake would then never be behind. So while its own tip stands still, most
+//! of the others' stake is enough: if those lie, the chain has halted, and being unready costs nothing.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -21,6 +24,8 @@ const BEHIND_AFTER: Duration = Duration::from_secs(1);
 const MOST_WITNESSES: usize = 96;
 /// If a third of the members lie, one draw in millions has more liars than this.
 const MOST_LYING_WITNESSES: usize = 55;
+/// If only half of the others' stake is ahead, one draw in millions has more of it than this.
+const MOST_WITNESSES_OF_HALF: usize = 72;
 /// A partner's word outlasts it by this long, which is more than any time on the bench.
 const WORD_LASTS: Duration = Duration::from_secs(30);
 /// After a cut, the node takes at most this long to find out what it has missed.
@@ -44,6 +49,12 @@ pub enum Lag {
     /// Holds the number of slots.
     #[error("{0} slots behind its peers; check the clock, the schedule and the UDP port")]
     Behind(u64),
+    /// Likewise, on the word of peers that could be liars.
+    #[error(
+        "its tip stands still, {0} slots behind most of the other members' stake; \
+         --trust-own-tip overrides this"
+    )]
+    TipStuck(u64),
 }
 
 /// The members whose word says whether the node is behind. They are drawn once for each list, so
@@ -61,6 +72,8 @@ pub(super) struct Witnesses {
     first_named: BTreeMap<PublicKey, u64>,
     /// Since when partners have said that the node is behind.
     suspected_since: Option<Duration>,
+    /// The node's own tip, and since when it has been there.
+    tip: (u64, Duration),
     /// It has logged that all its peers together can't show that it is behind.
     has_warned: bool,
     visits: usize,
@@ -84,20 +97,36 @@ impl Witnesses {
 
     /// The newest slot that more of them have reached than can be liars.
     fn vouched_slot(&self, roster: &Roster) -> Option<u64> {
+        let others_share = roster.others_weight() as f64 / roster.list.total_weight() as f64;
+        let others_share = if roster.list.is_weighed() { others_share } else { 1.0 };
         let is_vouched = |&slot: &u64| {
             let has_reached = |peer: &&PublicKey| self.ahead.get(*peer) >= Some(&slot);
             !roster.may_all_lie(self.ahead.keys().filter(has_reached))
-                || self.all.iter().filter(has_reached).count() > MOST_LYING_WITNESSES
+                || self.all.iter().filter(has_reached).count() as f64 * others_share
+                    > MOST_LYING_WITNESSES as f64
         };
         let slots = BTreeSet::from_iter(self.ahead.values().copied());
         slots.into_iter().rev().find(is_vouched)
     }
 
+    fn are_most_ahead(&self, roster: &Roster) -> bool {
+        roster.are_most_others(self.ahead.keys())
+            || self.all.iter().filter(|it| self.ahead.contains_key(it)).count()
+                > MOST_WITNESSES_OF_HALF
+    }
+
+    fn is_tip_still(&mut self, view: &View, now: Duration) -> bool {
+        if self.tip.0 != view.tip {
+            self.tip = (view.tip, now);
+        }
+        now > self.tip.1 + view.slot_length.duration() + MOST_LAG
+    }
+
     /// Where peers count by stake, one can be drawn several times, and counts each time.
     fn draw_if_none(&mut self, roster: &mut Roster) {
         if self.all.is_empty() && roster.list.is_weighed() {
-            let draw = |_| roster.list.draw_by_weight(&mut roster.rng, |_| true);
-            self.all.extend((0..MOST_WITNESSES).filter_map(draw).filter(|peer| *peer != roster.me));
+            let draw = |_| roster.list.draw_by_weight(&mut roster.rng, |it| *it != roster.me);
+            self.all.extend((0..MOST_WITNESSES).filter_map(draw));
         } else if self.all.is_empty() {
             let members = roster.list.peers().iter().map(|peer| peer.identity);
             let others = members.filter(|peer| *peer != roster.me);
@@ -115,7 +144,7 @@ impl Repairer {
         if self.roster.others() == 0 && !view.expects_peers {
             self.contact.note_member(now);
         }
-        let behind = self.slots_behind(view, now, out);
+        let behind = self.behind(view, now, out);
         let is_cut_off = now >= self.contact.cut_off_at();
         let cut_off = is_cut_off.then(|| Lag::CutOff(self.roster.last_error.clone()));
         let doubt = self.contact.doubts_primary(&self.roster).then_some(Lag::PrimaryUnready);
@@ -123,7 +152,7 @@ impl Repairer {
             matches!(self.lag, Some(Lag::CutOff(_) | Lag::PrimaryUnready | Lag::Rejoining));
         let is_rejoining = was_cut_off && self.catch_up.is_none() && !self.knows_outage(view, now);
         let rejoining = is_rejoining.then_some(Lag::Rejoining);
-        self.lag = cut_off.or(behind.map(Lag::Behind)).or(doubt).or(rejoining);
+        self.lag = cut_off.or(behind).or(doubt).or(rejoining);
     }
 
     /// Whether all that partners offer of the past is [coming](Self::coming), and so is counted.
@@ -164,10 +193,13 @@ impl Repairer {
         leads
     }
 
-    fn slots_behind(&mut self, view: &View, now: Duration, out: &mut Vec<Action>) -> Option<u64> {
+    fn behind(&mut self, view: &View, now: Duration, out: &mut Vec<Action>) -> Option<Lag> {
         let mut leads = self.leads(view, now);
         leads.sort_unstable_by(|a, b| b.cmp(a));
-        let (behind, witnesses) = (leads.get(1).or(leads.first()), &mut self.witnesses);
+        let witnesses = &mut self.witnesses;
+        let doubts_tip = witnesses.is_tip_still(view, now) && !view.trusts_own_tip;
+        let alone = leads.first().filter(|it| doubts_tip && self.roster.are_most_others([&it.1]));
+        let behind = alone.or(leads.get(1)).or(leads.first());
         let Some(&(behind, ..)) = behind.filter(|(lead, ..)| is_far(*lead, view)) else {
             (witnesses.suspected_since, witnesses.reached) = (None, None);
             witnesses.ahead.clear();
@@ -182,11 +214,12 @@ impl Repairer {
         }
         let has_lasted = now >= *witnesses.suspected_since.get_or_insert(now) + BEHIND_AFTER;
         witnesses.reached = witnesses.vouched_slot(&self.roster);
-        let is_shown = witnesses.reached.is_some();
+        let is_stuck = doubts_tip && witnesses.are_most_ahead(&self.roster);
+        let lag = witnesses.reached.map(|_| Lag::Behind(behind));
+        let lag = lag.or(is_stuck.then_some(Lag::TipStuck(behind)));
         if has_lasted && self.catch_up.is_none() && now >= witnesses.next_visit {
             witnesses.next_visit = now + VISIT_PERIOD;
-            let Roster { me, list, .. } = &self.roster;
-            if list.may_all_lie(list.total_weight() - list.weight([me]))
+            if self.roster.list.may_all_lie(self.roster.others_weight())
                 && !std::mem::replace(&mut witnesses.has_warned, true)
             {
                 tracing::warn!(
@@ -200,6 +233,6 @@ impl Repairer {
                 self.position(&peer).inspect(|&at| self.partners[at].asked_from = asked_from);
             }
         }
-        (has_lasted && is_shown).then_some(behind)
+        lag.filter(|_| has_lasted)
     }
 }

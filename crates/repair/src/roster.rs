@@ -83,6 +83,16 @@ impl Roster {
         }
     }
 
+    /// What the word of all other members counts for.
+    pub fn others_weight(&self) -> u128 {
+        self.list.total_weight() - self.list.weight([&self.me])
+    }
+
+    /// Whether these peers have over half of [that](Self::others_weight).
+    pub fn are_most_others<'a>(&self, peers: impl IntoIterator<Item = &'a PublicKey>) -> bool {
+        2 * self.list.weight(peers) > self.others_weight()
+    }
+
     /// A node under an unlisted key has one peer, its primary.
     pub fn is_spare(&self) -> bool {
         self.list.index_of(&self.me).is_none()

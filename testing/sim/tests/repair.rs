@@ -59,9 +59,15 @@ fn a_node_that_reaches_nobody_says_so_until_it_does() {
 }
 
 #[test]
-fn dead_peers_are_given_up_on_when_none_is_left() {
+fn two_starters_stay_unready_until_the_silent_peers_answer() {
     let mut cluster = Cluster::new(20, chain(1, 1, 0), ONE_WAY);
     (2..20).for_each(|node| cluster.set_conduct(node, Conduct::Silent));
+    cluster.run(secs(60));
+    for node in 0..2 {
+        let why = cluster.repairer(node).readiness().to_string();
+        assert!(why.contains("90% of the cluster is silent"), "{why}");
+    }
+    (2..20).for_each(|node| cluster.set_conduct(node, Conduct::Honest));
     cluster.run_until(secs(15), Cluster::is_ready);
 }
 

@@ -13,7 +13,7 @@ use std::process::ExitCode;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use keelway_node::{Host, Node, NodeError, NodeHandle, SettingsArgs};
+use keelway_node::{Host, Node, NodeError, NodeHandle, Settings, SettingsArgs};
 use sd_notify::NotifyState;
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use signal_hook::iterator::backend::SignalDelivery;
@@ -34,6 +34,16 @@ const RPC_PAUSES: usize = 4;
 pub struct Args {
     #[command(flatten)]
     settings: SettingsArgs,
+    // It lets a chain start while many machines are off. It is off because a cut looks the same; turn it on
+    // only if no silent member has newer blocks. See journal/unready-when-unsure.md.
+    /// For this start, become ready even if over a third of the members are silent and all others are starting too
+    #[arg(long)]
+    cold_start: bool,
+    // It keeps a node ready on a halted chain whose other members lie. It is off because a stuck tip looks
+    // the same, and is far likelier. See journal/unready-when-unsure.md.
+    /// For this start, stay ready while the tip stands still, even if most of the other members' stake is ahead
+    #[arg(long)]
+    trust_own_tip: bool,
     /// How log lines on standard error look
     #[arg(long, value_name = "FORMAT", default_value = "text")]
     log_format: LogFormat,
@@ -51,7 +61,7 @@ enum LogFormat {
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let stderr = start_logging(args.log_format, args.log_level)?;
     // `main` would wait for a reader to print the error, and by now no signal could end that wait.
-    let code = run_node(args.settings, &stderr).unwrap_or_else(|error| {
+    let code = run_node(args, &stderr).unwrap_or_else(|error| {
         _ = (&*stderr).write_all(format!("keelway: {error:#}\n").as_bytes());
         ExitCode::from(crate::BAD_INPUT)
     });
@@ -59,13 +69,14 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     Ok(code)
 }
 
-fn run_node(source: SettingsArgs, stderr: &Stderr) -> anyhow::Result<ExitCode> {
+fn run_node(args: Args, stderr: &Stderr) -> anyhow::Result<ExitCode> {
+    let Args { settings: source, cold_start, trust_own_tip, .. } = args;
     // Before the start, so that a signal that comes during it is kept and not fatal.
     let (read, write) = UnixStream::pair()?;
     let mut signals =
         SignalDelivery::with_pipe(read, write, SignalOnly, [SIGHUP, SIGINT, SIGTERM])?;
     let watch = hung_start::Watch::begin()?;
-    let settings = source.load()?;
+    let settings = Settings { cold_start, trust_own_tip, ..source.load()? };
     let inherited = limits::open_files();
     limits::check(&settings, inherited)?;
     let mut pause_is_ended_by_stop = || {

@@ -104,6 +104,10 @@ fn of_the_node(interval: &Interval) -> Vec<Finding> {
 fn not_ready(status: &NodeStatus) -> Option<Finding> {
     let fix = if status.not_ready_reason.contains("no longer leads") {
         "have the service start after the mount, with RequiresMountsFor"
+    } else if status.not_ready_reason.contains("--cold-start") {
+        "start the silent members, or mend the way to them; only if none of them has newer blocks, restart with `keelway run --cold-start`"
+    } else if status.not_ready_reason.contains("--trust-own-tip") {
+        "check the host or RPC that sets the tip; only if the chain has halted, restart with `keelway run --trust-own-tip`"
     } else if findings::is_observer(status) {
         findings::upstream_fix(status)
     } else if is_spare(status) {

@@ -24,17 +24,9 @@ from typing import Any
 from unittest.mock import MagicMock, patch
 
 import grpc
-from read_blocks import (
-    SCHEMA,
-    Event,
-    apply,
-    connect,
-    fetch_next,
-    follow,
-    messages,
-    saved_cursor,
-    services,
-)
+from read_blocks import SCHEMA, Event, Node, apply, fetch_next, follow, saved_cursor
+
+from keelway import Client, messages
 
 PATIENCE_SECONDS = 120
 FRAGMENTS_PER_CALL = 1000
@@ -77,8 +69,7 @@ def wait_until(what: str, is_so: Callable[[], Any]) -> None:
 
 
 def submit(data_dir: Path, tip_slot: int, fragments: list[bytes]) -> None:
-    with connect(data_dir) as channel:
-        node = services.KeelwayStub(channel)
+    with Client(data_dir) as client, client.stub() as node:
         tip = messages.SetTipRequest(slot=tip_slot)
         node.SetTip(tip, wait_for_ready=True, timeout=PATIENCE_SECONDS)
         for at in range(0, len(fragments), FRAGMENTS_PER_CALL):
@@ -86,13 +77,13 @@ def submit(data_dir: Path, tip_slot: int, fragments: list[bytes]) -> None:
             node.SubmitFragments(messages.SubmitFragmentsRequest(fragments=batch))
 
 
-def take(db: sqlite3.Connection, channel: grpc.Channel, *events: Event) -> None:
+def take(db: sqlite3.Connection, node: Node, *events: Event) -> None:
     """Applies these events, and makes the calls that a newly started example would."""
     with db:
         for event in events:
             apply(db, event)
     due: dict[Any, float] = {}
-    while fetch_next(db, services.KeelwayStub(channel), due):
+    while fetch_next(db, node, due):
         pass
 
 
@@ -145,28 +136,28 @@ def check(keelway: Path, folder: Path, db: sqlite3.Connection) -> None:
         db.execute("DELETE FROM missing")
     with running(keelway, "run", *chain, *settings, "--data-dir", folder / "replay"):
         submit(folder / "replay", third, [])
-        with connect(folder / "replay") as channel, db:
+        with Client(folder / "replay") as client, client.stub() as node, db:
             gap = messages.Event(gap=messages.Gap(first_slot=first, last_slot=third))
-            take(db, channel, gap)
+            take(db, node, gap)
             db.execute("DELETE FROM blocks WHERE slot = ?", (second,))
             lost = messages.Event(abandoned=messages.Abandoned(slot=second, reason="lost"))
-            take(db, channel, lost)
+            take(db, node, lost)
             assert dict(db.execute("SELECT slot, data FROM blocks")) == blocks
             (true_id,) = db.execute("SELECT id FROM blocks WHERE slot = ?", (first,)).fetchone()
             db.execute("UPDATE blocks SET id = x'00', data = x'00' WHERE slot = ?", (first,))
             late = messages.Event(late=messages.Late(slot=first, id=true_id, maybe_had=True))
-            take(db, channel, late)
+            take(db, node, late)
             assert dict(db.execute("SELECT slot, data FROM blocks")) == blocks
             db.execute("DELETE FROM missing")
             db.execute("DELETE FROM blocks WHERE slot = ?", (second,))
     with running(keelway, "run", *chain, *settings, "--data-dir", folder / "empty"):
         submit(folder / "empty", third, [])
-        with connect(folder / "empty") as channel:
-            take(db, channel, lost)
+        with Client(folder / "empty") as client, client.stub() as node:
+            take(db, node, lost)
             submit(folder / "empty", third, [f for f in fragments if slot_of(f) == second])
 
             def has_come() -> bool:
-                take(db, channel)
+                take(db, node)
                 return len(db.execute("SELECT slot FROM blocks").fetchall()) == len(blocks)
 
             wait_until("History gives the missing block", has_come)
@@ -198,8 +189,8 @@ def check_that_a_call_holds_up_no_event(folder: Path, db: sqlite3.Connection, ev
     if not event:
         db.execute("INSERT INTO missing VALUES (0, 0)")
     node = MagicMock(History=call, FetchBlock=call, Subscribe=subscribe)
-    with patch.object(services, "KeelwayStub", return_value=node):
-        follow(db, folder)
+    with patch("keelway.client.KeelwayStub", return_value=node):
+        follow(db, Client(folder))
     assert db.execute("SELECT cursor FROM resume").fetchone() == ("second",)
 
 

@@ -20,16 +20,16 @@ import time
 from collections.abc import Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
-from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 from urllib.parse import urlsplit
 
+import checkout  # noqa: F401
 import grpc
 
-sys.path.append(str(Path(__file__).resolve().parents[2] / "crates" / "proto"))
-messages, services = grpc.protos_and_services("keelway/v1/keelway.proto")
-# These types are made at run time by the line above.
+from keelway import Client, KeelwayError, messages
+
+# These types are made at run time.
 Event = Any
 Block = Any
 Node = Any
@@ -45,7 +45,6 @@ CREATE TABLE IF NOT EXISTS missing (first_slot INT PRIMARY KEY, last_slot INT);
 CREATE TABLE IF NOT EXISTS lates (slot INT, id BLOB, PRIMARY KEY (slot, id));
 CREATE TABLE IF NOT EXISTS resume (only_row INT PRIMARY KEY, cursor TEXT);
 """
-TEMPORARY_REFUSALS = {"catching_up", "busy", "stopping"}
 # No `late` comes for a block that the log has trimmed, or that is older than the log.
 REASONS_TO_ASK_HISTORY = {"lost", "diverged", "expired"}
 RETRY_SECONDS = 0.2
@@ -225,53 +224,12 @@ def take_ranges(db: sqlite3.Connection, slot: int) -> bytes:
     return b"".join(data for (data,) in rows)
 
 
-@dataclass
-class Remote:
-    """A node's `api-listen`."""
-
-    url: str
-    token_file: Path | None
-    ca_file: Path | None
-
-
-def connect_remote(node: Remote) -> grpc.Channel:
-    url = urlsplit(node.url)
-    if url.scheme == "https":
-        credentials = grpc.ssl_channel_credentials(
-            node.ca_file.read_bytes() if node.ca_file else None
-        )
-    else:
-        # These work only over loopback, so the token never leaves the machine in the clear.
-        credentials = grpc.local_channel_credentials()
-    if node.token_file:
-        token = node.token_file.read_text("utf-8-sig").strip()
-        bearer = grpc.access_token_call_credentials(token)
-        credentials = grpc.composite_channel_credentials(credentials, bearer)
-    # A machine that loses power says nothing, so only an unanswered ping ends its calls.
-    options = [
-        ("grpc.keepalive_time_ms", 5_000),
-        ("grpc.keepalive_timeout_ms", 20_000),
-        ("grpc.http2.ping_timeout_ms", 20_000),
-        ("grpc.http2.max_pings_without_data", 0),
-    ]
-    return grpc.secure_channel(url.netloc, credentials, options)
-
-
-def connect(address: Path | Remote) -> grpc.Channel:
-    if isinstance(address, Remote):
-        return connect_remote(address)
-    # By default grpcio sends the socket's path as the authority, which is not a valid host name.
-    options = [("grpc.default_authority", "localhost")]
-    return grpc.insecure_channel(f"unix:{address}/api.sock", options=options)
-
-
-def follow(db: sqlite3.Connection, address: Path | Remote) -> None:
+def follow(db: sqlite3.Connection, client: Client) -> None:
     """Reads from the saved cursor until the connection ends."""
     request = messages.SubscribeRequest(
         gap_if_too_old=True, fills_gaps=True, heartbeats=True, **saved_cursor(db)
     )
-    with ThreadPoolExecutor(1) as thread, connect(address) as channel:
-        node = services.KeelwayStub(channel)
+    with ThreadPoolExecutor(1) as thread, client.stub() as node:
         stop = threading.Event()
         fetching = thread.submit(fetch_until, stop, db, node)
         try:
@@ -297,19 +255,18 @@ def main() -> None:
     args = parser.parse_args()
     if bool(args.data_dir) == (urlsplit(args.api or "").scheme in ("http", "https")):
         parser.error("give either a data folder or --api https://HOST:PORT")
-    address = args.data_dir or Remote(args.api, args.token_file, args.ca_file)
+    client = Client(args.data_dir or args.api, token_file=args.token_file, ca_file=args.ca_file)
     db = sqlite3.connect(args.database, check_same_thread=False)
     db.executescript(SCHEMA)
     reported = None
     while True:
         try:
-            follow(db, address)
-        except grpc.RpcError as error:
-            refusal = refusal_of(error)
-            if refusal is not None and refusal not in TEMPORARY_REFUSALS:
-                sys.exit(f"{refusal}: {error.details()}")
-            if error.details() != reported:
-                reported = error.details()
+            follow(db, client)
+        except KeelwayError as error:
+            if not error.is_temporary:
+                sys.exit(str(error))
+            if error.message != reported:
+                reported = error.message
                 print(f"waiting: {reported}", file=sys.stderr)
         time.sleep(RETRY_SECONDS)
 

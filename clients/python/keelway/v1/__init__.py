@@ -1,0 +1,1 @@
+"""The messages and stubs, which the build generates from keelway.proto."""

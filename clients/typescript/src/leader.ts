@@ -1,0 +1,167 @@
+/** Leads a key's slots: waits for its turn, and signs the sets that the node makes of its bytes. */
+
+import { resolve } from "node:path";
+import { setTimeout as sleep } from "node:timers/promises";
+import type { Address } from "./address.js";
+import { CALL_MS, type Client, RETRY_MS } from "./client.js";
+import { KeelwayError } from "./errors.js";
+import { Keelway, type MayLeadReply } from "./gen/keelway_pb.js";
+import type { BlockRef } from "./inventory.js";
+import { Keypair, type Signer } from "./keys.js";
+import { claim } from "./note.js";
+import { Draft, Upload } from "./upload.js";
+
+const TURN_WAIT_MS = 1_000;
+const ROOT_BYTES = 32;
+
+export interface Turn {
+  slot: bigint;
+  /** The node's highest whole block below the slot. Your own fork choice picks the parent. */
+  newest: BlockRef | undefined;
+}
+
+/** It leads through the node that gave its last turn, or before that the client's first. */
+export class Leader {
+  readonly #client: Client;
+  readonly #signer: Signer;
+  readonly #notes: string;
+  #node: Address;
+  #fromSlot = 0n;
+
+  /** `notes` is the folder of what this key has signed. */
+  constructor(client: Client, signer: Signer, notes: string) {
+    this.#client = client;
+    this.#node = client.nodes[0];
+    this.#signer = signer;
+    this.#notes = resolve(notes);
+  }
+
+  /** It keeps its notes in `KEY_FILE.signed`, as `keelway submit` does. */
+  static open(client: Client, keyFile: string): Leader {
+    return new Leader(client, Keypair.read(keyFile), `${keyFile}.signed`);
+  }
+
+  /** Asks once whether the key may lead now, and if not, why. */
+  mayLead(): Promise<MayLeadReply> {
+    return this.#ask(this.#node, 0);
+  }
+
+  /** Waits, through any outage, for a slot that the key may lead now. None comes twice. */
+  async nextTurn(): Promise<Turn> {
+    const over = new AbortController();
+    const waitOn = async (node: Address) => {
+      const ask = () => {
+        over.signal.throwIfAborted();
+        return this.#ask(node, TURN_WAIT_MS);
+      };
+      for (;;) {
+        const { now, slot, newest } = await this.#retry(ask, Infinity);
+        if (now && slot !== undefined) return { node, slot, newest };
+      }
+    };
+    const { node, ...turn } = await Promise.any(this.#client.nodes.map(waitOn))
+      .catch((all: AggregateError) => Promise.reject(all.errors[0]))
+      .finally(() => over.abort());
+    this.#node = node;
+    this.#fromSlot = turn.slot + 1n;
+    return turn;
+  }
+
+  /**
+   * Makes the slot's block, and resolves to its id once it is durable.
+   *
+   * `parent` is `undefined` for a chain's first block. `block` is all of its bytes, which must not
+   * change meanwhile, or its batches, each of which leaves as it comes. If the node is away, this
+   * tries again for `timeoutMs` in all. After any failure or crash it is safe to call again, with
+   * any bytes: the same block is finished, or the call fails with `already_begun`.
+   */
+  async produce(
+    slot: bigint,
+    parent: BlockRef | undefined,
+    block: Uint8Array | Iterable<Uint8Array> | AsyncIterable<Uint8Array>,
+    { timeoutMs = 60_000 } = {},
+  ): Promise<Buffer> {
+    const node = this.#node;
+    const parentRef = parent && { slot: parent.slot, id: parent.id };
+    const [draft, deadline] = [new Draft(), performance.now() + timeoutMs];
+    const fill = async () => {
+      if (block instanceof Uint8Array) return draft.add(block, true);
+      for await (const batch of block) {
+        if (draft.dropped.signal.aborted) return;
+        // The caller may use its buffer again for the next batch.
+        draft.add(Buffer.copyBytesFrom(batch), false);
+      }
+      draft.add(new Uint8Array(), true);
+    };
+    try {
+      const sending = this.#retry(
+        () => this.#call(node, slot, parentRef, draft, deadline),
+        deadline,
+      );
+      return (await Promise.all([sending, fill()]))[0];
+    } finally {
+      draft.dropped.abort();
+    }
+  }
+
+  #ask(node: Address, waitMs: number): Promise<MayLeadReply> {
+    const request = { leader: this.#signer.publicKey, fromSlot: this.#fromSlot, waitMs };
+    return this.#client.ask(Keelway.method.mayLead, request, { node, timeoutMs: CALL_MS + waitMs });
+  }
+
+  async #call(
+    node: Address,
+    slot: bigint,
+    parent: BlockRef | undefined,
+    draft: Draft,
+    deadline: number,
+  ): Promise<Buffer> {
+    draft.dropped.signal.throwIfAborted();
+    const timeoutMs = deadline - performance.now();
+    const call = this.#client.open(Keelway.method.produce, { node, timeoutMs });
+    const upload = new Upload(call, draft);
+    const end = () => upload.end();
+    draft.dropped.signal.addEventListener("abort", end);
+    let maySign = false;
+    let id: Buffer | undefined;
+    try {
+      upload.begin({ slot, leader: this.#signer.publicKey, parent });
+      for (let reply = await call.next(); reply; reply = await call.next()) {
+        const { accepted, roots } = reply;
+        if (accepted?.attempt.length) {
+          await claim(this.#notes, accepted.chainVersion, slot, accepted.attempt);
+          maySign = true;
+        } else if (accepted) {
+          upload.expectNoRoots();
+        }
+        if (roots.some((root) => !maySign || root.length !== ROOT_BYTES)) {
+          throw new KeelwayError("invalid", "the node offers a root that it may not");
+        }
+        upload.addSignatures(await Promise.all(roots.map((root) => this.#signer.sign(root))));
+        if (reply.id.length > 0) id = Buffer.from(reply.id);
+      }
+    } catch (error) {
+      draft.dropped.signal.throwIfAborted();
+      throw error;
+    } finally {
+      draft.dropped.signal.removeEventListener("abort", end);
+      end();
+    }
+    if (!id)
+      throw new KeelwayError("disconnected", "the node ended the call without the block's id");
+    return id;
+  }
+
+  async #retry<T>(call: () => Promise<T>, deadline: number): Promise<T> {
+    for (let reported = ""; ; await sleep(RETRY_MS)) {
+      try {
+        return await call();
+      } catch (error) {
+        const mayWait = error instanceof KeelwayError && error.isTemporary;
+        if (!mayWait || performance.now() + RETRY_MS >= deadline) throw error;
+        if (reported !== error.message) this.#client.onWait(error);
+        reported = error.message;
+      }
+    }
+  }
+}

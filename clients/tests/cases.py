@@ -9,6 +9,8 @@ from rig import CHAIN_VERSION, FOREIGN_SLOTS, Node, Process, Rig, own_address, w
 from keelway import BlockRef
 
 CASES: list[Callable[[Rig], None]] = []
+# A parent below slot 1, from which the followers start.
+UNWANTED = BlockRef(0, b"u" * 32)
 
 
 def case(run: Callable[[Rig], None]) -> None:
@@ -79,7 +81,7 @@ def gives_each_byte_once_across_a_kill_a_wipe_and_a_failover(rig: Rig) -> None:
 
 @case
 def never_splices_two_versions(rig: Rig) -> None:
-    first, second = rig.node("first").start(), rig.node("second").start()
+    first, second = rig.node("first").start(), rig.node("second")
     watcher = rig.drive("events", [first], from_=1, early=True)
     follower = rig.drive("blocks", [first, second], from_=1)
     with first.leading(2, None, batch(2)):
@@ -87,17 +89,17 @@ def never_splices_two_versions(rig: Rig) -> None:
         # This block comes behind those ranges, so it shows that the follower has them.
         expect_whole(follower, first.lead(3, None, b"3"), b"3")
         first.kill()
-    expect_whole(follower, second.lead(2, None, batch(20)), batch(20))
+    expect_whole(follower, second.start().lead(2, None, batch(20)), batch(20))
 
 
 @case
 def leaves_a_node_that_hangs(rig: Rig) -> None:
-    first, second = rig.node("first").start(), rig.node("second").start()
+    first, second = rig.node("first").start(), rig.node("second")
     follower = rig.drive("blocks", [first, second], from_=1)
     one = first.lead(1, None, b"1")
     expect_whole(follower, one, b"1")
     first.pause()
-    second.lead(1, None, b"1")
+    second.start().lead(1, None, b"1")
     expect_whole(follower, second.lead(2, one, b"2"), b"2")
 
 
@@ -124,11 +126,11 @@ def leaves_a_node_that_is_cut_off(rig: Rig) -> None:
     first.start()
     peer.start()
     wait_until("the member is ready", lambda: first.client.status().ready)
-    second = rig.node("second").start()
+    second = rig.node("second")
     follower = rig.drive("blocks", [first, second], from_=1)
     expect_whole(follower, first.lead(1, None, b"1"), b"1")
     peer.kill()
-    expect_whole(follower, second.lead(2, None, b"2"), b"2")
+    expect_whole(follower, second.start().lead(2, None, b"2"), b"2")
 
 
 @case
@@ -148,7 +150,7 @@ def parents_first(rig: Rig, memory_limit: int | None) -> None:
     three = node.lead(3, two, batch(3))
     node.lead(4, three, b"")
     node.lead(6, BlockRef(5, batch(5, 32)), b"its parent is made up")
-    expect_whole(follower, node.lead(7, None, b"7"), b"7")
+    expect_whole(follower, node.lead(7, UNWANTED, b"7"), b"7")
 
     node.lead(1, None, batch(1))
     expect_whole(follower, one, batch(1))
@@ -175,9 +177,9 @@ def gives_a_block_once_the_root_has_passed_its_parent(rig: Rig) -> None:
     follower = rig.drive("blocks", [node], from_=1, keep=3)
     orphan = node.lead(6, BlockRef(2, batch(2, 32)), b"orphan")
     node.lead(3, BlockRef(2, batch(2, 32)), b"passed")
-    expect_whole(follower, node.lead(8, None, b"8"), b"8")
+    expect_whole(follower, node.lead(8, UNWANTED, b"8"), b"8")
     expect_whole(follower, orphan, b"orphan")
-    node.lead(4, None, b"passed")
+    node.lead(4, UNWANTED, b"passed")
     expect_whole(follower, node.lead(9, orphan, b"9"), b"9")
 
 
@@ -230,7 +232,7 @@ def works_over_tls_and_only_with_the_right_token(rig: Rig) -> None:
 @case
 def produces_a_large_block_and_may_repeat_the_call(rig: Rig) -> None:
     node, data = rig.node("node"), batch(1, 12_000_000)
-    parent, file = BlockRef(0, batch(0, 32)), rig.write("block", data)
+    parent, file = UNWANTED, rig.write("block", data)
     leader = rig.drive("produce", [node], slots=[1], parent=parent, file=file)
     node.hang_up_on_a_client()
     node.start()

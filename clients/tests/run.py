@@ -12,6 +12,7 @@ from pathlib import Path
 from cases import CASES
 from rig import Programs, Rig
 from speed import measure
+from validators import validators_agree_across_kills_and_a_wipe
 
 CLIENTS = Path(__file__).resolve().parents[1]
 
@@ -56,6 +57,8 @@ def passes(language: str, case: Callable[[Rig], None]) -> bool:
 
 
 runs = [(it, case) for case in ([measure] if args.bench else CASES) for it in programs.drivers]
+if not args.bench:
+    runs.insert(0, ("examples", validators_agree_across_kills_and_a_wipe))
 chosen = [run for run in runs if all(it in f"{run[0]} {run[1].__name__}" for it in args.words)]
 if not chosen:
     parser.error("no case has those words in its name")

@@ -8,12 +8,12 @@ Found by a model testing the operator's tools.
 
 **Cause.** A start preferred any stored key of a member to the config.
 
-**Fix.** If the config's delegation is signed by the stored key, and is later than the takeover, the start erases that key. The delegate keeps the takeover's number, and any other node gives it up.
+**Fix.** If the config's delegation is signed by the stored key, and is later than the takeover, the start is refused. 0.7.0 erased the key instead, which was [bug 5513](5513-later-delegation-undoes-takeover.md).
 
 **Not chosen.** To erase the key whenever there is such a delegation is simpler. But `set-identity` with the validator's key ends the delegation on purpose, and a restart would then go back to one that peers refuse. So the two times decide, as they do at the peers.
 
-**Cost.** It trusts the clocks. If the signing machine's is so slow that the delegation seems older than the takeover, the key stays. Peers take such a delegation for replaced anyway. A spare that is still the member loses its place too: bugs [5512](5512-safe-restart-loses-takeover.md) and [5513](5513-later-delegation-undoes-takeover.md).
+**Cost.** It trusts the clocks. If the signing machine's is so slow that the delegation seems older than the takeover, the key stays. Peers take such a delegation for replaced anyway.
 
-**Tests.** `only_a_later_delegation_by_the_stored_key_ends_it`, `restored_spare_ends_delegation.py`, `returning_spare_ends_delegation.py` and `takeover_outranks_delegation.py`. The last one's `back=1` guards against the simpler rule.
+**Tests.** `a_start_whose_settings_contradict_its_takeover_is_refused_and_erases_nothing`, `restored_spare_ends_delegation.py`, `returning_spare_ends_delegation.py` and `takeover_outranks_delegation.py`. The last one's `back=1` guards against the simpler rule.
 
 The first two begin their chain only after the set-up's restarts. With blocks from the start, and some 20 clusters on two cores, a restarted node had not caught up after 10 to 30 s, with or without this fix. We suspect that the peers' low-priority threads starve, but have not traced it.

@@ -4,7 +4,7 @@ use std::io;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 
-use keelway_fragment::ScheduleError;
+use keelway_fragment::{PublicKey, ScheduleError};
 use keelway_ledger::LedgerError;
 use keelway_log::{LogError, WriteError};
 use keelway_peers::{DelegationError, PeerListError};
@@ -56,6 +56,22 @@ pub enum NodeError {
     /// The node has switched its identity, but the disk has not taken that. Holds the cause.
     #[error("the new identity is in force but not stored, so a restart may undo it: {0}")]
     TakeoverNotStored(String),
+    /// The data folder has a takeover that the settings contradict. The start has changed neither.
+    #[error(
+        "{} says that this node took over the key {identity}, but {setting}; \
+         to keep the takeover, {remedy}; to go by the config, delete that file",
+        path.display()
+    )]
+    TakeoverContradicted {
+        /// The takeover's file.
+        path: PathBuf,
+        /// The key that was taken over.
+        identity: PublicKey,
+        /// What the settings say against it.
+        setting: String,
+        /// How to make the settings agree.
+        remedy: &'static str,
+    },
     /// The data folder can't be used, or a write to it failed.
     #[error(transparent)]
     Ledger(#[from] LedgerError),

@@ -2,6 +2,7 @@
 
 The spare once took over, and the operator failed back and later moved to a delegation.
 No config names the validator's key any more. The copy is from the time of that takeover.
+Its start must be refused, and work once the file `takeover` is deleted.
 control=1: the copy is from after the fail-back.
 """
 
@@ -10,7 +11,7 @@ import signal
 
 from rigs.basics import CONTROL, until
 from rigs.cluster import Consumer, Node, light, main
-from rigs.commands import delegate, gets_role, run, why_not_ready
+from rigs.commands import delegate, gets_role, is_refused_for_takeover, run, why_not_ready
 
 
 async def back_up(node):
@@ -47,7 +48,11 @@ async def case(net):
     await spare.stop(signal.SIGTERM)
     spare.wipe()
     shutil.move(spare.folder / "copy", spare.data)
-    await spare.start()
+    if not CONTROL:
+        if not await is_refused_for_takeover(spare):
+            return True
+        (spare.data / "takeover").unlink()
+    assert await spare.start()
     wanted = range(net.tip() + 2, net.tip() + 42)
     consumer = Consumer(primary, "--from-slot", wanted.start)
     has_all = await until(lambda: set(wanted) <= set(consumer.blocks), 30)

@@ -1,6 +1,7 @@
 """A spare that died after a takeover must not put the delegated member out when it returns.
 
 Meanwhile the primary took the place back, and moved to a delegation, which the spare is given too.
+Its start must be refused, and work once the file `takeover` is deleted.
 control=1: the spare had not taken over.
 """
 
@@ -8,7 +9,7 @@ import signal
 
 from rigs.basics import CONTROL, until
 from rigs.cluster import Consumer, Node, light, main
-from rigs.commands import delegate, gets_role, why_not_ready
+from rigs.commands import delegate, gets_role, is_refused_for_takeover, why_not_ready
 
 
 async def case(net):
@@ -28,7 +29,12 @@ async def case(net):
     assert await gets_role(primary, "member", 10)
     net.lead(others)
 
-    await spare.start(delegation=primary.flags["delegation"])
+    spare.flags["delegation"] = primary.flags["delegation"]
+    if not CONTROL:
+        if not await is_refused_for_takeover(spare):
+            return True
+        (spare.data / "takeover").unlink()
+    assert await spare.start()
     wanted = range(net.tip() + 2, net.tip() + 42)
     consumer = Consumer(primary, "--from-slot", wanted.start)
     has_all = await until(lambda: set(wanted) <= set(consumer.blocks), 30)

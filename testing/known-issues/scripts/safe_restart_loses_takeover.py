@@ -3,7 +3,8 @@
 A delegated primary dies, and its spare takes over with the validator's key. Then the delegation is
 renewed, and the spare gets the new file, as every spare should. control=1: it is not renewed.
 remedy=1: the spare then takes over with the delegate's key, which ends the warning.
-kept=1: the takeover must last whatever `status` says.
+Otherwise the start must be refused. Deleting the file `takeover` then makes the node a spare.
+kept=1: the operator takes the delegation out instead, and the takeover must last.
 """
 
 import signal
@@ -11,7 +12,15 @@ import signal
 from rigs.basics import CHAIN, CONTROL, opt, until
 from rigs.blocks import Key
 from rigs.cluster import Consumer, light, main
-from rigs.commands import Box, for_people, gets_role, run, said, why_not_ready
+from rigs.commands import (
+    Box,
+    for_people,
+    gets_role,
+    is_refused_for_takeover,
+    run,
+    said,
+    why_not_ready,
+)
 
 
 async def case(net):
@@ -50,9 +59,15 @@ async def case(net):
         lines = await warnings()
     net.say(*lines)
     await spare.stop(signal.SIGTERM)
+    if lines:
+        if CONTROL or opt("remedy", 0) or not await is_refused_for_takeover(spare):
+            return True
+        if not opt("kept", 0):
+            (spare.data / "takeover").unlink()
+            await spare.start()
+            return not await gets_role(spare, "spare", 20)
+        spare.config["delegation"] = None
     await spare.start()
-    if lines and not opt("kept", 0):
-        return CONTROL or opt("remedy", 0) or not await gets_role(spare, "spare", 20)
     consumer = Consumer(spare, "--from-slot", net.tip())
     has_blocks = await until(lambda: len(consumer.blocks) > 10, 40)
     net.say(len(consumer.blocks), "blocks;", await spare.role(), await why_not_ready(spare))

@@ -1,6 +1,7 @@
 """A promoted spare that is given a delegation must act by it, without the validator's key.
 
 It follows docs/delegation.md: stop, delegate to the node's own key, name both, start.
+That start must be refused, and work once the file `takeover` is deleted.
 control=1: the spare had not taken over.
 back=1: a later takeover with the validator's key must last.
 """
@@ -9,7 +10,7 @@ import signal
 
 from rigs.basics import CHAIN, CONTROL, opt, until
 from rigs.cluster import Node, light, main
-from rigs.commands import cli, for_people, gets_role, report, said
+from rigs.commands import cli, for_people, gets_role, is_refused_for_takeover, report, said
 
 
 async def case(net):
@@ -28,6 +29,10 @@ async def case(net):
     vault, file = primary.key.write(net.folder / "vault.json"), spare.folder / "delegation.json"
     terms = "--to", spare.key.text, "--chain-version", CHAIN, "--last-slot", 10**7
     assert (await cli(net, "delegate", "--identity", vault, *terms, file))[0] == 0
+    if not CONTROL:
+        if not await is_refused_for_takeover(spare, primary=None, delegation=file):
+            return True
+        (spare.data / "takeover").unlink()
     await spare.start(primary=None, delegation=file)
     assert await gets_role(spare, "member", 20) and await until(spare.ready, 20)
     delegation = (await report(spare))["member"]["delegation"]

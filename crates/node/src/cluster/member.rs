@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use keelway_api::proto::MemberStatus;
 use keelway_fragment::{Keypair, PublicKey, Signer};
-use keelway_peers::net::{Directory, Membership, Placement, Role, Takeover};
+use keelway_peers::net::{Directory, Membership, Placement, Role};
 use keelway_peers::{Delegation, PeerList, PeerListError};
 use keelway_pool::Queue;
 use tokio::sync::Notify;
@@ -42,7 +42,7 @@ impl Member {
     ) -> Result<Self, NodeError> {
         let settings = &core.settings;
         let (list, record) = (read_list(settings, &*configured)?, Record::read(&*core.folder.disk));
-        let record = delegation.iter().fold(record, |it, by| it.under(by, &*configured));
+        let taken = record.key_under(&*configured, delegation.as_ref(), &*core.folder.disk)?;
         let delegation = HeldDelegation::new(delegation, configured.public());
         let is_open = !settings.entrypoint.is_empty();
         // If they can't be read, `stakes::follow` says so and tries again.
@@ -51,13 +51,6 @@ impl Member {
         let is_member =
             |key| list.find(&key).is_some() || stakes.names(&key) || is_open && stakes.is_empty();
         let stored = record.takeover();
-        let taken = stored.and_then(|it| it.keypair(&*configured));
-        let is_shut = |it: Takeover| it.has_key() && it.identity != configured.public();
-        if taken.is_none() && stored.is_some_and(is_shut) {
-            tracing::error!(
-                "the key in the file `takeover` is damaged, or was sealed under another `identity`"
-            );
-        }
         let is_members_key = |key| is_member(delegation.identity_of(key));
         // Unless a key in the config has stake, nothing shows that the taken one was retired.
         let may_regain_stake = is_open
@@ -195,8 +188,8 @@ impl Member {
             Some(
                 "a restart would undo its takeover, since the config has no `delegation` to that key",
             )
-        } else if self.delegation.filed().is_some_and(|it| self.takeover.is_ended_by(&it)) {
-            Some("a restart would undo its takeover, since the config's `delegation` is later")
+        } else if self.delegation.filed().is_some_and(|it| self.takeover.is_contradicted_by(&it)) {
+            Some("a restart would be refused, since the config's `delegation` is later than its takeover")
         } else {
             None
         }

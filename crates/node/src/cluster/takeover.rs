@@ -7,7 +7,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use keelway_fragment::{PublicKey, Signer};
+use keelway_fragment::{Keypair, PublicKey, Signer};
 use keelway_log::{BLOCK_BYTES, Blocks, Disk, Room};
 use keelway_peers::Delegation;
 use keelway_peers::net::Takeover;
@@ -82,19 +82,44 @@ impl Record {
         if let Self::Takeover(takeover) = self { Some(takeover) } else { None }
     }
 
-    /// Drops the validator's key if that has signed `delegation` since, as a start with the key would end the
-    /// delegation. The delegate inherits the takeover. A later takeover has ended the delegation itself.
-    pub fn under(self, delegation: &Delegation, configured: &dyn Signer) -> Self {
-        let Some(old) = self.outdated_by(delegation, configured) else { return self };
-        tracing::info!(identity = %old.identity, "dropping the key that it took over, since that has a delegate now");
-        Self::Takeover(match delegation.delegate == configured.public() {
-            true => Takeover::new(delegation.delegate, old.number, None, configured),
-            false => old.given_up(),
+    /// The key that was taken over, for a start with these settings. If they contradict the takeover, only the
+    /// operator knows which is right. To guess could leave the validator without a member, or shut out its delegate.
+    pub fn key_under(
+        self,
+        configured: &dyn Signer,
+        delegation: Option<&Delegation>,
+        folder: &dyn Disk,
+    ) -> Result<Option<Keypair>, NodeError> {
+        let own = configured.public();
+        let Some(it) = self.takeover().filter(|it| it.has_key() && it.identity != own) else {
+            return Ok(None);
+        };
+        let refusal = |setting: String, remedy| NodeError::TakeoverContradicted {
+            path: folder.folder().join(FILE_NAME),
+            identity: it.identity,
+            setting,
+            remedy,
+        };
+        if let Some(later) = delegation.filter(|by| self.is_outdated_by(by, configured)) {
+            return Err(refusal(
+                format!(
+                    "the config's `delegation` has since given its place to {}",
+                    later.delegate
+                ),
+                "take `delegation` out of the config, which ends that delegation for every node",
+            ));
+        }
+        it.keypair(configured).map(Some).ok_or_else(|| {
+            refusal(
+                format!("the config's `identity`, {own}, can't unseal it"),
+                "set `identity` to that key, or to the one that this node had when it took over",
+            )
         })
     }
 
-    fn outdated_by(self, delegation: &Delegation, configured: &dyn Signer) -> Option<Takeover> {
-        self.takeover().filter(|it| {
+    /// Whether the stored key has signed `delegation` since. A later takeover has ended the delegation instead.
+    fn is_outdated_by(self, delegation: &Delegation, configured: &dyn Signer) -> bool {
+        self.takeover().is_some_and(|it| {
             it.has_key()
                 && it.identity == delegation.identity
                 && it.identity != configured.public()
@@ -236,11 +261,10 @@ impl TakeoverFile {
             || contents.former_seal.is_some()
     }
 
-    /// Whether a start with `delegation` would give the takeover up. See [`Record::under`].
-    pub fn is_ended_by(&self, delegation: &Delegation) -> bool {
+    /// Whether a start with `delegation` would be refused. See [`Record::key_under`].
+    pub fn is_contradicted_by(&self, delegation: &Delegation) -> bool {
         let contents = self.contents.lock();
-        delegation.delegate != contents.configured.public()
-            && contents.record.outdated_by(delegation, &*contents.configured).is_some()
+        contents.record.is_outdated_by(delegation, &*contents.configured)
     }
 
     /// Whether this run has had a takeover, and the file is behind.
@@ -384,36 +408,5 @@ impl Writer {
 impl Drop for Writer {
     fn drop(&mut self) {
         self.step();
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use keelway_fragment::Keypair;
-
-    use super::*;
-    use crate::Grant;
-
-    #[test]
-    fn only_a_later_delegation_by_the_stored_key_ends_it() {
-        let [validator, own, other] = &[1, 2, 3].map(|it| Keypair::from_seed([it; 32]));
-        let left = |taken: &Keypair, delegate: &Keypair, issued_unix_ms| {
-            let grant = Grant {
-                identity: validator.public(),
-                delegate: delegate.public(),
-                chain_version: 7,
-                first_slot: 0,
-                last_slot: 9,
-                issued_unix_ms,
-            };
-            let record =
-                Record::Takeover(Takeover::new(taken.public(), 50, Some(taken.seed()), own));
-            let it = record.under(&grant.sign(validator).unwrap(), own).takeover().unwrap();
-            (it.identity, it.number, it.has_key())
-        };
-        assert_eq!(left(validator, own, 51), (own.public(), 50, false));
-        assert_eq!(left(validator, other, 51), (validator.public(), 0, false));
-        assert_eq!(left(validator, own, 49), (validator.public(), 50, true));
-        assert_eq!(left(other, other, 51), (other.public(), 50, true));
     }
 }

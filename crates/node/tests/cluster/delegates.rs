@@ -5,7 +5,8 @@ use std::sync::Arc;
 use std::time::SystemTime;
 
 use keelway_node::settings::Upstream;
-use keelway_node::{Grant, Host, Node, Schedule, Settings};
+use keelway_node::{Grant, Host, Node, NodeError, Schedule, Settings};
+use keelway_peers::net::Takeover;
 
 use crate::rig::*;
 
@@ -283,4 +284,33 @@ async fn members_that_feed_nobody_tell_an_observer_that_the_own_key_has_ended_a_
     [0, 2, 5, 6].into_iter().for_each(|node| rig.stop(node));
     rig.observe(5, &[STOLEN]);
     until("it still refuses the thief", || refuses(&rig)).await;
+}
+
+/// Bugs 5501 and 5513. The delegation was issued at 10 ms.
+#[tokio::test]
+async fn a_start_whose_settings_contradict_its_takeover_is_refused_and_erases_nothing() {
+    let (rig, spare) = (Rig::new(2), OWN + 7);
+    let file = rig.folder.path().join("0/takeover");
+    std::fs::create_dir_all(file.parent().unwrap()).unwrap();
+    let settings = Settings { primary: Some(key(0).public()), ..rig.delegate(0, grant(0)) };
+    for (taken, at_ms, sealer, own, contradiction) in [
+        (0, 9, spare, spare, Some("`delegation`")),
+        (0, 9, OWN, OWN, Some("`delegation`")),
+        (0, 11, spare, spare + 1, Some("`identity`")),
+        (0, 11, spare, spare, None),
+        (OWN, 9, spare, spare, None),
+    ] {
+        let it = Takeover::new(key(taken).public(), at_ms, Some(key(taken).seed()), &key(sealer));
+        let stored = Takeover::file_with(&it.line());
+        std::fs::write(&file, &stored).unwrap();
+        match (rig.try_start_as(0, own, settings.clone()), contradiction) {
+            (Ok(node), None) => assert_eq!(node.status().identity, key(0).public().to_string()),
+            (Err(error @ NodeError::TakeoverContradicted { .. }), Some(setting)) => {
+                let text = error.to_string();
+                assert!(text.contains(setting) && text.contains(file.to_str().unwrap()), "{text}");
+            }
+            (outcome, _) => panic!("{:?} where {contradiction:?} is due", outcome.err()),
+        }
+        assert_eq!(std::fs::read_to_string(&file).unwrap(), stored);
+    }
 }

@@ -1,6 +1,7 @@
 """A block that a spare takes while its member is down must reach the other members.
 
 A spare may refuse it only without a peer list, and must take it once the member is back.
+It must not be ready while it refuses.
 what=wipe: the key has no member, since the spare took over and lost its folder.
 list=1 uses a peer list.
 """
@@ -39,7 +40,7 @@ async def case(net):
     consumer = Consumer(b, "--from-slot", block.slot)
     if not await spare.submit(flat(block), 20):
         net.say("refused")
-        if opt("list", 0):
+        if opt("list", 0) or await spare.ready():
             return True
         await (old.take(old.key, "--force") if old.up else old.start())
         assert await until(lambda: spare.submit(flat(block)), 30)

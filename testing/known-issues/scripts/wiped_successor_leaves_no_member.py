@@ -1,9 +1,10 @@
 """A spare takes over, and the old primary runs on as its spare. The new member then loses its data
 folder and is started again. With what=restore it gets a copy from before the takeover.
 
-Exit 1 if 60 s later the key has not exactly one member, or a node is not ready.
+Exit 1 if 60 s later the key has not exactly one member, or a node is not ready. That is a limit.
 control=1 keeps the folder. list=1 uses a peer list.
-With operator=1, both must be ready and say `no_member`, and `set-identity` must then settle it.
+With operator=1, both must say `no_member` and be ready, but for a node that refuses its host's
+blocks, which must not be. `set-identity` must then settle it, unforced.
 """
 
 import shutil
@@ -44,11 +45,20 @@ async def case(net):
         roles = sorted([await old.role(), await spare.role()])
         return roles == ["member", "spare"] and await old.ready() and await spare.ready()
 
+    async def says_it_refuses():
+        return "refuses its host's blocks" in await why_not_ready(spare)
+
     async def both_say_so():
         names = [{it["name"] for it in await warnings(node)} for node in (old, spare)]
-        return all("no_member" in it and not it & {"not_fed", "not_ready"} for it in names)
+        expected = [{"no_member"}, {"no_member"} | ({"not_ready"} if refuses else set())]
+        return [it & {"no_member", "not_fed", "not_ready"} for it in names] == expected
 
+    # Without a list, the wiped node has no way to the other members.
+    refuses = not opt("list", 0)
     if opt("operator", 0) and await until(both_say_so, 60):
+        if refuses:
+            assert await until(says_it_refuses, 30)
+            assert not await spare.ready()
         assert (await spare.take(old.key))[0] == 0
     if await until(is_settled, 60):
         return False

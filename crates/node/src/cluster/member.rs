@@ -1,6 +1,6 @@
 //! A member's or a spare's place in the cluster, and the files that keep it.
 
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use keelway_api::proto::MemberStatus;
@@ -90,6 +90,7 @@ impl Member {
         let directory = Directory::new(membership, settings.advertise.unwrap_or(core.port.address))
             .map_err(in_list(settings))?;
         _ = core.mailbox.set(directory.mailbox());
+        _ = core.directory.set(Arc::downgrade(&directory));
 
         let takeover = TakeoverFile::new(core, record, configured);
         let last_seen = LastSeenFile::new(core.folder.disk.clone(), directory.clone());
@@ -189,7 +190,9 @@ impl Member {
                 "a restart would undo its takeover, since the config has no `delegation` to that key",
             )
         } else if self.delegation.filed().is_some_and(|it| self.takeover.is_contradicted_by(&it)) {
-            Some("a restart would be refused, since the config's `delegation` is later than its takeover")
+            Some(
+                "a restart would be refused, since the config's `delegation` is later than its takeover",
+            )
         } else {
             None
         }
@@ -253,4 +256,13 @@ fn read_list(settings: &Settings, own: &dyn Signer) -> Result<Arc<PeerList>, Nod
 
 fn in_list(settings: &Settings) -> impl Fn(PeerListError) -> NodeError {
     |error| error.of_file(settings.peers.as_deref()).into()
+}
+
+/// Fails while `SubmitFragments` would refuse a block of the tip's slot, so that such a node is not ready.
+pub fn takes_hosts_blocks(core: &Core) -> Result<(), String> {
+    let directory = core.directory.get().and_then(Weak::upgrade);
+    match directory.is_some_and(|it| it.is_stranded(core.window().tip)) {
+        true => Err("this spare refuses its host's blocks while its member does not answer".into()),
+        false => Ok(()),
+    }
 }

@@ -109,7 +109,9 @@ pub fn health(core: &Core) -> Result<(), String> {
 
 /// The one verdict behind `/ready`, the metric `ready` and the status.
 pub fn readiness(core: &Core) -> Result<(), String> {
-    health(core).and_then(|()| core.folder.verdict()).and_then(|()| core.readiness.lock().verdict())
+    health(core).and_then(|()| core.folder.verdict())?;
+    core.readiness.lock().verdict()?;
+    crate::cluster::takes_hosts_blocks(core)
 }
 
 pub fn window(core: &Core) -> proto::Window {

@@ -449,3 +449,30 @@ async fn a_group_is_joined_again_though_its_socket_has_no_membership_to_spare() 
     let group = format!("{:08X}", u32::from_ne_bytes([239, 1, 1, 1]));
     until(async || groups().contains(&group)).await;
 }
+
+/// Bug 8011. The IPv6 group's second loss is of a membership that the node has renewed.
+#[tokio::test]
+async fn groups_are_joined_again_when_their_link_returns_with_its_index() {
+    let folder = folder();
+    let make = MAKE_TUNNEL.replace("add feed", "add feed index 70")
+        + "; ip route add multicast ff3e::/16 dev feed table local";
+    let remake = |turn| {
+        format!(
+            "until [ -e go{turn} ]; do kill -0 $$ || exit; sleep 0.1; done; ip link del feed; {make}; touch remade{turn}"
+        )
+    };
+    let script = format!("{make}; ({}; {}) &", remake(1), remake(2));
+    let flags = "--join-group 239.1.1.1:9000 --join-group [ff3e::8011]:9000";
+    let Some(command) = in_namespaces(folder.path(), 42, &script, flags) else { return };
+    let (node, _) = start(command, folder.path(), 42).await;
+    let has = |table, group: &str| {
+        let path = format!("/proc/{}/net/{table}", node.0.id());
+        std::fs::read_to_string(path).unwrap().contains(group)
+    };
+    let v4 = format!("{:08X}", u32::from_ne_bytes([239, 1, 1, 1]));
+    for turn in [1, 2] {
+        std::fs::write(folder.path().join(format!("go{turn}")), "").unwrap();
+        until(async || folder.path().join(format!("remade{turn}")).exists()).await;
+        until(async || has("igmp", &v4) && has("igmp6", &format!("ff3e{:028x}", 0x8011))).await;
+    }
+}

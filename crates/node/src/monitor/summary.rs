@@ -26,7 +26,6 @@ pub async fn run(core: Arc<Core>) {
     let recalling = core.clone();
     tokio::spawn(async move { super::chain::report::recall(&recalling).await });
     let (mut told, mut was_stalled, mut dated_segment) = (Troubles::default(), false, None);
-    let mut _memberships;
     loop {
         let oldest = Some(core.reader.segments().start);
         if dated_segment != oldest {
@@ -46,7 +45,7 @@ pub async fn run(core: Arc<Core>) {
             (true, None) => tracing::info!("logging goes on"),
             _ => {}
         }
-        _memberships = core.port.rejoin_groups();
+        core.port.rejoin_groups();
         tokio::time::sleep(ROUND).await;
     }
 }

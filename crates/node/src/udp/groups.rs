@@ -1,8 +1,8 @@
 //! Taking fragments from multicast groups.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr, UdpSocket};
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use parking_lot::Mutex;
 use socket2::{Domain, InterfaceIndexOrAddress, SockRef, Socket, Type};
@@ -14,9 +14,16 @@ pub(super) struct Group {
     address: IpAddr,
     /// The place of the socket that has joined it.
     socket: usize,
-    /// The indices of the links on which it may have done so.
-    links: Mutex<Vec<u32>>,
-    is_failing: AtomicBool,
+    joined: Mutex<Joined>,
+}
+
+#[derive(Default)]
+struct Joined {
+    /// The indices of the links on which the socket may have joined.
+    links: BTreeSet<u32>,
+    /// An IPv6 socket can't join by the route twice, but it gets its group from any link that this one has joined.
+    stand_in: Option<UdpSocket>,
+    is_failing: bool,
 }
 
 impl Port {
@@ -42,8 +49,9 @@ impl Port {
             self.sockets.len() - 1
         };
         join(&self.sockets[place], group.ip())?;
-        let (links, is_failing) = (Mutex::new(links_with_groups()), AtomicBool::new(false));
-        self.groups.push(Group { address: group.ip(), socket: place, links, is_failing });
+        let links = links_with(group.ip()).unwrap_or_default();
+        let joined = Mutex::new(Joined { links, ..Joined::default() });
+        self.groups.push(Group { address: group.ip(), socket: place, joined });
         Ok(())
     }
 
@@ -53,53 +61,67 @@ impl Port {
     }
 
     /// Joins each group whose route now gives another link, as after its tunnel was made anew.
-    /// Keep the result until the next call has returned.
-    pub fn rejoin_groups(&self) -> Vec<UdpSocket> {
-        let rejoin = |it: &Group| {
-            let (joined, group) = (it.rejoin(&self.sockets[it.socket]), it.address);
-            match (it.is_failing.swap(joined.is_err(), Relaxed), &joined) {
+    pub fn rejoin_groups(&self) {
+        for Group { address: group, socket, joined } in &self.groups {
+            let mut joined = joined.lock();
+            let outcome = joined.renew(&self.sockets[*socket], *group);
+            joined.links.extend(links_with(*group).unwrap_or_default());
+            match (std::mem::replace(&mut joined.is_failing, outcome.is_err()), outcome) {
                 (false, Err(error)) => tracing::warn!(%group, %error, "a multicast group is lost"),
-                (true, Ok(_)) => tracing::info!(%group, "a multicast group is joined again"),
+                (true, Ok(())) => tracing::info!(%group, "a multicast group is joined again"),
                 _ => {}
             }
-            joined.ok().flatten()
-        };
-        self.groups.iter().filter_map(rejoin).collect()
+        }
     }
 }
 
-impl Group {
-    fn rejoin(&self, socket: &UdpSocket) -> io::Result<Option<UdpSocket>> {
-        let IpAddr::V4(address) = self.address else {
-            // An IPv6 socket can't join by the route twice, but it gets its group from any link that has joined.
+impl Joined {
+    /// A socket's membership outlives its link. If a new link gets the same index, the kernel takes a join
+    /// for a repeat, and ending the old membership later would end the new one. So that is ended first.
+    fn renew(&mut self, socket: &UdpSocket, group: IpAddr) -> io::Result<()> {
+        let present = links_with(group);
+        let is_lost = |link: &u32| present.as_ref().is_ok_and(|it| !it.contains(link));
+        let lost = Vec::from_iter(self.links.extract_if(.., is_lost));
+        let IpAddr::V4(address) = group else {
+            self.stand_in.take_if(|_| !lost.is_empty());
             let stand_in = Socket::new(Domain::IPV6, Type::DGRAM, None)?.into();
-            return join(&stand_in, self.address).map(|()| Some(stand_in));
+            return join(&stand_in, group).map(|()| self.stand_in = Some(stand_in));
         };
-        match join(socket, self.address) {
-            Err(error) if error.kind() == io::ErrorKind::AddrInUse => return Ok(None),
+        let leave = |link| {
+            _ = SockRef::from(socket)
+                .leave_multicast_v4_n(&address, &InterfaceIndexOrAddress::Index(link));
+        };
+        lost.into_iter().for_each(leave);
+        match join(socket, group) {
+            Err(error) if error.kind() == io::ErrorKind::AddrInUse => return Ok(()),
             Err(error) if error.raw_os_error() != Some(libc::ENOBUFS) => return Err(error),
             _ => {}
         }
-        // The link is new. A socket may have only 20 memberships, and one on a link that is gone still counts.
-        let mut links = self.links.lock();
-        for link in links.drain(..) {
-            _ = SockRef::from(socket)
-                .leave_multicast_v4_n(&address, &InterfaceIndexOrAddress::Index(link));
-        }
-        let joined = join(socket, self.address);
-        *links = links_with_groups();
-        match joined {
+        // The route gives another link. A socket may have only 20 memberships, so it keeps no others.
+        std::mem::take(&mut self.links).into_iter().for_each(leave);
+        match join(socket, group) {
             Err(error) if error.kind() != io::ErrorKind::AddrInUse => Err(error),
-            _ => Ok(None),
+            _ => Ok(()),
         }
     }
 }
 
-/// A join does not say which link the route gave, and leaving needs its index.
-fn links_with_groups() -> Vec<u32> {
-    let table = std::fs::read_to_string("/proc/thread-self/net/igmp").unwrap_or_default();
-    // The lines of a link's groups begin with a tab.
-    table.lines().filter_map(|line| line.split('\t').next()?.parse().ok()).collect()
+/// The indices of the links that take `group`. A join does not say which link the route gave.
+fn links_with(group: IpAddr) -> io::Result<BTreeSet<u32>> {
+    let (table, name) = match group {
+        IpAddr::V4(it) => ("igmp", format!("{:08X}", u32::from_ne_bytes(it.octets()))),
+        IpAddr::V6(it) => ("igmp6", format!("{:032x}", it.to_bits())),
+    };
+    let table = std::fs::read(format!("/proc/thread-self/net/{table}"))?;
+    let (mut link, mut links) = (None::<u32>, BTreeSet::new());
+    for line in String::from_utf8_lossy(&table).lines() {
+        // In `igmp`, a link's groups follow it on lines that begin with a tab.
+        if !line.starts_with('\t') {
+            link = line.split_whitespace().next().and_then(|it| it.parse().ok());
+        }
+        links.extend(link.filter(|_| line.split_whitespace().any(|word| word == name)));
+    }
+    Ok(links)
 }
 
 /// Other programs may take the same group, and each gets every packet.

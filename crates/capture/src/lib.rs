@@ -2,7 +2,8 @@
 //!
 //! [`Reader`] streams pcap and pcapng, plain or gzipped, in constant memory. It hands out every
 //! UDP payload in file order and counts whatever else it meets in a [`Tally`]. A file that is cut
-//! off gives what it holds. No file can cause a panic. [`Writer`] makes a capture from payloads.
+//! off gives what it holds. No file can cause a panic. Fragments that the kernel joined into one
+//! frame (GRO or GSO) come as the datagrams that they were. [`Writer`] makes a capture from payloads.
 //!
 //! ```
 //! # fn main() -> Result<(), Box<dyn std::error::Error>> {
@@ -23,6 +24,7 @@
 mod batch;
 mod error;
 mod frame;
+mod offload;
 mod reader;
 mod source;
 mod writer;

@@ -13,7 +13,7 @@ use pcap_file::{DataLink, Endianness};
 
 use crate::frame::{Content, Link};
 use crate::source::{Format, Source};
-use crate::{Batch, Cause, Datagram, Error};
+use crate::{Batch, Cause, Datagram, Error, offload};
 
 /// The bits of a pcap header's link type above these describe the frames' checksums.
 const LINK_TYPE_MASK: u32 = 0xffff;
@@ -33,6 +33,8 @@ pub struct Tally {
     pub datagrams: u64,
     /// Datagrams whose payload the snap length cut short.
     pub snapped: u64,
+    /// Payloads that go on long after their first fragment, with no other to be found.
+    pub unsplit: u64,
     /// IP fragments of UDP datagrams, which are not put together.
     pub ip_fragments: u64,
     /// Frames from pcapng interfaces whose link type is not supported.
@@ -44,11 +46,18 @@ pub struct Tally {
 impl Tally {
     /// One sentence for each way in which the capture gave less than its maker may expect.
     pub fn warnings(&self) -> Vec<String> {
-        let Self { frames, datagrams, snapped, ip_fragments, unknown_link, cut_off } = *self;
+        let Self { frames, datagrams, snapped, unsplit, ip_fragments, unknown_link, cut_off } =
+            *self;
         [
             cut_off.then(|| format!("cut off after frame {frames}; all whole frames were read")),
             (snapped > 0).then(|| {
                 format!("the snap length cut {snapped} datagrams short; record with `tcpdump -s 0`")
+            }),
+            (unsplit > 0).then(|| {
+                format!(
+                    "{unsplit} frames may hold several datagrams, but only their first fragment was \
+                     found; record with `ethtool -K LINK gro off`"
+                )
             }),
             (ip_fragments > 0).then(|| format!("skipped {ip_fragments} IP fragments")),
             (unknown_link > 0)
@@ -64,9 +73,17 @@ impl Tally {
         self.frames += 1;
         match link.map(|link| link.content(frame)) {
             Some(Content::Udp { source, payload, snapped }) => {
-                self.datagrams += 1;
                 self.snapped += u64::from(snapped);
-                batch.push(Datagram { unix_time, source, payload });
+                let mut push = |payload| {
+                    self.datagrams += 1;
+                    batch.push(Datagram { unix_time, source, payload });
+                };
+                if let Some(length) = offload::segment_bytes(payload) {
+                    payload.chunks(length).for_each(push);
+                } else {
+                    push(payload);
+                    self.unsplit += u64::from(offload::may_be_joined(payload));
+                }
             }
             Some(Content::IpFragment) => self.ip_fragments += 1,
             Some(Content::Other) => {}
@@ -130,7 +147,7 @@ impl Reader {
         Ok(Self { path, file, records, source_ended, failure: None, tally })
     }
 
-    /// Replaces the batch's contents with up to `max_datagrams` further ones, and says whether
+    /// Replaces the batch's contents with further frames, until it has `max_datagrams`, and says whether
     /// there were any. Damage is reported only after everything before it has been handed out.
     pub fn read(&mut self, batch: &mut Batch, max_datagrams: usize) -> Result<bool, Error> {
         batch.clear();

@@ -7,6 +7,7 @@ use std::time::Duration;
 use etherparse::{PacketBuilder, VlanId};
 use flate2::{Compression, write::GzEncoder};
 use keelway_capture::{Batch, Cause, Reader, Tally, Writer};
+use keelway_fragment::{BlockEncoder, BlockPlan, Keypair, Shape};
 
 const ETHERNET: u16 = 1;
 const RAW_IP: u16 = 101;
@@ -176,6 +177,7 @@ fn what_is_not_a_whole_datagram_is_counted() {
     let outcome = read(&pcapng(false, &frames));
     assert_eq!(outcome.payloads(), [b"snap"]);
     let wanted = Tally {
+        unsplit: 0,
         frames: 5,
         datagrams: 1,
         snapped: 1,
@@ -257,4 +259,37 @@ fn what_is_written_reads_back() {
         writer.write(*time, *source, payload).unwrap();
     }
     assert_eq!(read(&writer.finish().unwrap()).datagrams, datagrams);
+}
+
+/// Bug 8012.
+#[test]
+fn datagrams_that_the_kernel_has_joined_come_one_by_one() {
+    let plan = BlockPlan { chain_version: 7, slot: 9, parent_offset: 1, parent_id: [0; 32] };
+    let leader = Keypair::from_seed([1; 32]);
+    let set = BlockEncoder::new(plan).finish(&leader, Shape::STANDARD, &[5; 20_000]).next();
+    let fragments = set.unwrap().fragments;
+    let read_joined = |datagrams: &[Vec<u8>]| {
+        read(&pcap_in(false, 0xa1b2_c3d4, RAW_IP.into(), &[ipv4(&datagrams.concat())]))
+    };
+    // Nothing, a nonce, a ticket, a permit with a ticket, and the padding of data to the size of parity.
+    for trailer in [0, 4, 12, 20, 25] {
+        let all = fragments.iter().map(|it| [&it.to_vec()[..], &vec![0xA5; trailer]].concat());
+        let all = Vec::from_iter(all);
+        let (data, parity) = all.split_at(32);
+        let junk = vec![0; data[0].len()];
+        for datagrams in [
+            data.to_vec(),
+            parity[..2].to_vec(),
+            [&parity[..1], &data[..1]].concat(),
+            [&parity[..3], &[vec![1; 64]]].concat(),
+            vec![junk.clone(), junk, data[0].clone(), data[1].clone()],
+        ] {
+            let outcome = read_joined(&datagrams);
+            assert_eq!(outcome.payloads(), datagrams, "a trailer of {trailer}");
+            assert_eq!(outcome.tally.datagrams, datagrams.len() as u64);
+            assert_eq!(outcome.tally.warnings(), [""; 0]);
+        }
+    }
+    let long = read_joined(&[fragments[0].to_vec(), vec![0xA5; 3000]]);
+    assert_eq!((long.datagrams.len(), long.tally.warnings().len()), (1, 1));
 }

@@ -19,6 +19,6 @@ pub use delegation::{Delegation, DelegationError, Grant, Lapse};
 pub use list::{Peer, PeerIndex, PeerList, PeerListError, StakeChange};
 pub use message::*;
 pub use stakes::Stakes;
-pub use tree::{FragmentId, SUBSTITUTES, Tree};
+pub use tree::{FragmentId, Tree};
 pub use upload::Upload;
 pub use zone::Zone;

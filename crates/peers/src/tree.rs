@@ -14,9 +14,7 @@ use crate::duty::{self, WHOLE};
 use crate::list::{Peer, PeerIndex};
 use crate::upload::Upload;
 
-/// How many members a signed permit can name in place of a relay.
-pub const SUBSTITUTES: u64 = 4;
-/// How many a leader chooses from with keyed permits. Only the leader needs to know.
+/// How many substitutes a leader chooses from. Only the leader needs to know.
 const CANDIDATES: u64 = 16;
 
 /// How often a fragment that its member's upload can't carry is offered to another.
@@ -227,11 +225,6 @@ impl Tree {
         let seed = split_mix(fragment.place());
         let draw = move |rank| self.member_at(&self.substitute_ends, split_mix(seed ^ rank));
         (0..CANDIDATES).filter_map(draw)
-    }
-
-    /// The first candidates, which are all that a signed permit can name.
-    pub fn substitutes(&self, fragment: FragmentId) -> impl Iterator<Item = PeerIndex> {
-        self.candidates(fragment).take(SUBSTITUTES as usize)
     }
 
     /// Appends the members to which `node` passes `fragment`, unless it is named a substitute.

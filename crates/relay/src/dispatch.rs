@@ -2,22 +2,19 @@
 //! their size calls for, and probes before the node's own slots.
 
 use std::collections::BTreeMap;
-use std::net::SocketAddr;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use keelway_fragment::PARITY_BYTES;
-use keelway_intake::{Permit, Relayed};
+use keelway_intake::Relayed;
 use keelway_peers::duty::WIRE_BYTES;
 use keelway_peers::{Counter, PeerIndex};
 
 use super::duty::{Duty, Quotas};
 use super::leading::{DIRECT_BACKLOG, Turn};
 use super::liveness::{PROBE_AHEAD, PROBE_INTERVAL};
-use super::notary::Notary;
 use super::outlet::Outlet;
-use super::permit::Permits;
 use super::round::Round;
 use super::route::{FEW_MEMBERS, Hop, Routes, fragment_id, is_repaired};
 use super::{Shared, Slots, Testimony};
@@ -32,8 +29,6 @@ const IDLE_WAIT: Duration = Duration::from_millis(100);
 struct Routed<'a> {
     /// By hop and slot.
     hops: BTreeMap<(Hop, u64), Vec<&'a Relayed>>,
-    /// To substitutes that take only signed permits.
-    to_permit: Vec<(PeerIndex, &'a Relayed)>,
     summonses: Vec<(PeerIndex, Testimony)>,
     /// To the next leader, by slot.
     direct: Vec<(u64, PeerIndex, Vec<&'a Relayed>)>,
@@ -44,7 +39,6 @@ impl<'a> Routed<'a> {
         self.hops.entry((hop, fragment.key.slot)).or_default().push(fragment);
     }
 
-    /// Adds all that needs no signed permit.
     fn add_to(mut self, round: &mut Round, routes: &Routes, slots: &impl Slots) {
         for (witness, summons) in self.summonses {
             let to = routes.addresses_of(Hop::Relay(witness), summons.slot, 0);
@@ -83,19 +77,14 @@ pub(super) struct Dispatcher<S> {
     pub slots: S,
     pub outlet: Outlet,
     pub helpers: Vec<mpsc::SyncSender<Arc<Round>>>,
-    pub permits: Permits,
-    pub notary: Notary,
     pub quotas: Quotas,
 }
 
 impl<S: Slots> Dispatcher<S> {
     pub fn run(mut self) {
         let (mut routes, mut probe_at) = (self.shared.routes.load_full(), Duration::ZERO);
-        while self.shared.wait(routes.signer.is_some().then(|| self.next_call(probe_at))) {
-            let latest = self.shared.routes.load_full();
-            if !Arc::ptr_eq(&latest, &std::mem::replace(&mut routes, latest.clone())) {
-                self.permits = Permits::default();
-            }
+        while self.shared.wait(routes.sends_probes.then(|| self.next_call(probe_at))) {
+            routes = self.shared.routes.load_full();
             let (tip, now) = (self.slots.tip(), self.shared.now());
             if now >= probe_at {
                 self.look_for_zone(&routes, tip, now);
@@ -132,7 +121,7 @@ impl<S: Slots> Dispatcher<S> {
     fn probe(&mut self, routes: &Routes, tip: u64, now: Duration) -> Duration {
         let slots = routes.timing.slots_covering(tip, PROBE_AHEAD);
         let mut coming = (1..=slots).map(|ahead| self.slots.leader(tip.saturating_add(ahead)));
-        let me = routes.own_entry().filter(|_| routes.signer.is_some()).map(|me| me.identity);
+        let me = routes.own_entry().filter(|_| routes.sends_probes).map(|me| me.identity);
         let leader = me.filter(|_| coming.any(|leader| leader == me));
         let Some((leader, list)) = leader.zip(routes.list.as_ref()) else {
             self.shared.leading.lock().liveness.forget_if_stale(now);
@@ -146,7 +135,7 @@ impl<S: Slots> Dispatcher<S> {
         wait
     }
 
-    fn next_round(&mut self, routes: &Arc<Routes>, tip: u64, now: Duration) -> Round {
+    fn next_round(&mut self, routes: &Routes, tip: u64, now: Duration) -> Round {
         let (fragments, too_old) = self.shared.queue.lock().waiting.take(routes, tip, now);
         self.shared.counters.add(Counter::RelayDropped, too_old);
 
@@ -160,7 +149,7 @@ impl<S: Slots> Dispatcher<S> {
         let (own, mut overdue) = (own.into_iter().map(|it| &it.1).collect(), Vec::new());
         let mut routed = self.route_own(routes, own, &mut overdue, now);
         for (duty, fragment) in others {
-            if let Some(hop) = self.hop_of(routes, *duty, fragment) {
+            if let Some(hop) = self.hop_of(routes, *duty, fragment.key.slot) {
                 routed.add(hop, fragment);
             }
         }
@@ -173,8 +162,6 @@ impl<S: Slots> Dispatcher<S> {
             self.shared.forwarded.fetch_add(datagrams.len() as u64, Relaxed);
             round.add(datagrams, &routes.forward_to, false);
         }
-        let permitted = self.notary.exchange(&self.shared, &self.slots, routes, &routed.to_permit);
-        self.add_permitted(&mut round, permitted);
         routed.add_to(&mut round, routes, &self.slots);
         round
     }
@@ -188,10 +175,7 @@ impl<S: Slots> Dispatcher<S> {
         now: Duration,
     ) -> Routed<'a> {
         let leader = |slot| self.slots.leader(slot);
-        // A signed permit holds only under the leader's own key, so a delegate gives keyed ones alone.
-        let is_delegate = routes.signer.as_ref().map(|it| it.public() != it.identity());
-        let room = is_delegate.map(|is_delegate| if is_delegate { 0 } else { self.notary.room() });
-        let mut turn = Turn::new(routes, &leader, room);
+        let mut turn = Turn::new(routes, &leader);
         let behind = self.shared.uplink.lock().free_at().saturating_sub(now);
         let has_time = !self.shared.queue.lock().waiting.is_crowded();
         let (mut routed, mut leading) = (Routed::default(), self.shared.leading.lock());
@@ -227,10 +211,6 @@ impl<S: Slots> Dispatcher<S> {
             // The leader's node can be the substitute itself, and then needs no permit.
             let is_substitute = match hop {
                 Hop::Members => !routes.relays(fragment_id(it.key, it.position)),
-                Hop::Substitute(peer) if routes.permit_key(peer).is_none() => {
-                    routed.to_permit.push((peer, it));
-                    continue;
-                }
                 _ => matches!(hop, Hop::Substitute(_)),
             };
             self.shared.counters.add(Counter::RelaySubstituted, is_substitute.into());
@@ -239,25 +219,10 @@ impl<S: Slots> Dispatcher<S> {
         routed
     }
 
-    /// Where another leader's fragment goes, if its permit holds and the slot's quota lasts.
-    fn hop_of(&mut self, routes: &Routes, duty: Duty, fragment: &Relayed) -> Option<Hop> {
-        let (id, me) = (fragment_id(fragment.key, fragment.position), routes.own_entry()?.identity);
-        let is_duty = match (duty, &fragment.permit) {
-            (Duty::SignedSubstitute, Some(Permit::Signed(permit))) => {
-                self.permits.check(id, &me, &self.slots.leader(id.slot)?, permit)
-                    && self.shared.permitted.lock().take(fragment, self.slots.tip())
-            }
-            _ => duty != Duty::None,
-        };
+    /// Where another leader's fragment goes, if the slot's quota lasts.
+    fn hop_of(&mut self, routes: &Routes, duty: Duty, slot: u64) -> Option<Hop> {
         let hop = if duty == Duty::Lane { Hop::Zone } else { Hop::Members };
-        (is_duty && self.quotas.spend(routes, id.slot, duty)).then_some(hop)
-    }
-
-    fn add_permitted(&self, round: &mut Round, mut permitted: Vec<(SocketAddr, Vec<u8>)>) {
-        self.shared.counters.add(Counter::RelaySubstituted, permitted.len());
-        permitted.sort_by_key(|it| it.0);
-        for datagrams in permitted.chunk_by(|a, b| a.0 == b.0) {
-            round.add(datagrams.iter().map(|it| &it.1[..]).collect(), &[datagrams[0].0], true);
-        }
+        let is_due = duty != Duty::None && routes.me.is_some();
+        (is_due && self.quotas.spend(routes, slot, duty)).then_some(hop)
     }
 }

@@ -33,8 +33,6 @@ pub enum Duty {
     Named,
     /// The leader has named it in place of another member.
     Substitute,
-    /// The same, by a signature that is not checked yet.
-    SignedSubstitute,
     /// The leader has named it, but it had the fragment before. So only members still need that.
     Late,
     /// The leader has named it for its own zone.
@@ -55,12 +53,12 @@ impl Duty {
 
     /// Whether a permit has added it to what the tree asks of the node.
     pub fn is_added(self) -> bool {
-        matches!(self, Self::Substitute | Self::SignedSubstitute | Self::Late | Self::Lane)
+        matches!(self, Self::Substitute | Self::Late | Self::Lane)
     }
 }
 
 impl Routes {
-    /// Checks the fragment's permit, if that is keyed. `leader` is the schedule.
+    /// Checks the fragment's permit. `leader` is the schedule.
     pub fn duty(&self, fragment: &Relayed, leader: impl Fn(u64) -> Option<PublicKey>) -> Duty {
         self.duty_by(fragment_id(fragment.key, fragment.position), fragment.permit, leader)
     }
@@ -71,19 +69,14 @@ impl Routes {
         permit: Option<Permit>,
         leader: impl Fn(u64) -> Option<PublicKey>,
     ) -> Duty {
-        let keyed_duty = |permit| {
+        let permitted = permit.and_then(|Permit(permit)| {
             let (me, key) = (self.me?, self.permit_keys.as_ref()?.incoming(&leader(id.slot)?)?);
             let is_for = |zone| keyed(&key, id, zone) == permit;
             match is_for(&Zone::NONE) {
                 true => Some(Duty::Substitute),
                 false => is_for(self.zones.name_of(me)?).then_some(Duty::Lane),
             }
-        };
-        let permitted = match permit {
-            Some(Permit::Keyed(permit)) => keyed_duty(permit),
-            Some(Permit::Signed(_)) => self.may_substitute(id).then_some(Duty::SignedSubstitute),
-            None => None,
-        };
+        });
         match permitted {
             _ if !self.relays(id) => permitted.unwrap_or(Duty::None),
             Some(Duty::Substitute) => Duty::Named,

@@ -1,7 +1,7 @@
 //! Permits that the workers have passed over, because the node already had their fragment or its whole set.
 //!
 //! Workers settle such a packet by its header, as a duplicate. So it is checked here, on the pool, where a
-//! flood of junk permits can hold up neither the workers nor the node's duty.
+//! leader's flood of them can hold up neither the workers nor the node's duty.
 
 use std::collections::BTreeMap;
 
@@ -11,21 +11,19 @@ use keelway_intake::{Packet, Permit, RelaySource, Relayed};
 use keelway_pool::Queue;
 use keelway_signature::verify_strict;
 
-use crate::permit::Permits;
 use crate::route::fragment_id;
 use crate::{Duty, Own, Relay, Shared};
 
 /// Further from the tip, whoever lacks the fragment has asked for it.
 const SLOTS_AROUND_TIP: u64 = 8;
-/// For each slot, the late packets that are checked, at 0.1 ms each at most: those with a keyed permit,
-/// which only the leader can make, and those with what may be a signed one.
-const CHECKS_PER_SLOT: [u16; 2] = [1024, 256];
+/// For each slot, the late packets that are checked, at 0.1 ms each at most.
+const CHECKS_PER_SLOT: u16 = 1024;
 
 #[derive(Default)]
 struct Slot {
     /// A bit for each parity index and data index.
     taken: FixedBitSet,
-    checks: [u16; 2],
+    checks: u16,
 }
 
 /// What the node has passed on by a permit, so that a late one sends nothing twice.
@@ -56,15 +54,14 @@ impl Permitted {
         !taken.put(bit)
     }
 
-    fn may_check(&mut self, fragment: Fragment<'_>, permit: Permit, tip: u64) -> bool {
+    fn may_check(&mut self, fragment: Fragment<'_>, tip: u64) -> bool {
         if fragment.slot() < self.known_from {
             return false;
         }
-        let (slot, kind) =
-            (self.slot(fragment.slot(), tip), usize::from(matches!(permit, Permit::Signed(_))));
+        let slot = self.slot(fragment.slot(), tip);
         let may = !slot.taken.contains(bit(fragment.index(), fragment.is_data()))
-            && slot.checks[kind] < CHECKS_PER_SLOT[kind];
-        slot.checks[kind] += u16::from(may);
+            && slot.checks < CHECKS_PER_SLOT;
+        slot.checks += u16::from(may);
         may
     }
 
@@ -90,8 +87,7 @@ impl Relay {
         if !late.is_empty() {
             let shared = shared.clone();
             keelway_pool::spawn(Queue::Peers, move || {
-                let mut permits = Permits::default();
-                late.retain(|it| shared.takes_late(it, &mut permits, chain_version) == Some(true));
+                late.retain(|it| shared.takes_late(it, chain_version) == Some(true));
                 shared.push(late.into_iter().map(|it| (Duty::Late, it)).collect());
             });
         }
@@ -109,24 +105,18 @@ impl Shared {
         (!self.is_own(key.slot) && !relayed.iter().any(is_same)).then_some(())?;
         let (id, tip) = (fragment_id(key, position), (self.tip)());
         let is_due = key.slot.abs_diff(tip) <= SLOTS_AROUND_TIP
-            && matches!(
-                self.routes.load().duty_by(id, Some(permit), &self.leader),
-                Duty::Substitute | Duty::SignedSubstitute
-            )
-            && self.permitted.lock().may_check(fragment, permit, tip);
+            && self.routes.load().duty_by(id, Some(permit), &self.leader) == Duty::Substitute
+            && self.permitted.lock().may_check(fragment, tip);
         let (source, permit) = (RelaySource::Arrived(packet.origin), Some(permit));
         let bytes = is_due.then(|| fragment.bytes().to_vec())?;
         Some(Relayed { key, position, bytes, source, permit, packets: 1 })
     }
 
-    fn takes_late(&self, late: &Relayed, permits: &mut Permits, chain: u16) -> Option<bool> {
+    fn takes_late(&self, late: &Relayed, chain: u16) -> Option<bool> {
         let (fragment, tip) = (Fragment::parse(&late.bytes, chain).ok()?, (self.tip)());
-        let (leader, me) =
-            ((self.leader)(late.key.slot)?, self.routes.load().own_entry()?.identity);
-        let id = fragment_id(late.key, late.position);
+        let leader = (self.leader)(late.key.slot)?;
         Some(
             late.key.slot.abs_diff(tip) <= SLOTS_AROUND_TIP
-                && !matches!(&late.permit?, Permit::Signed(it) if !permits.check(id, &me, &leader, it))
                 && verify_strict(&leader, &fragment.root(), fragment.signature())
                 && self.permitted.lock().take(late, tip),
         )

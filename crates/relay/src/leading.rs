@@ -62,8 +62,6 @@ fn is_copied(fragment: &impl Own) -> bool {
 pub struct Turn<'a> {
     routes: &'a Routes,
     leader: &'a dyn Fn(u64) -> Option<PublicKey>,
-    /// How many more fragments can get a signed permit in time. `None` without a key.
-    permits: Option<usize>,
     /// The slot that the next two fields are of.
     slot: Option<u64>,
     is_leader: bool,
@@ -71,13 +69,9 @@ pub struct Turn<'a> {
 }
 
 impl<'a> Turn<'a> {
-    /// `leader` is the schedule. `permits` is how many fragments can get a signed permit in time, if the node has its key.
-    pub fn new(
-        routes: &'a Routes,
-        leader: &'a dyn Fn(u64) -> Option<PublicKey>,
-        permits: Option<usize>,
-    ) -> Self {
-        Self { routes, leader, permits, slot: None, is_leader: false, next_leader: None }
+    /// `leader` is the schedule.
+    pub fn new(routes: &'a Routes, leader: &'a dyn Fn(u64) -> Option<PublicKey>) -> Self {
+        Self { routes, leader, slot: None, is_leader: false, next_leader: None }
     }
 
     fn go_to(&mut self, slot: u64) {
@@ -90,21 +84,6 @@ impl<'a> Turn<'a> {
             self.next_leader = next.and_then(|it| self.routes.list.as_ref()?.index_of(&it));
             self.is_leader = me.is_some() && me == present;
         }
-    }
-
-    fn permits(&self) -> Option<usize> {
-        self.permits.filter(|_| self.is_leader)
-    }
-
-    /// Whether the fragment can take this hop, for which it may use up a signed permit.
-    fn take_permit(&mut self, hop: Hop) -> bool {
-        let Hop::Substitute(peer) = hop else { return true };
-        if self.is_leader && self.routes.permit_key(peer).is_some() {
-            return true;
-        }
-        let left = self.permits().and_then(|left| left.checked_sub(1));
-        self.permits = left.or(self.permits);
-        left.is_some()
     }
 }
 
@@ -246,7 +225,7 @@ impl<T: Own> Leading<T> {
             }
         }
         if let Some(hearing) = self.hearing(key.slot) {
-            // Witnesses see only what has a ticket, which nothing from a relay of 0.6.0 has.
+            // Witnesses see only what has a ticket, which nothing from a relay without a record has.
             let is_judged = hop.peer().is_some_and(|peer| routes.permit_key(peer).is_some());
             hearing.on_sent(key.index, position, is_judged);
         }
@@ -394,9 +373,11 @@ impl<T: Own> Leading<T> {
         for (first, fragment) in self.echoes.take_reroutes(now) {
             let (key, position) = fragment.place();
             turn.go_to(key.slot);
+            if !turn.is_leader {
+                continue;
+            }
             let fitness = |peer| self.fitness(peer, turn, now);
-            let mut hops = turn.routes.second_hops(fragment_id(key, position), first, &fitness);
-            hops.retain(|&hop| turn.take_permit(hop));
+            let hops = turn.routes.second_hops(fragment_id(key, position), first, &fitness);
             if !hops.is_empty() {
                 self.silence.on_rerouted(key, position);
             }
@@ -409,13 +390,10 @@ impl<T: Own> Leading<T> {
         let (key, position) = fragment.place();
         let id = fragment_id(key, position);
         turn.go_to(key.slot);
-        let hop = match turn.permits() {
-            Some(permits) => {
-                turn.routes.fittest_hop(id, permits > 0, &|peer| self.fitness(peer, turn, now))
-            }
-            None => turn.routes.first_hop(id),
-        };
-        hop.filter(|&hop| turn.take_permit(hop))
+        match turn.is_leader {
+            true => turn.routes.fittest_hop(id, &|peer| self.fitness(peer, turn, now)),
+            false => turn.routes.first_hop(id),
+        }
     }
 
     fn fitness(&self, peer: PeerIndex, turn: &Turn<'_>, now: Duration) -> Fitness {

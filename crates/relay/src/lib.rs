@@ -15,7 +15,6 @@ mod lanes;
 mod late;
 mod leading;
 mod liveness;
-mod notary;
 mod outlet;
 mod permit;
 mod queue;
@@ -29,7 +28,7 @@ mod zones;
 
 use std::collections::BTreeSet;
 use std::io;
-use std::net::{IpAddr, SocketAddr};
+use std::net::IpAddr;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, OnceLock, mpsc};
@@ -86,8 +85,6 @@ pub trait Slots: Clone + Send + Sync + 'static {
 #[derive(Default)]
 struct Queue {
     waiting: RelayQueue,
-    /// Datagrams for substitutes, which the notary has given their permits.
-    permitted: Vec<(SocketAddr, Vec<u8>)>,
     /// When the node next reports as a witness.
     report_at: Option<Duration>,
     is_closed: bool,
@@ -155,7 +152,7 @@ impl Shared {
     fn wait(&self, deadline: Option<Duration>) -> bool {
         let mut queue = self.queue.lock();
         match deadline.into_iter().chain(queue.waiting.due_at).chain(queue.report_at).min() {
-            _ if queue.is_closed || !queue.permitted.is_empty() => {}
+            _ if queue.is_closed => {}
             Some(until) if until <= self.now() => {}
             Some(until) => _ = self.changed.wait_until(&mut queue, self.started + until),
             None => self.changed.wait(&mut queue),
@@ -282,10 +279,10 @@ impl Relay {
             })?;
             helpers.push(helper);
         }
-        let (outlet, (permits, notary, quotas)) = (new_outlet()?, Default::default());
+        let (outlet, quotas) = (new_outlet()?, Quotas::default());
         thread(0).spawn(|| {
             slots.place_thread();
-            Dispatcher { shared, slots, outlet, helpers, permits, notary, quotas }.run();
+            Dispatcher { shared, slots, outlet, helpers, quotas }.run();
         })?;
         Ok(Self(Arc::new(handle)))
     }

@@ -29,7 +29,7 @@ const STALE: Duration = Duration::from_secs(2);
 /// So many of the last probes to a peer can still be answered.
 const OPEN_PROBES: usize = 8;
 
-/// The length by which 0.6.0 knows a probe.
+/// A probe is known by its length.
 pub const PROBE_BYTES: usize = 64;
 const QUESTION: &[u8; 8] = b"keelway?";
 const ANSWER: &[u8; 8] = b"keelway!";
@@ -44,8 +44,8 @@ pub struct Probe {
     to: [u8; 8],
     /// Only one who has seen the question can know it.
     tag: u32,
-    /// The sender's ticket, if it has one. 0.6.0 and any node that does not honour the question's ticket
-    /// send that back, so an answer shows what its sender understands.
+    /// The sender's ticket, if it has one. A node that does not honour the question's ticket
+    /// sends that back, so an answer shows what its sender understands.
     pub(crate) ticket: [u8; TICKET_BYTES],
 }
 

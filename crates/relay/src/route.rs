@@ -7,13 +7,13 @@ use std::time::Duration;
 
 use keelway_fragment::SetKey;
 use keelway_intake::{Origin, RelaySource, Relayed};
-use keelway_signature::{PublicKey, Signer};
+use keelway_signature::PublicKey;
 use keelway_types::SlotTiming;
 
 use keelway_peers::FragmentId;
 use keelway_peers::Upload;
 use keelway_peers::duty::{FULL_LOAD_BITS_PER_S, WIRE_BYTES};
-use keelway_peers::{Peer, PeerIndex, PeerList, SUBSTITUTES, Zone};
+use keelway_peers::{Peer, PeerIndex, PeerList, Zone};
 
 use crate::duty::Duty;
 use crate::permit::{PermitKeys, keyed};
@@ -24,6 +24,8 @@ use crate::zones::Zones;
 const FRESH_TIME: Duration = Duration::from_millis(3200);
 /// Above this many members, sending to all of them takes long enough to hold up other sends.
 pub(super) const FEW_MEMBERS: usize = 64;
+/// The leader's node is a substitute itself only as one of the first so many candidates, which spares its upload.
+const OWN_RANKS: usize = 4;
 
 /// Where a fragment goes in the tree.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -69,7 +71,7 @@ pub(super) enum Fitness {
 pub struct Routes {
     pub(super) list: Option<Arc<PeerList>>,
     pub(super) me: Option<PeerIndex>,
-    pub(super) signer: Option<Arc<dyn Signer>>,
+    pub(super) sends_probes: bool,
     pub(super) forward_to: Vec<SocketAddr>,
     pub(super) timing: SlotTiming,
     pub(super) permit_keys: Option<Arc<dyn PermitKeys>>,
@@ -90,9 +92,9 @@ impl Routes {
         Self { list: member.map(|(list, _)| list), me, forward_to, ..Self::default() }
     }
 
-    /// With the identity's key, the node can name substitutes in the slots that it leads.
-    pub fn with_signer(self, signer: Arc<dyn Signer>) -> Self {
-        Self { signer: Some(signer), ..self }
+    /// Has the node look for dead relays before the slots that it leads.
+    pub fn probing(self) -> Self {
+        Self { sends_probes: true, ..self }
     }
 
     /// With these, the node names every relay of its own slots, and can be named for any fragment.
@@ -136,17 +138,12 @@ impl Routes {
         !self.forward_to.is_empty() || self.relays(fragment_id(key, position))
     }
 
-    /// Whether a signed permit can name this node as the fragment's substitute.
-    pub fn may_substitute(&self, id: FragmentId) -> bool {
-        self.member().is_some_and(|(list, me)| list.tree(id.slot).substitutes(id).any(|s| s == me))
-    }
-
     /// The key for the permits that this node gives `peer`.
     pub(super) fn permit_key(&self, peer: PeerIndex) -> Option<[u8; 16]> {
         self.permit_keys.as_ref()?.outgoing(&self.member()?.0.peer(peer).identity)
     }
 
-    /// The keyed permit with which the leader's node sends a fragment by `hop`, if that peer takes one.
+    /// The permit with which the leader's node sends a fragment by `hop`, if that peer takes one.
     pub fn permit(&self, hop: Hop, id: FragmentId) -> Option<[u8; 8]> {
         let key = self.permit_key(hop.peer()?)?;
         Some(match hop {
@@ -156,13 +153,14 @@ impl Routes {
     }
 
     /// The members that can be named in place of the fragment's relay, in order of preference.
-    fn nameable(&self, id: FragmentId, can_sign: bool) -> impl Iterator<Item = PeerIndex> {
+    /// A peer that takes no permit from this node can't be.
+    fn nameable(&self, id: FragmentId) -> impl Iterator<Item = PeerIndex> {
         let candidates = self.list.iter().flat_map(move |list| list.tree(id.slot).candidates(id));
-        let can_name = move |&(rank, peer): &(u64, PeerIndex)| match Some(peer) == self.me {
-            true => rank < SUBSTITUTES,
-            false => can_sign && rank < SUBSTITUTES || self.permit_key(peer).is_some(),
+        let can_name = move |&(rank, peer): &(usize, PeerIndex)| match Some(peer) == self.me {
+            true => rank < OWN_RANKS,
+            false => self.permit_key(peer).is_some(),
         };
-        (0..).zip(candidates).filter(can_name).map(|it| it.1)
+        candidates.enumerate().filter(can_name).map(|it| it.1)
     }
 
     /// Where a host's fragment goes if its node can name no substitute.
@@ -172,11 +170,10 @@ impl Routes {
     }
 
     /// Where the leader's node sends a fragment: to its relay, or else to the first of its fittest
-    /// substitutes. Unless it `can_sign`, no peer of version 0.6.0 can be one.
+    /// substitutes.
     pub(super) fn fittest_hop(
         &self,
         id: FragmentId,
-        can_sign: bool,
         fitness: &dyn Fn(PeerIndex) -> Fitness,
     ) -> Option<Hop> {
         let (list, me) = self.member()?;
@@ -191,7 +188,7 @@ impl Routes {
         let chosen = match fitness(relay) {
             Fitness::Good | Fitness::LeadsNext | Fitness::Busy => relay,
             unfit => {
-                let ranked = || self.nameable(id, can_sign).map(|peer| (fitness(peer), peer));
+                let ranked = || self.nameable(id).map(|peer| (fitness(peer), peer));
                 let best = ranked().find(|it| it.0 == Fitness::Good);
                 let best = best.or_else(|| ranked().min_by_key(|it| it.0));
                 // Where all uploads are slow, moving duty would only add copies.
@@ -214,7 +211,7 @@ impl Routes {
         fitness: &dyn Fn(PeerIndex) -> Fitness,
         hides: &dyn Fn(PeerIndex) -> bool,
     ) -> Option<Hop> {
-        let others = || self.nameable(id, false).filter(|&it| it != carrier && Some(it) != self.me);
+        let others = || self.nameable(id).filter(|&it| it != carrier && Some(it) != self.me);
         let ranked = || {
             others().map(|it| ((hides(it), fitness(it)), it)).filter(|it| it.0.1 < Fitness::Full)
         };
@@ -234,7 +231,7 @@ impl Routes {
             return Vec::new();
         };
         let is_new = |&peer: &_| peer != me && Some(peer) != first.peer();
-        let substitutes = self.nameable(id, true).filter(is_new);
+        let substitutes = self.nameable(id).filter(is_new);
         let mut ranked = Vec::from_iter(substitutes.map(|peer| (fitness(peer), peer)));
         ranked.sort_by_key(|it| it.0);
         let alive = ranked.into_iter().filter(|it| it.0 != Fitness::Dead);

@@ -7,7 +7,9 @@ use std::time::Duration;
 use keelway_fragment::SetKey;
 use keelway_peers::duty::WIRE_BYTES;
 use keelway_peers::{Peer, PeerIndex, PeerList, Upload};
-use keelway_relay::{Hop, Leading, Liveness, Own, PROBE_AHEAD, PROBE_INTERVAL, Routes, Turn};
+use keelway_relay::{
+    Hop, Leading, Liveness, Own, PROBE_AHEAD, PROBE_INTERVAL, PermitKeys, Routes, Turn,
+};
 use keelway_signature::PublicKey;
 use keelway_types::SlotLength;
 
@@ -45,6 +47,18 @@ fn set(slot: u64, number: u32) -> Vec<Fragment> {
     (0..64).map(|position| Fragment(SetKey { slot, index: 32 * number }, position)).collect()
 }
 
+struct OneKey;
+
+impl PermitKeys for OneKey {
+    fn outgoing(&self, _: &PublicKey) -> Option<[u8; 16]> {
+        Some([1; 16])
+    }
+
+    fn incoming(&self, _: &PublicKey) -> Option<[u8; 16]> {
+        None
+    }
+}
+
 /// Member 0 among 30 equal ones, which have all answered its probes.
 fn leader() -> (Arc<PeerList>, Routes, Leading<Fragment>) {
     let peer = |n| Peer::new(identity(n), ([127, 0, 0, 1], 1 + n).into(), 1);
@@ -58,12 +72,13 @@ fn leader() -> (Arc<PeerList>, Routes, Leading<Fragment>) {
 
 /// Sends a set each millisecond. Returns those with a fragment for a member that `withholds` at that
 /// time, and those with a substitute.
-fn lead(permits: Option<usize>, withholds: fn(PeerIndex, u32) -> bool) -> (Vec<u32>, Vec<u32>) {
+fn lead(has_keys: bool, withholds: fn(PeerIndex, u32) -> bool) -> (Vec<u32>, Vec<u32>) {
     let (list, routes, mut leading) = leader();
+    let routes = if has_keys { routes.with_permit_keys(Arc::new(OneKey)) } else { routes };
     let (mut echoes, mut lost, mut substituted) = (Vec::new(), Vec::new(), Vec::new());
     for ms in 0..400 {
         for fragment in set(0, ms) {
-            let hop = leading.send(&fragment, &mut Turn::new(&routes, &schedule, permits), ms * MS);
+            let hop = leading.send(&fragment, &mut Turn::new(&routes, &schedule), ms * MS);
             let id =
                 keelway_peers::FragmentId { slot: 0, set_index: 32 * ms, position: fragment.1 };
             let (relay, carrier) = (list.tree(0).first_hop(id), hop.unwrap().peer());
@@ -83,25 +98,23 @@ fn lead(permits: Option<usize>, withholds: fn(PeerIndex, u32) -> bool) -> (Vec<u
 
 #[test]
 fn a_withholding_relay_is_replaced_a_round_trip_and_30_ms_after_its_first_fragment() {
-    let (lost, _) = lead(Some(64), |member, _| member == 7);
+    let (lost, _) = lead(true, |member, _| member == 7);
     assert!((50..=53).contains(lost.last().unwrap()), "{lost:?}");
-    assert_eq!(lead(Some(64), |_, _| false), (vec![], vec![]));
+    assert_eq!(lead(true, |_, _| false), (vec![], vec![]));
 }
 
 #[test]
 fn a_relay_that_was_silent_for_a_while_gets_its_duty_back() {
-    let (_, substituted) = lead(Some(64), |member, ms| member == 7 && ms < 100);
+    let (_, substituted) = lead(true, |member, ms| member == 7 && ms < 100);
     assert!((119..=121).contains(substituted.last().unwrap()), "{substituted:?}");
 }
 
 #[test]
 fn nobody_is_named_without_a_permit() {
     let (_, routes, mut leading) = leader();
-    for permits in [None, Some(0)] {
-        let (lost, _) = lead(permits, |member, _| member == 7);
-        assert_eq!(lost.last(), Some(&399));
-    }
-    let mut turn = Turn::new(&routes, &schedule, Some(0));
+    let (lost, _) = lead(false, |member, _| member == 7);
+    assert_eq!(lost.last(), Some(&399));
+    let mut turn = Turn::new(&routes, &schedule);
     assert!(set(0, 0).iter().all(|it| leading.send(it, &mut turn, MS).is_some()));
 }
 
@@ -109,7 +122,7 @@ fn nobody_is_named_without_a_permit() {
 fn the_next_leader_gets_enough_of_each_set_of_the_turn_and_no_position_twice() {
     let (_, routes, mut leading) = leader();
     for slot in 0..8 {
-        let (set, mut turn) = (set(slot, 0), Turn::new(&routes, &schedule, Some(64)));
+        let (set, mut turn) = (set(slot, 0), Turn::new(&routes, &schedule));
         let routed =
             Vec::from_iter(set.iter().map(|it| (leading.send(it, &mut turn, MS).unwrap(), it)));
         let direct = leading.direct(&routed, &mut turn, MS);
@@ -150,10 +163,11 @@ fn in_short_slots_a_relay_gets_what_its_upload_carries_and_substitutes_the_rest(
         let list = Arc::new(PeerList::new((0..30).map(peer).collect()).unwrap());
         let timing = SlotLength::from_ms(slot_ms).unwrap().into();
         let routes = Routes::new(Some((list, identity(0))), Vec::new()).with_timing(timing);
+        let routes = routes.with_permit_keys(Arc::new(OneKey));
         let (mut leading, mut given, mut substituted) = (Leading::default(), 0, 0);
         for number in 0..1300 {
             let (now, mut turn) =
-                (slot_ms as u32 * MS * number / 1300, Turn::new(&routes, &schedule, Some(64)));
+                (slot_ms as u32 * MS * number / 1300, Turn::new(&routes, &schedule));
             for hop in set(0, number).iter().filter_map(|it| leading.send(it, &mut turn, now)) {
                 given += u64::from(hop.peer() == Some(29));
                 substituted += u64::from(matches!(hop, Hop::Substitute(_)));

@@ -77,7 +77,7 @@ fn fragment(id: FragmentId, permit: Option<[u8; 8]>) -> Relayed {
         position: id.position,
         bytes: vec![0; if id.position < 32 { DATA_BYTES } else { PARITY_BYTES }],
         source: RelaySource::Arrived(Origin::Host),
-        permit: permit.map(Permit::Keyed),
+        permit: permit.map(Permit),
         packets: 1,
     }
 }
@@ -85,7 +85,7 @@ fn fragment(id: FragmentId, permit: Option<[u8; 8]>) -> Relayed {
 /// Routes one set. Returns its hops in the tree and in lanes, each with its position.
 fn lead(leading: &mut Leading<Relayed>, routes: &Routes, set: u32, ms: u32) -> [Vec<(Hop, u8)>; 2] {
     let fragments = Vec::from_iter((0..64).map(|it| fragment(id(SLOT, 64 * set + it), None)));
-    let mut turn = Turn::new(routes, &schedule, Some(0));
+    let mut turn = Turn::new(routes, &schedule);
     let send = |it| (leading.send(it, &mut turn, ms * MS).unwrap(), it);
     let tree = Vec::from_iter(fragments.iter().map(send));
     let lanes = leading.lanes(&tree, &mut turn, Duration::ZERO, ms * MS);
@@ -155,7 +155,7 @@ fn whatever_a_leader_permits_a_node_gets_at_most_six_full_blocks() {
         let (view, mut received) = (view(members, zone), MOST_IN_A_SLOT);
         for member in 0..members {
             let (relay, mut quotas) = (node(&view, member), Quotas::default());
-            for duty in [Duty::Substitute, Duty::SignedSubstitute, Duty::Lane] {
+            for duty in [Duty::Substitute, Duty::Lane] {
                 let sent = (0..MOST_IN_A_SLOT).take_while(|_| quotas.spend(&relay, SLOT, duty));
                 received += sent.count() * usize::from(duty != Duty::Lane || zone(member) == "hub");
             }
@@ -193,7 +193,7 @@ fn longest_wait_beside(own: Duty, (other, slot): (Duty, u64)) -> Duration {
 
 #[test]
 fn another_leaders_permits_get_only_the_upload_that_the_present_one_leaves() {
-    for duty in [Duty::Substitute, Duty::SignedSubstitute, Duty::Lane] {
+    for duty in [Duty::Substitute, Duty::Lane] {
         for slot in [SLOT - 1, SLOT + 4] {
             let wait = longest_wait_beside(Duty::Named, (duty, slot));
             assert!(wait < 15 * MS, "{duty:?} of {slot}: {wait:?}");
@@ -238,7 +238,7 @@ fn cheap_keys_in_zones_of_their_own_take_neither_the_leaders_upload_nor_an_hones
 fn a_leader_whose_upload_is_behind_opens_no_lane() {
     let (leader, mut leading) = (node(&view(100, zone), LEADER), Leading::default());
     lead(&mut leading, &leader, 0, 0);
-    let (last, mut turn) = (fragment(id(SLOT, 64), None), Turn::new(&leader, &schedule, Some(0)));
+    let (last, mut turn) = (fragment(id(SLOT, 64), None), Turn::new(&leader, &schedule));
     let mut copies =
         |behind| leading.lanes(&[(Hop::Relay(1), &last)], &mut turn, behind, 399 * MS).len();
     assert_eq!((copies(5 * MS), copies(MS)), (0, 3));
@@ -288,7 +288,7 @@ fn a_node_names_its_zone_after_the_largest_stake_near_it() {
 /// witness in a seat gets it then if it `sees` its relay's. Returns all relays of each set's positions.
 fn lead_before_witnesses(sees: fn(u8, PeerIndex) -> bool) -> Vec<[Vec<PeerIndex>; 64]> {
     let (leader, mut leading) = (node(&view(100, zone), LEADER), Leading::default());
-    let (mut turn, mut rng) = (Turn::new(&leader, &schedule, Some(0)), StdRng::seed_from_u64(1));
+    let (mut turn, mut rng) = (Turn::new(&leader, &schedule), StdRng::seed_from_u64(1));
     for (to, probe) in (0..2)
         .flat_map(|_| leading.liveness.due(&list(100), &identity(LEADER), Duration::ZERO))
         .collect::<Vec<_>>()

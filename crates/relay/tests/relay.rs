@@ -1,16 +1,19 @@
 //! The relay on real sockets. Tests of faults run in a network namespace of their own.
 
+use std::collections::BTreeSet;
 use std::io::{Write, stderr};
 use std::net::{SocketAddr, UdpSocket};
 use std::process::Command;
-use std::sync::{Arc, RwLock};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use keelway_fragment::{BlockEncoder, BlockPlan, DATA_BYTES, PARITY_BYTES, SetKey, Shape};
+use keelway_fragment::{
+    BlockEncoder, BlockPlan, DATA_BYTES, Fragment, PARITY_BYTES, SetKey, Shape,
+};
 use keelway_intake::{Origin, Packet, Permit, RelaySource, Relayed};
 use keelway_peers::{Counter, Counters, FragmentId, Peer, PeerList};
-use keelway_relay::{Hop, Liveness, PermitKeys, Relay, Routes, Slots, Testimony};
-use keelway_signature::{Keypair, PublicKey, Signature, Signer};
+use keelway_relay::{ECHO_WAIT, Hop, Liveness, PermitKeys, Probe, Relay, Routes, Slots, Testimony};
+use keelway_signature::{Keypair, PublicKey};
 
 const TIP: u64 = 100;
 
@@ -303,72 +306,16 @@ fn a_node_that_is_catching_up_passes_on_only_what_came_down_the_tree() {
     assert!((0..32).all(|_| receive(&socket)[0] < 64));
 }
 
-/// Signs only while nobody holds its lock for writing.
-struct HeldSigner(RwLock<Keypair>);
-
-impl Signer for HeldSigner {
-    fn public(&self) -> PublicKey {
-        key(0).public()
-    }
-
-    fn sign(&self, message: &[u8]) -> Signature {
-        self.0.read().unwrap().sign(message)
-    }
-}
-
-/// In so large a cluster the leader hands its own duty to substitutes, which takes permits.
+/// In so large a cluster the leader hands its own duty to substitutes, if it can give them permits.
 #[test]
-fn a_signer_that_hangs_holds_up_only_the_fragments_that_need_a_permit() {
-    let members = Vec::from_iter((0..80).map(|_| listener("127.0.0.1:0")));
-    let peer = |(node, (_, at)): (u8, &(_, _))| {
-        Peer::new(key(node).public(), *at, if node == 0 { 10 } else { 1 })
-    };
-    let list = Arc::new(PeerList::new((0..).zip(&members).map(peer).collect()).unwrap());
-    let signer = Arc::new(HeldSigner(RwLock::new(key(0))));
-    let routes = Routes::new(Some((list.clone(), key(0).public())), Vec::new());
-    let (relay, counters) = start(routes.with_signer(signer.clone()));
-    let held = signer.0.write().unwrap();
-    relay.lead(TIP);
-    relay.pass_on(&mut set(TIP, 0));
-    for position in 0..64 {
-        let id = keelway_peers::FragmentId { slot: TIP, set_index: 0, position };
-        let to = list.peer(list.tree(TIP).first_hop(id).unwrap()).address;
-        if let Some((socket, _)) = members[1..].iter().find(|it| it.1 == to) {
-            while receive(socket)[..] != set(TIP, 0)[usize::from(position)].bytes[..] {}
-        }
-    }
-    assert_eq!(counters.get(Counter::RelaySubstituted), 0);
-    drop(held);
-    wait_until("a permit is sent", || counters.get(Counter::RelaySubstituted) > 0);
-}
-
-/// Acts for node 0 with another key.
-struct Delegate;
-
-impl Signer for Delegate {
-    fn public(&self) -> PublicKey {
-        key(200).public()
-    }
-
-    fn sign(&self, message: &[u8]) -> Signature {
-        key(200).sign(message)
-    }
-
-    fn identity(&self) -> PublicKey {
-        key(0).public()
-    }
-}
-
-/// A substitute would refuse its signature, and then nobody would pass the fragment on.
-#[test]
-fn a_delegate_keeps_the_duty_that_would_take_a_signed_permit() {
+fn a_leader_keeps_its_duty_while_it_lacks_its_peers_records() {
     let members = Vec::from_iter((0..80).map(|_| listener("127.0.0.1:0")));
     let peer = |(node, (_, at)): (u8, &(_, _))| {
         Peer::new(key(node).public(), *at, if node == 0 { 10 } else { 1 })
     };
     let list = Arc::new(PeerList::new((0..).zip(&members).map(peer).collect()).unwrap());
     let routes = Routes::new(Some((list.clone(), key(0).public())), Vec::new());
-    let (relay, counters) = start(routes.with_signer(Arc::new(Delegate)));
+    let (relay, counters) = start(routes.probing());
     relay.lead(TIP);
     relay.pass_on(&mut set(TIP, 0));
     let is_own = |&position: &u8| {
@@ -392,6 +339,61 @@ impl PermitKeys for OneKey {
     fn incoming(&self, _: &PublicKey) -> Option<[u8; 16]> {
         Some([1; 16])
     }
+}
+
+/// Node 0 leads a set among 79 members that answer probes, and as witnesses report all of it.
+/// Returns the positions that it sent, in order.
+fn sent_by_leader(echo: fn(&[u8]) -> Option<Vec<u8>>) -> Vec<u8> {
+    let members = Vec::from_iter((0..80).map(|_| listener("127.0.0.1:0")));
+    members.iter().for_each(|(socket, _)| socket.set_nonblocking(true).unwrap());
+    let peer = |(node, (_, at)): (u8, &(_, _))| Peer::new(key(node).public(), *at, 1);
+    let list = Arc::new(PeerList::new((0..).zip(&members).map(peer).collect()).unwrap());
+    let routes = Routes::new(Some((list, key(0).public())), Vec::new()).probing();
+    let (relay, _) = start(routes.with_permit_keys(Arc::new(OneKey)));
+    let plan = BlockPlan { chain_version: 1, slot: TIP, parent_offset: 1, parent_id: [0; 32] };
+    let sets = BlockEncoder::new(plan).finish(&key(0), Shape::STANDARD, &[0; 100]).next();
+    let real = set(TIP, 0).into_iter().zip(sets.unwrap().fragments);
+    relay.lead(TIP);
+    relay.pass_on(&mut real.map(|(it, real)| Relayed { bytes: real.to_vec(), ..it }).collect());
+    let (mut sent, mut buffer, started) = (Vec::new(), [0; 1500], Instant::now());
+    while started.elapsed() < ECHO_WAIT * 5 {
+        for (node, (socket, address)) in (0..).zip(&members) {
+            while let Ok(length) = socket.recv(&mut buffer) {
+                let reply = match Fragment::parse(&buffer[..length], 1) {
+                    Ok(fragment) => {
+                        sent.push(fragment.position());
+                        echo(fragment.bytes())
+                    }
+                    Err(_) if let Some(mut summons) = Testimony::parse(&buffer[..length]) => {
+                        summons.sets = vec![(0, (0..64).collect())];
+                        let text = [b"keelway=", &summons.seal(&[1; 16])[8..]].concat();
+                        Testimony::parse(&text).map(|report| report.seal(&[1; 16]))
+                    }
+                    Err(_) => Probe::parse(&buffer[..length])
+                        .and_then(|it| it.answer(&key(node).public()))
+                        .map(Probe::to_bytes),
+                };
+                let (origin, received_unix) = (Origin::Network(*address), Duration::ZERO);
+                let packets = reply.iter().map(|bytes| Packet { bytes, origin, received_unix });
+                relay.inspect(&mut packets.collect(), 1);
+            }
+        }
+        std::thread::sleep(Duration::from_millis(1));
+    }
+    sent
+}
+
+#[test]
+fn the_leader_sends_a_set_again_only_if_its_relays_withhold_it() {
+    let (withheld, relayed) = (sent_by_leader(|_| None), sent_by_leader(|it| Some(it.to_vec())));
+    assert_eq!(relayed.len(), 64);
+    assert_eq!(withheld[64..].iter().collect::<BTreeSet<_>>().len(), 20);
+}
+
+#[test]
+fn a_forged_echo_does_not_hide_a_lost_set() {
+    let sent = sent_by_leader(|real| Some([&real[..200], &[!real[200]], &real[201..]].concat()));
+    assert_eq!(sent[64..].iter().collect::<BTreeSet<_>>().len(), 20);
 }
 
 #[test]
@@ -435,7 +437,7 @@ fn a_late_permit_sends_nothing_of_a_slot_that_an_earlier_run_may_have_relayed() 
         let found = fragments.find_map(|(it, real)| {
             let id = FragmentId { slot, set_index: 0, position: it.position };
             let permit = routes.permit(hop, id)?;
-            let named = Relayed { permit: Some(Permit::Keyed(permit)), ..it };
+            let named = Relayed { permit: Some(Permit(permit)), ..it };
             let is_added = routes.duty(&named, |_| Some(key(0).public())).is_added();
             is_added.then(|| [&real.to_vec()[..], &permit].concat())
         });
@@ -464,7 +466,7 @@ fn a_late_permit_sends_an_authentic_fragment_once_and_only_to_members() {
         let permit =
             routes.permit(hop, FragmentId { slot: TIP, set_index: 0, position: it.position });
         let datagram = [&real.to_vec()[..], &permit.unwrap()].concat();
-        (Relayed { bytes: real.to_vec(), permit: permit.map(Permit::Keyed), ..it }, datagram)
+        (Relayed { bytes: real.to_vec(), permit: permit.map(Permit), ..it }, datagram)
     });
     let (named, late): (Vec<_>, Vec<_>) =
         fragments.filter(|it| routes.duty(&it.0, |_| Some(key(0).public())).is_added()).unzip();
@@ -478,11 +480,11 @@ fn a_late_permit_sends_an_authentic_fragment_once_and_only_to_members() {
         datagram[at] ^= 1;
         datagram
     });
-    let junk_signed = [&named[1].bytes[..], &[9; 64]].concat();
+    let junk = [&named[1].bytes[..], &[9; 8]].concat();
 
     relay.pass_on(&mut vec![named[0].clone()]);
     assert_eq!(receive(&member), named[0].bytes);
-    take_late(&[&junk_signed[..]; 2000]);
+    take_late(&[&junk[..]; 2000]);
     take_late(&[&late[0], &spoiled[0], &spoiled[1], &spoiled[2], &late[2], &late[2]]);
     assert_eq!(receive(&member), named[2].bytes);
     relay.pass_on(&mut named[2..4].to_vec());

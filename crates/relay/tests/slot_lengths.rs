@@ -49,7 +49,7 @@ fn a_leader_of_short_slots_probes_in_time_to_find_a_relay_dead() {
     let member = UdpSocket::bind("127.0.0.1:0").unwrap();
     member.set_read_timeout(Some(Duration::from_secs(30))).unwrap();
     let address = member.local_addr().unwrap();
-    let routes = routes(2, address, 100).with_signer(Arc::new(key(0)));
+    let routes = routes(2, address, 100).probing();
     let _relay = Relay::start(routes, 1, address.ip(), OwnSlot(TIP + 12), Arc::default()).unwrap();
     let mut datagram = [0; 100];
     let length = member.recv(&mut datagram).expect("a probe");

@@ -99,7 +99,7 @@ impl Book {
         self.ticket_for(address)
     }
 
-    /// The ticket for `address`, even if its peer is not known to honour it. A probe has room for one that 0.6.0 ignores.
+    /// The ticket for `address`, even if its peer is not known to honour it. A probe always has room for one.
     pub fn ticket_to_try(&self, address: SocketAddr) -> Option<&Ticket> {
         self.peers.outgoing.get(&address).map(Outgoing::ticket)
     }

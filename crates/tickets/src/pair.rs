@@ -51,8 +51,8 @@ impl Pair {
         }
     }
 
-    /// Notes that the peer has answered a probe without its ticket. It has gone back to 0.6.0, or lacks
-    /// this node's record. Until its next ticket, it gets only what 0.6.0 sends.
+    /// Notes that the peer has answered a probe without its ticket. So it lacks this node's record,
+    /// and until its next ticket it gets neither tickets nor permits.
     pub fn note_plain_answer(&self) {
         self.shown.store(Shown::LacksIt as u8, Relaxed);
     }

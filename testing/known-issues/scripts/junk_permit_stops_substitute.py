@@ -1,9 +1,9 @@
 """One of eight members is dead. In each block, the members get the first set's authentic fragments
-with junk as long as either kind of permit, just before the leader submits that block.
+with junk as long as a permit, just before the leader submits that block.
 
 Exit 1 if the substitutes then pass on under nine tenths of the second set's fragments that the
 leader gave them with a real permit. control=1 sends the same fragments without the junk.
-leader=old runs the leader on 0.6.0, whose permits are signed.
+leader=old runs the leader on the last release.
 
 Options: blocks=8
 """
@@ -12,13 +12,12 @@ import os
 import socket
 
 from rigs.basics import opt, sleep
-from rigs.builds import release
+from rigs.builds import LAST_RELEASE, release
 from rigs.cluster import User, main
 from rigs.overrides import run_as
 
-# A signed permit, and a keyed one with a ticket.
-TRAILERS = (64, 8 + 12)
-OLD = release("0.6.0") if opt("leader", "new") == "old" else None
+PERMIT_AND_TICKET = 8 + 12
+OLD = release(LAST_RELEASE) if opt("leader", "new") == "old" else None
 
 
 async def case(net):
@@ -46,7 +45,7 @@ async def case(net):
             for fragment in second if packet[9] == 17 else []:
                 if fragment not in data:
                     continue
-                has_permit = any(len(data) % (len(fragment) + it) == 0 for it in TRAILERS)
+                has_permit = len(data) % (len(fragment) + PERMIT_AND_TICKET) == 0
                 if source == leader.host and has_permit:
                     permitted.add(fragment)
                 elif source in {n.host for n in others}:
@@ -56,7 +55,7 @@ async def case(net):
         await net.at(slot)
         block = net.block(slot, sets=2)
         second = block.sets[1].fragments
-        junk = 0 if opt("control", 0) else 64 if OLD or slot % 2 else 8
+        junk = 0 if opt("control", 0) else 8
         net.send([f + os.urandom(junk) for f in block.sets[0].fragments], others)
         await sleep(0.05)
         for one in block.sets:
@@ -71,7 +70,7 @@ async def case(net):
         tail.account(net.signed),
     )
     assert len(permitted) >= 8
-    # Keyed permits go to relays too. Of a set, about seven go to other members as substitutes.
+    # Permits go to relays too. Of a set, about seven go to other members as substitutes.
     to_substitutes = min(len(permitted), 7 * opt("blocks", 8))
     return len(permitted - passed_on) > 0.1 * to_substitutes
 

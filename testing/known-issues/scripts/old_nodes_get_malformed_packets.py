@@ -1,16 +1,16 @@
-"""Three members of this build join three of 0.6.0. All lead, and one of this build restarts on an
-empty folder.
+"""Three members of this build join three of the last release. All lead, and one of this build
+restarts on an empty folder.
 
-Exit 1 if a node of 0.6.0 counts a malformed packet. control=1 runs all six on 0.6.0.
+Exit 1 if an old node counts a malformed packet. control=1 runs all six on the last release.
 """
 
 from rigs.api import fields, repeated
 from rigs.basics import opt, sleep
-from rigs.builds import release
+from rigs.builds import LAST_RELEASE, release
 from rigs.cluster import light, main
 from rigs.overrides import run_as
 
-OLD = release("0.6.0")
+OLD = release(LAST_RELEASE)
 
 
 async def outcomes(node):

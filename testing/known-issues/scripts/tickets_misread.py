@@ -15,7 +15,7 @@ import struct
 
 from rigs.basics import CHAIN, CONTROL, now, opt, sleep, until
 from rigs.cluster import Node, light, listing, main
-from rigs.tickets import note, ticket
+from rigs.tickets import note, permit, ticket
 
 
 async def status(node):
@@ -52,9 +52,8 @@ async def clock(net, relay, _, mocks):
     def relayed(clock_error):
         slot, count = net.tip() + 1, 0
         for position, fragment in enumerate(net.block(slot, sets=1, k=32).sets[0].fragments[:31]):
-            place = struct.pack("<QIB", slot, 0, position) + relay.key.public
-            permit = leader.key.sign(b"keelway substitute relay\0" + place)
-            net.send([fragment + permit + ticket(leader, relay.key, clock_error)], [relay])
+            named = permit(leader, relay.key, slot, 0, position)
+            net.send([fragment + named + ticket(leader, relay.key, clock_error)], [relay])
         try:
             while True:
                 datagram, (source, _) = member.recvfrom(2000)
@@ -64,7 +63,7 @@ async def clock(net, relay, _, mocks):
 
     right, wrong = relayed(0), relayed(0 if CONTROL else 3600)
     net.say(f"of 31 it relayed {right}, and then {wrong}")
-    # It is the relay of half of the fragments, and a substitute for nearly all.
+    # It is the relay of half of the fragments, and a substitute for the rest.
     assert right >= 24
     return wrong < 24
 

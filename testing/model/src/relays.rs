@@ -69,7 +69,7 @@ enum Event {
     Report(ReportId),
 }
 
-/// All nodes share secrets, so every permit is keyed.
+/// All nodes share secrets, so any of them can be named.
 struct AllKeys;
 
 impl PermitKeys for AllKeys {
@@ -236,8 +236,7 @@ impl World<'_> {
             }
         }
         let schedule = |slot| run.leader(slot);
-        let overdue =
-            leading.overdue(&mut Turn::new(routes, &schedule, Some(usize::MAX)), duration(now));
+        let overdue = leading.overdue(&mut Turn::new(routes, &schedule), duration(now));
         for (hop, fragment) in overdue {
             self.send(node, leader, hop, fragment, now);
         }
@@ -256,7 +255,7 @@ impl World<'_> {
         }));
         let (schedule, has_upload) =
             (|slot| run.leader(slot), (leader.free_at as f32) < now + millis(DIRECT_BACKLOG));
-        let mut turn = Turn::new(&leader.routes, &schedule, Some(usize::MAX));
+        let mut turn = Turn::new(&leader.routes, &schedule);
         for (witness, _) in
             leader.leading.summon(slot.into(), &mut turn, &mut self.rng, duration(now))
         {

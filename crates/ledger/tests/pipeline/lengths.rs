@@ -11,7 +11,7 @@ use rand::seq::SliceRandom;
 
 use crate::rig::*;
 
-/// Past a fragment, a signed permit and two tickets.
+/// Well past a fragment, a permit and two tickets.
 const LONGEST_BYTES: usize = PARITY_BYTES + 100;
 
 fn origins() -> [Origin; 4] {

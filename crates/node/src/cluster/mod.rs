@@ -360,9 +360,9 @@ impl Cluster {
         let member = placement.as_ref().map(|it| (it.list.clone(), it.signer.identity()));
         let routes =
             Routes::new(member, addresses).with_timing(self.core.tip.lock().timing().clone());
-        let routes = match placement.filter(|it| it.role != Role::Spare) {
-            Some(placement) => routes.with_signer(placement.signer),
-            None => routes.without_duty(),
+        let routes = match placement.is_some_and(|it| it.role != Role::Spare) {
+            true => routes.probing(),
+            false => routes.without_duty(),
         };
         let directory = self.member.as_ref().map(|it| &it.directory);
         self.relay.set_routes(relay::with_records(routes, &self.core, directory));

@@ -65,7 +65,7 @@ async def metrics(node):
 Datagram = collections.namedtuple("Datagram", "at source to size head")
 
 
-# A fragment, then any keyed or signed permit, then any ticket.
+# A fragment, then any permit, then any ticket. The last release may send a signed permit.
 DATAGRAM_SIZES = [a + b + c for a in (1203, 1228) for b in (0, 8, 64) for c in (0, 12)]
 
 

@@ -1,5 +1,6 @@
 """A member's tickets, permits, records and notes, made after docs/internals/floods.md."""
 
+import ctypes
 import hashlib
 import socket
 import struct
@@ -22,16 +23,24 @@ def ticket_key(key):
     return secret(key).public_key().public_bytes_raw()
 
 
-def ticket(sender, receiver, clock_error=0):
+def derive(sender, receiver, kind, number, length):
     shared = secret(sender).exchange(secret(receiver).public_key())
     ends = b"".join(it.public + ticket_key(it) for it in (sender, receiver))
+    salt, info = b"keelway secret of a pair 1" + VERSION, struct.pack("<BQ", kind, number)
+    return HKDF(SHA256(), length, salt, info + ends).derive(shared)
 
-    def derive(kind, number, length):
-        salt, info = b"keelway secret of a pair 1" + VERSION, struct.pack("<BQ", kind, number)
-        return HKDF(SHA256(), length, salt, info + ends).derive(shared)
 
-    phase = int.from_bytes(derive(1, 0, 8), "little") % 3600
-    return derive(0, int(now() + clock_error + phase) // 3600, 12)
+def ticket(sender, receiver, clock_error=0):
+    phase = int.from_bytes(derive(sender, receiver, 1, 0, 8), "little") % 3600
+    return derive(sender, receiver, 0, int(now() + clock_error + phase) // 3600, 12)
+
+
+def permit(leader, relay, slot, set_index, position):
+    """libsodium's short hash is SipHash-2-4."""
+    place, out = struct.pack("<QIB", slot, set_index, position), ctypes.create_string_buffer(8)
+    key, sodium = derive(leader, relay, 2, 0, 16), ctypes.CDLL("libsodium.so.23")
+    sodium.crypto_shorthash(out, place, ctypes.c_ulonglong(len(place)), key)
+    return out.raw
 
 
 def note(sender, receiver, host):

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use borsh::BorshDeserialize;
 use keelway_fragment::{Fragment, Schedule, SetKey};
-use keelway_intake::{Relayed, Shared, StoredMarks};
+use keelway_intake::{Relayed, Shared};
 use keelway_ledger::{Logged, decode_record};
 use keelway_log::Position;
 use keelway_stream::archive::{Archive, ArchivedSet};
@@ -24,6 +24,11 @@ const MOST_RUNS: usize = 16_384;
 
 /// A backlog of fewer data indices is no more than a crash loses of the relay's own queue.
 const LEAST_BACKLOG: usize = 8192;
+
+/// What comes before the backlog in the stored form: the relay marks of open slots, closed slots and evidence.
+/// Releases up to 0.7.0 filled these lists at a stop. They are now written empty, and skipped.
+type StoredMarks =
+    (Vec<(u64, [Vec<u64>; 2], u8)>, Vec<(u64, [u8; 32], [Vec<u64>; 2])>, Vec<(u64, Vec<u64>)>);
 
 /// Makes the fragments of logged sets and proofs that the workers have not passed on.
 pub struct Forwarder {
@@ -53,9 +58,9 @@ struct Owed {
 }
 
 impl Owed {
-    fn stored(&self, marks: StoredMarks, noted: Option<Position>) -> Vec<u8> {
+    fn stored(&self, noted: Option<Position>) -> Vec<u8> {
         let (sets, missed) = (Vec::from_iter(self.sets.iter()), Vec::from_iter(self.missed.iter()));
-        borsh::to_vec(&(marks, sets, noted, missed)).expect("writing to memory")
+        borsh::to_vec(&(StoredMarks::default(), sets, noted, missed)).expect("writing to memory")
     }
 
     fn note_sets(&mut self, record: &Record, position: Position, has_gone: impl Fn() -> bool) {
@@ -154,7 +159,7 @@ impl Forwarder {
         self.owed.lock().awaits_sets()
     }
 
-    /// A late block repeats the sets that the log has of its slot. Those have gone, though a crash may have cost their marks.
+    /// A late block repeats the sets that the log has of its slot. Those have gone, though a restart may have cost their marks.
     pub(crate) fn expect_block(&self, slot: u64) {
         if self.owed.lock().is_on {
             let sets = self.archive.read_sets(self.archive.sets(slot).unwrap_or_default());
@@ -257,14 +262,8 @@ impl Forwarder {
                     .flat_map(|it| it.map_or(only, |it| Some(*it.root())));
                 whole.extend(read.map(|root| Tag::of(&root)));
             }
-            let lacks_roots = self.shared.owner().lacks_roots_of(slot);
-            let begun = lacks_roots.then(|| archive.check_late(slot).ok()).flatten();
-            let logged = [whole, begun.map(|it| it.roots()).unwrap_or_default()];
-            unsent.extend(self.shared.owner().relay_proof(
-                fragments,
-                logged,
-                schedule.leader(slot)?,
-            ));
+            let leader = schedule.leader(slot)?;
+            unsent.extend(self.shared.owner().relay_proof(fragments, &whole, leader));
         }
         Some(unsent)
     }
@@ -277,12 +276,10 @@ impl Forwarder {
         sets
     }
 
-    /// What is owed and what has gone, for the run after a stop. `None` if that needs neither.
+    /// What is owed, if anything, for the run after a stop.
     pub fn stored(&self) -> Option<Vec<u8>> {
         let owed = self.owed.lock();
-        let marks = self.shared.owner().relay_marks(|slot| owed.has_any_of(slot));
-        let has_runs = !owed.sets.is_empty() || !owed.missed.is_empty();
-        (marks != StoredMarks::default() || has_runs).then(|| owed.stored(marks, None))
+        (!owed.sets.is_empty() || !owed.missed.is_empty()).then(|| owed.stored(None))
     }
 
     /// What is owed, if that is much or `has_lasted`, for the run after a crash. That repeats what has gone since this call.
@@ -290,21 +287,20 @@ impl Forwarder {
         let owed = self.owed.lock();
         let least = if has_lasted { 0 } else { LEAST_BACKLOG };
         let is_due = owed.sets.iter().flat_map(indices).nth(least).is_some() || owed.awaits_sets();
-        is_due.then(|| owed.stored(StoredMarks::default(), Some(owed.noted)))
+        is_due.then(|| owed.stored(Some(owed.noted)))
     }
 
     /// Only the sets that missed their turn, if any. Unlike a backlog, that stays true while others are forwarded.
     pub fn missed(&self) -> Option<Vec<u8>> {
         let missed = self.owed.lock().missed.clone();
-        (!missed.is_empty())
-            .then(|| Owed { missed, ..Owed::default() }.stored(StoredMarks::default(), None))
+        (!missed.is_empty()).then(|| Owed { missed, ..Owed::default() }.stored(None))
     }
 
     /// Takes any of the three. Call it before the first packet. After a crash, it reads the records that came later.
     pub fn restore(&self, mut stored: &[u8]) {
-        self.shared.owner().restore_relay_marks(&mut stored);
-        let (runs, noted) =
-            <(Vec<Range<SetKey>>, Option<Position>)>::deserialize(&mut stored).unwrap_or_default();
+        let (_, runs, noted) =
+            <(StoredMarks, Vec<Range<SetKey>>, Option<Position>)>::deserialize(&mut stored)
+                .unwrap_or_default();
         let missed = Vec::<(Range<SetKey>, Position)>::deserialize(&mut stored).unwrap_or_default();
         let mut owed = Owed::default();
         owed.sets.extend(runs.into_iter().filter(|run| !run.is_empty()));

@@ -72,6 +72,7 @@ impl Node {
         self.rig.stop_and_start();
         self.forwarder = forwarder_of(&self.rig);
         self.forwarder.restore(&stored);
+        self.gone.clear();
     }
 
     fn crash(&mut self) {
@@ -127,7 +128,9 @@ fn fetched_sets_are_logged_while_the_relay_is_full_and_go_later_without_what_the
         if variant & 2 > 0 {
             node.restart();
         }
-        assert_eq!(node.forward(), 40 * 8 - 11, "variant {variant}");
+        // A new run does not know that three fragments of one set have gone.
+        let gone = if variant & 2 > 0 { 8 } else { 11 };
+        assert_eq!(node.forward(), 40 * 8 - gone, "variant {variant}");
     }
 }
 
@@ -212,7 +215,7 @@ fn the_owner_knows_that_an_expired_slots_whole_sets_were_passed_on() {
 }
 
 #[test]
-fn a_late_block_that_is_cut_short_goes_once() {
+fn a_late_block_that_is_cut_short_goes_once_in_a_run() {
     for restarts in [false, true] {
         let (mut node, sets) = (Node::new(), block(SLOT, &[SMALL; 3]));
         node.rig.send(&sets[2].fragments[..1]);
@@ -223,20 +226,17 @@ fn a_late_block_that_is_cut_short_goes_once() {
             node.restart();
         }
         assert!(node.take_block(&sets));
-        assert_eq!(before + node.forward(), 23);
+        assert_eq!(before + node.forward(), 23 + usize::from(restarts));
     }
 }
 
 #[test]
 fn a_late_proof_goes_once_and_without_the_version_that_went_before() {
     let [one, other] = &two_versions();
-    for variant in 0..8 {
-        let [is_closed, came_whole, restarts] = [1, 2, 4].map(|bit| variant & bit > 0);
+    for variant in 0..4 {
+        let [is_closed, came_whole] = [1, 2].map(|bit| variant & bit > 0);
         let mut node = Node::new();
         node.rig.send(&one[0].fragments[usize::from(came_whole)..][..1]);
-        if restarts {
-            node.restart();
-        }
         if is_closed {
             node.close_slot();
         }
@@ -245,9 +245,6 @@ fn a_late_proof_goes_once_and_without_the_version_that_went_before() {
             assert_eq!(node.forward(), 15);
         }
         for new in [1, 0] {
-            if restarts {
-                node.restart();
-            }
             node.take_proof([&one[0], &other[0]]);
             assert_eq!(node.forward(), new, "variant {variant}");
         }
@@ -262,14 +259,34 @@ fn a_late_proof_goes_once_and_without_the_version_that_went_before() {
 }
 
 #[test]
-fn the_marks_that_version_0_6_0_stored_still_count() {
-    let (mut node, [one, _]) = (Node::new(), two_versions());
-    node.rig.send(&one[0].fragments[..1]);
-    node.close_slot();
-    let closed = vec![(SLOT, leader().public().0, [vec![0b1_usize], vec![0b11]])];
-    node.forwarder.restore(&borsh::to_vec(&(Vec::<u8>::new(), closed)).unwrap());
-    assert!(node.take_block(&one));
-    assert_eq!(node.forward(), 13);
+fn a_late_proof_against_a_version_of_an_earlier_run_is_forwarded() {
+    let [one, other] = &two_versions();
+    for is_closed in [false, true] {
+        let mut node = Node::new();
+        node.rig.send(&one[0].fragments[..1]);
+        node.restart();
+        if is_closed {
+            node.close_slot();
+        }
+        node.take_proof([&one[0], &other[0]]);
+        node.forward();
+        assert!(node.gone.contains(&other[0].fragments[0]));
+    }
+}
+
+#[test]
+fn the_backlog_that_0_7_0_stored_behind_its_marks_is_forwarded() {
+    let mut node = Node::new();
+    node.take_sets(&block(SLOT, &[SMALL; 3]));
+    let marks = [vec![0b1_usize], vec![0b11]];
+    let open = vec![(SLOT, marks.clone(), 1_u8)];
+    let closed = vec![(SLOT - 1, leader().public().0, marks)];
+    let evidence = std::collections::BTreeMap::from([(SLOT, vec![7_u64])]);
+    let owed = vec![((SLOT, 4_u32), (SLOT, 12_u32))];
+    let (noted, missed) = (None::<u8>, Vec::<u8>::new());
+    node.crash();
+    node.forwarder.restore(&borsh::to_vec(&(open, closed, evidence, owed, noted, missed)).unwrap());
+    assert_eq!(node.forward(), 16);
 }
 
 #[test]

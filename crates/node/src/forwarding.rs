@@ -1,5 +1,4 @@
-//! Runs the [forwarder](keelway_entrance::Forwarder) on the pool, and keeps what it knows in the data folder from a stop to the next start.
-//! Without that file, the node may pass some fragments on a second time.
+//! Runs the [forwarder](keelway_entrance::Forwarder) on the pool, and keeps its backlog in the data folder, for the run after a stop or a crash.
 
 use std::io;
 use std::sync::Arc;
@@ -24,7 +23,7 @@ const STORE_AFTER: Duration = Duration::from_millis(250);
 /// A large or lasting backlog is stored this often. So a crash loses none of it, and repeats what went in this time.
 const STORE_EVERY: Duration = Duration::from_secs(1);
 const FILE_NAME: &str = "relayed";
-/// Twice what a window of the largest slots needs.
+/// More than any release has written.
 const MOST_BYTES: usize = 16 << 20;
 
 pub struct Forwarding {
@@ -63,11 +62,11 @@ impl Forwarding {
 
 impl Drop for Forwarding {
     fn drop(&mut self) {
-        // No step may follow the storing of the marks.
+        // No step may follow the storing of the backlog.
         self.task = None;
         let stored = self.core.forwarder.stored().filter(|_| !self.relay.routes().is_empty());
         if let Some(Err(error)) = stored.map(|stored| save(&self.core, &stored)) {
-            tracing::warn!(%error, "can't store what was relayed; the next run may repeat some");
+            tracing::warn!(%error, "can't store what is yet to be forwarded; the next run may leave it out");
         }
     }
 }
@@ -151,14 +150,14 @@ fn remove(core: &Core) -> io::Result<()> {
     core.folder.disk.sync_folder()
 }
 
-/// A wrong mark would keep a fragment back, so damage and another chain's marks must not pass.
-fn checksum(core: &Core, marks: &[u8]) -> [u8; 8] {
-    XxHash3_64::oneshot_with_seed(core.settings.chain_version.into(), marks).to_le_bytes()
+/// Neither damage nor another chain's backlog must pass.
+fn checksum(core: &Core, backlog: &[u8]) -> [u8; 8] {
+    XxHash3_64::oneshot_with_seed(core.settings.chain_version.into(), backlog).to_le_bytes()
 }
 
-fn save(core: &Core, marks: &[u8]) -> io::Result<()> {
-    let length = (marks.len() as u64).to_le_bytes();
-    let mut bytes = [&checksum(core, marks)[..], &length, marks].concat();
+fn save(core: &Core, backlog: &[u8]) -> io::Result<()> {
+    let length = (backlog.len() as u64).to_le_bytes();
+    let mut bytes = [&checksum(core, backlog)[..], &length, backlog].concat();
     bytes.resize(bytes.len().next_multiple_of(BLOCK_BYTES), 0);
     let disk = &core.folder.disk;
     disk.open_or_create(FILE_NAME)?.write_durably(0, &Blocks::holding(&bytes))?;

@@ -1,7 +1,9 @@
 """A lone node with `forward-to` passes on three fragments of a set. It is restarted, and the same
 three come again.
 
-Exit 1 if it passes one on twice. control=1 leaves the restart out. how=kill makes it a crash.
+It may pass each on once in each run. With how=kill it is a crash, and the script exits 1 if one
+goes twice in all, which is a limit. Otherwise it exits 1 if one goes twice in a run.
+control=1 leaves the restart out.
 """
 
 import signal
@@ -31,13 +33,16 @@ async def case(net):
     fragments = net.block(net.tip()).sets[0].fragments[:3]
     net.send(fragments, [node])
     assert await until(lambda: count() == 3, 10)
+    is_crash = opt("how", "stop") == "kill"
     if not opt("control", 0):
-        await node.stop(signal.SIGKILL if opt("how", "stop") == "kill" else signal.SIGTERM)
+        await node.stop(signal.SIGKILL if is_crash else signal.SIGTERM)
         await net.start([node])
-    net.send(fragments, [node])
-    await sleep(3)
+    for _ in range(3):
+        net.send(fragments, [node])
+        await sleep(1)
     net.say(f"3 fragments were passed on {count()} times in all")
-    return len(forwarded) > 3
+    compared = forwarded if is_crash or opt("control", 0) else forwarded[3:]
+    return len(compared) > len(set(compared))
 
 
 main(case)

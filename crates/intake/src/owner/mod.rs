@@ -38,7 +38,6 @@ pub(crate) use self::aside::{Chunk, PACKETS_PER_CHUNK};
 pub use self::backlog::Filling;
 use self::backlog::SocketBacklog;
 pub(crate) use self::host::Brought;
-pub use self::relay_marks::StoredMarks;
 pub(crate) use self::reports::Queued;
 use self::reports::Reports;
 use self::sets::Sets;

@@ -1,4 +1,4 @@
-//! What has been offered to the relay of each slot, so that no fragment goes twice.
+//! What has been offered to the relay of each slot, so that no fragment goes twice in one run.
 //!
 //! An open slot's [`Marks`] lie with its sets, where the workers use them. Sets, late blocks and proofs are passed on
 //! from the log, perhaps long after their slot has closed. So a closing slot hands its marks to [`ClosedMarks`].
@@ -6,14 +6,13 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use borsh::BorshDeserialize;
 use fixedbitset::FixedBitSet;
 use keelway_fragment::{Coding, Fragment, PublicKey, Root, Schedule, SetKey, WholeSet};
 use keelway_types::{Claim, MAX_RELAYED_PER_SLOT, Tag};
 
 use super::{Owner, RelaySource, Relayed};
 use crate::shard::Offered;
-use crate::shard::{Rows, SHARDS, State};
+use crate::shard::{Rows, State};
 
 /// Enough for 30 full blocks, or 1,500 of a tenth of a megabyte and less. Past it the lowest closed slot's
 /// marks go, which can repeat a fragment but loses none.
@@ -74,10 +73,6 @@ impl Marks {
         self.count += 1;
         self.count <= MAX_RELAYED_PER_SLOT
     }
-
-    fn words(&self) -> [Vec<usize>; 2] {
-        self.indices.each_ref().map(|it| it.as_slice().to_vec())
-    }
 }
 
 /// A leader who makes two of these alike only keeps a fragment of its own from being forwarded.
@@ -109,8 +104,6 @@ struct Closed {
     leader: Option<PublicKey>,
     /// Of the sets that the marks are for. They tell one version from another.
     roots: Vec<Tag>,
-    /// Tags can't be stored, so a restart loses them.
-    lacks_roots: bool,
     wants_block: bool,
     /// Fragments have gone that are in no logged set, so only the marks can tell if a later proof repeats one.
     has_loose_fragments: bool,
@@ -201,14 +194,6 @@ impl Relayed {
         Self { key, position, bytes, source, permit: None, packets }
     }
 }
-
-/// The relay marks as a stop stores them. What 0.6.0 wrote ends before the evidence.
-pub type StoredMarks = (StoredOpen, StoredClosed, StoredEvidence);
-/// For a slot whose epoch was let go before it closed.
-const NO_LEADER: [u8; 32] = [0; 32];
-type StoredOpen = Vec<(u64, [Vec<usize>; 2], u8)>;
-type StoredClosed = Vec<(u64, [u8; 32], [Vec<usize>; 2])>;
-type StoredEvidence = BTreeMap<u64, Vec<u64>>;
 
 impl Owner {
     /// For tests: the most fragments of one slot that a relay with all duty would have passed on. A slot's own
@@ -322,27 +307,19 @@ impl Owner {
         }
     }
 
-    /// Whether [`Self::relay_proof`] needs the roots of the sets that the log has only a fragment of.
-    pub fn lacks_roots_of(&self, slot: u64) -> bool {
-        self.closed_marks.slots.get(&slot).is_some_and(|it| it.lacks_roots)
-    }
-
-    /// Those of a logged proof's fragments of one slot that have not gone. It takes the roots that the log has of
-    /// `whole` sets, which go as sets, and of `begun` ones.
+    /// Those of a logged proof's fragments of one slot that have not gone. It takes the roots of the log's
+    /// `whole` sets, which go as sets.
     pub fn relay_proof(
         &mut self,
         fragments: &[Fragment<'_>],
-        [whole, begun]: [Vec<Tag>; 2],
+        whole: &[Tag],
         leader: &PublicKey,
     ) -> Vec<Relayed> {
         let (slot, mut unsent) = (fragments[0].slot(), Vec::new());
         let roots = Vec::from_iter(fragments.iter().map(|it| Tag::of(&it.root())));
-        let mut sift = |marks: &mut Marks, marked: &[Tag], lacks_roots: bool| {
-            let is_known = |root| [&whole, &begun, marked].iter().any(|it| it.contains(root));
-            // If neither version is known any more, a marked index may stand for either.
-            let tells_versions = !lacks_roots || roots.iter().any(is_known);
+        let mut sift = |marks: &mut Marks, marked: &[Tag]| {
             for (&it, root) in fragments.iter().zip(&roots) {
-                let is_rival = tells_versions && !is_known(root);
+                let is_rival = !marked.contains(root);
                 if !whole.contains(root)
                     && !marks.has_named(it)
                     && (marks.mark(it.is_data(), it.index()) || is_rival)
@@ -355,62 +332,12 @@ impl Owner {
         match self.sets.slots.get_mut(&slot) {
             Some(open) => {
                 let rows = fragments.iter().filter_map(|it| self.shards.of(it.key()).row(it.key()));
-                sift(&mut open.marks, &Vec::from_iter(rows.map(|row| row.root)), false)
+                sift(&mut open.marks, &Vec::from_iter(rows.map(|row| row.root)))
             }
-            None => (self.closed_marks)
-                .change(slot, Some(leader), |it| sift(&mut it.marks, &it.roots, it.lacks_roots)),
+            None => {
+                (self.closed_marks).change(slot, Some(leader), |it| sift(&mut it.marks, &it.roots))
+            }
         }
         unsent
-    }
-
-    /// For [`Self::restore_relay_marks`]. A finished set takes no fragment again, so an open slot's marks matter
-    /// only if it has another set or evidence, or something of it `is_owed`.
-    pub fn relay_marks(&self, is_owed: impl Fn(u64) -> bool) -> StoredMarks {
-        let (mut open, mut closed, mut evidence) = StoredMarks::default();
-        for (&number, slot) in &self.sets.slots {
-            let has_unfinished = |shard| {
-                let shard = self.shards.lock(shard);
-                let mut rows = shard.slots.get(&number).into_iter().flat_map(|it| it.rows.from(0));
-                rows.any(|(_, row)| row.state != State::Finished)
-            };
-            let marks = &slot.marks;
-            if !marks.evidence.is_empty() || is_owed(number) || (0..SHARDS).any(has_unfinished) {
-                open.push((number, marks.words(), marks.kinds));
-                evidence.insert(number, marks.evidence.clone());
-            }
-        }
-        for (&slot, Closed { marks, leader, .. }) in &self.closed_marks.slots {
-            closed.push((slot, leader.map_or(NO_LEADER, |it| it.0), marks.words()));
-            evidence.entry(slot).or_insert_with(|| marks.evidence.clone());
-        }
-        (open, closed, evidence)
-    }
-
-    /// Reads them from the start of `stored`. Call it before the first packet.
-    pub fn restore_relay_marks(&mut self, stored: &mut &[u8]) {
-        let (open, closed) = <(StoredOpen, StoredClosed)>::deserialize(stored).unwrap_or_default();
-        let mut evidence = StoredEvidence::deserialize(stored).unwrap_or_default();
-        let mut marks = |slot, words: [Vec<usize>; 2], kinds| Marks {
-            indices: words.map(|it| {
-                FixedBitSet::with_capacity_and_blocks(it.len() * usize::BITS as usize, it)
-            }),
-            count: 0,
-            kinds,
-            evidence: evidence.remove(&slot).unwrap_or_default(),
-            former_roots: Vec::new(),
-        };
-        for (slot, words, kinds) in open {
-            self.sets.slots.entry(slot).or_default().marks = marks(slot, words, kinds);
-        }
-        for (slot, leader, words) in closed {
-            self.closed_marks.change(
-                slot,
-                (leader != NO_LEADER).then_some(&PublicKey(leader)),
-                |it| {
-                    (it.marks, it.lacks_roots, it.wants_block) =
-                        (marks(slot, words, 0), true, true);
-                },
-            );
-        }
     }
 }

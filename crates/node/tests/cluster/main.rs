@@ -77,24 +77,6 @@ async fn a_standalone_node_forwards_each_authentic_or_recovered_fragment_once() 
 }
 
 #[tokio::test]
-async fn a_fragment_of_an_unfinished_set_is_not_passed_on_again_after_a_restart() {
-    let rig = Rig::new(1);
-    let (socket, fragments) = (rig.socket(), Block::new(TIP, 1, 0).fragments());
-    socket.set_read_timeout(Some(PATIENCE)).unwrap();
-    let forward_to = vec![socket.local_addr().unwrap()];
-    let settings = Settings { peers: None, forward_to, ..rig.settings.clone() };
-    for run in 0..3 {
-        let node = rig.try_start(0, settings.clone()).unwrap();
-        node.set_tip(Some(TIP));
-        node.submit_fragments(fragments[32..=32 + run].to_vec()).await.unwrap();
-        let mut buffer = [0; 1500];
-        let length = socket.recv(&mut buffer).unwrap();
-        assert!(buffer[..length] == fragments[32 + run], "run {run}");
-        node.stop().unwrap();
-    }
-}
-
-#[tokio::test]
 async fn a_wiped_node_answers_nobody_until_it_has_the_window_and_floods_nobody() {
     let mut rig = Rig::new(4);
     let blocks: Vec<_> = (0..6).map(|n| Block::new(TIP - 100 + n, 20, 0)).collect();

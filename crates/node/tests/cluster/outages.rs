@@ -420,7 +420,8 @@ async fn a_late_block_from_behind_the_window_is_forwarded_and_no_fragment_twice(
         rig.start(0);
         rig.until_ready().await;
         let (mut buffer, mut lacking) = ([0; 1500], late.clone());
-        let mut receive_until = |left| {
+        let mut receive_until = |left, come_again: &[_]| {
+            lacking.extend_from_slice(come_again);
             while lacking.len() > left {
                 let length = socket.recv(&mut buffer).expect("a fragment");
                 let at = lacking.iter().position(|fragment| *fragment == buffer[..length]);
@@ -431,7 +432,7 @@ async fn a_late_block_from_behind_the_window_is_forwarded_and_no_fragment_twice(
         let early = late[..block.sets[0].fragments.len() + 5].to_vec();
         let left = late.len() - early.len();
         early.iter().for_each(|it| _ = socket.send_to(it, rig.address(0)).unwrap());
-        receive_until(left);
+        receive_until(left, &[]);
         rig.nodes[&0].set_tip(Some(TIP + 10));
         events_until(&rig.nodes[&0], |kind| matches!(kind, Kind::Abandoned(_))).await;
         if restarts {
@@ -441,7 +442,8 @@ async fn a_late_block_from_behind_the_window_is_forwarded_and_no_fragment_twice(
         }
         rig.settings = alone;
         rig.start(2);
-        receive_until(0);
+        // A new run does not know that a part of the unfinished set has gone.
+        receive_until(0, if restarts { &early[early.len() - 5..] } else { &[] });
     }
 }
 

@@ -56,11 +56,6 @@ impl Archive {
 }
 
 impl LateCheck {
-    /// The roots of the sets, whole or not, that are yet to be compared.
-    pub fn roots(&self) -> Vec<Tag> {
-        self.logged.iter().map(|it| it.root).collect()
-    }
-
     /// What the ledger must log for the block's next set. It may wait for the disk.
     ///
     /// The block's sets tile the slot, so a logged set that is none of them breaks a rule.

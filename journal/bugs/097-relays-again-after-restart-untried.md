@@ -2,7 +2,7 @@
 
 Status: limit
 
-It was a known limit of 0.5.0, found by a model reading the code. A clean restart is fixed. A crash and the second part are not.
+It was a known limit of 0.5.0, found by a model reading the code. Both parts are now stated limits.
 
 **Trigger.** Fragments of an unfinished set come again after a restart, or nodes see different parts of a slot of over 16,384 sets.
 
@@ -12,7 +12,7 @@ It was a known limit of 0.5.0, found by a model reading the code. A clean restar
 
 ## A clean restart
 
-A stop writes the marks of the slots that have an unfinished set to the file `relayed`, and the next start reads it. `a_fragment_of_an_unfinished_set_is_not_passed_on_again_after_a_restart` shows it. It costs such a stop one small write.
+Up to 0.7.0, a stop wrote the marks of the slots that had an unfinished set to the file `relayed`. That covered no crash, and bred bugs of its own, so it is gone. The promise is now for one run of the node.
 
 ## A crash
 

@@ -12,6 +12,8 @@ Found by a model that tested the fix of [bug 6201](6201-a-joined-block-is-never-
 
 **Cost.** One synced write whenever those sets change, and a copy of their list each time the forwarder has caught up.
 
-**Why it is open.** The repeats are left, and no fix was tried for them. By the code, a second crash between a start and its first commit still loses the file.
+**A second crash.** A start read the file and removed it, and only the forwarder's next step wrote it again. That step needs a commit, something owed and somebody to forward to, and it stored a small backlog only after 250 ms. So a second crash could lose all that the first had left. The file now stays until a newer backlog replaces it, or nothing is owed. It is also replaced by a rename, since a power cut could tear a write in place.
 
-**Test.** `join_never_forwards_owed.py window=40 hold=14 stop=KILL`, which failed before. It does not count the repeats.
+**What is left is a limit.** Fragments go at most once in one run and under one leader, so the repeats are allowed.
+
+**Test.** `join_never_forwards_owed.py window=40 hold=14 stop=KILL`, also with `stops=2`. It does not count the repeats.

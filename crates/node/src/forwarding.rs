@@ -6,12 +6,13 @@ use std::time::{Duration, Instant};
 
 use keelway_entrance::Forwarded;
 use keelway_ledger::Logged;
-use keelway_log::{BLOCK_BYTES, Blocks, Disk};
+use keelway_log::{BLOCK_BYTES, Disk};
 use keelway_peers::Counter;
 use keelway_pool::Task;
 use keelway_relay::{BacklogPace, Relay};
 use twox_hash::XxHash3_64;
 
+use crate::cluster::replace_file;
 use crate::core::Core;
 
 /// Twice full load, in slots of the default length. So a backlog shrinks faster than its receiver's
@@ -35,7 +36,7 @@ pub struct Forwarding {
 impl Forwarding {
     /// Call it before the first packet.
     pub fn start(core: Arc<Core>, relay: Relay) -> Self {
-        restore(&core);
+        let has_stored_backlog = restore(&core);
         relay.set_unlisted_upload(core.settings.upload);
         let (step_due, store_due) = (Instant::now(), Instant::now());
         let steps = Steps {
@@ -43,7 +44,7 @@ impl Forwarding {
             relay: relay.clone(),
             step_due,
             store_due,
-            has_stored_backlog: false,
+            has_stored_backlog,
             stored_missed: None,
             owes_since: None,
             pace: BacklogPace::default(),
@@ -65,7 +66,7 @@ impl Drop for Forwarding {
         // No step may follow the storing of the backlog.
         self.task = None;
         let stored = self.core.forwarder.stored().filter(|_| !self.relay.routes().is_empty());
-        if let Some(Err(error)) = stored.map(|stored| save(&self.core, &stored)) {
+        if let Err(error) = store(&self.core, stored.as_deref()) {
             tracing::warn!(%error, "can't store what is yet to be forwarded; the next run may leave it out");
         }
     }
@@ -97,9 +98,11 @@ impl Steps {
         let has_lasted = self.owes_since.is_some_and(|since| now >= since + STORE_AFTER);
         // Each commit brings a step while sets are awaited, and must not cost a sync.
         if now >= self.store_due || has_ended || !(owes || self.core.forwarder.awaits_sets()) {
-            if let Some(backlog) = self.core.forwarder.backlog(has_lasted) {
+            if let Some(backlog) =
+                self.core.forwarder.backlog(has_lasted || self.has_stored_backlog)
+            {
                 (self.store_due, self.has_stored_backlog) = (now + STORE_EVERY, true);
-                _ = save(&self.core, &backlog);
+                _ = store(&self.core, Some(&backlog));
             } else if std::mem::take(&mut self.has_stored_backlog) {
                 self.store_due = self.store_due.min(now + STORE_AFTER);
                 self.store_missed();
@@ -113,10 +116,7 @@ impl Steps {
     /// A late block can bring those sets long after their slot has closed, and after a crash.
     fn store_missed(&mut self) {
         self.stored_missed = self.core.forwarder.missed();
-        _ = match &self.stored_missed {
-            Some(missed) => save(&self.core, missed),
-            None => remove(&self.core),
-        };
+        _ = store(&self.core, self.stored_missed.as_deref());
     }
 
     fn pass_on(&mut self, now: Instant) -> Option<()> {
@@ -144,28 +144,26 @@ impl Steps {
     }
 }
 
-/// An old backlog that a power cut brought back would go out again.
-fn remove(core: &Core) -> io::Result<()> {
-    core.folder.disk.remove(FILE_NAME)?;
-    core.folder.disk.sync_folder()
-}
-
 /// Neither damage nor another chain's backlog must pass.
 fn checksum(core: &Core, backlog: &[u8]) -> [u8; 8] {
     XxHash3_64::oneshot_with_seed(core.settings.chain_version.into(), backlog).to_le_bytes()
 }
 
-fn save(core: &Core, backlog: &[u8]) -> io::Result<()> {
+fn store(core: &Core, backlog: Option<&[u8]>) -> io::Result<()> {
+    let disk = &*core.folder.disk;
+    let Some(backlog) = backlog else {
+        // An old backlog that a power cut brought back would go out again.
+        return disk.remove(FILE_NAME).map_or(Ok(()), |()| disk.sync_folder());
+    };
     let length = (backlog.len() as u64).to_le_bytes();
     let mut bytes = [&checksum(core, backlog)[..], &length, backlog].concat();
     bytes.resize(bytes.len().next_multiple_of(BLOCK_BYTES), 0);
-    let disk = &core.folder.disk;
-    disk.open_or_create(FILE_NAME)?.write_durably(0, &Blocks::holding(&bytes))?;
-    disk.sync_folder()
+    replace_file(disk, FILE_NAME, &bytes)
 }
 
-fn restore(core: &Core) {
-    let Ok(file) = core.folder.disk.open(FILE_NAME) else { return };
+/// Returns whether there was a backlog. The file stays until that has gone, since this run may crash too.
+fn restore(core: &Core) -> bool {
+    let Ok(file) = core.folder.disk.open(FILE_NAME) else { return false };
     let size = (file.size().unwrap_or(0) as usize).min(MOST_BYTES);
     let bytes = file.read(0, size.next_multiple_of(BLOCK_BYTES)).unwrap_or_default();
     let sound = || {
@@ -173,6 +171,5 @@ fn restore(core: &Core) {
         let (length, rest) = rest.split_first_chunk()?;
         rest.get(..u64::from_le_bytes(*length) as usize).filter(|it| checksum(core, it) == *stated)
     };
-    sound().inspect(|stored| core.forwarder.restore(stored));
-    _ = core.folder.disk.remove(FILE_NAME);
+    sound().inspect(|stored| core.forwarder.restore(stored)).is_some()
 }

@@ -6,6 +6,7 @@ and the node behind it never does.
   resend=1   the whole block then reaches the member's port
   wrong=64   a whole set of the wrong key comes
   stop=TERM  the member restarts before the leader is back. So it does with stop=KILL
+  stops=2    it does so twice. In between it has nobody to forward to, as before a spare is back
   early=1    the leader is back before the slot's turn
   hold=14    the chain goes on for so many seconds before the leader is back. Also window=150
   control=1  `SetEpoch` names the true leader
@@ -59,8 +60,9 @@ async def case(net):
         await sleep(hold)
         live.cancel()
     if stop := opt("stop", ""):
-        await member.stop(signal.Signals[f"SIG{stop}"])
-        await member.start()
+        for later in reversed(range(opt("stops", 1))):
+            await member.stop(signal.Signals[f"SIG{stop}"])
+            await member.start(**dict(forward_to=None) if later else {})
         tail = Reader(member, "tail", "--from-slot", slot)
     write_leaders(files / "true.json", {slot: net.leader[slot]})
     reload = [net.binary, "reload", "--data-dir", member.data]

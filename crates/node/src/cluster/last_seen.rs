@@ -49,10 +49,15 @@ pub fn read_text(folder: &dyn Disk, name: &str) -> String {
 /// A crash leaves the old text or the new. Empty lines fill the last block.
 pub fn replace_text(folder: &dyn Disk, name: &str, mut text: String) -> io::Result<()> {
     text += &"\n".repeat(BLOCK_BYTES - text.len() % BLOCK_BYTES);
+    replace_file(folder, name, text.as_bytes())
+}
+
+/// Takes whole blocks. A crash leaves the old file or the new one.
+pub fn replace_file(folder: &dyn Disk, name: &str, bytes: &[u8]) -> io::Result<()> {
     let next = format!("{name}.next");
     let file = folder.open_or_create(&next)?;
     file.truncate(0)?;
-    file.write_durably(0, &Blocks::holding(text.as_bytes()))?;
+    file.write_durably(0, &Blocks::holding(bytes))?;
     folder.rename(&next, name)?;
     folder.sync_folder()
 }

@@ -34,7 +34,7 @@ use tokio::sync::watch;
 
 pub use self::ahead::Ahead;
 pub use self::delegation::delegation_status;
-pub use self::last_seen::{read_text, replace_text};
+pub use self::last_seen::{read_text, replace_file, replace_text};
 use self::member::Member;
 pub use self::member::takes_hosts_blocks;
 pub use self::peering::{NOT_JOINED, listen_on};

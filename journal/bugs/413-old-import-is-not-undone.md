@@ -18,4 +18,4 @@ A first import now writes a comment too, so no list of this release can be mista
 **What is left.** The two cases can have the same bytes. A rotation that was planned by hand is undone, though not silently, if the list has no comment, the new line was put in the order of keys with single spaces, and no member's stake has changed.
 That takes a chain with fixed stakes, and the first update of a list since it was made by hand or by an older release.
 
-**Tests.** `importing_again_undoes_a_change_of_identity_that_0_5_0_imported_and_no_planned_one` failed before the fix. The script `old_import_not_undone.py` passes.
+**Removed in 0.8.0,** with its tests. It served only an import that 0.5.0 had made in the epoch of an upgrade. A pair of lines without a comment now always counts as a planned rotation, and the import says that it kept it.

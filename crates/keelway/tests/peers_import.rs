@@ -308,31 +308,6 @@ fn a_slot_that_was_too_high_is_corrected_wherever_epochs_begin() {
 }
 
 #[test]
-fn importing_again_undoes_a_change_of_identity_that_0_5_0_imported_and_no_planned_one() {
-    let folder = tempfile::tempdir().unwrap();
-    let [old, new, other] = [1, 2, 3].map(key);
-    let by_0_5_0 = format!(
-        "{old} 192.0.2.1:8002 5 none@864000\n{new} 192.0.2.1:8002 5@864000\n{other} unknown 7\n"
-    );
-    let first = [validators(&[(1, 5), (3, 7)]), gossip(&[(1, 1)])];
-    import(&folder, &first, "--out list").unwrap();
-    let planned = std::fs::read_to_string(folder.path().join("list")).unwrap();
-    let planned =
-        planned.replace(" 5\n", &format!(" 5 none@864000\n{new} 192.0.2.1:8002 5@864000\n"));
-    for (list, others_stake, expected) in [
-        (by_0_5_0.clone(), 7, [Some(5), None]),
-        // These stakes were never imported, or someone has edited the list since.
-        (by_0_5_0.clone(), 8, [None, Some(5)]),
-        (by_0_5_0.replace(" none", "  none"), 7, [None, Some(5)]),
-        (planned, 7, [None, Some(5)]),
-    ] {
-        std::fs::write(folder.path().join("list"), &list).unwrap();
-        let stakes = stakes_after_update(&folder, &[(1, 5), (3, others_stake)], 864_000);
-        assert_eq!(stakes, expected, "{list}");
-    }
-}
-
-#[test]
 fn a_planned_rotation_outlasts_imports_that_change_its_stake_and_address() {
     let folder = tempfile::tempdir().unwrap();
     let (path, [old, new]) = (folder.path().join("list"), [1, 2].map(key));

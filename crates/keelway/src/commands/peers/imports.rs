@@ -34,13 +34,6 @@ impl Imports {
         })
     }
 
-    /// Notes an import at `slot` that left no comment.
-    pub fn note_unrecorded(&mut self, peers: &[Peer], slot: u64) {
-        let rotations = self.rotations(peers).into_iter().filter(|it| it.slot == slot);
-        self.new_keys.extend(rotations.map(|it| it.new));
-        self.slots.insert(slot);
-    }
-
     pub fn slots(&self) -> &BTreeSet<u64> {
         &self.slots
     }

@@ -9,7 +9,7 @@ mod merge;
 mod rotations;
 mod solana;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::io::{self, Write};
 use std::num::NonZero;
 use std::path::PathBuf;
@@ -18,12 +18,12 @@ use std::process::ExitCode;
 use anyhow::{Context, anyhow, ensure};
 use keelway_fragment::Schedule;
 use keelway_peers::{Peer, PeerList, StakeChange};
-use keelway_signature::{PublicKey, without_secrets};
+use keelway_signature::without_secrets;
 
 use self::epochs::Epochs;
 use self::imports::Imports;
 use self::merge::{follow_rotations, set_addresses, with_stakes};
-use self::rotations::{Rotation, rotations_in};
+use self::rotations::Rotation;
 use self::solana::Snapshot;
 
 const USUAL_PORT: u16 = 8002;
@@ -70,30 +70,6 @@ impl Import {
     fn port_of_new_members(&self) -> u16 {
         self.port.map_or(USUAL_PORT, NonZero::get)
     }
-
-    /// Release 0.5.0 wrote no comments. It made this import before if the list is, byte for byte,
-    /// what it would have printed for these stakes had some validators had other identities.
-    fn repeats_unrecorded(
-        &self,
-        list: &PeerList,
-        text: &str,
-        stakes: &BTreeMap<PublicKey, u64>,
-        slot: u64,
-    ) -> bool {
-        let mut rotations = rotations_in(list.peers(), &BTreeMap::new());
-        rotations.retain(|it| it.slot == slot);
-        let mut seen = stakes.clone();
-        follow_rotations(&mut seen, &rotations, slot, 1);
-        let listed = list.peers().iter().filter_map(|it| Some((it.identity, it.stake_at(slot)?)));
-        let has_imported_port = |peer: &Peer| {
-            self.tvu
-                || peer.address == Peer::UNKNOWN
-                || peer.address.port() == self.port_of_new_members()
-        };
-        text == list.to_string()
-            && seen == listed.filter(|(_, stake)| *stake > 0).collect()
-            && rotations.iter().filter_map(|it| list.find(&it.new)).all(has_imported_port)
-    }
 }
 
 pub fn run(Args { action: Action::Import(args) }: Args) -> anyhow::Result<ExitCode> {
@@ -114,11 +90,6 @@ pub fn run(Args { action: Action::Import(args) }: Args) -> anyhow::Result<ExitCo
     let old = args.update.as_deref().map(PeerList::from_file_with_text).transpose()?;
     let from_slot = args.from_slot.unwrap_or(0);
     let mut imports = Imports::in_comments_of(old.as_ref().map_or("", |(_, text)| text))?;
-    if let Some((list, text)) = &old
-        && args.repeats_unrecorded(list, text, &stakes, from_slot)
-    {
-        imports.note_unrecorded(list.peers(), from_slot);
-    }
     let is_repeat = imports.slots().contains(&from_slot);
     let epochs = args.epochs.or_else(|| Epochs::shown_by(imports.slots(), from_slot));
     let epoch_slots = epochs.map_or(Schedule::SLOTS_PER_EPOCH, |it| it.slots);

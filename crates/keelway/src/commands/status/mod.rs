@@ -113,7 +113,7 @@ async fn ask(client: &Client, is_local: bool) -> Result<NodeStatus, Finding> {
         let detail = format!("no answer within {} s", ANSWER_TIME_LIMIT.as_secs());
         return Err(Finding::fail("node", detail, "resume or restart the node; it may be frozen"));
     };
-    let status = answer.map_err(|error| {
+    answer.map_err(|error| {
         let fix = match error.is_temporary() {
             true => {
                 "start it with `keelway run`; `journalctl -u keelway` says why a service stopped"
@@ -122,17 +122,7 @@ async fn ask(client: &Client, is_local: bool) -> Result<NodeStatus, Finding> {
             false => "check the path, and run as the node's user or a member of its group",
         };
         Finding::fail("node", error, fix)
-    });
-    status.and_then(refuse_older)
-}
-
-/// What an old node leaves out would read as good news, such as no risk in a restart.
-fn refuse_older(status: NodeStatus) -> Result<NodeStatus, Finding> {
-    if status.chain.is_some() {
-        return Ok(status);
-    }
-    let detail = format!("it runs version {}, which is too old for this command", status.version);
-    Err(Finding::fail("node", detail, "use that version's `keelway status`"))
+    })
 }
 
 /// Sends one short datagram to the node's own port, to see whether this machine lets it in.
@@ -147,16 +137,4 @@ fn send_probe(listen: &str) -> Option<()> {
         });
     }
     UdpSocket::bind((address.ip(), 0)).ok()?.send_to(b"keelway status", address).ok().map(drop)
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_node_that_does_not_tell_its_turn_is_not_called_safe_to_restart() {
-        let old = NodeStatus { version: "0.4.0".into(), ..NodeStatus::default() };
-        let refusal = refuse_older(old).unwrap_err();
-        assert!(!refusal.passed() && refusal.detail.contains("0.4.0"));
-    }
 }

@@ -54,6 +54,7 @@ tests:
       - {series: 'keelway_lag_slots{instance="NoBlocks"}', values: 0+37x80}
       - {series: 'keelway_disk_stalled{instance="DiskFull"}', values: 0x78 1 0}
       - {series: 'keelway_ancestor_missing{instance="AncestorMissing"}', values: 0x70 1x10}
+      - {series: 'keelway_own_slots_missed{instance="OwnSlotsMissed"}', values: 0x70 4x10}
       - {series: 'keelway_schedule_slots_left{instance="ScheduleEnding"}', values: 19000-37x80}
       - {series: 'keelway_blocks_total{instance="Lagging"}', values: 0+37x80}
       - {series: 'keelway_lag_slots{instance="Lagging"}', values: -12x80}
@@ -91,6 +92,7 @@ tests:
           - {labels: '{alertname="KeelwayNoBlocks", instance="NoBlocks"}', value: 1}
           - {labels: '{alertname="KeelwayDiskFull", instance="DiskFull"}', value: 1}
           - {labels: '{alertname="KeelwayAncestorMissing", instance="AncestorMissing"}', value: 1}
+          - {labels: '{alertname="KeelwayOwnSlotsMissed", instance="OwnSlotsMissed"}', value: 1}
           - {labels: '{alertname="KeelwayScheduleEnding", instance="ScheduleEnding"}', value: 1}
           - {labels: '{alertname="KeelwayLagging", instance="Lagging"}', value: 1}
           - {labels: '{alertname="KeelwaySlowLog", instance="SlowLog"}', value: 1}

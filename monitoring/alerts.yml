@@ -49,6 +49,12 @@ groups:
         annotations:
           summary: The newest blocks descend from one that the node lacks, so the validator can't replay them. `keelway status` names it.
 
+      - alert: KeelwayOwnSlotsMissed
+        expr: keelway_own_slots_missed > 0
+        labels: {severity: warn}
+        annotations:
+          summary: The chain has passed over slots that this validator should have led. `keelway status` names the last.
+
       - alert: KeelwayDiskFull
         expr: max_over_time(keelway_disk_stalled[2m]) == 1
         labels: {severity: page}

@@ -37,6 +37,8 @@ fn main() -> Result<(), Box<dyn Error>> {
         "ConsumerStatus",
         "Latency",
         "ChainStatus",
+        "OwnSlots",
+        "RestartGap",
         "LeaderReport",
         "PeerReport",
     ] {

@@ -20,6 +20,7 @@
 //! assert_eq!(Vec::from_iter(chain.holes_under(15)), [13..16, 11..12]);
 //! ```
 
+mod fate;
 mod forget;
 mod slot_set;
 mod versions;
@@ -28,6 +29,7 @@ use std::collections::BTreeMap;
 use std::ops::{Range, RangeInclusive};
 use std::time::Duration;
 
+pub use fate::{Fate, Fates};
 pub use slot_set::SlotSet;
 use versions::Versions;
 pub use versions::{Block, IdPrefix, NO_ID, Wanted};

@@ -32,6 +32,7 @@ mod submit;
 mod tail;
 mod testnet;
 mod units;
+mod wait_restart;
 mod whole_file;
 
 #[derive(clap::Subcommand)]
@@ -46,6 +47,8 @@ pub enum Command {
     Doctor(doctor::Args),
     /// Show what a running node is doing
     Status(status::Args),
+    /// Wait for a gap between the node's own slots in which it can be restarted
+    WaitRestart(wait_restart::Args),
     /// Have a running node read its config, schedules, peer list and delegation again
     Reload(control::ReloadArgs),
     /// Switch a running node's key; a listed key makes it that member
@@ -90,6 +93,7 @@ impl Command {
             Self::Chain(args) => new_chain::run(args),
             Self::Doctor(args) => doctor::run(args),
             Self::Status(args) => status::run(args),
+            Self::WaitRestart(args) => wait_restart::run(args),
             Self::Reload(args) => control::reload(args),
             Self::SetIdentity(args) => control::set_identity(args),
             Self::Delegate(args) => delegate::run(args),

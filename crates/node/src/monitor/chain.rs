@@ -13,7 +13,7 @@ use keelway_types::{Block, Event, Now, Record};
 use super::descent::Descent;
 
 /// Enough for 256 turns.
-const SLOTS_REMEMBERED: usize = 1024;
+pub const SLOTS_REMEMBERED: usize = 1024;
 const MOST_LEADERS_NAMED: usize = 8;
 /// A leader sends for a whole slot, and its last fragment may take a longer way than its first.
 /// A block is slow only if it takes longer than its slot and this.
@@ -26,6 +26,7 @@ type Link = (Block, Block);
 #[derive(Clone, Copy, Default)]
 struct Outcome {
     has_block: bool,
+    parent_slot: Option<u64>,
     is_repaired: bool,
     is_abandoned: bool,
     has_conflict: bool,
@@ -83,7 +84,22 @@ impl Chain {
             Event::Gap { .. } => self.gaps += 1,
             _ => return,
         }
+        if let Event::Block { slot, parent_slot, parent_id, .. }
+        | Event::Late { slot, parent_slot, parent_id, .. } = event
+        {
+            // A chain's first block has no parent, so it passes over nothing.
+            let parent_slot = Block::parent(parent_slot, &parent_id).id.map(|_| parent_slot);
+            self.note_outcome(slot, |it| it.parent_slot = parent_slot);
+        }
         self.review(sequencer);
+    }
+
+    /// The parents' slots of the recent blocks up to `tip`.
+    pub fn parents(&self, tip: u64) -> BTreeMap<u64, u64> {
+        self.outcomes
+            .range(..=tip)
+            .filter_map(|(&slot, it)| Some((slot, it.parent_slot?)))
+            .collect()
     }
 
     fn note_block(&mut self, (block, parent): Link, is_torn: bool) {

@@ -128,6 +128,8 @@ impl Snapshot {
         page.gauge("host_silent_seconds", "For how long the host has been silent, or 0.", window.host_silent_ms.unwrap_or(0) / 1000)?;
         page.gauge("slots_until_own_slot", "Slots from the tip to the next that this node leads.", status.next_own_slot.map(|slot| slot.saturating_sub(window.tip)))?;
         page.seconds("until_own_slot_seconds", "How long those slots last.", status.next_own_slot.map(|slot| paced_timing(status).time_between(window.tip, slot)))?;
+        page.gauge("own_slots_landed", "Its key's slots among the last 1,024 that the chain runs through.", status.own_slots.map(|it| u64::from(it.landed)))?;
+        page.gauge("own_slots_missed", "Those that the chain has passed over.", status.own_slots.map(|it| u64::from(it.missed)))?;
         page.gauge("safe_to_restart", "1 while a restart would cost no block.", u64::from(status.restart_risk.is_empty()))?;
         page.labelled_gauge("build_info", "Always 1.", ("version", &status.version), 1)
     }

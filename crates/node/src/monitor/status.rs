@@ -88,13 +88,19 @@ pub fn with_turn(core: &Core, mut status: NodeStatus, start_risk: Option<String>
     let (tip, schedule) = (status.window.unwrap_or_default().tip, core.schedule());
     let next_turn = core.history.lock().next_turn.clone();
     status.next_own_slot = key.and_then(|key| next_turn.lock().of(key, tip, &schedule));
+    let chain = core.history.lock().chain.clone();
+    let parents = chain.lock().parents(tip);
+    status.own_slots = key.map(|key| super::turn::own_slots(key, tip, &schedule, &parents));
     let is_tip_known = core.tip.lock().is_tip_known();
     status.restart_risk = if let Some(risk) = start_risk {
         risk
     } else if !is_tip_known {
         "unknown: the host has set no tip".into()
     } else {
-        super::turn::restart_risk(&status, key, &schedule).unwrap_or_default()
+        let risk = super::turn::restart_risk(&status, key, &schedule);
+        let key = key.filter(|_| risk.is_some());
+        status.restart_gap = key.and_then(|key| super::turn::restart_gap(&status, key, &schedule));
+        risk.unwrap_or_default()
     };
     status
 }

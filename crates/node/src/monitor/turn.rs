@@ -1,16 +1,22 @@
-//! When the node leads next, and whether it can be restarted before that.
+//! When the node leads next, when it can be restarted, and whether its slots have landed.
 
+use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use keelway_api::NodeStatus;
+use keelway_api::proto::{OwnSlots, RestartGap};
 use keelway_fragment::{PublicKey, Schedule};
-use keelway_types::{SlotChange, SlotLength, SlotTiming};
+use keelway_types::{Fate, Fates, SlotChange, SlotLength, SlotTiming};
+
+use super::chain::SLOTS_REMEMBERED;
 
 /// A restart and its catching up take seconds. The rest is a margin for one that goes wrong.
 const RESTART_TIME: Duration = Duration::from_secs(120);
 /// After its own slot, the node may still be the only one with that block.
 const SPREAD_TIME: Duration = Duration::from_millis(4800);
+/// How far ahead it looks for a gap between its own slots.
+const LONGEST_WAIT: Duration = Duration::from_secs(1800);
 
 /// The last search of the schedule, which can take milliseconds.
 #[derive(Default)]
@@ -57,6 +63,49 @@ pub fn restart_risk(
     }
 }
 
+/// The first gap between the slots of `key` that is long enough for a restart, or else the longest.
+pub fn restart_gap(status: &NodeStatus, key: PublicKey, schedule: &Schedule) -> Option<RestartGap> {
+    status.peers.as_ref().filter(|peers| peers.connected > 0)?;
+    let (tip, timing) = (status.window.unwrap_or_default().tip, paced_timing(status));
+    let end =
+        timing.slot_after(tip, LONGEST_WAIT).min(tip.saturating_add(schedule.slots_left(tip)));
+    let own =
+        (timing.slot_before(tip, SPREAD_TIME)..end).filter(|&it| schedule.leader(it) == Some(&key));
+    let own = Vec::from_iter(own.chain([end]));
+    let gaps = own.windows(2).filter_map(|pair| {
+        let (last, end_slot) = (pair[0], pair[1]);
+        let spread = timing.slots_covering(last, SPREAD_TIME);
+        let is_short = timing
+            .time_between((last + 1 + spread).clamp(tip.min(end_slot), end_slot), end_slot)
+            < RESTART_TIME;
+        // A short gap spends only a quarter of itself on that.
+        let wait = if is_short { spread.min((end_slot - last) / 4) } else { spread };
+        let first_slot = tip.max(last + 1 + wait);
+        (first_slot < end_slot).then_some(RestartGap { first_slot, end_slot, is_short })
+    });
+    // Of equal gaps it takes the first.
+    gaps.rev().max_by_key(|it| if it.is_short { it.end_slot - it.first_slot } else { u64::MAX })
+}
+
+/// `parents` has the parent's slot of each recent block.
+pub fn own_slots(
+    key: PublicKey,
+    tip: u64,
+    schedule: &Schedule,
+    parents: &BTreeMap<u64, u64>,
+) -> OwnSlots {
+    let (fates, mut own) = (Fates::new(parents), OwnSlots::default());
+    let recent = tip.saturating_sub(SLOTS_REMEMBERED as u64)..tip;
+    for slot in recent.filter(|&slot| schedule.leader(slot) == Some(&key)) {
+        match fates.of(slot) {
+            Some(Fate::Landed) => own.landed += 1,
+            Some(Fate::Missed) => (own.missed, own.last_missed) = (own.missed + 1, Some(slot)),
+            None => {}
+        }
+    }
+    own
+}
+
 /// How long slots take by a node's status, which goes by the pace at which its host's tip has really moved.
 pub fn paced_timing(status: &NodeStatus) -> SlotTiming {
     let changes = status.pace_ms_from_slot.iter().filter_map(|(&from_slot, &ms)| {
@@ -93,6 +142,25 @@ mod tests {
         assert_eq!(at(3500, 3), (None, true));
         assert_eq!(at(3900, 3), (None, false));
         assert_eq!(at(20, 3), (Some(1000), true));
+    }
+
+    #[test]
+    fn the_gap_for_a_restart_is_the_first_long_one_or_else_the_longest() {
+        let [me, other] = [1, 2].map(|byte| PublicKey([byte; 32]));
+        let gap_at = |tip, leads: fn(u64) -> bool| {
+            let leaders = (0..9000).map(|slot| (slot, if leads(slot) { me } else { other }));
+            let status = NodeStatus {
+                window: Some(Window { tip, ..Window::default() }),
+                peers: Some(PeerStatus { connected: 1, ..PeerStatus::default() }),
+                ..NodeStatus::default()
+            };
+            let gap = restart_gap(&status, me, &Schedule::from_leaders(leaders));
+            gap.map(|it| (it.first_slot, it.end_slot, it.is_short))
+        };
+        assert_eq!(gap_at(90, |it| [100, 200, 600, 3000].contains(&it)), Some((213, 600, false)));
+        assert_eq!(gap_at(1000, |it| it / 4 % 4 == 0), Some((1015, 1024, true)));
+        assert_eq!(gap_at(1000, |it| it % 50 == 0 && it != 2000), Some((1963, 2050, true)));
+        assert_eq!(gap_at(1000, |_| true), None);
     }
 
     #[test]

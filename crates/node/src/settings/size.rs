@@ -28,10 +28,19 @@ impl FromStr for Size {
 /// Exact, unlike `bytesize`'s display, so that a written config reads back the same.
 impl fmt::Display for Size {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let units = [(40, "TiB"), (30, "GiB"), (20, "MiB"), (10, "KiB")];
-        let divides = |(shift, _): &(u32, _)| self.0 != 0 && self.0.trailing_zeros() >= *shift;
-        let (shift, unit) = units.into_iter().find(divides).unwrap_or((0, "B"));
-        write!(f, "{}{unit}", self.0 >> shift)
+        use bytesize::{GB, GIB, KIB, MB, MIB, TB, TIB};
+        let units = [
+            (TIB, "TiB"),
+            (TB, "TB"),
+            (GIB, "GiB"),
+            (GB, "GB"),
+            (MIB, "MiB"),
+            (MB, "MB"),
+            (KIB, "KiB"),
+        ];
+        let divides = |(bytes, _): &(u64, _)| self.0 != 0 && self.0.is_multiple_of(*bytes);
+        let (bytes, unit) = units.into_iter().find(divides).unwrap_or((1, "B"));
+        write!(f, "{}{unit}", self.0 / bytes)
     }
 }
 

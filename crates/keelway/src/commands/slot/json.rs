@@ -18,6 +18,7 @@ pub fn report(report: &Report) -> Value {
     };
     object["slot"] = report.slot.into();
     object["child_slot"] = json!(report.child);
+    object["skipped_by_slot"] = json!(report.passed_over_by.map(|(child, _)| child));
     object["torn"] = json!(report.torn);
     if report.is_block_torn {
         (object["verdict"], object["reason"]) = ("abandoned".into(), "lost".into());

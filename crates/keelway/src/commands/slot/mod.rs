@@ -41,6 +41,8 @@ struct Report {
     finding: Finding,
     /// A logged block that names this slot as its parent, if the slot has no block.
     child: Option<u64>,
+    /// The slots of the next logged block and of its parent, if that link passes over this slot.
+    passed_over_by: Option<(u64, u64)>,
     /// The data indices of its torn sets.
     torn: Vec<Range<u32>>,
     /// Whether its block has one of those.
@@ -94,13 +96,17 @@ pub fn run(Args { slot, folder, json, proof }: Args) -> anyhow::Result<ExitCode>
         start_unix_us: folder.start_unix_us(slot),
         finding: find(&log, slot, stored)?,
         child: None,
+        passed_over_by: None,
         torn: torn.map(|set| set.key.index..set.end()).collect(),
         is_block_torn: Archive::new(log.clone()).torn_block(slot).is_some(),
     };
     let ending = report.summary().and_then(|summary| summary.ending);
     let has_block = matches!(ending, Some((Ending::Complete { .. }, _)));
     if !has_block && !matches!(report.finding, Finding::Forgotten) {
-        report.child = child_of(log, slot);
+        let links = links_after(log, slot).unwrap_or_default();
+        report.child = links.iter().find(|link| link.1 == slot).map(|link| link.0);
+        report.passed_over_by =
+            links.first().copied().filter(|link| link.1 < slot && report.child.is_none());
     }
 
     let output = if let Some(kind) = proof {
@@ -152,8 +158,8 @@ fn find(log: &LogReader, slot: u64, stored: Option<Remembered>) -> Result<Findin
     })
 }
 
-/// It looks among the next slots that the log has. Damage there is for `log verify` to report.
-fn child_of(log: LogReader, slot: u64) -> Option<u64> {
+/// The next slots that the log has, each with its parent's. Damage there is for `log verify` to report.
+fn links_after(log: LogReader, slot: u64) -> Option<Vec<(u64, u64)>> {
     let later = Archive::new(log).held_in(slot.checked_add(1)?..u64::MAX).ok()?.slots;
-    later.into_iter().find(|(_, held)| held.parent_slot == Some(slot)).map(|(child, _)| child)
+    Some(later.into_iter().filter_map(|(child, held)| Some((child, held.parent_slot?))).collect())
 }

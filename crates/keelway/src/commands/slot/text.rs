@@ -41,6 +41,9 @@ fn verdict(report: &Report) -> String {
         Finding::Unseen if report.child.is_some() => {
             "is missing: a later slot builds on it, but none of its sets is logged here.".into()
         }
+        Finding::Unseen if let Some((child, parent)) = report.passed_over_by => format!(
+            "has no record here, and was skipped on the chain of slot {child}, whose parent is slot {parent}."
+        ),
         Finding::Unseen => {
             "has no record here. Its leader skipped it, this node missed it or was not \
             running, or none of its sets has been completed or dropped yet."

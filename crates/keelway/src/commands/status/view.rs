@@ -167,6 +167,10 @@ fn validator_rows(status: &NodeStatus) -> Vec<(&'static str, String)> {
         );
         rows.push(("leader", text));
     }
+    if let Some(own) = status.own_slots.filter(|it| it.landed + it.missed > 0) {
+        let last = own.last_missed.map(|slot| format!(", last slot {slot}")).unwrap_or_default();
+        rows.push(("own slots", format!("{} landed, {} missed{last}", own.landed, own.missed)));
+    }
     let tip = status.window.unwrap_or_default().tip;
     let turn = status.next_own_slot.map_or("leads no scheduled slot".into(), |slot| {
         format!("leads slot {slot}, in {}", span(paced_timing(status).time_between(tip, slot)))

@@ -18,12 +18,15 @@ use crate::monitor::descent::MOST_BLOCKS;
 /// The lock is held only for copies, since the ledger's thread needs it after each commit.
 pub fn status(core: &Core, root: Option<u64>, timing: &SlotTiming) -> ChainStatus {
     let schedule = core.schedule();
+    let first_live = timing.slot_before(core.window().tip, core.now().monotonic).saturating_add(1);
     let chain = core.history.lock().chain.clone();
     let chain = chain.lock();
     let Chain { owed_slots, gaps, late_blocks, .. } = *chain;
     let missing_ancestor =
         chain.missing_ancestor.map(|it| it.slot).filter(|&slot| Some(slot) > root);
-    let outcomes = Vec::from_iter(chain.outcomes.iter().map(|(&slot, &it)| (slot, it)));
+    // The repair of earlier slots is this node's catching up, and no leader's trouble.
+    let outcomes =
+        Vec::from_iter(chain.outcomes.range(first_live..).map(|(&slot, &it)| (slot, it)));
     let waits = chain.waits.clone();
     drop(chain);
     let missing_leader = missing_ancestor.and_then(|slot| schedule.leader(slot));

@@ -1,0 +1,61 @@
+//! Tells whether the chain went through a slot or past it.
+//!
+//! One child proves nothing, since any leader can name any parent. So most of the newest blocks must agree.
+
+use std::collections::BTreeMap;
+
+/// Four leaders' turns, so that a majority takes three of them.
+const NEWEST_BLOCKS: usize = 16;
+
+/// What the chain made of a slot.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Fate {
+    /// Most of the newest blocks descend from a block of it.
+    Landed,
+    /// Most of them descend from a block whose parent is older than it.
+    Missed,
+}
+
+/// The slots' fates as the newest blocks show them.
+pub struct Fates {
+    /// For each of those blocks, its own slot and its known ancestors' slots, highest first.
+    lines: Vec<Vec<u64>>,
+}
+
+impl Fates {
+    /// `parents` maps the slot of each known block to its parent's slot.
+    pub fn new(parents: &BTreeMap<u64, u64>) -> Self {
+        let parent = |slot: &u64| parents.get(slot).copied().filter(|parent| parent < slot);
+        let line = |&slot| std::iter::successors(Some(slot), parent).collect();
+        Self { lines: parents.keys().rev().take(NEWEST_BLOCKS).map(line).collect() }
+    }
+
+    /// `None` while too few later blocks are known, or the links that lead to the slot are not.
+    pub fn of(&self, slot: u64) -> Option<Fate> {
+        let votes = self.lines.iter().filter_map(|line| {
+            let later = line.partition_point(|&it| it > slot);
+            let next = line.get(later).filter(|_| later > 0)?;
+            Some(if *next == slot { Fate::Landed } else { Fate::Missed })
+        });
+        let has_most =
+            |fate: &Fate| votes.clone().filter(|it| it == fate).count() > NEWEST_BLOCKS / 2;
+        [Fate::Landed, Fate::Missed].into_iter().find(has_most)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_slot_has_a_fate_only_once_most_of_the_newest_blocks_agree() {
+        let mut parents = BTreeMap::from_iter((10..50).map(|slot| (slot, slot - 1)));
+        // Slots 20 to 23 are a fork, the block of 15 is not here, and the last leader lies.
+        parents.extend([(24, 19), (46, 1)]);
+        parents.remove(&15);
+        let fates = Fates::new(&parents);
+        assert_eq!([15, 19, 24, 36].map(|slot| fates.of(slot)), [Some(Fate::Landed); 4]);
+        assert_eq!([20, 23].map(|slot| fates.of(slot)), [Some(Fate::Missed); 2]);
+        assert_eq!([5, 14, 37, 46, 60].map(|slot| fates.of(slot)), [None; 5]);
+    }
+}

@@ -120,3 +120,36 @@ fn a_chain_that_could_not_run_is_refused_and_nothing_is_written_or_replaced() {
     assert!(run(top.path(), new).status.success());
     assert!(refusal(top.path(), new).contains("not empty"));
 }
+
+#[tokio::test]
+async fn an_operator_sees_missed_slots_and_the_best_gap_for_a_restart() {
+    let top = tempfile::tempdir().unwrap();
+    let members = [7, 8].map(|it| format!("--member {}", own_address(it))).join(" ");
+    let new = format!("chain new . {members} --owners 1 --slot-ms 200");
+    assert!(run(top.path(), &new).status.success());
+    let machines = ["1", "2"].map(|number| top.path().join(number));
+    let _nodes = machines.each_ref().map(|it| start(it, "run --config keelway.toml"));
+    let [working, idle] = machines.each_ref().map(|it| Client::for_data_dir(it.join("data")));
+    let leader = Leader::open(working.clone(), machines[0].join("identity.json")).unwrap();
+    let own_slots = async |node: &Client| node.status().await.ok()?.own_slots;
+    let are_counted = async || {
+        let (working, idle) = (own_slots(&working).await, own_slots(&idle).await);
+        assert_eq!(idle.map_or(0, |it| it.landed), 0);
+        working.is_some_and(|it| it.landed > 0) && idle.is_some_and(|it| it.missed > 0)
+    };
+    tokio::select! {
+        ended = validator::validate(working.clone(), leader, |_, _| {}) => panic!("{ended:?}"),
+        () = until(are_counted) => {}
+    }
+    let status = run(&machines[1], "status --config keelway.toml").stdout;
+    assert!(String::from_utf8(status).unwrap().contains("missed, last slot"));
+    let missed = own_slots(&idle).await.unwrap().last_missed.unwrap();
+    let slot = run(&machines[1], &format!("slot {missed} --config keelway.toml")).stdout;
+    assert!(String::from_utf8(slot).unwrap().contains("was skipped on the chain of slot"));
+
+    let refused = run(&machines[0], "wait-restart --config keelway.toml");
+    assert_eq!(refused.status.code(), Some(1));
+    assert!(String::from_utf8(refused.stderr).unwrap().contains("the best is"));
+    let waited = run(&machines[0], "wait-restart --best --config keelway.toml");
+    assert!(waited.status.success() && waited.stdout.starts_with(b"restart now"), "{waited:?}");
+}

@@ -152,6 +152,7 @@ impl Writer {
                     parent_id,
                     end,
                     bytes: 0,
+                    alpenglow: None,
                 });
                 self.checkpoint.sequencer.closed.insert(slot);
             }
@@ -185,6 +186,7 @@ impl Writer {
             bytes,
             set,
             ready_unix_us,
+            voids_earlier: false,
         });
         end
     }

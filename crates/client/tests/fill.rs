@@ -21,7 +21,7 @@ fn root(slot: u64, set: u32) -> Bytes {
 fn block(slot: u64, parent_slot: u64) -> FetchedBlock {
     let (id, parent_id) = (root(slot, 2), root(parent_slot, 2));
     FetchedBlock {
-        block: Block { slot, id, parent_slot, parent_id, bytes: 2 },
+        block: Block { slot, id, parent_slot, parent_id, bytes: 2, alpenglow: None },
         sets: [1, 2].map(|end| SetEnd { end, root: root(slot, end), bytes: 1, batches: 0 }).into(),
         pieces: vec![Bytes::from_static(b"ab")],
         ..FetchedBlock::default()

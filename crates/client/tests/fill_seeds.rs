@@ -68,7 +68,14 @@ impl Chain {
     fn block(&self, version: Version) -> Block {
         let parent = self.0[&version].parent;
         let (id, parent_id) = (root(version, SETS), root(parent, SETS));
-        Block { slot: version.0, id, parent_slot: parent.0, parent_id, bytes: SETS.into() }
+        Block {
+            slot: version.0,
+            id,
+            parent_slot: parent.0,
+            parent_id,
+            bytes: SETS.into(),
+            alpenglow: None,
+        }
     }
 
     fn fetched(&self, version: Version) -> FetchedBlock {
@@ -201,7 +208,14 @@ impl Nodes {
                     self.at.parents.insert(parent_slot);
                     self.send(
                         1,
-                        Kind::Late(Late { slot, id, parent_slot, parent_id, maybe_had: false }),
+                        Kind::Late(Late {
+                            slot,
+                            id,
+                            parent_slot,
+                            parent_id,
+                            maybe_had: false,
+                            alpenglow: None,
+                        }),
                     );
                 }
             }

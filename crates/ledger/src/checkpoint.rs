@@ -29,10 +29,10 @@ pub struct Checkpoint {
     /// The next event's number, and how each slot stood.
     pub sequencer: SequencerSnapshot,
     /// Where the earlier records are. It is empty before format 4.
-    #[borsh(deserialize_with = "keelway_sequencer::read_if_present")]
+    #[borsh(deserialize_with = "keelway_types::read_if_present")]
     pub catalog: Catalog,
     /// See [`Sequencer::slots_to_leave`]. It is empty before format 4.
-    #[borsh(deserialize_with = "keelway_sequencer::read_if_present")]
+    #[borsh(deserialize_with = "keelway_types::read_if_present")]
     pub slots_to_leave: BTreeMap<u64, u64>,
 }
 

@@ -4,11 +4,14 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use keelway_fragment::{END_OF_BATCH, Fragment, SetKey};
 use keelway_log::Position;
 use keelway_types::{Event, Record};
 use parking_lot::Mutex;
 
 const KEPT_ENTRIES: usize = 1024;
+/// They are needed for a fraction of a second.
+const MOST_BATCH_STARTS: usize = 4096;
 
 /// A ledger's sets and `range` events that are not durable yet. Clones share them.
 ///
@@ -16,11 +19,13 @@ const KEPT_ENTRIES: usize = 1024;
 #[derive(Clone, Default)]
 pub struct Previews(Arc<Mutex<Undurable>>);
 
-/// Both are in the log's order.
+/// Sets and ranges are in the log's order.
 #[derive(Default)]
 struct Undurable {
     sets: VecDeque<(Position, Bytes)>,
     ranges: VecDeque<(Position, Event)>,
+    /// The latest data indices that follow the end of a batch in an incomplete set. These are never logged.
+    batch_starts: VecDeque<SetKey>,
 }
 
 impl Previews {
@@ -42,6 +47,21 @@ impl Previews {
         Some(sets[sets.binary_search_by_key(&at, |set| set.0).ok()?].1.clone())
     }
 
+    /// Whether an incomplete set has lately shown that a batch begins at this data index.
+    pub fn begins_batch(&self, slot: u64, index: u32) -> bool {
+        self.0.lock().batch_starts.contains(&SetKey { slot, index })
+    }
+
+    /// Takes an authentic fragment of an incomplete set.
+    pub(crate) fn note_witness(&self, fragment: Fragment<'_>) {
+        if fragment.is_data() && fragment.flags() & END_OF_BATCH != 0 {
+            let (key, starts) = (fragment.key(), &mut self.0.lock().batch_starts);
+            starts.drain(..starts.len().saturating_sub(MOST_BATCH_STARTS));
+            starts
+                .push_back(SetKey { index: key.index + u32::from(fragment.position()) + 1, ..key });
+        }
+    }
+
     pub(crate) fn add(&self, record: &Record, at: Position, blob: &Bytes) {
         match *record {
             Record::Set(_) => self.0.lock().sets.push_back((at, blob.clone())),
@@ -53,7 +73,7 @@ impl Previews {
     }
 
     pub(crate) fn note_durable(&self, end: Position) {
-        let Undurable { sets, ranges } = &mut *self.0.lock();
+        let Undurable { sets, ranges, .. } = &mut *self.0.lock();
         sets.drain(..sets.partition_point(|set| set.0 < end));
         ranges.drain(..ranges.partition_point(|range| range.0 < end));
         // A long stall leaves them large.

@@ -31,7 +31,8 @@ pub(crate) fn restore(reader: &LogReader, memory: MemoryLimits) -> Result<Restor
         snapshot.late.insert(LateBlocks::default()).unread_below = newest.unwrap_or(0);
     }
     let first = snapshot.replay_from_segment.or(newest).map(|first| first.max(segments.start));
-    let mut sequencer = Sequencer::new(reader.chain_version(), memory, snapshot);
+    let mut sequencer =
+        Sequencer::new(reader.chain_version(), memory, snapshot).under(reader.rules());
     slots_to_leave.iter().for_each(|(&slot, &segment)| sequencer.leave_unloaded(slot, segment));
     let mut last_record = None;
     let needed = |entries: Vec<Entry>| {

@@ -20,7 +20,7 @@ use crate::{Blocks, Position};
 pub const MAX_META_BYTES: usize = u8::MAX as usize;
 
 /// It covers the caller's records too. Every earlier version is read as it is, and raised by the first commit.
-pub const FORMAT_VERSION: u16 = 4;
+pub const FORMAT_VERSION: u16 = 5;
 pub const MAGIC: [u8; 8] = *b"KEELWLOG";
 pub const SUM_BYTES: usize = 8;
 pub const COMMIT_HEAD_BYTES: usize = SUM_BYTES + 28;
@@ -37,6 +37,8 @@ pub struct Identity {
     pub format_version: u16,
     pub chain_version: u16,
     pub secret: Secret,
+    /// The number of the [`Rules`](crate::Rules). Before format 5 it is padding, and so 0.
+    pub rules: u8,
 }
 
 /// Drawn when a log is made, and never sent anywhere.

@@ -13,11 +13,38 @@ const LEAST_KEPT_BYTES: u64 = 256 << 20;
 /// Three of the largest fetched blocks fit beside a full log. A log of under 8 GiB leaves 1/32 of its limit.
 const TEMPORARY_BYTES: u64 = 256 << 20;
 
+/// How a node judges blocks. The log only keeps their name, and each record reads the same under both.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    Default,
+    PartialEq,
+    Eq,
+    strum::Display,
+    strum::FromRepr,
+    serde::Serialize,
+    serde::Deserialize,
+    clap::ValueEnum,
+)]
+#[strum(serialize_all = "snake_case")]
+#[serde(rename_all = "snake_case")]
+#[repr(u8)]
+pub enum Rules {
+    /// Each set chains to the one before it, and a block's first set names its parent.
+    #[default]
+    Keelway = 0,
+    /// Chained roots decide nothing, and an Alpenglow header or marker names the parent.
+    Solana = 1,
+}
+
 /// How a log is opened. All but the chain version may differ from one opening to the next.
 #[derive(Clone, Copy, Debug)]
 pub struct Options {
     /// A log of any other chain is refused.
     pub chain_version: u16,
+    /// The rules of the records to come.
+    pub rules: Rules,
     /// The most that all the log's files take together.
     pub limit_bytes: u64,
     /// Trims keep this much of the limit free, since a trim only follows the commit that makes it due.
@@ -40,6 +67,7 @@ impl Options {
         let (least_kept_bytes, cache_bytes) = (LEAST_KEPT_BYTES, segment_bytes as usize / 2);
         Self {
             chain_version,
+            rules: Rules::default(),
             limit_bytes,
             headroom_bytes: 0,
             least_kept_bytes,

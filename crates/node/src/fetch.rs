@@ -120,7 +120,7 @@ pub async fn find_within(
         None => run(Queue::Host, move || drafts.read_log((slot, id))).await,
     };
     let folder = core.settings.data_dir.display().to_string();
-    let Found { parent_slot, parent_id, bytes, batch_ends, sets, parts } =
+    let Found { parent_slot, parent_id, id, alpenglow, bytes, batch_ends, sets, parts } =
         found.map_err(|unfound| match unfound {
             _ if core.is_stopping() => Refusal::Stopping,
             Unfound::Missing | Unfound::DamagedLog(_) if report.is_unfinished => Refusal::Busy(
@@ -140,7 +140,8 @@ pub async fn find_within(
             }
         })?;
     let (id, parent_id) = (id.to_vec().into(), parent_id.to_vec().into());
-    let block = proto::Block { slot, id, parent_slot, parent_id, bytes: bytes.into() };
+    let alpenglow = alpenglow.map(keelway_stream::alpenglow_of);
+    let block = proto::Block { slot, id, parent_slot, parent_id, bytes: bytes.into(), alpenglow };
     let next = move |reading| next_piece(wanted, reading);
     let pieces = stream::try_unfold((node.clone(), parts), next).boxed();
     Ok(WaitingBlock { block, batch_ends, sets, conflict: None, pieces })

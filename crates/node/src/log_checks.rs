@@ -48,7 +48,7 @@ pub fn new_proof(core: &Core, fragment: Fragment<'_>, logged: &WholeSet) -> Opti
     let fragments = [Claim::witnesses_of(logged), vec![fragment.to_buf()]].concat();
     let shown =
         |&kind| CheckedProof::check(kind, key.slot, &fragments, &schedule, chain_version).ok();
-    let proof = ConflictKind::ALL.iter().find_map(shown)?;
+    let proof = ConflictKind::under(core.reader.rules()).iter().find_map(shown)?;
     let known = archive.proofs(key.slot).ok()?;
     known.iter().all(|it| it.kind.abandons() != proof.kind().abandons()).then_some(proof)
 }

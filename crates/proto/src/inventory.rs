@@ -5,7 +5,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 
-use crate::{BegunVersion, Block, Conflict, FollowKind, FollowRequest, ReadMark, Refusal};
+use crate::{
+    Alpenglow, BegunVersion, Block, Conflict, FollowKind, FollowRequest, ReadMark, Refusal,
+};
 
 /// The most entries in a [`FollowRequest`]. A node also ends a call whose inventory outgrows this.
 pub const MOST_ENTRIES: usize = 32_768;
@@ -24,6 +26,23 @@ pub struct Begun {
     pub last_root: [u8; 32],
 }
 
+impl Block {
+    /// Whether an `UpdateParent` marker begins at this offset in its bytes.
+    pub fn is_voided_at(&self, offset: u32) -> bool {
+        offset > 0 && self.alpenglow.as_ref().is_some_and(|it| it.void_bytes == offset)
+    }
+
+    /// Its id, and its Alpenglow id if it has one.
+    pub fn ids(&self) -> impl Iterator<Item = &Bytes> {
+        std::iter::once(&self.id).chain(self.alpenglow.as_ref().map(|it| &it.id))
+    }
+
+    /// The parent's id as consensus has it.
+    pub fn named_parent_id(&self) -> &Bytes {
+        self.alpenglow.as_ref().map_or(&self.parent_id, |it| &it.parent_id)
+    }
+}
+
 /// The blocks, begun versions and conflicts that a follower has, from its lowest slot on.
 ///
 /// The default has nothing, and starts at the present.
@@ -31,8 +50,10 @@ pub struct Begun {
 pub struct Inventory {
     lowest_slot: Option<u64>,
     is_early: bool,
-    /// Each with its parent.
+    /// Each with its parent, as consensus names it.
     blocks: BTreeMap<BlockName, BlockName>,
+    /// The `id` of each that has an Alpenglow id, by that.
+    alpenglow_ids: BTreeMap<BlockName, [u8; 32]>,
     begun: BTreeMap<u64, Begun>,
     /// By slot and kind.
     conflicts: BTreeSet<(u64, String)>,
@@ -81,6 +102,7 @@ impl Inventory {
         if Some(slot) > self.lowest_slot {
             self.lowest_slot = Some(slot);
             self.blocks = self.blocks.split_off(&(slot, [0; 32]));
+            self.alpenglow_ids = self.alpenglow_ids.split_off(&(slot, [0; 32]));
             self.begun = self.begun.split_off(&slot);
             self.conflicts = self.conflicts.split_off(&(slot, String::new()));
         }
@@ -95,8 +117,11 @@ impl Inventory {
                 self.begun.insert(range.slot, begun);
             }
             FollowKind::Block(block) => {
-                let parent = (block.parent_slot, root(&block.parent_id)?);
+                let parent = (block.parent_slot, root(block.named_parent_id())?);
                 self.blocks.insert((block.slot, root(&block.id)?), parent);
+                if let Some(it) = &block.alpenglow {
+                    self.alpenglow_ids.insert((block.slot, root(&it.id)?), root(&block.id)?);
+                }
                 self.begun.remove(&block.slot);
             }
             FollowKind::Abandoned(abandoned) => _ = self.begun.remove(&abandoned.slot),
@@ -124,9 +149,9 @@ impl Inventory {
         self.blocks.iter().map(|(&block, &parent)| (block, parent))
     }
 
-    /// Whether it has this block whole.
+    /// Whether it has this block whole, by either of its ids.
     pub fn has_block(&self, block: BlockName) -> bool {
-        self.blocks.contains_key(&block)
+        self.blocks.contains_key(&block) || self.alpenglow_ids.contains_key(&block)
     }
 
     /// Whether it has any whole block of this slot.
@@ -137,6 +162,11 @@ impl Inventory {
     /// The slot's version that is under way.
     pub fn begun(&self, slot: u64) -> Option<Begun> {
         self.begun.get(&slot).copied()
+    }
+
+    /// The slots that have a version under way.
+    pub fn begun_slots(&self) -> impl Iterator<Item = u64> {
+        self.begun.keys().copied()
     }
 
     /// Whether it has had this kind of conflict in this slot.
@@ -192,12 +222,19 @@ impl TryFrom<FollowRequest> for Inventory {
 impl From<&Inventory> for FollowRequest {
     fn from(has: &Inventory) -> Self {
         let copy = |root: [u8; 32]| Bytes::copy_from_slice(&root);
+        let by_id =
+            BTreeMap::from_iter(has.alpenglow_ids.iter().map(|(it, &id)| ((it.0, id), it.1)));
         let blocks = has.blocks().map(|((slot, id), (parent_slot, parent_id))| Block {
             slot,
             id: copy(id),
             parent_slot,
             parent_id: copy(parent_id),
             bytes: 0,
+            alpenglow: by_id.get(&(slot, id)).map(|&id| Alpenglow {
+                id: copy(id),
+                parent_id: copy(parent_id),
+                void_bytes: 0,
+            }),
         });
         let begun = has.begun.iter().map(|(&slot, at)| BegunVersion {
             slot,

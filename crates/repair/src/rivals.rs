@@ -106,5 +106,5 @@ fn conflict_with(
     let theirs = SignedSet::check(WholeSet::from_image(image).ok()?, &chain.leader(slot)?)?;
     let is_asked_for = theirs.key().slot == slot && theirs.chain_version() == chain.version;
     let mine = log.chain(slot, &mine, 1)?.pop().filter(|_| is_asked_for)?;
-    CheckedProof::between(&theirs, Claim::witnesses_of(&mine))
+    CheckedProof::between(&theirs, Claim::witnesses_of(&mine), log.rules())
 }

@@ -11,6 +11,6 @@ mod tracker;
 
 pub use sequencer::{
     Arrival, FarLink, IncompleteSet, Lacking, LateBlocks, Link, Missed, Named, Sequencer,
-    SequencerCounters, SequencerSnapshot, SlotNeeds, SlotStatus, Store, read_if_present,
+    SequencerCounters, SequencerSnapshot, SlotNeeds, SlotStatus, Store,
 };
 pub use tracker::WindowTracker;

@@ -23,12 +23,13 @@ use std::hash::{BuildHasher, RandomState};
 use std::ops::Range;
 use std::sync::Arc;
 
+use itertools::Either;
 use keelway_fragment::{Root, WholeSet};
 use keelway_ledger::{
     Checkpoint, LedgerError, Signers, decode_record, replaced_sets, split_damage, torn_sets,
 };
 use keelway_log::{LogError, LogReader, Position};
-use keelway_types::{ConflictKind, SlotSet, decode_fragments};
+use keelway_types::{ConflictKind, Rules, SlotSet, decode_fragments};
 use parking_lot::Mutex;
 
 pub use self::audit::{Audit, audit_checksums, audit_segment};
@@ -368,6 +369,8 @@ impl Archive {
 
     /// The logged set with `root` and those that it chains back to, last first, until they cover
     /// `indices` indices or the log lacks one. They need not have been delivered, and are not checked against each other.
+    ///
+    /// Under Solana's rules, a block's Alpenglow id stands for its last root, and its sets go on across a break in the chain.
     pub fn chain(
         &self,
         slot: u64,
@@ -375,13 +378,30 @@ impl Archive {
         indices: u32,
     ) -> Result<impl Iterator<Item = Result<WholeSet, LedgerError>>, LedgerError> {
         let mut earlier = self.leaders_sets(slot)?;
+        let held = match self.reader.rules() {
+            Rules::Keelway => Holdings::default(),
+            Rules::Solana => self.look_up(slot, |version| Some(version.holdings()))?,
+        };
+        root = held
+            .last_root
+            .filter(|_| held.alpenglow.is_some_and(|it| it.id == root))
+            .unwrap_or(root);
+        let is_whole = held.block_id().is_some();
+        let has_break = held.proof_kinds.contains(&ConflictKind::ChainBreak)
+            && (is_whole || !held.proof_kinds.iter().any(|kind| kind.abandons()));
+        if has_break && is_whole {
+            ArchivedSet::keep_tiling(&mut earlier, held.end);
+        }
         earlier.truncate(self.position_of(&earlier, &root)?.map_or(0, |at| at + 1));
+        if has_break {
+            return Ok(Either::Left(self.across_breaks(earlier, root, indices)));
+        }
         let from = earlier.last().map_or(0, |last| last.end().saturating_sub(indices.max(1)));
         earlier.retain(|set| set.end() > from);
         let mut covered = 0;
         let mut reads = self.read_kept(earlier.iter().rev().copied().collect());
         // Asking the index first stops it at a hole, where reading on would find nothing.
-        Ok(std::iter::from_fn(move || {
+        Ok(Either::Right(std::iter::from_fn(move || {
             earlier.truncate(earlier.iter().rposition(|set| set.may_have_root(&root))?);
             // A lying leader's sets can overlap, and so hold more indices than they span.
             (covered < indices.max(1)).then_some(())?;
@@ -390,7 +410,34 @@ impl Archive {
                 root = *set.chained_root();
                 covered += u32::from(set.coding().shape.k);
             }))
-        }))
+        })))
+    }
+
+    /// The last of these sets of a block, which must have `root`, and those before it.
+    ///
+    /// A peer can't name the set beyond a break. Once it has seen one, it asks on from a set that it has. So
+    /// this gives two sets at least, and never stops just short of the first break.
+    fn across_breaks(
+        &self,
+        mut sets: Vec<ArchivedSet>,
+        root: Root,
+        indices: u32,
+    ) -> impl Iterator<Item = Result<WholeSet, LedgerError>> {
+        let from = sets.last().map_or(0, |last| last.end().saturating_sub(indices));
+        sets.reverse();
+        let hole = sets.windows(2).position(|pair| pair[0].start() != pair[1].end());
+        sets.truncate(hole.map_or(usize::MAX, |hole| hole + 1));
+        let wanted = sets.partition_point(|set| set.end() > from).max(2);
+        sets.truncate(wanted + 1);
+        let (mut chained_root, mut has_crossed) = (root, false);
+        self.read_kept(sets).enumerate().map_while(move |(nth, read)| {
+            let Ok(set) = &read else { return Some(read) };
+            let is_break = std::mem::replace(&mut chained_root, *set.chained_root()) != *set.root();
+            let is_given =
+                if nth == 0 { !is_break } else { nth < wanted || is_break && !has_crossed };
+            has_crossed |= is_break;
+            is_given.then_some(read)
+        })
     }
 
     /// Which of `sets` may have this root. The disk is read only if several share its first bytes.

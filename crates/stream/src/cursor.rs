@@ -290,7 +290,8 @@ impl Cursor {
 
     /// A slot that an earlier log has proved a conflict of, and had yet to abandon. This log may hold only one version.
     pub(crate) fn next_condemned(&self) -> Option<u64> {
-        let harmless = bit_of(ConflictKind::ParentRoot as u8);
+        let harmless =
+            bit_of(ConflictKind::ParentRoot as u8) | bit_of(ConflictKind::ChainBreak as u8);
         let proved = self.conflicts.iter().filter(|(_, it)| it.from_earlier_logs & !harmless != 0);
         proved
             .map(|(&slot, _)| slot)

@@ -21,6 +21,7 @@ mod walk;
 pub use cursor::Cursor;
 pub use keelway_ledger::{Previews, Signers};
 pub use keelway_proto::{self as proto, Event, EventBatch, Kind, Printer, Refusal, Start, Style};
+pub use select::{alpenglow_of, conflict_of};
 pub use old_blocks::has_room_for_old_block;
 pub use start::{IfTooOld, Present};
 pub use subscription::{ParentTimer, Polled, Subscription};

@@ -8,7 +8,7 @@ use keelway_proto::{self as proto, Kind};
 
 use crate::archive::{Archive, Holdings, Proof};
 use crate::cursor::{Cursor, Refused};
-use crate::select::{bytes_of, conflict, own_event};
+use crate::select::{alpenglow_of, bytes_of, conflict, own_event};
 
 /// One subscription's way through its cursor's refused slots.
 pub(crate) struct Recheck {
@@ -102,5 +102,13 @@ impl Recheck {
 fn late(slot: u64, held: &Holdings, maybe_had: bool) -> Option<Kind> {
     let id = held.block_id()?;
     let (parent_slot, parent_id) = (held.parent_slot?, bytes_of(held.parent_id?));
-    Some(Kind::Late(proto::Late { slot, id: bytes_of(id), parent_slot, parent_id, maybe_had }))
+    let alpenglow = held.alpenglow.map(alpenglow_of);
+    Some(Kind::Late(proto::Late {
+        slot,
+        id: bytes_of(id),
+        parent_slot,
+        parent_id,
+        maybe_had,
+        alpenglow,
+    }))
 }

@@ -11,6 +11,7 @@ use std::ops::RangeInclusive;
 use bytes::Bytes;
 use keelway_ancestry::NO_ID;
 use keelway_ancestry::SlotSet;
+use keelway_fragment::alpenglow::Alpenglow;
 use keelway_fragment::{Root, SetKey, WholeSet};
 use keelway_ledger::Signers;
 use keelway_log::{LogError, LogReader, Position};
@@ -273,15 +274,18 @@ fn choose(
         Event::Range { slot, .. } | Event::Abandoned { slot, .. } if cursor.is_closed(slot) => {
             return Ok(Choice::Skip);
         }
-        Event::Block { slot, id, parent_slot, parent_id, bytes, .. } if !cursor.is_closed(slot) => {
+        Event::Block { slot, id, parent_slot, parent_id, bytes, alpenglow, .. }
+            if !cursor.is_closed(slot) =>
+        {
             if cursor.open.get(&slot).is_none_or(OpenSlot::is_untouched) {
                 return cut_off(log, cursor, slot, logged.seq);
             }
             let (id, parent_id) = (bytes_of(id), bytes_of(parent_id));
-            Kind::Block(proto::Block { slot, id, parent_slot, parent_id, bytes })
+            let alpenglow = alpenglow.map(alpenglow_of);
+            Kind::Block(proto::Block { slot, id, parent_slot, parent_id, bytes, alpenglow })
         }
-        Event::Block { slot, id, parent_slot, parent_id, .. }
-        | Event::Late { slot, id, parent_slot, parent_id } => {
+        Event::Block { slot, id, parent_slot, parent_id, alpenglow, .. }
+        | Event::Late { slot, id, parent_slot, parent_id, alpenglow } => {
             let is_signed = is_another_block_signed(log, signers, logged)?;
             let wanted = match is_signed {
                 None => cursor.wants_block(slot),
@@ -308,19 +312,10 @@ fn choose(
                 cursor.note_version_given(Refused::Late, slot);
             }
             let (id, parent_id) = (bytes_of(id), bytes_of(parent_id));
-            Kind::Late(proto::Late { slot, id, parent_slot, parent_id, maybe_had })
+            let alpenglow = alpenglow.map(alpenglow_of);
+            Kind::Late(proto::Late { slot, id, parent_slot, parent_id, maybe_had, alpenglow })
         }
-        Event::Range {
-            slot,
-            start,
-            end,
-            root,
-            chained_root,
-            parent_slot,
-            set,
-            ready_unix_us,
-            ..
-        } => {
+        Event::Range { slot, start, end, root, chained_root, set, .. } => {
             let at = cursor.open.get(&slot).copied().unwrap_or_default();
             match at.fit(start, end, &root, &chained_root) {
                 Fit::Next => {}
@@ -344,7 +339,7 @@ fn choose(
                 return Ok(Choice::Abandon { slot, reason: DIVERGED });
             }
             cursor.open.put(slot, OpenSlot::after(end, &root));
-            Kind::Range(proto::Range { parent_slot, ready_unix_us, ..range_of(&whole) })
+            Kind::Range(logged_range(&logged.event, &whole))
         }
         Event::Abandoned { slot, .. } if is_for_strangers_fault(signers, cursor, logged) => {
             cursor.note_refused(Refused::Range, slot);
@@ -417,14 +412,30 @@ pub(crate) fn conflict(
     proof: Vec<Vec<u8>>,
     maybe_had: bool,
 ) -> Kind {
-    if kind != ConflictKind::ParentRoot {
+    if kind.abandons() {
         cursor.rule_out_late(slot);
     }
     if !proof.is_empty() {
         cursor.note_conflict(slot, kind as u8);
     }
-    let proof = proof.into_iter().map(Bytes::from).collect();
-    Kind::Conflict(proto::Conflict { slot, set, kind: kind.to_string(), proof, maybe_had })
+    Kind::Conflict(proto::Conflict { maybe_had, ..conflict_of(slot, set, kind, proof) })
+}
+
+/// A conflict as consumers get it.
+pub fn conflict_of(
+    slot: u64,
+    set: u32,
+    kind: ConflictKind,
+    proof: Vec<impl Into<Bytes>>,
+) -> proto::Conflict {
+    let (tolerated, proof) =
+        (kind == ConflictKind::ChainBreak, proof.into_iter().map(Into::into).collect());
+    proto::Conflict { slot, set, kind: kind.to_string(), proof, maybe_had: false, tolerated }
+}
+
+/// A block's Alpenglow ids as consumers get them.
+pub fn alpenglow_of(Alpenglow { id, parent_id, void_bytes, .. }: Alpenglow) -> proto::Alpenglow {
+    proto::Alpenglow { id: bytes_of(id), parent_id: bytes_of(parent_id), void_bytes }
 }
 
 /// Whether an event that blames the slot's leader, and has no proof of its own, rests on what was refused.
@@ -467,7 +478,19 @@ pub(crate) fn bytes_of(root: Root) -> Bytes {
     Bytes::copy_from_slice(&root)
 }
 
-/// A set's bytes as a range. The caller adds when it was ready.
+/// A logged `range` with its set's bytes. Its `chained_root` is the root of the range before, even across a break.
+pub(crate) fn logged_range(event: &Event, set: &WholeSet) -> proto::Range {
+    let mut range = range_of(set);
+    if let Event::Range { chained_root, parent_slot, ready_unix_us, voids_earlier, .. } = *event {
+        if chained_root != *set.chained_root() {
+            range.chained_root = bytes_of(chained_root);
+        }
+        range = proto::Range { parent_slot, ready_unix_us, voids_earlier, ..range };
+    }
+    range
+}
+
+/// A set's bytes as a range, with only what the set itself says.
 pub(crate) fn range_of(set: &WholeSet) -> proto::Range {
     let slot = set.key().slot;
     proto::Range {
@@ -479,6 +502,7 @@ pub(crate) fn range_of(set: &WholeSet) -> proto::Range {
         parent_slot: slot.saturating_sub(set.parent_offset().into()),
         batch_ends: set.batch_ends(),
         ready_unix_us: 0,
+        voids_earlier: false,
         data: set.payload(),
     }
 }

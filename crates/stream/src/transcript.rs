@@ -8,7 +8,6 @@
 use std::collections::{BTreeMap, btree_map::Entry};
 use std::ops::ControlFlow;
 
-use bytes::Bytes;
 use keelway_fragment::WholeSet;
 use keelway_ledger::{Checkpoint, LedgerError, Signers};
 use keelway_log::{LogError, LogReader, Position};
@@ -17,7 +16,7 @@ use keelway_sequencer::SequencerSnapshot;
 use keelway_types::{AbandonReason, Event, Record, SlotSet, decode_fragments};
 
 use crate::archive::has_torn_set;
-use crate::select::{LOST, Logged, bytes_of, range_of};
+use crate::select::{LOST, Logged, alpenglow_of, bytes_of, conflict_of, logged_range};
 use crate::walk::{replay_start, walk};
 
 /// About 512 KiB of ranges.
@@ -113,8 +112,10 @@ impl Telling {
         let stamped = |kind| proto::Event { seq, unix_us, kind, ..proto::Event::default() };
         let kind = match event {
             Event::Range { slot, .. } if cut_short.contains(slot) => None,
-            Event::Block { slot, id, parent_slot, parent_id, .. } if cut_short.contains(slot) => {
-                let late = Event::Late { slot, id, parent_slot, parent_id };
+            Event::Block { slot, id, parent_slot, parent_id, alpenglow, .. }
+                if cut_short.contains(slot) =>
+            {
+                let late = Event::Late { slot, id, parent_slot, parent_id, alpenglow };
                 if !signers.has_refused(slot, ..position) {
                     awaited.insert(slot, stamped(kind_of(log, signers, position, late)?));
                 }
@@ -169,7 +170,7 @@ fn kind_of(
     event: Event,
 ) -> Result<Option<Kind>, LogError> {
     Ok(Some(match event {
-        Event::Range { slot, root, parent_slot, set, ready_unix_us, .. } => {
+        Event::Range { slot, root, set, .. } => {
             let image = match log.blob(set) {
                 Err(LogError::Torn { .. }) => return Ok(Some(abandoned(slot, LOST.into()))),
                 image => image?,
@@ -179,15 +180,29 @@ fn kind_of(
             if !signers.admits_set(set, &whole) {
                 return Ok(Some(abandoned(slot, AbandonReason::Diverged.to_string())));
             }
-            Kind::Range(proto::Range { parent_slot, ready_unix_us, ..range_of(&whole) })
+            Kind::Range(logged_range(&event, &whole))
         }
-        Event::Block { slot, id, parent_slot, parent_id, bytes, .. } => {
+        Event::Block { slot, id, parent_slot, parent_id, bytes, alpenglow, .. } => {
             let (id, parent_id) = (bytes_of(id), bytes_of(parent_id));
-            Kind::Block(proto::Block { slot, id, parent_slot, parent_id, bytes })
+            Kind::Block(proto::Block {
+                slot,
+                id,
+                parent_slot,
+                parent_id,
+                bytes,
+                alpenglow: alpenglow.map(alpenglow_of),
+            })
         }
-        Event::Late { slot, id, parent_slot, parent_id } => {
+        Event::Late { slot, id, parent_slot, parent_id, alpenglow } => {
             let (id, parent_id) = (bytes_of(id), bytes_of(parent_id));
-            Kind::Late(proto::Late { slot, id, parent_slot, parent_id, maybe_had: false })
+            Kind::Late(proto::Late {
+                slot,
+                id,
+                parent_slot,
+                parent_id,
+                maybe_had: false,
+                alpenglow: alpenglow.map(alpenglow_of),
+            })
         }
         Event::Abandoned { slot, reason } => abandoned(slot, reason.to_string()),
         Event::Conflict { slot, set, kind } => {
@@ -198,8 +213,7 @@ fn kind_of(
             {
                 return Ok(None);
             }
-            let (kind, proof) = (kind.to_string(), proof.into_iter().map(Bytes::from).collect());
-            Kind::Conflict(proto::Conflict { slot, set, kind, proof, maybe_had: false })
+            Kind::Conflict(conflict_of(slot, set, kind, proof))
         }
         Event::Drop { slot, set, reason, held, k } => {
             let (reason, held, needed) = (reason.to_string(), held.into(), k.map(u32::from));

@@ -2,12 +2,19 @@
 //!
 //! The id is the last set's root, and each set names the root before it. So every set is checked
 //! against a root that is already trusted, whoever sent it, and sets can come from several sources.
+//!
+//! Under Solana's rules the id may be Alpenglow's, and the chain may have breaks. A set that no trusted root
+//! names is then a *guess*, which stands only if the whole block gives that Alpenglow id.
 
 use bytes::Bytes;
+use keelway_fragment::alpenglow::{Alpenglow, Edges, Naming};
 use keelway_fragment::{Root, SignedSet, WholeSet};
 use keelway_signature::PublicKey;
-use keelway_types::{Claim, ConflictKind, MAX_SETS_PER_SLOT};
+use keelway_types::{Claim, ConflictKind, MAX_SETS_PER_SLOT, Rules};
 use rangemap::RangeSet;
+
+/// A check begins again this often after sets that turned out to be another version's.
+const MOST_WRONG_GUESSES: usize = 8;
 
 /// Holds the sets of a block to the [rules](ConflictKind) between them. It keeps none of their bytes.
 #[derive(Debug)]
@@ -15,69 +22,152 @@ pub struct BlockCheck {
     chain_version: u16,
     slot: u64,
     pub(crate) id: Root,
+    rules: Rules,
     /// The set that was added last.
     front: Option<Claim>,
     sets: usize,
     parity: RangeSet<u32>,
     is_broken: bool,
-    /// How many sets are wanted, if it checks only a stretch of a block.
-    stretch: Option<usize>,
+    /// The roots that are still wanted, if it checks only a stretch of a block.
+    stretch: Option<Vec<Root>>,
+    /// Under Solana's rules: each set's index, root, bytes and edges, last first.
+    added: Vec<(u32, Root, u32, Edges)>,
+    /// The last set that no trusted root has named.
+    guess: Option<Root>,
+    wrong_guesses: Vec<Root>,
+    has_break: bool,
+    /// Known once the block is whole.
+    alpenglow: Option<(u64, Alpenglow)>,
 }
 
 impl BlockCheck {
-    /// Starts with nothing.
+    /// Starts with nothing, under Keelway's rules.
     pub fn new(chain_version: u16, slot: u64, id: Root) -> Self {
-        let parity = RangeSet::new();
         Self {
             chain_version,
             slot,
             id,
+            rules: Rules::Keelway,
             front: None,
             sets: 0,
-            parity,
+            parity: RangeSet::new(),
             is_broken: false,
             stretch: None,
+            added: Vec::new(),
+            guess: None,
+            wrong_guesses: Vec::new(),
+            has_break: false,
+            alpenglow: None,
         }
     }
 
-    /// Wants only so many sets, back from the one with `last_root`, of a block that was checked before.
-    pub fn of_stretch(chain_version: u16, slot: u64, last_root: Root, sets: usize) -> Self {
-        Self { stretch: Some(sets), ..Self::new(chain_version, slot, last_root) }
+    /// Wants only the sets with these roots, of a block that was checked before.
+    pub fn of_stretch(chain_version: u16, slot: u64, roots: Vec<Root>) -> Self {
+        let last_root = roots.last().copied().unwrap_or_default();
+        Self { stretch: Some(roots), ..Self::new(chain_version, slot, last_root) }
     }
 
-    /// The root of the next set needed. `None` once the block is whole, or known to break a rule.
+    /// Call it before any set is added.
+    pub fn under(self, rules: Rules) -> Self {
+        Self { rules, ..self }
+    }
+
+    /// The root to ask for next. `None` once the block is whole, or known to break a rule.
     pub fn wanted_root(&self) -> Option<Root> {
-        match &self.front {
-            _ if self.is_broken || self.stretch == Some(self.sets) => None,
-            None => Some(self.id),
-            Some(front) => (front.key.index > 0).then_some(front.chained_root),
+        // A chained root may name no set at all, so after one break it asks on from a set that it has.
+        let known = self.front.filter(|_| self.has_break && self.stretch.is_none());
+        self.next_root().map(|root| known.map_or(root, |front| front.root))
+    }
+
+    fn next_root(&self) -> Option<Root> {
+        match (&self.stretch, &self.front) {
+            _ if self.is_broken => None,
+            (Some(roots), _) => roots.last().copied(),
+            (None, None) => Some(self.id),
+            (None, Some(front)) => (front.key.index > 0).then_some(front.chained_root),
         }
     }
 
     /// Adds `set`, whose bytes must give its root, if it is the next one needed and fits the sets
-    /// after it. If it is needed and does not fit, no source can have a better one.
+    /// after it. If it is needed and does not fit, no source can have a better one, unless [`Self::retry`] says so.
     pub fn add(&mut self, set: &WholeSet) -> bool {
-        if Some(*set.root()) != self.wanted_root() {
-            return false;
+        self.add_from(set, false)
+    }
+
+    /// As [`Self::add`]. A source that `is_trusted` may cross a break even if no Alpenglow id can prove it right.
+    pub fn add_from(&mut self, set: &WholeSet, is_trusted: bool) -> bool {
+        let Some(next_root) = self.next_root() else { return false };
+        let claim = Claim::of_whole(set);
+        let is_in_place = match &self.front {
+            None => set.ends_block() || self.stretch.is_some(),
+            Some(next) => claim.end() == next.key.index,
+        };
+        let is_ours = (set.chain_version(), set.key().slot) == (self.chain_version, self.slot);
+        if claim.root != next_root {
+            if !(self.may_guess() && is_in_place && is_ours)
+                || self.wrong_guesses.contains(&claim.root)
+            {
+                return false;
+            }
+            self.has_break |= self.front.is_some();
+            if self.front.is_none() || !is_trusted {
+                self.guess = Some(claim.root);
+            }
         }
         let parity = set.coding().first_parity..set.coding().parity_end();
-        let claim = Claim::of_whole(set);
-        let joins = match &self.front {
-            None => set.ends_block() || self.stretch.is_some(),
-            Some(next) => {
-                claim.end() == next.key.index && ConflictKind::between(&claim, next).is_none()
-            }
-        };
-        self.is_broken = !joins
-            || (set.chain_version(), set.key().slot) != (self.chain_version, self.slot)
+        let conflict = self.front.and_then(|next| ConflictKind::between(&claim, &next, self.rules));
+        self.is_broken = !(is_in_place && is_ours)
+            || conflict.is_some_and(ConflictKind::abandons)
             || self.parity.overlaps(&parity)
             || self.sets == MAX_SETS_PER_SLOT;
-        if !self.is_broken {
-            self.sets += 1;
-            self.parity.insert(parity);
-            self.front = Some(claim);
+        if self.is_broken {
+            return false;
         }
-        !self.is_broken
+        self.sets += 1;
+        self.parity.insert(parity);
+        self.front = Some(claim);
+        if let Some(roots) = &mut self.stretch {
+            roots.pop();
+        } else if self.rules == Rules::Solana {
+            self.note_for_alpenglow(set);
+        }
+        true
+    }
+
+    fn note_for_alpenglow(&mut self, set: &WholeSet) {
+        let index = set.key().index;
+        self.added.push((index, *set.root(), set.payload_len() as u32, Edges::of(set)));
+        if index == 0 {
+            let mut naming = Naming::default();
+            for (index, root, bytes, edges) in self.added.iter().rev() {
+                naming.push(*index, root, *bytes, *edges);
+            }
+            self.alpenglow = naming.finish();
+            let is_proven = self.alpenglow.is_some_and(|(_, ids)| ids.id == self.id);
+            self.is_broken = self.guess.is_some() && !is_proven;
+        }
+    }
+
+    /// Whether it takes a set that no trusted root names.
+    pub fn may_guess(&self) -> bool {
+        self.rules == Rules::Solana
+            && self.stretch.is_none()
+            && self.wrong_guesses.len() < MOST_WRONG_GUESSES
+    }
+
+    /// Whether it has added the set with this root, under Solana's rules.
+    pub fn has(&self, root: &Root) -> bool {
+        self.added.iter().any(|set| set.1 == *root)
+    }
+
+    /// A check to begin again with, if this one has failed after a guess.
+    pub fn retry(&self) -> Option<Self> {
+        let wrong_guesses =
+            [&self.wrong_guesses[..], &[self.guess.filter(|_| self.is_broken)?]].concat();
+        Some(Self {
+            wrong_guesses,
+            ..Self::new(self.chain_version, self.slot, self.id).under(self.rules)
+        })
     }
 
     /// Whether the id is known to be no valid block's.
@@ -85,11 +175,26 @@ impl BlockCheck {
         self.is_broken
     }
 
-    /// The slot and id of the block's parent, if the block is whole.
+    /// The slot and id of the parent that the first set names, if the block is whole.
     pub fn parent(&self) -> Option<(u64, Root)> {
-        let first = self.front.as_ref().filter(|front| front.key.index == 0)?;
+        let first = self.front.as_ref().filter(|front| front.key.index == 0 && !self.is_broken)?;
         Some((first.parent_slot()?, first.chained_root))
     }
+
+    /// The parent's slot and the ids of a whole block with an Alpenglow header.
+    pub fn alpenglow(&self) -> Option<(u64, Alpenglow)> {
+        self.alpenglow
+    }
+}
+
+/// The sets in a peer's answer, for as long as each ends where the last began and `leader` signed them.
+pub fn adjacent_sets(images: Vec<Bytes>, leader: PublicKey) -> Vec<SignedSet> {
+    let mut start = None;
+    let adjacent = images.into_iter().map_while(|image| {
+        let set = WholeSet::from_image(image).ok()?;
+        start.replace(set.key().index).is_none_or(|start| start == set.end()).then_some(set)
+    });
+    SignedSet::check_all(adjacent.collect(), &leader)
 }
 
 /// The sets in a peer's answer, for as long as they chain back from `root` and `leader` signed them.

@@ -1,9 +1,8 @@
 //! The rules between two sets. The sequencer and the proof checker both use these and no others.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use strum::VariantArray;
 
-use crate::Claim;
+use crate::{Claim, Rules};
 
 /// A rule that authentic fragments broke. Where several fit, the earliest here wins.
 #[derive(
@@ -17,9 +16,7 @@ use crate::Claim;
     Hash,
     BorshSerialize,
     BorshDeserialize,
-    VariantArray,
     strum::IntoStaticStr,
-    strum::EnumString,
     strum::Display,
 )]
 #[strum(serialize_all = "snake_case")]
@@ -40,11 +37,44 @@ pub enum ConflictKind {
     Parent,
     /// A first set whose chained root is not the id of its parent block.
     ParentRoot,
+    /// A `chain` under Solana's rules, where it abandons nothing. Peers are not told of it, since they find
+    /// it in the sets.
+    #[strum(serialize = "chain")]
+    ChainBreak,
+}
+
+impl std::str::FromStr for ConflictKind {
+    type Err = strum::ParseError;
+
+    fn from_str(name: &str) -> Result<Self, Self::Err> {
+        let kind = Self::ALL.iter().find(|kind| kind.name() == name);
+        kind.copied().ok_or(strum::ParseError::VariantNotFound)
+    }
 }
 
 impl ConflictKind {
-    /// Every kind, in order of precedence.
-    pub const ALL: &[Self] = Self::VARIANTS;
+    /// The kinds of Keelway's rules, in order of precedence. Peers know each by its place here.
+    pub const ALL: &[Self] = {
+        use ConflictKind::*;
+        &[Equivocation, BadSet, Overlap, ParityOverlap, Chain, PastEnd, Parent, ParentRoot]
+    };
+
+    /// The kinds that two sets can show under these rules, in order of precedence. Under Solana's, they
+    /// can't show `parent_root`, which holds only of a block without an Alpenglow header.
+    pub fn under(rules: Rules) -> &'static [Self] {
+        use ConflictKind::*;
+        match rules {
+            Rules::Keelway => Self::ALL,
+            Rules::Solana => {
+                &[Equivocation, BadSet, Overlap, ParityOverlap, PastEnd, Parent, ChainBreak]
+            }
+        }
+    }
+
+    /// Whether peers know the kind.
+    pub fn is_shared(self) -> bool {
+        self != Self::ChainBreak
+    }
 
     /// The name in JSON and metrics.
     pub fn name(self) -> &'static str {
@@ -52,13 +82,18 @@ impl ConflictKind {
     }
 
     /// `parent_root` shows only that one of two leaders lied, so it must not kill either's slot.
+    /// Solana can make a block with a broken chain final.
     pub fn abandons(self) -> bool {
-        self != Self::ParentRoot
+        !matches!(self, Self::ParentRoot | Self::ChainBreak)
     }
 
     /// The first rule that two claims break, if any.
-    pub fn between<R: Copy + PartialEq, S: Copy>(a: &Claim<R, S>, b: &Claim<R, S>) -> Option<Self> {
-        Self::ALL.iter().copied().find(|kind| kind.is_shown_by(a, b))
+    pub fn between<R: Copy + PartialEq, S: Copy>(
+        a: &Claim<R, S>,
+        b: &Claim<R, S>,
+        rules: Rules,
+    ) -> Option<Self> {
+        Self::under(rules).iter().copied().find(|kind| kind.is_shown_by(a, b))
     }
 
     /// Whether two claims, in either order, break this rule. Some bad sets take more to show.
@@ -84,7 +119,7 @@ impl ConflictKind {
             Self::ParityOverlap => (low.parity().zip(high.parity()))
                 .is_some_and(|(a, b)| a.start < b.end && b.start < a.end),
             // If `low` runs on, the kind is `overlap`.
-            Self::Chain => {
+            Self::Chain | Self::ChainBreak => {
                 low.end_is_certain() && high.key.index == low.end() && high.chained_root != low.root
             }
             Self::PastEnd => low.ends_block && high.key.index >= low.end(),

@@ -13,6 +13,7 @@ mod record;
 mod set_table;
 mod tag;
 mod timing;
+mod trailing;
 mod window;
 
 pub use bucket::LeakyBucket;
@@ -20,6 +21,7 @@ pub use claim::{Claim, SignatureTag};
 pub use conflict::ConflictKind;
 pub use fair::{FairQueue, Pace};
 pub use keelway_ancestry::{ANCHOR_SLOTS, Block, Fate, Fates, SlotSet};
+pub use keelway_log::Rules;
 pub use limits::{
     MAX_LOG_BYTES_PER_SLOT, MAX_RELAYED_PER_SLOT, MAX_SETS_PER_SLOT, MOST_REMNANTS_PER_SLOT,
 };
@@ -37,6 +39,7 @@ pub use set_table::SetTable;
 pub use strum::VariantArray;
 pub use tag::Tag;
 pub use timing::{SlotChange, SlotLength, SlotTiming, TimingError};
+pub use trailing::{read_if_present, read_unless_ended};
 pub use window::{HostSlots, Now, Reach, TipSource, Window, WindowSettings, WindowState};
 
 /// The length of the ticket that a member puts at the end of its datagrams.

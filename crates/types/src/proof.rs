@@ -6,7 +6,7 @@ use keelway_fragment::{
     authenticate, climb, hash_leaves, shows_bad_set,
 };
 
-use crate::{Claim, ConflictKind};
+use crate::{Claim, ConflictKind, Rules};
 
 /// No proof needs more than one whole set.
 const MAX_PROOF_FRAGMENTS: usize = 134;
@@ -68,9 +68,21 @@ impl CheckedProof {
     }
 
     /// The first conflict, if any, between a set and the authentic fragments of another.
-    pub fn between(set: &SignedSet, other: Vec<FragmentBuf>) -> Option<Self> {
-        let (slot, all) = (set.key().slot, [other, Claim::witnesses_of(set)].concat());
-        ConflictKind::ALL.iter().find_map(|&it| Self::new(it, slot, pick_proof(it, slot, &all)))
+    pub fn between(set: &SignedSet, other: Vec<FragmentBuf>, rules: Rules) -> Option<Self> {
+        Self::first_among(set.key().slot, &[other, Claim::witnesses_of(set)].concat(), rules)
+    }
+
+    /// What its fragments show under these rules. A peer may go by others.
+    pub fn under(self, rules: Rules) -> Option<Self> {
+        match ConflictKind::under(rules).contains(&self.kind) {
+            true => Some(self),
+            false => Self::first_among(self.key.slot, &self.fragments, rules),
+        }
+    }
+
+    fn first_among(slot: u64, all: &[FragmentBuf], rules: Rules) -> Option<Self> {
+        let mut kinds = ConflictKind::under(rules).iter();
+        kinds.find_map(|&it| Self::new(it, slot, pick_proof(it, slot, all)))
     }
 
     /// The set that broke the rule. Of two sets it is the later one.

@@ -1,10 +1,12 @@
 //! What the log holds. The Borsh encoding of these types is the stored format: add variants only
-//! at the end, and never reorder fields.
+//! at the end, and never reorder fields. A new field must be the last of its record.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use keelway_fragment::Root;
+use keelway_fragment::alpenglow::{Alpenglow, Edges};
 use keelway_log::{MAX_META_BYTES, Position};
 
+use crate::trailing::{read_if_present, write_unless_default};
 use crate::{Claim, ConflictKind, HostSlots};
 
 /// The meta of one log entry.
@@ -77,6 +79,7 @@ pub enum Record {
     /// The next set of a block whose slot has ended. It counts only once a `LateEnd` follows.
     LateSet {
         /// The set. The blob is its `WholeSet` image, unless an earlier record holds that.
+        #[borsh(deserialize_with = "LoggedSet::read_without_edges")]
         set: LoggedSet,
         /// That earlier record.
         logged_at: Option<Position>,
@@ -117,6 +120,17 @@ pub struct LoggedSet {
     pub repaired: u8,
     /// When the packet that gave it k positions was received.
     pub received_unix_us: u64,
+    /// Only in a [`Record::Set`] that was logged under Solana's rules.
+    #[borsh(serialize_with = "write_unless_default", deserialize_with = "read_if_present")]
+    pub edges: Option<Edges>,
+}
+
+impl LoggedSet {
+    fn read_without_edges(reader: &mut impl std::io::Read) -> std::io::Result<Self> {
+        let (claim, bytes, repaired, received_unix_us) =
+            BorshDeserialize::deserialize_reader(reader)?;
+        Ok(Self { claim, bytes, repaired, received_unix_us, edges: None })
+    }
 }
 
 /// What consumers see.
@@ -138,9 +152,21 @@ pub enum Event {
         set: Position,
         /// When this set and all earlier ones of its slot had k positions.
         ready_unix_us: u64,
+        /// It begins with an `UpdateParent`, which names `parent_slot`.
+        #[borsh(serialize_with = "write_unless_default", deserialize_with = "read_if_present")]
+        voids_earlier: bool,
     },
     /// Every index up to the end marker has been delivered.
-    Block { slot: u64, id: Root, parent_slot: u64, parent_id: Root, end: u32, bytes: u64 },
+    Block {
+        slot: u64,
+        id: Root,
+        parent_slot: u64,
+        parent_id: Root,
+        end: u32,
+        bytes: u64,
+        #[borsh(serialize_with = "write_unless_default", deserialize_with = "read_if_present")]
+        alpenglow: Option<Alpenglow>,
+    },
     /// The slot will give no more ranges.
     Abandoned { slot: u64, reason: AbandonReason },
     /// The first of a kind in a slot has a proof as its blob, for
@@ -168,7 +194,14 @@ pub enum Event {
     },
     /// A whole block of a slot that had already ended is now in the log. After a [`Record::NewLeader`], the
     /// blob is the [`Position`] of one of its sets.
-    Late { slot: u64, id: Root, parent_slot: u64, parent_id: Root },
+    Late {
+        slot: u64,
+        id: Root,
+        parent_slot: u64,
+        parent_id: Root,
+        #[borsh(serialize_with = "write_unless_default", deserialize_with = "read_if_present")]
+        alpenglow: Option<Alpenglow>,
+    },
 }
 
 /// Why a slot was given up.

@@ -1,8 +1,8 @@
 """A power cut tears a lone node's block, so its consumer gets `lost`. The chain goes on from
 that block.
 
-how=status: `status` and the metric must name the missing ancestor. how=slot: `slot` must not say
-that it completed.
+how=status: `status` and the metric must name the missing ancestor, which a host needs.
+how=slot: `slot` must not say that it completed.
 how=replay: a replay into that folder must work. control=1: the cut tears nothing.
 """
 
@@ -63,6 +63,7 @@ async def case(net):
             and "completed" in text
             and not any(word in text for word in ("torn", "lost", "crash"))
         )
+    await node.set_root(parent.slot)
     code, (state,), _ = await node.command("status")
     metric = (await metrics(node))["ancestor_missing"]
     net.say(

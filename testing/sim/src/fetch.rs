@@ -117,9 +117,9 @@ fn miss_of(outcome: Outcome) -> Miss {
 }
 
 fn load((slot, id): BlockName, found: Result<Found, Unfound>) -> Option<FetchedBlock> {
-    let Found { parent_slot, parent_id, bytes, batch_ends, sets, parts } = found.ok()?;
+    let Found { parent_slot, parent_id, bytes, batch_ends, sets, parts, .. } = found.ok()?;
     let (id, parent_id) = (id.to_vec().into(), parent_id.to_vec().into());
-    let block = Block { slot, id, parent_slot, parent_id, bytes: bytes.into() };
+    let block = Block { slot, id, parent_slot, parent_id, bytes: bytes.into(), alpenglow: None };
     // A block that found no room is fetched twice, which is not simulated.
     let pieces = match parts.collect() {
         Err(Unfound::Unwritable(error)) => panic!("a temporary file does not read back: {error}"),

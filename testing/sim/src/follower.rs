@@ -126,10 +126,10 @@ fn find((slot, id): BlockName, node: &Node, nodes: &[Node], at: &Moment<'_>) -> 
         serves(peer, at) && peer.history.has_logged(&id) && (peer.index == node.index || is_reached)
     };
     let read = |archive| Drafts { archive, chain_version: CHAIN_VERSION }.read_log((slot, id)).ok();
-    let Found { parent_slot, parent_id, bytes, batch_ends, sets, parts } =
+    let Found { parent_slot, parent_id, bytes, batch_ends, sets, parts, .. } =
         nodes.iter().filter(gives).filter_map(archive_of).find_map(read)?;
     let (id, parent_id) = (id.to_vec().into(), parent_id.to_vec().into());
-    let block = Block { slot, id, parent_slot, parent_id, bytes: bytes.into() };
+    let block = Block { slot, id, parent_slot, parent_id, bytes: bytes.into(), alpenglow: None };
     let pieces = Box::new(parts.collect::<Result<Vec<_>, _>>().ok()?.into_iter().map(Ok));
     Some(Ancestor { block, batch_ends, sets, pieces })
 }

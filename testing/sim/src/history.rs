@@ -327,7 +327,14 @@ impl History {
         let kind = match event.kind.clone() {
             Some(Kind::Block(Block { slot, id, parent_slot, parent_id, .. }))
             | Some(Kind::Late(Late { slot, id, parent_slot, parent_id, .. })) => {
-                Some(Kind::Block(Block { slot, id, parent_slot, parent_id, bytes: 0 }))
+                Some(Kind::Block(Block {
+                    slot,
+                    id,
+                    parent_slot,
+                    parent_id,
+                    bytes: 0,
+                    alpenglow: None,
+                }))
             }
             // Whether it may be a repeat depends on the cursor.
             Some(Kind::Conflict(mut conflict)) => {

@@ -31,6 +31,7 @@ fn deliver(chain: &Chain, slot: u64, sets: &[usize]) -> Vec<Kind> {
             batch_ends: spec.ends_batch().then_some(spec.bytes as u32).into_iter().collect(),
             ready_unix_us: 0,
             data: data.into(),
+            voids_earlier: false,
         }
     };
     let ranges: Vec<_> = sets.iter().map(range).collect();
@@ -40,6 +41,7 @@ fn deliver(chain: &Chain, slot: u64, sets: &[usize]) -> Vec<Kind> {
         parent_slot: ranges[0].parent_slot,
         parent_id: ranges[0].chained_root.clone(),
         bytes: ranges.iter().map(|range| range.data.len() as u64).sum(),
+        alpenglow: None,
     };
     ranges.into_iter().map(Kind::Range).chain([Kind::Block(block)]).collect()
 }

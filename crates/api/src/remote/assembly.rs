@@ -9,7 +9,7 @@ use keelway_proto::{FollowKind, LARGEST_MESSAGE_BYTES, Range};
 use keelway_stream::archive::Archive;
 
 /// Leaves room for the slot and the length. A longer message would end every stock client's stream.
-const LARGEST_BATCH_BYTES: usize = LARGEST_MESSAGE_BYTES - 16;
+pub(super) const LARGEST_BATCH_BYTES: usize = LARGEST_MESSAGE_BYTES - 16;
 /// For the batches of all slots that have begun and not ended.
 pub(super) const MOST_BEGUN_BYTES: usize = 2 * LARGEST_MESSAGE_BYTES;
 
@@ -89,6 +89,10 @@ impl Assembly {
             FollowKind::Abandoned(abandoned) => self.end(abandoned.slot),
             _ => {}
         }
+    }
+
+    pub fn has_ended(&self, slot: u64) -> bool {
+        self.ended.contains(&slot)
     }
 
     pub fn forget_below(&mut self, slot: u64) {

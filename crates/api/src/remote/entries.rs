@@ -1,9 +1,10 @@
 //! `SubscribeEntries`, the call of ShredStream's clients.
 //!
 //! While there is a client, one early follower reads for all of them. Its messages are encoded once, and
-//! go into a [`Ring`].
+//! go into a [`Ring`]. So do the batches that [`Holes`] finds beyond a missing set.
 
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::stream::{self, BoxStream};
@@ -11,12 +12,14 @@ use futures_util::{FutureExt, StreamExt};
 use keelway_pool::Queue;
 use keelway_proto::shredstream::shredstream_proxy_server::ShredstreamProxy;
 use keelway_proto::shredstream::{Entry, SubscribeEntriesRequest};
-use keelway_proto::{Inventory, LARGEST_MESSAGE_BYTES, MOST_ENTRIES, Refusal};
+use keelway_proto::{FollowKind, Inventory, LARGEST_MESSAGE_BYTES, MOST_ENTRIES, Refusal};
 use parking_lot::Mutex;
 use tokio::sync::watch::{Receiver, Sender};
+use tokio::time::{Instant, MissedTickBehavior};
 use tonic::{Request, Response, Status};
 
 use super::assembly::{Assembly, MOST_BEGUN_BYTES, Part};
+use super::holes::Holes;
 use super::ring::{Kept, Piece, RING_BYTES, Ring, add_batch, too_slow};
 use crate::client::Caller;
 use crate::frames::Opened;
@@ -28,6 +31,10 @@ const USUALLY_REMEMBERED: usize = 4096;
 const MOST_REMEMBERED: usize = MOST_ENTRIES - USUALLY_REMEMBERED;
 /// Three copies of that list, at 192 bytes an entry: ours, the follower's, and that of the follower which replaces it.
 const LIST_BYTES: usize = 3 * 192 * MOST_ENTRIES;
+/// How often it looks for batches beyond a missing set.
+const LOOK_PERIOD: Duration = Duration::from_millis(25);
+/// It looks in this many slots on each side of the tip.
+const LOOK_SLOTS: u64 = 256;
 /// The lists, the ring, the batches that have begun, and one that is being encoded.
 pub(super) const SHARED_BYTES: usize =
     LIST_BYTES + RING_BYTES + MOST_BEGUN_BYTES + 2 * LARGEST_MESSAGE_BYTES;
@@ -144,6 +151,43 @@ async fn read_again<T: Send + 'static>(
     keelway_pool::run(Queue::Remote, move || part.read(&archive).map(then)).await
 }
 
+/// `given_to` says how far the ranges of a slot have come, unless it gives no more. Returns whether more may be due at once.
+async fn send_beyond_holes(
+    ring: &Sender<Ring>,
+    feed: &Feed,
+    holes: &mut Holes,
+    given_to: impl Fn(u64) -> Option<u32>,
+    now: Duration,
+) -> bool {
+    let (archive, previews) = feed.archive_and_previews();
+    if !archive.refresh_from_memory() {
+        let archive = archive.clone();
+        _ = keelway_pool::run(Queue::Remote, move || archive.refresh()).await;
+    }
+    let (tip, mut has_read) = (feed.present().tip.unwrap_or(0), false);
+    for slot in tip.saturating_sub(LOOK_SLOTS)..tip.saturating_add(LOOK_SLOTS) {
+        let Some((given_to, held)) =
+            given_to(slot).and_then(|to| Some((to, archive.holdings(slot)?)))
+        else {
+            continue;
+        };
+        let begins_batch = |index| previews.begins_batch(slot, index);
+        // One read for each slot, so that no leader's slot holds up the others.
+        if let Some(read) = holes.next_read((slot, given_to), &held, begins_batch, now) {
+            let archive = archive.clone();
+            let read = keelway_pool::run(Queue::Remote, move || read.run(&archive)).await;
+            has_read |= read.is_done();
+            let mut pieces = Vec::new();
+            holes
+                .take(read)
+                .into_iter()
+                .for_each(|(part, batch)| add_batch(&mut pieces, part, &batch));
+            send(pieces, ring).await;
+        }
+    }
+    has_read
+}
+
 /// Runs until the last client has gone, which a heartbeat shows at the latest.
 async fn fill(
     ring: &Sender<Ring>,
@@ -154,8 +198,22 @@ async fn fill(
 ) -> Result<(), Refusal> {
     let mut assembly = Assembly::default();
     let mut forget_at = USUALLY_REMEMBERED;
+    let (mut holes, began) = (Holes::default(), Instant::now());
+    let mut looks = tokio::time::interval(LOOK_PERIOD);
+    looks.set_missed_tick_behavior(MissedTickBehavior::Delay);
     while ring.receiver_count() > 0 {
-        let (batch, mut pieces) = (follower.next_batch().await?, Vec::new());
+        let batch = tokio::select! {
+            batch = follower.next_batch() => batch?,
+            _ = looks.tick() => {
+                let open = |slot| (slot >= live_from && has.wants(slot) && !assembly.has_ended(slot))
+                    .then(|| has.begun(slot).map_or(0, |it| it.next_index));
+                if send_beyond_holes(ring, feed, &mut holes, open, began.elapsed()).await {
+                    looks.reset_immediately();
+                }
+                continue;
+            }
+        };
+        let (mut pieces, mut closed) = (Vec::new(), Vec::new());
         has.forget_below(batch.from_slot);
         for event in batch.events.iter().flat_map(|it| &it.kind) {
             has.note(event)?;
@@ -165,7 +223,19 @@ async fn fill(
                 send(std::mem::take(&mut pieces), ring).await;
                 lacked = read_again(feed, part, std::convert::identity).await;
             }
-            assembly.take(event, lacked, |part, batch| add_batch(&mut pieces, part, batch));
+            assembly.take(event, lacked, |part, batch| {
+                match holes.has_given(&part) {
+                    // A piece's bytes must be in a row, so no later batch may join an earlier one.
+                    true => closed.append(&mut pieces),
+                    false => add_batch(&mut pieces, part, batch),
+                }
+            });
+            if !closed.is_empty() {
+                send(std::mem::take(&mut closed), ring).await;
+            }
+            if let FollowKind::Block(block) = event {
+                holes.forget(block.slot..=block.slot);
+            }
         }
         send(pieces, ring).await;
         if has.entries() > forget_at
@@ -177,6 +247,7 @@ async fn fill(
             if slot >= live_from || !has_room {
                 has.forget_below(slot);
                 assembly.forget_below(slot);
+                slot.checked_sub(1).into_iter().for_each(|last| holes.forget(0..=last));
                 follower = follow(feed, &has)?;
             }
             forget_at = (has.entries() + USUALLY_REMEMBERED / 2).min(MOST_REMEMBERED);

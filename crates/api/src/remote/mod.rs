@@ -7,6 +7,7 @@
 mod access;
 mod assembly;
 mod entries;
+mod holes;
 mod lobby;
 mod ring;
 mod tls;

@@ -137,7 +137,14 @@ async fn a_follower_of_either_role_can_resume_with_the_longest_list() {
     let first = 400_000_000;
     let blocks = (first..first + proto::MOST_ENTRIES as u64).map(|slot| {
         let id = Bytes::from_static(&[7; 32]);
-        proto::Block { slot, id: id.clone(), parent_slot: slot - 1, parent_id: id, bytes: 1 << 25 }
+        proto::Block {
+            slot,
+            id: id.clone(),
+            parent_slot: slot - 1,
+            parent_id: id,
+            bytes: 1 << 25,
+            alpenglow: None,
+        }
     });
     let list = proto::FollowRequest {
         from_slot: Some(first),
@@ -236,9 +243,44 @@ async fn a_block_that_a_late_set_frees_reaches_each_client_of_entries_at_its_own
     }
     // The second reads nothing until the first has all.
     for mut client in clients {
-        for (nth, batch) in batches.iter().enumerate() {
+        // On a slow machine, some come before the first set does.
+        let mut owed = batches.clone();
+        while !owed.is_empty() {
             let entry = tokio::time::timeout(PATIENCE, client.message()).await.expect("a batch");
-            assert!(entry.unwrap().unwrap().entries == batch, "batch {nth}");
+            let entries = entry.unwrap().unwrap().entries;
+            owed.remove(owed.iter().position(|it| entries == it).expect("a new batch"));
+        }
+    }
+}
+
+/// Bug 8006.
+#[tokio::test]
+async fn a_lost_set_holds_back_only_its_own_batch_and_none_comes_twice() {
+    let (_folder, socket, _) = socket();
+    let mut node = TestNode::new(1 << 30);
+    let running = Running::ready(&socket, &node);
+    running.feed.follow_chain(|| keelway_stream::Present { tip: Some(1), ..Default::default() });
+    let ports = Ports::beside(&running);
+    let mut client = entries(ports.entries).await.unwrap();
+    let plan = BlockPlan { chain_version: CHAIN, slot: 1, parent_offset: 1, parent_id: [9; 32] };
+    let mut encoder = BlockEncoder::new(plan);
+    let sets = ["a.", "b", "b", "b.", "c", "c.", "d.", "e", "e.", "f.", "g."].map(|text| {
+        let flags = if text.ends_with('.') { END_OF_BATCH } else { 0 };
+        let plan = encoder.plan(Shape { k: 2, m: 2 }, flags);
+        encoder.encode(&leader(), &plan, text.as_bytes())
+    });
+    let steps: [(&[usize], &[&str]); 4] = [
+        (&[0, 1, 3, 4, 5, 6, 7], &["a.", "cc.", "d."]),
+        (&[8, 9], &["ee.", "f."]),
+        (&[2], &["bbb."]),
+        (&[10], &["g."]),
+    ];
+    for (sent, owed) in steps {
+        node.send(sent.iter().map(|&nth| &sets[nth]));
+        running.feed.committed();
+        for batch in owed {
+            let entry = tokio::time::timeout(PATIENCE, client.message()).await.expect("a batch");
+            assert_eq!(entry.unwrap().unwrap().entries, batch.as_bytes());
         }
     }
 }

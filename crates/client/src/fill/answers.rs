@@ -167,6 +167,7 @@ impl Fill {
                 if let Some((parent_slot, parent_id)) = late {
                     let (id, parent_id) = (id.into(), parent_id.into());
                     self.push_own(Kind::Late(Late {
+                        alpenglow: None,
                         slot,
                         id,
                         parent_slot,
@@ -239,8 +240,9 @@ impl Fill {
             // them. So it gets a `late`, and fetches this version itself.
             None => {
                 self.finish(&block);
-                let Block { id, parent_slot, parent_id, .. } = block;
+                let Block { id, parent_slot, parent_id, alpenglow, .. } = block;
                 self.push_own(Kind::Late(Late {
+                    alpenglow,
                     slot,
                     id,
                     parent_slot,
@@ -300,10 +302,11 @@ fn parent_of(block: &Block) -> Option<u64> {
 fn ranges_of(fetched: FetchedBlock) -> impl Iterator<Item = Range> {
     let FetchedBlock { block, batch_ends, sets, pieces, .. } = fetched;
     let (mut data, mut batch_ends) = (Bytes::from(pieces.concat()), batch_ends.into_iter());
-    let (mut start, mut offset, mut chained_root) = (0, 0, block.parent_id);
+    let (mut start, mut offset, mut chained_root) = (0, 0, block.parent_id.clone());
     sets.into_iter().map(move |SetEnd { end, root, bytes, batches }| {
         let before = offset;
         offset += bytes;
+        let voids_earlier = block.is_voided_at(before) && bytes > 0;
         Range {
             slot: block.slot,
             start: std::mem::replace(&mut start, end),
@@ -313,6 +316,7 @@ fn ranges_of(fetched: FetchedBlock) -> impl Iterator<Item = Range> {
             parent_slot: block.parent_slot,
             batch_ends: batch_ends.by_ref().take(batches as usize).map(|at| at - before).collect(),
             ready_unix_us: 0,
+            voids_earlier,
             data: data.split_to(bytes as usize),
         }
     })

@@ -39,7 +39,7 @@ use self::progress::{Fetch, OpenSlot, Progress};
 use self::wanted::{Prospect, Search, Turns, within};
 
 const LOST: &str = "lost";
-/// The only kind of conflict that does not end its slot.
+/// The kind of conflict that never ends its slot.
 const PARENT_ROOT: &str = "parent_root";
 /// Later events wait this long for the next block, so that a fill that flows keeps the slots in order.
 const HOLD_EVENTS: Duration = Duration::from_millis(400);
@@ -295,7 +295,7 @@ impl Fill {
             (Some(slots), Some(kind)) => !self.take_ending(slots, kind, event.seq == 0),
             (_, Some(Kind::Late(late))) => !self.take_late(late),
             (_, Some(Kind::Conflict(conflict))) => {
-                if conflict.kind != PARENT_ROOT {
+                if conflict.kind != PARENT_ROOT && !conflict.tolerated {
                     self.give_up(conflict.slot);
                 }
                 self.progress.conflicts.admit(conflict)

@@ -119,6 +119,7 @@ impl Progress {
             id: id.into(),
             parent_slot,
             parent_id: parent_id.into(),
+            alpenglow: None,
             maybe_had: true,
         })
     }

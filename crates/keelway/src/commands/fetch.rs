@@ -6,6 +6,7 @@ use std::{
 };
 
 use hex::FromHex;
+use keelway_client::proto::AlpenglowFields;
 use keelway_client::{Error, Event, FetchedBlock, Kind, Printer, Refusal, Style};
 use sha2::{Digest, Sha256};
 
@@ -67,6 +68,11 @@ pub fn describe(fetched: FetchedBlock, json: bool) -> anyhow::Result<String> {
         "parent_slot": block.parent_slot,
         "parent_id": parent_id,
     });
+    if let (Some(line), Some(ids)) = (line.as_object_mut(), &block.alpenglow) {
+        line.append(&mut serde_json::from_value(serde_json::to_value(AlpenglowFields::from(
+            ids,
+        ))?)?);
+    }
     if conflict.is_some() {
         // As `tail` prints it, so that `proof verify` can read it.
         let (event, mut text) = (Event { kind: conflict, ..Event::default() }, Vec::new());

@@ -20,7 +20,9 @@ fn lie(kind: ConflictKind) -> [Set; 2] {
             let beyond = first.edited(|plan| (plan.key.index, plan.coding.first_parity) = (50, 50));
             [last, beyond]
         }
-        ConflictKind::BadSet | ConflictKind::ParentRoot => unreachable!(),
+        ConflictKind::BadSet | ConflictKind::ParentRoot | ConflictKind::ChainBreak => {
+            unreachable!()
+        }
     }
 }
 

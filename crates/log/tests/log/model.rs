@@ -10,6 +10,7 @@ use rand_chacha::ChaCha8Rng;
 
 pub const TINY: Options = Options {
     chain_version: 7,
+    rules: keelway_log::Rules::Keelway,
     limit_bytes: 330 << 10,
     headroom_bytes: 0,
     least_kept_bytes: 256 << 20,

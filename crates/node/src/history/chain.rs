@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use keelway_api::{HistoryItem, Refusal, WaitingBlock, proto};
-use keelway_fragment::{PublicKey, Root};
+use keelway_fragment::{PublicKey, Root, alpenglow::Alpenglow};
 use keelway_pool::{Queue, run};
 use keelway_stream::archive::MOST_SLOTS_PER_LOOK_UP;
 use keelway_transfer::draft::Draft;
@@ -34,6 +34,8 @@ pub(super) struct Chain {
     slots: RangeInclusive<u64>,
     /// `None` at the end.
     next: Option<BlockName>,
+    /// The id by which an Alpenglow child names `next`. Its `parent_id` is tried first, since peers list blocks by that.
+    named: Option<Root>,
     /// The peers that gave the last block, if it did not come from the log.
     givers: Vec<PublicKey>,
     is_last_small: bool,
@@ -44,14 +46,26 @@ pub(super) struct Chain {
 impl Chain {
     pub fn new(sources: LogAndPeers, head: BlockName, slots: RangeInclusive<u64>) -> Self {
         let listed = (BTreeSet::new(), u64::MAX);
-        Self { sources, slots, next: Some(head), givers: Vec::new(), is_last_small: false, listed }
+        Self {
+            sources,
+            slots,
+            next: Some(head),
+            named: None,
+            givers: Vec::new(),
+            is_last_small: false,
+            listed,
+        }
     }
 
     pub async fn next(&mut self) -> Result<Option<HistoryItem<WaitingBlock>>, Refusal> {
         while let Some(block @ (slot, id)) = self.next.filter(|it| it.0 >= *self.slots.start()) {
             let is_wanted = self.slots.contains(&slot);
             // Above the range only the link matters, and the log knows that without the block's bytes.
-            if !is_wanted && let Some(parent) = self.sources.logged_parent(block).await {
+            let named = self.named.take().filter(|named| *named != id);
+            if !is_wanted
+                && let Some((parent, ids)) = self.logged_parent(slot, named.unwrap_or(id)).await
+            {
+                self.named = ids.map(|it| it.parent_id);
                 self.go_on(slot, parent).await?;
                 continue;
             }
@@ -59,8 +73,17 @@ impl Chain {
                 NO_ID => Err(Refusal::NotFound(Default::default())),
                 _ => self.fetch(block).await,
             };
+            let is_other = |named: &Root| match &found {
+                Ok(found) => found.block.ids().all(|id| **id != *named),
+                Err(refusal) => matches!(refusal, Refusal::NotFound(_)),
+            };
+            if let Some(named) = named.filter(is_other) {
+                self.next = Some((slot, named));
+                continue;
+            }
             let (reason, unreachable_peers) = match found {
                 Ok(mut found) => {
+                    self.named = Some(proto::block_id(found.block.named_parent_id())?);
                     let parent_id = proto::block_id(&found.block.parent_id)?;
                     if is_wanted {
                         _ = self.sources.list_log(slot..slot.saturating_add(1)).await;
@@ -93,6 +116,16 @@ impl Chain {
             return Ok(Some(HistoryItem::Gap(gap)));
         }
         Ok(None)
+    }
+
+    async fn logged_parent(
+        &mut self,
+        slot: u64,
+        id: Root,
+    ) -> Option<(BlockName, Option<Alpenglow>)> {
+        let archive = self.sources.node.core.archive.clone();
+        let held = run(Queue::Host, move || archive.held_in(slot..slot.saturating_add(1))).await;
+        held.ok()?.slots.get(&slot).and_then(|it| Some((it.parent_of(id)?, it.alpenglow)))
     }
 
     /// The chain starts at a block that is its own parent, or that names none and has no block below it.

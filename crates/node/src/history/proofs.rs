@@ -7,6 +7,7 @@ use keelway_api::{Refusal, proto};
 use keelway_fragment::PublicKey;
 use keelway_ledger::LedgerError;
 use keelway_pool::{Queue, run};
+use keelway_stream::conflict_of;
 use keelway_transfer::history::Listing;
 use keelway_types::{CheckedProof, ConflictKind};
 use parking_lot::Mutex;
@@ -72,13 +73,7 @@ impl Proofs {
             // A fill notes only those of its stream's conflicts that end a slot, so it could repeat another.
             let (set, maybe_had) = (proof.key().index, !kind.abandons());
             let proof = proof.fragments().iter().cloned().map(Bytes::from_owner).collect();
-            return Ok(Some(proto::Conflict {
-                slot,
-                set,
-                kind: kind.to_string(),
-                proof,
-                maybe_had,
-            }));
+            return Ok(Some(proto::Conflict { maybe_had, ..conflict_of(slot, set, kind, proof) }));
         }
         unread.map_or(Ok(None), |error| Err(fetch::unreadable(error)))
     }

@@ -71,6 +71,11 @@ impl Descent {
         successors(Some(end), below).take(MOST_RIVALS).find(|&it| !self.has_rival_of(it))
     }
 
+    /// Whether the slot is older than every block.
+    pub fn is_before_first(&self, slot: u64) -> bool {
+        Some(slot) < self.lowest_slot
+    }
+
     /// Whether the log has another version of this block.
     pub fn has_rival_of(&self, block: Block) -> bool {
         self.blocks.get(&block.slot).is_some_and(|logged| !names(block, logged.block))

@@ -119,7 +119,7 @@ impl Snapshot {
     fn validator(&self, page: &mut Page) -> fmt::Result {
         let (status, window) = (&self.status, self.status.window.unwrap_or_default());
         let Some(chain) = &status.chain else { return Ok(()) };
-        page.gauge("ancestor_missing", "1 while most of the newest blocks descend from one that the log lacks.", u64::from(chain.missing_ancestor.is_some()))?;
+        page.gauge("ancestor_missing", "1 while most of the newest blocks descend from one that the log lacks, and the host or a follower needs it.", u64::from(chain.ancestor_needed))?;
         page.gauge("owed_slots", "Slots that a block descends from, and that have not ended.", chain.owed_slots)?;
         page.counter("gaps", "Gap events.", chain.gaps)?;
         page.counter("late_blocks", "Blocks logged after their slot had ended.", chain.late_blocks)?;

@@ -92,7 +92,8 @@ async fn an_ancestor_in_a_gap_is_logged_as_late() {
     within(60, || subject.has_gap(950)).await.expect("a gap");
     // Only the consumer knows of this fork.
     let (id, parent_id) = (vec![1; 32].into(), parent.id.to_vec().into());
-    let listed = proto::Block { slot: 951, id, parent_slot: 950, parent_id, bytes: 0 };
+    let listed =
+        proto::Block { slot: 951, id, parent_slot: 950, parent_id, bytes: 0, alpenglow: None };
     let mut consumer = Consumer::from_slot(900);
     consumer.list.note(&proto::FollowKind::Block(listed)).unwrap();
     consumer.blocks.insert((951, [1; 32]), ((950, parent.id), Vec::new()));
@@ -116,7 +117,14 @@ async fn an_ancestor_is_logged_for_a_remote_host_but_not_for_a_reader() {
     within(60, || subject.has_gap(950) && subject.has_gap(960)).await.expect("a gap");
     for ((parent_slot, parent), token) in [950, 960].into_iter().zip(parents).zip(tokens) {
         let (id, parent_id) = (vec![1; 32].into(), parent.id.to_vec().into());
-        let listed = proto::Block { slot: parent_slot + 1, id, parent_slot, parent_id, bytes: 0 };
+        let listed = proto::Block {
+            slot: parent_slot + 1,
+            id,
+            parent_slot,
+            parent_id,
+            bytes: 0,
+            alpenglow: None,
+        };
         let mut list = Inventory::from_slot(parent_slot);
         list.note(&proto::FollowKind::Block(listed)).unwrap();
         let client = Client::remote(&format!("http://{address}"), Token::read(token).ok(), None);

@@ -329,6 +329,7 @@ async fn a_follower_gets_an_ancestor_that_has_no_room_beside_the_log() {
         parent_slot: SLOT,
         parent_id: block.id().to_vec().into(),
         bytes: 0,
+        alpenglow: None,
     };
     let mut has = Inventory::from_slot(SLOT);
     has.note(&FollowKind::Block(child)).unwrap();

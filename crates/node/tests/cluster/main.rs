@@ -16,6 +16,7 @@ mod rig;
 mod rivals;
 mod roles;
 mod signers;
+mod solana;
 mod spares;
 mod substitutes;
 #[path = "../support/mod.rs"]

@@ -207,3 +207,36 @@ async fn damage_to_an_old_segment_hides_no_missing_ancestor_after_a_restart() {
     std::fs::write(&files[1], vec![0xff; length as usize]).unwrap();
     wait_for(&rig.start(), |it| chain(it).missing_ancestor == Some(missing));
 }
+
+/// Bug 8008.
+#[tokio::test]
+async fn a_hole_is_needed_only_by_a_host_or_by_a_follower_that_reaches_it() {
+    let (mut rig, missing) = (Rig::new(1), TIP - 20);
+    rig.settings.tip = keelway_node::settings::TipSource::Clock;
+    let now = std::time::UNIX_EPOCH.elapsed().unwrap();
+    rig.settings.slot_ms = vec!["2000".parse().unwrap()];
+    rig.settings.genesis_unix_ms = now.as_millis() as u64 - TIP * 2000;
+    rig.settings.window_behind = 140;
+    let node = Node::start(rig.settings.clone()).unwrap();
+    let told = || node.status().chain.map(|it| (it.missing_ancestor, it.ancestor_needed)).unwrap();
+    let follow = |slot| node.follow(keelway_node::proto::Inventory::from_slot(slot)).unwrap();
+    let blocks = blocks_on(&rig, TIP - 25..TIP, [9; 32]);
+    for slot in TIP - 25..missing {
+        lead(&node, &blocks[&slot]).await;
+    }
+    let early = follow(TIP - 26);
+    wait_for(&node, |it| chain(it).missing_ancestor == Some(TIP - 26) && chain(it).ancestor_needed);
+    drop(early);
+    assert_eq!(told(), (None, false));
+
+    for slot in missing + 1..TIP {
+        lead(&node, &blocks[&slot]).await;
+    }
+    wait_for(&node, |it| chain(it).missing_ancestor == Some(missing));
+    for (slot, is_needed) in [(missing, true), (missing + 1, false)] {
+        let _follower = follow(slot);
+        assert_eq!(told(), (Some(missing), is_needed));
+    }
+    node.store_root(Some(missing - 1));
+    assert_eq!(told(), (Some(missing), true));
+}

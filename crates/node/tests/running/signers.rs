@@ -613,7 +613,13 @@ fn as_late_block(source: &LogReader, checkpoint: Bytes) -> SimDisk {
     });
     let (set, image) = logged.unwrap();
     let (slot, id, parent_id) = (set.claim.key.slot, set.claim.root, set.claim.chained_root);
-    let event = Event::Late { slot, id, parent_slot: set.claim.parent_slot().unwrap(), parent_id };
+    let event = Event::Late {
+        slot,
+        id,
+        parent_slot: set.claim.parent_slot().unwrap(),
+        parent_id,
+        alpenglow: None,
+    };
 
     let disk = SimDisk::new(1);
     let mut log = Log::open(Arc::new(disk.clone()), Options::new(CHAIN, 1 << 30)).unwrap();

@@ -6,8 +6,8 @@ use bytes::Bytes;
 use keelway_fragment::{Fragment, FragmentBuf, SetKey, WholeSet};
 use keelway_log::Position;
 use keelway_types::{
-    AbandonReason, Claim, Command, ConflictKind, Event, Tag, decode_fragments, encode_fragments,
-    pick_proof,
+    AbandonReason, Claim, Command, ConflictKind, Event, Rules, Tag, decode_fragments,
+    encode_fragments, pick_proof,
 };
 
 use super::row::{Logged, TaggedClaim};
@@ -24,7 +24,7 @@ impl Sequencer {
             slot.first_heard.get_or_insert(turn.now.monotonic);
             let Some(claim) = slot.claim(key.index) else { continue };
             self.commands.extend(parity_hints(slot, claim));
-            match slot.worst_conflict(&claim) {
+            match slot.worst_conflict(&claim, self.rules) {
                 Some((kind, other)) => found.push((kind, Reverse(key), other)),
                 None if key.index == 0 => children.push(key.slot),
                 None => {}
@@ -60,6 +60,9 @@ impl Sequencer {
 
     /// Each of the two slots is either tracked, or closed and known by its link.
     pub(super) fn check_parent_root(&mut self, child: u64, turn: &mut Turn<'_>) -> Option<()> {
+        // Alpenglow gives a first set's chained root no meaning. An honest leader may put the parent's Alpenglow id there.
+        let is_chained = || self.slots.get(&child).is_some_and(|slot| slot.lacks_header);
+        (self.rules == Rules::Keelway || is_chained()).then_some(())?;
         let (kind, links) = (ConflictKind::ParentRoot, &self.late.links);
         let first = self.slots.get(&child).and_then(|slot| slot.claim(0));
         let closed_first = links.firsts.get(&child);
@@ -123,6 +126,10 @@ impl Sequencer {
             if fragments.is_empty() && turn.store.torn_slots().contains(key.slot) {
                 return self.park(Unproven { kind, key, other, fragments: given }, turn);
             }
+        }
+        // Every set of a block may break the chain, and consumers still have to read its ranges.
+        if kind == ConflictKind::ChainBreak && !first_of_its_kind {
+            return;
         }
         if let Some((other, slot)) = other_here.zip(self.slots.get_mut(&key.slot)) {
             slot.mark_conflicted(other.index);

@@ -170,6 +170,7 @@ impl Sequencer {
                     self.emit(event, Bytes::new(), turn);
                 }
                 Some(block) => {
+                    let block = self.named(block, self.slots[&slot].naming());
                     self.emit(block, Bytes::new(), turn);
                     self.counters.blocks += 1;
                     self.check_children(slot, turn);

@@ -13,10 +13,12 @@
 //! is still wanted and its block is logged anew.
 
 use bytes::Bytes;
-use keelway_fragment::{FragmentBuf, Root, SetKey, SignedSet};
+use keelway_fragment::alpenglow::{Edges, Naming};
+use keelway_fragment::{FragmentBuf, SetKey, SignedSet};
 use keelway_log::Position;
 use keelway_types::{
-    CheckedProof, Claim, Command, Event, KnownSet, LoggedSet, Now, Record, Report, encode_fragments,
+    CheckedProof, Claim, Command, ConflictKind, Event, KnownSet, LoggedSet, Now, Record, Report,
+    Rules, encode_fragments,
 };
 
 use super::slot::Ending;
@@ -56,8 +58,9 @@ impl Arrival {
 pub(super) struct Arriving {
     first: Claim,
     first_segment: u64,
-    /// The name and the chained root that its next set must have.
-    next: (SetKey, Root),
+    last: SignedSet,
+    naming: Naming,
+    chain_break: Option<CheckedProof>,
 }
 
 impl Sequencer {
@@ -69,7 +72,9 @@ impl Sequencer {
                 return self.make_way_for_rival(slot, turn) || self.is_collecting(slot);
             }
             Arrival::Set { set, logged_at } => return self.take_set(set, logged_at, turn),
-            Arrival::Proof(proof) => self.take_proof(&proof, turn),
+            Arrival::Proof(proof) => {
+                proof.under(self.rules).iter().for_each(|it| self.take_proof(it, turn))
+            }
             Arrival::OldFragment(fragment) => self.take_old_fragment(fragment, turn),
         }
         false
@@ -116,15 +121,18 @@ impl Sequencer {
             self.want_if_recalled(slot, turn);
         }
         let is_new = match self.slots.get(&slot) {
-            _ if !kind.abandons() => self.late.links.is_reported(slot) != Some(true),
+            _ if kind == ConflictKind::ParentRoot => {
+                self.late.links.is_reported(slot) != Some(true)
+            }
             Some(state) if state.conflicts.contains(&kind) => false,
             Some(_) => {
                 let other =
                     proof.fragments().iter().map(|it| it.view().key()).find(|it| *it != key);
                 self.report_conflict(kind, key, other, proof.fragments().to_vec(), turn);
                 // That closes the slot instead, if another key has signed its sets.
-                self.wants_late(slot)
+                self.wants_late(slot) && kind.abandons()
             }
+            None if kind == ConflictKind::ChainBreak => false,
             None if self.wants_late(slot) => true,
             None => self.is_retired(slot) && !self.late.has_conflict(slot),
         };
@@ -151,7 +159,9 @@ impl Sequencer {
         let slot = self.slots.get(&key.slot).filter(|slot| {
             !self.closing.contains_key(&key.slot) && !slot.conflicts.iter().any(|it| it.abandons())
         });
-        if let Some((kind, other)) = slot.and_then(|slot| slot.broken_rules(&claim).min()) {
+        if let Some((kind, other)) =
+            slot.and_then(|slot| slot.broken_rules(&claim, self.rules).min())
+        {
             self.report_conflict(kind, key, Some(other), vec![authentic], turn);
         }
     }
@@ -173,26 +183,53 @@ impl Sequencer {
     ) -> Option<()> {
         let (claim, slot) = (Claim::of_whole(whole), whole.key().slot);
         self.wants_late(slot).then_some(())?;
+        let is_solana = self.rules == Rules::Solana;
+        let is_next = |it: &mut Arriving| {
+            claim.key == SetKey { index: it.last.end(), ..it.last.key() }
+                && (is_solana || *it.last.root() == claim.chained_root)
+        };
         let earlier = match claim.key.index {
             0 => None,
-            _ => Some(self.arriving.take_if(|it| it.next == (claim.key, claim.chained_root))?),
+            _ => Some(self.arriving.take_if(is_next)?),
         };
         let (bytes, received_unix_us) =
             (whole.payload_len() as u32, turn.now.unix.as_micros() as u64);
-        let set = LoggedSet { claim, bytes, repaired: claim.least_k, received_unix_us };
+        let set =
+            LoggedSet { claim, bytes, repaired: claim.least_k, received_unix_us, edges: None };
         let image = if logged_at.is_none() { whole.image() } else { Bytes::new() };
         let position = self.append(Record::LateSet { set, logged_at }, image, turn);
         self.counters.filled_bytes += u64::from(bytes) + SET_OVERHEAD_BYTES;
 
-        let (first, first_segment) =
-            earlier.map_or((claim, position.segment()), |it| (it.first, it.first_segment));
-        let next = (SetKey { slot, index: claim.end() }, claim.root);
-        self.arriving = (!claim.ends_block).then_some(Arriving { first, first_segment, next });
-        if claim.ends_block {
+        let (first, first_segment, mut naming, chain_break) = match earlier {
+            None => (claim, position.segment(), Naming::default(), None),
+            Some(Arriving { first, first_segment, last, naming, mut chain_break }) => {
+                if chain_break.is_none() && *last.root() != claim.chained_root {
+                    chain_break =
+                        CheckedProof::between(whole, Claim::witnesses_of(&last), self.rules);
+                }
+                (first, first_segment, naming, chain_break)
+            }
+        };
+        if is_solana {
+            naming.push(claim.key.index, &claim.root, bytes, Edges::of(whole));
+        }
+        if !claim.ends_block {
+            let last = whole.clone();
+            self.arriving = Some(Arriving { first, first_segment, last, naming, chain_break });
+        } else {
+            self.arriving = None;
             let (parent_slot, parent_id) = (first.parent_slot()?, first.chained_root);
             self.end_late(slot, Some(first_segment), turn);
-            let late = Event::Late { slot, id: claim.root, parent_slot, parent_id };
+            let late =
+                Event::Late { slot, id: claim.root, parent_slot, parent_id, alpenglow: None };
+            let late = self.named(late, Some(&naming));
+            let parent_slot = naming.update().map_or(parent_slot, |(_, parent)| parent);
             self.emit(late, self.late_blob(slot, logged_at.unwrap_or(position)), turn);
+            if let Some(proof) = chain_break {
+                let conflict = Event::Conflict { slot, set: proof.key().index, kind: proof.kind() };
+                self.counters.conflicts += 1;
+                self.emit(conflict, encode_fragments(proof.fragments()), turn);
+            }
             self.want_if_recalled(parent_slot, turn);
             self.check_parent_root(slot, turn);
             self.check_children(slot, turn);

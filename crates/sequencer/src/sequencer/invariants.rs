@@ -1,6 +1,8 @@
 //! What must hold of the sequencer between any two calls. The simulator checks it after each step.
 //! A node never does, since it must not panic on a peer's input.
 
+use keelway_types::ConflictKind;
+
 use super::Sequencer;
 use super::row::Logged;
 use super::slot::{Ending, Slot};
@@ -58,6 +60,7 @@ fn check_delivered(number: u64, slot: &Slot) {
         let claim = slot.claim(index).filter(|_| is_logged);
         let claim = claim.unwrap_or_else(|| panic!("slot {number} has no logged set at {index}"));
         let is_chained = last_root.is_none_or(|root| root == claim.chained_root);
+        let is_chained = is_chained || slot.conflicts.contains(&ConflictKind::ChainBreak);
         assert!(is_chained, "set {index} of slot {number} does not follow the one before");
         assert!(!claim.ends_block, "slot {number} is open after its last range");
         (index, last_root) = (claim.end(), Some(claim.root));

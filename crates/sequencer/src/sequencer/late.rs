@@ -32,7 +32,7 @@ impl FarLink {
     pub fn of(record: &Record) -> Option<Self> {
         let Record::Event { event, .. } = record else { return None };
         let (Event::Block { slot, id, parent_slot, parent_id, .. }
-        | Event::Late { slot, id, parent_slot, parent_id }) = *event
+        | Event::Late { slot, id, parent_slot, parent_id, .. }) = *event
         else {
             return None;
         };
@@ -61,19 +61,19 @@ pub struct LateBlocks {
     pub(super) far_links: FarLinks,
     /// The first conflict of each of the latest slots that one has abandoned. Nothing tells whether peers have heard
     /// of them. Empty if the checkpoint ends before this field.
-    #[borsh(deserialize_with = "super::restore::read_if_present")]
+    #[borsh(deserialize_with = "keelway_types::read_if_present")]
     pub(super) conflicts: BTreeMap<(u64, ConflictKind), Position>,
     /// Each slot's latest [`Record::NewLeader`]. Empty if the checkpoint ends before this field.
-    #[borsh(deserialize_with = "super::restore::read_if_present")]
+    #[borsh(deserialize_with = "keelway_types::read_if_present")]
     pub(super) new_leaders: BTreeMap<u64, Position>,
     /// Before format 4. Empty if the checkpoint ends before this field.
-    #[borsh(deserialize_with = "super::restore::read_if_present")]
+    #[borsh(deserialize_with = "keelway_types::read_if_present")]
     pub(super) overflows: Vec<Overflow>,
     /// Only the sequencer keeps these up. Empty if the checkpoint ends before this field.
-    #[borsh(deserialize_with = "super::restore::read_if_present")]
+    #[borsh(deserialize_with = "keelway_types::read_if_present")]
     pub(super) pages: super::old_holes::Pages,
     /// The slots that a first set may be waiting for without being in `links`. Empty before format 4.
-    #[borsh(deserialize_with = "super::restore::read_if_present")]
+    #[borsh(deserialize_with = "keelway_types::read_if_present")]
     pub(super) unlisted_parents: SlotSet,
 }
 

@@ -228,7 +228,7 @@ impl Sequencer {
         match event {
             _ if covers && event.slot().is_some_and(|slot| self.is_retired(slot)) => {}
             Event::Block { slot, id, parent_slot, parent_id, .. }
-            | Event::Late { slot, id, parent_slot, parent_id } => {
+            | Event::Late { slot, id, parent_slot, parent_id, .. } => {
                 let starts_chain = parent_id == Root::default() && self.lowest_seen() == Some(slot);
                 // The parent's id may have been forgotten since it was held against this link.
                 let parent = match covers {

@@ -18,6 +18,7 @@ mod invariants;
 mod late;
 mod links;
 mod missed;
+mod names;
 mod needs;
 mod old_holes;
 mod old_lists;
@@ -36,12 +37,13 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use keelway_ancestry::Ancestry;
+use keelway_fragment::alpenglow::Edges;
 use keelway_fragment::{FragmentBuf, Paged, Positions, SetKey, SignedSet, WholeSet};
 use keelway_log::Position;
 use keelway_types::{
     AbandonReason, Claim, Command, ConflictKind, DropReason, Event, FairQueue, KnownSet, LoggedSet,
-    MAX_SETS_PER_SLOT, MemoryLimits, Now, Pace, Record, Report, SetTable, SlotSet, Tag, Window,
-    Witnessed,
+    MAX_SETS_PER_SLOT, MemoryLimits, Now, Pace, Record, Report, Rules, SetTable, SlotSet, Tag,
+    Window, Witnessed,
 };
 
 pub use self::entrance::Arrival;
@@ -51,7 +53,7 @@ pub use self::links::Link;
 pub use self::missed::Missed;
 pub use self::needs::{IncompleteSet, Lacking, SlotNeeds, SlotStatus};
 pub use self::old_lists::Named;
-pub use self::restore::{SequencerSnapshot, read_if_present};
+pub use self::restore::SequencerSnapshot;
 use self::row::Logged;
 use self::slot::{Ending, Partial, Slot};
 
@@ -117,6 +119,7 @@ pub struct SequencerCounters {
 #[derive(Default)]
 pub struct Sequencer {
     chain_version: u16,
+    rules: Rules,
     limits: MemoryLimits,
     slots: BTreeMap<u64, Slot>,
     /// The name under which each unrecovered set's root was first seen. A recovered set needs no
@@ -302,7 +305,8 @@ impl Sequencer {
         if slot.may_log_sets() {
             let bytes = set.payload_len() as u32;
             let received_unix_us = received.as_micros() as u64;
-            let logged = LoggedSet { claim, bytes, repaired, received_unix_us };
+            let edges = (self.rules == Rules::Solana).then(|| Edges::of(set));
+            let logged = LoggedSet { claim, bytes, repaired, received_unix_us, edges };
             self.append(Record::Set(logged), set.image(), turn);
             self.counters.sets += 1;
             if key.slot < self.held_below {

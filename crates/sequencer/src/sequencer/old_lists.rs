@@ -6,7 +6,6 @@ use std::io;
 use borsh::{BorshDeserialize, BorshSerialize};
 use keelway_types::SlotSet;
 
-use super::restore::read_unless_ended;
 use super::{FarLink, LateBlocks, SequencerSnapshot};
 
 /// The newest far links. A checkpoint of version 0.4.0 ends before them.
@@ -19,7 +18,7 @@ pub(super) struct FarLinks {
 
 impl BorshDeserialize for FarLinks {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        let links = read_unless_ended(reader)?;
+        let links = keelway_types::read_unless_ended(reader)?;
         Ok(Self { were_missing: links.is_none(), links: links.unwrap_or_default() })
     }
 }

@@ -1,13 +1,11 @@
 //! Rebuilding a sequencer from a snapshot and the records around it.
 
-use std::io::{self, Read};
-
 use borsh::{BorshDeserialize, BorshSerialize};
 use keelway_fragment::SetKey;
 use keelway_log::Position;
 use keelway_types::{
-    AbandonReason, Claim, Command, Event, KnownSet, LoggedSet, MemoryLimits, Now, Record, SlotSet,
-    Tag,
+    AbandonReason, Claim, Command, Event, KnownSet, LoggedSet, MemoryLimits, Now, Record, Rules,
+    SlotSet, Tag, read_if_present,
 };
 
 use super::row::Logged;
@@ -38,22 +36,6 @@ pub struct SequencerSnapshot {
     /// `None` if the snapshot ends before this field. The ledger then reads the segments for it.
     #[borsh(deserialize_with = "read_if_present")]
     pub late: Option<LateBlocks>,
-}
-
-/// Gives the default for a field that the stored checkpoint lacks. Fields are added only at its end, so the
-/// bytes just end there.
-pub fn read_if_present<T: BorshDeserialize + Default>(reader: &mut impl Read) -> io::Result<T> {
-    Ok(read_unless_ended(reader)?.unwrap_or_default())
-}
-
-pub(super) fn read_unless_ended<T: BorshDeserialize>(
-    reader: &mut impl Read,
-) -> io::Result<Option<T>> {
-    let mut first = [0];
-    match reader.read(&mut first)? {
-        0 => Ok(None),
-        _ => T::deserialize_reader(&mut first.chain(reader)).map(Some),
-    }
 }
 
 impl Default for SequencerSnapshot {
@@ -104,6 +86,11 @@ impl Sequencer {
         let late = snapshot.late.unwrap_or_default().without_old_lists();
         let ancestry = missed.take_ancestry(&closed);
         Self { closed, missed, ancestry, late, gaps_reported_below, next_seq, ..empty }
+    }
+
+    /// Judges what comes from now on by these rules. What is logged already stands.
+    pub fn under(self, rules: Rules) -> Self {
+        Self { rules, ..self }
     }
 
     /// A sequencer that needs only the records after `snapshot` to give a later snapshot. It knows no

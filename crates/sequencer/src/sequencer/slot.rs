@@ -3,11 +3,15 @@
 use std::collections::BTreeMap;
 
 use fixedbitset::FixedBitSet;
+use keelway_fragment::alpenglow::Naming;
 use keelway_fragment::{Paged, Positions, Root, SetKey, WholeSet};
 use keelway_log::Position;
-use keelway_types::{AbandonReason, ConflictKind, Event, LoggedSet, Record, SetTable, Witnessed};
+use keelway_types::{
+    AbandonReason, ConflictKind, Event, LoggedSet, Record, Rules, SetTable, Witnessed,
+};
 
 use super::Store;
+use super::names::Names;
 use super::row::{CONFLICTED, Logged, Row, SHARES_PARITY, TaggedClaim};
 
 /// A slot with a conflict logs sets up to this many data fragments, which is more than any block has.
@@ -82,6 +86,11 @@ pub(super) struct Slot {
     parity: FixedBitSet,
     /// The first set's chained root.
     pub parent_id: Root,
+    /// Only under Solana's rules.
+    names: Option<Box<Names>>,
+    pub alpenglow_id: Option<Root>,
+    /// Its first set was logged under Solana's rules, and begins with no Alpenglow header.
+    pub lacks_header: bool,
     last_delivered: Option<(u32, Root)>,
     delivered_bytes: u64,
     ready_unix_us: u64,
@@ -158,9 +167,13 @@ impl Slot {
 
     /// The first rule that a claim breaks, and the other set unless that takes a search. While the
     /// others agree with each other, a claim that agrees with these few agrees with all.
-    pub fn worst_conflict(&self, claim: &TaggedClaim) -> Option<(ConflictKind, Option<SetKey>)> {
+    pub fn worst_conflict(
+        &self,
+        claim: &TaggedClaim,
+        rules: Rules,
+    ) -> Option<(ConflictKind, Option<SetKey>)> {
         let shares_parity = self.rows.get(claim.key.index)?.has(SHARES_PARITY);
-        (self.broken_rules(claim).map(|(kind, other)| (kind, Some(other))))
+        (self.broken_rules(claim, rules).map(|(kind, other)| (kind, Some(other))))
             .chain(shares_parity.then_some((ConflictKind::ParityOverlap, None)))
             .min_by_key(|&(kind, other)| (kind, other.is_none(), other))
     }
@@ -169,13 +182,16 @@ impl Slot {
     pub fn broken_rules(
         &self,
         claim: &TaggedClaim,
+        rules: Rules,
     ) -> impl Iterator<Item = (ConflictKind, SetKey)> {
         let index = claim.key.index;
         let filed = self.claim(index).filter(|filed| filed != claim);
         let named = [self.end_set, self.parent_set].into_iter().flatten();
         (self.before(index).into_iter().chain(self.after(index)).chain(filed))
             .chain(named.filter_map(|index| self.claim(index)))
-            .filter_map(|other| Some((ConflictKind::between(claim, &other)?, other.key)))
+            .filter_map(move |other| {
+                Some((ConflictKind::between(claim, &other, rules)?, other.key))
+            })
     }
 
     /// A set that shares a parity index with this one. Only a proof needs it, so a slot pays for one
@@ -225,6 +241,11 @@ impl Slot {
         self.claim(self.last_delivered.filter(|_| is_undisputed)?.0)
     }
 
+    /// What Alpenglow calls the block, if all its sets are logged.
+    pub fn naming(&self) -> Option<&Naming> {
+        self.names.as_ref()?.up_to(self.claim(self.logged_end?.0)?.end())
+    }
+
     /// The `range`, `block` or `late` that is due, if any.
     pub fn next_event(&self, store: &dyn Store) -> Option<Event> {
         let slot = self.number;
@@ -238,7 +259,15 @@ impl Slot {
         {
             let (parent_slot, parent_id) = (self.claim(0)?.parent_slot()?, self.parent_id);
             let (end, bytes) = (self.next_index, self.delivered_bytes);
-            return Some(Event::Block { slot, id, parent_slot, parent_id, end, bytes });
+            return Some(Event::Block {
+                slot,
+                id,
+                parent_slot,
+                parent_id,
+                end,
+                bytes,
+                alpenglow: None,
+            });
         }
         let start = self.next_index;
         let row = self.rows.get(start).filter(|row| row.logged == Logged::Whole)?;
@@ -250,23 +279,32 @@ impl Slot {
         let Undelivered { root, bytes, received_unix_us } =
             self.undelivered.get(start).copied().or_else(read_back)?;
         let claim = self.claim_of((start, row));
+        let update =
+            self.names.as_ref().and_then(|it| it.naming.update()).filter(|it| it.0 <= start);
         Some(Event::Range {
             slot,
             start,
             end: claim.end(),
             root,
             chained_root: self.last_delivered.map_or(self.parent_id, |(_, root)| root),
-            parent_slot: claim.parent_slot()?,
+            parent_slot: update.map(|(_, parent)| parent).or(claim.parent_slot())?,
             bytes,
             set: row.position,
             ready_unix_us: self.ready_unix_us.max(received_unix_us),
+            voids_earlier: update.is_some_and(|(index, _)| index == start),
         })
     }
 
     fn late_event(&self) -> Option<Event> {
         let (_, id) = self.logged_end.filter(|&(index, _)| index == self.next_index)?;
         let parent_slot = self.claim(0)?.parent_slot()?;
-        Some(Event::Late { slot: self.number, id, parent_slot, parent_id: self.parent_id })
+        Some(Event::Late {
+            slot: self.number,
+            id,
+            parent_slot,
+            parent_id: self.parent_id,
+            alpenglow: None,
+        })
     }
 
     /// Moves an expired slot past its logged sets, up to the one that ends the block.
@@ -283,7 +321,12 @@ impl Slot {
     pub fn note_record(&mut self, record: &Record, position: Position) {
         self.first_segment.get_or_insert(position.segment());
         match *record {
-            Record::Set(LoggedSet { claim, bytes, received_unix_us, .. }) => {
+            Record::Set(set @ LoggedSet { claim, bytes, received_unix_us, edges, .. }) => {
+                if let Some(edges) = edges.filter(|_| self.may_complete()) {
+                    let names = self.names.get_or_insert_default();
+                    names.note(&set, edges);
+                    self.lacks_header |= claim.key.index == 0 && names.lacks_header();
+                }
                 let row = self.file(&claim.tagged());
                 (row.logged, row.position) = (Logged::Whole, position);
                 self.logged_fragments += u32::from(claim.least_k) + SET_OVERHEAD_FRAGMENTS;
@@ -321,7 +364,8 @@ impl Slot {
                 self.ready_unix_us = ready_unix_us;
                 self.undelivered.remove(start);
             }
-            Event::Block { .. } | Event::Late { .. } => {
+            Event::Block { alpenglow, .. } | Event::Late { alpenglow, .. } => {
+                self.alpenglow_id = alpenglow.map(|it| it.id);
                 self.last_delivered = self.logged_end;
                 self.end(Ending::Complete);
             }
@@ -346,6 +390,7 @@ impl Slot {
 
     fn end(&mut self, ending: Ending) {
         (self.ending, self.undelivered) = (ending, SetTable::default());
+        self.names.take_if(|_| ending != Ending::Expired);
     }
 
     pub fn mark_conflicted(&mut self, index: u32) {

@@ -70,7 +70,9 @@ impl LateCheck {
                     && (!self.signers.needs_check(other.position)
                         || !self.witnesses(&other)?.is_empty());
                 logged_at = logged_at.max(is_reused.then_some(other.position));
-            } else if let Some(proof) = CheckedProof::between(&set, self.witnesses(&other)?) {
+            } else if let Some(proof) =
+                CheckedProof::between(&set, self.witnesses(&other)?, self.reader.rules())
+            {
                 return Ok(Arrival::Proof(proof));
             }
         }

@@ -118,7 +118,7 @@ impl SlotSummary {
         let is_open = self.ending.is_none();
         match *record {
             Record::Set(set) | Record::LateSet { set, .. } => {
-                let LoggedSet { claim, bytes, repaired, received_unix_us: at } = set;
+                let LoggedSet { claim, bytes, repaired, received_unix_us: at, .. } = set;
                 let (first, last) = self.received_unix_us.unwrap_or((at, at));
                 self.received_unix_us = Some((first.min(at), last.max(at)));
                 self.parent_slot = self.parent_slot.or(claim.parent_slot());

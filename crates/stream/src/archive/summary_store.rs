@@ -248,6 +248,7 @@ fn open_store(
 ) -> Result<Log, LogError> {
     let options = Options {
         chain_version,
+        rules: Default::default(),
         limit_bytes,
         headroom_bytes: 0,
         // The main log makes room. Days of summaries are not worth giving up for it.

@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use fixedbitset::FixedBitSet;
+use keelway_fragment::alpenglow::Alpenglow;
 use keelway_fragment::{Root, Shape};
 use keelway_log::Position;
 use keelway_types::{AbandonReason, Claim, ConflictKind, Event, LoggedSet, Record};
@@ -45,10 +46,14 @@ pub struct Holdings {
     pub end: Option<u32>,
     /// That set's root, which is the block's id even if the block was never delivered.
     pub last_root: Option<Root>,
-    /// The parent block's slot, by the first set that was logged.
+    /// The parent block's slot, by the first set that was logged, or by the latest `UpdateParent` or header.
     pub parent_slot: Option<u64>,
     /// The parent block's id, if the set at index 0 is logged.
     pub parent_id: Option<Root>,
+    /// The ids of a complete block that was logged under Solana's rules, if it has a header.
+    pub alpenglow: Option<Alpenglow>,
+    /// The data index of the `UpdateParent` that has been delivered, or 0.
+    pub void_below: u32,
     /// Block bytes in the logged sets.
     pub bytes: u64,
     /// `None` while the slot is open.
@@ -72,11 +77,11 @@ impl Holdings {
         (*self.ranges.first()? == (0..self.end?)).then_some(id)
     }
 
-    /// The slot and id of the parent, if the slot is complete and its block has this id.
+    /// The slot and id of the parent, if the slot is complete and its block has this id or Alpenglow id.
     pub fn parent_of(&self, id: Root) -> Option<(u64, Root)> {
-        self.parent_slot
-            .zip(self.parent_id)
-            .filter(|_| self.ending == Some(Ending::Complete { id }))
+        let is_named = self.ending == Some(Ending::Complete { id })
+            || self.alpenglow.is_some_and(|it| it.id == id);
+        self.parent_slot.zip(self.parent_id).filter(|_| is_named)
     }
 }
 
@@ -149,6 +154,8 @@ pub struct Version {
     /// One past the lowest end marker, and the root of its set.
     end: Option<(u32, Root)>,
     parent_id: Option<Root>,
+    alpenglow: Option<Box<Alpenglow>>,
+    void_below: u32,
     /// Its ending and its counts, without holes or proofs.
     pub summary: SlotSummary,
     /// Where each of the summary's conflicts is logged.
@@ -172,6 +179,8 @@ impl Version {
             covered: FixedBitSet::new(),
             end: None,
             parent_id: None,
+            alpenglow: None,
+            void_below: 0,
             summary: SlotSummary::default(),
             proofs: Vec::new(),
             is_late: false,
@@ -205,6 +214,7 @@ impl Version {
     /// Takes in one of its records.
     pub fn note(&mut self, position: Position, record: &Record) {
         self.summary.note(record);
+        self.note_parent(record);
         self.has_late_sets |= matches!(record, Record::LateSet { logged_at: None, .. });
         match record {
             Record::Set(LoggedSet { claim, .. })
@@ -220,6 +230,23 @@ impl Version {
             }
             Record::Event { .. } if self.whole_block().is_some() => {
                 self.covered = FixedBitSet::new();
+            }
+            _ => {}
+        }
+    }
+
+    /// Under Solana's rules, events may name another parent than the sets do.
+    fn note_parent(&mut self, record: &Record) {
+        let Record::Event { event, .. } = *record else { return };
+        match event {
+            Event::Range { start, parent_slot, voids_earlier: true, .. } => {
+                (self.void_below, self.summary.parent_slot) = (start, Some(parent_slot));
+            }
+            Event::Block { parent_slot, parent_id, alpenglow: Some(ids), .. }
+            | Event::Late { parent_slot, parent_id, alpenglow: Some(ids), .. } => {
+                (self.void_below, self.summary.parent_slot) = (ids.void_below, Some(parent_slot));
+                (self.parent_id, self.alpenglow) =
+                    (self.parent_id.and(Some(parent_id)), Some(ids.into()));
             }
             _ => {}
         }
@@ -325,6 +352,8 @@ impl Version {
             last_root: self.end.map(|(_, root)| root),
             parent_slot: self.summary.parent_slot,
             parent_id: self.parent_id,
+            alpenglow: self.alpenglow.as_deref().copied(),
+            void_below: self.void_below,
             bytes: self.summary.bytes,
             ending: self.ending(),
             proof_kinds: self.proofs.iter().map(|(kind, _)| *kind).collect(),
@@ -358,6 +387,7 @@ impl Version {
     /// The memory that it takes.
     pub fn bytes(&self) -> usize {
         let sets = self.sets.as_ref().map_or(0, Vec::capacity) * size_of::<SetRow>();
-        size_of::<Self>() + sets + size_of_val(self.covered.as_slice())
+        let ids = self.alpenglow.as_deref().map_or(0, size_of_val);
+        size_of::<Self>() + ids + sets + size_of_val(self.covered.as_slice())
     }
 }

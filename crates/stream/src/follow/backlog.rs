@@ -5,13 +5,12 @@
 
 use std::time::Duration;
 
-use bytes::Bytes;
 use keelway_fragment::Fragment;
-use keelway_proto::{Conflict, Refusal};
+use keelway_proto::Refusal;
 use keelway_types::{AbandonReason, SlotSet};
 
 use super::gate::{Gate, root_of};
-use super::version::{Ancestor, Version, tolerate_loss};
+use super::version::{Ancestor, Version, block_of, tolerate_loss};
 use crate::archive::{Archive, Ending, Held, Holdings, Proof};
 use crate::fault::Fault;
 
@@ -282,12 +281,12 @@ impl Backlog {
             Source::Fetched => {
                 let free = self.fetched.iter().position(|it| !self.is_giving(it.block.slot));
                 let ancestor = (free.map(|at| self.fetched.remove(at)))
-                    .filter(|it| gate.lacks_version(it.block.slot, Some(root_of(&it.block.id))));
+                    .filter(|it| gate.lacks_block(&it.block));
                 // Only the log can give it as durable.
                 if let Some(Ancestor { block, .. }) = &ancestor
-                    && let name @ (slot, id) = (block.slot, root_of(&block.id))
+                    && let (slot, id) = (block.slot, root_of(&block.id))
                     && self.holdings(slot).is_ok_and(|held| held.block_id() == Some(id))
-                    && gate.searches.leave_to_log(name)
+                    && block.ids().any(|id| gate.searches.leave_to_log((slot, root_of(id))))
                 {
                     self.old.insert(slot);
                     return Ok(None);
@@ -359,7 +358,7 @@ impl Backlog {
             None if !self.archive.is_open(slot)? => return Ok(None),
             None => None,
         };
-        if !gate.lacks_version(slot, id) {
+        if !block_of(slot, &held).map_or(gate.lacks_version(slot, id), |it| gate.lacks_block(&it)) {
             return Ok(None);
         }
         let sets = self.archive.sets(slot)?;
@@ -382,9 +381,8 @@ impl Backlog {
         for Proof { kind, fragments } in self.archive.proofs(slot)? {
             let parsed = fragments.iter().filter_map(|it| Fragment::parse(it, chain_version).ok());
             let key = parsed.map(|it| it.key()).filter(|key| key.slot == slot).max();
-            let (set, kind) = (key.map_or(0, |key| key.index), kind.to_string());
-            let proof = fragments.into_iter().map(Bytes::from).collect();
-            gate.offer_conflict(Conflict { slot, set, kind, proof, maybe_had: false });
+            let set = key.map_or(0, |key| key.index);
+            gate.offer_conflict(crate::conflict_of(slot, set, kind, fragments));
         }
         Ok(())
     }

@@ -7,10 +7,9 @@ use keelway_fragment::WholeSet;
 use keelway_ledger::{Previews, decode_record};
 use keelway_log::{Entry, LogError, LogReader, Position};
 use keelway_proto::{
-    self as proto, BlockName, FollowBatch, FollowKind, Inventory, MOST_ENTRIES, Range, ReadMark,
-    Refusal,
+    self as proto, BlockName, FollowBatch, FollowKind, Inventory, MOST_ENTRIES, ReadMark, Refusal,
 };
-use keelway_types::{Event, Record, SlotSet, decode_fragments};
+use keelway_types::{ConflictKind, Event, Record, Rules, SlotSet, decode_fragments};
 
 use super::backlog::{Backlog, OldRead};
 use super::gate::{Fit, Gate};
@@ -18,7 +17,7 @@ use super::pace::Pace;
 use super::version::{Ancestor, tolerate_loss};
 use crate::archive::{Archive, has_torn_set};
 use crate::fault::Fault;
-use crate::select::{bytes_of, range_of};
+use crate::select::{alpenglow_of, bytes_of, conflict_of, logged_range};
 use crate::{Polled, Present};
 
 const RECORDS_PER_LISTING: usize = 32;
@@ -79,7 +78,8 @@ impl Following {
             Early { previews, next: Position::default(), has_passed_over: false, is_stale: false };
         let news_from = archive.reader().end();
         let read_to = has.read_to().filter(|mark| mark.run == archive.run);
-        Ok(Self {
+        let broken = begun_with_chain_break(&archive, &has);
+        let mut following = Self {
             pace: Pace::new(has.read_to().is_some_and(|mark| mark.slow), now),
             early: has.is_early().then_some(early),
             next: read_to.map_or(news_from, |mark| news_from.min(mark.position.into())),
@@ -94,7 +94,9 @@ impl Following {
             unproven_tip: None,
             owes_batch: true,
             progress: (u64::MAX, 0),
-        })
+        };
+        broken.into_iter().for_each(|slot| following.gate.note_chain_break(slot));
+        Ok(following)
     }
 
     /// As [`Self::new`], for a tip that may be too high. A live call then starts where the next block can be,
@@ -358,8 +360,7 @@ impl Following {
         event: Event,
         image: impl FnOnce(Position) -> Result<Bytes, LogError>,
     ) -> Result<bool, Fault> {
-        let Event::Range { slot, start, end, root, chained_root, set, ready_unix_us, .. } = event
-        else {
+        let Event::Range { slot, start, end, root, chained_root, set, .. } = event else {
             return Ok(true);
         };
         self.settle_start(slot);
@@ -372,7 +373,7 @@ impl Following {
                 let whole = whole.filter(|whole| *whole.root() == root);
                 let whole = whole.ok_or_else(|| log.damaged(set))?;
                 if self.archive.signers.admits_set(set, &whole) {
-                    self.gate.offer_range(Range { ready_unix_us, ..range_of(&whole) }, None);
+                    self.gate.offer_range(logged_range(&event, &whole), None);
                 }
             }
             _ => return Ok(false),
@@ -435,9 +436,10 @@ impl Following {
                     self.pace.note_growth(bytes as usize, now);
                 }
             }
-            Event::Block { slot, id, parent_slot, parent_id, bytes, .. } => {
+            Event::Block { slot, id, parent_slot, parent_id, bytes, alpenglow, .. } => {
                 let (id, parent_id) = (bytes_of(id), bytes_of(parent_id));
-                let block = proto::Block { slot, id, parent_slot, parent_id, bytes };
+                let alpenglow = alpenglow.map(alpenglow_of);
+                let block = proto::Block { slot, id, parent_slot, parent_id, bytes, alpenglow };
                 if backlog.bars(slot) || has_torn_set(log, slot) || !gate.offer_block(block, now) {
                     backlog.add_old(slot);
                 }
@@ -449,15 +451,7 @@ impl Following {
                 let proof = decode_fragments(&log.blob(position)?);
                 let proof = proof.map_err(|_| log.damaged(position))?;
                 if signers.admits_fragments(position, &proof) {
-                    let (kind, proof) =
-                        (kind.to_string(), proof.into_iter().map(Bytes::from).collect());
-                    gate.offer_conflict(proto::Conflict {
-                        slot,
-                        set,
-                        kind,
-                        proof,
-                        maybe_had: false,
-                    });
+                    gate.offer_conflict(conflict_of(slot, set, kind, proof));
                     // In a slot that has expired, no `abandoned` is logged for it.
                     backlog.add_current(slot);
                 }
@@ -476,4 +470,17 @@ impl Following {
         }
         Ok(())
     }
+}
+
+/// The slots that the consumer has begun, and in which it or the log knows of a break in the chain.
+fn begun_with_chain_break(archive: &Archive, has: &Inventory) -> Vec<u64> {
+    if archive.reader().rules() != Rules::Solana {
+        return Vec::new();
+    }
+    archive.refresh_from_memory();
+    let kind = ConflictKind::ChainBreak;
+    let is_logged = |slot| archive.holdings(slot).is_some_and(|it| it.proof_kinds.contains(&kind));
+    has.begun_slots()
+        .filter(|&slot| has.has_conflict(slot, kind.name()) || is_logged(slot))
+        .collect()
 }

@@ -1,6 +1,7 @@
 //! Decides what one follower is given. It judges a range by its slot, indices and roots alone, and
 //! never by its place in a log. So a source may offer anything, at any time and more than once.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -13,7 +14,7 @@ use keelway_proto::{
 use prost::Message;
 
 use super::searches::Searches;
-use crate::select::{LOST, bytes_of};
+use crate::select::{DIVERGED, LOST, bytes_of};
 use crate::subscription::BATCH_BYTES;
 
 /// The length of [`Abandoned::root_prefix`].
@@ -40,6 +41,8 @@ pub struct Gate {
     leader_of: Box<dyn Fn(u64) -> Option<PublicKey> + Send>,
     events: Vec<FollowEvent>,
     event_bytes: usize,
+    /// The slots that the consumer began before this call.
+    begun_earlier: BTreeSet<u64>,
 }
 
 impl Gate {
@@ -53,7 +56,15 @@ impl Gate {
         for ((slot, _), parent) in has.blocks().filter(|&(it, parent)| lacks(&has, it.0, parent)) {
             searches.want(parent, &[leader_of(slot)], now);
         }
-        Self { has, searches, leader_of: Box::new(leader_of), events: Vec::new(), event_bytes: 0 }
+        let begun_earlier = has.begun_slots().collect();
+        Self {
+            has,
+            searches,
+            leader_of: Box::new(leader_of),
+            events: Vec::new(),
+            event_bytes: 0,
+            begun_earlier,
+        }
     }
 
     /// What the consumer will have once it has had all events so far.
@@ -99,6 +110,15 @@ impl Gate {
             && !id.map_or_else(|| self.has.has_block_in(slot), |id| self.has.has_block((slot, id)))
     }
 
+    /// The same for a whole block. The consumer may have listed it by one id while a child names it by the
+    /// other, so this ends any search for a block that it has.
+    pub(super) fn lacks_block(&mut self, block: &Block) -> bool {
+        let names = || block.ids().map(|id| (block.slot, root_of(id)));
+        let has_it = names().any(|name| self.has.has_block(name));
+        names().filter(|_| has_it).for_each(|name| _ = self.searches.end(name));
+        self.has.wants(block.slot) && !has_it
+    }
+
     /// Gives a range of the version with this `id`, if it is the next one. It need not be durable.
     pub fn offer_range(&mut self, range: Range, id: Option<Root>) {
         if self.lacks_version(range.slot, id) && self.fit(&range) == Fit::Next {
@@ -110,15 +130,16 @@ impl Gate {
     /// consumer needs no more of this block.
     pub fn offer_block(&mut self, block: Block, now: Duration) -> bool {
         let (slot, id) = (block.slot, root_of(&block.id));
-        if !self.lacks_version(slot, Some(id)) {
+        if !self.lacks_block(&block) {
             return true;
         } else if self.has.begun(slot).is_none_or(|begun| begun.last_root != id) {
             return false;
         }
-        let parent = (block.parent_slot, root_of(&block.parent_id));
+        let parent = (block.parent_slot, root_of(block.named_parent_id()));
+        let searches = block.ids().filter_map(|id| self.searches.end((slot, root_of(id)))).last();
         self.give(FollowKind::Block(block));
         // A search stays on the account of those who began it, however far back it leads.
-        let leaders = self.searches.end((slot, id)).unwrap_or_else(|| vec![(self.leader_of)(slot)]);
+        let leaders = searches.unwrap_or_else(|| vec![(self.leader_of)(slot)]);
         self.searches.end((slot, NO_ID));
         if lacks(&self.has, slot, parent) {
             self.searches.want(parent, &leaders, now);
@@ -155,7 +176,16 @@ impl Gate {
     /// Gives the first proof of each kind in a slot. A liar could fill the inventory with the others.
     pub fn offer_conflict(&mut self, conflict: Conflict) {
         if !conflict.proof.is_empty() && !self.has.has_conflict(conflict.slot, &conflict.kind) {
+            let broken = conflict.tolerated.then_some(conflict.slot);
             self.give(FollowKind::Conflict(conflict));
+            broken.into_iter().for_each(|slot| self.note_chain_break(slot));
+        }
+    }
+
+    /// Across a break, two versions can share a last root. So what an earlier call gave may be another's.
+    pub(super) fn note_chain_break(&mut self, slot: u64) {
+        if self.begun_earlier.remove(&slot) {
+            self.abandon(slot, DIVERGED);
         }
     }
 

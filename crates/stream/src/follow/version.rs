@@ -7,11 +7,12 @@ use bytes::{Bytes, BytesMut};
 use keelway_fragment::Root;
 use keelway_log::Position;
 use keelway_proto::{Begun, Block, BlockName, Range, Refusal, SetEnd};
+use keelway_types::ConflictKind;
 
 use super::gate::{Gate, root_of};
 use crate::archive::{Archive, ArchivedSet, Ending, Holdings, has_torn_set};
 use crate::fault::Fault;
-use crate::select::{DIVERGED, LOST, bytes_of, range_of};
+use crate::select::{DIVERGED, LOST, alpenglow_of, bytes_of, range_of};
 use crate::subscription::BATCH_BYTES;
 
 /// A fetched block that has been checked whole, and whose bytes are yet to be read.
@@ -84,7 +85,20 @@ impl Version {
             _ => _ = sets.drain(..had),
         }
         let logged_at = sets.first().map(|set| set.position);
-        let ranges = Box::new(archive.read_sets(sets).map(|set| Ok(Some(range_of(&set?)))));
+        let (void_below, new_parent) =
+            (held.void_below, held.parent_slot.filter(|_| held.void_below > 0));
+        let has_break = held.proof_kinds.contains(&ConflictKind::ChainBreak);
+        let mut last_root = begun.filter(|_| had > 0).map(|it| bytes_of(it.last_root));
+        let ranges = Box::new(archive.read_sets(sets).map(move |set| {
+            let mut range = range_of(&set?);
+            // Each range names the one before it, even across a break.
+            let before = last_root.replace(range.root.clone()).filter(|_| has_break);
+            range.chained_root = before.unwrap_or(range.chained_root);
+            if let Some(parent_slot) = new_parent.filter(|_| range.start >= void_below) {
+                (range.parent_slot, range.voids_earlier) = (parent_slot, range.start == void_below);
+            }
+            Ok(Some(range))
+        }));
         let read = VecDeque::new();
         Ok(Some(Self {
             slot,
@@ -110,7 +124,7 @@ impl Version {
         }
         let (mut start, mut chained_root) = (0, block.parent_id.clone());
         let (mut offset, mut read, mut batch_ends) = (0, BytesMut::new(), batch_ends.into_iter());
-        let mut sets = sets.into_iter().peekable();
+        let (mut sets, named) = (sets.into_iter().peekable(), block.clone());
         let ranges = std::iter::from_fn(move || {
             while read.len() < sets.peek()?.bytes as usize {
                 let cut_short = || Err(Refusal::Busy("a fetched block was cut short".into()));
@@ -123,6 +137,7 @@ impl Version {
             let SetEnd { end, root, bytes, batches } = sets.next()?;
             let batch_ends = batch_ends.by_ref().take(batches as usize);
             let batch_ends = batch_ends.map(|end| end - offset).collect();
+            let voids_earlier = named.is_voided_at(offset) && bytes > 0;
             offset += bytes;
             Some(Ok(Some(Range {
                 slot,
@@ -133,6 +148,7 @@ impl Version {
                 parent_slot,
                 batch_ends,
                 ready_unix_us: 0,
+                voids_earlier,
                 data: read.split_to(bytes as usize).freeze(),
             })))
         });
@@ -224,11 +240,18 @@ pub(super) fn tolerate_loss(fault: Fault) -> Result<(), Fault> {
     Ok(())
 }
 
-fn block_of(slot: u64, held: &Holdings) -> Option<Block> {
+pub(super) fn block_of(slot: u64, held: &Holdings) -> Option<Block> {
     let Some(Ending::Complete { id }) = held.ending else { return None };
     let (parent_slot, parent_id) = held.parent_of(id)?;
     let (id, parent_id) = (bytes_of(id), bytes_of(parent_id));
-    Some(Block { slot, id, parent_slot, parent_id, bytes: held.bytes })
+    Some(Block {
+        slot,
+        id,
+        parent_slot,
+        parent_id,
+        bytes: held.bytes,
+        alpenglow: held.alpenglow.map(alpenglow_of),
+    })
 }
 
 /// How many of these sets the consumer has. None if it has begun another version.

@@ -148,7 +148,7 @@ fn a_late_block_is_announced_once_and_found_like_any_other() {
         let (sets, parent) = (&blocks[slot as usize], &blocks[slot as usize - 1]);
         assert!(node.log_late(slot, sets) && !node.log_late(slot, sets));
         let (id, parent_id) = (sets[4].root, parent[4].root);
-        let late = Event::Late { slot, id, parent_slot: slot - 1, parent_id };
+        let late = Event::Late { slot, id, parent_slot: slot - 1, parent_id, alpenglow: None };
         assert_eq!(events(&node.reader()).pop(), Some(late));
     }
     warm.refresh().unwrap();

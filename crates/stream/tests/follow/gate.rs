@@ -27,7 +27,7 @@ fn gate_for(has: &Inventory) -> Gate {
 
 pub fn block((slot, id): BlockName, (parent_slot, parent_id): BlockName) -> Block {
     let (id, parent_id) = (id.to_vec().into(), parent_id.to_vec().into());
-    Block { slot, id, parent_slot, parent_id, bytes: 0 }
+    Block { slot, id, parent_slot, parent_id, bytes: 0, alpenglow: None }
 }
 
 /// It has a block in each first slot, whose parent in the second it lacks.
@@ -66,7 +66,8 @@ fn forks(rng: &mut impl Rng) -> Vec<(Vec<Range>, Block)> {
             });
         }
         let id = ranges[ranges.len() - 1].root.clone();
-        versions.push((ranges, Block { slot, id, parent_slot, parent_id, bytes: 0 }));
+        versions
+            .push((ranges, Block { slot, id, parent_slot, parent_id, bytes: 0, alpenglow: None }));
     }
     versions
 }

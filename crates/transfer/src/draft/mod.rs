@@ -10,17 +10,18 @@ use std::io;
 use std::sync::Arc;
 
 use bytes::{Bytes, BytesMut};
+use keelway_fragment::alpenglow::Alpenglow;
 use keelway_fragment::{PublicKey, Root, SignedChecksum, SignedSet, WholeSet};
 use keelway_ledger::{LedgerError, torn_sets};
 use keelway_sequencer::Arrival;
-use keelway_stream::archive::Archive;
+use keelway_stream::archive::{Archive, Holdings};
 use keelway_stream::proto::SetEnd;
 use parking_lot::Mutex;
 
 pub use self::parts::Parts;
 use self::spool::Spool;
 use crate::Gain;
-use crate::fetch::{BlockCheck, proven_sets};
+use crate::fetch::{BlockCheck, adjacent_sets, proven_sets};
 use crate::history::BlockName;
 
 /// The end of a block, as far back as it has been found.
@@ -80,6 +81,10 @@ pub struct Found {
     pub parent_slot: u64,
     /// Its parent's id.
     pub parent_id: Root,
+    /// Its last root.
+    pub id: Root,
+    /// Under Solana's rules, if it has a header.
+    pub alpenglow: Option<Alpenglow>,
     /// Its size.
     pub bytes: u32,
     /// Offsets in the block at which a batch ends.
@@ -139,6 +144,7 @@ impl Source {
     }
 
     fn work(&self, check: BlockCheck, spool: Spool) -> Work {
+        let check = check.under(self.drafts.archive.reader().rules());
         let leader = self.leader.filter(|_| self.is_for_log);
         let mut work = Work {
             check,
@@ -213,22 +219,30 @@ impl Draft {
 
     /// Checks and adds a peer's answer to a request for `root`. It waits for the disk.
     pub fn add_images(&self, images: Vec<Bytes>, root: Root) -> Gain {
-        let sets: Vec<_> = proven_sets(images, root, self.leader).collect();
-        if sets.is_empty() { Gain::default() } else { self.add(&sets) }
+        let may_guess = self.work.lock().as_ref().is_some_and(|work| work.check.may_guess());
+        let sets = match may_guess {
+            true => adjacent_sets(images, self.leader),
+            false => proven_sets(images, root, self.leader).collect(),
+        };
+        if sets.is_empty() { Gain::default() } else { self.add(&sets, root) }
     }
 
     /// Adds the sets that nobody gave first, and returns what they added. Then it goes
     /// on from the log, since two versions of a block often share their first sets.
-    fn add(&self, sets: &[SignedSet]) -> Gain {
+    fn add(&self, sets: &[SignedSet], asked: Root) -> Gain {
         let Some(work) = &mut *self.work.lock() else { return Gain::default() };
         let mut gain = Gain::default();
-        for set in sets.iter().filter(|set| work.add_signed(set)) {
+        for set in sets.iter().filter(|set| work.add_signed(set, self.source.is_for_log)) {
             gain.added += u32::from(set.coding().shape.k);
             gain.added_bytes += set.image().len() as u64;
         }
         // The leader's signature alone earns nothing, since the set may be of any of its blocks.
         let all = sets.iter().map(|set| u32::from(set.coding().shape.k)).sum();
-        gain.proven = if work.check.is_broken() { gain.added } else { all };
+        let is_asked_for = *sets[0].root() == asked || work.check.has(sets[0].root());
+        gain.proven = if work.check.is_broken() || !is_asked_for { gain.added } else { all };
+        if work.begin_again(&self.source.drafts.archive) {
+            gain = Gain::default();
+        }
         work.log_error = work.add_from_log(&self.source.drafts.archive, self.slot()).err();
         *self.wanted.lock() = work.wanted();
         gain
@@ -259,7 +273,7 @@ impl Draft {
         self.source.slot
     }
 
-    /// The root of its last set, which is the id of a whole block.
+    /// The id by which the block is sought.
     pub fn id(&self) -> Root {
         self.id
     }
@@ -273,16 +287,41 @@ impl Work {
     fn finish(self, source: Source) -> Result<Found, Unfound> {
         let log_error = self.wanted().and(self.log_error);
         let spool = self.spool.map_err(Unfound::Unwritable)?;
-        let (parent_slot, parent_id) =
+        let (mut parent_slot, mut parent_id) =
             self.check.parent().ok_or(log_error.map_or(Unfound::Missing, Unfound::DamagedLog))?;
+        if let Some((slot, ids)) = self.check.alpenglow() {
+            let held = holdings(&source.drafts.archive, slot).unwrap_or_default();
+            let held = held.block_id().map(|root| (root, held.alpenglow.map(|it| it.id)));
+            (parent_slot, parent_id) = (slot, ids.parent_root(parent_id, held));
+        }
+        let id = self.sets[0].root[..].try_into().expect("it was made from a root");
+        let alpenglow = self.check.alpenglow().map(|(_, ids)| ids);
         let batch_ends = self.batch_ends.iter().rev().map(|after| self.bytes - after).collect();
         let sets = Vec::from_iter(self.sets.into_iter().rev());
         let parts = Parts::new(source, spool, &sets);
-        Ok(Found { parent_slot, parent_id, bytes: self.bytes, batch_ends, sets, parts })
+        Ok(Found {
+            parent_slot,
+            parent_id,
+            id,
+            alpenglow,
+            bytes: self.bytes,
+            batch_ends,
+            sets,
+            parts,
+        })
     }
 
-    fn add_signed(&mut self, set: &SignedSet) -> bool {
-        let is_added = self.add(set);
+    /// Drops all that it has if that is another version than the one wanted. Returns whether it did.
+    fn begin_again(&mut self, archive: &Archive) -> bool {
+        let Some(check) = self.check.retry() else { return false };
+        (self.check, self.spool, self.bytes) = (check, Ok(Spool::new(archive.reader().clone())), 0);
+        (self.batch_ends, self.sets) = Default::default();
+        self.to_log.iter_mut().for_each(|it| it.checksums.clear());
+        true
+    }
+
+    fn add_signed(&mut self, set: &SignedSet, is_trusted: bool) -> bool {
+        let is_added = self.add(set, is_trusted);
         if is_added && let Some(to_log) = &mut self.to_log {
             to_log.checksums.push(set.checksum());
         }
@@ -290,9 +329,9 @@ impl Work {
     }
 
     /// Returns whether the set was the next one needed.
-    fn add(&mut self, set: &WholeSet) -> bool {
+    fn add(&mut self, set: &WholeSet, is_trusted: bool) -> bool {
         if let Ok(spool) = &mut self.spool
-            && self.check.add(set)
+            && self.check.add_from(set, is_trusted)
         {
             let kept = if self.to_log.is_some() { set.image() } else { set.payload() };
             if let Err(error) = spool.prepend(&kept) {
@@ -310,18 +349,38 @@ impl Work {
 
     fn add_from_log(&mut self, archive: &Archive, slot: u64) -> Result<(), LedgerError> {
         let Some(root) = self.wanted() else { return Ok(()) };
+        self.add_chain(archive, slot, root)?;
+        // The log knows no Alpenglow id of a block that it has not delivered, or took under other rules.
+        if self.sets.is_empty() && self.check.may_guess() {
+            let held = holdings(archive, slot)?;
+            if let Some(root) = held.whole_id().filter(|_| held.alpenglow.is_none()) {
+                self.add_chain(archive, slot, root)?;
+            }
+        }
+        self.begin_again(archive);
+        Ok(())
+    }
+
+    fn add_chain(&mut self, archive: &Archive, slot: u64, root: Root) -> Result<(), LedgerError> {
         let mut sets = archive.chain(slot, root, u32::MAX)?;
         while self.wanted().is_some()
             && let Some(set) = sets.next()
         {
             match &self.to_log {
-                None => _ = self.add(&set?),
+                None => _ = self.add(&set?, true),
                 Some(ToLog { leader, .. }) => match SignedSet::check(set?, leader) {
-                    Some(set) => _ = self.add_signed(&set),
+                    Some(set) => _ = self.add_signed(&set, true),
                     None => break,
                 },
+            }
+            if self.sets.is_empty() {
+                break;
             }
         }
         Ok(())
     }
+}
+
+fn holdings(archive: &Archive, slot: u64) -> Result<Holdings, LedgerError> {
+    Ok(archive.held_in(slot..slot.saturating_add(1))?.slots.remove(&slot).unwrap_or_default())
 }

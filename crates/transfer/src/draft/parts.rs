@@ -1,7 +1,7 @@
 //! Reads a checked block's bytes, first to last.
 //!
 //! They come from its spool for as long as that has them. The rest is fetched again, a *stretch* of
-//! sets at a time, into memory. The first pass has shown each stretch's last root, so those sets are
+//! sets at a time, into memory. The first pass has shown each stretch's roots, so those sets are
 //! checked like any others. That lets a node give blocks of any size without room on its disk.
 
 use std::sync::Arc;
@@ -22,8 +22,7 @@ struct Stretch {
     /// Its place in the block's bytes.
     start: u32,
     end: u32,
-    sets: usize,
-    last_root: Root,
+    roots: Vec<Root>,
 }
 
 /// An iterator that may wait for the disk. It goes on after [`Unfound::Again`].
@@ -41,14 +40,15 @@ impl Parts {
         let mut stretches: Vec<Stretch> = Vec::new();
         for set in sets {
             let from = stretches.last().map_or(0, |last| last.end);
-            let last_root = set.root[..].try_into().expect("it was made from a root");
+            let root = set.root[..].try_into().expect("it was made from a root");
             let has_room = |it: &mut Stretch| {
-                it.end - it.start + set.bytes <= STRETCH_BYTES && it.sets < STRETCH_SETS
+                it.end - it.start + set.bytes <= STRETCH_BYTES && it.roots.len() < STRETCH_SETS
             };
-            let (start, sets) =
-                stretches.pop_if(has_room).map_or((from, 0), |it| (it.start, it.sets));
+            let (start, mut roots) =
+                stretches.pop_if(has_room).map_or((from, Vec::new()), |it| (it.start, it.roots));
             let end = from + set.bytes;
-            stretches.push(Stretch { start, end, sets: sets + 1, last_root });
+            roots.push(root);
+            stretches.push(Stretch { start, end, roots });
         }
         Self { source, spool, stretches, given_bytes: 0, asked: None }
     }
@@ -61,8 +61,8 @@ impl Parts {
             Some(draft) => draft.work.lock().take().ok_or(Unfound::Missing)?,
             None => {
                 let Source { drafts, slot, .. } = &self.source;
-                let Stretch { start, end, sets, last_root } = *stretch;
-                let check = BlockCheck::of_stretch(drafts.chain_version, *slot, last_root, sets);
+                let Stretch { start, end, ref roots } = *stretch;
+                let check = BlockCheck::of_stretch(drafts.chain_version, *slot, roots.clone());
                 let spool =
                     Spool::in_memory(drafts.archive.reader().clone(), (end - start) as usize);
                 let work = self.source.work(check, spool);

@@ -42,7 +42,14 @@ impl Listing {
 impl From<Held> for Listing {
     fn from(Held { slots, damaged, next }: Held) -> Self {
         let proofs = slots.iter().filter_map(|(&slot, held)| {
-            Some((slot, *held.proof_kinds.iter().min_by_key(|kind| !kind.abandons())?))
+            Some((
+                slot,
+                *held
+                    .proof_kinds
+                    .iter()
+                    .filter(|it| it.is_shared())
+                    .min_by_key(|kind| !kind.abandons())?,
+            ))
         });
         let proofs = proofs.collect();
         let whole = slots.into_iter().filter_map(|(slot, held)| Some((slot, held.whole_id()?)));

@@ -4,6 +4,7 @@ import asyncio
 import base64
 import hashlib
 import random
+from collections import Counter
 
 from recording.stubs import Connection, Failure, cause_of, entries_pb, pb
 from recording.world import READ_TOKEN
@@ -187,13 +188,12 @@ async def read_entries(world, node):
         try:
             async with Connection(node, entries=True) as api:
                 async for entry in api.SubscribeEntries(entries_pb.SubscribeEntriesRequest()):
-                    run = given[entry.slot] = given.get(entry.slot, "") + sha(entry.entries)
-                    signed = (
-                        "".join(one.sha for one in it.sets) for it in world.versions[entry.slot]
-                    )
-                    holds = any(run in batches for batches in signed)
+                    had = given.setdefault(entry.slot, Counter())
+                    had[sha(entry.entries)] += 1
+                    versions = world.versions[entry.slot]
+                    holds = any(had <= Counter(one.sha for one in it.sets) for it in versions)
                     world.need(
-                        "entries are one version's batches, in order", holds, node, entry.slot
+                        "entries are one version's batches, each once", holds, node, entry.slot
                     )
         except Failure as failure:
             cause_of(node, "SubscribeEntries", failure)

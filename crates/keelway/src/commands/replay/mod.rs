@@ -19,7 +19,7 @@ use keelway_capture::{Batch, Reader, Tally};
 use keelway_client::Style;
 use keelway_intake::{Counters, Outcome};
 use keelway_ledger::{LOG_FOLDER, Ledger, LedgerSettings};
-use keelway_log::{Disk, Options, RealDisk, segment_bytes};
+use keelway_log::{Disk, Options, RealDisk, Rules, segment_bytes};
 use keelway_node::{Settings, settings::Size};
 use keelway_sequencer::SlotStatus;
 use keelway_stream::{Transcript, archive::Archive};
@@ -50,6 +50,9 @@ pub struct Args {
     /// Most disk that the log may take; the oldest part goes first. The default is 16GiB, and a larger log is then refused
     #[arg(long, value_name = "SIZE")]
     log_limit: Option<Size>,
+    /// How blocks are judged: keelway or solana
+    #[arg(long, value_name = "NAME", default_value_t)]
+    rules: Rules,
     /// Print one JSON object a line
     #[arg(long)]
     json: bool,
@@ -98,7 +101,10 @@ impl Replay {
         let (schedule, chain_version) = (args.chain.load_schedule()?, args.chain.chain_version);
         let block_files = BlockFiles::new(&args.out)?;
         let disk = Arc::new(RealDisk::open(args.data_dir.join(LOG_FOLDER))?);
-        let log = Options::new(chain_version, log_limit(args, &*disk)?.0);
+        let log = Options {
+            rules: args.rules,
+            ..Options::new(chain_version, log_limit(args, &*disk)?.0)
+        };
         let settings = LedgerSettings { log, memory: MEMORY, mark: rand::random() };
         let mut ledger =
             Ledger::start_at(disk, settings, Window::EVERYTHING, &schedule, Now::default())?;

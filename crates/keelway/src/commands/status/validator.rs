@@ -32,6 +32,9 @@ fn missing_ancestor(status: &NodeStatus) -> Option<Finding> {
          node lacks, so the validator can't replay them"
     );
     let (level, fix): (fn(_, _, _) -> _, _) = match &status.peers {
+        _ if !chain.ancestor_needed => {
+            (Finding::warn, "nothing, unless a host or a follower comes to need that block")
+        }
         Some(peers) if peers.slots_to_fill > 0 => (Finding::warn, "wait, since it may be filled"),
         Some(_) => (
             Finding::fail,
@@ -147,8 +150,13 @@ mod tests {
     #[test]
     fn each_trouble_has_its_own_name_and_one_that_is_over_has_none() {
         assert_eq!(said(|_| {}), []);
-        let lose =
+        let hole =
             |status: &mut NodeStatus| status.chain.as_mut().unwrap().missing_ancestor = Some(7);
+        assert_eq!(said(hole), [("missing_ancestor", true)]);
+        let lose = |status: &mut NodeStatus| {
+            hole(status);
+            status.chain.as_mut().unwrap().ancestor_needed = true;
+        };
         assert_eq!(said(lose), [("missing_ancestor", false)]);
         let filling = |status: &mut NodeStatus| {
             lose(status);

@@ -19,11 +19,17 @@ use crate::monitor::descent::MOST_BLOCKS;
 pub fn status(core: &Core, root: Option<u64>, timing: &SlotTiming) -> ChainStatus {
     let schedule = core.schedule();
     let first_live = timing.slot_before(core.window().tip, core.now().monotonic).saturating_add(1);
+    let (host, followed) = (core.tip.lock().host(), core.feed.lowest_followed());
     let chain = core.history.lock().chain.clone();
     let chain = chain.lock();
     let Chain { owed_slots, gaps, late_blocks, .. } = *chain;
-    let missing_ancestor =
-        chain.missing_ancestor.map(|it| it.slot).filter(|&slot| Some(slot) > root);
+    let hole = chain.missing_ancestor.map(|it| it.slot).filter(|&slot| Some(slot) > root);
+    // A node joins a running chain somewhere. It lacks what came before only if someone has asked for that.
+    let is_inside = hole.is_some_and(|slot| !chain.descent.is_before_first(slot));
+    let is_asked_for =
+        hole.is_some_and(|slot| host.root.is_some() || followed.is_some_and(|it| it <= slot));
+    let missing_ancestor = hole.filter(|_| is_inside || is_asked_for);
+    let ancestor_needed = is_asked_for || is_inside && host.tip.is_some();
     // The repair of earlier slots is this node's catching up, and no leader's trouble.
     let outcomes =
         Vec::from_iter(chain.outcomes.range(first_live..).map(|(&slot, &it)| (slot, it)));
@@ -32,6 +38,7 @@ pub fn status(core: &Core, root: Option<u64>, timing: &SlotTiming) -> ChainStatu
     let missing_leader = missing_ancestor.and_then(|slot| schedule.leader(slot));
     ChainStatus {
         missing_ancestor,
+        ancestor_needed,
         missing_leader: missing_leader.map(ToString::to_string).unwrap_or_default(),
         owed_slots,
         gaps,

@@ -18,7 +18,7 @@ fn set(slot: u64, index: u32) -> Record {
         parent_offset: Some(1),
         ends_block: false,
     };
-    Record::Set(LoggedSet { claim, bytes: 1, repaired: 0, received_unix_us: 0 })
+    Record::Set(LoggedSet { claim, bytes: 1, repaired: 0, received_unix_us: 0, edges: None })
 }
 
 struct BareLog {

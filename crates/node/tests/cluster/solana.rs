@@ -1,0 +1,277 @@
+//! Solana's rules between running nodes: parents, Alpenglow's ids, and breaks in a block's chain.
+
+use keelway_fragment::alpenglow::{Marker, Parent};
+use keelway_fragment::{BlockEncoder, BlockPlan, END_OF_BATCH, END_OF_BLOCK, Root, Shape};
+use keelway_node::proto::{self, FollowKind, Inventory, Kind};
+use keelway_node::{History, HistoryItem, Node, Refusal};
+use keelway_types::Rules;
+use sha2::{Digest, Sha256};
+
+use crate::rig::{Block, CHAIN, PATIENCE, Rig, TIP, events_until, key};
+
+const OLD: u64 = TIP - 500;
+
+/// A block with an Alpenglow header.
+struct Led {
+    block: Block,
+    id: Root,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Quirks<'a> {
+    /// An `UpdateParent` follows the first batch of entries.
+    moves_to: Option<&'a Led>,
+    /// These sets chain to nothing.
+    breaks_at: &'a [usize],
+    more_sets: usize,
+    /// It goes into the first batch of entries alone.
+    version: u8,
+}
+
+impl Led {
+    fn named(&self) -> Parent {
+        Parent { slot: self.block.slot, id: self.id }
+    }
+
+    fn new(slot: u64, parent: Option<&Self>, quirks: Quirks) -> Self {
+        let header = parent.map_or(Parent { slot: slot - 1, id: [0; 32] }, Self::named);
+        let update = quirks.moves_to.map(Self::named);
+        let mut batches = vec![Marker::Header(header).to_bytes(), vec![quirks.version + 1; 500]];
+        batches.extend(update.map(|it| Marker::UpdateParent(it).to_bytes()));
+        batches.extend(vec![vec![7; 27_000]; quirks.more_sets + 1]);
+        let (parent_offset, parent_id) =
+            ((slot - header.slot) as u16, parent.map_or([0; 32], |it| it.block.id()));
+        let mut encoder =
+            BlockEncoder::new(BlockPlan { chain_version: CHAIN, slot, parent_offset, parent_id });
+        let sets = Vec::from_iter(batches.iter().enumerate().map(|(nth, batch)| {
+            let flags = if nth + 1 == batches.len() { END_OF_BLOCK } else { END_OF_BATCH };
+            let mut plan = encoder.plan(Shape::STANDARD, flags);
+            if quirks.breaks_at.contains(&nth) {
+                plan.chained_root = [0xbb; 32];
+            }
+            encoder.encode(&key(0), &plan, batch)
+        }));
+
+        let parent = update.unwrap_or(header);
+        let hash = |parts: &[&[u8]]| -> Root { Sha256::digest(parts.concat()).into() };
+        let mut level = Vec::from_iter(sets.iter().map(|set| set.root));
+        level.push(hash(&[
+            &parent.slot.to_le_bytes(),
+            &parent.id,
+            &(sets.len() as u32).to_le_bytes(),
+        ]));
+        while level.len() > 1 {
+            let join = |pair: &[Root]| {
+                hash(&[
+                    b"\x01SOLANA_MERKLE_SHREDS_NODE",
+                    &pair[0][..20],
+                    &pair[pair.len() - 1][..20],
+                ])
+            };
+            level = level.chunks(2).map(join).collect();
+        }
+        Self { block: Block { slot, bytes: batches.concat(), sets }, id: level[0] }
+    }
+}
+
+fn solana_rig(nodes: usize) -> Rig {
+    let mut rig = Rig::new(nodes);
+    rig.settings.rules = Some(Rules::Solana);
+    rig
+}
+
+async fn start_all(rig: &mut Rig) {
+    (0..rig.peers.len()).for_each(|node| rig.start(node));
+    rig.until_ready().await;
+}
+
+/// The fourth begins on the third, and then moves to the second.
+fn handover(first: u64) -> [Led; 5] {
+    let base = Led::new(first, None, Quirks::default());
+    let [kept, skipped] = [1, 2].map(|nth| Led::new(first + nth, Some(&base), Quirks::default()));
+    let moved =
+        Led::new(first + 3, Some(&skipped), Quirks { moves_to: Some(&kept), ..Quirks::default() });
+    let child = Led::new(first + 4, Some(&moved), Quirks::default());
+    [base, kept, skipped, moved, child]
+}
+
+async fn slots_of(mut history: History) -> Vec<u64> {
+    let mut slots = Vec::new();
+    while let Some(item) = history.next().await.unwrap() {
+        let HistoryItem::Block(given) = item else { panic!("a gap after {slots:?}") };
+        slots.push(given.block.slot);
+    }
+    slots
+}
+
+/// The events up to that slot's block.
+async fn follow_until(node: &Node, has: Inventory, slot: u64) -> Vec<FollowKind> {
+    let (mut call, mut events) = (node.follow(has).unwrap(), Vec::new());
+    let read = async {
+        while !events.iter().any(|it| matches!(it, FollowKind::Block(block) if block.slot == slot))
+        {
+            events
+                .extend(call.next_batch().await.unwrap().events.into_iter().flat_map(|it| it.kind));
+        }
+    };
+    tokio::time::timeout(PATIENCE, read).await.expect("the block");
+    events
+}
+
+fn check_moved(block: &proto::Block, moved: &Led, kept: &Led) {
+    let ids = block.alpenglow.as_ref().expect("Alpenglow's ids");
+    assert_eq!((&block.id[..], &ids.id[..]), (&moved.block.id()[..], &moved.id[..]));
+    assert_eq!(
+        (block.parent_slot, &ids.parent_id[..], ids.void_bytes),
+        (kept.block.slot, &kept.id[..], 554)
+    );
+}
+
+#[tokio::test]
+async fn a_marker_moves_the_parent_on_every_stream_whatever_the_order_and_across_a_restart() {
+    let (mut rig, [base, kept, skipped, moved, _]) = (solana_rig(1), handover(TIP - 8));
+    let part =
+        |sets: &[_]| Block { slot: moved.block.slot, bytes: Vec::new(), sets: sets.to_vec() };
+    let (start, rest) = (part(&moved.block.sets[..2]), part(&moved.block.sets[2..]));
+    rig.preload(0, &[&base.block, &kept.block, &skipped.block, &rest]).await;
+    start_all(&mut rig).await;
+    let (node, slot) = (&rig.nodes[&0], moved.block.slot);
+    node.submit_fragments(start.fragments()).await.unwrap();
+
+    let subscribed =
+        events_until(node, |it| matches!(it, Kind::Block(it) if it.slot == slot)).await;
+    let subscribed = subscribed.into_iter().map(|kind| match kind {
+        Kind::Range(range) => FollowKind::Range(range),
+        Kind::Block(block) => FollowKind::Block(block),
+        other => panic!("{other:?}"),
+    });
+    for events in [subscribed.collect(), follow_until(node, Inventory::from_slot(slot), slot).await]
+    {
+        let mut ranges = Vec::new();
+        for event in events.into_iter().filter(|it| it.slot() == Some(slot)) {
+            match event {
+                FollowKind::Range(range) => ranges.push((range.parent_slot, range.voids_earlier)),
+                FollowKind::Block(block) => {
+                    check_moved(&block, &moved, &kept);
+                    assert_eq!(*block.parent_id, kept.block.id());
+                }
+                other => panic!("{other:?}"),
+            }
+        }
+        assert_eq!(
+            ranges,
+            [(slot - 1, false), (slot - 1, false), (slot - 2, true), (slot - 2, false)]
+        );
+    }
+}
+
+#[tokio::test]
+async fn every_call_takes_either_id_from_the_log_from_a_peer_and_from_a_log_of_other_rules() {
+    for written_under in [Rules::Solana, Rules::Keelway] {
+        let (mut rig, blocks) = (solana_rig(2), handover(OLD));
+        rig.settings.rules = Some(written_under);
+        rig.preload(0, &Vec::from_iter(blocks.iter().map(|it| &it.block))).await;
+        rig.settings.rules = Some(Rules::Solana);
+        start_all(&mut rig).await;
+        let [_, kept, _, moved, child] = &blocks;
+        // A peer can't be asked by an Alpenglow id that its log does not name.
+        for node in rig.nodes.values().take(if written_under == Rules::Solana { 2 } else { 1 }) {
+            for id in [moved.id, moved.block.id()] {
+                let fetched = node.fetch_block(OLD + 3, id).await.unwrap();
+                check_moved(&fetched.block, moved, kept);
+                assert!(fetched.pieces.concat() == moved.block.bytes);
+            }
+            assert!(matches!(node.fetch_block(OLD + 3, kept.id).await, Err(Refusal::NotFound(_))));
+            for id in [child.id, child.block.id()] {
+                let chain = node.history_along((OLD + 4, id), OLD, OLD + 4).unwrap();
+                assert_eq!(slots_of(chain).await, [OLD + 4, OLD + 3, OLD + 1, OLD]);
+            }
+            let mut all = slots_of(node.history(OLD, OLD + 4).unwrap()).await;
+            all.sort_unstable();
+            assert_eq!(all, Vec::from_iter(OLD..OLD + 5));
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_follower_gets_the_ancestors_that_markers_name_and_none_that_it_lists_by_either_id() {
+    let (mut rig, [base, kept, skipped, moved, child]) = (solana_rig(2), handover(OLD));
+    let top = Led::new(TIP, Some(&child), Quirks::default());
+    rig.preload(0, &[&base.block, &kept.block, &skipped.block, &moved.block, &child.block]).await;
+    start_all(&mut rig).await;
+    let node = &rig.nodes[&1];
+    node.submit_fragments(top.block.fragments()).await.unwrap();
+    for id in [child.id, child.block.id()] {
+        let (id, parent_id) = (id.to_vec().into(), moved.id.to_vec().into());
+        let listed = proto::Block {
+            slot: OLD + 4,
+            id,
+            parent_slot: OLD + 3,
+            parent_id,
+            ..Default::default()
+        };
+        let mut has = Inventory::from_slot(OLD);
+        has.note(&FollowKind::Block(listed)).unwrap();
+        let (mut call, mut given) = (node.follow(has).unwrap(), Vec::new());
+        while [OLD, OLD + 1, OLD + 3, TIP].iter().any(|slot| !given.contains(slot)) {
+            let batch = tokio::time::timeout(PATIENCE, call.next_batch()).await.expect("a batch");
+            for event in batch.unwrap().events {
+                if let Some(FollowKind::Block(block)) = event.kind {
+                    given.push(block.slot);
+                }
+            }
+        }
+        assert!(!given.contains(&(OLD + 4)), "{given:?}");
+    }
+}
+
+#[tokio::test]
+async fn a_broken_chain_is_reported_once_and_its_block_reaches_every_node() {
+    let mut rig = solana_rig(2);
+    let parent = Led::new(TIP - 1, None, Quirks::default());
+    let led = Led::new(
+        TIP,
+        Some(&parent),
+        Quirks { breaks_at: &[0, 2, 3], more_sets: 2, ..Quirks::default() },
+    );
+    rig.preload(0, &[&parent.block, &led.block]).await;
+    start_all(&mut rig).await;
+    rig.all_deliver(&led.block).await;
+    for node in rig.nodes.values() {
+        let mut conflicts = Vec::new();
+        for event in follow_until(node, Inventory::from_slot(TIP), TIP).await {
+            match event {
+                FollowKind::Conflict(it) => conflicts.push((it.kind, it.tolerated)),
+                FollowKind::Block(it) => assert_eq!(*it.alpenglow.unwrap().parent_id, parent.id),
+                other => assert!(matches!(other, FollowKind::Range(_)), "{other:?}"),
+            }
+        }
+        assert_eq!(conflicts, [("chain".into(), true)]);
+        for id in [led.id, led.block.id()] {
+            assert!(node.fetch_block(TIP, id).await.unwrap().pieces.concat() == led.block.bytes);
+        }
+        let chain = node.history_along((TIP, led.id), TIP - 1, TIP).unwrap();
+        assert_eq!(slots_of(chain).await, [TIP, TIP - 1]);
+    }
+}
+
+/// The versions differ only before a break, so they share their last root.
+#[tokio::test]
+async fn an_alpenglow_id_picks_its_own_version_across_breaks_and_many_answers() {
+    let (mut rig, breaks) = (solana_rig(3), Vec::from_iter(2..80));
+    let versions = [0, 1].map(|version| {
+        Led::new(
+            OLD,
+            None,
+            Quirks { breaks_at: &breaks, more_sets: 77, version, ..Quirks::default() },
+        )
+    });
+    assert_eq!(versions[0].block.id(), versions[1].block.id());
+    rig.preload(0, &[&versions[0].block]).await;
+    rig.preload(1, &[&versions[1].block]).await;
+    start_all(&mut rig).await;
+    for (node, led) in rig.nodes.values().flat_map(|node| versions.iter().map(move |it| (node, it)))
+    {
+        assert!(node.fetch_block(OLD, led.id).await.unwrap().pieces.concat() == led.block.bytes);
+    }
+}

@@ -3,7 +3,7 @@
 mod chain;
 mod proofs;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::mem::take;
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
@@ -16,6 +16,7 @@ use keelway_peers::net::Directory;
 use keelway_pool::Queue;
 use keelway_sequencer::FarLink;
 use keelway_stream::Cursor;
+use keelway_stream::archive::MOST_SLOTS_PER_LOOK_UP;
 use keelway_transfer::history::{self, BlockName, Fetched, Listing, Sources, Step};
 use keelway_transfer::verdict::{ASK_AGAIN_PAUSE, ASK_AGAIN_TIME};
 use keelway_transfer::{Limit, Miss, Plan, Report};
@@ -49,6 +50,8 @@ struct Plain {
     owes_last_of_all: bool,
     /// The spares that the call could not ask.
     absent_spares: u32,
+    /// The last blocks given. One that is listed by one id and named by its other is fetched twice.
+    given: VecDeque<proto::Block>,
 }
 
 impl History {
@@ -97,6 +100,7 @@ impl History {
                 missing: None,
                 owes_last_of_all,
                 absent_spares,
+                given: VecDeque::new(),
             }
         };
         Ok(Self(match awaits_spares(&handle) {
@@ -138,7 +142,10 @@ impl Plain {
         if let Some((slots, id)) = self.missing.take() {
             return Ok(Some(HistoryItem::Gap(self.first_gap_of(slots, id))));
         }
-        let step = self.steps.next().await;
+        let mut step = self.steps.next().await;
+        while matches!(&step, Ok(Some(Step::Block(it))) if self.is_repeat(&it.block)) {
+            step = self.steps.next().await;
+        }
         // A node that stops has no peers, and would call their blocks missing.
         if self.node.core.is_stopping() {
             return Err(Refusal::Stopping);
@@ -159,6 +166,13 @@ impl Plain {
             None => return Ok(None),
         };
         Ok(Some(HistoryItem::Gap(self.first_gap_of(slots, id))))
+    }
+
+    fn is_repeat(&mut self, block: &proto::Block) -> bool {
+        let is_repeat = self.given.iter().any(|it| it.ids().eq(block.ids()));
+        self.given.truncate(MOST_SLOTS_PER_LOOK_UP);
+        self.given.push_front(block.clone());
+        is_repeat
     }
 
     /// Names the first of these slots, as far as all or none of them are scheduled, and keeps the rest.

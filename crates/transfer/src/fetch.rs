@@ -110,7 +110,7 @@ impl BlockCheck {
                 return false;
             }
             self.has_break |= self.front.is_some();
-            if self.front.is_none() || !is_trusted {
+            if self.front.is_none() || !is_trusted || self.guess.is_some() {
                 self.guess = Some(claim.root);
             }
         }

@@ -239,6 +239,8 @@ impl Draft {
         // The leader's signature alone earns nothing, since the set may be of any of its blocks.
         let all = sets.iter().map(|set| u32::from(set.coding().shape.k)).sum();
         let is_asked_for = *sets[0].root() == asked || work.check.has(sets[0].root());
+        // An answer that leaves the same root wanted has only another version beyond a break.
+        let is_asked_for = is_asked_for && work.wanted() != Some(asked);
         gain.proven = if work.check.is_broken() || !is_asked_for { gain.added } else { all };
         if work.begin_again(&self.source.drafts.archive) {
             gain = Gain::default();

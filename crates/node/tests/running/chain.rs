@@ -224,6 +224,10 @@ async fn a_hole_is_needed_only_by_a_host_or_by_a_follower_that_reaches_it() {
     for slot in TIP - 25..missing {
         lead(&node, &blocks[&slot]).await;
     }
+    // The log now accounts for slots before its first block, as it does beside an RPC.
+    node.store_root(Some(TIP - 40));
+    wait_for(&node, |it| chain(it).missing_ancestor == Some(TIP - 26));
+    node.store_root(None);
     let early = follow(TIP - 26);
     wait_for(&node, |it| chain(it).missing_ancestor == Some(TIP - 26) && chain(it).ancestor_needed);
     drop(early);

@@ -179,6 +179,6 @@ fn a_folder_of_the_last_format_goes_on_exactly_and_is_raised() {
             assert_eq!(line[name], *value, "{name} of {event}");
         }
     }
-    assert_eq!(format(), 4);
+    assert_eq!(format(), 5);
     assert!(keelway(folder, "log verify").output().unwrap().status.success());
 }

@@ -118,7 +118,7 @@ fn the_first_commit_raises_the_format_and_brings_witnesses_in_place_of_the_recei
     log.append(b"first", "".into());
     log.commit().unwrap();
     assert!(!folder.path().join("receipts").exists());
-    assert_eq!(fs::read(folder.path().join("identity")).unwrap()[16], 4);
+    assert_eq!(fs::read(folder.path().join("identity")).unwrap()[16], 5);
     let (start, last) = (log.reader().end(), log.append(b"last", "blob".into()));
     log.commit().unwrap();
     let read = || LogReader::open(Arc::new(RealDisk::open_read_only(folder.path()).unwrap()));

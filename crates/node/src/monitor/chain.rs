@@ -41,6 +41,8 @@ pub struct Chain {
     torn: Vec<Link>,
     outcomes: BTreeMap<u64, Outcome>,
     pub missing_ancestor: Option<Block>,
+    /// It is not just the parent of the first block that the node heard.
+    is_missing_inside: bool,
     /// The newest missing ancestor that the log could take.
     pub loggable_ancestor: Option<Block>,
     owed_slots: u64,
@@ -123,6 +125,11 @@ impl Chain {
             |it: &Block| sequencer.lacks_block(it.slot) || self.descent.has_rival_of(*it);
         let last = sequencer.window().map_or(u64::MAX, |window| window.held_above);
         self.missing_ancestor = self.descent.common_end(last).filter(is_lacking);
+        self.is_missing_inside = self.missing_ancestor.is_some_and(|Block { slot, .. }| {
+            !self.descent.is_before_first(slot)
+                || sequencer.is_block_torn(slot)
+                || sequencer.late_conflicts().any(|((of, _), _)| of == slot)
+        });
         let lacks = |slot| sequencer.lacks_block(slot);
         self.loggable_ancestor =
             self.missing_ancestor.and_then(|end| self.descent.first_lacking(end, lacks));

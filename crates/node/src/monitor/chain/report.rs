@@ -25,7 +25,7 @@ pub fn status(core: &Core, root: Option<u64>, timing: &SlotTiming) -> ChainStatu
     let Chain { owed_slots, gaps, late_blocks, .. } = *chain;
     let hole = chain.missing_ancestor.map(|it| it.slot).filter(|&slot| Some(slot) > root);
     // A node joins a running chain somewhere. It lacks what came before only if someone has asked for that.
-    let is_inside = hole.is_some_and(|slot| !chain.descent.is_before_first(slot));
+    let is_inside = hole.is_some() && chain.is_missing_inside;
     let is_asked_for =
         hole.is_some_and(|slot| host.root.is_some() || followed.is_some_and(|it| it <= slot));
     let missing_ancestor = hole.filter(|_| is_inside || is_asked_for);

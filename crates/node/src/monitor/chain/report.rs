@@ -29,7 +29,8 @@ pub fn status(core: &Core, root: Option<u64>, timing: &SlotTiming) -> ChainStatu
     let is_asked_for =
         hole.is_some_and(|slot| host.root.is_some() || followed.is_some_and(|it| it <= slot));
     let missing_ancestor = hole.filter(|_| is_inside || is_asked_for);
-    let ancestor_needed = is_asked_for || is_inside && host.tip.is_some();
+    let is_told_tip = core.settings.takes_tip_from_rpc() || core.settings.takes_tip_from_upstream();
+    let ancestor_needed = is_asked_for || is_inside && host.tip.is_some() && !is_told_tip;
     // The repair of earlier slots is this node's catching up, and no leader's trouble.
     let outcomes =
         Vec::from_iter(chain.outcomes.range(first_live..).map(|(&slot, &it)| (slot, it)));

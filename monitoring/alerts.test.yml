@@ -19,7 +19,8 @@ tests:
       - {series: keelway_lag_slots, values: 1x40 _ 70 20 1x38}
       - {series: keelway_consumer_lag_seconds, values: 0x40 _ 40 20 0x38}
       - {series: keelway_disk_stalled, values: 0x80}
-      - {series: keelway_schedule_slots_left, values: 400000-37x80}
+      - {series: keelway_schedule_left_seconds, values: 160000-15x80}
+      - {series: keelway_slot_pace_seconds, values: 0.4x80}
       - {series: keelway_log_kept_seconds, values: 160x80}
       - {series: keelway_recoveries_total, values: 0+100x80}
       - {series: keelway_repaired_sets_total, values: 0x42 900x38}
@@ -55,7 +56,7 @@ tests:
       - {series: 'keelway_disk_stalled{instance="DiskFull"}', values: 0x78 1 0}
       - {series: 'keelway_ancestor_missing{instance="AncestorMissing"}', values: 0x70 1x10}
       - {series: 'keelway_own_slots_missed{instance="OwnSlotsMissed"}', values: 0x70 4x10}
-      - {series: 'keelway_schedule_slots_left{instance="ScheduleEnding"}', values: 19000-37x80}
+      - {series: 'keelway_schedule_left_seconds{instance="ScheduleEnding"}', values: 7600-15x80}
       - {series: 'keelway_blocks_total{instance="Lagging"}', values: 0+37x80}
       - {series: 'keelway_lag_slots{instance="Lagging"}', values: -12x80}
       - {series: 'keelway_log_latency_seconds_bucket{instance="SlowLog", le="0.05"}', values: 0+980x80}
@@ -67,6 +68,7 @@ tests:
       - {series: 'keelway_consumer_lag_seconds{instance="ConsumerBehind", consumer="validator"}', values: 0+15x80}
       - {series: 'keelway_packets_total{instance="Overloaded", outcome="turned_away"}', values: 0+9x80}
       - {series: 'keelway_dropped_sets_total{instance="MemoryPressure", reason="pressure"}', values: 0+9x80}
+      - {series: 'keelway_slot_pace_seconds{instance="SlotsExpiring"}', values: 0.4x80}
       - {series: 'keelway_abandoned_slots_total{instance="SlotsExpiring", reason="expired"}', values: 0+3x80}
       - {series: 'keelway_conflicts_total{instance="LeaderConflict", kind="chain"}', values: 0x70 1x10}
       - {series: 'keelway_log_kept_seconds{instance="ShortLog"}', values: 40x80}

@@ -61,11 +61,8 @@ groups:
         annotations:
           summary: A full or hanging disk stops the log. `keelway status` says which.
 
-      # After `or`, here and in KeelwaySlotsExpiring, comes the rule for a node of 0.6.0, which knows only slots of 400 ms.
       - alert: KeelwayScheduleEnding
-        expr: >-
-          keelway_schedule_left_seconds < 7200
-          or (keelway_schedule_slots_left < 18000 unless keelway_schedule_left_seconds)
+        expr: keelway_schedule_left_seconds < 7200
         for: 1m
         labels: {severity: page}
         annotations:
@@ -157,7 +154,6 @@ groups:
         expr: >-
           increase(keelway_abandoned_slots_total{reason="expired"}[10m])
           > ignoring (reason) group_left () (0.05 * 600 / keelway_slot_pace_seconds)
-          or (increase(keelway_abandoned_slots_total{reason="expired"}[10m]) > 75 unless ignoring (reason) keelway_slot_pace_seconds)
         labels: {severity: warn}
         annotations:
           summary: Over 5% of slots began but never completed. See `keelway slot N`.

@@ -1,6 +1,5 @@
 //! What an observer and its upstream say. The observer asks, and the upstream answers each question in turn.
 
-use std::io::{self, Read, Write};
 use std::net::SocketAddr;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -59,13 +58,6 @@ pub enum Ask {
         /// What to send there, if the callee would feed that key.
         beacon: Beacon,
     },
-}
-
-impl Ask {
-    /// The first version of the protocol that has it. An older upstream would hang up.
-    pub fn least_version(&self) -> u16 {
-        if matches!(self, Self::Follow(_) | Self::Pieces | Self::Leaders(_)) { 1 } else { 2 }
-    }
 }
 
 /// What an observer wants.
@@ -136,12 +128,11 @@ pub struct Welcome {
     pub referrals: Vec<SocketAddr>,
     /// Its X25519 key for tickets.
     pub ticket_key: [u8; 32],
-    /// Version 1 ends before it.
-    #[borsh(serialize_with = "write_flow", deserialize_with = "read_flow")]
-    pub flow: Option<Flow>,
+    /// The rest of `quality`.
+    pub flow: Flow,
 }
 
-/// The parts of a [`Quality`] that version 2 adds.
+/// The parts of a [`Quality`] that come last on the wire.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Flow {
     /// [`Quality::leads`].
@@ -150,20 +141,10 @@ pub struct Flow {
     pub is_receiving: bool,
 }
 
-fn write_flow(flow: &Option<Flow>, out: &mut impl Write) -> io::Result<()> {
-    flow.iter().try_for_each(|it| it.serialize(out))
-}
-
-fn read_flow(from: &mut impl Read) -> io::Result<Option<Flow>> {
-    let mut rest = Vec::new();
-    from.read_to_end(&mut rest)?;
-    (!rest.is_empty()).then(|| borsh::from_slice(&rest)).transpose()
-}
-
 impl Welcome {
     /// Its `quality` together with its `flow`.
     pub fn whole_quality(&self) -> Quality {
-        let Flow { leads, is_receiving } = self.flow.unwrap_or_default();
+        let Flow { leads, is_receiving } = self.flow;
         Quality { leads, is_receiving, ..self.quality }
     }
 

@@ -1,7 +1,7 @@
 //! Times a move among members that have real sockets and run only the greeter.
 //!
 //! `cargo bench -p keelway-peers --bench moves -- [MEMBERS] [no-notes] [delegates]`. The node that moves has a thread
-//! of its own, as in a real node. With `no-notes` no node reads any, so the move goes by greetings as in 0.6.0.
+//! of its own, as in a real node. With `no-notes` no node reads any, so the move goes by greetings.
 //! With `delegates`, every node has a delegation.
 
 use std::net::{Ipv4Addr, SocketAddr};

@@ -8,7 +8,7 @@ use keelway_peers::net::{Endpoint, PROTOCOL_VERSIONS, Protocol};
 use keelway_signature::Keypair;
 use tokio::net::TcpListener;
 
-const OF_0_6_0: RangeInclusive<u16> = 2..=3;
+const OF_0_7_0: RangeInclusive<u16> = 3..=3;
 
 async fn agreed(
     caller: RangeInclusive<u16>,
@@ -27,12 +27,12 @@ async fn agreed(
 }
 
 #[tokio::test]
-async fn this_release_and_one_with_a_further_version_share_every_protocol_with_0_6_0() {
+async fn this_release_and_one_with_a_further_version_share_every_protocol_with_0_7_0() {
     let further = *PROTOCOL_VERSIONS.start()..=PROTOCOL_VERSIONS.end() + 1;
     for own in [PROTOCOL_VERSIONS, further] {
         for expected in [(Protocol::Repair, 3), (Protocol::Transfer, 3), (Protocol::Greeting, 2)] {
-            assert_eq!(agreed(own.clone(), OF_0_6_0, expected.0).await.unwrap(), expected);
-            assert_eq!(agreed(OF_0_6_0, own.clone(), expected.0).await.unwrap(), expected);
+            assert_eq!(agreed(own.clone(), OF_0_7_0, expected.0).await.unwrap(), expected);
+            assert_eq!(agreed(OF_0_7_0, own.clone(), expected.0).await.unwrap(), expected);
         }
     }
 }
@@ -43,6 +43,6 @@ async fn the_newest_shared_version_wins_and_none_is_an_error_that_says_why() {
         assert_eq!(agreed(3..=5, 3..=4, protocol).await.unwrap(), (protocol, 4));
     }
     let why = async |callee| agreed(3..=3, callee, Protocol::Repair).await.unwrap_err().to_string();
-    assert!(why(2..=2).await.contains("peer protocol 2"));
+    assert!(why(2..=2).await.contains("much older"));
     assert!(why(4..=5).await.contains("newer release"));
 }

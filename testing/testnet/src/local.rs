@@ -2,7 +2,6 @@
 
 use std::net::{Ipv4Addr, TcpListener, UdpSocket};
 use std::path::{Path, PathBuf};
-use std::process::Command;
 use std::time::Duration;
 
 use anyhow::Context;
@@ -13,7 +12,6 @@ use crate::clock::unix_now;
 use crate::host::{Part, Role, play};
 use crate::plan::{Machines, Options, Plan};
 use crate::report::Tally;
-use crate::traffic::FULL_SLOT;
 
 /// Runs the test in a new folder under `parent`, and removes the folder. `None` if a signal cut it short.
 pub fn run(
@@ -24,10 +22,7 @@ pub fn run(
 ) -> anyhow::Result<Option<Tally>> {
     let (first_node, port) = free_addresses()?;
     let start = unix_now() + options.start_in.map_or_else(|| start_up_time(options), Ok)?;
-    let mut plan =
-        Plan::new(options, Machines::Loopback(first_node), port, start.as_millis() as u64)?;
-    plan.lacks_slot_length =
-        plan.nodes == 1 && plan.chain.slot_time != FULL_SLOT && !has_slot_length(&program)?;
+    let plan = Plan::new(options, Machines::Loopback(first_node), port, start.as_millis() as u64)?;
     let dir = tempfile::Builder::new()
         .prefix("keelway-testnet-")
         .disable_cleanup(keep)
@@ -40,13 +35,6 @@ pub fn run(
     let roles = Role::value_variants().to_vec();
     let records = keep.then(|| dir.path().join("records"));
     play(plan, &Part { program, host: Some(0), roles, dir: dir.path().into(), records })
-}
-
-/// Releases up to 0.6.0 have no such setting.
-fn has_slot_length(program: &Path) -> anyhow::Result<bool> {
-    let help = Command::new(program).args(["run", "--help"]).output();
-    let help = help.with_context(|| format!("can't run {}", program.display()))?;
-    Ok(String::from_utf8_lossy(&help.stdout).contains("--slot-ms"))
 }
 
 fn start_up_time(options: &Options) -> std::io::Result<Duration> {

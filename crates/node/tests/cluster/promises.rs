@@ -107,7 +107,7 @@ async fn a_node_says_that_its_peers_speak_an_older_protocol() {
         }
     });
     rig.start(0);
-    let says_why = || rig.nodes[&0].readiness().unwrap_err().contains("peer protocol 2");
+    let says_why = || rig.nodes[&0].readiness().unwrap_err().contains("much older");
     until("it says why", says_why).await;
 }
 

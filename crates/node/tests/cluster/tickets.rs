@@ -77,7 +77,7 @@ async fn a_listed_member_honours_tickets_after_a_restart_before_it_meets_any_pee
     until("the ticket is counted", || rig.flood(1).ticketed_packets == 1).await;
 }
 
-/// Node 1 turns into a socket that answers probes as 0.6.0 does, by sending their last bytes back.
+/// Node 1 turns into a socket that answers probes as a node without the asker's record does, by sending their last bytes back.
 #[tokio::test]
 async fn a_member_that_goes_back_to_0_6_gets_probes_of_64_bytes_and_soon_no_tickets() {
     let mut rig = Rig::running(2).await;

@@ -22,7 +22,6 @@ pub(super) struct Call {
     /// By which it has done so, if it lacks that key.
     pub delegation: Option<Delegation>,
     pub address: SocketAddr,
-    version: u16,
     sender: Sender<Ask>,
     receiver: Receiver<Told>,
 }
@@ -57,19 +56,14 @@ impl Call {
             endpoint.open_to_any(stream, Protocol::Upstream).await
         };
         let connection = within(OPEN_TIME, open).await?;
-        let (delegation, version) = (connection.delegation(), connection.version);
+        let delegation = connection.delegation();
         let (key, (sender, receiver)) = (connection.key, connection.split());
         match keys.first().filter(|_| !keys.contains(&key)) {
             Some(wanted) => {
                 Err(io::Error::other(format!("it has the identity {key}, not {wanted}")))
             }
-            None => Ok(Self { key, delegation, address, version, sender, receiver }),
+            None => Ok(Self { key, delegation, address, sender, receiver }),
         }
-    }
-
-    /// Whether the upstream's release knows that question.
-    pub fn knows(&self, ask: &Ask) -> bool {
-        self.version >= ask.least_version()
     }
 
     pub async fn ask(&mut self, ask: &Ask) -> io::Result<Told> {

@@ -62,7 +62,6 @@ impl<H: Host> ObserverDesk for Desk<H> {
     fn welcome(self: Arc<Self>, connection: Connection) -> BoxFuture<'static, io::Result<()>> {
         Box::pin(async move {
             let (key, ip) = (connection.key, connection.remote_ip());
-            let protocol_version = connection.version;
             let (mut sender, mut receiver) = connection.split::<Told, Ask>();
             let follow = match receiver.receive().await?.0 {
                 Ask::Follow(follow) => follow,
@@ -106,7 +105,7 @@ impl<H: Host> ObserverDesk for Desk<H> {
             match admitted {
                 Ok((lease, lost)) => drop(tokio::spawn(async move {
                     tokio::select! {
-                        _ = self.attend((key, address, protocol_version), lease, follow, (sender, receiver)) => {}
+                        _ = self.attend((key, address), lease, follow, (sender, receiver)) => {}
                         _ = lost => {}
                     }
                 })),
@@ -141,7 +140,7 @@ impl<H: Host> Desk<H> {
 
     async fn attend(
         self: Arc<Self>,
-        (key, address, version): (PublicKey, SocketAddr, u16),
+        (key, address): (PublicKey, SocketAddr),
         lease: Lease,
         first: Follow,
         (mut sender, mut receiver): (Sender<Told>, Receiver<Ask>),
@@ -152,7 +151,7 @@ impl<H: Host> Desk<H> {
             let short_answer = match &ask {
                 Ask::Follow(follow) => {
                     lease.renew(follow);
-                    Some(Told::Welcome(self.news(follow, address, version)))
+                    Some(Told::Welcome(self.news(follow, address)))
                 }
                 Ask::Trail => {
                     let draw = seed ^ (began.elapsed().as_secs() / CONTACTS_LAST.as_secs());
@@ -178,7 +177,7 @@ impl<H: Host> Desk<H> {
         }
     }
 
-    fn news(&self, follow: &Follow, asker: SocketAddr, version: u16) -> Welcome {
+    fn news(&self, follow: &Follow, asker: SocketAddr) -> Welcome {
         let (host, following) = (&self.host, self.node.following.as_ref());
         let timing = host.timing();
         let quality = following
@@ -199,8 +198,7 @@ impl<H: Host> Desk<H> {
             tip: host.tip(),
             schedule_revision: self.schedule().1,
             quality,
-            flow: (version >= 2)
-                .then_some(Flow { leads: quality.leads, is_receiving: quality.is_receiving }),
+            flow: Flow { leads: quality.leads, is_receiving: quality.is_receiving },
             referrals: self.referrals(follow, asker),
             ticket_key: self
                 .node

@@ -391,7 +391,7 @@ impl Following {
                 self.keys.lock().insert(address, party);
                 chooser.on_answer(address, welcome.whole_quality(), round_trip, now);
             });
-            if renewals.is_multiple_of(TRAILS_ONE_IN) && call.knows(&Ask::Trail) {
+            if renewals.is_multiple_of(TRAILS_ONE_IN) {
                 self.whereabouts.ask_trail(upstream, &mut call).await?;
             }
             if trust.as_mut().is_some_and(Trust::needs_inquiry) {

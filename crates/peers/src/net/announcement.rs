@@ -1,7 +1,6 @@
 //! Tells every peer where this node is, when some may look for the member elsewhere.
 //!
-//! A note does that. Only peers that answer none are greeted, and those without a record. They may be of
-//! 0.6.0, which would count a note as malformed, so they get none.
+//! A note does that. Only peers that answer none are greeted.
 
 use std::cmp::Reverse;
 use std::collections::HashSet;
@@ -9,13 +8,12 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures_util::future::{BoxFuture, Shared, ready};
+use futures_util::future::{BoxFuture, Shared};
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
 use keelway_signature::PublicKey;
-use rand::seq::SliceRandom;
 use tokio::task::JoinHandle;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::Instant;
 
 use super::greeter::{Greeter, Speech};
 use super::pacing::{GreetingWindow, MOST_AT_ONCE};
@@ -23,10 +21,6 @@ use super::record::{Contact, Record};
 
 /// Doubles each time, or a lying peer could have this node call everyone again and again.
 const FIRST_GAP: Duration = Duration::from_secs(2);
-/// So many of the peers without a record are called at once, and notes to the others wait this long at most.
-const FIRST_TRADES: usize = 4;
-const FIRST_TRADES_TIME: Duration = Duration::from_millis(1500);
-const TRADE_GAP: Duration = Duration::from_millis(50);
 
 /// The last time that this node told everyone.
 pub(super) struct Announcement {
@@ -98,11 +92,9 @@ impl Greeter {
             let state = self.directory.state();
             // The node that had this identity comes first. It takes no note under its own key.
             let former = state.reach(&state.member).map(|at| (state.member, at));
-            // A peer without a record may be of 0.6.0. Among thousands, it is cheaper to wait and see.
-            let is_small = peers.len() <= MOST_AT_ONCE;
-            let reads_no_notes =
-                |it: &(_, _)| own.is_none() || is_small && !state.book.records.contains_key(&it.0);
-            Vec::from_iter(former.into_iter().chain(peers.iter().copied().filter(reads_no_notes)))
+            Vec::from_iter(
+                former.into_iter().chain(peers.iter().copied().filter(|_| own.is_none())),
+            )
         };
         let greeted: HashSet<_> = at_once.iter().copied().collect();
         let by_note = async {
@@ -118,63 +110,21 @@ impl Greeter {
     /// do that at its start and again once it has votes, but in a large cluster the first time serves for both.
     pub(super) fn note_all(self: &Arc<Self>, own: &Record) -> Silent {
         let (peers, claim) = (self.peers_by_stake(), (own.rank.takeover, own.contact.clone()));
-        // A node that has moved to an empty folder gets no fragment until its peers know. It has no time
-        // to fetch their records first, and greetings would take thousands of them 10 s.
-        let is_blind = {
-            let mut state = self.directory.state();
-            state.tenure.has_told_all = true;
-            peers.len() > MOST_AT_ONCE
-                && !state.has_record_of_a_peer()
-                && state.listed_address(&own.identity) != Some(own.contact.address)
-        };
+        self.directory.state().tenure.has_told_all = true;
         let last = &mut self.visits.lock().last_round;
         let serves = |it: &&NoteRound| it.claim == claim && it.at.elapsed() < FIRST_GAP;
         if let Some(last) = last.as_ref().filter(serves).filter(|_| peers.len() > MOST_AT_ONCE) {
             return last.silent.clone();
         }
         let this = self.clone();
-        let task = tokio::spawn(async move {
-            if is_blind { this.visit_all(peers).await } else { this.note_readers(peers).await }
-        });
+        let task = tokio::spawn(async move { this.visit_all(peers).await });
         let silent = task.map(|it| Arc::new(it.into_iter().flatten().collect())).boxed().shared();
         last.insert(NoteRound { claim, at: Instant::now(), silent }).silent.clone()
     }
 
-    /// Returns the peers that have no record, or did not answer.
-    async fn note_readers(
-        self: Arc<Self>,
-        peers: Vec<(PublicKey, SocketAddr)>,
-    ) -> Vec<(PublicKey, SocketAddr)> {
-        let has_record = |it: &(PublicKey, SocketAddr)| self.directory.record(&it.0).is_some();
-        let (known, mut unknown): (Vec<_>, Vec<_>) = peers.into_iter().partition(has_record);
-        unknown.shuffle(&mut self.directory.state().rng);
-        let others = async {
-            // On an empty folder, the first call that is answered brings nearly every record.
-            let trades = unknown.iter().take(FIRST_TRADES).map(|it| self.trade_records(it.1));
-            _ = timeout(FIRST_TRADES_TIME, FuturesUnordered::from_iter(trades).any(ready)).await;
-            let (found, left): (Vec<_>, Vec<_>) = unknown.into_iter().partition(has_record);
-            tokio::spawn(self.clone().look_for_a_record(left.clone()));
-            [self.visit_all(found).await, left].concat()
-        };
-        <[_; 2]>::from(tokio::join!(self.visit_all(known), others)).concat()
-    }
-
-    /// Calls on one after another, so that a few nodes with records find each other among many without.
-    async fn look_for_a_record(self: Arc<Self>, peers: Vec<(PublicKey, SocketAddr)>) {
-        for (_, address) in peers {
-            if self.directory.state().has_record_of_a_peer() {
-                return;
-            }
-            tokio::join!(self.trade_records(address), sleep(TRADE_GAP));
-        }
-    }
-
     async fn greet_all(&self, peers: Vec<(PublicKey, SocketAddr)>) {
-        // Without a list no peer is of 0.6.0, so one that has answered no note is dead or swamped.
-        let is_wary = {
-            let state = self.directory.state();
-            state.is_large() && state.membership.is_open()
-        };
+        // A peer that has answered no note is dead or swamped.
+        let is_wary = self.directory.state().is_large();
         let mut window = if is_wary { GreetingWindow::SLOW_START } else { <_>::default() };
         let mut running = FuturesUnordered::new();
         for (peer, address) in peers {

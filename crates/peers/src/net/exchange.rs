@@ -36,8 +36,6 @@ pub const RECORD_BUFFER_BYTES: usize =
     super::note::MOST_WAITING_BYTES + WAITING_BYTES + 2 * PAGE_BYTES;
 const ROUND: Duration = Duration::from_secs(2);
 const JOINING_ROUND: Duration = Duration::from_millis(250);
-/// A spare in a listed cluster waits this long after a failure, since its primary may be of 0.6.0.
-const SPARES_PAUSE: Duration = Duration::from_secs(60);
 /// About this many members call an entrypoint in each round, however large the cluster is.
 const ENTRYPOINT_CALLERS: usize = 8;
 /// A node that no entrypoint lets in may have lost its disk. It waits this long for its members to call,
@@ -308,11 +306,6 @@ impl Greeter {
         })
     }
 
-    /// Gives the node at `address` this one's record, and takes its book. A node of 0.6.0 declines the call.
-    pub(super) async fn trade_records(&self, address: SocketAddr) -> bool {
-        self.pull(address).await.is_ok()
-    }
-
     /// Gets `member`'s record from the node at `address`. It may show that a delegate was replaced.
     pub(super) async fn ask_for_record(&self, member: PublicKey, address: SocketAddr) -> bool {
         self.pull_of(address, Some(member)).await.is_ok()
@@ -346,14 +339,7 @@ impl Greeter {
                 !visits.to_ask_for_record.is_empty() || visits.primarys_run != primarys_run
             };
             sleep_unless(has_news, ROUND).await;
-            let failures = std::iter::from_fn(|| pulls.try_join_next()).flatten().filter(|ok| !ok);
-            let is_spare = {
-                let state = self.directory.state();
-                state.role == Role::Spare && !state.membership.is_open()
-            };
-            if failures.count() > 0 && is_spare {
-                sleep_unless(has_news, SPARES_PAUSE).await;
-            }
+            while pulls.try_join_next().is_some() {}
         }
     }
 

@@ -10,19 +10,15 @@ use std::ops::RangeInclusive;
 /// Raising the start cuts off the releases that speak nothing newer: 0.7.0 speaks only 3.
 /// Version 4 adds [`Answer::Unknown`](crate::Answer::Unknown) and [`Answer::Partial`](crate::Answer::Partial).
 pub const PROTOCOL_VERSIONS: RangeInclusive<u16> = 3..=4;
-/// Greetings have a version of their own, since 0.6.0 takes them only under this one.
 const GREETING_VERSION: u16 = 2;
 const GREETING_SUFFIX: &str = "/postscript/greeting";
-/// 0.6.0 greets under both of these. They carry the same message.
-const GREETING_SUFFIXES: [&str; 2] = ["/rank/postscript/greeting", GREETING_SUFFIX];
 const TRANSFER_SUFFIX: &str = "/transfer";
 const RECORDS_VERSION: u16 = 1;
 const RECORDS_SUFFIX: &str = "/records";
-/// Version 2 adds questions, and a few bytes at the end of an upstream's welcome.
-const UPSTREAM_VERSIONS: [u16; 2] = [2, 1];
+const UPSTREAM_VERSION: u16 = 2;
 /// Its name has no chain version, since a new observer calls to find that out.
 const UPSTREAM_SUFFIX: &str = "/upstream";
-/// A caller offers it beside the others to say that it can read a delegation. No callee takes it.
+/// A caller offers it beside the others, or a delegate of 0.7.0 would hide its delegation. No callee takes it.
 pub(super) const READS_DELEGATIONS: &[u8] = b"keelway/delegation";
 
 /// What a connection is for.
@@ -49,7 +45,7 @@ impl Protocol {
         matches!(self, Self::Repair | Self::Transfer)
     }
 
-    /// The names that a node takes. The newest is first, since a callee takes the first of its own
+    /// The names that a node offers and takes. The newest is first, since a callee takes the first of its own
     /// names that it is offered.
     pub(super) fn names(self, versions: RangeInclusive<u16>, chain_version: u16) -> Vec<Vec<u8>> {
         let name = |version, suffix| {
@@ -58,19 +54,10 @@ impl Protocol {
         match self {
             Self::Repair => versions.rev().map(|it| name(it, "")).collect(),
             Self::Transfer => versions.rev().map(|it| name(it, TRANSFER_SUFFIX)).collect(),
-            Self::Greeting => GREETING_SUFFIXES.map(|it| name(GREETING_VERSION, it)).into(),
+            Self::Greeting => vec![name(GREETING_VERSION, GREETING_SUFFIX)],
             Self::Records => vec![name(RECORDS_VERSION, RECORDS_SUFFIX)],
-            Self::Upstream => {
-                UPSTREAM_VERSIONS.map(|it| format!("keelway/{it}{UPSTREAM_SUFFIX}").into()).into()
-            }
+            Self::Upstream => vec![format!("keelway/{UPSTREAM_VERSION}{UPSTREAM_SUFFIX}").into()],
         }
-    }
-
-    /// The names that a caller offers. For repair it adds the version below its own, and hangs up on
-    /// a peer that takes it. So the error can tell an old release from another chain.
-    pub(super) fn offer(self, versions: RangeInclusive<u16>, chain_version: u16) -> Vec<Vec<u8>> {
-        let (oldest, newest) = versions.into_inner();
-        self.names(oldest - u16::from(self == Self::Repair)..=newest, chain_version)
     }
 
     /// The purpose and the version in one of those names.

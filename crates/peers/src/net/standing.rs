@@ -439,11 +439,8 @@ impl Greeter {
                 tokio::spawn(async move { this.try_former_addresses(peer).await });
             }
             let reply = reply?;
-            if self.directory.record(&peer).is_none() {
-                let visits = &mut *self.visits.lock();
-                if visits.greeted_without_record.insert((peer, at)) {
-                    visits.to_ask_for_record.push((peer, at));
-                }
+            if ask == 0 && self.directory.record(&peer).is_none() {
+                self.visits.lock().to_ask_for_record.push((peer, at));
             }
             self.note_rivals(me, nonce, &reply)?;
             takeover = takeover.max(reply.last_move_of(&me).map_or(0, |it| it.1));

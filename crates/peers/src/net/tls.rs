@@ -20,7 +20,7 @@ use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, Server
 use rustls::client::{AlwaysResolvesClientRawPublicKeys, Resumption};
 use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
 use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
-use rustls::server::{ClientHello, NoServerSessionStorage, ResolvesServerCert};
+use rustls::server::{AlwaysResolvesServerRawPublicKeys, NoServerSessionStorage};
 use rustls::sign::{CertifiedKey, SigningKey};
 use rustls::{
     CertificateError, ClientConfig, DigitallySignedStruct, DistinguishedName, ServerConfig,
@@ -194,14 +194,8 @@ impl Endpoint {
             Some(it) => Arc::new(Delegate { key: key.clone(), identity: it.identity }),
             None => key.clone(),
         };
-        let certify = |identity, delegation| {
-            let shown = vec![write_key(Signatory { identity, delegation })];
-            Arc::new(CertifiedKey::new(shown, Arc::new(IdentitySigner(key.clone()))))
-        };
-        let keys = ShownKeys {
-            full: certify(signer.identity(), delegation),
-            bare: certify(key.public(), None),
-        };
+        let shown = vec![write_key(Signatory { identity: signer.identity(), delegation })];
+        let shown = Arc::new(CertifiedKey::new(shown, Arc::new(IdentitySigner(key.clone()))));
         #[allow(deprecated, reason = "it lacks post-quantum secrecy, and blocks are public")]
         let mut provider = rustls::crypto::ring::default_provider();
         // If P-384 is offered at all, it takes most of a handshake's time.
@@ -214,11 +208,11 @@ impl Endpoint {
             .dangerous()
             .with_custom_certificate_verifier(Arc::new(KeyProof))
             .with_client_cert_resolver(Arc::new(AlwaysResolvesClientRawPublicKeys::new(
-                keys.full.clone(),
+                shown.clone(),
             )));
         client.resumption = Resumption::disabled();
         let connectors = Protocol::ALL.map(|protocol| {
-            client.alpn_protocols = protocol.offer(versions.clone(), chain_version);
+            client.alpn_protocols = protocol.names(versions.clone(), chain_version);
             client.alpn_protocols.push(READS_DELEGATIONS.into());
             Arc::new(client.clone()).into()
         });
@@ -227,11 +221,9 @@ impl Endpoint {
             .with_protocol_versions(&[&rustls::version::TLS13])
             .expect(SUPPORTED)
             .with_client_cert_verifier(Arc::new(KeyProof))
-            .with_cert_resolver(Arc::new(keys));
-        // For a transfer, 0.6.0 offers the name of repair too.
-        let mut taken = Protocol::ALL;
-        taken.sort_by_key(|it| *it != Protocol::Transfer);
-        server.alpn_protocols = taken.map(|it| it.names(versions.clone(), chain_version)).concat();
+            .with_cert_resolver(Arc::new(AlwaysResolvesServerRawPublicKeys::new(shown)));
+        server.alpn_protocols =
+            Protocol::ALL.map(|it| it.names(versions.clone(), chain_version)).concat();
         server.session_storage = Arc::new(NoServerSessionStorage {});
         server.send_tls13_tickets = 0;
 
@@ -294,13 +286,6 @@ impl Endpoint {
         protocol: Protocol,
     ) -> io::Result<Connection> {
         match self.open_to_any(stream, protocol).await? {
-            Connection { protocol: Protocol::Repair, version, .. }
-                if version < *self.versions.start() =>
-            {
-                Err(io::Error::other(format!(
-                    "it speaks peer protocol {version}, which is too old"
-                )))
-            }
             connection if connection.key == identity => Ok(connection),
             Connection { key, .. } => {
                 Err(io::Error::other(format!("it has the identity {key}, not {identity}")))
@@ -322,7 +307,7 @@ impl Endpoint {
         let buffer = if protocol == Protocol::Transfer { TRANSFER_READ_BYTES } else { UNBUFFERED };
         let stream = BufReader::with_capacity(buffer, stream);
         let handshake = self.connectors[protocol as usize].connect(name, stream);
-        let stream = handshake.await.map_err(|error| in_plain_words(error, protocol))?;
+        let stream = handshake.await.map_err(in_plain_words)?;
         self.hold_to_delegation(Connection::new(stream.into(), self.chain_version)?)
     }
 
@@ -374,22 +359,13 @@ impl Endpoint {
 type Stream = TlsStream<BufReader<TcpStream>>;
 
 /// Operators see this error in `keelway status`, where TLS's name for it would tell them nothing.
-fn in_plain_words(error: io::Error, protocol: Protocol) -> io::Error {
+fn in_plain_words(error: io::Error) -> io::Error {
     match error.get_ref().and_then(|cause| cause.downcast_ref()) {
         Some(rustls::Error::AlertReceived(rustls::AlertDescription::NoApplicationProtocol)) => {
-            io::Error::other(match protocol {
-                Protocol::Upstream => "it is of a release that feeds no observers, such as 0.6.0",
-                _ => "it has another chain version, or is of a much older or newer release",
-            })
+            io::Error::other("it has another chain version, or is of a much older or newer release")
         }
         _ => error,
     }
-}
-
-/// A callee checks the caller's key last, so its refusal comes in place of the first message.
-fn is_key_unreadable(error: &io::Error) -> bool {
-    error.get_ref().and_then(|cause| cause.downcast_ref())
-        == Some(&rustls::Error::AlertReceived(CertificateError::BadEncoding.into()))
 }
 
 /// The writing half of a connection.
@@ -451,11 +427,6 @@ impl<M: Message> Receiver<M> {
             let [tie, delegates_tie] = &mut self.ties;
             match guarded(tie, guarded(delegates_tie, rest.read_buf(&mut self.frame))).await {
                 Ok(1..) => {}
-                Err(error) if is_key_unreadable(&error) => {
-                    return Err(io::Error::other(
-                        "it is of a release that takes no delegation, such as 0.6.0",
-                    ));
-                }
                 Err(error) if error.kind() != io::ErrorKind::UnexpectedEof => return Err(error),
                 _ => {
                     return Err(io::Error::new(
@@ -481,25 +452,6 @@ fn parse_key(der: &CertificateDer<'_>) -> Result<Signatory, rustls::Error> {
         Some(Signatory { identity: PublicKey(*key), delegation })
     };
     Ok(parse().ok_or(CertificateError::BadEncoding)?)
-}
-
-/// What a callee shows. The two differ only for a delegate.
-#[derive(Debug)]
-struct ShownKeys {
-    full: Arc<CertifiedKey>,
-    /// The node's own key alone. By it 0.6.0 says whom it has met, and not only that it can't read the key.
-    bare: Arc<CertifiedKey>,
-}
-
-impl ResolvesServerCert for ShownKeys {
-    fn resolve(&self, hello: ClientHello<'_>) -> Option<Arc<CertifiedKey>> {
-        let reads_it = hello.alpn().into_iter().flatten().any(|name| name == READS_DELEGATIONS);
-        Some(if reads_it { &self.full } else { &self.bare }.clone())
-    }
-
-    fn only_raw_public_keys(&self) -> bool {
-        true
-    }
 }
 
 #[derive(Clone)]

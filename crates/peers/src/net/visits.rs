@@ -71,8 +71,7 @@ pub(super) struct Visits {
     /// A peer has said that it looks for this node's member elsewhere.
     pub is_sought_elsewhere: bool,
     pub last_round: Option<super::announcement::NoteRound>,
-    /// The voters that answered while their record was lacking. Each is asked once, since it may be of 0.6.0.
-    pub greeted_without_record: HashSet<(PublicKey, SocketAddr)>,
+    /// The voters that answered while their record was lacking.
     pub to_ask_for_record: Vec<(PublicKey, SocketAddr)>,
     /// On a spare: the instance of the member that last answered. A new one lacks the spare's ticket key.
     pub primarys_run: u64,
@@ -203,19 +202,14 @@ impl Greeter {
         true
     }
 
-    /// What the node at a member's known address says. Notes can be lost, and 0.6.0 answers none, so
+    /// What the node at a member's known address says. Notes can be lost, so
     /// only a greeting that fails too shows that the member has left.
     async fn hear_incumbent(&self, member: PublicKey, known: Location) -> Option<Witness> {
         let address = Some(known.address).filter(|at| *at != crate::Peer::UNKNOWN)?;
         let by_note = async { self.ask(member, address, Duration::ZERO).await.flatten() };
         let by_greeting = async {
             sleep(TRY_GAP).await;
-            // A member of 0.6.0 is greeted by all its peers at once, and needs time for thousands.
-            let is_swamped = {
-                let state = self.directory.state();
-                !state.book.records.contains_key(&member) && state.is_large()
-            };
-            let speech = if is_swamped { Speech::Call } else { Speech::Challenge(None) };
+            let speech = Speech::Challenge(None);
             tokio::join!(self.answers(member, address, speech), sleep(CONNECT_TIME - TRY_GAP)).0
         };
         tokio::select! {

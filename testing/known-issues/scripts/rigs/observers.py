@@ -89,7 +89,7 @@ async def ask_for_place(node, key):
 
     async def ask(trail):
         ends = await asyncio.open_connection(node.host, 8002, local_addr=("127.0.2.1", 0))
-        call = await asyncio.wait_for(Tls(*ends, key).connect("keelway/1/upstream"), 5)
+        call = await asyncio.wait_for(Tls(*ends, key).connect("keelway/2/upstream"), 5)
         await call.send(request + trail + ticket_key(key))
         answer = await call.frame()
         call.writer.close()

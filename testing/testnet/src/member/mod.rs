@@ -40,7 +40,7 @@ pub struct Member {
     pub stake: f64,
     /// Whether the kernel cuts its batches into datagrams, as it does for a device that can't.
     pub kernel_segments: bool,
-    /// The share of the honest senders that give no ticket, as 0.6.0.
+    /// The share of the honest senders that give no ticket.
     #[serde(default)]
     pub old_senders: f64,
 }

@@ -29,7 +29,7 @@ use crate::launcher::Launch;
 use crate::plan::{Fault, FaultKind};
 use crate::record::{Record, Status};
 use crate::run::Run;
-use crate::traffic::{FULL_SLOT, WINDOW_AHEAD, WINDOW_BEHIND};
+use crate::traffic::FULL_SLOT;
 
 const SCHEDULE_FILE: &str = "schedule.json";
 const PEERS_FILE: &str = "peers.txt";
@@ -342,10 +342,7 @@ fn write_shared_files(run: &Run) -> anyhow::Result<()> {
         chain.chain_version,
         plan.genesis_unix_ms()
     );
-    if plan.lacks_slot_length {
-        let [behind, ahead] = [WINDOW_BEHIND, WINDOW_AHEAD].map(|time| chain.slots_in(time));
-        config += &format!("window-behind = {behind}\nwindow-ahead = {ahead}\n");
-    } else if let Some(slot) = plan.slot_change() {
+    if let Some(slot) = plan.slot_change() {
         config += &format!("slot-ms = \"{}@{slot}\"\n", chain.slot_time.as_millis());
     } else if chain.slot_time != FULL_SLOT {
         // Only then, since `--upgrade-from` may name a release that does not know this setting.

@@ -95,9 +95,6 @@ pub struct Plan {
     /// How many times as fast as usual the slots go by, if the testnet sets the tip.
     #[serde(default)]
     pub speed: Option<f64>,
-    /// Whether a lone node's release knows only 400 ms slots, so that the testnet sets its tip and its window.
-    #[serde(default)]
-    pub lacks_slot_length: bool,
     /// So many of the run's slots, the first ones, last 400 ms and not the chain's time.
     #[serde(default)]
     pub slots_before_change: u32,
@@ -244,7 +241,6 @@ impl Plan {
             looped_blocks: options.attack.contains(&Attack::LoopedBlocks),
             content: options.content.clone(),
             speed: options.speed,
-            lacks_slot_length: false,
             late_set: options.attack.contains(&Attack::LateSet),
             block_delay: Duration::from_secs(2)
                 * options.attack.contains(&Attack::LateBlocks).into(),
@@ -570,14 +566,14 @@ impl Plan {
 
     /// When slot 0 started.
     pub fn genesis_unix_ms(&self) -> u64 {
-        let began_full = self.lacks_slot_length || self.slot_change().is_some();
+        let began_full = self.slot_change().is_some();
         let slot_time = if began_full { FULL_SLOT } else { self.chain.slot_time };
         self.start_unix_ms.saturating_sub(self.chain.slots.start * slot_time.as_millis() as u64)
     }
 
     /// Whether slots are shorter or longer than the lone node's clock makes them.
     pub fn sets_tip(&self) -> bool {
-        self.speed.is_some() || self.lacks_slot_length
+        self.speed.is_some()
     }
 
     /// How long a slot lasts.

@@ -180,7 +180,7 @@ pub struct Options {
     /// A third of the 2,500 members send the hostile packets, under their own tickets
     #[arg(long, requires = "member", help_heading = "Traffic")]
     pub members_flood: bool,
-    /// This share of the member's honest senders give no ticket, as if they ran 0.6.0
+    /// This share of the member's honest senders give no ticket, as if they lacked its record
     #[arg(long, value_name = "X", value_parser = share, requires = "member", help_heading = "Traffic")]
     pub old_senders: Option<f64>,
     /// Send through a veth, from which the kernel receives on these cores; needs nft

@@ -190,8 +190,8 @@ fn the_same_holds_while_half_the_machines_know_no_records() {
     play_seeds(|members, round_trip_ms, rng| {
         let mut world = World::new(members, round_trip_ms, rng);
         let all = (0..members).flat_map(|it| (LISTED..=SPARE).map(move |at| (it, at)));
-        let outdated = all.filter(|_| world.rng.random()).map(address).collect();
-        world.network.lock().outdated = outdated;
+        let greet_only = all.filter(|_| world.rng.random()).map(address).collect();
+        world.network.lock().greet_only = greet_only;
         world
     });
 }

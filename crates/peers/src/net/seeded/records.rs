@@ -363,7 +363,7 @@ async fn a_second_node_takes_nothing_and_its_record_does_not_spread() {
     for loss in [0.0, 1.0] {
         let mut world = joined(&[1; 12], 12).await;
         // The member's own notes may all be lost.
-        world.network.lock().outdated.extend((loss > 0.0).then(|| address((1, LISTED))));
+        world.network.lock().greet_only.extend((loss > 0.0).then(|| address((1, LISTED))));
         world.start((1, 1));
         for _ in 0..400 {
             sleep(ms(20)).await;
@@ -433,7 +433,7 @@ async fn a_key_that_loses_its_stake_loses_its_duty_and_later_its_record() {
 #[tokio::test(start_paused = true)]
 async fn the_members_of_a_list_come_to_have_each_others_records() {
     let world = World::new(40, 20, rng());
-    world.network.lock().outdated.extend((30..40).map(|it| address((it, LISTED))));
+    world.network.lock().greet_only.extend((30..40).map(|it| address((it, LISTED))));
     sleep(ms(60_000)).await;
     for node in (0..30).map(|it| world.directory((it, LISTED)).unwrap()) {
         assert!((0..40).all(|it| node.record(&key(it)).is_some() == (it < 30)));
@@ -467,11 +467,11 @@ fn liars_that_give_nodes_different_uploads_change_only_their_own_fragments_relay
 /// Above 128 members, a node sends its notes only once and waits longer for a member without a record.
 #[tokio::test(start_paused = true)]
 async fn in_a_large_cluster_a_second_node_keeps_nothing_unless_the_member_has_gone() {
-    for (stall_ms, is_outdated) in
+    for (stall_ms, greets_only) in
         [(0, false), (0, true), (1000, false), (2500, false), (2500, true)]
     {
         let mut world = World::new(150, 100, rng());
-        world.network.lock().outdated.extend(is_outdated.then(|| address((1, LISTED))));
+        world.network.lock().greet_only.extend(greets_only.then(|| address((1, LISTED))));
         sleep(DRAIN).await;
         let all_send_to = |world: &World, machine| {
             let mut peers = (0..150).filter(|it| *it != 1);
@@ -485,12 +485,12 @@ async fn in_a_large_cluster_a_second_node_keeps_nothing_unless_the_member_has_go
             sleep(ms(50)).await;
             assert!(stall_ms > 0 || all_send_to(&world, (1, LISTED)));
         }
-        assert_eq!(world.role_names(1), ["member", "spare"], "{stall_ms} {is_outdated}");
-        assert!(all_send_to(&world, (1, LISTED)), "{stall_ms} {is_outdated}");
+        assert_eq!(world.role_names(1), ["member", "spare"], "{stall_ms} {greets_only}");
+        assert!(all_send_to(&world, (1, LISTED)), "{stall_ms} {greets_only}");
 
         world.take_over((1, 1));
         sleep(ms(2000)).await;
-        assert!(all_send_to(&world, (1, 1)), "{stall_ms} {is_outdated}");
+        assert!(all_send_to(&world, (1, 1)), "{stall_ms} {greets_only}");
     }
 }
 

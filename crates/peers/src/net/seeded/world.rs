@@ -73,8 +73,8 @@ pub struct Network {
     pub flattery: f64,
     /// The last proof that the liar saw.
     overheard: Option<RankProof>,
-    /// These machines neither send nor read notes and records, as nodes of 0.6.0 don't.
-    pub outdated: BTreeSet<SocketAddr>,
+    /// These machines get no note or record through, in either direction.
+    pub greet_only: BTreeSet<SocketAddr>,
     /// These machines take notes, but no connection.
     pub closed: BTreeSet<SocketAddr>,
     /// These machines heed no sign that their delegation was replaced.
@@ -208,8 +208,8 @@ impl Cable {
 
     async fn carry_query(&self, to: SocketAddr, query: &Query) -> Option<(Page, Ends)> {
         let line = self.connect(to).await?;
-        let is_outdated = |at| line.network.lock().outdated.contains(&at);
-        (!is_outdated(to) && !is_outdated(self.directory.address)).then_some(())?;
+        let greets_only = |at| line.network.lock().greet_only.contains(&at);
+        (!greets_only(to) && !greets_only(self.directory.address)).then_some(())?;
         line.travel(line.round_trip * 3 / 2).await?;
         let query = Query::decode(&query.encode()).unwrap();
         let (own, from) = (self.directory.endpoint(), line.ends.local);
@@ -256,7 +256,7 @@ impl Wire for Cable {
                 || network.rng.random_bool(network.loss)
                 || network.is_cut(from, to)
                 || network.hung.contains(&from)
-                || [from, to].iter().any(|it| network.outdated.contains(it));
+                || [from, to].iter().any(|it| network.greet_only.contains(it));
             (network.draw_round_trip() / 2 + network.note_delay, is_lost)
         };
         let delivery = async move {
@@ -309,7 +309,7 @@ impl World {
             cut_pairs,
             hung,
             liars,
-            outdated: BTreeSet::new(),
+            greet_only: BTreeSet::new(),
             closed: BTreeSet::new(),
             thieves: BTreeSet::new(),
             loss: 0.0,

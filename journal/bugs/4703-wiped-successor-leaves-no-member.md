@@ -1,6 +1,6 @@
 # 4703: a key has no member once its promoted spare loses its folder
 
-Status: open
+Status: limit
 
 Found by a model testing the operator's tools.
 

@@ -1,6 +1,6 @@
 # 6014: a slot that closes under a wrong leader forgets what was forwarded
 
-Status: open
+Status: limit
 
 Found by a model that tested the fix of [bug 6201](6201-a-joined-block-is-never-forwarded.md). It is older than that fix.
 

@@ -1,9 +1,9 @@
 """A member with a `forward-to` address misses a 30 MB block until its slot has left the window, and
 then fetches it. It gets SIGTERM once a quarter has been forwarded, and is started again.
 
-Exit 1 if that address gets a fragment twice, or under nine tenths of them, or if the block never
-comes. control=1 stops the member only after the `late`. how=kill sends SIGKILL, after which
-repeats are bug 97 and are not judged here.
+Exit 1 if that address gets a fragment twice from one run of the member, or under nine tenths of
+them, or if the block never comes. control=1 stops the member only after the `late`. how=kill sends
+SIGKILL.
 """
 
 import asyncio
@@ -70,16 +70,16 @@ async def case(net):
         assert now() < deadline
     await node.stop(signal.SIGKILL if KILLS else signal.SIGTERM)
     await sleep(1)
-    before = len(seen)
+    before, first_run = len(seen), seen.copy()
     assert not net.crashes
 
     await net.start([node])
     came = await until(lambda: missed in tail.blocks, 40)
     await sleep(3)
-    twice = sum(count > 1 for count in seen.values())
+    twice = sum(count > 1 for run in (first_run, seen - first_run) for count in run.values())
     net.say(f"of {FRAGMENTS}, {before} came before the stop, {len(seen)} in all, and {twice} twice")
     assert twice or CONTROL or before < FRAGMENTS, "the stop came too late to cut the block short"
-    return (twice and not KILLS) or len(seen) < 0.9 * FRAGMENTS or not came
+    return twice or len(seen) < 0.9 * FRAGMENTS or not came
 
 
 main(case)

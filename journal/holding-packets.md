@@ -1,5 +1,7 @@
 # Holding packets while an RPC may be wrong
 
+This design was [replaced in 0.8](trusting-the-rpc.md).
+
 ## The problem
 
 Two guesses about RPCs each refused true blocks, and each was the cost of a fix:

@@ -1,5 +1,7 @@
 # Who may replace an epoch's leaders
 
+This design was [replaced in 0.8](trusting-the-rpc.md).
+
 ## The problem
 
 Bug 2210 made a node read its leaders again. Each rule for what to do with a reply that differs then bred the next bug:

@@ -23,3 +23,5 @@ Staying unready for those 6.4 s would pass the script, and lose the same blocks.
 **Cost.** Those blocks come up to 6.4 s late. What does not fit in half of the sets' memory is turned away, with an `overload` event.
 
 **Tests.** The script, also with `early=300` for a leader who tries to crowd the others out. Both failed before. Bug 3003's script still passes.
+
+**Since 0.8.** The node [reports and repairs those slots](../trusting-the-rpc.md) instead. `far_lag_names_missed_slots.py` tests that.

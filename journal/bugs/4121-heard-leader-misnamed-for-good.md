@@ -15,3 +15,5 @@ Found by a model testing [the rule for RPCs that disagree](../who-may-replace-le
 **Cost.** In such a lull, a wrong lesser RPC's leaders can be in force for up to 92 s at a time. The wrong key's blocks are then taken, and until bug 4125 was fixed the misnamed leader's were refused. If a reply also changes leaders that are not heard, a trial may end before the heard one's turn, and the cure takes more than one.
 
 **Tests.** The script, also with `late=1`. Both failed before.
+
+**Since 0.8.** [Trials and held packets are gone](../trusting-the-rpc.md), and this bug's scripts with them. `lull_changes_no_leader.py` and `far_lag_names_missed_slots.py` test what took their place.

@@ -11,3 +11,5 @@ It is the cost of [bug 4121](4121-heard-leader-misnamed-for-good.md)'s fix, and 
 **Fix.** The node [holds the packets](../holding-packets.md) that a displaced leader has signed. The first one ends the trial, and all are then taken. A fragment that the host submits ends it too. That page has the cost.
 
 **Tests.** `long_trial_loses_blocks.py`, and `trial_refuses_true_leader.py` for a restart, forgeries and the host. They failed before. With `first=false`, it shows that a trial which has brought a block still stands.
+
+**Since 0.8.** [Trials and held packets are gone](../trusting-the-rpc.md), and this bug's scripts with them. `lull_changes_no_leader.py` and `far_lag_names_missed_slots.py` test what took their place.

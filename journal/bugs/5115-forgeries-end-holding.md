@@ -13,3 +13,5 @@ Found by a model testing [the holding of packets](../holding-packets.md).
 **Cost.** Each such sender can cost one more batch of failed checks, until the worker's debt is paid.
 
 **Test.** `held_far.py forged=8000`, which failed before. No test has a ticket.
+
+**Since 0.8.** [Trials and held packets are gone](../trusting-the-rpc.md), and this bug's scripts with them. `lull_changes_no_leader.py` and `far_lag_names_missed_slots.py` test what took their place.

@@ -1,6 +1,6 @@
 # 5116: at full load, most held packets are turned away
 
-Status: open
+Status: fixed
 
 It is what is left of [bug 3803](3803-far-lag-loses-the-first-blocks.md). A model that fixed that bug named it.
 
@@ -8,6 +8,6 @@ It is what is left of [bug 3803](3803-far-lag-loses-the-first-blocks.md). A mode
 
 **Cause.** [Held packets](../holding-packets.md) get half of the sets' memory, and full load brings 2 GB in the 6.4 s.
 
-**Why it is open.** No fix was built. Holding only k fragments of each set would halve the need. The rest would have to go to the disk, outside the log.
+**Fix.** The node [holds no packets](../trusting-the-rpc.md) any more. It is unready for those 6.4 s, says `overload`, names the slots that it missed, and repairs them from peers. The contract now states that limit.
 
-**Test.** `held_far.py sets=60 k=32 memory=187MiB`.
+**Test.** `far_lag_names_missed_slots.py sets=60 k=32 memory=187MiB`, and `a_start_on_an_rpc_that_lags_far_is_unready_and_names_the_slots_that_it_misses`.

@@ -1,6 +1,6 @@
 # 5117: spoofed forgeries end the holding of packets without a ticket
 
-Status: open
+Status: fixed
 
 It is what is left of [bug 5115](5115-forgeries-end-holding.md). A model that fixed that bug showed it.
 
@@ -10,6 +10,6 @@ It is what is left of [bug 5115](5115-forgeries-end-holding.md). A model that fi
 
 **Fix of the silence.** A far packet that goes unchecked now counts as `turned_away`, so consumers get `overload`. They get it even if all of those were forged, since the node can't tell. During a trial, such a packet still goes on to the tried leader's check, and no `overload` comes.
 
-**Why it is open.** No fix of the loss was built. More time for checks would be taken from the slots in the window, and unchecked packets would fill the memory.
+**Fix.** The node [holds no packets](../trusting-the-rpc.md) any more. It is unready for those 6.4 s, says `overload`, names the slots that it missed, and repairs them from peers. The contract now states that limit.
 
-**Test.** `held_far.py forged=8000 spoofed=1`. With `judge=word` it tests only for the `overload`, and failed before.
+**Test.** `far_lag_names_missed_slots.py forged=8000`, and `a_start_on_an_rpc_that_lags_far_is_unready_and_names_the_slots_that_it_misses`.

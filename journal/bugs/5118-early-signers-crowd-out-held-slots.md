@@ -1,6 +1,6 @@
 # 5118: twelve early signers crowd out honest leaders' held slots
 
-Status: open
+Status: fixed
 
 Found by a model testing [the holding of packets](../holding-packets.md).
 
@@ -8,6 +8,6 @@ Found by a model testing [the holding of packets](../holding-packets.md).
 
 **Cause.** The keys share 48 far slots, and in a tie the newest slot goes.
 
-**Why it is open.** No fix was built. With over 64 such slots, the tracker takes them for bug 3003's flood and closes them all. Another rule for ties would only move the liars' slots.
+**Fix.** The node [holds no packets](../trusting-the-rpc.md) any more. It is unready for those 6.4 s, says `overload`, names the slots that it missed, and repairs them from peers. The contract now states that limit.
 
-**Test.** `held_far.py liars=16`.
+**Test.** `far_lag_names_missed_slots.py liars=16`, and `a_start_on_an_rpc_that_lags_far_is_unready_and_names_the_slots_that_it_misses`.

@@ -15,3 +15,5 @@ Found by a model testing [the holding of packets](../holding-packets.md).
 **Cost.** During a trial, each write is made twice. The copy does not count towards the store's 32 MiB. The end of a trial syncs the folder once more. If the older release deletes the epoch, the copy stays.
 
 **Test.** `held_trial.py via=old`, which failed before.
+
+**Since 0.8.** [Trials and held packets are gone](../trusting-the-rpc.md), and this bug's scripts with them. `lull_changes_no_leader.py` and `far_lag_names_missed_slots.py` test what took their place.

@@ -12,7 +12,7 @@ use keelway_types::{SlotChange, SlotLength};
 use prost::Message;
 use twox_hash::XxHash3_64;
 
-use crate::Words;
+use crate::Votes;
 use crate::file::{self, Content};
 
 /// Who gave an epoch. The greater wins.
@@ -51,9 +51,7 @@ pub struct Epoch {
     /// Who leads each of them.
     pub leaders: Schedule,
     /// What each RPC last named, if RPCs gave it and its file says so.
-    pub words: Option<Words>,
-    /// The leaders of the best word, while others are on trial in their place.
-    pub displaced: Option<Schedule>,
+    pub votes: Option<Votes>,
     staked_validators: u32,
     /// The same for the same stakes in any order.
     pub(crate) stakes_digest: u64,
@@ -85,9 +83,6 @@ impl Epoch {
             Err(error) => Err(format!("`slot_ms` {error}")),
         };
         let inherited = content.inherited_slot_ms.iter().map(|(&slot, &ms)| change(slot, ms));
-        let displaced = content.displaced.as_ref().and_then(|it| {
-            Schedule::from_indices(first_slot, identities(&it.validators).ok()?, &it.leaders)
-        });
         Ok(Self {
             source: match content.rpc_genesis.as_deref() {
                 Some(hash) => Source::Rpc { genesis: hash.try_into().or(Err("a bad genesis"))? },
@@ -98,8 +93,7 @@ impl Epoch {
             total_stake: total_stake.ok_or("the sum of its stakes does not fit 64 bits")?,
             leaders: Schedule::from_indices(first_slot, keys, leaders)
                 .ok_or("`leaders` has an index that is past the end of `validators`")?,
-            words: content.words.clone(),
-            displaced: displaced.filter(|it| it.len() == count),
+            votes: content.votes.clone(),
             staked_validators: stakes.len() as u32,
             stakes_digest: digest.finish(),
             change: slot_ms.map(|ms| change(first_slot, ms)).transpose()?,
@@ -120,25 +114,8 @@ impl Epoch {
 
     /// As much of it as memory has.
     pub fn with_counts_for_stakes(&self) -> SetEpochRequest {
-        self.led_by(&self.leaders)
-    }
-
-    /// The same with other `leaders`.
-    pub fn led_by(&self, leaders: &Schedule) -> SetEpochRequest {
-        let leaders = || leaders.iter().map(|(_, key)| key.0);
+        let leaders = || self.leaders.iter().map(|(_, key)| key.0);
         SetEpochRequest::new(*self.slots.start(), leaders(), leaders().map(|key| (key, 1)))
-    }
-
-    /// If `epoch` has counts for stakes, gives it those that the file has with the same leaders, displaced or not.
-    pub fn restore_stakes(&self, disk: &dyn Disk, epoch: &mut SetEpochRequest) -> io::Result<()> {
-        if !has_exact_stakes(epoch) {
-            let Content { request, displaced, .. } = file::read(disk, &self.file_name())?;
-            let mut known = [request].into_iter().chain(displaced);
-            if let Some(same) = known.find(|it| leaders_of(it).eq(leaders_of(epoch))) {
-                (epoch.validators, epoch.leaders) = (same.validators, same.leaders);
-            }
-        }
-        Ok(())
     }
 
     /// As [`Self::read`], but it fails unless a start would find this epoch in its file.

@@ -8,7 +8,7 @@ use keelway_proto::SetEpochRequest;
 use prost::Message;
 use twox_hash::XxHash3_64;
 
-use crate::{Words, leaders_of};
+use crate::{Votes, digest, leaders_of};
 
 /// Its name until it is whole and durable.
 const UNFINISHED: &str = "unfinished";
@@ -30,47 +30,13 @@ pub struct Content {
     #[prost(bool, tag = 5)]
     pub is_from_upstream: bool,
     #[prost(message, optional, tag = 6)]
-    pub words: Option<Words>,
+    pub votes: Option<Votes>,
+    /// 0.7.0 could try other leaders in `request`, and kept the winning ones here meanwhile.
     #[prost(message, optional, tag = 7)]
     pub displaced: Option<SetEpochRequest>,
 }
 
-/// 6c29d806 writes an epoch's file anew without its words and displaced leaders. So during a trial, the file has
-/// a copy under a name that older releases leave alone.
-fn trial_copy(name: &str) -> String {
-    format!("{name}.trial")
-}
-
 pub fn write(disk: &dyn Disk, name: &str, content: &Content) -> io::Result<()> {
-    if content.displaced.is_some() {
-        write_one(disk, &trial_copy(name), content)?;
-    }
-    write_one(disk, name, content)?;
-    if content.words.is_some() && content.displaced.is_none() {
-        _ = disk.remove(&trial_copy(name)).and_then(|()| disk.sync_folder());
-    }
-    Ok(())
-}
-
-pub fn read(disk: &dyn Disk, name: &str) -> io::Result<Content> {
-    let mut content = read_one(disk, name)?;
-    if content.rpc_genesis.is_some()
-        && content.words.is_none()
-        && let Ok(copy) = read_one(disk, &trial_copy(name))
-        && (copy.chain_version, &copy.rpc_genesis) == (content.chain_version, &content.rpc_genesis)
-        && leaders_of(&copy.request).eq(leaders_of(&content.request))
-    {
-        (content.words, content.displaced) = (copy.words, copy.displaced);
-    }
-    Ok(content)
-}
-
-pub fn remove(disk: &dyn Disk, name: &str) -> io::Result<()> {
-    _ = disk.remove(&trial_copy(name));
-    disk.remove(name)
-}
-
-fn write_one(disk: &dyn Disk, name: &str, content: &Content) -> io::Result<()> {
     let body = content.encode_to_vec();
     let head = [XxHash3_64::oneshot(&body), body.len() as u64].map(u64::to_le_bytes);
     let mut bytes = [head.as_flattened(), &body].concat();
@@ -83,7 +49,7 @@ fn write_one(disk: &dyn Disk, name: &str, content: &Content) -> io::Result<()> {
     disk.sync_folder()
 }
 
-fn read_one(disk: &dyn Disk, name: &str) -> io::Result<Content> {
+pub fn read(disk: &dyn Disk, name: &str) -> io::Result<Content> {
     let file = disk.open(name)?;
     let size = (file.size()? as usize).min(MOST_BYTES);
     let bytes = file.read(0, size.next_multiple_of(BLOCK_BYTES))?;
@@ -93,5 +59,49 @@ fn read_one(disk: &dyn Disk, name: &str) -> io::Result<Content> {
         let body = rest.get(..u64::from_le_bytes(*length) as usize)?;
         (XxHash3_64::oneshot(body) == u64::from_le_bytes(*checksum)).then_some(body)
     };
-    Ok(Content::decode(sound_body().ok_or_else(|| io::Error::other("its checksum is wrong"))?)?)
+    let body = sound_body().ok_or_else(|| io::Error::other("its checksum is wrong"))?;
+    let mut content = Content::decode(body)?;
+    if let Some(displaced) = content.displaced.take() {
+        content.votes.iter_mut().for_each(|it| it.in_force = digest(leaders_of(&displaced)));
+        content.request = displaced;
+    }
+    Ok(content)
+}
+
+#[cfg(test)]
+mod tests {
+    use keelway_log::SimDisk;
+    use keelway_types::SlotTiming;
+
+    use super::*;
+    use crate::{Epochs, Source, Standing};
+
+    #[test]
+    fn a_stored_trial_opens_as_its_displaced_leaders_and_its_copy_goes() {
+        let led_by = |key| SetEpochRequest::new(0, [[key; 32]; 4], [([key; 32], 50)]);
+        let (named, [best, tried]) = (["a", "b"].map(String::from), [1, 2].map(led_by));
+        let mut votes = Votes::of("a", digest(leaders_of(&best)));
+        votes.cast(&named, "b", digest(leaders_of(&tried)));
+        votes.in_force = digest(leaders_of(&tried));
+        let content = Content {
+            rpc_genesis: Some([5; 32].into()),
+            request: tried,
+            votes: Some(votes),
+            displaced: Some(best.clone()),
+            ..Content::default()
+        };
+        let disk = SimDisk::new(1);
+        ["0.rpc", "0.rpc.trial"].iter().for_each(|name| write(&disk, name, &content).unwrap());
+
+        let epochs = Epochs::load(&disk, 0);
+        let epoch = epochs.at(0).unwrap();
+        assert_eq!((epoch.leaders.leader(3).unwrap().0, epoch.total_stake), ([1; 32], 50));
+        assert_eq!(epoch.verify(&disk).unwrap(), best);
+        let standing = |rpc| epoch.votes.as_ref().unwrap().standing(&named, rpc);
+        assert_eq!(["a", "b"].map(standing), [Standing::InForce, Standing::Outranked]);
+
+        let next = epochs.plan(Source::Host, led_by(3), 0, &SlotTiming::default());
+        next.unwrap().unwrap().store(&disk).unwrap();
+        assert!(disk.size_of("0.rpc.trial").is_err() && disk.size_of("0.rpc").is_ok());
+    }
 }

@@ -7,11 +7,11 @@
 mod epoch;
 mod file;
 mod store;
-mod words;
+mod votes;
 
 pub use epoch::{Epoch, Source, has_exact_stakes, leaders_of};
 pub use store::{Addition, Epochs, MOST_EPOCHS};
-pub use words::{Evidence, RpcNotes, Standing, Verdict, Words};
+pub use votes::{Standing, Votes, digest};
 
 /// The epochs' folder within a data folder.
 pub const EPOCH_FOLDER: &str = "epochs";

@@ -11,7 +11,7 @@ use keelway_proto::SetEpochRequest;
 use keelway_types::{SlotChange, SlotTiming, Window};
 
 use crate::file::{self, Content};
-use crate::{EPOCH_FOLDER, Epoch, RpcNotes, Source};
+use crate::{EPOCH_FOLDER, Epoch, Source, Votes};
 
 /// How many epochs are kept, if they are small.
 pub const MOST_EPOCHS: usize = 256;
@@ -31,8 +31,8 @@ pub struct Epochs {
     revoked: BTreeMap<u32, Epoch>,
     /// What is wrong with each file that can't be used, by its name.
     faults: BTreeMap<String, String>,
-    /// Files that go when the next epoch is stored.
-    of_other_chains: Vec<String>,
+    /// Those of other chains, and 0.7.0's `.trial` copies. They go when the next epoch is stored.
+    obsolete_files: Vec<String>,
 }
 
 /// An epoch that may be added.
@@ -62,6 +62,7 @@ impl Epochs {
             (name.to_owned(), format!("{}: {error}", disk.folder().join(name).display()))
         };
         let listed = disk.list(&mut |name| {
+            all.obsolete_files.extend(name.ends_with(".trial").then(|| name.to_owned()));
             names.extend(
                 [".host", ".rpc", ".upstream", REVOKED]
                     .iter()
@@ -82,7 +83,7 @@ impl Epochs {
     fn load_file(&mut self, disk: &dyn Disk, name: &str) -> io::Result<()> {
         let content = file::read(disk, name)?;
         if content.chain_version != u32::from(self.chain_version) {
-            self.of_other_chains.push(name.into());
+            self.obsolete_files.push(name.into());
             return Ok(());
         }
         let epoch = Epoch::check(&content).map_err(io::Error::other)?;
@@ -239,7 +240,7 @@ impl Epochs {
         needed_from: u64,
         settings: &SlotTiming,
     ) -> Result<Option<Addition>, String> {
-        self.plan_beside(self, source, request, RpcNotes::default(), needed_from, settings)
+        self.plan_beside(self, source, request, None, needed_from, settings)
     }
 
     /// As [`Self::plan`], but it takes the file of the epoch that `source` gave for the same first slot.
@@ -247,12 +248,12 @@ impl Epochs {
         &self,
         source: Source,
         request: SetEpochRequest,
-        notes: RpcNotes,
+        votes: Option<Votes>,
         needed_from: u64,
         settings: &SlotTiming,
     ) -> Result<Option<Addition>, String> {
         let others = self.without(source, request.first_slot);
-        self.plan_beside(&others, source, request, notes, needed_from, settings)
+        self.plan_beside(&others, source, request, votes, needed_from, settings)
     }
 
     /// The new epoch must not contradict the `others`.
@@ -261,7 +262,7 @@ impl Epochs {
         others: &Self,
         source: Source,
         request: SetEpochRequest,
-        notes: RpcNotes,
+        votes: Option<Votes>,
         needed_from: u64,
         settings: &SlotTiming,
     ) -> Result<Option<Addition>, String> {
@@ -275,8 +276,8 @@ impl Epochs {
             request,
             inherited_slot_ms: BTreeMap::new(),
             is_from_upstream: source == Source::Upstream,
-            words: notes.words,
-            displaced: notes.displaced,
+            votes,
+            displaced: None,
         };
         let mut new = Epoch::check(&content)?;
         if source != Source::Upstream && others.has_already(&new)? {
@@ -305,7 +306,7 @@ impl Epochs {
         let in_ms = |change: &SlotChange| (change.from_slot, change.length.ms());
         content.inherited_slot_ms = new.inherited_changes.iter().map(in_ms).collect();
 
-        let mut obsolete_files = std::mem::take(&mut after.of_other_chains);
+        let mut obsolete_files = std::mem::take(&mut after.obsolete_files);
         obsolete_files.retain(|other| *other != name);
         obsolete_files.extend(deleted.iter().map(Epoch::file_name));
         let gone = self.revoked.keys().filter(|it| !after.revoked.contains_key(it));
@@ -362,9 +363,7 @@ impl Epochs {
         let all = || self.iter().chain(self.revoked.values()).chain([new]);
         let sum = |size: fn(&Epoch) -> usize| all().map(size).sum::<usize>();
         all().count() <= MOST_EPOCHS
-            && sum(|epoch| {
-                epoch.leaders.bytes() + epoch.displaced.as_ref().map_or(0, Schedule::bytes)
-            }) <= MOST_MEMORY_BYTES
+            && sum(|epoch| epoch.leaders.bytes()) <= MOST_MEMORY_BYTES
             && sum(|epoch| epoch.file_bytes) <= MOST_DISK_BYTES
     }
 }
@@ -374,7 +373,7 @@ impl Addition {
     pub fn store(&self, disk: &dyn Disk) -> io::Result<()> {
         file::write(disk, &self.name, &self.content)?;
         // A file that stays is read by the next start, and goes with the first epoch after that.
-        self.obsolete_files.iter().for_each(|name| _ = file::remove(disk, name));
+        self.obsolete_files.iter().for_each(|name| _ = disk.remove(name));
         Ok(())
     }
 }

@@ -60,9 +60,16 @@ pub struct Counters {
     pub other_chain_version: Option<u16>,
     /// The slot of the last packet that was outside the window.
     pub outside_window_slot: Option<u64>,
+    /// The lowest and highest slot of the packets that were turned away while the tip might lag far.
+    pub missed_slots: Option<(u64, u64)>,
 }
 
 impl Counters {
+    pub(crate) fn note_missed(&mut self, first: u64, last: u64) {
+        let known = self.missed_slots.unwrap_or((first, last));
+        self.missed_slots = Some((known.0.min(first), known.1.max(last)));
+    }
+
     /// All packets counted.
     pub fn packets(&self) -> u64 {
         self.outcomes.iter().sum()
@@ -95,5 +102,8 @@ impl AddAssign for Counters {
         self.failed_shape_tries += other.failed_shape_tries;
         self.other_chain_version = other.other_chain_version.or(self.other_chain_version);
         self.outside_window_slot = other.outside_window_slot.or(self.outside_window_slot);
+        if let Some((first, last)) = other.missed_slots {
+            self.note_missed(first, last);
+        }
     }
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use keelway_api::Refusal;
 use keelway_api::proto::{ScheduleStatus, SetEpochRequest};
-use keelway_epochs::{Addition, EPOCH_FOLDER, Epoch, Epochs, RpcNotes, Source, Verdict, Words};
+use keelway_epochs::{Addition, EPOCH_FOLDER, Epoch, Epochs, Source, Votes};
 use keelway_fragment::Schedule;
 use keelway_log::{LogError, RealDisk, WriteError};
 use keelway_pool::Queue;
@@ -24,11 +24,11 @@ const ROOM_WAIT: Duration = Duration::from_secs(1);
 
 /// What an RPC's reply changes in the store.
 pub struct Heard {
-    /// The words beside which it was judged.
-    pub before: Option<Words>,
-    pub words: Words,
-    pub displaced: Option<SetEpochRequest>,
-    pub verdict: Verdict,
+    /// The votes beside which it was judged.
+    pub before: Option<Votes>,
+    pub votes: Votes,
+    /// Its leaders take the place of others.
+    pub replaces: bool,
     /// Otherwise the stored leaders and stakes stay.
     pub takes_reply: bool,
 }
@@ -108,7 +108,7 @@ impl NodeHandle {
         self.in_turn(move |node| node.add_epoch(source, epoch)).await
     }
 
-    /// Says no, and stores nothing, if the epoch's words have changed since the `reply` was judged.
+    /// Says no, and stores nothing, if the epoch's votes have changed since the `reply` was judged.
     pub(crate) async fn add_rpcs_epoch(
         &self,
         source: Source,
@@ -123,22 +123,16 @@ impl NodeHandle {
             if stored.is_some_and(|it| it.leaders.len() != reply.leaders.len()) {
                 return Err(invalid(first_slot, "the stored epoch has other bounds"));
             }
-            if stored.and_then(|it| it.words.as_ref()) != heard.before.as_ref() {
+            if stored.and_then(|it| it.votes.as_ref()) != heard.before.as_ref() {
                 return Ok(false);
             }
-            let mut epoch = stored.filter(|_| !heard.takes_reply).map_or(reply, |stored| {
+            let epoch = stored.filter(|_| !heard.takes_reply).map_or(reply, |stored| {
                 let read = node.in_epoch_folder(&mut folder, |disk| stored.verify(disk));
                 read.unwrap_or_else(|_| stored.with_counts_for_stakes())
             });
-            let mut notes = RpcNotes { words: Some(heard.words), displaced: heard.displaced };
-            if let Some(stored) = stored {
-                for it in notes.displaced.iter_mut().chain([&mut epoch]) {
-                    // The leaders must change even if the file can't be read.
-                    _ = node.in_epoch_folder(&mut folder, |disk| stored.restore_stakes(disk, it));
-                }
-            }
             let needed_from = node.needed_from(&epochs, first_slot);
-            let planned = epochs.plan_anew(source, epoch, notes, needed_from, &set_timing);
+            let planned =
+                epochs.plan_anew(source, epoch, Some(heard.votes), needed_from, &set_timing);
             let planned = planned.map_err(|why| invalid(first_slot, &why))?;
             planned.map_or(Ok(()), |it| node.store_epoch(&mut folder, source, first_slot, it))?;
             Ok(true)
@@ -173,9 +167,8 @@ impl NodeHandle {
             && let Some(stored) = epochs.given_by(source, first_slot)
             && self.in_epoch_folder(&mut folder, |disk| stored.verify(disk)).is_err()
         {
-            let notes = RpcNotes::default();
             planned =
-                epochs.plan_anew(source, epoch, notes, needed_from, &set_timing).map_err(refuse)?;
+                epochs.plan_anew(source, epoch, None, needed_from, &set_timing).map_err(refuse)?;
         }
         planned.map_or(Ok(()), |it| self.store_epoch(&mut folder, source, first_slot, it))?;
         Ok(status::schedule(core))

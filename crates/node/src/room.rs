@@ -40,8 +40,6 @@ pub struct Room {
     cache_loan_bytes: AtomicUsize,
     /// The records that wait for the disk. Their sets have left the owner's count.
     undurable_bytes: AtomicUsize,
-    /// See [`crate::held`].
-    held_bytes: AtomicUsize,
     last_resident_bytes: AtomicIsize,
     /// The least that was resident since the heap was last trimmed.
     trimmed_to_bytes: AtomicIsize,
@@ -69,7 +67,6 @@ impl Room {
             undurable_bytes,
             last_resident_bytes,
             trimmed_to_bytes,
-            held_bytes: AtomicUsize::new(0),
             owns_heap: true,
             statm,
         }
@@ -156,16 +153,8 @@ impl Room {
         self.undurable_bytes.store(bytes.saturating_sub(ONE_COMMIT_BYTES), Relaxed);
     }
 
-    pub fn most_held_bytes(&self) -> usize {
-        self.bytes_of_sets() / 2
-    }
-
-    pub fn note_held(&self, bytes: usize) {
-        self.held_bytes.store(bytes, Relaxed);
-    }
-
     fn reserved_bytes(&self) -> usize {
-        let lent = self.undurable_bytes.load(Relaxed) + self.held_bytes.load(Relaxed);
+        let lent = self.undurable_bytes.load(Relaxed);
         self.bytes_of_sets() - lent.min(self.most_undurable_bytes())
     }
 

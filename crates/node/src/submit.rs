@@ -45,9 +45,6 @@ impl NodeHandle {
     pub async fn submit_fragments(&self, fragments: Vec<Bytes>) -> Result<(), Refusal> {
         self.check_not_observer()?;
         let core = &self.core;
-        if let Some(first) = fragments.first() {
-            self.decide_trial_by(first).await;
-        }
         let parts = self.check(&fragments).await.map_err(Refusal::Invalid)?;
         let too_late = core.select(&fragments, Owner::is_too_late);
         if let Some(slot) = self.slot_not_logged(too_late).await? {

@@ -54,6 +54,9 @@ pub struct Window {
     pub held_above: u64,
     /// The newest slot admitted.
     pub last: u64,
+    /// The chain may be at the slots past `last` up to this one, since every RPC may lag that far. To refuse
+    /// their packets is a loss. It is 0 otherwise.
+    pub last_in_doubt: u64,
     /// An open slot below this one expires once its timer has run out.
     pub expire_below: u64,
     /// The chain has passed the slots below this one, so an owed one ends once its timer has run out.
@@ -99,6 +102,7 @@ impl Window {
         tip_lag: 0,
         held_above: u64::MAX,
         last: u64::MAX,
+        last_in_doubt: 0,
         expire_below: 0,
         gap_below: 0,
         lost_below: 0,
@@ -159,6 +163,7 @@ impl Window {
 
 /// What a tick goes by. A slot's end is final, so none is judged by a window that is only a guess.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[allow(clippy::large_enum_variant, reason = "it is nearly always known, and never stored")]
 pub enum WindowState {
     /// The host is to set the tip, and has not done so in this run or an earlier one.
     Unknown {

@@ -1,7 +1,7 @@
-"""One of two RPCs names a false key for every slot, and blocks begin 1 s after the node's start.
-Until one comes, the node must try both RPCs' leaders (RP8), and keep neither out for long.
+"""The second of two RPCs names a false key for every slot, and blocks begin 1 s after the node's
+start. The first RPC's leaders must win, even if the second's come sooner.
 
-Exit 1 if a block is lost from `grace` slots after the first on. Options: wrong=1 grace=12
+Exit 1 if a block is lost from `grace` slots after the first on. Options: grace=12
 control=1: both RPCs are right.
 """
 
@@ -14,7 +14,7 @@ async def case(net):
     chain = LateLeader(net)
     rpcs = [await AgaveRpc(chain).start() for _ in range(2)]
     if not CONTROL:
-        rpcs[opt("wrong", 1)].leaders = lambda n: {chain.false.text: list(range(chain.epoch))}
+        rpcs[1].leaders = lambda n: {chain.false.text: list(range(chain.epoch))}
     light(net)
     node = Node(net, "node", rpc=[it.url for it in rpcs], slot_ms=400, **BY_RPC)
     await net.start([node])

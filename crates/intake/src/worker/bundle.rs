@@ -186,7 +186,10 @@ impl Worker {
             return Ok(fragment);
         }
         self.counters.outside_window_slot = Some(slot);
-        if slot > self.window.last {
+        if slot > self.window.last && slot <= self.window.last_in_doubt {
+            self.counters.note_missed(slot, slot);
+            return Err(Outcome::TurnedAway);
+        } else if slot > self.window.last {
             return Err(Outcome::TooNew);
         }
         self.keep_too_old(fragment);

@@ -62,7 +62,6 @@ pub struct State {
     pub schedule_error: u64,
     /// This leader's slots are given to a wrong key.
     pub misnames: Option<PublicKey>,
-    pub schedules_given: usize,
     /// For each method whose name starts like this.
     pub fault: Option<(&'static str, Fault)>,
     pub polls: usize,
@@ -93,7 +92,6 @@ impl MockRpc {
             has_exact_stakes: true,
             schedule_error: 0,
             misnames: None,
-            schedules_given: 0,
             fault: None,
             polls: 0,
         };
@@ -193,7 +191,6 @@ impl State {
                 json!({ "value": { "data": { "parsed": { "type": "clock", "info": info } } } })
             })),
             "getLeaderSchedule" => json!(known_epoch.map(|slots| {
-                self.schedules_given += 1;
                 let mut offsets = BTreeMap::<_, Vec<_>>::new();
                 for (offset, slot) in slots.enumerate() {
                     let leader = leader_of(slot + self.schedule_error).public();

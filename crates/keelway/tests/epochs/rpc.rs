@@ -382,7 +382,7 @@ async fn two_leaders_who_sign_early_make_no_rpc_count_as_behind() {
 }
 
 #[tokio::test]
-async fn a_wrong_schedule_is_replaced_but_not_one_that_a_leader_has_borne_out() {
+async fn a_wrong_schedule_is_replaced() {
     let rpc = MockRpc::at(300);
     rpc.state().schedule_error = 4;
     rpc.state().has_exact_stakes = false;
@@ -392,14 +392,6 @@ async fn a_wrong_schedule_is_replaced_but_not_one_that_a_leader_has_borne_out() 
     let corrections = |rig: &Rig| rig.log().matches("corrected the leaders").count();
     until(async || corrections(&rig) == 1).await;
     rig.deliver(&leader_of(300), 300).await;
-
-    rig.restart();
-    rpc.state().schedule_error = 4;
-    rpc.state().slot = 400;
-    let given = rpc.state().schedules_given;
-    until(async || rpc.state().schedules_given >= given + 2).await;
-    rig.deliver(&leader_of(400), 400).await;
-    assert_eq!(corrections(&rig), 1);
 }
 
 #[tokio::test]
@@ -589,22 +581,41 @@ async fn a_leader_that_was_named_wrongly_is_corrected_while_the_others_blocks_co
 }
 
 #[tokio::test]
-async fn one_of_two_rpcs_replaces_no_leader_while_blocks_come() {
-    for wrong in 0..2 {
-        let rpcs = [300, 300].map(MockRpc::at);
-        let mut rig = start(&[&rpcs[0], &rpcs[1]]);
-        rig.until(|it| tip(it) == 300 && it.epochs.len() == 5).await;
-        for slot in 300..308 {
-            rig.deliver(&leader_of(slot), slot).await;
-        }
-        until_polled(&rpcs[wrong]).await;
-        rpcs[wrong].state().misnames = Some(key(3).public());
-        let is_replaced = || rig.log().contains("an RPC corrected");
-        let shown = "epoch at slot 224, it names other leaders";
-        rig.until(|it| it.rpcs[wrong].trouble.contains(shown) || is_replaced()).await;
-        assert!(!is_replaced());
-        rig.deliver(&key(3), 308).await;
+async fn the_first_rpc_wins_a_tie_and_most_win_over_it_and_status_names_them() {
+    let rpcs = [300; 3].map(MockRpc::at);
+    rpcs[0].state().misnames = Some(key(3).public());
+    rpcs[2].state().fault = Some(("", Fault::HangUp));
+    let mut rig = start(&[&rpcs[0], &rpcs[1], &rpcs[2]]);
+    let disputes = |it: &NodeStatus, rpc: usize| it.rpcs[rpc].disputed_epochs.contains(&224);
+    rig.until(|it| tip(it) == 300 && disputes(it, 1)).await;
+    rig.send(&key(3), 308).await;
+    rig.deliver(&key(6), 308).await;
+    let (shown, [first, second]) = (rig.output_of("status"), [0, 1].map(|it| rpcs[it].address));
+    let sides = format!("by http://{second} (number 2), and not by http://{first} (number 1)");
+    assert!(shown.lines().any(|it| it.starts_with("FAIL") && it.contains(&sides)), "{shown}");
+
+    rpcs[2].state().fault = None;
+    rig.until(|it| disputes(it, 0) && !disputes(it, 1)).await;
+    rig.deliver(&key(3), 309).await;
+}
+
+#[tokio::test]
+async fn a_start_on_an_rpc_that_lags_far_is_unready_and_names_the_slots_that_it_misses() {
+    let rpc = MockRpc::at(230);
+    rpc.state().lag = Some(Duration::from_secs(2000));
+    let rig = start(&[&rpc]);
+    rig.until(|it| tip(it) == 230).await;
+    for slot in [10_230, 10_232] {
+        rig.send(&leader_of(slot), slot).await;
     }
+    rig.until(|it| it.not_ready_reason.contains("may lag far")).await;
+    let status = rig.until(|it| it.ready).await;
+    assert_eq!(status.missed_at_start.map(|it| (it.first, it.last)), Some((10_230, 10_232)));
+    assert_eq!((status.outcomes["turned_away"], status.outcomes["too_new"]), (4, 0));
+    assert!(rig.output_of("status").contains("missed slots 10230 to 10232"));
+    until(async || rig.log().contains("first=10230 last=10232")).await;
+    let mut events = rig.client.subscribe(Start::Oldest);
+    while !matches!(events.next().await.unwrap().kind, Some(Kind::Overload(_))) {}
 }
 
 #[tokio::test]

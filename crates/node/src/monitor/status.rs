@@ -46,7 +46,10 @@ pub fn of(core: &Core) -> NodeStatus {
         chain: Some(super::chain::report::status(core, window.root, &timing)),
         schedule: Some(schedule(core)),
         epochs: current_epochs.map(|epoch| epoch.status()).collect(),
-        rpcs: core.rpcs.statuses.lock().clone(),
+        rpcs: core.rpc_statuses(),
+        missed_at_start: core
+            .missed_at_start()
+            .map(|(first, last)| proto::MissedSlots { first, last }),
         tip_from_rpc: core.settings.takes_tip_from_rpc(),
         epoch_faults: epochs.faults().cloned().collect(),
         outcomes: owned(counters.outcomes().map(|(outcome, count)| (outcome.name(), count))),
@@ -117,6 +120,7 @@ pub fn health(core: &Core) -> Result<(), String> {
 pub fn readiness(core: &Core) -> Result<(), String> {
     health(core).and_then(|()| core.folder.verdict())?;
     core.readiness.lock().verdict()?;
+    core.chain_verdict()?;
     crate::cluster::takes_hosts_blocks(core)
 }
 

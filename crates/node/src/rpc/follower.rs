@@ -7,13 +7,13 @@ use std::time::{Duration, Instant};
 
 use keelway_api::Refusal;
 use keelway_api::proto::SetEpochRequest;
-use keelway_epochs::{Epoch, Source, Standing, leaders_of};
+use keelway_epochs::{Epoch, Source, leaders_of};
 use keelway_fragment::PublicKey;
 use keelway_rpc::{Chain, Fault, Rpc};
 use keelway_types::SlotLength;
 use tokio::sync::watch;
 
-use super::leaders::{Hearing, Recheck};
+use super::leaders::{Recheck, Voter};
 use crate::NodeHandle;
 
 /// Well within the 3.2 s after which the default window counts its tip as silent.
@@ -44,9 +44,7 @@ enum Trouble {
     Behind(u64, u64),
     #[error("it is far ahead at slot {0}, while leaders are signing slot {1}")]
     Ahead(u64, u64),
-    #[error(
-        "for the epoch at slot {0}, it names other leaders than those in force, and the node can't tell which are right"
-    )]
+    #[error("for the epoch at slot {0}, it names other leaders than those in force")]
     OtherLeaders(u64),
     #[error("for the next epoch, {0}")]
     NextEpoch(Box<Self>),
@@ -67,7 +65,6 @@ pub struct Follower<'a> {
     /// Whether the last poll gave no slot, or one that is behind.
     is_doubted: bool,
     has_trouble: bool,
-    has_offered_tip: bool,
     neighbours: Option<Retry>,
     /// Where it was at its last poll.
     slot: u64,
@@ -111,7 +108,6 @@ impl<'a> Follower<'a> {
             chain: None,
             is_doubted: true,
             has_trouble: false,
-            has_offered_tip: false,
             neighbours: None,
             slot: 0,
         }
@@ -154,20 +150,13 @@ impl<'a> Follower<'a> {
             for slots in present.this_epoch_and_next() {
                 let recheck = rechecks.entry(slots.start).or_insert(Recheck::new(self.slot));
                 if self.stored(&slots).is_some()
-                    && recheck.try_now(&self.hearing(&slots))
+                    && recheck.try_now(&self.voter(&slots))
                     && let Err(trouble) = self.fetch_epoch(&present.chain, &slots).await
                 {
-                    tracing::debug!(%trouble, "the RPC's last word stands");
-                    self.hearing(&slots).repeat_displaced_word().await;
+                    tracing::debug!(%trouble, "the RPC's last vote stands");
                 }
             }
         }
-    }
-
-    fn disputes(&self, present: &Present) -> impl Iterator<Item = Trouble> {
-        let differs =
-            |it: &_| matches!(self.hearing(it).standing(), Standing::Best | Standing::Outranked);
-        present.this_epoch_and_next().filter(differs).map(|it| Trouble::OtherLeaders(it.start))
     }
 
     async fn keep_tip(
@@ -179,7 +168,9 @@ impl<'a> Follower<'a> {
             let (troubles, pause) = match self.poll(present).await {
                 Ok(lag) => {
                     let mut all = Vec::from_iter(lag.into_iter().chain(lack.borrow().clone()));
-                    all.extend(present.borrow().iter().flat_map(|it| self.disputes(it)));
+                    all.extend(
+                        self.node.core.disputes(self.index).into_iter().map(Trouble::OtherLeaders),
+                    );
                     (all, POLL_EVERY)
                 }
                 Err(trouble) => (vec![trouble], PAUSE_AFTER_FAILURE),
@@ -204,7 +195,6 @@ impl<'a> Follower<'a> {
         let (slot, chain) = (read.slot, self.checked_chain().await?);
         let core = &self.node.core;
         core.rpcs.statuses.lock()[self.index].slot = Some(slot);
-        core.rpcs.answered.lock()[self.index] = Instant::now();
         self.slot = slot;
         let epoch = chain.epochs.epoch_of(slot).ok_or(Trouble::NoEpoch(slot))?;
         let window = core.window();
@@ -227,8 +217,6 @@ impl<'a> Follower<'a> {
         }
         present.send_replace(Some(Present { chain, epoch, slot }));
         let is_untested = core.tip.lock().is_tip_untested(core.now());
-        let is_first = !std::mem::replace(&mut self.has_offered_tip, true);
-        let _until_dated = (is_untested && is_first).then(|| core.hold_far_packets());
         let lag = self.offer_tip(read);
         // An RPC may leave this call out.
         if is_untested && let Ok((slot, made_unix)) = self.rpc.clock().await {
@@ -354,12 +342,12 @@ impl<'a> Follower<'a> {
         }
     }
 
-    fn hearing<'b>(&'b self, slots: &'b Range<u64>) -> Hearing<'b> {
-        Hearing { node: self.node, rpc: self.index, slots, slot: self.slot }
+    fn voter<'b>(&'b self, slots: &'b Range<u64>) -> Voter<'b> {
+        Voter { node: self.node, rpc: self.index, slots, slot: self.slot }
     }
 
     fn stored(&self, slots: &Range<u64>) -> Option<Epoch> {
-        self.hearing(slots).stored()
+        self.voter(slots).stored()
     }
 
     async fn get_epoch(&mut self, chain: &Chain, slots: &Range<u64>) -> Result<(), Trouble> {
@@ -392,11 +380,11 @@ impl<'a> Follower<'a> {
         slots: &Range<u64>,
         reply: &SetEpochRequest,
     ) -> Result<(), Trouble> {
-        if self.hearing(slots).judge(reply).await.is_none() {
+        if self.voter(slots).judge(reply).is_none() {
             return Ok(());
         }
         self.check_chain_anew().await?;
-        self.hearing(slots).store(Source::Rpc { genesis: chain.genesis }, reply).await?;
+        self.voter(slots).store(Source::Rpc { genesis: chain.genesis }, reply).await?;
         Ok(())
     }
 

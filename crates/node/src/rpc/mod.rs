@@ -1,9 +1,8 @@
 //! Gets the chain version, tip and epochs from Solana RPCs.
 //!
 //! Each RPC is followed by itself, so one that hangs holds up no other. The highest slot moves the tip,
-//! and an epoch comes from whichever gives it first. A better one may replace its leaders.
+//! and an epoch comes from whichever gives it first. The others then vote on its leaders.
 
-pub mod doubts;
 mod follower;
 mod leaders;
 pub mod shared;
@@ -29,18 +28,22 @@ pub fn follow(node: &NodeHandle) -> Result<(), NodeError> {
     let followers =
         clients(urls).enumerate().map(|(index, rpc)| Follower::new(node, index, rpc).run());
     let stop = async {
+        let mut has_named_missed = false;
         while !node.is_stopping() {
+            let is_over = || node.core.window().last_in_doubt == 0;
+            if let Some((first, last)) = node.core.missed_at_start().filter(|_| is_over())
+                && !std::mem::replace(&mut has_named_missed, true)
+            {
+                tracing::warn!(first, last, "missed these slots, since every RPC lags far");
+            }
             tokio::time::sleep(STOP_POLL).await;
         }
     };
     block_on(urls.len(), async {
         tokio::select! {
             _ = join_all(followers) => {}
-            () = node.keep_deciding_trials() => {}
-            () = node.core.keep_releasing() => {}
             () = stop => {}
         }
-        node.core.turn_held_away();
     })
 }
 

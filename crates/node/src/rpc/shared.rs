@@ -1,31 +1,22 @@
 //! What the followers of a node's RPCs share.
 
-use std::sync::{Arc, OnceLock, Weak};
-use std::time::Instant;
+use std::sync::OnceLock;
 
 use keelway_api::proto::RpcStatus;
-use keelway_fragment::Schedule;
+use keelway_epochs::Standing;
 use keelway_rpc::RpcUrl;
 use parking_lot::Mutex;
 use twox_hash::XxHash3_64;
 
+use crate::core::Core;
+
 pub struct Rpcs {
     /// In the order of the setting.
-    pub statuses: Mutex<Vec<RpcStatus>>,
+    pub(super) statuses: Mutex<Vec<RpcStatus>>,
     /// That of the first RPC with the right chain version, for a node that has stored no epoch from one.
     pub(super) genesis: OnceLock<[u8; 32]>,
     /// What the epochs' files call them. A name has no secret, so a new password keeps it.
     pub(super) names: Vec<String>,
-    /// When each last gave a slot of this chain, or else when the node started.
-    pub(super) answered: Mutex<Vec<Instant>>,
-    /// Since when this run has had the current leaders.
-    pub(super) in_force_since: Mutex<Instant>,
-    /// When the last trial of leaders is over.
-    pub(super) trial_ends: Mutex<Option<Instant>>,
-    /// The leaders that a trial is about to displace.
-    pub(super) challenged: Mutex<Weak<Schedule>>,
-    /// Shared by each follower that has yet to learn how old its first slot is.
-    pub(super) dating: Arc<()>,
 }
 
 impl Rpcs {
@@ -50,11 +41,40 @@ impl Rpcs {
             statuses: Mutex::new(urls.iter().map(unheard).collect()),
             genesis: OnceLock::new(),
             names: urls.iter().enumerate().map(name).collect(),
-            answered: Mutex::new(vec![Instant::now(); urls.len()]),
-            in_force_since: Mutex::new(Instant::now()),
-            trial_ends: Mutex::default(),
-            challenged: Mutex::default(),
-            dating: Arc::default(),
         }
+    }
+}
+
+impl Core {
+    /// Why the node can't take the chain's blocks, if it can't.
+    pub fn chain_verdict(&self) -> Result<(), String> {
+        let window = self.window();
+        if window.last_in_doubt > window.last && self.missed_at_start().is_some() {
+            return Err("every RPC may lag far, so the node is still looking for the chain".into());
+        }
+        Ok(())
+    }
+
+    /// The slots that were turned away while the node found out that its RPCs lag far, until they leave the window.
+    pub fn missed_at_start(&self) -> Option<(u64, u64)> {
+        let (missed, first) = (self.shared.owner().counters.missed_slots?, self.window().first);
+        Some(missed).filter(|it| it.1 >= first && self.tip.lock().may_lag_far())
+    }
+
+    pub fn rpc_statuses(&self) -> Vec<RpcStatus> {
+        let statuses = self.rpcs.statuses.lock().clone();
+        let with_disputes =
+            |(rpc, status)| RpcStatus { disputed_epochs: self.disputes(rpc), ..status };
+        statuses.into_iter().enumerate().map(with_disputes).collect()
+    }
+
+    /// The first slots of the current and coming epochs for which this RPC last named leaders that are not in force.
+    pub(super) fn disputes(&self, rpc: usize) -> Vec<u64> {
+        let (names, epochs, tip) = (&self.rpcs.names, self.epochs(), self.window().tip);
+        let standings = epochs.iter().filter(|it| *it.slots.end() >= tip).filter_map(|it| {
+            Some((*it.slots.start(), it.votes.as_ref()?.standing(names, &names[rpc])))
+        });
+        let disputed = standings.filter(|it| matches!(it.1, Standing::Best | Standing::Outranked));
+        disputed.map(|it| it.0).collect()
     }
 }

@@ -108,11 +108,9 @@ impl WindowTracker {
         self.chain_tip
     }
 
-    /// The slots from there up to an RPC's `slot`, if leaders have signed nothing for `window-ahead`.
-    pub fn lull_before(&self, slot: u64, now: Now) -> Option<Range<u64>> {
-        let ahead = self.ahead_of(slot);
-        let is_far = self.chain_tip.saturating_add(ahead) < slot;
-        (is_far && !self.has_chain_risen(ahead, now)).then(|| self.chain_tip + 1..slot)
+    /// Whether leaders have signed a newer slot within the time of `window-ahead`.
+    pub fn are_blocks_coming(&self, now: Now) -> bool {
+        self.has_chain_risen(self.ahead_of(self.chain_tip), now)
     }
 
     /// Refuses an RPC's `slot` if its window would leave behind the slot that leaders are signing now,
@@ -399,9 +397,19 @@ impl WindowTracker {
         self.unrefuted_far_lag().is_some_and(is_new)
     }
 
+    /// Whether no block has come on time by an RPC that, by the chain's clock, lags far.
+    pub fn may_lag_far(&self) -> bool {
+        self.rpc.far_lag.is_some() && self.rpc.witnesses.last_on_time().is_none()
+    }
+
+    /// See [`Window::last_in_doubt`](keelway_types::Window::last_in_doubt).
+    pub(super) fn last_in_doubt(&self, most: u64, now: Now) -> u64 {
+        let far = self.rpc.far_lag.filter(|_| self.is_far_lag_undecided(now));
+        far.map_or(0, |(slots, _)| most.saturating_add(slots).saturating_add(self.ahead_of(most)))
+    }
+
     fn unrefuted_far_lag(&self) -> Option<(u64, Duration)> {
-        let is_refuted = self.rpc.is_far_lag_flooded || self.rpc.witnesses.last_on_time().is_some();
-        self.rpc.far_lag.filter(|_| !is_refuted)
+        self.rpc.far_lag.filter(|_| self.may_lag_far() && !self.rpc.is_far_lag_flooded)
     }
 
     fn has_trial(&self, now: Now) -> bool {

@@ -1,27 +1,20 @@
-//! The calls, over HTTP or HTTPS. Each has a limit on its time and on its reply's size.
+//! The calls. Each is paced, is repeated if a rate limit refuses it, and has limits on its time and its reply's size.
 
-use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
-use http_body_util::{BodyExt, Full};
-use hyper::Request;
-use hyper::header::{AUTHORIZATION, CONTENT_TYPE, USER_AGENT};
-use hyper_rustls::{HttpsConnector, HttpsConnectorBuilder};
-use hyper_util::client::legacy::{Client, connect::HttpConnector};
-use hyper_util::rt::TokioExecutor;
 use keelway_proto::SetEpochRequest;
 use keelway_signature::PublicKey;
 use serde::Deserialize;
 use serde::de::{DeserializeOwned, IgnoredAny};
 use serde_json::{Value, json};
+use tokio::time::{Instant, timeout};
 
-use crate::replies::{self, ClusterNodes, EpochSchedule, LeaderSchedule, RankMap};
-use crate::resolver::Resolver;
-use crate::url::Target;
-use crate::{Error, Fault, RpcUrl};
+use crate::http::Http;
+use crate::pacer::Pacer;
+use crate::replies::{self, ClusterNodes, EpochInfo, EpochSchedule, LeaderSchedule, RankMap};
+use crate::{Error, Fault, RpcUrl, Transport};
 
 struct Limits {
     time: Duration,
@@ -35,45 +28,65 @@ const BRIEF: Limits = Limits { time: Duration::from_secs(1), ..SMALL };
 const LARGE: Limits = Limits { time: Duration::from_secs(30), bytes: 8 << 20 };
 /// Unlike `getBlockTime`, this account can be read from an RPC that keeps no transactions.
 const CLOCK_ACCOUNT: &str = "SysvarC1ock11111111111111111111111111111111";
+/// A call fails once it has been refused so often, since the RPC may never allow its method.
+const MOST_TRIES: u32 = 4;
+/// The longest pause that an [impatient](Rpc::impatient) client waits out.
+const SHORT_PAUSE: Duration = Duration::from_secs(2);
 
 /// The chain that an RPC is on.
 #[derive(Clone, Copy, Debug)]
 pub struct Chain {
     /// The hash of its genesis.
     pub genesis: [u8; 32],
-    /// Its shred version, which also changes when the cluster restarts.
-    pub version: u16,
+    /// Its shred version, which also changes when the cluster restarts. `None` if the RPC lacks that call.
+    pub version: Option<u16>,
     /// Where its epochs begin.
     pub epochs: EpochSchedule,
 }
 
-/// A client of one RPC. Its calls need a tokio runtime with I/O and time.
+impl Chain {
+    /// For a node that knows no version yet.
+    pub fn require_version(&self) -> Result<u16, Error> {
+        self.version.ok_or(Error { method: "getClusterNodes", fault: Fault::NoFullApi })
+    }
+}
+
+/// An RPC's slot is as old as the call for it.
+#[derive(Clone, Copy, Debug)]
+pub struct Reading {
+    /// The slot.
+    pub slot: u64,
+    /// When that call was sent.
+    pub asked: Instant,
+}
+
+/// A client of one RPC. Its clones share one rate limit. Its calls need a tokio runtime with I/O and time.
 #[derive(Clone)]
 pub struct Rpc {
-    http: Client<HttpsConnector<HttpConnector<Resolver>>, Full<Bytes>>,
-    target: Target,
+    transport: Arc<dyn Transport>,
+    pacer: Arc<Pacer>,
+    patience: Duration,
 }
 
 impl Rpc {
-    /// `None` if the URL is not valid. For `https`, it reads the system's root certificates.
+    /// `None` if the URL is not valid.
     pub fn new(url: &RpcUrl) -> Option<Self> {
-        let (target, mut roots) = (url.target()?, rustls::RootCertStore::empty());
-        if target.uri.scheme_str() == Some("https") {
-            roots.add_parsable_certificates(rustls_native_certs::load_native_certs().certs);
-        }
-        #[allow(deprecated, reason = "the peer protocol uses ring too, and one provider is enough")]
-        let provider = Arc::new(rustls::crypto::ring::default_provider());
-        let tls = rustls::ClientConfig::builder_with_provider(provider)
-            .with_safe_default_protocol_versions()
-            .expect("ring has the default versions")
-            .with_root_certificates(roots)
-            .with_no_client_auth();
-        let connector = HttpsConnectorBuilder::new().with_tls_config(tls).https_or_http();
-        let mut tcp = HttpConnector::new_with_resolver(Resolver::of_system());
-        tcp.enforce_http(false);
-        let connector = connector.enable_http1().wrap_connector(tcp);
-        let http = Client::builder(TokioExecutor::new()).build(connector);
-        Some(Self { http, target })
+        Some(Self::over(Arc::new(Http::new(url.target()?))))
+    }
+
+    /// One whose requests go through this `transport`.
+    pub fn over(transport: Arc<dyn Transport>) -> Self {
+        Self { transport, pacer: Arc::default(), patience: Duration::MAX }
+    }
+
+    /// A clone whose calls fail, unsent, where they would wait out a long `Retry-After`.
+    pub fn impatient(&self) -> Self {
+        Self { patience: SHORT_PAUSE, ..self.clone() }
+    }
+
+    /// The refusal for which calls are being held back, if any.
+    pub fn refusal(&self) -> Option<Error> {
+        self.pacer.refusal()
     }
 
     /// Which chain it is on.
@@ -82,14 +95,33 @@ impl Rpc {
         struct Identity {
             identity: PublicKey,
         }
-        let genesis = self.genesis().await?;
-        let epochs =
-            self.call("getEpochSchedule", json!([]), SMALL, Ok).await.map_err(name_flag)?;
+        let (genesis, epochs) = (self.genesis().await?, self.epoch_schedule().await?);
         let own = self.call("getIdentity", json!([]), SMALL, |it: Identity| Ok(it.identity)).await;
         let version = |nodes: ClusterNodes| nodes.chain_version(own.ok());
-        let version =
-            self.call("getClusterNodes", json!([]), LARGE, version).await.map_err(name_flag)?;
+        let version = match self.call("getClusterNodes", json!([]), LARGE, version).await {
+            Err(error) if error.fault == Fault::NoMethod => None,
+            version => Some(version?),
+        };
         Ok(Chain { genesis, version, epochs })
+    }
+
+    /// Firedancer 26.12 lacks the call for this, and so does Agave without `--full-rpc-api`.
+    async fn epoch_schedule(&self) -> Result<EpochSchedule, Error> {
+        match self.call("getEpochSchedule", json!([]), SMALL, Ok).await {
+            Err(error) if error.fault == Fault::NoMethod => {}
+            answer => return answer,
+        }
+        let params = json!([{ "commitment": "processed" }]);
+        let info: EpochInfo = self.call("getEpochInfo", params, SMALL, Ok).await?;
+        let mut next_slots = None;
+        if let Some(next) = info.end_if_warming_up() {
+            let count = |schedule: LeaderSchedule| Ok(schedule.slots());
+            match self.call("getLeaderSchedule", json!([next]), LARGE, count).await {
+                Err(error) if error.fault == Fault::Null => {}
+                answer => next_slots = Some(answer?),
+            }
+        }
+        Ok(info.schedule(next_slots))
     }
 
     /// The hash of its chain's genesis, which is written like a key.
@@ -99,19 +131,22 @@ impl Rpc {
 
     /// Fails only if it says that it lags its cluster, since some providers leave this call out.
     pub async fn check_health(&self) -> Result<(), Error> {
-        let answer = self.call("getHealth", json!([]), SMALL, |_: IgnoredAny| Ok(())).await;
-        answer.or_else(|error| if error.fault == Fault::Unhealthy { Err(error) } else { Ok(()) })
+        match self.call("getHealth", json!([]), SMALL, |_: IgnoredAny| Ok(())).await {
+            Err(error @ Error { fault: Fault::Unhealthy(_), .. }) => Err(error),
+            _ => Ok(()),
+        }
     }
 
     /// The newest slot that it has processed.
-    pub async fn slot(&self) -> Result<u64, Error> {
-        self.call("getSlot", json!([{ "commitment": "processed" }]), SMALL, Ok).await
+    pub async fn slot(&self) -> Result<Reading, Error> {
+        let params = json!([{ "commitment": "processed" }]);
+        let (slot, asked) = self.request("getSlot", params, SMALL).await?;
+        Ok(Reading { slot, asked })
     }
 
     /// Its newest slot, and the Unix time by which the chain had made that slot.
     pub async fn clock(&self) -> Result<(u64, Duration), Error> {
-        let params =
-            json!([CLOCK_ACCOUNT, { "commitment": "processed", "encoding": "jsonParsed" }]);
+        let params = json!([CLOCK_ACCOUNT, { "commitment": "processed", "encoding": "base64" }]);
         self.call("getAccountInfo", params, BRIEF, |account| replies::clock(&account)).await
     }
 
@@ -133,45 +168,40 @@ impl Rpc {
         limits: Limits,
         check: impl FnOnce(R) -> Result<T, Fault>,
     ) -> Result<T, Error> {
+        let (result, _) = self.request(method, params, limits).await?;
+        check(result).map_err(|fault| Error { method, fault })
+    }
+
+    /// The result, and when the request that got it was sent.
+    async fn request<R: DeserializeOwned>(
+        &self,
+        method: &'static str,
+        params: Value,
+        limits: Limits,
+    ) -> Result<(R, Instant), Error> {
         let request = json!({ "jsonrpc": "2.0", "id": 1, "method": method, "params": params });
-        let body = tokio::time::timeout(limits.time, self.post(request, limits.bytes)).await;
-        body.unwrap_or(Err(Fault::Slow(limits.time)))
-            .and_then(|body| replies::result(&body))
-            .and_then(check)
-            .map_err(|fault| Error { method, fault })
-    }
-
-    async fn post(&self, json: Value, most_bytes: usize) -> Result<Vec<u8>, Fault> {
-        let mut request = Request::post(&self.target.uri)
-            .header(CONTENT_TYPE, "application/json")
-            .header(USER_AGENT, concat!("keelway/", env!("CARGO_PKG_VERSION")));
-        if let Some(login) = &self.target.authorization {
-            request = request.header(AUTHORIZATION, login);
-        }
-        let request = request.body(json.to_string().into()).expect("the headers are ASCII");
-        let mut response = self.http.request(request).await.map_err(|error| broken(&error))?;
-        if !response.status().is_success() {
-            return Err(Fault::Http(response.status()));
-        }
-        let mut body = Vec::new();
-        while let Some(frame) = response.frame().await {
-            let data = frame.map_err(|error| broken(&error))?.into_data().unwrap_or_default();
-            if body.len() + data.len() > most_bytes {
-                return Err(Fault::TooLarge(most_bytes));
+        let mut tries = 0;
+        loop {
+            self.pacer.turn(self.patience).await?;
+            let sent = Instant::now();
+            let response = self.transport.post(request.to_string(), limits.bytes);
+            let response = timeout(limits.time, response).await;
+            let response = response.unwrap_or(Err(Fault::Slow(limits.time)));
+            let retry_after = response.as_ref().ok().and_then(|it| it.retry_after);
+            let result = response.and_then(|it| replies::result(method, &it));
+            tries += 1;
+            match result.map_err(|fault| Error { method, fault }) {
+                Err(error) if retry_after.is_some() || error.fault.is_rate_limit() => {
+                    self.pacer.pause(error.clone(), retry_after);
+                    if tries == MOST_TRIES {
+                        return Err(error);
+                    }
+                }
+                outcome => {
+                    self.pacer.note_not_refused();
+                    return Ok((outcome?, sent));
+                }
             }
-            body.extend_from_slice(&data);
         }
-        Ok(body)
     }
-}
-
-fn name_flag(error: Error) -> Error {
-    if error.fault == Fault::NoMethod { Error { fault: Fault::NoFullApi, ..error } } else { error }
-}
-
-/// The library's outer errors name only the step that failed. The system's or TLS's says why.
-fn broken(error: &(dyn std::error::Error + 'static)) -> Fault {
-    let causes = std::iter::successors(Some(error), |error| error.source());
-    let cause = causes.clone().find(|cause| cause.is::<io::Error>()).or(causes.last());
-    Fault::Connection(cause.unwrap_or(error).to_string())
 }

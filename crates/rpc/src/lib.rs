@@ -4,13 +4,17 @@
 //! query or password, nor any text that a server wrote.
 
 mod client;
+mod http;
+mod pacer;
 pub mod replies;
 mod resolver;
+mod transport;
 mod url;
 
 use std::time::Duration;
 
-pub use client::{Chain, Rpc};
+pub use client::{Chain, Reading, Rpc};
+pub use transport::{Pending, Response, Transport};
 pub use url::RpcUrl;
 
 /// Why a call gave nothing of use.
@@ -41,12 +45,12 @@ pub enum Fault {
     /// The server does not have the method.
     #[error("no such method")]
     NoMethod,
-    /// The server lacks a method that a node needs, as a validator's does by default.
-    #[error("no such method; a validator serves it only with --full-rpc-api")]
+    /// The server lacks the method for the chain version, as a validator's does by default.
+    #[error("no such method; set chain-version, or start the validator with --full-rpc-api")]
     NoFullApi,
-    /// The server knows that it lags its cluster.
+    /// The server says that it lags its cluster. Holds by how many slots, if it can tell.
     #[error("it says that it is behind its cluster")]
-    Unhealthy,
+    Unhealthy(Option<u64>),
     /// Holds the code of any other JSON-RPC error.
     #[error("error {0}")]
     Code(i64),
@@ -56,4 +60,14 @@ pub enum Fault {
     /// Holds what is wrong with the reply.
     #[error("the reply is malformed: {0}")]
     Malformed(&'static str),
+}
+
+impl Fault {
+    /// Whether the server has refused the call for its rate limit. Providers say that in several ways.
+    pub fn is_rate_limit(&self) -> bool {
+        matches!(
+            self,
+            Self::Http(hyper::StatusCode::TOO_MANY_REQUESTS) | Self::Code(429 | -32429 | -32005)
+        )
+    }
 }

@@ -4,20 +4,23 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
+use base64::prelude::{BASE64_STANDARD, Engine};
+use hyper::StatusCode;
 use keelway_proto::{MOST_EPOCH_SLOTS, MOST_VALIDATORS, SetEpochRequest, Validator};
 use keelway_signature::PublicKey;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 
 use crate::Fault::{self, Malformed};
+use crate::Response;
 
 const METHOD_NOT_FOUND: i64 = -32601;
 const NODE_UNHEALTHY: i64 = -32005;
 /// The length of a chain's first warm-up epoch. Each further one is twice as long as the last.
 const FIRST_WARM_UP_SLOTS: u64 = 32;
 
-/// The `result` of a reply.
-pub fn result<T: DeserializeOwned>(body: &[u8]) -> Result<T, Fault> {
+/// The `result` of a call to `method`.
+pub fn result<T: DeserializeOwned>(method: &str, response: &Response) -> Result<T, Fault> {
     #[derive(Deserialize)]
     struct Reply<T> {
         result: Option<T>,
@@ -26,23 +29,80 @@ pub fn result<T: DeserializeOwned>(body: &[u8]) -> Result<T, Fault> {
     #[derive(Deserialize)]
     struct Refusal {
         code: i64,
+        #[serde(default)]
+        data: serde_json::Value,
     }
-    let reply: Reply<T> = serde_json::from_slice(body).map_err(|error| {
+    match StatusCode::from_u16(response.status).or(Err(Malformed("it has no HTTP status")))? {
+        // Firedancer says so of the methods that it lacks.
+        StatusCode::NOT_IMPLEMENTED => return Err(Fault::NoMethod),
+        status if !status.is_success() => return Err(Fault::Http(status)),
+        _ => {}
+    }
+    let reply: Reply<T> = serde_json::from_slice(&response.body).map_err(|error| {
         Malformed(if error.is_data() { "it has another form" } else { "it is not JSON" })
     })?;
-    match reply.error.map(|error| error.code) {
-        Some(METHOD_NOT_FOUND) => Err(Fault::NoMethod),
-        Some(NODE_UNHEALTHY) => Err(Fault::Unhealthy),
-        Some(code) => Err(Fault::Code(code)),
-        None => reply.result.ok_or(Fault::Null),
-    }
+    let Some(Refusal { code, data }) = reply.error else { return reply.result.ok_or(Fault::Null) };
+    Err(match code {
+        METHOD_NOT_FOUND => Fault::NoMethod,
+        // For other methods, this code is a provider's rate limit.
+        NODE_UNHEALTHY if method == "getHealth" => {
+            Fault::Unhealthy(data["numSlotsBehind"].as_u64())
+        }
+        code => Fault::Code(code),
+    })
 }
 
 /// The slot of the clock's `account`, and the end of the second that it shows.
 pub fn clock(account: &serde_json::Value) -> Result<(u64, Duration), Fault> {
-    let field = |name| account["value"]["data"]["parsed"]["info"][name].as_u64();
-    let seconds = field("unixTimestamp").and_then(|seconds| seconds.checked_add(1));
-    field("slot").zip(seconds.map(Duration::from_secs)).ok_or(Malformed("it is no clock"))
+    let data = &account["value"]["data"];
+    let bytes = data[0].as_str().and_then(|it| BASE64_STANDARD.decode(it).ok()).unwrap_or_default();
+    // The account is five numbers of 8 bytes. A server may give them parsed, whatever was asked for.
+    let field = |place: usize, name| match bytes.as_chunks().0.get(place) {
+        Some(number) => i64::from_le_bytes(*number).try_into().ok(),
+        None => data["parsed"]["info"][name].as_u64(),
+    };
+    let seconds = field(4, "unixTimestamp").and_then(|seconds| seconds.checked_add(1));
+    field(0, "slot").zip(seconds.map(Duration::from_secs)).ok_or(Malformed("it is no clock"))
+}
+
+/// The result of `getEpochInfo`.
+#[derive(Clone, Copy, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub struct EpochInfo {
+    absolute_slot: u64,
+    epoch: u64,
+    slot_index: u64,
+    slots_in_epoch: u64,
+}
+
+impl EpochInfo {
+    /// The next epoch's first slot, if this one lies where a warm-up's would. The next may then be longer.
+    pub fn end_if_warming_up(self) -> Option<u64> {
+        let (first, slots) = (self.first_slot(), self.slots_in_epoch);
+        let fits = slots.is_power_of_two() && first.checked_add(FIRST_WARM_UP_SLOTS) == Some(slots);
+        first.checked_add(slots).filter(|_| fits)
+    }
+
+    /// A schedule that holds up to the next epoch's end, and for ever once the warm-up is over.
+    /// Until then, it needs the length of the next epoch.
+    pub fn schedule(self, next_slots: Option<u64>) -> EpochSchedule {
+        let slots = self.slots_in_epoch;
+        if let Some(end) = self.end_if_warming_up() {
+            let slots_per_epoch = next_slots.unwrap_or(slots.saturating_mul(2));
+            return EpochSchedule { slots_per_epoch, first_normal_slot: end };
+        }
+        let warm_up =
+            slots.checked_next_power_of_two().unwrap_or(0).saturating_sub(FIRST_WARM_UP_SLOTS);
+        let had_warm_up = self.epoch.checked_mul(slots) != Some(self.first_slot());
+        EpochSchedule {
+            slots_per_epoch: slots,
+            first_normal_slot: if had_warm_up { warm_up } else { 0 },
+        }
+    }
+
+    fn first_slot(self) -> u64 {
+        self.absolute_slot.saturating_sub(self.slot_index)
+    }
 }
 
 /// The result of `getEpochSchedule`.
@@ -96,16 +156,20 @@ impl ClusterNodes {
 pub struct LeaderSchedule(BTreeMap<PublicKey, Vec<u32>>);
 
 impl LeaderSchedule {
+    /// How many slots it has.
+    pub fn slots(&self) -> u64 {
+        self.0.values().map(|offsets| offsets.len() as u64).sum()
+    }
+
     /// The epoch of these slots. Each leader's count of slots stands for its stake, since the chain draws
     /// leaders by stake.
     pub fn into_epoch(self, slots: &Range<u64>) -> Result<SetEpochRequest, Fault> {
         const UNSET: u32 = u32::MAX;
         let misfit = Malformed("it does not give each of the epoch's slots one leader");
-        let count: usize = self.0.values().map(Vec::len).sum();
-        if count as u64 != slots.end - slots.start {
+        if self.slots() != slots.end - slots.start {
             return Err(misfit);
         }
-        let (mut leaders, mut validators) = (vec![UNSET; count], Vec::new());
+        let (mut leaders, mut validators) = (vec![UNSET; self.slots() as usize], Vec::new());
         for (identity, offsets) in self.0 {
             for &offset in &offsets {
                 let Some(leader @ &mut UNSET) = leaders.get_mut(offset as usize) else {
@@ -162,7 +226,8 @@ mod tests {
     use super::*;
 
     fn parse<T: DeserializeOwned>(value: Value) -> T {
-        result(json!({ "result": value }).to_string().as_bytes()).unwrap()
+        let body = json!({ "result": value }).to_string().into();
+        result("", &Response { status: 200, retry_after: None, body }).unwrap()
     }
 
     fn key(byte: u8) -> String {
@@ -174,6 +239,8 @@ mod tests {
         let account = |info| json!({ "value": { "data": { "parsed": { "info": info } } } });
         let shown = account(json!({ "slot": 7, "epoch": 0, "unixTimestamp": 100 }));
         assert_eq!(clock(&shown), Ok((7, Duration::from_secs(101))));
+        let bytes = BASE64_STANDARD.encode([7, 1, 2, 3, 100].map(u64::to_le_bytes).as_flattened());
+        assert_eq!(clock(&json!({ "value": { "data": [bytes, "base64"] } })), clock(&shown));
         let times = [json!(-1), json!(u64::MAX), json!("100")];
         let bad = times.map(|time| account(json!({ "slot": 7, "unixTimestamp": time })));
         for account in bad.into_iter().chain([json!({ "value": null }), json!([])]) {
@@ -197,6 +264,27 @@ mod tests {
         assert_eq!(schedule(432_000, 0).epoch_of(432_001), Some(432_000..864_000));
         for (slots, first_normal) in [(0, 0), (1 << 40, 0), (32, 0), (32, u64::MAX)] {
             assert_eq!(schedule(slots, first_normal).epoch_of(u64::MAX - 1), None);
+        }
+    }
+
+    #[test]
+    fn one_epochs_info_gives_the_bounds_of_all_up_to_the_next() {
+        for (slots_per_epoch, first_normal_slot) in
+            [(432_000, 524_256), (432_000, 0), (8192, 8160), (8192, 0), (32, 0), (100, 96)]
+        {
+            let real = EpochSchedule { slots_per_epoch, first_normal_slot };
+            let next = |it: &Range<u64>| real.epoch_of(it.end);
+            let all = Vec::from_iter(std::iter::successors(real.epoch_of(0), next).take(20));
+            for (epoch, pair) in all.windows(2).enumerate() {
+                let [slots, next_slots] = [0, 1].map(|it| pair[it].end - pair[it].start);
+                let info: EpochInfo = parse(json!({
+                    "absoluteSlot": pair[0].start + 5, "epoch": epoch, "slotIndex": 5, "slotsInEpoch": slots,
+                }));
+                let made = info.schedule(info.end_if_warming_up().map(|_| next_slots));
+                for bounds in &all[..epoch + 2] {
+                    assert_eq!(made.epoch_of(bounds.start).as_ref(), Some(bounds), "{real:?}");
+                }
+            }
         }
     }
 

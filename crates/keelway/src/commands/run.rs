@@ -13,7 +13,7 @@ use std::process::ExitCode;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use keelway_node::{Host, Node, NodeError, NodeHandle, Settings, SettingsArgs};
+use keelway_node::{Host, Node, NodeError, NodeHandle, Rpc, Settings, SettingsArgs};
 use sd_notify::NotifyState;
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use signal_hook::iterator::backend::SignalDelivery;
@@ -104,6 +104,7 @@ fn run_node(args: Args, stderr: &Stderr) -> anyhow::Result<ExitCode> {
             new.check_credentials().map_err(|it| it.to_string())?;
             limits::check(new, inherited).map_err(|it| it.to_string())
         })),
+        rpcs: settings.rpc.iter().map_while(Rpc::new).collect(),
         owns_heap: true,
         ..Host::default()
     };

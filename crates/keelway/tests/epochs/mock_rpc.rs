@@ -180,6 +180,15 @@ impl State {
                 "slotsPerEpoch": 256, "leaderScheduleSlotOffset": 256, "warmup": true,
                 "firstNormalEpoch": 3, "firstNormalSlot": 224,
             }),
+            "getEpochInfo" => {
+                let Range { start, end } = epoch_of(self.slot);
+                let epoch =
+                    if start < 224 { u64::from((start / 32 + 1).ilog2()) } else { 3 + start / 256 };
+                json!({
+                    "absoluteSlot": self.slot, "epoch": epoch,
+                    "slotIndex": self.slot - start, "slotsInEpoch": end - start,
+                })
+            }
             "getSlot" => {
                 assert_eq!(first["commitment"], "processed");
                 self.polls += 1;

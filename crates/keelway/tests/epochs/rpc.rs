@@ -505,15 +505,38 @@ async fn slow_calls_about_the_chain_leave_no_stale_tip() {
 }
 
 #[tokio::test]
-async fn an_rpc_that_knows_that_it_is_far_behind_gives_no_tip() {
+async fn an_rpc_that_says_that_it_is_behind_still_gives_leaders_and_a_tip() {
     let rpc = MockRpc::at(230);
     rpc.state().lag = Some(Duration::from_secs(30));
     rpc.state().knows_lag = true;
-    let rig = start(&[&rpc]);
-    let status = rig.until(|it| it.rpcs[0].trouble.contains("behind its cluster")).await;
-    assert_eq!(tip(&status), 0);
-    rpc.state().lag = Some(Duration::from_secs(20));
+    let mut rig = start(&[&rpc]);
+    rig.until(|it| it.rpcs[0].trouble.contains("behind its cluster") && tip(it) == 230).await;
+    rig.deliver(&leader_of(380), 380).await;
+}
+
+#[tokio::test]
+async fn refused_packets_show_how_far_an_rpc_without_the_chains_clock_lags() {
+    let rpc = MockRpc::at(230);
+    let mut rig = start(&[&rpc]);
     rig.until(|it| tip(it) == 230).await;
+    let leaders = (10_230..10_236).map(|slot| leader_of(slot).public().0);
+    rig.client.set_epoch(SetEpochRequest::new(10_230, leaders, [])).await.unwrap();
+    rig.send(&leader_of(10_230), 10_230).await;
+    rig.until(|it| it.window.unwrap().last >= 10_231).await;
+    rig.deliver(&leader_of(10_231), 10_231).await;
+}
+
+#[tokio::test]
+async fn leaders_are_downloaded_once_though_the_check_after_them_fails() {
+    let rpc = MockRpc::at(10);
+    let rig = start(&[&rpc]);
+    let is_exact = |it: &NodeStatus| it.epochs.iter().all(|epoch| epoch.total_stake == TOTAL_STAKE);
+    rig.until(|it| last_slot(it) == 95 && is_exact(it)).await;
+    rpc.state().fault = Some(("getClusterNodes", Fault::Reply(503, String::new())));
+    rpc.state().slot = 1000;
+    rig.until(|it| it.rpcs[0].trouble.contains("HTTP status 503")).await;
+    rpc.state().fault = Some(("getLeaderSchedule", Fault::HangUp));
+    rig.until(|it| tip(it) == 1000).await;
 }
 
 #[tokio::test]
@@ -644,11 +667,25 @@ async fn the_epochs_of_a_long_outage_are_asked_for() {
 }
 
 #[tokio::test]
-async fn a_validators_default_rpc_is_told_of_the_flag_that_it_lacks() {
-    let rpc = MockRpc::at(300);
+async fn a_validators_default_rpc_serves_once_the_chain_version_is_set_and_doctor_says_so() {
+    let rpc = MockRpc::at(100);
     rpc.state().has_full_api = false;
-    let rig = start_with(&rpc, "--chain-version=4242");
-    rig.until(|it| it.rpcs[0].trouble.contains("--full-rpc-api")).await;
+    let mut rig = start(&[&rpc]);
+    until(async || rig.log().contains("set chain-version")).await;
+    let shown = rig.output_of("doctor");
+    assert!(
+        shown.lines().any(|it| it.starts_with("FAIL") && it.contains("--full-rpc-api")),
+        "{shown}"
+    );
+
+    rig.flags.push("--chain-version=4242".into());
+    assert!(rig.output_of("doctor").contains("gives slot 100 and its leaders"));
+    rig.restart();
+    for (slot, last) in [(100, 479), (300, 735)] {
+        rpc.state().slot = slot;
+        rig.until(|it| (tip(it), last_slot(it)) == (slot, last)).await;
+        rig.deliver(&leader_of(slot), slot).await;
+    }
 }
 
 #[tokio::test]

@@ -10,7 +10,7 @@ use keelway_api::proto::SetEpochRequest;
 use keelway_epochs::{Epoch, Source, Standing, Votes, digest, has_exact_stakes, leaders_of};
 use tokio::time::Instant;
 
-use super::follower::LONGEST_RETRY;
+use super::fetch::LONGEST_RETRY;
 use crate::NodeHandle;
 use crate::epochs::Heard;
 

@@ -3,9 +3,11 @@
 //! Each RPC is followed by itself, so one that hangs holds up no other. The highest slot moves the tip,
 //! and an epoch comes from whichever gives it first. The others then vote on its leaders.
 
+mod fetch;
 mod follower;
 mod leaders;
 pub mod shared;
+mod trouble;
 mod version;
 
 use std::time::Duration;
@@ -20,13 +22,13 @@ use crate::{NodeError, NodeHandle};
 const STOP_POLL: Duration = Duration::from_millis(50);
 
 /// Follows every RPC until the node stops.
-pub fn follow(node: &NodeHandle) -> Result<(), NodeError> {
+pub fn follow(node: &NodeHandle, rpcs: Vec<Rpc>) -> Result<(), NodeError> {
     let urls = &node.core.settings.rpc;
     if node.core.settings.takes_tip_from_rpc() {
         node.core.tip.lock().doubt_tips(node.core.settings.has_peers());
     }
     let followers =
-        clients(urls).enumerate().map(|(index, rpc)| Follower::new(node, index, rpc).run());
+        rpcs.into_iter().enumerate().map(|(index, rpc)| Follower::new(node, index, rpc).run());
     let stop = async {
         let mut has_named_missed = false;
         while !node.is_stopping() {
@@ -47,8 +49,13 @@ pub fn follow(node: &NodeHandle) -> Result<(), NodeError> {
     })
 }
 
-fn clients(urls: &[RpcUrl]) -> impl Iterator<Item = Rpc> {
-    urls.iter().map(|url| Rpc::new(url).expect("the settings are validated"))
+/// One for each URL: the host's own, or else a new one.
+pub fn clients(urls: &[RpcUrl], hosts: &[Rpc]) -> Vec<Rpc> {
+    let client = |(place, url)| hosts.get(place).cloned().or_else(|| Rpc::new(url));
+    urls.iter()
+        .enumerate()
+        .map(|it: (usize, _)| client(it).expect("the settings are validated"))
+        .collect()
 }
 
 /// Names are resolved on further threads. One that hangs is not waited for.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use futures_util::{StreamExt, stream::FuturesOrdered};
 use keelway_ledger::{LOG_FOLDER, LedgerError};
 use keelway_log::{Disk, LogError, LogReader, RealDisk};
-use keelway_rpc::RpcUrl;
+use keelway_rpc::{Rpc, RpcUrl};
 
 use crate::{NodeError, Settings};
 
@@ -35,6 +35,7 @@ fn logged(settings: &Settings, hosts_disk: Option<Arc<dyn Disk>>) -> Result<u16,
 /// Only a node that has no log yet asks.
 pub fn chain_version(
     settings: &Settings,
+    rpcs: &[Rpc],
     hosts_disk: Option<Arc<dyn Disk>>,
 ) -> Result<u16, NodeError> {
     match known(settings, hosts_disk) {
@@ -43,7 +44,7 @@ pub fn chain_version(
         Err(LogError::NoLog { .. }) => {}
         known => return Ok(known.map_err(LedgerError::from)?),
     }
-    block_on_own_thread(settings.rpc.len(), || ask(&settings.rpc))?
+    block_on_own_thread(settings.rpc.len(), || ask(&settings.rpc, rpcs))?
 }
 
 /// The caller's thread may be running a runtime already. The work may resolve so many `names` at once.
@@ -59,12 +60,12 @@ pub fn block_on_own_thread<F: Future<Output: Send>>(
 }
 
 /// All are asked at once. Of those that answer, the first in the setting counts.
-async fn ask(urls: &[RpcUrl]) -> Result<u16, NodeError> {
-    let calls = super::clients(urls).map(async |rpc| rpc.chain().await);
+async fn ask(urls: &[RpcUrl], rpcs: &[Rpc]) -> Result<u16, NodeError> {
+    let calls = rpcs.iter().map(async |rpc| rpc.impatient().chain().await?.require_version());
     let (mut answers, mut failures) = (FuturesOrdered::from_iter(calls), Vec::new());
     while let Some(answer) = answers.next().await {
         match answer {
-            Ok(chain) => return Ok(chain.version),
+            Ok(version) => return Ok(version),
             Err(error) => failures.push(format!("{}: {error}", urls[failures.len()])),
         }
     }

@@ -76,8 +76,12 @@ impl WindowTracker {
     /// Takes the time at which the chain made an RPC's `slot`, by the chain's own clock. If that was long ago,
     /// every member's RPC may lag (bug 782). Or a clock is wrong, so this only puts the tip on trial.
     pub fn date_tip(&mut self, slot: u64, made_unix: Duration, now: Now) {
+        self.suspect_lag(slot, self.most_slots_made(slot, now.unix.saturating_sub(made_unix)), now);
+    }
+
+    /// Takes any other sign that the chain has made so many slots since an RPC's `slot`. That may be false too.
+    pub fn suspect_lag(&mut self, slot: u64, made_since: u64, now: Now) {
         let Some(tip) = self.host().tip.filter(|_| self.is_tip_untested(now)) else { return };
-        let made_since = self.most_slots_made(slot, now.unix.saturating_sub(made_unix));
         if slot.abs_diff(tip) > self.tolerance_at(tip) || made_since <= self.ahead_of(tip) / 2 {
             return;
         }

@@ -8,6 +8,7 @@ mod disk;
 mod duty;
 mod machine;
 mod owner;
+mod rpc;
 mod service;
 mod setup;
 
@@ -51,6 +52,9 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         report(setup::schedule(&settings, &epochs))?;
     }
     epochs.faults().map(findings::bad_epoch).try_for_each(&mut report)?;
+    let has_leaders = epochs.iter().next().is_some();
+    let known_version = version.or(Some(settings.chain_version)).filter(|&it| it != 0);
+    rpc::check(&settings, known_version, has_leaders)?.into_iter().try_for_each(&mut report)?;
     setup::identity_and_peers(&settings).into_iter().try_for_each(&mut report)?;
     service::check(args.settings.config(), &settings).into_iter().try_for_each(&mut report)?;
     duty::check(&settings).into_iter().try_for_each(&mut report)?;

@@ -1,0 +1,84 @@
+//! Spaces out all calls to one RPC, and pauses them when it asks for that. See journal/pacing-an-rpc.md.
+
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep_until};
+
+use crate::Error;
+
+/// Five calls a second, with a tenth to spare for jitter.
+const GAP: Duration = Duration::from_millis(220);
+/// Enough for a start. It keeps within 100 calls in 10 s, which is the limit of Solana's public RPCs.
+const BURST_CALLS: u32 = 40;
+/// The pause after a refusal that names none doubles from the first to the second.
+const BACK_OFF: [Duration; 2] = [Duration::from_millis(500), Duration::from_secs(4)];
+/// One wrong header must not cost the next epoch.
+const LONGEST_PAUSE: Duration = Duration::from_secs(3600);
+
+#[derive(Default)]
+pub struct Pacer {
+    /// Calls take their turns in the order of their coming.
+    queue: tokio::sync::Mutex<()>,
+    state: Mutex<State>,
+}
+
+#[derive(Default)]
+struct State {
+    /// When the next call would be due if all had been spaced evenly.
+    even_turn: Option<Instant>,
+    /// The end of the last pause. An RPC that has asked for one gets no more bursts.
+    paused_until: Option<Instant>,
+    /// The last refusal, and how many came in a row, until a later call gets through.
+    refusal: Option<(Error, u32)>,
+}
+
+impl Pacer {
+    /// Waits until a call may be sent. Fails with the refusal behind a pause that outlasts `patience`.
+    pub async fn turn(&self, patience: Duration) -> Result<(), Error> {
+        let _first = self.queue.lock().await;
+        // A refusal may come during the wait.
+        while let Some(due) = self.take_turn(patience)? {
+            sleep_until(due).await;
+        }
+        Ok(())
+    }
+
+    /// Or else says when to try again.
+    fn take_turn(&self, patience: Duration) -> Result<Option<Instant>, Error> {
+        let (mut state, now) = (self.state.lock(), Instant::now());
+        let even_turn = state.even_turn.unwrap_or(now).max(now);
+        let wait = match state.paused_until {
+            Some(end) => end.max(even_turn) - now,
+            None => (even_turn - now).saturating_sub(GAP * BURST_CALLS),
+        };
+        if let Some((refusal, _)) = state.refusal.as_ref().filter(|_| wait > patience) {
+            return Err(refusal.clone());
+        }
+        if wait.is_zero() {
+            state.even_turn = Some(even_turn + GAP);
+        }
+        Ok((!wait.is_zero()).then(|| now + wait))
+    }
+
+    pub fn pause(&self, refusal: Error, retry_after: Option<Duration>) {
+        let (mut state, now) = (self.state.lock(), Instant::now());
+        let earlier = state.refusal.take().map_or(0, |it| it.1);
+        let back_off = BACK_OFF[0].saturating_mul(2u32.saturating_pow(earlier)).min(BACK_OFF[1]);
+        let pause = retry_after.unwrap_or(back_off).min(LONGEST_PAUSE);
+        state.paused_until = state.paused_until.max(Some(now + pause));
+        (state.even_turn, state.refusal) = (Some(now + GAP), Some((refusal, earlier + 1)));
+    }
+
+    /// Notes that a call has ended without a refusal. One from before a pause does not end that.
+    pub fn note_not_refused(&self) {
+        let mut state = self.state.lock();
+        if state.paused_until <= Some(Instant::now()) {
+            state.refusal = None;
+        }
+    }
+
+    pub fn refusal(&self) -> Option<Error> {
+        Some(self.state.lock().refusal.as_ref()?.0.clone())
+    }
+}

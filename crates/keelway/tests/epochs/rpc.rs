@@ -157,6 +157,21 @@ async fn a_bad_reply_changes_nothing_and_shows() {
 }
 
 #[tokio::test]
+async fn a_node_is_unready_without_leaders_and_once_its_chain_has_restarted() {
+    let rpc = MockRpc::at(10);
+    rpc.state().fault = Some(("getLeaderSchedule", Fault::Reply(403, String::new())));
+    let rig = start(&[&rpc]);
+    rig.until(|it| it.rpcs[0].trouble.contains("403")).await;
+    rig.until(|it| it.not_ready_reason == "no RPC has given a tip and its leaders yet").await;
+    rpc.state().fault = None;
+    rig.until(|it| it.ready).await;
+    rpc.state().version = 77;
+    rpc.state().slot = 1000;
+    rig.until(|it| !it.ready && it.not_ready_reason.contains("with version 77")).await;
+    until(async || rig.log().contains("with version 77")).await;
+}
+
+#[tokio::test]
 async fn another_chain_is_refused_also_after_a_restart_until_the_log_is_reset() {
     let rpc = MockRpc::at(10);
     let mut rig = start(&[&rpc]);

@@ -111,11 +111,24 @@ impl<'a> Follower<'a> {
                     (vec![trouble], PAUSE_AFTER_FAILURE)
                 }
             };
+            self.note_chain(&troubles);
             self.has_had_trouble.update(|had| had || !troubles.is_empty());
             self.troubles.replace(Some(troubles));
             self.report();
             sleep(pause).await;
         }
+    }
+
+    /// An RPC that was on another chain counts as being there until it is seen on this one.
+    fn note_chain(&self, troubles: &[Trouble]) {
+        let core = &self.node.core;
+        let is_own = self.chain.get().is_some_and(|(chain, _)| self.require_own(chain).is_ok());
+        let noted = &mut core.rpcs.chains.lock()[self.index];
+        *noted = match troubles.iter().find(|it| it.is_other_chain()) {
+            Some(other) => Some(Err(format!("{}: {other}", core.settings.rpc[self.index]))),
+            None if troubles.is_empty() => Some(Ok(())),
+            None => noted.take().filter(|it| it.is_err() && !is_own),
+        };
     }
 
     /// Fails if it has no slot to offer. Otherwise it says if that slot is behind or far ahead.

@@ -13,6 +13,8 @@ use crate::core::Core;
 pub struct Rpcs {
     /// In the order of the setting.
     pub(super) statuses: Mutex<Vec<RpcStatus>>,
+    /// Whether each is working on the node's chain, or else why it counts as on another. `None` if neither.
+    pub(super) chains: Mutex<Vec<Option<Result<(), String>>>>,
     /// That of the first RPC with the right chain version, for a node that has stored no epoch from one.
     pub(super) genesis: OnceLock<[u8; 32]>,
     /// What the epochs' files call them. A name has no secret, so a new password keeps it.
@@ -39,6 +41,7 @@ impl Rpcs {
         };
         Self {
             statuses: Mutex::new(urls.iter().map(unheard).collect()),
+            chains: Mutex::new(vec![None; urls.len()]),
             genesis: OnceLock::new(),
             names: urls.iter().enumerate().map(name).collect(),
         }
@@ -46,15 +49,6 @@ impl Rpcs {
 }
 
 impl Core {
-    /// Why the node can't take the chain's blocks, if it can't.
-    pub fn chain_verdict(&self) -> Result<(), String> {
-        let window = self.window();
-        if window.last_in_doubt > window.last && self.missed_at_start().is_some() {
-            return Err("every RPC may lag far, so the node is still looking for the chain".into());
-        }
-        Ok(())
-    }
-
     /// The slots that were turned away while the node found out that its RPCs lag far, until they leave the window.
     pub fn missed_at_start(&self) -> Option<(u64, u64)> {
         let (missed, first) = (self.shared.owner().counters.missed_slots?, self.window().first);

@@ -108,6 +108,8 @@ fn not_ready(status: &NodeStatus) -> Option<Finding> {
         "start the silent members, or mend the way to them; only if none of them has newer blocks, restart with `keelway run --cold-start`"
     } else if status.not_ready_reason.contains("--trust-own-tip") {
         "check the host or RPC that sets the tip; only if the chain has halted, restart with `keelway run --trust-own-tip`"
+    } else if ["RPC", "another chain"].iter().any(|it| status.not_ready_reason.contains(it)) {
+        "see the finding `rpc`"
     } else if findings::is_observer(status) {
         findings::upstream_fix(status)
     } else if is_spare(status) {

@@ -144,6 +144,11 @@ impl Rpc {
         Ok(Reading { slot, asked })
     }
 
+    /// The newest slot that it knows to be final.
+    pub async fn finalized_slot(&self) -> Result<u64, Error> {
+        self.call("getSlot", json!([{ "commitment": "finalized" }]), SMALL, Ok).await
+    }
+
     /// Its newest slot, and the Unix time by which the chain had made that slot.
     pub async fn clock(&self) -> Result<(u64, Duration), Error> {
         let params = json!([CLOCK_ACCOUNT, { "commitment": "processed", "encoding": "base64" }]);

@@ -45,6 +45,7 @@ pub enum Fault {
 
 pub struct State {
     pub slot: u64,
+    pub finalized: Option<u64>,
     /// The answer to one `getSlot`.
     pub stray_slot: Option<u64>,
     /// How long ago the chain made that slot. Without it, the clock can't be read.
@@ -81,6 +82,7 @@ impl MockRpc {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let state = State {
             slot,
+            finalized: None,
             stray_slot: None,
             lag: None,
             knows_lag: false,
@@ -189,6 +191,7 @@ impl State {
                     "slotIndex": self.slot - start, "slotsInEpoch": end - start,
                 })
             }
+            "getSlot" if first["commitment"] == "finalized" => json!(self.finalized),
             "getSlot" => {
                 assert_eq!(first["commitment"], "processed");
                 self.polls += 1;

@@ -172,6 +172,18 @@ async fn a_node_is_unready_without_leaders_and_once_its_chain_has_restarted() {
 }
 
 #[tokio::test]
+async fn the_root_follows_the_finalized_slot_unless_a_host_sets_it() {
+    let rpc = MockRpc::at(300);
+    let rig = start(&[&rpc]);
+    for slot in [268, 270] {
+        rpc.state().finalized = Some(slot);
+        rig.until(|it| it.window.unwrap().root == Some(slot)).await;
+    }
+    assert_eq!(rig.client.set_root(Some(250)).await.unwrap().root, Some(250));
+    assert_eq!(rig.client.set_root(None).await.unwrap().root, Some(270));
+}
+
+#[tokio::test]
 async fn another_chain_is_refused_also_after_a_restart_until_the_log_is_reset() {
     let rpc = MockRpc::at(10);
     let mut rig = start(&[&rpc]);

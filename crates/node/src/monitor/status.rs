@@ -132,7 +132,7 @@ pub fn window(core: &Core) -> proto::Window {
         tip: window.tip,
         last: window.last,
         tip_from_host: tip.host().tip.is_some() || !tip.is_tip_known(),
-        root: tip.host().root,
+        root: tip.root(),
         slot_ms: window.slot_length.ms(),
         pace_ms: window.pace.ms(),
         host_silent_ms: window.is_host_silent.then_some(window.host_tip_age.as_millis() as u64),

@@ -96,7 +96,25 @@ impl<'a> Follower<'a> {
                 self.report();
             }
         };
-        tokio::join!(self.keep_tip(), self.keep_neighbours(), self.keep_voting(), keep_reporting);
+        tokio::join!(
+            self.keep_tip(),
+            self.keep_neighbours(),
+            self.keep_voting(),
+            self.keep_root(),
+            keep_reporting
+        );
+    }
+
+    /// Asks only an RPC whose polls work, since those check its chain.
+    async fn keep_root(&self) {
+        let (core, mut polls) = (&self.node.core, self.present.subscribe());
+        while core.settings.takes_tip_from_rpc() && polls.changed().await.is_ok() {
+            if let Ok(slot) = self.rpc.finalized_slot().await {
+                core.tip.lock().note_finalized(slot);
+            }
+            sleep(CHECK_EVERY).await;
+            polls.mark_unchanged();
+        }
     }
 
     async fn keep_tip(&self) {

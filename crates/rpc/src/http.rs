@@ -32,22 +32,27 @@ impl Http {
     }
 
     /// For `https`, it reads the system's root certificates.
-    fn new_pool(&self) -> Pool {
-        let mut roots = rustls::RootCertStore::empty();
-        if self.target.uri.scheme_str() == Some("https") {
-            roots.add_parsable_certificates(rustls_native_certs::load_native_certs().certs);
-        }
-        #[allow(deprecated, reason = "the peer protocol uses ring too, and one provider is enough")]
-        let provider = Arc::new(rustls::crypto::ring::default_provider());
-        let tls = rustls::ClientConfig::builder_with_provider(provider)
-            .with_safe_default_protocol_versions()
-            .expect("ring has the default versions")
-            .with_root_certificates(roots)
-            .with_no_client_auth();
+    fn new_pool(&self) -> Result<Pool, Fault> {
+        let tls = if self.target.uri.scheme_str() == Some("https") {
+            keelway_trust::client_config(keelway_trust::system_roots()).ok_or(Fault::NoRoots)?
+        } else {
+            // The connector needs one, though it never uses it.
+            #[allow(
+                deprecated,
+                reason = "the peer protocol uses ring too, and one provider is enough"
+            )]
+            let provider = Arc::new(rustls::crypto::ring::default_provider());
+            rustls::ClientConfig::builder_with_provider(provider)
+                .with_safe_default_protocol_versions()
+                .expect("ring has the default versions")
+                .with_root_certificates(rustls::RootCertStore::empty())
+                .with_no_client_auth()
+        };
         let connector = HttpsConnectorBuilder::new().with_tls_config(tls).https_or_http();
         let mut tcp = HttpConnector::new_with_resolver(self.resolver.clone());
         tcp.enforce_http(false);
-        Client::builder(TokioExecutor::new()).build(connector.enable_http1().wrap_connector(tcp))
+        Ok(Client::builder(TokioExecutor::new())
+            .build(connector.enable_http1().wrap_connector(tcp)))
     }
 
     async fn send(&self, json: String, most_bytes: usize) -> Result<Response, Fault> {
@@ -58,7 +63,9 @@ impl Http {
             request = request.header(AUTHORIZATION, login);
         }
         let request = request.body(json.into()).expect("the headers are ASCII");
-        let pool = self.pool.lock().get_or_insert_with(|| self.new_pool()).clone();
+        let known = self.pool.lock().clone();
+        let pool = known.map_or_else(|| self.new_pool(), Ok)?;
+        *self.pool.lock() = Some(pool.clone());
         let response = pool.request(request).await.inspect_err(|_| *self.pool.lock() = None);
         let mut response = response.map_err(|error| broken(&error))?;
         let header = response.headers().get(RETRY_AFTER).and_then(|it| it.to_str().ok());

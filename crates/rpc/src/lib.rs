@@ -33,6 +33,9 @@ pub enum Fault {
     /// The connection could not be made, or broke. Holds the cause.
     #[error("no connection: {0}")]
     Connection(String),
+    /// It is an `https` RPC, and nothing can be trusted.
+    #[error("this machine has no root certificates; install ca-certificates, or set SSL_CERT_FILE")]
+    NoRoots,
     /// Holds the time that the call had.
     #[error("no whole reply within {0:?}")]
     Slow(Duration),

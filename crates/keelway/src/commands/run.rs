@@ -13,7 +13,7 @@ use std::process::ExitCode;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use keelway_node::{Host, Node, NodeError, NodeHandle, Rpc, Settings, SettingsArgs};
+use keelway_node::{Host, Keypair, Node, NodeError, NodeHandle, Rpc, Settings, SettingsArgs};
 use sd_notify::NotifyState;
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use signal_hook::iterator::backend::SignalDelivery;
@@ -98,7 +98,9 @@ fn run_node(args: Args, stderr: &Stderr) -> anyhow::Result<ExitCode> {
             return Ok(ExitCode::SUCCESS);
         }
     }
+    let key = settings.identity.as_ref().map(Keypair::read).transpose().map_err(NodeError::from)?;
     let host = Host {
+        identity: key.map(Arc::new),
         settings: Some(Arc::new(move || source.load())),
         start_check: Some(Arc::new(move |new| {
             new.check_credentials().map_err(|it| it.to_string())?;

@@ -470,7 +470,11 @@ async fn set_epoch_wins_over_the_rpc_whichever_came_first() {
 
 #[tokio::test]
 async fn https_takes_only_a_certificate_that_the_system_trusts() {
-    let made = rcgen::generate_simple_self_signed(["localhost".into()]).unwrap();
+    // `openssl req -x509` marks what it makes as an authority.
+    let mut params = rcgen::CertificateParams::new(["localhost".into()]).unwrap();
+    params.is_ca = rcgen::IsCa::Ca(rcgen::BasicConstraints::Unconstrained);
+    let signing_key = rcgen::KeyPair::generate().unwrap();
+    let made = rcgen::CertifiedKey { cert: params.self_signed(&signing_key).unwrap(), signing_key };
     let secret = made.signing_key.serialize_der().try_into().unwrap();
     #[allow(deprecated, reason = "the program has only one provider")]
     let tls = rustls::ServerConfig::builder().with_no_client_auth();
@@ -478,11 +482,24 @@ async fn https_takes_only_a_certificate_that_the_system_trusts() {
     let rpc = MockRpc::start(10, Some(Arc::new(tls)));
     let mut rig =
         Rig::start(&[&rpc.flag().replace("http", "https").replace("127.0.0.1", "localhost")]);
+    until(async || rig.log().contains("no root certificates")).await;
+    let other = rcgen::generate_simple_self_signed(["localhost".into()]).unwrap();
+    std::fs::write(rig.folder.path().join("roots.pem"), other.cert.pem()).unwrap();
     until(async || rig.log().contains("invalid peer certificate")).await;
     std::fs::write(rig.folder.path().join("roots.pem"), made.cert.pem()).unwrap();
     rig.until(|it| tip(it) == 10).await;
     rig.deliver(&leader_of(10), 10).await;
     assert_no_secret(&rig);
+}
+
+#[test]
+fn doctor_fails_a_member_that_would_join_with_only_schedule_files() {
+    let folder = tempfile::tempdir().unwrap();
+    key(1).write_new(folder.path().join("key.json")).unwrap();
+    let flags = "doctor --identity=key.json --entrypoint=127.0.0.1:1 --schedule=schedules";
+    let shown = run(folder.path(), &Vec::from_iter(flags.split(' '))).stdout;
+    let shown = String::from_utf8(shown).unwrap();
+    assert!(shown.lines().any(|it| it.starts_with("FAIL") && it.contains("no stakes")), "{shown}");
 }
 
 #[test]

@@ -56,6 +56,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let known_version = version.or(Some(settings.chain_version)).filter(|&it| it != 0);
     rpc::check(&settings, known_version, has_leaders)?.into_iter().try_for_each(&mut report)?;
     setup::identity_and_peers(&settings).into_iter().try_for_each(&mut report)?;
+    setup::stakes(&settings, &epochs).into_iter().try_for_each(&mut report)?;
     service::check(args.settings.config(), &settings).into_iter().try_for_each(&mut report)?;
     duty::check(&settings).into_iter().try_for_each(&mut report)?;
     if given("data-dir") {

@@ -92,6 +92,20 @@ pub fn identity_and_peers(settings: &Settings) -> Vec<Finding> {
     identity.into_iter().chain(delegation).chain(peers).chain(entrypoint).collect()
 }
 
+/// Membership goes by stake, which schedule files don't give.
+pub fn stakes(settings: &Settings, epochs: &Epochs) -> Option<Finding> {
+    let joins =
+        !settings.entrypoint.is_empty() && !settings.is_observer(settings.identity.is_some());
+    let has_source = !settings.rpc.is_empty()
+        || settings.tip == TipSource::Host
+        || epochs.iter().next().is_some();
+    (joins && !has_source && !settings.schedule.is_empty()).then(|| {
+        let detail = "schedule files have no stakes, and the node can't join without those";
+        let fix = "set rpc, have the host call SetEpoch, or use a peer list in place of entrypoint";
+        Finding::fail("stakes", detail, fix)
+    })
+}
+
 /// A running node knows best why it has not joined. Otherwise it only tries the TCP ports.
 fn entrypoint(settings: &Settings) -> Finding {
     let is_observer = settings.is_observer(settings.identity.is_some());

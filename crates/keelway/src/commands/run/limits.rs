@@ -71,8 +71,12 @@ pub fn check(settings: &Settings, inherited: usize) -> anyhow::Result<()> {
 }
 
 fn files_needed(settings: &Settings, inherited: usize) -> u64 {
-    // The start names what is wrong with a bad list.
-    let list = settings.peers.as_deref().and_then(|path| PeerList::from_file(path).ok());
+    // The start names what is wrong with a bad list. A pipe can be read only once.
+    let list = settings
+        .peers
+        .as_deref()
+        .filter(|path| path.is_file())
+        .and_then(|path| PeerList::from_file(path).ok());
     let members = list.map_or(0, |list| list.peers().len() as u64);
     // Any number may join a cluster that has no list.
     let members = if settings.entrypoint.is_empty() { members } else { MOST_FILES_FOR_PEERS };

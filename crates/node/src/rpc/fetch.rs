@@ -159,9 +159,13 @@ impl Follower<'_> {
         slots: &Range<u64>,
         reply: &SetEpochRequest,
     ) -> Result<(), Trouble> {
+        // A restart of the cluster leaves past leaders as they were.
+        let is_past = self.voter(slots).slot >= slots.end;
         match self.voter(slots).judge(reply) {
             None => return Ok(()),
-            Some(it) if it.replaces || it.before.is_none() => self.check_chain_anew().await?,
+            Some(it) if !is_past && (it.replaces || it.before.is_none()) => {
+                self.check_chain_anew().await?
+            }
             Some(_) => self.checked_chain().await?,
         };
         Ok(self.voter(slots).store(Source::Rpc { genesis: chain.genesis }, reply).await?)

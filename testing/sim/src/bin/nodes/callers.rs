@@ -54,25 +54,22 @@ fn check_block(fetched: &FetchedBlock) {
     world.count("blocks fetched");
 }
 
-/// A node that has held the block since before the call, and that the caller could reach all the while.
-fn holder_in_reach(world: &World, index: usize, slot: u64, asked: Duration) -> Option<usize> {
+/// Whether the caller could reach a peer, and the peer could read its log, all through the call.
+fn was_in_reach(world: &World, index: usize, peer: usize, asked: Duration) -> bool {
     let since = asked.saturating_sub(REACH_TIME);
-    let is_in_reach = |&other: &usize| {
-        world.nodes[other].has_served_since(since) && world.are_linked_since(index, other, since)
-    };
-    let mut sources = world.sources_of(index).into_iter().filter(is_in_reach).chain([index]);
-    sources.find(|&node| world.has_held(node, slot, asked))
+    world.nodes[peer].has_served_since(since)
+        && world.are_linked_since(index, peer, since)
+        && !scenario().has_failed_reads(peer, asked)
 }
 
-fn check_denial(index: usize, slots: RangeInclusive<u64>, asked: Duration, words: &str) {
-    let world = &mut *world();
-    for slot in slots {
-        if let Some(holder) = holder_in_reach(world, index, slot, asked) {
-            let asked = asked.as_secs_f64();
-            fail(format_args!(
-                "node {holder} holds block {slot}, but a call of {asked:.3} s {words}"
-            ));
-        }
+/// A denial that counts no peer as unreachable speaks for all of them, and any other for those in reach.
+fn check_denial(index: usize, slot: u64, asked: Duration, speaks_for_all: bool, words: &str) {
+    let world = &*world();
+    let is_spoken_for = |&peer: &usize| speaks_for_all || was_in_reach(world, index, peer, asked);
+    let mut nodes = world.sources_of(index).into_iter().filter(is_spoken_for).chain([index]);
+    if let Some(holder) = nodes.find(|&node| world.has_held(node, slot, asked)) {
+        let asked = asked.as_secs_f64();
+        fail(format_args!("node {holder} holds block {slot}, but a call of {asked:.3} s {words}"));
     }
 }
 
@@ -85,7 +82,7 @@ async fn fetch(node: &NodeHandle, index: usize, slot: u64) -> Result<(), Refusal
         Err(Refusal::NotFound(_)) if slot < world().knows_leaders_from(index) => {}
         Err(Refusal::NotFound(why)) => {
             world().count("fetches denied");
-            check_denial(index, slot..=slot, asked, &format!("says not_found: {why}"));
+            check_denial(index, slot, asked, why.unreachable_peers == 0, &format!("says {why:?}"));
         }
         Err(refusal) => return Err(refusal),
     }
@@ -119,9 +116,13 @@ async fn history(
             Some(gap)
                 if gap.reason == "unscheduled" && slot < world().knows_leaders_from(index) => {}
             Some(gap) => {
-                check_denial(index, slot..=slot, asked, &format!("names a gap: {}", gap.reason))
+                let words = format!(
+                    "names a gap: {}, with {} unreachable",
+                    gap.reason, gap.unreachable_peers
+                );
+                check_denial(index, slot, asked, gap.unreachable_peers == 0, &words)
             }
-            None => check_denial(index, slot..=slot, asked, "passes over it"),
+            None => check_denial(index, slot, asked, false, "passes over it"),
         }
     }
     world().count("histories");

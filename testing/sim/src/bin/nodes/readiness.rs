@@ -93,8 +93,9 @@ async fn check_start(node: NodeHandle, index: usize) {
     world.count("starts checked");
 }
 
-/// A starter may trust any peer that serves, and may do without a third of the members. So it must have a block
-/// if each peer that served meanwhile held it, and over a third of the members held it and were not starting.
+/// A starter may trust any peer that serves, may do without a third of the members, and counts one that is stopped as
+/// holding nothing. So it must have a block if each peer that served meanwhile held it, and over a third of the
+/// members served it all the while.
 fn is_owed_to_starter(
     world: &World,
     index: usize,
@@ -108,7 +109,11 @@ fn is_owed_to_starter(
     for peer in world.sources_of(index) {
         let mut lives = world.nodes[peer].lives.iter().filter(is_meanwhile);
         if world.has_held(peer, slot, began) {
-            holders += usize::from(lives.all(|life| life.caught_up.is_some_and(|at| at <= began)));
+            let serves_throughout = |life: &Life| {
+                life.caught_up.is_some_and(|at| at <= began)
+                    && life.ended.is_none_or(|at| at > ready_at)
+            };
+            holders += usize::from(lives.any(serves_throughout));
         } else if lives.any(|life| life.caught_up.is_some_and(|at| at < ready_at - POLL)) {
             return false;
         }

@@ -17,6 +17,7 @@ use crate::scenario::address;
 use crate::world::{scenario, world};
 
 const CALLS_PER_S: usize = 5;
+const FINALITY_SLOTS: u64 = 32;
 /// Agave calls itself unhealthy from this lag on.
 const UNHEALTHY_SLOTS: u64 = 128;
 
@@ -101,6 +102,7 @@ fn result(call: &Value, lag_slots: u64) -> Result<Value, i64> {
         }),
         "getHealth" if lag_slots >= UNHEALTHY_SLOTS => return Err(-32005),
         "getHealth" => json!("ok"),
+        "getSlot" if call["params"][0]["commitment"] == "finalized" => json!(slot - FINALITY_SLOTS),
         "getSlot" => json!(slot),
         "getAccountInfo" => {
             let time = scenario.genesis_unix() + scenario.slot_time * slot as u32;

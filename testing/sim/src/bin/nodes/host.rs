@@ -8,6 +8,7 @@ use keelway_node::settings::{Size, TipSource};
 use keelway_node::{Host, Node, NodeError, NodeHandle, Settings};
 use keelway_peers::{Peer, PeerList};
 use keelway_testnet::CHAIN_VERSION;
+use keelway_types::Rules;
 use tokio::time::sleep;
 
 use crate::disk::data_dir;
@@ -88,6 +89,8 @@ fn settings(node: usize) -> Settings {
             None => 64,
         }),
         window_behind: scenario.slots_in(scenario.window_behind) as u32,
+        // The checks know a lie only by these rules. Other seeds with an RPC run under Solana's.
+        rules: scenario.has_lying_leaders.then_some(Rules::Keelway),
         ..Settings::default()
     };
     if let Role::Observer { upstreams } = &scenario.roles[node] {

@@ -25,6 +25,8 @@ const RETRY_GAP: Duration = Duration::from_millis(50);
 const PATIENCE: Duration = Duration::from_secs(60);
 /// How long one `MayLead` waits in the node.
 const TURN_WAIT: Duration = Duration::from_secs(1);
+/// After so long, a block's other nodes are asked whether one has taken over.
+const FAILOVER_WAIT: Duration = Duration::from_secs(2);
 /// Signatures wait behind no more than one such message.
 const LARGEST_PIECE_BYTES: usize = 256 << 10;
 /// The node holds unsigned sets in memory.
@@ -112,18 +114,26 @@ pub struct Leader {
     notes: PathBuf,
     /// One past the last turn that was given.
     from_slot: u64,
+    on_retry: Arc<dyn Fn(&Error) + Send + Sync>,
 }
 
 impl Leader {
     /// `notes` is the folder for the note of signed slots. Everything that signs with the key must use the same one.
     pub fn new(client: Client, signer: Arc<dyn Signer>, notes: impl Into<PathBuf>) -> Self {
-        Self { client, signer, notes: notes.into(), from_slot: 0 }
+        let on_retry =
+            Arc::new(|error: &Error| tracing::info!(%error, "producing the block again"));
+        Self { client, signer, notes: notes.into(), from_slot: 0, on_retry }
     }
 
     /// With a Solana keypair file, and the note beside it in `KEY_FILE.signed`.
     pub fn open(client: Client, key_file: impl AsRef<Path>) -> io::Result<Self> {
         let key = Keypair::read(&key_file).map_err(io::Error::other)?;
         Ok(Self::new(client, Arc::new(key), key_file.as_ref().with_added_extension("signed")))
+    }
+
+    /// Calls `report` with the cause whenever a block is tried again.
+    pub fn on_retry(self, report: impl Fn(&Error) + Send + Sync + 'static) -> Self {
+        Self { on_retry: Arc::new(report), ..self }
     }
 
     /// The key that it signs with.
@@ -140,12 +150,26 @@ impl Leader {
     ///
     /// With [several nodes](Client::or) it asks them all, and then produces through the one that is the member.
     pub async fn next_turn(&mut self) -> Result<Turn, Error> {
-        let mut nodes = vec![self.client.clone(); 1 + self.client.fallbacks.len()];
-        (nodes.iter_mut().enumerate()).for_each(|(place, it)| (0..place).for_each(|_| it.rotate()));
-        let waits = nodes.into_iter().map(|node| self.turn_at(node).boxed());
+        let waits = self.nodes().into_iter().map(|node| self.turn_at(node).boxed());
         let (turn, node) = select_ok(waits).await?.0;
         (self.client, self.from_slot) = (node, turn.slot.saturating_add(1));
         Ok(turn)
+    }
+
+    /// The one in use comes first.
+    fn nodes(&self) -> Vec<Client> {
+        let mut nodes = vec![self.client.clone(); 1 + self.client.fallbacks.len()];
+        (nodes.iter_mut().enumerate()).for_each(|(place, it)| (0..place).for_each(|_| it.rotate()));
+        nodes
+    }
+
+    /// Ends once another node offers a turn after `slot`, which a wait for a lost member would cost.
+    async fn taken_over(&self, slot: u64) -> Option<()> {
+        sleep(FAILOVER_WAIT).await;
+        let later = Self { from_slot: slot.saturating_add(1), ..self.clone() };
+        let others = self.nodes().into_iter().skip(1).map(|node| later.turn_at(node).boxed());
+        let others = Some(Vec::from_iter(others)).filter(|it| !it.is_empty())?;
+        select_ok(others).await.ok().map(drop)
     }
 
     async fn turn_at(&self, node: Client) -> Result<(Turn, Client), Error> {
@@ -171,7 +195,8 @@ impl Leader {
     /// Makes `block` the block of `slot`, and returns its id once it is durable at the node.
     ///
     /// It tries again for a minute while the node is away or busy. After a crash, make the same call: it finishes
-    /// the same block, or fails with [`ProduceError::AlreadyBegun`].
+    /// the same block, or fails with [`ProduceError::AlreadyBegun`]. With [several nodes](Client::or), it gives up
+    /// once another offers the key a later turn.
     pub async fn produce(
         &self,
         slot: u64,
@@ -202,16 +227,25 @@ impl Leader {
         let end = stream::iter([ProduceRequest { end: true, ..Default::default() }]);
         let mut coming = pin!(pieces.flat_map(|it| stream::iter(messages(it))).chain(end).fuse());
         let (mut so_far, mut first_failure) = (Vec::new(), None);
-        loop {
-            match self.call(begin.clone(), &mut so_far, &mut coming).await {
-                Err(ProduceError::Node(error))
-                    if error.is_temporary()
-                        && first_failure.get_or_insert_with(Instant::now).elapsed() < PATIENCE =>
-                {
-                    tracing::info!(%error, slot, "producing the block again");
-                    sleep(RETRY_GAP).await;
+        let tries = async {
+            loop {
+                match self.call(begin.clone(), &mut so_far, &mut coming).await {
+                    Err(ProduceError::Node(error))
+                        if error.is_temporary()
+                            && first_failure.get_or_insert_with(Instant::now).elapsed()
+                                < PATIENCE =>
+                    {
+                        (self.on_retry)(&error);
+                        sleep(RETRY_GAP).await;
+                    }
+                    outcome => return outcome,
                 }
-                outcome => return outcome,
+            }
+        };
+        tokio::select! {
+            outcome = tries => outcome,
+            Some(()) = self.taken_over(slot) => {
+                Err(disconnected("another node has become the member; go on to the next turn").into())
             }
         }
     }

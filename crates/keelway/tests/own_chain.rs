@@ -8,14 +8,17 @@ mod validator;
 use std::cell::RefCell;
 use std::collections::BTreeSet;
 use std::fs;
+use std::io::{BufRead, BufReader};
 use std::path::Path;
 use std::process::{Output, Stdio};
+use std::time::Duration;
 
 use keelway_client::{Client, Leader};
 use keelway_fragment::Keypair;
 use serde_json::Value;
 use support::Running;
 use support::member::{own_address, until};
+use tokio::time::timeout;
 
 fn run(folder: &Path, words: &str) -> Output {
     support::keelway(folder, words.split(' ')).output().unwrap()
@@ -98,6 +101,77 @@ async fn the_example_validators_replay_each_others_blocks_on_a_chain_that_is_yea
         ended = validate(1) => panic!("{ended:?}"),
         () = until(async || replayed.iter().all(|it| *it.borrow() == expected)) => {}
     }
+}
+
+#[test]
+fn submits_that_wait_together_each_get_a_slot_of_their_own() {
+    let top = tempfile::tempdir().unwrap();
+    let new = format!("chain new . --member {} --owners 1", own_address(7));
+    assert!(run(top.path(), &new).status.success());
+    let machine = top.path().join("1");
+    fs::write(machine.join("file"), "the same bytes").unwrap();
+    let submit = "submit file --next --identity identity.json --config keelway.toml";
+    let submits = [(); 4].map(|()| start(&machine, submit));
+    let _node = start(&machine, "run --config keelway.toml");
+    let led = submits.map(|mut it| {
+        assert_eq!(it.exit_code(), Some(0));
+        std::io::read_to_string(it.0.stdout.take().unwrap()).unwrap()
+    });
+    assert_eq!(BTreeSet::from_iter(&led).len(), led.len(), "{led:?}");
+}
+
+#[test]
+fn submit_says_why_it_tries_again_or_gets_no_answer() {
+    let top = tempfile::tempdir().unwrap();
+    let new = format!("chain new . --member {} --owners 1", own_address(8));
+    assert!(run(top.path(), &new).status.success());
+    let machine = top.path().join("1");
+    let says = |flags: &str, cause: &str| {
+        let words = format!("submit peers.txt --identity identity.json {flags}");
+        let mut command = support::keelway(&machine, words.split(' '));
+        let mut submit = Running(command.stderr(Stdio::piped()).spawn().unwrap());
+        let mut lines = BufReader::new(submit.0.stderr.take().unwrap()).lines().map(Result::unwrap);
+        assert!(lines.any(|it| it.contains("waiting: ") && it.contains(cause)), "{cause}");
+    };
+    fs::create_dir_all(machine.join("data/begun-slots.next")).unwrap();
+    let _node = start(&machine, "run --config keelway.toml");
+    says("--next --config keelway.toml", "no root is offered");
+    let _hung_node = std::os::unix::net::UnixListener::bind(machine.join("hung")).unwrap();
+    says("--slot 1 --api-socket hung", "does not answer");
+}
+
+#[tokio::test]
+async fn a_first_block_names_no_slot_in_which_another_leader_may_yet_begin_the_chain() {
+    let top = tempfile::tempdir().unwrap();
+    let members = format!("{} {}", own_address(9), own_address(10));
+    let new = format!("chain new . --member {members} --owners 1 --genesis-unix-ms 1");
+    assert!(run(top.path(), &new).status.success());
+    let _nodes = [1, 2].map(|it| start(top.path(), &format!("run --config {it}/keelway.toml")));
+    let node = Client::for_data_dir(top.path().join("1/data"));
+    let [mut early, late] = ["1", "2"]
+        .map(|it| Leader::open(node.clone(), top.path().join(it).join("identity.json")).unwrap());
+    let slot = early.next_turn().await.unwrap().slot;
+    late.produce(slot + 1, None, "whole first").await.unwrap();
+    let block = node.blocks(slot).next().await.unwrap();
+    assert_eq!((block.slot, block.parent_slot), (slot + 1, slot - 1));
+    early.produce(slot, None, "whole second").await.unwrap();
+    assert_eq!(node.status().await.unwrap().conflicts.values().sum::<u64>(), 0);
+}
+
+#[tokio::test]
+async fn a_block_at_a_hung_node_is_given_up_once_another_node_offers_a_turn() {
+    let top = tempfile::tempdir().unwrap();
+    let new = format!("chain new . --member {} --owners 1", own_address(11));
+    assert!(run(top.path(), &new).status.success());
+    let _node = start(top.path(), "run --config 1/keelway.toml");
+    let _hung_node = std::os::unix::net::UnixListener::bind(top.path().join("hung")).unwrap();
+    let nodes =
+        Client::new(top.path().join("hung")).or(Client::for_data_dir(top.path().join("1/data")));
+    let mut leader = Leader::open(nodes, top.path().join("1/identity.json")).unwrap();
+    let lost = timeout(Duration::from_secs(50), leader.produce(0, None, "lost")).await.unwrap();
+    assert!(lost.unwrap_err().to_string().contains("has become the member"));
+    let turn = leader.next_turn().await.unwrap();
+    leader.produce(turn.slot, turn.newest, "next").await.unwrap();
 }
 
 #[test]

@@ -1,21 +1,24 @@
 //! `keelway submit`: makes a file the block of one slot.
 
-use std::fs::File;
+use std::convert::Infallible;
+use std::fs::{File, TryLockError};
 use std::io::{self, Read};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use hex::FromHex;
 use keelway_client::proto::{BlockName, MOST_BLOCK_BYTES};
 use keelway_client::{Client, Keypair, Leader, Parent, ProduceError, Refusal};
+use tokio::time::{sleep, timeout};
 
 use super::node::NodeArgs;
 
-/// How often a wait for the key's turn says why it goes on.
+/// How often a wait says why it goes on.
 const REPORT_GAP: Duration = Duration::from_secs(3);
+const NO_ANSWER: &str = "the node does not answer; it or its disk may be frozen";
 
 #[derive(clap::Args)]
 #[command(group = clap::ArgGroup::new("when").required(true))]
@@ -55,23 +58,33 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
 
 async fn submit(args: Args) -> anyhow::Result<ExitCode> {
     let node = args.node.client()?;
-    let mut leader = match args.signed_slots {
+    let leader = match args.signed_slots {
         Some(notes) => Leader::new(node.clone(), Arc::new(Keypair::read(&args.identity)?), notes),
         None => Leader::open(node.clone(), &args.identity)?,
     };
+    let (waiting, retrying) = (Waiting::default(), Waiting::default());
+    let mut leader = leader.on_retry(move |error| retrying.say(error.to_string()));
     let block = read(&args.file).with_context(|| format!("block {}", args.file.display()))?;
+    // A key from a pipe can't be opened again.
+    let takes_turns = args.next && args.identity.is_file();
+    let _held = takes_turns.then(|| lock_key(&args.identity)).transpose()?;
     let slot = match args.slot {
         // A node that is not there is named at once, where producing would wait for it.
-        Some(slot) => node.status().await.map(|_| slot)?,
+        Some(slot) => tokio::select! {
+            status = node.status() => status.map(|_| slot)?,
+            never = report_silence(&node, &waiting) => match never {},
+        },
         None => tokio::select! {
-            Err(hopeless) = report_wait(&node, leader.clone()) => return Err(hopeless),
+            Err(hopeless) = report_wait(&node, leader.clone(), &waiting) => return Err(hopeless),
             turn = leader.next_turn() => turn?.slot,
         },
     };
-    let id = match leader
-        .produce(slot, args.parent.map_or(Parent::Newest, Parent::Block), block)
-        .await
-    {
+    let parent = args.parent.map_or(Parent::Newest, Parent::Block);
+    let outcome = tokio::select! {
+        outcome = leader.produce(slot, parent, block) => outcome,
+        never = report_silence(&node, &waiting) => match never {},
+    };
+    let id = match outcome {
         Ok(id) => hex::encode(id),
         Err(ProduceError::Node(keelway_client::Error::Refused(Refusal::PartlyTaken(why)))) => {
             super::warn(why);
@@ -97,20 +110,58 @@ fn read(path: &Path) -> anyhow::Result<Vec<u8>> {
     Ok(block)
 }
 
-/// Says what the wait is for, and fails if the key's turn can't come.
-async fn report_wait(node: &Client, leader: Leader) -> anyhow::Result<()> {
-    let mut last_cause = String::new();
-    loop {
-        let is_ready = node.status().await.is_ok_and(|status| status.ready);
-        let cause = match leader.may_lead().await {
-            Ok(answer) if is_ready && answer.slot.is_none() => bail!("{}", answer.why_not),
-            Ok(answer) => answer.why_not,
-            Err(error) => error.to_string(),
-        };
-        tokio::time::sleep(REPORT_GAP).await;
-        if !cause.is_empty() && cause != last_cause {
+/// Commands that waited together would all get the same slot, so each holds the key's file until it is done.
+fn lock_key(path: &Path) -> anyhow::Result<File> {
+    let lock = || {
+        let file = File::open(path)?;
+        if let Err(TryLockError::WouldBlock) = file.try_lock() {
+            super::warn("waiting: another `submit --next` with this key goes first");
+            file.lock()?;
+        }
+        io::Result::Ok(file)
+    };
+    lock().with_context(|| format!("keypair file {}", path.display()))
+}
+
+/// Prints a wait's cause when that changes.
+#[derive(Default)]
+struct Waiting(Mutex<String>);
+
+impl Waiting {
+    fn say(&self, cause: String) {
+        let mut last = self.0.lock().expect("printing does not panic");
+        if !cause.is_empty() && cause != *last {
             super::warn(format_args!("waiting: {cause}"));
         }
-        last_cause = cause;
+        *last = cause;
+    }
+}
+
+/// Says what the wait for the key's turn is for, and fails if that can't come.
+async fn report_wait(node: &Client, leader: Leader, waiting: &Waiting) -> anyhow::Result<()> {
+    let find_cause = async || {
+        let is_ready = node.status().await.is_ok_and(|status| status.ready);
+        match leader.may_lead().await {
+            Ok(answer) if is_ready && answer.slot.is_none() => bail!("{}", answer.why_not),
+            Ok(answer) => Ok(answer.why_not),
+            Err(error) => Ok(error.to_string()),
+        }
+    };
+    let cause = async || timeout(REPORT_GAP, find_cause()).await.unwrap_or(Ok(NO_ANSWER.into()));
+    cause().await?;
+    loop {
+        sleep(REPORT_GAP).await;
+        waiting.say(cause().await?);
+    }
+}
+
+/// Says why a call may be taking long.
+async fn report_silence(node: &Client, waiting: &Waiting) -> Infallible {
+    loop {
+        sleep(REPORT_GAP).await;
+        waiting.say(match timeout(REPORT_GAP, node.status()).await {
+            Ok(status) => status.map(|it| it.not_ready_reason).unwrap_or_default(),
+            Err(_) => NO_ANSWER.into(),
+        });
     }
 }

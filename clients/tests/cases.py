@@ -344,3 +344,21 @@ def leads_through_the_node_that_is_fit(rig: Rig) -> None:
     assert leader.next("turn")["slot"] == own
     leader.next("produced")
     assert second.client.status().last_block_slot == own
+
+
+@case
+def gives_up_a_block_at_a_lost_node_once_another_offers_a_turn(rig: Rig) -> None:
+    first, second = (rig.node(it).start(tip=FOREIGN_SLOTS[0]) for it in ("first", "second"))
+    leader = rig.drive("produce", [first, second], slots=[890])
+    leader.give(batch(1))
+    wait_until("the batch is signed", lambda: first.sets() == 2)
+    first.pause()
+    second.client.set_tip(FOREIGN_SLOTS[-1] + 1)
+    assert "has become the member" in finish_block(leader).next("error")["why"]
+
+
+@case
+def sends_nothing_of_a_block_that_is_too_large(rig: Rig) -> None:
+    node, file = rig.node("node").start(), rig.write("block", bytes(63_109_121))
+    assert rig.drive("produce", [node], slots=[5], file=file).next("error")["reason"] == "invalid"
+    assert node.sets() == 0

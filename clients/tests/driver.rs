@@ -134,6 +134,7 @@ async fn main() -> Result<()> {
             it.name()
         }
         (_, Some(ProduceError::AlreadyBegun(_))) => "already_begun",
+        (_, Some(ProduceError::Node(Error::Disconnected(_)))) => "disconnected",
         _ => return Err(error),
     };
     say!("error", "reason": reason, "why": error.to_string());

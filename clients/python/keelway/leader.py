@@ -3,7 +3,7 @@
 import os
 import threading
 import time
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Sequence
 from concurrent.futures import Future, as_completed
 from functools import partial
 from pathlib import Path
@@ -18,7 +18,10 @@ from keelway.keys import Keypair, Signer
 from keelway.upload import Draft, Upload
 
 TURN_WAIT_MS = 1000
+# After so long, a block's other nodes are asked whether one has taken over.
+FAILOVER_SECONDS = 2
 ROOT_BYTES = 32
+MOST_BLOCK_BYTES = 63_109_120
 
 Answer = TypeVar("Answer")
 
@@ -65,29 +68,13 @@ class Leader:
 
     def may_lead(self) -> messages.MayLeadReply:
         """Asks once whether the key may lead now, and if not, why."""
-        return self._ask(self._node, 0)
+        return self._ask(self._node, self._from_slot, 0)
 
     def next_turn(self) -> Turn:
         """Waits, through any outage, for a slot that the key may lead now. None comes twice."""
         is_over = threading.Event()
-
-        def wait_on(node: Address) -> messages.MayLeadReply:
-            def ask() -> messages.MayLeadReply:
-                if is_over.is_set():
-                    raise KeelwayError("closed", "another node has answered")
-                return self._ask(node, TURN_WAIT_MS)
-
-            while not (reply := self._retry(ask)).now:
-                pass
-            return reply
-
-        waits = {in_background(partial(wait_on, node)): node for node in self._client.nodes}
         try:
-            for wait in as_completed(waits):
-                if not wait.exception():
-                    break
-            # It raises only if every node has refused.
-            reply, self._node = wait.result(), waits[wait]
+            self._node, reply = self._first_turn(self._client.nodes, self._from_slot, is_over)
         finally:
             is_over.set()
         self._from_slot = reply.slot + 1
@@ -107,8 +94,11 @@ class Leader:
         `parent` is a slot and id, or None for a chain's first block. `block` is all of its bytes,
         or its batches, each of which leaves as it comes. If the node is away, this tries again for
         `seconds` in all. After any failure or crash it is safe to call again, with any bytes: the
-        same block is finished, or the call fails with `already_begun`.
+        same block is finished, or the call fails with `already_begun`. It gives up once another of
+        the client's nodes offers the key a later turn.
         """
+        if isinstance(block, bytes | bytearray | memoryview) and len(block) > MOST_BLOCK_BYTES:
+            raise KeelwayError("invalid", f"a block has at most {MOST_BLOCK_BYTES} bytes")
         begin = messages.ProduceBegin(
             slot=slot,
             leader=self._signer.public_key,
@@ -117,22 +107,64 @@ class Leader:
         draft, deadline = Draft(), time.monotonic() + seconds
         call = partial(self._call, self._node, begin, draft, deadline)
         outcome = in_background(lambda: self._retry(call, deadline))
+        others = [it for it in self._client.nodes if it is not self._node]
+        is_over, waits = threading.Event(), [outcome]
+        if others:
+            waits.append(in_background(partial(self._fail_on_takeover, others, slot, is_over)))
         try:
             if isinstance(block, bytes | bytearray | memoryview):
                 draft.add(block, ends_block=True)
             else:
                 for batch in block:
-                    if outcome.done():
+                    if any(it.done() for it in waits):
                         break
                     draft.add(batch, ends_block=False)
-                draft.add(b"", ends_block=True)
-            return outcome.result()
+                else:
+                    draft.add(b"", ends_block=True)
+            return next(as_completed(waits)).result()
         finally:
+            is_over.set()
             draft.drop()
 
-    def _ask(self, node: Address, wait_ms: int) -> messages.MayLeadReply:
+    def _fail_on_takeover(
+        self, others: Sequence[Address], slot: int, is_over: threading.Event
+    ) -> bytes:
+        """To wait for a lost member would cost the key's next turns."""
+        is_over.wait(FAILOVER_SECONDS)
+        try:
+            self._first_turn(others, slot + 1, is_over)
+        except KeelwayError:
+            # Their refusals are no reason to give up the block.
+            is_over.wait()
+        raise KeelwayError(
+            "disconnected", "another node has become the member; go on to the next turn"
+        )
+
+    def _first_turn(
+        self, nodes: Sequence[Address], from_slot: int, is_over: threading.Event
+    ) -> tuple[Address, messages.MayLeadReply]:
+        """The first yes of any of them. They are asked until `is_over` is set."""
+
+        def wait_on(node: Address) -> messages.MayLeadReply:
+            def ask() -> messages.MayLeadReply:
+                if is_over.is_set():
+                    raise KeelwayError("closed", "another node has answered")
+                return self._ask(node, from_slot, TURN_WAIT_MS)
+
+            while not (reply := self._retry(ask)).now:
+                pass
+            return reply
+
+        waits = {in_background(partial(wait_on, node)): node for node in nodes}
+        for wait in as_completed(waits):
+            if not wait.exception():
+                break
+        # It raises only if every node has refused.
+        return waits[wait], wait.result()
+
+    def _ask(self, node: Address, from_slot: int, wait_ms: int) -> messages.MayLeadReply:
         request = messages.MayLeadRequest(
-            leader=self._signer.public_key, from_slot=self._from_slot, wait_ms=wait_ms
+            leader=self._signer.public_key, from_slot=from_slot, wait_ms=wait_ms
         )
         with self._client.stub(node) as stub:
             reply: messages.MayLeadReply = stub.MayLead(request, CALL_SECONDS + wait_ms / 1000)

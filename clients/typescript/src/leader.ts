@@ -12,7 +12,10 @@ import { claim } from "./note.js";
 import { Draft, Upload } from "./upload.js";
 
 const TURN_WAIT_MS = 1_000;
+/** After so long, a block's other nodes are asked whether one has taken over. */
+const FAILOVER_MS = 2_000;
 const ROOT_BYTES = 32;
+const MOST_BLOCK_BYTES = 63_109_120;
 
 export interface Turn {
   slot: bigint;
@@ -43,25 +46,14 @@ export class Leader {
 
   /** Asks once whether the key may lead now, and if not, why. */
   mayLead(): Promise<MayLeadReply> {
-    return this.#ask(this.#node, 0);
+    return this.#ask(this.#node, this.#fromSlot, 0);
   }
 
   /** Waits, through any outage, for a slot that the key may lead now. None comes twice. */
   async nextTurn(): Promise<Turn> {
     const over = new AbortController();
-    const waitOn = async (node: Address) => {
-      const ask = () => {
-        over.signal.throwIfAborted();
-        return this.#ask(node, TURN_WAIT_MS);
-      };
-      for (;;) {
-        const { now, slot, newest } = await this.#retry(ask, Infinity);
-        if (now && slot !== undefined) return { node, slot, newest };
-      }
-    };
-    const { node, ...turn } = await Promise.any(this.#client.nodes.map(waitOn))
-      .catch((all: AggregateError) => Promise.reject(all.errors[0]))
-      .finally(() => over.abort());
+    const waiting = this.#firstTurn(this.#client.nodes, this.#fromSlot, over.signal);
+    const { node, ...turn } = await waiting.finally(() => over.abort());
     this.#node = node;
     this.#fromSlot = turn.slot + 1n;
     return turn;
@@ -73,7 +65,8 @@ export class Leader {
    * `parent` is `undefined` for a chain's first block. `block` is all of its bytes, which must not
    * change meanwhile, or its batches, each of which leaves as it comes. If the node is away, this
    * tries again for `timeoutMs` in all. After any failure or crash it is safe to call again, with
-   * any bytes: the same block is finished, or the call fails with `already_begun`.
+   * any bytes: the same block is finished, or the call fails with `already_begun`. It gives up once
+   * another of the client's nodes offers the key a later turn.
    */
   async produce(
     slot: bigint,
@@ -81,6 +74,9 @@ export class Leader {
     block: Uint8Array | Iterable<Uint8Array> | AsyncIterable<Uint8Array>,
     { timeoutMs = 60_000 } = {},
   ): Promise<Buffer> {
+    if (block instanceof Uint8Array && block.length > MOST_BLOCK_BYTES) {
+      throw new KeelwayError("invalid", `a block has at most ${MOST_BLOCK_BYTES} bytes`);
+    }
     const node = this.#node;
     const parentRef = parent && { slot: parent.slot, id: parent.id };
     const [draft, deadline] = [new Draft(), performance.now() + timeoutMs];
@@ -93,10 +89,21 @@ export class Leader {
       }
       draft.add(new Uint8Array(), true);
     };
+    const others = this.#client.nodes.filter((it) => it !== node);
+    // To wait for a lost member would cost the key's next turns.
+    sleep(FAILOVER_MS, undefined, { signal: draft.dropped.signal })
+      .then(() => this.#firstTurn(others, slot + 1n, draft.dropped.signal))
+      .then(() => {
+        const why = "another node has become the member; go on to the next turn";
+        draft.dropped.abort(new KeelwayError("disconnected", why));
+      })
+      // Their refusals are no reason to give up the block.
+      .catch(() => {});
     try {
       const sending = this.#retry(
         () => this.#call(node, slot, parentRef, draft, deadline),
         deadline,
+        draft.dropped.signal,
       );
       return (await Promise.all([sending, fill()]))[0];
     } finally {
@@ -104,8 +111,26 @@ export class Leader {
     }
   }
 
-  #ask(node: Address, waitMs: number): Promise<MayLeadReply> {
-    const request = { leader: this.#signer.publicKey, fromSlot: this.#fromSlot, waitMs };
+  /** The first yes of any of them. They are asked until `over` aborts. */
+  #firstTurn(
+    nodes: readonly Address[],
+    fromSlot: bigint,
+    over: AbortSignal,
+  ): Promise<Turn & { node: Address }> {
+    const waitOn = async (node: Address) => {
+      const ask = () => this.#ask(node, fromSlot, TURN_WAIT_MS);
+      for (;;) {
+        const { now, slot, newest } = await this.#retry(ask, Infinity, over);
+        if (now && slot !== undefined) return { node, slot, newest };
+      }
+    };
+    return Promise.any(nodes.map(waitOn)).catch((all: AggregateError) =>
+      Promise.reject(all.errors[0]),
+    );
+  }
+
+  #ask(node: Address, fromSlot: bigint, waitMs: number): Promise<MayLeadReply> {
+    const request = { leader: this.#signer.publicKey, fromSlot, waitMs };
     return this.#client.ask(Keelway.method.mayLead, request, { node, timeoutMs: CALL_MS + waitMs });
   }
 
@@ -116,7 +141,6 @@ export class Leader {
     draft: Draft,
     deadline: number,
   ): Promise<Buffer> {
-    draft.dropped.signal.throwIfAborted();
     const timeoutMs = deadline - performance.now();
     const call = this.#client.open(Keelway.method.produce, { node, timeoutMs });
     const upload = new Upload(call, draft);
@@ -152,8 +176,9 @@ export class Leader {
     return id;
   }
 
-  async #retry<T>(call: () => Promise<T>, deadline: number): Promise<T> {
+  async #retry<T>(call: () => Promise<T>, deadline: number, over: AbortSignal): Promise<T> {
     for (let reported = ""; ; await sleep(RETRY_MS)) {
+      over.throwIfAborted();
       try {
         return await call();
       } catch (error) {

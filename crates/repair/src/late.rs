@@ -32,6 +32,8 @@ const SMALL_INDICES: usize = 128;
 /// A holder earns so many extra fetches with each block that is logged within this time.
 const EXTRA_EARNED: usize = 3;
 const QUICK: Duration = Duration::from_secs(3);
+/// A view can show a block just before its fetch reports who gave it, so the fetch gets this long to do so.
+const TIME_TO_END: Duration = Duration::from_millis(100);
 
 /// A holder that was too slow for repair is taken to be so for this long after a slow fetch.
 const SLOW_FOR: Duration = Duration::from_secs(10);
@@ -76,6 +78,8 @@ pub struct LateEnd {
 pub(super) struct LateFetches {
     /// Oldest first, each with when it began.
     running: Vec<(LateBlock, Duration)>,
+    /// The same for those whose slots want no block any more, each with when it is cancelled. They take no place.
+    ending: Vec<((LateBlock, Duration), Duration)>,
     last_number: u64,
     /// That of the newest fetch.
     head_start: Duration,
@@ -212,7 +216,9 @@ impl Repairer {
     ) {
         let is_wanted = |slot| view.lacking.has_ended(slot) || view.is_open(slot);
         let unwanted = self.late.running.extract_if(.., |(it, _)| !is_wanted(it.slot));
-        out.extend(unwanted.map(|(block, _)| Action::CancelLate(block.number)));
+        self.late.ending.extend(unwanted.map(|fetch| (fetch, now + TIME_TO_END)));
+        let overdue = self.late.ending.extract_if(.., |(_, until)| now >= *until);
+        out.extend(overdue.map(|((block, _), _)| Action::CancelLate(block.number)));
         self.late.running.iter().for_each(|(it, _)| self.budget.note_fetching(it.slot, now));
         self.fetch_from_slow_holders(view, leaders, now, out);
         if view.congested {
@@ -361,10 +367,10 @@ impl Repairer {
 
     /// The fetch of a [`LateBlock`] has ended. If it failed, a later survey offers the block again.
     pub fn on_late_done(&mut self, end: LateEnd, now: Duration, out: &mut Vec<Action>) {
-        let Some(at) = self.late.running.iter().position(|(it, _)| it.number == end.number) else {
-            return;
-        };
-        let (LateBlock { slot, holders, is_extra, .. }, began) = self.late.running.remove(at);
+        let running = self.late.running.extract_if(.., |(it, _)| it.number == end.number).next();
+        let ending = self.late.ending.extract_if(.., |((it, _), _)| it.number == end.number).next();
+        let ended = running.or(ending.filter(|_| end.is_logged).map(|(fetch, _)| fetch));
+        let Some((LateBlock { slot, holders, is_extra, .. }, began)) = ended else { return };
         if end.is_logged {
             self.budget.note_block(slot);
         }

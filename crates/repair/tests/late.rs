@@ -516,3 +516,20 @@ fn a_node_that_is_catching_up_asks_for_the_slots_that_its_window_jumps_over() {
     });
     assert!(is_asked_for);
 }
+
+/// Bug 8013.
+#[test]
+fn a_holder_earns_further_fetches_even_if_its_block_is_seen_before_its_fetch_ends() {
+    let slots = Vec::from_iter(1..20);
+    let mut node = Node::new(1, list(2), 0, &slots);
+    let answer = |_, request: &_| holding(&slots, request);
+    assert!(node.run_until(secs(25), answer, Node::has_fetch));
+    let first = node.fetches.pop().unwrap();
+    assert_eq!((first.slot, node.has_fetch()), (1, false));
+    node.set_ended(&slots[1..]);
+    node.step(answer);
+    node.fetches.push(first);
+    node.end_fetch(true);
+    node.step(answer);
+    assert!(node.fetches.iter().any(|it| it.is_extra) && node.cancelled.is_empty());
+}

@@ -48,8 +48,9 @@ async def case(net):
         )
         twice = [s for s, n in ends.items() if n > 1]
         net.say(it.account(live), "twice:", twice, [e[3][-170:] for e in it.exits])
-        is_told = not it.fill and any("no longer reaches back" in e[3] for e in it.exits)
-        lacking = live - set(it.blocks) - (set() if it.fill else it.gaps())
+        may_lack = not it.fill and not CONTROL
+        is_told = may_lack and any("no longer reaches back" in e[3] for e in it.exits)
+        lacking = live - set(it.blocks) - (it.gaps() if may_lack else set())
         bad |= bool(twice or lacking and not is_told)
     return bad
 

@@ -207,8 +207,10 @@ impl Member {
         at: &mut Moment<'_>,
     ) -> Result<()> {
         let was_ready = self.is_ready();
-        // As on a node, a fetch ends before a view shows its block. Otherwise its holders would earn nothing.
-        self.poll_fetches(at);
+        // On a node, a fetch's end races with the view that shows its block. Half of the nodes get each order.
+        if self.index.is_multiple_of(2) {
+            self.poll_fetches(at);
+        }
         self.wiretap.keep_to(window, &self.schedule.get());
         let (tip, slots) = (at.scenario.tip(at.now), &at.scenario.chain.slots);
         let past =

@@ -123,3 +123,23 @@ fn a_trimmed_slot_that_is_still_under_way_is_lost_and_in_no_gap() {
         assert_one_gap_between_its_blocks(consumer);
     }
 }
+
+#[test]
+fn a_subscription_outlasts_every_trim_below_the_segment_that_it_needs() {
+    let (mut node, mut consumer) = (TestNode::new(32 * SEGMENT_BYTES), Consumer::default());
+    let (mut slots, mut began_in) = (1.., Vec::new());
+    while node.log().segments().end < 24 {
+        began_in.push(node.log().end().segment());
+        node.send_blocks(slots.next());
+    }
+    let mut subscription = Subscription::open(node.log(), &Start::Slot(1)).unwrap();
+    for _ in 0..3 {
+        subscription.poll().unwrap().unwrap().events.iter().for_each(|event| consumer.take(event));
+    }
+    while node.log().segments().start + 1 < began_in[consumer.ended.len()] {
+        node.send_blocks(slots.next());
+    }
+    assert!(node.log().segments().start > 0);
+    consumer.take_all(&mut subscription);
+    consumer.assert_has_blocks(1..slots.start);
+}

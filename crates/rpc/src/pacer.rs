@@ -1,4 +1,4 @@
-//! Spaces out all calls to one RPC, and pauses them when it asks for that. See journal/pacing-an-rpc.md.
+//! Pauses all calls to one RPC when it asks for that, and spaces them out from then on. See journal/pacing-an-rpc.md.
 
 use std::time::Duration;
 
@@ -9,8 +9,6 @@ use crate::Error;
 
 /// Five calls a second, with a tenth to spare for jitter.
 const GAP: Duration = Duration::from_millis(220);
-/// Enough for a start. It keeps within 100 calls in 10 s, which is the limit of Solana's public RPCs.
-const BURST_CALLS: u32 = 40;
 /// The pause after a refusal that names none doubles from the first to the second.
 const BACK_OFF: [Duration; 2] = [Duration::from_millis(500), Duration::from_secs(4)];
 /// One wrong header must not cost the next epoch.
@@ -25,9 +23,9 @@ pub struct Pacer {
 
 #[derive(Default)]
 struct State {
-    /// When the next call would be due if all had been spaced evenly.
-    even_turn: Option<Instant>,
-    /// The end of the last pause. An RPC that has asked for one gets no more bursts.
+    /// When the next call may be sent. `None` for an RPC that has never refused one, since short epochs need more calls.
+    next_turn: Option<Instant>,
+    /// The end of the last pause.
     paused_until: Option<Instant>,
     /// The last refusal, and how many came in a row, until a later call gets through.
     refusal: Option<(Error, u32)>,
@@ -47,18 +45,15 @@ impl Pacer {
     /// Or else says when to try again.
     fn take_turn(&self, patience: Duration) -> Result<Option<Instant>, Error> {
         let (mut state, now) = (self.state.lock(), Instant::now());
-        let even_turn = state.even_turn.unwrap_or(now).max(now);
-        let wait = match state.paused_until {
-            Some(end) => end.max(even_turn) - now,
-            None => (even_turn - now).saturating_sub(GAP * BURST_CALLS),
-        };
+        let Some(due) = state.next_turn.max(state.paused_until) else { return Ok(None) };
+        let wait = due.saturating_duration_since(now);
         if let Some((refusal, _)) = state.refusal.as_ref().filter(|_| wait > patience) {
             return Err(refusal.clone());
         }
         if wait.is_zero() {
-            state.even_turn = Some(even_turn + GAP);
+            state.next_turn = Some(now + GAP);
         }
-        Ok((!wait.is_zero()).then(|| now + wait))
+        Ok((!wait.is_zero()).then_some(due))
     }
 
     pub fn pause(&self, refusal: Error, retry_after: Option<Duration>) {
@@ -67,7 +62,7 @@ impl Pacer {
         let back_off = BACK_OFF[0].saturating_mul(2u32.saturating_pow(earlier)).min(BACK_OFF[1]);
         let pause = retry_after.unwrap_or(back_off).min(LONGEST_PAUSE);
         state.paused_until = state.paused_until.max(Some(now + pause));
-        (state.even_turn, state.refusal) = (Some(now + GAP), Some((refusal, earlier + 1)));
+        (state.next_turn, state.refusal) = (Some(now + GAP), Some((refusal, earlier + 1)));
     }
 
     /// Notes that a call has ended without a refusal. One from before a pause does not end that.

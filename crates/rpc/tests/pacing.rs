@@ -69,10 +69,11 @@ async fn five_calls_a_second_are_enough_and_no_call_comes_before_retry_after() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn an_rpc_that_never_refuses_gets_under_100_calls_in_10_s() {
+async fn no_call_waits_for_an_rpc_that_has_never_refused_one() {
     let (server, rpc) = serve(usize::MAX, response(429, None, ""));
+    let began = Instant::now();
     call_from_three_tasks(&rpc).await;
-    assert!(server.calls.lock().windows(100).all(|it| it[99].0 - it[0].0 > 10 * SECOND));
+    assert_eq!((server.calls.lock().len(), began.elapsed()), (300, Duration::ZERO));
 }
 
 #[tokio::test(start_paused = true)]

@@ -1,4 +1,5 @@
-//! Holds fragments against blocks that only the log still knows, so that their conflicts are reported.
+//! Holds fragments against blocks that only the log still knows, so that their conflicts are reported. Authentic
+//! fragments from either side of the window also show that the tip may be wrong.
 //!
 //! Anyone can send these, and each can cost a search of the log. So they are [paced](crate::log_checks),
 //! and those that find no room are not looked at.
@@ -67,7 +68,12 @@ impl PacketChecker {
         let fragment = Fragment::parse(packet, self.core.settings.chain_version).ok()?;
         let (slot, schedule) = (fragment.slot(), self.core.schedule());
         let root = *Authentic::check(fragment, schedule.leader(slot)?)?.root();
-        if slot < self.core.window().first {
+        let window = self.core.window();
+        if window.is_tip_doubted && slot > window.held_above {
+            let mut newest = self.core.rpcs.newest_refused.lock();
+            *newest = newest.max(Some(slot));
+            return None;
+        } else if slot < window.first {
             self.core.tip.lock().note_old_fragment(slot, &schedule, self.core.now());
         }
         (!self.recent.contains(&root)).then_some(())?;

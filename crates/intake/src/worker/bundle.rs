@@ -167,7 +167,7 @@ impl<'a> Batch<'a> {
     }
 }
 
-const MOST_KEPT_TOO_OLD: usize = 32;
+const MOST_KEPT_REFUSED: usize = 32;
 
 impl Worker {
     /// The examples that it notes let the status tell a wrong setting or clock from an idle chain.
@@ -190,15 +190,18 @@ impl Worker {
             self.counters.note_missed(slot, slot);
             return Err(Outcome::TurnedAway);
         } else if slot > self.window.last {
+            if self.window.is_tip_doubted {
+                self.keep_refused(fragment);
+            }
             return Err(Outcome::TooNew);
         }
-        self.keep_too_old(fragment);
+        self.keep_refused(fragment);
         Err(Outcome::TooOld)
     }
 
     /// Of a set's packets in a row, the highest data fragment and any parity fragment show all that it claims.
-    fn keep_too_old(&mut self, fragment: Fragment<'_>) {
-        let last_two = self.too_old.iter_mut().rev().take(2);
+    fn keep_refused(&mut self, fragment: Fragment<'_>) {
+        let last_two = self.refused.iter_mut().rev().take(2);
         for kept in last_two.filter(|it| it.starts_with(fragment.signature())) {
             let alike = Fragment::parse(kept, self.chain_version).ok();
             if let Some(alike) = alike.filter(|it| it.is_data() == fragment.is_data()) {
@@ -208,8 +211,8 @@ impl Worker {
                 return;
             }
         }
-        if self.too_old.len() < MOST_KEPT_TOO_OLD {
-            self.too_old.push(fragment.bytes().to_vec());
+        if self.refused.len() < MOST_KEPT_REFUSED {
+            self.refused.push(fragment.bytes().to_vec());
         }
     }
 }

@@ -571,6 +571,21 @@ async fn refused_packets_show_how_far_an_rpc_without_the_chains_clock_lags() {
 }
 
 #[tokio::test]
+async fn forged_packets_show_no_lag_of_an_rpc_without_the_chains_clock() {
+    let rpc = MockRpc::at(230);
+    let rig = start(&[&rpc]);
+    rig.until(|it| tip(it) == 230).await;
+    let leaders = (10_230..10_236).map(|slot| leader_of(slot).public().0);
+    rig.client.set_epoch(SetEpochRequest::new(10_230, leaders, [])).await.unwrap();
+    for _ in 0..2 {
+        rig.send(&key(9), 10_230).await;
+        until_polled(&rpc).await;
+    }
+    let status = rig.until(|it| it.outcomes["too_new"] + it.outcomes["turned_away"] == 4).await;
+    assert_eq!((status.outcomes["turned_away"], status.missed_at_start), (0, None));
+}
+
+#[tokio::test]
 async fn leaders_are_downloaded_once_though_the_check_after_them_fails() {
     let rpc = MockRpc::at(10);
     let rig = start(&[&rpc]);

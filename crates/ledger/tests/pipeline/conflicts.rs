@@ -286,5 +286,5 @@ fn a_batch_keeps_the_packets_that_show_most_of_an_old_set() {
     let (mut rig, sets) = (Rig::with(Setup { window, ..Setup::default() }), block(9, &[SMALL; 2]));
     rig.send(&everything(&sets));
     let telling = sets.iter().flat_map(|set| [set.data().last().unwrap(), &set.parity()[0]]);
-    assert!(rig.pipeline.worker.too_old.iter().eq(telling));
+    assert!(rig.pipeline.worker.refused.iter().eq(telling));
 }

@@ -78,6 +78,24 @@ fn the_hosts_root_holds_the_tail() {
 }
 
 #[test]
+fn a_finalized_slot_holds_the_tail_for_a_window_after_a_sound_rpc_gave_it() {
+    let source = TipSource::Host { tip: 1_000 };
+    let mut tracker = WindowTracker::new(WindowSettings::default(), source, Now::default());
+    let mut tail = |elapsed: u32, answer_is_sound: Option<bool>| {
+        let now = after(elapsed, elapsed);
+        if let Some(is_sound) = answer_is_sound {
+            tracker.note_finalized(500, is_sound, now);
+        }
+        let window = tracker.window(now);
+        (window.first, window.expire_below)
+    };
+    assert_eq!(tail(0, Some(true)), (500, 500));
+    assert_eq!(tail(149, None), (500, 500));
+    assert_eq!(tail(150, Some(false)), (850, 850));
+    assert_eq!(tail(151, Some(true)), (500, 500));
+}
+
+#[test]
 fn a_slot_that_a_peer_only_offers_holds_no_consumers_ending_back() {
     let source = TipSource::Host { tip: 1_000 };
     let mut tracker = WindowTracker::new(WindowSettings::default(), source, Now::default());

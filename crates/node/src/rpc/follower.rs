@@ -110,7 +110,8 @@ impl<'a> Follower<'a> {
         let (core, mut polls) = (&self.node.core, self.present.subscribe());
         while core.settings.takes_tip_from_rpc() && polls.changed().await.is_ok() {
             if let Ok(slot) = self.rpc.finalized_slot().await {
-                core.tip.lock().note_finalized(slot);
+                let is_sound = self.troubles.borrow().as_ref().is_some_and(Vec::is_empty);
+                core.tip.lock().note_finalized(slot, is_sound, core.now());
             }
             sleep(CHECK_EVERY).await;
             polls.mark_unchanged();
@@ -262,9 +263,7 @@ impl<'a> Follower<'a> {
             _ => None,
         };
         // Without the clock, only the packets that the node refuses hint at where the chain is.
-        let refused = core.shared.owner().counters.outside_window_slot;
-        let refused =
-            refused.filter(|&it| polls.lacks_clock && core.schedule().leader(it).is_some());
+        let refused = core.rpcs.newest_refused.lock().filter(|_| polls.lacks_clock);
 
         let mut tracker = core.tip.lock();
         let (before, now) = (tracker.host(), core.now());

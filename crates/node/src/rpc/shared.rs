@@ -19,6 +19,8 @@ pub struct Rpcs {
     pub(super) genesis: OnceLock<[u8; 32]>,
     /// What the epochs' files call them. A name has no secret, so a new password keeps it.
     pub(super) names: Vec<String>,
+    /// The highest slot of an authentic packet that was too new for the window.
+    pub newest_refused: Mutex<Option<u64>>,
 }
 
 impl Rpcs {
@@ -44,6 +46,7 @@ impl Rpcs {
             chains: Mutex::new(vec![None; urls.len()]),
             genesis: OnceLock::new(),
             names: urls.iter().enumerate().map(name).collect(),
+            newest_refused: Mutex::default(),
         }
     }
 }

@@ -16,4 +16,4 @@ Found by a model testing [the rule for RPCs that disagree](../who-may-replace-le
 
 **Tests.** The script, also with `restart=1`, and `trial_never_ends_after_upgrade.py`. Each failed before.
 
-**Since 0.8.** [Trials and held packets are gone](../trusting-the-rpc.md), and this bug's scripts with them. `lull_changes_no_leader.py` and `far_lag_names_missed_slots.py` test what took their place.
+**Since 0.8.** [Trials and held packets are gone](../trusting-the-rpc.md). `trial_never_ends.py` still runs, and so does `lull_changes_no_leader.py`.

@@ -12,4 +12,4 @@ It is the cost of [bug 4121](4121-heard-leader-misnamed-for-good.md)'s fix, and 
 
 **Tests.** `long_trial_loses_blocks.py`, and `trial_refuses_true_leader.py` for a restart, forgeries and the host. They failed before. With `first=false`, it shows that a trial which has brought a block still stands.
 
-**Since 0.8.** [Trials and held packets are gone](../trusting-the-rpc.md), and this bug's scripts with them. `lull_changes_no_leader.py` and `far_lag_names_missed_slots.py` test what took their place.
+**Since 0.8.** [Trials and held packets are gone](../trusting-the-rpc.md). `long_trial_loses_blocks.py` still runs, and so does `lull_changes_no_leader.py`.

@@ -14,4 +14,4 @@ Found by a model testing the fixes of bugs 4122 and 4125, which bred it.
 
 **Test.** `held_trial.py judge=stakes`, which failed before.
 
-**Since 0.8.** [Trials and held packets are gone](../trusting-the-rpc.md), and this bug's scripts with them. `lull_changes_no_leader.py` and `far_lag_names_missed_slots.py` test what took their place.
+**Since 0.8.** [Trials and held packets are gone](../trusting-the-rpc.md). `held_trial.py` still runs, and so does `lull_changes_no_leader.py`.

@@ -3,7 +3,7 @@ from its cluster for a few seconds. Meanwhile the observer is asked for a block 
 
 Exit 1 if fetch says `not_found`, or History names a gap for it. A delay or a refusal is right.
   call=fetch|history    both=1 (the second follows the member too)    cut=4 (seconds)
-  old=6c29d806 which=second|observer|upstream    control=1 (no loop)
+  old=0.7.0 which=second|observer|upstream    control=1 (no loop)
   late=1 (the calls come only once the member says that it is not ready)
 """
 

@@ -28,7 +28,7 @@ async def case(net):
         assert (await spare.take(old.key))[0] == 0 and await gets_role(old, "spare", 20)
         await spare.stop(signal.SIGTERM)
         spare.wipe()
-        await net.start([spare])
+        await (net.start([spare]) if opt("list", 0) else spare.start())
     else:
         await old.stop()
 

@@ -55,6 +55,7 @@ pub(super) fn whole(record: &Record, slot: u64, id: &[u8]) -> Option<Fetched> {
         parent_slot: first.parent_slot,
         parent_id: first.chained_root.into(),
         bytes: whole.bytes as u64,
+        alpenglow: None,
     });
     Some(whole)
 }

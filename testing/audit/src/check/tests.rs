@@ -77,6 +77,7 @@ fn faultless() -> Record {
         parent_slot: sets[0].parent_slot,
         parent_id: sets[0].chained_root.into(),
         bytes: (sets[0].bytes + sets[1].bytes) as u64,
+        alpenglow: None,
     };
     let later_ends = sets[1].batch_ends.iter().map(|end| end + sets[0].bytes as u32);
     let fetched = Fetched {
@@ -93,6 +94,7 @@ fn faultless() -> Record {
         kind: "equivocation".into(),
         proof,
         maybe_had: false,
+        tolerated: false,
     };
     let abandoned =
         proto::Abandoned { slot: LYING, reason: "conflict".into(), ..Default::default() };

@@ -5,8 +5,8 @@ use keelway_epochs::{Epochs, Source};
 use keelway_fragment::PublicKey;
 use keelway_log::SimDisk;
 use keelway_proto::SetEpochRequest;
-use keelway_rpc::RpcUrl;
-use keelway_rpc::replies::{ClusterNodes, EpochSchedule, LeaderSchedule, RankMap, clock, result};
+use keelway_rpc::replies::{self, ClusterNodes, EpochSchedule, LeaderSchedule, RankMap, clock};
+use keelway_rpc::{Response, RpcUrl};
 use keelway_types::SlotTiming;
 use prost::Message;
 
@@ -16,6 +16,10 @@ enum Input<'a> {
     Url(&'a str),
     Bounds { slots: u64, first_normal: u64, slot: u64 },
     Leaders { first_slot: u64, offsets: Vec<(u8, Vec<u8>)> },
+}
+
+fn answer(body: &[u8]) -> Response {
+    Response { status: 200, retry_after: None, body: body.into() }
 }
 
 fn store(epoch: SetEpochRequest) {
@@ -34,10 +38,14 @@ fn store(epoch: SetEpochRequest) {
 
 libfuzzer_sys::fuzz_target!(|input: Input| match input {
     Input::Bytes(bytes) => {
-        _ = result(bytes).and_then(|nodes: ClusterNodes| nodes.chain_version(None));
-        _ = result(bytes).and_then(RankMap::into_stakes);
-        _ = result(bytes).and_then(|account| clock(&account));
-        _ = result(bytes).and_then(|it: LeaderSchedule| it.into_epoch(&(0..2))).map(store);
+        let response = answer(bytes);
+        _ = replies::result("getHealth", &response)
+            .and_then(|nodes: ClusterNodes| nodes.chain_version(None));
+        _ = replies::result("getHealth", &response).and_then(RankMap::into_stakes);
+        _ = replies::result("getHealth", &response).and_then(|account| clock(&account));
+        _ = replies::result("getHealth", &response)
+            .and_then(|it: LeaderSchedule| it.into_epoch(&(0..2)))
+            .map(store);
         _ = SetEpochRequest::decode(bytes).map(store);
     }
     Input::Url(text) => {
@@ -47,7 +55,7 @@ libfuzzer_sys::fuzz_target!(|input: Input| match input {
     Input::Bounds { slots, first_normal, slot } => {
         let reply =
             format!(r#"{{"result":{{"slotsPerEpoch":{slots},"firstNormalSlot":{first_normal}}}}}"#);
-        let schedule: EpochSchedule = result(reply.as_bytes()).unwrap();
+        let schedule: EpochSchedule = replies::result("", &answer(reply.as_bytes())).unwrap();
         assert!(schedule.epoch_of(slot).is_none_or(|epoch| epoch.contains(&slot)));
     }
     Input::Leaders { first_slot, offsets } => {
@@ -55,7 +63,7 @@ libfuzzer_sys::fuzz_target!(|input: Input| match input {
         let entries =
             offsets.iter().map(|(key, slots)| format!(r#""{}":{slots:?}"#, PublicKey([*key; 32])));
         let reply = format!(r#"{{"result":{{{}}}}}"#, Vec::from_iter(entries).join(","));
-        let schedule: LeaderSchedule = result(reply.as_bytes()).unwrap();
+        let schedule: LeaderSchedule = replies::result("", &answer(reply.as_bytes())).unwrap();
         _ = schedule.into_epoch(&(first_slot..first_slot.saturating_add(count))).map(store);
     }
 });

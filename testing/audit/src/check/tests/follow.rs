@@ -16,6 +16,7 @@ fn blocks() -> (Sent, [Vec<Got>; 3]) {
             parent_slot: sets[0].parent_slot,
             parent_id: sets[0].chained_root.into(),
             bytes: (sets[0].bytes + sets[1].bytes) as u64,
+            alpenglow: None,
         };
         let events = vec![range(slot, &sets[0]), range(slot, &sets[1]), event(Kind::Block(block))];
         let conduct = if slot == CHILD { Conduct::Lie("equivocation") } else { Conduct::Honest };

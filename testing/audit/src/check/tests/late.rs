@@ -20,7 +20,17 @@ fn partitioned() -> Record {
     let seen = [
         Seen::Opened { run: 0, log_changed: false },
         logged(1, Kind::Gap(proto::Gap { first_slot: 90, last_slot: HOARDED, maybe_had: false })),
-        logged(2, Kind::Late(proto::Late { slot, id, parent_slot, parent_id, maybe_had: false })),
+        logged(
+            2,
+            Kind::Late(proto::Late {
+                slot,
+                id,
+                parent_slot,
+                parent_id,
+                maybe_had: false,
+                alpenglow: None,
+            }),
+        ),
         Seen::Fetched(Box::new(fetch)),
         Seen::Event(Got { seq: 3, unix_us: LATE_US, ..got(&mut record, CONFLICT).clone() }),
         Seen::Drained,

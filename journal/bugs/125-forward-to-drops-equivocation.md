@@ -19,6 +19,6 @@ The same holds for `overlap` and `parity_overlap` when the evidence uses an inde
 `overlapping_sets_relay_each_index_once` and the simulator's check of repeats now allow for the evidence. The simulator still refuses any bytes that go twice, and any other second use of a position.
 
 **With the marks that outlast a restart** (bug 97), reading showed two more faults. Evidence would go again after a clean restart, and a stranger's marks would hold back the true leader's fragments.
-The marks now include the evidence, and a start forgets those of a slot that another key signed. `after_a_restart_the_true_leaders_fragments_are_forwarded_and_no_evidence_twice` covers both.
+The marks now include the evidence, and a start forgets those of a slot that another key signed. `after_a_restart_the_true_leaders_fragments_are_forwarded_and_evidence_once_in_each_run` covers both.
 
 **What is left.** Nothing is forwarded of a set that was dropped and opened again, apart from a rival, or once a slot has relayed its limit.

@@ -10,4 +10,4 @@ Status: fixed
 
 **Fix.** A start forgets the marks of each slot whose logged sets another key signed.
 
-**Tests.** `after_a_restart_the_true_leaders_fragments_are_forwarded_and_no_evidence_twice` failed without the fix. The script that showed it passed 3 of 3 times.
+**Tests.** `after_a_restart_the_true_leaders_fragments_are_forwarded_and_evidence_once_in_each_run` failed without the fix. The script that showed it passed 3 of 3 times.

@@ -10,6 +10,6 @@ Found by a model fixing bug 2007, whose script asks for a place in the released 
 
 **Fix.** Both have their released bytes again. The trail is a question of its own, which an observer asks only if the handshake agreed on `keelway/2/upstream`. Only then does a welcome end with the two new figures.
 
-**Test.** `a_place_is_asked_for_and_given_in_the_bytes_of_version_1`. On real processes, observers and upstreams of both versions were run against each other. That run found `Quality`: the test's first bytes had been counted from the new struct.
+**Test.** `a_place_is_asked_for_and_given_in_the_bytes_of_version_2`. On real processes, observers and upstreams of both versions were run against each other. That run found `Quality`: the test's first bytes had been counted from the new struct.
 
 **Cost.** One more round trip each second on each connection.

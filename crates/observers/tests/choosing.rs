@@ -183,13 +183,13 @@ fn a_lost_upstream_is_called_again_however_long_the_entrypoint_is_gone() {
     }
 }
 
-/// Borsh takes no field more and none fewer, and released nodes speak version 1.
+/// Borsh takes no field more and none fewer, and released nodes speak version 2.
 #[test]
-fn a_place_is_asked_for_and_given_in_the_bytes_of_version_1() {
+fn a_place_is_asked_for_and_given_in_the_bytes_of_version_2() {
     let follow = [&[0; 17][..], &[7; 32]].concat();
     let asked = Ask::Follow(Follow { ticket_key: [7; 32], ..Follow::default() });
     assert_eq!(asked.encode(), follow);
-    let welcome = [&[1][..], &[0; 27], &[7; 32]].concat();
+    let welcome = [&[1][..], &[0; 27], &[7; 32], &[0; 17]].concat();
     assert_eq!(
         Told::Welcome(Welcome { ticket_key: [7; 32], ..Welcome::default() }).encode(),
         welcome

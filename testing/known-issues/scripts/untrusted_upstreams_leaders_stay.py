@@ -29,7 +29,8 @@ async def case(net):
     await sleep(2)
     await observer.stop(signal.SIGTERM)
     observer.flags["upstream"] = [keyed(good), plain(other)]
-    await net.start([observer])
+    # It is not ready, since no upstream that it trusts has given it leaders.
+    assert await observer.start()
     user, slot = User(observer), (net.tip() // 16 + 1) * 16
     await net.at(slot)
     net.send(Block(false, slot, None, sets=1, k=4).sets[0].fragments, [observer])

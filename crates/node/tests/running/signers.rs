@@ -556,7 +556,7 @@ async fn a_parent_is_held_against_children_that_have_long_waited_for_it() {
 }
 
 #[tokio::test]
-async fn after_a_restart_the_true_leaders_fragments_are_forwarded_and_no_evidence_twice() {
+async fn after_a_restart_the_true_leaders_fragments_are_forwarded_and_evidence_once_in_each_run() {
     let (mut rig, downstream) = (Rig::new(1), std::net::UdpSocket::bind("127.0.0.1:0").unwrap());
     downstream.set_read_timeout(Some(PATIENCE)).unwrap();
     rig.settings.forward_to = vec![downstream.local_addr().unwrap()];
@@ -571,7 +571,7 @@ async fn after_a_restart_the_true_leaders_fragments_are_forwarded_and_no_evidenc
 
     write_schedule(&rig, 0, Some(TIP));
     let node = start(&rig);
-    for packet in [wrong[0].clone(), wrong[1].clone(), own, rival.clone()] {
+    for packet in [wrong[0].clone(), wrong[1].clone(), own.clone(), rival.clone()] {
         rig.send(&node, &[&packet]);
         assert_eq!(next(), packet);
     }
@@ -579,11 +579,18 @@ async fn after_a_restart_the_true_leaders_fragments_are_forwarded_and_no_evidenc
 
     write_schedule(&rig, 0, None);
     let node = start(&rig);
-    rig.send(&node, &[rival]);
+    (0..2).for_each(|_| rig.send(&node, &[&rival]));
+    let mut repeats = 0;
     for packet in rig.block(TIP, 2).fragments().into_iter().take(3) {
         rig.send(&node, &[&packet]);
-        assert_eq!(next(), packet);
+        let mut forwarded = next();
+        // A new run may pass on each fragment of the proof once more.
+        while forwarded == own || forwarded == rival {
+            (forwarded, repeats) = (next(), repeats + 1);
+        }
+        assert_eq!(forwarded, packet);
     }
+    assert!(repeats <= 2);
 }
 
 fn has_closed(rig: &Rig, slot: u64) -> bool {

@@ -39,3 +39,4 @@ Chosen: both keep their meaning, and Alpenglow's two ids are new fields. `parent
 
 - A subscriber that changes nodes inside a block that is both equivocated and broken can get a splice.
 - Peers of 0.7.0, and an upstream that has to look a block up, can't find one by its Alpenglow id.
+- A fetch can't tell which kind of id it has until a set has that root. So a peer that answers first with another version's last set, and then stops, leaves that fetch asking for roots that honest holders lack. It fails, with no wrong bytes.

@@ -16,7 +16,7 @@ use keelway_intake::{Load, Origin, Packet, Relayed};
 use keelway_sequencer::{Arrival, SlotStatus};
 use keelway_stream::archive::Archive;
 use keelway_transfer::draft::{Draft, Drafts};
-use keelway_types::{CheckedProof, ConflictKind, Window};
+use keelway_types::{CheckedProof, ConflictKind, Rules, Window};
 
 use self::rig::*;
 
@@ -352,6 +352,38 @@ fn a_late_block_repeats_no_logged_set_though_a_crash_has_cost_its_slots_marks() 
         (Blocks::new(node.forwarder.clone(), 2, u64::MAX), AtOnce(RefCell::new(&mut node.rig)));
     assert!(blocks.log(draft.into(), &site).now_or_never().unwrap().unwrap());
     assert_eq!(node.forward(), 16);
+}
+
+/// Bug 9410.
+#[test]
+fn neither_a_peer_nor_the_log_splices_another_version_into_a_late_block() {
+    let [a, b] = [0, 1].map(|version| block_on(SLOT, &[SMALL; 3], [0; 32], version));
+    let images = |sets: &[&Set]| sets.iter().map(|set| set.signed().image()).collect();
+    let cases: [(&[&Set], &[&Set]); 3] =
+        [(&[], &[&a[2], &b[1], &b[0]]), (&[], &[&a[2], &b[1]]), (&[&b[0], &a[1]], &[&a[2]])];
+    for (case, (logged, answer)) in cases.into_iter().enumerate() {
+        let mut node = Node::with(Setup { rules: Rules::Solana, ..Setup::default() });
+        if !logged.is_empty() {
+            logged.iter().for_each(|set| node.rig.send(&set.fragments));
+            node.close_slot();
+        }
+        let (archive, id) = (Archive::new(node.rig.pipeline.books.log().reader()), a[2].root);
+        let draft = Drafts { archive, chain_version: CHAIN }.for_log((SLOT, id), leader().public());
+        draft.add_images(images(answer), id);
+        // An honest holder has only the one version.
+        for set in a.iter().rev() {
+            if draft.wanted() == Some(set.root) {
+                draft.add_images(images(&[set]), set.root);
+            }
+        }
+        let roots = draft.finish_late().unwrap().map(|arrival| match arrival.unwrap() {
+            Arrival::Set { set, .. } => Some(*set.root()),
+            _ => None,
+        });
+        // The true first set proves the logged one a rival, and that proof takes its place.
+        let owed = [logged.is_empty().then_some(a[0].root), Some(a[1].root), Some(a[2].root)];
+        assert!(roots.eq(owed), "case {case}");
+    }
 }
 
 #[test]

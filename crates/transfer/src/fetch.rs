@@ -94,7 +94,7 @@ impl BlockCheck {
         self.add_from(set, false)
     }
 
-    /// As [`Self::add`]. A source that `is_trusted` may cross a break even if no Alpenglow id can prove it right.
+    /// As [`Self::add`]. Only the node's own whole block `is_trusted`: it may cross a break that no Alpenglow id proves.
     pub fn add_from(&mut self, set: &WholeSet, is_trusted: bool) -> bool {
         let Some(next_root) = self.next_root() else { return false };
         let claim = Claim::of_whole(set);
@@ -104,13 +104,13 @@ impl BlockCheck {
         };
         let is_ours = (set.chain_version(), set.key().slot) == (self.chain_version, self.slot);
         if claim.root != next_root {
-            if !(self.may_guess() && is_in_place && is_ours)
-                || self.wrong_guesses.contains(&claim.root)
-            {
+            let is_guess = self.may_guess() && !self.wrong_guesses.contains(&claim.root);
+            let is_own = is_trusted && self.is_sought_by_last_root();
+            if !((is_guess || is_own) && is_in_place && is_ours) {
                 return false;
             }
             self.has_break |= self.front.is_some();
-            if self.front.is_none() || !is_trusted || self.guess.is_some() {
+            if is_guess {
                 self.guess = Some(claim.root);
             }
         }
@@ -148,10 +148,15 @@ impl BlockCheck {
         }
     }
 
-    /// Whether it takes a set that no trusted root names.
+    fn is_sought_by_last_root(&self) -> bool {
+        self.added.first().is_some_and(|last| last.1 == self.id)
+    }
+
+    /// Whether it takes a set that no trusted root names. A last root can prove no such set.
     pub fn may_guess(&self) -> bool {
         self.rules == Rules::Solana
             && self.stretch.is_none()
+            && !self.is_sought_by_last_root()
             && self.wrong_guesses.len() < MOST_WRONG_GUESSES
     }
 

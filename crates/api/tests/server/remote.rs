@@ -243,13 +243,15 @@ async fn a_block_that_a_late_set_frees_reaches_each_client_of_entries_at_its_own
     }
     // The second reads nothing until the first has all.
     for mut client in clients {
-        // On a slow machine, some come before the first set does.
-        let mut owed = batches.clone();
-        while !owed.is_empty() {
+        let mut order = Vec::new();
+        while order.len() < batches.len() {
             let entry = tokio::time::timeout(PATIENCE, client.message()).await.expect("a batch");
             let entries = entry.unwrap().unwrap().entries;
-            owed.remove(owed.iter().position(|it| entries == it).expect("a new batch"));
+            order.push(batches.iter().position(|it| entries == it).expect("a batch"));
         }
+        // On a slow machine, the two that the first set holds back come after some of the others.
+        let (held_back, others): (Vec<_>, Vec<_>) = order.into_iter().partition(|&nth| nth < 2);
+        assert_eq!([held_back, others].concat(), Vec::from_iter(0..batches.len()));
     }
 }
 

@@ -16,6 +16,7 @@ use keelway_ledger::{LedgerError, torn_sets};
 use keelway_sequencer::Arrival;
 use keelway_stream::archive::{Archive, Holdings};
 use keelway_stream::proto::SetEnd;
+use keelway_types::Rules;
 use parking_lot::Mutex;
 
 pub use self::parts::Parts;
@@ -232,7 +233,7 @@ impl Draft {
     fn add(&self, sets: &[SignedSet], asked: Root) -> Gain {
         let Some(work) = &mut *self.work.lock() else { return Gain::default() };
         let mut gain = Gain::default();
-        for set in sets.iter().filter(|set| work.add_signed(set, self.source.is_for_log)) {
+        for set in sets.iter().filter(|set| work.add_signed(set, false)) {
             gain.added += u32::from(set.coding().shape.k);
             gain.added_bytes += set.image().len() as u64;
         }
@@ -364,14 +365,17 @@ impl Work {
     }
 
     fn add_chain(&mut self, archive: &Archive, slot: u64, root: Root) -> Result<(), LedgerError> {
+        // Sets that make no whole block may be of several versions, so they prove no more than a peer's.
+        let is_trusted = archive.reader().rules() == Rules::Solana
+            && holdings(archive, slot)?.whole_id() == Some(self.check.id);
         let mut sets = archive.chain(slot, root, u32::MAX)?;
         while self.wanted().is_some()
             && let Some(set) = sets.next()
         {
             match &self.to_log {
-                None => _ = self.add(&set?, true),
+                None => _ = self.add(&set?, is_trusted),
                 Some(ToLog { leader, .. }) => match SignedSet::check(set?, leader) {
-                    Some(set) => _ = self.add_signed(&set, true),
+                    Some(set) => _ = self.add_signed(&set, is_trusted),
                     None => break,
                 },
             }

@@ -8,6 +8,6 @@ Found by a model that tested four validators on a new chain.
 
 **Cause.** A first block named the slot before it, with an id of zeros. That slot's leader was still making a first block too. Once that was whole, the zeros were a wrong id.
 
-**Fix.** A first block names its own leader's previous slot. The format demands an earlier slot, so in a key's very first slot it names slot 0, or the earliest that it can. The conflict can still come if that slot's block is under way.
+**Fix.** A first block names its own leader's previous slot. The format demands an earlier slot, so in a key's very first slot it names slot 0, or the earliest that it can. `MayLead` therefore never offers slot 0.
 
 **Test.** `a_first_block_names_no_slot_in_which_another_leader_may_yet_begin_the_chain`.

@@ -198,8 +198,11 @@ impl Plain {
             true => "not_found",
             false => "unscheduled",
         };
+        // An observer or a spare can ask the other members only for a block whose id it knows.
+        let unasked = u32::from(id.is_none() && self.node.cluster.is_spare());
         let id = id.map(|id| id.to_vec().into()).unwrap_or_default();
-        let unreachable_peers = self.steps.unreachable().saturating_add(self.absent_spares);
+        let unreachable_peers =
+            self.steps.unreachable().saturating_add(self.absent_spares).max(unasked);
         proto::HistoryGap { first_slot, last_slot, id, reason: reason.into(), unreachable_peers }
     }
 }

@@ -44,7 +44,9 @@ async fn wait(client: &Client, takes_short_gap: bool) -> anyhow::Result<Result<S
             return Ok(Ok("safe to restart now".into()));
         }
         let Some(next) = status.restart_gap else {
-            return Ok(Err(format!("not safe to restart: {}", status.restart_risk)));
+            let is_alone = status.peers.as_ref().is_none_or(|peers| peers.connected == 0);
+            let alone = if is_alone { "; no peer is connected" } else { "" };
+            return Ok(Err(format!("not safe to restart: {}{alone}", status.restart_risk)));
         };
         // A longer gap can come into view at any time, so a short one that was chosen stays.
         let gap = awaited.filter(|it| it.is_short && tip < it.end_slot).unwrap_or(next);

@@ -68,3 +68,18 @@ A model that read these changes found each looser than before. Only one part has
 | f69d34a9 | The simulator allows `maybe_had` for a liar's replaced version |
 | e47bf68d | It asks for no early range of a torn set |
 | 3da3a982, ac4c5e9a | On a rotted disk, it allows one `lost` for a slot of which no range came |
+
+## After the guesses were deleted
+
+Many tests changed with the contract. A model that had written none of them read about 150, and found these looser than it allows. All were restored:
+
+| Check | What had slipped |
+| --- | --- |
+| `far_lag_names_missed_slots.py` | Four times the memory, a shorter flood, and no bound of 6.4 s |
+| Four scripts about RPCs | They were deleted with the trials, but guarded promises that stand |
+| The simulator's order of a fetch's end and its view | It was changed to the order that passed ([bug 8013](bugs/8013-three-failing-seeds.md)) |
+| `slow_catch_up_consumers.py` | Its control excused `too_old` |
+| `a_block_that_a_late_set_frees...` | It took batches in any order |
+| `a_subscription_outlasts_every_trim...` | It was deleted with subscribers' places |
+
+The audit's exception for far subscribers is gone. The recorded check of entries no longer asks for order, or for no skipped batch, since a lost set now holds back only its own batches.

@@ -132,4 +132,17 @@ None of these was traced.
 - Cursors of 0.2.0 gave the same events in another order.
 - Followers of a wiped observer once lacked up to five blocks, which may have been forks.
 - On slow links, `tail --fill` moves three times a block's bytes, and `read_blocks.py` drops sound connections.
-- By reading, a holder that can't read its proofs says that it has none.
+
+## After `Produce`, Solana's rules and the three answers
+
+Models that wrote or tested these parts named the following. None was traced.
+
+- In 1 of 17 failovers, a validator led nothing for 12 s after `set-identity`.
+- Nothing names a `rotation` that differs between nodes.
+- `wait-restart --best` accepts a gap of 0.8 s, and the counts of own slots begin anew at a restart.
+- On a machine with no idle core, a restarted member once took 9 s to catch up with two slots.
+- By reading, a peer that answers first with another version's last set can make a fetch by Alpenglow id fail.
+- By reading, History gives a block without its conflict if no holder can read the proof for 5 s.
+- A peer list or delegation from a pipe is read twice if the start has to wait for its port.
+- The Rust client's `Blocks` has no bound on the bytes of blocks that wait for a parent.
+- After a partition, a node surveys its partners in every round trip for as long as it lacks a disputed parent.

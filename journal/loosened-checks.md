@@ -83,3 +83,5 @@ Many tests changed with the contract. A model that had written none of them read
 | `a_subscription_outlasts_every_trim...` | It was deleted with subscribers' places |
 
 The audit's exception for far subscribers is gone. The recorded check of entries no longer asks for order, or for no skipped batch, since a lost set now holds back only its own batches.
+
+Two checks that were new in this release were loosened too. The simulator of whole nodes does not hold a start to the blocks of stopped members, since a member that refuses connections counts as down and not as silent. And the cap of 100 calls in 10 s to an RPC that never refuses went with bug 9210.

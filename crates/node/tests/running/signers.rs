@@ -580,17 +580,16 @@ async fn after_a_restart_the_true_leaders_fragments_are_forwarded_and_evidence_o
     write_schedule(&rig, 0, None);
     let node = start(&rig);
     (0..2).for_each(|_| rig.send(&node, &[&rival]));
-    let mut repeats = 0;
+    let mut may_repeat = vec![own, rival];
     for packet in rig.block(TIP, 2).fragments().into_iter().take(3) {
         rig.send(&node, &[&packet]);
         let mut forwarded = next();
         // A new run may pass on each fragment of the proof once more.
-        while forwarded == own || forwarded == rival {
-            (forwarded, repeats) = (next(), repeats + 1);
+        while may_repeat.extract_if(.., |it| *it == forwarded).next().is_some() {
+            forwarded = next();
         }
         assert_eq!(forwarded, packet);
     }
-    assert!(repeats <= 2);
 }
 
 fn has_closed(rig: &Rig, slot: u64) -> bool {

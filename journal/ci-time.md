@@ -76,3 +76,10 @@ They took 138 s for 154 scripts, so time is not the reason. Several judge a load
 | Run them in every `.ci/run` | Rejected. A shared machine would fail sound commits, and people would learn to run it again |
 | Loosen their limits | Rejected. They would no longer show their bugs |
 | `.ci/run fixed_bugs`, on a quiet machine before each submission | **Chosen.** The price is that someone must remember it. |
+
+## The simulator runs beside the scripts of fixed bugs
+
+A whole run took 3,032 s from a cold start, of which the simulator's stage took 524. The scripts of fixed bugs, which mostly wait, had about 480 s to themselves before that.
+Both now share a stage. The simulator has idle priority, and the scripts of open bugs still take their turn alone, since some of them fill the cores.
+
+That run failed in the audit, and only the end of its log was kept, so the failure was hard to find. The end of the log now repeats each failed check's own lines about it.

@@ -13,13 +13,12 @@ import sys
 from typing import Any
 
 from builds import is_disturbed, new_parser, parse, run_build, run_floor
-from node import DidNotRun
+from node import DidNotRun, expand, notes
 
 HEADER = (
-    "Each run: p50 p99 p99.9 in ms, cores, MiB, bytes written a byte, blocks."
-    " ! disturbed floor, ~N senders N ms late"
+    "Each run: p50 p99 p99.9 in ms, cores+the kernel's, MiB, bytes written a byte, blocks."
+    " ! disturbed floor"
 )
-LATE_SENDER_MS = 50
 
 
 def ms(value: float | None) -> str:
@@ -28,21 +27,15 @@ def ms(value: float | None) -> str:
 
 def describe(request: str, report: dict[str, Any]) -> str:
     parts = [ms(report["delivery_ms"][name]) for name in ("p50", "p99", "p999")]
-    parts.append(f"{report['node_cores']:.2f} {report['node_rss_mib']:.0f}")
+    parts.append(f"{report['node_cores']:.2f}+{report['receiving_cores']:.1f}")
+    parts.append(f"{report['node_rss_mib']:.0f}")
     parts.append(f"{report['written_per_byte'] or 0:.2f}")
     parts.append(f"{report['blocks_complete']}/{report['blocks_expected']}")
-    if member := report["member"]:
-        parts.append(f"leave {ms(member['leave_ms']['p99'])} duty {member['duty_done']:.2f}")
     if (tickets := report["tickets"]).get("dropped") or tickets.get("suspensions"):
         parts.append(f"ticketed lost {tickets['dropped']} suspended {tickets['suspensions']}")
-    if report["receiving_cores"]:
-        parts.append(f"kernel {report['receiving_cores']:.1f}")
-    if report["violations"]:
-        parts.append(f"{report['violations']} VIOLATIONS")
-    if any(word in request for word in ("--speed", "flood", "forged")):
+    if any(word in request for word in ("--speed", "flood", "forge", "million")):
         parts.insert(0, f"{report['packets_per_s'] // 1000}k/s")
-    if report["sender_lag_ms"] > LATE_SENDER_MS:
-        parts.append(f"~{report['sender_lag_ms']:.0f}")
+    parts += notes(report)
     return " ".join(parts)
 
 
@@ -88,7 +81,7 @@ def main() -> None:
         "--highest-rate", action="store_true", help="find the highest --speed with every block"
     )
     args = parse(parser)
-    table: dict[str, dict[str, list[str]]] = {request: {} for request in args.requests}
+    table: dict[str, dict[str, list[str]]] = {request: {} for request in expand(args.requests)}
     for _ in range(args.rounds):
         for request, rows in table.items():
             run_round(args, request, rows)

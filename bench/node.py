@@ -1,9 +1,11 @@
 #!/usr/bin/env python3
-"""Runs whole-node benchmarks through `keelway testnet`, and prints one line for each.
+"""Runs whole-node benchmarks through `keelway testnet`, and prints a table of them last.
 
     bench/node.py full:60 flood:10 'full:6 --scale 2'
+    bench/node.py --program ./keelway-0.7.0 floods:5
 
 Each argument is CASE:SECONDS, then any further flags, which win over those of the case.
+The name of a group stands for all of its cases.
 Times are in milliseconds.
 """
 
@@ -24,22 +26,46 @@ IS_LARGE = len(CORES) >= 16
 NODE_CORES = 8 if IS_LARGE else 4
 APART = f"{LONE} --node-cores {NODE_CORES} --consumer-cores 1"
 FOUR = f"{LONE} --node-cores 4 --consumer-cores {int(IS_LARGE)}"
-PEAK = f"{APART} --load peak"
+PEAK = f"{APART} --load peak --veth"
+PEAK_FLOOD = f"{PEAK} --attack peak-flood"
 EARLY = f"{APART} --stream early"
 DEDICATED = "--node-cores 3 --node-arg=--dedicated-cores=" + ",".join(map(str, CORES[:3]))
+LIARS = "--lies unfinished-sets,shuffled-sets,equivocation --lie-every 3"
+TACTICS = [
+    "early-copies",
+    "open-copies",
+    "false-trees",
+    "whole-trees",
+    "one-thread",
+    "false-versions",
+    "false-shapes",
+]
 CASES = {
     "lone": APART,
     "dedicated": f"{APART} {DEDICATED}",
     "peak": PEAK,
     "peak-member": f"{PEAK} --member 1 --upload 25Gbit",
-    "peak-flood": f"{PEAK} --attack peak-flood",
-    "peak-flood-member": f"{PEAK} --member 1 --upload 25Gbit --attack peak-flood",
+    "peak-flood": PEAK_FLOOD,
+    "peak-flood-member": f"{PEAK_FLOOD} --member 1 --upload 25Gbit",
+    "peak-flood-no-rights": f"{PEAK_FLOOD} --rights buffers",
+    "peak-flood-taken-core": f"{PEAK_FLOOD} --take-core",
+    "peak-flood-pulses": f"{PEAK_FLOOD} --pulse 0.3",
+    "five-million": f"{PEAK_FLOOD} --noise 2.8",
+    "forgers": f"{PEAK} --forgers",
+    **{tactic: f"{PEAK} --forgers {tactic}" for tactic in TACTICS},
+    # Each block comes again 2 s later, and with the replays that makes half a million a second.
+    "huge-blocks": f"{PEAK} --block-bytes 60MB,30MB --attack looped-blocks,replays,replays {LIARS}",
+    "bursts": f"{APART} --slot-ms 200 --block-bytes 2MB,5MB,1MB,4MB,3MB --burst-ms 20"
+    " --attack late-set --late-set-ms 25 --data-only-every 4",
+    "late-28mb": f"{APART} --attack late-set --late-set-ms 280",
+    "restarts": f"{APART} --veth --slot-ms 120 --block-bytes 26MB --faults kill"
+    " --fault-seconds 0.3 --fault-gap 2.3",
     "forged-member": "--member 1 --node-cores 2 --consumer-cores 1 --attack bogus-wide",
     "peak-uneven": f"{PEAK} --block-bytes 60MB,20MB",
     "peak-short-slots": f"{PEAK} --slot-ms 100 --block-bytes 20MB",
     "peak-bursts": f"{PEAK} --burst-ms 100",
     "peak-loops": f"{PEAK} --attack looped-blocks",
-    "peak-liars": f"{PEAK} --lies unfinished-sets,shuffled-sets,equivocation --lie-every 3",
+    "peak-liars": f"{PEAK} {LIARS}",
     "small-bursts": f"{PEAK} --scale 0.1 --burst-ms 10",
     "4-cores": FOUR,
     "8-cores": f"{APART} --node-cores 8",
@@ -53,7 +79,7 @@ CASES = {
     "early-dedicated": f"{EARLY} {DEDICATED}",
     "early-slow-disk": f"{EARLY} --flush-ms 10",
     "early-hung-sync": f"{EARLY} --faults hung-sync --fault-seconds 1 --fault-gap 2.5",
-    "early-peak": f"{EARLY} --load peak",
+    "early-peak": f"{PEAK} --stream early",
     "early-consumers": f"{EARLY} --consumers 20 --consumer-cores {8 if IS_LARGE else 2}",
     "consumers": f"{APART} --consumers 20 --consumer-cores {8 if IS_LARGE else 2}",
     "small-sets": f"{FOUR} --shapes small",
@@ -108,6 +134,20 @@ CASES = {
     "catch-up": "--nodes 4 --load full --faults kill --fault-nodes 1 --fault-seconds 30"
     " --fault-gap 4 --settle 15 --node-arg=--log-limit=8GiB",
 }
+GROUPS = {
+    "floods": [
+        "peak",
+        "peak-flood",
+        "forgers",
+        "huge-blocks",
+        "peak-flood-no-rights",
+        "peak-flood-member",
+        "peak-flood-taken-core",
+    ],
+    "tactics": TACTICS,
+    "costs": ["lone", "early", "bursts", "late-28mb", "restarts"],
+}
+COLUMNS = "case kpackets/s blocks p50 p99 p99.9 cores kernel MiB notes"
 HEADER = (
     "case: kpackets/s blocks | delivery p50 p99 p99.9 max@second | block p99 | log p99, sync p99"
     " | cores MiB | lost at socket, turned away | sender lag"
@@ -184,26 +224,68 @@ def run_case(keelway: str, request: str, common: list[str]) -> dict[str, Any]:
     return report
 
 
-def measure(keelway: str, request: str, common: str) -> str:
+def notes(report: dict[str, Any]) -> list[str]:
+    """What spoils a run, and the figures that only some cases have."""
+    found = [f"VOID({report['late_percent']:.0f}% late)"] if report["void"] else []
+    if report["violations"]:
+        found.append(f"{report['violations']} VIOLATIONS")
+    if report["packets_uncounted"]:
+        found.append(f"uncounted {report['packets_uncounted']}")
+    if member := report["member"]:
+        found.append(f"duty {member['duty_done']:.2f} leave {figure(member['leave_ms']['p99'])}")
+    return found
+
+
+def cells(report: dict[str, Any]) -> list[str]:
+    return [
+        f"{report['packets_per_s'] / 1000:.0f}",
+        f"{report['blocks_complete']}/{report['blocks_expected']}",
+        *(figure(report["delivery_ms"][name]) for name in ("p50", "p99", "p999")),
+        f"{report['node_cores']:.2f}",
+        f"{report['receiving_cores']:.2f}",
+        f"{report['node_rss_mib']:.0f}",
+        ", ".join(notes(report)),
+    ]
+
+
+def measure(keelway: str, request: str, common: list[str]) -> list[str]:
+    """Prints the run's own line, and returns its row of the table."""
     with tempfile.TemporaryDirectory() as tables:
         try:
-            report = run_case(keelway, request, [*common.split(), "--csv", tables])
+            report = run_case(keelway, request, [*common, "--csv", tables])
         except DidNotRun as error:
-            return str(error)
-        return describe(report, Path(tables))
+            print(request, error, flush=True)
+            return [request, *"-" * (len(COLUMNS.split()) - 2), "did not run"]
+        print(request, describe(report, Path(tables)), *report["problems"][:3], flush=True)
+        return [request, *cells(report)]
+
+
+def expand(requests: list[str]) -> list[str]:
+    """Replaces each group by its cases."""
+    parts = (request.partition(":") for request in requests)
+    return [f"{case}:{rest}" for name, _, rest in parts for case in GROUPS.get(name, [name])]
+
+
+def print_table(rows: list[list[str]]) -> None:
+    widths = [max(map(len, column)) for column in zip(*rows, strict=True)]
+    for row in rows:
+        print(" ".join(cell.ljust(width) for cell, width in zip(row, widths, strict=True)).rstrip())
 
 
 def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__, epilog="Cases: " + ", ".join(CASES))
+    names = f"Groups: {', '.join(GROUPS)}. Cases: {', '.join(CASES)}"
+    parser = argparse.ArgumentParser(description=__doc__, epilog=names)
     parser.add_argument("requests", nargs="+", metavar="CASE:SECONDS")
-    parser.add_argument("--keelway", default="target/release/keelway")
+    parser.add_argument("--keelway", default="target/release/keelway", help="runs the testnet")
+    parser.add_argument("--program", help="what the nodes run; the default is --keelway")
     parser.add_argument("--flags", default="", help="for every case")
     parser.add_argument("--no-header", action="store_true")
     args = parser.parse_args()
     if not args.no_header:
         print(HEADER)
-    for request in args.requests:
-        print(request, measure(args.keelway, request, args.flags), flush=True)
+    common = args.flags.split() + ([f"--program={args.program}"] if args.program else [])
+    rows = [measure(args.keelway, request, common) for request in expand(args.requests)]
+    print_table([COLUMNS.split(), *rows])
 
 
 if __name__ == "__main__":

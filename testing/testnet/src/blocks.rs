@@ -2,7 +2,7 @@
 
 use std::collections::{HashMap, VecDeque};
 use std::sync::atomic::{AtomicU32, AtomicU64, Ordering};
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, OnceLock, Weak};
 
 use keelway_fragment::Root;
 use parking_lot::Mutex;
@@ -22,6 +22,7 @@ pub(crate) struct KnownSlot {
     /// For each fragment, when it was first sent, if that is being noted. It reaches 71 minutes.
     sent_us: OnceLock<Vec<AtomicU32>>,
     signed: OnceLock<Signed>,
+    whole: OnceLock<Weak<SignedBlock>>,
 }
 
 /// What is kept of a block's fragments.
@@ -44,8 +45,14 @@ impl Signed {
 }
 
 impl KnownSlot {
-    pub fn keep(&self, block: &SignedBlock) {
+    pub fn keep(&self, block: &Arc<SignedBlock>) {
         self.signed.get_or_init(|| Signed::of(block));
+        self.whole.get_or_init(|| Arc::downgrade(block));
+    }
+
+    /// All its fragments, from when this process signs them until it has sent them.
+    pub fn whole(&self) -> Option<Arc<SignedBlock>> {
+        self.whole.get()?.upgrade()
     }
 
     pub fn if_signed(&self) -> Option<&Signed> {
@@ -116,6 +123,7 @@ impl Blocks {
                 ready_us,
                 sent_us: OnceLock::new(),
                 signed: OnceLock::new(),
+                whole: OnceLock::new(),
             });
             let Kept { by_slot, oldest_first } = &mut *self.kept.lock();
             if oldest_first.len() == SLOTS_KEPT {

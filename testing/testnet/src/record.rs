@@ -37,6 +37,9 @@ pub(crate) enum Record {
         packets: f64,
         elapsed_us: u64,
         worst_lag_us: u64,
+        /// Those of them that left late, and those that it skipped.
+        #[serde(default)]
+        late_packets: f64,
     },
     /// A checker began. Earlier slots had left the window, or were about to.
     Watching {
@@ -171,9 +174,9 @@ pub(crate) struct MachineUsage {
     pub busy_ms: u64,
     pub idle_ms: u64,
     pub stolen_ms: u64,
-    /// The part of `idle_ms` on the cores of `--veth`.
+    /// The kernel's time for receiving what the testnet sent.
     #[serde(default)]
-    pub receivers_idle_ms: u64,
+    pub receiving_ms: u64,
     /// Not summed.
     #[serde(default)]
     pub wall_ms: u64,
@@ -184,7 +187,7 @@ impl MachineUsage {
         self.cores = other.cores;
         self.busy_ms += other.busy_ms;
         self.idle_ms += other.idle_ms;
-        self.receivers_idle_ms += other.receivers_idle_ms;
+        self.receiving_ms += other.receiving_ms;
         self.wall_ms += other.wall_ms;
         self.stolen_ms += other.stolen_ms;
     }

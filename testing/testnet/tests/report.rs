@@ -59,6 +59,20 @@ fn without(words: &[&str]) -> Summary {
 }
 
 #[test]
+fn a_run_is_void_if_its_senders_fell_behind() {
+    for (late_packets, worst_lag_us, is_void) in
+        [(10, 30_000, false), (11, 30_000, true), (1, 500_000, true)]
+    {
+        let mut records = perfect_records();
+        records.push(json!({"offered": {
+            "packets": 1000, "elapsed_us": 1_200_000, "worst_lag_us": worst_lag_us, "late_packets": late_packets
+        }}));
+        let summary = judge(&records).unwrap();
+        assert_eq!((summary.void, summary.to_string().contains("VOID")), (is_void, is_void));
+    }
+}
+
+#[test]
 fn perfect_records_pass() {
     let summary = without(&[]);
     assert!(summary.passed, "{summary}");

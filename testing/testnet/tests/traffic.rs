@@ -177,6 +177,33 @@ fn nothing_that_a_forger_makes_is_authentic() {
 }
 
 #[test]
+fn imitations_are_well_formed_forgeries_of_the_real_set() {
+    let chain = Chain::honest(SEED, CHAIN_VERSION, 10..11, 100_000);
+    let block = chain.signer().sign(10).unwrap();
+    let real = &block.sets[1].fragments;
+    let key = Fragment::parse(&real[0], CHAIN_VERSION).unwrap().key();
+    let (mut forger, mut group) = (Forger::new(SEED, CHAIN_VERSION, 0, 1), Vec::new());
+    for &tactic in Tactic::value_variants() {
+        let mut made = HashSet::new();
+        for _ in 0..20 {
+            forger.imitate(tactic, key, real, &mut group);
+            for packet in &group {
+                assert_eq!(Fragment::parse(packet, CHAIN_VERSION).unwrap().key(), key);
+                assert!(!is_authentic(&chain, packet), "{tactic:?}");
+                assert!(made.insert(packet.clone()), "{tactic:?} repeats itself");
+            }
+        }
+        let signed = made.iter().filter(|packet| packet[..64] == real[0][..64]).count();
+        let halves = match tactic {
+            Tactic::FalseVersions => 0,
+            Tactic::OneThread | Tactic::FalseShapes => 1,
+            _ => 2,
+        };
+        assert_eq!(2 * signed, halves * made.len(), "{tactic:?}");
+    }
+}
+
+#[test]
 fn peak_load_has_the_stated_loss_and_copies() {
     let plan = BlockPlan::honest(SEED, 9, 1, FULL_BLOCK_BYTES, Shapes::Even);
     let packets = Weather::PEAK.timeline(&plan, FULL_SLOT / 2, &mut SEED.rng("weather", 9)).packets;

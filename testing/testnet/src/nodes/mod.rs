@@ -20,7 +20,7 @@ use keelway_client::proto::{Latency, SetEpochRequest};
 use rustix::process::Signal;
 
 use machine::Machine;
-pub(crate) use network::{OwnNetwork, VETH_INDEX};
+pub(crate) use network::{OwnNetwork, VETH_ADDRESS, VETH_INDEX};
 use process::Process;
 use withholding::Withholding;
 
@@ -98,7 +98,8 @@ impl<'a> Group<'a> {
         let (run, plan) = (self.run, &self.run.plan);
         let listen = listen_address(run, node);
         let older = plan.upgrade_from.as_ref().filter(|_| self.fault_steps_done == 0);
-        let mut command = Launch::command(older.unwrap_or(&self.program), plan.cores_of(node));
+        let mut command =
+            Launch::command(older.unwrap_or(&self.program), plan.cores_of(node), plan.rights);
         command.arg("run").arg("--config").arg(run.dir.join(CONFIG_FILE));
         let upstreams = plan.upstreams(node);
         let is_member = node < plan.members();

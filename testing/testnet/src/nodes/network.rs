@@ -10,6 +10,8 @@ use rustix::thread::{UnshareFlags, unshare_unsafe};
 
 /// The interface index of the veth's sending end.
 pub(crate) const VETH_INDEX: i32 = 1000;
+/// The Ethernet address of both ends. Without ARP, a frame is addressed to its own sender.
+pub(crate) const VETH_ADDRESS: [u8; 6] = [2, 0, 0, 0, 0, 1];
 
 /// Proof that this process has left the machine's network.
 pub(crate) struct OwnNetwork {
@@ -19,27 +21,23 @@ pub(crate) struct OwnNetwork {
 impl OwnNetwork {
     /// Must be called before any thread starts. Without root it makes a user namespace too.
     pub fn enter(first_node: Ipv4Addr, loss_percent: u8) -> anyhow::Result<Self> {
-        unshare()
-            .context("--loss, --member and partitions need root or unprivileged user namespaces")?;
+        unshare().context(
+            "--loss, --member, --veth and partitions need root or unprivileged user namespaces",
+        )?;
         let network = Self { first_node };
         network.run("ip", "link set lo mtu 1500 up")?;
-        // On input, so that the sender learns nothing.
-        network.run(
-            "nft",
-            &format!(
-                "add table ip keelway ; add chain ip keelway cut {{ type filter hook input priority 0 ; }} ; \
-                 add chain ip keelway loss {{ type filter hook input priority 1 ; }} ; \
-                 add rule ip keelway loss numgen random mod 100 < {loss_percent} drop"
-            ),
-        )?;
+        if loss_percent > 0 {
+            // On input, so that the sender learns nothing.
+            let rule = format!("numgen random mod 100 < {loss_percent} drop");
+            network.add_rule("loss", "input priority 1", &rule)?;
+        }
         Ok(network)
     }
 
     /// Adds a veth that leads back into this namespace. The kernel receives from it on these `cores`,
-    /// as it would from a card's queues, and not in the sender's system call.
+    /// as it would from a card's queues, and not in the sender's system call, unless there are none.
     pub fn add_veth(&self, cores: &[usize]) -> anyhow::Result<()> {
-        // Without ARP, a frame is addressed to its own sender.
-        let address = "address 02:00:00:00:00:01";
+        let address = format!("address {}", VETH_ADDRESS.map(|it| format!("{it:02x}")).join(":"));
         self.run(
             "ip",
             &format!("link add out index {VETH_INDEX} {address} type veth peer name in {address}"),
@@ -52,6 +50,9 @@ impl OwnNetwork {
             for device in ["all", "in"] {
                 std::fs::write(format!("/proc/sys/net/ipv4/conf/{device}/{setting}"), value)?;
             }
+        }
+        if cores.is_empty() {
+            return Ok(());
         }
         let word = |at| {
             cores.iter().filter(|&&it| it / 32 == at).fold(0u32, |mask, it| mask | 1 << (it % 32))
@@ -70,23 +71,28 @@ impl OwnNetwork {
     /// Cuts the even nodes off from the odd ones.
     pub fn partition(&self) -> anyhow::Result<()> {
         let [a, b, ..] = self.first_node.octets();
-        let rule = |from, to| {
-            format!(
-                "add rule ip keelway cut ip saddr & 255.255.0.1 == {a}.{b}.0.{from} \
-                 ip daddr & 255.255.0.1 == {a}.{b}.0.{to} drop"
-            )
-        };
-        self.run("nft", &format!("{} ; {}", rule(0, 1), rule(1, 0)))
+        [(0, 1), (1, 0)].into_iter().try_for_each(|(from, to)| {
+            let rule = format!(
+                "ip saddr & 255.255.0.1 == {a}.{b}.0.{from} ip daddr & 255.255.0.1 == {a}.{b}.0.{to} drop"
+            );
+            self.add_rule("cut", "input priority 0", &rule)
+        })
     }
 
     /// Drops UDP as early as it can be, as its sender pays for the rest of the way.
     pub fn drop_udp_except_to(&self, open: impl Iterator<Item = Ipv4Addr>) -> anyhow::Result<()> {
         let open = open.map(|ip| ip.to_string()).collect::<Vec<_>>().join(", ");
+        let rule = format!("iif lo ip protocol udp ip daddr != {{ {open} }} drop");
+        self.add_rule("early", "prerouting priority -300", &rule)
+    }
+
+    /// A chain is made only for its first rule, since even an empty one costs every packet some time.
+    fn add_rule(&self, chain: &str, hook: &str, rule: &str) -> anyhow::Result<()> {
         self.run(
             "nft",
             &format!(
-                "add chain ip keelway early {{ type filter hook prerouting priority -300 ; }} ; \
-                 add rule ip keelway early ip protocol udp ip daddr != {{ {open} }} drop"
+                "add table ip keelway ; add chain ip keelway {chain} {{ type filter hook {hook} ; }} ; \
+                 add rule ip keelway {chain} {rule}"
             ),
         )
     }
@@ -111,7 +117,7 @@ pub(super) fn run(program: &str, arguments: &str) -> anyhow::Result<()> {
         Command::new(program).args(arguments.split_whitespace()).env("PATH", path).output();
     let output = output.with_context(|| {
             format!(
-                "can't run `{program}`; --loss, --member, partitions and withholding need iproute2 and nftables"
+                "can't run `{program}`; --loss, --member, --veth, partitions and withholding need iproute2 and nftables"
             )
         })?;
     ensure!(

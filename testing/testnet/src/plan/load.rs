@@ -3,12 +3,13 @@
 use std::time::Duration;
 
 use anyhow::ensure;
+use clap::ValueEnum;
 use serde::{Deserialize, Serialize};
 
 use super::{Attack, FIRST_SLOT, Load, Options, sped_up};
 use crate::CHAIN_VERSION;
 use crate::traffic::{
-    Chain, FULL_BLOCK_BYTES, FULL_BOGUS_PER_S, FULL_SLOT, Floods, Lie, Seed, Weather,
+    Chain, FULL_BLOCK_BYTES, FULL_BOGUS_PER_S, FULL_SLOT, Floods, Lie, Seed, Tactic, Weather,
 };
 
 /// 2,048 sets of 32:32 use up a slot's indices.
@@ -20,7 +21,7 @@ const BURST_BYTES: usize = 313 * 30_816;
 const BURST_EVERY_MS: u64 = 5200;
 
 /// Hostile packets a second for each node.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Noise {
     /// Bogus keys over the whole window.
     pub bogus: f64,
@@ -34,7 +35,13 @@ pub struct Noise {
     pub garbage: f64,
     /// Bogus fragments that come in groups under one root.
     pub siblings: f64,
-    /// The size of such a group.
+    /// Forgeries that imitate the sets being sent.
+    #[serde(default)]
+    pub imitations: f64,
+    /// The ways in which they do, in turn.
+    #[serde(default)]
+    pub tactics: Vec<Tactic>,
+    /// The size of a group of siblings.
     pub siblings_per_root: u8,
     /// Whether bogus keys and siblings name only the current slot.
     #[serde(default)]
@@ -92,6 +99,7 @@ pub(super) fn traffic(options: &Options, is_cluster: bool) -> anyhow::Result<(Ch
         slot_time,
         size_shares: sizes().map(|size| size as f64 / unscaled.max(1) as f64).collect(),
         shapes: options.shapes,
+        data_only_every: options.data_only_every,
         block_every: if options.load == Load::Burst {
             BURST_EVERY_MS / u64::from(options.slot_ms)
         } else {
@@ -153,7 +161,13 @@ pub(super) fn noise(options: &Options, nodes_per_host: usize) -> Noise {
     }
     let [bogus, one_set, tampered, replays, garbage] =
         rates.map(|rate| rate * options.noise * options.speed.unwrap_or(1.0));
+    let tactics = match options.forgers.as_deref() {
+        Some([]) => Tactic::value_variants(),
+        named => named.unwrap_or_default(),
+    };
     Noise {
+        imitations: if tactics.is_empty() { 0.0 } else { 1_400_000.0 * scale * options.noise },
+        tactics: tactics.into(),
         bogus,
         one_set,
         tampered,

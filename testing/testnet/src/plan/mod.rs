@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 
 pub use faults::{Fault, FaultKind};
 pub use load::Noise;
-pub use options::{Attack, Feed, Load, Options, Stakes, Stream, seconds};
+pub use options::{Attack, Feed, Load, Options, Rights, Stakes, Stream, seconds};
 
 pub use crate::member::Member;
 
@@ -100,8 +100,9 @@ pub struct Plan {
     pub slots_before_change: u32,
     /// The time over which a block is sent.
     pub block_span: Duration,
-    /// Whether the first set of each block is sent half a slot late.
-    pub late_set: bool,
+    /// How late the first set of each block is sent.
+    #[serde(default)]
+    pub first_set_delay: Duration,
     /// How long after its slot begins each honest block is sent.
     #[serde(default)]
     pub block_delay: Duration,
@@ -114,7 +115,10 @@ pub struct Plan {
     /// Whether honest packets go out in GSO batches, as from relays.
     #[serde(default)]
     pub batches: bool,
-    /// The cores on which the kernel receives, if the senders go through a veth.
+    /// Whether the senders go through a veth.
+    #[serde(default)]
+    pub has_veth: bool,
+    /// The cores on which the kernel receives from it, unless they are the senders'.
     #[serde(default)]
     pub veth_cores: Vec<usize>,
     /// Hostile packets.
@@ -147,6 +151,12 @@ pub struct Plan {
     /// Threads that keep the nodes' cores busy.
     #[serde(default)]
     pub spinners: u8,
+    /// Whether a thread with the highest priority spins on the first of those cores.
+    #[serde(default)]
+    pub takes_core: bool,
+    /// What the nodes may do.
+    #[serde(default)]
+    pub rights: Rights,
     /// Flags for every node.
     pub node_args: Vec<String>,
     /// The program that each node runs until its first restart.
@@ -209,6 +219,9 @@ impl Plan {
             Machines::Loopback(_) => own_cores()?.into_iter().take(cores_needed).collect(),
             Machines::Hosts(_) => (0..cores_needed).collect(),
         };
+        let millis = |ms: u16| Duration::from_millis(ms.into());
+        let block_span = (options.burst_ms.or((options.load == Load::Burst).then_some(40)))
+            .map_or(slot_time, |ms| slot_time.min(millis(ms)));
         let mut plan = Self {
             chain,
             start_unix_ms,
@@ -236,16 +249,17 @@ impl Plan {
             port,
             feed,
             weather,
-            block_span: (options.burst_ms.or((options.load == Load::Burst).then_some(40)))
-                .map_or(slot_time, |ms| slot_time.min(Duration::from_millis(ms.into()))),
+            block_span,
             looped_blocks: options.attack.contains(&Attack::LoopedBlocks),
             content: options.content.clone(),
             speed: options.speed,
-            late_set: options.attack.contains(&Attack::LateSet),
+            first_set_delay: options.late_set_ms.map_or(block_span / 2, millis)
+                * options.attack.contains(&Attack::LateSet).into(),
             block_delay: Duration::from_secs(2)
                 * options.attack.contains(&Attack::LateBlocks).into(),
             batches: options.batches,
-            veth_cores: options.veth.iter().map(|&core| core.into()).collect(),
+            has_veth: options.veth.is_some(),
+            veth_cores: options.veth.iter().flatten().map(|&core| core.into()).collect(),
             noise: load::noise(options, nodes.div_ceil(hosts)),
             faults: faults::draw(options, honest)?,
             loss_percent: options.loss,
@@ -264,6 +278,8 @@ impl Plan {
             flush_time: Duration::from_millis(options.flush_ms.into()),
             busy_disk: options.attack.contains(&Attack::BusyDisk),
             spinners: options.spinners,
+            takes_core: options.take_core,
+            rights: options.rights,
             node_args: options.node_arg.clone(),
             upgrade_from: options.upgrade_from.clone(),
             pin,
@@ -308,6 +324,10 @@ impl Plan {
         ensure!(
             cores <= self.pin.len(),
             "--node-cores needs {cores} cores, from --pin or this machine"
+        );
+        ensure!(
+            !self.takes_core || !self.pin.is_empty(),
+            "--take-core needs --node-cores or --pin"
         );
         let is_lone = self.nodes == 1 && self.is_local() && !self.is_cluster();
         ensure!(
@@ -465,7 +485,12 @@ impl Plan {
             || self.has_fault(FaultKind::Partition)
             || self.has_fault(FaultKind::Withhold) && self.is_local()
             || self.member.is_some()
-            || !self.veth_cores.is_empty()
+            || self.has_veth
+    }
+
+    /// Whether the senders write whole frames. A GSO batch needs the kernel's own UDP.
+    pub fn sends_frames(&self) -> bool {
+        self.has_veth && !self.batches
     }
 
     /// How many machines run nodes.

@@ -9,7 +9,7 @@ use clap::{ArgAction, ValueEnum, value_parser};
 use serde::{Deserialize, Serialize};
 
 use super::FaultKind;
-use crate::traffic::{Lie, Shapes};
+use crate::traffic::{Lie, Shapes, Tactic};
 
 /// How much honest traffic there is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
@@ -59,6 +59,19 @@ pub enum Stream {
     Early,
 }
 
+/// Which of the testnet's own rights a node keeps.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ValueEnum)]
+#[serde(rename_all = "kebab-case")]
+pub enum Rights {
+    /// All of them
+    #[default]
+    All,
+    /// Only CAP_NET_ADMIN, which allows large socket buffers
+    Buffers,
+    /// None
+    None,
+}
+
 /// Something to add to the load.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
 pub enum Attack {
@@ -84,7 +97,7 @@ pub enum Attack {
     EarlyFollowers,
     /// Every fragment of each honest block comes again 2 s later, as from a feed with a loop
     LoopedBlocks,
-    /// The first set of each block comes half a slot late, and releases half a block of waiting sets
+    /// The first set of each block comes late by --late-set-ms, and releases the sets that wait for it
     LateSet,
     /// Every honest block comes 2 s after its slot, as it does at a node whose clock is fast
     LateBlocks,
@@ -165,6 +178,15 @@ pub struct Options {
     /// Attacks to add
     #[arg(long, value_delimiter = ',', help_heading = "Traffic")]
     pub attack: Vec<Attack>,
+    /// 1.4 million forgeries a second from forgers who hear the feed, and change tactics every half second; with no value, all tactics
+    #[arg(long, value_name = "TACTICS", value_delimiter = ',', num_args = 0..=1, action = ArgAction::Set, help_heading = "Traffic")]
+    pub forgers: Option<Vec<Tactic>>,
+    /// The delay of the late-set attack [default: half of a block's time]
+    #[arg(long, value_name = "MS", help_heading = "Traffic")]
+    pub late_set_ms: Option<u16>,
+    /// One block in this many is sent without parity, and without loss
+    #[arg(long, value_name = "N", value_parser = value_parser!(u64).range(1..), help_heading = "Traffic")]
+    pub data_only_every: Option<u64>,
     /// Forgeries under each bogus root of the siblings attack
     #[arg(long, default_value_t = 2, value_name = "N", value_parser = value_parser!(u8).range(1..=64), help_heading = "Traffic")]
     pub siblings: u8,
@@ -183,9 +205,9 @@ pub struct Options {
     /// This share of the member's honest senders give no ticket, as if they lacked its record
     #[arg(long, value_name = "X", value_parser = share, requires = "member", help_heading = "Traffic")]
     pub old_senders: Option<f64>,
-    /// Send through a veth, from which the kernel receives on these cores; needs nft
-    #[arg(long, value_name = "CORES", value_delimiter = ',', help_heading = "Traffic")]
-    pub veth: Vec<u8>,
+    /// Send whole frames through a veth, which is faster than loopback. The kernel receives on these cores, or with no value on the senders'
+    #[arg(long, value_name = "CORES", value_delimiter = ',', num_args = 0..=1, help_heading = "Traffic")]
+    pub veth: Option<Vec<u8>>,
     /// Multiplies all hostile packet rates
     #[arg(long, default_value_t = 1.0, value_name = "X", value_parser = factor, help_heading = "Traffic")]
     pub noise: f64,
@@ -254,6 +276,12 @@ pub struct Options {
     /// Threads that spin on the nodes' cores, as other programs would
     #[arg(long, default_value_t = 0, value_name = "N", help_heading = "Nodes")]
     pub spinners: u8,
+    /// Another program spins at nice -20 on the first of the nodes' cores; needs root
+    #[arg(long, help_heading = "Nodes")]
+    pub take_core: bool,
+    /// Which of the testnet's rights the nodes keep
+    #[arg(long, default_value = "all", help_heading = "Nodes")]
+    pub rights: Rights,
     /// The stakes in the peer list; node 0 has the largest
     #[arg(long, default_value = "real", help_heading = "Nodes")]
     pub stakes: Stakes,

@@ -19,10 +19,14 @@ use tally::NodeTally;
 pub use tally::Tally;
 pub use targets::{SlowNode, Targets};
 
+use crate::clock::micros;
 use crate::histogram::{Histogram, NEVER};
 use crate::record::Status;
+use crate::traffic::FULL_SLOT;
 
 const SHARES: [f64; 4] = [0.5, 0.99, 0.999, 1.0];
+/// If more of the packets leave late, the node did not get the planned load.
+const MOST_LATE_PERCENT: f64 = 1.0;
 
 /// Milliseconds. In JSON, `null` means that there was no sample, or that the value is infinite.
 #[derive(Clone, Copy, Debug, Serialize)]
@@ -66,6 +70,8 @@ pub struct Summary {
     pub socket_drops: u64,
     pub packets_uncounted: Option<i64>,
     pub sender_lag_ms: f64,
+    pub late_percent: f64,
+    pub void: bool,
     pub sets_topped_up: usize,
     pub quietest_cores: f64,
     pub descriptors: u64,
@@ -209,6 +215,7 @@ impl Tally {
             let whole = node::usage_in_run(self, node).filter(|usage| usage.wall_ms >= 900);
             whole.map(|usage| usage.cpu_ms as f64 / usage.wall_ms as f64).reduce(f64::min)
         };
+        let late_percent = rounded(100.0 * self.late_packets / self.offered.max(1.0));
         Summary {
             nodes: plan.nodes,
             packets_per_s: cluster
@@ -242,6 +249,8 @@ impl Tally {
                 .map(|status| self.offered.round() as i64 - packets_in(status) as i64)
                 .max_by_key(|difference| difference.abs()),
             sender_lag_ms: ms(self.worst_lag_us),
+            late_percent,
+            void: late_percent > MOST_LATE_PERCENT || self.worst_lag_us > micros(FULL_SLOT),
             sets_topped_up: self.sets_topped_up,
             quietest_cores: Spread::of(self.nodes.iter().filter_map(quietest)).max,
             descriptors: usages().map(|usage| usage.descriptors).max().unwrap_or(0),
@@ -251,10 +260,8 @@ impl Tally {
             written_per_byte: Spread::of(self.nodes.iter().map(|node| self.written_per_byte(node)))
                 .max,
             machine_cores: Spread::of(machines().map(|machine| machine.busy_cores())),
-            receiving_cores: machines().next().filter(|_| !plan.veth_cores.is_empty()).map(|it| {
-                plan.veth_cores.len() as f64
-                    - it.receivers_idle_ms as f64 / it.wall_ms.max(1) as f64
-            }),
+            receiving_cores: (machines().next().filter(|_| plan.is_local()))
+                .map(|it| rounded(it.receiving_ms as f64 / it.wall_ms.max(1) as f64)),
             stolen_percent: Spread::of(machines().map(|machine| machine.stolen_percent())),
             bare_sync_ms: plan.busy_disk.then(|| Quantiles::of(&self.bare_syncs)),
             faults: catch_ups().count(),

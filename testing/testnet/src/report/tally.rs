@@ -34,6 +34,7 @@ pub struct Tally {
     pub(super) offered: f64,
     pub(super) offered_per_s: f64,
     pub(super) worst_lag_us: u64,
+    pub(super) late_packets: f64,
     /// The bytes and time of each second consumer.
     pub(super) backlogs: Vec<(u64, u64)>,
     pub(super) violations: Violations,
@@ -119,6 +120,7 @@ impl Tally {
             offered: 0.0,
             offered_per_s: 0.0,
             worst_lag_us: 0,
+            late_packets: 0.0,
             backlogs: Vec::new(),
             violations: Violations::default(),
         }
@@ -173,7 +175,8 @@ impl Tally {
                 self.sets_topped_up += sets_topped_up;
             }
             Record::NotLed { slot, at_us } => _ = self.not_led.insert(slot, at_us),
-            Record::Offered { packets, elapsed_us, worst_lag_us } => {
+            Record::Offered { packets, elapsed_us, worst_lag_us, late_packets } => {
+                self.late_packets += late_packets;
                 self.offered += packets;
                 self.offered_per_s += packets * 1e6 / elapsed_us as f64;
                 self.worst_lag_us = self.worst_lag_us.max(worst_lag_us);

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::fmt::{self, Display, Formatter};
 
 use super::{Quantiles, Spread, Summary};
-use crate::traffic::FULL_SLOT;
+use crate::send::LATE;
 
 fn number(value: f64) -> String {
     match value {
@@ -81,6 +81,9 @@ impl Display for Summary {
                 self.threads, self.log_mib, self.socket_drops
             ),
         )?;
+        if let Some(cores) = self.receiving_cores {
+            row("Kernel's receiving", format!("{cores:.2} cores"))?;
+        }
         if self.written_per_byte.is_normal() {
             row("Written", format!("{:.2} bytes for each byte of a block", self.written_per_byte))?;
         }
@@ -153,15 +156,14 @@ impl Display for Summary {
         if self.tickets.values().any(|count| *count > 0) {
             row("Tickets", counts(&self.tickets))?;
         }
-        if let Some(cores) = self.receiving_cores {
-            row("Kernel's receiving", format!("{cores:.2} cores"))?;
-        }
         row("Other events", counts(&self.events))?;
         self.problems.iter().try_for_each(|problem| writeln!(f, "  {problem}"))?;
-        if self.sender_lag_ms > FULL_SLOT.as_millis() as f64 {
+        if self.void {
             writeln!(
                 f,
-                "Note: the senders fell behind, so the load was lower than planned. The machine is too busy or too small."
+                "VOID: the senders fell behind, and {}% of the packets left over {} ms late. The figures are not those of the planned load.",
+                number(self.late_percent),
+                LATE.as_millis()
             )?;
         }
         if self.passed {

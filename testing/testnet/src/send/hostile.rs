@@ -6,6 +6,7 @@ use std::thread::JoinHandle;
 use std::time::Duration;
 
 use keelway_fragment::SetKey;
+use rand::distr::{Distribution, weighted::WeightedIndex};
 use rand::{Rng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
 
@@ -13,11 +14,12 @@ use super::udp::{BATCH, Sender};
 use super::{LONGEST_LAG, Lag, threads_for};
 use crate::plan::Noise;
 use crate::run::Run;
-use crate::traffic::{FULL_SLOT, Forger, SetIndices, WINDOW_AHEAD, WINDOW_BEHIND};
+use crate::traffic::{FULL_SLOT, Forger, SetIndices, SignedBlock, WINDOW_AHEAD, WINDOW_BEHIND};
 
 /// Replays reach back past the window.
 const OLDEST_REPLAY: Duration = Duration::from_secs(80);
 const PATH_ROUND: Duration = Duration::from_secs(20);
+const TACTIC_TURN: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Copy)]
 enum Kind {
@@ -27,6 +29,7 @@ enum Kind {
     Replay,
     Garbage,
     Siblings,
+    Imitations,
 }
 
 /// Each machine aims at all other machines' nodes in turn, and shares the work with them.
@@ -37,17 +40,18 @@ pub(crate) fn start(run: &Arc<Run>) -> std::io::Result<Vec<JoinHandle<()>>> {
     let nodes = nodes.filter(|node| Some(node % plan.hosts()) != own_host);
     let targets: Vec<_> = nodes.map(|node| run.addresses[node]).collect();
     let victims = if own_host.is_some() { run.own_nodes().len() } else { plan.honest };
-    let Noise { bogus, one_set, tampered, replays, garbage, siblings, siblings_per_root, .. } =
-        plan.noise;
+    let Noise { bogus, one_set, tampered, replays, garbage, siblings, imitations, .. } = plan.noise;
     let rates = [
         (Kind::Bogus, bogus),
         (Kind::OneSet, one_set),
         (Kind::Tampered, tampered),
         (Kind::Replay, replays),
         (Kind::Garbage, garbage),
-        (Kind::Siblings, siblings / f64::from(siblings_per_root.max(1))),
+        (Kind::Siblings, siblings / f64::from(plan.noise.siblings_per_root.max(1))),
+        (Kind::Imitations, imitations),
     ];
-    let total = (bogus + one_set + tampered + replays + garbage + siblings) * victims as f64;
+    let total =
+        (bogus + one_set + tampered + replays + garbage + siblings + imitations) * victims as f64;
     let lanes = threads_for(plan, total) as u32;
     let start_lane = |lane| {
         let (mut sender, targets) = (Sender::for_plan(plan)?, targets.clone());
@@ -59,8 +63,11 @@ pub(crate) fn start(run: &Arc<Run>) -> std::io::Result<Vec<JoinHandle<()>>> {
                 run,
                 forger,
                 rng: chain.seed.rng("hostile", lane.into()),
-                rates,
+                kinds: rates.map(|(kind, _)| kind),
+                weights: WeightedIndex::new(rates.map(|(_, rate)| rate)).expect("some rate is set"),
                 group: Vec::new(),
+                imitations: Vec::new(),
+                imitations_sent: 0,
             };
             if lane == 0 && !run.plan.is_local() {
                 open_paths(run, &mut sender, &targets);
@@ -87,8 +94,12 @@ struct Source<'a> {
     run: &'a Run,
     forger: Forger,
     rng: ChaCha8Rng,
-    rates: [(Kind, f64); 6],
+    kinds: [Kind; 7],
+    weights: WeightedIndex<f64>,
     group: Vec<Vec<u8>>,
+    /// They are made in groups, and sent one by one among the other kinds.
+    imitations: Vec<Vec<u8>>,
+    imitations_sent: usize,
 }
 
 impl Source<'_> {
@@ -101,6 +112,7 @@ impl Source<'_> {
         while next < count && run.sleep_until(due(next), Duration::ZERO) {
             let now = run.clock.now();
             if now > due(next) + LONGEST_LAG {
+                lag.note(now - due(next), count_by(now).min(count) - next);
                 next = count_by(now);
                 continue;
             }
@@ -109,11 +121,12 @@ impl Source<'_> {
                 next = (next / pulse + 1) * pulse;
                 continue;
             }
-            lag.note(now.saturating_sub(due(next)));
             let last = count_by(now).clamp(next, next + BATCH as u64 - 1).min(count - 1);
+            lag.note(now.saturating_sub(due(next)), last + 1 - next);
             while next <= last {
                 let to = turns.next().expect("there are targets");
-                let packets = match self.draw_kind() {
+                let kind = self.kinds[self.weights.sample(&mut self.rng)];
+                let packets = match kind {
                     Kind::Siblings => {
                         let key = self.fresh_key(now);
                         self.forger.siblings(
@@ -122,6 +135,10 @@ impl Source<'_> {
                             &mut self.group,
                         );
                         &self.group[..]
+                    }
+                    Kind::Imitations if self.has_imitation(now) => {
+                        self.imitations_sent += 1;
+                        &self.imitations[self.imitations_sent - 1..][..1]
                     }
                     kind => {
                         self.forge(kind, now, &mut bytes);
@@ -140,9 +157,31 @@ impl Source<'_> {
         lag.record(run, sender.sent as f64 / run.plan.honest as f64);
     }
 
-    fn draw_kind(&mut self) -> Kind {
-        let drawn = self.rates.choose_weighted(&mut self.rng, |(_, rate)| *rate);
-        drawn.map_or(Kind::Bogus, |(kind, _)| *kind)
+    /// Makes the next group if the last is used up. False if no honest block is on its way.
+    fn has_imitation(&mut self, now: Duration) -> bool {
+        if self.imitations_sent < self.imitations.len() {
+            return true;
+        }
+        let tactics = &self.run.plan.noise.tactics;
+        let tactic = tactics[now.div_duration_f64(TACTIC_TURN) as usize % tactics.len()];
+        let head_start_us = tactic.head_start_us(&mut self.rng);
+        let Some((block, set)) = self.set_due(now, head_start_us) else { return false };
+        let key = SetKey { slot: block.plan.slot, index: block.plan.sets[set].index };
+        self.forger.imitate(tactic, key, &block.sets[set].fragments, &mut self.imitations);
+        self.imitations_sent = 0;
+        true
+    }
+
+    /// The honest block that is being sent, and the set that it will have reached after the head start.
+    fn set_due(&mut self, now: Duration, head_start_us: i64) -> Option<(Arc<SignedBlock>, usize)> {
+        let plan = &self.run.plan;
+        let slot = plan.slot_at(now.saturating_sub(plan.block_delay));
+        let block = self.run.blocks.peek(slot)?.whole().filter(|it| it.plan.lie.is_none())?;
+        let (start, span) = plan.sending(slot);
+        let reached = now.as_secs_f64() + head_start_us as f64 / 1e6 - start.as_secs_f64();
+        let set = (reached / span.as_secs_f64() * block.sets.len() as f64) as usize;
+        let set = set.min(block.sets.len() - 1);
+        Some((block, set))
     }
 
     fn fresh_key(&mut self, now: Duration) -> SetKey {
@@ -160,7 +199,7 @@ impl Source<'_> {
         let Self { run, forger, rng, .. } = self;
         let tip = run.plan.slot_at(now);
         let mut from_real = || match kind {
-            Kind::Bogus | Kind::Siblings => None,
+            Kind::Bogus | Kind::Siblings | Kind::Imitations => None,
             Kind::Garbage => {
                 forger.garbage(tip, out);
                 Some(())

@@ -64,8 +64,9 @@ pub(super) fn send(run: &Run, mut sender: Sender, queue: &Receiver<Job>) {
                 return false;
             }
             if job.due() <= now {
-                lag.note(now - job.due());
+                let (late_by, before) = (now - job.due(), sender.sent);
                 send_due(run, &mut sender, job, now);
+                lag.note(late_by, sender.sent - before);
             }
             let Sending { known, sets_topped_up, lanes_left, .. } = &*job.sending;
             if job.packets.is_empty() && lanes_left.fetch_sub(1, Ordering::AcqRel) == 1 {

@@ -134,8 +134,8 @@ fn sign(
             continue;
         }
         let Some((block, known)) = signer.sign(slot).zip(run.slot(slot)) else { continue };
-        known.keep(&block);
         let block = in_flight.push_back_mut(Arc::new(block));
+        known.keep(block);
         if let Some(leader) = leader {
             leader.lead(run, block.clone(), known);
         }
@@ -158,15 +158,17 @@ impl Leader {
             }
         }
         // A lie is sent without loss, so that every node has the evidence.
-        let weather = if block.plan.lie.is_some() { Weather::CALM } else { plan.weather };
+        let lacks_parity = plan.chain.shapes_in(slot) != plan.chain.shapes;
+        let is_calm = block.plan.lie.is_some() || lacks_parity;
+        let weather = if is_calm { Weather::CALM } else { plan.weather };
         let (start, span) = plan.sending(slot);
         let mut timeline =
             weather.timeline(&block.plan, span, &mut plan.chain.seed.rng("weather", slot));
         if plan.batches && block.plan.lie.is_none() {
             timeline.gather_runs(&block.plan, span);
         }
-        if plan.late_set {
-            timeline.delay_sets(0..1, span / 2);
+        if !plan.first_set_delay.is_zero() {
+            timeline.delay_sets(0..1, plan.first_set_delay);
         }
         if plan.looped_blocks && block.plan.lie.is_none() {
             let delay = LOOP_TIME.max(span * 2);

@@ -59,6 +59,7 @@ pub(super) async fn submit(
             packets: 0.0,
             elapsed_us: 1,
             worst_lag_us: micros(worst_lag),
+            late_packets: 0.0,
         });
     } else {
         run.record(Record::NotLed { slot: block.plan.slot, at_us: run.clock.now_us() });

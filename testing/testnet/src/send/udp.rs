@@ -3,8 +3,9 @@
 
 use std::io;
 use std::net::{Ipv4Addr, SocketAddrV4, UdpSocket};
-use std::os::fd::AsRawFd;
+use std::os::fd::{AsRawFd, OwnedFd};
 
+use super::frames;
 use crate::nodes::VETH_INDEX;
 use crate::plan::Plan;
 
@@ -45,7 +46,9 @@ impl Datagram {
 }
 
 pub(super) struct Sender {
-    socket: UdpSocket,
+    socket: OwnedFd,
+    /// Whether the socket takes whole frames, and not datagrams.
+    is_framed: bool,
     batch: Vec<Datagram>,
     queued: usize,
     /// Datagrams that the kernel took.
@@ -61,7 +64,10 @@ impl Sender {
     /// One that sends as the plan says.
     pub fn for_plan(plan: &Plan) -> io::Result<Self> {
         let mut sender = Self::open(plan.is_local())?;
-        let device = if plan.veth_cores.is_empty() { 0 } else { VETH_INDEX };
+        if plan.sends_frames() {
+            (sender.socket, sender.is_framed) = (frames::open()?, true);
+        }
+        let device = if plan.has_veth { VETH_INDEX } else { 0 };
         sender.batch.iter_mut().for_each(|it| it.options.from.info.ipi_ifindex = device);
         Ok(sender)
     }
@@ -82,7 +88,13 @@ impl Sender {
             Datagram { bytes: Vec::new(), ticket: 0..0, to, options: Options { from, segment } }
         };
         let batch = (0..BATCH).map(empty).collect();
-        Ok(Self { socket: UdpSocket::bind((ip, 0))?, batch, queued: 0, sent: 0 })
+        Ok(Self {
+            socket: UdpSocket::bind((ip, 0))?.into(),
+            is_framed: false,
+            batch,
+            queued: 0,
+            sent: 0,
+        })
     }
 
     /// Queues a datagram, and sends the batch if it is full. With no `from`, the kernel chooses.
@@ -99,7 +111,12 @@ impl Sender {
         ticket: &[u8],
     ) {
         let datagram = &mut self.batch[self.queued];
-        bytes.clone_into(&mut datagram.bytes);
+        datagram.bytes.clear();
+        if self.is_framed {
+            let from = from.unwrap_or(Ipv4Addr::LOCALHOST);
+            frames::write_headers(from, to, bytes.len() + ticket.len(), &mut datagram.bytes);
+        }
+        datagram.bytes.extend_from_slice(bytes);
         datagram.bytes.extend_from_slice(ticket);
         datagram.ticket = bytes.len()..datagram.bytes.len();
         (datagram.to.sin_addr, datagram.to.sin_port) = (in_addr(*to.ip()), to.port().to_be());
@@ -133,6 +150,9 @@ impl Sender {
                 (datagram.bytes.as_mut_ptr().cast(), datagram.bytes.len());
             let message = &mut header.msg_hdr;
             (message.msg_iov, message.msg_iovlen) = (piece, 1);
+            if self.is_framed {
+                continue;
+            }
             message.msg_name = (&raw mut datagram.to).cast();
             message.msg_namelen = size_of::<libc::sockaddr_in>() as _;
             message.msg_control = (&raw mut datagram.options).cast();

@@ -27,6 +27,9 @@ pub struct Chain {
     pub size_shares: Vec<f64>,
     /// The sets of honest blocks.
     pub shapes: Shapes,
+    /// One honest block in this many is sent without parity.
+    #[serde(default)]
+    pub data_only_every: Option<u64>,
     /// 1 for a block in every slot, more for idle slots between blocks.
     pub block_every: u64,
     /// The lies, which are told in turn.
@@ -61,6 +64,7 @@ impl Chain {
             block_bytes,
             size_shares: Vec::new(),
             shapes: Shapes::Even,
+            data_only_every: None,
             block_every: 1,
             lies: Vec::new(),
             lie_every: 3,
@@ -123,6 +127,15 @@ impl Chain {
         named.filter(|&parent| self.has_block(parent) && !self.is_flood(slot))
     }
 
+    /// The sets of the honest block in `slot`.
+    pub fn shapes_in(&self, slot: u64) -> Shapes {
+        match self.data_only_every.is_some_and(|every| slot.is_multiple_of(every)) {
+            true if self.shapes.is_mixed() => Shapes::MixedDataOnly,
+            true => Shapes::DataOnly,
+            false => self.shapes,
+        }
+    }
+
     fn is_led(&self, slot: u64) -> bool {
         self.slots.contains(&slot) && self.parents.get(&slot) != Some(&None)
     }
@@ -142,9 +155,13 @@ impl Chain {
         };
         let mut plan = match lie {
             Some(lie) => self.plan_lie(lie, slot, offset),
-            None => {
-                BlockPlan::honest(self.seed, slot, offset, self.honest_bytes(slot), self.shapes)
-            }
+            None => BlockPlan::honest(
+                self.seed,
+                slot,
+                offset,
+                self.honest_bytes(slot),
+                self.shapes_in(slot),
+            ),
         };
         if let Some(parent) = self.rival_parents.get(&slot) {
             let second = plan.sets.len() / 2;

@@ -43,7 +43,7 @@ fn merkle_node(prefix: &[u8], bytes: &[u8]) -> [u8; NODE_BYTES] {
 
 /// A seeded source of hostile packets.
 pub struct Forger {
-    rng: ChaCha8Rng,
+    pub(super) rng: ChaCha8Rng,
     chain_version: u16,
     keys_made: BTreeMap<u64, u32>,
     lane: u32,
@@ -175,7 +175,7 @@ impl Forger {
         Content(self.rng.random()).fill(out);
     }
 
-    fn sign_falsely(&mut self, out: &mut [u8]) {
+    pub(super) fn sign_falsely(&mut self, out: &mut [u8]) {
         out[..32].copy_from_slice(NONCE_POINTS.choose(&mut self.rng).expect("not empty"));
         self.rng.fill(&mut out[32..64]);
         // Below 2^252, so a canonical scalar.

@@ -14,6 +14,7 @@ mod liar;
 mod lies;
 mod seed;
 mod stakes;
+mod tactics;
 mod weather;
 
 use std::time::Duration;
@@ -27,6 +28,7 @@ pub use liar::{Forgery, Liar, PeerLie, SLOW_ANSWER};
 pub use lies::Lie;
 pub use seed::Seed;
 pub use stakes::{MEAN_STAKE, stakes};
+pub use tactics::Tactic;
 pub(crate) use weather::run_of;
 pub use weather::{Packet, Timeline, Weather};
 

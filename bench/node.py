@@ -28,6 +28,7 @@ APART = f"{LONE} --node-cores {NODE_CORES} --consumer-cores 1"
 FOUR = f"{LONE} --node-cores 4 --consumer-cores {int(IS_LARGE)}"
 PEAK = f"{APART} --load peak --veth"
 PEAK_FLOOD = f"{PEAK} --attack peak-flood"
+ROUND = f"{APART} --load round --veth"
 EARLY = f"{APART} --stream early"
 DEDICATED = "--node-cores 3 --node-arg=--dedicated-cores=" + ",".join(map(str, CORES[:3]))
 LIARS = "--lies unfinished-sets,shuffled-sets,equivocation --lie-every 3"
@@ -61,6 +62,13 @@ CASES = {
     "restarts": f"{APART} --veth --slot-ms 120 --block-bytes 26MB --faults kill"
     " --fault-seconds 0.3 --fault-gap 2.3",
     "forged-member": "--member 1 --node-cores 2 --consumer-cores 1 --attack bogus-wide",
+    "round": ROUND,
+    "round-no-rights": f"{ROUND} --rights buffers",
+    "quiet-round": f"{ROUND} --load quiet-round",
+    "round-hostile": f"{ROUND} --hostile-seats 4",
+    "round-pulses": f"{ROUND} --attack peak-flood --noise 1.1 --pulse 0.7",
+    "round-faults": f"{ROUND} --proposers 7 --faults kill,pause --fault-seconds 0.5"
+    " --fault-gap 2.3 --attack stalled-consumer",
     "peak-uneven": f"{PEAK} --block-bytes 60MB,20MB",
     "peak-short-slots": f"{PEAK} --slot-ms 100 --block-bytes 20MB",
     "peak-bursts": f"{PEAK} --burst-ms 100",
@@ -145,6 +153,7 @@ GROUPS = {
         "peak-flood-taken-core",
     ],
     "tactics": TACTICS,
+    "rounds": ["round", "quiet-round", "round-hostile", "round-pulses", "round-faults"],
     "costs": ["lone", "early", "bursts", "late-28mb", "restarts"],
 }
 COLUMNS = "case kpackets/s blocks p50 p99 p99.9 cores kernel MiB notes"
@@ -231,6 +240,10 @@ def notes(report: dict[str, Any]) -> list[str]:
         found.append(f"{report['violations']} VIOLATIONS")
     if report["packets_uncounted"]:
         found.append(f"uncounted {report['packets_uncounted']}")
+    if rounds := report["round_ms"]:
+        found.append(f"round p99 {figure(rounds['p99'])}")
+    if report["conflicts_expected"]:
+        found.append(f"lies {report['conflicts_reported']}/{report['conflicts_expected']}")
     if member := report["member"]:
         found.append(f"duty {member['duty_done']:.2f} leave {figure(member['leave_ms']['p99'])}")
     return found

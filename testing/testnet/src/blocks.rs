@@ -7,13 +7,14 @@ use std::sync::{Arc, OnceLock, Weak};
 use keelway_fragment::Root;
 use parking_lot::Mutex;
 
-use crate::traffic::{BlockPlan, Chain, SignedBlock};
+use crate::run::Run;
+use crate::traffic::{BlockIds, BlockPlan, Chain, SignedBlock};
 
 /// More than a long outage. Any other slot is worked out again from the seed.
-const SLOTS_KEPT: usize = 2048;
+const ROUNDS_KEPT: usize = 2048;
 /// Of the largest set, 67:67.
 const POSITIONS: usize = 134;
-const SAMPLES_PER_BLOCK: usize = 128;
+const SAMPLES_PER_ROUND: usize = 128;
 
 pub(crate) struct KnownSlot {
     pub plan: BlockPlan,
@@ -34,9 +35,10 @@ pub(crate) struct Signed {
 }
 
 impl Signed {
-    fn of(block: &SignedBlock) -> Self {
+    fn of(block: &SignedBlock, chain: &Chain) -> Self {
         let fragments = block.sets.iter().flat_map(|set| &set.fragments);
-        let step = (fragments.clone().count() / SAMPLES_PER_BLOCK).max(4) | 1;
+        let samples = SAMPLES_PER_ROUND / chain.seats.count as usize;
+        let step = (fragments.clone().count() / samples).max(4) | 1;
         let samples =
             fragments.step_by(step).filter(|_| block.plan.lie.is_none()).cloned().collect();
         let roots = block.sets.iter().map(|set| set.root).zip(block.chained_roots.iter().copied());
@@ -45,8 +47,8 @@ impl Signed {
 }
 
 impl KnownSlot {
-    pub fn keep(&self, block: &Arc<SignedBlock>) {
-        self.signed.get_or_init(|| Signed::of(block));
+    pub fn keep(&self, block: &Arc<SignedBlock>, chain: &Chain) {
+        self.signed.get_or_init(|| Signed::of(block, chain));
         self.whole.get_or_init(|| Arc::downgrade(block));
     }
 
@@ -60,9 +62,9 @@ impl KnownSlot {
     }
 
     /// Signs the block first if this process has not, which takes long.
-    pub fn signed(&self, chain: &Chain) -> &Signed {
+    pub fn signed(&self, run: &Run) -> &Signed {
         self.signed.get_or_init(|| {
-            Signed::of(&chain.signer().sign(self.plan.slot).expect("it has a plan"))
+            Signed::of(&run.signer().sign(self.plan.slot).expect("it has a plan"), &run.plan.chain)
         })
     }
 
@@ -99,6 +101,7 @@ impl KnownSlot {
 #[derive(Default)]
 pub(crate) struct Blocks {
     kept: Mutex<Kept>,
+    pub ids: BlockIds,
 }
 
 #[derive(Default)]
@@ -126,7 +129,7 @@ impl Blocks {
                 whole: OnceLock::new(),
             });
             let Kept { by_slot, oldest_first } = &mut *self.kept.lock();
-            if oldest_first.len() == SLOTS_KEPT {
+            if oldest_first.len() == ROUNDS_KEPT * chain.seats.count as usize {
                 by_slot.remove(&oldest_first.pop_front()?);
             }
             let entry = by_slot.entry(slot).or_insert_with(|| {

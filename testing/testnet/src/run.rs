@@ -16,7 +16,7 @@ use crate::check::{Holds, Note};
 use crate::clock::{Clock, micros};
 use crate::plan::Plan;
 use crate::record::Record;
-use crate::traffic::HONEST_SOURCES;
+use crate::traffic::{ChainSigner, HONEST_SOURCES};
 
 /// How soon a waiting thread notices the end of the test.
 const LONGEST_SLEEP: Duration = Duration::from_millis(50);
@@ -58,6 +58,10 @@ impl Run {
 
     pub fn slot(&self, slot: u64) -> Option<Arc<KnownSlot>> {
         self.blocks.get(&self.plan.chain, slot)
+    }
+
+    pub fn signer(&self) -> ChainSigner<'_> {
+        self.plan.chain.signer_with(self.blocks.ids.clone())
     }
 
     /// The number of the interval in which this time lies.

@@ -73,6 +73,27 @@ fn a_run_is_void_if_its_senders_fell_behind() {
 }
 
 #[test]
+fn a_round_is_timed_from_its_last_send_to_its_last_block() {
+    let flags = ["testnet", "--nodes=1", "--seconds=0.4", "--proposers=2", "--lies"];
+    let hosts = Machines::Hosts(vec!["a".into()]);
+    let plan = Plan::new(&Flags::parse_from(flags).options, hosts, 8002, 5000).unwrap();
+    let mut records = vec![
+        json!({"test": {"seed": 1, "start_unix_ms": 5000}}),
+        json!({"watched": {"node": 0}}),
+        json!({"led": {"slot": 2000, "ready_us": 400_000, "sets_topped_up": 0}}),
+        json!({"led": {"slot": 2001, "ready_us": 540_000, "sets_topped_up": 0}}),
+        json!({"block": [0, 2001, 540_100, 0]}),
+        json!({"block": [0, 2000, 541_023, 0]}),
+    ];
+    let round_ms = |records: &[Value]| {
+        judge_in(Tally::new(plan.clone()), records).unwrap().round_ms.unwrap().max
+    };
+    assert_eq!(round_ms(&records), 1.023);
+    records.pop();
+    assert_eq!(round_ms(&records), f64::INFINITY);
+}
+
+#[test]
 fn perfect_records_pass() {
     let summary = without(&[]);
     assert!(summary.passed, "{summary}");

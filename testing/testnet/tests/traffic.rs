@@ -203,6 +203,54 @@ fn imitations_are_well_formed_forgeries_of_the_real_set() {
     }
 }
 
+fn sixteen_seats(seats: Seats, round_bytes: usize) -> Chain {
+    Chain {
+        slot_time: FULL_SLOT / 8,
+        seats: Seats { count: 16, term_rounds: 32, ..seats },
+        ..Chain::honest(SEED, CHAIN_VERSION, 1600..1600 + 16 * 1000, round_bytes)
+    }
+}
+
+#[test]
+fn round_load_has_the_stated_sizes_and_rate() {
+    let chain = sixteen_seats(Seats::default(), 10_000_000);
+    let sizes = Vec::from_iter(chain.slots.clone().map(|slot| chain.honest_bytes(slot)));
+    assert_eq!(sizes.iter().min(), Some(&1000));
+    assert!((2_400_000..=2_500_000).contains(sizes.iter().max().unwrap()));
+    for round in sizes.chunks(16) {
+        let total: usize = round.iter().sum();
+        assert!(total <= 10_000_000);
+        assert!((0.33..0.36).contains(&((round[0] + round[1]) as f64 / total as f64)), "{round:?}");
+    }
+    let sets: usize = sizes.iter().map(|bytes| bytes.div_ceil(30_816)).sum();
+    let rate = sets as f64 * 64.0 * Weather::ROUND.packets_per_fragment / 50.0;
+    assert!((785_000.0..815_000.0).contains(&rate), "{rate}");
+
+    let quiet = sixteen_seats(Seats { surges: true, ..Seats::default() }, 1_000_000);
+    let quiet = Vec::from_iter(chain.slots.clone().map(|slot| quiet.honest_bytes(slot)));
+    let share = quiet.iter().sum::<usize>() as f64 / sizes.iter().sum::<usize>() as f64;
+    assert!((0.09..0.11).contains(&share), "{share}");
+    assert!(quiet.iter().any(|&bytes| bytes > 2_000_000));
+}
+
+#[test]
+fn each_seat_builds_on_its_own_last_block_under_its_own_key() {
+    let chain = sixteen_seats(Seats { hostile: 4, ..Seats::default() }, 100_000);
+    let mut signer = chain.signer();
+    let blocks = Vec::from_iter((1600..1648).map(|slot| signer.sign(slot).unwrap()));
+    for (block, parent) in blocks[16..].iter().zip(&blocks) {
+        assert!(block.plan.sets.iter().all(|set| set.parent_offset == 16));
+        assert_eq!(Some(block.chained_roots[0]), parent.id());
+        assert!(block.sets.iter().all(|set| is_authentic(&chain, &set.fragments[0])));
+    }
+    assert_eq!(chain.signer().sign(1647).unwrap().sets, blocks[47].sets);
+    let lies = Vec::from_iter(blocks[..16].iter().filter_map(|block| block.plan.lie));
+    assert_eq!(lies, [Lie::Unfinished, Lie::Split, Lie::SingleSets, Lie::Oversized]);
+    // Rounds 96 to 127 are one term.
+    assert_eq!(chain.public_keys(1536..=2047).collect::<HashSet<_>>().len(), 16);
+    assert_eq!(chain.public_keys(1536..=2063).collect::<HashSet<_>>().len(), 32);
+}
+
 #[test]
 fn peak_load_has_the_stated_loss_and_copies() {
     let plan = BlockPlan::honest(SEED, 9, 1, FULL_BLOCK_BYTES, Shapes::Even);

@@ -44,7 +44,7 @@ pub(crate) async fn both_versions(run: Arc<Run>, node: usize) {
     let asks = run.plan.honest <= 64 || node < ASKERS_IN_A_LARGE_CLUSTER;
     let split = split.filter(|_| asks && run.plan.last_spare() != Some(node));
     let Some(known) = split.and_then(|slot| run.slot(slot)) else { return };
-    let (slot, signed, client) = (known.plan.slot, known.signed(chain), run.client(node));
+    let (slot, signed, client) = (known.plan.slot, known.signed(&run), run.client(node));
     let fetch = async |last_set: usize| {
         let error = match tokio::time::timeout(
             PATIENCE,
@@ -88,8 +88,7 @@ pub(crate) async fn late_block(run: Arc<Run>, node: usize, late: LateBlock) -> O
     // Signing a block again takes long, and other consumers are being timed on this runtime.
     let record = tokio::task::block_in_place(|| {
         let (known, block) = (run.slot(slot)?, &fetched.block);
-        let last_set =
-            fetched_version(&fetched, &known.plan, &known.signed(&run.plan.chain).roots)?;
+        let last_set = fetched_version(&fetched, &known.plan, &known.signed(&run).roots)?;
         let named = LateBlock::of(slot, &block.id, block.parent_slot, &block.parent_id);
         (named == Some(late)).then_some(Record::Late(node, slot, at_us, last_set))
     });

@@ -143,7 +143,7 @@ fn check_roots(
     set: usize,
     roots: &[u8],
 ) -> Option<Record> {
-    let (root, chained_root) = known.signed(&run.plan.chain).roots[set];
+    let (root, chained_root) = known.signed(run).roots[set];
     (roots != [root, chained_root].as_flattened()).then(|| {
         let (slot, index) = (known.plan.slot, known.plan.sets[set].index);
         Record::Violation {

@@ -13,7 +13,7 @@ const RETRY: Duration = Duration::from_millis(200);
 /// One epoch that covers the whole test.
 pub(super) fn of(plan: &Plan) -> SetEpochRequest {
     let (chain, slots) = (&plan.chain, plan.scheduled_slots());
-    let leaders = slots.clone().map(|slot| chain.leader(slot).public().0);
+    let leaders = chain.public_keys(slots.clone()).map(|key| key.0);
     let members = (0..plan.members()).map(|node| chain.seed.identity(node).public().0);
     SetEpochRequest::new(*slots.start(), leaders, members.zip(plan.stakes()))
 }

@@ -349,6 +349,9 @@ fn write_shared_files(run: &Run) -> anyhow::Result<()> {
         // Only then, since `--upgrade-from` may name a release that does not know this setting.
         config += &format!("slot-ms = {}\n", chain.slot_time.as_millis());
     }
+    if chain.seats.count > 1 {
+        config += &format!("proposers = {}\n", chain.seats.count);
+    }
     if plan.nodes > 1 && !chain.lies.iter().any(|lie| lie.is_flood()) {
         // Many nodes share a disk, so each gets room for the run or for two windows and two outages,
         // and half as much again.
@@ -358,7 +361,7 @@ fn write_shared_files(run: &Run) -> anyhow::Result<()> {
             .min(2 * chain.slots_in(Duration::from_secs(68) + outage));
         config += &format!(
             "log-limit = {}\n",
-            slots * (chain.block_bytes as u64 + 20_000) * 3 / 2 + (4 << 20)
+            slots * (chain.block_bytes as u64 / chain.seats.count + 20_000) * 3 / 2 + (4 << 20)
         );
     }
     if run.own_nodes().len() > 1 && chain.block_bytes < 10_000_000 {

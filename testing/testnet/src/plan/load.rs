@@ -6,10 +6,10 @@ use anyhow::ensure;
 use clap::ValueEnum;
 use serde::{Deserialize, Serialize};
 
-use super::{Attack, FIRST_SLOT, Load, Options, sped_up};
+use super::{Attack, Load, Options, first_slot, sped_up};
 use crate::CHAIN_VERSION;
 use crate::traffic::{
-    Chain, FULL_BLOCK_BYTES, FULL_BOGUS_PER_S, FULL_SLOT, Floods, Lie, Seed, Tactic, Weather,
+    Chain, FULL_BLOCK_BYTES, FULL_BOGUS_PER_S, FULL_SLOT, Floods, Lie, Seats, Seed, Tactic, Weather,
 };
 
 /// 2,048 sets of 32:32 use up a slot's indices.
@@ -18,6 +18,7 @@ const LARGEST_BLOCK_BYTES: usize = 63_000_000;
 const LARGEST_MIXED_BLOCK_BYTES: usize = 55_000_000;
 /// 313 sets, which are 20,032 fragments.
 const BURST_BYTES: usize = 313 * 30_816;
+const ROUND_BYTES: usize = 10_000_000;
 const BURST_EVERY_MS: u64 = 5200;
 
 /// Hostile packets a second for each node.
@@ -59,6 +60,8 @@ pub(super) fn traffic(options: &Options, is_cluster: bool) -> anyhow::Result<(Ch
         Load::Light if options.nodes > 100 => 30_000,
         Load::Light => 200_000,
         Load::Full | Load::Peak => FULL_BLOCK_BYTES,
+        Load::Round => ROUND_BYTES,
+        Load::QuietRound => ROUND_BYTES / 10,
         Load::Burst => BURST_BYTES,
     };
     let largest =
@@ -67,7 +70,11 @@ pub(super) fn traffic(options: &Options, is_cluster: bool) -> anyhow::Result<(Ch
     let unscaled = sizes().max().unwrap_or(usual_bytes);
     ensure!(unscaled <= largest, "--block-bytes can be at most {largest}");
     let wanted = unscaled as f64 * options.scale;
-    let mut weather = if options.load == Load::Peak { Weather::PEAK } else { Weather::FULL };
+    let mut weather = match options.load {
+        Load::Peak => Weather::PEAK,
+        Load::Round | Load::QuietRound => Weather::ROUND,
+        _ => Weather::FULL,
+    };
     weather.packets_per_fragment *= (wanted / largest as f64).max(1.0);
     if is_cluster || options.load == Load::Burst || options.shapes.is_data_only() {
         weather = Weather::CALM;
@@ -86,7 +93,9 @@ pub(super) fn traffic(options: &Options, is_cluster: bool) -> anyhow::Result<(Ch
     let before_change = slots_before_change(options);
     let rest = options.seconds.saturating_sub(FULL_SLOT * before_change);
     let after_change = rest.as_micros() / sped_up(slot_time, options.speed).as_micros();
-    let slots = FIRST_SLOT..FIRST_SLOT + u64::from(before_change) + after_change as u64;
+    let (seats, rounds) = (seats(options), u64::from(before_change) + after_change as u64);
+    let first = first_slot(slot_time, seats);
+    let slots = first..first + rounds * seats.count;
     let usual_period =
         |lie: &Lie| if lie.is_flood() { lie.slots_needed(slot_time).max(8) } else { 3 };
     let usual_together = if lies.contains(&Lie::UnfinishedSets) { 4 } else { 1 };
@@ -94,9 +103,10 @@ pub(super) fn traffic(options: &Options, is_cluster: bool) -> anyhow::Result<(Ch
         floods: Floods {
             scale: options.flood_scale,
             together: options.floods_together.unwrap_or(usual_together),
-            displace: options.load == Load::Full && !options.whole_blocks,
+            displace: options.load == Load::Full && !options.whole_blocks && seats.count == 1,
         },
         slot_time,
+        seats,
         size_shares: sizes().map(|size| size as f64 / unscaled.max(1) as f64).collect(),
         shapes: options.shapes,
         data_only_every: options.data_only_every,
@@ -112,6 +122,20 @@ pub(super) fn traffic(options: &Options, is_cluster: bool) -> anyhow::Result<(Ch
     Ok((chain, weather))
 }
 
+fn seats(options: &Options) -> Seats {
+    let hostile = options.hostile_seats;
+    match options.proposers {
+        1 => Seats { hostile, ..Seats::default() },
+        count => Seats {
+            count,
+            term_rounds: options.term_rounds,
+            longest_lag: Duration::from_millis(options.seat_lag_ms),
+            surges: options.load == Load::QuietRound,
+            hostile,
+        },
+    }
+}
+
 pub(super) fn slots_before_change(options: &Options) -> u32 {
     (options.slot_change.as_millis() / FULL_SLOT.as_millis()) as u32
 }
@@ -121,7 +145,7 @@ pub(super) fn noise(options: &Options, nodes_per_host: usize) -> Noise {
     let light = options.scale * (10.0 / nodes_per_host as f64).min(1.0);
     let mut rates = match options.load {
         Load::Light => [200.0, 0.0, 50.0, 50.0, 50.0].map(|rate| rate * light),
-        Load::Full | Load::Peak => {
+        Load::Full | Load::Peak | Load::Round | Load::QuietRound => {
             [f64::from(FULL_BOGUS_PER_S) * options.scale, 0.0, 0.0, 0.0, 0.0]
         }
         Load::Burst => [0.0; 5],

@@ -24,10 +24,8 @@ pub use crate::member::Member;
 use crate::clock::micros;
 use crate::host::own_cores;
 use crate::member::MEMBERS;
-use crate::traffic::{Chain, FULL_SLOT, Floods, Lie, MEAN_STAKE, Weather, stakes};
+use crate::traffic::{Chain, FULL_SLOT, Floods, Lie, MEAN_STAKE, Seats, Weather, stakes};
 
-/// Far enough from slot 0 for a whole window of bogus keys.
-const FIRST_SLOT: u64 = 1000;
 /// A node leads no slot that starts this near to one of its faults.
 const LEADER_MARGIN: Duration = Duration::from_millis(800);
 /// A node listens within this time of its start.
@@ -176,6 +174,11 @@ pub struct Plan {
     pub metrics_port: Option<u16>,
 }
 
+/// The start of a round that is far enough from slot 0 for a whole window of bogus keys.
+fn first_slot(slot_time: Duration, seats: Seats) -> u64 {
+    seats.count * if slot_time < Duration::from_millis(100) { 2000 } else { 1000 }
+}
+
 fn sped_up(time: Duration, speed: Option<f64>) -> Duration {
     speed.map_or(time, |speed| Duration::from_micros((micros(time) as f64 / speed) as u64))
 }
@@ -207,7 +210,7 @@ impl Plan {
             Machines::Loopback(_) => 1,
             Machines::Hosts(hosts) => hosts.len().max(1),
         };
-        let is_set_apart = options.load == Load::Peak
+        let is_set_apart = matches!(options.load, Load::Peak | Load::Round)
             && nodes == 1
             && options.pin.is_empty()
             && own_cores()?.len() >= PEAK_MACHINE_CORES;
@@ -307,11 +310,26 @@ impl Plan {
     }
 
     fn validate(&self) -> anyhow::Result<()> {
-        let Chain { slots, lies, lie_every, block_every, .. } = &self.chain;
-        ensure!(slots.start == FIRST_SLOT && !slots.is_empty(), "a run needs at least one slot");
+        let Chain { slots, lies, lie_every, block_every, slot_time, seats, .. } = &self.chain;
+        ensure!((50..=2000).contains(&slot_time.as_millis()), "a slot takes 50 to 2,000 ms");
         ensure!(
-            (100..=2000).contains(&self.chain.slot_time.as_millis()),
-            "a slot takes 100 to 2,000 ms"
+            (1..=32).contains(&seats.count) && seats.term_rounds > 0,
+            "the seats are out of range"
+        );
+        ensure!(
+            slots.start == first_slot(*slot_time, *seats) && !slots.is_empty(),
+            "a run needs at least one slot"
+        );
+        ensure!(
+            seats.count == 1
+                || self.speed.is_none()
+                    && self.slot_change().is_none()
+                    && !lies.iter().any(|lie| lie.is_flood()),
+            "--proposers can't go with --speed, --slot-change or a lie that is a flood"
+        );
+        ensure!(
+            seats.hostile == 0 || seats.hostile * 4 <= seats.count && !self.is_cluster(),
+            "--hostile-seats can be a quarter of --proposers at most, and needs --feed direct"
         );
         ensure!(
             *lie_every >= 2 && *block_every >= 1 && !self.interval.is_zero(),
@@ -398,7 +416,8 @@ impl Plan {
         let members = self.members();
         // Between machines a prime stride spreads the turns over all sites, in a run of any length.
         let stride = if self.is_local() || members.is_multiple_of(7919) { 1 } else { 7919 };
-        let turn = (slot - self.chain.slots.start) as usize * stride;
+        let tenure = |slot| self.chain.seats.tenure(slot);
+        let turn = (tenure(slot) - tenure(self.chain.slots.start)) as usize * stride;
         let mut in_turn = (turn..turn + members).map(|node| node % members);
         let swaps_keys = |node| self.spare().is_some_and(|spare| [0, spare].contains(&node));
         in_turn.find(|node| !is_down(node) && !swaps_keys(*node)).unwrap_or(turn % members)
@@ -586,14 +605,16 @@ impl Plan {
 
     /// The first slot that has the chain's length, if earlier ones last 400 ms.
     pub fn slot_change(&self) -> Option<u64> {
-        (self.slots_before_change > 0).then(|| FIRST_SLOT + u64::from(self.slots_before_change))
+        let slots = u64::from(self.slots_before_change);
+        (slots > 0).then_some(self.chain.slots.start + slots)
     }
 
     /// When slot 0 started.
     pub fn genesis_unix_ms(&self) -> u64 {
         let began_full = self.slot_change().is_some();
         let slot_time = if began_full { FULL_SLOT } else { self.chain.slot_time };
-        self.start_unix_ms.saturating_sub(self.chain.slots.start * slot_time.as_millis() as u64)
+        let rounds = self.chain.slots.start / self.chain.seats.count;
+        self.start_unix_ms.saturating_sub(rounds * slot_time.as_millis() as u64)
     }
 
     /// Whether slots are shorter or longer than the lone node's clock makes them.
@@ -606,18 +627,19 @@ impl Plan {
         sped_up(self.chain.slot_time, self.speed)
     }
 
-    /// When `slot` starts.
+    /// When the round of `slot` starts.
     pub fn slot_start(&self, slot: u64) -> Duration {
-        let slots = slot.saturating_sub(self.chain.slots.start) as u32;
+        let slots = (slot.saturating_sub(self.chain.slots.start) / self.chain.seats.count) as u32;
         let full = slots.min(self.slots_before_change);
         FULL_SLOT * full + self.slot_time() * (slots - full)
     }
 
-    /// The slot that is current at `time`.
+    /// The first slot of the round that is current at `time`.
     pub fn slot_at(&self, time: Duration) -> u64 {
         let before = time.min(FULL_SLOT * self.slots_before_change);
         let slots = |time, length| micros(time) / micros(length);
-        self.chain.slots.start + slots(before, FULL_SLOT) + slots(time - before, self.slot_time())
+        let rounds = slots(before, FULL_SLOT) + slots(time - before, self.slot_time());
+        self.chain.slots.start + rounds * self.chain.seats.count
     }
 
     /// When the last slot ends.
@@ -642,6 +664,7 @@ impl Plan {
     /// When the packets of `slot` start, and the time over which they are spread.
     pub fn sending(&self, slot: u64) -> (Duration, Duration) {
         let span = if Some(slot) < self.slot_change() { FULL_SLOT } else { self.block_span };
-        self.chain.flood_time(slot).unwrap_or((self.slot_start(slot) + self.block_delay, span))
+        let start = self.slot_start(slot) + self.block_delay + self.chain.seats.lag(slot);
+        self.chain.flood_time(slot).unwrap_or((start, span))
     }
 }

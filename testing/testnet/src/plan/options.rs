@@ -20,6 +20,10 @@ pub enum Load {
     Full,
     /// 40 MB blocks in 200 ms slots, heard 2.4 times, and 50,000 bogus keys a second: a million packets a second
     Peak,
+    /// 16 proposers with up to 10 MB in each round of 50 ms, heard 2.4 times, and 50,000 bogus keys a second: 850,000 packets a second
+    Round,
+    /// A tenth of those bytes, and now and then a block of twenty times its usual size
+    QuietRound,
     /// Five idle seconds, then 500,000 packets a second for 40 ms
     Burst,
 }
@@ -133,9 +137,21 @@ pub struct Options {
     #[arg(long, default_value_t = 1, value_name = "X")]
     pub seed: u64,
 
-    /// Length of a slot; each slot has the load's whole block [default: 200 at peak load]
-    #[arg(long, default_value_t = 400, default_value_if("load", "peak", "200"), value_name = "MS", value_parser = value_parser!(u16).range(100..=2000), help_heading = "Traffic")]
+    /// Length of a slot or round; each has the load's whole block [default: 200 at peak load, 50 at round loads]
+    #[arg(long, default_value_t = 400, default_value_ifs([("load", "peak", "200"), ("load", "round", "50"), ("load", "quiet-round", "50")]), value_name = "MS", value_parser = value_parser!(u16).range(50..=2000), help_heading = "Traffic")]
     pub slot_ms: u16,
+    /// Seats in each round, which share the load's block unevenly [default: 16 at round loads]
+    #[arg(long, default_value_t = 1, default_value_ifs([("load", "round", "16"), ("load", "quiet-round", "16")]), value_name = "N", value_parser = value_parser!(u64).range(1..=32), help_heading = "Traffic")]
+    pub proposers: u64,
+    /// Several proposers lag by steady delays of up to this
+    #[arg(long, default_value_t = 140, value_name = "MS", value_parser = value_parser!(u64).range(..=1000), help_heading = "Traffic")]
+    pub seat_lag_ms: u64,
+    /// Several proposers pass their seats to new keys after this many rounds
+    #[arg(long, default_value_t = 32, value_name = "N", value_parser = value_parser!(u64).range(1..), help_heading = "Traffic")]
+    pub term_rounds: u64,
+    /// Seats that lie in every round: with ten times their share, sets of 1:1, two versions, or unfinished sets
+    #[arg(long, default_value_t = 0, value_name = "N", help_heading = "Traffic")]
+    pub hostile_seats: u64,
     /// Slots last 400 ms until this second, and then change to --slot-ms
     #[arg(long, default_value = "0", value_name = "S", value_parser = seconds, conflicts_with_all = ["speed", "burst_ms"], help_heading = "Traffic")]
     pub slot_change: Duration,

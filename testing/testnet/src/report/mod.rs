@@ -66,6 +66,7 @@ pub struct Summary {
     pub conflicts_expected: usize,
     pub conflicts_reported: usize,
     pub block_ms: Quantiles,
+    pub round_ms: Option<Quantiles>,
     pub sync_ms: Quantiles,
     pub socket_drops: u64,
     pub packets_uncounted: Option<i64>,
@@ -238,6 +239,8 @@ impl Tally {
             conflicts_expected: lies().count(),
             conflicts_reported: lies().filter(|(.., is_exposed)| *is_exposed).count(),
             block_ms: Quantiles::worst(figures.iter().map(|node| quantiles_us(&node.to_block))),
+            round_ms: (plan.chain.seats.count > 1)
+                .then(|| Quantiles::worst(figures.iter().map(|node| quantiles_us(&node.to_round)))),
             sync_ms: Quantiles::worst(self.calm_statuses().map(|status| status.sync_us)),
             socket_drops: statuses()
                 .filter_map(|status| status.outcomes.get(Outcome::SocketDrop.name()))

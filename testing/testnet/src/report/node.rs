@@ -14,6 +14,8 @@ pub(super) struct NodeFigures<'a> {
     /// Outside its disturbances. Every set of a missing block counts as never delivered.
     pub delivery: Histogram,
     pub to_block: Histogram,
+    /// For each round, from when all its honest blocks could be delivered until the consumer had them.
+    pub to_round: Histogram,
     pub cores: f64,
     pub peak_rss_kib: u64,
     /// For each disturbance.
@@ -39,6 +41,7 @@ impl<'a> NodeFigures<'a> {
                 .collect(),
             delivery: Histogram::default(),
             to_block: Histogram::default(),
+            to_round: Histogram::default(),
             cores: cpu_ms as f64 / wall_ms.max(1) as f64,
             peak_rss_kib: tally.usage.iter().map(|usage| usage.peak_rss_kib).max().unwrap_or(0),
             disturbed_us: disturbed
@@ -58,7 +61,24 @@ impl<'a> NodeFigures<'a> {
             figures.delivery.add(NEVER, (figures.missing.len() * block.sets.len()) as u64);
             figures.to_block.add(NEVER, figures.missing.len() as u64);
         }
+        figures.time_rounds(all);
         figures
+    }
+
+    fn time_rounds(&mut self, all: &Tally) {
+        let (plan, seats) = (&all.plan, all.plan.chain.seats.count);
+        let is_timed = |slot: &u64| plan.slot_start(*slot) >= plan.timed_from;
+        let owed = Vec::from_iter(all.blocks_owed(self.tally).filter(is_timed));
+        for round in owed.chunk_by(|one, other| one / seats == other / seats) {
+            let held_us = |slot| self.tally.blocks.get(slot).map_or(NEVER, |&(at_us, _)| at_us);
+            let held_us = round.iter().map(held_us).max().unwrap_or(NEVER);
+            let ready_us = round.iter().filter_map(|slot| all.led.get(slot)).max().unwrap_or(&0);
+            if held_us == NEVER {
+                self.to_round.add(NEVER, 1);
+            } else if self.was_calm(micros(plan.slot_start(round[0]))..held_us) {
+                self.to_round.add(held_us.saturating_sub(*ready_us), 1);
+            }
+        }
     }
 
     /// The node's own figure, since its last start.

@@ -330,8 +330,9 @@ impl Tally {
             let lie = self.plan.chain.lie(slot)?;
             let is_reportable = match lie {
                 Lie::ParentRoot => {
-                    node.blocks.contains_key(&(slot - 1))
-                        && self.owes(node, slot - 1)
+                    let parent = slot - self.plan.chain.seats.count;
+                    node.blocks.contains_key(&parent)
+                        && self.owes(node, parent)
                         && !self.forgot_parent(node, slot)
                 }
                 Lie::Split => self.is_proven_sent(slot) || !self.half_was_down(slot),
@@ -372,10 +373,12 @@ impl Tally {
         let around =
             node.disturbances.iter().filter(|it| it.span_us.contains(&disturbance.span_us.end));
         let to_us = around.map(|it| it.span_us.end).max().unwrap_or(disturbance.span_us.end);
-        let (mut latest_us, mut has_next) = (to_us, false);
+        let (mut latest_us, mut has_next, seats) = (to_us, false, self.plan.chain.seats);
+        let mut round = None;
         for slot in self.blocks_owed(node) {
-            let sent_us = micros(self.plan.slot_start(slot + 1));
-            if has_next && latest_us < sent_us + LIVE_LAG_US {
+            let sent_us = micros(self.plan.slot_start(slot + seats.count) + seats.longest_lag);
+            let begins_round = round.replace(slot / seats.count) != Some(slot / seats.count);
+            if has_next && begins_round && latest_us < sent_us + LIVE_LAG_US {
                 break;
             }
             has_next = sent_us > to_us;

@@ -68,6 +68,9 @@ impl Display for Summary {
         }
         row("Delivery, ms", self.delivery_ms.to_string())?;
         row("Last set to block, ms", self.block_ms.to_string())?;
+        if let Some(rounds) = self.round_ms {
+            row("Round, ms", rounds.to_string())?;
+        }
         row("Log, ms", self.log_ms.to_string())?;
         row("Disk sync, ms", self.sync_ms.to_string())?;
         if let Some(bare) = self.bare_sync_ms {

@@ -175,13 +175,20 @@ impl Source<'_> {
     /// The honest block that is being sent, and the set that it will have reached after the head start.
     fn set_due(&mut self, now: Duration, head_start_us: i64) -> Option<(Arc<SignedBlock>, usize)> {
         let plan = &self.run.plan;
-        let slot = plan.slot_at(now.saturating_sub(plan.block_delay));
+        let slot = self.slot_being_sent(now.saturating_sub(plan.block_delay));
         let block = self.run.blocks.peek(slot)?.whole().filter(|it| it.plan.lie.is_none())?;
         let (start, span) = plan.sending(slot);
         let reached = now.as_secs_f64() + head_start_us as f64 / 1e6 - start.as_secs_f64();
         let set = (reached / span.as_secs_f64() * block.sets.len() as f64) as usize;
         let set = set.min(block.sets.len() - 1);
         Some((block, set))
+    }
+
+    /// That of a seat drawn at random.
+    fn slot_being_sent(&mut self, now: Duration) -> u64 {
+        let (plan, seats) = (&self.run.plan, self.run.plan.chain.seats);
+        let seat = self.rng.random_range(0..seats.count);
+        plan.slot_at(now.saturating_sub(seats.lag(seat))) + seat
     }
 
     fn fresh_key(&mut self, now: Duration) -> SetKey {
@@ -196,8 +203,8 @@ impl Source<'_> {
 
     /// Makes a bogus key whenever there is no real fragment to start from.
     fn forge(&mut self, kind: Kind, now: Duration, out: &mut Vec<u8>) {
+        let tip = self.slot_being_sent(now);
         let Self { run, forger, rng, .. } = self;
-        let tip = run.plan.slot_at(now);
         let mut from_real = || match kind {
             Kind::Bogus | Kind::Siblings | Kind::Imitations => None,
             Kind::Garbage => {
@@ -213,15 +220,17 @@ impl Source<'_> {
                 // Around the set that the leader is sending, so that some come first and some after.
                 let known = run.blocks.peek(tip)?;
                 let samples = &known.if_signed()?.samples;
-                let through_slot =
-                    (now - run.plan.slot_start(tip)).div_duration_f64(run.plan.slot_time());
+                let start = run.plan.slot_start(tip) + run.plan.chain.seats.lag(tip);
+                let through_slot = now.saturating_sub(start).div_duration_f64(run.plan.slot_time());
                 let near = (through_slot * samples.len() as f64) as usize + rng.random_range(0..4);
                 forger.tamper(samples.get(near.saturating_sub(1)).or(samples.last())?, out);
                 Some(())
             }
             Kind::Replay => {
-                let ages = 2..=(tip - run.plan.chain.slots.start)
-                    .clamp(2, run.plan.chain.slots_in(OLDEST_REPLAY));
+                let youngest = 2 * run.plan.chain.seats.count;
+                let ages = youngest
+                    ..=(tip - run.plan.chain.slots.start)
+                        .clamp(youngest, run.plan.chain.slots_in(OLDEST_REPLAY));
                 let known = run.blocks.peek(tip - rng.random_range(ages))?;
                 known.if_signed()?.samples.choose(rng)?.clone_into(out);
                 Some(())

@@ -1,6 +1,6 @@
 //! One thread that sends its share of each block over UDP, each packet at its time.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::mpsc::{Receiver, RecvTimeoutError};
@@ -44,37 +44,36 @@ impl Job {
 pub(super) fn send(run: &Run, mut sender: Sender, queue: &Receiver<Job>) {
     // A signer on the same core would otherwise hold packets back for milliseconds.
     keelway_pool::ask_for_short_slices();
-    let (mut jobs, mut lag) = (Vec::<Job>::new(), Lag::default());
+    // By when each is due, and then by its slot.
+    let (mut jobs, mut lag) = (BTreeMap::<(Duration, u64), Job>::new(), Lag::default());
+    let entry = |job: Job| ((job.due(), job.sending.block.plan.slot), job);
     while !run.stop.is_cancelled() {
-        jobs.extend(queue.try_iter());
-        let wait = jobs.iter().map(|job| run.clock.until(job.due())).min();
+        jobs.extend(queue.try_iter().map(entry));
+        let wait = jobs.first_key_value().map(|((due, _), _)| run.clock.until(*due));
         if wait != Some(Duration::ZERO) {
             let wait = wait.unwrap_or(FULL_SLOT).min(FULL_SLOT);
             match queue.recv_timeout(wait) {
-                Ok(job) => jobs.push(job),
+                Ok(job) => jobs.extend([entry(job)]),
                 Err(RecvTimeoutError::Disconnected) if jobs.is_empty() => break,
                 Err(RecvTimeoutError::Disconnected) => std::thread::sleep(wait),
                 Err(RecvTimeoutError::Timeout) => {}
             }
             continue;
         }
-        let now = run.clock.now();
-        jobs.retain_mut(|job| {
-            if !run.plan.is_local() && now > job.due() + LONGEST_LAG {
-                return false;
-            }
-            if job.due() <= now {
-                let (late_by, before) = (now - job.due(), sender.sent);
-                send_due(run, &mut sender, job, now);
-                lag.note(late_by, sender.sent - before);
-            }
-            let Sending { known, sets_topped_up, lanes_left, .. } = &*job.sending;
-            if job.packets.is_empty() && lanes_left.fetch_sub(1, Ordering::AcqRel) == 1 {
-                let (slot, ready_us) = (known.plan.slot, known.all_ready_us());
-                run.record(Record::Led { slot, ready_us, sets_topped_up: *sets_topped_up });
-            }
-            !job.packets.is_empty()
-        });
+        let ((due, _), mut job) = jobs.pop_first().expect("one is due");
+        let (now, before) = (run.clock.now(), sender.sent);
+        if !run.plan.is_local() && now > due + LONGEST_LAG {
+            continue;
+        }
+        send_due(run, &mut sender, &mut job, now);
+        lag.note(now.saturating_sub(due), sender.sent - before);
+        let Sending { known, sets_topped_up, lanes_left, .. } = &*job.sending;
+        if !job.packets.is_empty() {
+            jobs.extend([entry(job)]);
+        } else if lanes_left.fetch_sub(1, Ordering::AcqRel) == 1 {
+            let (slot, ready_us) = (known.plan.slot, known.all_ready_us());
+            run.record(Record::Led { slot, ready_us, sets_topped_up: *sets_topped_up });
+        }
     }
     lag.record(run, sender.sent as f64 / run.plan.honest as f64);
 }

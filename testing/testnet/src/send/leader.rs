@@ -14,7 +14,7 @@ use super::{LONGEST_LAG, submit, threads_for};
 use crate::blocks::KnownSlot;
 use crate::plan::{Feed, Plan};
 use crate::run::Run;
-use crate::traffic::{Chain, FULL_SLOT, SignedBlock, Weather, run_of};
+use crate::traffic::{FULL_SLOT, SignedBlock, Weather, run_of};
 
 /// What one thread can sign in 400 ms on the slowest CPU path, with time to spare.
 const BYTES_PER_SIGNER: usize = 10_000_000;
@@ -60,10 +60,12 @@ pub(crate) fn start(run: &Arc<Run>, leads: Option<Handle>) -> std::io::Result<Ve
             let chain = &run.plan.chain;
             let signer_of = |slot| match chain.is_flood(slot) {
                 true => signers + slot / chain.lie_every % FLOOD_SIGNERS,
-                false => slot / Chain::BRANCH_SLOTS % signers,
+                false => chain.branch(slot) % signers,
             };
             let ahead = if signer >= signers {
                 FLOOD_SIGNING_TIME
+            } else if chain.seats.count > 1 {
+                FULL_SLOT + chain.seats.longest_lag
             } else {
                 run.plan.slot_time().max(FULL_SLOT / 2) * (2 + signers as u32)
             };
@@ -75,13 +77,14 @@ pub(crate) fn start(run: &Arc<Run>, leads: Option<Handle>) -> std::io::Result<Ve
 }
 
 /// By default glibc grows a thread's heap a page at a time, under a lock of the whole process. Signers
-/// that allocate over a gigabyte a second would wait for each other.
+/// that allocate over a gigabyte a second would wait for each other, and fault in the same pages again and again.
 #[allow(unsafe_code)]
 fn grow_heaps_in_large_steps() {
     #[cfg(target_env = "gnu")]
-    // SAFETY: it only sets a number, under the allocator's own lock.
+    // SAFETY: it only sets numbers, under the allocator's own lock.
     unsafe {
         libc::mallopt(libc::M_TOP_PAD, 64 << 20);
+        libc::mallopt(libc::M_TRIM_THRESHOLD, 1 << 30);
     }
 }
 
@@ -113,7 +116,7 @@ fn sign(
     ahead: Duration,
     leader: Option<&Leader>,
 ) {
-    let (mut signer, began) = (run.plan.chain.signer(), run.clock.now());
+    let (mut signer, began) = (run.signer(), run.clock.now());
     // Freeing a full block takes milliseconds, which a sending thread can't spare.
     let mut in_flight: VecDeque<Arc<SignedBlock>> = VecDeque::new();
     for slot in slots {
@@ -135,7 +138,7 @@ fn sign(
         }
         let Some((block, known)) = signer.sign(slot).zip(run.slot(slot)) else { continue };
         let block = in_flight.push_back_mut(Arc::new(block));
-        known.keep(block);
+        known.keep(block, &run.plan.chain);
         if let Some(leader) = leader {
             leader.lead(run, block.clone(), known);
         }
@@ -186,8 +189,11 @@ impl Leader {
             }
         }
         // All packets of a set share a lane, so they leave in the timeline's order.
-        let is_small_lie = block.plan.lie.is_some_and(|lie| !lie.is_flood());
-        let lanes = if is_small_lie { &self.lanes[..1] } else { &self.lanes[..] };
+        let is_in_order =
+            block.plan.lie.is_some_and(|lie| lie.conflict_kind().is_some() && !lie.is_flood());
+        let used = if is_in_order { 1 } else { self.lanes.len().min(block.sets.len()) };
+        let all = self.lanes.iter().cycle().skip(slot as usize % self.lanes.len());
+        let lanes = Vec::from_iter(all.take(used));
         let lanes_left = AtomicUsize::new(lanes.len());
         let sets_topped_up = timeline.sets_topped_up;
         let sending = Arc::new(Sending { block, known, start, sets_topped_up, lanes_left });

@@ -1,13 +1,15 @@
 //! What the leader of each slot does, and how the blocks link up.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 use std::ops::{Range, RangeInclusive};
+use std::sync::Arc;
 use std::time::Duration;
 
-use keelway_fragment::{Keypair, Root, Schedule};
+use keelway_fragment::{Keypair, PublicKey, Root, Schedule};
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use super::{BlockPlan, FULL_SLOT, Floods, Lie, Link, Seed, Shapes, SignedBlock};
+use super::{BlockPlan, FULL_SLOT, Floods, Lie, Link, Seats, Seed, Shapes, SignedBlock};
 
 /// A run of slots, each with an honest block, a lie or nothing.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -18,9 +20,12 @@ pub struct Chain {
     pub chain_version: u16,
     /// The slots of the run. The first is at least 2.
     pub slots: Range<u64>,
-    /// The length of a slot.
+    /// The length of a slot, which is that of a round.
     pub slot_time: Duration,
-    /// The size of each honest block, unless it makes room for a flood.
+    /// Its proposers. With several, the run has whole rounds and no flood.
+    #[serde(default)]
+    pub seats: Seats,
+    /// The size of each honest block, unless it makes room for a flood. Seats share it unevenly.
     pub block_bytes: usize,
     /// The shares of that size which slots take in turn, if blocks differ in size.
     #[serde(default)]
@@ -38,10 +43,10 @@ pub struct Chain {
     pub lie_every: u64,
     /// The size and timing of the lies that are floods.
     pub floods: Floods,
-    /// The node that leads each slot of the run. Any other slot has a key of its own.
+    /// The node that leads each slot of the run. Any other slot has its tenure's own key.
     pub leaders: Vec<usize>,
     /// The parent that a slot's block names, or `None` if its leader skips it. A named slot that has no
-    /// block is a false link. Any other slot builds on the one before it.
+    /// block is a false link. Any other slot builds on its seat's last one.
     #[serde(default)]
     pub parents: BTreeMap<u64, Option<u64>>,
     /// The block on which the second version of a [`Lie::Split`] builds, if it is not the first's parent.
@@ -50,7 +55,7 @@ pub struct Chain {
 }
 
 impl Chain {
-    /// Every fourth block names a parent from before the run. So any block can be made without
+    /// With one seat, every fourth block names a parent from before the run. So any block can be made without
     /// signing more than three others, and several threads can sign one chain.
     pub const BRANCH_SLOTS: u64 = 4;
 
@@ -61,6 +66,7 @@ impl Chain {
             chain_version,
             slots,
             slot_time: FULL_SLOT,
+            seats: Seats::default(),
             block_bytes,
             size_shares: Vec::new(),
             shapes: Shapes::Even,
@@ -77,7 +83,7 @@ impl Chain {
 
     /// How many whole slots pass in `time`.
     pub fn slots_in(&self, time: Duration) -> u64 {
-        (time.as_micros() / self.slot_time.as_micros()) as u64
+        (time.as_micros() / self.slot_time.as_micros()) as u64 * self.seats.count
     }
 
     /// The node that leads `slot`, if one does.
@@ -87,18 +93,30 @@ impl Chain {
 
     /// The key that signs `slot`.
     pub fn leader(&self, slot: u64) -> Keypair {
-        self.leader_node(slot)
-            .map_or_else(|| self.seed.leader(slot), |node| self.seed.identity(node))
+        let own_key = || self.seed.leader(self.seats.tenure(slot));
+        self.leader_node(slot).map_or_else(own_key, |node| self.seed.identity(node))
+    }
+
+    /// The key of each of `slots`. Deriving one takes long, so each is derived once.
+    pub fn public_keys(&self, slots: RangeInclusive<u64>) -> impl Iterator<Item = PublicKey> {
+        let mut keys = HashMap::new();
+        slots.map(move |slot| {
+            let holder = self.leader_node(slot).ok_or(self.seats.tenure(slot));
+            *keys.entry(holder).or_insert_with(|| self.leader(slot).public())
+        })
     }
 
     /// The leaders of `slots`.
     pub fn schedule(&self, slots: RangeInclusive<u64>) -> Schedule {
-        Schedule::from_leaders(slots.map(|slot| (slot, self.leader(slot).public())))
+        Schedule::from_leaders(slots.clone().zip(self.public_keys(slots)))
     }
 
     /// The lie told in `slot`.
     pub fn lie(&self, slot: u64) -> Option<Lie> {
         let offset = self.is_led(slot).then(|| slot - self.slots.start)?;
+        if let Some(lie) = self.seats.lie(slot) {
+            return Some(lie);
+        }
         let turn = (offset / self.lie_every).checked_rem(self.lies.len() as u64)?;
         (offset % self.lie_every == self.lie_every - 1).then(|| self.lies[turn as usize])
     }
@@ -122,7 +140,8 @@ impl Chain {
 
     /// The block of this run on which the block of `slot` builds.
     pub fn parent(&self, slot: u64) -> Option<u64> {
-        let usual = (!slot.is_multiple_of(Self::BRANCH_SLOTS)).then(|| slot - 1);
+        let begins_branch = self.seats.count == 1 && slot.is_multiple_of(Self::BRANCH_SLOTS);
+        let usual = slot.checked_sub(self.seats.count).filter(|_| !begins_branch);
         let named = self.parents.get(&slot).copied().unwrap_or(usual);
         named.filter(|&parent| self.has_block(parent) && !self.is_flood(slot))
     }
@@ -149,9 +168,10 @@ impl Chain {
         let offset = if let Some(Some(named)) = self.parents.get(&slot) {
             (slot - named) as u16
         } else if self.parent(slot).is_some() || lie == Some(Lie::ParentRoot) {
-            1
+            self.seats.count as u16
         } else {
-            (slot - self.slots.start + 1).min(u64::from(u16::MAX - 1)) as u16
+            let rounds = (slot - self.slots.start) / self.seats.count + 1;
+            (rounds * self.seats.count).min(u64::from(u16::MAX - 1)) as u16
         };
         let mut plan = match lie {
             Some(lie) => self.plan_lie(lie, slot, offset),
@@ -174,14 +194,28 @@ impl Chain {
 
     /// Starts signing.
     pub fn signer(&self) -> ChainSigner<'_> {
-        ChainSigner { chain: self, ids: BTreeMap::new() }
+        self.signer_with(BlockIds::default())
+    }
+
+    /// The same, with what other signers of this chain have found.
+    pub fn signer_with(&self, ids: BlockIds) -> ChainSigner<'_> {
+        ChainSigner { chain: self, ids }
+    }
+
+    /// A number that the slots of one branch, or else of one seat, have. One signer takes them all.
+    pub fn branch(&self, slot: u64) -> u64 {
+        if self.seats.count == 1 { slot / Self::BRANCH_SLOTS } else { slot % self.seats.count }
     }
 }
+
+/// The ids of the blocks that have been signed, by slot. Clones share them.
+#[derive(Clone, Default)]
+pub struct BlockIds(Arc<Mutex<BTreeMap<u64, Root>>>);
 
 /// Signs the blocks of a chain in any order. In rising order it signs each only once.
 pub struct ChainSigner<'a> {
     chain: &'a Chain,
-    ids: BTreeMap<u64, Root>,
+    ids: BlockIds,
 }
 
 impl ChainSigner<'_> {
@@ -197,11 +231,18 @@ impl ChainSigner<'_> {
             plan.sets[second].link = Link::Block(self.id(parent)?);
         }
         let block = plan.sign(&self.chain.leader(slot), self.chain.chain_version, parent_id);
-        self.ids.extend(block.id().map(|id| (slot, id)));
+        self.ids.0.lock().extend(block.id().map(|id| (slot, id)));
         Some(block)
     }
 
     fn id(&mut self, slot: u64) -> Option<Root> {
-        self.ids.get(&slot).copied().or_else(|| self.sign(slot)?.id())
+        let known = |ids: &BlockIds, slot| ids.0.lock().get(&slot).copied();
+        // Oldest first, since a seat's chain is too long to recurse along.
+        let ancestors = std::iter::successors(Some(slot), |&slot| self.chain.parent(slot));
+        let unsigned = Vec::from_iter(ancestors.take_while(|&it| known(&self.ids, it).is_none()));
+        for &ancestor in unsigned.iter().rev() {
+            self.sign(ancestor)?;
+        }
+        known(&self.ids, slot)
     }
 }

@@ -64,6 +64,9 @@ impl Chain {
 
     /// What the leader of `slot` signs to tell `lie`.
     pub(super) fn plan_lie(&self, lie: Lie, slot: u64, parent_offset: u16) -> BlockPlan {
+        if self.seats.lie(slot).is_some() {
+            return self.plan_hostile_seat(lie, slot, parent_offset);
+        }
         let mut plan = lie.plan(self.seed, slot, parent_offset);
         if lie.is_flood() && lie != Lie::TooManySets {
             let unpaced = scaled(plan.sets.len(), self.floods.scale);
@@ -91,6 +94,7 @@ impl Chain {
     pub fn honest_bytes(&self, slot: u64) -> usize {
         let turn = (slot as usize).checked_rem(self.size_shares.len());
         let bytes = (self.block_bytes as f64 * turn.map_or(1.0, |it| self.size_shares[it])).round();
+        let bytes = self.seat_bytes(slot, bytes);
         if !self.floods.displace {
             return bytes as usize;
         }

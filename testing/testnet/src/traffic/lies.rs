@@ -67,6 +67,15 @@ pub enum Lie {
     ClosingSets,
     /// 1,956 sets of 1:67 that break no rule; one packet of each, at 5,000 a second
     MultipliedSets,
+    /// From a hostile seat: a whole block of ten times the seat's share
+    #[value(skip)]
+    Oversized,
+    /// From a hostile seat: a whole block in sets of 1:1
+    #[value(skip)]
+    SingleSets,
+    /// From a hostile seat: a block whose sets each lack one fragment
+    #[value(skip)]
+    Unfinished,
 }
 
 impl Lie {
@@ -99,7 +108,8 @@ impl Lie {
 
     /// Whether this is an attack on memory or CPU, which its leader sends ahead of its slot.
     pub fn is_flood(self) -> bool {
-        self.conflict_kind().is_none() || self.pace().is_some()
+        let is_of_a_seat = matches!(self, Self::Oversized | Self::SingleSets | Self::Unfinished);
+        self.conflict_kind().is_none() && !is_of_a_seat || self.pace().is_some()
     }
 
     /// Floods without a pace are spread over the slots since the last lie.
@@ -169,7 +179,7 @@ impl Lie {
             }
             Self::ParityOverlap => sets[1].coding.first_parity -= 4,
             Self::Chain => sets[1].link = Link::Broken,
-            Self::PastEnd => {}
+            Self::PastEnd | Self::Oversized | Self::SingleSets | Self::Unfinished => {}
             Self::Parent => sets[1].parent_offset += 1,
             Self::ParentRoot => sets[0].link = Link::Broken,
             Self::Split => {

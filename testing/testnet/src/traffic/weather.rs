@@ -157,6 +157,9 @@ impl Weather {
         longest_delay_us: 50_000,
     };
 
+    /// Several proposers: each fragment is heard 2.4 times on average.
+    pub const ROUND: Self = Self { packets_per_fragment: 2.4, even_duplicates: true, ..Self::CALM };
+
     /// Gives every packet a delay of its own, up to `longest`.
     pub fn with_jitter(self, longest: Duration) -> Self {
         Self { delayed: 1.0, longest_delay_us: longest.as_micros() as u32, ..self }

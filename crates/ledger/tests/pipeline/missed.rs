@@ -897,6 +897,30 @@ fn one_late_leader_or_a_repeated_packet_holds_no_gap_back() {
     }
 }
 
+/// The window reaches further ahead than behind, so most slots around the early one are still to come.
+#[test]
+fn one_early_signer_holds_no_gap_back_while_leaders_are_heard_behind_the_window() {
+    let keys: Vec<_> = (0..40).map(|seed| Keypair::from_seed([seed; 32]).public()).collect();
+    let leader = |slot| keys[if slot % 10 == 6 { 6 } else { slot as usize % 40 }];
+    let schedule = Schedule::from_leaders((0..2_000).map(|slot| (slot, leader(slot))));
+    let mut rig = rig_at(1_000);
+    lead(&mut rig, 1_000..1_001);
+    let source = TipSource::Clock { genesis_unix: Duration::ZERO };
+    let mut tracker = WindowTracker::new(WindowSettings::slots(10, 16), source, Now::default());
+    // A window's length and 2 s.
+    for elapsed in 0..=15 {
+        let (slot, now) = (1_100 + u64::from(elapsed), after(elapsed, 1_100 + elapsed));
+        tracker.note_old_fragment(slot - 15, &schedule, now);
+        tracker.follow(rig.pipeline.books.sequencer(), &schedule, now);
+        rig.move_window(tracker.window(now));
+        send_child(&mut rig, slot, slot - 1);
+        if slot % 10 == 0 {
+            send_child(&mut rig, slot + 16, slot);
+        }
+    }
+    assert_eq!(gaps(&rig), [(1_001, 1_100)]);
+}
+
 #[test]
 fn a_silent_hosts_tip_follows_the_chain_and_not_two_early_leaders() {
     let (mut rig, schedule) = (rig_at(1_000), many_leaders());

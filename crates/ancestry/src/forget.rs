@@ -6,6 +6,7 @@
 //! | whether an old slot has ended | that slot, in [doubt](Doubt), once a block names it |
 //! | one of too many missing parents | a range of slots around it, in doubt |
 
+use std::collections::BTreeMap;
 use std::ops::{Range, RangeInclusive};
 use std::time::Duration;
 
@@ -98,10 +99,11 @@ impl Ancestry {
             return;
         }
         let mut suspected = SlotSet::default();
-        let mut walked_to = u64::MAX;
+        let mut walks = BTreeMap::new();
         for &slot in self.owed.keys().rev().filter(|&&slot| self.ended.contains(slot)) {
-            for hole in (slot < walked_to).then(|| self.holes_under(slot)).into_iter().flatten() {
-                walked_to = hole.start;
+            let walked_to = walks.entry(self.seats.of(slot)).or_insert(u64::MAX);
+            for hole in (slot < *walked_to).then(|| self.holes_under(slot)).into_iter().flatten() {
+                *walked_to = hole.start;
                 suspected.insert_run(hole);
             }
         }

@@ -22,6 +22,7 @@
 
 mod fate;
 mod forget;
+mod seats;
 mod slot_set;
 mod versions;
 
@@ -29,12 +30,15 @@ use std::collections::BTreeMap;
 use std::ops::{Range, RangeInclusive};
 use std::time::Duration;
 
+use itertools::Itertools;
+
 pub use fate::{Fate, Fates};
+pub use seats::{Seat, Seats};
 pub use slot_set::SlotSet;
 use versions::Versions;
 pub use versions::{Block, IdPrefix, NO_ID, Wanted};
 
-/// The search for a missing block's ancestors stops at this many known slots in a row. No one leader
+/// The search for a missing block's ancestors stops at this many known slots of its seat in a row. No one leader
 /// can sign that many. If a fork hides an ancestor under them, the missing block itself is still named.
 pub const ANCHOR_SLOTS: u64 = 32;
 
@@ -61,6 +65,7 @@ pub struct Doubt {
 pub struct Ancestry {
     /// The reader is not told of lower slots. Their debts are kept, since the floor may fall.
     floor: u64,
+    seats: Seats,
     /// The reader has had a block of these slots, or a notice that there is none.
     ended: SlotSet,
     /// Part of a block of these has come. They will end by themselves, so they are no holes.
@@ -91,6 +96,11 @@ impl Ancestry {
     /// Moves the lowest slot that the reader is told of.
     pub fn set_floor(&mut self, floor: u64) {
         self.floor = floor;
+    }
+
+    /// Says which seat each slot has. Until then, there is one seat.
+    pub fn set_seats(&mut self, seats: Seats) {
+        self.seats = seats;
     }
 
     /// The slots that have ended.
@@ -229,24 +239,25 @@ impl Ancestry {
     /// must be told of. The `held` ones are left out, and a debt stays while one of its holes is held.
     pub fn settle(&mut self, due: &[u64], held: &SlotSet) -> SlotSet {
         let (mut missing, mut settled) = (SlotSet::default(), Vec::new());
-        let (mut walked_to, mut is_held) = (u64::MAX, false);
+        let mut walks = BTreeMap::new();
         for &slot in due.iter().rev() {
-            // Skip a slot that the walk from a higher one has passed, since that walk covered its holes.
-            if slot < walked_to {
-                is_held = false;
-                for hole in self.holes_under(slot) {
-                    walked_to = hole.start;
-                    is_held |= held.within(hole.clone()).next().is_some();
-                    held.holes(hole).for_each(|run| missing.insert_run(run));
-                }
+            let (walked_to, is_held) =
+                walks.entry(self.seats.of(slot)).or_insert((u64::MAX, false));
+            // Skip a slot that the walk from a higher one of its seat has passed, since that covered its holes.
+            if slot < *walked_to {
+                let holes = Vec::from_iter(self.holes_under(slot));
+                *walked_to = holes.last().map_or(*walked_to, |hole| hole.start);
+                *is_held = holes.iter().any(|hole| held.within(hole.clone()).next().is_some());
+                missing.insert_runs(holes.into_iter().flat_map(|hole| held.holes(hole)));
             }
-            settled.extend((!is_held).then_some(slot));
+            settled.extend((!*is_held).then_some(slot));
         }
         settled.iter().for_each(|slot| _ = self.owed.remove(slot));
         // The missing ancestors may go on below the floor. Keep a debt there, in case the floor falls
         // later.
-        if let Some((&lowest, under)) = due.first().zip(self.floor.checked_sub(1))
-            && self.holes_between(under, lowest).any(|hole| hole.start == under)
+        let mut lowest = due.iter().unique_by(|&&slot| self.seats.of(slot));
+        if let Some(under) = self.floor.checked_sub(1)
+            && lowest.any(|&slot| self.holes_between(under, slot).any(|hole| hole.start == under))
         {
             self.owed.entry(under).or_default();
         }
@@ -264,9 +275,10 @@ impl Ancestry {
             let hole = self.holes_under(slot).find(|hole| hole.start < end)?;
             Some(hole.end.min(end) - 1)
         };
-        // A slot that has not ended may yet name its own parent. Of the others, the nearest reaches lowest.
-        let mut above = self.owed.range(end..).filter(|(slot, _)| self.ended.contains(**slot));
-        let above = above.find(|(_, debt)| test(debt.since)).and_then(last_under);
+        // A slot that has not ended may yet name its own parent. Of the others, each seat's nearest reaches lowest.
+        let above = self.owed.range(end..).filter(|(slot, _)| self.ended.contains(**slot));
+        let above = above.filter(|(_, debt)| test(debt.since));
+        let above = above.unique_by(|(slot, _)| self.seats.of(**slot)).find_map(last_under);
         let mut below = self.owed.range(..end).rev().filter(|(_, debt)| test(debt.since));
         let doubted = self.doubt.slots.last_below(end).filter(|_| test(self.doubt.since));
         above.or_else(|| below.find_map(last_under)).max(doubted.filter(|&it| it >= self.floor))
@@ -277,6 +289,9 @@ impl Ancestry {
     /// The nearest known slot proves nothing, since it may be a fork's or a liar's. So the stretches go
     /// down to the floor, or to [`ANCHOR_SLOTS`] known slots in a row. If 100..=140 and 143 are known,
     /// slot 145 gives `144..146` and `141..143`.
+    ///
+    /// With several seats, only the slot's own seat must be known for that long, or an empty seat would draw
+    /// every search down to the floor. The other seats' holes on the way still count, since a parent may be there.
     pub fn holes_under(&self, slot: u64) -> impl Iterator<Item = Range<u64>> {
         self.holes_between(self.floor, slot)
     }
@@ -287,15 +302,21 @@ impl Ancestry {
     }
 
     fn holes_between(&self, floor: u64, slot: u64) -> impl Iterator<Item = Range<u64>> {
-        let mut end = slot.saturating_add(1);
+        let (seat, mut end) = (self.seats.of(slot), slot.saturating_add(1));
+        let anchor_under = move |end: u64| {
+            end.saturating_sub(ANCHOR_SLOTS * self.seats.at(end.saturating_sub(1))).max(floor)
+        };
+        let mut anchor = anchor_under(end);
         std::iter::from_fn(move || {
-            let anchor = end.saturating_sub(ANCHOR_SLOTS).max(floor);
             while end > anchor {
                 let sets = [&self.ended, &self.begun].into_iter();
                 let known = sets.filter_map(|set| set.within(0..end).next_back());
                 let known = known.max_by_key(|run| run.end).unwrap_or(0..0);
                 let start = known.end.max(floor);
                 if start < end {
+                    if seat.may_have_one_of(start..end) {
+                        anchor = anchor.min(anchor_under(start));
+                    }
                     return Some(start..std::mem::replace(&mut end, start));
                 }
                 end = known.start;

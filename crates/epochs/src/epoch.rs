@@ -8,7 +8,7 @@ use std::ops::RangeInclusive;
 use keelway_fragment::{PublicKey, Schedule};
 use keelway_log::Disk;
 use keelway_proto::{EpochStatus, MOST_EPOCH_SLOTS, MOST_VALIDATORS, SetEpochRequest, Validator};
-use keelway_types::{SlotChange, SlotLength};
+use keelway_types::{Parameter, SlotLength, Steps};
 use prost::Message;
 use twox_hash::XxHash3_64;
 
@@ -55,14 +55,16 @@ pub struct Epoch {
     staked_validators: u32,
     /// The same for the same stakes in any order.
     pub(crate) stakes_digest: u64,
-    pub(crate) change: Option<SlotChange>,
-    pub(crate) inherited_changes: Vec<SlotChange>,
+    /// By [`Parameter`]: the value that it states from its first slot on, and the steps of deleted epochs.
+    pub(crate) stated: [Option<u64>; 2],
+    pub(crate) inherited: [Steps; 2],
     pub(crate) file_bytes: usize,
 }
 
 impl Epoch {
     pub(crate) fn check(content: &Content) -> Result<Self, String> {
-        let SetEpochRequest { first_slot, ref validators, ref leaders, slot_ms } = content.request;
+        let SetEpochRequest { first_slot, ref validators, ref leaders, slot_ms, proposers } =
+            content.request;
         let count = leaders.len();
         if !(1..=MOST_EPOCH_SLOTS).contains(&count) {
             return Err(format!("an epoch has from 1 to {MOST_EPOCH_SLOTS} slots, not {count}"));
@@ -78,11 +80,14 @@ impl Epoch {
             digest.write(&key.0);
             digest.write(&stake.to_le_bytes());
         }
-        let change = |from_slot, ms| match SlotLength::from_ms(ms) {
-            Ok(length) => Ok(SlotChange { from_slot, length }),
-            Err(error) => Err(format!("`slot_ms` {error}")),
-        };
-        let inherited = content.inherited_slot_ms.iter().map(|(&slot, &ms)| change(slot, ms));
+        let stated = [slot_ms, proposers];
+        let inherited = [content.inherited_slot_ms.clone(), content.inherited_proposers.clone()];
+        for it in Parameter::ALL {
+            for &value in stated[it as usize].iter().chain(inherited[it as usize].values()) {
+                let named = |error| format!("`{}` {error}", it.name());
+                it.set(SlotLength::DEFAULT, value).map_err(named)?;
+            }
+        }
         Ok(Self {
             source: match content.rpc_genesis.as_deref() {
                 Some(hash) => Source::Rpc { genesis: hash.try_into().or(Err("a bad genesis"))? },
@@ -96,8 +101,8 @@ impl Epoch {
             votes: content.votes.clone(),
             staked_validators: stakes.len() as u32,
             stakes_digest: digest.finish(),
-            change: slot_ms.map(|ms| change(first_slot, ms)).transpose()?,
-            inherited_changes: inherited.collect::<Result<_, _>>()?,
+            stated,
+            inherited,
             file_bytes: content.encoded_len(),
         })
     }
@@ -123,7 +128,7 @@ impl Epoch {
         let content = file::read(disk, &self.file_name())?;
         let found = Self::check(&content).map_err(io::Error::other)?;
         let is_same = found.status() == self.status()
-            && (found.change, &found.leaders) == (self.change, &self.leaders);
+            && (found.stated, &found.leaders) == (self.stated, &self.leaders);
         is_same.then_some(content.request).ok_or_else(|| io::Error::other("it holds another epoch"))
     }
 
@@ -137,6 +142,11 @@ impl Epoch {
             total_stake: self.total_stake,
             stakes_fingerprint: format!("{:016x}", self.stakes_digest),
         }
+    }
+
+    /// The value that it states, with the slot from which that holds.
+    pub(crate) fn step(&self, parameter: Parameter) -> Option<(u64, u64)> {
+        Some((*self.slots.start(), self.stated[parameter as usize]?))
     }
 
     pub(crate) fn file_name(&self) -> String {

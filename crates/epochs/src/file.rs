@@ -34,6 +34,9 @@ pub struct Content {
     /// 0.7.0 could try other leaders in `request`, and kept the winning ones here meanwhile.
     #[prost(message, optional, tag = 7)]
     pub displaced: Option<SetEpochRequest>,
+    /// As `inherited_slot_ms`, for the number of seats.
+    #[prost(btree_map = "uint64, uint64", tag = 8)]
+    pub inherited_proposers: BTreeMap<u64, u64>,
 }
 
 pub fn write(disk: &dyn Disk, name: &str, content: &Content) -> io::Result<()> {

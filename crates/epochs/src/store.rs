@@ -8,7 +8,7 @@ use std::path::Path;
 use keelway_fragment::Schedule;
 use keelway_log::{Disk, LogError, RealDisk};
 use keelway_proto::SetEpochRequest;
-use keelway_types::{SlotChange, SlotTiming, Window};
+use keelway_types::{Parameter, SlotTiming, Steps, Window};
 
 use crate::file::{self, Content};
 use crate::{EPOCH_FOLDER, Epoch, Source, Votes};
@@ -200,34 +200,37 @@ impl Epochs {
         all.fold(Schedule::default(), |all, epoch| all.corrected_by(&epoch.leaders))
     }
 
-    /// The settings' slot lengths with the epochs' changes. Where both change the length at one slot,
-    /// the settings win.
+    /// The settings' slot lengths and seats with the epochs' changes. Where both change the same value at one
+    /// slot, the settings win.
     pub fn timing(&self, settings: &SlotTiming) -> SlotTiming {
-        let (initial, later) = settings.changes().split_at(1);
-        let own = self.iter().flat_map(|epoch| epoch.inherited_changes.iter().chain(&epoch.change));
-        let changes = initial.iter().chain(own).chain(later).chain(settings.restated());
-        let by_slot = BTreeMap::from_iter(changes.map(|change| (change.from_slot, *change)));
-        SlotTiming::new(by_slot.into_values()).expect("a map has each slot once")
+        timing_of(|parameter| {
+            let set = || settings.stated(parameter).clone().into_iter();
+            let own = self.iter().flat_map(|epoch| {
+                epoch.inherited[parameter as usize].clone().into_iter().chain(epoch.step(parameter))
+            });
+            set().take(1).chain(own).chain(set().skip(1)).collect()
+        })
     }
 
-    /// An upstream's lengths, without its changes in epochs whose length the host has stated.
+    /// An upstream's lengths and seats, without its changes in epochs for which the host has stated that value.
     /// One that comes after such an epoch's first slot counts from the epoch's end.
     pub fn overrule(&self, upstreams: &SlotTiming) -> SlotTiming {
-        let states = |epoch: &Epoch, slot| {
-            epoch.change.is_some() && epoch.slots.contains(&slot)
-                || epoch.inherited_changes.iter().any(|it| it.from_slot == slot)
-        };
-        let is_open = |it: &SlotChange| !self.iter().any(|epoch| states(epoch, it.from_slot));
-        let put_off = upstreams.changes().iter().filter_map(|it| {
-            let hides = |epoch: &&Epoch| {
-                epoch.change.is_some_and(|own| own.from_slot < it.from_slot)
-                    && epoch.slots.contains(&it.from_slot)
+        timing_of(|parameter| {
+            let covers = |epoch: &Epoch, slot| {
+                epoch.step(parameter).is_some() && epoch.slots.contains(&slot)
             };
-            let from_slot = self.iter().find(hides)?.slots.end().checked_add(1)?;
-            Some(SlotChange { from_slot, length: upstreams.length_at(from_slot) })
-        });
-        let left = upstreams.changes().iter().copied().chain(put_off).filter(is_open);
-        SlotTiming::new(left).expect("it had each slot once")
+            let states = |epoch: &Epoch, slot| {
+                covers(epoch, slot) || epoch.inherited[parameter as usize].contains_key(&slot)
+            };
+            let steps = upstreams.steps(parameter);
+            let put_off = steps.keys().filter_map(|&slot| {
+                let hides = |epoch: &&Epoch| covers(epoch, slot) && *epoch.slots.start() < slot;
+                let from_slot = self.iter().find(hides)?.slots.end().checked_add(1)?;
+                Some((from_slot, parameter.of(upstreams.length_at(from_slot))))
+            });
+            let all = steps.clone().into_iter().chain(put_off);
+            all.filter(|&(slot, _)| !self.iter().any(|epoch| states(epoch, slot))).collect()
+        })
     }
 
     /// Checks a new epoch, and gives `None` if it is stored already. To make room, it picks the
@@ -274,10 +277,9 @@ impl Epochs {
                 None
             },
             request,
-            inherited_slot_ms: BTreeMap::new(),
             is_from_upstream: source == Source::Upstream,
             votes,
-            displaced: None,
+            ..Content::default()
         };
         let mut new = Epoch::check(&content)?;
         if source != Source::Upstream && others.has_already(&new)? {
@@ -298,13 +300,14 @@ impl Epochs {
 
         // A host may state the same length in every epoch. Only real changes are handed on.
         let timing = self.timing(settings);
-        let changes = deleted.iter().filter_map(|epoch| epoch.change);
-        let changes = changes.filter(|change| timing.changes().contains(change));
-        let inherited = self.iter().flat_map(|epoch| epoch.inherited_changes.iter().copied());
-        let by_slot = BTreeMap::from_iter(inherited.chain(changes).map(|it| (it.from_slot, it)));
-        new.inherited_changes = by_slot.into_values().collect();
-        let in_ms = |change: &SlotChange| (change.from_slot, change.length.ms());
-        content.inherited_slot_ms = new.inherited_changes.iter().map(in_ms).collect();
+        new.inherited = Parameter::ALL.map(|parameter| {
+            let real = timing.steps(parameter);
+            let steps = deleted.iter().filter_map(|epoch| epoch.step(parameter));
+            let steps = steps.filter(|(slot, value)| real.get(slot) == Some(value));
+            let earlier = self.iter().flat_map(|epoch| epoch.inherited[parameter as usize].clone());
+            earlier.chain(steps).collect()
+        });
+        [content.inherited_slot_ms, content.inherited_proposers] = new.inherited.clone();
 
         let mut obsolete_files = std::mem::take(&mut after.obsolete_files);
         obsolete_files.retain(|other| *other != name);
@@ -327,8 +330,8 @@ impl Epochs {
             "other bounds".into()
         } else if let Some(slot) = old.leaders.last_change_in(&new.leaders) {
             format!("another leader for slot {slot}")
-        } else if old.change != new.change {
-            "another `slot_ms`".into()
+        } else if let Some(it) = Parameter::ALL.iter().find(|&&it| old.step(it) != new.step(it)) {
+            format!("another `{}`", it.name())
         } else if old.stakes_digest == new.stakes_digest {
             return Ok(true);
         } else if new.source == Source::Host {
@@ -366,6 +369,10 @@ impl Epochs {
             && sum(|epoch| epoch.leaders.bytes()) <= MOST_MEMORY_BYTES
             && sum(|epoch| epoch.file_bytes) <= MOST_DISK_BYTES
     }
+}
+
+fn timing_of(steps: impl Fn(Parameter) -> Steps) -> SlotTiming {
+    SlotTiming::from_steps(Parameter::ALL.map(steps)).expect("each value has been checked")
 }
 
 impl Addition {

@@ -49,7 +49,9 @@ fn bad_and_contradicting_epochs_are_refused_with_their_cause() {
     refuses("not 31", |it| it.validators[0].identity.truncate(31));
     refuses("twice", |it| it.validators[1] = it.validators[0].clone());
     refuses("sum of its stakes", |it| it.validators[1].stake = u64::MAX);
-    refuses("not 99", |it| it.slot_ms = Some(99));
+    refuses("not 49", |it| it.slot_ms = Some(49));
+    refuses("`proposers` must be from 1 to 32, not 33", |it| it.proposers = Some(33));
+    refuses("another `proposers`", |it| it.proposers = Some(2));
     refuses("other bounds", |it| it.first_slot = 63);
     refuses("other bounds", |it| it.first_slot = 1);
     refuses("another leader for slot 39", |it| it.leaders[7] = 1);

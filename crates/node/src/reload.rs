@@ -212,9 +212,10 @@ impl NodeHandle {
         // Only a start joins or leaves a cluster.
         let keeps_peers = old.joins_like(new);
         let mut need_restart = old.differences(new);
-        need_restart.retain(|name| name != "slot-ms");
+        need_restart.retain(|name| name != "slot-ms" && name != "proposers");
         if reloads.source.is_some() && !self.reload_timing(new) {
-            need_restart.push("slot-ms".into());
+            let name = if old.proposers == new.proposers { "slot-ms" } else { "proposers" };
+            need_restart.push(name.into());
         }
         need_restart.retain(|name| !RELOADED.contains(&&**name));
         need_restart.retain(|name| !(RELOADED_IN_CLUSTER.contains(&&**name) && keeps_peers));

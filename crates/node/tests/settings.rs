@@ -160,7 +160,8 @@ fn defaults_follow_the_slot_length_and_given_values_do_not() {
 #[test]
 fn bad_slot_lengths_are_named() {
     for (value, cause) in [
-        ("99", "from 100 to 2000"),
+        ("49", "from 50 to 2000"),
+        ("\"50x16\"", "must be milliseconds"),
         ("0.4", "must be milliseconds"),
         ("\"200@soon\"", "such as 200@5000"),
         ("[400, 200]", "gives slot 0 two lengths"),
@@ -168,7 +169,7 @@ fn bad_slot_lengths_are_named() {
         let error = load(format!("{REQUIRED}slot-ms = {value}"), &[]).unwrap_err();
         assert!(error.contains("`slot-ms`") && error.contains(cause), "{error}");
     }
-    assert!(load(REQUIRED, &["--slot-ms", "2001"]).unwrap_err().contains("from 100 to 2000"));
+    assert!(load(REQUIRED, &["--slot-ms", "2001"]).unwrap_err().contains("from 50 to 2000"));
 }
 
 #[test]

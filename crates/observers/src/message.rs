@@ -7,7 +7,7 @@ use keelway_peers::Delegation;
 use keelway_peers::Message;
 use keelway_peers::net::{Appointment, Record};
 use keelway_relay::Stripes;
-use keelway_types::{SlotChange, SlotLength, SlotTiming};
+use keelway_types::SlotTiming;
 
 use crate::Quality;
 use crate::leaders::{Leaders, MOST_PIECES, Piece};
@@ -130,6 +130,13 @@ pub struct Welcome {
     pub ticket_key: [u8; 32],
     /// The rest of `quality`.
     pub flow: Flow,
+    /// Each slot from which rounds have another number of seats, with that number. It is empty while there
+    /// has only been one, since 0.7.0 refuses a welcome that has more.
+    #[borsh(
+        deserialize_with = "keelway_types::read_if_present",
+        serialize_with = "keelway_types::write_unless_default"
+    )]
+    pub proposers: Vec<(u64, u64)>,
 }
 
 /// The parts of a [`Quality`] that come last on the wire.
@@ -150,10 +157,8 @@ impl Welcome {
 
     /// `None` if no chain can have those slot lengths.
     pub fn timing(&self) -> Option<SlotTiming> {
-        let change = |&(from_slot, ms)| {
-            Some(SlotChange { from_slot, length: SlotLength::from_ms(ms).ok()? })
-        };
-        SlotTiming::new(self.slot_ms.iter().map(change).collect::<Option<Vec<_>>>()?).ok()
+        let steps = [&self.slot_ms, &self.proposers];
+        SlotTiming::from_steps(steps.map(|it| it.iter().copied().collect())).ok()
     }
 }
 
@@ -202,7 +207,7 @@ impl Message for Told {
             Self::Refused(_, referrals) => referrals.len() <= MOST_REFERRALS,
             Self::Welcome(it) => {
                 it.referrals.len() <= MOST_REFERRALS
-                    && it.slot_ms.len() <= MOST_SLOT_CHANGES
+                    && it.slot_ms.len() + it.proposers.len() <= MOST_SLOT_CHANGES
                     && it.timing().is_some()
             }
             Self::Pieces(pieces) => {

@@ -31,6 +31,6 @@ impl SetEpochRequest {
         };
         stakes.into_iter().for_each(|(identity, stake)| _ = add(identity, stake));
         let leaders = leaders.into_iter().map(|identity| add(identity, 0)).collect();
-        Self { first_slot, validators, leaders, slot_ms: None }
+        Self { first_slot, validators, leaders, slot_ms: None, proposers: None }
     }
 }

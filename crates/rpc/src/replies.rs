@@ -180,7 +180,7 @@ impl LeaderSchedule {
             let (identity, stake) = (identity.0.to_vec().into(), offsets.len() as u64);
             validators.push(Validator { identity, stake });
         }
-        Ok(SetEpochRequest { first_slot: slots.start, validators, leaders, slot_ms: None })
+        Ok(SetEpochRequest { first_slot: slots.start, validators, leaders, ..Default::default() })
     }
 }
 

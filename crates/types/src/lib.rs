@@ -11,6 +11,7 @@ mod message;
 mod proof;
 mod record;
 mod set_table;
+mod slot_length;
 mod tag;
 mod timing;
 mod trailing;
@@ -20,7 +21,7 @@ pub use bucket::LeakyBucket;
 pub use claim::{Claim, SignatureTag};
 pub use conflict::ConflictKind;
 pub use fair::{FairQueue, Pace};
-pub use keelway_ancestry::{ANCHOR_SLOTS, Block, Fate, Fates, SlotSet};
+pub use keelway_ancestry::{ANCHOR_SLOTS, Block, Fate, Fates, Seats, SlotSet};
 pub use keelway_log::Rules;
 pub use limits::{
     MAX_LOG_BYTES_PER_SLOT, MAX_RELAYED_PER_SLOT, MAX_SETS_PER_SLOT, MOST_REMNANTS_PER_SLOT,
@@ -36,10 +37,11 @@ pub use proof::{
 };
 pub use record::{AbandonReason, DropReason, Event, LoggedSet, Record};
 pub use set_table::SetTable;
+pub use slot_length::SlotLength;
 pub use strum::VariantArray;
 pub use tag::Tag;
-pub use timing::{SlotChange, SlotLength, SlotTiming, TimingError};
-pub use trailing::{read_if_present, read_unless_ended};
+pub use timing::{Parameter, SeatChange, SlotChange, SlotTiming, Steps, TimingError};
+pub use trailing::{read_if_present, read_unless_ended, write_unless_default};
 pub use window::{HostSlots, Now, Reach, TipSource, Window, WindowSettings, WindowState};
 
 /// The length of the ticket that a member puts at the end of its datagrams.

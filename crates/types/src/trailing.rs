@@ -18,8 +18,8 @@ pub fn read_unless_ended<T: BorshDeserialize>(reader: &mut impl Read) -> io::Res
     }
 }
 
-/// Leaves out a last field that has its default, so that it costs the log nothing.
-pub(crate) fn write_unless_default<T: BorshSerialize + Default + PartialEq>(
+/// Leaves out a last field that has its default, so that it costs nothing and older readers still take the value.
+pub fn write_unless_default<T: BorshSerialize + Default + PartialEq>(
     value: &T,
     writer: &mut impl Write,
 ) -> io::Result<()> {

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{SlotLength, SlotTiming};
+use crate::{Seats, SlotLength, SlotTiming};
 
 /// One reading of both clocks.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -81,9 +81,11 @@ pub struct Window {
     pub slots_since_host_tip: u64,
     /// The host has set no tip for so long that the window stretches ahead.
     pub is_host_silent: bool,
+    /// The seats of the slots up to `last`.
+    pub seats: Seats,
     /// The length that the tip's slot is set to have.
     pub slot_length: SlotLength,
-    /// The time for each slot by which the host's tip has really moved, or else `slot_length`.
+    /// The time for each round by which the host's tip has really moved, or else `slot_length`.
     pub pace: SlotLength,
 }
 
@@ -115,6 +117,7 @@ impl Window {
         host_tip_age: Duration::ZERO,
         slots_since_host_tip: 0,
         is_host_silent: false,
+        seats: Seats::ONE,
         slot_length: SlotLength::DEFAULT,
         pace: SlotLength::DEFAULT,
     };
@@ -262,7 +265,20 @@ impl WindowSettings {
 
     /// The most slots that the regular window ever has, with its tip.
     pub fn most_slots(self, timing: &SlotTiming) -> u64 {
-        let shortest = timing.shortest().into();
-        self.slots_behind(&shortest, 0) + 1 + self.slots_ahead(&shortest, 0)
+        self.slots_at(timing.shortest())
+    }
+
+    /// The most full blocks' worth of bytes that full load brings in the regular window. With one seat, that
+    /// is one for each slot.
+    pub fn most_full_blocks(self, timing: &SlotTiming) -> u64 {
+        let blocks = |length: SlotLength| {
+            let time = length.time_of(self.slots_at(length));
+            time.as_millis().div_ceil(length.full_block_time().as_millis()) as u64
+        };
+        timing.changes().iter().map(|change| blocks(change.length).max(1)).max().unwrap_or(1)
+    }
+
+    fn slots_at(self, length: SlotLength) -> u64 {
+        self.slots_behind(&length.into(), 0) + 1 + self.slots_ahead(&length.into(), 0)
     }
 }

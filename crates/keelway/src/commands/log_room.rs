@@ -15,9 +15,9 @@ use super::units;
 
 const FULL_BLOCK_BYTES: f64 = 40e6;
 
-/// What a full block in every slot puts into the log.
+/// What full load puts into the log.
 pub fn full_load_bytes_per_s(settings: &Settings) -> f64 {
-    FULL_BLOCK_BYTES / settings.slot_timing().shortest().duration().as_secs_f64()
+    FULL_BLOCK_BYTES / settings.slot_timing().busiest().full_block_time().as_secs_f64()
 }
 
 /// The free room on the disk of a data folder's log, and what the log has already taken there.

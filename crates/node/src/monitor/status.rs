@@ -6,6 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use keelway_api::{NodeStatus, Refusal, proto};
 use keelway_kernels::CpuPath;
 use keelway_log::Stall;
+use keelway_types::Parameter;
 
 use crate::core::Core;
 
@@ -38,11 +39,8 @@ pub fn of(core: &Core) -> NodeStatus {
         unix_ms: now.unix.as_millis() as u64,
         genesis_unix_ms: core.settings.genesis_unix_ms,
         window: Some(window),
-        pace_ms_from_slot: timing
-            .changes()
-            .iter()
-            .map(|it| (it.from_slot, it.length.ms()))
-            .collect(),
+        pace_ms_from_slot: timing.steps(Parameter::SlotMs).into_iter().collect(),
+        proposers_from_slot: timing.steps(Parameter::Proposers).into_iter().collect(),
         chain: Some(super::chain::report::status(core, window.root, &timing)),
         schedule: Some(schedule(core)),
         epochs: current_epochs.map(|epoch| epoch.status()).collect(),
@@ -135,6 +133,7 @@ pub fn window(core: &Core) -> proto::Window {
         root: tip.root(),
         slot_ms: window.slot_length.ms(),
         pace_ms: window.pace.ms(),
+        proposers: window.slot_length.seats(),
         host_silent_ms: window.is_host_silent.then_some(window.host_tip_age.as_millis() as u64),
     }
 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use keelway_api::NodeStatus;
 use keelway_api::proto::{OwnSlots, RestartGap};
 use keelway_fragment::{PublicKey, Schedule};
-use keelway_types::{Fate, Fates, SlotChange, SlotLength, SlotTiming};
+use keelway_types::{Fate, Fates, SlotTiming};
 
 use super::chain::SLOTS_REMEMBERED;
 
@@ -108,10 +108,8 @@ pub fn own_slots(
 
 /// How long slots take by a node's status, which goes by the pace at which its host's tip has really moved.
 pub fn paced_timing(status: &NodeStatus) -> SlotTiming {
-    let changes = status.pace_ms_from_slot.iter().filter_map(|(&from_slot, &ms)| {
-        Some(SlotChange { from_slot, length: SlotLength::from_ms(ms).ok()? })
-    });
-    SlotTiming::new(changes).expect("a map has each slot once")
+    let steps = [&status.pace_ms_from_slot, &status.proposers_from_slot];
+    SlotTiming::from_steps(steps.map(|it| it.clone().into_iter().collect())).unwrap_or_default()
 }
 
 #[cfg(test)]

@@ -35,7 +35,7 @@ impl NodeHandle {
     /// node may still take would get another leader.
     pub fn add_schedule(&self, more: &Schedule) -> Result<(), ScheduleError> {
         let mut files = self.core.schedule_files.lock();
-        let slots_kept = self.core.window().slot_length.scale(SLOTS_KEPT);
+        let slots_kept = self.core.window().slot_length.scale_slots(SLOTS_KEPT);
         self.core.check_filed(more)?;
         let kept_from = self.core.first_unexpired().saturating_sub(slots_kept);
         let recent = self.core.filed_schedule().since(kept_from);

@@ -66,6 +66,7 @@ impl Settings {
     pub(crate) fn leaves_slot_ms_open(&self) -> bool {
         !self.is_slot_ms_pinned
             && (self.slot_ms_from_upstream || self.slot_ms == Self::default().slot_ms)
+            && self.proposers == Self::default().proposers
     }
 
     /// A genesis means nothing without the slot lengths that go with it.

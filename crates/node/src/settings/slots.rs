@@ -1,8 +1,10 @@
 //! The slot length, and the settings whose defaults follow it.
 
+use std::fmt::Display;
+use std::str::FromStr;
 use std::time::Duration;
 
-use keelway_types::{Reach, SlotChange, SlotTiming, WindowSettings};
+use keelway_types::{Reach, SeatChange, SlotTiming, TimingError, WindowSettings};
 use serde::de::Error as _;
 use serde::{Deserializer, Serializer};
 
@@ -15,7 +17,7 @@ pub enum Scaled {
     WindowBehind,
     /// `window-ahead`, likewise.
     WindowAhead,
-    /// `memory-limit`, which suits full blocks in the chain's shortest slots.
+    /// `memory-limit`, which suits full load in the chain's busiest rounds.
     MemoryLimit,
     /// `log-limit`, likewise.
     LogLimit,
@@ -45,12 +47,25 @@ impl Scaled {
 }
 
 impl Settings {
-    /// The length of every slot. It is the default if [`validate`](Self::validate) refuses `slot_ms`.
+    /// The length of every slot. It is the default if [`validate`](Self::validate) refuses
+    /// `slot_ms` or `proposers`.
     pub fn slot_timing(&self) -> SlotTiming {
-        SlotTiming::new(self.slot_ms.iter().copied()).unwrap_or_default()
+        self.checked_timing().unwrap_or_default()
     }
 
-    /// The slot that the clock is in, at `unix` after 1970.
+    /// The error names the setting. The changes that an upstream gives for `slot_ms` carry their own seats.
+    pub(super) fn checked_timing(&self) -> Result<SlotTiming, (&'static str, TimingError)> {
+        let rounds = SlotTiming::new(self.slot_ms.clone()).map_err(|error| ("slot-ms", error))?;
+        if self.slot_ms_from_upstream && self.proposers == [SeatChange::default()] {
+            Ok(rounds)
+        } else if self.slot_ms.iter().any(|change| change.length.seats() > 1) {
+            Err(("slot-ms", TimingError::Syntax))
+        } else {
+            rounds.with_seats(self.proposers.clone()).map_err(|error| ("proposers", error))
+        }
+    }
+
+    /// The first slot of the round that the clock is in, at `unix` after 1970.
     pub fn slot_at(&self, unix: Duration) -> u64 {
         self.slot_timing().slot_at(unix.saturating_sub(Duration::from_millis(self.genesis_unix_ms)))
     }
@@ -67,14 +82,14 @@ impl Settings {
 
     /// Raises the default sizes to suit the slot length. Reading a file or flags does this, and so does a start.
     pub fn scaled_to_slots(mut self) -> Self {
-        let (given, shortest) = (self.clone(), self.slot_timing().shortest());
+        let (given, busiest) = (self.clone(), self.slot_timing().busiest());
         for (setting, size) in [
             (Scaled::MemoryLimit, &mut self.memory_limit),
             (Scaled::LogLimit, &mut self.log_limit),
             (Scaled::ServeRate, &mut self.serve_rate),
         ] {
             if given.follows_slots(setting) {
-                size.0 = shortest.scale(size.0);
+                size.0 = busiest.scale(size.0);
             }
         }
         self
@@ -84,7 +99,8 @@ impl Settings {
     pub(super) fn scaled_unless(mut self, is_given: impl Fn(&str) -> bool) -> Self {
         let given = Scaled::NAMES.into_iter().filter(|(_, name)| is_given(name));
         self.pinned = given.map(|(it, _)| it).filter(|it| it.is_default_in(&self)).collect();
-        self.is_slot_ms_pinned |= is_given("slot-ms") && self.takes_timing_from_upstream();
+        self.is_slot_ms_pinned |=
+            (is_given("slot-ms") || is_given("proposers")) && self.takes_timing_from_upstream();
         self.scaled_to_slots()
     }
 
@@ -93,10 +109,12 @@ impl Settings {
             || self.pinned.iter().any(|&setting| Scaled::NAMES.contains(&(setting, name)))
     }
 
-    /// What a file with only this chain's `slot-ms` would give the other settings.
+    /// What a file with only this chain's `slot-ms` and `proposers` would give the other settings.
     pub(super) fn defaults_for_slots(&self) -> Self {
-        let scaled = Self { slot_ms: self.slot_ms.clone(), ..Self::default() }.scaled_to_slots();
-        Self { slot_ms: Self::default().slot_ms, ..scaled }
+        let Self { slot_ms, proposers, slot_ms_from_upstream, .. } = self.clone();
+        let scaled = Self { slot_ms, proposers, slot_ms_from_upstream, ..Self::default() };
+        let Self { memory_limit, log_limit, serve_rate, .. } = scaled.scaled_to_slots();
+        Self { memory_limit, log_limit, serve_rate, ..Self::default() }
     }
 
     fn follows_slots(&self, setting: Scaled) -> bool {
@@ -104,15 +122,15 @@ impl Settings {
     }
 }
 
-/// Writes `slot-ms` as in `[400, "200@5000"]`.
-pub(super) fn serialize<S: Serializer>(changes: &[SlotChange], to: S) -> Result<S::Ok, S::Error> {
-    to.collect_seq(changes.iter().map(|change| match change.from_slot {
-        0 => toml::Value::Integer(change.length.ms() as i64),
-        _ => toml::Value::String(change.to_string()),
-    }))
+/// Writes `slot-ms` or `proposers` as in `[400, "200@5000"]`.
+pub(super) fn serialize<S: Serializer>(changes: &[impl Display], to: S) -> Result<S::Ok, S::Error> {
+    let value = |text: String| text.parse().map_or(toml::Value::String(text), toml::Value::Integer);
+    to.collect_seq(changes.iter().map(|change| value(change.to_string())))
 }
 
-pub(super) fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<Vec<SlotChange>, D::Error> {
+pub(super) fn deserialize<'de, D: Deserializer<'de>, T: FromStr<Err = TimingError>>(
+    from: D,
+) -> Result<Vec<T>, D::Error> {
     let parse = |value: toml::Value| match value {
         toml::Value::String(text) => text.parse(),
         other => other.to_string().parse(),

@@ -14,6 +14,7 @@ use keelway_peers::net::{
 };
 use keelway_pool::Queue;
 use keelway_signature::PublicKey;
+use keelway_types::Parameter;
 use parking_lot::Mutex;
 use rand::SeedableRng;
 use rand::seq::{IndexedRandom, SliceRandom};
@@ -194,7 +195,10 @@ impl<H: Host> Desk<H> {
             );
         Welcome {
             chain_version: host.chain_version(),
-            slot_ms: timing.changes().iter().map(|it| (it.from_slot, it.length.ms())).collect(),
+            slot_ms: timing.steps(Parameter::SlotMs).into_iter().collect(),
+            proposers: (timing.steps(Parameter::Proposers).into_iter())
+                .filter(|&step| step != (0, 1))
+                .collect(),
             tip: host.tip(),
             schedule_revision: self.schedule().1,
             quality,

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use keelway_ancestry::{Ancestry, Block, SlotSet};
+use keelway_ancestry::{Ancestry, Block, Seats, SlotSet};
 use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
 
@@ -116,4 +116,49 @@ fn millions_of_holes_are_forgotten_in_one_pass() {
     slots.insert(END + 9);
     slots.fill_narrowest_holes(2);
     assert!(slots.runs().eq([0..=END - 2, END + 9..=END + 9]));
+}
+
+/// A view of 16 seats with their own chains, which was given the blocks of the slots below 16,000 that `has`.
+fn sixteen_seats(has: impl Fn(u64) -> bool) -> Ancestry {
+    let mut chain = Ancestry::from_floor(0);
+    chain.set_seats(Seats::ONE.then(0, 16));
+    for slot in (0..16_000).filter(|&slot| has(slot)) {
+        chain.note_block(Block::in_slot(slot), slot.checked_sub(16).map(Block::in_slot));
+    }
+    chain
+}
+
+fn settle_all(mut chain: Ancestry) -> SlotSet {
+    let due = Vec::from_iter(chain.owed().map(|(slot, _)| slot));
+    chain.settle(&due, &SlotSet::default())
+}
+
+#[test]
+fn an_empty_seat_does_not_draw_the_search_for_another_seats_ancestors_to_the_floor() {
+    let named = settle_all(sixteen_seats(|slot| slot % 16 != 5 && slot != 15_000));
+    assert!(named.contains(15_000) && named.first() > Some(15_000 - 33 * 16), "{named:?}");
+}
+
+#[test]
+fn each_seats_outage_is_named_whole_though_a_leader_signs_a_turn_inside_it() {
+    let is_lost = |slot| match slot % 16 {
+        3 => (14_000..15_000).contains(&slot),
+        9 => (2_000..14_500).contains(&slot),
+        _ => false,
+    };
+    let fork = (8_009..8_137).step_by(16);
+    let mut chain = sixteen_seats(|slot| !is_lost(slot));
+    fork.clone().for_each(|slot| chain.note_block(Block::in_slot(slot), Some(Block::in_slot(9))));
+    let lost = SlotSet::from_iter((0..16_000).filter(|&slot| is_lost(slot)));
+    assert_eq!(settle_all(chain), lost.without(&fork.collect()));
+}
+
+#[test]
+fn an_outage_is_followed_into_the_slots_before_the_seats_changed() {
+    let mut chain = Ancestry::from_floor(0);
+    chain.set_seats(Seats::ONE.then(0, 4).then(1_000, 16));
+    let is_lost = |slot: u64| slot == 1_008 || slot % 4 == 1 && (100..1_000).contains(&slot);
+    (0..1_024).filter(|&it| !is_lost(it)).for_each(|it| chain.note_block(Block::in_slot(it), None));
+    chain.note_block(Block::in_slot(1_024), Some(Block::in_slot(1_008)));
+    assert_eq!(settle_all(chain), (0..1_024).filter(|&slot| is_lost(slot)).collect());
 }

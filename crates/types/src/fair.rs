@@ -10,12 +10,14 @@
 //!
 //! Costs are only a model, and an honest slot can look a little costlier than a liar's. So an eighth
 //! of all service goes to the waiting slot that has lately had the least, and none is starved.
+//!
+//! Where several slots have one [payer](Payers), all of this goes by the payer, and its lowest slot goes first.
 
 use std::cell::Cell;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use crate::{LeakyBucket, SlotLength};
+use crate::{LeakyBucket, Payer, Payers};
 
 /// A slot's packets and costs count half after this long. Full load delays packets by as much.
 const HALF_LIFE: Duration = Duration::from_millis(100);
@@ -28,8 +30,16 @@ const GUARANTEED_ONE_IN: u64 = 256;
 /// This part of the service is shared equally. A relay's duty leaves a fifth of its upload spare.
 const SHARED_ONE_IN: isize = 8;
 
+/// One slot's items, each after its cost.
+struct Items<T> {
+    queue: VecDeque<(usize, T)>,
+    held: usize,
+}
+
+/// One payer's account.
 struct Lane<T> {
-    items: VecDeque<(usize, T)>,
+    /// At most one is empty. That is kept for its memory.
+    slots: BTreeMap<u64, Items<T>>,
     /// The cost of those items.
     held: usize,
     /// An item counts here from when it is added.
@@ -65,9 +75,10 @@ impl<T> Lane<T> {
 
 /// A queue that slots share by cost, in any one unit. Each slot's items keep their order.
 pub struct FairQueue<T> {
-    /// Only [`Self::has_room`] goes by it.
-    pub slot_length: SlotLength,
-    lanes: BTreeMap<u64, Lane<T>>,
+    /// These get no turn. They must be in order.
+    pub paused_slots: Vec<u64>,
+    payers: Payers,
+    lanes: BTreeMap<Payer, Lane<T>>,
     held: usize,
     items: usize,
     recent_packets: usize,
@@ -79,7 +90,8 @@ pub struct FairQueue<T> {
 impl<T> Default for FairQueue<T> {
     fn default() -> Self {
         Self {
-            slot_length: SlotLength::default(),
+            paused_slots: Vec::new(),
+            payers: Payers::default(),
             lanes: BTreeMap::new(),
             held: 0,
             items: 0,
@@ -91,6 +103,25 @@ impl<T> Default for FairQueue<T> {
 }
 
 impl<T> FairQueue<T> {
+    /// Says who pays for each slot. The items that wait go over to their new payers.
+    pub fn set_payers(&mut self, payers: Payers) {
+        if std::mem::replace(&mut self.payers, payers).agrees_with(&self.payers) {
+            return;
+        }
+        let mut moved = Vec::new();
+        for (&payer, lane) in &mut self.lanes {
+            for (slot, items) in lane.slots.extract_if(.., |&it, _| self.payers.of(it) != payer) {
+                lane.held -= items.held;
+                moved.extend((!items.queue.is_empty()).then_some((slot, items)));
+            }
+        }
+        for (slot, items) in moved {
+            let lane = self.lane(slot);
+            lane.held += items.held;
+            lane.slots.insert(slot, items);
+        }
+    }
+
     /// Lets past packets and costs fade, up to this monotonic time. Returns how often they were halved.
     pub fn advance(&mut self, now: Duration) -> u32 {
         let more = (now.as_millis() / HALF_LIFE.as_millis()).saturating_sub(self.halvings);
@@ -102,7 +133,8 @@ impl<T> FairQueue<T> {
                 lane.recent_packets >>= more.min(63);
                 *lane.recent_duplicates.get_mut() >>= more.min(63);
                 lane.recent_spare >>= more.min(63);
-                lane.items.len() + lane.recent_cost + lane.recent_service + lane.recent_packets > 0
+                lane.recent_cost + lane.recent_service + lane.recent_packets > 0
+                    || lane.slots.values().any(|items| !items.queue.is_empty())
             });
             self.recent_packets = self.lanes.values().map(|lane| lane.recent_packets).sum();
         }
@@ -117,7 +149,7 @@ impl<T> FairQueue<T> {
 
     /// Notes packets that the slot did not need. They pay for room, and never for pace.
     pub fn note_duplicates(&self, slot: u64, count: usize) {
-        if let Some(lane) = self.lanes.get(&slot) {
+        if let Some(lane) = self.lane_of(slot) {
             lane.recent_duplicates.update(|packets| packets + count);
         }
     }
@@ -141,8 +173,9 @@ impl<T> FairQueue<T> {
     /// Adds an item whose cost counts against its slot only while it waits.
     pub fn hold(&mut self, slot: u64, cost: usize, item: T) {
         let lane = self.lane(slot);
-        lane.items.push_back((cost, item));
-        lane.held += cost;
+        let items = lane.slots.entry(slot).or_insert(Items { queue: VecDeque::new(), held: 0 });
+        items.queue.push_back((cost, item));
+        (items.held, lane.held) = (items.held + cost, lane.held + cost);
         (self.held, self.items) = (self.held + cost, self.items + 1);
     }
 
@@ -194,31 +227,35 @@ impl<T> FairQueue<T> {
 
     /// Takes a slot's oldest item, with its cost.
     pub fn pop_of(&mut self, slot: u64) -> Option<(usize, T)> {
-        let lane = self.lanes.get_mut(&slot)?;
-        let (cost, item) = lane.items.pop_front()?;
-        lane.held -= cost;
+        let lane = self.lanes.get_mut(&self.payers.of(slot))?;
+        let items = lane.slots.get_mut(&slot)?;
+        let (cost, item) = items.queue.pop_front()?;
+        (items.held, lane.held) = (items.held - cost, lane.held - cost);
+        if items.queue.is_empty() && lane.slots.len() > 1 {
+            lane.slots.remove(&slot);
+        }
         (self.held, self.items) = (self.held - cost, self.items - 1);
         Some((cost, item))
     }
 
     /// What a slot has lately cost, or still holds, for each of its recent packets.
     pub fn cost_per_packet(&self, slot: u64) -> f32 {
-        self.lanes.get(&slot).map_or(0.0, Lane::cost_per_packet)
+        self.lane_of(slot).map_or(0.0, Lane::cost_per_packet)
     }
 
     /// What a slot has lately cost for each packet that arrived, duplicates included.
     pub fn cost_per_arrival(&self, slot: u64) -> f32 {
-        self.lanes.get(&slot).map_or(0.0, Lane::cost_per_arrival)
+        self.lane_of(slot).map_or(0.0, Lane::cost_per_arrival)
     }
 
     /// A slot's recent packets, and those of all slots.
     pub fn packets(&self, slot: u64) -> (usize, usize) {
-        (self.lanes.get(&slot).map_or(0, |lane| lane.recent_packets), self.recent_packets)
+        (self.lane_of(slot).map_or(0, |lane| lane.recent_packets), self.recent_packets)
     }
 
     /// A slot's recent packets, with its duplicates.
     pub fn arrivals(&self, slot: u64) -> usize {
-        self.lanes.get(&slot).map_or(0, Lane::arrivals)
+        self.lane_of(slot).map_or(0, Lane::arrivals)
     }
 
     /// Whether a slot may add to a queue of items that can't be dropped, once `coming` is in it.
@@ -239,12 +276,12 @@ impl<T> FairQueue<T> {
         limit: usize,
         price: f32,
     ) -> bool {
-        let (held, all) = (self.cost_of(slot) + coming, self.held + coming);
-        let lane = self.lanes.get(&slot);
+        let lane = self.lane_of(slot);
+        let (held, all) = (lane.map_or(0, |lane| lane.held) + coming, self.held + coming);
         let recent = lane.map_or(0, |lane| lane.recent_cost).max(held);
         let cost = lane.map_or(0.0, Lane::cost_per_arrival);
         let open_part = (1.0 - cost / price / 2.0).clamp(0.25, 0.875);
-        let guaranteed = limit / self.slot_length.scale(GUARANTEED_ONE_IN) as usize;
+        let guaranteed = limit / self.payers.slot_length.scale(GUARANTEED_ONE_IN) as usize;
         held < limit.saturating_sub(all)
             && (recent <= guaranteed
                 || ((all - exempt) as f32) < open_part * limit.saturating_sub(exempt) as f32)
@@ -257,7 +294,7 @@ impl<T> FairQueue<T> {
 
     /// The cost of what waits for one slot.
     pub fn cost_of(&self, slot: u64) -> usize {
-        self.lanes.get(&slot).map_or(0, |lane| lane.held)
+        self.lane_of(slot).and_then(|lane| lane.slots.get(&slot)).map_or(0, |items| items.held)
     }
 
     /// How many items wait.
@@ -267,19 +304,32 @@ impl<T> FairQueue<T> {
 
     /// Each item that waits, after its slot and its cost.
     pub fn iter(&self) -> impl Iterator<Item = (u64, usize, &T)> {
-        (self.waiting())
-            .flat_map(|(slot, lane)| lane.items.iter().map(move |(cost, item)| (slot, *cost, item)))
+        (self.lanes.values().flat_map(|lane| &lane.slots))
+            .flat_map(|(&slot, it)| it.queue.iter().map(move |(cost, item)| (slot, *cost, item)))
     }
 
+    /// The slots that have anything waiting, in no order.
+    pub fn slots(&self) -> impl Iterator<Item = u64> {
+        let slots = self.lanes.values().flat_map(|lane| &lane.slots);
+        slots.filter(|(_, items)| !items.queue.is_empty()).map(|(&slot, _)| slot)
+    }
+
+    /// Each payer's next slot.
     fn waiting(&self) -> impl Iterator<Item = (u64, &Lane<T>)> {
-        let lanes = (self.items > 0).then(|| self.lanes.iter()).into_iter().flatten();
-        let lanes = lanes.filter(|(_, lane)| !lane.items.is_empty());
-        lanes.map(|(&slot, lane)| (slot, lane))
+        let lanes = (self.items > 0).then(|| self.lanes.values()).into_iter().flatten();
+        let may_go = |&(slot, items): &(&u64, &Items<T>)| {
+            !items.queue.is_empty() && self.paused_slots.binary_search(slot).is_err()
+        };
+        lanes.filter_map(move |lane| Some((*lane.slots.iter().find(may_go)?.0, lane)))
+    }
+
+    fn lane_of(&self, slot: u64) -> Option<&Lane<T>> {
+        self.lanes.get(&self.payers.of(slot))
     }
 
     fn lane(&mut self, slot: u64) -> &mut Lane<T> {
         let new = || Lane {
-            items: VecDeque::new(),
+            slots: BTreeMap::new(),
             held: 0,
             recent_cost: 0,
             recent_service: 0,
@@ -287,7 +337,7 @@ impl<T> FairQueue<T> {
             recent_duplicates: Cell::new(0),
             recent_spare: 0,
         };
-        self.lanes.entry(slot).or_insert_with(new)
+        self.lanes.entry(self.payers.of(slot)).or_insert_with(new)
     }
 }
 

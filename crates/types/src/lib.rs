@@ -8,6 +8,7 @@ mod fair;
 mod limits;
 mod memory;
 mod message;
+mod payer;
 mod proof;
 mod record;
 mod set_table;
@@ -31,6 +32,7 @@ pub use memory::{
     SLOT_ROWS, SetMemory,
 };
 pub use message::{CLAIM_BYTES, Command, KnownSet, Report, Witnessed};
+pub use payer::{Payer, Payers};
 pub use proof::{
     CheckedProof, ProofError, authenticate_all, decode_fragments, encode_fragments, pick_proof,
     verify_proof,

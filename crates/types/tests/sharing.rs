@@ -1,9 +1,11 @@
 //! The fair queue and the table of rows.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
-use keelway_types::{FairQueue, SetTable};
+use keelway_fragment::{PublicKey, Schedule};
+use keelway_types::{FairQueue, Payers, SetTable, SlotLength};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -126,4 +128,35 @@ fn a_slot_keeps_its_room_while_its_items_wait_for_a_slow_sync() {
         queue.advance(Duration::from_millis(ms));
         assert!(queue.has_room(HONEST, 1_000, LIMIT, PRICE), "after {ms} ms");
     }
+}
+
+fn sixteen_seats() -> Payers {
+    let leaders = (0..32_000).map(|slot| (slot, PublicKey([(slot % 16) as u8; 32])));
+    let slot_length = SlotLength::SHORTEST.with_seats(16).unwrap();
+    Payers { schedule: Some(Arc::new(Schedule::from_leaders(leaders))), slot_length }
+}
+
+#[test]
+fn a_leader_gains_no_turn_and_no_room_by_spreading_its_work_over_a_thousand_slots() {
+    let liars = || (0..1_000).map(|round| 16 * round);
+    let filled = |payers| {
+        let mut queue = FairQueue::default();
+        queue.set_payers(payers);
+        liars().for_each(|slot| queue.push(slot, 8_000, ()));
+        queue.credit(HONEST, 100);
+        queue.push(HONEST, 100_000, ());
+        queue
+    };
+    let stands = |queue: &FairQueue<()>| {
+        (queue.next(|_| true) == Some(HONEST), queue.has_room(16_000, 8_000, LIMIT, PRICE))
+    };
+    assert_eq!(stands(&filled(sixteen_seats())), (true, false));
+    let mut queue = filled(Payers::default());
+    assert_eq!(stands(&queue), (false, true), "each slot pays for itself");
+
+    queue.set_payers(sixteen_seats());
+    queue.paused_slots = vec![0, HONEST];
+    let turn = || queue.next(|_| true).inspect(|&slot| _ = queue.pop_of(slot).unwrap());
+    assert!(std::iter::from_fn(turn).eq(liars().skip(1)));
+    assert_eq!((queue.cost(), queue.cost_of(0)), (108_000, 8_000));
 }

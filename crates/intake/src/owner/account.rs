@@ -10,6 +10,7 @@
 //! - Equally, a few honest tiny sets get through beside a flood of larger ones.
 //!
 //! An expensive slot is over its share if its price is near the node's average or above it.
+//! With several seats, all the slots of one leader [have one account](keelway_types::Payers).
 
 /// Opening a set costs a worker as much as this many packets of an open one. That is the unit of cost.
 pub(super) const OPENING: usize = 24;

@@ -88,7 +88,7 @@ impl Owner {
         let (Shares { has_cheap_slot, has_modest_slot, .. }, sockets) =
             (self.shares, &self.sockets);
         // A slot with packets aside stays behind them, or it would fill the sockets again at once.
-        let is_short = sockets.is_short_of_time || self.aside.has(slot);
+        let is_short = sockets.is_short_of_time || self.aside.lane_of(slot).is_some();
         let is_to_blame = is_short && self.is_over_share(slot);
         match self.account(slot).is_bearable() {
             true => is_to_blame && (has_cheap_slot || (sockets.is_half_full && has_modest_slot)),
@@ -99,7 +99,7 @@ impl Owner {
 
     /// A liar can send nothing but this node's duty, so the expensive slots share a bound equally.
     fn has_time_for_duty(&self, slot: u64) -> bool {
-        let opened = self.sets.slots.get(&slot).map_or(0, |it| it.recent_duty_openings);
+        let opened = self.sets.spending_with(slot).map_or(0, |it| it.recent_duty_openings);
         opened * self.shares.exceeding_slots.max(1) < DUTY_OPENINGS
     }
 
@@ -113,17 +113,19 @@ impl Owner {
     pub(super) fn review_shares(&mut self) {
         // Nobody asks while there is plenty.
         if self.may_lack_time() || self.may_lack_room() {
-            self.shares = Shares::of(self.sets.fading.iter().map(|&slot| self.account(slot)));
+            self.shares = Shares::of(self.sets.spenders.values().map(|it| self.account(it.slot)));
         }
     }
 
     fn account(&self, slot: u64) -> Account {
-        self.sets.slots.get(&slot).map_or_else(Account::default, |it| Account {
-            cost: it.recent_cost,
+        let (spending, held) = (self.sets.spending_with(slot), self.sets.held_with(slot));
+        Account {
+            cost: spending.map_or(0, |it| it.recent_cost),
             packets: self.reports.queue.arrivals(slot),
-            held_bytes: it.incomplete_bytes - it.waiting_bytes,
-            is_sending: it.last_opened + SENDING_LASTS > self.sets.batch_ended,
-        })
+            held_bytes: held.bytes - held.waiting_bytes,
+            is_sending: spending
+                .is_some_and(|it| it.last_opened + SENDING_LASTS > self.sets.batch_ended),
+        }
     }
 
     /// What the slot's price would be with its packets that are aside.
@@ -168,7 +170,8 @@ impl Owner {
     fn turn_due(&self, slot: u64) -> Duration {
         let is_cheap = !self.is_over_share(slot)
             && !self.is_out_of_time(slot)
-            && self.price(slot, &self.aside.lanes[&slot]) < self.shares.average_price;
+            && (self.aside.lane_of(slot))
+                .is_some_and(|lane| self.price(slot, lane) < self.shares.average_price);
         if is_cheap { Duration::ZERO } else { self.sockets.spare_time_from() }
     }
 
@@ -191,7 +194,7 @@ impl Owner {
     }
 
     fn costliest_aside(&self) -> Option<u64> {
-        let prices = self.aside.lanes.iter().map(|(&slot, lane)| (slot, self.price(slot, lane)));
+        let prices = self.aside.last_slots().map(|(slot, lane)| (slot, self.price(slot, lane)));
         prices.max_by(|a, b| a.1.total_cmp(&b.1)).map(|(slot, _)| slot)
     }
 
@@ -253,7 +256,7 @@ impl Owner {
         if is_within(LEAST_PART) || self.sets.is_replay {
             return true;
         }
-        let own = self.sets.slots.get(&slot).map_or(0, |it| it.waiting_bytes);
+        let own = self.sets.held_with(slot).waiting_bytes;
         // What waits does not count, or a stall would make an honest slot expensive as its packets fade.
         let is_expensive_to_recover = self.recoverable.cost_per_arrival(slot) > PRICE as f32;
         is_within(match self.reports.queue.cost_per_arrival(slot) {

@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use keelway_fragment::{Buffer, CELL_BYTES, PublicKey};
+use keelway_types::{Payer, Payers};
 
 use crate::permit::MOST_KEPT_BYTES;
 use crate::{Origin, Packet};
@@ -66,23 +67,26 @@ impl Chunk {
     }
 }
 
+/// One payer's packets.
 #[derive(Default)]
 pub(super) struct Lane {
-    /// Never empty.
-    pub chunks: VecDeque<Chunk>,
-    /// The most that a packet of the slot has cost, since its first one was put aside.
+    /// Neither the map nor any of its queues is empty.
+    pub slots: BTreeMap<u64, VecDeque<Chunk>>,
+    chunks: usize,
+    /// The most that a packet of the payer has cost, since its first one was put aside.
     pub cost_per_packet: f32,
 }
 
 impl Lane {
     pub fn packets(&self) -> usize {
-        self.chunks.len() * PACKETS_PER_CHUNK
+        self.chunks * PACKETS_PER_CHUNK
     }
 }
 
 #[derive(Default)]
 pub(super) struct Aside {
-    pub lanes: BTreeMap<u64, Lane>,
+    payers: Payers,
+    pub lanes: BTreeMap<Payer, Lane>,
     pub chunks: usize,
     packets: usize,
     begun: u64,
@@ -90,6 +94,20 @@ pub(super) struct Aside {
 }
 
 impl Aside {
+    /// Moves the packets to their slots' new payers.
+    pub fn set_payers(&mut self, payers: Payers) {
+        if std::mem::replace(&mut self.payers, payers).agrees_with(&self.payers) {
+            return;
+        }
+        for old in std::mem::take(&mut self.lanes).into_values() {
+            for (slot, chunks) in old.slots {
+                let lane = self.lane(slot, old.cost_per_packet);
+                lane.chunks += chunks.len();
+                lane.slots.insert(slot, chunks);
+            }
+        }
+    }
+
     pub fn bytes(&self) -> usize {
         self.chunks * CHARGED_BYTES
     }
@@ -98,44 +116,52 @@ impl Aside {
         self.packets
     }
 
-    pub fn has(&self, slot: u64) -> bool {
-        self.lanes.contains_key(&slot)
+    /// That of the slot's payer, if it has any packets here.
+    pub fn lane_of(&self, slot: u64) -> Option<&Lane> {
+        self.lanes.get(&self.payers.of(slot))
     }
 
     pub fn slots(&self) -> impl Iterator<Item = u64> {
-        self.lanes.keys().copied()
+        self.lanes.values().flat_map(|lane| lane.slots.keys().copied())
+    }
+
+    /// Each payer's highest slot.
+    pub fn last_slots(&self) -> impl Iterator<Item = (u64, &Lane)> {
+        self.lanes.values().filter_map(|lane| Some((*lane.slots.last_key_value()?.0, lane)))
     }
 
     /// Copies a packet of a slot whose packets have lately cost `cost` each.
     pub fn push(&mut self, slot: u64, cost: f32, leader: PublicKey, packet: Packet<'_>) {
-        let last = self.lanes.get(&slot).and_then(|lane| lane.chunks.back());
+        let last = self.lane_of(slot).and_then(|lane| lane.slots.get(&slot)?.back());
         if last.is_none_or(|last| last.is_full() || last.leader != leader) {
             self.push_chunk(cost, Chunk::new(slot, leader));
         }
-        let lane = self.lanes.entry(slot).or_default();
-        lane.cost_per_packet = lane.cost_per_packet.max(cost);
-        lane.chunks.back_mut().expect("it has one with room").push(packet);
+        let last = self.lane(slot, cost).slots.get_mut(&slot).and_then(VecDeque::back_mut);
+        last.expect("it has one with room").push(packet);
         self.packets += 1;
     }
 
     /// Takes a chunk of such packets. A full one goes ahead of the one that is being filled, so that no
     /// memory is left unused.
     pub fn push_chunk(&mut self, cost: f32, chunk: Chunk) {
-        let lane = self.lanes.entry(chunk.slot).or_default();
-        lane.cost_per_packet = lane.cost_per_packet.max(cost);
         (self.chunks, self.packets) = (self.chunks + 1, self.packets + chunk.entries.len());
-        let unfilled = lane.chunks.pop_back_if(|last| chunk.is_full() && !last.is_full());
-        lane.chunks.push_back(Chunk { number: self.begun, ..chunk });
-        lane.chunks.extend(unfilled);
+        let (number, lane) = (self.begun, self.lane(chunk.slot, cost));
+        lane.chunks += 1;
+        let chunks = lane.slots.entry(chunk.slot).or_default();
+        let unfilled = chunks.pop_back_if(|last| chunk.is_full() && !last.is_full());
+        chunks.push_back(Chunk { number, ..chunk });
+        chunks.extend(unfilled);
         self.begun += 1;
     }
 
-    /// The slot whose turn it is, among those that may go and so have a `price`. That is usually the cheapest.
+    /// The slot whose turn it is, among each payer's lowest that may go and so have a `price`. That is usually
+    /// the cheapest.
     pub fn next(&self, price: impl Fn(u64, &Lane) -> Option<f32>) -> Option<u64> {
         let is_oldests_turn = self.turns % OLDEST_ONE_IN == OLDEST_ONE_IN - 1;
-        let ranked = self.lanes.iter().filter_map(|(&slot, lane)| {
+        let ranked = self.lanes.values().filter_map(|lane| {
+            let (&slot, chunks) = lane.slots.first_key_value()?;
             let price = price(slot, lane).map(|price| if is_oldests_turn { 0.0 } else { price })?;
-            Some((price, lane.chunks[0].number, slot))
+            Some((price, chunks[0].number, slot))
         });
         ranked.min_by(|a, b| a.0.total_cmp(&b.0).then(a.1.cmp(&b.1))).map(|(_, _, slot)| slot)
     }
@@ -158,11 +184,23 @@ impl Aside {
         before - self.packets
     }
 
+    fn lane(&mut self, slot: u64, cost: f32) -> &mut Lane {
+        let lane = self.lanes.entry(self.payers.of(slot)).or_default();
+        lane.cost_per_packet = lane.cost_per_packet.max(cost);
+        lane
+    }
+
     fn pop(&mut self, slot: u64, end: fn(&mut VecDeque<Chunk>) -> Option<Chunk>) -> Option<Chunk> {
-        let chunks = &mut self.lanes.get_mut(&slot)?.chunks;
+        let payer = self.payers.of(slot);
+        let lane = self.lanes.get_mut(&payer)?;
+        let chunks = lane.slots.get_mut(&slot)?;
         let chunk = end(chunks)?;
+        lane.chunks -= 1;
         if chunks.is_empty() {
-            self.lanes.remove(&slot);
+            lane.slots.remove(&slot);
+        }
+        if lane.slots.is_empty() {
+            self.lanes.remove(&payer);
         }
         (self.chunks, self.packets) = (self.chunks - 1, self.packets - chunk.entries.len());
         Some(chunk)

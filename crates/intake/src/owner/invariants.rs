@@ -8,6 +8,7 @@ use keelway_types::{MAX_SETS_PER_SLOT, SignatureTag, Tag};
 
 use super::Owner;
 use super::reports::{Queued, drops_in, forced_bytes};
+use super::sets::Held;
 use crate::shard::{Keep, SHARDS, Shard, Shortcut, State, shard_of};
 
 impl Owner {
@@ -52,7 +53,8 @@ impl Owner {
             let parts = || shards.iter().filter_map(|shard| shard.slots.get(number));
             let rows = || parts().flat_map(|part| part.rows.from(0));
             let is_recovering = rows().any(|(_, row)| row.state == State::Recovering);
-            assert!(slot.with_workers == 0 && !is_recovering, "slot {number} waits for a worker");
+            let is_taken = self.sets.with_workers.contains_key(number);
+            assert!(!is_taken && !is_recovering, "slot {number} waits for a worker");
             assert_eq!(rows().count(), slot.counts.rows.load(Relaxed).min(MAX_SETS_PER_SLOT + 1));
         }
     }
@@ -69,11 +71,15 @@ impl Owner {
             *held += set.bytes();
             *waiting += if set.keep == Keep::UntilRecovered { set.bytes() } else { 0 };
         }
-        assert_eq!((sets.bytes, sets.holders), (by_keep, by_slot.len()));
+        let mut holders = foldhash::HashMap::<_, Held>::default();
         for (number, slot) in &sets.slots {
-            let own = [slot.incomplete_sets, slot.incomplete_bytes, slot.waiting_bytes];
+            let own = [slot.held.sets, slot.held.bytes, slot.held.waiting_bytes];
             assert_eq!(own, by_slot.remove(number).unwrap_or_default(), "slot {number}");
+            if slot.held.bytes > 0 {
+                holders.entry(sets.payers.of(*number)).or_default().add(slot.held.as_change());
+            }
         }
+        assert_eq!((sets.bytes, &sets.holders, by_slot.len()), (by_keep, &holders, 0));
         assert!(sets.bytes() <= self.lagging_pool_bytes, "the sets are over the pool");
     }
 
@@ -115,10 +121,11 @@ impl Owner {
 
     fn check_aside(&self) {
         let (mut chunks, mut packets) = (0, 0);
-        for (slot, lane) in &self.aside.lanes {
-            assert!(!lane.chunks.is_empty() && lane.chunks.iter().all(|it| it.slot == *slot));
-            chunks += lane.chunks.len();
-            packets += lane.chunks.iter().map(|chunk| chunk.len()).sum::<usize>();
+        for (slot, own) in self.aside.lanes.values().flat_map(|lane| &lane.slots) {
+            assert!(!own.is_empty() && own.iter().all(|it| it.slot == *slot));
+            assert!(self.aside.lane_of(*slot).is_some_and(|lane| lane.slots.contains_key(slot)));
+            chunks += own.len();
+            packets += own.iter().map(|chunk| chunk.len()).sum::<usize>();
         }
         assert_eq!((self.aside.chunks, self.aside.packets()), (chunks, packets));
     }

@@ -28,8 +28,8 @@ use std::time::Duration;
 
 use keelway_fragment::{Paged, PublicKey, Schedule, SetKey};
 use keelway_types::{
-    Command, DropReason, FairQueue, KnownSet, MemoryLimits, Pace, Report, SetMemory, SetTable,
-    SlotLength, SlotSet,
+    Command, DropReason, FairQueue, KnownSet, MemoryLimits, Pace, Payers, Report, SetMemory,
+    SetTable, SlotLength, SlotSet,
 };
 
 use self::account::Shares;
@@ -185,9 +185,18 @@ impl Owner {
         self.measured_at.filter(|_| is_in_use).map(|at| at + MEASURE_EVERY)
     }
 
-    /// Shorter slots make a window of more slots, so each one's guaranteed share of memory is smaller.
-    pub(crate) fn set_slot_length(&mut self, length: SlotLength) {
-        (self.sets.slot_length, self.reports.queue.slot_length) = (length, length);
+    /// The tip's length and seats say who pays for each slot, and how much memory each payer is guaranteed.
+    pub(crate) fn set_slot_length(&mut self, slot_length: SlotLength) {
+        if slot_length != self.sets.payers.slot_length {
+            self.set_payers(Payers { slot_length, ..self.sets.payers.clone() });
+        }
+    }
+
+    fn set_payers(&mut self, payers: Payers) {
+        self.reports.queue.set_payers(payers.clone());
+        self.recoverable.set_payers(payers.clone());
+        self.aside.set_payers(payers.clone());
+        self.sets.set_payers(payers);
     }
 
     /// Brings a worker's copy of the filter up to date, without touching its count of owners if it is.
@@ -249,6 +258,10 @@ impl Owner {
                     self.former_marks.put(slot, leader, state.marks, &rows);
                 }
             }
+            self.set_payers(Payers {
+                schedule: Some(schedule.clone()),
+                ..self.sets.payers.clone()
+            });
         }
     }
 
@@ -279,6 +292,7 @@ impl Owner {
         self.searches.forget_slot(slot);
         while self.recoverable.pop_of(slot).is_some() {}
         self.forgettings.fetch_add(1, Release);
+        self.sets.with_workers.remove(&slot);
         Some((self.sets.slots.remove(&slot)?, rows))
     }
 
@@ -293,7 +307,7 @@ impl Owner {
 
     /// Gives these slots' reports no turn until the next call. The slots must be in order.
     pub fn hold_reports(&mut self, slots: Vec<u64>) {
-        self.reports.held_slots = slots;
+        self.reports.queue.paused_slots = slots;
     }
 
     /// The monotonic time from which there is another report to take. It may be past.
@@ -308,12 +322,10 @@ impl Owner {
 
     /// The same without those that only have packets put aside, which anyone can send.
     pub fn slots_with_sets_in_work(&self) -> Vec<u64> {
-        let has_work = |&(&slot, state): &(&u64, &sets::Slot)| {
-            state.with_workers + self.recoverable.cost_of(slot) + self.reports.queue.cost_of(slot)
-                > 0
-                || self.searches.is_waiting(slot)
-        };
-        let mut slots = Vec::from_iter(self.sets.slots.iter().filter(has_work).map(|it| *it.0));
+        let mut slots = Vec::from_iter(self.sets.with_workers.keys().copied());
+        slots.extend(self.recoverable.slots().chain(self.reports.queue.slots()));
+        slots.extend(self.searches.waiting_slots());
+        slots.retain(|slot| self.sets.slots.contains_key(slot));
         // A worker queues its batch's verdicts only at the batch's end.
         slots.extend(self.verdicts.iter().map(Queued::slot));
         for shard in ShardSet::ALL.iter().map(|number| self.shards.lock(number)) {
@@ -386,12 +398,6 @@ impl Owner {
         self.reports.queue.advance(now);
         if let halvings @ 1.. = self.recoverable.advance(now) {
             self.sets.fade(halvings);
-            // Old packets fade here too, or a leader could save them up to pay for a burst at the relay.
-            if self.relay_filter.is_some() {
-                for slot in self.sets.slots.values_mut() {
-                    *slot.packets_since_relay.get_mut() >>= halvings;
-                }
-            }
         }
         for (slot, packets) in self.accepted.drain(..) {
             self.reports.queue.credit(slot, packets);

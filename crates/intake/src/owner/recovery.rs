@@ -24,7 +24,7 @@ impl Owner {
         self.reports.queue.note_duplicates(slot, count);
         self.recoverable.note_duplicates(slot, count);
         if let Some(slot) = self.relay_filter.as_ref().and_then(|_| self.sets.slots.get(&slot)) {
-            slot.packets_since_relay.update(|packets| packets + count);
+            slot.packets_since_relay.add(count, self.sets.halvings);
         }
     }
 

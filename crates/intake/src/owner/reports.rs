@@ -100,8 +100,6 @@ pub(super) struct Reports {
     pub drops: usize,
     /// The sets have nearly filled the pool, because their drops wait for the log.
     pub holds_up_drops: bool,
-    /// See [`Owner::hold_reports`](super::Owner::hold_reports).
-    pub held_slots: Vec<u64>,
     /// For the slots that cost more than their packets pay for.
     pace: Pace,
     /// When reports were last taken at that pace.
@@ -164,10 +162,7 @@ impl Reports {
     /// When the next batch may be taken, and its slot.
     pub fn next(&self) -> Option<(Duration, u64)> {
         let paced = self.pace.due(Pace::SPARE_BURST);
-        let due = |slot| {
-            let may_go = self.held_slots.binary_search(&slot).is_err();
-            may_go.then(|| if self.is_paced(slot) { paced } else { Duration::ZERO })
-        };
+        let due = |slot| Some(if self.is_paced(slot) { paced } else { Duration::ZERO });
         self.queue.next_due(self.paced_at.unwrap_or_default(), due)
     }
 

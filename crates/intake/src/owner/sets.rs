@@ -8,19 +8,21 @@
 //! aside before its waiting sets take the others' memory.
 //!
 //! The host's sets are not dropped either. They come off the pool first, and the rules above share the rest.
+//!
+//! Where several slots have one [payer](Payers), these rules go by what they hold together.
 
-use std::cell::Cell;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use foldhash::{HashMap, HashSet};
+use foldhash::HashMap;
 use keelway_fragment::{FRAGMENT_CELL_BYTES, Paged, SetKey};
-use keelway_types::{MOST_REMNANTS_PER_SLOT, SlotLength};
+use keelway_types::{MOST_REMNANTS_PER_SLOT, Payer, Payers};
 
 use super::account::{DROP, OPENING};
 use super::host::Submitted;
 use super::relay_marks::Marks;
+use super::relaying::RecentPackets;
 use crate::Origin;
 use crate::shard::{
     Age, INCOMPLETE_OVERHEAD_BYTES, Incomplete, Keep, MOST_OPENINGS, SHARDS, SlotChange,
@@ -45,22 +47,45 @@ pub(crate) struct Slot {
     pub counts: Arc<SlotCounts>,
     pub marks: Marks,
     /// Duplicates included. Workers count those while they look at its sets.
-    pub packets_since_relay: Cell<usize>,
-    /// How many recoveries and searches of its sets workers have taken and not yet finished.
-    pub with_workers: usize,
-    pub(super) incomplete_sets: usize,
-    pub(super) incomplete_bytes: usize,
-    /// The part of those in sets that have k positions.
-    pub waiting_bytes: usize,
+    pub packets_since_relay: RecentPackets,
+    pub(super) held: Held,
     /// How many of its openings ended in a drop that has logged evidence, or may yet.
     pub(super) remnants: usize,
+    /// How many of its packets that were put aside have failed their check.
+    pub forged_aside: u64,
+}
+
+/// Incomplete sets.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(super) struct Held {
+    pub sets: usize,
+    pub bytes: usize,
+    /// The part of those in sets that have k positions.
+    pub waiting_bytes: usize,
+}
+
+impl Held {
+    pub fn add(&mut self, [sets, bytes, waiting_bytes]: [isize; 3]) {
+        self.sets = self.sets.strict_add_signed(sets);
+        self.bytes = self.bytes.strict_add_signed(bytes);
+        self.waiting_bytes = self.waiting_bytes.strict_add_signed(waiting_bytes);
+    }
+
+    pub fn as_change(self) -> [isize; 3] {
+        [self.sets, self.bytes, self.waiting_bytes].map(usize::cast_signed)
+    }
+}
+
+/// What one payer's slots have lately cost.
+#[derive(Default)]
+pub(super) struct Spending {
+    /// One of those slots.
+    pub slot: u64,
     /// See [`Account`](super::account::Account).
     pub recent_cost: usize,
     /// The sets that relay duty has opened while the slot was out of time. It fades as the cost does.
     pub recent_duty_openings: usize,
     pub last_opened: Duration,
-    /// How many of its packets that were put aside have failed their check.
-    pub forged_aside: u64,
 }
 
 /// The rest of the limit is kept for slots that are within their share.
@@ -71,19 +96,23 @@ fn short_from(limit_bytes: usize) -> usize {
 #[derive(Default)]
 pub(crate) struct Sets {
     pub slots: HashMap<u64, Slot>,
-    /// The slots with a recent cost. A replay keeps all slots, too many to go through.
-    pub(super) fading: HashSet<u64>,
+    pub(super) payers: Payers,
+    /// The payers that have an incomplete set.
+    pub(super) holders: HashMap<Payer, Held>,
+    /// The payers with a recent cost.
+    pub(super) spenders: HashMap<Payer, Spending>,
+    /// How often those costs have been halved.
+    pub(super) halvings: u32,
+    /// For each slot that has any, the recoveries and searches that workers have taken and not yet finished.
+    pub(super) with_workers: HashMap<u64, usize>,
     /// A replay refuses no set and has no pace. When memory is short, it drops the oldest set, however young.
     pub is_replay: bool,
-    pub slot_length: SlotLength,
     pub(super) summaries: [Summary; SHARDS],
     /// By [`Keep`].
     pub(super) bytes: [usize; 3],
     /// The sets of closed slots. Freeing a whole slot's at once would hold up packets for 20 ms.
     pub forgotten: Vec<Paged<Incomplete>>,
     pub(super) submitted: Submitted,
-    /// How many slots have an incomplete set.
-    pub(super) holders: usize,
     /// When the last batch ended.
     pub batch_ended: Duration,
     /// How long that batch had waited in the sockets.
@@ -99,6 +128,25 @@ pub(crate) struct Sets {
 impl Sets {
     pub fn new(limit_bytes: usize) -> Self {
         Self { limit_bytes, ..Self::default() }
+    }
+
+    /// Moves what the slots hold to their new payers. What the old ones have cost just fades.
+    pub(super) fn set_payers(&mut self, payers: Payers) {
+        if !std::mem::replace(&mut self.payers, payers).agrees_with(&self.payers) {
+            self.holders.clear();
+            for (&number, slot) in self.slots.iter().filter(|(_, it)| it.held.bytes > 0) {
+                self.holders.entry(self.payers.of(number)).or_default().add(slot.held.as_change());
+            }
+        }
+    }
+
+    /// What the slot's payer holds.
+    pub(super) fn held_with(&self, slot: u64) -> Held {
+        self.holders.get(&self.payers.of(slot)).copied().unwrap_or_default()
+    }
+
+    pub(super) fn spending_with(&self, slot: u64) -> Option<&Spending> {
+        self.spenders.get(&self.payers.of(slot))
     }
 
     pub fn bytes(&self) -> usize {
@@ -126,8 +174,9 @@ impl Sets {
 
     /// Counts a recovery or a search that a worker takes (1) or finishes (-1), unless its slot has closed.
     pub fn count_with_workers(&mut self, slot: u64, change: isize) {
-        if let Some(slot) = self.slots.get_mut(&slot) {
-            slot.with_workers = slot.with_workers.saturating_add_signed(change);
+        if change != 0 && self.slots.contains_key(&slot) {
+            let count = self.with_workers.remove(&slot).unwrap_or(0).saturating_add_signed(change);
+            self.with_workers.extend((count > 0).then_some((slot, count)));
         }
     }
 
@@ -136,17 +185,21 @@ impl Sets {
         self.count_with_workers(change.slot, change.with_workers);
         // A slot is forgotten only once its sets have gone, but a worker may finish one later.
         let Some(slot) = self.slots.get_mut(&change.slot) else { return };
-        let add = |sum: &mut usize, more| *sum = sum.strict_add_signed(more);
-        self.holders -= usize::from(slot.incomplete_bytes > 0);
-        add(&mut slot.incomplete_sets, change.incomplete_sets);
-        add(&mut slot.incomplete_bytes, change.bytes.iter().sum());
-        add(&mut slot.waiting_bytes, change.bytes[Keep::UntilRecovered as usize]);
-        self.bytes.iter_mut().zip(change.bytes).for_each(|(sum, more)| add(sum, more));
-        self.holders += usize::from(slot.incomplete_bytes > 0);
+        let waiting = change.bytes[Keep::UntilRecovered as usize];
+        let more = [change.incomplete_sets, change.bytes.iter().sum(), waiting];
+        if more != [0; 3] {
+            let payer = self.payers.of(change.slot);
+            let mut held = self.holders.remove(&payer).unwrap_or_default();
+            [&mut slot.held, &mut held].into_iter().for_each(|it| it.add(more));
+            self.holders.extend((held.bytes > 0).then_some((payer, held)));
+        }
+        for (sum, more) in self.bytes.iter_mut().zip(change.bytes) {
+            *sum = sum.strict_add_signed(more);
+        }
         if change.openings > 0 {
-            slot.last_opened = slot.last_opened.max(change.last_opened);
-            slot.recent_duty_openings += change.duty_openings;
-            self.add_cost(change.slot, change.openings * OPENING);
+            let spending = self.add_cost(change.slot, change.openings * OPENING);
+            spending.last_opened = spending.last_opened.max(change.last_opened);
+            spending.recent_duty_openings += change.duty_openings;
         }
     }
 
@@ -182,24 +235,22 @@ impl Sets {
     /// Whether a slot holds as much as the average one, and as its `own` part of `all` recent packets earns.
     pub fn holds_its_part(&self, slot: u64, (own, all): (usize, usize)) -> bool {
         let short = short_from(self.others_within(self.limit_bytes).1);
-        let part =
-            (short / self.holders.max(1)).max((short as f32 * own as f32 / all as f32) as usize);
-        self.slots.get(&slot).is_some_and(|it| it.incomplete_bytes >= part)
+        let part = (short / self.holders.len().max(1))
+            .max((short as f32 * own as f32 / all as f32) as usize);
+        self.slots.contains_key(&slot) && self.held_with(slot).bytes >= part
     }
 
     /// What a slot holds, where 1 is the average of those that hold anything.
     pub fn relative_bytes(&self, slot: u64) -> f32 {
-        let held = self.slots.get(&slot).map_or(0, |it| it.incomplete_bytes);
-        (held * self.holders) as f32 / (self.bytes() + 1) as f32
+        (self.held_with(slot).bytes * self.holders.len()) as f32 / (self.bytes() + 1) as f32
     }
 
     /// Whether, in a flood of new sets, most of this slot's have only one fragment.
     pub fn holds_unpaid(&self, slot: u64, packets: usize) -> bool {
-        let Some(slot) = self.slots.get(&slot) else { return false };
-        let (held, limit) = (slot.incomplete_bytes, self.others_within(self.limit_bytes).1);
+        let Held { sets, bytes: held, .. } = self.held_with(slot);
+        let limit = self.others_within(self.limit_bytes).1;
         // The packets of its finished sets pay too, but only half, since some of those sets were dropped.
-        let fragments =
-            (held - slot.incomplete_sets * INCOMPLETE_OVERHEAD_BYTES) / FRAGMENT_CELL_BYTES;
+        let fragments = (held - sets * INCOMPLETE_OVERHEAD_BYTES) / FRAGMENT_CELL_BYTES;
         let paid = (packets / 2).max(fragments) * BYTES_PER_PACKET;
         held > paid.max(self.few_of(limit)) && self.is_flooded(limit / 3 * 2)
     }
@@ -211,7 +262,7 @@ impl Sets {
             || match origin {
                 Origin::Host => self.host_may_open(key),
                 Origin::Repair => {
-                    slot.is_none_or(|it| it.remnants + it.incomplete_sets < MOST_REMNANTS_PER_SLOT)
+                    slot.is_none_or(|it| it.remnants + it.held.sets < MOST_REMNANTS_PER_SLOT)
                 }
                 Origin::Network(_) | Origin::Ticketed(..) => {
                     slot.is_none_or(|it| it.counts.openings.load(Relaxed) < MOST_OPENINGS)
@@ -221,7 +272,7 @@ impl Sets {
 
     /// The part of `limit_bytes` that any slot may hold.
     pub fn few_of(&self, limit_bytes: usize) -> usize {
-        limit_bytes / self.slot_length.scale(FEW_ONE_IN) as usize
+        limit_bytes / self.payers.slot_length.scale(FEW_ONE_IN) as usize
     }
 
     /// Whether there are so many sets that their first fragments alone fill `bytes`. Until then, an honest
@@ -235,20 +286,20 @@ impl Sets {
         self.hosts_bytes() <= self.submitted.most_bytes(key, self.limit_bytes)
     }
 
-    /// Halves each slot's recent cost so many times.
+    /// Halves each payer's recent cost so many times.
     pub(super) fn fade(&mut self, halvings: u32) {
-        self.fading.retain(|slot| {
-            let Some(slot) = self.slots.get_mut(slot) else { return false };
-            slot.recent_cost >>= halvings;
-            slot.recent_duty_openings >>= halvings;
-            slot.recent_cost > 0
+        self.halvings = self.halvings.wrapping_add(halvings);
+        self.spenders.retain(|_, it| {
+            it.recent_cost >>= halvings;
+            it.recent_duty_openings >>= halvings;
+            it.recent_cost > 0
         });
     }
 
-    fn add_cost(&mut self, number: u64, cost: usize) {
-        let slot = self.slots.entry(number).or_default();
-        self.fading.extend((slot.recent_cost == 0).then_some(number));
-        slot.recent_cost += cost;
+    fn add_cost(&mut self, slot: u64, cost: usize) -> &mut Spending {
+        let spending = self.spenders.entry(self.payers.of(slot)).or_default();
+        (spending.slot, spending.recent_cost) = (slot, spending.recent_cost + cost);
+        spending
     }
 
     /// As many of the forgotten sets as one batch frees.

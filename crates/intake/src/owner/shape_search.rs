@@ -72,8 +72,8 @@ impl SearchQueue {
         Some((failed_tries.due(SLOT_BURST).max(self.failed_tries.due(NODE_BURST)), slot))
     }
 
-    pub fn is_waiting(&self, slot: u64) -> bool {
-        self.slots.get(&slot).is_some_and(SlotSearches::is_busy)
+    pub fn waiting_slots(&self) -> impl Iterator<Item = u64> {
+        self.busy.iter().map(|&(_, slot)| slot)
     }
 
     pub fn forget_slot(&mut self, slot: u64) {

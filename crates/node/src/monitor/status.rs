@@ -91,7 +91,8 @@ pub fn with_turn(core: &Core, mut status: NodeStatus, start_risk: Option<String>
     status.next_own_slot = key.and_then(|key| next_turn.lock().of(key, tip, &schedule));
     let chain = core.history.lock().chain.clone();
     let parents = chain.lock().parents(tip);
-    status.own_slots = key.map(|key| super::turn::own_slots(key, tip, &schedule, &parents));
+    let seats = core.window().seats;
+    status.own_slots = key.map(|key| super::turn::own_slots(key, tip, &schedule, &parents, seats));
     let is_tip_known = core.tip.lock().is_tip_known();
     status.restart_risk = if let Some(risk) = start_risk {
         risk

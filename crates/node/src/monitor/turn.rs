@@ -7,7 +7,7 @@ use std::time::Duration;
 use keelway_api::NodeStatus;
 use keelway_api::proto::{OwnSlots, RestartGap};
 use keelway_fragment::{PublicKey, Schedule};
-use keelway_types::{Fate, Fates, SlotTiming};
+use keelway_types::{Fate, Fates, Seats, SlotTiming};
 
 use super::chain::SLOTS_REMEMBERED;
 
@@ -93,8 +93,9 @@ pub fn own_slots(
     tip: u64,
     schedule: &Schedule,
     parents: &BTreeMap<u64, u64>,
+    seats: Seats,
 ) -> OwnSlots {
-    let (fates, mut own) = (Fates::new(parents), OwnSlots::default());
+    let (fates, mut own) = (Fates::new(parents, seats), OwnSlots::default());
     let recent = tip.saturating_sub(SLOTS_REMEMBERED as u64)..tip;
     for slot in recent.filter(|&slot| schedule.leader(slot) == Some(&key)) {
         match fates.of(slot) {

@@ -54,7 +54,7 @@ impl Worker {
         let forged =
             |it: &Self| it.counters[Outcome::BadSignature] + it.counters[Outcome::BadProof];
         let before = forged(self);
-        let unverified = self.take_admitted(&chunk.packets(), |_| chunk.leader, now, false);
+        let unverified = self.take_admitted(&chunk.packets(), |_| Some(chunk.leader), now, false);
         if let more @ 1.. = forged(self) - before {
             self.shared.owner().note_forged_aside(chunk.slot, more);
         }

@@ -3,7 +3,7 @@
 use foldhash::{HashMap, HashMapExt};
 use keelway_fragment::{Fragment, Malformed, PublicKey, Root, offset};
 
-use super::unverified::{Id, IdHasher, Shown};
+use super::opened::{Id, Opened};
 use super::{BATCH, Packet, Receipt, Worker, reuse};
 use crate::shard::{Gate, shard_of};
 use crate::{Outcome, Permit};
@@ -36,7 +36,6 @@ impl Arrival<'_> {
 pub(super) struct Bundle {
     /// `None` if the schedule does not cover its slot.
     pub leader: Option<PublicKey>,
-    pub shown: Shown,
     pub id: Id,
     pub shard: usize,
     pub gate: Gate,
@@ -44,7 +43,7 @@ pub(super) struct Bundle {
     pub refused: Option<Root>,
     /// Whether one has passed.
     pub has_passed: bool,
-    /// How many of its arrivals are neither settled nor queued yet. They form a list, in order of arrival.
+    /// How many of its arrivals are neither settled nor parked yet. They form a list, in order of arrival.
     pub pending: usize,
     first: u16,
     last: u16,
@@ -75,14 +74,14 @@ impl<'a> Batch<'a> {
     pub fn add(
         &mut self,
         (fragment, packet): (Fragment<'a>, &'a Packet<'a>),
-        hasher: &IdHasher,
+        opened: &Opened,
         leader: impl FnOnce() -> Option<PublicKey>,
     ) {
         let place = u16::try_from(self.arrivals.len()).expect("batches are small");
         let bundle = match self.arrivals.last() {
             Some(last) if last.is_bundled_with(fragment, packet) => last.bundle,
             _ => {
-                let (id, new) = (hasher.id_of(fragment), self.bundles.len() as u16);
+                let (id, new) = (opened.id_of(fragment), self.bundles.len() as u16);
                 let number = *self.numbers.entry(id).or_insert(new);
                 let is_member = |bundle: &Bundle| {
                     self.arrivals[usize::from(bundle.first)].is_bundled_with(fragment, packet)
@@ -90,12 +89,11 @@ impl<'a> Batch<'a> {
                 if self.bundles.get(usize::from(number)).is_some_and(is_member) {
                     number
                 } else {
-                    let (shown, gate, refused, has_passed, pending) = Default::default();
+                    let (gate, refused, has_passed, pending) = Default::default();
                     let (leader, first, last) = (leader(), place, place);
                     let shard = shard_of(fragment.key());
                     self.bundles.push(Bundle {
                         leader,
-                        shown,
                         id,
                         shard,
                         gate,
@@ -112,7 +110,6 @@ impl<'a> Batch<'a> {
         self.arrivals.push(Arrival { fragment, packet, bundle, next: place });
         let bundle = &mut self.bundles[usize::from(bundle)];
         self.arrivals[usize::from(std::mem::replace(&mut bundle.last, place))].next = place;
-        bundle.shown.add(fragment);
         bundle.pending += 1;
     }
 

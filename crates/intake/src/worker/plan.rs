@@ -6,15 +6,12 @@ use keelway_fragment::{Fragment, PartialSet, Positions, Root, Shape};
 
 use super::aside::Deferred;
 use super::bundle::{Arrival, Batch};
-use super::unverified::{Decision, Unverified};
 use super::{Load, Origin, Worker, reuse};
 use crate::shard::Standing;
 use crate::{Counters, Outcome, RelayFilter};
 
 /// The last round hashes all that is left.
 pub(super) const ROUNDS: usize = 3;
-/// A batch's checks for strangers' fragments that this node must pass on, beside those that are earned.
-const DUTY_CHECKS: usize = 4;
 /// In a larger batch, a live node counts any packet for a held position as a duplicate. Telling a forgery
 /// from a repeat changes only the count, and takes 1.2 kB from another core's cache with the shard locked.
 const MOST_COMPARED: usize = 16;
@@ -43,7 +40,8 @@ pub(super) struct Part {
 pub(super) struct Plan<'a> {
     pub to_hash: Vec<Arrival<'a>>,
     pub parts: Vec<Part>,
-    pub to_queue: Vec<Arrival<'a>>,
+    /// Those whose roots get no check now.
+    pub to_park: Vec<(Arrival<'a>, Root)>,
     pub to_put_aside: Vec<Deferred<'a>>,
     /// The bundles that need a signature check.
     pub unverified: Vec<usize>,
@@ -52,12 +50,12 @@ pub(super) struct Plan<'a> {
 impl Plan<'_> {
     /// Empties it, and keeps its memory for the next round.
     pub fn reuse(self) -> Plan<'static> {
-        let Self { to_hash, parts, to_queue, unverified, .. } = self;
+        let Self { to_hash, parts, to_park, unverified, .. } = self;
         let (parts, unverified) = (reuse(parts), reuse(unverified));
         Plan {
             to_hash: reuse(to_hash),
             parts,
-            to_queue: reuse(to_queue),
+            to_park: reuse(to_park),
             unverified,
             ..Plan::default()
         }
@@ -139,9 +137,11 @@ impl Worker {
                     Standing::Settled(outcome) => outcome,
                     Standing::Finished => {
                         self.finished.insert(fragment);
+                        self.shared.opened.insert(batch.bundles[bundle].id);
                         Outcome::Duplicate
                     }
                     Standing::Known(set) => {
+                        self.shared.opened.insert(batch.bundles[bundle].id);
                         let (key, root, held) = (set.key(), *set.root(), set.held().len());
                         let needs = pick_for(
                             (set, compares),
@@ -184,14 +184,34 @@ impl Worker {
         }
         // Checks are granted in order of arrival.
         plan.unverified.sort_unstable();
-        if !plan.unverified.is_empty() {
-            let mut queue = self.shared.queue();
-            plan_checks(&mut queue, self.relay_filter.as_ref(), batch, &mut plan, round, load);
-            if load != Load::Normal {
-                queue.exchange_buffers(&mut self.buffers, plan.to_queue.len() + plan.to_hash.len());
+        self.plan_checks(batch, &mut plan, round, load);
+        plan
+    }
+
+    /// Has each unverified bundle's first packet checked, or else all its packets hashed.
+    fn plan_checks<'a>(
+        &self,
+        batch: &mut Batch<'a>,
+        plan: &mut Plan<'a>,
+        round: usize,
+        load: Load,
+    ) {
+        let mut sieve = None;
+        for at in 0..plan.unverified.len() {
+            let bundle = plan.unverified[at];
+            let first = batch.first(bundle).expect("it was looked up");
+            let must_settle = load == Load::Normal || !first.packet.origin.is_stranger();
+            let mut has_grant = || {
+                sieve.get_or_insert_with(|| self.shared.sieve()).use_grant(batch.bundles[bundle].id)
+            };
+            if round == 1 && (must_settle || has_grant()) {
+                plan.to_hash.extend(batch.take_first(bundle));
+                plan.end_part(Next::Check, None);
+            } else {
+                batch.take_all(bundle, &mut plan.to_hash);
+                plan.end_part(if must_settle { Next::Check } else { Next::Ask }, None);
             }
         }
-        plan
     }
 }
 
@@ -218,46 +238,6 @@ fn pick_for<'a>(
         is_picked
     });
     needs
-}
-
-/// Has each unverified bundle's first packet checked, or all its packets hashed, or all of them wait.
-fn plan_checks<'a>(
-    queue: &mut Unverified,
-    wanted: Option<&RelayFilter>,
-    batch: &mut Batch<'a>,
-    plan: &mut Plan<'a>,
-    round: usize,
-    load: Load,
-) {
-    // Anyone can add a permit's bytes, so such packets must not take the checks of the tree's duty.
-    let mut duty_checks = [DUTY_CHECKS; 2];
-    for at in 0..plan.unverified.len() {
-        let bundle = plan.unverified[at];
-        let first = batch.first(bundle).expect("it was looked up");
-        let must_settle = load == Load::Normal || !first.packet.origin.is_stranger();
-        let duty_checks = &mut duty_checks[usize::from(first.receipt().permit.is_some())];
-        let (is_first_only, next) = match round {
-            1 if must_settle || queue.checks_at_once(plan.unverified.len()) => (true, Next::Check),
-            1 if *duty_checks > 0 && is_duty(wanted, &first) => {
-                *duty_checks -= 1;
-                (true, Next::Check)
-            }
-            1 => match queue.decide(batch.bundles[bundle].id, batch.bundles[bundle].shown) {
-                Decision::Check => (true, Next::Check),
-                Decision::AskByRoot => (false, Next::Ask),
-                Decision::Wait => {
-                    batch.take_all(bundle, &mut plan.to_queue);
-                    continue;
-                }
-            },
-            _ => (false, if must_settle { Next::Check } else { Next::Ask }),
-        };
-        match is_first_only {
-            true => plan.to_hash.extend(batch.take_first(bundle)),
-            false => batch.take_all(bundle, &mut plan.to_hash),
-        }
-        plan.end_part(next, None);
-    }
 }
 
 fn is_duty(wanted: Option<&RelayFilter>, arrival: &Arrival<'_>) -> bool {

@@ -1,0 +1,67 @@
+//! The signatures that have opened a set, in a table that all workers read with no lock.
+//!
+//! It only lets a packet go straight to its shard, which has the last word. So no entry is ever
+//! removed, and one that is lost or stale costs time but changes no verdict.
+
+use std::hash::BuildHasher;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+
+use foldhash::fast::RandomState;
+use keelway_fragment::{Fragment, Root};
+
+/// With eight in a bucket, a set is remembered for 100 ms even beside a liar who opens 200,000 a second.
+const WAYS: usize = 8;
+const BUCKETS: usize = 1 << 14;
+pub(super) const OPENED_BYTES: usize = BUCKETS * size_of::<Bucket>();
+
+/// A keyed hash of a set key and a signature, or of those and a root. A collision affects only the
+/// order of checks, since every packet gets its own verdict.
+#[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
+pub(super) struct Id(u64);
+
+/// The upper halves of ids, newest first.
+#[derive(Default)]
+#[repr(align(32))]
+struct Bucket([AtomicU32; WAYS]);
+
+pub(super) struct Opened {
+    hasher: RandomState,
+    buckets: Box<[Bucket]>,
+}
+
+impl Default for Opened {
+    fn default() -> Self {
+        let buckets = std::iter::repeat_with(Bucket::default).take(BUCKETS).collect();
+        Self { hasher: RandomState::default(), buckets }
+    }
+}
+
+impl Opened {
+    #[inline]
+    pub fn id_of(&self, fragment: Fragment<'_>) -> Id {
+        Id(self.hasher.hash_one((fragment.key(), fragment.signature())))
+    }
+
+    pub fn id_with_root(&self, id: Id, root: &Root) -> Id {
+        Id(self.hasher.hash_one((id, root)))
+    }
+
+    #[inline]
+    pub fn contains(&self, id: Id) -> bool {
+        let (bucket, tag) = self.place(id);
+        bucket.iter().any(|it| it.load(Relaxed) == tag)
+    }
+
+    pub fn insert(&self, id: Id) {
+        if !self.contains(id) {
+            let (bucket, tag) = self.place(id);
+            (1..WAYS).rev().for_each(|at| bucket[at].store(bucket[at - 1].load(Relaxed), Relaxed));
+            bucket[0].store(tag, Relaxed);
+        }
+    }
+
+    #[inline]
+    fn place(&self, Id(id): Id) -> (&[AtomicU32; WAYS], u32) {
+        (&self.buckets[id as usize % BUCKETS].0, (id >> 32) as u32 | 1)
+    }
+}

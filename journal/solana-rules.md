@@ -28,15 +28,39 @@ Chosen: both keep their meaning, and Alpenglow's two ids are new fields. `parent
 
 **A broken chain.** `abandons()` is asked in about 30 places, most of which don't know the rules, and an upgraded log holds `chain` conflicts that did abandon. So a tolerated break is its own stored kind, which consumers see as `chain`. Each record then reads the same under any rules, and a log can change rules with no migration. The wire has eight bits for kinds, and all are taken. Peers are not told of a break, since they find it in the sets.
 
-**Fetch by Alpenglow id.** A fetch checks backwards from a trusted root, and an Alpenglow id names no set. Options were a new request that lists a block's roots, or to take the sets on trust and check the id at the end. The second needs no new protocol: a holder takes the Alpenglow id for the last root. A wrong version costs one download, and the fetch then refuses that guess, up to 8 times. The same crosses a break.
+**Fetch by Alpenglow id.** A fetch checks backwards from a trusted root, and an Alpenglow id names no set. Options were a new request that lists a block's roots, or to take the sets on trust and check the id at the end. The second needs no new protocol: a holder takes the Alpenglow id for the last root. The same crosses a break.
+At first a fetch barred each wrong guess, up to 8 times. That blamed honest sets, and never noticed a liar who stopped (bug 9761). Now a failed guess makes it take the block from one peer at a time. Doing so from the start would let one slow peer hold up every honest block.
+A list of roots would be sturdier, since each set could be checked as it comes. It costs a round trip for each block, a read of all its records, and a request that 0.7.0 lacks.
+
+## One id for each string of bytes
+
+Across a break, two versions can share their last root, and nodes gave both under that id (bug 9411).
+
+| Agave | A break within a slot | The id |
+| --- | --- | --- |
+| 4.0 to 4.4 | kills the slot (SIMD-0340) | the last root under Tower, and Alpenglow's once that is on |
+| 4.5 | is not checked (eb477efaf3) | the same |
+| 0f568ef64a | is not checked | always Alpenglow's |
+
+So only 4.5 under Tower can make a broken block without a header final.
+
+| Option | Why not |
+| --- | --- |
+| Abandon a broken block without a header | It leaves the bug in blocks with one, for every consumer that goes by `id`. And 4.5 does not abandon it. |
+| Change only the block's `id` | A consumer resumes from its last range's root. It could take the start of one version from one node, and the rest and the id of another from the next. |
+| Let the last root still link a child to the broken block | The child may mean the unbroken version, and the node can't tell. A follower would build on the wrong parent, with no sign. |
+
+Chosen: from a break on, a range's `root` is a running hash, and the last is the `id`. Cursors, `Follow`'s list and the fill then tell versions apart as they always did, so the code that restarted a follower in a broken slot is gone. So is the rule that trusted the node's own log across a break. An unbroken block costs a comparison of 12 bytes for each set.
+
+The hash ends in a fixed mark, so that the feed of entries sees a break without a new field, and so that it can't be a set's root. That leaves 20 bytes, as in every Merkle proof.
+
+The price: a Tower child of a block that its leader broke on purpose gives `missing` for that parent, beside the block itself.
 
 ## Wrong guesses
 
-- That a last root still names one block. Across a break, two versions can share it. So a peer may cross a break only if the Alpenglow id proves the result, and a follower that resumes in such a slot starts it again.
+- That a last root still names one block. Across a break, two versions can share it. Guarding each use of it, one at a time, left bugs 9410 and 9411.
 - That entries beyond a lost set need a change to the packet path. A set that goes quiet already reports its last data fragment to the ledger.
 
 ## Left open
 
-- A subscriber that changes nodes inside a block that is both equivocated and broken can get a splice.
-- Peers of 0.7.0, and an upstream that has to look a block up, can't find one by its Alpenglow id.
-- A fetch can't tell which kind of id it has until a set has that root. So a peer that answers first with another version's last set, and then stops, leaves that fetch asking for roots that honest holders lack. It fails, with no wrong bytes.
+- Peers find a block by its Alpenglow id only if they logged it under Solana's rules, so those of 0.7.0 never do.

@@ -10,6 +10,6 @@ Found by a model that read the code. No release had it.
 
 **Fix.** A set that no trusted root names is a guess, and only an Alpenglow id proves a guess. A block that is sought by its last root takes no guess, so a lie in its middle can't lead the fetch away from honest holders either. The one exception is a whole block in the node's own log that has that id.
 
-**Cost.** A block with a real break can't come late by its last root. [The manual](../../docs/solana.md#chained-roots) says so.
+**Cost.** A block with a real break could not come late. That was [bug 9760](9760-broken-block-never-comes-late.md).
 
 **Test.** `neither_a_peer_nor_the_log_splices_another_version_into_a_late_block` in `crates/entrance/tests/entrance.rs`.

@@ -1,6 +1,6 @@
 # 9411: under Solana's rules, an open slot can be completed from two versions
 
-Status: open
+Status: fixed
 
 Found by a model that recorded a cluster with `--rpc` under faults, and by another that read the fix of bug 9410.
 
@@ -10,4 +10,6 @@ With `--rules keelway` the slot is abandoned.
 
 **Cause.** The contract says that a break in a slot's chained roots abandons nothing, since Solana can make such a block final. The last root then no longer names the bytes. Alpenglow's id does, but a Tower block has none.
 
-**Fixes left to try.** Abandon a broken block that has no header, which needs a change of the contract. Or give such a block an id that covers all of its sets, and let the version with the unbroken chain come as another block.
+**Fix.** From a break on, a range's `root` is a hash of all roots so far, and the last is the block's `id`. The last set's own root names only the unbroken version. [Solana's rules](../solana-rules.md#one-id-for-each-string-of-bytes) has the options.
+
+**Tests.** `broken_chain_shares_an_id.py`, `crates/node/tests/cluster/breaks.rs`, and `a_broken_block_has_one_id_however_its_sets_came`.

@@ -16,7 +16,7 @@ use keelway_intake::{Load, Origin, Packet, Relayed};
 use keelway_sequencer::{Arrival, SlotStatus};
 use keelway_stream::archive::Archive;
 use keelway_transfer::draft::{Draft, Drafts};
-use keelway_types::{CheckedProof, ConflictKind, Rules, Window};
+use keelway_types::{CheckedProof, ConflictKind, Event, Rules, Window};
 
 use self::rig::*;
 
@@ -347,11 +347,44 @@ fn a_late_block_repeats_no_logged_set_though_a_crash_has_cost_its_slots_marks() 
     node.commit();
     let (archive, id) = (Archive::new(node.rig.pipeline.books.log().reader()), sets[2].root);
     let draft = Drafts { archive, chain_version: CHAIN }.for_log((SLOT, id), leader().public());
-    draft.add_images(sets.iter().rev().map(|set| set.signed().image()).collect(), id);
+    draft.add_images(
+        leader().public(),
+        sets.iter().rev().map(|set| set.signed().image()).collect(),
+        id,
+    );
     let (blocks, site) =
         (Blocks::new(node.forwarder.clone(), 2, u64::MAX), AtOnce(RefCell::new(&mut node.rig)));
     assert!(blocks.log(draft.into(), &site).now_or_never().unwrap().unwrap());
     assert_eq!(node.forward(), 16);
+}
+
+/// Bug 9411.
+#[test]
+fn a_broken_block_has_one_id_however_its_sets_came() {
+    let [mut sets, mut other] = [0, 1].map(|it| block_on(SLOT, &[SMALL; 4], [0; 32], it));
+    sets[..2].swap_with_slice(&mut other[..2]);
+    let mut ids = BTreeSet::new();
+    for (story, crashes) in [("rrrrB", false), ("rrrrB", true), ("rAL", false), ("rAL", true)] {
+        let window = Window::around(SLOT);
+        let mut node = Node::with(Setup { rules: Rules::Solana, window, ..Setup::default() });
+        [0, 2].iter().for_each(|&nth| node.rig.send(&sets[nth].fragments));
+        if story == "rAL" {
+            // A slot that has a child expires, though the host's root keeps it in the window.
+            node.rig.send(&everything(&block_on(SLOT + 1, &[SMALL], [1; 32], 0)));
+            node.rig.move_window(Window { first: 0, expire_below: 0, ..Window::around(300) });
+        }
+        if crashes {
+            node.crash();
+        }
+        [3, 1].iter().for_each(|&nth| node.rig.send(&sets[nth].fragments));
+        assert_eq!(node.rig.story(SLOT).replace('c', ""), story);
+        node.rig.pipeline.books.sequencer().check_invariants();
+        ids.extend(node.rig.events().into_iter().filter_map(|event| match event {
+            Event::Block { slot: SLOT, id, .. } | Event::Late { slot: SLOT, id, .. } => Some(id),
+            _ => None,
+        }));
+    }
+    assert!(ids.len() == 1 && !ids.contains(&sets[3].root), "{ids:?}");
 }
 
 /// Bug 9410.
@@ -369,11 +402,11 @@ fn neither_a_peer_nor_the_log_splices_another_version_into_a_late_block() {
         }
         let (archive, id) = (Archive::new(node.rig.pipeline.books.log().reader()), a[2].root);
         let draft = Drafts { archive, chain_version: CHAIN }.for_log((SLOT, id), leader().public());
-        draft.add_images(images(answer), id);
+        draft.add_images(leader().public(), images(answer), id);
         // An honest holder has only the one version.
         for set in a.iter().rev() {
             if draft.wanted() == Some(set.root) {
-                draft.add_images(images(&[set]), set.root);
+                draft.add_images(leader().public(), images(&[set]), set.root);
             }
         }
         let roots = draft.finish_late().unwrap().map(|arrival| match arrival.unwrap() {

@@ -77,7 +77,7 @@ impl Edges {
     }
 }
 
-/// What a whole block with a header has beside its last root. The Borsh encoding is stored.
+/// What a whole block with a header has beside its usual id. The Borsh encoding is stored.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Alpenglow {
     /// The id that validators vote on.
@@ -91,9 +91,9 @@ pub struct Alpenglow {
 }
 
 impl Alpenglow {
-    /// The parent's last root, as far as that can be told, and otherwise [`Self::parent_id`].
+    /// The parent's usual id, as far as that can be told, and otherwise [`Self::parent_id`].
     ///
-    /// `held` is the last root and Alpenglow id of the block that the log has in the parent's slot. Without
+    /// `held` is the usual id and Alpenglow id of the block that the log has in the parent's slot. Without
     /// it, the first set's `chained_root` stands in, though Solana does not check that.
     pub fn parent_root(&self, chained_root: Root, held: Option<(Root, Option<Root>)>) -> Root {
         match held {

@@ -164,11 +164,6 @@ impl Inventory {
         self.begun.get(&slot).copied()
     }
 
-    /// The slots that have a version under way.
-    pub fn begun_slots(&self) -> impl Iterator<Item = u64> {
-        self.begun.keys().copied()
-    }
-
     /// Whether it has had this kind of conflict in this slot.
     pub fn has_conflict(&self, slot: u64, kind: &str) -> bool {
         self.conflicts.contains(&(slot, kind.into()))

@@ -370,7 +370,7 @@ impl Archive {
     /// The logged set with `root` and those that it chains back to, last first, until they cover
     /// `indices` indices or the log lacks one. They need not have been delivered, and are not checked against each other.
     ///
-    /// Under Solana's rules, a block's Alpenglow id stands for its last root, and its sets go on across a break in the chain.
+    /// Under Solana's rules, either id of a block stands for its last root, and its sets go on across a break in the chain.
     pub fn chain(
         &self,
         slot: u64,
@@ -382,10 +382,9 @@ impl Archive {
             Rules::Keelway => Holdings::default(),
             Rules::Solana => self.look_up(slot, |version| Some(version.holdings()))?,
         };
-        root = held
-            .last_root
-            .filter(|_| held.alpenglow.is_some_and(|it| it.id == root))
-            .unwrap_or(root);
+        let is_id = held.ending == Some(Ending::Complete { id: root })
+            || held.alpenglow.is_some_and(|it| it.id == root);
+        root = held.last_root.filter(|_| is_id).unwrap_or(root);
         let is_whole = held.block_id().is_some();
         let has_break = held.proof_kinds.contains(&ConflictKind::ChainBreak)
             && (is_whole || !held.proof_kinds.iter().any(|kind| kind.abandons()));

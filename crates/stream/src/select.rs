@@ -12,7 +12,7 @@ use bytes::Bytes;
 use keelway_ancestry::NO_ID;
 use keelway_ancestry::SlotSet;
 use keelway_fragment::alpenglow::Alpenglow;
-use keelway_fragment::{Root, SetKey, WholeSet};
+use keelway_fragment::{Root, SetKey, WholeSet, running_root};
 use keelway_ledger::Signers;
 use keelway_log::{LogError, LogReader, Position};
 use keelway_proto::{self as proto, Kind};
@@ -332,7 +332,8 @@ fn choose(
                 Err(LogError::Torn { .. }) => return Ok(Choice::Abandon { slot, reason: LOST }),
                 image => image?,
             };
-            let whole = WholeSet::from_image(image).ok().filter(|whole| *whole.root() == root);
+            let whole = WholeSet::from_image(image).ok();
+            let whole = whole.filter(|it| running_root::is_of(it, &chained_root, &root));
             let whole = whole.ok_or_else(|| log.damaged(set))?;
             if !signers.admits_set(set, &whole) {
                 cursor.note_refused(Refused::Range, slot);
@@ -478,12 +479,14 @@ pub(crate) fn bytes_of(root: Root) -> Bytes {
     Bytes::copy_from_slice(&root)
 }
 
-/// A logged `range` with its set's bytes. Its `chained_root` is the root of the range before, even across a break.
+/// A logged `range` with its set's bytes.
 pub(crate) fn logged_range(event: &Event, set: &WholeSet) -> proto::Range {
     let mut range = range_of(set);
-    if let Event::Range { chained_root, parent_slot, ready_unix_us, voids_earlier, .. } = *event {
-        if chained_root != *set.chained_root() {
-            range.chained_root = bytes_of(chained_root);
+    if let Event::Range { root, chained_root, parent_slot, ready_unix_us, voids_earlier, .. } =
+        *event
+    {
+        if root != *set.root() {
+            (range.root, range.chained_root) = (bytes_of(root), bytes_of(chained_root));
         }
         range = proto::Range { parent_slot, ready_unix_us, voids_earlier, ..range };
     }

@@ -8,7 +8,7 @@
 use std::collections::{BTreeMap, btree_map::Entry};
 use std::ops::ControlFlow;
 
-use keelway_fragment::WholeSet;
+use keelway_fragment::{WholeSet, running_root};
 use keelway_ledger::{Checkpoint, LedgerError, Signers};
 use keelway_log::{LogError, LogReader, Position};
 use keelway_proto::{self as proto, Kind};
@@ -170,12 +170,13 @@ fn kind_of(
     event: Event,
 ) -> Result<Option<Kind>, LogError> {
     Ok(Some(match event {
-        Event::Range { slot, root, set, .. } => {
+        Event::Range { slot, root, chained_root, set, .. } => {
             let image = match log.blob(set) {
                 Err(LogError::Torn { .. }) => return Ok(Some(abandoned(slot, LOST.into()))),
                 image => image?,
             };
-            let whole = WholeSet::from_image(image).ok().filter(|it| *it.root() == root);
+            let whole = WholeSet::from_image(image).ok();
+            let whole = whole.filter(|it| running_root::is_of(it, &chained_root, &root));
             let whole = whole.ok_or_else(|| log.damaged(set))?;
             if !signers.admits_set(set, &whole) {
                 return Ok(Some(abandoned(slot, AbandonReason::Diverged.to_string())));

@@ -4,17 +4,25 @@
 //! against a root that is already trusted, whoever sent it, and sets can come from several sources.
 //!
 //! Under Solana's rules the id may be Alpenglow's, and the chain may have breaks. A set that no trusted root
-//! names is then a *guess*, which stands only if the whole block gives that Alpenglow id.
+//! names is then a *guess*, which stands only if the whole block gives the id that is sought.
 
 use bytes::Bytes;
 use keelway_fragment::alpenglow::{Alpenglow, Edges, Naming};
+use keelway_fragment::running_root::RunningRoot;
 use keelway_fragment::{Root, SignedSet, WholeSet};
 use keelway_signature::PublicKey;
 use keelway_types::{Claim, ConflictKind, MAX_SETS_PER_SLOT, Rules};
 use rangemap::RangeSet;
 
-/// A check begins again this often after sets that turned out to be another version's.
-const MOST_WRONG_GUESSES: usize = 8;
+/// What the ids of a block need of one set.
+#[derive(Debug)]
+struct Added {
+    index: u32,
+    root: Root,
+    chained_root: Root,
+    bytes: u32,
+    edges: Edges,
+}
 
 /// Holds the sets of a block to the [rules](ConflictKind) between them. It keeps none of their bytes.
 #[derive(Debug)]
@@ -30,11 +38,9 @@ pub struct BlockCheck {
     is_broken: bool,
     /// The roots that are still wanted, if it checks only a stretch of a block.
     stretch: Option<Vec<Root>>,
-    /// Under Solana's rules: each set's index, root, bytes and edges, last first.
-    added: Vec<(u32, Root, u32, Edges)>,
-    /// The last set that no trusted root has named.
-    guess: Option<Root>,
-    wrong_guesses: Vec<Root>,
+    /// Under Solana's rules, last first.
+    added: Vec<Added>,
+    has_guess: bool,
     has_break: bool,
     /// Known once the block is whole.
     alpenglow: Option<(u64, Alpenglow)>,
@@ -54,8 +60,7 @@ impl BlockCheck {
             is_broken: false,
             stretch: None,
             added: Vec::new(),
-            guess: None,
-            wrong_guesses: Vec::new(),
+            has_guess: false,
             has_break: false,
             alpenglow: None,
         }
@@ -75,7 +80,7 @@ impl BlockCheck {
     /// The root to ask for next. `None` once the block is whole, or known to break a rule.
     pub fn wanted_root(&self) -> Option<Root> {
         // A chained root may name no set at all, so after one break it asks on from a set that it has.
-        let known = self.front.filter(|_| self.has_break && self.stretch.is_none());
+        let known = self.front.filter(|_| self.has_break);
         self.next_root().map(|root| known.map_or(root, |front| front.root))
     }
 
@@ -89,13 +94,13 @@ impl BlockCheck {
     }
 
     /// Adds `set`, whose bytes must give its root, if it is the next one needed and fits the sets
-    /// after it. If it is needed and does not fit, no source can have a better one, unless [`Self::retry`] says so.
+    /// after it. If it is needed and does not fit, no source can have a better one but for a guess.
     pub fn add(&mut self, set: &WholeSet) -> bool {
-        self.add_from(set, false)
+        self.add_or_guess(set, false)
     }
 
-    /// As [`Self::add`]. Only the node's own whole block `is_trusted`: it may cross a break that no Alpenglow id proves.
-    pub fn add_from(&mut self, set: &WholeSet, is_trusted: bool) -> bool {
+    /// As [`Self::add`], and takes a guess too if both the caller and [`Self::may_guess`] allow it.
+    pub fn add_or_guess(&mut self, set: &WholeSet, allows_guess: bool) -> bool {
         let Some(next_root) = self.next_root() else { return false };
         let claim = Claim::of_whole(set);
         let is_in_place = match &self.front {
@@ -104,15 +109,11 @@ impl BlockCheck {
         };
         let is_ours = (set.chain_version(), set.key().slot) == (self.chain_version, self.slot);
         if claim.root != next_root {
-            let is_guess = self.may_guess() && !self.wrong_guesses.contains(&claim.root);
-            let is_own = is_trusted && self.is_sought_by_last_root();
-            if !((is_guess || is_own) && is_in_place && is_ours) {
+            if !(allows_guess && self.may_guess() && is_in_place && is_ours) {
                 return false;
             }
             self.has_break |= self.front.is_some();
-            if is_guess {
-                self.guess = Some(claim.root);
-            }
+            self.has_guess = true;
         }
         let parity = set.coding().first_parity..set.coding().parity_end();
         let conflict = self.front.and_then(|next| ConflictKind::between(&claim, &next, self.rules));
@@ -129,53 +130,50 @@ impl BlockCheck {
         if let Some(roots) = &mut self.stretch {
             roots.pop();
         } else if self.rules == Rules::Solana {
-            self.note_for_alpenglow(set);
+            self.note_for_ids(set);
         }
         true
     }
 
-    fn note_for_alpenglow(&mut self, set: &WholeSet) {
-        let index = set.key().index;
-        self.added.push((index, *set.root(), set.payload_len() as u32, Edges::of(set)));
+    fn note_for_ids(&mut self, set: &WholeSet) {
+        let (index, root, chained_root) = (set.key().index, *set.root(), *set.chained_root());
+        let (bytes, edges) = (set.payload_len() as u32, Edges::of(set));
+        self.added.push(Added { index, root, chained_root, bytes, edges });
         if index == 0 {
-            let mut naming = Naming::default();
-            for (index, root, bytes, edges) in self.added.iter().rev() {
-                naming.push(*index, root, *bytes, *edges);
+            let (mut naming, mut id) = (Naming::default(), RunningRoot::default());
+            for set in self.added.iter().rev() {
+                naming.push(set.index, &set.root, set.bytes, set.edges);
+                id.push(&set.chained_root, &set.root);
             }
             self.alpenglow = naming.finish();
-            let is_proven = self.alpenglow.is_some_and(|(_, ids)| ids.id == self.id);
-            self.is_broken = self.guess.is_some() && !is_proven;
+            self.is_broken =
+                id.0 != Some(self.id) && self.alpenglow.is_none_or(|(_, ids)| ids.id != self.id);
         }
     }
 
-    fn is_sought_by_last_root(&self) -> bool {
-        self.added.first().is_some_and(|last| last.1 == self.id)
-    }
-
-    /// Whether it takes a set that no trusted root names. A last root can prove no such set.
+    /// Whether it can take a set that no trusted root names. A last root names only an unbroken chain.
     pub fn may_guess(&self) -> bool {
         self.rules == Rules::Solana
             && self.stretch.is_none()
-            && !self.is_sought_by_last_root()
-            && self.wrong_guesses.len() < MOST_WRONG_GUESSES
+            && (self.has_guess || self.front.is_none())
+    }
+
+    /// Whether its sets may be another version's. Its failure then says nothing of the block that is sought.
+    pub fn has_guess(&self) -> bool {
+        self.has_guess
     }
 
     /// Whether it has added the set with this root, under Solana's rules.
     pub fn has(&self, root: &Root) -> bool {
-        self.added.iter().any(|set| set.1 == *root)
+        self.added.iter().any(|set| set.root == *root)
     }
 
-    /// A check to begin again with, if this one has failed after a guess.
-    pub fn retry(&self) -> Option<Self> {
-        let wrong_guesses =
-            [&self.wrong_guesses[..], &[self.guess.filter(|_| self.is_broken)?]].concat();
-        Some(Self {
-            wrong_guesses,
-            ..Self::new(self.chain_version, self.slot, self.id).under(self.rules)
-        })
+    /// A check of the same block that has nothing yet.
+    pub fn anew(&self) -> Self {
+        Self::new(self.chain_version, self.slot, self.id).under(self.rules)
     }
 
-    /// Whether the id is known to be no valid block's.
+    /// Whether its sets can make no valid block with the id.
     pub fn is_broken(&self) -> bool {
         self.is_broken
     }

@@ -103,7 +103,7 @@ impl Route for SimRoute<'_> {
     async fn ask(&self, Ask { peer, root, indices, patience }: Ask) -> Outcome {
         let request = Request::Chain { slot: self.slot, root, indices };
         match self.caller.call_patiently(peer, request, patience).await {
-            Ok(Answer::Chain(images)) => Outcome::Gain(self.draft.add_images(images, root)),
+            Ok(Answer::Chain(images)) => Outcome::Gain(self.draft.add_images(peer, images, root)),
             Ok(Answer::CatchingUp) => Outcome::Busy,
             Ok(_) => Outcome::Refused,
             Err(outcome) => outcome,

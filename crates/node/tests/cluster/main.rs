@@ -1,5 +1,6 @@
 //! Relay, repair, catching up and fetch by id between running nodes.
 
+mod breaks;
 mod cuttable;
 mod delegates;
 mod fetch;

@@ -9,23 +9,25 @@ use sha2::{Digest, Sha256};
 
 use crate::rig::{Block, CHAIN, PATIENCE, Rig, TIP, events_until, key};
 
-const OLD: u64 = TIP - 500;
+pub const OLD: u64 = TIP - 500;
 
 /// A block with an Alpenglow header.
-struct Led {
-    block: Block,
-    id: Root,
+pub struct Led {
+    pub block: Block,
+    pub id: Root,
 }
 
 #[derive(Clone, Copy, Default)]
-struct Quirks<'a> {
+pub struct Quirks<'a> {
     /// An `UpdateParent` follows the first batch of entries.
-    moves_to: Option<&'a Led>,
+    pub moves_to: Option<&'a Led>,
     /// These sets chain to nothing.
-    breaks_at: &'a [usize],
-    more_sets: usize,
+    pub breaks_at: &'a [usize],
+    pub more_sets: usize,
     /// It goes into the first batch of entries alone.
-    version: u8,
+    pub version: u8,
+    /// Other bytes take the header's place.
+    pub lacks_header: bool,
 }
 
 impl Led {
@@ -33,10 +35,11 @@ impl Led {
         Parent { slot: self.block.slot, id: self.id }
     }
 
-    fn new(slot: u64, parent: Option<&Self>, quirks: Quirks) -> Self {
+    pub fn new(slot: u64, parent: Option<&Self>, quirks: Quirks) -> Self {
         let header = parent.map_or(Parent { slot: slot - 1, id: [0; 32] }, Self::named);
         let update = quirks.moves_to.map(Self::named);
         let mut batches = vec![Marker::Header(header).to_bytes(), vec![quirks.version + 1; 500]];
+        batches[0][0] = quirks.lacks_header.into();
         batches.extend(update.map(|it| Marker::UpdateParent(it).to_bytes()));
         batches.extend(vec![vec![7; 27_000]; quirks.more_sets + 1]);
         let (parent_offset, parent_id) =
@@ -74,13 +77,13 @@ impl Led {
     }
 }
 
-fn solana_rig(nodes: usize) -> Rig {
+pub fn solana_rig(nodes: usize) -> Rig {
     let mut rig = Rig::new(nodes);
     rig.settings.rules = Some(Rules::Solana);
     rig
 }
 
-async fn start_all(rig: &mut Rig) {
+pub async fn start_all(rig: &mut Rig) {
     (0..rig.peers.len()).for_each(|node| rig.start(node));
     rig.until_ready().await;
 }
@@ -105,7 +108,7 @@ async fn slots_of(mut history: History) -> Vec<u64> {
 }
 
 /// The events up to that slot's block.
-async fn follow_until(node: &Node, has: Inventory, slot: u64) -> Vec<FollowKind> {
+pub async fn follow_until(node: &Node, has: Inventory, slot: u64) -> Vec<FollowKind> {
     let (mut call, mut events) = (node.follow(has).unwrap(), Vec::new());
     let read = async {
         while !events.iter().any(|it| matches!(it, FollowKind::Block(block) if block.slot == slot))
@@ -238,18 +241,23 @@ async fn a_broken_chain_is_reported_once_and_its_block_reaches_every_node() {
     start_all(&mut rig).await;
     rig.all_deliver(&led.block).await;
     for node in rig.nodes.values() {
-        let mut conflicts = Vec::new();
+        let (mut conflicts, mut ids) = (Vec::new(), vec![led.id]);
         for event in follow_until(node, Inventory::from_slot(TIP), TIP).await {
             match event {
                 FollowKind::Conflict(it) => conflicts.push((it.kind, it.tolerated)),
-                FollowKind::Block(it) => assert_eq!(*it.alpenglow.unwrap().parent_id, parent.id),
+                FollowKind::Block(it) => {
+                    assert_eq!(*it.alpenglow.unwrap().parent_id, parent.id);
+                    ids.push(it.id[..].try_into().unwrap());
+                }
                 other => assert!(matches!(other, FollowKind::Range(_)), "{other:?}"),
             }
         }
         assert_eq!(conflicts, [("chain".into(), true)]);
-        for id in [led.id, led.block.id()] {
+        for id in ids {
             assert!(node.fetch_block(TIP, id).await.unwrap().pieces.concat() == led.block.bytes);
         }
+        let by_last_root = node.fetch_block(TIP, led.block.id()).await;
+        assert!(matches!(by_last_root, Err(Refusal::NotFound(_))), "it names no broken block");
         let chain = node.history_along((TIP, led.id), TIP - 1, TIP).unwrap();
         assert_eq!(slots_of(chain).await, [TIP, TIP - 1]);
     }

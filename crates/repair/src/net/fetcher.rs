@@ -136,6 +136,9 @@ impl<H: Host> Route for NetRoute<'_, H> {
             Some(Said::Unknown(since, _)) => self.service.said_by(&answered, since),
             _ => self.service.said_by(&answered, asked_at),
         };
+        // Sets that leave this root wanted do not say that the peer lacks the block.
+        let has_sets = matches!(&answered, Ok((Answer::Chain(images), _)) if !images.is_empty());
+        let said = if has_sets { Said::Lacks(1) } else { said };
         self.answers.lock().insert(peer, (root, said));
         if answered.is_ok() {
             self.service.parts.directory.note_contact(&peer);
@@ -144,7 +147,7 @@ impl<H: Host> Route for NetRoute<'_, H> {
             Ok((Answer::Chain(images), _room)) => {
                 self.service.waits.lock().note_answer(&peer);
                 let draft = self.draft.clone();
-                let add = move || draft.add_images(images, root);
+                let add = move || draft.add_images(peer, images, root);
                 Outcome::Gain(keelway_pool::run(Queue::Host, add).await)
             }
             Ok((Answer::Partial { is_cut_off: false, .. }, _)) => Outcome::Gain(Gain::default()),
@@ -253,8 +256,29 @@ impl<H: Host> Service<H> {
         all
     }
 
-    /// Races the peers for the block, and again those that don't know, until there is a verdict.
+    /// Gets a verdict on the block itself, though peers may lead the draft to other versions first.
     async fn inquire(
+        &self,
+        links: &Links,
+        fetch @ Fetch { draft, plan, .. }: &Fetch,
+        turn: Option<SemaphorePermit<'_>>,
+    ) -> Report {
+        let mut report = self.race_to_verdict(links, fetch, turn).await;
+        // These give up early on purpose, and another fetch may go on with their draft.
+        let is_brief = matches!(plan.limit, Limit::Small | Limit::Within(_));
+        while draft.wanted().is_some() && !is_brief && !report.is_unfinished {
+            let draft = draft.clone();
+            if !keelway_pool::run(Queue::Host, move || draft.try_other_peers()).await {
+                break;
+            }
+            let earlier = replace(&mut report, self.race_to_verdict(links, fetch, None).await);
+            report.follow(earlier);
+        }
+        report
+    }
+
+    /// Races the peers for the block, and again those that don't know, until there is a verdict.
+    async fn race_to_verdict(
         &self,
         links: &Links,
         fetch @ Fetch { draft, plan, .. }: &Fetch,

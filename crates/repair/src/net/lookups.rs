@@ -16,14 +16,15 @@ use bytes::Bytes;
 use futures_util::future::OptionFuture;
 use futures_util::stream::FuturesUnordered;
 use futures_util::{StreamExt, stream};
-use keelway_fragment::{Root, WholeSet};
+use keelway_fragment::{Root, SignedSet, WholeSet};
 use keelway_peers::{Answer, Request};
 use keelway_pool::Queue;
 use keelway_signature::PublicKey;
-use keelway_transfer::fetch::proven_sets;
+use keelway_transfer::fetch::{adjacent_sets, proven_sets};
 use keelway_transfer::links::{Links, Query, Room};
 use keelway_transfer::verdict::Verdict;
 use keelway_transfer::{FIRST_PATIENCE, Miss};
+use keelway_types::Rules;
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, watch};
 use tokio::task::JoinSet;
@@ -122,6 +123,10 @@ struct Question {
     /// It replaces a lookup whose denial was too old.
     is_repeat: bool,
 }
+
+/// Under Solana's rules, a lookup's first signed sets that no root proves. Only the asker can tell whether
+/// they are its block, so it gets them if no peer has any that are proven.
+type Guess = Mutex<Option<Found>>;
 
 /// One lookup's turns.
 struct Turns {
@@ -332,9 +337,9 @@ impl<H: Host> Service<H> {
         turns: &Turns,
     ) -> Ending {
         let peers = || self.peers_to_look_at(question.leader, question.subject.without);
-        let mut inquiry = Inquiry::new(self, peers());
+        let (mut inquiry, guess) = (Inquiry::new(self, peers()), Guess::default());
         loop {
-            match self.ask_each(question, giver.take(), inquiry.asked(), turns).await {
+            match self.ask_each(question, giver.take(), inquiry.asked(), turns, &guess).await {
                 Ok(found) => return Ending::Found(found),
                 Err(answers) => {
                     answers.into_iter().for_each(|(peer, said)| inquiry.note(peer, Some(said)))
@@ -343,7 +348,7 @@ impl<H: Host> Service<H> {
             if inquiry.has_heard(Said::Searching) || inquiry.has_heard(Said::Unsent) {
                 return Ending::Vain(Verdict::AskAgain);
             } else if let Some(verdict) = inquiry.end_round(&peers(), true) {
-                return Ending::Vain(verdict);
+                return guess.into_inner().map_or(Ending::Vain(verdict), Ending::Found);
             }
             inquiry.pause().await;
         }
@@ -356,6 +361,7 @@ impl<H: Host> Service<H> {
         giver: Option<PublicKey>,
         mut peers: Vec<PublicKey>,
         turns: &Turns,
+        guess: &Guess,
     ) -> Result<Found, Vec<(PublicKey, Said)>> {
         // These upstreams may depend on this node.
         let is_sideways = |it: &PublicKey| !self.parts.directory.is_towards_members(it);
@@ -364,7 +370,7 @@ impl<H: Host> Service<H> {
             // Or observers that follow each other would set off each other's lookups without end.
             let is_log_only = question.is_repeat && sideways.contains(&peer);
             let indices = if is_log_only { FROM_LOG_ONLY } else { question.indices };
-            async move { (peer, self.ask_for_sets(peer, Question { indices, ..question }).await) }
+            async move { (peer, self.ask_for_sets(peer, Question { indices, ..question }, guess).await) }
         };
         let mut first = pin!(OptionFuture::from(giver.map(ask)));
         let (mut early, mut is_open) = (None, false);
@@ -385,7 +391,7 @@ impl<H: Host> Service<H> {
         let first = stream::once(async { if is_open { first.await } else { early } });
         let answers = stream::select(first.filter_map(std::future::ready), others);
         let open = all.into_iter().partition(|it| !sideways.contains(it));
-        self.collect(question, open, answers).await
+        self.collect(question, open, answers, guess).await
     }
 
     /// Takes an answer from each peer. Waiting only for the lookups of the `awaited` ones, which are
@@ -395,6 +401,7 @@ impl<H: Host> Service<H> {
         question: Question,
         (mut awaited, mut sideways): (HashSet<PublicKey>, HashSet<PublicKey>),
         answers: impl stream::Stream<Item = (PublicKey, Result<Found, Said>)>,
+        guess: &Guess,
     ) -> Result<Found, Vec<(PublicKey, Said)>> {
         let (mut answers, mut all) = (pin!(answers), Vec::new());
         let from_log = Question { indices: FROM_LOG_ONLY, ..question };
@@ -408,7 +415,7 @@ impl<H: Host> Service<H> {
                 }
                 Some(answer) = logs.next() => (answer, true),
                 () = sleep(SHORT_WAIT), if awaited.is_empty() && !has_asked_logs => {
-                    let ask = |peer| async move { (peer, self.ask_for_sets(peer, from_log).await) };
+                    let ask = |peer| async move { (peer, self.ask_for_sets(peer, from_log, guess).await) };
                     logs.extend(sideways.iter().copied().map(ask));
                     has_asked_logs = true;
                     continue;
@@ -466,6 +473,7 @@ impl<H: Host> Service<H> {
         self: &Arc<Self>,
         giver: PublicKey,
         question: Question,
+        guess: &Guess,
     ) -> Result<Found, Said> {
         let Question { subject: Subject { root, .. }, leader, .. } = question;
         let asked_at = self.now();
@@ -486,18 +494,30 @@ impl<H: Host> Service<H> {
         let said = self.said_by(&answered, asked_at);
         let Ok((Answer::Chain(images), _room)) = answered else { return Err(said) };
         self.waits.lock().note_answer(&giver);
+        let may_guess = self.parts.host.log().rules() == Rules::Solana;
         // The sets are checked here too, or one quick liar could hide every honest answer.
         let check = move || {
             let Some(leader) = leader else {
                 let set = WholeSet::from_image(images.first()?.clone()).ok()?;
                 let exists = *set.root() == root && set.gives_its_root();
-                return exists.then_some(Found { giver, images: Vec::new(), indices: Vec::new() });
+                let found = Found { giver, images: Vec::new(), indices: Vec::new() };
+                return exists.then_some((found, true));
             };
-            let sets = proven_sets(images.clone(), root, leader);
-            let indices = Vec::from_iter(sets.map(|set| set.end() - set.key().index));
-            let is_good = !images.is_empty() && indices.len() == images.len();
-            is_good.then_some(Found { giver, images, indices })
+            let found = |sets: Vec<SignedSet>| {
+                let indices = Vec::from_iter(sets.iter().map(|set| set.end() - set.key().index));
+                let is_good = !images.is_empty() && indices.len() == images.len();
+                is_good.then(|| Found { giver, images: images.clone(), indices })
+            };
+            match found(proven_sets(images.clone(), root, leader).collect()) {
+                None if may_guess => Some((found(adjacent_sets(images.clone(), leader))?, false)),
+                proven => Some((proven?, true)),
+            }
         };
-        keelway_pool::run(Queue::Peers, check).await.ok_or(said)
+        let (found, is_proven) = keelway_pool::run(Queue::Peers, check).await.ok_or(said)?;
+        if is_proven {
+            return Ok(found);
+        }
+        guess.lock().get_or_insert(found);
+        Err(said)
     }
 }

@@ -14,6 +14,7 @@
 
 use bytes::Bytes;
 use keelway_fragment::alpenglow::{Edges, Naming};
+use keelway_fragment::running_root::RunningRoot;
 use keelway_fragment::{FragmentBuf, SetKey, SignedSet};
 use keelway_log::Position;
 use keelway_types::{
@@ -59,6 +60,7 @@ pub(super) struct Arriving {
     first: Claim,
     first_segment: u64,
     last: SignedSet,
+    id: RunningRoot,
     naming: Naming,
     chain_break: Option<CheckedProof>,
 }
@@ -200,28 +202,29 @@ impl Sequencer {
         let position = self.append(Record::LateSet { set, logged_at }, image, turn);
         self.counters.filled_bytes += u64::from(bytes) + SET_OVERHEAD_BYTES;
 
-        let (first, first_segment, mut naming, chain_break) = match earlier {
-            None => (claim, position.segment(), Naming::default(), None),
-            Some(Arriving { first, first_segment, last, naming, mut chain_break }) => {
+        let (first, first_segment, mut id, mut naming, chain_break) = match earlier {
+            None => (claim, position.segment(), RunningRoot::default(), Naming::default(), None),
+            Some(Arriving { first, first_segment, last, id, naming, mut chain_break }) => {
                 if chain_break.is_none() && *last.root() != claim.chained_root {
                     chain_break =
                         CheckedProof::between(whole, Claim::witnesses_of(&last), self.rules);
                 }
-                (first, first_segment, naming, chain_break)
+                (first, first_segment, id, naming, chain_break)
             }
         };
+        let running_root = id.push(&claim.chained_root, &claim.root);
         if is_solana {
             naming.push(claim.key.index, &claim.root, bytes, Edges::of(whole));
         }
         if !claim.ends_block {
             let last = whole.clone();
-            self.arriving = Some(Arriving { first, first_segment, last, naming, chain_break });
+            self.arriving = Some(Arriving { first, first_segment, last, id, naming, chain_break });
         } else {
             self.arriving = None;
             let (parent_slot, parent_id) = (first.parent_slot()?, first.chained_root);
             self.end_late(slot, Some(first_segment), turn);
             let late =
-                Event::Late { slot, id: claim.root, parent_slot, parent_id, alpenglow: None };
+                Event::Late { slot, id: running_root, parent_slot, parent_id, alpenglow: None };
             let late = self.named(late, Some(&naming));
             let parent_slot = naming.update().map_or(parent_slot, |(_, parent)| parent);
             self.emit(late, self.late_blob(slot, logged_at.unwrap_or(position)), turn);

@@ -18,7 +18,7 @@ impl Sequencer {
                 let abandons = slot.conflicts.iter().any(|kind| kind.abandons());
                 assert!(!abandons, "slot {number} is open despite its conflict");
                 assert!(!self.closing.contains_key(&number), "slot {number} closes without an end");
-            } else {
+            } else if !slot.keeps_undelivered() {
                 assert!(
                     slot.undelivered.is_empty(),
                     "slot {number} has ended, and has more to give"
@@ -44,7 +44,8 @@ fn check_rows(number: u64, slot: &Slot) {
     }
     for (index, _) in slot.undelivered.from(0) {
         assert!(logged(index) == Some(Logged::Whole), "set {index} of slot {number} is not logged");
-        assert!(index >= slot.next_index, "set {index} of slot {number} would be delivered twice");
+        let is_ahead = slot.ending != Ending::Open || index >= slot.next_index;
+        assert!(is_ahead, "set {index} of slot {number} would be delivered twice");
     }
 }
 

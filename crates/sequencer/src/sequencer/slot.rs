@@ -4,10 +4,10 @@ use std::collections::BTreeMap;
 
 use fixedbitset::FixedBitSet;
 use keelway_fragment::alpenglow::Naming;
-use keelway_fragment::{Paged, Positions, Root, SetKey, WholeSet};
+use keelway_fragment::{Paged, Positions, Root, SetKey, WholeSet, running_root};
 use keelway_log::Position;
 use keelway_types::{
-    AbandonReason, ConflictKind, Event, LoggedSet, Record, Rules, SetTable, Witnessed,
+    AbandonReason, ConflictKind, Event, LoggedSet, Record, Rules, SetTable, Tag, Witnessed,
 };
 
 use super::Store;
@@ -52,6 +52,7 @@ pub(super) struct Slot {
     number: u64,
     pub rows: SetTable<Row>,
     pub collecting: BTreeMap<u32, Paged<Partial>>,
+    /// Under Solana's rules it outlasts an expiry, since a `late` block's id may take every root.
     pub undelivered: SetTable<Undelivered>,
     pub ending: Ending,
     /// The monotonic time at which this run first heard of one of its sets.
@@ -91,9 +92,14 @@ pub(super) struct Slot {
     pub alpenglow_id: Option<Root>,
     /// Its first set was logged under Solana's rules, and begins with no Alpenglow header.
     pub lacks_header: bool,
+    /// Its index, and the [running root](running_root) there.
     last_delivered: Option<(u32, Root)>,
     delivered_bytes: u64,
     ready_unix_us: u64,
+}
+
+fn running_root_at(claim: &TaggedClaim, root: &Root, before: Option<Root>) -> Root {
+    before.map_or(*root, |it| running_root::after(&it, Tag::of(&it) == claim.chained_root, root))
 }
 
 impl Slot {
@@ -251,7 +257,7 @@ impl Slot {
         let slot = self.number;
         match self.ending {
             Ending::Open => {}
-            Ending::Expired => return self.late_event(),
+            Ending::Expired => return self.late_event(store),
             Ending::Complete | Ending::Abandoned => return None,
         }
         if let Some((last, id)) = self.last_delivered
@@ -271,22 +277,17 @@ impl Slot {
         }
         let start = self.next_index;
         let row = self.rows.get(start).filter(|row| row.logged == Logged::Whole)?;
-        let read_back = || {
-            let set = WholeSet::from_image(store.blob(row.position)?).ok()?;
-            let bytes = set.payload().len() as u32;
-            Some(Undelivered { root: *set.root(), bytes, received_unix_us: 0 })
-        };
-        let Undelivered { root, bytes, received_unix_us } =
-            self.undelivered.get(start).copied().or_else(read_back)?;
+        let Undelivered { root, bytes, received_unix_us } = self.undelivered(start, store)?;
         let claim = self.claim_of((start, row));
+        let before = self.last_delivered.map(|(_, root)| root);
         let update =
             self.names.as_ref().and_then(|it| it.naming.update()).filter(|it| it.0 <= start);
         Some(Event::Range {
             slot,
             start,
             end: claim.end(),
-            root,
-            chained_root: self.last_delivered.map_or(self.parent_id, |(_, root)| root),
+            root: running_root_at(&claim, &root, before),
+            chained_root: before.unwrap_or(self.parent_id),
             parent_slot: update.map(|(_, parent)| parent).or(claim.parent_slot())?,
             bytes,
             set: row.position,
@@ -295,8 +296,34 @@ impl Slot {
         })
     }
 
-    fn late_event(&self) -> Option<Event> {
-        let (_, id) = self.logged_end.filter(|&(index, _)| index == self.next_index)?;
+    fn undelivered(&self, index: u32, store: &dyn Store) -> Option<Undelivered> {
+        let read_back = || {
+            let set = WholeSet::from_image(store.blob(self.rows.get(index)?.position)?).ok()?;
+            let bytes = set.payload().len() as u32;
+            Some(Undelivered { root: *set.root(), bytes, received_unix_us: 0 })
+        };
+        self.undelivered.get(index).copied().or_else(read_back)
+    }
+
+    /// The id of a block whose sets are all logged, up to the one at `last`.
+    fn id_across_breaks(&self, last: u32, store: &dyn Store) -> Option<Root> {
+        let (mut index, mut id) = match self.last_delivered {
+            Some((index, root)) => (self.claim(index)?.end(), Some(root)),
+            None => (0, None),
+        };
+        while index <= last {
+            let (claim, Undelivered { root, .. }) =
+                (self.claim(index)?, self.undelivered(index, store)?);
+            (index, id) = (claim.end(), Some(running_root_at(&claim, &root, id)));
+        }
+        id
+    }
+
+    fn late_event(&self, store: &dyn Store) -> Option<Event> {
+        let (last, mut id) = self.logged_end.filter(|&(index, _)| index == self.next_index)?;
+        if self.conflicts.contains(&ConflictKind::ChainBreak) {
+            id = self.id_across_breaks(last, store)?;
+        }
         let parent_slot = self.claim(0)?.parent_slot()?;
         Some(Event::Late {
             slot: self.number,
@@ -336,7 +363,7 @@ impl Slot {
                 if claim.ends_block && self.logged_end.is_none_or(|end| claim.key.index <= end.0) {
                     self.logged_end = Some((claim.key.index, claim.root));
                 }
-                if self.ending == Ending::Open {
+                if self.keeps_undelivered() {
                     let set = Undelivered { root: claim.root, bytes, received_unix_us };
                     self.undelivered.insert(claim.key.index, set);
                 }
@@ -364,9 +391,9 @@ impl Slot {
                 self.ready_unix_us = ready_unix_us;
                 self.undelivered.remove(start);
             }
-            Event::Block { alpenglow, .. } | Event::Late { alpenglow, .. } => {
+            Event::Block { id, alpenglow, .. } | Event::Late { id, alpenglow, .. } => {
                 self.alpenglow_id = alpenglow.map(|it| it.id);
-                self.last_delivered = self.logged_end;
+                self.last_delivered = self.logged_end.map(|(index, _)| (index, id));
                 self.end(Ending::Complete);
             }
             Event::Abandoned {
@@ -389,8 +416,15 @@ impl Slot {
     }
 
     fn end(&mut self, ending: Ending) {
-        (self.ending, self.undelivered) = (ending, SetTable::default());
+        self.ending = ending;
         self.names.take_if(|_| ending != Ending::Expired);
+        if !self.keeps_undelivered() {
+            self.undelivered = SetTable::default();
+        }
+    }
+
+    pub fn keeps_undelivered(&self) -> bool {
+        self.ending == Ending::Open || self.names.is_some()
     }
 
     pub fn mark_conflicted(&mut self, index: u32) {

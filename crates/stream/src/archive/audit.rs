@@ -3,7 +3,7 @@
 use std::ops::AddAssign;
 
 use bytes::Bytes;
-use keelway_fragment::{Schedule, WholeSet};
+use keelway_fragment::{Schedule, WholeSet, running_root};
 use keelway_ledger::{Checkpoint, LedgerError, decode_record};
 use keelway_log::{Entry, LogError, LogReader, Position};
 use keelway_types::{Claim, Event, ProofError, Record, SlotSet, decode_fragments, verify_proof};
@@ -150,9 +150,10 @@ pub fn audit_segment(reader: &LogReader, segment: u64, schedule: &Schedule) -> A
                 faults.push(format!("event {seq} stands where {expected} should"));
             }
             // A set that can't be read is reported where it is.
-            if let Event::Range { root, set, .. } = event
+            if let Event::Range { root, chained_root, set, .. } = event
                 && let Ok(blob) = reader.blob(set)
-                && !WholeSet::from_image(blob).is_ok_and(|set| *set.root() == root)
+                && !WholeSet::from_image(blob)
+                    .is_ok_and(|set| running_root::is_of(&set, &chained_root, &root))
             {
                 faults.push(format!("event {seq} names a set with another root"));
             }

@@ -20,7 +20,7 @@ const LARGEST_GROWTH_SETS: usize = 256;
 pub enum Ending {
     /// Its block is whole in the log: it was delivered, or came late.
     Complete {
-        /// The root of its last set.
+        /// The [running root](keelway_fragment::running_root) at its last set.
         id: Root,
     },
     /// It was given up.
@@ -44,7 +44,7 @@ pub struct Holdings {
     pub ranges: Vec<Range<u32>>,
     /// One past the end marker, if the set that carries it is logged.
     pub end: Option<u32>,
-    /// That set's root, which is the block's id even if the block was never delivered.
+    /// That set's root, which is the id of an unbroken block even if that was never delivered.
     pub last_root: Option<Root>,
     /// The parent block's slot, by the first set that was logged, or by the latest `UpdateParent` or header.
     pub parent_slot: Option<u64>,
@@ -68,7 +68,8 @@ impl Holdings {
     pub fn whole_id(&self) -> Option<Root> {
         let (first, end) = (self.ranges.first()?, self.end?);
         let is_block = self.ending != Some(Ending::Abandoned(AbandonReason::TooManySets));
-        self.last_root.filter(|_| is_block && first.start == 0 && first.end >= end)
+        let id = self.block_id().or(self.last_root);
+        id.filter(|_| is_block && first.start == 0 && first.end >= end)
     }
 
     /// The id of the slot's block, if that is complete and none of its sets is torn.

@@ -3,13 +3,13 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use keelway_fragment::WholeSet;
+use keelway_fragment::{WholeSet, running_root};
 use keelway_ledger::{Previews, decode_record};
 use keelway_log::{Entry, LogError, LogReader, Position};
 use keelway_proto::{
     self as proto, BlockName, FollowBatch, FollowKind, Inventory, MOST_ENTRIES, ReadMark, Refusal,
 };
-use keelway_types::{ConflictKind, Event, Record, Rules, SlotSet, decode_fragments};
+use keelway_types::{Event, Record, SlotSet, decode_fragments};
 
 use super::backlog::{Backlog, OldRead};
 use super::gate::{Fit, Gate};
@@ -78,8 +78,7 @@ impl Following {
             Early { previews, next: Position::default(), has_passed_over: false, is_stale: false };
         let news_from = archive.reader().end();
         let read_to = has.read_to().filter(|mark| mark.run == archive.run);
-        let broken = begun_with_chain_break(&archive, &has);
-        let mut following = Self {
+        Ok(Self {
             pace: Pace::new(has.read_to().is_some_and(|mark| mark.slow), now),
             early: has.is_early().then_some(early),
             next: read_to.map_or(news_from, |mark| news_from.min(mark.position.into())),
@@ -94,9 +93,7 @@ impl Following {
             unproven_tip: None,
             owes_batch: true,
             progress: (u64::MAX, 0),
-        };
-        broken.into_iter().for_each(|slot| following.gate.note_chain_break(slot));
-        Ok(following)
+        })
     }
 
     /// As [`Self::new`], for a tip that may be too high. A live call then starts where the next block can be,
@@ -370,7 +367,7 @@ impl Following {
             Fit::Behind => {}
             Fit::Next if !self.backlog.bars(slot) => {
                 let whole = WholeSet::from_image(image(set)?).ok();
-                let whole = whole.filter(|whole| *whole.root() == root);
+                let whole = whole.filter(|it| running_root::is_of(it, &chained_root, &root));
                 let whole = whole.ok_or_else(|| log.damaged(set))?;
                 if self.archive.signers.admits_set(set, &whole) {
                     self.gate.offer_range(logged_range(&event, &whole), None);
@@ -470,17 +467,4 @@ impl Following {
         }
         Ok(())
     }
-}
-
-/// The slots that the consumer has begun, and in which it or the log knows of a break in the chain.
-fn begun_with_chain_break(archive: &Archive, has: &Inventory) -> Vec<u64> {
-    if archive.reader().rules() != Rules::Solana {
-        return Vec::new();
-    }
-    archive.refresh_from_memory();
-    let kind = ConflictKind::ChainBreak;
-    let is_logged = |slot| archive.holdings(slot).is_some_and(|it| it.proof_kinds.contains(&kind));
-    has.begun_slots()
-        .filter(|&slot| has.has_conflict(slot, kind.name()) || is_logged(slot))
-        .collect()
 }

@@ -1,7 +1,6 @@
 //! Decides what one follower is given. It judges a range by its slot, indices and roots alone, and
 //! never by its place in a log. So a source may offer anything, at any time and more than once.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -14,7 +13,7 @@ use keelway_proto::{
 use prost::Message;
 
 use super::searches::Searches;
-use crate::select::{DIVERGED, LOST, bytes_of};
+use crate::select::{LOST, bytes_of};
 use crate::subscription::BATCH_BYTES;
 
 /// The length of [`Abandoned::root_prefix`].
@@ -41,8 +40,6 @@ pub struct Gate {
     leader_of: Box<dyn Fn(u64) -> Option<PublicKey> + Send>,
     events: Vec<FollowEvent>,
     event_bytes: usize,
-    /// The slots that the consumer began before this call.
-    begun_earlier: BTreeSet<u64>,
 }
 
 impl Gate {
@@ -56,15 +53,7 @@ impl Gate {
         for ((slot, _), parent) in has.blocks().filter(|&(it, parent)| lacks(&has, it.0, parent)) {
             searches.want(parent, &[leader_of(slot)], now);
         }
-        let begun_earlier = has.begun_slots().collect();
-        Self {
-            has,
-            searches,
-            leader_of: Box::new(leader_of),
-            events: Vec::new(),
-            event_bytes: 0,
-            begun_earlier,
-        }
+        Self { has, searches, leader_of: Box::new(leader_of), events: Vec::new(), event_bytes: 0 }
     }
 
     /// What the consumer will have once it has had all events so far.
@@ -176,16 +165,7 @@ impl Gate {
     /// Gives the first proof of each kind in a slot. A liar could fill the inventory with the others.
     pub fn offer_conflict(&mut self, conflict: Conflict) {
         if !conflict.proof.is_empty() && !self.has.has_conflict(conflict.slot, &conflict.kind) {
-            let broken = conflict.tolerated.then_some(conflict.slot);
             self.give(FollowKind::Conflict(conflict));
-            broken.into_iter().for_each(|slot| self.note_chain_break(slot));
-        }
-    }
-
-    /// Across a break, two versions can share a last root. So what an earlier call gave may be another's.
-    pub(super) fn note_chain_break(&mut self, slot: u64) {
-        if self.begun_earlier.remove(&slot) {
-            self.abandon(slot, DIVERGED);
         }
     }
 

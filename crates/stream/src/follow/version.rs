@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
 use keelway_fragment::Root;
+use keelway_fragment::running_root::RunningRoot;
 use keelway_log::Position;
 use keelway_proto::{Begun, Block, BlockName, Range, Refusal, SetEnd};
 use keelway_types::ConflictKind;
@@ -75,7 +76,7 @@ impl Version {
         if !has_news {
             return Ok(None);
         }
-        let had = begun.map_or(Ok(0), |begun| count_had(archive, &sets, begun))?;
+        let had = begun.map_or(Ok(0), |begun| count_had(archive, held, &sets, begun))?;
         if had == 0 {
             gate.abandon(slot, DIVERGED);
         }
@@ -84,16 +85,18 @@ impl Version {
             Some(block) if counts_bytes => block.bytes = 0,
             _ => _ = sets.drain(..had),
         }
+        let mut running_root =
+            RunningRoot(begun.filter(|_| had > 0 && !counts_bytes).map(|it| it.last_root));
         let logged_at = sets.first().map(|set| set.position);
         let (void_below, new_parent) =
             (held.void_below, held.parent_slot.filter(|_| held.void_below > 0));
-        let has_break = held.proof_kinds.contains(&ConflictKind::ChainBreak);
-        let mut last_root = begun.filter(|_| had > 0).map(|it| bytes_of(it.last_root));
         let ranges = Box::new(archive.read_sets(sets).map(move |set| {
-            let mut range = range_of(&set?);
-            // Each range names the one before it, even across a break.
-            let before = last_root.replace(range.root.clone()).filter(|_| has_break);
-            range.chained_root = before.unwrap_or(range.chained_root);
+            let (set, before) = (set?, running_root.0);
+            let (mut range, root) =
+                (range_of(&set), running_root.push(set.chained_root(), set.root()));
+            if let Some(before) = before.filter(|_| root != *set.root()) {
+                (range.root, range.chained_root) = (bytes_of(root), bytes_of(before));
+            }
             if let Some(parent_slot) = new_parent.filter(|_| range.start >= void_below) {
                 (range.parent_slot, range.voids_earlier) = (parent_slot, range.start == void_below);
             }
@@ -255,10 +258,21 @@ pub(super) fn block_of(slot: u64, held: &Holdings) -> Option<Block> {
 }
 
 /// How many of these sets the consumer has. None if it has begun another version.
-fn count_had(archive: &Archive, sets: &[ArchivedSet], begun: Begun) -> Result<usize, Fault> {
+fn count_had(
+    archive: &Archive,
+    held: &Holdings,
+    sets: &[ArchivedSet],
+    begun: Begun,
+) -> Result<usize, Fault> {
     let Some(last) = sets.iter().position(|set| set.end() == begun.next_index) else {
         return Ok(0);
     };
-    let set = archive.read_sets(vec![sets[last]]).next().transpose()?;
-    Ok(if set.is_some_and(|set| *set.root() == begun.last_root) { last + 1 } else { 0 })
+    // Past a break, no one set shows which version it is in.
+    let has_break = held.proof_kinds.contains(&ConflictKind::ChainBreak);
+    let (first, mut running_root) = (if has_break { 0 } else { last }, RunningRoot::default());
+    for set in archive.read_sets(sets[first..=last].to_vec()) {
+        let set = set?;
+        running_root.push(set.chained_root(), set.root());
+    }
+    Ok(if running_root.0 == Some(begun.last_root) { last + 1 } else { 0 })
 }

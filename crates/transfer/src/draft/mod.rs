@@ -2,6 +2,7 @@
 //! and their bytes wait on the disk, so a fetch takes the same memory whatever the block's size.
 //! Bytes that find no room there are fetched [again](Parts) when they are read.
 
+mod guessers;
 mod parts;
 mod spool;
 
@@ -11,14 +12,15 @@ use std::sync::Arc;
 
 use bytes::{Bytes, BytesMut};
 use keelway_fragment::alpenglow::Alpenglow;
+use keelway_fragment::running_root::RunningRoot;
 use keelway_fragment::{PublicKey, Root, SignedChecksum, SignedSet, WholeSet};
 use keelway_ledger::{LedgerError, torn_sets};
 use keelway_sequencer::Arrival;
 use keelway_stream::archive::{Archive, Holdings};
 use keelway_stream::proto::SetEnd;
-use keelway_types::Rules;
 use parking_lot::Mutex;
 
+use self::guessers::Guessers;
 pub use self::parts::Parts;
 use self::spool::Spool;
 use crate::Gain;
@@ -49,6 +51,9 @@ struct Source {
 
 struct Work {
     check: BlockCheck,
+    guessers: Guessers,
+    /// A peer's guess has turned out wrong since the last [`Draft::try_other_peers`].
+    has_begun_again: bool,
     /// If the block is to be logged, the spool takes whole sets and not only the block's bytes.
     to_log: Option<ToLog>,
     /// An error here ends the fetch.
@@ -56,8 +61,10 @@ struct Work {
     bytes: u32,
     /// How far each end of a batch is from the end of the block, last first.
     batch_ends: Vec<u32>,
-    /// Last first.
+    /// Last first, each with its own root.
     sets: Vec<SetEnd>,
+    /// The chained root of each.
+    chained_roots: Vec<Root>,
     log_error: Option<LedgerError>,
 }
 
@@ -82,7 +89,7 @@ pub struct Found {
     pub parent_slot: u64,
     /// Its parent's id.
     pub parent_id: Root,
-    /// Its last root.
+    /// Its id, even if it was sought by its Alpenglow id.
     pub id: Root,
     /// Under Solana's rules, if it has a header.
     pub alpenglow: Option<Alpenglow>,
@@ -90,7 +97,7 @@ pub struct Found {
     pub bytes: u32,
     /// Offsets in the block at which a batch ends.
     pub batch_ends: Vec<u32>,
-    /// Its sets, in order.
+    /// Its sets, in order, each with the [running root](keelway_fragment::running_root) there.
     pub sets: Vec<SetEnd>,
     /// Its bytes.
     pub parts: Parts,
@@ -149,15 +156,19 @@ impl Source {
         let leader = self.leader.filter(|_| self.is_for_log);
         let mut work = Work {
             check,
+            guessers: Guessers::default(),
+            has_begun_again: false,
             to_log: leader.map(|leader| ToLog { leader, checksums: Vec::new() }),
             spool: Ok(spool),
             bytes: 0,
             batch_ends: Vec::new(),
             sets: Vec::new(),
+            chained_roots: Vec::new(),
             log_error: None,
         };
         work.log_error = work.add_from_log(&self.drafts.archive, self.slot).err();
-        work
+        // No peer has been asked yet.
+        Work { has_begun_again: false, ..work }
     }
 }
 
@@ -197,12 +208,12 @@ impl Draft {
     ) -> Result<impl Iterator<Item = Result<Arrival, Unfound>> + use<>, Unfound> {
         let mut work = self.work.lock().take().ok_or(Unfound::Missing)?;
         let mut checksums = work.to_log.take().ok_or(Unfound::Missing)?.checksums;
+        let is_rival = torn_sets(self.source.drafts.archive.reader()).any(|(_, torn)| {
+            torn.key.slot == self.slot() && work.sets.iter().all(|set| *set.root != torn.root)
+        });
         let Found { sets, mut parts, .. } = work.finish(self.source.clone())?;
         let check = self.source.drafts.archive.check_late(self.slot());
         let mut check = check.map_err(Unfound::DamagedLog)?;
-        let is_rival = torn_sets(self.source.drafts.archive.reader()).any(|(_, torn)| {
-            torn.key.slot == self.slot() && sets.iter().all(|set| *set.root != torn.root)
-        });
         let first = is_rival.then(|| Ok(Arrival::RivalOfTorn(self.slot())));
         let mut read = BytesMut::new();
         let mut read_set = move || {
@@ -219,21 +230,27 @@ impl Draft {
     }
 
     /// Checks and adds a peer's answer to a request for `root`. It waits for the disk.
-    pub fn add_images(&self, images: Vec<Bytes>, root: Root) -> Gain {
+    pub fn add_images(&self, peer: PublicKey, images: Vec<Bytes>, root: Root) -> Gain {
         let may_guess = self.work.lock().as_ref().is_some_and(|work| work.check.may_guess());
         let sets = match may_guess {
             true => adjacent_sets(images, self.leader),
             false => proven_sets(images, root, self.leader).collect(),
         };
-        if sets.is_empty() { Gain::default() } else { self.add(&sets, root) }
+        if sets.is_empty() { Gain::default() } else { self.add(peer, &sets, root) }
     }
 
     /// Adds the sets that nobody gave first, and returns what they added. Then it goes
     /// on from the log, since two versions of a block often share their first sets.
-    fn add(&self, sets: &[SignedSet], asked: Root) -> Gain {
+    fn add(&self, peer: PublicKey, sets: &[SignedSet], asked: Root) -> Gain {
         let Some(work) = &mut *self.work.lock() else { return Gain::default() };
         let mut gain = Gain::default();
-        for set in sets.iter().filter(|set| work.add_signed(set, false)) {
+        if !work.guessers.may_add(Some(&peer)) {
+            return gain;
+        }
+        // An answer to an earlier try's request does not say that the peer has this id.
+        let may_guess =
+            work.guessers.may_guess(Some(&peer)) && (asked == self.id || !work.sets.is_empty());
+        for set in sets.iter().filter(|set| work.add_signed(set, may_guess)) {
             gain.added += u32::from(set.coding().shape.k);
             gain.added_bytes += set.image().len() as u64;
         }
@@ -243,12 +260,28 @@ impl Draft {
         // An answer that leaves the same root wanted has only another version beyond a break.
         let is_asked_for = is_asked_for && work.wanted() != Some(asked);
         gain.proven = if work.check.is_broken() || !is_asked_for { gain.added } else { all };
-        if work.begin_again(&self.source.drafts.archive) {
+        if work.check.has_guess() {
+            work.guessers.note_guess(peer);
+        }
+        if work.drop_wrong_guess(&self.source.drafts.archive) {
             gain = Gain::default();
         }
         work.log_error = work.add_from_log(&self.source.drafts.archive, self.slot()).err();
         *self.wanted.lock() = work.wanted();
         gain
+    }
+
+    /// Call it when no peer gives more. If the sets so far rest on a guess, it drops them. Returns whether all
+    /// peers must be asked again, since they may have been asked for another version's sets. It waits for the disk.
+    pub fn try_other_peers(&self) -> bool {
+        let mut work = self.work.lock();
+        let Some(work) = work.as_mut().filter(|it| it.wanted().is_some()) else { return false };
+        if work.check.has_guess() {
+            work.begin_again(&self.source.drafts.archive);
+            work.log_error = work.add_from_log(&self.source.drafts.archive, self.slot()).err();
+            *self.wanted.lock() = work.wanted();
+        }
+        std::mem::take(&mut work.has_begun_again)
     }
 
     /// How many sets it has, and the bytes that it keeps of them. It may wait for the disk.
@@ -297,11 +330,18 @@ impl Work {
             let held = held.block_id().map(|root| (root, held.alpenglow.map(|it| it.id)));
             (parent_slot, parent_id) = (slot, ids.parent_root(parent_id, held));
         }
-        let id = self.sets[0].root[..].try_into().expect("it was made from a root");
         let alpenglow = self.check.alpenglow().map(|(_, ids)| ids);
         let batch_ends = self.batch_ends.iter().rev().map(|after| self.bytes - after).collect();
-        let sets = Vec::from_iter(self.sets.into_iter().rev());
+        let mut sets = Vec::from_iter(self.sets.into_iter().rev());
         let parts = Parts::new(source, spool, &sets);
+        let (mut running_root, mut id) = (RunningRoot::default(), Root::default());
+        for (set, chained_root) in sets.iter_mut().zip(self.chained_roots.iter().rev()) {
+            let root = set.root[..].try_into().expect("it was made from a root");
+            id = running_root.push(chained_root, &root);
+            if id != root {
+                set.root = id.to_vec().into();
+            }
+        }
         Ok(Found {
             parent_slot,
             parent_id,
@@ -315,16 +355,24 @@ impl Work {
     }
 
     /// Drops all that it has if that is another version than the one wanted. Returns whether it did.
-    fn begin_again(&mut self, archive: &Archive) -> bool {
-        let Some(check) = self.check.retry() else { return false };
-        (self.check, self.spool, self.bytes) = (check, Ok(Spool::new(archive.reader().clone())), 0);
-        (self.batch_ends, self.sets) = Default::default();
-        self.to_log.iter_mut().for_each(|it| it.checksums.clear());
-        true
+    fn drop_wrong_guess(&mut self, archive: &Archive) -> bool {
+        let is_wrong = self.check.has_guess() && self.check.is_broken();
+        if is_wrong {
+            self.begin_again(archive);
+        }
+        is_wrong
     }
 
-    fn add_signed(&mut self, set: &SignedSet, is_trusted: bool) -> bool {
-        let is_added = self.add(set, is_trusted);
+    fn begin_again(&mut self, archive: &Archive) {
+        self.guessers.note_failure();
+        (self.check, self.spool) = (self.check.anew(), Ok(Spool::new(archive.reader().clone())));
+        (self.bytes, self.batch_ends, self.sets, self.chained_roots) = Default::default();
+        self.to_log.iter_mut().for_each(|it| it.checksums.clear());
+        self.has_begun_again = true;
+    }
+
+    fn add_signed(&mut self, set: &SignedSet, may_guess: bool) -> bool {
+        let is_added = self.add(set, may_guess);
         if is_added && let Some(to_log) = &mut self.to_log {
             to_log.checksums.push(set.checksum());
         }
@@ -332,9 +380,9 @@ impl Work {
     }
 
     /// Returns whether the set was the next one needed.
-    fn add(&mut self, set: &WholeSet, is_trusted: bool) -> bool {
+    fn add(&mut self, set: &WholeSet, may_guess: bool) -> bool {
         if let Ok(spool) = &mut self.spool
-            && self.check.add_from(set, is_trusted)
+            && self.check.add_or_guess(set, may_guess)
         {
             let kept = if self.to_log.is_some() { set.image() } else { set.payload() };
             if let Err(error) = spool.prepend(&kept) {
@@ -345,37 +393,38 @@ impl Work {
             self.batch_ends.extend(batch_ends.iter().rev().map(|end| self.bytes - end));
             let (root, batches) = (set.root().to_vec().into(), batch_ends.len() as u32);
             self.sets.push(SetEnd { end: set.end(), root, bytes, batches });
+            self.chained_roots.push(*set.chained_root());
             return true;
         }
         false
     }
 
     fn add_from_log(&mut self, archive: &Archive, slot: u64) -> Result<(), LedgerError> {
-        let Some(root) = self.wanted() else { return Ok(()) };
+        let Some(root) = self.wanted().filter(|_| self.guessers.may_add(None)) else {
+            return Ok(());
+        };
         self.add_chain(archive, slot, root)?;
         // The log knows no Alpenglow id of a block that it has not delivered, or took under other rules.
-        if self.sets.is_empty() && self.check.may_guess() {
+        if self.sets.is_empty() && self.check.may_guess() && self.guessers.may_guess(None) {
             let held = holdings(archive, slot)?;
             if let Some(root) = held.whole_id().filter(|_| held.alpenglow.is_none()) {
                 self.add_chain(archive, slot, root)?;
             }
         }
-        self.begin_again(archive);
+        self.drop_wrong_guess(archive);
         Ok(())
     }
 
     fn add_chain(&mut self, archive: &Archive, slot: u64, root: Root) -> Result<(), LedgerError> {
-        // Sets that make no whole block may be of several versions, so they prove no more than a peer's.
-        let is_trusted = archive.reader().rules() == Rules::Solana
-            && holdings(archive, slot)?.whole_id() == Some(self.check.id);
+        let may_guess = self.guessers.may_guess(None);
         let mut sets = archive.chain(slot, root, u32::MAX)?;
         while self.wanted().is_some()
             && let Some(set) = sets.next()
         {
             match &self.to_log {
-                None => _ = self.add(&set?, is_trusted),
+                None => _ = self.add(&set?, may_guess),
                 Some(ToLog { leader, .. }) => match SignedSet::check(set?, leader) {
-                    Some(set) => _ = self.add_signed(&set, is_trusted),
+                    Some(set) => _ = self.add_signed(&set, may_guess),
                     None => break,
                 },
             }

@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use keelway_fragment::running_root::is_past_break;
 use keelway_proto::{FollowKind, LARGEST_MESSAGE_BYTES, Range};
 use keelway_stream::archive::Archive;
 
@@ -81,6 +82,8 @@ impl Assembly {
         give: impl FnMut(Part, &[u8]),
     ) {
         match event {
+            // From a break in the chain on, the sets may be another version's.
+            FollowKind::Range(range) if is_past_break(&range.root) => self.end(range.slot),
             FollowKind::Range(range) if !self.ended.contains(&range.slot) => {
                 self.cut(range, lacked.unwrap_or_default(), give);
                 self.make_room();
@@ -156,7 +159,7 @@ impl Assembly {
         }
     }
 
-    fn end(&mut self, slot: u64) {
+    pub fn end(&mut self, slot: u64) {
         self.begun.remove(&slot);
         self.ended.insert(slot);
     }

@@ -12,14 +12,16 @@ use futures_util::{FutureExt, StreamExt};
 use keelway_pool::Queue;
 use keelway_proto::shredstream::shredstream_proxy_server::ShredstreamProxy;
 use keelway_proto::shredstream::{Entry, SubscribeEntriesRequest};
-use keelway_proto::{FollowKind, Inventory, LARGEST_MESSAGE_BYTES, MOST_ENTRIES, Refusal};
+use keelway_proto::{FollowKind, Inventory, LARGEST_MESSAGE_BYTES, MOST_ENTRIES, Range, Refusal};
+use keelway_stream::archive::Archive;
+use keelway_types::Rules;
 use parking_lot::Mutex;
 use tokio::sync::watch::{Receiver, Sender};
 use tokio::time::{Instant, MissedTickBehavior};
 use tonic::{Request, Response, Status};
 
 use super::assembly::{Assembly, MOST_BEGUN_BYTES, Part};
-use super::holes::Holes;
+use super::holes::{Holes, may_have_two_versions};
 use super::ring::{Kept, Piece, RING_BYTES, Ring, add_batch, too_slow};
 use crate::client::Caller;
 use crate::frames::Opened;
@@ -151,6 +153,27 @@ async fn read_again<T: Send + 'static>(
     keelway_pool::run(Queue::Remote, move || part.read(&archive).map(then)).await
 }
 
+async fn refresh(archive: &Archive) {
+    if !archive.refresh_from_memory() {
+        let archive = archive.clone();
+        _ = keelway_pool::run(Queue::Remote, move || archive.refresh()).await;
+    }
+}
+
+/// Whether the range may be of another version than the batches that its slot gave from beyond a hole.
+/// Under Keelway's rules, such a range never comes.
+async fn is_of_other_version(feed: &Feed, holes: &Holes, range: &Range) -> bool {
+    if !holes.has_given_in(range.slot)
+        || feed.archive_and_previews().0.reader().rules() != Rules::Solana
+    {
+        return false;
+    }
+    // A break that this set shows is logged in the same commit.
+    let archive = feed.archive_with(range.slot, range.end).await;
+    refresh(&archive).await;
+    archive.holdings(range.slot).is_some_and(|held| may_have_two_versions(&held))
+}
+
 /// `given_to` says how far the ranges of a slot have come, unless it gives no more. Returns whether more may be due at once.
 async fn send_beyond_holes(
     ring: &Sender<Ring>,
@@ -160,10 +183,7 @@ async fn send_beyond_holes(
     now: Duration,
 ) -> bool {
     let (archive, previews) = feed.archive_and_previews();
-    if !archive.refresh_from_memory() {
-        let archive = archive.clone();
-        _ = keelway_pool::run(Queue::Remote, move || archive.refresh()).await;
-    }
+    refresh(archive).await;
     let (tip, mut has_read) = (feed.present().tip.unwrap_or(0), false);
     for slot in tip.saturating_sub(LOOK_SLOTS)..tip.saturating_add(LOOK_SLOTS) {
         let Some((given_to, held)) =
@@ -217,6 +237,12 @@ async fn fill(
         has.forget_below(batch.from_slot);
         for event in batch.events.iter().flat_map(|it| &it.kind) {
             has.note(event)?;
+            if let FollowKind::Range(range) = event
+                && is_of_other_version(feed, &holes, range).await
+            {
+                assembly.end(range.slot);
+                holes.forget(range.slot..=range.slot);
+            }
             let mut lacked = None;
             if let Some(part) = assembly.lacks(event) {
                 // Each such part may be as large as a message, and need not delay those before it.

@@ -2,6 +2,9 @@
 //!
 //! A *run* is logged sets in a row. Its first batch is whole only if the data fragment before the run is known
 //! to end a batch. Every later one is whole once its sets are.
+//!
+//! Only the missing sets could tie a run to the rest of its slot. So once the slot shows any sign of two
+//! versions, it gives no more.
 
 use std::collections::BTreeMap;
 use std::ops::{Range, RangeInclusive};
@@ -9,6 +12,7 @@ use std::time::Duration;
 
 use keelway_fragment::WholeSet;
 use keelway_stream::archive::{Archive, Holdings};
+use keelway_types::ConflictKind;
 
 use super::assembly::{LARGEST_BATCH_BYTES, Part};
 
@@ -63,7 +67,7 @@ impl Holes {
         begins_batch: impl Fn(u32) -> bool,
         now: Duration,
     ) -> Option<Read> {
-        if held.ending.is_some() || held.proof_kinds.iter().any(|kind| kind.abandons()) {
+        if held.ending.is_some() || may_have_two_versions(held) {
             return None;
         }
         let beyond = || held.ranges.iter().filter(|run| run.start > given_to);
@@ -109,10 +113,20 @@ impl Holes {
         given.any(|ends| ends.contains(&end_of(batch)))
     }
 
+    /// Whether any batch of this slot was.
+    pub fn has_given_in(&self, slot: u64) -> bool {
+        self.runs.range(runs_of(slot)).any(|(_, run)| run.given.is_some())
+    }
+
     pub fn forget(&mut self, slots: RangeInclusive<u64>) {
         let runs = *runs_of(*slots.start()).start()..=*runs_of(*slots.end()).end();
         self.runs.extract_if(runs, |_, _| true).for_each(drop);
     }
+}
+
+/// A break in the chain counts, though it abandons nothing under Solana's rules.
+pub(super) fn may_have_two_versions(held: &Holdings) -> bool {
+    held.proof_kinds.iter().any(|&kind| kind != ConflictKind::ParentRoot)
 }
 
 fn runs_of(slot: u64) -> RangeInclusive<(u64, u32, bool)> {

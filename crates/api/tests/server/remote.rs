@@ -287,6 +287,50 @@ async fn a_lost_set_holds_back_only_its_own_batch_and_none_comes_twice() {
     }
 }
 
+/// Bug 9762. Each step sends sets of version 0 or 1, and names the batches that must follow.
+#[tokio::test]
+async fn entries_of_a_slot_stop_at_any_sign_of_a_second_version() {
+    type Step<'a> = (&'a [(usize, usize)], &'a [&'a str]);
+    let cases: [&[Step]; 3] = [
+        &[(&[(0, 0), (1, 1), (1, 2)], &["0a"])],
+        &[(&[(1, 1), (1, 2)], &["1c"]), (&[(0, 0)], &[])],
+        &[(&[(0, 1), (0, 2), (1, 3), (1, 4)], &[])],
+    ];
+    let (_folder, socket, _) = socket();
+    let rules = keelway_types::Rules::Solana;
+    let mut node =
+        TestNode::with(keelway_log::Options { rules, ..keelway_log::Options::new(CHAIN, 1 << 30) });
+    let running = Running::ready(&socket, &node);
+    running.feed.follow_chain(|| keelway_stream::Present { tip: Some(1), ..Default::default() });
+    let ports = Ports::beside(&running);
+    let mut client = entries(ports.entries).await.unwrap();
+    let version_of = |slot, version: usize| {
+        let plan = BlockPlan { chain_version: CHAIN, slot, parent_offset: 1, parent_id: [9; 32] };
+        let mut encoder = BlockEncoder::new(plan);
+        ['a', 'b', 'c', 'd', 'e'].map(|letter| {
+            let plan = encoder.plan(Shape { k: 2, m: 2 }, END_OF_BATCH);
+            encoder.encode(&leader(), &plan, format!("{version}{letter}").as_bytes())
+        })
+    };
+    let mut step = async |slot, (sent, owed): Step| {
+        let versions = [0, 1].map(|version| version_of(slot, version));
+        node.send(sent.iter().map(|&(version, nth)| &versions[version][nth]));
+        running.feed.committed();
+        for batch in owed {
+            let entry = tokio::time::timeout(PATIENCE, client.message()).await.expect("a batch");
+            let entry = entry.unwrap().unwrap();
+            assert_eq!((entry.slot, &entry.entries[..]), (slot, batch.as_bytes()));
+        }
+    };
+    for (slot, steps) in (1..).step_by(2).zip(cases) {
+        for next in steps {
+            step(slot, *next).await;
+        }
+        // A later slot's batch from beyond a hole comes after all that this slot will give.
+        step(slot + 1, (&[(0, 1), (0, 2)], &["0c"])).await;
+    }
+}
+
 /// Submits three calls of nearly 4 MiB at once.
 async fn submit_largest_calls(channel: tonic::transport::Channel) -> Result<(), Status> {
     let submit = async || {

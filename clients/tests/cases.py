@@ -6,7 +6,7 @@ from random import Random
 
 from rig import CHAIN_VERSION, FOREIGN_SLOTS, Node, Process, Rig, own_address, wait_until
 
-from keelway import BlockRef
+from keelway import BlockRef, Follower
 
 CASES: list[Callable[[Rig], None]] = []
 # A parent below slot 1, from which the followers start.
@@ -169,6 +169,25 @@ def gives_parents_first(rig: Rig) -> None:
 @case
 def gives_parents_first_with_no_memory_for_children(rig: Rig) -> None:
     parents_first(rig, 1)
+
+
+@case
+def links_blocks_by_alpenglows_ids(rig: Rig) -> None:
+    """Bug 9764. A child that comes first has only its chained root for a `parent_id`."""
+    scratch, node = (rig.node(name, "--rules=solana").start() for name in ("scratch", "node"))
+
+    def header(parent: BlockRef) -> bytes:
+        return bytes(8) + bytes([1, 0, 1, 41, 0, 1]) + parent.slot.to_bytes(8, "little") + parent.id
+
+    one = scratch.lead(1, UNWANTED, header(UNWANTED))
+    ids = next(it.block.alpenglow for it in Follower(scratch.client, 1) if it.HasField("block"))
+    named = BlockRef(1, ids.id)
+    follower = rig.drive("blocks", [node], from_=1)
+    two = node.lead(2, named, header(named))
+    expect_whole(follower, node.lead(7, UNWANTED, b"7"), b"7")
+    node.lead(1, UNWANTED, header(UNWANTED))
+    expect_whole(follower, one, header(UNWANTED))
+    expect_whole(follower, two, header(named))
 
 
 @case

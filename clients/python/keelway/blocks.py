@@ -30,6 +30,7 @@ class Version:
 
     slot: int
     id: bytes = b""
+    alpenglow_id: bytes = b""
     parent: Name = (0, NO_PARENT)
     # None once they are dropped for want of memory.
     parts: list[bytes] | None = field(default_factory=list)
@@ -60,7 +61,8 @@ class Blocks:
         self._begun: dict[int, Version] = {}
         self._by_parent: dict[Name, list[Version]] = {}
         self._ready: deque[Version] = deque()
-        self._given: set[Name] = set()
+        # The `id` of each block, by either of its ids.
+        self._given: dict[Name, bytes] = {}
         # The versions that hold bytes. The first has gone longest without a range.
         self._holding: dict[Version, None] = {}
 
@@ -70,7 +72,7 @@ class Blocks:
             return
         self._lowest_slot = slot
         self._follower.forget_below(slot)
-        self._given = {name for name in self._given if name[0] >= slot}
+        self._given = {name: id for name, id in self._given.items() if name[0] >= slot}
         for passed in [at for at in self._begun if at < slot]:
             self._drop_bytes(self._begun.pop(passed))
         for parent in [name for name in self._by_parent if name[0] < slot]:
@@ -90,11 +92,16 @@ class Blocks:
             block = event.block
             version = self._begun.pop(block.slot)
             version.id, version.parent = block.id, (block.parent_slot, block.parent_id)
-            is_first = block.parent_id == NO_PARENT or block.parent_slot < self._lowest_slot
-            if is_first or version.parent in self._given:
+            version.alpenglow_id = block.alpenglow.id
+            # With an Alpenglow header, `parent_id` is only the node's guess.
+            parent = block.parent_slot, block.alpenglow.parent_id or block.parent_id
+            if parent in self._given:
+                version.parent = block.parent_slot, self._given[parent]
+                self._ready.append(version)
+            elif parent[1] == NO_PARENT or block.parent_slot < self._lowest_slot:
                 self._ready.append(version)
             else:
-                self._by_parent.setdefault(version.parent, []).append(version)
+                self._by_parent.setdefault(parent, []).append(version)
         elif event.HasField("abandoned") and event.abandoned.slot in self._begun:
             self._drop_bytes(self._begun.pop(event.abandoned.slot))
         self._on_event(event)
@@ -130,6 +137,9 @@ class Blocks:
             if parts is None:
                 self._follower.ask_again(*name)
                 continue
-            self._given.add(name)
-            self._ready += self._by_parent.pop(name, [])
+            for id in filter(None, (version.id, version.alpenglow_id)):
+                self._given[version.slot, id] = version.id
+                for child in self._by_parent.pop((version.slot, id), []):
+                    child.parent = name
+                    self._ready.append(child)
             yield WholeBlock(*name, *version.parent, b"".join(parts), batch_ends)

@@ -13,6 +13,8 @@ class Inventory:
     def __init__(self, lowest_slot: int | None, is_early: bool) -> None:
         self.lowest_slot, self.is_early = lowest_slot, is_early
         self.parents: dict[Name, Name] = {}
+        # Of those blocks that have them: the Alpenglow id, and the one that names the parent.
+        self._alpenglow: dict[Name, tuple[bytes, bytes]] = {}
         # By slot: the next index and the last root.
         self.begun: dict[int, tuple[int, bytes]] = {}
         # By slot and kind.
@@ -30,6 +32,7 @@ class Inventory:
         if self.lowest_slot is None or slot > self.lowest_slot:
             self.lowest_slot = max(slot, 0)
             self.parents = {name: it for name, it in self.parents.items() if name[0] >= slot}
+            self._alpenglow = {name: it for name, it in self._alpenglow.items() if name[0] >= slot}
             self.begun = {at: it for at, it in self.begun.items() if at >= slot}
             self.conflicts = {it for it in self.conflicts if it[0] >= slot}
 
@@ -50,6 +53,8 @@ class Inventory:
             case "block":
                 block = event.block
                 self.parents[block.slot, block.id] = block.parent_slot, block.parent_id
+                if own_id := block.alpenglow.id:
+                    self._alpenglow[block.slot, block.id] = own_id, block.alpenglow.parent_id
                 self.begun.pop(block.slot, None)
             case "abandoned":
                 self.begun.pop(event.abandoned.slot, None)
@@ -57,13 +62,16 @@ class Inventory:
                 self.conflicts.add((event.conflict.slot, event.conflict.kind))
         return True
 
+    def _listed(self, name: Name, parent: Name) -> messages.Block:
+        block = messages.Block(slot=name[0], id=name[1], parent_slot=parent[0], parent_id=parent[1])
+        if name in self._alpenglow:
+            block.alpenglow.id, block.alpenglow.parent_id = self._alpenglow[name]
+        return block
+
     def request(self) -> messages.FollowRequest:
         return messages.FollowRequest(
             from_slot=self.lowest_slot,
-            blocks=[
-                messages.Block(slot=slot, id=id, parent_slot=parent_slot, parent_id=parent_id)
-                for (slot, id), (parent_slot, parent_id) in self.parents.items()
-            ],
+            blocks=[self._listed(name, parent) for name, parent in self.parents.items()],
             begun=[
                 messages.BegunVersion(slot=slot, next_index=next_index, last_root=last_root)
                 for slot, (next_index, last_root) in self.begun.items()

@@ -38,6 +38,8 @@ class Version {
 
 interface Finished {
   block: Omit<WholeBlock, "data" | "batchEnds">;
+  /** Its name by each of its ids. */
+  names: string[];
   version: Version;
 }
 
@@ -53,8 +55,8 @@ export class Blocks implements AsyncIterable<WholeBlock> {
   readonly #begun = new Map<bigint, Version>();
   readonly #byParent = new Map<string, { parentSlot: bigint; children: Finished[] }>();
   readonly #ready: Finished[] = [];
-  /** The slot of each block, by name. */
-  readonly #given = new Map<string, bigint>();
+  /** Each block, by each of its names. */
+  readonly #given = new Map<string, { slot: bigint; id: Buffer }>();
   /** The versions that hold bytes. The first has gone longest without a range. */
   readonly #holding = new Set<Version>();
   #freeBytes: number;
@@ -72,7 +74,7 @@ export class Blocks implements AsyncIterable<WholeBlock> {
     if (slot <= this.#lowestSlot) return;
     this.#lowestSlot = slot;
     this.#follower.forgetBelow(slot);
-    for (const [name, at] of this.#given) if (at < slot) this.#given.delete(name);
+    for (const [name, it] of this.#given) if (it.slot < slot) this.#given.delete(name);
     for (const at of this.#begun.keys()) if (at < slot) this.#discard(at);
     for (const [name, it] of this.#byParent) if (it.parentSlot < slot) this.#releaseChildren(name);
   }
@@ -112,18 +114,22 @@ export class Blocks implements AsyncIterable<WholeBlock> {
     this.#holding.add(version);
   }
 
-  #finish({ slot, id, parentSlot, parentId }: Block): void {
+  #finish({ slot, id, parentSlot, parentId, alpenglow }: Block): void {
     const version = this.#begun.get(slot);
     if (!version) throw new Error(`the node ended slot ${slot} before it began it`);
     this.#begun.delete(slot);
     const block = { slot, id: copy(id), parentSlot, parentId: copy(parentId) };
-    const parent = nameOf(parentSlot, parentId);
-    const isFirst = parentId.every((byte) => byte === 0) || parentSlot < this.#lowestSlot;
-    if (isFirst || this.#given.has(parent)) {
-      this.#ready.push({ block, version });
+    const names = (alpenglow ? [id, alpenglow.id] : [id]).map((it) => nameOf(slot, it));
+    // With an Alpenglow header, `parentId` is only the node's guess.
+    const namedId = alpenglow?.parentId ?? parentId;
+    const parent = nameOf(parentSlot, namedId);
+    const given = this.#given.get(parent);
+    if (given) block.parentId = given.id;
+    if (given || namedId.every((byte) => byte === 0) || parentSlot < this.#lowestSlot) {
+      this.#ready.push({ block, names, version });
     } else {
       const waiting = this.#byParent.get(parent) ?? { parentSlot, children: [] };
-      waiting.children.push({ block, version });
+      waiting.children.push({ block, names, version });
       this.#byParent.set(parent, waiting);
     }
   }
@@ -141,13 +147,16 @@ export class Blocks implements AsyncIterable<WholeBlock> {
   }
 
   #releaseChildren(parent: string): void {
-    this.#ready.push(...(this.#byParent.get(parent)?.children ?? []));
+    for (const child of this.#byParent.get(parent)?.children ?? []) {
+      child.block.parentId = this.#given.get(parent)?.id ?? child.block.parentId;
+      this.#ready.push(child);
+    }
     this.#byParent.delete(parent);
   }
 
   *#giveReady(): Generator<WholeBlock> {
     for (let next = this.#ready.shift(); next; next = this.#ready.shift()) {
-      const { block, version } = next;
+      const { block, names, version } = next;
       const { parts, batchEnds } = version;
       this.#dropBytes(version);
       if (block.slot < this.#lowestSlot) continue;
@@ -155,9 +164,10 @@ export class Blocks implements AsyncIterable<WholeBlock> {
         this.#follower.askAgain(block);
         continue;
       }
-      const name = nameOf(block.slot, block.id);
-      this.#given.set(name, block.slot);
-      this.#releaseChildren(name);
+      for (const name of names) {
+        this.#given.set(name, block);
+        this.#releaseChildren(name);
+      }
       yield { ...block, data: Buffer.concat(parts), batchEnds };
     }
   }

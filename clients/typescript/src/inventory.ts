@@ -14,6 +14,7 @@ export interface BlockRef {
 export interface LinkedBlock extends BlockRef {
   parentSlot: bigint;
   parentId: Uint8Array;
+  alpenglow?: { id: Uint8Array; parentId: Uint8Array };
 }
 
 /** A map's key for a block. */
@@ -61,12 +62,15 @@ export class Inventory {
     if (kind.case === "range") {
       this.#begun.set(slot, { slot, nextIndex: kind.value.end, lastRoot: copy(kind.value.root) });
     } else if (kind.case === "block") {
-      const { id, parentSlot, parentId } = kind.value;
+      const { id, parentSlot, parentId, alpenglow } = kind.value;
       this.blocks.set(nameOf(slot, id), {
         slot,
         id: copy(id),
         parentSlot,
         parentId: copy(parentId),
+        ...(alpenglow && {
+          alpenglow: { id: copy(alpenglow.id), parentId: copy(alpenglow.parentId) },
+        }),
       });
       this.#begun.delete(slot);
     } else if (kind.case === "abandoned") {

@@ -1,9 +1,9 @@
 //! Whole blocks, each after its parent.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
-use keelway_proto::{BlockName, FollowKind, Inventory, Refusal, block_id};
+use keelway_proto::{self as proto, BlockName, FollowKind, Inventory, Refusal, block_id};
 
 use crate::{Client, Error, Follower};
 
@@ -12,7 +12,7 @@ use crate::{Client, Error, Follower};
 pub struct WholeBlock {
     /// Its slot. A leader that lies can give a slot several blocks.
     pub slot: u64,
-    /// The root of its last set.
+    /// The `root` of its last range.
     pub id: [u8; 32],
     /// Its parent's slot.
     pub parent_slot: u64,
@@ -50,8 +50,14 @@ impl Blocks {
             let batch = self.follower.next_batch().await?;
             self.order.forget_below(batch.from_slot);
             for kind in batch.events.into_iter().filter_map(|event| event.kind) {
+                let ids = match &kind {
+                    FollowKind::Block(proto::Block { alpenglow: Some(it), .. }) => {
+                        Some((block_id(&it.id)?, block_id(&it.parent_id)?))
+                    }
+                    _ => None,
+                };
                 if let Some(block) = self.order.versions.add(kind)? {
-                    self.order.add(block);
+                    self.order.add(block, ids);
                 }
             }
         }
@@ -104,34 +110,48 @@ impl BegunBlocks {
     }
 }
 
+/// A block, and the id by which its children name it under Solana's rules.
+type Named = (WholeBlock, Option<[u8; 32]>);
+
 #[derive(Default)]
 struct ParentsFirst {
     lowest_slot: u64,
     versions: BegunBlocks,
     /// By their parent.
-    waiting: BTreeMap<BlockName, Vec<WholeBlock>>,
-    /// Those that are ready, or have been taken.
-    released: BTreeSet<BlockName>,
+    waiting: BTreeMap<BlockName, Vec<Named>>,
+    /// The `id` of each that is ready or has been taken, by either of its ids.
+    released: BTreeMap<BlockName, [u8; 32]>,
     ready: VecDeque<WholeBlock>,
 }
 
 impl ParentsFirst {
-    fn add(&mut self, block: WholeBlock) {
-        let parent = (block.parent_slot, block.parent_id);
-        let is_first = block.parent_id == [0; 32] || block.slot == 0;
-        if is_first || block.parent_slot < self.lowest_slot || self.released.contains(&parent) {
-            self.release(vec![block]);
+    /// `alpenglow` is the block's Alpenglow id and the one that names its parent. Its `parent_id` is then only the node's guess.
+    fn add(&mut self, block: WholeBlock, alpenglow: Option<([u8; 32], [u8; 32])>) {
+        let (own_id, parent_id) = alpenglow.unzip();
+        let parent = (block.parent_slot, parent_id.unwrap_or(block.parent_id));
+        let is_first = parent.1 == [0; 32] || block.slot == 0;
+        if let Some(&parent_id) = self.released.get(&parent) {
+            self.release(vec![(WholeBlock { parent_id, ..block }, own_id)]);
+        } else if is_first || block.parent_slot < self.lowest_slot {
+            self.release(vec![(block, own_id)]);
         } else {
-            self.waiting.entry(parent).or_default().push(block);
+            self.waiting.entry(parent).or_default().push((block, own_id));
         }
     }
 
     /// With their descendants.
-    fn release(&mut self, blocks: Vec<WholeBlock>) {
+    fn release(&mut self, blocks: Vec<Named>) {
         let mut blocks = VecDeque::from(blocks);
-        while let Some(block) = blocks.pop_front() {
-            blocks.extend(self.waiting.remove(&(block.slot, block.id)).unwrap_or_default());
-            self.released.insert((block.slot, block.id));
+        while let Some((block, alpenglow_id)) = blocks.pop_front() {
+            for name in
+                [Some(block.id), alpenglow_id].into_iter().flatten().map(|id| (block.slot, id))
+            {
+                let children = self.waiting.remove(&name).into_iter().flatten();
+                blocks.extend(
+                    children.map(|(it, id)| (WholeBlock { parent_id: block.id, ..it }, id)),
+                );
+                self.released.insert(name, block.id);
+            }
             self.ready.push_back(block);
         }
     }
@@ -152,6 +172,8 @@ impl ParentsFirst {
 
 #[cfg(test)]
 mod tests {
+    use std::collections::BTreeSet;
+
     use keelway_proto::{Abandoned, Block, Range};
     use rand::seq::SliceRandom;
     use rand::{Rng, SeedableRng};
@@ -173,7 +195,7 @@ mod tests {
             let mut blocks =
                 Vec::from_iter((10..40).map(|it| block(it, it - random.random_range(1..5))));
             blocks.shuffle(&mut random);
-            blocks.into_iter().for_each(|it| order.add(it));
+            blocks.into_iter().for_each(|it| order.add(it, None));
             let mut given = BTreeSet::new();
             for block in order.ready {
                 assert!(block.parent_slot < 10 || given.contains(&block.parent_slot));
@@ -187,7 +209,7 @@ mod tests {
     fn a_block_waits_for_the_version_that_it_names_until_that_is_forgotten() {
         let mut order = ParentsFirst::default();
         let orphan = WholeBlock { parent_id: [9; 32], ..block(3, 2) };
-        [block(2, 0), orphan, block(5, 3)].into_iter().for_each(|it| order.add(it));
+        [block(2, 0), orphan, block(5, 3)].into_iter().for_each(|it| order.add(it, None));
         assert_eq!(order.ready, [block(2, 0)]);
         order.forget_below(4);
         assert_eq!(order.ready, [block(5, 3)]);

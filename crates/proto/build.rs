@@ -25,6 +25,7 @@ fn main() -> Result<(), Box<dyn Error>> {
         "ScheduleStatus",
         "EpochStatus",
         "RpcStatus",
+        "GossipStatus",
         "MissedSlots",
         "FloodStatus",
         "LogStatus",

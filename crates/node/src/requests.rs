@@ -17,6 +17,8 @@ pub enum Request {
     Tick,
     /// Peers are delivering the `coming` slots, and the `whole` ones are being fetched as blocks.
     Fetching { coming: SlotSet, whole: SlotSet },
+    /// Solana's validators are delivering these slots.
+    FillingFromSolana(SlotSet),
     /// Look at the ledger, and change nothing.
     Look(Box<dyn FnOnce(&Ledger) -> Answer + Send>),
 }

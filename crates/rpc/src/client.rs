@@ -137,6 +137,11 @@ impl Rpc {
         }
     }
 
+    /// The nodes of its cluster's gossip.
+    pub async fn nodes(&self) -> Result<Vec<replies::NodeAddresses>, Error> {
+        self.call("getClusterNodes", json!([]), LARGE, |it: ClusterNodes| Ok(it.addresses())).await
+    }
+
     /// The newest slot that it has processed.
     pub async fn slot(&self) -> Result<Reading, Error> {
         let params = json!([{ "commitment": "processed" }]);

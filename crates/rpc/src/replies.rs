@@ -1,6 +1,7 @@
 //! Reads and checks the RPC's replies. Nothing here does I/O.
 
 use std::collections::BTreeMap;
+use std::net::SocketAddrV4;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -136,9 +137,37 @@ pub struct ClusterNodes(Vec<ClusterNode>);
 struct ClusterNode {
     pubkey: PublicKey,
     shred_version: Option<u16>,
+    gossip: Option<String>,
+    serve_repair: Option<String>,
+}
+
+/// Where a node of Solana's gossip says that it is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct NodeAddresses {
+    /// Its identity.
+    pub key: PublicKey,
+    /// Its chain's version.
+    pub shred_version: u16,
+    /// Where it takes gossip.
+    pub gossip: SocketAddrV4,
+    /// Where it takes repair requests, if it does.
+    pub serve_repair: Option<SocketAddrV4>,
 }
 
 impl ClusterNodes {
+    /// Those that have a shred version and an IPv4 address for gossip.
+    pub fn addresses(self) -> Vec<NodeAddresses> {
+        let addresses = |node: ClusterNode| {
+            Some(NodeAddresses {
+                key: node.pubkey,
+                shred_version: node.shred_version?,
+                gossip: node.gossip?.parse().ok()?,
+                serve_repair: node.serve_repair.and_then(|it| it.parse().ok()),
+            })
+        };
+        self.0.into_iter().filter_map(addresses).collect()
+    }
+
     /// The shred version of the node that answered, or else that of most nodes. Behind a load balancer,
     /// the list may lack `answerer`.
     pub fn chain_version(&self, answerer: Option<PublicKey>) -> Result<u16, Fault> {

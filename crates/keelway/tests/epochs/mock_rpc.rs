@@ -66,6 +66,8 @@ pub struct State {
     /// For each method whose name starts like this.
     pub fault: Option<(&'static str, Fault)>,
     pub polls: usize,
+    /// Further entries of `getClusterNodes`.
+    pub more_nodes: Vec<Value>,
 }
 
 pub struct MockRpc {
@@ -96,6 +98,7 @@ impl MockRpc {
             misnames: None,
             fault: None,
             polls: 0,
+            more_nodes: Vec::new(),
         };
         let mock = Self { address: listener.local_addr().unwrap(), state: Arc::new(state.into()) };
         let state = mock.state.clone();
@@ -174,10 +177,13 @@ impl State {
             "getHealth" => json!("ok"),
             "getGenesisHash" => json!(PublicKey([self.genesis; 32])),
             "getIdentity" => json!({ "identity": key(9).public() }),
-            "getClusterNodes" => json!([
-                { "pubkey": key(8).public(), "shredVersion": 1, "tvu": null },
-                { "pubkey": key(9).public(), "shredVersion": self.version },
-            ]),
+            "getClusterNodes" => [
+                json!({ "pubkey": key(8).public(), "shredVersion": 1, "tvu": null }),
+                json!({ "pubkey": key(9).public(), "shredVersion": self.version }),
+            ]
+            .into_iter()
+            .chain(self.more_nodes.clone())
+            .collect(),
             "getEpochSchedule" => json!({
                 "slotsPerEpoch": 256, "leaderScheduleSlotOffset": 256, "warmup": true,
                 "firstNormalEpoch": 3, "firstNormalSlot": 224,

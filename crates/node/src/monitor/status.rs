@@ -45,6 +45,7 @@ pub fn of(core: &Core) -> NodeStatus {
         schedule: Some(schedule(core)),
         epochs: current_epochs.map(|epoch| epoch.status()).collect(),
         rpcs: core.rpc_statuses(),
+        gossip: history.gossip,
         missed_at_start: core
             .missed_at_start()
             .map(|(first, last)| proto::MissedSlots { first, last }),

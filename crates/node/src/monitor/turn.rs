@@ -54,7 +54,9 @@ pub fn restart_risk(
         Some(format!("it leads slot {slot} within two minutes"))
     } else if let Some(slot) = (timing.slot_before(tip, SPREAD_TIME)..tip).rfind(leads) {
         Some(format!("it has just led slot {slot}, and peers may still need its block"))
-    } else if status.peers.as_ref().is_none_or(|peers| peers.connected == 0) {
+    } else if status.peers.as_ref().is_none_or(|peers| peers.connected == 0)
+        && status.gossip.as_ref().is_none_or(|it| it.validators_answering == 0)
+    {
         Some("no peer could give it the blocks that it would miss".into())
     } else if key.is_some() && schedule.slots_left(tip) < margin {
         Some("unknown: the schedule does not cover the next two minutes".into())

@@ -90,6 +90,11 @@ fn is_same_file(one: &Path, other: &Path) -> bool {
 }
 
 impl Settings {
+    fn udp_addresses(&self) -> impl Iterator<Item = (&'static str, SocketAddr)> {
+        let gossip = self.gossip_listen().map(|address| ("solana-gossip", address.into()));
+        [("listen", self.listen)].into_iter().chain(gossip)
+    }
+
     fn tcp_addresses(&self) -> impl Iterator<Item = (&'static str, SocketAddr)> {
         let for_peers = self.serves_peers().then(|| self.peer_listen.unwrap_or(self.listen));
         let all = [
@@ -135,9 +140,11 @@ impl Settings {
     /// Fails if a start would find a port, the folder or the socket taken, once the node that runs
     /// with the settings `running`, if any, has stopped.
     pub fn check_vacancy(&self, running: Option<&Self>) -> Result<(), NodeError> {
-        let (address, own) = (self.listen, running.map(|it| it.listen));
-        UdpSocket::bind(address_to_try("listen", "udp", address, own.as_slice())?)
-            .map_err(|cause| NodeError::Bind { setting: "listen", address, cause })?;
+        let own = Vec::from_iter(running.into_iter().flat_map(Self::udp_addresses).map(|it| it.1));
+        for (setting, address) in self.udp_addresses() {
+            UdpSocket::bind(address_to_try(setting, "udp", address, &own)?)
+                .map_err(|cause| NodeError::Bind { setting, address, cause })?;
+        }
         let own = Vec::from_iter(running.into_iter().flat_map(Self::tcp_addresses).map(|it| it.1));
         for (setting, address) in self.tcp_addresses() {
             listen_on(setting, address_to_try(setting, "tcp", address, &own)?)?;

@@ -6,6 +6,7 @@
 mod delegation;
 mod disk;
 mod duty;
+mod gossip;
 mod machine;
 mod owner;
 mod rpc;
@@ -55,6 +56,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let has_leaders = epochs.iter().next().is_some();
     let known_version = version.or(Some(settings.chain_version)).filter(|&it| it != 0);
     rpc::check(&settings, known_version, has_leaders)?.into_iter().try_for_each(&mut report)?;
+    gossip::check(&settings)?.into_iter().try_for_each(&mut report)?;
     setup::identity_and_peers(&settings).into_iter().try_for_each(&mut report)?;
     setup::stakes(&settings, &epochs).into_iter().try_for_each(&mut report)?;
     service::check(args.settings.config(), &settings).into_iter().try_for_each(&mut report)?;

@@ -33,6 +33,7 @@ pub fn findings(interval: &Interval) -> Vec<Finding> {
     }
     all.extend(super::rpc::findings(&interval.after));
     all.extend(super::observers::findings(interval));
+    super::gossip::amend(interval, &mut all);
     all
 }
 

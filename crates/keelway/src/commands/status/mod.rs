@@ -6,6 +6,7 @@
 mod diagnose;
 mod duty;
 mod flood;
+mod gossip;
 mod interval;
 mod live;
 mod machine;

@@ -76,6 +76,7 @@ fn figures(interval: &Interval) -> Vec<String> {
         ),
     );
     status.rpcs.iter().for_each(|rpc| row("rpc", super::rpc::row(rpc)));
+    super::gossip::rows(interval).into_iter().for_each(|(name, text)| row(name, text));
 
     let newest = status.last_block_slot.zip(age(status, status.last_block_unix_ms));
     let newest = newest.map(|(slot, age)| format!(", up to slot {slot}, last {} ago", span(age)));

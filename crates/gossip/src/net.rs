@@ -1,0 +1,226 @@
+//! Runs [`Gossip`] on its two sockets, against a node and its RPCs.
+
+use std::cell::RefCell;
+use std::io;
+use std::net::{SocketAddr, SocketAddrV4};
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use keelway_proto::GossipStatus;
+use keelway_repair::local::Chain;
+use keelway_rpc::Rpc;
+use keelway_signature::Signer;
+use keelway_types::Now;
+use socket2::{SockFilter, SockRef};
+use tokio::net::UdpSocket;
+use tokio::sync::mpsc;
+use tokio::time::sleep;
+
+use crate::wire::{Contact, MOST_BYTES, PING_BYTES, Protocol};
+use crate::{Gossip, Holds, Lacks};
+
+const TEND_PAUSE: Duration = Duration::from_millis(50);
+/// The most time between two views. An incomplete set causes no commit, so nothing else tells of it.
+const VIEW_PAUSE: Duration = Duration::from_millis(10);
+const LEAST_VIEW_PAUSE: Duration = Duration::from_millis(2);
+/// The list of nodes is asked for at about 50 kB/s: once a minute on a cluster of 6,000.
+const LIST_PAUSE_PER_NODE: Duration = Duration::from_millis(10);
+const LEAST_LIST_PAUSE: Duration = Duration::from_secs(2);
+const LONGEST_LIST_PAUSE: Duration = Duration::from_secs(60);
+/// Answers that may wait for the workers, 2.5 MB in all. With half as many, nothing more is asked for.
+const MOST_ANSWERS: usize = 2048;
+/// Room for the pings of a whole cluster, or for a burst of answers. The kernel may grant less.
+const SOCKET_BUFFER_BYTES: usize = 2 << 20;
+const UDP_HEADER_BYTES: usize = 8;
+
+/// The node, as gossip sees it.
+pub trait Host {
+    /// Its clocks.
+    fn now(&self) -> Now;
+    /// Its leaders.
+    fn chain(&self) -> Chain;
+    /// What it lacks. `None` while it has no tip, or once it stops.
+    fn lacks(&self) -> impl Future<Output = Option<Lacks>>;
+    /// Puts the `new` holds in place of the `old`.
+    fn hold(&self, old: &Holds, new: &Holds);
+    /// Has these checked and collected, as repaired packets.
+    fn ingest(&self, shreds: Vec<Bytes>) -> impl Future<Output = ()>;
+    /// Takes the status, and [when](Gossip::contact_at) a validator last answered. Returns whether to go on.
+    fn report(&self, status: GossipStatus, contact_at: Option<Duration>) -> bool;
+}
+
+/// The sockets, bound and not yet read.
+pub struct Sockets {
+    gossip: std::net::UdpSocket,
+    repair: std::net::UdpSocket,
+}
+
+impl Sockets {
+    /// Binds the gossip port. Repair gets any free port of the same IP address, since only answers come to it.
+    pub fn bind(gossip: SocketAddrV4) -> io::Result<Self> {
+        let bind = |address| {
+            let socket = std::net::UdpSocket::bind(address)?;
+            socket.set_nonblocking(true)?;
+            SockRef::from(&socket).set_recv_buffer_size(SOCKET_BUFFER_BYTES).map(|()| socket)
+        };
+        let (repair, gossip) = (bind(SocketAddrV4::new(*gossip.ip(), 0))?, bind(gossip)?);
+        // Other nodes push the whole cluster's gossip here. The kernel drops all that can't be a ping.
+        let instruction = |code: u32, skip, value| SockFilter::new(code as u16, 0, skip, value);
+        SockRef::from(&gossip).attach_filter(&[
+            instruction(libc::BPF_LD | libc::BPF_W | libc::BPF_LEN, 0, 0),
+            instruction(libc::BPF_JMP | libc::BPF_JEQ, 1, (UDP_HEADER_BYTES + PING_BYTES) as u32),
+            instruction(libc::BPF_RET, 0, u32::MAX),
+            instruction(libc::BPF_RET, 0, 0),
+        ])?;
+        Ok(Self { gossip, repair })
+    }
+}
+
+/// Its loops run side by side in one task, so a stalled disk or RPC does not take the node out of gossip.
+struct Driver<'a, H> {
+    host: &'a H,
+    gossip: RefCell<Gossip>,
+    gossip_socket: UdpSocket,
+    repair_socket: UdpSocket,
+    answers: mpsc::Sender<Bytes>,
+    /// Why the last RPC gave no list of nodes.
+    rpc_trouble: RefCell<String>,
+}
+
+/// Takes this thread until the host says to stop, or a socket fails.
+pub fn run(
+    host: &impl Host,
+    me: (Arc<dyn Signer>, Contact),
+    sockets: Sockets,
+    rpcs: &[Rpc],
+) -> io::Result<()> {
+    let mut builder = tokio::runtime::Builder::new_current_thread();
+    let runtime = builder.enable_all().thread_name("kw-dns").max_blocking_threads(1).build()?;
+    let outcome = runtime.block_on(drive(host, me, sockets, rpcs));
+    // A look-up of an RPC's name that hangs is not waited for.
+    runtime.shutdown_background();
+    outcome
+}
+
+async fn drive(
+    host: &impl Host,
+    (key, contact): (Arc<dyn Signer>, Contact),
+    sockets: Sockets,
+    rpcs: &[Rpc],
+) -> io::Result<()> {
+    let (answers, mut waiting) = mpsc::channel(MOST_ANSWERS);
+    let driver = Driver {
+        host,
+        gossip: Gossip::new(key, contact, rand::random()).into(),
+        gossip_socket: UdpSocket::from_std(sockets.gossip)?,
+        repair_socket: UdpSocket::from_std(sockets.repair)?,
+        answers,
+        rpc_trouble: RefCell::default(),
+    };
+    let ingest = async {
+        let mut shreds = Vec::new();
+        while waiting.recv_many(&mut shreds, MOST_ANSWERS / 2).await > 0 {
+            host.ingest(std::mem::take(&mut shreds)).await;
+        }
+    };
+    tokio::select! {
+        () = driver.tend() => Ok(()),
+        result = driver.receive(Protocol::Gossip) => result,
+        result = driver.receive(Protocol::Repair) => result,
+        _ = async { tokio::join!(driver.repair(), driver.list_nodes(rpcs), ingest) } => Ok(()),
+    }
+}
+
+impl<H: Host> Driver<'_, H> {
+    fn socket(&self, protocol: Protocol) -> &UdpSocket {
+        match protocol {
+            Protocol::Gossip => &self.gossip_socket,
+            Protocol::Repair => &self.repair_socket,
+        }
+    }
+
+    /// A packet that can't be sent counts as lost.
+    fn send(&self) {
+        for it in self.gossip.borrow_mut().outbox().drain(..) {
+            _ = SockRef::from(self.socket(it.protocol)).send_to(&it.bytes, &it.to.into());
+        }
+    }
+
+    async fn tend(&self) {
+        loop {
+            self.gossip.borrow_mut().tend(&self.host.chain(), self.host.now());
+            self.send();
+            let rpc_trouble = self.rpc_trouble.borrow().clone();
+            let status = GossipStatus { rpc_trouble, ..self.gossip.borrow().status() };
+            if !self.host.report(status, self.gossip.borrow().contact_at()) {
+                return;
+            }
+            sleep(TEND_PAUSE).await;
+        }
+    }
+
+    async fn receive(&self, protocol: Protocol) -> io::Result<()> {
+        // One more byte shows a packet that is too long.
+        let mut buffer = [0; MOST_BYTES + 1];
+        loop {
+            let (length, from) = self.socket(protocol).recv_from(&mut buffer).await?;
+            let (SocketAddr::V4(from), packet) = (from, &buffer[..length]) else { continue };
+            let now = self.host.now();
+            if protocol == Protocol::Gossip {
+                self.gossip.borrow_mut().on_gossip(packet, from, now);
+            } else if let Some(shred) =
+                self.gossip.borrow_mut().on_repair(packet, from, &self.host.chain(), now)
+            {
+                _ = self.answers.try_send(Bytes::copy_from_slice(shred));
+            }
+            self.send();
+            // A flood of pings would otherwise use up the budget that tokio gives all loops of this task.
+            if protocol == Protocol::Gossip {
+                tokio::task::yield_now().await;
+            }
+        }
+    }
+
+    async fn repair(&self) {
+        let mut holds = Holds::default();
+        loop {
+            let mut pause = VIEW_PAUSE;
+            if self.answers.capacity() > MOST_ANSWERS / 2
+                && let Some(lacks) = self.host.lacks().await
+            {
+                let now = self.host.now();
+                let step = self.gossip.borrow_mut().repair(&lacks, &self.host.chain(), now);
+                if step.holds != holds {
+                    self.host.hold(&std::mem::replace(&mut holds, step.holds), &holds);
+                }
+                self.send();
+                pause = step.due.saturating_sub(now.monotonic).clamp(LEAST_VIEW_PAUSE, VIEW_PAUSE);
+            }
+            sleep(pause).await;
+        }
+    }
+
+    /// The RPCs take turns.
+    async fn list_nodes(&self, rpcs: &[Rpc]) {
+        let mut retry = LEAST_LIST_PAUSE;
+        for rpc in rpcs.iter().cycle() {
+            let listed = rpc.nodes().await;
+            self.rpc_trouble
+                .replace(listed.as_ref().err().map(ToString::to_string).unwrap_or_default());
+            let pause = match listed {
+                Ok(nodes) => {
+                    let pause = LIST_PAUSE_PER_NODE * nodes.len() as u32;
+                    self.gossip.borrow_mut().take_nodes(nodes, self.host.now());
+                    retry = LEAST_LIST_PAUSE;
+                    pause
+                }
+                Err(_) => {
+                    let longer = (retry * 5 / 4).min(LONGEST_LIST_PAUSE);
+                    std::mem::replace(&mut retry, longer)
+                }
+            };
+            sleep(pause.clamp(LEAST_LIST_PAUSE, LONGEST_LIST_PAUSE)).await;
+        }
+    }
+}

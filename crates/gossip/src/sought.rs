@@ -1,0 +1,85 @@
+//! Chooses the slots to ask about, from repair's view of the log.
+//!
+//! Those are the window's unfinished slots, and the older ones that a block descends from. An outage is
+//! thus filled from its end backwards, until the chain meets the log or no validator has the next parent.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use keelway_repair::View;
+use keelway_types::SlotSet;
+
+/// An owed slot's own parent is unknown, so this many slots below it are asked about with it.
+const SLOTS_BELOW_OWED: u64 = 32;
+/// The sequencer keeps 128 slots open behind the window.
+const MOST_OLD_SLOTS: usize = 64;
+/// The slots below an owed one don't end for this long, in which its block should come.
+const HELD_FOR: Duration = Duration::from_secs(30);
+
+/// What the node lacks at one moment.
+#[derive(Clone, Debug, Default)]
+pub struct Lacks {
+    /// The same view that repair from Keelway's peers goes by.
+    pub view: View,
+    /// The slots that a block descends from and that have not ended, lowest first.
+    pub owed: Vec<u64>,
+}
+
+/// What the node must keep open for the answers.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Holds {
+    /// The oldest slot behind the window that is being asked about.
+    pub admit_from: Option<u64>,
+    /// The slots that an outage's fill has yet to reach. They must not end.
+    pub coming: SlotSet,
+}
+
+#[derive(Debug, Default)]
+pub struct Sought {
+    owed_since: BTreeMap<u64, Duration>,
+    /// [`View::filled_bytes`] when no slot behind the window was last owed.
+    filled_before: u64,
+}
+
+impl Sought {
+    pub fn step(&mut self, Lacks { view, owed }: &Lacks, now: Duration) -> (BTreeSet<u64>, Holds) {
+        let since = |slot| self.owed_since.get(&slot).copied().unwrap_or(now);
+        self.owed_since = owed.iter().map(|&slot| (slot, since(slot))).collect();
+        if owed.first().is_none_or(|&slot| slot >= view.polled.start) {
+            self.filled_before = view.filled_bytes;
+        }
+        let is_wanted = |slot: &u64| match view.slots.get(slot) {
+            Some(mine) => !mine.ended && view.lacking.takes_packets(*slot),
+            None => view.lacking.takes_packets(*slot) && view.lacking.contains(*slot),
+        };
+
+        // The slot after the newest block is asked about too, so that blocks come without Turbine.
+        let blocks = view.slots.iter().filter(|(_, mine)| mine.holding.id.is_some());
+        let begun = blocks.map(|(slot, _)| slot + 1).next_back().unwrap_or(0).max(view.tip);
+        let live = view.slots.range(view.polled.start..).filter(|&(&slot, mine)| {
+            slot <= begun || !mine.holding.ranges.is_empty() || !mine.partial_sets.is_empty()
+        });
+        let mut slots = BTreeSet::from_iter(live.map(|(&slot, _)| slot).filter(is_wanted));
+
+        let mut holds = Holds::default();
+        if view.filled_bytes.saturating_sub(self.filled_before) > view.fill_limit_bytes {
+            return (slots, holds);
+        }
+        let below = owed.iter().map(|&slot| slot.saturating_sub(SLOTS_BELOW_OWED)..slot + 1);
+        let below = SlotSet::from_runs(below);
+        let old = below.within(0..view.polled.start).rev().flat_map(Iterator::rev);
+        // Owed slots come first, so that skipped ones can't take all the places.
+        let old_owed = owed.iter().rev().copied().filter(|&slot| slot < view.polled.start);
+        let old = old_owed.chain(old.filter(|slot| !self.owed_since.contains_key(slot)));
+        slots.extend(old.filter(is_wanted).take(MOST_OLD_SLOTS));
+        holds.admit_from = slots.first().copied().filter(|&slot| slot < view.polled.start);
+
+        let mut recent = self.owed_since.iter().filter(|(_, since)| now < **since + HELD_FOR);
+        if let Some((&lowest, _)) = recent.next() {
+            let hole = view.lacking.ranges(0).find(|hole| hole.end > lowest);
+            let outage = hole.filter(|hole| hole.start < view.polled.start);
+            holds.coming = SlotSet::from_runs(outage.map(|hole| hole.start..lowest + 1));
+        }
+        (slots, holds)
+    }
+}

@@ -1,0 +1,109 @@
+//! What comes from Solana's Turbine and repair, and why if nothing does.
+
+use std::time::Duration;
+
+use keelway_client::NodeStatus;
+use keelway_client::proto::GossipStatus;
+
+use super::interval::{Interval, is_silent, packets, repaired};
+use crate::commands::findings::Finding;
+use crate::commands::units::span;
+
+/// A validator answers a probe well within this time of the start.
+const TIME_TO_MEET: Duration = Duration::from_secs(10);
+/// A new contact has gone round a large cluster by then, and the RPC has been asked for its list again.
+const TIME_TO_JOIN: Duration = Duration::from_secs(90);
+
+fn from_validators(status: &NodeStatus) -> u64 {
+    status.gossip.as_ref().map_or(0, |it| it.repair_shreds)
+}
+
+/// The packets that came to the node's port in between, but for the one that `status` sent.
+fn by_turbine(interval: &Interval) -> u64 {
+    let others = interval.rise(from_validators) + interval.rise(repaired);
+    interval.rise(packets).saturating_sub(others + u64::from(interval.probed))
+}
+
+pub fn rows(interval: &Interval) -> Vec<(&'static str, String)> {
+    let Some(gossip) = &interval.after.gossip else { return Vec::new() };
+    let GossipStatus { key, address, nodes, validators_answering, validators_asked, .. } = gossip;
+    let listed = if gossip.is_listed { "among" } else { "not yet among" };
+    let seconds = interval.rise(|it| it.uptime_ms).max(1) as f64 / 1e3;
+    let mut shreds = format!(
+        "{:.0}/s by Turbine, {:.0}/s by repair; {validators_answering} of {validators_asked} validators answer",
+        by_turbine(interval) as f64 / seconds,
+        interval.per_second(from_validators),
+    );
+    if *validators_answering > 0 {
+        shreds +=
+            &format!(", the nearest in {}", span(Duration::from_micros(gossip.round_trip_us)));
+    }
+    vec![
+        ("gossip", format!("{key} at {address}, {listed} the RPC's {nodes} nodes")),
+        ("shreds", shreds),
+    ]
+}
+
+/// Adds gossip's findings to `all`, in place of those that would send the operator to peers or a feed.
+pub fn amend(interval: &Interval, all: &mut Vec<Finding>) {
+    let Some(gossip) = &interval.after.gossip else { return };
+    let uptime = Duration::from_millis(interval.after.uptime_ms);
+    let turbine = turbine(interval, gossip, uptime);
+    let is_explained = turbine.is_some() || gossip.slots_to_fill > 0;
+    all.retain(|it| !(is_explained && ["no_senders", "much_repair"].contains(&it.name)));
+    for finding in all.iter_mut().filter(|it| it.name == "much_repair") {
+        finding.fix = Some(format!("check for UDP loss on the way to {}", gossip.turbine_address));
+    }
+    let filling = (gossip.slots_to_fill > 0).then(|| {
+        let detail =
+            format!("{} past slots are still to come from validators", gossip.slots_to_fill);
+        Finding::warn("filling", detail, "wait")
+    });
+    let validators = validators(gossip).filter(|_| uptime > TIME_TO_MEET);
+    all.extend([validators, turbine, filling].into_iter().flatten());
+}
+
+fn validators(gossip: &GossipStatus) -> Option<Finding> {
+    let (detail, fix) = match gossip {
+        GossipStatus { validators_answering: 1.., .. } => return None,
+        GossipStatus { nodes: 0, rpc_trouble, .. } if !rpc_trouble.is_empty() => (
+            format!("no RPC lists the cluster's nodes: {rpc_trouble}"),
+            "name an RPC that has getClusterNodes, or start the validator with --full-rpc-api",
+        ),
+        GossipStatus { validators_asked: 0, address, .. } => (
+            format!("the RPC lists no leader that could reach {address}"),
+            "set solana-gossip to an address of the validators' kind: public, private or loopback",
+        ),
+        GossipStatus { validators_asked, .. } => (
+            format!("none of {validators_asked} validators answers, so lost shreds stay lost"),
+            "let this machine send UDP to any port and get the answers, and check its clock",
+        ),
+    };
+    Some(Finding::fail("no_validators", detail, fix))
+}
+
+fn turbine(interval: &Interval, gossip: &GossipStatus, uptime: Duration) -> Option<Finding> {
+    // The counters are not read at one instant, hence the tenth.
+    let is_absent = by_turbine(interval) <= interval.rise(from_validators) / 10;
+    (is_absent && is_silent(&interval.before)).then_some(())?;
+    let GossipStatus { address, turbine_address, .. } = gossip;
+    let (detail, fix) = match gossip.is_listed {
+        _ if uptime < TIME_TO_JOIN => {
+            let detail = "Turbine has yet to learn of this node, so blocks come only by repair";
+            return Some(Finding::warn("joining", detail, "wait for a minute"));
+        }
+        false => (
+            "the cluster does not know this node",
+            format!("open UDP to {address}, and check that this machine's clock is within 15 s"),
+        ),
+        // Without new blocks, the chain may have halted.
+        true if interval.rise(from_validators) == 0 => return None,
+        true => (
+            "the cluster knows this node, but blocks come only by repair",
+            format!(
+                "open UDP to {turbine_address}, and run no other Solana node at that IP address"
+            ),
+        ),
+    };
+    Some(Finding::fail("no_turbine", detail, fix))
+}

@@ -1,0 +1,148 @@
+//! `keelway run --solana-gossip`, against a mock validator on loopback.
+
+use std::collections::BTreeMap;
+use std::net::{SocketAddr, SocketAddrV4, UdpSocket};
+use std::sync::{Arc, Mutex};
+
+use keelway_client::{Kind, Start};
+use serde_json::json;
+
+use crate::mock_rpc::{MockRpc, leader_of};
+use crate::mock_validator::{Blocks, Validator};
+use crate::rig::{CHAIN, Rig, key};
+use crate::support::member::until;
+use crate::support::set_up::PATIENCE;
+
+/// The three leaders, which share a ledger, and their RPC.
+struct Cluster {
+    rpc: MockRpc,
+    state: Arc<Mutex<(Vec<Validator>, Blocks)>>,
+    made: BTreeMap<u64, Vec<u8>>,
+}
+
+impl Cluster {
+    fn start() -> Self {
+        let validators = Vec::from_iter((1..=3).map(|it| Validator::new(key(it))));
+        let (rpc, state) =
+            (MockRpc::at(230), Arc::new(Mutex::new((validators, Blocks::default()))));
+        for place in 0..3 {
+            let [gossip, repair] = [true, false].map(|is_gossip| {
+                let (socket, state) = (UdpSocket::bind("127.0.0.1:0").unwrap(), state.clone());
+                let address = socket.local_addr().unwrap();
+                std::thread::spawn(move || {
+                    let mut buffer = [0; 1500];
+                    while let Ok((length, SocketAddr::V4(from))) = socket.recv_from(&mut buffer) {
+                        let (validators, blocks) = &mut *state.lock().unwrap();
+                        let reply = match is_gossip {
+                            true => validators[place].on_gossip(&buffer[..length], from),
+                            false => validators[place].on_repair(&buffer[..length], from, blocks),
+                        };
+                        reply.into_iter().for_each(|reply| _ = socket.send_to(&reply, from));
+                    }
+                });
+                address
+            });
+            rpc.state().more_nodes.push(json!({
+                "pubkey": key(place as u64 + 1).public(), "shredVersion": CHAIN, "gossip": gossip, "serveRepair": repair,
+            }));
+        }
+        let mut cluster = Self { rpc, state, made: BTreeMap::new() };
+        cluster.make(225..=230);
+        cluster
+    }
+
+    fn start_node(&self) -> (Rig, SocketAddrV4) {
+        let free = UdpSocket::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
+        let flag = format!("--solana-gossip={free}");
+        let rig = Rig::start(&[&self.rpc.flag(), "--slot-ms=200", "--window-behind=20", &flag]);
+        (rig, free.to_string().parse().unwrap())
+    }
+
+    fn make(&mut self, slots: impl Iterator<Item = u64>) {
+        for slot in slots {
+            let bytes = self.state.lock().unwrap().1.add(&leader_of(slot), CHAIN, slot, 2);
+            self.made.insert(slot, bytes);
+            self.rpc.state().slot = slot;
+        }
+    }
+
+    fn contact(&self) -> Option<crate::mock_validator::Contact> {
+        self.state.lock().unwrap().0[0].contact
+    }
+
+    /// Reads the log from its start until it has given every block, and no gap above the first.
+    async fn assert_delivered(&self, rig: &Rig) {
+        let (mut events, mut left) = (rig.client.subscribe(Start::Oldest), self.made.clone());
+        let mut bytes = BTreeMap::<u64, Vec<u8>>::new();
+        while !left.is_empty() {
+            let Ok(event) = tokio::time::timeout(PATIENCE, events.next()).await else {
+                panic!("{:?} are left: {:?}", left.keys(), rig.client.status().await)
+            };
+            match event.unwrap().kind.unwrap() {
+                Kind::Range(range) => bytes.entry(range.slot).or_default().extend(range.data),
+                Kind::Block(block) => {
+                    assert_eq!(bytes.remove(&block.slot), left.remove(&block.slot))
+                }
+                Kind::Gap(gap) => assert!(gap.last_slot < 225, "{gap:?}"),
+                Kind::Restart(_) | Kind::Drop(_) => {}
+                other => panic!("{other:?}"),
+            }
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_node_joins_and_repairs_what_turbine_leaves_short_and_then_an_outage() {
+    let mut cluster = Cluster::start();
+    let (mut rig, address) = cluster.start_node();
+    until(async || cluster.contact().is_some()).await;
+    let (contact, status) = (cluster.contact().unwrap(), rig.until(|_| true).await);
+    assert_eq!((contact.gossip, contact.tvu.to_string()), (address, status.listen));
+    cluster.assert_delivered(&rig).await;
+
+    // Turbine brings too little of a block, before the validators have it.
+    let before = rig.until(|_| true).await.gossip.unwrap().repair_shreds;
+    let mut unserved = cluster.state.lock().unwrap().1.clone();
+    let bytes = unserved.add(&leader_of(231), CHAIN, 231, 1);
+    let turbine = UdpSocket::bind("127.0.0.1:0").unwrap();
+    for shred in &unserved.sets[&231][0][36..] {
+        turbine.send_to(shred, contact.tvu).unwrap();
+    }
+    rig.until(|it| it.memory_bytes > 0).await;
+    cluster.made.insert(231, bytes);
+    cluster.state.lock().unwrap().1 = unserved;
+    cluster.assert_delivered(&rig).await;
+    rig.until(|it| it.gossip.as_ref().unwrap().repair_shreds > before).await;
+    let text = rig.output_of("status");
+    assert!(text.contains("/s by Turbine") && text.contains(&contact.key.to_string()), "{text}");
+
+    // The window has 20 slots.
+    rig.kill();
+    cluster.make((232..330).filter(|slot| slot % 9 != 0));
+    rig.restart();
+    cluster.assert_delivered(&rig).await;
+    until(async || cluster.contact().unwrap().outset_us > contact.outset_us).await;
+    assert_eq!(cluster.contact().unwrap().key, contact.key);
+}
+
+#[tokio::test]
+async fn doctor_checks_the_port_and_that_validators_could_reach_it() {
+    let cluster = Cluster::start();
+    let (mut rig, address) = cluster.start_node();
+    rig.kill();
+    let text = rig.output_of("doctor");
+    assert!(text.contains("3 nodes serve repair"), "{text}");
+    let _taken = UdpSocket::bind(address).unwrap();
+    let text = rig.output_of("doctor");
+    assert!(text.contains("change solana-gossip"), "{text}");
+
+    let place = rig.flags.iter().position(|it| it.starts_with("--solana-gossip")).unwrap();
+    for (flag, complaint) in [
+        ("10.0.0.1:8001", "no validator could reach 10.0.0.1:8001"),
+        ("0.0.0.0:8001", "must be the IP address and port"),
+    ] {
+        rig.flags[place] = format!("--solana-gossip={flag}");
+        let text = rig.output_of("doctor");
+        assert!(text.contains(complaint), "{text}");
+    }
+}

@@ -28,6 +28,7 @@ fn main() -> Result<(), Box<dyn Error>> {
         "GossipStatus",
         "MissedSlots",
         "FloodStatus",
+        "FilterStatus",
         "LogStatus",
         "PeerStatus",
         "MemberStatus",

@@ -15,12 +15,24 @@ pub trait Tap: Send + Sync {
     fn take(&self, fragments: Vec<Relayed>);
     /// Sees what came from the network before any check, and takes out what is meant for itself.
     fn inspect(&self, packets: &mut Vec<Packet>, chain_version: u16);
+    /// Whether it must inspect this set's packets even once the set is finished.
+    fn watches(&self, key: SetKey) -> bool;
 }
 
 impl Relay {
     /// Only the first call counts.
     pub fn set_tap(&self, tap: Arc<dyn Tap>) {
         _ = self.0.shared.tap.set(tap);
+    }
+
+    /// Says of which sets [`Self::inspect`] must see even the duplicates: the node's own for their echoes, and the tap's.
+    pub fn watched_sets(&self) -> impl Fn(SetKey) -> bool + use<> {
+        let shared = Arc::downgrade(&self.0.shared);
+        move |key| {
+            shared.upgrade().is_some_and(|shared| {
+                shared.is_own(key.slot) || shared.tap.get().is_some_and(|tap| tap.watches(key))
+            })
+        }
     }
 }
 

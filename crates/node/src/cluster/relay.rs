@@ -41,7 +41,9 @@ impl Slots for Chain {
 pub fn start(core: &Arc<Core>, counters: Arc<Counters>) -> io::Result<Relay> {
     let threads = footprint::relay_threads(&core.settings);
     let (listen, chain) = (core.port.address.ip(), Chain(Arc::downgrade(core)));
-    Relay::start(Routes::default(), threads, listen, chain, counters)
+    let relay = Relay::start(Routes::default(), threads, listen, chain, counters)?;
+    core.port.rules.finished.except(relay.watched_sets());
+    Ok(relay)
 }
 
 /// Adds what comes from members' records: their zones, and the keys of permits.

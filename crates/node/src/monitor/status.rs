@@ -16,7 +16,7 @@ pub fn of(core: &Core) -> NodeStatus {
     let last_datagram = core.last_datagram_unix_ms.load(Relaxed);
     let incomplete_bytes = core.shared.owner().incomplete_bytes();
     let packets_aside = core.shared.owner().packets_aside() as u64;
-    core.port.tend(now.monotonic, || counters);
+    core.port.tend(now.monotonic, || core.shared.counters());
     let readiness = readiness(core);
     let slots = super::slots::status(core);
     let sources = core.sources.table.lock().status();
@@ -54,6 +54,7 @@ pub fn of(core: &Core) -> NodeStatus {
         outcomes: owned(counters.outcomes().map(|(outcome, count)| (outcome.name(), count))),
         packets_aside,
         flood: Some(core.port.flood_status(now.monotonic)),
+        filter: Some(core.port.filter_status()),
         sources,
         slots,
         recoveries: counters.recoveries,

@@ -11,7 +11,6 @@ use keelway_ledger::LOG_FOLDER;
 
 use super::{Settings, SettingsError};
 use crate::cluster::listen_on;
-use crate::udp::Port;
 use crate::{NodeError, observing};
 
 /// Whether a socket that is bound to `wide` gets what is sent to `address`.
@@ -133,7 +132,7 @@ impl Settings {
         }
         self.join_group.iter().try_for_each(|&address| {
             let unjoinable = |cause| NodeError::Bind { setting: "join-group", address, cause };
-            Port::check_group(address).map_err(unjoinable)
+            keelway_port::Port::check_group(address).map_err(unjoinable)
         })
     }
 

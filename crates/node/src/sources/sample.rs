@@ -5,11 +5,11 @@
 //! A sample that is full raises its level, and drops half of what it has.
 
 use std::net::SocketAddr;
-use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+use std::sync::Arc;
 use std::time::Duration;
 
-use keelway_fragment::offset;
 use keelway_intake::Packet;
+use keelway_port::Rules;
 use parking_lot::Mutex;
 
 /// What a round does not use is saved up, so that a short burst is counted exactly.
@@ -26,41 +26,25 @@ pub struct Copied {
 }
 
 pub struct Sampler {
-    secrets: [u64; 4],
-    /// Changed only under the lock.
-    level: AtomicU32,
+    /// They have the hash and the level, so that the port's filter keeps the sample. The level changes only under the lock.
+    rules: Arc<Rules>,
     /// This round's copies, and how many it may have.
     round: Mutex<(Vec<Copied>, usize)>,
 }
 
-impl Default for Sampler {
-    fn default() -> Self {
-        Self { secrets: rand::random(), level: 0.into(), round: (Vec::new(), MOST_COPIES).into() }
-    }
-}
-
 impl Sampler {
+    pub fn new(rules: Arc<Rules>) -> Self {
+        Self { rules, round: (Vec::new(), MOST_COPIES).into() }
+    }
+
     /// Copies the few packets that belong in the sample. It never waits.
     pub fn offer(&self, packets: &[Packet<'_>]) {
         for packet in packets {
-            if let Some(rank) =
-                self.rank_of(packet.bytes).filter(|&it| it >= self.level.load(Relaxed))
-            {
+            let rank = self.rules.sample_rank(packet.bytes).map(|it| it.min(HIGHEST_RANK));
+            if let Some(rank) = rank.filter(|&it| it >= self.rules.sample_level()) {
                 self.copy(packet, rank);
             }
         }
-    }
-
-    /// Goes by the kind, slot and index, which lie together.
-    fn rank_of(&self, bytes: &[u8]) -> Option<u32> {
-        let name = u128::from_le_bytes(*bytes.get(offset::VARIANT..)?.first_chunk()?);
-        let fold = |a: u64, b: u64| {
-            let product = u128::from(a) * u128::from(b);
-            product as u64 ^ (product >> 64) as u64
-        };
-        let [a, b, c, d] = self.secrets;
-        let hash = fold(fold(name as u64 ^ a, (name >> 64) as u64 ^ b) ^ c, d);
-        Some(hash.leading_zeros().min(HIGHEST_RANK))
     }
 
     #[cold]
@@ -71,7 +55,8 @@ impl Sampler {
         let (copies, most) = &mut *round;
         copies.push(Copied { bytes: bytes.into(), source, received_unix, rank });
         while copies.len() > *most {
-            let level = self.level.fetch_add(1, Relaxed) + 1;
+            let level = self.rules.sample_level() + 1;
+            self.rules.set_sample_level(level);
             copies.retain(|it| it.rank >= level);
         }
     }
@@ -79,24 +64,26 @@ impl Sampler {
     /// Takes the sample and its level, and begins the next.
     pub fn end_round(&self) -> (Vec<Copied>, u32) {
         let (copies, most) = &mut *self.round.lock();
-        let level = self.level.load(Relaxed);
+        let level = self.rules.sample_level();
         *most = (*most - copies.len() + COPIES_PER_ROUND).min(MOST_COPIES);
         let halvings_too_many = (COPIES_PER_ROUND / copies.len().max(1)).checked_ilog2();
-        self.level.store(level.saturating_sub(halvings_too_many.unwrap_or(0)), Relaxed);
+        self.rules.set_sample_level(level.saturating_sub(halvings_too_many.unwrap_or(0)));
         (std::mem::take(copies), level)
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use keelway_fragment::offset;
     use keelway_intake::Origin;
 
     use super::*;
 
     #[test]
     fn a_sample_is_bounded_has_both_copies_of_each_fragment_and_adds_up_to_the_whole() {
-        let secrets = [1, 2, 3, 4].map(|it| 0x9e37_79b9_7f4a_7c15_u64.wrapping_pow(it));
-        let (sampler, mut estimate, mut copied) = (Sampler { secrets, ..Sampler::default() }, 0, 0);
+        let mut rules = Rules::new(0, 0).unwrap();
+        rules.sample_secrets = [1, 2].map(|it| 0x9e37_79b9_7f4a_7c15_u64.wrapping_pow(it));
+        let (sampler, mut estimate, mut copied) = (Sampler::new(Arc::new(rules)), 0, 0);
         for round in 0..100_u32 {
             for index in round * 10_000..(round + 1) * 10_000 {
                 let mut bytes = [0; 96];

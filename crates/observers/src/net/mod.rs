@@ -117,8 +117,11 @@ impl Tap for Observing {
         if self.quiet_looks.load(Relaxed) > 0 {
             self.quiet_looks.store(0, Relaxed);
         }
-        self.places.as_ref().is_some_and(|it| it.feed.wants(position))
-            || self.following.as_ref().is_some_and(|it| it.samples(key))
+        self.places.as_ref().is_some_and(|it| it.feed.wants(position)) || self.watches(key)
+    }
+
+    fn watches(&self, key: SetKey) -> bool {
+        self.following.as_ref().is_some_and(|it| it.samples(key))
     }
 
     fn take(&self, mut fragments: Vec<Relayed>) {

@@ -1,21 +1,30 @@
-//! The fragment port: several sockets on one address, which form one or two queues.
+//! A node's UDP port: several sockets on one address, which form one or two queues.
 //!
 //! Every port has an open queue. A node with peers also has one for packets with a ticket, which the
 //! kernel keeps strangers out of, and which is read first.
 //!
+//! Where the process has the rights, each socket has [the kernel's filter](keelway_ring), which copies packets
+//! to the queue's ring. The sockets then get only what finds that full. A [`Reader`] takes packets from both, and each
+//! stays in its [`Cell`] until it is [released](Port::release).
+//!
 //! Where the kernel allows large buffers, a node with several workers has four sockets in each queue, and
-//! [steers](steering) packets. The limit on buffers is for each socket, so elsewhere more sockets ride out a longer stall
+//! steers packets by their signatures. The limit on buffers is for each socket, so elsewhere more sockets ride out a longer stall
 //! without root. The kernel then picks one at random for each datagram, so no sender can aim at a small one.
 
+mod counts;
+mod filter;
 mod flood;
 mod groups;
 mod guard;
 mod program;
+mod reader;
+mod receive;
 mod shutter;
 mod steering;
 mod sys;
 #[cfg(test)]
-mod ticket_tests;
+mod tests;
+mod tickets;
 
 use std::io;
 use std::net::{SocketAddr, UdpSocket};
@@ -24,14 +33,18 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
+use keelway_intake::{Origin, Packet};
+pub use keelway_ring::{Cell, Queue, Rules};
+use keelway_ring::{Cells, Envelope, FinishedSets};
 use keelway_tickets::Keyring;
 use parking_lot::Mutex;
 use socket2::{Domain, Socket, Type};
 
-use self::guard::Guard;
+pub use self::filter::{Filter, NoFilter};
+pub use self::guard::Guard;
 use self::program::Program;
+pub use self::reader::Reader;
 use self::steering::Steering;
-pub use self::sys::Batch;
 
 /// The receive buffer asked for on each socket. The kernel grants at most `net.core.rmem_max`, and
 /// doubles that for its own bookkeeping.
@@ -40,19 +53,6 @@ pub const SOCKET_BUFFER_BYTES: usize = 8 << 20;
 const SOCKETS_PER_GROUP: usize = 4;
 /// Fewer workers seldom read at the same time.
 const LEAST_STEERED_GROUPS: usize = 6;
-
-/// Some of a port's sockets, which act as one.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Queue {
-    /// For anyone.
-    Open,
-    /// For packets whose tickets have priority.
-    Ticketed,
-}
-
-impl Queue {
-    const BOTH: [Self; 2] = [Self::Open, Self::Ticketed];
-}
 
 /// Which sockets a port has.
 #[derive(Clone, Copy)]
@@ -65,15 +65,31 @@ pub struct Layout {
     pub has_room_for_tickets: bool,
 }
 
+impl Layout {
+    /// 1, or 2 with a ticketed queue.
+    pub fn queues(self) -> usize {
+        1 + usize::from(self.gets_tickets && self.has_room_for_tickets)
+    }
+}
+
+/// The sockets and rings on one address.
 pub struct Port {
     /// Those of the open queue, and then as many of the ticketed one. Any further ones count as open.
-    pub sockets: Vec<UdpSocket>,
+    sockets: Vec<UdpSocket>,
+    /// Without those that are only for multicast groups.
     pub sockets_per_queue: usize,
+    /// The address that they are bound to.
     pub address: SocketAddr,
     /// What the kernel granted to each socket.
     pub buffer_bytes: u32,
+    /// Which strangers' datagrams are only counted.
+    pub rules: Arc<Rules>,
+    /// Why there are no rings, if there are none.
+    pub no_filter: Option<NoFilter>,
+    cells: Cells,
     /// The tickets that the node gives and honours.
     pub keyring: Arc<Keyring>,
+    /// What it knows of floods.
     pub guard: Guard,
     /// The places of the ticketed queue's sockets.
     ticketed: Range<usize>,
@@ -82,21 +98,27 @@ pub struct Port {
     groups: Vec<groups::Group>,
     /// For each socket, the receive time of the last packet that was read from it, in nanoseconds.
     read_up_to: Vec<AtomicU64>,
-    /// For each queue: the kernel's wrapping count as last read, and the true total.
-    drops: [Mutex<(u32, u64)>; 2],
+    /// For each queue.
+    socket_states: [reader::SocketState; 2],
+    /// For each queue: what its sockets had dropped when they were last asked, and what found no cell.
+    drops: [Mutex<u64>; 2],
+    lost: [AtomicU64; 2],
+    /// What readers have filtered.
+    junk: AtomicU64,
+    duplicates: AtomicU64,
     shutters: shutter::Shutters,
 }
 
 impl Port {
     /// Fails if anything else is bound to the address, another node included.
-    pub fn bind(address: SocketAddr, layout: Layout) -> io::Result<Self> {
+    pub fn bind(address: SocketAddr, layout: Layout, filter: Filter) -> io::Result<Self> {
         // Bound with SO_REUSEPORT, the first socket would join another node's group and take half
         // of its packets. Set afterwards, the option lets only the later ones join.
         let Sizes { sockets: count, asked_bytes, is_steered, .. } = Sizes::of(layout.groups)?;
         let first = bind_socket(address, false, asked_bytes)?;
         let (address, buffer_bytes) = (first.local_addr()?, sys::queue_state(&first)?.limit_bytes);
         socket2::SockRef::from(&first).set_reuse_port(true)?;
-        let queues = 1 + usize::from(layout.gets_tickets && layout.has_room_for_tickets);
+        let queues = layout.queues();
         let mut sockets = vec![first];
         for _ in 1..count * queues {
             sockets.push(bind_socket(address, true, asked_bytes)?);
@@ -117,7 +139,18 @@ impl Port {
             );
         }
         let (keyring, ticketed) = (Arc::<Keyring>::default(), count..sockets.len());
+        let (cells, rules, no_filter) = filter.prepare(sockets.len() / count)?;
+        for (at, socket) in sockets.iter().enumerate() {
+            filter::attach(&cells, Queue::BOTH[at / count], socket)?;
+        }
         Ok(Self {
+            rules: Arc::new(rules),
+            no_filter,
+            cells,
+            socket_states: Default::default(),
+            lost: Default::default(),
+            junk: 0.into(),
+            duplicates: 0.into(),
             guard: Guard::new(program, keyring.clone(), !ticketed.is_empty()),
             read_up_to: sockets.iter().map(|_| AtomicU64::new(0)).collect(),
             steering: is_steered.then(Default::default),
@@ -138,8 +171,40 @@ impl Port {
         Ok(Sizes::of(groups)?.total_bytes as u64)
     }
 
-    pub fn ticketed_sockets(&self) -> &[UdpSocket] {
-        &self.sockets[self.ticketed.clone()]
+    /// The sets whose further packets the port only counts. The node keeps it up to date.
+    pub fn finished_sets(&self) -> Arc<FinishedSets> {
+        self.rules.finished.clone()
+    }
+
+    /// The packet in one of this port's cells, without its ticket.
+    #[inline]
+    pub fn packet<'a>(&'a self, cell: &'a Cell) -> Packet<'a> {
+        let Envelope { source, received_unix } = self.cells.envelope(cell);
+        let holder = self.cells.holder(cell);
+        let origin = holder.map_or(Origin::Network(source), |it| Origin::Ticketed(source, it));
+        Packet { bytes: self.bytes(cell), origin, received_unix }
+    }
+
+    /// Only its bytes. Finding them loads nothing from the cell, so this suits prefetching.
+    #[inline]
+    pub fn bytes<'a>(&'a self, cell: &'a Cell) -> &'a [u8] {
+        self.cells.bytes(cell)
+    }
+
+    /// Lets other packets have these cells. Any thread may call it, with cells in any order.
+    pub fn release(&self, cells: impl IntoIterator<Item = Cell>) {
+        self.cells.release(cells);
+    }
+
+    /// Whether the packet should be settled or turned away now, since many have come after it.
+    #[inline]
+    pub fn is_needed(&self, cell: &Cell) -> bool {
+        self.cells.is_needed(cell)
+    }
+
+    /// About how many packets can be held before the oldest [is needed](Self::is_needed).
+    pub fn most_held(&self) -> usize {
+        self.cells.most_held()
     }
 
     fn has_ticketed_queue(&self) -> bool {
@@ -169,22 +234,6 @@ impl Port {
 
     fn read_up_to(&self, socket: usize) -> u64 {
         self.read_up_to[socket].load(Relaxed)
-    }
-
-    /// Datagrams that the kernel dropped. Ask at least once for each 2^32 of them.
-    pub fn drops(&self) -> u64 {
-        Queue::BOTH.into_iter().map(|queue| self.drops_of(queue)).sum()
-    }
-
-    fn drops_of(&self, queue: Queue) -> u64 {
-        let (seen, total) = &mut *self.drops[queue as usize].lock();
-        let count = self.places(queue).try_fold(0u32, |sum, socket| {
-            sys::queue_state(&self.sockets[socket]).map(|state| sum.wrapping_add(state.drops))
-        });
-        if let Ok(count) = count {
-            *total += u64::from(count.wrapping_sub(std::mem::replace(seen, count)));
-        }
-        *total
     }
 }
 
@@ -235,129 +284,4 @@ fn bind_socket(
     sys::enable_control_messages(&socket)?;
     socket2::SockRef::from(&socket).bind(&address.into())?;
     Ok(socket)
-}
-
-#[cfg(test)]
-mod tests {
-    use std::io::Write;
-    use std::time::Duration;
-
-    use keelway_intake::Origin;
-
-    use super::*;
-
-    fn lone(groups: usize) -> Layout {
-        Layout { groups, gets_tickets: false, has_room_for_tickets: true }
-    }
-
-    pub(super) fn loopback() -> Port {
-        Port::bind("127.0.0.1:0".parse().unwrap(), lone(1)).unwrap()
-    }
-
-    pub(super) fn next_batch(port: &Port) -> Batch {
-        crate::wake::EventFd::new().unwrap().wait(&port.sockets, Some(Duration::from_secs(10)));
-        let mut batch = Batch::new(false);
-        batch.receive(port, Duration::ZERO).unwrap();
-        batch
-    }
-
-    #[test]
-    fn short_datagrams_from_one_sender_reach_every_socket() {
-        let (port, sender) = (loopback(), UdpSocket::bind("127.0.0.1:0").unwrap());
-        (0..200).for_each(|_| _ = sender.send_to(&[], port.address).unwrap());
-        let queued = |socket| sys::queue_state(socket).unwrap().queued_bytes;
-        assert!(port.sockets.iter().all(|socket| queued(socket) > 0));
-    }
-
-    fn steered() -> Option<Port> {
-        let port = Port::bind("127.0.0.1:0".parse().unwrap(), lone(LEAST_STEERED_GROUPS)).unwrap();
-        if port.steering.is_none() {
-            _ = writeln!(io::stderr(), "SKIPPED: this process may not have large socket buffers");
-        }
-        port.steering.is_some().then_some(port)
-    }
-
-    #[test]
-    fn one_signature_goes_to_one_steered_socket_from_any_sender_and_many_reach_all() {
-        let Some(port) = steered() else { return };
-        let send = |first| {
-            UdpSocket::bind("127.0.0.1:0").unwrap().send_to(&[first; 64], port.address).unwrap()
-        };
-        let in_use = || {
-            port.sockets.iter().filter(|it| sys::queue_state(it).unwrap().queued_bytes > 0).count()
-        };
-        (0..50).for_each(|_| _ = send(7));
-        assert_eq!(in_use(), 1);
-        (0..50).for_each(|first| _ = send(first));
-        assert_eq!(in_use(), steering::SOCKETS);
-    }
-
-    #[test]
-    fn a_flood_that_is_aimed_at_one_steered_socket_is_soon_spread_over_all() {
-        let (Some(port), sender) = (steered(), UdpSocket::bind("127.0.0.1:0").unwrap()) else {
-            return;
-        };
-        let send = || (0..100).for_each(|_| _ = sender.send_to(&[7; 64], port.address).unwrap());
-        for _ in 0..700 {
-            send();
-            next_batch(&port);
-        }
-        send();
-        assert!(port.sockets.iter().all(|it| sys::queue_state(it).unwrap().queued_bytes > 0));
-    }
-
-    #[test]
-    fn a_socket_whose_reader_has_lost_its_core_is_read_by_another() {
-        let Some(port) = steered() else { return };
-        UdpSocket::bind("127.0.0.1:0").unwrap().send_to(&[7; 64], port.address).unwrap();
-        assert!(
-            (0..steering::SOCKETS).all(|socket| port.steering.as_ref().unwrap()[0].claim(socket))
-        );
-        while next_batch(&port).len() == 0 {}
-    }
-
-    #[test]
-    fn a_backlog_that_another_worker_is_reading_does_not_pass_for_an_empty_socket() {
-        let Some(port) = steered() else { return };
-        let sender = UdpSocket::bind("127.0.0.1:0").unwrap();
-        (0..2000).for_each(|_| _ = sender.send_to(&[7; 64], port.address).unwrap());
-        next_batch(&port);
-        let mut batch = Batch::new(false);
-        (0..steering::SOCKETS).for_each(|it| _ = port.steering.as_ref().unwrap()[0].claim(it));
-        assert!(batch.receive(&port, Duration::ZERO).unwrap() && batch.len() > 0);
-    }
-
-    #[test]
-    fn a_datagram_has_its_source_and_receive_time_in_both_families() {
-        let Ok(port) = Port::bind("[::]:0".parse().unwrap(), lone(1)) else {
-            // The test harness would hide `eprintln!` from CI.
-            _ = writeln!(io::stderr(), "SKIPPED: this machine has no IPv6");
-            return;
-        };
-        let ipv4_only = loopback();
-        for (port, host) in [(&port, "127.0.0.1"), (&port, "::1"), (&ipv4_only, "127.0.0.1")] {
-            let Ok(sender) = UdpSocket::bind((host, 0)) else { continue };
-            sender.send_to(&[7; 3000], (host, port.address.port())).unwrap();
-            let batch = next_batch(port);
-            let packet = batch.packets(Queue::Open, Duration::ZERO)[0];
-            assert_eq!(packet.origin, Origin::Network(sender.local_addr().unwrap()));
-            assert_eq!(packet.bytes, [7; sys::DATAGRAM_BYTES]);
-            assert!(!packet.received_unix.is_zero());
-        }
-    }
-
-    #[test]
-    fn datagrams_that_find_the_buffer_full_are_counted() {
-        let (port, sender) = (loopback(), UdpSocket::bind("127.0.0.1:0").unwrap());
-        let sent = u64::from(port.buffer_bytes) * port.sockets.len() as u64 / 1000;
-        (0..sent).for_each(|_| _ = sender.send_to(&[0; 1228], port.address).unwrap());
-        let (mut batch, mut received, mut more) = (Batch::new(false), 0, true);
-        while more {
-            batch.clear();
-            more = batch.receive(&port, Duration::ZERO).unwrap();
-            received += batch.packets(Queue::Open, Duration::ZERO).len() as u64;
-        }
-        assert!(received < sent);
-        assert_eq!(received + port.drops(), sent);
-    }
 }

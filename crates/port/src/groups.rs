@@ -7,7 +7,7 @@ use std::net::{IpAddr, Ipv4Addr, SocketAddr, UdpSocket};
 use parking_lot::Mutex;
 use socket2::{Domain, InterfaceIndexOrAddress, SockRef, Socket, Type};
 
-use super::{Port, SOCKET_BUFFER_BYTES, sys};
+use super::{Port, Queue, SOCKET_BUFFER_BYTES, filter, sys};
 
 /// A multicast group that the port takes.
 pub(super) struct Group {
@@ -44,7 +44,9 @@ impl Port {
                 })?;
             0
         } else {
-            self.sockets.push(bind_to_group(group)?);
+            let socket = bind_to_group(group)?;
+            filter::attach(&self.cells, Queue::Open, &socket)?;
+            self.sockets.push(socket);
             self.read_up_to.push(0.into());
             self.sockets.len() - 1
         };

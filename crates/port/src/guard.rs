@@ -6,10 +6,10 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::{Duration, SystemTime};
 
-use keelway_api::proto::FloodStatus;
 use keelway_fragment::Fragment;
 use keelway_intake::{Counters, Outcome, Packet, Verdicts};
 use keelway_pool::Task;
+use keelway_proto::FloodStatus;
 use keelway_relay::Testimony;
 use keelway_tickets::{Book, Keyring, Sampler, Ticket};
 use parking_lot::Mutex;
@@ -39,7 +39,7 @@ const BAD: [Outcome; 9] = {
     ]
 };
 
-/// Times are monotonic.
+/// What a port knows of floods. Times are monotonic.
 #[derive(Default)]
 pub struct Guard {
     /// Only a port with a ticketed queue has one.
@@ -51,7 +51,6 @@ pub struct Guard {
     ration_ns: AtomicU64,
     ration_due_ns: AtomicU64,
     suspensions: AtomicU64,
-    has_mixed_train: AtomicBool,
     is_open_queue_behind: AtomicBool,
     is_flooded: AtomicBool,
     state: Mutex<State>,
@@ -64,6 +63,8 @@ struct Meter {
     read: AtomicU64,
     accepted: AtomicU64,
     longest_wait_ns: AtomicU64,
+    /// When the last GRO batch came that had a packet for the other queue, since 1970.
+    mixed_train_ns: AtomicU64,
 }
 
 #[derive(Default)]
@@ -75,11 +76,14 @@ struct State {
     wanted: Program,
     /// How many prefixes the kernel took, if it has refused more.
     room: Option<usize>,
+    /// When the kernel took it, since 1970.
+    loaded_unix: Duration,
     aged_at: Duration,
     no_trains_until: Option<Duration>,
     /// Totals, as of the last review.
     ticketed: u64,
     dropped: [u64; 2],
+    filtered: u64,
     bad: u64,
 }
 
@@ -99,7 +103,7 @@ fn nanos(time: Duration) -> u64 {
 
 impl Guard {
     /// `loaded` is the program that the kernel has.
-    pub fn new(loaded: Program, keyring: Arc<Keyring>, can_steer: bool) -> Self {
+    pub(super) fn new(loaded: Program, keyring: Arc<Keyring>, can_steer: bool) -> Self {
         let renew = |keyring: &mut Arc<Keyring>| {
             keyring.renew(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default());
             Some(RENEWAL_GAP)
@@ -115,6 +119,7 @@ impl Guard {
         self.is_flooded.load(Relaxed)
     }
 
+    /// Whether strangers' packets are left unread on purpose.
     pub fn is_rationing(&self) -> bool {
         self.ration_ns.load(Relaxed) > 0
     }
@@ -126,21 +131,23 @@ impl Guard {
         due.map(|due| due.saturating_sub(RATION_BURST)).filter(|due| *due > now)
     }
 
-    pub(super) fn note_read(&self, queue: Queue, packets: usize, now: Duration) {
-        self.meters[queue as usize].read.fetch_add(packets as u64, Relaxed);
+    /// For a read of so many packets, of which some were not filtered but `kept`.
+    pub(super) fn note_read(&self, queue: Queue, kept: usize, packets: usize, now: Duration) {
+        self.meters[queue as usize].read.fetch_add(kept as u64, Relaxed);
         if let (Queue::Open, cost @ 1..) = (queue, self.ration_ns.load(Relaxed) * packets as u64) {
             self.ration_due_ns.fetch_max(nanos(now), Relaxed);
             self.ration_due_ns.fetch_add(cost, Relaxed);
         }
     }
 
+    /// Notes how long a packet waited in a queue.
     pub fn note_wait(&self, queue: Queue, wait: Duration) {
         self.meters[queue as usize].longest_wait_ns.fetch_max(nanos(wait), Relaxed);
     }
 
     /// The kernel steers a GRO train as one, so a forger who copies a relay's address can divert its packets.
-    pub(super) fn note_mixed_train(&self) {
-        self.has_mixed_train.store(true, Relaxed);
+    pub(super) fn note_mixed_train(&self, queue: Queue, received_unix: Duration) {
+        self.meters[queue as usize].mixed_train_ns.store(nanos(received_unix), Relaxed);
     }
 
     /// Charges the ticket whose prefix has brought a stranger's packet into the ticketed queue.
@@ -225,8 +232,6 @@ impl Port {
             (true, false) => tracing::info!("the flood is over"),
             _ => {}
         }
-        let shuns_trains = guard.has_mixed_train.swap(false, Relaxed) || verdict.ration.is_some();
-        self.switch_trains(state, shuns_trains, now);
 
         let has_aged = now >= state.aged_at + AGEING_GAP;
         if has_aged {
@@ -234,6 +239,12 @@ impl Port {
             state.aged_at = now;
         }
         self.steer(state, has_aged);
+
+        // An outdated program, or one without room for all tickets, picks wrong queues by itself.
+        let [open, ticketed] = (guard.meters.each_ref())
+            .map(|it| it.mixed_train_ns.swap(0, Relaxed) > nanos(state.loaded_unix));
+        let has_mixed_train = ticketed || (open && state.unsteered() == 0);
+        self.switch_trains(state, has_mixed_train || verdict.ration.is_some(), now);
     }
 
     /// Has the kernel follow the present tickets and steering at once, and not only from the next review on.
@@ -257,7 +268,7 @@ impl Port {
     }
 
     fn take_counts(&self, state: &mut State, counters: Counters) -> Counts {
-        let [open, ticketed] = Queue::BOTH.map(|queue| {
+        let [mut open, ticketed] = Queue::BOTH.map(|queue| {
             let (meter, dropped) = (&self.guard.meters[queue as usize], self.drops_of(queue));
             QueueCounts {
                 read: meter.read.swap(0, Relaxed),
@@ -267,7 +278,10 @@ impl Port {
             }
         });
         state.ticketed += ticketed.read;
-        let bad: u64 = BAD.into_iter().map(|outcome| counters[outcome]).sum();
+        let filtered = self.filtered();
+        open.read +=
+            filtered.packets() - std::mem::replace(&mut state.filtered, filtered.packets());
+        let bad: u64 = BAD.into_iter().map(|outcome| counters[outcome] + filtered[outcome]).sum();
         Counts { open, ticketed, bad: bad.saturating_sub(std::mem::replace(&mut state.bad, bad)) }
     }
 
@@ -284,6 +298,7 @@ impl Port {
             program.prefixes.truncate(program.prefixes.len() * 7 / 8);
             state.room = Some(program.prefixes.len());
         }
+        state.loaded_unix = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
         if had_room && state.unsteered() > 0 && self.has_ticketed_queue() {
             tracing::warn!(
                 steered = state.room(),

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 
-use super::{Port, Queue, sys};
+use super::{Port, Queue, filter, sys};
 
 const LOOK_EVERY: Duration = Duration::from_millis(20);
 /// A full queue's wait stops growing, so it counts as outrun for this long after that.
@@ -85,31 +85,37 @@ impl Port {
         }
     }
 
-    /// For a read that left nothing in the sockets.
-    pub(super) fn note_emptied(&self) {
+    /// For a read that left nothing in a queue.
+    pub(crate) fn note_emptied(&self, queue: Queue) {
         if self.shutters.are_in_use.load(Relaxed) {
             let mut shutters = self.shutters.each.lock();
-            for (queue, shutter) in Queue::BOTH.into_iter().zip(&mut *shutters) {
-                self.set_shut(queue, shutter, false);
-                shutter.last_look = None;
-            }
-            self.shutters.are_in_use.store(false, Relaxed);
+            self.set_shut(queue, &mut shutters[queue as usize], false);
+            shutters[queue as usize].last_look = None;
+            let is_in_use = |it: &Shutter| it.is_shut || it.last_look.is_some();
+            self.shutters.are_in_use.store(shutters.iter().any(is_in_use), Relaxed);
         }
     }
 
+    /// A socket that is refused the filter that shuts it stays open.
     fn set_shut(&self, queue: Queue, shutter: &mut Shutter, is_shut: bool) {
-        if std::mem::replace(&mut shutter.is_shut, is_shut) != is_shut {
-            self.places(queue).for_each(|at| sys::drop_all(&self.sockets[at], is_shut));
+        if std::mem::replace(&mut shutter.is_shut, is_shut) == is_shut {
+            return;
+        }
+        for socket in self.places(queue).map(|at| &self.sockets[at]) {
+            if is_shut {
+                _ = sys::drop_all(socket);
+            } else {
+                sys::detach_filter(socket);
+                _ = filter::attach(&self.cells, queue, socket);
+            }
         }
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use std::net::UdpSocket;
-
-    use super::super::tests::{loopback, next_batch};
     use super::*;
+    use crate::tests::{Rig, message};
 
     /// Takes so many looks, with `dropped` packets before each. Returns after how many it was shut.
     fn run(shutter: &mut Shutter, looks: usize, fullness: f32, dropped: u64) -> usize {
@@ -144,16 +150,23 @@ mod tests {
 
     #[test]
     fn a_shut_queue_counts_its_drops_and_opens_at_a_read_that_empties_it() {
-        let (port, sender) = (loopback(), UdpSocket::bind("127.0.0.1:0").unwrap());
-        port.note_backlog(Some(Queue::Open), Duration::ZERO);
-        port.set_shut(Queue::Open, &mut port.shutters.each.lock()[0], true);
-        sender.send_to(&[1], port.address).unwrap();
-        let began = std::time::Instant::now();
-        while port.drops() == 0 {
-            assert!(began.elapsed() < Duration::from_secs(60), "no drop was counted");
+        for mut rig in Rig::both(1) {
+            let port = &rig.port;
+            port.note_backlog(Some(Queue::Open), Duration::ZERO);
+            port.set_shut(Queue::Open, &mut port.shutters.each.lock()[0], true);
+            rig.send(&message(1, 5));
+            let began = std::time::Instant::now();
+            while port.drops() == 0 {
+                assert!(began.elapsed() < Duration::from_secs(60), "no drop was counted");
+            }
+            assert_eq!(rig.read(Queue::Open), (Vec::new(), false));
+            rig.send(&message(2, 5));
+            assert_eq!(rig.receive(1)[0].bytes, message(2, 5));
+            assert_eq!(rig.port.filter_status().overflows, 0);
+            assert_eq!(
+                rig.port.cells.rings.as_ref().map(|it| it.consumed(Queue::Open)),
+                rig.has_ring().then_some(1)
+            );
         }
-        assert!(!sys::Batch::new(false).receive(&port, Duration::ZERO).unwrap());
-        sender.send_to(&[2], port.address).unwrap();
-        assert_eq!(Vec::from_iter(next_batch(&port).bytes_from(0)), [[2]]);
     }
 }

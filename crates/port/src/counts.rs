@@ -1,0 +1,52 @@
+//! What became of the datagrams that no worker saw.
+
+use std::sync::atomic::Ordering::Relaxed;
+
+use keelway_intake::{Counters, Outcome};
+use keelway_ring::Filtered;
+
+use crate::{Port, Queue, sys};
+
+impl Port {
+    /// The datagrams that were filtered, by the kernel or by a [`Reader`](crate::Reader), under their outcomes.
+    pub fn filtered(&self) -> Counters {
+        let by_kernel = self.cells.rings.as_ref().map(|it| it.filtered()).unwrap_or_default();
+        let mut counters = Counters::default();
+        counters[Outcome::Malformed] = by_kernel.junk + self.junk.load(Relaxed);
+        counters[Outcome::Duplicate] = by_kernel.duplicates + self.duplicates.load(Relaxed);
+        counters
+    }
+
+    /// Adds what a reader has filtered since it had the counts `before`.
+    pub(crate) fn add_filtered(&self, counts: Filtered, before: Filtered) {
+        if counts != before {
+            self.junk.fetch_add(counts.junk - before.junk, Relaxed);
+            self.duplicates.fetch_add(counts.duplicates - before.duplicates, Relaxed);
+        }
+    }
+
+    /// Gives each slot with about how many of its duplicates were filtered since the last call.
+    pub fn take_duplicates(&self, take: impl FnMut(u64, usize)) {
+        self.rules.take_duplicates(take);
+    }
+
+    /// Datagrams that were lost for want of room. Ask at least once for each 2^31 of them.
+    pub fn drops(&self) -> u64 {
+        Queue::BOTH.into_iter().map(|queue| self.drops_of(queue)).sum()
+    }
+
+    pub(crate) fn drops_of(&self, queue: Queue) -> u64 {
+        let total = &mut *self.drops[queue as usize].lock();
+        let by_sockets = self.places(queue).try_fold(0u32, |sum, socket| {
+            sys::queue_state(&self.sockets[socket]).map(|state| sum.wrapping_add(state.drops))
+        });
+        // A socket also counts what its filter has taken. The filter counts that first and is asked last,
+        // so the difference can only be too low, and only while packets come.
+        let consumed = self.cells.rings.as_ref().map_or(0, |it| it.consumed(queue));
+        if let Ok(count) = by_sockets {
+            let rise = count.wrapping_sub(consumed as u32).wrapping_sub(*total as u32) as i32;
+            *total += rise.max(0) as u64;
+        }
+        *total + self.lost[queue as usize].load(Relaxed)
+    }
+}

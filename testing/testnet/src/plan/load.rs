@@ -55,6 +55,14 @@ pub struct Noise {
     pub has_tickets: bool,
 }
 
+impl Noise {
+    /// All kinds together.
+    pub fn packets_per_s(&self) -> f64 {
+        let Self { bogus, one_set, tampered, replays, garbage, siblings, imitations, .. } = self;
+        bogus + one_set + tampered + replays + garbage + siblings + imitations
+    }
+}
+
 pub(super) fn traffic(options: &Options, is_cluster: bool) -> anyhow::Result<(Chain, Weather)> {
     let usual_bytes = match options.load {
         Load::Light if options.nodes > 100 => 30_000,

@@ -11,7 +11,7 @@ use rand::{Rng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
 
 use super::udp::{BATCH, Sender};
-use super::{LONGEST_LAG, Lag, threads_for};
+use super::{LONGEST_LAG, Lag, become_sender, threads_for};
 use crate::plan::Noise;
 use crate::run::Run;
 use crate::traffic::{FULL_SLOT, Forger, SetIndices, SignedBlock, WINDOW_AHEAD, WINDOW_BEHIND};
@@ -50,13 +50,12 @@ pub(crate) fn start(run: &Arc<Run>) -> std::io::Result<Vec<JoinHandle<()>>> {
         (Kind::Siblings, siblings / f64::from(plan.noise.siblings_per_root.max(1))),
         (Kind::Imitations, imitations),
     ];
-    let total =
-        (bogus + one_set + tampered + replays + garbage + siblings + imitations) * victims as f64;
+    let total = plan.noise.packets_per_s() * victims as f64;
     let lanes = threads_for(plan, total) as u32;
     let start_lane = |lane| {
         let (mut sender, targets) = (Sender::for_plan(plan)?, targets.clone());
         run.spawn("hostile", move |run| {
-            keelway_pool::ask_for_short_slices();
+            become_sender(&run.plan);
             let chain = &run.plan.chain;
             let forger = Forger::new(chain.seed, chain.chain_version, lane, lanes);
             let mut source = Source {

@@ -9,7 +9,7 @@ use std::time::Duration;
 use keelway_peers::FragmentId;
 
 use super::udp::{BATCH, Sender};
-use super::{LONGEST_LAG, Lag};
+use super::{LONGEST_LAG, Lag, become_sender};
 use crate::blocks::KnownSlot;
 use crate::record::Record;
 use crate::run::Run;
@@ -42,8 +42,7 @@ impl Job {
 
 /// Returns when the signers are done and all their jobs are sent.
 pub(super) fn send(run: &Run, mut sender: Sender, queue: &Receiver<Job>) {
-    // A signer on the same core would otherwise hold packets back for milliseconds.
-    keelway_pool::ask_for_short_slices();
+    become_sender(&run.plan);
     // By when each is due, and then by its slot.
     let (mut jobs, mut lag) = (BTreeMap::<(Duration, u64), Job>::new(), Lag::default());
     let entry = |job: Job| ((job.due(), job.sending.block.plan.slot), job);

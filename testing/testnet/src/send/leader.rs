@@ -20,6 +20,7 @@ use crate::traffic::{FULL_SLOT, SignedBlock, Weather, run_of};
 const BYTES_PER_SIGNER: usize = 10_000_000;
 /// Past this much in its blocks, a signer waits for senders that can't keep up, so that memory stays bounded.
 const MOST_UNSENT_BYTES: usize = 600_000_000;
+const SIGNER_NICE: i32 = 8;
 const FLOOD_SIGNERS: u64 = 4;
 const FLOOD_PACKETS_PER_S: f64 = 200_000.0;
 const FLOOD_SIGNING_TIME: Duration = Duration::from_secs(4);
@@ -57,6 +58,10 @@ pub(crate) fn start(run: &Arc<Run>, leads: Option<Handle>) -> std::io::Result<Ve
     for signer in 0..signers + flood_signers {
         let leader = leader.clone();
         threads.push(run.spawn("signer", move |run| {
+            // They work far ahead, so the senders come first. Shared with nodes, a core would starve them.
+            if !run.plan.pin.is_empty() {
+                let _ = rustix::process::nice(SIGNER_NICE);
+            }
             let chain = &run.plan.chain;
             let signer_of = |slot| match chain.is_flood(slot) {
                 true => signers + slot / chain.lie_every % FLOOD_SIGNERS,
@@ -88,7 +93,12 @@ fn grow_heaps_in_large_steps() {
     }
 }
 
-fn lanes_needed(plan: &Plan) -> usize {
+/// While a block is being sent, with a lying leader's flood beside it.
+pub(super) fn packets_per_s(plan: &Plan) -> f64 {
+    honest_per_s(plan) + flood_per_s(plan)
+}
+
+fn honest_per_s(plan: &Plan) -> f64 {
     let copies = match plan.feed {
         Feed::Direct => {
             plan.honest as f64
@@ -97,13 +107,15 @@ fn lanes_needed(plan: &Plan) -> usize {
         Feed::Tree => 2.0,
         Feed::Submit => 0.0,
     };
-    let packets = plan.chain.block_bytes as f64 / BYTES_PER_FRAGMENT * copies;
-    let flood_lanes = if has_floods(plan) {
-        threads_for(plan, FLOOD_PACKETS_PER_S * plan.chain.floods.scale)
-    } else {
-        0
-    };
-    threads_for(plan, packets / plan.block_span.as_secs_f64()).max(1) + flood_lanes
+    plan.chain.block_bytes as f64 / BYTES_PER_FRAGMENT * copies / plan.block_span.as_secs_f64()
+}
+
+fn flood_per_s(plan: &Plan) -> f64 {
+    FLOOD_PACKETS_PER_S * plan.chain.floods.scale * f64::from(has_floods(plan))
+}
+
+fn lanes_needed(plan: &Plan) -> usize {
+    threads_for(plan, honest_per_s(plan)).max(1) + threads_for(plan, flood_per_s(plan))
 }
 
 fn has_floods(plan: &Plan) -> bool {

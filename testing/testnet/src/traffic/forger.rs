@@ -5,9 +5,9 @@ use std::ops::RangeInclusive;
 use std::sync::LazyLock;
 
 use keelway_fragment::{DATA_BYTES, PARITY_BYTES, SetKey, offset};
+use keelway_kernels::sha256::{Digest, Node, Prefix, cut, hash_many};
 use rand::{Rng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
-use sha2::{Digest, Sha256};
 
 use super::{Content, HONEST_SOURCES, Seed};
 
@@ -36,9 +36,12 @@ pub enum SetIndices {
     Aligned,
 }
 
-fn merkle_node(prefix: &[u8], bytes: &[u8]) -> [u8; NODE_BYTES] {
-    let digest = Sha256::new().chain_update(prefix).chain_update(bytes).finalize();
-    std::array::from_fn(|index| digest[index])
+/// The Merkle node of each body. Hashing them together is what lets a sender keep up with whole trees.
+fn merkle_nodes<'a>(prefix: &Prefix, bodies: impl Iterator<Item = &'a [u8]>) -> Vec<Node> {
+    let bodies = Vec::from_iter(bodies);
+    let mut digests = vec![Digest::default(); bodies.len()];
+    hash_many(prefix, &bodies, &mut digests);
+    digests.iter().map(cut).collect()
 }
 
 /// A seeded source of hostile packets.
@@ -108,19 +111,16 @@ impl Forger {
             bytes[at..].copy_from_slice(&first[first.len() - shared..]);
         }
         // Above the group's own subtree, any proof will do as long as all have the same.
-        let leaf = |bytes: &Vec<u8>| {
-            merkle_node(b"\x00SOLANA_MERKLE_SHREDS_LEAF", &bytes[64..bytes.len() - PROOF_BYTES])
-        };
-        let mut nodes: Vec<_> = out.iter().map(leaf).collect();
+        let signed = out.iter().map(|bytes| &bytes[64..bytes.len() - PROOF_BYTES]);
+        let mut nodes = merkle_nodes(b"\x00SOLANA_MERKLE_SHREDS_LEAF", signed);
         nodes.resize_with(nodes.len().next_power_of_two(), || self.rng.random());
         for level in 0..nodes.len().ilog2() as usize {
             for (position, bytes) in out.iter_mut().enumerate() {
                 let at = bytes.len() - PROOF_BYTES + level * NODE_BYTES;
                 bytes[at..][..NODE_BYTES].copy_from_slice(&nodes[position >> level ^ 1]);
             }
-            let parent =
-                |pair: &[_]| merkle_node(b"\x01SOLANA_MERKLE_SHREDS_NODE", pair.as_flattened());
-            nodes = nodes.chunks(2).map(parent).collect();
+            let pairs = nodes.chunks(2).map(<[_]>::as_flattened);
+            nodes = merkle_nodes(b"\x01SOLANA_MERKLE_SHREDS_NODE", pairs);
         }
     }
 

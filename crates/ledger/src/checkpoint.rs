@@ -34,6 +34,9 @@ pub struct Checkpoint {
     /// See [`Sequencer::slots_to_leave`]. It is empty before format 4.
     #[borsh(deserialize_with = "keelway_types::read_if_present")]
     pub slots_to_leave: BTreeMap<u64, u64>,
+    /// See [`Record::FirstWindow`]. It is `None` before format 5.
+    #[borsh(deserialize_with = "keelway_types::read_if_present")]
+    pub first_tail: Option<u64>,
 }
 
 impl Checkpoint {
@@ -85,8 +88,10 @@ impl Checkpoint {
 
     /// The checkpoint as it is on the disk.
     pub fn read_stored(reader: &LogReader, segment: u64) -> Result<Self, LedgerError> {
-        borsh::from_slice(&reader.checkpoint(segment)?)
-            .map_err(|_| LedgerError::Undecodable(Position::start_of(segment)))
+        let mut stored: Self = borsh::from_slice(&reader.checkpoint(segment)?)
+            .map_err(|_| LedgerError::Undecodable(Position::start_of(segment)))?;
+        stored.sequencer.missed.first_tail = stored.first_tail;
+        Ok(stored)
     }
 
     pub(crate) fn new(
@@ -95,7 +100,8 @@ impl Checkpoint {
         catalog: Catalog,
     ) -> Self {
         marks.drain(..marks.len().saturating_sub(MARKS_KEPT));
-        Self { marks: marks.clone(), sequencer, catalog, slots_to_leave: BTreeMap::new() }
+        let (slots_to_leave, first_tail) = (BTreeMap::new(), sequencer.missed.first_tail);
+        Self { marks: marks.clone(), sequencer, catalog, slots_to_leave, first_tail }
     }
 }
 

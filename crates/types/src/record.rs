@@ -107,6 +107,11 @@ pub enum Record {
         /// It is 0 once the timer has stopped.
         ran_ms: u64,
     },
+    /// The window in which the log began. Peers are asked for its blocks for good, even below the floor.
+    FirstWindow {
+        /// Its oldest slot.
+        tail: u64,
+    },
 }
 
 /// A recovered set without its bytes.
@@ -283,6 +288,7 @@ impl Record {
             Self::Event { event, .. } => event.slot(),
             Self::Started { .. } | Self::Stopped | Self::Timer { .. } => None,
             Self::Floor { .. } | Self::GivenUp { .. } | Self::Host { .. } => None,
+            Self::FirstWindow { .. } => None,
         }
     }
 }

@@ -340,6 +340,32 @@ fn the_hosts_root_lowers_the_floor_and_what_lies_between_is_a_gap() {
 }
 
 #[test]
+fn a_new_log_seeks_the_blocks_of_its_first_window_for_good_and_no_older_ones() {
+    // The first tip is right, too low or too high.
+    for first_tip in [1_000, 300, 5_000] {
+        let (window, segment_bytes) = (Window::around(first_tip), Some(64 << 10));
+        let mut rig = Rig::with(Setup { window, segment_bytes, ..Setup::default() });
+        rig.move_window(window);
+        lead(&mut rig, 1_000..1_200);
+        let sought = |rig: &Rig| {
+            rig.pipeline.books.sequencer().lacking(rig.setup.window).ranges(0).next().unwrap()
+        };
+        assert_eq!(sought(&rig), 850..1_000);
+        let snapshot = rig.pipeline.books.sequencer().snapshot();
+        assert!(snapshot.replay_from_segment > Some(1), "only a checkpoint tells the next run");
+        rig.crash_and_start();
+        assert_eq!(sought(&rig), 850..1_000);
+
+        // Repair holds the window's tail for what a peer offers.
+        rig.move_window(Window { first: 860, ..Window::around(1_200) });
+        send_child(&mut rig, 860, 700);
+        assert_eq!(rig.story(860), "rB");
+        rig.move_window(Window::around(1_201));
+        assert_eq!(sought(&rig), 850..860);
+    }
+}
+
+#[test]
 fn the_floor_becomes_final_though_an_offer_holds_the_windows_tail() {
     let mut rig = rig_at(1_000);
     lead(&mut rig, 1_000..1_001);

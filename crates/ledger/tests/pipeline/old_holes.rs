@@ -11,6 +11,7 @@ use keelway_types::{Record, SlotSet, Window};
 use crate::missed::gaps;
 use crate::rig::*;
 
+const FIRST_WINDOW: std::ops::Range<u64> = 850..1_000;
 const LOG_BYTES: u64 = 128 << 20;
 const TURN: Duration = Duration::from_secs(120);
 
@@ -70,13 +71,20 @@ fn a_block_in_a_hole_that_checkpoints_no_longer_list_comes_once_and_after_one_ga
     let reader = rig.pipeline.books.log().reader();
     let stored = Checkpoint::read(&reader, reader.segments().end - 1).unwrap().sequencer;
     assert!(stored.closed.runs().len() < 100_000);
-    assert!(lacking(&rig).ranges(0).flatten().take(119_000).eq((1_001..239_000).step_by(2)));
+    let holes = FIRST_WINDOW.chain((1_001..239_000).step_by(2));
+    assert!(lacking(&rig).ranges(0).flatten().take(119_150).eq(holes));
 
     assert!(give(&mut rig, 1_001, 1_000) && give(&mut rig, 1_007, 1_005));
     assert!(!give(&mut rig, 1_002, 1_000));
     for end in [240_000, 260_000] {
         skip_to(&mut rig, end, &[]);
-        assert!(lacking(&rig).ranges(0).flatten().take(3).eq([1_003, 1_005, 1_009]));
+        assert!(
+            lacking(&rig)
+                .ranges(0)
+                .flatten()
+                .take(153)
+                .eq(FIRST_WINDOW.chain([1_003, 1_005, 1_009]))
+        );
         assert!(!give(&mut rig, 1_001, 1_000) && !give(&mut rig, 1_007, 1_005));
     }
     assert!(give(&mut rig, 1_005, 1_004));
@@ -97,6 +105,7 @@ fn pages_of_holes_take_turns_and_a_block_that_is_being_fetched_stays_wanted() {
             looked_for = looked_for.union(&holes);
             tick(&mut rig, TURN);
         }
-        assert!(looked_for.within(0..620_000).flatten().eq((1_001..620_000).step_by(2)));
+        let holes = FIRST_WINDOW.chain((1_001..620_000).step_by(2));
+        assert!(looked_for.within(0..620_000).flatten().eq(holes));
     }
 }

@@ -90,7 +90,7 @@ fn a_slot_that_a_partner_is_delivering_does_not_end_until_it_stops() {
 fn slots_that_have_ended_without_a_block_are_still_lacking() {
     let mut outage = Outage::new(false);
     let lacking = |rig: &Rig| rig.pipeline.books.sequencer().lacking(Window::around(1_200));
-    let expected = [1_001..1_005, 1_006..1_217];
+    let expected = [850..1_000, 1_001..1_005, 1_006..1_217];
     assert!(lacking(&outage.rig).ranges(0).eq(expected.clone()));
     assert!(lacking(&outage.rig).takes_packets(1_003) && !lacking(&outage.rig).has_ended(1_003));
     outage.run(0..200, false);

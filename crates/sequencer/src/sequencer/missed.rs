@@ -35,6 +35,9 @@ pub struct Missed {
     ancestry: StoredAncestry,
     host: HostSlots,
     host_unix_us: u64,
+    /// See [`Record::FirstWindow`]. A checkpoint stores it at its own end, where it can add fields.
+    #[borsh(skip)]
+    pub first_tail: Option<u64>,
 }
 
 /// What a checkpoint keeps of the [`Ancestry`]. A restart rebuilds the rest from the tracked slots'
@@ -206,6 +209,7 @@ impl Sequencer {
                 (self.missed.floor, self.missed.final_below) = (Some(slot), final_below);
                 self.ancestry.set_floor(slot);
             }
+            Record::FirstWindow { tail } => self.missed.first_tail = Some(tail),
             Record::Host { slots, unix_us } => {
                 (self.missed.host, self.missed.host_unix_us) = (slots, unix_us);
             }
@@ -323,6 +327,10 @@ impl Sequencer {
         let since_set = window.slots_since_host_tip;
         self.empty_at =
             tip.filter(|_| lowest.is_none()).map(|tip| (tip.saturating_add(since_set), now));
+        let tail = window.held_below;
+        if began.is_some() && (has_jumped || self.missed.first_tail.is_none_or(|it| tail < it)) {
+            self.append(Record::FirstWindow { tail }, Bytes::new(), turn);
+        }
         let root = first_unrooted(window.host);
         let Some(slot) = [floor, began, lowest, root].into_iter().flatten().min() else { return };
 

@@ -108,7 +108,8 @@ impl Sequencer {
     /// What repair should look for.
     pub fn lacking(&self, window: Window) -> Lacking {
         let begins_at = self.begins_at.min(self.late.wanted.first().unwrap_or(u64::MAX));
-        let begins_at = self.missed.floor.map_or(u64::MAX, |floor| floor.max(begins_at));
+        let began_at = [self.missed.floor, self.missed.first_tail].into_iter().flatten().min();
+        let begins_at = began_at.map_or(u64::MAX, |slot| slot.max(begins_at));
         let decided = (self.slots.iter())
             .filter(|&(&slot, it)| !it.may_complete() && !self.seeks_torn_sets(slot));
         let mut ended = self.late.wanted.clone();

@@ -3,7 +3,7 @@
 //! Each segment opens with a checkpoint that says which events and slots came before it. So a start
 //! costs a binary search over checkpoints and the metas of two segments, however long the log is.
 
-use std::ops::{ControlFlow, RangeInclusive};
+use std::ops::{ControlFlow, Range, RangeInclusive};
 use std::time::Duration;
 
 use keelway_fragment::Schedule;
@@ -136,14 +136,19 @@ pub(crate) fn locate(
 /// The oldest segment that is not about to go, and the state before it.
 fn oldest_lasting(log: &LogReader, log_bytes: u64) -> Result<(u64, SequencerSnapshot), Fault> {
     let kept = oldest_checkpoint(log)?.0..log.segments().end;
-    let count = kept.end - kept.start;
     let capacity = log.room().capacity_bytes();
     let will_trim = kept.start > 0 || log_bytes > capacity - capacity / NEARLY_FULL_ONE_IN;
-    let is_full = will_trim && count >= LEAST_SEGMENTS_FOR_HEAD_START;
-    // Segment 0 is short, so the first trim may take the next one with it.
-    let segment =
-        if is_full { kept.start.max(1) + count.div_ceil(HEAD_START_ONE_IN) } else { kept.start };
+    let segment = if will_trim { after_head_start(kept) } else { kept.start };
     Ok((segment, Checkpoint::read(log, segment)?.sequencer))
+}
+
+/// The first of a full log's segments that is not about to go.
+pub(crate) fn after_head_start(kept: Range<u64>) -> u64 {
+    match kept.end - kept.start {
+        ..LEAST_SEGMENTS_FOR_HEAD_START => kept.start,
+        // Segment 0 is short, so the first trim may take the next one with it.
+        count => kept.start.max(1) + count.div_ceil(HEAD_START_ONE_IN),
+    }
 }
 
 /// Nobody knows whether a trim will come before the consumer has read the oldest segment. So it begins

@@ -13,6 +13,7 @@ use super::gate::{Gate, root_of};
 use super::version::{Ancestor, Version, block_of, tolerate_loss};
 use crate::archive::{Archive, Ending, Held, Holdings, Proof};
 use crate::fault::Fault;
+use crate::start::after_head_start;
 
 /// These bound the reads in one poll, during which new ranges wait.
 const SETS_PER_POLL: usize = 64;
@@ -79,6 +80,10 @@ pub(super) struct Backlog {
     /// A look-up can see a slot abandoned before the reader of new records comes to its ranges.
     abandoned: SlotSet,
     may_be_trimmed: bool,
+    /// Once a trim has cost it a block, the next oldest would go the same way. So the old slots that
+    /// begin before this segment are `put_off` until they are trimmed, or no others are left.
+    head_start_until: u64,
+    put_off: SlotSet,
 }
 
 impl Backlog {
@@ -96,6 +101,8 @@ impl Backlog {
             reading,
             abandoned,
             may_be_trimmed: false,
+            head_start_until: 0,
+            put_off: SlotSet::default(),
         }
     }
 
@@ -123,6 +130,7 @@ impl Backlog {
         self.unlisted_from.is_some_and(|from| slot >= from)
             || self.current.contains(slot)
             || self.old.contains(slot)
+            || self.put_off.contains(slot)
             || self.is_giving(slot)
     }
 
@@ -137,7 +145,7 @@ impl Backlog {
     }
 
     pub fn has_old(&self) -> bool {
-        self.unlisted_from.or(self.old.first()).is_some()
+        self.unlisted_from.or(self.old.first()).or(self.put_off.first()).is_some()
             || self.reading.is_some()
             || self.giving[Source::Old as usize].is_some()
     }
@@ -160,7 +168,8 @@ impl Backlog {
     pub fn is_idle(&self) -> bool {
         let starved = self.giving.iter().flatten().find(|it| it.is_starved).map(|it| it.slot);
         let waits = |slot| Some(slot) == starved || self.reading == Some(Reading::Slot(slot));
-        let has_old = self.unlisted_from.is_some() || !self.old.runs().flatten().all(waits);
+        let has_old = self.unlisted_from.or(self.put_off.first()).is_some()
+            || !self.old.runs().flatten().all(waits);
         (!has_old || self.reading.is_some())
             && self.current.runs().flatten().all(waits)
             && (self.fetched.iter().all(|it| waits(it.block.slot)) || starved.is_some())
@@ -201,9 +210,10 @@ impl Backlog {
                 while version.advance(gate, now)? {
                     if !version.has_read() {
                         self.giving[Source::Old as usize] = Some(version);
-                        break;
+                        return Ok(());
                     }
                 }
+                self.note_end(&version, gate);
             }
             _ => {}
         }
@@ -263,12 +273,32 @@ impl Backlog {
                 {
                     gate.searches.note_failed(block, now);
                 }
-                self.giving[source as usize] = None;
+                if let Some(version) = self.giving[source as usize].take() {
+                    self.note_end(&version, gate);
+                }
             } else if version.is_starved {
                 break;
             }
         }
         Ok(())
+    }
+
+    /// Gives the follower a head start if a trim has cut this version short.
+    fn note_end(&mut self, version: &Version, gate: &Gate) {
+        let kept = self.archive.reader().segments();
+        if version.logged_at.is_some_and(|position| position.segment() < kept.start)
+            && version.name().is_some_and(|block| !gate.has().has_block(block))
+        {
+            self.head_start_until = after_head_start(kept);
+        }
+    }
+
+    fn end_head_start_if_due(&mut self) {
+        let is_trimmed = self.archive.reader().segments().start >= self.head_start_until;
+        if is_trimmed || self.old.is_empty() && self.unlisted_from.is_none() {
+            self.head_start_until = 0;
+            std::mem::take(&mut self.put_off).runs().for_each(|run| self.old.insert_slots(run));
+        }
     }
 
     fn next_version(
@@ -299,7 +329,10 @@ impl Backlog {
                     self.add_listed(&list(&self.archive, from)?);
                     return Ok(None);
                 }
-                None => &self.old,
+                None => {
+                    self.end_head_start_if_due();
+                    &self.old
+                }
             },
         };
         let Some(slot) = slots.runs().flatten().find(|&slot| !self.is_giving(slot)) else {
@@ -315,6 +348,10 @@ impl Backlog {
         match (source, &version) {
             (_, Err(fault)) if fault.is_damage() => gate.note_damage(slot, id, now),
             (Source::Old, Ok(Some(Version { logged_at: Some(position), .. }))) => {
+                if position.segment() < self.head_start_until {
+                    self.put_off.insert(slot);
+                    return Ok(None);
+                }
                 let room = self.archive.reader().room();
                 let bytes_after = room.sealed_bytes_from(position.segment());
                 self.may_be_trimmed = bytes_after > room.capacity_bytes() / 2;

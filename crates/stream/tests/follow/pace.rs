@@ -6,7 +6,7 @@ use keelway_log::Options;
 use keelway_proto::{BlockName, FollowBatch, FollowKind};
 use keelway_stream::archive::Archive;
 use keelway_stream::follow::{Following, OldRead};
-use keelway_stream::{Polled, Previews};
+use keelway_stream::{IfTooOld, Kind, Polled, Previews, Start, Subscription};
 
 use crate::consumer::Consumer;
 use crate::rig::{CHAIN, TestNode, block_of, child_of};
@@ -39,9 +39,13 @@ struct Run {
 impl Run {
     /// The follower starts this many blocks behind.
     fn behind(blocks: usize) -> Self {
-        let options = Options { cache_bytes: 512 << 10, ..Options::new(CHAIN, LOG_BYTES) };
+        Self::on_log_of(LOG_BYTES, 512 << 10, blocks)
+    }
+
+    fn on_log_of(log_bytes: u64, segment_bytes: u64, blocks: usize) -> Self {
+        let options = Options { cache_bytes: 512 << 10, ..Options::new(CHAIN, log_bytes) };
         let mut run = Self {
-            node: TestNode::with(Options { segment_bytes: 512 << 10, ..options }),
+            node: TestNode::with(Options { segment_bytes, ..options }),
             now: Duration::ZERO,
             chain: Vec::new(),
             has_liars: false,
@@ -175,6 +179,43 @@ fn a_follower_that_is_barely_faster_than_the_chain_is_not_overtaken_by_the_trimm
         let mut run = Run { has_liars, ..Run::behind(20) };
         run.grow(150, 1.05);
         run.assert_gets_all();
+    }
+}
+
+#[test]
+fn a_follower_that_the_trimming_has_overtaken_finishes_as_many_blocks_as_a_subscriber() {
+    for share in [0.2, 0.3] {
+        // As in the default log, a segment holds about one and a half blocks.
+        let mut run = Run::on_log_of(16 << 20, 384 << 10, 0);
+        let mut subscription =
+            Subscription::open_with(run.node.log(), &Start::Slot(1), IfTooOld::Gap).unwrap();
+        let (mut credit, mut subscribers_blocks) = (0.0, 0);
+        for _ in 0..150 {
+            run.grow(1, share);
+            credit += share * SETS as f64;
+            while credit > 0.0
+                && let Some(batch) = subscription.poll().unwrap()
+            {
+                for event in batch.events {
+                    credit -= f64::from(matches!(event.kind, Some(Kind::Range(_))));
+                    subscribers_blocks += usize::from(matches!(event.kind, Some(Kind::Block(_))));
+                }
+            }
+        }
+        let blocks = run.consumer.blocks.len();
+        assert!(blocks >= subscribers_blocks, "{blocks} and {subscribers_blocks} at {share}");
+
+        // The chain halts just after a loss, so what was put off is never trimmed, and must come.
+        run.consumer.verdicts.clear();
+        while !run.consumer.verdicts.iter().any(|it| it.contains("lost")) {
+            run.grow(1, share);
+        }
+        (0..1000).for_each(|_| run.read(100.0));
+        let had = std::mem::replace(&mut run.consumer, Consumer::from_slot(1)).blocks;
+        run.call = None;
+        (0..1000).for_each(|_| run.read(100.0));
+        assert!(run.consumer.blocks.len() > 40);
+        assert!(run.consumer.blocks.keys().all(|block| had.contains_key(block)));
     }
 }
 

@@ -3,6 +3,7 @@
 import asyncio
 import random
 
+from recording.splices import splices_of
 from recording.stubs import Connection, Failure, cause_of, pb
 from recording.world import CHANGE, HOST_EPOCH, HOST_TOKEN, START
 from rigs.basics import CONTROL, now, opt, sleep
@@ -59,6 +60,8 @@ async def spread(world, fate, block, other, rng):
         world.send(flat(block), some[:2])
     elif fate == "unfinished":
         world.send([f for one in block.sets[:-1] for f in one.fragments], some)
+    elif fate == "split" and opt("splices", 0) and world.splices.get(block.slot):
+        world.send(flat(rng.choice(world.splices[block.slot])), some)
     elif fate == "split":
         cut = rng.randrange(1, len(some))
         for one, another in zip(block.sets, other.sets, strict=True):
@@ -103,6 +106,8 @@ async def lead(world, first, ends_at):
             for _ in range(0 if fate == "skipped" else 1 + is_lie)
         ]
         doubtful = made * is_lie
+        if is_lie and world.mode == "rpc":
+            world.splices[slot] = splices_of(*made)
         if made:
             world.versions[slot], made[0].fate = made, fate
             world.head = made[0] if fate in ("submitted", "fed", "late") else world.head

@@ -107,6 +107,8 @@ class World(Net):
         self.window = opt("window", 0)
         self.genesis_ms = int(1000 * now()) - START * self.ms_before
         self.versions = collections.defaultdict(list)
+        # Only under Solana's rules, which come with an RPC.
+        self.splices = {}
         self.spells, self.later, self.proofs = [], [], {}
         self.applied, self.broken = collections.Counter(), collections.defaultdict(list)
         self.counts = collections.Counter()
@@ -173,6 +175,7 @@ class World(Net):
             named = [f"{it.key.text}@{it.host}:8002" for it in upstreams]
             node = Machine(self, name, upstream=named, observers=2, **unset)
             node.flags["identity"] = node.key.write(node.folder / "key.json")
+            node.flags["rules"] = "solana" if self.mode == "rpc" else None
             node.upstreams = upstreams
             return node
 
@@ -192,7 +195,8 @@ class World(Net):
         return getattr(node, "upstreams", others)
 
     def signed_as(self, slot, block_id):
-        return next((it for it in self.versions.get(slot, []) if it.id == block_id), None)
+        signed = self.versions.get(slot, []) + self.splices.get(slot, [])
+        return next((it for it in signed if it.id == block_id), None)
 
     def is_honest(self, slot):
         return len(self.versions.get(slot, [])) == 1

@@ -47,10 +47,14 @@ class Recorder:
         if fault:
             self.faults.append(f"{fault}: {event}"[:300])
 
+    def possible(self, slot):
+        """Its versions, and any blocks that Solana's rules let a node make of their sets."""
+        return self.net.versions[slot] + getattr(self.net, "splices", {}).get(slot, [])
+
     def note_range(self, slot, event):
         roots = self.begun.setdefault(slot, [])
         roots.append(event["root"])
-        signed = self.net.versions[slot]
+        signed = self.possible(slot)
         same = [it for it in signed if [one.root for one in it.sets[: len(roots)]] == roots]
         if not same:
             return "a repeat, a splice or bytes that nobody signed"
@@ -58,14 +62,14 @@ class Recorder:
             return "wrong bytes"
         if self.words[0] == "tail" and "--fill" not in self.words and slot in self.ended:
             return "a range after the slot's end"
-        if all((slot, it.id) in self.blocks for it in signed):
+        if all((slot, it.id) in self.blocks for it in self.net.versions[slot]):
             return "a range of a block that it has"
 
     def note_block(self, slot, event):
         roots, name = self.begun.pop(slot, []), (slot, event["id"])
         is_repeat = name in self.blocks
         self.blocks[name], self.ended[slot] = event, "block"
-        signed = [it for it in self.net.versions[slot] if it.id == event["id"]]
+        signed = [it for it in self.possible(slot) if it.id == event["id"]]
         if not signed or [one.root for one in signed[0].sets] != roots:
             return "a block that its ranges don't make up"
         if event.get("sha256") != signed[0].sha:

@@ -11,6 +11,7 @@ In the folder above, run:
   spare=1 gives a member a spare, and has the two take over from each other
   delegate=1 keeps all but one of the validators' keys off their nodes, but not with mode=mixed
   only=kill,wipe,... picks faults    control=1 leaves out faults and lies
+  splices=1, with mode=rpc, has liars send every node the same mix of two versions
   spoil=1 tests the checker: it changes its own copy of the chain, and exits 0 only if it notices
 
 The seed picks the mode, the lengths, the chain and the faults, but not their timing.

@@ -6,12 +6,12 @@ use std::fs::{self, Permissions};
 use std::io::{Read, Write};
 use std::os::unix::fs::PermissionsExt;
 use std::process::Stdio;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use rustix::process::Signal;
-use rustix::thread::{CapabilitySet, remove_capability_from_bounding_set};
+use rustix::process::{Pid, Signal};
+use rustix::thread::{CapabilitySet, capabilities, remove_capability_from_bounding_set};
 use support::old_kernel::refusing_newer_calls;
-use support::set_up::{CONFIG, run, set_up, start, statuses_when_ready};
+use support::set_up::{CONFIG, PATIENCE, run, set_up, start, statuses_when_ready};
 use support::{Running, keelway};
 
 /// Makes this thread's children obey files' modes even as root, so that a mode can stand in for an owner.
@@ -61,6 +61,57 @@ fn a_node_runs_where_newer_system_calls_are_refused() {
     statuses_when_ready(&folder).next().unwrap();
     node.signal(Signal::TERM);
     assert_eq!(node.exit_code(), Some(0));
+}
+
+/// The node's status, and what `doctor` and `status` print.
+fn filter_of(folder: &tempfile::TempDir) -> (serde_json::Value, [String; 2]) {
+    let status = statuses_when_ready(folder).next().unwrap();
+    let said = ["doctor", "status"].map(|command| {
+        String::from_utf8(run(folder.path(), &[&[command], &CONFIG[..]].concat()).stdout).unwrap()
+    });
+    (status["filter"].clone(), said)
+}
+
+#[test]
+fn a_node_loads_its_filter_and_then_no_thread_keeps_the_rights() {
+    let rights = CapabilitySet::BPF | CapabilitySet::PERFMON;
+    let folder = set_up(50_000);
+    let node = start(&folder, &[]);
+    let (filter, said) = filter_of(&folder);
+    if filter["lacks"] == "rights" {
+        _ = writeln!(std::io::stderr(), "SKIPPED: this process may not load the kernel's filter");
+        return;
+    }
+    assert!(filter["is_loaded"] == true && said[1].contains("in the kernel, with"), "{said:?}");
+    let holders = || {
+        let threads = fs::read_dir(format!("/proc/{}/task", node.0.id())).unwrap();
+        let ids = threads.map(|it| it.unwrap().file_name().to_str().unwrap().parse().unwrap());
+        let sets = ids.filter_map(|id| capabilities(Pid::from_raw(id)).ok());
+        sets.filter(|it| it.permitted.intersects(rights)).count()
+    };
+    let began = Instant::now();
+    while holders() > 0 {
+        assert!(began.elapsed() < PATIENCE, "{} threads keep the rights", holders());
+    }
+}
+
+#[test]
+fn without_either_right_a_node_reads_sockets_and_says_what_it_lacks() {
+    let without = |right| {
+        // The last stands in for both. An ordinary user may not do this, and need not.
+        _ = [right, CapabilitySet::SYS_ADMIN].map(remove_capability_from_bounding_set);
+        let folder = set_up(50_000);
+        let _node = start(&folder, &[]);
+        let (filter, said) = filter_of(&folder);
+        assert!(filter["is_loaded"] == false && filter["lacks"] == "rights", "{filter}");
+        assert!(said.iter().all(|it| it.contains("lacks CAP_BPF or CAP_PERFMON")), "{said:?}");
+    };
+    // Each thread has a bounding set of its own.
+    std::thread::scope(|scope| {
+        for right in [CapabilitySet::PERFMON, CapabilitySet::BPF] {
+            scope.spawn(move || without(right));
+        }
+    });
 }
 
 const PAGE: [u8; 4096] = [b'x'; 4096];

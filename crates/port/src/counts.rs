@@ -1,6 +1,7 @@
 //! What became of the datagrams that no worker saw.
 
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use keelway_intake::{Counters, Outcome};
 use keelway_ring::Filtered;
@@ -15,6 +16,13 @@ impl Port {
         counters[Outcome::Malformed] = by_kernel.junk + self.junk.load(Relaxed);
         counters[Outcome::Duplicate] = by_kernel.duplicates + self.duplicates.load(Relaxed);
         counters
+    }
+
+    /// When a datagram of 64 bytes or more last came, since 1970. Filtered ones count, and a shorter one is no sign that peers reach the port.
+    pub fn last_traffic(&self) -> Option<Duration> {
+        let by_sockets = Duration::from_nanos(self.last_traffic_ns.load(Relaxed));
+        let by_rings = self.cells.rings.as_ref().and_then(|it| it.last_traffic());
+        by_rings.max(Some(by_sockets)).filter(|it| !it.is_zero())
     }
 
     /// Adds what a reader has filtered since it had the counts `before`.

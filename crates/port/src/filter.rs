@@ -5,6 +5,7 @@ use std::net::UdpSocket;
 
 use keelway_proto::FilterStatus;
 use keelway_ring::{CELL_BYTES, Cells, Rings, Rules, Size};
+use rustix::thread::{CapabilitySet, capabilities};
 
 use crate::{Port, Queue, sys};
 
@@ -38,29 +39,35 @@ pub enum NoFilter {
 }
 
 impl NoFilter {
-    fn name(&self) -> &'static str {
-        match self {
-            Self::Off => "off",
-            Self::Rights => "rights",
-            Self::Memory => "memory",
-            Self::Kernel(_) => "kernel",
-        }
+    /// That of a port without the filter.
+    pub fn status(&self) -> FilterStatus {
+        let (lacks, error) = match self {
+            Self::Off => ("off", ""),
+            Self::Rights => ("rights", ""),
+            Self::Memory => ("memory", ""),
+            Self::Kernel(error) => ("kernel", &error[..]),
+        };
+        FilterStatus { lacks: lacks.into(), error: error.into(), ..FilterStatus::default() }
     }
 }
 
 impl From<io::Error> for NoFilter {
     fn from(error: io::Error) -> Self {
-        match error.kind() {
-            io::ErrorKind::PermissionDenied => Self::Rights,
+        // The verifier says EACCES of a program that it would take with CAP_PERFMON, and of one that it never would.
+        let enough = CapabilitySet::PERFMON | CapabilitySet::SYS_ADMIN;
+        let has_perfmon = capabilities(None).is_ok_and(|it| it.effective.intersects(enough));
+        match error.raw_os_error() {
+            Some(libc::EPERM) => Self::Rights,
+            Some(libc::EACCES) if !has_perfmon => Self::Rights,
             _ => Self::Kernel(error.to_string()),
         }
     }
 }
 
 impl Filter {
-    /// Loads the filter and drops it again, to see whether a port with so many queues would get it.
-    pub fn check(self, queues: usize) -> Result<(), NoFilter> {
-        self.load(queues).map(drop)
+    /// Why a port with so many queues would not get the filter. It finds out by loading it.
+    pub fn lack(self, queues: usize) -> Option<NoFilter> {
+        self.load(queues).err()
     }
 
     fn load(self, queues: usize) -> Result<(Rings, Rules), NoFilter> {
@@ -94,19 +101,16 @@ impl Port {
 
     /// Whether the kernel's filter is loaded, and what it has done.
     pub fn filter_status(&self) -> FilterStatus {
-        let rings = self.cells.rings.as_ref();
-        let filtered = rings.map(Rings::filtered).unwrap_or_default();
+        let Some(rings) = &self.cells.rings else {
+            return self.no_filter.as_ref().map(NoFilter::status).unwrap_or_default();
+        };
+        let filtered = rings.filtered();
         FilterStatus {
-            is_loaded: rings.is_some(),
-            lacks: self.no_filter.as_ref().map(NoFilter::name).unwrap_or_default().into(),
-            error: if let Some(NoFilter::Kernel(it)) = &self.no_filter {
-                it.clone()
-            } else {
-                String::new()
-            },
-            shared_bytes: self.shared_bytes() as u64,
+            is_loaded: true,
+            shared_bytes: rings.bytes() as u64,
             filtered_packets: filtered.junk + filtered.duplicates,
-            overflows: rings.map_or(0, Rings::all_overflows),
+            overflows: rings.all_overflows(),
+            ..FilterStatus::default()
         }
     }
 }

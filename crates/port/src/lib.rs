@@ -106,6 +106,8 @@ pub struct Port {
     /// What readers have filtered.
     junk: AtomicU64,
     duplicates: AtomicU64,
+    /// When the last traffic that they read from a socket had come, since 1970.
+    last_traffic_ns: AtomicU64,
     shutters: shutter::Shutters,
 }
 
@@ -151,6 +153,7 @@ impl Port {
             lost: Default::default(),
             junk: 0.into(),
             duplicates: 0.into(),
+            last_traffic_ns: 0.into(),
             guard: Guard::new(program, keyring.clone(), !ticketed.is_empty()),
             read_up_to: sockets.iter().map(|_| AtomicU64::new(0)).collect(),
             steering: is_steered.then(Default::default),

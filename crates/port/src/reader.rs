@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::{Duration, SystemTime};
 
-use keelway_ring::{Cell, Filtered, Rings};
+use keelway_ring::{Cell, Filtered, LEAST_TRAFFIC_BYTES, Rings};
 use nix::poll::{PollFd, PollFlags, PollTimeout, poll, ppoll};
 
 use crate::receive::{MESSAGES_PER_CALL, Receiver};
@@ -198,14 +198,19 @@ impl Reader {
     /// Makes one call, and returns whether the socket may hold more.
     fn read_socket(&mut self, read: &mut Read, socket: usize) -> io::Result<bool> {
         let (port, is_ticketed) = (read.port, read.queue == Queue::Ticketed);
+        let mut has_traffic = false;
         let keeps = |datagram: &[u8]| {
             read.count += 1;
+            has_traffic |= datagram.len() >= LEAST_TRAFFIC_BYTES;
             is_ticketed || port.rules.keeps(datagram, &mut self.filtered)
         };
         let received =
             self.receiver.receive(&port.sockets[socket], &port.cells, read.cells, keeps)?;
         if let Some(time) = received.last_unix.map(|it| it.as_nanos() as u64) {
             port.read_up_to[socket].store(time, Relaxed);
+            if has_traffic {
+                port.last_traffic_ns.store(time, Relaxed);
+            }
             port.socket_states[read.queue as usize].oldest_ns.store(time, Relaxed);
         }
         if received.lost > 0 {

@@ -37,6 +37,8 @@ pub(crate) const JUNK: usize = 0;
 pub(crate) const DUPLICATES: usize = 1;
 /// For each queue: the datagrams or GRO batches that were kept from the socket, which counts each as a drop.
 pub(crate) const CONSUMED: usize = 2;
+/// When the last datagram of at least [`LEAST_TRAFFIC_BYTES`](crate::LEAST_TRAFFIC_BYTES) came.
+pub(crate) const LAST_TRAFFIC: usize = 4;
 const COUNT_WORDS: usize = 16;
 
 /// Seals are read this far ahead, so that the waits for memory overlap.
@@ -271,6 +273,13 @@ impl Rings {
     /// What the program has only counted.
     pub fn filtered(&self) -> Filtered {
         Filtered { junk: self.total(JUNK), duplicates: self.total(DUPLICATES) }
+    }
+
+    /// When [traffic](crate::LEAST_TRAFFIC_BYTES) last came, even if that was only counted, since 1970.
+    pub fn last_traffic(&self) -> Option<Duration> {
+        let kernel_ns = self.counts.entries().map(|it| it[LAST_TRAFFIC].load(Relaxed)).max()?;
+        self.follow_clock();
+        (kernel_ns > 0).then(|| Duration::from_nanos(self.unix_ns(kernel_ns)))
     }
 
     /// How many of the drops that a queue's sockets count are the program's doing, and no loss.

@@ -23,6 +23,8 @@ use crate::wire::{self, CHAIN_VERSION};
 
 /// Far more than a paused node's sockets can hold.
 const MOST_PROBE_PACKETS: u64 = 2_000_000;
+/// Half of the first so many are random bytes.
+const JUNK_PACKETS: u64 = 10_000;
 
 impl Audit {
     /// Sends bad packets to a paused node until the kernel says that it has dropped some.
@@ -35,19 +37,24 @@ impl Audit {
         let (socket, tip) = (UdpSocket::bind("127.0.0.1:0")?, self.setup.chain.slot_at(from_us));
         self.nodes[0].signal(SIGSTOP)?;
         let address = self.nodes[0].address;
-        let (dropped_before, mut dropped, mut sent) = (kernel_drops(address)?, 0, 0);
+        let (mut dropped_before, mut dropped, mut sent) = (None, 0, 0);
         while dropped < 1000 {
             ensure!(sent < MOST_PROBE_PACKETS, "the kernel drops nothing for a paused node");
             let slot = tip - self.rng.random_range(0..300);
             let mut packet = wire::bogus(slot, &[9; 32], &mut self.rng).to_vec();
-            if sent % 2 == 0 {
+            if sent < JUNK_PACKETS && sent % 2 == 0 {
                 packet.resize(self.rng.random_range(0..3000), 0);
                 self.rng.fill_bytes(&mut packet);
             }
             socket.send_to(&packet, address)?;
             sent += 1;
-            if sent % 10_000 == 0 {
-                dropped = kernel_drops(address)?.saturating_sub(dropped_before);
+            if sent >= JUNK_PACKETS && sent % 1000 == 0 {
+                // A socket also counts what its filter takes: junk, and all else until the node's ring is full.
+                // From then on packets wait in the sockets, and each further drop is a loss.
+                let (queued_bytes, drops) = sockets_of(address)?;
+                if queued_bytes > 0 {
+                    dropped = drops.saturating_sub(*dropped_before.get_or_insert(drops));
+                }
             }
         }
         self.nodes[0].signal(SIGCONT)?;
@@ -112,8 +119,8 @@ impl Audit {
     }
 }
 
-/// The last column of `/proc/net/udp`, summed over the sockets of that address.
-fn kernel_drops(address: SocketAddr) -> Result<u64> {
+/// The bytes that wait in the sockets of that address, and their drops, by `/proc/net/udp`.
+fn sockets_of(address: SocketAddr) -> Result<(u64, u64)> {
     let SocketAddr::V4(address) = address else { bail!("{address} is not IPv4") };
     let local = format!("{:08X}:{:04X}", u32::from_ne_bytes(address.ip().octets()), address.port());
     // While other sockets come and go, the table skips and repeats rows. So it is read many times, and rows
@@ -122,8 +129,11 @@ fn kernel_drops(address: SocketAddr) -> Result<u64> {
     let table = tables.collect::<Result<String, _>>()?;
     let rows = table.lines().map(|row| row.split_whitespace().collect::<Vec<_>>());
     let by_inode: HashMap<_, _> =
-        rows.filter(|row| row[1] == local).map(|row| (row[9], row[12])).collect();
-    by_inode.values().map(|drops| Ok(drops.parse::<u64>()?)).sum()
+        rows.filter(|row| row[1] == local).map(|row| (row[9], (row[4], row[12]))).collect();
+    by_inode.values().try_fold((0, 0), |sum, (queues, drops)| {
+        let (_, received) = queues.split_once(':').context("no receive queue")?;
+        Ok((sum.0 + u64::from_str_radix(received, 16)?, sum.1 + drops.parse::<u64>()?))
+    })
 }
 
 pub async fn verify_log(setup: &Setup, data: &Path, findings: &mut Findings) -> Result<()> {

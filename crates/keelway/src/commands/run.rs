@@ -4,6 +4,7 @@ mod addresses;
 mod hung_start;
 pub(super) mod limits;
 mod outlet;
+mod rights;
 mod stderr;
 
 use std::io::{IsTerminal, Write};
@@ -157,6 +158,9 @@ fn run_node(args: Args, stderr: &Stderr) -> anyhow::Result<ExitCode> {
         }
     };
     drop(watch);
+    if let Err(error) = rights::give_up() {
+        tracing::warn!(%error, "can't give up CAP_BPF and CAP_PERFMON");
+    }
     notify(NotifyState::Ready);
     while !node.is_stopping() {
         stderr.write_or_wait(Some(signals.get_read().as_fd()), PATIENCE);

@@ -89,6 +89,10 @@ impl Snapshot {
     fn floods(&self, page: &mut Page) -> fmt::Result {
         let flood = self.status.flood.unwrap_or_default();
         page.gauge("flooded", "1 while a flood of bad packets is on.", u64::from(flood.is_flooded))?;
+        let filter = self.status.filter.clone().unwrap_or_default();
+        page.gauge("kernel_filter", "1 if the kernel's packet filter is loaded.", u64::from(filter.is_loaded))?;
+        page.counter("kernel_filtered_packets", "Junk and duplicates that only the kernel saw.", filter.filtered_packets)?;
+        page.counter("ring_overflows", "Datagrams or GRO batches that found the ring full, and went to the sockets.", filter.overflows)?;
         page.gauge("strangers_rationed", "1 while only some packets without a ticket are read.", u64::from(flood.is_rationing))?;
         page.counter("flooded_seconds", "How long all floods have lasted.", flood.flooded_ms / 1000)?;
         page.counter("ticketed_packets", "Packets that were read from the ticketed queue.", flood.ticketed_packets)?;

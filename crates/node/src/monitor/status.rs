@@ -13,7 +13,6 @@ use crate::core::Core;
 pub fn of(core: &Core) -> NodeStatus {
     let (now, counters, mut history) = (core.now(), core.counters(), core.history.lock().clone());
     history.log.next_seq = history.log.next_seq.max(core.feed.last_given() + 1);
-    let last_datagram = core.last_datagram_unix_ms.load(Relaxed);
     let incomplete_bytes = core.shared.owner().incomplete_bytes();
     let packets_aside = core.shared.owner().packets_aside() as u64;
     core.port.tend(now.monotonic, || core.shared.counters());
@@ -66,7 +65,7 @@ pub fn of(core: &Core) -> NodeStatus {
         last_block_slot: history.last_block_slot,
         latest_block_slot: history.latest_block_slot,
         last_block_unix_ms: history.last_block_unix_ms,
-        last_packet_unix_ms: (last_datagram > 0).then_some(last_datagram),
+        last_packet_unix_ms: core.port.last_traffic().map(|it| it.as_millis() as u64),
         other_chain_version: counters.other_chain_version.map(Into::into),
         outside_window_slot: counters.outside_window_slot,
         memory_bytes: incomplete_bytes as u64,

@@ -217,6 +217,14 @@ fn a_full_table_drops_no_packet_of_another_set_even_with_the_same_signature() {
 }
 
 #[test]
+fn junk_shows_that_the_port_is_reached_unless_it_is_short() {
+    for mut rig in rigs() {
+        let mut send = |len| (rig.check(&[vec![0; len]]), rig.port.last_traffic().is_some());
+        assert_eq!([send(63), send(64)], [([0, 1, 0], false), ([0, 1, 0], true)]);
+    }
+}
+
+#[test]
 fn sets_that_the_node_watches_are_never_filtered() {
     let (own, other) = (fragments(5), fragments(6));
     for mut rig in rigs() {

@@ -7,13 +7,13 @@
 mod copy;
 mod judge;
 
-use crate::cells::IN_BATCH;
+use crate::cells::{ADDRESS, IN_BATCH, SEAL, TIME};
 use crate::code::Register::{self, *};
 use crate::code::Test::*;
 use crate::code::Width::*;
 use crate::code::{Address, Code, Helper, word};
-use crate::rings::{CONSUMED, Queue, Rings};
-use crate::rules::Rules;
+use crate::rings::{CONSUMED, LAST_TRAFFIC, Queue, Rings};
+use crate::rules::{LEAST_TRAFFIC_BYTES, Rules};
 
 /// GRO joins no more. The verifier needs a limit, and the rest of a longer batch goes to the socket.
 const MOST_DATAGRAMS: usize = 64;
@@ -58,6 +58,7 @@ pub fn build(rings: &Rings, rules: &Rules, queue: Queue) -> Vec<u64> {
     find_last_datagram(&mut code);
 
     code.place(each).load(U64, LENGTH, END).load(U64, R1, START).subtract(LENGTH, R1);
+    note_traffic(&mut code);
     if queue == Queue::Open {
         read_header(&mut code);
         judge::count_or_keep(&mut code, rules, (keep, next));
@@ -80,7 +81,6 @@ pub fn build(rings: &Rings, rules: &Rules, queue: Queue) -> Vec<u64> {
 
 /// Notes the time, and the source's port and address.
 fn read_envelope(code: &mut Code) {
-    use crate::cells::{ADDRESS, SEAL, TIME};
     /// `BPF_HDR_START_NET`: offsets count from the IP header.
     const FROM_IP_HEADER: i32 = 1;
     let ([read], address) = (code.labels(), part(ENVELOPE, ADDRESS));
@@ -99,13 +99,19 @@ fn read_envelope(code: &mut Code) {
 }
 
 fn find_last_datagram(code: &mut Code) {
-    let ([found], seal) = (code.labels(), part(ENVELOPE, crate::cells::SEAL));
+    let ([found], seal) = (code.labels(), part(ENVELOPE, SEAL));
     code.load(U32, R2, SKB_GSO_SIZE).store(U64, SEGMENT, R2).set(R1, 0);
     code.load(U64, R3, END).subtract(R3, UDP_HEADER_BYTES);
     code.jump_if(R2, Equal, 0, found).jump_if(R3, AtMost, R2, found);
     code.set(R1, R3).subtract(R1, 1).divide(R1, R2).multiply(R1, R2);
     code.set_wide(R2, u64::from(IN_BATCH) << 32).load(U64, R3, seal).or(R3, R2);
     code.store(U64, seal, R3).place(found).add(R1, UDP_HEADER_BYTES).store(U64, START, R1);
+}
+
+fn note_traffic(code: &mut Code) {
+    let [short] = code.labels();
+    code.jump_if(LENGTH, Below, LEAST_TRAFFIC_BYTES, short).load(U64, R0, COUNTS);
+    code.load(U64, R1, part(ENVELOPE, TIME)).store(U64, word(R0, LAST_TRAFFIC), R1).place(short);
 }
 
 /// Reads a fragment's whole header, or else the first four bytes. With fewer, it may read on into the

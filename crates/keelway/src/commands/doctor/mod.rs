@@ -6,6 +6,7 @@
 mod delegation;
 mod disk;
 mod duty;
+mod filter;
 mod gossip;
 mod machine;
 mod owner;
@@ -68,6 +69,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     machine::kernel().into_iter().try_for_each(&mut report)?;
     report(machine::clock())?;
     report(machine::socket_buffers())?;
+    filter::check(&settings).into_iter().try_for_each(&mut report)?;
     report(machine::cpu())?;
     if given("data-dir") {
         report(owner::check(&settings.data_dir))?;

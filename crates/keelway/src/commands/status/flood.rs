@@ -3,12 +3,12 @@
 use std::time::Duration;
 
 use keelway_client::NodeStatus;
-use keelway_client::proto::FloodStatus;
+use keelway_client::proto::{FilterStatus, FloodStatus};
 use keelway_intake::Outcome;
 
 use super::interval::{Interval, sum};
 use crate::commands::findings::Finding;
-use crate::commands::units::span;
+use crate::commands::units::{bytes, span};
 
 fn flood(status: &NodeStatus) -> FloodStatus {
     status.flood.unwrap_or_default()
@@ -18,10 +18,35 @@ fn lost_without_ticket(status: &NodeStatus) -> u64 {
     flood(status).open_drops + sum(status, &[Outcome::TurnedAway])
 }
 
+/// Why the kernel's filter is not loaded, and what would load it.
+pub fn filter_lack(filter: &FilterStatus) -> (String, &'static str) {
+    match &filter.lacks[..] {
+        "rights" => (
+            "the process lacks CAP_BPF or CAP_PERFMON".into(),
+            "run the packaged service, which has both, or give them to the node's process",
+        ),
+        "memory" => ("`memory-limit` has no room for its ring".into(), "raise `memory-limit`"),
+        "off" => ("`kernel-filter` is off".into(), "set kernel-filter = \"auto\""),
+        _ => (
+            format!("the kernel refuses it: {}", filter.error),
+            "use Linux 5.12 or later, with eBPF",
+        ),
+    }
+}
+
+fn filter_row(interval: &Interval, filter: &FilterStatus) -> String {
+    if !filter.is_loaded {
+        return format!("not in the kernel, since {}", filter_lack(filter).0);
+    }
+    let rate = interval.per_second(|it| it.filter.as_ref().map_or(0, |it| it.filtered_packets));
+    format!("in the kernel, with {}; takes {rate:.0} packets/s", bytes(filter.shared_bytes))
+}
+
 pub fn rows(interval: &Interval) -> Vec<(&'static str, String)> {
     let (status, mut rows) = (&interval.after, Vec::new());
     let FloodStatus { ticket_holders, suspended_holders, ticketed_drops, flooded_ms, .. } =
         flood(status);
+    rows.extend(status.filter.as_ref().map(|filter| ("filter", filter_row(interval, filter))));
     if ticket_holders > 0 {
         let rate = interval.per_second(|it| flood(it).ticketed_packets);
         let text = format!(
@@ -43,6 +68,11 @@ pub fn findings(interval: &Interval) -> Vec<Finding> {
     let FloodStatus { is_flooded, suspended_holders, unsteered_tickets, .. } =
         flood(&interval.after);
     let mut all = Vec::from_iter(is_flooded.then(|| flooded(interval)));
+    if let Some(filter) = interval.after.filter.as_ref().filter(|it| is_flooded && !it.is_loaded) {
+        let (lack, fix) = filter_lack(filter);
+        let detail = format!("the node meets this flood without the kernel's filter, since {lack}");
+        all.push(Finding::warn("kernel_filter", detail, fix));
+    }
     if suspended_holders > 0 {
         all.push(Finding::warn(
             "tickets_suspended",

@@ -17,6 +17,8 @@ mod traffic;
 mod validator;
 mod view;
 
+pub use flood::filter_lack;
+
 use std::io::{self, IsTerminal, Write};
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
 use std::process::ExitCode;

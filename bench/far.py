@@ -165,6 +165,11 @@ def make_cluster(keelway: str, folder: Path, peers: int, blocks: int) -> int:
     events = run(keelway, "replay", folder / "fragments.pcap", *schedule, *CHAIN, *log, "--json")
     (folder / "fragments.pcap").unlink()
     shutil.rmtree(folder / "blocks")
+    # A node is ready only while its schedule reaches the tip.
+    text = json.loads((folder / "schedule.json").read_text())
+    last = (entries := text["leaderScheduleEntries"])[-1]
+    entries += [last | {"slot": last["slot"] + ahead} for ahead in range(1, 100_000)]
+    (folder / "schedule.json").write_text(json.dumps(text))
     genesis = int(time.time() * 1000) - 400 * (FIRST_SLOT + blocks)
     settings = ("--genesis-unix-ms", genesis, "--peers", folder / "peers.txt", *schedule, *CHAIN)
     lines = []

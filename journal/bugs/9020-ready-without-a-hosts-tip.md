@@ -1,11 +1,15 @@
 # 9020: a node on files or a host is ready without a tip and its leader
 
-Status: open
+Status: fixed
 
 Found by a model checking the fix of bug 8007.
 
-**How it shows.** The contract says that no node is ready without a tip and a leader for it. `chain_verdict` enforces that only where an RPC or a trusted upstream gives the tip.
+**How it showed.** `/ready` said 200 on a node whose schedule had run out, whose host had given no epoch, or whose host had set no tip. The contract says that no node is ready without a tip and a leader for it.
 
-**Why it is left.** Hosts and test rigs that were written for 0.7.0 wait for `ready` before their first `SetTip`, and would wait for ever. That half needs an upgrade step, or a change of the contract.
+**Cause.** `chain_verdict` checked that only where an RPC or a trusted upstream gives the tip.
 
-**A fix left to try.** Be unready once the tip is known and has no leader, whatever its source. That stalls no host, and covers a schedule that has run out.
+**Fix.** One rule for every source: the schedule must have the leader of the tip. Until a host's first `SetTip` the tip is slot 0, as the manual has always said.
+
+**What we did not do.** A lone node with `tip = "host"` that has the leader of slot 0 is ready before that first call. It takes the first slots of a new chain, and can't know that the chain is further on. Many rigs, such as `cursor_forgets_parent.py`, start such a node, wait until it is ready, and only then set the tip, so they would wait for ever. A node with peers is unready without the call, as it was before.
+
+**Test.** `a_node_is_ready_only_while_it_has_the_leader_of_its_tip`.

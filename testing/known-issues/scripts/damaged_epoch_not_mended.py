@@ -7,7 +7,7 @@ how=flip|delete. control=1: the file is left alone.
 import signal
 import subprocess
 
-from rigs.basics import CONTROL, opt, sleep
+from rigs.basics import CONTROL, opt, sleep, until
 from rigs.blocks import Key
 from rigs.cluster import Consumer, Node, main
 from rigs.epochs import SMALL, Chain
@@ -17,8 +17,8 @@ from rigs.log_files import flip
 async def case(net):
     chain = Chain(net, [Key(f"leader{i}") for i in range(12)])
     node = Node(net, "lone", schedule=None, **SMALL)
-    await net.start([node])
-    assert await chain.set_epoch(node, 5)
+    assert await node.start() and await chain.set_epoch(node, 5)
+    assert await until(node.ready, 30)
     path = node.data / "epochs" / "5000.host"
     if not CONTROL and opt("how", "flip") == "delete":
         path.unlink()
@@ -46,7 +46,8 @@ async def case(net):
     if not answer:
         return False
     await node.stop(signal.SIGTERM)
-    await net.start([node])
+    assert await node.start()
+    await until(node.ready, 5)
     consumer = Consumer(node, "--from-slot", chain.tip())
     feed = chain.feed([node])
     await sleep(4)

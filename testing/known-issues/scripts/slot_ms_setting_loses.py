@@ -20,7 +20,7 @@ async def case(net):
     config = net.folder / "keelway.toml"
     config.write_text("slot-ms = [400]\n")
     node = Node(net, "lone", config=config, schedule=None, **SMALL)
-    await net.start([node])
+    assert await node.start()
     assert await chain.set_epoch(node, 5) and await chain.set_epoch(
         node, 6, None if CONTROL else 100
     )

@@ -46,7 +46,7 @@ async def case(net):
         **BY_RPC,
         **SMALL,
     )
-    await net.start([node])
+    assert await node.start()
 
     async def host():
         while CONTROL:

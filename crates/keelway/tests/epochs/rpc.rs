@@ -635,10 +635,11 @@ async fn a_dropped_rpcs_tip_goes_with_it_but_a_hosts_tip_then_outlasts_a_restart
     rig.deliver(&leader_of(1000), 1000).await;
     rig.flags[0] = "--genesis-unix-ms=1".into();
     rig.restart();
-    assert!(tip(&rig.until(|it| it.ready).await) > 1 << 30);
+    let lacks_only_a_leader = |it: &NodeStatus| it.not_ready_reason.contains("lacks the leader");
+    assert!(tip(&rig.until(lacks_only_a_leader).await) > 1 << 30);
     until(async || !rig.folder.path().join("data/told-tip").exists()).await;
     rig.restart();
-    assert!(!rig.until(|it| it.ready).await.window.unwrap().tip_from_host);
+    assert!(!rig.until(lacks_only_a_leader).await.window.unwrap().tip_from_host);
 
     rig.client.set_tip(Some(1001)).await.unwrap();
     rig.deliver(&leader_of(1001), 1001).await;

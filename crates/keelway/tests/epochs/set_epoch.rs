@@ -3,7 +3,7 @@
 use std::process::Command;
 
 use keelway_client::proto::{MOST_VALIDATORS, SetEpochRequest, Validator};
-use keelway_client::{Client, Error, Refusal};
+use keelway_client::{Client, Error, NodeStatus, Refusal};
 
 use crate::rig::{Rig, key};
 use crate::support::{Running, member::until, skip};
@@ -11,6 +11,10 @@ use crate::support::{Running, member::until, skip};
 const SLOTS: u64 = 432_000;
 const FLAGS: [&str; 4] =
     ["--chain-version=4242", "--genesis-unix-ms=0", "--tip=host", "--memory-limit=192MiB"];
+
+fn lacks_only_a_tip(status: &NodeStatus) -> bool {
+    status.not_ready_reason == "the host has not set the tip yet"
+}
 
 /// As large as Solana's. Its first and last turns are those of `key(number)`.
 fn real_epoch(number: u64) -> SetEpochRequest {
@@ -24,7 +28,7 @@ fn real_epoch(number: u64) -> SetEpochRequest {
 #[tokio::test]
 async fn a_host_takes_a_node_through_three_real_epochs_and_kills_without_a_file() {
     let mut rig = Rig::start(&FLAGS);
-    rig.until(|status| status.ready).await;
+    rig.until(lacks_only_a_tip).await;
     for number in 1..=3 {
         let schedule = rig.client.set_epoch(real_epoch(number)).await.unwrap();
         assert_eq!((schedule.first_slot, schedule.last_slot), (SLOTS, (number + 1) * SLOTS - 1));
@@ -55,7 +59,7 @@ async fn a_host_takes_a_node_through_three_real_epochs_and_kills_without_a_file(
 #[tokio::test]
 async fn a_bad_or_contradicting_epoch_changes_nothing() {
     let rig = Rig::start(&FLAGS);
-    rig.until(|status| status.ready).await;
+    rig.until(lacks_only_a_tip).await;
     let schedule = rig.client.set_epoch(real_epoch(1)).await.unwrap();
     let before = rig.until(|_| true).await.epochs;
     let validators = vec![Validator::default(); 100 * MOST_VALIDATORS];
@@ -106,7 +110,7 @@ fn small_epoch(number: u64) -> SetEpochRequest {
 #[tokio::test]
 async fn an_epoch_that_is_given_again_mends_its_file_while_the_node_runs() {
     let mut rig = Rig::start(&FLAGS);
-    rig.until(|status| status.ready).await;
+    rig.until(lacks_only_a_tip).await;
     let folder = rig.folder.path().join("data/epochs");
     let (file, other) = (folder.join("1000.host"), folder.join("2000.host"));
     let harms: [&dyn Fn() -> std::io::Result<()>; 4] = [
@@ -124,7 +128,7 @@ async fn an_epoch_that_is_given_again_mends_its_file_while_the_node_runs() {
         assert!(rig.client.set_epoch(contradiction).await.is_err());
         rig.client.set_epoch(small_epoch(1)).await.unwrap();
         rig.restart();
-        let status = rig.until(|status| status.ready).await;
+        let status = rig.until(lacks_only_a_tip).await;
         assert_eq!((status.schedule.unwrap().first_slot, status.epoch_faults), (1000, vec![]));
     }
 }
@@ -132,7 +136,7 @@ async fn an_epoch_that_is_given_again_mends_its_file_while_the_node_runs() {
 #[tokio::test]
 async fn a_full_store_has_room_for_the_coming_epoch_without_a_tip_and_with_an_old_root() {
     let mut rig = Rig::start(&FLAGS);
-    rig.until(|status| status.ready).await;
+    rig.until(lacks_only_a_tip).await;
     for number in 0..=256 {
         rig.client.set_epoch(small_epoch(number)).await.unwrap();
     }

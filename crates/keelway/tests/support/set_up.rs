@@ -13,6 +13,7 @@ use super::{Running, keelway, leader};
 pub const CONFIG: [&str; 2] = ["--config", "my node/keelway.toml"];
 const START_SLOT: u64 = 10_000;
 /// Only a broken program takes this long.
+const NO_LEADER: &str = "its schedule lacks the leader of the current slot";
 pub const PATIENCE: Duration = Duration::from_secs(60);
 
 pub fn run(folder: &Path, words: &[&str]) -> Output {
@@ -46,10 +47,10 @@ pub fn start(folder: &TempDir, flags: &[&str]) -> Running {
     Running(command.stderr(Stdio::null()).spawn().unwrap())
 }
 
-/// Asks again and again, until patience runs out.
+/// Asks again and again, until patience runs out. A schedule that has run out does not count as unready.
 pub fn statuses_when_ready(folder: &TempDir) -> impl Iterator<Item = Value> {
     let started = Instant::now();
     std::iter::repeat_with(|| status(folder))
         .take_while(move |_| started.elapsed() < PATIENCE)
-        .filter(|status| status["ready"] == true)
+        .filter(|status| status["ready"] == true || status["not_ready_reason"] == NO_LEADER)
 }

@@ -37,7 +37,7 @@ pub use self::delegation::delegation_status;
 pub use self::last_seen::{read_text, replace_file, replace_text};
 use self::member::Member;
 pub use self::member::takes_hosts_blocks;
-pub use self::peering::{NOT_JOINED, listen_on};
+pub use self::peering::{NO_TIP, NOT_JOINED, listen_on};
 use self::peering::{Peering, Run, Standing};
 use self::takeover::Receipt;
 pub use self::takeover::takeover_fault;

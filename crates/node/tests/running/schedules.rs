@@ -255,3 +255,20 @@ fn a_restart_is_not_called_safe_while_no_file_has_the_leaders_of_coming_slots() 
 fn a_reload_says_if_the_host_gives_no_settings() {
     assert!(Rig::new(1).start().reload().unwrap().settings_unread);
 }
+
+/// Bug 9020.
+#[test]
+fn a_node_is_ready_only_while_it_has_the_leader_of_its_tip() {
+    let rig = Rig::new(1);
+    let epoch =
+        |first| Schedule::from_leaders((first..first + EPOCH).map(|it| (it, rig.leader.public())));
+    epoch(TIP).write_file(rig.settings.schedule[0].join("0.json")).unwrap();
+    let node = Node::start(rig.settings.clone()).unwrap();
+    wait_for(&node, |it| it.not_ready_reason.contains("has not set the tip"));
+    node.set_tip(Some(TIP));
+    assert_eq!(node.readiness(), Ok(()));
+    node.set_tip(Some(TIP + EPOCH));
+    assert!(node.readiness().unwrap_err().contains("lacks the leader"));
+    node.add_schedule(&epoch(TIP + EPOCH)).unwrap();
+    assert_eq!(node.readiness(), Ok(()));
+}

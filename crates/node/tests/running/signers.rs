@@ -659,7 +659,10 @@ async fn a_late_block_that_0_4_0_logged_is_served_only_under_its_leader() {
         let checkpoint = if is_by_0_4_0 { &released } else { &source }.checkpoint(0).unwrap();
         rig.disk = Some(as_late_block(&source, checkpoint));
         write_schedule(&rig, if is_scheduled { 0 } else { slot + 1 }, None);
-        match (fetched(&start(&rig), &block).await, refusal) {
+        let node = rig.start();
+        node.set_tip(Some(slot + 1));
+        wait_for(&node, |status| status.ready);
+        match (fetched(&node, &block).await, refusal) {
             (Ok(bytes), None) => assert_eq!(bytes, block.bytes),
             (Err(why), Some(expected)) => assert!(why.contains(expected), "{why}"),
             (got, _) => panic!("forged: {is_forged}, scheduled: {is_scheduled}, got {got:?}"),

@@ -72,6 +72,7 @@ impl NodeHandle {
         let has_changed = tip.host() != before;
         drop(tip);
         if has_changed {
+            self.core.cover_window();
             self.core.tick_soon();
         }
         status::window(&self.core)

@@ -13,6 +13,7 @@ use keelway_proto::Refusal;
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
 
+use crate::DISK_PATIENCE;
 use crate::begun::{Begun, BegunSlots};
 
 /// In the data folder. A reset of the log leaves it.
@@ -20,7 +21,6 @@ const NOTE_FILE: &str = "begun-slots";
 const NEXT_FILE: &str = "begun-slots.next";
 /// The longest list fits.
 const MOST_BYTES: usize = 2 * BLOCK_BYTES;
-const PATIENCE: Duration = Duration::from_secs(3);
 
 pub struct Note {
     chain_version: u16,
@@ -77,7 +77,7 @@ impl Note {
         verb: &str,
         work: impl Future<Output = io::Result<T>>,
     ) -> Result<T, Refusal> {
-        let outcome = tokio::time::timeout(PATIENCE, work).await;
+        let outcome = tokio::time::timeout(DISK_PATIENCE, work).await;
         outcome.unwrap_or_else(|_| Err(io::Error::other("the disk hangs"))).map_err(|error| {
             let path = self.folder.folder().join(NOTE_FILE);
             Refusal::NotStored(format!(

@@ -334,3 +334,29 @@ async fn each_turn_is_given_once_with_the_newest_block_also_across_a_restart() {
     let stranger = Leader::new(client(&rig), Arc::new(Keypair::from_seed([2; 32])), "unused");
     assert_eq!(stranger.may_lead().await.unwrap().slot, None);
 }
+
+/// Bug 9612.
+#[tokio::test]
+async fn a_rotation_has_the_leaders_of_a_far_tip_once_set_tip_has_answered() {
+    let mut rig = Rig::new(1);
+    rig.settings.schedule.clear();
+    rig.settings.rotation = vec![rig.leader.public().to_string().parse().unwrap()];
+    let (node, host) = (start(&rig).await, leader(&rig));
+    for tip in [10_000_000, 20_000_000, 30_000_000] {
+        node.set_tip(Some(tip));
+        assert_eq!(node.readiness(), Ok(()));
+        assert_eq!(host.may_lead().await.unwrap().slot, Some(tip));
+        host.produce(tip, Some(parent(tip)), "far").await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn a_node_that_lacks_the_current_epoch_says_that_it_does_not_know_yet() {
+    let rig = Rig::new(1);
+    let node = start(&rig).await;
+    node.set_tip(Some(TIP + 100));
+    let refusal = Call::begin(&rig, TIP + 100).await.finish(&rig.leader).await.1.unwrap_err();
+    assert!(refusal.starts_with("catching_up: the node does not know the leader"), "{refusal}");
+    let why_not = leader(&rig).may_lead().await.unwrap().why_not;
+    assert!(why_not.contains("lacks the leader"), "{why_not}");
+}

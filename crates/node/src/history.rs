@@ -294,6 +294,10 @@ impl Sources for LogAndPeers {
         self.node.cluster.directory().is_some_and(|it| it.in_contact_for() < since)
     }
 
+    fn is_downstream(&self) -> bool {
+        self.began_as_spare
+    }
+
     fn has_no_word_of_cluster(&self) -> bool {
         let (cluster, is_lagging) =
             (&self.node.cluster, self.node.core.readiness.lock().lag.is_some());

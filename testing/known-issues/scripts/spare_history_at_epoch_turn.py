@@ -30,8 +30,9 @@ async def case(net):
     async def ask():
         await net.at(first + 14)
         while net.tip() < first + 66:
-            code, _, error = await spare.command("history", first, first + 6)
-            if code:
+            _, lines, error = await spare.command("history", first, first + 6)
+            # A spare names the skipped slots between the four blocks.
+            if error or [it["event"] for it in lines] != ["block", "gap"] * 3 + ["block"]:
                 net.say(error[:150])
                 failed_in.add(round(net.tip() / EPOCH))
 

@@ -24,11 +24,13 @@ async def case(net):
     net.lead(members[:2], sets=1, k=4)
     await sleep(12)
     slots = sorted(net.signed)
-    history, _, why = await spare.command("history", slots[1], slots[-3], patience=15)
+    history, lines, why = await spare.command("history", slots[1], slots[-3], patience=15)
     fetch, _, error = await spare.command("fetch", slots[1], "11" * 32, patience=15)
     assert await spare.ready()
     net.say("history:", history, why, "| fetch:", fetch, error)
-    return history != 0 or "cut off" in error
+    # A spare names each skipped slot in a gap without an id, and so exits with 1.
+    given = [it["slot"] if it["event"] == "block" else it["id"] for it in lines]
+    return why or list(filter(None, given)) != slots[1:-2] or "cut off" in error
 
 
 main(case)

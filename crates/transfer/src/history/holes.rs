@@ -141,6 +141,7 @@ impl<S: Sources> History<S> {
             return self.name_gap(hole.start, None).await;
         }
         let mut unshown = SlotSet::from_runs(self.holes(self.skipped_below()..self.slots.end));
+        self.holes(self.unasked_from()..self.slots.end).for_each(|hole| unshown.insert_run(hole));
         let unscheduled = self.unscheduled.within(self.slots.clone());
         unscheduled.flat_map(|run| self.holes(run)).for_each(|hole| unshown.insert_run(hole));
         let last_hole = self.holes(self.slots.clone()).last();
@@ -196,16 +197,18 @@ impl<S: Sources> History<S> {
     }
 
     /// Moves on to `end`. That tells the caller that no peer has a block of the empty slots on the way,
-    /// so it fails while no peer answers. Those that are yet to come, have no leader, or that the log
-    /// can't read, are gaps.
+    /// so it fails while no peer answers. Those that are yet to come, have no leader, that the log
+    /// can't read, or that not every member can be asked about, are gaps.
     async fn pass_over(&mut self, end: u64) -> Result<(), S::Error> {
-        let holes = Vec::from_iter(self.holes(self.passed..end));
+        // A walk back by id gives blocks of slots that were passed, and their gaps must come in between.
+        let from = if self.store.is_downstream() { self.slots.start } else { self.passed };
+        let holes = Vec::from_iter(self.holes(from..end));
         let mut gaps = SlotSet::default();
         for hole in &holes {
             self.search.damaged.within(hole.clone()).for_each(|run| gaps.insert_run(run));
             // Those at the end of the range are named last, together with the empty slots before them.
             if end < self.slots.end {
-                gaps.insert_run(hole.start.max(self.tip)..hole.end);
+                gaps.insert_run(hole.start.max(self.unasked_from())..hole.end);
                 self.unscheduled.within(hole.clone()).for_each(|run| gaps.insert_run(run));
             }
         }
@@ -246,6 +249,11 @@ impl<S: Sources> History<S> {
     pub(super) fn holes(&self, slots: Range<u64>) -> impl Iterator<Item = Range<u64>> + use<'_, S> {
         let first = slots.start.max(self.ancestry.floor()).min(slots.end);
         self.ancestry.ended().holes(first..slots.end)
+    }
+
+    /// The peers' lists don't rule out a block of an empty slot from this one on.
+    fn unasked_from(&self) -> u64 {
+        if self.store.is_downstream() { self.slots.start } else { self.tip }
     }
 
     /// An empty slot from this one on is not shown to have been skipped.

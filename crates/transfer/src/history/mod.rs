@@ -66,6 +66,11 @@ pub trait Sources {
     fn has_no_word_of_cluster(&self) -> bool {
         false
     }
+    /// Whether the peers are only the few nodes that a spare or an observer follows. Any other member may
+    /// hold a fork's block of a slot that they leave empty, so such a slot is a gap.
+    fn is_downstream(&self) -> bool {
+        false
+    }
     /// Whether the node has been without contact to any member at some time in the call.
     fn has_been_cut_off(&self) -> bool {
         false

@@ -75,6 +75,7 @@ pub struct Cluster {
     /// Every peer that holds blocks or trickles lists these too.
     pub false_links: Vec<FarLink>,
     pub has_no_word_of_cluster: bool,
+    pub is_downstream: bool,
     pub calls: AtomicUsize,
     /// The calls that were paced.
     pub paced: AtomicUsize,
@@ -117,6 +118,10 @@ impl Sources for &Cluster {
 
     fn has_no_word_of_cluster(&self) -> bool {
         self.has_no_word_of_cluster
+    }
+
+    fn is_downstream(&self) -> bool {
+        self.is_downstream
     }
 
     async fn pace(&self) {

@@ -388,3 +388,16 @@ async fn a_far_parent_that_a_peers_block_names_by_zeros_is_a_gap() {
     let cluster = Cluster::new(chain((1..10).chain(13..200)), [Peer::Holds(child)]);
     assert_eq!(cluster.history(10..13).await, [missing(10..13, None)]);
 }
+
+/// Bug 9781.
+#[tokio::test]
+async fn a_spare_or_an_observer_passes_over_no_slot() {
+    let log = chain([9, 11, 14, 15].into_iter().chain(20..100));
+    let mut cluster = Cluster::new(log.clone(), [Peer::Holds(log)]);
+    let block = |slot| Step::Block(name(slot, 0));
+    assert_eq!(cluster.history(10..18).await, [11, 14, 15].map(block));
+    cluster.is_downstream = true;
+    let gap = |slots| missing(slots, None);
+    let all = [gap(10..11), block(11), gap(12..14), block(14), block(15), gap(16..18)];
+    assert_eq!(cluster.history(10..18).await, all);
+}

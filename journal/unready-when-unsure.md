@@ -18,13 +18,23 @@ The node stays unready while it has matched only starters, and over a third of t
 | Choice | Why |
 | --- | --- |
 | Three starters are no longer enough by themselves | Four of seven behind a cut had the same bug, with no wait at all. So a node calls further peers until two thirds are heard from, or one is no starter. |
-| A refusal is not silence | No node runs there, so it holds nothing that could be had. A new cluster can still start bit by bit. A firewall that rejects looks the same, which stays a limit. |
+| A [closed port](#closed-ports) is not silence | No node runs there, so it holds nothing that could be had. A new cluster can still start bit by bit. |
 | 96 answers stand for a larger cluster | Otherwise each of 2,500 starters would call 1,667 others. Near a third, the sample can err either way. |
 | A starter that becomes ready is called anew | It was matched while it held nothing. This also lets one override start the rest. |
 | Just a third still gets 14 s | Two of three must start. Without the wait, a holder that missed one poll would bring back [4315](bugs/4315-ready-on-a-starters-word.md). |
 | The overrides are flags only | In a config file they would outlast the start that they were meant for. |
 
 A starter that went away also used to open the API after 30 s, as if it had been a holder that was given up on. It no longer does.
+
+### Closed ports
+
+The contract keeps a starter unready while over a third of the members are "silent", and does not define the word. It comes from 0.7.0's manual, which set it against "a peer that refuses connections is down, and is not awaited".
+
+| Option | Result |
+| --- | --- |
+| Any error but a timeout or a missing route means "down" | [Bug 9780](bugs/9780-a-rejecting-firewall-hides-a-cut.md): behind `nft reject`, ready with 0 of 12 blocks. |
+| Only a TCP reset means "down" | Chosen. Ready with 12 of 12, after the cut. A member that is down would count as holding nothing even if it started now. |
+| Nothing means "down" | Not built. It would also cover a firewall that forges resets. But no cluster could start bit by bit without a flag, and scripts such as `history_long_fork.py`, which starts 2 of 16 members first, would wait for ever. |
 
 ## A tip that stands still
 

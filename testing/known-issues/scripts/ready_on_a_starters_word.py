@@ -2,7 +2,7 @@
 reach only each other.
 
 Exit 1 if one says ready without the window, which the other three hold. control=1 cuts no link.
-Options: cut=10, in seconds
+Options: cut=10, in seconds; how=drop, or reject for a firewall that answers with ICMP errors
 """
 
 from rigs.basics import CONTROL, opt, until
@@ -17,7 +17,10 @@ async def case(net):
     *holders, starter, node = net.members(5)
     await net.start(holders)
     await send_next(net, holders, 12, sets=1, k=4)
-    if not CONTROL:
+    if opt("how", "drop") == "reject" and not CONTROL:
+        ways = net.way([node, starter], holders), net.way(holders, [node, starter])
+        net.rules("cut", *(f"{way} ip protocol != icmp reject" for way in ways))
+    elif not CONTROL:
         net.cut([node, starter], holders)
     await starter.start()
     await node.start()

@@ -27,7 +27,7 @@ use rustls::{
     SignatureAlgorithm, SignatureScheme,
 };
 use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader, ReadHalf, WriteHalf};
-use tokio::net::{TcpSocket, TcpStream};
+use tokio::net::TcpStream;
 use tokio::sync::watch;
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
@@ -267,15 +267,9 @@ impl Endpoint {
     /// Opens a TCP connection, on which nothing is proved yet.
     pub async fn dial(&self, address: SocketAddr) -> io::Result<TcpStream> {
         if address == Peer::UNKNOWN {
-            return Err(io::Error::other("its address is unknown"));
+            return Err(io::Error::new(io::ErrorKind::NotFound, "its address is unknown"));
         }
-        let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
-        // Without this, the port that the kernel picks could keep another node from listening.
-        socket.set_reuseaddr(true)?;
-        if let Some(ip) = self.source.filter(|ip| ip.is_ipv4() == address.is_ipv4()) {
-            socket.bind((ip, 0).into())?;
-        }
-        socket.connect(address).await
+        super::dial::connect(self.source, address).await
     }
 
     /// Runs the caller's handshake, and fails unless the other end proves `identity`.
@@ -288,7 +282,8 @@ impl Endpoint {
         match self.open_to_any(stream, protocol).await? {
             connection if connection.key == identity => Ok(connection),
             Connection { key, .. } => {
-                Err(io::Error::other(format!("it has the identity {key}, not {identity}")))
+                let why = format!("it has the identity {key}, not {identity}");
+                Err(io::Error::new(io::ErrorKind::NotFound, why))
             }
         }
     }

@@ -11,6 +11,7 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use keelway_api::Refusal;
 use keelway_fragment::{Fragment, SignedSet, Workspace, peek_key};
 use keelway_intake::Owner;
+use keelway_peers::Counter;
 use keelway_pool::Queue;
 use keelway_types::{SlotSet, Window, authenticate_all};
 
@@ -177,6 +178,7 @@ impl NodeHandle {
     async fn hand_over(&self, parts: Vec<Part>) -> Vec<Bytes> {
         let (mut for_workers, mut untaken) = (Vec::new(), Vec::new());
         for Part { fragments, whole } in parts {
+            self.cluster.relay.counters().add(Counter::SubmittedFragments, fragments.len());
             if let Some(set) = whole {
                 untaken.extend(self.cluster.submit(std::mem::take(&mut for_workers)).await);
                 if self.file_whole(set, &fragments).await {

@@ -39,6 +39,8 @@ pub enum Counter {
     RepairRequests,
     /// Fragments in their answers.
     RepairFragments,
+    /// Fragments that the host has submitted.
+    SubmittedFragments,
     /// Partners replaced for silence.
     SilentPartners,
     /// Partners replaced for not giving what they offered.

@@ -161,7 +161,10 @@ impl Peering {
                 last_failure_age_ms: age.as_millis() as u64,
             })
         };
-        self.service.peer_records().into_iter().filter_map(report).collect()
+        // After a takeover, the old primary's record is under what is now this node's name.
+        let own = self.directory.repair_name();
+        let others = self.service.peer_records().into_iter().filter(|(name, _)| *name != own);
+        others.filter_map(report).collect()
     }
 
     pub fn status(&self) -> PeerStatus {
@@ -180,6 +183,7 @@ impl Peering {
             repair_requests_served: count(Counter::ServedRequests),
             repair_requests_refused: count(Counter::ThrottledRequests),
             repair_fragments_received: count(Counter::RepairFragments),
+            submitted_fragments: count(Counter::SubmittedFragments),
             repair_bytes_received: count(Counter::ReceivedBytes),
             repair_bytes_sent: count(Counter::SentBytes),
             polls: count(Counter::Polls),

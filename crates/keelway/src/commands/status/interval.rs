@@ -54,6 +54,10 @@ pub fn repaired(status: &NodeStatus) -> u64 {
     status.peers.as_ref().map_or(0, |peers| peers.repair_fragments_received)
 }
 
+pub fn submitted(status: &NodeStatus) -> u64 {
+    status.peers.as_ref().map_or(0, |peers| peers.submitted_fragments)
+}
+
 /// How long ago that was, by the node's clock.
 pub fn age(status: &NodeStatus, unix_ms: Option<u64>) -> Option<Duration> {
     unix_ms.map(|then| Duration::from_millis(status.unix_ms.saturating_sub(then)))

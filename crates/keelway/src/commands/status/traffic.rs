@@ -10,7 +10,7 @@ use keelway_intake::Outcome;
 use keelway_node::paced_timing;
 
 use super::interval::{
-    Interval, age, is_silent, is_spare, lacks_stake, pace, packets, repaired, sum,
+    Interval, age, is_silent, is_spare, lacks_stake, pace, packets, repaired, submitted, sum,
 };
 use crate::commands::findings::{Finding, is_observer, upstream_fix};
 use crate::commands::units::span;
@@ -27,18 +27,21 @@ pub const ASK_THE_PRIMARY: &str =
 
 pub fn traffic(interval: &Interval) -> Option<Finding> {
     let status = &interval.after;
-    let repaired = interval.rise(repaired);
-    // The two counters are not read at one instant, hence the tenth.
-    let only_repaired = |count: u64| count <= repaired + repaired / 10;
+    let (repaired, submitted) = (interval.rise(repaired), interval.rise(submitted));
+    // Whether repair and the host account for so many packets. The counters are not read at one
+    // instant, hence the tenth.
+    let by_no_socket = |count: u64| count <= (repaired + submitted) * 11 / 10;
     // Without stake, repair is how blocks are meant to come.
-    let needs_repair = repaired > 0 && !lacks_stake(status);
+    let needs_repair = (repaired > 0 || submitted > 0 && is_last_foreign_slot_repaired(status))
+        && !lacks_stake(status);
     if needs_repair
         && is_silent(&interval.before)
-        && only_repaired(interval.rise(packets).saturating_sub(interval.probed.into()))
+        && by_no_socket(interval.rise(packets).saturating_sub(interval.probed.into()))
     {
         return Some(only_by_repair(interval));
     }
-    if interval.probed && interval.rise(packets) == 0 {
+    let has_no_datagram = status.last_packet_unix_ms == interval.before.last_packet_unix_ms;
+    if interval.probed && (interval.rise(packets) == 0 || submitted > 0 && has_no_datagram) {
         return Some(firewall(status, "a test packet from this machine did not arrive"));
     }
 
@@ -59,9 +62,7 @@ pub fn traffic(interval: &Interval) -> Option<Finding> {
     let refusal =
         refusals.into_iter().filter(|kind| count(*kind) > 0).max_by_key(|kind| count(*kind));
     match refusal {
-        Some(kind)
-            if only_repaired(interval.rise(authentic)) && (needs_repair || !recent_block) =>
-        {
+        Some(kind) if by_no_socket(interval.rise(authentic)) && (needs_repair || !recent_block) => {
             refused(interval, kind)
         }
         _ if recent_block => Some(receiving(interval)),
@@ -72,6 +73,12 @@ pub fn traffic(interval: &Interval) -> Option<Finding> {
         )),
         _ => Some(idle(status)),
     }
+}
+
+/// The node's own turn can outlast the interval, and needs no repair.
+fn is_last_foreign_slot_repaired(status: &NodeStatus) -> bool {
+    let last = status.slots.iter().find(|it| it.leader != status.identity);
+    last.is_some_and(|it| it.repaired_fragments >= it.data_fragments.max(1))
 }
 
 fn only_by_repair(interval: &Interval) -> Finding {
@@ -208,6 +215,11 @@ fn idle(status: &NodeStatus) -> Finding {
         Some(_) if is_observer(status) => {
             Finding::ok("idle_chain", format!("{since}, and its upstreams have nothing new either"))
         }
+        Some(peers) if is_spare(status) && peers.connected == 0 => Finding::fail(
+            "cut_off",
+            format!("{since}, and its primary does not answer"),
+            "check that the primary runs, and the way to it; if it is dead, run `keelway set-identity`",
+        ),
         Some(peers) if peers.listed > 0 && peers.connected == 0 => Finding::fail(
             "cut_off",
             format!("{since}, and none of {} peers answers", peers.listed),

@@ -1,5 +1,5 @@
 use keelway_client::proto::{
-    ConsumerStatus, Latency, LogStatus, PeerStatus, ScheduleStatus, Window,
+    ConsumerStatus, Latency, LogStatus, PeerStatus, ScheduleStatus, SlotStatus, Window,
 };
 
 use super::*;
@@ -348,5 +348,31 @@ fn an_observer_is_told_of_upstreams_and_not_of_peers_or_turns() {
         for word in ["peer", "primary", "member", "relayed", "leads"] {
             assert!(!text.contains(word), "{text}");
         }
+    }
+}
+
+/// Bug 8208.
+#[test]
+fn a_closed_port_is_named_while_the_node_leads() {
+    let leads = |status: &mut NodeStatus, repaired_fragments| {
+        block_of(TIP)(status);
+        status.identity = "own".into();
+        status.peers.as_mut().unwrap().submitted_fragments = HONEST.1;
+        let row = |leader: &str, repaired_fragments| SlotStatus {
+            leader: leader.into(),
+            data_fragments: 32,
+            repaired_fragments,
+            ..SlotStatus::default()
+        };
+        status.slots = vec![row("own", 0), row("other", repaired_fragments)];
+    };
+    assert_eq!(names(&[HONEST], |status| leads(status, 0)), ["closed_firewall"]);
+    // A firewall further out lets the probe through.
+    for (repaired, finding) in [(32, "closed_firewall"), (3, "receiving")] {
+        let probed = |status: &mut NodeStatus| {
+            leads(status, repaired);
+            status.last_packet_unix_ms = Some(NOW_MS - 1000);
+        };
+        assert_eq!(names(&[PROBE, HONEST], probed), [finding]);
     }
 }

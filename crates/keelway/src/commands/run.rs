@@ -41,7 +41,8 @@ pub struct Args {
     #[arg(long)]
     cold_start: bool,
     // It keeps a node ready on a halted chain whose other members lie. It is off because a stuck tip looks
-    // the same, and is far likelier. See journal/unready-when-unsure.md.
+    // the same, and is far likelier; turn it on only if you know that the chain has halted. See
+    // journal/unready-when-unsure.md.
     /// For this start, stay ready while the tip stands still, even if most of the other members' stake is ahead
     #[arg(long)]
     trust_own_tip: bool,

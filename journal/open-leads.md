@@ -4,7 +4,6 @@ Three models that tested 38d7eb0 saw these and had no time for them. The scripts
 
 ## From the operator's tools
 
-- The new build still calls itself 0.5.0, so `status` can't show who is upgraded.
 - Once, after random failovers in a list of one member, one node gave no `gap` where two others did.
 
 ## From the record of clients' requests
@@ -23,7 +22,6 @@ Models saw these on later builds, up to ae3b22f.
 
 - A connected consumer got `too_old` amid the ranges of a slot that stayed open through a 12 s cut, in 2 of 2 runs. The log had 8 MiB and the blocks 1 MB, which is below the advised size. 0.5.0 does it too. No control was run.
 - In a list of one member whose new key's line is at the spare's address, the member is unready ("cut off") until the new key runs there. 0.5.0 does it too.
-- From reading: the cursor's last part grew by a field, so such cursors of 00eea58 may not parse. Those of 0.5.0 have no such part.
 - Two members on two cores each, at full load, completed no block for 80 s after one restarted. It needs a run on 12 cores. [Smaller runs](catching-up-by-measured-room.md#against-a-control) did not show it.
 - `keelway slot` on a running node once said `open` just after a gap.
 - A lone member that is replaced on an empty folder, at an unlisted address, is never found by its spares.
@@ -82,14 +80,9 @@ Models that tested or wrote these parts named the following. None has a script.
 - A node that was catching up waited 10 s for a liar, and did not call again an honest peer that had been down for a second (seed 14953 at 6c29d806).
 - Observers got their first blocks up to 9 s late while the RPCs of all members lagged.
 - Bug 540's script with `k=2 rate=100000 sets=1200` lost blocks in three of five runs of 6c29d806, on a machine so busy that its senders were 96 to 184 ms late. That is probably bug 932.
-- Seed 44941 at 5f579f6f gave a spare one fragment twice, after a crash had cost the marks of its slot. That looks like bug 97.
-- Eight of 27,000 seeds fail at 892251a8. In 65697, a subscriber that had lost a torn slot got no `late` after a wipe and a rollback. Seeds 60029, 69382 and 75472 relay a fragment twice, and in 61064 and 68518 a fill gives a needless `maybe_had`. The others are 55027 and 65239.
 - At eed8c2cf, the audit's `cluster`, `big-blocks` and `sized-log` fail `caught-up`: a node serves streams before it has caught up, apparently during bug 994's wait. `sized-log` had 28 such violations, and one on 0.6.0.
   The last two and `load-wipes` had fetches refused as `busy`, and `load` failed on speed on a busy machine.
-- There, four scripts of bugs 82, 244 and 540 failed beside the simulator. They were not run again on a quiet machine.
-
-## From the seeds that tear many sets
-
+- At eed8c2cf, four scripts of bugs 82, 244 and 540 failed beside the simulator. They were not run again on a quiet machine.
 
 ## From recorded runs under random faults
 
@@ -101,7 +94,6 @@ None of these was traced.
 - Beside a liar that is slow or lists blocks falsely, History took over 25 s. A member that was cut off once took 54 s to refuse it.
 - An unready spare's proof had not reached three members after 38 s.
 - Just after its member was cut off, an observer's History once named a gap where the member refused.
-- A promoted spare listed itself as a `failing_peer`, four times.
 
 ## From the clients
 
@@ -131,7 +123,6 @@ None of these was traced.
 - History lacked old blocks after wipes in four runs. Lost logs or epochs would explain that.
 - Cursors of 0.2.0 gave the same events in another order.
 - Followers of a wiped observer once lacked up to five blocks, which may have been forks.
-- On slow links, `tail --fill` moves three times a block's bytes, and `read_blocks.py` drops sound connections.
 
 ## After `Produce`, Solana's rules and the three answers
 
@@ -141,7 +132,6 @@ Models that wrote or tested these parts named the following. None was traced.
 - Nothing names a `rotation` that differs between nodes.
 - `wait-restart --best` accepts a gap of 0.8 s, and the counts of own slots begin anew at a restart.
 - On a machine with no idle core, a restarted member once took 9 s to catch up with two slots.
-- By reading, a peer that answers first with another version's last set can make a fetch by Alpenglow id fail.
 - By reading, History gives a block without its conflict if no holder can read the proof for 5 s.
 - A peer list or delegation from a pipe is read twice if the start has to wait for its port.
 - The Rust client's `Blocks` has no bound on the bytes of blocks that wait for a parent.

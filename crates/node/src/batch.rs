@@ -1,53 +1,72 @@
-//! The packets that a worker has read from both queues.
+//! The packets that a worker has read together, in the port's own cells.
 
 use std::io;
+use std::sync::Arc;
 use std::time::Duration;
 
-use keelway_intake::Packet;
+use keelway_intake::{Packet, Run};
 use keelway_port::{Cell, Port, Queue, Reader};
 
 /// A batch is full once it has this many packets.
 const BATCH: usize = 256;
 
-/// The packets that were received since [`Batch::clear`].
-#[derive(Default)]
+/// What one read of both queues has brought.
 pub struct Batch {
-    reader: Reader,
-    cells: Vec<Cell>,
+    /// The packets whose tickets have priority, and the others. Neither is empty.
+    pub runs: [(Queue, Option<Arc<dyn Run>>); 2],
+    pub port_holds_more: bool,
 }
 
 impl Batch {
-    pub fn clear(&mut self, port: &Port) {
-        port.release(self.cells.drain(..));
-    }
-
-    /// Adds what the port holds, without waiting, and returns whether it may hold more.
-    pub fn receive(&mut self, port: &Port, now: Duration) -> io::Result<bool> {
-        let room = BATCH.saturating_sub(self.len());
-        let ticketed = self.reader.read(port, Queue::Ticketed, &mut self.cells, room, now)?;
+    /// Never waits. `now` is monotonic.
+    pub fn read(reader: &mut Reader, port: &Arc<Port>, now: Duration) -> io::Result<Self> {
+        let [mut ticketed, mut others] = [(); 2].map(|()| Cells(port.clone(), Vec::new()));
+        let mut port_holds_more =
+            reader.read(port, Queue::Ticketed, &mut ticketed.1, BATCH, now)?;
         // The open queue is read even if the batch has just filled. Its wait would otherwise never be seen.
-        let room = BATCH.saturating_sub(self.len()).max(room.min(1));
-        Ok(self.reader.read(port, Queue::Open, &mut self.cells, room, now)? || ticketed)
+        let room = BATCH.saturating_sub(ticketed.1.len()).max(1);
+        others.1.extend(ticketed.1.extract_if(.., |it| port.packet(it).origin.holder().is_none()));
+        port_holds_more |= reader.read(port, Queue::Open, &mut others.1, room, now)?;
+        let runs = [(Queue::Ticketed, ticketed.into_run()), (Queue::Open, others.into_run())];
+        Ok(Self { runs, port_holds_more })
     }
 
-    pub fn len(&self) -> usize {
-        self.cells.len()
+    pub fn is_empty(&self) -> bool {
+        self.runs.iter().all(|(_, run)| run.is_none())
+    }
+}
+
+/// It keeps its cells until the sieve has let go of their last packet.
+struct Cells(Arc<Port>, Vec<Cell>);
+
+impl Cells {
+    /// In order of arrival, since sockets are read in turn.
+    fn into_run(mut self) -> Option<Arc<dyn Run>> {
+        let Self(port, cells) = &mut self;
+        if port.no_filter.is_some() {
+            cells.sort_by_cached_key(|cell| port.packet(cell).received_unix);
+        }
+        (!cells.is_empty()).then(|| Arc::new(self) as _)
+    }
+}
+
+impl Run for Cells {
+    fn count(&self) -> usize {
+        self.1.len()
     }
 
-    /// The bytes of each packet but the `first` few that were read.
-    pub fn bytes_from<'a>(
-        &'a self,
-        port: &'a Port,
-        first: usize,
-    ) -> impl Iterator<Item = &'a [u8]> {
-        self.cells[first..].iter().map(|cell| port.bytes(cell))
+    fn packet(&self, at: usize) -> Packet<'_> {
+        self.0.packet(&self.1[at])
     }
 
-    /// The packets that have priority or else the others, in the order of arrival.
-    pub fn packets<'a>(&'a self, port: &'a Port, queue: Queue) -> Vec<Packet<'a>> {
-        let mut packets = Vec::from_iter(self.cells.iter().map(|cell| port.packet(cell)));
-        packets.retain(|it| it.origin.holder().is_some() == (queue == Queue::Ticketed));
-        packets.sort_by_key(|packet| packet.received_unix);
-        packets
+    /// One end may be from a ring, and the other from a socket.
+    fn is_needed(&self) -> bool {
+        [self.1.first(), self.1.last()].into_iter().flatten().any(|it| self.0.is_needed(it))
+    }
+}
+
+impl Drop for Cells {
+    fn drop(&mut self) {
+        self.0.release(self.1.drain(..));
     }
 }

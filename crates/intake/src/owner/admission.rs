@@ -147,7 +147,7 @@ impl Owner {
         self.aside.push_chunk(self.account(chunk.slot).cost_per_packet(), chunk);
     }
 
-    /// Whether a slot's packets are put aside when the queue of unverified ones has no room for them:
+    /// Whether a slot's packets are put aside when the sieve has no room for them:
     /// its leader is sending now, and no forger has aimed at it.
     pub(crate) fn is_likely_authentic(&self, slot: u64) -> bool {
         let is_trusted =

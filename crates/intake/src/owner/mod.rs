@@ -23,10 +23,11 @@ mod taken;
 mod whole;
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed, Ordering::Release};
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use keelway_fragment::{Paged, PublicKey, Schedule, SetKey};
+use keelway_ring::FinishedSets;
 use keelway_types::{
     Command, DropReason, FairQueue, KnownSet, MemoryLimits, Pace, Payers, Report, SetMemory,
     SetTable, SlotLength, SlotSet,
@@ -125,8 +126,8 @@ pub struct Owner {
     packing: packing::Packing,
     closed: SlotSet,
     leaders: LeaderChanges,
-    /// Counts the slots whose sets it has forgotten. Workers read it without the lock.
-    pub(crate) forgettings: Arc<AtomicU64>,
+    /// What workers and the port know without any lock.
+    pub(crate) finished: Option<Arc<FinishedSets>>,
     closed_marks: relay_marks::ClosedMarks,
     former_marks: relay_marks::FormerMarks,
     pub(crate) shards: Arc<Shards>,
@@ -291,7 +292,7 @@ impl Owner {
         self.sets.forgotten = forgotten;
         self.searches.forget_slot(slot);
         while self.recoverable.pop_of(slot).is_some() {}
-        self.forgettings.fetch_add(1, Release);
+        self.finished.as_ref().inspect(|it| it.forget(slot));
         self.sets.with_workers.remove(&slot);
         Some((self.sets.slots.remove(&slot)?, rows))
     }

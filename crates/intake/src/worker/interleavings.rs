@@ -169,6 +169,25 @@ fn the_64_fragments_of_a_set_on_16_workers_recover_it_once() {
     assert_recovered_once((0..16).map(own).collect(), 64);
 }
 
+/// No worker has spare time, so a packet that the set's opening missed would stay parked.
+#[test]
+fn a_packet_that_is_parked_while_its_set_opens_is_not_left_behind() {
+    let (fragments, verifier) = (set(Shape { k: 4, m: 4 }, 0), Verifier::new(1 << 20));
+    let forge = |number: u8| [&[number][..], &set(Shape { k: 1, m: 1 }, 1)[0][1..]].concat();
+    let forged = Vec::from_iter((0..9).map(forge));
+    explore(move || {
+        let shared = Shared::new(Owner::new(MemoryLimits::default()));
+        shared.set_schedule(led_by(&leader()));
+        let mut worker = Worker::new(shared.clone(), CHAIN, verifier.clone(), Window::EVERYTHING);
+        receive(&mut worker, &forged, Load::Busy);
+        let (mut other, lone) = (worker.clone(), fragments[..1].to_vec());
+        let other = thread::spawn(move || receive(&mut other, &lone, Load::Busy));
+        receive(&mut worker, &fragments[4..5], Load::Normal);
+        other.join().unwrap();
+        assert_eq!((shared.counters()[Outcome::Accepted], shared.unverified()), (2, 9));
+    });
+}
+
 /// Each large batch completes the set by itself, so its worker tries the shortcut.
 #[test]
 fn a_late_parity_fragment_that_races_with_the_recovery_starts_no_second_one() {

@@ -136,7 +136,11 @@ impl Worker {
                 let outcome = match shard.standing(fragment, gate, is_duty) {
                     Standing::Settled(outcome) => outcome,
                     Standing::Finished => {
-                        self.finished.insert(fragment);
+                        self.shared.finished.insert(
+                            fragment.key(),
+                            fragment.signature(),
+                            self.forgettings,
+                        );
                         self.shared.opened.insert(batch.bundles[bundle].id);
                         Outcome::Duplicate
                     }

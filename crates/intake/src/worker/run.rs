@@ -10,6 +10,9 @@ use super::{Origin, Packet};
 
 /// Packets that were received together, and that stay in place until this is dropped.
 pub trait Run: Send + Sync {
+    /// How many there are, which is under 65,536.
+    fn count(&self) -> usize;
+
     /// One of its packets, counting from 0.
     fn packet(&self, at: usize) -> Packet<'_>;
 
@@ -36,6 +39,10 @@ impl Copies {
 }
 
 impl Run for Copies {
+    fn count(&self) -> usize {
+        self.places.len()
+    }
+
     fn packet(&self, at: usize) -> Packet<'_> {
         let (Range { start, end }, origin, received_unix) = self.places[at];
         Packet { bytes: &self.bytes[start as usize..end as usize], origin, received_unix }

@@ -21,6 +21,7 @@ mod rpc_tips;
 mod saved_up;
 mod scattered;
 mod shares;
+mod sieve;
 mod slot_lengths;
 mod stalls;
 mod start;

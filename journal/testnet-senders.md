@@ -45,3 +45,46 @@ sync took up to 10.4 s.
 ```sh
 keelway testnet --dir TMPFS --nodes 2500 --seconds 12 --noise 0 --lies --block-bytes 20kB --start-in 29 --interval 4 --node-arg=--log-limit=1200KiB
 ```
+
+## Senders for the peak flood
+
+The figures of 0.7.0 in the peak flood were void: in most runs the senders fell behind, so nobody knew what load the node had got. The rest of this file is from a
+32-core Xeon VM (Sapphire Rapids class, Linux 7.3) whose other cores were compiling.
+
+Eight threads sent 1,228-byte packets for 0.7 s to a socket whose filter dropped them. The time includes the kernel's receiving.
+
+| Way | µs a packet | What the node would see |
+| --- | --- | --- |
+| `sendmmsg` on loopback, as before | 1.80 | single datagrams |
+| The same through a veth | 2.53 | single datagrams |
+| Segmentation offload, 16 to a batch, on loopback or a veth | 0.73, 0.76 | whole batches if it has GRO on; else one route look-up for 16, one source and one size |
+| The same, cut by the veth: 4, 8, 16, 32 to a batch | 1.43, 1.04, 0.84, 0.82 | single datagrams, but runs with one source and one size |
+| **Whole frames from a packet socket, on a veth** | **1.25** | single datagrams, each with its own source and size |
+
+Batches are cheapest, and the ring's prototype used them. We chose frames, since batches make the load easier than a real attacker's: they would need padding, would put sources in runs, and would hide part of the kernel's work.
+So the kernel's cores in our tables are not comparable with the prototype's. A frame has no UDP checksum, which a real card would check without the CPU.
+
+Frames alone were not enough. Each row adds one change, against a node that reads sockets. That is the dear case, since each buffer is then freed on another core.
+
+| Change | Packets over 20 ms late in the peak flood | With forgers who hear the feed |
+| --- | --- | --- |
+| Frames | 8%, 77% | 21% |
+| The run's session gets a higher weight than the compilers' | under 1% to 28% | 12% to 17% |
+| Each sender has a core of its own, and the signers are at nice 8 | 0 to 9%, mostly 0 | 11% |
+| The forgers' trees are hashed in vector lanes | | 0 to 4% |
+
+- I first blamed the forging. It is a fifth of a hostile thread's time, and the kernel is the rest.
+- The compilers ran at idle priority, and still took half of the senders' cores. With `sched_autogroup_enabled`, a policy counts only within its own session.
+- The senders' cores were then a quarter idle, and threads were still 100 to 280 ms late. On a machine with no idle core, the scheduler leaves two busy threads on one core for that long.
+
+A run is void if 1% of its packets leave over 20 ms late, or one over 400 ms. The worst lag alone, which we used before, calls a good run void for one stolen time slice.
+It does not change the verdict, since a late sender is no fault of the node's and a wrong byte is one in any run.
+
+## What the round loads leave open
+
+The contract fixes the round load's sizes, lags and rate. These choices were ours:
+
+- A round has 5.5 to 10 MB, which gives the stated 850,000 packets a second. One block in eight has 1 kB.
+- Keys change every 32 rounds, in all seats at once. Fixed keys would hide the cost of building signature tables.
+- The quiet load's "surges of twenty times" are of single blocks, one in fifty. A whole round of twenty times would be twice the round load.
+- With one seat, every fourth block has a parent from before the run, so that branches can be signed apart. With 16 seats that parent would be out of reach after 204 s. So each seat has one unbroken chain, and the signers share the ids.

@@ -296,6 +296,11 @@ impl Ancestry {
         self.holes_between(self.floor, slot)
     }
 
+    /// The first slot of the [`ANCHOR_SLOTS`] rounds before `end`.
+    pub fn anchor_under(&self, end: u64) -> u64 {
+        end.saturating_sub(ANCHOR_SLOTS * self.seats.at(end.saturating_sub(1)))
+    }
+
     /// It counts holes under the floor too, since that may fall.
     fn has_holes_under(&self, slot: u64) -> bool {
         self.holes_between(0, slot).next().is_some()
@@ -303,9 +308,7 @@ impl Ancestry {
 
     fn holes_between(&self, floor: u64, slot: u64) -> impl Iterator<Item = Range<u64>> {
         let (seat, mut end) = (self.seats.of(slot), slot.saturating_add(1));
-        let anchor_under = move |end: u64| {
-            end.saturating_sub(ANCHOR_SLOTS * self.seats.at(end.saturating_sub(1))).max(floor)
-        };
+        let anchor_under = move |end| self.anchor_under(end).max(floor);
         let mut anchor = anchor_under(end);
         std::iter::from_fn(move || {
             while end > anchor {

@@ -2,7 +2,7 @@
 
 use keelway_log::{Entry, LogReader};
 use keelway_sequencer::{LateBlocks, Sequencer};
-use keelway_types::{MemoryLimits, Now, Record, SlotSet};
+use keelway_types::{MemoryLimits, Now, Record, Seats, SlotSet};
 
 use crate::unloaded::Loading;
 use crate::{Catalog, Checkpoint, Key, Ledger, LedgerError, Mark, Order, decode_record, torn_sets};
@@ -16,7 +16,11 @@ pub(crate) struct Restored {
 }
 
 /// Reads the newest checkpoint, and the records of every slot that it does not call closed.
-pub(crate) fn restore(reader: &LogReader, memory: MemoryLimits) -> Result<Restored, LedgerError> {
+pub(crate) fn restore(
+    reader: &LogReader,
+    memory: MemoryLimits,
+    seats: Seats,
+) -> Result<Restored, LedgerError> {
     let segments = reader.segments();
     let newest = segments.clone().next_back();
     let checkpoint = match newest {
@@ -31,8 +35,9 @@ pub(crate) fn restore(reader: &LogReader, memory: MemoryLimits) -> Result<Restor
         snapshot.late.insert(LateBlocks::default()).unread_below = newest.unwrap_or(0);
     }
     let first = snapshot.replay_from_segment.or(newest).map(|first| first.max(segments.start));
-    let mut sequencer =
-        Sequencer::new(reader.chain_version(), memory, snapshot).under(reader.rules());
+    let mut sequencer = Sequencer::new(reader.chain_version(), memory, snapshot)
+        .under(reader.rules())
+        .with_seats(seats);
     slots_to_leave.iter().for_each(|(&slot, &segment)| sequencer.leave_unloaded(slot, segment));
     let mut last_record = None;
     let needed = |entries: Vec<Entry>| {

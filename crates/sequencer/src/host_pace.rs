@@ -1,4 +1,4 @@
-//! Measures the pace at which the host's tip moves.
+//! Measures the pace at which the host's tip moves. It counts each round as one slot, and so knows nothing of seats.
 //!
 //! A host may set its tip late, in steps of several slots, or far from the last one, and the chain may halt.
 //! So the time is cut into stretches, and the pace is the mean of those that are like their median.
@@ -68,10 +68,6 @@ impl HostPace {
         if self.measured.is_some() && self.kept_at.is_none_or(|at| now >= at + KEEP_EVERY) {
             (self.borne_out, self.kept_at) = ([self.borne_out[1], self.measured], Some(now));
         }
-    }
-
-    pub fn last_tip(&self) -> Option<u64> {
-        self.last_tip
     }
 
     /// Notes that the host set `tip` at this monotonic time.

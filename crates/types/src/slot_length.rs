@@ -87,6 +87,11 @@ impl SlotLength {
         Duration::from_millis((self.ms() * self.seats()).min(SHARED_BLOCK_MS).max(self.ms()))
     }
 
+    /// How many full blocks' worth of bytes full load brings in so many slots. With one seat, that is one each.
+    pub fn full_blocks_in(self, slots: u64) -> u64 {
+        self.time_of(slots).as_millis().div_ceil(self.full_block_time().as_millis()) as u64
+    }
+
     /// Takes a size or a rate that suits full load at the default length, and gives the one for this
     /// length. Longer rounds need no less, since a block may still come all at once.
     pub fn scale(self, at_default: u64) -> u64 {

@@ -268,13 +268,9 @@ impl WindowSettings {
         self.slots_at(timing.shortest())
     }
 
-    /// The most full blocks' worth of bytes that full load brings in the regular window. With one seat, that
-    /// is one for each slot.
+    /// The most full blocks' worth of bytes that full load brings in the regular window.
     pub fn most_full_blocks(self, timing: &SlotTiming) -> u64 {
-        let blocks = |length: SlotLength| {
-            let time = length.time_of(self.slots_at(length));
-            time.as_millis().div_ceil(length.full_block_time().as_millis()) as u64
-        };
+        let blocks = |length: SlotLength| length.full_blocks_in(self.slots_at(length));
         timing.changes().iter().map(|change| blocks(change.length).max(1)).max().unwrap_or(1)
     }
 

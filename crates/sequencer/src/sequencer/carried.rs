@@ -90,9 +90,9 @@ impl Sequencer {
         let current = window.current();
         let timed = self.ancestry.floor()..current;
         let owed = self.ancestry.owed().filter(move |(slot, _)| timed.contains(slot));
-        let open = (self.timers.range(..=current))
-            .filter(|(slot, _)| self.is_open(**slot) && self.ancestry.debt(**slot).is_none());
+        let open = (self.open_slots().take_while(move |&slot| slot <= current))
+            .filter(|&slot| self.ancestry.debt(slot).is_none());
         owed.filter_map(|(slot, debt)| Some((slot, true, debt.since?)))
-            .chain(open.map(|(&slot, &since)| (slot, false, since)))
+            .chain(open.filter_map(|slot| Some((slot, false, *self.timers.get(&slot)?))))
     }
 }

@@ -45,14 +45,8 @@ impl Sequencer {
     pub(super) fn check_children(&mut self, parent: u64, turn: &mut Turn<'_>) {
         let closed =
             self.late.links.firsts.range(parent..).filter(|(_, first)| first.parent == parent);
-        let children: Vec<u64> = (self.slots.range(parent..))
-            .take_while(|(slot, _)| **slot - parent <= u16::MAX.into())
-            .filter(|(_, state)| {
-                state.claim(0).is_some_and(|first| first.parent_slot() == Some(parent))
-            })
-            .map(|(&slot, _)| slot)
-            .chain(closed.map(|(&slot, _)| slot))
-            .collect();
+        let mut children = self.slots.children_of(parent);
+        children.extend(closed.map(|(&slot, _)| slot));
         for child in children {
             self.check_parent_root(child, turn);
         }

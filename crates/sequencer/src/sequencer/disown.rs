@@ -47,6 +47,7 @@ impl Sequencer {
         }
         if state.first_segment.is_none() {
             self.slots.remove(&slot);
+            self.timers.remove(&slot);
         }
         forgotten.into_iter().for_each(|claim| self.forget_root(claim.root, claim.key));
         self.unproven.remove(&slot);

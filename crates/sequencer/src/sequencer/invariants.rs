@@ -11,6 +11,7 @@ impl Sequencer {
     /// Panics if the sequencer's tables disagree with each other.
     pub fn check_invariants(&self) {
         assert!(self.unsettled.is_empty(), "a batch ended with sets that were not judged");
+        self.slots.check_invariants();
         for (&number, slot) in &self.slots {
             check_rows(number, slot);
             check_delivered(number, slot);

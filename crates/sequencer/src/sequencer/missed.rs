@@ -5,21 +5,20 @@
 //! peer is asked, because an ending is only a message to consumers: the block can still come late.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Range;
+use std::ops::{Bound, Range};
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
+use itertools::Itertools;
 use keelway_ancestry::{Ancestry, Block, Debt, IdPrefix, Wanted};
 use keelway_fragment::Root;
-use keelway_types::{
-    ANCHOR_SLOTS, AbandonReason, ConflictKind, Event, HostSlots, Record, SlotSet, Window,
-};
+use keelway_types::{AbandonReason, ConflictKind, Event, HostSlots, Record, SlotSet, Window};
 
 use super::slot::Ending;
 use super::{Sequencer, Turn};
 
-/// Past this many owed slots, the lowest ends without waiting for its timer.
+/// Past this many owed slots for each seat, the lowest ends without waiting for its timer.
 const MOST_OWED: usize = 4096;
 
 /// Which slots the log accounts for, and what the host has set. It is part of each checkpoint.
@@ -120,7 +119,9 @@ impl Sequencer {
 
     /// The slots with an authentic fragment.
     pub fn seen_slots_newest_first(&self) -> impl Iterator<Item = u64> {
-        std::iter::successors(self.seen_below(u64::MAX), |&slot| self.seen_below(slot))
+        let [tracked, closed] = [self.slots.numbers(), &self.closed]
+            .map(|slots| slots.within(0..u64::MAX).flatten().rev());
+        tracked.merge_by(closed, |a, b| a > b).dedup()
     }
 
     /// The host's tip and root as the log has them, and when they were logged.
@@ -151,16 +152,15 @@ impl Sequencer {
         self.adopt_old_gaps(turn);
         self.move_floor(window, turn);
 
-        let partial = self.slots.iter().filter(|(_, state)| state.ending != Ending::Complete);
-        Vec::from_iter(partial.map(|(&slot, _)| slot))
-            .into_iter()
-            .for_each(|it| self.note_begun(it));
+        for slot in self.slots.take_changed() {
+            self.note_begun(slot);
+            self.timers.entry(slot).or_insert(window.waited);
+        }
         let current = window.current();
         self.ancestry.start_timers(window.waited, current);
         // A fragment that comes early starts no timer before its slot's own time.
-        let earlier = |slot| self.timers.get(&slot).copied().filter(|_| slot <= current);
-        let started = |&slot| (slot, earlier(slot).unwrap_or(window.waited));
-        self.timers = self.slots.keys().map(started).collect();
+        let early = self.timers.range_mut((Bound::Excluded(current), Bound::Unbounded));
+        early.for_each(|(_, started)| *started = window.waited);
         self.carry_timers(window, false, turn);
         self.end_overdue(window, turn);
     }
@@ -175,7 +175,8 @@ impl Sequencer {
 
     fn end_overdue(&mut self, window: Window, turn: &mut Turn<'_>) {
         let passed = self.missed.floor.unwrap_or(u64::MAX)..window.gap_below;
-        let excess = self.ancestry.owed().len().saturating_sub(MOST_OWED);
+        let most = MOST_OWED * window.slot_length.seats() as usize;
+        let excess = self.ancestry.owed().len().saturating_sub(most);
         let passed = self.ancestry.owed().map(|(slot, _)| slot).filter(|it| passed.contains(it));
         let due = passed
             .enumerate()
@@ -268,19 +269,16 @@ impl Sequencer {
         self.slots.keys().next().copied().into_iter().chain(self.closed.first()).min()
     }
 
-    fn seen_below(&self, slot: u64) -> Option<u64> {
-        let tracked = self.slots.range(..slot).next_back().map(|(&slot, _)| slot);
-        tracked.max(self.closed.last_below(slot))
-    }
-
     /// Logs a gap for each hole under these owed slots, which are in order, but for the `held` slots.
     fn log_gaps(&mut self, slots: &[u64], held: &SlotSet, turn: &mut Turn<'_>) {
         let holes = self.ancestry.settle(slots, held);
         // Slots that are left out because they were seen must still have been seen after a crash.
         let ends = slots.iter().copied().chain(holes.runs().map(|hole| *hole.start()));
-        let passed = ends.flat_map(|end| self.slots.range(end.saturating_sub(ANCHOR_SLOTS)..end));
-        let unlogged = passed.filter(|(_, state)| state.first_segment.is_none());
-        for slot in unlogged.map(|(&slot, _)| slot).collect::<BTreeSet<_>>() {
+        let mut passed = SlotSet::default();
+        passed.insert_runs(ends.map(|end| self.ancestry.anchor_under(end)..end));
+        let tracked = passed.runs().flat_map(|run| self.slots.range(run));
+        let unlogged = tracked.filter(|(_, state)| state.first_segment.is_none());
+        for slot in Vec::from_iter(unlogged.map(|(&slot, _)| slot)) {
             self.log_one_claim(slot, turn);
         }
         for Range { start, end } in holes.within(0..u64::MAX) {

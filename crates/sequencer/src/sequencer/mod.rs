@@ -30,20 +30,22 @@ mod roots;
 mod row;
 mod slot;
 mod torn;
+mod tracked;
 mod unloaded;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use keelway_ancestry::Ancestry;
 use keelway_fragment::alpenglow::Edges;
-use keelway_fragment::{FragmentBuf, Paged, Positions, SetKey, SignedSet, WholeSet};
+use keelway_fragment::{FragmentBuf, Paged, Positions, Schedule, SetKey, SignedSet, WholeSet};
 use keelway_log::Position;
 use keelway_types::{
     AbandonReason, Claim, Command, ConflictKind, DropReason, Event, FairQueue, KnownSet, LoggedSet,
-    MAX_SETS_PER_SLOT, MemoryLimits, Now, Pace, Record, Report, Rules, SetTable, SlotSet, Tag,
-    Window, Witnessed,
+    MAX_SETS_PER_SLOT, MemoryLimits, Now, Pace, Payers, Record, Report, Rules, SetTable, SlotSet,
+    Tag, Window, Witnessed,
 };
 
 pub use self::entrance::Arrival;
@@ -56,6 +58,7 @@ pub use self::old_lists::Named;
 pub use self::restore::SequencerSnapshot;
 use self::row::Logged;
 use self::slot::{Ending, Partial, Slot};
+use self::tracked::Tracked;
 
 /// Replays can have a set dropped again and again. Past this many in a slot, only a set's first drop is an event.
 const MOST_DROP_EVENTS_PER_SLOT: usize = 2 * MAX_SETS_PER_SLOT;
@@ -121,7 +124,8 @@ pub struct Sequencer {
     chain_version: u16,
     rules: Rules,
     limits: MemoryLimits,
-    slots: BTreeMap<u64, Slot>,
+    payers: Payers,
+    slots: Tracked,
     /// The name under which each unrecovered set's root was first seen. A recovered set needs no
     /// entry: all of its leaves are known, and they agree on one name.
     roots: BTreeMap<Tag, SetKey>,
@@ -250,6 +254,11 @@ impl Sequencer {
         self.unsettled = keys;
     }
 
+    /// Says who leads each slot. From the next tick on, a leader's slots [share an account](Payers).
+    pub fn follow_schedule(&mut self, schedule: Option<Arc<Schedule>>) {
+        self.payers.schedule = schedule;
+    }
+
     /// Logs an event that is about no slot: `overload` or `restart`.
     pub fn announce(&mut self, event: Event, now: Now, store: &mut dyn Store) {
         self.emit(event, Bytes::new(), &mut Turn { now, store });
@@ -272,7 +281,7 @@ impl Sequencer {
 
     /// Sets that are in memory now, finished or not.
     pub fn tracked_sets(&self) -> usize {
-        self.slots.values().map(|slot| slot.rows.len()).sum()
+        self.slots.sets()
     }
 
     fn take_claim(&mut self, facts: Witnessed, held: Positions, turn: &mut Turn<'_>) {
@@ -411,7 +420,7 @@ impl Sequencer {
     }
 
     fn track(&mut self, slot: u64) -> &mut Slot {
-        self.slots.entry(slot).or_insert_with(|| {
+        self.slots.get_or_add(slot, || {
             let mut state = Slot::new(slot);
             if self.missed.gaps.contains(slot) {
                 state.ending = Ending::Expired;

@@ -5,7 +5,7 @@ use keelway_fragment::SetKey;
 use keelway_log::Position;
 use keelway_types::{
     AbandonReason, Claim, Command, Event, KnownSet, LoggedSet, MemoryLimits, Now, Record, Rules,
-    SlotSet, Tag, read_if_present,
+    Seats, SlotSet, Tag, read_if_present,
 };
 
 use super::row::Logged;
@@ -93,6 +93,12 @@ impl Sequencer {
         Self { rules, ..self }
     }
 
+    /// Says which seat each slot has, until the first tick does.
+    pub fn with_seats(mut self, seats: Seats) -> Self {
+        self.ancestry.set_seats(seats);
+        self
+    }
+
     /// A sequencer that needs only the records after `snapshot` to give a later snapshot. It knows no
     /// earlier set, so it is of no other use.
     pub fn following(chain_version: u16, snapshot: SequencerSnapshot) -> Self {
@@ -151,6 +157,7 @@ impl Sequencer {
                 self.forget_root(row.root, SetKey { slot, index });
             }
             self.closed.insert(slot);
+            self.timers.remove(&slot);
             self.restored.remove(&slot);
             self.unloaded.remove(&slot);
             self.doubted.remove(&slot);

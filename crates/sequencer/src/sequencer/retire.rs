@@ -32,27 +32,33 @@ impl Sequencer {
             WindowState::Unknown { host } => return self.review_without_tip(host, turn),
         };
         self.held_below = window.held_below;
+        self.payers.slot_length = window.slot_length;
+        self.backlog.set_payers(self.payers.clone());
+        self.ancestry.set_seats(window.seats);
         self.review_missed(window, turn);
-        let is_left = |&slot: &u64| {
-            !self.is_coming(slot) && !self.at_work.contains(slot) && self.backlog.cost_of(slot) == 0
+        let is_left = |&(&slot, state): &(&u64, &Box<Slot>)| {
+            state.ending == Ending::Expired
+                && !self.is_coming(slot)
+                && !self.at_work.contains(slot)
+                && self.backlog.cost_of(slot) == 0
         };
-        let left = self.slots.range(..window.expire_below).map(|(&slot, _)| slot).filter(is_left);
-        let left = Vec::from_iter(left);
-        self.close_all(Self::close, turn, |slot, state| {
-            state.ending == Ending::Expired && left.binary_search(&slot).is_ok()
-        });
+        let left = self.slots.range(..window.expire_below).filter(is_left);
+        for slot in Vec::from_iter(left.map(|(&slot, _)| slot)) {
+            self.close(slot, AbandonReason::Expired, turn);
+        }
         // Ended slots outlast a jump of the clock too, but not at the cost of more than a window.
         let mut excess = (self.slots.len() as u64).saturating_sub(room_for_ended(window));
-        let behind = self.slots.range(..window.expire_below).map(|(&slot, _)| slot);
-        let overdue: Vec<_> = behind.filter(|&slot| self.is_overdue(slot, window)).collect();
-        let spared = self.spared.clone();
-        self.close_all(Self::close, turn, |slot, state| {
-            let makes_way = excess > 0 && slot < window.held_below && !spared.contains(slot);
-            let is_due =
-                !state.may_complete() && (overdue.binary_search(&slot).is_ok() || makes_way);
+        let behind = self.slots.range(..window.expire_below.max(window.held_below));
+        let is_due = |&slot: &u64| {
+            let makes_way = excess > 0 && slot < window.held_below && !self.spared.contains(slot);
+            let is_due = makes_way || slot < window.expire_below && self.is_overdue(slot, window);
             excess = excess.saturating_sub(is_due.into());
             is_due
-        });
+        };
+        let ended = behind.filter(|(_, state)| !state.may_complete()).map(|(&slot, _)| slot);
+        for slot in Vec::from_iter(ended.filter(is_due)) {
+            self.close(slot, AbandonReason::Expired, turn);
+        }
         self.make_room(window, turn);
         self.window = Some(window);
         self.limit_open_slots(turn);
@@ -64,23 +70,12 @@ impl Sequencer {
     /// bytes are next to go, and throw even a prompt consumer out of the log.
     pub fn release_segment(&mut self, segment: u64, margin: u64, now: Now, store: &mut dyn Store) {
         self.release_late(segment);
-        self.close_all(Self::close_now, &mut Turn { now, store }, |_, state| {
+        let due = self.slots.iter().filter(|(_, state)| {
             let last = segment + if state.may_complete() { margin } else { 0 };
             state.first_segment.is_some_and(|first| first <= last)
         });
-    }
-
-    fn close_all(
-        &mut self,
-        close: fn(&mut Self, u64, AbandonReason, &mut Turn<'_>),
-        turn: &mut Turn<'_>,
-        mut is_due: impl FnMut(u64, &Slot) -> bool,
-    ) {
-        let due: Vec<u64> = (self.slots.iter())
-            .filter_map(|(&slot, state)| is_due(slot, state).then_some(slot))
-            .collect();
-        for slot in due {
-            close(self, slot, AbandonReason::Expired, turn);
+        for slot in Vec::from_iter(due.map(|(&slot, _)| slot)) {
+            self.close_now(slot, AbandonReason::Expired, &mut Turn { now, store });
         }
     }
 }

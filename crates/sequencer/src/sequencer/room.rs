@@ -4,8 +4,11 @@
 //! slots that are held outside it, and to sets that wait to be delivered.
 
 use std::cmp::Reverse;
+use std::collections::{BTreeMap, btree_map};
+use std::ops::Bound;
 use std::time::Duration;
 
+use itertools::Itertools;
 use keelway_fragment::MAX_DATA_INDICES;
 use keelway_types::{
     AbandonReason, INDICES_PER_ROW, MOST_DROPPED_ROOTS_PER_SLOT, SLOT_ROWS, SetTable, Window,
@@ -17,41 +20,54 @@ use super::{Sequencer, Turn};
 /// Ended slots that are only held leave this part of the rows free for the live ones to grow into.
 const FREE_ONE_IN: usize = 8;
 
-/// How many slots may be open beyond a window's length, if they last 400 ms. Each makes every cursor longer.
+/// How many slots may be open beyond a window's length, if they last 400 ms. Each makes every cursor longer,
+/// so several seats may have no more open slots than one seat with the same load.
 const SPARE_OPEN_SLOTS: u64 = 128;
 
-fn own_rows(slot: &Slot) -> usize {
-    let last_index = slot.rows.before(MAX_DATA_INDICES).map_or(0, |(index, _)| index as usize);
-    SLOT_ROWS
-        + slot.rows.len()
-        + slot.remnants.min(MOST_DROPPED_ROOTS_PER_SLOT)
-        + last_index / INDICES_PER_ROW
+impl Slot {
+    /// The memory that it takes without its undelivered sets, in rows.
+    pub fn own_rows(&self) -> usize {
+        let last_index = self.rows.before(MAX_DATA_INDICES).map_or(0, |(index, _)| index as usize);
+        SLOT_ROWS
+            + self.rows.len()
+            + self.remnants.min(MOST_DROPPED_ROOTS_PER_SLOT)
+            + last_index / INDICES_PER_ROW
+    }
 }
 
 impl Sequencer {
     /// The memory that all slots take, in rows of [`ROW_BYTES`](keelway_types::ROW_BYTES).
     pub fn rows_in_use(&self) -> usize {
-        self.slots.values().map(|slot| own_rows(slot) + slot.undelivered.len()).sum()
+        self.slots.own_rows() + self.undelivered_sets()
     }
 
-    /// Closes slots while memory is short: held ones that have ended, oldest first, then open held
-    /// ones, and last the window's own, each largest first.
+    /// Lowest first.
+    pub(super) fn open_slots(&self) -> impl Iterator<Item = u64> {
+        self.slots.active().filter(|(_, state)| state.ending == Ending::Open).map(|(slot, _)| slot)
+    }
+
+    /// Closes slots while memory is short: held ones that have ended, oldest first, then open held ones, and
+    /// last the window's own. Among those, the payer that takes the most loses its ended and older slots first.
     pub(super) fn make_room(&mut self, window: Window, turn: &mut Turn<'_>) {
-        let limit = self.limits.rows;
-        let mut used: usize = self.slots.values().map(own_rows).sum();
-        let wanted = self.rows_in_use() - used + limit / FREE_ONE_IN;
-        if used + wanted <= limit {
+        let (limit, mut used) = (self.limits.rows, self.slots.own_rows());
+        let wanted = self.undelivered_sets() + limit / FREE_ONE_IN;
+        let held = || self.slots.range(..window.held_below).chain(self.above(window.held_above));
+        if used <= limit && (used + wanted <= limit || held().next().is_none()) {
             return;
         }
-        let mut order: Vec<_> = (self.slots.iter())
-            .map(|(&slot, state)| {
-                let is_regular = window.is_regular(slot);
-                let is_needed = is_regular || state.ending == Ending::Open;
-                (is_needed.then_some((is_regular, Reverse(own_rows(state)))), slot, own_rows(state))
-            })
-            .collect();
-        order.sort_unstable();
-        for (rank, slot, rows) in order {
+        let mut slots = Vec::from_iter(self.slots.iter());
+        slots.sort_by_key(|&(&slot, state)| (!state.may_complete(), Reverse(slot)));
+        let mut taken = BTreeMap::new();
+        let ranked = slots.into_iter().map(|(&slot, state)| {
+            let (is_regular, rows) = (window.is_regular(slot), state.own_rows());
+            let rank = (is_regular || state.ending == Ending::Open).then(|| {
+                let with_earlier: &mut usize = taken.entry(self.payers.of(slot)).or_default();
+                *with_earlier += rows;
+                (is_regular, Reverse(*with_earlier))
+            });
+            (rank, slot, rows)
+        });
+        for (rank, slot, rows) in ranked.sorted_unstable() {
             if used + if rank.is_none() { wanted } else { 0 } > limit {
                 used -= rows;
                 self.close_now(slot, AbandonReason::Expired, turn);
@@ -59,18 +75,22 @@ impl Sequencer {
         }
     }
 
-    /// Lets open slots outside the regular window expire while there are too many. Those that nobody
-    /// is delivering go first, and of those the ones that have waited longest. They go on collecting.
+    fn above(&self, slot: u64) -> btree_map::Range<'_, u64, Box<Slot>> {
+        self.slots.range((Bound::Excluded(slot), Bound::Unbounded))
+    }
+
+    /// Lets open slots expire while there are too many, those of the payer with the most first. Next go those
+    /// outside the regular window, those that nobody is delivering, and those that have waited longest.
+    /// They go on collecting.
     pub(super) fn limit_open_slots(&mut self, turn: &mut Turn<'_>) {
         // A replay has no limit, and any number of slots to count.
         let Some(window) = self.window.filter(|it| *it != Window::EVERYTHING) else { return };
-        let open = self.slots.iter().filter(|(_, state)| state.ending == Ending::Open);
         // A new slot past the last tick's window shows that the tip has moved, so the next tick judges it.
         let is_judged = |slot: &u64| *slot <= window.last || self.timers.contains_key(slot);
-        let mut open: Vec<u64> = open.map(|(&slot, _)| slot).filter(is_judged).collect();
+        let mut open = Vec::from_iter(self.open_slots().filter(is_judged));
         // One place stays free, since a new slot's first range is logged before another slot ends.
-        let spare = window.slot_length.scale(SPARE_OPEN_SLOTS);
-        let most = (window.held_above - window.held_below).saturating_add(spare);
+        let in_window = window.slot_length.full_blocks_in(window.held_above - window.held_below);
+        let most = in_window.saturating_add(window.slot_length.scale(SPARE_OPEN_SLOTS));
         self.open_slots = open.len().min(most as usize);
         if open.len() > self.open_slots {
             open.sort_by_cached_key(|slot| {
@@ -78,7 +98,13 @@ impl Sequencer {
                 let since = self.timers.get(slot).copied().unwrap_or(Duration::MAX);
                 Reverse((window.is_regular(*slot), is_coming, since))
             });
-            for slot in open.split_off(self.open_slots) {
+            let mut counts = BTreeMap::new();
+            let ranked = open.into_iter().map(|slot| {
+                let count: &mut usize = counts.entry(self.payers.of(slot)).or_default();
+                *count += 1;
+                (*count, slot)
+            });
+            for (_, slot) in ranked.sorted_by_key(|it| it.0).skip(self.open_slots) {
                 self.abandon(slot, AbandonReason::Expired, turn);
             }
         }
@@ -87,10 +113,11 @@ impl Sequencer {
     /// While memory is short, the slots with the most undelivered sets will read them back from the
     /// log. That takes nearly half of a window's leaders.
     pub(super) fn forget_undelivered_if_short(&mut self) {
+        self.slots.rest();
         let mut excess = self.rows_in_use().saturating_sub(self.limits.rows);
         while excess > 0
-            && let Some(slot) = self.slots.values_mut().max_by_key(|slot| slot.undelivered.len())
-            && !slot.undelivered.is_empty()
+            && let Some((number, _)) = self.slots.active().max_by_key(|it| it.1.undelivered.len())
+            && let Some(slot) = self.slots.get_mut(&number).filter(|it| !it.undelivered.is_empty())
         {
             excess = excess.saturating_sub(slot.undelivered.len());
             slot.undelivered = SetTable::default();

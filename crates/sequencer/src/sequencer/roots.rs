@@ -8,12 +8,20 @@ use keelway_fragment::SetKey;
 use keelway_types::{Claim, ConflictKind, MOST_DROPPED_ROOTS_PER_SLOT, Tag};
 
 use super::row::{Logged, UNSWEPT};
+use super::slot::Slot;
 use super::{Sequencer, Turn};
 
 /// A sweep comes once so many roots wait, and otherwise at each tick and before a slot closes.
 const ROOTS_PER_SWEEP: usize = 4096;
 /// So few rows pass this filter that a sweep costs little more than reading them.
 const FILTER_BITS: usize = 64 * ROOTS_PER_SWEEP;
+
+impl Slot {
+    /// Whether it has more dropped sets than the index of roots has room for.
+    pub fn is_crowded(&self) -> bool {
+        self.remnants > MOST_DROPPED_ROOTS_PER_SLOT
+    }
+}
 
 impl Sequencer {
     pub(super) fn check_root_has_one_name(&mut self, claim: &Claim, turn: &mut Turn<'_>) {
@@ -38,14 +46,13 @@ impl Sequencer {
 
     pub(super) fn sweep_roots(&mut self, turn: &mut Turn<'_>) {
         let mut new = self.take_unswept();
-        let is_crowded = |remnants| remnants > MOST_DROPPED_ROOTS_PER_SLOT;
-        if new.is_empty() || !self.slots.values().any(|slot| is_crowded(slot.remnants)) {
+        if new.is_empty() || self.slots.crowded().next().is_none() {
             return;
         }
         new.sort_unstable();
         let filter: FixedBitSet = new.iter().map(|(root, _)| root.below(FILTER_BITS)).collect();
         let mut pairs = Vec::new();
-        for (&slot, state) in self.slots.iter().filter(|(_, it)| is_crowded(it.remnants)) {
+        for (slot, state) in self.slots.crowded() {
             let rows = state.rows.from(0);
             for (index, row) in rows.filter(|(_, it)| filter.contains(it.root.below(FILTER_BITS))) {
                 let (root, old) = (row.root, SetKey { slot, index });
@@ -64,7 +71,9 @@ impl Sequencer {
         if std::mem::take(&mut self.unswept) == 0 {
             return new;
         }
-        for (&slot, state) in &mut self.slots {
+        let waiting = self.slots.active().filter(|(_, state)| state.unswept_from.is_some());
+        for slot in Vec::from_iter(waiting.map(|(slot, _)| slot)) {
+            let Some(state) = self.slots.get_mut(&slot) else { continue };
             let Some(first) = state.unswept_from.take() else { continue };
             let waiting = state.rows.from(first).filter(|(_, row)| row.has(UNSWEPT));
             for index in Vec::from_iter(waiting.map(|(index, _)| index)) {
@@ -89,7 +98,7 @@ impl Sequencer {
     pub(super) fn limit_roots(&mut self, claim: &Claim) {
         let root = Tag::of(&claim.root);
         let slot = self.slots.get(&claim.key.slot);
-        match slot.is_some_and(|slot| slot.remnants <= MOST_DROPPED_ROOTS_PER_SLOT) {
+        match slot.is_some_and(|slot| !slot.is_crowded()) {
             true => _ = self.roots.entry(root).or_insert(claim.key),
             false => self.forget_root(root, claim.key),
         }

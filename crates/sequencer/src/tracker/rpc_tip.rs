@@ -9,19 +9,19 @@ use std::time::Duration;
 use keelway_fragment::Schedule;
 use keelway_types::{Now, TipSource};
 
+use super::WindowTracker;
 use super::witnesses::Witnesses;
-use super::{MOST_SLOTS_SEARCHED, WindowTracker};
 use crate::Sequencer;
 
 /// An RPC is up to date while it lags by at most this much, or a quarter of the window's slots ahead.
-const LEAST_TOLERANCE_SLOTS: u64 = 4;
+const LEAST_TOLERANCE_ROUNDS: u64 = 4;
 /// How far ahead of an untested tip a lone node looks for the chain. A leader can open all its slots that
 /// far, and those of whole epochs would crowd out honest blocks (bug 780).
 const LONE_TRIAL_SLOTS: u64 = 2048;
 /// Agave calls itself healthy up to 128 slots behind. A chain's clock that shows far more may well be wrong itself.
 const USUAL_LAG_SLOTS: u64 = 256;
-/// The leaders of so many of the newest signed slots are an RPC's witnesses.
-const WITNESSED_SLOTS: usize = 1024;
+/// The leaders of so many of the newest signed rounds are an RPC's witnesses.
+const WITNESSED_ROUNDS: u64 = 1024;
 /// An RPC that lags gains on the chain only if it is faster by one part in this many. No pace is known better.
 const GAIN_ONE_IN: u32 = 16;
 
@@ -210,7 +210,11 @@ impl WindowTracker {
         let made = self.slots_made(newest, now.monotonic.saturating_sub(rose));
         let nearest = slot.clamp(newest, newest.saturating_add(made));
         nearest.abs_diff(slot) <= self.tolerance_at(slot)
-            && self.is_within(self.ahead_of(slot).max(LEAST_TOLERANCE_SLOTS), (slot, rose), now)
+            && self.is_within(
+                self.ahead_of(slot).max(self.least_tolerance_at(slot)),
+                (slot, rose),
+                now,
+            )
     }
 
     /// Holds the RPC's tip against the `seen` slots, which are newest first, and none of which was signed early.
@@ -232,16 +236,18 @@ impl WindowTracker {
         if self.believed_by_a_third() >= tip {
             return;
         }
+        let witnessed = WITNESSED_ROUNDS * self.seats_at(tip);
         let signed = seen.filter_map(|slot| Some((slot, *schedule.leader(slot)?)));
-        let signed = Vec::from_iter(signed.take(WITNESSED_SLOTS));
+        let signed = Vec::from_iter(signed.take(witnessed as usize));
         let Some(&(passed, _)) = signed.iter().find(|it| it.0 <= tip) else { return };
-        let around = passed.saturating_sub(WITNESSED_SLOTS as u64)..=passed;
+        let around = passed.saturating_sub(witnessed)..=passed;
         let scheduled = around.filter_map(|slot| schedule.leader(slot).copied());
         let heard = |slot| sequencer.first_heard(slot);
         let length = self.timing.length_at(tip);
         // A fast pace that only the RPC shows would let it speak for the leaders.
         let pace = self.host_pace().map_or(length, |it| it.max(length));
-        let pace = self.host_pace.fastest_borne_out().map_or(pace, |it| it.min(pace));
+        let borne_out = self.host_pace.fastest_borne_out().map(|it| length.with_round_of(it));
+        let pace = borne_out.map_or(pace, |it| it.min(pace));
         let speed = length.duration().div_duration_f64(pace.duration());
         self.rpc.witnesses.note_signed(signed.into_iter(), heard, speed, now.monotonic);
         let lasts = self.patience_at(tip) / 2;
@@ -255,7 +261,7 @@ impl WindowTracker {
         let Some((_, since)) = self.rpc.far_lag.filter(|_| self.is_on_trial(now)) else { return };
         let ahead = self.ahead_of(tip);
         let made = self.most_slots_made(tip, now.monotonic.saturating_sub(since));
-        let seen = sequencer.seen_slots_newest_first().take(MOST_SLOTS_SEARCHED);
+        let seen = sequencer.seen_slots_newest_first().take(self.most_slots_searched());
         let far = seen.take_while(|&slot| slot > tip.saturating_add(ahead));
         let count = far.filter(|&slot| sequencer.first_heard(slot).is_some()).count();
         self.rpc.is_far_lag_flooded |= count as u64 > 2 * (made + ahead);
@@ -268,7 +274,7 @@ impl WindowTracker {
         let near = due.saturating_sub(tolerance)..=due.saturating_add(tolerance);
         // Late blocks pass for timely ones beside a lagging RPC. The chain's own are then heard further on.
         let further = near.end().saturating_add(1)..=self.reached_unseen(now).unwrap_or(0);
-        let mut seen = sequencer.seen_slots_newest_first().take(MOST_SLOTS_SEARCHED);
+        let mut seen = sequencer.seen_slots_newest_first().take(self.most_slots_searched());
         if seen.find(|slot| slot <= further.end()).is_some_and(|slot| further.contains(&slot)) {
             return;
         }
@@ -462,7 +468,11 @@ impl WindowTracker {
     }
 
     fn tolerance_at(&self, slot: u64) -> u64 {
-        (self.ahead_of(slot) / 4).max(LEAST_TOLERANCE_SLOTS)
+        (self.ahead_of(slot) / 4).max(self.least_tolerance_at(slot))
+    }
+
+    fn least_tolerance_at(&self, slot: u64) -> u64 {
+        LEAST_TOLERANCE_ROUNDS * self.seats_at(slot)
     }
 
     fn patience_at(&self, slot: u64) -> Duration {

@@ -1,0 +1,170 @@
+//! The slots that are open or ended.
+//!
+//! A window can have 40,000 slots, of which a few dozen are at work. So the others *rest*: their sizes are
+//! summed up and their parents are indexed, and what runs at each tick or commit visits only the *active* ones.
+
+use std::collections::{BTreeMap, BTreeSet, btree_map};
+use std::ops::Deref;
+
+use keelway_types::SlotSet;
+
+use super::slot::{Ending, Slot};
+
+/// It reads like a map. Whatever may change a slot makes that slot active.
+#[derive(Default)]
+pub(super) struct Tracked {
+    /// Boxed, since slots come in order, which leaves the tree's nodes half empty.
+    slots: BTreeMap<u64, Box<Slot>>,
+    numbers: SlotSet,
+    /// Every open slot, and those that may have changed since [`Self::rest`].
+    active: BTreeSet<u64>,
+    resting: Resting,
+    /// Those that have come to rest since [`Self::take_changed`].
+    newly_resting: BTreeSet<u64>,
+}
+
+#[derive(Default, PartialEq, Eq, Debug)]
+struct Resting {
+    sets: usize,
+    rows: usize,
+    /// The parent that each one's first set names, and its own number.
+    children: BTreeSet<(u64, u64)>,
+    crowded: BTreeSet<u64>,
+}
+
+impl Resting {
+    fn add(&mut self, number: u64, slot: &Slot) {
+        (self.sets, self.rows) = (self.sets + slot.rows.len(), self.rows + slot.own_rows());
+        self.children.extend(first_sets_parent(slot).map(|parent| (parent, number)));
+        self.crowded.extend(slot.is_crowded().then_some(number));
+    }
+
+    fn remove(&mut self, number: u64, slot: &Slot) {
+        (self.sets, self.rows) = (self.sets - slot.rows.len(), self.rows - slot.own_rows());
+        first_sets_parent(slot).inspect(|&parent| _ = self.children.remove(&(parent, number)));
+        self.crowded.remove(&number);
+    }
+}
+
+fn is_at_work(slot: &Slot) -> bool {
+    slot.ending == Ending::Open || !slot.undelivered.is_empty() || slot.unswept_from.is_some()
+}
+
+fn first_sets_parent(slot: &Slot) -> Option<u64> {
+    slot.claim(0)?.parent_slot()
+}
+
+impl Deref for Tracked {
+    type Target = BTreeMap<u64, Box<Slot>>;
+
+    fn deref(&self) -> &Self::Target {
+        &self.slots
+    }
+}
+
+impl<'a> IntoIterator for &'a Tracked {
+    type Item = (&'a u64, &'a Box<Slot>);
+    type IntoIter = btree_map::Iter<'a, u64, Box<Slot>>;
+
+    fn into_iter(self) -> Self::IntoIter {
+        self.slots.iter()
+    }
+}
+
+impl Tracked {
+    pub fn get(&self, number: &u64) -> Option<&Slot> {
+        self.slots.get(number).map(Box::as_ref)
+    }
+
+    pub fn get_mut(&mut self, number: &u64) -> Option<&mut Slot> {
+        let slot = self.slots.get_mut(number)?;
+        if self.active.insert(*number) {
+            self.resting.remove(*number, slot);
+        }
+        Some(slot)
+    }
+
+    pub fn get_or_add(&mut self, number: u64, new: impl FnOnce() -> Slot) -> &mut Slot {
+        let slot = self.slots.entry(number).or_insert_with(|| {
+            self.numbers.insert(number);
+            self.active.insert(number);
+            Box::new(new())
+        });
+        if self.active.insert(number) {
+            self.resting.remove(number, slot);
+        }
+        slot
+    }
+
+    pub fn remove(&mut self, number: &u64) -> Option<Slot> {
+        self.get_mut(number)?;
+        self.active.remove(number);
+        self.newly_resting.remove(number);
+        self.numbers.remove_slots(*number..=*number);
+        self.slots.remove(number).map(|slot| *slot)
+    }
+
+    pub fn numbers(&self) -> &SlotSet {
+        &self.numbers
+    }
+
+    /// Lowest first. A slot that has undelivered sets, or roots that wait for a sweep, is among them.
+    pub fn active(&self) -> impl Iterator<Item = (u64, &Slot)> {
+        self.active.iter().map(|number| (*number, &*self.slots[number]))
+    }
+
+    /// Lets the ended slots rest.
+    pub fn rest(&mut self) {
+        self.active.retain(|&number| {
+            let slot = &self.slots[&number];
+            let stays = is_at_work(slot);
+            if !stays {
+                self.resting.add(number, slot);
+                self.newly_resting.insert(number);
+            }
+            stays
+        });
+    }
+
+    /// The open slots, and all that may have changed since the last call.
+    pub fn take_changed(&mut self) -> Vec<u64> {
+        self.rest();
+        std::mem::take(&mut self.newly_resting).union(&self.active).copied().collect()
+    }
+
+    pub fn sets(&self) -> usize {
+        self.resting.sets + self.active().map(|(_, slot)| slot.rows.len()).sum::<usize>()
+    }
+
+    /// The sum of [`Slot::own_rows`].
+    pub fn own_rows(&self) -> usize {
+        self.resting.rows + self.active().map(|(_, slot)| slot.own_rows()).sum::<usize>()
+    }
+
+    /// Those that are [crowded](Slot::is_crowded), in no order.
+    pub fn crowded(&self) -> impl Iterator<Item = (u64, &Slot)> {
+        let resting = self.resting.crowded.iter().map(|number| (*number, &*self.slots[number]));
+        resting.chain(self.active().filter(|(_, slot)| slot.is_crowded()))
+    }
+
+    /// The slots whose first sets name this parent, lowest first.
+    pub fn children_of(&self, parent: u64) -> Vec<u64> {
+        let resting = self.resting.children.range((parent, 0)..=(parent, u64::MAX));
+        let active = self.active.range(parent..).copied();
+        let active = active.filter(|it| first_sets_parent(&self.slots[it]) == Some(parent));
+        let mut children = Vec::from_iter(resting.map(|&(_, child)| child).chain(active));
+        children.sort_unstable();
+        children
+    }
+
+    /// For tests: works out the sums and indexes anew, and panics if they differ.
+    pub fn check_invariants(&self) {
+        let mut resting = Resting::default();
+        for (&number, slot) in self.slots.iter().filter(|it| !self.active.contains(it.0)) {
+            assert!(!is_at_work(slot), "slot {number} rests");
+            resting.add(number, slot);
+        }
+        assert_eq!(self.resting, resting);
+        assert_eq!(self.numbers, self.slots.keys().copied().collect());
+    }
+}

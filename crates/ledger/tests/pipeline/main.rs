@@ -20,6 +20,7 @@ mod room;
 mod rpc_tips;
 mod saved_up;
 mod scattered;
+mod seats;
 mod shares;
 mod sieve;
 mod slot_lengths;

@@ -2,7 +2,7 @@
 
 use keelway_types::{AbandonReason, Now, Window, WindowState};
 
-use super::slot::{Ending, Slot};
+use super::slot::Ending;
 use super::{Sequencer, Store, Turn};
 
 fn room_for_ended(window: Window) -> u64 {
@@ -36,14 +36,12 @@ impl Sequencer {
         self.backlog.set_payers(self.payers.clone());
         self.ancestry.set_seats(window.seats);
         self.review_missed(window, turn);
-        let is_left = |&(&slot, state): &(&u64, &Box<Slot>)| {
-            state.ending == Ending::Expired
-                && !self.is_coming(slot)
-                && !self.at_work.contains(slot)
-                && self.backlog.cost_of(slot) == 0
+        let is_left = |&slot: &u64| {
+            !self.is_coming(slot) && !self.at_work.contains(slot) && self.backlog.cost_of(slot) == 0
         };
-        let left = self.slots.range(..window.expire_below).filter(is_left);
-        for slot in Vec::from_iter(left.map(|(&slot, _)| slot)) {
+        let left =
+            self.slots.range(..window.expire_below).filter(|(_, it)| it.ending == Ending::Expired);
+        for slot in Vec::from_iter(left.map(|(&slot, _)| slot).filter(is_left)) {
             self.close(slot, AbandonReason::Expired, turn);
         }
         // Ended slots outlast a jump of the clock too, but not at the cost of more than a window.
@@ -62,6 +60,7 @@ impl Sequencer {
         self.make_room(window, turn);
         self.window = Some(window);
         self.limit_open_slots(turn);
+        self.limit_stalled_slots(window, turn);
     }
 
     /// Closes every slot with a record in this segment or an older one, so that it can be trimmed.

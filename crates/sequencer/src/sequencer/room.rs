@@ -24,6 +24,15 @@ const FREE_ONE_IN: usize = 8;
 /// so several seats may have no more open slots than one seat with the same load.
 const SPARE_OPEN_SLOTS: u64 = 128;
 
+/// An honest block's last packet comes well within this time of its first, unless packets were lost.
+const STALLED_AFTER: Duration = Duration::from_secs(1);
+
+/// One place stays free, since a new slot's first range is logged before another slot ends.
+fn most_open_slots(window: Window) -> usize {
+    let in_window = window.slot_length.full_blocks_in(window.held_above - window.held_below);
+    in_window.saturating_add(window.slot_length.scale(SPARE_OPEN_SLOTS)) as usize
+}
+
 impl Slot {
     /// The memory that it takes without its undelivered sets, in rows.
     pub fn own_rows(&self) -> usize {
@@ -88,15 +97,11 @@ impl Sequencer {
         // A new slot past the last tick's window shows that the tip has moved, so the next tick judges it.
         let is_judged = |slot: &u64| *slot <= window.last || self.timers.contains_key(slot);
         let mut open = Vec::from_iter(self.open_slots().filter(is_judged));
-        // One place stays free, since a new slot's first range is logged before another slot ends.
-        let in_window = window.slot_length.full_blocks_in(window.held_above - window.held_below);
-        let most = in_window.saturating_add(window.slot_length.scale(SPARE_OPEN_SLOTS));
-        self.open_slots = open.len().min(most as usize);
+        self.open_slots = open.len().min(most_open_slots(window));
         if open.len() > self.open_slots {
             open.sort_by_cached_key(|slot| {
-                let is_coming = self.is_coming(*slot) || self.backlog.cost_of(*slot) > 0;
                 let since = self.timers.get(slot).copied().unwrap_or(Duration::MAX);
-                Reverse((window.is_regular(*slot), is_coming, since))
+                Reverse((window.is_regular(*slot), self.is_under_way(*slot), since))
             });
             let mut counts = BTreeMap::new();
             let ranked = open.into_iter().map(|slot| {
@@ -108,6 +113,28 @@ impl Sequencer {
                 self.abandon(slot, AbandonReason::Expired, turn);
             }
         }
+    }
+
+    /// Holds each seat's stalled slots to its part of the open ones, and lets the oldest expire. Otherwise a seat
+    /// that finishes no block would fill every cursor, and so slow down the events of all the others.
+    pub(super) fn limit_stalled_slots(&mut self, window: Window, turn: &mut Turn<'_>) {
+        let most = most_open_slots(window) / window.slot_length.seats() as usize;
+        if self.open_slots <= most || window.is_cut_off {
+            return;
+        }
+        let heard = |slot| self.first_heard(slot).unwrap_or_default();
+        let stalled = self.open_slots().map(|slot| (heard(slot), slot)).filter(|&(heard, slot)| {
+            heard + STALLED_AFTER <= turn.now.monotonic && !self.is_under_way(slot)
+        });
+        let by_seat = stalled.sorted().rev().into_group_map_by(|it| window.seats.of(it.1));
+        for (_, slot) in by_seat.into_values().flat_map(|it| it.into_iter().skip(most)).sorted() {
+            self.abandon(slot, AbandonReason::Expired, turn);
+            self.open_slots = self.open_slots.saturating_sub(1);
+        }
+    }
+
+    fn is_under_way(&self, slot: u64) -> bool {
+        self.is_coming(slot) || self.backlog.cost_of(slot) > 0
     }
 
     /// While memory is short, the slots with the most undelivered sets will read them back from the

@@ -1,0 +1,200 @@
+//! Sixteen proposers, each with a block every 50 ms.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use keelway_fragment::{
+    BlockEncoder, BlockPlan, END_OF_BLOCK, Keypair, Root, Schedule, Shape, encode_set,
+};
+use keelway_sequencer::{SlotStatus, WindowTracker};
+use keelway_types::{
+    Event, MemoryLimits, Now, SLOT_ROWS, SlotSet, SlotTiming, TipSource, Window, WindowSettings,
+};
+
+use crate::rig::*;
+
+const SEATS: u64 = 16;
+const ROUND: Duration = Duration::from_millis(50);
+const FIRST_ROUND: u64 = 2_000;
+const SINGLE: Shape = Shape { k: 1, m: 1 };
+
+struct Chain {
+    rig: Rig,
+    keys: Vec<Keypair>,
+    schedule: Arc<Schedule>,
+    tracker: WindowTracker,
+    /// Each seat's last block.
+    heads: Vec<(u64, Root)>,
+}
+
+impl Chain {
+    fn new(memory: MemoryLimits, window: WindowSettings) -> Self {
+        let keys = Vec::from_iter((0..SEATS).map(|seat| Keypair::from_seed([seat as u8; 32])));
+        let leaders = (0..100_000).map(|slot| (slot, keys[(slot % SEATS) as usize].public()));
+        let schedule = Arc::new(Schedule::from_leaders(leaders));
+        let (source, now) = (TipSource::Clock { genesis_unix: Duration::ZERO }, at(FIRST_ROUND));
+        let timing = SlotTiming::new(["50x16".parse().unwrap()]).unwrap();
+        let mut tracker = WindowTracker::new(window, source, now).with_timing(timing);
+        let mut rig = Rig::with(Setup { memory, window: tracker.window(now), ..Setup::default() });
+        rig.pipeline.shared.set_schedule(schedule.clone());
+        let followed = schedule.clone();
+        rig.pipeline.books.follow_schedule(move || followed.clone());
+        let heads = Vec::from_iter(slots_of(FIRST_ROUND - 1).map(|slot| (slot, [0; 32])));
+        Self { rig, keys, schedule, tracker, heads }
+    }
+
+    fn begin_round(&mut self, round: u64) -> Window {
+        self.rig.now = at(round);
+        self.tracker.follow(self.rig.pipeline.books.sequencer(), &self.schedule, self.rig.now);
+        self.rig.move_window(self.tracker.window(self.rig.now));
+        self.rig.setup.window
+    }
+
+    /// One packet for each set of the seat's next block.
+    fn sign(&mut self, slot: u64, sets: u32) -> Vec<Vec<u8>> {
+        let seat = (slot % SEATS) as usize;
+        let (parent_slot, parent_id) = self.heads[seat];
+        let parent_offset = (slot - parent_slot) as u16;
+        let start = BlockPlan { chain_version: CHAIN, slot, parent_offset, parent_id };
+        let mut plan = BlockEncoder::new(start).plan(SINGLE, 0);
+        let sign_set = |index| {
+            (plan.key.index, plan.coding.first_parity) = (index, index);
+            plan.last_flags = if index + 1 == sets { END_OF_BLOCK } else { 0 };
+            let mut set = encode_set(&self.keys[seat], &plan, b"block");
+            (plan.chained_root, self.heads[seat]) = (set.root, (slot, set.root));
+            set.fragments.remove(1)
+        };
+        (0..sets).map(sign_set).collect()
+    }
+
+    fn slots_with(&self, slots: fn(Event) -> Option<Range<u64>>) -> SlotSet {
+        SlotSet::from_runs(self.rig.events().into_iter().filter_map(slots))
+    }
+
+    fn blocks(&self) -> SlotSet {
+        self.slots_with(|it| if let Event::Block { slot, .. } = it { one(slot) } else { None })
+    }
+
+    fn count(&self, slots: Range<u64>, status: SlotStatus) -> usize {
+        slots.filter(|&slot| self.rig.pipeline.books.sequencer().status(slot) == status).count()
+    }
+}
+
+fn one(slot: u64) -> Option<Range<u64>> {
+    Some(slot..slot + 1)
+}
+
+fn at(round: u64) -> Now {
+    Now { monotonic: ROUND * round as u32, unix: ROUND * round as u32 }
+}
+
+fn slots_of(round: u64) -> Range<u64> {
+    round * SEATS..(round + 1) * SEATS
+}
+
+#[test]
+fn a_whole_default_window_is_held_and_only_the_missed_block_and_its_neighbours_end_in_gaps() {
+    let mut chain = Chain::new(MemoryLimits::default(), WindowSettings::default());
+    let (missed, mut sent) = (slots_of(FIRST_ROUND + 100).start + 3, SlotSet::default());
+    for round in FIRST_ROUND..FIRST_ROUND + 1_400 {
+        let window = chain.begin_round(round);
+        assert_eq!((window.tip, window.last - window.first), (round * SEATS, 21_248));
+        let slots = Vec::from_iter(slots_of(round).filter(|slot| slot % SEATS != 5));
+        let mut blocks = Vec::from_iter(slots.iter().map(|&slot| (slot, chain.sign(slot, 1))));
+        blocks.retain(|&(slot, _)| slot != missed);
+        blocks.iter().for_each(|&(slot, _)| sent.insert(slot));
+        chain.rig.send(&Vec::from_iter(blocks.into_iter().flat_map(|(_, packets)| packets)));
+    }
+    assert_eq!(chain.blocks(), sent);
+    let (window, sequencer) = (chain.rig.setup.window, chain.rig.pipeline.books.sequencer());
+    sequencer.check_invariants();
+    assert_eq!(chain.count(window.first..window.tip, SlotStatus::Complete), 18_000);
+    assert!(sequencer.tracked_slots().count() < 18_100, "slots behind the window stay");
+
+    let gaps = chain.slots_with(|event| match event {
+        Event::Gap { start, end } if end > FIRST_ROUND * SEATS => Some(start..end),
+        _ => None,
+    });
+    let of_empty_seat = (missed - 32 * SEATS..missed).filter(|slot| slot % SEATS == 5);
+    assert_eq!(gaps, of_empty_seat.chain([missed]).collect());
+}
+
+#[test]
+fn seats_that_finish_no_block_keep_few_slots_open_and_cost_the_others_none() {
+    let mut chain = Chain::new(MemoryLimits::default(), WindowSettings::default());
+    let (slow_slot, mut slow_end) = (FIRST_ROUND * SEATS + 7, Vec::new());
+    for round in FIRST_ROUND..FIRST_ROUND + 200 {
+        chain.begin_round(round);
+        let mut packets = Vec::new();
+        for slot in slots_of(round) {
+            packets.extend(chain.sign(slot, 2));
+            let last = packets.pop_if(|_| slot % SEATS < 4 || slot == slow_slot);
+            slow_end.extend(last.filter(|_| slot == slow_slot));
+        }
+        chain.rig.send(&packets);
+    }
+    chain.rig.send(&slow_end);
+    let slots = FIRST_ROUND * SEATS..(FIRST_ROUND + 200) * SEATS;
+    assert_eq!(chain.blocks(), slots.clone().filter(|slot| slot % SEATS >= 4).collect());
+    let open = chain.rig.pipeline.books.sequencer().snapshot().open.runs().flatten().count();
+    assert!((4 * 36..=4 * 57).contains(&open), "{open} slots are open");
+}
+
+#[test]
+fn a_leader_that_opens_all_its_slots_at_once_expires_only_its_own() {
+    let mut chain = Chain::new(MemoryLimits::default(), WindowSettings::default());
+    let window = chain.begin_round(FIRST_ROUND);
+    let honest = Vec::from_iter((1..SEATS).map(|seat| chain.sign(window.tip + seat, 2)));
+    chain.rig.send(&Vec::from_iter(honest.iter().map(|packets| packets[0].clone())));
+    chain.begin_round(FIRST_ROUND + 1);
+    chain.heads[0].0 = window.first;
+    let slots = (window.first + 2 * SEATS..window.last).step_by(SEATS as usize);
+    let flood = Vec::from_iter(slots.map(|slot| chain.sign(slot, 2).remove(0)));
+    chain.rig.send(&flood);
+    chain.rig.send(&honest.concat());
+    assert_eq!(chain.blocks(), (window.tip + 1..window.tip + SEATS).collect());
+    assert!(chain.rig.pipeline.books.sequencer().snapshot().open.runs().flatten().count() <= 600);
+}
+
+#[test]
+fn when_rows_run_short_the_leader_with_the_most_loses_its_oldest_and_not_the_one_with_the_largest()
+{
+    let memory = MemoryLimits { rows: 60 * SLOT_ROWS, ..MemoryLimits::default() };
+    let mut chain = Chain::new(memory, WindowSettings::default());
+    chain.begin_round(FIRST_ROUND);
+    let large_slot = FIRST_ROUND * SEATS + 1;
+    let large = chain.sign(large_slot, 200);
+    chain.rig.send(&large[..199]);
+    for round in FIRST_ROUND..FIRST_ROUND + 100 {
+        let small = chain.sign(round * SEATS, 1);
+        chain.rig.send(&small);
+        chain.begin_round(round + 1);
+    }
+    chain.rig.send(&large[199..]);
+    assert!(chain.blocks().contains(large_slot));
+    let sequencer = chain.rig.pipeline.books.sequencer();
+    let [oldest, newest] = [0, 99].map(|round| sequencer.status((FIRST_ROUND + round) * SEATS));
+    assert_eq!([oldest, newest], [SlotStatus::Closed, SlotStatus::Complete]);
+}
+
+#[test]
+fn a_silent_host_that_was_faster_than_the_setting_costs_no_seat_a_block() {
+    let mut chain = Chain::new(MemoryLimits::default(), WindowSettings::slots(1_600, 160));
+    let slower = SlotTiming::new(["100x16".parse().unwrap()]).unwrap();
+    chain.tracker.set_timing(slower);
+    let rounds = FIRST_ROUND..FIRST_ROUND + 300;
+    for round in rounds.clone() {
+        if round < FIRST_ROUND + 60 {
+            chain.tracker.set_source(TipSource::Host { tip: round * SEATS + round % SEATS });
+        }
+        let window = chain.begin_round(round);
+        assert!(window.tip < (round + 1) * SEATS && window.tip + 12 * SEATS > round * SEATS);
+        let packets = Vec::from_iter(slots_of(round).flat_map(|slot| chain.sign(slot, 1)));
+        chain.rig.send(&packets);
+    }
+    assert_eq!(chain.blocks(), (rounds.start * SEATS..rounds.end * SEATS).collect());
+    let window = chain.rig.setup.window;
+    assert_eq!((window.pace.ms(), window.pace.seats()), (50, SEATS));
+    assert!(window.expire_below > (FIRST_ROUND + 60) * SEATS, "{window:?}");
+}

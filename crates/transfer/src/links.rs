@@ -13,9 +13,10 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::time::Duration;
 
-use keelway_peers::net::{Directory, Protocol, Receiver, Sender};
+use keelway_peers::net::{Connection, Directory, Protocol, Receiver, Sender};
 use keelway_peers::{Answer, Call, Counter, Counters, Reply, Request};
 use keelway_signature::PublicKey;
+use keelway_types::Rules;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 use tokio::time::error::Elapsed;
@@ -87,6 +88,7 @@ pub struct Links {
 struct Shared {
     directory: Arc<Directory>,
     counters: Arc<Counters>,
+    rules: Rules,
     first: Semaphore,
     /// Has one idle first connection make way.
     crowded: Notify,
@@ -116,13 +118,13 @@ struct Job {
 
 impl Links {
     /// Connects to nobody until it is called.
-    pub fn new(directory: Arc<Directory>, counters: Arc<Counters>) -> Self {
+    pub fn new(directory: Arc<Directory>, counters: Arc<Counters>, rules: Rules) -> Self {
         let (first, crowded) = (Semaphore::new(MOST_PEERS), Notify::new());
         Self {
             peers: Mutex::default(),
             extra: Arc::new(Semaphore::new(MOST_EXTRA)),
             is_memory_short: AtomicBool::new(false),
-            shared: Arc::new(Shared { directory, counters, first, crowded }),
+            shared: Arc::new(Shared { directory, counters, rules, first, crowded }),
         }
     }
 
@@ -227,11 +229,12 @@ impl Carrier {
             },
         };
         match self.connect(handshake_time).await {
-            Ok((sender, receiver)) => {
+            Ok(connection) => {
+                let (version, (sender, receiver)) = (connection.version, connection.split());
                 let (sent, open) = mpsc::unbounded_channel();
                 tokio::select! {
                     _ = self.send(sender, &mut queued, sent) => {}
-                    () = self.receive(receiver, open) => {}
+                    () = self.receive(version, receiver, open) => {}
                 }
             }
             Err(_) if self.extra.is_some() && self.most.load(Relaxed) > 0 => self.use_fewer(),
@@ -244,7 +247,7 @@ impl Carrier {
         }
     }
 
-    async fn connect(&self, time: Duration) -> io::Result<(Sender<Call>, Receiver<Reply>)> {
+    async fn connect(&self, time: Duration) -> io::Result<Connection> {
         self.check_callers()?;
         let (began, mut is_reached) = (Instant::now(), false);
         let directory = &self.shared.directory;
@@ -256,7 +259,7 @@ impl Carrier {
         let by_distance = began.elapsed().div_duration_f32(HANDSHAKE_PER_LINK) as usize;
         let most = MOST_PER_PEER.min(NEAR_PER_PEER + by_distance);
         let _ = self.most.compare_exchange(0, most, Relaxed, Relaxed);
-        Ok(connection.split())
+        Ok(connection)
     }
 
     /// A peer that is short of connections or of memory hangs up on the node that has the most.
@@ -289,7 +292,12 @@ impl Carrier {
     }
 
     /// Ends when the connection has failed or is no longer needed.
-    async fn receive(&self, mut receiver: Receiver<Reply>, mut open: mpsc::UnboundedReceiver<Job>) {
+    async fn receive(
+        &self,
+        version: u16,
+        mut receiver: Receiver<Reply>,
+        mut open: mpsc::UnboundedReceiver<Job>,
+    ) {
         let (turns, mut has_answered) = (Arc::new(Semaphore::new(1)), false);
         let mut unwanted_since = None;
         loop {
@@ -307,7 +315,9 @@ impl Carrier {
             }
             let Ok(_turn) = turns.clone().acquire_owned().await else { return };
             match self.read(&mut receiver, &job.query).await {
-                Ok((answer, _excess)) => self.finish(job, Ok((answer, Room { _turn, _excess }))),
+                Ok((answer, _excess)) => {
+                    self.finish(job, Ok((self.qualify(answer, version), Room { _turn, _excess })))
+                }
                 Err(error) if has_answered && is_hang_up(&error) => return self.use_fewer(),
                 Err(error) => return self.finish(job, Err(error)),
             }
@@ -345,6 +355,14 @@ impl Carrier {
                 return Err(io::Error::new(ErrorKind::TimedOut, Stalled));
             }
         }
+    }
+
+    /// A peer of 0.7.0 knows no Alpenglow id, and denies a block that it holds under another name.
+    fn qualify(&self, answer: Answer, version: u16) -> Answer {
+        let is_in_doubt = self.shared.rules == Rules::Solana
+            && version < Answer::UNKNOWN_SINCE
+            && answer == Answer::Chain(Vec::new());
+        answer.without(is_in_doubt.into(), false)
     }
 
     fn finish(&self, job: Job, outcome: io::Result<(Answer, Room)>) {

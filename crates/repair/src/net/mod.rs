@@ -118,7 +118,8 @@ impl<H: Host> Service<H> {
     /// Does nothing until [`Self::run`]. Peers compare their stakes from the `tip` on.
     pub fn new(parts: Parts<H>, tip: impl Fn() -> u64 + Send + Sync + 'static) -> Arc<Self> {
         let greeter = Arc::new(Greeter::new(parts.directory.clone(), tip));
-        let new_links = || Links::new(parts.directory.clone(), parts.counters.clone());
+        let rules = parts.host.log().rules();
+        let new_links = || Links::new(parts.directory.clone(), parts.counters.clone(), rules);
         let (links, lookup_links, trial_links) = (new_links(), new_links(), new_links().into());
         Arc::new(Self {
             parts,

@@ -20,6 +20,8 @@ pub const FULL_REFERRALS: usize = 4;
 pub const TRAIL_KEYS: usize = 3;
 /// See [`TRAIL_KEYS`].
 pub const TRAIL_CONTACTS: usize = 8;
+/// 0.7.0 speaks version 2, and would hang up at [`Ask::Rules`].
+pub const RULES_SINCE: u16 = 3;
 const MOST_SLOT_CHANGES: usize = 1024;
 const CHALLENGE_MAGIC: &[u8; 8] = b"keelway#";
 const BEACON_MAGIC: &[u8; 8] = b"keelway>";
@@ -58,6 +60,8 @@ pub enum Ask {
         /// What to send there, if the callee would feed that key.
         beacon: Beacon,
     },
+    /// For the rules by which it judges blocks. It needs a connection of version [`RULES_SINCE`].
+    Rules,
 }
 
 /// What an observer wants.
@@ -100,6 +104,8 @@ pub enum Told {
     Trail(Trail),
     /// For [`Ask::Replacement`]. `None` if it knows of none, or does not tell this caller.
     Replacement(Option<Appointment>),
+    /// For [`Ask::Rules`], as a [`Rules`](keelway_types::Rules)' number.
+    Rules(u8),
 }
 
 /// How to find an upstream again, once it has another address or key.
@@ -217,7 +223,7 @@ impl Message for Told {
             Self::Replacement(Some(Appointment::Itself(record))) => {
                 record.len() <= Record::MAX_BYTES
             }
-            Self::Leaders(_) | Self::Way(_) | Self::Replacement(_) => true,
+            Self::Leaders(_) | Self::Way(_) | Self::Replacement(_) | Self::Rules(_) => true,
         }
     }
 }

@@ -9,7 +9,7 @@ use keelway_observers::Upstream;
 use keelway_observers::leaders::Piece;
 use keelway_observers::net::Host;
 use keelway_pool::Queue;
-use keelway_types::SlotTiming;
+use keelway_types::{Rules, SlotTiming};
 
 use super::start;
 use crate::NodeHandle;
@@ -17,6 +17,18 @@ use crate::NodeHandle;
 impl Host for NodeHandle {
     fn chain_version(&self) -> u16 {
         self.core.settings.chain_version
+    }
+
+    fn rules(&self) -> Rules {
+        self.core.settings.rules()
+    }
+
+    async fn take_rules(&self, rules: Rules) {
+        if self.core.settings.takes_rules_from_upstream() {
+            let folder = self.core.folder.disk.clone();
+            keelway_pool::run(Queue::Upkeep, move || start::store_rules(&*folder, rules)).await;
+            self.core.readiness.lock().other_rules = (rules != self.rules()).then_some(rules);
+        }
     }
 
     fn timing(&self) -> SlotTiming {

@@ -11,7 +11,7 @@ use keelway_observers::Upstream;
 use keelway_observers::message::Welcome;
 use keelway_observers::net::{ask_chain, with_default_timing, without_dropped};
 use keelway_peers::net::Endpoint;
-use keelway_types::SlotTiming;
+use keelway_types::{Rules, SlotTiming};
 
 use crate::cluster::{read_text, replace_text};
 use crate::settings::MemoryPlan;
@@ -20,6 +20,8 @@ use crate::{NodeError, Settings, rpc};
 const KEY_FILE: &str = "observer-key.json";
 /// The slot lengths that an upstream gave last, so that a restart needs none to answer.
 const TIMING_FILE: &str = "upstream-slot-ms";
+/// Likewise for the rules.
+const RULES_FILE: &str = "upstream-rules";
 /// A line for each named upstream that has a new address or key: as the setting has it, and as it is now.
 const MOVES_FILE: &str = "upstream-moves";
 /// Which upstream gave which leaders, and who signs for those that have a delegate.
@@ -51,13 +53,16 @@ pub fn adopt_chain(
     let needs_version = is_new && settings.leaves_version_open() && settings.rpc.is_empty();
     let takes_timing = settings.takes_timing_from_upstream();
     let mut timing = stored_timing(&settings);
-    if needs_version || is_new && takes_timing {
+    settings.upstreams_rules = stored_rules(&settings);
+    if needs_version || is_new && (takes_timing || settings.takes_rules_from_upstream()) {
         match rpc::block_on_own_thread(0, || ask(&settings, signer))? {
-            Ok(welcome) if needs_version => {
-                (settings.chain_version, timing) = (welcome.chain_version, welcome.timing());
-            }
-            Ok(welcome) if [0, welcome.chain_version].contains(&settings.chain_version) => {
-                timing = welcome.timing();
+            Ok((welcome, rules))
+                if [0, welcome.chain_version].contains(&settings.chain_version) =>
+            {
+                (timing, settings.upstreams_rules) = (welcome.timing(), rules);
+                if needs_version {
+                    settings.chain_version = welcome.chain_version;
+                }
             }
             Err(causes) if needs_version => return Err(NodeError::NoChainVersion(causes)),
             _ => {}
@@ -85,7 +90,10 @@ fn with_timing(mut settings: Settings, upstreams: Option<SlotTiming>) -> Setting
 }
 
 /// All are asked at once. Of those that answer, the first in the setting counts.
-async fn ask(settings: &Settings, signer: Arc<dyn Signer>) -> Result<Welcome, String> {
+async fn ask(
+    settings: &Settings,
+    signer: Arc<dyn Signer>,
+) -> Result<(Welcome, Option<Rules>), String> {
     let source = settings.peer_listen.unwrap_or(settings.listen).ip();
     let endpoint = &Endpoint::new(signer, settings.chain_version).with_source(source);
     // A reset of the log keeps the moves.
@@ -101,7 +109,7 @@ async fn ask(settings: &Settings, signer: Arc<dyn Signer>) -> Result<Welcome, St
     let (mut answers, mut failures) = (FuturesOrdered::from_iter(calls), Vec::new());
     while let Some(answer) = answers.next().await {
         match answer {
-            Ok(welcome) => return Ok(welcome),
+            Ok(answer) => return Ok(answer),
             Err(cause) => failures.push(cause),
         }
     }
@@ -115,7 +123,7 @@ pub fn stored_timing(settings: &Settings) -> Option<SlotTiming> {
     SlotTiming::new(changes.collect::<Option<Vec<_>>>()?).ok()
 }
 
-/// Stores the slot lengths that a start has taken, or would take without the setting.
+/// Stores the rules and slot lengths that a start has taken, or would take without the setting.
 pub fn store_first_timing(folder: &dyn Disk, settings: &Settings) {
     // First, since stored lengths without a note count as the first upstream's.
     if settings.may_take_timing_from_upstream() && read_text(folder, TIMING_FILE).trim().is_empty()
@@ -124,6 +132,21 @@ pub fn store_first_timing(folder: &dyn Disk, settings: &Settings) {
     }
     if settings.slot_ms_from_upstream {
         store_timing(folder, &settings.slot_timing());
+    }
+    settings.upstreams_rules.inspect(|&rules| store_rules(folder, rules));
+}
+
+fn stored_rules(settings: &Settings) -> Option<Rules> {
+    let text = read_text(&RealDisk::open_read_only(&settings.data_dir).ok()?, RULES_FILE);
+    Rules::from_repr(text.trim().parse().ok()?)
+}
+
+pub fn store_rules(folder: &dyn Disk, rules: Rules) {
+    let text = (rules as u8).to_string();
+    if read_text(folder, RULES_FILE).trim() != text
+        && let Err(error) = replace_text(folder, RULES_FILE, text)
+    {
+        tracing::warn!(%error, %rules, "could not store the upstream's rules; set `rules`");
     }
 }
 

@@ -59,6 +59,10 @@ impl Settings {
         self.rpc.is_empty()
     }
 
+    pub(crate) fn takes_rules_from_upstream(&self) -> bool {
+        self.rules.is_none() && self.rpc.is_empty() && self.trusts_an_upstream()
+    }
+
     pub(crate) fn takes_timing_from_upstream(&self) -> bool {
         self.leaves_slot_ms_open() && self.may_take_timing_from_upstream()
     }

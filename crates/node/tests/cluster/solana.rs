@@ -7,7 +7,7 @@ use keelway_node::{History, HistoryItem, Node, Refusal};
 use keelway_types::Rules;
 use sha2::{Digest, Sha256};
 
-use crate::rig::{Block, CHAIN, PATIENCE, Rig, TIP, events_until, key};
+use crate::rig::{Block, CHAIN, PATIENCE, Rig, TIP, events_until, key, until};
 
 pub const OLD: u64 = TIP - 500;
 
@@ -177,8 +177,7 @@ async fn every_call_takes_either_id_from_the_log_from_a_peer_and_from_a_log_of_o
         rig.settings.rules = Some(Rules::Solana);
         start_all(&mut rig).await;
         let [_, kept, _, moved, child] = &blocks;
-        // A peer can't be asked by an Alpenglow id that its log does not name.
-        for node in rig.nodes.values().take(if written_under == Rules::Solana { 2 } else { 1 }) {
+        for node in rig.nodes.values() {
             for id in [moved.id, moved.block.id()] {
                 let fetched = node.fetch_block(OLD + 3, id).await.unwrap();
                 check_moved(&fetched.block, moved, kept);
@@ -282,4 +281,35 @@ async fn an_alpenglow_id_picks_its_own_version_across_breaks_and_many_answers() 
     {
         assert!(node.fetch_block(OLD, led.id).await.unwrap().pieces.concat() == led.block.bytes);
     }
+}
+
+/// Bug 9766.
+#[tokio::test]
+async fn an_observer_takes_its_upstreams_rules_and_is_unready_until_it_has_them() {
+    let (mut rig, blocks) = (solana_rig(1), handover(TIP - 8));
+    let [_, kept, _, moved, _] = &blocks;
+    rig.settings.observers = 1;
+    rig.preload(0, &Vec::from_iter(blocks.iter().map(|it| &it.block))).await;
+    start_all(&mut rig).await;
+    for _ in ["the first start", "a restart"] {
+        rig.observe(1, &[0]);
+        rig.until_ready().await;
+        let events = follow_until(&rig.nodes[&1], Inventory::from_slot(TIP - 5), TIP - 5).await;
+        let is_moved = |it: &_| matches!(it, FollowKind::Block(it) if it.slot == TIP - 5);
+        let Some(FollowKind::Block(block)) = events.into_iter().find(is_moved) else { panic!() };
+        check_moved(&block, moved, kept);
+        rig.stop(1);
+    }
+
+    rig.stop(0);
+    rig.settings.rules = None;
+    rig.start(0);
+    rig.observe(1, &[0]);
+    let says_why = || rig.nodes[&1].readiness().is_err_and(|it| it.contains("rules `keelway`"));
+    until("it names the other rules", says_why).await;
+    rig.stop(1);
+    rig.observe(1, &[0]);
+    rig.until_ready().await;
+    let fetched = rig.nodes[&1].fetch_block(TIP - 5, moved.block.id()).await.unwrap();
+    assert_eq!(fetched.block.alpenglow, None);
 }

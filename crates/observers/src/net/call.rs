@@ -7,11 +7,12 @@ use std::time::Duration;
 use keelway_peers::Delegation;
 use keelway_peers::net::{Endpoint, Protocol, Receiver, Sender};
 use keelway_signature::PublicKey;
+use keelway_types::Rules;
 use tokio::time::timeout;
 
 use super::desk::PIECE_TIME;
 use crate::Upstream;
-use crate::message::{Ask, Follow, Told, Welcome};
+use crate::message::{Ask, Follow, RULES_SINCE, Told, Welcome};
 
 const OPEN_TIME: Duration = Duration::from_secs(3);
 const ANSWER_TIME: Duration = Duration::from_secs(2);
@@ -22,14 +23,19 @@ pub(super) struct Call {
     /// By which it has done so, if it lacks that key.
     pub delegation: Option<Delegation>,
     pub address: SocketAddr,
+    version: u16,
     sender: Sender<Ask>,
     receiver: Receiver<Told>,
 }
 
-/// Asks an upstream what chain it is on. The `endpoint`'s own chain version plays no part.
-pub async fn ask_chain(endpoint: &Endpoint, upstream: Upstream) -> io::Result<Welcome> {
+/// Asks an upstream what chain it is on, and under which rules if it can tell. The `endpoint`'s own chain version plays no part.
+pub async fn ask_chain(
+    endpoint: &Endpoint,
+    upstream: Upstream,
+) -> io::Result<(Welcome, Option<Rules>)> {
     let mut call = Call::open(endpoint, upstream.address, upstream.key.as_slice()).await?;
-    welcome_in(call.ask(&Ask::Follow(Follow::default())).await?)
+    let welcome = welcome_in(call.ask(&Ask::Follow(Follow::default())).await?)?;
+    Ok((welcome, call.ask_rules().await?))
 }
 
 pub(super) fn welcome_in(told: Told) -> io::Result<Welcome> {
@@ -56,14 +62,24 @@ impl Call {
             endpoint.open_to_any(stream, Protocol::Upstream).await
         };
         let connection = within(OPEN_TIME, open).await?;
-        let delegation = connection.delegation();
+        let (delegation, version) = (connection.delegation(), connection.version);
         let (key, (sender, receiver)) = (connection.key, connection.split());
         match keys.first().filter(|_| !keys.contains(&key)) {
             Some(wanted) => {
                 Err(io::Error::other(format!("it has the identity {key}, not {wanted}")))
             }
-            None => Ok(Self { key, delegation, address, sender, receiver }),
+            None => Ok(Self { key, delegation, address, version, sender, receiver }),
         }
+    }
+
+    /// Call it once the upstream has given a place. `None` if it is of 0.7.0.
+    pub async fn ask_rules(&mut self) -> io::Result<Option<Rules>> {
+        if self.version < RULES_SINCE {
+            return Ok(None);
+        }
+        let Told::Rules(number) = self.ask(&Ask::Rules).await? else { return Err(wrong_answer()) };
+        let unknown = || io::Error::other("it judges blocks by rules that this release lacks");
+        Rules::from_repr(number).map(Some).ok_or_else(unknown)
     }
 
     pub async fn ask(&mut self, ask: &Ask) -> io::Result<Told> {

@@ -158,6 +158,7 @@ impl<H: Host> Desk<H> {
                     let draw = seed ^ (began.elapsed().as_secs() / CONTACTS_LAST.as_secs());
                     Some(Told::Trail(self.trail(address, draw)))
                 }
+                Ask::Rules => Some(Told::Rules(self.host.rules() as u8)),
                 Ask::Pieces | Ask::Leaders(_) => None,
                 _ => return Err(io::ErrorKind::InvalidData.into()),
             };

@@ -379,6 +379,12 @@ impl Following {
             }
             let shun = |_: &_| self.whereabouts.shun(upstream, call.address);
             let welcome = welcome_in(told).inspect_err(shun)?;
+            if renewals == 0
+                && trust.is_some()
+                && let Some(rules) = call.ask_rules().await?
+            {
+                host.take_rules(rules).await;
+            }
             if renewals == 0 && self.whereabouts.settle(upstream, &call) {
                 let _turn = self.store_turn.lock().await;
                 host.store_moves(self.whereabouts.moves()).await;

@@ -21,7 +21,7 @@ use keelway_fragment::{Schedule, SetKey};
 use keelway_intake::{Origin, Packet, RelaySource, Relayed};
 use keelway_peers::net::Directory;
 use keelway_relay::Tap;
-use keelway_types::SlotTiming;
+use keelway_types::{Rules, SlotTiming};
 
 pub use self::call::ask_chain;
 use self::desk::Desk;
@@ -39,6 +39,10 @@ const LOOK_PERIOD: Duration = Duration::from_millis(100);
 pub trait Host: Clone + Send + Sync + 'static {
     /// Its chain's version.
     fn chain_version(&self) -> u16;
+    /// The rules by which it judges blocks.
+    fn rules(&self) -> Rules;
+    /// Takes a trusted upstream's rules for its next start, unless it has its own.
+    fn take_rules(&self, rules: Rules) -> impl Future<Output = ()> + Send;
     /// Its slot lengths.
     fn timing(&self) -> SlotTiming;
     /// The lengths that it has from upstreams, which its own sources may overrule.

@@ -15,7 +15,8 @@ const GREETING_SUFFIX: &str = "/postscript/greeting";
 const TRANSFER_SUFFIX: &str = "/transfer";
 const RECORDS_VERSION: u16 = 1;
 const RECORDS_SUFFIX: &str = "/records";
-const UPSTREAM_VERSION: u16 = 2;
+/// Version 3 adds the question for the rules.
+const UPSTREAM_VERSIONS: RangeInclusive<u16> = 2..=3;
 /// Its name has no chain version, since a new observer calls to find that out.
 const UPSTREAM_SUFFIX: &str = "/upstream";
 /// A caller offers it beside the others, or a delegate of 0.7.0 would hide its delegation. No callee takes it.
@@ -56,7 +57,10 @@ impl Protocol {
             Self::Transfer => versions.rev().map(|it| name(it, TRANSFER_SUFFIX)).collect(),
             Self::Greeting => vec![name(GREETING_VERSION, GREETING_SUFFIX)],
             Self::Records => vec![name(RECORDS_VERSION, RECORDS_SUFFIX)],
-            Self::Upstream => vec![format!("keelway/{UPSTREAM_VERSION}{UPSTREAM_SUFFIX}").into()],
+            Self::Upstream => UPSTREAM_VERSIONS
+                .rev()
+                .map(|it| format!("keelway/{it}{UPSTREAM_SUFFIX}").into())
+                .collect(),
         }
     }
 

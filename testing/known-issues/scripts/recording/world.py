@@ -175,7 +175,6 @@ class World(Net):
             named = [f"{it.key.text}@{it.host}:8002" for it in upstreams]
             node = Machine(self, name, upstream=named, observers=2, **unset)
             node.flags["identity"] = node.key.write(node.folder / "key.json")
-            node.flags["rules"] = "solana" if self.mode == "rpc" else None
             node.upstreams = upstreams
             return node
 

@@ -111,6 +111,8 @@ fn not_ready(status: &NodeStatus) -> Option<Finding> {
         "check the host or RPC that sets the tip; only if the chain has halted, restart with `keelway run --trust-own-tip`"
     } else if ["RPC", "another chain"].iter().any(|it| status.not_ready_reason.contains(it)) {
         "see the finding `rpc`"
+    } else if status.not_ready_reason.starts_with("its upstream has the rules") {
+        "restart the node, which then takes them; or set `rules`"
     } else if status.not_ready_reason.starts_with("its schedule") {
         // The finding `schedule` says that, with the slots.
         return None;

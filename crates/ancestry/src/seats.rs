@@ -53,12 +53,73 @@ impl Seats {
     pub fn at(&self, slot: u64) -> u64 {
         self.of(slot).count
     }
+
+    /// The slots of this slot's round.
+    pub fn round_of(&self, slot: u64) -> Range<u64> {
+        let Seat { since, count, number } = self.of(slot);
+        (slot - number).max(since)
+            ..(slot - number).saturating_add(count).min(self.change_after(slot))
+    }
+
+    /// Each seat that has any of these slots, once.
+    pub fn among(self, slots: Range<u64>) -> impl Iterator<Item = Seat> {
+        let starts =
+            std::iter::successors(Some(slots.start), move |&it| Some(self.change_after(it)));
+        starts.take_while(move |&start| start < slots.end).flat_map(move |start| {
+            let end = start.saturating_add(self.at(start)).min(self.change_after(start));
+            (start..end.min(slots.end)).map(move |slot| self.of(slot))
+        })
+    }
+
+    fn change_after(&self, slot: u64) -> u64 {
+        self.from_slots.into_iter().filter(|&from| from > slot).min().unwrap_or(u64::MAX)
+    }
 }
 
 impl Seat {
+    /// The slot from which the chain has had this number of seats.
+    pub fn since(self) -> u64 {
+        self.since
+    }
+
+    /// How far apart its slots are.
+    pub fn stride(self) -> u64 {
+        self.count
+    }
+
+    /// Its own ones of these slots, as if the number of seats did not change again.
+    pub fn slots_in(self, slots: Range<u64>) -> impl DoubleEndedIterator<Item = u64> {
+        let rounds_before = move |slot: u64| slot.saturating_sub(self.number).div_ceil(self.count);
+        (rounds_before(slots.start.max(self.since))..rounds_before(slots.end))
+            .map(move |round| round * self.count + self.number)
+    }
+
     /// Whether the seat's earlier blocks may be in these slots. Before the last change, they may be in any.
     pub fn may_have_one_of(self, slots: Range<u64>) -> bool {
         let to_own = (self.count + self.number - slots.start % self.count) % self.count;
         !slots.is_empty() && (slots.start < self.since || to_own < slots.end - slots.start)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use super::*;
+
+    #[test]
+    fn seats_and_rounds_follow_each_change() {
+        let seats = Seats::ONE.then(10, 4).then(21, 3);
+        for (start, end) in (0..30).flat_map(|start| (start..30).map(move |end| (start, end))) {
+            let all = BTreeSet::from_iter((start..end).map(|slot| seats.of(slot)));
+            assert_eq!(Vec::from_iter(seats.among(start..end)).len(), all.len());
+            assert_eq!(BTreeSet::from_iter(seats.among(start..end)), all);
+        }
+        assert_eq!(
+            [9, 11, 14, 20, 23].map(|it| seats.round_of(it)),
+            [9..10, 10..12, 12..16, 20..21, 21..24]
+        );
+        assert_eq!(Vec::from_iter(seats.of(13).slots_in(0..18)), [13, 17]);
+        assert_eq!(seats.among(0..u64::MAX).count(), 8);
     }
 }

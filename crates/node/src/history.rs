@@ -273,6 +273,10 @@ impl Sources for LogAndPeers {
         window.tip - window.tip_doubt
     }
 
+    fn seats(&self) -> keelway_types::Seats {
+        self.node.core.window().seats
+    }
+
     fn leader(&self, slot: u64) -> Option<PublicKey> {
         self.node.core.schedule().leader(slot).copied()
     }

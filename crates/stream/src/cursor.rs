@@ -22,7 +22,7 @@ use std::{collections::BTreeMap, ops::RangeInclusive, time::Duration};
 
 use keelway_ancestry::{Ancestry, SlotSet};
 use keelway_ledger::Checkpoint;
-use keelway_types::{ConflictKind, SlotLength};
+use keelway_types::{ConflictKind, Seats, SlotLength};
 use serde::{Deserialize, Serialize};
 
 use self::blockless::Blockless;
@@ -38,6 +38,8 @@ pub(crate) use self::writer::CursorWriter;
 const MOST_CONFLICTED_SLOTS: usize = 32;
 /// More than the 84 runs that the default window can hold. Like that window, it grows with shorter slots.
 const MOST_RUNS: usize = 96;
+/// The default window, in slots of the default length.
+const WINDOW_SLOTS: u64 = 168;
 
 /// The part of a root that a cursor keeps: as much as the Merkle tree keeps of its own nodes.
 type RootPrefix = [u8; 20];
@@ -80,6 +82,7 @@ pub struct Cursor {
     pub(crate) is_of_fill: bool,
     /// The node's, for the limits on what is remembered. It is not in the text.
     pub(crate) slot_length: SlotLength,
+    seats: Seats,
     /// The text lacked the part that says which slots ended without a block.
     pub(crate) is_of_older_version: bool,
     /// The text lacked the part that says where the consumer began.
@@ -247,9 +250,31 @@ impl Cursor {
         self.slot_length.scale(count as u64) as usize
     }
 
+    /// Takes what the text does not have.
+    pub(crate) fn set_timing(&mut self, slot_length: SlotLength, seats: Seats) {
+        self.slot_length = slot_length;
+        if std::mem::replace(&mut self.seats, seats) != seats {
+            self.ancestry.set_seats(seats);
+        }
+    }
+
+    /// As the node last said.
+    pub(crate) fn seats(&self) -> Seats {
+        self.seats
+    }
+
+    /// How many of these runs are kept: at least those of the newest window. An empty seat makes one in each
+    /// round. A limit that allowed for that at all times would make every cursor long, however few slots are skipped.
+    fn most_of(&self, runs: impl DoubleEndedIterator<Item = RangeInclusive<u64>>) -> usize {
+        let mut ends = runs.rev().map(|run| *run.end()).peekable();
+        let window = self.slot_length.scale_slots(WINDOW_SLOTS);
+        let first = ends.peek().map_or(0, |newest| newest.saturating_sub(window));
+        ends.take_while(|&end| end >= first).count().max(self.scaled(MOST_RUNS))
+    }
+
     fn stay_small(&mut self) {
         self.limit_debts();
-        let most_runs = self.scaled(MOST_RUNS);
+        let most_runs = self.most_of(self.ancestry.ended().runs());
         self.ancestry.limit_runs(most_runs);
         // Closed slots have all ended, so two runs of them can join where every slot between has too.
         let excess = self.closed.runs().len().saturating_sub(most_runs);

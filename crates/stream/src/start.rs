@@ -11,7 +11,7 @@ use keelway_ledger::Checkpoint;
 use keelway_log::{LogReader, Position};
 use keelway_proto::{Refusal, Start};
 use keelway_sequencer::SequencerSnapshot;
-use keelway_types::{Event, Record, SlotLength, Window};
+use keelway_types::{Event, Record, Seats, SlotLength, Window};
 
 use crate::{
     cursor::{Cursor, finished_runs, lacked_before},
@@ -63,6 +63,8 @@ pub struct Present {
     pub log_bytes: u64,
     /// With shorter slots, a cursor remembers more of them.
     pub slot_length: SlotLength,
+    /// The window's `seats`.
+    pub seats: Seats,
 }
 
 impl Present {
@@ -82,6 +84,7 @@ impl Present {
             unix_us: unix.as_micros() as u64,
             log_bytes: 0,
             slot_length: window.slot_length,
+            seats: window.seats,
         }
     }
 
@@ -116,7 +119,7 @@ pub(crate) fn locate(
                 Start::Slot(slot) => at_slot(log, *slot, if_too_old, now),
                 Start::Cursor(text) => {
                     let mut cursor: Cursor = text.parse().map_err(Fault::Refused)?;
-                    cursor.slot_length = now.slot_length;
+                    cursor.set_timing(now.slot_length, now.seats);
                     cursor.compare_leaders(schedule);
                     cursor.is_of_fill = if_too_old == IfTooOld::Fill;
                     at_cursor(log, &head, cursor, if_too_old, now)
@@ -156,7 +159,7 @@ pub(crate) fn after_head_start(kept: Range<u64>) -> u64 {
 fn at_oldest(log: &LogReader, now: Present) -> Result<Place, Fault> {
     let (segment, Checkpoint { sequencer: before, .. }) = oldest_checkpoint(log)?;
     let mut cursor = Cursor::new(log.chain_version());
-    cursor.slot_length = now.slot_length;
+    cursor.set_timing(now.slot_length, now.seats);
     let (lasting, before_lasting) = oldest_lasting(log, now.log_bytes)?;
     if lasting > segment {
         cursor.give_head_start(before_lasting.next_seq);
@@ -233,7 +236,7 @@ pub(crate) fn past_damage(
 /// comes from index 0, as the open slots do.
 fn at_live(log: &LogReader, head: &Head, now: Present) -> Result<Place, Fault> {
     let mut cursor = Cursor::new(log.chain_version());
-    cursor.slot_length = now.slot_length;
+    cursor.set_timing(now.slot_length, now.seats);
     let mut seen = head.finished();
     let early_from = now.last_passed().saturating_add(1);
     let has_early = seen.last() > Some(now.last_passed());
@@ -264,7 +267,7 @@ fn at_live(log: &LogReader, head: &Head, now: Present) -> Result<Place, Fault> {
 
 fn at_slot(log: &LogReader, slot: u64, if_too_old: IfTooOld, now: Present) -> Result<Place, Fault> {
     let mut cursor = Cursor::new(log.chain_version());
-    cursor.slot_length = now.slot_length;
+    cursor.set_timing(now.slot_length, now.seats);
     cursor.from_slot = slot;
     cursor.owe_from(slot);
     let (oldest, Checkpoint { sequencer: trimmed, .. }) = oldest_checkpoint(log)?;

@@ -7,7 +7,7 @@ use keelway_ledger::{Checkpoint, LedgerError};
 use keelway_log::{LogError, LogReader, Position};
 use keelway_proto::{Event, EventBatch, Kind, Refusal, Start};
 use keelway_sequencer::SequencerSnapshot;
-use keelway_types::{Record, SlotLength, Window};
+use keelway_types::{Record, Seats, SlotLength, Window};
 use prost::Message;
 
 use crate::{
@@ -56,13 +56,15 @@ pub struct ParentTimer {
     pub slots_behind: u64,
     /// The window's `slot_length`.
     pub slot_length: SlotLength,
+    /// The window's `seats`.
+    pub seats: Seats,
 }
 
 impl From<Window> for ParentTimer {
     fn from(window: Window) -> Self {
-        let Window { owed_below, waited, patience, slot_length, .. } = window;
+        let Window { owed_below, waited, patience, slot_length, seats, .. } = window;
         let slots_behind = window.tip.saturating_sub(window.held_below);
-        Self { owed_below, waited, patience, slots_behind, slot_length }
+        Self { owed_below, waited, patience, slots_behind, slot_length, seats }
     }
 }
 
@@ -245,7 +247,7 @@ impl Subscription {
     /// lacks such a parent keeps its root below it, and so [`expire_below`](Self::expire_below) stands still.
     pub fn run_parent_timer(&mut self, now: ParentTimer) {
         self.tip = self.tip.max(Some(now.owed_below).filter(|&slot| slot > 0));
-        self.cursor.slot_length = self.cursor.slot_length.min(now.slot_length);
+        self.cursor.set_timing(self.cursor.slot_length.min(now.slot_length), now.seats);
         let (mark, began, owed_below) = (self.run, now.waited, now.owed_below);
         let fresh = |overdue_below| Wait { mark, began, owed_below, overdue_below };
         // A wait counts only for the slots that the chain had passed when it began.

@@ -47,7 +47,7 @@ struct Branch {
     chain: HadChain,
     new_blocks: usize,
     /// One bit for each of the cursor's chains that it runs through.
-    extends: u8,
+    extends: u128,
 }
 
 impl Tracer {
@@ -64,7 +64,8 @@ impl Tracer {
         if self.is_due(cursor) {
             self.new_from = cursor.exact_runs_from(0).last().map_or(0, |run| run.end);
             // The newest blocks may be a fork's, or have yet to reach the next node.
-            extend_chains(archive, cursor, self.new_from.saturating_sub(ANCHOR_SLOTS));
+            let newest = ANCHOR_SLOTS * cursor.seats().at(self.new_from);
+            extend_chains(archive, cursor, self.new_from.saturating_sub(newest));
         }
     }
 
@@ -92,20 +93,25 @@ impl Tracer {
 }
 
 impl Descent {
+    /// One page serves every chain that runs through it.
     fn read_page(&mut self, archive: &Archive) {
-        let Some(mut chain) = self.left.pop() else { return };
-        let lowest = chain.first_slot.max(self.top.saturating_sub(MOST_TRACED_SLOTS - 1));
-        let first = chain.slot.saturating_sub(MOST_SLOTS_PER_LOOK_UP as u64 - 1).max(lowest);
-        let parents = parents_in(archive, first..chain.slot.saturating_add(1));
-        while let Some(&parent) = parents.get(&(chain.slot, chain.id)) {
-            self.had.grow_and_insert((self.top - chain.slot) as usize);
-            (chain.slot, chain.id) = parent;
-        }
-        self.left.extend((lowest..first).contains(&chain.slot).then_some(chain));
+        let Some(last) = self.left.iter().map(|chain| chain.slot).max() else { return };
+        let first = last.saturating_sub(MOST_SLOTS_PER_LOOK_UP as u64 - 1);
+        let parents = parents_in(archive, first..last.saturating_add(1));
+        self.left.retain_mut(|chain| {
+            let lowest = chain.first_slot.max(self.top.saturating_sub(MOST_TRACED_SLOTS - 1));
+            while chain.slot >= lowest
+                && let Some(&parent) = parents.get(&(chain.slot, chain.id))
+            {
+                self.had.grow_and_insert((self.top - chain.slot) as usize);
+                (chain.slot, chain.id) = parent;
+            }
+            (lowest..first).contains(&chain.slot)
+        });
     }
 }
 
-/// Takes each chain along its longest branch below `end`, and begins a new one if a longer branch joins none.
+/// Takes each chain along its longest branch below `end`, and begins a new one in a seat whose longest branch joins none.
 fn extend_chains(archive: &Archive, cursor: &mut Cursor, end: u64) {
     let Some(exact) = cursor.exact_runs_from(end.saturating_sub(MOST_EXTENDED_SLOTS)).next() else {
         return;
@@ -127,12 +133,14 @@ fn extend_chains(archive: &Archive, cursor: &mut Cursor, end: u64) {
             branches.insert((slot, id), branch);
         }
     }
-    let longest = |through: u8| {
-        let branches = branches.values().filter(|it| it.extends & through == through);
-        branches.max_by_key(|it| it.new_blocks).map(|it| it.chain)
+    let longest = |test: &dyn Fn(&Branch) -> bool| {
+        branches.values().filter(|it| test(it)).max_by_key(|it| it.new_blocks).map(|it| it.chain)
     };
-    let chains = (0..chains.len()).map(|nth| 1 << nth).chain([0]).filter_map(longest).collect();
-    cursor.set_chains(chains);
+    let seats = cursor.seats();
+    let old = (0..chains.len()).map(|nth| longest(&|it| it.extends >> nth & 1 == 1));
+    let last_round = seats.among(end.saturating_sub(seats.at(end))..end);
+    let new = last_round.map(|seat| longest(&|it| seats.of(it.chain.slot) == seat));
+    cursor.set_chains(old.chain(new).flatten().collect());
 }
 
 /// The parent of each of the log's blocks in these slots.

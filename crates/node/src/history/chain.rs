@@ -14,7 +14,7 @@ use keelway_fragment::{PublicKey, Root, alpenglow::Alpenglow};
 use keelway_pool::{Queue, run};
 use keelway_stream::archive::MOST_SLOTS_PER_LOOK_UP;
 use keelway_transfer::draft::Draft;
-use keelway_transfer::history::{BlockName, Sources};
+use keelway_transfer::history::{BlockName, FirstBlock, Listing, Sources};
 use keelway_transfer::{FIRST_PATIENCE, Limit, Plan, SMALL_BYTES, Scope};
 
 use super::LogAndPeers;
@@ -131,21 +131,21 @@ impl Chain {
     /// The chain starts at a block that is its own parent, or that names none and has no block below it.
     async fn go_on(&mut self, child_slot: u64, parent: BlockName) -> Result<(), Refusal> {
         let is_start = parent.0 >= child_slot
-            || (parent.1 == NO_ID && !self.has_block_below(child_slot).await?);
+            || (parent.1 == NO_ID && !self.has_block_below(child_slot, parent.0).await?);
         self.next = (!is_start).then_some(parent);
         Ok(())
     }
 
     /// Whether the log or a giver has, or has trimmed, an older block. One that does not say may have.
-    async fn has_block_below(&self, slot: u64) -> Result<bool, Refusal> {
+    async fn has_block_below(&self, slot: u64, parent_slot: u64) -> Result<bool, Refusal> {
         let mut listings = vec![Ok(self.sources.list_log(0..slot).await?)];
         if let Some(&giver) = self.givers.first() {
             let slots = std::iter::once(0..slot).collect();
             listings.push(self.sources.list_peer(giver, slots, FIRST_PATIENCE).await?);
         }
-        Ok(!listings
-            .iter()
-            .all(|it| it.as_ref().is_ok_and(|it| it.blocks.is_empty() && it.trimmed_below == 0)))
+        let first = FirstBlock { slot, parent_slot, seats: self.sources.seats() };
+        let has_none = |it: &Listing| first.is_first_in(it) && it.trimmed_below == 0;
+        Ok(!listings.iter().all(|it| it.as_ref().is_ok_and(has_none)))
     }
 
     async fn fetch(&mut self, block: BlockName) -> Result<WaitingBlock, Refusal> {

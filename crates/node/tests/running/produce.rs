@@ -360,3 +360,22 @@ async fn a_node_that_lacks_the_current_epoch_says_that_it_does_not_know_yet() {
     let why_not = leader(&rig).may_lead().await.unwrap().why_not;
     assert!(why_not.contains("lacks the leader"), "{why_not}");
 }
+
+#[tokio::test]
+async fn a_key_leads_each_of_its_seats_in_the_round_on_that_seats_newest_block() {
+    let mut rig = Rig::new(1);
+    rig.settings.proposers = vec!["4".parse().unwrap()];
+    let (node, mut host) = (start(&rig).await, leader(&rig));
+    let first = TIP / 4 * 4;
+    let mut blocks = Vec::new();
+    for slot in first..first + 8 {
+        node.set_tip(Some(slot / 4 * 4));
+        let turn = tokio::time::timeout(PATIENCE, host.next_turn()).await.unwrap().unwrap();
+        // A seat's first block goes on from the newest of any seat.
+        let parent = blocks.iter().nth_back(3).or(blocks.last()).copied();
+        assert_eq!((turn.slot, turn.newest), (slot, parent));
+        blocks.push((slot, host.produce(slot, Parent::Newest, "bytes").await.unwrap()));
+    }
+    let last = client(&rig).blocks(first + 7).next().await.unwrap();
+    assert_eq!(last.parent_slot, first + 3);
+}

@@ -8,7 +8,7 @@ use std::ops::RangeInclusive;
 use keelway_ancestry::SlotSet;
 use keelway_proto::runs::{self, Runs};
 
-use super::{Cursor, MOST_RUNS};
+use super::Cursor;
 
 /// Past this many, runs are joined. A block between them then counts as news if a log gets it after the start.
 const MOST_LACKED_RUNS: usize = 32;
@@ -30,7 +30,7 @@ pub(super) struct Blockless {
 impl Cursor {
     /// Notes that the consumer was told how these slots ended, and whether a block may still come.
     pub(crate) fn note_told(&mut self, slots: RangeInclusive<u64>, may_come_late: bool) {
-        let most_runs = self.scaled(MOST_RUNS);
+        let most_runs = self.most_of(self.blockless.slots.iter().cloned().chain([slots.clone()]));
         let Blockless { slots: blockless, before_start, lacked_at_start, .. } =
             &mut *self.blockless;
         lacked_at_start.remove_slots(slots.clone());

@@ -6,8 +6,10 @@ use serde::{Deserialize, Serialize};
 
 use super::Cursor;
 
-/// A block that the log or the consumer lacks begins a new one.
-pub(super) const MOST_CHAINS: usize = 3;
+/// One for each seat, and some more, since a block that the log or the consumer lacks begins a new one.
+pub(super) const fn most_chains(seats: u64) -> usize {
+    2 * seats as usize + 1
+}
 
 /// The cursor knew that the consumer needs no block of this one's slot, nor of its ancestors' from `first_slot` on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -26,7 +28,8 @@ impl Cursor {
     pub(crate) fn set_chains(&mut self, mut chains: Vec<HadChain>) {
         chains.sort();
         chains.dedup();
-        *self.chains = chains.split_off(chains.len().saturating_sub(MOST_CHAINS));
+        let most = most_chains(self.slot_length.seats());
+        *self.chains = chains.split_off(chains.len().saturating_sub(most));
     }
 
     /// The runs of ended slots from `first` on that the consumer is owed, and in which no hole is filled.

@@ -15,10 +15,10 @@ use super::Cursor;
 
 /// A third of a default window's leaders could name 56 parents. The log answers each with a block or a gap.
 pub(super) const MOST_DEBTS: usize = 128;
-/// A gap for trimmed slots leaves out this many runs of the newest unseen ones, so it has few pieces.
+/// A gap for trimmed slots leaves out this many runs of the newest unseen ones for each seat, so it has few pieces.
 const MOST_SPARED_HOLES: usize = 64;
 /// Four times the slots that a default window admits ahead of its tip.
-const MOST_CURRENT_SLOTS: usize = 64;
+const MOST_CURRENT_SLOTS: u64 = 64;
 /// If the log has given no block and no gap for the holes under a slot in this long, they were skipped.
 const LONGEST_WAIT: Duration = Duration::from_secs(2 * 3600);
 
@@ -165,11 +165,15 @@ impl Cursor {
         // A leader may have signed early, so unseen slots that are not final may be still to come.
         let recent = before.missed.final_below..=u64::MAX;
         let unseen: Vec<_> = begun.gaps(&recent).collect();
-        unseen.into_iter().rev().take(MOST_SPARED_HOLES).for_each(|hole| lacked.remove(hole));
+        unseen
+            .into_iter()
+            .rev()
+            .take(MOST_SPARED_HOLES * self.slot_length.seats() as usize)
+            .for_each(|hole| lacked.remove(hole));
         let current = lacked.iter().rev().flat_map(|run| run.clone().rev());
         let current = current.take_while(|&slot| tip.is_some_and(|tip| slot >= tip));
-        let current =
-            current.take(self.scaled(MOST_CURRENT_SLOTS)).filter(|&slot| before.has_begun(slot));
+        let most_current = self.slot_length.scale_slots(MOST_CURRENT_SLOTS) as usize;
+        let current = current.take(most_current).filter(|&slot| before.has_begun(slot));
         let current: Vec<_> = current.collect();
         let lost: Vec<_> = open.map(|&slot| slot..=slot).chain(lacked).collect();
         // As open slots, each of them is abandoned instead.

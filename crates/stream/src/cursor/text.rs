@@ -9,9 +9,10 @@ use std::{fmt, ops::RangeInclusive, str::FromStr, time::Duration};
 use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
 use keelway_ancestry::{Debt, Doubt, SlotSet, Wanted};
 use keelway_proto::{Refusal, runs, unfilled};
+use keelway_types::SlotLength;
 use serde::{Deserialize, Serialize, Serializer};
 
-use super::chains::MOST_CHAINS;
+use super::chains::most_chains;
 use super::leaders::Leaders;
 use super::owed::MOST_DEBTS;
 use super::watched::Change;
@@ -157,7 +158,8 @@ impl Cursor {
         *it.leaders = Some(take(rest)?.unwrap_or_default()).filter(Leaders::is_valid)?;
         let (lacked, reread, unlisted_below): (Slots, u64, u64) = take(rest)?.unwrap_or_default();
         *it.chains = take(rest)?.unwrap_or_default();
-        (it.chains.len() <= MOST_CHAINS && it.chains.is_sorted()).then_some(())?;
+        (it.chains.len() <= most_chains(SlotLength::MOST_SEATS) && it.chains.is_sorted())
+            .then_some(())?;
         // Release 0.7.0 gave each subscription a name, which changes no event.
         take::<std::num::NonZeroU32>(rest)?;
         it.blockless.unlisted_below =

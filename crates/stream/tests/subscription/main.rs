@@ -9,5 +9,6 @@ mod no_skips;
 mod rereading;
 mod rig;
 mod same_log;
+mod seats;
 mod starts;
 mod too_old;

@@ -3,10 +3,11 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
-use keelway_ancestry::{ANCHOR_SLOTS, Ancestry, Block, NO_ID, SlotSet};
+use keelway_ancestry::{ANCHOR_SLOTS, Ancestry, Block, NO_ID, Seat, SlotSet};
 use keelway_fragment::Root;
 
 use super::far::FarLinks;
+use super::first_block::FirstBlock;
 use super::search::Search;
 use super::wanted::{Pace, Wanted};
 use super::witnesses::Witnesses;
@@ -16,6 +17,9 @@ use super::{BlockName, Sources, Step};
 const MOST_WANTED: usize = 8192;
 /// No block names a parent further back.
 const FURTHEST_PARENT_SLOTS: u64 = u16::MAX as u64;
+/// A seat may stay empty for good. So once the other seats have gone on past the range for this many
+/// rounds, the call stops waiting for its blocks, and names its empty slots as gaps.
+const MOST_ROUNDS_AWAITED: u64 = 256;
 
 /// A block, unless only its links are needed, and its parent.
 pub(super) type Linked<B> = (Option<B>, BlockName);
@@ -38,6 +42,8 @@ pub struct History<S: Sources> {
     pub(super) passed: u64,
     /// A missing parent from this slot on puts no slot of the range in doubt. `None` until that is known.
     doubts_end: Option<u64>,
+    /// The call has stopped reading though some seat had no anchor above its empty slots.
+    has_given_up_on_seat: bool,
     /// The slots that have had no leader at some time in the call. An epoch that comes meanwhile may
     /// be too late for the peers' lists.
     unscheduled: SlotSet,
@@ -60,10 +66,11 @@ impl<S: Sources> History<S> {
             wanted: BTreeMap::new(),
             pace: Pace::default(),
             ancestry: Ancestry::from_floor(slots.start),
-            witnesses: Witnesses::default(),
+            witnesses: Witnesses::new(store.seats()),
             tip: store.tip(),
             passed: slots.start,
             doubts_end: None,
+            has_given_up_on_seat: false,
             unscheduled: SlotSet::default(),
             steps: VecDeque::new(),
             waiting: None,
@@ -117,12 +124,26 @@ impl<S: Sources> History<S> {
         }
         if self.doubts_end.is_none() {
             let (end, top) = (self.slots.end, self.witnesses.last().map_or(0, |slot| slot + 1));
-            let anchor = self.witnesses.anchor_under(top);
-            if self.holes(anchor.unwrap_or(0)..end).next().is_none() {
-                self.doubts_end = Some(if anchor.is_some() { top.max(end) } else { end });
+            let is_in_doubt = self.unanchored_holes().next().is_some();
+            self.has_given_up_on_seat = is_in_doubt && self.has_outrun_seat(top);
+            if !is_in_doubt || self.has_given_up_on_seat {
+                self.doubts_end =
+                    Some(if self.witnesses.has_anchor() { top.max(end) } else { end });
             }
         }
         self.doubts_end.map_or(u64::MAX, |end| end.saturating_add(ANCHOR_SLOTS))
+    }
+
+    /// The empty slots of the range in which a later block of their seat may yet have missing ancestors.
+    fn unanchored_holes(&self) -> impl Iterator<Item = Range<u64>> {
+        self.holes_from(0..self.slots.end, |seat| self.witnesses.newest_anchor(seat).unwrap_or(0))
+    }
+
+    /// Whether some seat below `top` has an anchor far past the range.
+    fn has_outrun_seat(&self, top: u64) -> bool {
+        let (seats, end) = (self.witnesses.seats, self.slots.end);
+        let far = end.saturating_add(MOST_ROUNDS_AWAITED * seats.at(top));
+        far < top && seats.among(far..top).any(|it| self.witnesses.newest_anchor(it) > Some(far))
     }
 
     /// Takes on the next parent that is named from far above the range, or else ends the call.
@@ -140,7 +161,10 @@ impl<S: Sources> History<S> {
         if let Some(hole) = untold {
             return self.name_gap(hole.start, None).await;
         }
-        let mut unshown = SlotSet::from_runs(self.holes(self.skipped_below()..self.slots.end));
+        let mut unshown = SlotSet::from_runs(self.unshown_holes(self.slots.end));
+        if self.has_given_up_on_seat {
+            self.unanchored_holes().for_each(|hole| unshown.insert_run(hole));
+        }
         self.holes(self.unasked_from()..self.slots.end).for_each(|hole| unshown.insert_run(hole));
         let unscheduled = self.unscheduled.within(self.slots.clone());
         unscheduled.flat_map(|run| self.holes(run)).for_each(|hole| unshown.insert_run(hole));
@@ -181,8 +205,7 @@ impl<S: Sources> History<S> {
         self.steps.extend(block.filter(|_| name.0 < self.slots.end).map(Step::Block));
         self.ancestry.note_block(Block::new(name.0, &name.1), None);
         self.witnesses.insert(name.0, |slot| self.store.leader(slot));
-        self.forget_under(name.0.min(self.slots.end));
-        Ok(())
+        self.forget_under(name.0).await
     }
 
     /// Has every peer asked for a parent that nobody lists.
@@ -256,19 +279,46 @@ impl<S: Sources> History<S> {
         if self.store.is_downstream() { self.slots.start } else { self.tip }
     }
 
-    /// An empty slot from this one on is not shown to have been skipped.
-    fn skipped_below(&self) -> u64 {
-        self.witnesses.reach(|slot| self.store.leader(slot)).min(self.tip)
+    /// The part of each hole among these slots from the lowest slot that `first_of` gives for a seat in it.
+    fn holes_from(
+        &self,
+        slots: Range<u64>,
+        first_of: impl Fn(Seat) -> u64,
+    ) -> impl Iterator<Item = Range<u64>> {
+        let seats = self.witnesses.seats;
+        let known = self.ancestry.floor().max(slots.start)..slots.end;
+        let firsts = BTreeMap::from_iter(seats.among(known).map(|seat| (seat, first_of(seat))));
+        let lowest = firsts.values().min().map_or(slots.end, |&first| first.max(slots.start));
+        self.holes(lowest..slots.end).filter_map(move |hole| {
+            let first = seats.among(hole.clone()).map(|seat| firsts[&seat]).min()?;
+            Some(hole.start.max(first)..hole.end).filter(|part| !part.is_empty())
+        })
     }
 
-    /// Forgets the slots that no block from `slot` on can name, once they are shown to be skipped.
-    fn forget_under(&mut self, slot: u64) {
-        let floor = slot.saturating_sub(FURTHEST_PARENT_SLOTS);
+    /// An empty slot of the seat from this one on is not shown to have been skipped.
+    fn skipped_below(&self, seat: Seat) -> u64 {
+        self.witnesses.reach(seat, |slot| self.store.leader(slot)).min(self.tip)
+    }
+
+    fn unshown_holes(&self, end: u64) -> impl Iterator<Item = Range<u64>> {
+        self.holes_from(0..end, |seat| self.skipped_below(seat))
+    }
+
+    /// Forgets the slots that no block from `slot` on can name, once those of its seat are shown to be
+    /// skipped. The empty ones of a seat that has had no block since are gaps.
+    async fn forget_under(&mut self, slot: u64) -> Result<(), S::Error> {
+        let floor = slot.min(self.slots.end).saturating_sub(FURTHEST_PARENT_SLOTS);
         if floor > self.ancestry.floor() {
-            let floor = floor.min(self.skipped_below());
+            let floor = floor.min(self.skipped_below(self.witnesses.seats.of(slot)));
+            let unshown = Vec::from_iter(self.unshown_holes(floor));
+            if let Some(hole) = unshown.first().filter(|_| self.doubts_contact()) {
+                self.check_contact(hole.start).await?;
+            }
+            unshown.into_iter().for_each(|hole| self.name_slots(hole, None));
             self.ancestry.raise_floor(floor);
             self.witnesses.forget_below(floor);
         }
+        Ok(())
     }
 
     /// Whether the call has read some block of this slot.
@@ -276,8 +326,9 @@ impl<S: Sources> History<S> {
         self.witnesses.contains(slot)
     }
 
-    pub(super) fn has_block_below(&self, slot: u64) -> bool {
-        self.witnesses.first().is_some_and(|first| first < slot)
+    /// Whether the call has read a block that this one would come after.
+    pub(super) fn has_block_before(&self, first: FirstBlock) -> bool {
+        self.witnesses.firsts().any(|slot| first.comes_after(slot))
     }
 
     /// Whether the block was dealt with or named as missing.

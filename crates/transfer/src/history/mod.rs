@@ -7,6 +7,7 @@
 //! For example, slots 5 to 7 are asked for and nobody lists them. If block 8 names 4 as its parent
 //! they look skipped, but 8 may be a fork. So the links of the next blocks are read too, and if one
 //! names 7, all three are a gap. Above a longer fork, the log or a peer lists the link.
+//! With several seats, only later blocks of a slot's own seat can show that it was skipped.
 //! No gap is named unless a peer answers at that time.
 
 mod again;
@@ -26,8 +27,9 @@ use std::time::Duration;
 use keelway_fragment::Root;
 use keelway_sequencer::FarLink;
 use keelway_signature::PublicKey;
-use keelway_types::SlotSet;
+use keelway_types::{Seats, SlotSet};
 
+pub use self::first_block::FirstBlock;
 pub use self::holes::History;
 pub use self::listing::Listing;
 use crate::{Miss, Plan, Report};
@@ -53,6 +55,10 @@ pub trait Sources {
     fn now(&self) -> Duration;
     /// The chain's current slot.
     fn tip(&self) -> u64;
+    /// Which seat each slot has.
+    fn seats(&self) -> Seats {
+        Seats::ONE
+    }
     /// The slot's scheduled leader.
     fn leader(&self, slot: u64) -> Option<PublicKey>;
     /// The slots that have no [leader](Self::leader). No peer's block of them is listed.

@@ -2,6 +2,7 @@
 
 mod damage;
 mod rig;
+mod seats;
 mod verdicts;
 
 use std::sync::atomic::Ordering::Relaxed;

@@ -9,7 +9,7 @@ use keelway_sequencer::FarLink;
 use keelway_signature::PublicKey;
 use keelway_transfer::history::{BlockName, Fetched, History, Listing, Sources, Step};
 use keelway_transfer::{Limit, Miss, Plan, Report, Scope};
-use keelway_types::{ANCHOR_SLOTS, SlotSet};
+use keelway_types::{ANCHOR_SLOTS, Seats, SlotSet};
 
 const PAGE: usize = 32;
 
@@ -72,6 +72,7 @@ pub struct Cluster {
     pub tip: Option<u64>,
     /// So many lead in turn. With 0, one leads every slot.
     pub leaders: u64,
+    pub seats: Seats,
     /// Every peer that holds blocks or trickles lists these too.
     pub false_links: Vec<FarLink>,
     pub has_no_word_of_cluster: bool,
@@ -112,6 +113,10 @@ impl Sources for &Cluster {
 
     fn leader(&self, slot: u64) -> Option<PublicKey> {
         Some(PublicKey([slot.checked_rem(self.leaders).unwrap_or(0) as u8; 32]))
+    }
+
+    fn seats(&self) -> Seats {
+        self.seats
     }
 
     fn cut_off(&self) {}

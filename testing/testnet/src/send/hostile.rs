@@ -226,10 +226,11 @@ impl Source<'_> {
                 Some(())
             }
             Kind::Replay => {
-                let youngest = 2 * run.plan.chain.seats.count;
-                let ages = youngest
-                    ..=(tip - run.plan.chain.slots.start)
-                        .clamp(youngest, run.plan.chain.slots_in(OLDEST_REPLAY));
+                // A younger slot may be a lagging seat's, whose sets a replay would complete early.
+                let (chain, seats) = (&run.plan.chain, run.plan.chain.seats);
+                let youngest = 4 * seats.count - 2 + chain.slots_in(seats.longest_lag);
+                let oldest = tip.saturating_sub(chain.slots.start);
+                let ages = youngest..=oldest.clamp(youngest, chain.slots_in(OLDEST_REPLAY));
                 let known = run.blocks.peek(tip - rng.random_range(ages))?;
                 known.if_signed()?.samples.choose(rng)?.clone_into(out);
                 Some(())

@@ -32,6 +32,9 @@ pub(crate) struct SocketState {
 /// One thread's buffers for reading a [`Port`]. It holds no packets between calls.
 #[derive(Default)]
 pub struct Reader {
+    /// Set it in a flood. The ring is then read before older packets in the sockets. It would otherwise
+    /// stay full, and all further packets would come by the sockets, which cost too much to catch up.
+    pub prefers_ring: bool,
     receiver: Receiver,
     /// The sockets that this read has not yet emptied.
     unemptied: Vec<usize>,
@@ -119,7 +122,7 @@ impl Reader {
         if sockets_hold_more || now_ns >= state.check_due_ns.load(Relaxed) {
             // The older packets go first, or a backlog would tear sets apart.
             let oldest = Duration::from_nanos(state.oldest_ns.load(Relaxed));
-            if rings.oldest_unread(queue).is_some_and(|came| came <= oldest) {
+            if self.prefers_ring || rings.oldest_unread(queue).is_some_and(|came| came <= oldest) {
                 read.take_from(rings);
             }
             if read.room() > 0 {

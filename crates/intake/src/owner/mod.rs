@@ -441,7 +441,8 @@ impl Owner {
         }
     }
 
-    fn used_bytes(&self) -> usize {
+    /// All that the pool holds.
+    pub fn used_bytes(&self) -> usize {
         self.sets.bytes() + self.report_bytes() + self.aside.bytes()
     }
 

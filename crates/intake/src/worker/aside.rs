@@ -41,7 +41,7 @@ impl Worker {
     pub(super) fn take_aside(&mut self, now: Duration) -> bool {
         let (mut next, mut taken, mut unverified) = (self.shared.owner().take_aside(now), 0, 0);
         while let Some(chunk) = next {
-            unverified += self.take_chunk(&chunk, now);
+            unverified += self.try_slot((chunk.slot, chunk.leader), &chunk.packets(), now, false);
             taken += PACKETS_PER_CHUNK;
             let goes_on = unverified < PACKETS_PER_CHUNK / 2 && taken < BATCH;
             next = goes_on.then(|| self.shared.owner().take_more_aside()).flatten();
@@ -49,14 +49,20 @@ impl Worker {
         taken > 0
     }
 
-    /// Settles the packets. Returns how many of their sets were not open.
-    fn take_chunk(&mut self, chunk: &Chunk, now: Duration) -> usize {
+    /// Settles one slot's packets, and tells the owner of the forged ones. Returns how many of their sets were not open.
+    pub(super) fn try_slot(
+        &mut self,
+        (slot, leader): (u64, PublicKey),
+        packets: &[Packet<'_>],
+        now: Duration,
+        may_wait: bool,
+    ) -> usize {
         let forged =
             |it: &Self| it.counters[Outcome::BadSignature] + it.counters[Outcome::BadProof];
         let before = forged(self);
-        let unverified = self.take_admitted(&chunk.packets(), |_| Some(chunk.leader), now, false);
+        let unverified = self.take_admitted(packets, |_| Some(leader), now, may_wait);
         if let more @ 1.. = forged(self) - before {
-            self.shared.owner().note_forged_aside(chunk.slot, more);
+            self.shared.owner().note_forged_aside(slot, more);
         }
         unverified
     }

@@ -11,13 +11,21 @@ use keelway_fragment::{Fragment, Root};
 
 /// With eight in a bucket, a set is remembered for 100 ms even beside a liar who opens 200,000 a second.
 const WAYS: usize = 8;
-const BUCKETS: usize = 1 << 14;
-pub(super) const OPENED_BYTES: usize = BUCKETS * size_of::<Bucket>();
+/// For this table and for the sieve's groups.
+pub(super) const MOST_BUCKETS: usize = 1 << 14;
+pub(super) const OPENED_BYTES: usize = MOST_BUCKETS * size_of::<Bucket>();
 
 /// A keyed hash of a set key and a signature, or of those and a root. A collision affects only the
 /// order of checks, since every packet gets its own verdict.
 #[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
-pub(super) struct Id(u64);
+pub(super) struct Id(pub u64);
+
+impl Id {
+    /// Bits that no sender knows.
+    pub fn secret(self) -> u8 {
+        (self.0 >> 24) as u8
+    }
+}
 
 /// The upper halves of ids, newest first.
 #[derive(Default)]
@@ -29,14 +37,13 @@ pub(super) struct Opened {
     buckets: Box<[Bucket]>,
 }
 
-impl Default for Opened {
-    fn default() -> Self {
-        let buckets = std::iter::repeat_with(Bucket::default).take(BUCKETS).collect();
+impl Opened {
+    /// With a power of two of `buckets`.
+    pub fn new(buckets: usize) -> Self {
+        let buckets = std::iter::repeat_with(Bucket::default).take(buckets).collect();
         Self { hasher: RandomState::default(), buckets }
     }
-}
 
-impl Opened {
     #[inline]
     pub fn id_of(&self, fragment: Fragment<'_>) -> Id {
         Id(self.hasher.hash_one((fragment.key(), fragment.signature())))
@@ -44,6 +51,11 @@ impl Opened {
 
     pub fn id_with_root(&self, id: Id, root: &Root) -> Id {
         Id(self.hasher.hash_one((id, root)))
+    }
+
+    #[inline]
+    pub fn prefetch(&self, id: Id) {
+        keelway_kernels::prefetch_value(self.place(id).0);
     }
 
     #[inline]
@@ -62,6 +74,6 @@ impl Opened {
 
     #[inline]
     fn place(&self, Id(id): Id) -> (&[AtomicU32; WAYS], u32) {
-        (&self.buckets[id as usize % BUCKETS].0, (id >> 32) as u32 | 1)
+        (&self.buckets[id as usize & (self.buckets.len() - 1)].0, (id >> 32) as u32 | 1)
     }
 }

@@ -1,6 +1,7 @@
 //! Choosing what one round does with each bundle. This is the look-up, for which each shard is locked in turn.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use keelway_fragment::{Fragment, PartialSet, Positions, Root, Shape};
 
@@ -120,7 +121,7 @@ impl Worker {
         &mut self,
         batch: &mut Batch<'a>,
         round: usize,
-        load: Load,
+        (load, now): (Load, Duration),
     ) -> Plan<'a> {
         let mut plan: Plan<'a> = std::mem::take(&mut self.plan);
         let compares = load == Load::Normal || batch.len() <= MOST_COMPARED;
@@ -188,7 +189,7 @@ impl Worker {
         }
         // Checks are granted in order of arrival.
         plan.unverified.sort_unstable();
-        self.plan_checks(batch, &mut plan, round, load);
+        self.plan_checks(batch, &mut plan, round, (load, now));
         plan
     }
 
@@ -198,23 +199,30 @@ impl Worker {
         batch: &mut Batch<'a>,
         plan: &mut Plan<'a>,
         round: usize,
-        load: Load,
+        (load, now): (Load, Duration),
     ) {
         let mut sieve = None;
         for at in 0..plan.unverified.len() {
             let bundle = plan.unverified[at];
             let first = batch.first(bundle).expect("it was looked up");
-            let must_settle = load == Load::Normal || !first.packet.origin.is_stranger();
-            let mut has_grant = || {
-                sieve.get_or_insert_with(|| self.shared.sieve()).use_grant(batch.bundles[bundle].id)
-            };
-            if round == 1 && (must_settle || has_grant()) {
-                plan.to_hash.extend(batch.take_first(bundle));
-                plan.end_part(Next::Check, None);
+            let (checks_first, next) = if load == Load::Normal || !first.packet.origin.is_stranger()
+            {
+                (round == 1, Next::Check)
             } else {
-                batch.take_all(bundle, &mut plan.to_hash);
-                plan.end_part(if must_settle { Next::Check } else { Next::Ask }, None);
+                let (sieve, own) =
+                    (sieve.get_or_insert_with(|| self.shared.sieve()), &batch.bundles[bundle]);
+                if round == 1 && sieve.use_grant(own.id) {
+                    (true, Next::Check)
+                } else {
+                    sieve.savings.note_hashed(own.pending, now);
+                    (false, Next::Ask)
+                }
+            };
+            match checks_first {
+                true => plan.to_hash.extend(batch.take_first(bundle)),
+                false => batch.take_all(bundle, &mut plan.to_hash),
             }
+            plan.end_part(next, None);
         }
     }
 }

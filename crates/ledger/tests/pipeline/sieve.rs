@@ -150,6 +150,61 @@ fn a_hopeless_flood_gets_no_spare_time_until_it_ends() {
     rig.feed(&bogus(20_000, false), Load::Saturated);
     let shared = &rig.pipeline.shared;
     let worth = [0, 20].map(|ms| shared.worth_checking(Duration::from_millis(ms)));
-    assert_eq!(worth, [0, shared.unverified()]);
-    assert!(worth[1] > 0);
+    assert_eq!(worth, [None, Some(shared.unverified())]);
+}
+
+/// So many copies of each of a set's fragments, and no two with one root.
+fn altered(set: &Set, copies: u8) -> Vec<Vec<u8>> {
+    let alter = |mask, real: &Vec<u8>| [&real[..200], &[real[200] ^ mask], &real[201..]].concat();
+    (1..=copies).flat_map(|mask| set.fragments.iter().map(move |it| alter(mask, it))).collect()
+}
+
+/// One that has hashed more than its burst of altered copies.
+fn sampling_rig() -> Rig {
+    let mut rig = flooded_rig();
+    rig.feed(&altered(&block(13, &[EVEN])[0], 200), Load::Saturated);
+    assert_eq!(rig.pipeline.shared.worth_checking(rig.now.monotonic), None);
+    rig
+}
+
+#[test]
+fn in_a_flood_of_early_copies_only_a_sample_is_hashed() {
+    let (sets, mut rig) = (block(11, &[EVEN]), sampling_rig());
+    rig.feed(&altered(&sets[0], 4), Load::Saturated);
+    let before = rig.pipeline.counters();
+    rig.feed(&sets[0].fragments, Load::Saturated);
+    rig.assert_delivered(&sets);
+    wait(&mut rig, 2 * RIPE);
+    let [hashed, duplicates] =
+        [Outcome::BadProof, Outcome::Duplicate].map(|it| rig.pipeline.counters()[it] - before[it]);
+    // A quarter of the copies were hashed, and the first had the check.
+    assert!((63..=64).contains(&hashed), "{hashed} of 256");
+    assert_eq!(hashed + duplicates, 255 + 32);
+}
+
+#[test]
+fn a_sampled_set_with_no_packet_to_spare_gets_those_that_were_skipped() {
+    let (sets, mut rig) = (block(11, &[EVEN; 8]), sampling_rig());
+    for set in &sets {
+        let copies = altered(set, 8);
+        for (copies, real) in copies.chunks(16).zip(set.parity()) {
+            rig.feed(&[copies, std::slice::from_ref(real)].concat(), Load::Saturated);
+        }
+        wait(&mut rig, 2 * RIPE);
+        assert_eq!(rig.pipeline.counters().recoveries, u64::from(set.plan.key.index / 32 + 1));
+    }
+    rig.assert_delivered(&sets);
+}
+
+#[test]
+fn a_flood_at_a_live_slot_fills_little_memory_while_the_node_has_no_time_for_what_is_aside() {
+    let mut rig = flooded_rig();
+    rig.feed(&block(9, &[EVEN; 2])[0].fragments, Load::Normal);
+    let (mut most_aside, flood) = (0, bogus(40_000, false));
+    for batch in flood.chunks(256) {
+        rig.pipeline.shared.owner().note_sockets(0.9, Duration::from_millis(50));
+        rig.feed(batch, Load::Saturated);
+        most_aside = most_aside.max(rig.pipeline.shared.owner().packets_aside());
+    }
+    assert!((1..3_000).contains(&most_aside), "{most_aside} packets");
 }

@@ -1,0 +1,177 @@
+//! The parked packets in order of arrival, each with a link to the one before it in its group.
+//!
+//! Links lead only to older packets, so the oldest can go without any search. A packet that leaves
+//! early keeps its place, and a run is given back when its last packet has left.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use super::opened::Id;
+use super::run::{Admitted, Taken};
+use crate::permit::MOST_KEPT_BYTES;
+
+/// The packets of runs that still have a parked one. At 700,000 forgeries a second, each stays for 11 ms.
+const MOST_HELD: usize = 8192;
+/// Those and the places of the others that came since the oldest.
+const MOST_PLACES: usize = 3 * MOST_HELD;
+/// The most memory that it takes, if all of its packets are copies.
+pub(super) const PARKING_BYTES: usize =
+    MOST_HELD * (MOST_KEPT_BYTES + 64) + MOST_PLACES.next_power_of_two() * size_of::<Parked>();
+
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum State {
+    Fresh,
+    /// It was left out of its group's sample.
+    Skipped,
+    /// Its root has got no check, and begins with these bytes.
+    Hashed([u8; 3]),
+    Gone,
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct Parked {
+    pub id: Id,
+    pub slot: u64,
+    /// The number of the packet before it in its group. Numbers wrap.
+    pub earlier: u32,
+    /// The number of its run, and its place there.
+    pub run: u32,
+    pub at: u16,
+    pub position: u8,
+    /// How many positions its group had shown with it.
+    pub shown: u8,
+    pub state: State,
+}
+
+/// The packets of one run that were parked.
+struct Held {
+    /// `None` once all are gone.
+    admitted: Option<Arc<Admitted>>,
+    packets: usize,
+    left: usize,
+    since: Duration,
+}
+
+/// The packets that one run had left, each with its place in that and its slot.
+pub(super) struct LetGo {
+    pub admitted: Arc<Admitted>,
+    pub packets: Vec<(u16, u64)>,
+}
+
+#[derive(Default)]
+pub(super) struct Parking {
+    /// The first of each is never gone.
+    parked: VecDeque<Parked>,
+    runs: VecDeque<Held>,
+    /// The numbers of those two.
+    first: u32,
+    first_run: u32,
+    len: usize,
+    /// See [`MOST_HELD`].
+    held: usize,
+}
+
+impl Parking {
+    pub fn len(&self) -> usize {
+        self.len
+    }
+
+    pub fn first(&self) -> u32 {
+        self.first
+    }
+
+    /// The number of the newest packet, which may be gone.
+    pub fn last(&self) -> u32 {
+        self.first.wrapping_add(self.parked.len() as u32).wrapping_sub(1)
+    }
+
+    pub fn is_half_full(&self) -> bool {
+        self.held > MOST_HELD / 2
+    }
+
+    pub fn is_full(&self) -> bool {
+        let oldest = self.runs.front().and_then(|it| it.admitted.as_ref());
+        self.held > MOST_HELD
+            || self.parked.len() > MOST_PLACES
+            || oldest.is_some_and(|it| it.run.is_needed())
+    }
+
+    /// Returns the run's number. So many `packets` must follow, and at least one.
+    pub fn begin_run(&mut self, admitted: Arc<Admitted>, packets: usize, since: Duration) -> u32 {
+        self.runs.push_back(Held { admitted: Some(admitted), packets, left: packets, since });
+        (self.len, self.held) = (self.len + packets, self.held + packets);
+        self.first_run.wrapping_add(self.runs.len() as u32 - 1)
+    }
+
+    #[inline]
+    pub fn push(&mut self, packet: Parked) {
+        self.parked.push_back(packet);
+    }
+
+    #[inline]
+    pub fn get(&self, number: u32) -> Option<&Parked> {
+        self.parked.get(number.wrapping_sub(self.first) as usize)
+    }
+
+    /// The same, if it is of this group. A link that is old or new may name any packet.
+    #[inline]
+    pub fn member(&self, id: Id, number: u32) -> Option<Parked> {
+        self.get(number).copied().filter(|it| it.id == id)
+    }
+
+    /// The monotonic time at which it was parked.
+    pub fn since(&self, packet: &Parked) -> Duration {
+        self.runs[packet.run.wrapping_sub(self.first_run) as usize].since
+    }
+
+    pub fn skip(&mut self, number: u32) {
+        self.parked[number.wrapping_sub(self.first) as usize].state = State::Skipped;
+    }
+
+    /// Takes a packet that is not gone.
+    #[inline]
+    pub fn take(&mut self, number: u32) -> Taken {
+        let it = &mut self.parked[number.wrapping_sub(self.first) as usize];
+        let run = &mut self.runs[it.run.wrapping_sub(self.first_run) as usize];
+        (it.state, run.left, self.len) = (State::Gone, run.left - 1, self.len - 1);
+        let admitted = if run.left > 0 {
+            run.admitted.clone()
+        } else {
+            self.held -= run.packets;
+            run.admitted.take()
+        };
+        let admitted = admitted.expect("it had a packet left");
+        let taken = Taken { admitted, at: it.at, slot: it.slot };
+        if number == self.first {
+            self.drop_gone();
+        }
+        taken
+    }
+
+    pub fn take_oldest(&mut self) -> Option<Taken> {
+        (self.len > 0).then(|| self.take(self.first))
+    }
+
+    pub fn take_oldest_run(&mut self) -> Option<LetGo> {
+        let run = self.runs.front_mut()?;
+        let (admitted, left) = (run.admitted.take()?, std::mem::take(&mut run.left));
+        (self.len, self.held) = (self.len - left, self.held - run.packets);
+        let mut packets = Vec::with_capacity(left);
+        for it in self.parked.iter_mut().filter(|it| it.state != State::Gone).take(left) {
+            it.state = State::Gone;
+            packets.push((it.at, it.slot));
+        }
+        self.drop_gone();
+        Some(LetGo { admitted, packets })
+    }
+
+    fn drop_gone(&mut self) {
+        while self.parked.pop_front_if(|it| it.state == State::Gone).is_some() {
+            self.first = self.first.wrapping_add(1);
+        }
+        while self.runs.pop_front_if(|it| it.left == 0).is_some() {
+            self.first_run = self.first_run.wrapping_add(1);
+        }
+    }
+}

@@ -130,6 +130,20 @@ fn only_past_epochs_make_room_and_their_slot_lengths_stay() {
 }
 
 #[test]
+fn seats_and_rounds_change_apart_and_outlast_their_epochs() {
+    let (mut epochs, disk) = empty(1);
+    for number in 0..MOST_EPOCHS as u64 + 10 {
+        let (proposers, slot_ms) = ((number == 1).then_some(16), (number == 2).then_some(50));
+        let request = SetEpochRequest { proposers, slot_ms, ..epoch(number, 1) };
+        add(&mut epochs, &disk, Source::Host, request);
+    }
+    let timing =
+        |text: &str| SlotTiming::new(text.split(' ').map(|it| it.parse().unwrap())).unwrap();
+    let in_force = Epochs::load(&disk, CHAIN).timing(&timing("200 100@96"));
+    assert_eq!(in_force, timing("200 200x16@32 50x16@64 100x16@96"));
+}
+
+#[test]
 fn real_epochs_are_bounded_by_their_size() {
     let (mut epochs, disk) = empty(1);
     let key = |number: u32| std::array::from_fn(|at| number.to_le_bytes()[at % 4]);

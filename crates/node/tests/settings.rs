@@ -158,6 +158,27 @@ fn defaults_follow_the_slot_length_and_given_values_do_not() {
 }
 
 #[test]
+fn the_default_limits_hold_the_window_of_any_number_of_seats() {
+    for (seats, slots) in [(16, 21_249), (32, 42_497)] {
+        let config = format!(
+            "{REQUIRED}peers = \"p\"\nslot-ms = [200, \"50@64\"]\nproposers = [1, \"{seats}@64\"]"
+        );
+        let settings = load(config, &[]).unwrap();
+        assert_eq!((settings.memory_limit.0 >> 20, settings.log_limit.0 >> 30), (1024, 32));
+        assert_eq!(settings.window().most_slots(&settings.slot_timing()), slots);
+        // Round load has under half a million sets in a window.
+        let rows = slots as usize * keelway_types::SLOT_ROWS + 1_000_000;
+        assert!(MemoryPlan::new(&settings).unwrap().sets.rows > rows);
+        assert_eq!(load(settings.to_commented_toml(&[]), &[]).unwrap(), settings);
+    }
+    for (value, cause) in [("0", "from 1 to 32"), ("1.5", "such as 16"), ("[2, 3]", "two numbers")]
+    {
+        let error = load(format!("{REQUIRED}proposers = {value}"), &[]).unwrap_err();
+        assert!(error.contains("`proposers`") && error.contains(cause), "{error}");
+    }
+}
+
+#[test]
 fn bad_slot_lengths_are_named() {
     for (value, cause) in [
         ("49", "from 50 to 2000"),

@@ -154,7 +154,11 @@ fn check_now(it: &Delegation, core: &Core, directory: &Directory) -> Result<(), 
 
 pub fn give_tip(core: &Core, directory: &Directory) {
     let is_known = core.tip.lock().is_tip_known();
-    directory.set_tip(is_known.then(|| core.window().tip));
+    let window = is_known.then(|| core.window());
+    directory.set_tip(window.map(|it| it.tip));
+    if window.is_some_and(|it| it.seats != keelway_types::Seats::ONE) {
+        directory.endpoint().require_seats();
+    }
 }
 
 /// Any node may meet a delegate, so each gives its directory the tip.

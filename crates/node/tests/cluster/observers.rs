@@ -1182,6 +1182,25 @@ async fn an_observer_without_a_log_asks_its_upstream_where_it_was_last() {
 }
 
 #[tokio::test]
+async fn an_observer_takes_the_seats_from_its_upstream_and_keeps_them() {
+    let mut rig = Rig::new(1);
+    (rig.settings.observers, rig.settings.proposers) = (1, vec!["4@400".parse().unwrap()]);
+    rig.start(0);
+    let settings =
+        Settings { proposers: Settings::default().proposers, ..rig.observer_settings(1, &[0]) };
+    let observer = Node::start(settings.clone()).unwrap();
+    assert_eq!(observer.status().proposers_from_slot, [(0, 1), (400, 4)].into());
+
+    let epoch = SetEpochRequest::new(2 * TIP, [key(0).public().0; 50], []);
+    rig.nodes[&0].set_epoch(SetEpochRequest { proposers: Some(16), ..epoch }).unwrap();
+    let seats = [(0, 1), (400, 4), (2 * TIP, 16)].into();
+    until("it hears of the change", || observer.status().proposers_from_slot == seats).await;
+    observer.stop().unwrap();
+    rig.nodes.remove(&0).unwrap().stop().unwrap();
+    assert_eq!(Node::start(settings).unwrap().status().proposers_from_slot, seats);
+}
+
+#[tokio::test]
 async fn a_slot_length_in_the_config_outranks_an_upstreams_even_if_it_is_the_default() {
     let mut rig = Rig::new(1);
     (rig.settings.observers, rig.settings.slot_ms) = (1, vec!["200".parse().unwrap()]);

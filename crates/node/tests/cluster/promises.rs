@@ -111,6 +111,24 @@ async fn a_node_says_that_its_peers_speak_an_older_protocol() {
     until("it says why", says_why).await;
 }
 
+#[tokio::test]
+async fn a_release_without_seats_is_cut_off_once_the_chain_has_several() {
+    let mut rig = Rig::new(2);
+    let changes = ["1".into(), format!("16@{}", 2 * TIP)];
+    rig.settings.proposers = changes.map(|it| it.parse().unwrap()).into();
+    rig.start(0);
+    let old = Endpoint::speaking(3..=3, Arc::new(key(1)), CHAIN);
+    let (_sender, mut receiver) = old.connect(key(0).public(), rig.address(0)).await.unwrap();
+
+    rig.nodes[&0].set_tip(Some(2 * TIP));
+    let ended = tokio::time::timeout(crate::PATIENCE, receiver.receive()).await;
+    assert!(ended.unwrap().is_err());
+    let refusal = old.connect(key(0).public(), rig.address(0)).await.err().unwrap();
+    assert!(refusal.to_string().contains("newer release"), "{refusal}");
+    let new = Endpoint::new(Arc::new(key(1)), CHAIN);
+    new.connect(key(0).public(), rig.address(0)).await.unwrap();
+}
+
 /// Keeps all that it is asked to sign.
 struct Witness(Keypair, Mutex<Vec<Vec<u8>>>);
 

@@ -93,6 +93,8 @@ pub struct Connection {
     /// That of the other end, if it is a delegate.
     pub(super) delegation: Option<Delegation>,
     delegates_tie: Option<Tie>,
+    /// Only if the other end's release knows nothing of seats.
+    release_tie: Option<Tie>,
     stream: Stream,
 }
 
@@ -123,6 +125,7 @@ impl Connection {
             tie: None,
             delegation,
             delegates_tie: None,
+            release_tie: None,
             stream,
         })
     }
@@ -140,7 +143,7 @@ impl Connection {
     /// Its two halves.
     pub fn split<Out: Message, In: Message>(self) -> (Sender<Out>, Receiver<In>) {
         let (read, write) = tokio::io::split(self.stream);
-        let ties = [self.tie, self.delegates_tie];
+        let ties = [self.tie, self.delegates_tie, self.release_tie];
         let receiver = Receiver { read, ties, frame: Vec::new(), message: PhantomData };
         (Sender(write, PhantomData), receiver)
     }
@@ -160,6 +163,10 @@ pub struct Endpoint {
     /// One for each [`Protocol`].
     connectors: [TlsConnector; Protocol::ALL.len()],
     acceptor: TlsAcceptor,
+    /// It offers no version that knows nothing of seats, so such a caller reports that its release does not fit.
+    acceptor_with_seats: TlsAcceptor,
+    /// Ties the connections in those versions. `None` once the chain has several seats.
+    one_seat: Arc<Mutex<Option<watch::Sender<()>>>>,
 }
 
 impl Endpoint {
@@ -179,8 +186,13 @@ impl Endpoint {
 
     /// Makes it act for the delegation's identity. Peers refuse it unless its key is the delegate's.
     pub fn with_delegation(self, delegation: Delegation) -> Self {
-        let Self { versions, key, chain_version, source, delegates, .. } = self;
-        Self { source, delegates, ..Self::build(versions, key, Some(delegation), chain_version) }
+        let Self { versions, key, chain_version, source, delegates, one_seat, .. } = self;
+        Self {
+            source,
+            delegates,
+            one_seat,
+            ..Self::build(versions, key, Some(delegation), chain_version)
+        }
     }
 
     fn build(
@@ -227,7 +239,8 @@ impl Endpoint {
         server.session_storage = Arc::new(NoServerSessionStorage {});
         server.send_tls13_tickets = 0;
 
-        let (delegates, acceptor) = (Arc::default(), Arc::new(server).into());
+        let (delegates, acceptor) = (Arc::default(), Arc::new(server.clone()).into());
+        server.alpn_protocols.retain(|name| Protocol::parse(name).is_some_and(knows_seats));
         Self {
             signer,
             chain_version,
@@ -238,7 +251,24 @@ impl Endpoint {
             source: None,
             connectors,
             acceptor,
+            acceptor_with_seats: Arc::new(server).into(),
+            one_seat: Arc::new(Mutex::new(Some(watch::Sender::new(())))),
         }
+    }
+
+    /// Says that the chain has had several seats. From now on, it exchanges no blocks with a node of 0.7.0.
+    /// That takes the slots between a block and its parent for skipped, so its History would be wrong.
+    pub fn require_seats(&self) {
+        self.one_seat.lock().take();
+    }
+
+    fn hold_to_seats(&self, connection: Connection) -> io::Result<Connection> {
+        if knows_seats((connection.protocol, connection.version)) {
+            return Ok(connection);
+        }
+        let tie = self.one_seat.lock().as_ref().map(|it| Tie(it.subscribe(), MUST_UPGRADE));
+        let release_tie = Some(tie.ok_or_else(|| io::Error::other(MUST_UPGRADE))?);
+        Ok(Connection { release_tie, ..connection })
     }
 
     /// Makes outgoing connections come from `ip`, if it is a specific address.
@@ -303,7 +333,8 @@ impl Endpoint {
         let stream = BufReader::with_capacity(buffer, stream);
         let handshake = self.connectors[protocol as usize].connect(name, stream);
         let stream = handshake.await.map_err(in_plain_words)?;
-        self.hold_to_delegation(Connection::new(stream.into(), self.chain_version)?)
+        let connection = Connection::new(stream.into(), self.chain_version)?;
+        self.hold_to_delegation(self.hold_to_seats(connection)?)
     }
 
     /// Refuses a delegate whose delegation does not hold, and cuts it off once that is so.
@@ -330,8 +361,10 @@ impl Endpoint {
     /// that it returns. Has no timeout.
     pub async fn answer(&self, stream: TcpStream) -> io::Result<Connection> {
         stream.set_nodelay(true)?;
-        let stream = self.acceptor.accept(BufReader::with_capacity(UNBUFFERED, stream)).await?;
-        match Connection::new(stream.into(), self.chain_version)? {
+        let has_one_seat = self.one_seat.lock().is_some();
+        let acceptor = if has_one_seat { &self.acceptor } else { &self.acceptor_with_seats };
+        let stream = acceptor.accept(BufReader::with_capacity(UNBUFFERED, stream)).await?;
+        match self.hold_to_seats(Connection::new(stream.into(), self.chain_version)?)? {
             // The answer to that call tells a delegate why it is refused.
             connection if connection.protocol == Protocol::Records => Ok(connection),
             connection => self.hold_to_delegation(connection),
@@ -349,6 +382,13 @@ impl Endpoint {
         let (key, (sender, receiver)) = (connection.key, connection.split());
         Ok((key, sender, receiver))
     }
+}
+
+const FIRST_VERSION_WITH_SEATS: u16 = 4;
+const MUST_UPGRADE: &str = "its release can't follow several proposers, so it must be upgraded";
+
+fn knows_seats((protocol, version): (Protocol, u16)) -> bool {
+    !protocol.is_for_blocks() || version >= FIRST_VERSION_WITH_SEATS
 }
 
 type Stream = TlsStream<BufReader<TcpStream>>;
@@ -386,7 +426,7 @@ impl<M: Message> Sender<M> {
 /// The reading half of a connection. It keeps no buffer between messages, as a codec would.
 pub struct Receiver<M> {
     read: ReadHalf<Stream>,
-    ties: [Option<Tie>; 2],
+    ties: [Option<Tie>; 3],
     /// What has come of the next frame.
     frame: Vec<u8>,
     message: PhantomData<M>,
@@ -419,8 +459,9 @@ impl<M: Message> Receiver<M> {
         while let lacking @ 1.. = bytes.saturating_sub(self.frame.len()) {
             self.frame.reserve_exact(lacking);
             let mut rest = (&mut self.read).take(lacking as u64);
-            let [tie, delegates_tie] = &mut self.ties;
-            match guarded(tie, guarded(delegates_tie, rest.read_buf(&mut self.frame))).await {
+            let [tie, delegates_tie, release_tie] = &mut self.ties;
+            let read = guarded(release_tie, rest.read_buf(&mut self.frame));
+            match guarded(tie, guarded(delegates_tie, read)).await {
                 Ok(1..) => {}
                 Err(error) if error.kind() != io::ErrorKind::UnexpectedEof => return Err(error),
                 _ => {

@@ -23,7 +23,8 @@ from typing import Any
 from entries import Block, read_block
 
 RPC = "http://127.0.0.1:8899"
-GOSSIP_PORT, TURBINE_PORT = 8001, 8002
+# Agave binds some ports from 8000 up, whatever its range.
+GOSSIP_PORT, TURBINE_PORT = 7001, 7002
 PATIENCE_S = 120
 # The node's window is this short, so that an outage of a few times as many slots reaches behind it.
 WINDOW_SLOTS = 20

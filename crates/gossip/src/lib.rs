@@ -36,7 +36,7 @@ pub use self::directory::{is_node_address, is_same_kind};
 use self::slot_plan::{Sender, SlotPlan, Standing};
 use self::sought::Sought;
 pub use self::sought::{Holds, Lacks};
-use self::validators::{Validator, Validators};
+use self::validators::{BURST, LIVE_BURST, Validator, Validators};
 use self::wire::{Contact, Ping, Protocol, Want};
 
 /// Validators forget an unstaked contact after 15 s. Each new one goes round the whole cluster.
@@ -239,13 +239,14 @@ impl Gossip {
         let (unseen, mut due) = (SlotView::default(), Duration::MAX);
         // Each validator makes the genesis block by itself, and no leader signs it.
         for &slot in slots.range(1..).rev().filter(|&&slot| chain.leader(slot).is_some()) {
-            if !self.validators.have_room(time) {
+            let burst = if slot < view.tip { BURST } else { LIVE_BURST };
+            if !self.validators.have_room(burst, time) {
                 break;
             }
             let is_owed = lacks.owed.binary_search(&slot).is_ok();
             let standing = Standing { is_past: slot < view.tip, is_owed };
             let (validators, requests) = (&mut self.validators, &mut self.requests);
-            let sender = &mut SlotSender { slot, validators, requests, now };
+            let sender = &mut SlotSender { slot, burst, validators, requests, now };
             let plan = self.plans.entry(slot).or_insert_with(|| SlotPlan::new(time));
             let mine = view.slots.get(&slot).unwrap_or(&unseen);
             due = due.min(plan.step(mine, standing, sender, time));
@@ -266,6 +267,7 @@ impl Requests {
 
 struct SlotSender<'a> {
     slot: u64,
+    burst: Duration,
     validators: &'a mut Validators,
     requests: &'a mut Requests,
     now: Now,
@@ -274,7 +276,7 @@ struct SlotSender<'a> {
 impl Sender for SlotSender<'_> {
     fn send(&mut self, wants: &[Want], failed: Option<PublicKey>) -> Option<(PublicKey, Duration)> {
         let (rng, time) = (&mut self.requests.rng, self.now.monotonic);
-        let validator = self.validators.choose(wants.len(), failed, rng, time)?;
+        let validator = self.validators.choose((wants.len(), self.burst), failed, rng, time)?;
         for &want in wants {
             self.requests.send(validator, (self.slot, want), false, self.now);
         }

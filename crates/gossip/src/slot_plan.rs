@@ -15,7 +15,7 @@ const SET_SHREDS: u32 = 32;
 /// Only a slot's first unfinished sets are asked for, so one signed shred far out costs few requests.
 const MOST_SETS: usize = 16;
 /// Turbine has left a set short if it has brought half of it, or a whole later one, and then nothing for this long.
-const SHORT_SET_WAIT: Duration = Duration::from_millis(15);
+const SHORT_SET_WAIT: Duration = Duration::from_millis(10);
 /// Otherwise most of it may still be on longer paths.
 const NEW_SET_WAIT: Duration = Duration::from_millis(100);
 /// The leader may only be pausing.

@@ -74,11 +74,11 @@ impl Sought {
         slots.extend(old.filter(is_wanted).take(MOST_OLD_SLOTS));
         holds.admit_from = slots.first().copied().filter(|&slot| slot < view.polled.start);
 
-        let mut recent = self.owed_since.iter().filter(|(_, since)| now < **since + HELD_FOR);
-        if let Some((&lowest, _)) = recent.next() {
-            let hole = view.lacking.ranges(0).find(|hole| hole.end > lowest);
+        for (&owed, _) in self.owed_since.iter().filter(|(_, since)| now < **since + HELD_FOR) {
+            let closed = view.lacking.last_closed_below(owed).unwrap_or(0);
+            let hole = view.lacking.ranges(closed).find(|hole| hole.end > owed);
             let outage = hole.filter(|hole| hole.start < view.polled.start);
-            holds.coming = SlotSet::from_runs(outage.map(|hole| hole.start..lowest + 1));
+            holds.coming.insert_runs(outage.map(|hole| hole.start..owed + 1));
         }
         (slots, holds)
     }

@@ -28,9 +28,15 @@ const PROBE_PAUSE: Duration = Duration::from_secs(1);
 const PROBE_RETRY: Duration = Duration::from_millis(250);
 /// 2,000 requests a second. Their answers take a fifth of the 12 MB/s that Agave serves to all nodes together.
 const REQUEST_COST: Duration = Duration::from_micros(500);
+/// 800 a second while a validator leads. Agave then serves only a tenth as much.
+const LEADERS_REQUEST_COST: Duration = Duration::from_micros(1250);
+/// The tip lags the chain, so the leaders of so many slots after it count as leading.
+const LEADING_SLOTS: u64 = 4;
 /// 16,000 a second to all validators, which takes about a third of a core to sign.
 const SHARED_REQUEST_COST: Duration = Duration::from_nanos(62_500);
-const BURST: Duration = Duration::from_millis(20);
+/// How far requests may run ahead of those rates. A live slot's may go further, so they never wait for a fill's.
+pub const BURST: Duration = Duration::from_millis(20);
+pub const LIVE_BURST: Duration = Duration::from_millis(100);
 /// A validator counts as so much farther for each set that it did not give.
 const PENALTY: Duration = Duration::from_millis(20);
 const MOST_PENALTY: Duration = Duration::from_secs(1);
@@ -50,6 +56,7 @@ pub struct Validator {
     leaves_at: Duration,
     penalty: Duration,
     requests: LeakyBucket,
+    request_cost: Duration,
 }
 
 impl Validator {
@@ -77,8 +84,8 @@ impl Validator {
         self.penalty = (self.penalty + PENALTY).min(MOST_PENALTY);
     }
 
-    fn may_be_asked(&self, now: Duration) -> bool {
-        self.round_trip.is_some() && self.requests.due(BURST) <= now
+    fn may_be_asked(&self, burst: Duration, now: Duration) -> bool {
+        self.round_trip.is_some() && self.requests.due(burst) <= now
     }
 }
 
@@ -89,7 +96,7 @@ pub struct Validators {
 }
 
 impl Validators {
-    /// Lets go of those that are silent, have moved or have had their time, and draws others.
+    /// Lets go of those that are silent, have moved or have had their time, and draws others. Notes who leads.
     pub fn renew(
         &mut self,
         directory: &Directory,
@@ -125,8 +132,14 @@ impl Validators {
                     leaves_at: now + rng.random_range(LIFETIME),
                     penalty: Duration::ZERO,
                     requests: LeakyBucket::default(),
+                    request_cost: REQUEST_COST,
                 });
             }
+        }
+        for validator in &mut self.all {
+            let mut present = tip..=tip.saturating_add(LEADING_SLOTS);
+            let leads = present.any(|slot| schedule.leader(slot) == Some(&validator.key));
+            validator.request_cost = if leads { LEADERS_REQUEST_COST } else { REQUEST_COST };
         }
     }
 
@@ -135,27 +148,28 @@ impl Validators {
     }
 
     /// Whether the limits allow any request now.
-    pub fn have_room(&self, now: Duration) -> bool {
-        self.requests.due(BURST) <= now && self.all.iter().any(|it| it.may_be_asked(now))
+    pub fn have_room(&self, burst: Duration, now: Duration) -> bool {
+        self.requests.due(burst) <= now && self.all.iter().any(|it| it.may_be_asked(burst, now))
     }
 
     /// Chooses who gets so many requests, and counts them. That is the nearest validator, or after one
     /// has `failed`, any other.
     pub fn choose(
         &mut self,
-        requests: usize,
+        (requests, burst): (usize, Duration),
         failed: Option<PublicKey>,
         rng: &mut impl Rng,
         now: Duration,
     ) -> Option<&Validator> {
-        self.have_room(now).then_some(())?;
-        let free = || self.all.iter().enumerate().filter(|(_, it)| it.may_be_asked(now));
+        self.have_room(burst, now).then_some(())?;
+        let free = || self.all.iter().enumerate().filter(|(_, it)| it.may_be_asked(burst, now));
         let other = failed.and_then(|failed| free().filter(|(_, it)| it.key != failed).choose(rng));
         let nearest =
             || free().min_by_key(|(_, it)| it.round_trip.unwrap_or_default() + it.penalty);
         let (place, _) = other.or_else(nearest)?;
         self.requests.charge(SHARED_REQUEST_COST * requests as u32, now);
-        self.all[place].requests.charge(REQUEST_COST * requests as u32, now);
-        Some(&self.all[place])
+        let chosen = &mut self.all[place];
+        chosen.requests.charge(chosen.request_cost * requests as u32, now);
+        Some(chosen)
     }
 }

@@ -91,7 +91,7 @@ fn after_an_outage(round_trips: &[u64]) -> Sim {
 
 #[test]
 fn an_outage_is_filled_within_the_validators_limits_and_no_slot_ends_meanwhile() {
-    let mut sim = after_an_outage(&[10, 20]);
+    let mut sim = after_an_outage(&[10, 20, 30]);
     sim.run_until(3000, |it| it.has_block(250));
     assert!(sim.holds.coming.contains(FIRST + 1) && sim.gossip.status().slots_to_fill > 100);
     sim.run_until(5000, Sim::has_all);
@@ -100,9 +100,20 @@ fn an_outage_is_filled_within_the_validators_limits_and_no_slot_ends_meanwhile()
 
     let asked = Vec::from_iter(sim.shreds_asked().map(|(ms, to, _)| (ms / 500, to)));
     for half_second in HashSet::<_>::from_iter(&asked) {
-        assert!(asked.iter().filter(|it| *it == half_second).count() <= 1080);
+        // The other two lead the tip's slot and the next.
+        let most = if half_second.1 == address(1, 2) { 1080 } else { 450 };
+        assert!(asked.iter().filter(|it| *it == half_second).count() <= most);
     }
     assert!(asked.len() < sim.blocks.sets.len() * 64 * 11 / 10);
+}
+
+#[test]
+fn an_older_block_that_nobody_has_does_not_let_an_outages_slots_end() {
+    let mut sim = Sim::new(0, &[10]);
+    (101..200).for_each(|slot| sim.lead(slot, 2, |_, _| slot == 102));
+    sim.blocks.sets.remove(&101);
+    sim.run_until(3000, |it| it.has_block(170));
+    assert!(sim.holds.coming.contains(103));
 }
 
 #[test]

@@ -38,7 +38,7 @@ pub fn own_key(settings: &Settings) -> Result<Arc<dyn Signer>, NodeError> {
         let key = Keypair::generate();
         key.write_new(settings.data_dir.join(&unfinished))?;
         folder.rename(&unfinished, KEY_FILE).and_then(|()| folder.sync_folder())?;
-        tracing::info!(identity = %key.public(), "made a key for this observer");
+        tracing::info!(identity = %key.public(), file = KEY_FILE, "made a key for this node");
     }
     Ok(Arc::new(Keypair::read(path)?))
 }

@@ -116,7 +116,7 @@ libfuzzer_sys::fuzz_target!(|steps: Vec<Step>| {
         node.repair(&lacks, &chain, now);
         node.tend(&chain, now);
         assert!(
-            node.outbox().len() < 100 && node.outbox().iter().all(|it| is_same_kind(own, it.to))
+            node.outbox().len() < 300 && node.outbox().iter().all(|it| is_same_kind(own, it.to))
         );
         requests.extend(node.outbox().drain(..).map(|it| it.bytes).filter(|it| it[0] >= 8));
     }

@@ -1,10 +1,11 @@
 //! Loads the kernel's filter where the process may, and says why not elsewhere.
 
 use std::io;
-use std::net::UdpSocket;
+use std::net::{SocketAddr, UdpSocket};
 
 use keelway_proto::FilterStatus;
 use keelway_ring::{CELL_BYTES, Cells, Rings, Rules, Size};
+use nix::net::if_::if_nametoindex;
 use rustix::thread::{CapabilitySet, capabilities};
 
 use crate::{Port, Queue, sys};
@@ -94,6 +95,16 @@ pub(crate) fn attach(cells: &Cells, queue: Queue, socket: &UdpSocket) -> io::Res
 }
 
 impl Port {
+    /// Runs the filter at this link's ingress too, ahead of the firewall. Tickets that come there get no priority.
+    pub fn filter_link(&mut self, name: &str) -> io::Result<()> {
+        let lack =
+            || io::Error::other("the kernel's filter is not loaded; `keelway doctor` says why");
+        let (rings, link) = (self.cells.rings.as_ref().ok_or_else(lack)?, if_nametoindex(name)?);
+        let address = SocketAddr::new(self.address.ip().to_canonical(), self.address.port());
+        self.link = Some(rings.attach_to_link(&self.rules, address, link)?);
+        Ok(())
+    }
+
     /// The memory that the port shares with the kernel. All of it is resident.
     pub fn shared_bytes(&self) -> usize {
         self.cells.rings.as_ref().map_or(0, Rings::bytes)

@@ -29,6 +29,7 @@ mod tickets;
 use std::io;
 use std::net::{SocketAddr, UdpSocket};
 use std::ops::Range;
+use std::os::fd::OwnedFd;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
@@ -87,6 +88,8 @@ pub struct Port {
     /// Why there are no rings, if there are none.
     pub no_filter: Option<NoFilter>,
     cells: Cells,
+    /// Keeps the filter at a link's ingress.
+    link: Option<OwnedFd>,
     /// The tickets that the node gives and honours.
     pub keyring: Arc<Keyring>,
     /// What it knows of floods.
@@ -149,6 +152,7 @@ impl Port {
             rules: Arc::new(rules),
             no_filter,
             cells,
+            link: None,
             socket_states: Default::default(),
             lost: Default::default(),
             junk: 0.into(),

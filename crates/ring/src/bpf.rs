@@ -2,14 +2,22 @@
 #![allow(unsafe_code)]
 
 use std::io;
-use std::os::fd::{FromRawFd, OwnedFd, RawFd};
+use std::os::fd::{AsRawFd, FromRawFd, OwnedFd, RawFd};
 
 const MAP_CREATE: i32 = 0;
 const PROG_LOAD: i32 = 5;
 const MAP_TYPE_ARRAY: usize = 2;
 const MAP_TYPE_RINGBUF: usize = 27;
 const F_MMAPABLE: usize = 1 << 10;
-const PROG_TYPE_SOCKET_FILTER: usize = 1;
+const LINK_CREATE: i32 = 28;
+
+/// Where a program runs, by the number of its type.
+#[derive(Clone, Copy)]
+pub enum Hook {
+    Socket = 1,
+    Ingress = 3,
+    Xdp = 6,
+}
 
 /// Runs a command that returns a new descriptor.
 ///
@@ -45,13 +53,21 @@ pub fn ring_buffer(bytes: usize) -> io::Result<OwnedFd> {
     unsafe { create(MAP_CREATE, &[pair(MAP_TYPE_RINGBUF, 0), pair(0, bytes)]) }
 }
 
-/// Has the kernel verify a socket filter.
-pub fn load(instructions: &[u64]) -> io::Result<OwnedFd> {
+/// Has the kernel verify a program.
+pub fn load(hook: Hook, instructions: &[u64]) -> io::Result<OwnedFd> {
     let attributes = [
-        pair(PROG_TYPE_SOCKET_FILTER, instructions.len()),
+        pair(hook as usize, instructions.len()),
         instructions.as_ptr() as u64,
         c"Apache-2.0".as_ptr() as u64,
     ];
     // SAFETY: the kernel only reads the instructions and the licence.
     unsafe { create(PROG_LOAD, &attributes) }
+}
+
+/// Attaches a program to the link with this index, until the result is closed.
+pub fn attach(hook: Hook, program: &OwnedFd, link: u32) -> io::Result<OwnedFd> {
+    let kind = if matches!(hook, Hook::Xdp) { 37 } else { 46 };
+    let attributes = [pair(program.as_raw_fd() as usize, link as usize), pair(kind, 0)];
+    // SAFETY: the attributes hold no address.
+    unsafe { create(LINK_CREATE, &attributes) }
 }

@@ -131,3 +131,26 @@ fn name_of(key: SetKey) -> Option<u64> {
     (key.slot >> (u64::BITS - 1 - INDEX_BITS) == 0 && key.index < MAX_DATA_INDICES)
         .then(|| key.slot << INDEX_BITS | u64::from(key.index))
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A leader can sign one tree for two sets, so the other set may have the very signature of a second root.
+    #[test]
+    fn no_mix_of_two_entries_lists_a_set_with_another_signature() {
+        let (finished, signatures) = (FinishedSets::new(2), [[1; 64], [2; 64]]);
+        let key = |index| SetKey { slot: 0, index };
+        let (place, first) = finished.entry(key(0), &signatures[0]).unwrap();
+        assert!(!finished.contains(key(0), &[0; 64]), "an empty place lists nothing");
+        let rivals = (1..50).map(|index| finished.entry(key(index), &signatures[1]).unwrap());
+        let (_, second) = rivals.into_iter().find(|it| std::ptr::eq(it.0, place)).unwrap();
+        for mix in 0..16 {
+            for (at, word) in place.iter().enumerate() {
+                word.store([first, second][mix >> at & 1][at], Relaxed);
+            }
+            let is_listed = signatures.map(|it| finished.contains(key(0), &it));
+            assert_eq!(is_listed, [mix == 0, false]);
+        }
+    }
+}

@@ -10,6 +10,7 @@
 //! A thread takes sealed cells by moving `read` past them. Neither side ever waits for a lock.
 
 use std::io;
+use std::net::SocketAddr;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release, SeqCst};
 use std::sync::atomic::{AtomicU32, AtomicU64, fence};
@@ -17,6 +18,7 @@ use std::time::{Duration, SystemTime};
 
 use rustix::time::{ClockId, clock_gettime};
 
+use crate::bpf::Hook;
 use crate::cells::{CELL_BYTES, CELL_WORDS, Cell, Home, SEAL, TIME};
 use crate::doorbell::Doorbell;
 use crate::memory::Array;
@@ -134,7 +136,7 @@ impl Rings {
             namespace_ns: namespace_offset_ns().unwrap_or(0),
         };
         for &queue in &Queue::BOTH[..size.queues] {
-            rings.programs.push(bpf::load(&program::build(&rings, &rules, queue))?);
+            rings.programs.push(bpf::load(Hook::Socket, &program::build(&rings, &rules, queue))?);
         }
         Ok((rings, rules))
     }
@@ -142,6 +144,20 @@ impl Rings {
     /// The filter for a queue's sockets, to attach with `SO_ATTACH_BPF`.
     pub fn program(&self, queue: Queue) -> BorrowedFd<'_> {
         self.programs[queue as usize].as_fd()
+    }
+
+    /// Also filters for the open queue at the ingress of the link with this index, until the result is closed.
+    /// Datagrams for `address` then bypass the firewall. It needs `CAP_NET_ADMIN` too, and Linux 6.6.
+    pub fn attach_to_link(
+        &self,
+        rules: &Rules,
+        address: SocketAddr,
+        link: u32,
+    ) -> io::Result<OwnedFd> {
+        let hook =
+            if std::env::var_os("KEELWAY_XDP").is_some() { Hook::Xdp } else { Hook::Ingress };
+        let program = bpf::load(hook, &program::link::build(self, rules, address, hook))?;
+        bpf::attach(hook, &program, link)
     }
 
     /// The memory that the rings and the table of finished sets take.

@@ -159,8 +159,8 @@ fn run_node(args: Args, stderr: &Stderr) -> anyhow::Result<ExitCode> {
         }
     };
     drop(watch);
-    if let Err(error) = rights::give_up() {
-        tracing::warn!(%error, "can't give up CAP_BPF and CAP_PERFMON");
+    if let Err(error) = rights::give_up(&settings) {
+        tracing::warn!(%error, "can't give up the filter's capabilities");
     }
     notify(NotifyState::Ready);
     while !node.is_stopping() {

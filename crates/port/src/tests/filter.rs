@@ -19,7 +19,7 @@ fn with(packet: &[u8], at: usize, field: &[u8]) -> Vec<u8> {
     packet
 }
 
-fn resized(packet: &[u8], len: usize) -> Vec<u8> {
+pub fn resized(packet: &[u8], len: usize) -> Vec<u8> {
     packet.iter().copied().chain(std::iter::repeat(9)).take(len).collect()
 }
 
@@ -53,7 +53,7 @@ impl Rig {
         [kept.len(), rise(Outcome::Malformed), rise(Outcome::Duplicate)]
     }
 
-    fn check(&mut self, datagrams: &[Vec<u8>]) -> [usize; 3] {
+    pub(super) fn check(&mut self, datagrams: &[Vec<u8>]) -> [usize; 3] {
         let each = datagrams.chunks(50).map(|some| {
             self.check_sent(some, |rig| some.iter().for_each(|datagram| rig.send(datagram)))
         });

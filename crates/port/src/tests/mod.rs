@@ -1,6 +1,7 @@
 //! Ports on loopback. Each test runs on sockets, and with the kernel's filter if the process has the rights.
 
 mod filter;
+mod link;
 mod reading;
 mod tickets;
 

@@ -7,23 +7,28 @@
 use std::time::Duration;
 use std::{fs, io, thread};
 
+use keelway_node::Settings;
 use rustix::process::{Pid, getpid};
 use rustix::thread::{CapabilitySet, capabilities, set_capabilities};
 
-const FOR_THE_FILTER: CapabilitySet = CapabilitySet::BPF.union(CapabilitySet::PERFMON);
 /// A thread that waits for a disk handles the signal before it does anything else, so nobody need wait for it.
 const MOST_ROUNDS: usize = 100;
 const ROUND: Duration = Duration::from_millis(1);
 
 /// For all threads of the process.
-pub fn give_up() -> io::Result<()> {
+pub fn give_up(settings: &Settings) -> io::Result<()> {
+    let mut rights = CapabilitySet::BPF | CapabilitySet::PERFMON;
+    rights.set(CapabilitySet::NET_ADMIN, settings.filter_link.is_some());
+    let are_held_by = |thread| capabilities(thread).is_ok_and(|it| it.permitted.intersects(rights));
     if !are_held_by(None) {
         return Ok(());
     }
-    give_up_in_this_thread()?;
+    give_up_in_this_thread(rights)?;
     let (process, signal) = (getpid().as_raw_pid(), libc::SIGRTMIN());
     // SAFETY: the handler only makes two system calls.
-    unsafe { signal_hook::low_level::register(signal, || _ = give_up_in_this_thread())? };
+    unsafe {
+        signal_hook::low_level::register(signal, move || _ = give_up_in_this_thread(rights))?
+    };
     // A thread may have been starting another.
     for _ in 0..MOST_ROUNDS {
         let names = fs::read_dir("/proc/self/task")?.flatten().map(|it| it.file_name());
@@ -41,15 +46,11 @@ pub fn give_up() -> io::Result<()> {
     Ok(())
 }
 
-fn are_held_by(thread: Option<Pid>) -> bool {
-    capabilities(thread).is_ok_and(|sets| sets.permitted.intersects(FOR_THE_FILTER))
-}
-
 /// The kernel then takes them out of the ambient set too.
-fn give_up_in_this_thread() -> rustix::io::Result<()> {
+fn give_up_in_this_thread(rights: CapabilitySet) -> rustix::io::Result<()> {
     let mut sets = capabilities(None)?;
     for set in [&mut sets.effective, &mut sets.permitted, &mut sets.inheritable] {
-        set.remove(FOR_THE_FILTER);
+        set.remove(rights);
     }
     set_capabilities(None, sets)
 }

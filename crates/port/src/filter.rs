@@ -10,7 +10,7 @@ use rustix::thread::{CapabilitySet, capabilities};
 
 use crate::{Port, Queue, sys};
 
-/// Beside rings, the pool has only what overflowed them. It never has less than this.
+/// Beside rings, the pool has only what overflowed them. Any node has room for so many, as unverified packets.
 const LEAST_POOLED: usize = 4096;
 /// Without rings it is given at most this many, which is 10 ms of the peak flood.
 const MOST_POOLED: usize = 16_384;
@@ -105,9 +105,10 @@ impl Port {
         Ok(())
     }
 
-    /// The memory that the port shares with the kernel. All of it is resident.
-    pub fn shared_bytes(&self) -> usize {
-        self.cells.rings.as_ref().map_or(0, Rings::bytes)
+    /// The part of [`Filter::bytes`] that the port may take: the rings, or else what its pool has beyond the least.
+    pub fn reserved_bytes(&self) -> usize {
+        let pooled = || (self.cells.most_held() - LEAST_POOLED) * CELL_BYTES * 3 / 2;
+        self.cells.rings.as_ref().map_or_else(pooled, Rings::bytes)
     }
 
     /// Whether the kernel's filter is loaded, and what it has done.

@@ -301,6 +301,8 @@ impl Rings {
     /// How many of the drops that a queue's sockets count are the program's doing, and no loss.
     /// It rises just before those counts do.
     pub fn consumed(&self, queue: Queue) -> u64 {
+        // The caller has just read those.
+        fence(SeqCst);
         self.total(CONSUMED + queue as usize)
     }
 

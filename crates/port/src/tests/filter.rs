@@ -1,7 +1,7 @@
 //! Holds the kernel's program, and a reader of sockets, to [`Rules::judge`].
 
 use keelway_fragment::{DATA_BYTES, Fragment, PARITY_BYTES, offset, peek_key};
-use keelway_intake::Outcome;
+use keelway_intake::{Outcome, Permit};
 use keelway_ring::{DATAGRAM_BYTES, Verdict};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -83,6 +83,11 @@ fn datagrams_of_every_length_are_judged_by_the_rules() {
             let datagrams = Vec::from_iter(lengths().map(|it| resized(packet, it)));
             // A permit may follow, with or without a ticket.
             assert_eq!(rig.check(&datagrams), [2, size, all - size - 2]);
+            let has_permit = |it: &Vec<u8>| it.get(size..).and_then(Permit::after).is_some();
+            assert_eq!(
+                rig.check(&Vec::from_iter(datagrams.into_iter().filter(has_permit))),
+                [2, 0, 0]
+            );
         }
         rig.assert_kernel_did_it();
     }

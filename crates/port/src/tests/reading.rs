@@ -112,7 +112,7 @@ fn a_datagram_has_its_source_and_receive_time_in_both_families() {
 fn datagrams_that_find_the_buffer_full_are_counted() {
     for mut rig in Rig::both(1) {
         let port = &rig.port;
-        let room = port.buffer_bytes as usize * port.sockets.len() + port.shared_bytes();
+        let room = port.buffer_bytes as usize * port.sockets.len() + port.reserved_bytes();
         let sent = room as u64 / 1000;
         for _ in 0..sent {
             rig.send(&message(0, 1228));

@@ -76,7 +76,8 @@ pub fn build(rings: &Rings, rules: &Rules, queue: Queue) -> Vec<u64> {
     code.set(R1, 1).atomic_add(word(R0, 0), R1).place(leave).load(U64, R0, END).exit();
 
     code.place(consumed).load(U64, R0, COUNTS).set(R1, 1);
-    code.atomic_add(word(R0, CONSUMED + queue as usize), R1).set(R0, 0).exit();
+    // With a barrier, so that nobody sees the socket's count of drops rise first.
+    code.fetch_add(word(R0, CONSUMED + queue as usize), R1).set(R0, 0).exit();
     code.finish()
 }
 

@@ -6,17 +6,17 @@ use std::os::fd::{AsRawFd, FromRawFd, OwnedFd, RawFd};
 
 const MAP_CREATE: i32 = 0;
 const PROG_LOAD: i32 = 5;
+const LINK_CREATE: i32 = 28;
 const MAP_TYPE_ARRAY: usize = 2;
 const MAP_TYPE_RINGBUF: usize = 27;
 const F_MMAPABLE: usize = 1 << 10;
-const LINK_CREATE: i32 = 28;
+const TCX_INGRESS: usize = 46;
 
 /// Where a program runs, by the number of its type.
 #[derive(Clone, Copy)]
 pub enum Hook {
     Socket = 1,
     Ingress = 3,
-    Xdp = 6,
 }
 
 /// Runs a command that returns a new descriptor.
@@ -64,10 +64,9 @@ pub fn load(hook: Hook, instructions: &[u64]) -> io::Result<OwnedFd> {
     unsafe { create(PROG_LOAD, &attributes) }
 }
 
-/// Attaches a program to the link with this index, until the result is closed.
-pub fn attach(hook: Hook, program: &OwnedFd, link: u32) -> io::Result<OwnedFd> {
-    let kind = if matches!(hook, Hook::Xdp) { 37 } else { 46 };
-    let attributes = [pair(program.as_raw_fd() as usize, link as usize), pair(kind, 0)];
+/// Attaches a program to the ingress of the link with this index, until the result is closed.
+pub fn attach(program: &OwnedFd, link: u32) -> io::Result<OwnedFd> {
+    let attributes = [pair(program.as_raw_fd() as usize, link as usize), pair(TCX_INGRESS, 0)];
     // SAFETY: the attributes hold no address.
     unsafe { create(LINK_CREATE, &attributes) }
 }

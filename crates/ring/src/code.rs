@@ -72,8 +72,6 @@ pub enum Helper {
     SkbLoadBytes = 26,
     SkbLoadBytesRelative = 68,
     RingbufOutput = 130,
-    XdpGetBuffLen = 188,
-    XdpLoadBytes = 189,
 }
 
 /// A register that holds an address, and an offset from it in bytes.

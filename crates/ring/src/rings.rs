@@ -154,10 +154,8 @@ impl Rings {
         address: SocketAddr,
         link: u32,
     ) -> io::Result<OwnedFd> {
-        let hook =
-            if std::env::var_os("KEELWAY_XDP").is_some() { Hook::Xdp } else { Hook::Ingress };
-        let program = bpf::load(hook, &program::link::build(self, rules, address, hook))?;
-        bpf::attach(hook, &program, link)
+        let program = bpf::load(Hook::Ingress, &program::link::build(self, rules, address))?;
+        bpf::attach(&program, link)
     }
 
     /// The memory that the rings and the table of finished sets take.

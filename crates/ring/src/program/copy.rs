@@ -21,15 +21,10 @@ const NUMBER: Address = (Frame, -184);
 const FORCE_WAKEUP: i32 = 2;
 
 /// Copies the datagram and ends at `next`, which must follow. It goes to `overflow` if the ring is full.
-pub fn into_ring(
-    code: &mut Code,
-    rings: &Rings,
-    (queue, load): (Queue, Helper),
-    (next, overflow): (Label, Label),
-) {
+pub fn into_ring(code: &mut Code, rings: &Rings, queue: Queue, (next, overflow): (Label, Label)) {
     code.set(R1, queue as usize).look_up(&rings.positions, overflow).set(POSITIONS, R0);
     take_cell(code, rings, queue, overflow);
-    write_cell(code, load);
+    write_cell(code);
 
     // The exchange that sealed the cell was a barrier, so a thread that sets this flag later sees the new head.
     code.load(U64, R1, word(POSITIONS, IS_AWAITED)).jump_if(R1, Equal, 0, next);
@@ -51,18 +46,18 @@ fn take_cell(code: &mut Code, rings: &Rings, queue: Queue, overflow: Label) {
     code.look_up(&rings.cells, overflow).set(CELL, R0);
 }
 
-fn write_cell(code: &mut Code, load: Helper) {
+fn write_cell(code: &mut Code) {
     let [fits, seal] = code.labels();
     for at in [TIME, ADDRESS, ADDRESS + 1] {
         code.load(U64, R1, part(ENVELOPE, at)).store(U64, word(CELL, at), R1);
     }
     code.jump_if(LENGTH, Below, DATAGRAM_BYTES, fits).set(LENGTH, DATAGRAM_BYTES);
     code.set(R1, SKB).load(U64, R2, END).subtract(R2, TICKET_BYTES);
-    code.set_address(R3, word(CELL, cells::TAIL)).set(R4, TICKET_BYTES).call(load);
+    code.set_address(R3, word(CELL, cells::TAIL)).set(R4, TICKET_BYTES).call(Helper::SkbLoadBytes);
 
     code.place(fits).jump_if(LENGTH, Below, 1, seal);
     code.set(R1, SKB).load(U64, R2, START).set_address(R3, word(CELL, DATAGRAM)).set(R4, LENGTH);
-    code.call(load);
+    code.call(Helper::SkbLoadBytes);
 
     code.place(seal).load(U64, R1, NUMBER).add(R1, 1).shift_left(R1, 32).shift_right(R1, 32);
     code.shift_left(LENGTH, 32).or(R1, LENGTH).load(U64, R2, part(ENVELOPE, SEAL)).or(R1, R2);

@@ -10,7 +10,6 @@ use super::{
     COUNTS, END, ENVELOPE, HEADER, LENGTH, SKB, SKB_GSO_SIZE, SKB_LEN, START, UDP_HEADER_BYTES,
     copy, note_traffic, part, read_header,
 };
-use crate::bpf::Hook;
 use crate::cells::{ADDRESS, SEAL, TIME};
 use crate::code::Register::*;
 use crate::code::Test::*;
@@ -20,6 +19,9 @@ use crate::rings::{Queue, Rings};
 use crate::rules::Rules;
 
 const ETHERNET_BYTES: usize = 14;
+/// The program's results: free the frame, or let it go on.
+const TCX_DROP: i32 = 2;
+const TCX_NEXT: i32 = -1;
 
 /// The headers of a frame for one address.
 struct Headers {
@@ -63,37 +65,27 @@ impl Headers {
     }
 }
 
-pub fn build(rings: &Rings, rules: &Rules, address: SocketAddr, hook: Hook) -> Vec<u64> {
+pub fn build(rings: &Rings, rules: &Rules, address: SocketAddr) -> Vec<u64> {
     let (mut code, headers) = (Code::default(), Headers::to(address));
     let [keep, taken, pass] = code.labels();
-    let (load, [take, go_on]) = match hook {
-        Hook::Xdp => (Helper::XdpLoadBytes, [1, 2]),
-        // `TCX_DROP` and `TCX_NEXT`.
-        _ => (Helper::SkbLoadBytes, [2, -1]),
-    };
-    code.set(SKB, R1);
-    match hook {
-        Hook::Xdp => code.call(Helper::XdpGetBuffLen).set(LENGTH, R0),
-        _ => code
-            .load(U32, R1, SKB_GSO_SIZE)
-            .jump_if(R1, Unequal, 0, pass)
-            .load(U32, LENGTH, SKB_LEN),
-    };
+    code.set(SKB, R1).load(U32, R1, SKB_GSO_SIZE).jump_if(R1, Unequal, 0, pass);
+    code.load(U32, LENGTH, SKB_LEN);
     code.store(U64, END, LENGTH).jump_if(LENGTH, Below, headers.bytes.len(), pass);
     code.subtract(LENGTH, headers.bytes.len()).set(R1, headers.bytes.len()).store(U64, START, R1);
-    code.set(R1, SKB).set(R2, 0).set_address(R3, HEADER).set(R4, headers.bytes.len()).call(load);
+    code.set(R1, SKB).set(R2, 0).set_address(R3, HEADER).set(R4, headers.bytes.len());
+    code.call(Helper::SkbLoadBytes);
     require_headers(&mut code, &headers, pass);
     read_envelope(&mut code, &headers, address);
     code.call(Helper::GetSmpProcessorId).set(R1, R0).look_up(&rings.counts, pass);
     code.store(U64, COUNTS, R0);
 
     note_traffic(&mut code);
-    read_header(&mut code, load);
+    read_header(&mut code);
     judge::count_or_keep(&mut code, rules, (keep, taken));
     code.place(keep);
-    copy::into_ring(&mut code, rings, (Queue::Open, load), (taken, pass));
-    code.place(taken).set(R0, take).exit();
-    code.place(pass).set(R0, go_on).exit();
+    copy::into_ring(&mut code, rings, Queue::Open, (taken, pass));
+    code.place(taken).set(R0, TCX_DROP).exit();
+    code.place(pass).set(R0, TCX_NEXT).exit();
     code.finish()
 }
 

@@ -61,11 +61,11 @@ pub fn build(rings: &Rings, rules: &Rules, queue: Queue) -> Vec<u64> {
     code.place(each).load(U64, LENGTH, END).load(U64, R1, START).subtract(LENGTH, R1);
     note_traffic(&mut code);
     if queue == Queue::Open {
-        read_header(&mut code, Helper::SkbLoadBytes);
+        read_header(&mut code);
         judge::count_or_keep(&mut code, rules, (keep, next));
     }
     code.place(keep);
-    copy::into_ring(&mut code, rings, (queue, Helper::SkbLoadBytes), (next, overflow));
+    copy::into_ring(&mut code, rings, queue, (next, overflow));
 
     code.place(next).load(U64, R1, START).jump_if(R1, AtMost, UDP_HEADER_BYTES, consumed);
     code.store(U64, END, R1).load(U64, R2, SEGMENT).subtract(R1, R2).store(U64, START, R1);
@@ -118,11 +118,11 @@ fn note_traffic(code: &mut Code) {
 
 /// Reads a fragment's whole header, or else the first four bytes. With fewer, it may read on into the
 /// next datagram, or get zeros.
-fn read_header(code: &mut Code, load: Helper) {
+fn read_header(code: &mut Code) {
     const HEADER_BYTES: usize = 96;
     let [short, done] = code.labels();
     code.set(R1, SKB).load(U64, R2, START).set_address(R3, HEADER);
     code.jump_if(LENGTH, Below, keelway_fragment::DATA_BYTES, short);
-    code.set(R4, HEADER_BYTES).call(load).jump(done);
-    code.place(short).set(R4, 4).call(load).place(done);
+    code.set(R4, HEADER_BYTES).call(Helper::SkbLoadBytes).jump(done);
+    code.place(short).set(R4, 4).call(Helper::SkbLoadBytes).place(done);
 }

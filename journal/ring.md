@@ -5,7 +5,7 @@
 A lone node on eight cores delivered 0 to 19% of its blocks in the peak flood, on seven cores. A profile put 3.3 of those in `recvmmsg`, which costs 1.25 µs a packet, and half of that even if it copies nothing.
 Four in five honest packets at peak load are not needed at all. So the packets had to reach the node without a system call, and the needless ones not at all.
 
-A prototype had shown that an eBPF socket filter can do both. It had no tickets, IPv6, GRO, sleep, forgetting or tests. [The manual](../docs/internals/floods.md#the-kernels-filter) describes what was built from it, and [the sieve](sieve.md) is the other half.
+A prototype had shown that an eBPF socket filter can do both. It had no tickets, IPv6, GRO, sleep, forgetting or tests. [The manual](../docs/internals/floods.md#the-kernels-filter) describes what was built from it, and the sieve is the other half.
 
 ## Figures
 
@@ -24,7 +24,7 @@ The sieve was its first version. Rows of three runs were taken in turn. A run is
 By itself the ring takes the node from 6.6 cores to about 2, and leaves the kernel's as they were. The link's ingress then takes a third off the kernel's.
 At peak load with no flood, one run took 1.25 + 1.0 cores.
 
-Five million a second was not reached on that machine: the senders gave 2.7 to 3.65 million, and the node kept 12, 3 and 0 of 15 blocks. In those runs, and in the one with 8 blocks above, the ring had overflowed. See the next section.
+Five million a second was not reached on that machine: the senders gave 2.7 to 3.65 million, and the node kept 12, 3 and 0 of 15 blocks. In those runs the ring had overflowed, and probably in the one with 8 blocks above, which also left 9,003 packets uncounted when it ended. See the next section.
 
 ## Choices
 
@@ -55,7 +55,7 @@ and suspension look at duplicates. A member so copies its ticketed duplicates, w
 
 So each word of the signature is XORed with a salt, made of the set's name and its slot's count of forgettings.
 
-**The program checks the whole header before it calls a packet a duplicate.** That is 60 more instructions, and makes the counts equal with and without it. If a check fails it keeps the packet, so a mistake there errs on the safe side.
+**The program checks the whole header before it calls a packet a duplicate.** That makes the counts equal with and without it. If a check fails it keeps the packet, so a mistake there errs on the safe side.
 
 **A sleeping reader is woken through a BPF ring buffer** whose records say nothing. Passing one byte to the socket would be as cheap, but does not work from a link.
 

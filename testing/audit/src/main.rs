@@ -154,6 +154,9 @@ async fn perform(arguments: Arguments) -> Result<bool> {
                 let older = older.clone().filter(|_| name == Name::Upgrade);
                 let mut scenario = Scenario { shorten: shorten.get(), ..name.scenario() };
                 scenario.window_behind = window_behind.unwrap_or(scenario.window_behind);
+                if name == Name::SizedLog {
+                    scenario.log_limit_mib = scenario.sized_log_mib();
+                }
                 audits.spawn(async move {
                     run::audit(name, scenario, keelway, older, seed, &under).await
                 });

@@ -384,7 +384,8 @@ impl Name {
                 must_exercise: &["log-changed", "complete", "fetch", "fetch-memory"],
                 ..Self::Load.scenario()
             },
-            Self::BigBlocks => Scenario {
+            // The log of the second is sized once the window is known.
+            Self::BigBlocks | Self::SizedLog => Scenario {
                 nodes: 3,
                 block_every: 3,
                 sender_threads: 3,
@@ -394,10 +395,6 @@ impl Name {
                 must_exercise: &["log-changed", "caught-up", "fetch", "fetch-memory"],
                 ..Self::LoadWipes.scenario()
             },
-            Self::SizedLog => {
-                let big = Self::BigBlocks.scenario();
-                Scenario { log_limit_mib: big.sized_log_mib(), ..big }
-            }
             Self::CatchUp => Scenario {
                 nodes: 4,
                 one_consumer: true,

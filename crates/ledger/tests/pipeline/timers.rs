@@ -47,6 +47,22 @@ fn an_owed_slot_ends_a_windows_length_after_its_descendant_and_no_sooner() {
 }
 
 #[test]
+fn an_ancestor_whose_first_fragment_comes_late_ends_no_later_for_that() {
+    // Slot 1,003 may be an ancestor, and is known to be one if slot 1,004 names it.
+    for seen in [&[1_003][..], &[1_003, 1_004]] {
+        let mut outage = Outage::new(false);
+        outage.run(0..140, false);
+        for &slot in seen {
+            outage.rig.send(&child(&outage.rig, slot, slot - 1).data()[..1]);
+        }
+        outage.run(140..150, false);
+        assert_eq!(outage.rig.story(1_003), "");
+        outage.run(150..151, false);
+        assert_eq!(outage.rig.story(1_003), "dA");
+    }
+}
+
+#[test]
 fn the_timers_of_a_member_stop_while_it_is_cut_off_or_paused() {
     let mut outage = Outage::new(true);
     assert_eq!(outage.run(0..1_000, false), (false, vec![]));

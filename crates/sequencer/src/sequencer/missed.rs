@@ -186,7 +186,11 @@ impl Sequencer {
         let behind = self.slots.range(..window.expire_below).map(|(&slot, _)| slot);
         // On a slow chain, a timer runs out before its slot leaves the window. A cut may lie between.
         let behind = behind.filter(|_| !window.is_cut_off);
-        let behind: Vec<u64> = behind.filter(|&slot| self.is_overdue(slot, window)).collect();
+        // Any slot under an overdue one may be its ancestor, and gains no time by a fragment that came late.
+        let overdue = owed.iter().copied().rfind(|&slot| self.is_overdue(slot, window));
+        let is_due =
+            |slot| self.is_overdue(slot, window) || Some(slot) < overdue && !self.is_coming(slot);
+        let behind: Vec<u64> = behind.filter(|&slot| is_due(slot)).collect();
         for &slot in behind.iter().chain(&owed) {
             match self.is_open(slot) && self.backlog.cost_of(slot) == 0 {
                 true if slot < window.expire_below && !self.at_work.contains(slot) => {

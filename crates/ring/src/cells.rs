@@ -182,12 +182,16 @@ impl Cells {
     }
 
     /// Whether the node should let go of the packet, since many have come after it.
+    ///
+    /// The node lets go of the oldest first. So while the pool is full, a ring's packet must not keep it
+    /// from coming to those of the pool.
     #[inline]
     pub fn is_needed(&self, cell: &Cell) -> bool {
-        match cell.home() {
-            Home::Ring(ring) => self.own_rings().is_needed(ring, cell.number),
-            Home::Pool(_) => self.pool.is_needed(cell.number),
-        }
+        self.pool.is_full()
+            || match cell.home() {
+                Home::Ring(ring) => self.own_rings().is_needed(ring, cell.number),
+                Home::Pool(_) => self.pool.is_needed(cell.number),
+            }
     }
 
     /// About how many packets can be held before the oldest [is needed](Self::is_needed).

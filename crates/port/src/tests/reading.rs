@@ -172,6 +172,28 @@ fn a_held_packet_stays_as_it_is_and_holds_up_no_other() {
     }
 }
 
+/// The node lets go of its oldest packets first, and those may be the ring's.
+#[test]
+fn once_held_packets_stop_the_reading_of_sockets_all_of_them_are_needed() {
+    let Some(mut rig) = Rig::on("127.0.0.1:0", lone(1), true) else { return };
+    if rig.port.sockets.len() > 1 {
+        return skip("this process may not have large socket buffers");
+    }
+    while rig.port.filter_status().overflows < 10_000 {
+        rig.send(&numbered(0));
+    }
+    let mut held = Vec::new();
+    loop {
+        let (cells, holds_more) = rig.read_cells(Queue::Open);
+        assert!(holds_more);
+        if cells.is_empty() {
+            break;
+        }
+        held.extend(cells);
+    }
+    assert!(held.iter().all(|cell| rig.port.is_needed(cell)));
+}
+
 #[test]
 fn threads_that_read_at_once_get_each_packet_of_several_senders_once() {
     const SENDERS: u32 = 4;

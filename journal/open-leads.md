@@ -80,8 +80,8 @@ Models that tested or wrote these parts named the following. None has a script.
 - A node that was catching up waited 10 s for a liar, and did not call again an honest peer that had been down for a second (seed 14953 at 6c29d806).
 - Observers got their first blocks up to 9 s late while the RPCs of all members lagged.
 - Bug 540's script with `k=2 rate=100000 sets=1200` lost blocks in three of five runs of 6c29d806, on a machine so busy that its senders were 96 to 184 ms late. That is probably bug 932.
-- At eed8c2cf, the audit's `cluster`, `big-blocks` and `sized-log` fail `caught-up`: a node serves streams before it has caught up, apparently during bug 994's wait. `sized-log` had 28 such violations, and one on 0.6.0.
-  The last two and `load-wipes` had fetches refused as `busy`, and `load` failed on speed on a busy machine.
+- The audit's `big-blocks --shorten 6` failed `caught-up` in its one run on a busy machine, with a log that is below the advised size. The node had logged those blocks in time and then trimmed them, which the check excuses if ranges fill four fifths of the limit. They filled about 810 MiB of 1,024, where it asks for 819.
+  Nobody has checked whether the log should have kept more. `cluster --shorten 8 --window-behind 40` and `sized-log --shorten 6 --window-behind 25` each passed once, in 75 s. At eed8c2cf, `load-wipes` had fetches refused as `busy`, and `load` failed on speed on a busy machine.
 - At eed8c2cf, four scripts of bugs 82, 244 and 540 failed beside the simulator. They were not run again on a quiet machine.
 
 ## From recorded runs under random faults

@@ -1,5 +1,5 @@
-//! A whole validator for a chain from `keelway chain new`. It leads each of its slots on the newest block that it
-//! has replayed, and prints every block. See docs/own-chain.md.
+//! A whole validator for a chain from `keelway chain new`. It leads each of its slots on the newest block of that
+//! seat that it has replayed, and prints every block. See docs/own-chain.md.
 //!
 //! `cargo run --example validator -- DATA_DIR KEYPAIR`
 
@@ -8,8 +8,8 @@ use std::cell::Cell;
 use anyhow::bail;
 use keelway_client::{Client, Leader, ProduceError};
 
-/// It has no votes, so it takes a slot for final once it is this old.
-const FINAL_SLOTS: u64 = 100;
+/// It has no votes, so it takes a slot for final once it is this many rounds old.
+const FINAL_ROUNDS: u64 = 100;
 
 /// Runs until it fails. `replay` gets each block's slot and bytes, after its parent's.
 pub async fn validate(
@@ -18,20 +18,23 @@ pub async fn validate(
     mut replay: impl FnMut(u64, &[u8]),
 ) -> anyhow::Result<()> {
     let first = leader.next_turn().await?;
-    let newest = Cell::new(first.newest);
+    let seats = node.status().await?.window.map_or(1, |window| window.proposers.max(1));
+    let by_seat = vec![Cell::new(None); seats as usize];
+    let newest = |slot: u64| &by_seat[(slot % seats) as usize];
     let follow = async {
         let mut blocks = node.blocks(first.newest.map_or(0, |(slot, _)| slot));
         loop {
             let block = blocks.next().await?;
             replay(block.slot, &block.data);
-            newest.set(newest.get().max(Some((block.slot, block.id))));
-            blocks.forget_below(block.slot.saturating_sub(FINAL_SLOTS));
+            newest(block.slot).update(|it| it.max(Some((block.slot, block.id))));
+            blocks.forget_below(block.slot.saturating_sub(FINAL_ROUNDS * seats));
         }
     };
     let lead = async {
         loop {
             let turn = leader.next_turn().await?;
-            let parent = newest.get().filter(|parent| parent.0 < turn.slot).or(turn.newest);
+            let parent =
+                newest(turn.slot).get().filter(|parent| parent.0 < turn.slot).or(turn.newest);
             match leader.produce(turn.slot, parent, format!("by {}", leader.public())).await {
                 Err(error @ ProduceError::Note { .. }) => return Err(error.into()),
                 Err(error) => eprintln!("slot {} is lost: {error}", turn.slot),

@@ -111,7 +111,7 @@ impl BacklogPace {
         self.is_urgent = owed.iter().any(|&(slot, its_indices)| {
             indices += its_indices;
             let slots_left = slot.checked_sub(window.held_below).unwrap_or(half_window);
-            let left = slot_time.as_secs_f64() * slots_left as f64 - MARGIN.as_secs_f64();
+            let left = window.slot_length.time_of(slots_left).as_secs_f64() - MARGIN.as_secs_f64();
             self.seconds_for(indices as f64) > bearable * self.spare_seconds(left.max(0.0))
         });
         if self.is_urgent {

@@ -20,7 +20,7 @@ const BLOCKS_AS_SUBSTITUTE: f64 = 1.3;
 const BLOCKS_EQUALLY: f64 = 0.2;
 const BLOCKS_IN_LANE: f64 = 1.1;
 /// Spent quotas are remembered for a window of the shortest slots. Older slots get nothing.
-const REMEMBERED_SLOTS: usize = 1024;
+const REMEMBERED_ROUNDS: u64 = 1024;
 
 /// Why a node passes a fragment on to members.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -132,7 +132,7 @@ impl Quotas {
             return true;
         }
         self.0.entry(slot).or_insert_with(|| routes.quotas(slot));
-        if self.0.len() > REMEMBERED_SLOTS {
+        if self.0.len() as u64 > REMEMBERED_ROUNDS * routes.timing.length_at(slot).seats() {
             self.0.pop_first();
         }
         let left = self.0.get_mut(&slot).map(|left| &mut left[usize::from(duty == Duty::Lane)]);

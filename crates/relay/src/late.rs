@@ -14,8 +14,6 @@ use keelway_signature::verify_strict;
 use crate::route::fragment_id;
 use crate::{Duty, Own, Relay, Shared};
 
-/// Further from the tip, whoever lacks the fragment has asked for it.
-const SLOTS_AROUND_TIP: u64 = 8;
 /// For each slot, the late packets that are checked, at 0.1 ms each at most.
 const CHECKS_PER_SLOT: u16 = 1024;
 
@@ -46,28 +44,28 @@ fn permit_of(datagram: &[u8]) -> Option<Permit> {
 
 impl Permitted {
     /// Call it once the fragment and its permit are checked. Returns false if its index has gone before.
-    pub fn take(&mut self, fragment: &Relayed, tip: u64) -> bool {
+    pub fn take(&mut self, fragment: &Relayed, kept_from: u64) -> bool {
         let index = fragment.bytes.get(offset::INDEX..).and_then(<[u8]>::first_chunk);
         let bit = bit(index.copied().map_or(0, u32::from_le_bytes), fragment.is_data());
-        let taken = &mut self.slot(fragment.key.slot, tip).taken;
+        let taken = &mut self.slot(fragment.key.slot, kept_from).taken;
         taken.grow((bit + 1).next_power_of_two());
         !taken.put(bit)
     }
 
-    fn may_check(&mut self, fragment: Fragment<'_>, tip: u64) -> bool {
+    fn may_check(&mut self, fragment: Fragment<'_>, kept_from: u64) -> bool {
         if fragment.slot() < self.known_from {
             return false;
         }
-        let slot = self.slot(fragment.slot(), tip);
+        let slot = self.slot(fragment.slot(), kept_from);
         let may = !slot.taken.contains(bit(fragment.index(), fragment.is_data()))
             && slot.checks < CHECKS_PER_SLOT;
         slot.checks += u16::from(may);
         may
     }
 
-    fn slot(&mut self, slot: u64, tip: u64) -> &mut Slot {
+    fn slot(&mut self, slot: u64, kept_from: u64) -> &mut Slot {
         if !self.slots.contains_key(&slot) {
-            self.slots = self.slots.split_off(&tip.saturating_sub(2 * SLOTS_AROUND_TIP));
+            self.slots = self.slots.split_off(&kept_from);
         }
         self.slots.entry(slot).or_default()
     }
@@ -103,22 +101,22 @@ impl Shared {
         let is_same =
             |it: &Relayed| (it.key, it.position) == (key, position) && it.permit == Some(permit);
         (!self.is_own(key.slot) && !relayed.iter().any(is_same)).then_some(())?;
-        let (id, tip) = (fragment_id(key, position), (self.tip)());
-        let is_due = key.slot.abs_diff(tip) <= SLOTS_AROUND_TIP
+        let id = fragment_id(key, position);
+        let is_due = self.is_near_tip(key.slot)
             && self.routes.load().duty_by(id, Some(permit), &self.leader) == Duty::Substitute
-            && self.permitted.lock().may_check(fragment, tip);
+            && self.permitted.lock().may_check(fragment, self.permits_kept_from());
         let (source, permit) = (RelaySource::Arrived(packet.origin), Some(permit));
         let bytes = is_due.then(|| fragment.bytes().to_vec())?;
         Some(Relayed { key, position, bytes, source, permit, packets: 1 })
     }
 
     fn takes_late(&self, late: &Relayed, chain: u16) -> Option<bool> {
-        let (fragment, tip) = (Fragment::parse(&late.bytes, chain).ok()?, (self.tip)());
+        let fragment = Fragment::parse(&late.bytes, chain).ok()?;
         let leader = (self.leader)(late.key.slot)?;
         Some(
-            late.key.slot.abs_diff(tip) <= SLOTS_AROUND_TIP
+            self.is_near_tip(late.key.slot)
                 && verify_strict(&leader, &fragment.root(), fragment.signature())
-                && self.permitted.lock().take(late, tip),
+                && self.permitted.lock().take(late, self.permits_kept_from()),
         )
     }
 }

@@ -59,8 +59,8 @@ pub use self::tap::Tap;
 pub use self::witness::{REPORT_GAP, Testimony, Witness};
 use keelway_peers::{Counter, Counters};
 
-/// How many of the host's own slots are remembered: 12.8 s of the shortest.
-const OWN_SLOTS: usize = 128;
+/// How many of the host's own slots are remembered: 128 rounds of the most seats.
+const OWN_SLOTS: usize = 4096;
 
 /// A flood of probes then costs little more than reading it. A limit for each asker would let a
 /// trickle of spoofed ones make the node look dead.
@@ -121,6 +121,16 @@ struct Shared {
 impl Shared {
     fn now(&self) -> Duration {
         self.started.elapsed()
+    }
+
+    fn is_near_tip(&self, slot: u64) -> bool {
+        let tip = (self.tip)();
+        slot.abs_diff(tip) <= self.routes.load().slots_around(tip)
+    }
+
+    fn permits_kept_from(&self) -> u64 {
+        let tip = (self.tip)();
+        tip.saturating_sub(2 * self.routes.load().slots_around(tip))
     }
 
     fn own_slot(&self, slot: u64) -> &AtomicU64 {
@@ -301,7 +311,7 @@ impl Relay {
             return;
         }
         let routes = shared.routes.load();
-        let is_new = |it: &Relayed| shared.permitted.lock().take(it, (shared.tip)());
+        let is_new = |it: &Relayed| shared.permitted.lock().take(it, shared.permits_kept_from());
         let with_duty = |it| match routes.duty(&it, &shared.leader) {
             Duty::Substitute | Duty::Lane if !is_new(&it) => (Duty::None, it),
             duty => (duty, it),

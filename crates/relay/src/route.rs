@@ -80,6 +80,9 @@ pub struct Routes {
     pub(super) on_zone: Option<Arc<dyn Fn(Zone) + Send + Sync>>,
 }
 
+/// Further from the tip, whoever lacks a fragment has asked for it.
+const ROUNDS_AROUND_TIP: u64 = 8;
+
 pub(super) fn fragment_id(key: SetKey, position: u8) -> FragmentId {
     FragmentId { slot: key.slot, set_index: key.index, position }
 }
@@ -90,6 +93,11 @@ impl Routes {
     pub fn new(member: Option<(Arc<PeerList>, PublicKey)>, forward_to: Vec<SocketAddr>) -> Self {
         let me = member.as_ref().and_then(|(list, me)| list.index_of(me));
         Self { list: member.map(|(list, _)| list), me, forward_to, ..Self::default() }
+    }
+
+    /// The slots that are close enough to the tip for late permits and witnesses. A seat may lag by a few rounds.
+    pub(super) fn slots_around(&self, tip: u64) -> u64 {
+        ROUNDS_AROUND_TIP * self.timing.length_at(tip).seats()
     }
 
     /// Has the node look for dead relays before the slots that it leads.

@@ -11,9 +11,6 @@ use crate::round::Round;
 use crate::witness::{REPORT_GAP, Testimony};
 use crate::{Routes, Shared};
 
-/// A node is a witness only of slots this near its tip.
-const SLOTS_AROUND_TIP: u64 = 8;
-
 impl Shared {
     /// Returns whether the datagram looks like a summons or a report. Only a genuine one counts.
     pub(super) fn take_testimony(&self, datagram: &[u8]) -> bool {
@@ -22,9 +19,7 @@ impl Shared {
         let is_sealed = |key| testimony.seal(&key).ct_eq(datagram).into();
         if testimony.is_summons() {
             let key = (self.leader)(testimony.slot).and_then(|it| keys.incoming(&it));
-            if key.is_some_and(is_sealed)
-                && testimony.slot.abs_diff((self.tip)()) <= SLOTS_AROUND_TIP
-            {
+            if key.is_some_and(is_sealed) && self.is_near_tip(testimony.slot) {
                 let mut witness = self.witness.lock();
                 witness.on_summons(&testimony, self.now());
                 self.is_summoned.store(true, Relaxed);

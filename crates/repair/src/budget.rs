@@ -157,7 +157,8 @@ impl FillBudget {
         let after_root = view.root.map(|root| root.saturating_add(1));
         let by_root = after_root.and_then(|slot| Some(slot..self.left_to_history.get(&slot)?.end));
         let by_window = || {
-            let wrong_from = window_from.saturating_add(view.slot_length.scale(MOST_TAIL_DOUBT));
+            let wrong_from =
+                window_from.saturating_add(view.slot_length.scale_slots(MOST_TAIL_DOUBT));
             self.left_to_history.overlapping(wrong_from..u64::MAX).next().cloned()
         };
         if let Some(slots) = by_root.or_else(by_window) {

@@ -132,9 +132,10 @@ impl Reader {
     }
 }
 
-async fn send(pieces: Vec<(Piece, Vec<u8>)>, ring: &Sender<Ring>) {
+async fn send(pieces: Vec<(Piece, Vec<u8>)>, ring: &Sender<Ring>, feed: &Feed) {
     for (piece, data) in pieces {
-        ring.send_modify(|ring| ring.push(piece, &data));
+        let seats = feed.present().slot_length.seats();
+        ring.send_modify(|ring| ring.push(piece, &data, seats));
         // The clients are on this thread, and those that keep up should not need the log.
         tokio::task::yield_now().await;
     }
@@ -202,7 +203,7 @@ async fn send_beyond_holes(
                 .take(read)
                 .into_iter()
                 .for_each(|(part, batch)| add_batch(&mut pieces, part, &batch));
-            send(pieces, ring).await;
+            send(pieces, ring, feed).await;
         }
     }
     has_read
@@ -246,7 +247,7 @@ async fn fill(
             let mut lacked = None;
             if let Some(part) = assembly.lacks(event) {
                 // Each such part may be as large as a message, and need not delay those before it.
-                send(std::mem::take(&mut pieces), ring).await;
+                send(std::mem::take(&mut pieces), ring, feed).await;
                 lacked = read_again(feed, part, std::convert::identity).await;
             }
             assembly.take(event, lacked, |part, batch| {
@@ -257,13 +258,13 @@ async fn fill(
                 }
             });
             if !closed.is_empty() {
-                send(std::mem::take(&mut closed), ring).await;
+                send(std::mem::take(&mut closed), ring, feed).await;
             }
             if let FollowKind::Block(block) = event {
                 holes.forget(block.slot..=block.slot);
             }
         }
-        send(pieces, ring).await;
+        send(pieces, ring, feed).await;
         if has.entries() > forget_at
             && let Some(middle) = has.middle_slot()
         {

@@ -19,8 +19,8 @@ const MOST_PIECES: usize = 32_768;
 const HEAP_BYTES: usize = RING_BYTES - MOST_PIECES * size_of::<Kept>();
 /// Of that, for the pieces that are only in the log.
 const MOST_LOGGED_BYTES: usize = 2 << 20;
-/// A client that needs the log and is this far behind is too slow.
-const MOST_SLOTS_BEHIND: u64 = 64;
+/// A client that needs the log and is this many rounds behind is too slow.
+const MOST_ROUNDS_BEHIND: u64 = 64;
 /// The most that comes before a message's batch: two tags, a slot and a length.
 const HEAD_BYTES: usize = PREFIX_BYTES + 16;
 
@@ -127,13 +127,13 @@ impl Ring {
         }
     }
 
-    pub fn push(&mut self, piece: Piece, data: &[u8]) {
+    pub fn push(&mut self, piece: Piece, data: &[u8], seats: u64) {
         let encoded = piece.encode(data);
         let newest_slot = self.pieces.back().map_or(0, |it| it.newest_slot).max(piece.part.slot);
         self.bytes += piece.kept_bytes() + encoded.len();
         self.pieces.push_back(Kept { piece, encoded: Some(encoded), newest_slot });
         loop {
-            let is_old = newest_slot - self.pieces[0].newest_slot > MOST_SLOTS_BEHIND;
+            let is_old = newest_slot - self.pieces[0].newest_slot > MOST_ROUNDS_BEHIND * seats;
             let is_full = self.pieces.len() == MOST_PIECES;
             if self.logged > 0
                 && (is_old || is_full || self.logged_bytes > MOST_LOGGED_BYTES)
@@ -197,7 +197,7 @@ mod tests {
         let (mut ring, data) = (Ring::default(), [7; 100]);
         for _ in 0..200_000 {
             let part = Part { bytes: data.len(), ..Part::default() };
-            ring.push(Piece { part, lengths: vec![100] }, &data);
+            ring.push(Piece { part, lengths: vec![100] }, &data, 1);
         }
         let encoded = ring.pieces.iter().flat_map(|it| &it.encoded).map(Bytes::len).sum::<usize>();
         assert!(ring.pieces.capacity() * size_of::<Kept>() + encoded <= RING_BYTES);

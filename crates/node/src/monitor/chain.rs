@@ -62,6 +62,7 @@ impl Chain {
             Record::Floor { .. } => return self.review(sequencer),
             _ => return,
         };
+        self.descent.seats = sequencer.window().map_or(self.descent.seats, |window| window.seats);
         match event {
             Event::Block { slot, id, parent_slot, parent_id, .. } => {
                 let link = (Block::new(slot, &id), Block::parent(parent_slot, &parent_id));
@@ -124,12 +125,14 @@ impl Chain {
         let is_lacking =
             |it: &Block| sequencer.lacks_block(it.slot) || self.descent.has_rival_of(*it);
         let last = sequencer.window().map_or(u64::MAX, |window| window.held_above);
-        self.missing_ancestor = self.descent.common_end(last).filter(is_lacking);
-        self.is_missing_inside = self.missing_ancestor.is_some_and(|Block { slot, .. }| {
+        let is_inside = |Block { slot, .. }| {
             !self.descent.is_before_first(slot)
                 || sequencer.is_block_torn(slot)
                 || sequencer.late_conflicts().any(|((of, _), _)| of == slot)
-        });
+        };
+        let missing = self.descent.common_ends(last).filter(is_lacking);
+        self.missing_ancestor = missing.max_by_key(|&it| (is_inside(it), it.slot));
+        self.is_missing_inside = self.missing_ancestor.is_some_and(is_inside);
         let lacks = |slot| sequencer.lacks_block(slot);
         self.loggable_ancestor =
             self.missing_ancestor.and_then(|end| self.descent.first_lacking(end, lacks));

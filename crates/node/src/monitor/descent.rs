@@ -1,15 +1,17 @@
 //! Finds a missing block that the chain runs through.
 //!
 //! One child proves nothing, since any leader can name a false parent. A missing block stops the
-//! validator once most of the newest blocks descend from it.
+//! validator once most of the newest blocks descend from it. Each seat has its own line of blocks.
 
 use std::collections::BTreeMap;
 use std::iter::successors;
 
-use keelway_types::Block;
+use keelway_types::{Block, Seat, Seats};
 
-/// About half an hour of blocks. A late block further back than that is taken to close every hole.
-pub const MOST_BLOCKS: usize = 4096;
+/// About half an hour of one seat's blocks. A late block further back than that is taken to close every hole.
+const MOST_ROUNDS: u64 = 4096;
+/// With many seats, 100 s of 16 at 50 ms.
+const MOST_BLOCKS: u64 = 32_768;
 /// Four leaders' turns, so that a majority takes three of them.
 const NEWEST_BLOCKS: usize = 16;
 const LEAST_DESCENDANTS: usize = 3;
@@ -20,8 +22,9 @@ const MOST_RIVALS: usize = 64;
 pub struct Descent {
     /// The newest logged blocks, by slot.
     blocks: BTreeMap<u64, Logged>,
-    /// The lowest slot that was ever among them.
-    lowest_slot: Option<u64>,
+    /// The lowest slot of each seat that was ever among them.
+    lowest_slots: BTreeMap<Seat, u64>,
+    pub seats: Seats,
 }
 
 struct Logged {
@@ -33,7 +36,8 @@ struct Logged {
 impl Descent {
     /// Blocks may come in any order.
     pub fn note_block(&mut self, block: Block, parent: Block) {
-        self.lowest_slot = Some(self.lowest_slot.map_or(block.slot, |it| it.min(block.slot)));
+        let lowest = self.lowest_slots.entry(self.seats.of(block.slot)).or_insert(block.slot);
+        *lowest = block.slot.min(*lowest);
         let parent = Some(parent).filter(|parent| parent.slot < block.slot);
         let end = parent.and_then(|parent| match self.blocks.get(&parent.slot) {
             Some(logged) if names(parent, logged.block) => logged.end,
@@ -45,17 +49,28 @@ impl Descent {
             .filter(|(_, it)| it.end.is_some_and(|end| names(end, block)));
         descendants.for_each(|(_, it)| it.end = end);
         self.blocks.insert(block.slot, Logged { block, end });
-        if self.blocks.len() > MOST_BLOCKS {
+        if self.blocks.len() as u64 > most_blocks(self.seats.at(block.slot)) {
             self.blocks.pop_first();
         }
     }
 
-    /// The ancestor at which most of the newest blocks' known descent ends. Slots past `last` were signed early.
-    pub fn common_end(&self, last: u64) -> Option<Block> {
+    /// For each seat, the ancestor at which most of its newest blocks' known descent ends. Slots past `last` were signed early.
+    pub fn common_ends(&self, last: u64) -> impl Iterator<Item = Block> {
+        let newest = self.blocks.range(..=last).next_back().map_or(0, |(&slot, _)| slot);
+        let mut lines = BTreeMap::<_, Vec<_>>::new();
+        let most = NEWEST_BLOCKS * self.seats.at(newest) as usize;
+        for (&slot, logged) in self.blocks.range(..=last).rev().take(most) {
+            lines.entry(self.seats.of(slot)).or_default().push(logged.end);
+        }
+        lines
+            .into_values()
+            .filter_map(|ends| self.most_common(&ends[..ends.len().min(NEWEST_BLOCKS)]))
+    }
+
+    fn most_common(&self, ends: &[Option<Block>]) -> Option<Block> {
         // The lowest block starts the chain if it names its parent by zeros.
-        let exists = |end: &Block| end.id.is_some() || self.lowest_slot <= Some(end.slot);
-        let newest = self.blocks.range(..=last).rev().take(NEWEST_BLOCKS);
-        let ends = newest.map(|(_, it)| it.end.filter(exists));
+        let exists = |end: &Block| end.id.is_some() || !self.is_before_first(end.slot);
+        let ends = ends.iter().map(|end| end.filter(exists));
         let needed = (ends.clone().count() / 2 + 1).max(LEAST_DESCENDANTS);
         ends.clone().find(|&end| ends.clone().filter(|&it| it == end).count() >= needed)?
     }
@@ -65,21 +80,27 @@ impl Descent {
     pub fn first_lacking(&self, end: Block, lacks: impl Fn(u64) -> bool) -> Option<Block> {
         let is_missing = |it: &Block| lacks(it.slot) || self.has_rival_of(*it);
         let below = |end: &Block| {
-            let common = self.common_end(end.slot.checked_sub(1)?).filter(is_missing);
+            let common = self.common_ends(end.slot.checked_sub(1)?).find(is_missing);
             common.or(self.blocks.get(&end.slot)?.end.filter(is_missing))
         };
         successors(Some(end), below).take(MOST_RIVALS).find(|&it| !self.has_rival_of(it))
     }
 
-    /// Whether the slot is older than every block.
+    /// Whether the slot is older than every block that its seat may go on from.
     pub fn is_before_first(&self, slot: u64) -> bool {
-        Some(slot) < self.lowest_slot
+        let seat = self.seats.of(slot);
+        !self.lowest_slots.values().any(|&it| it <= slot && seat.may_have_one_of(it..it + 1))
     }
 
     /// Whether the log has another version of this block.
     pub fn has_rival_of(&self, block: Block) -> bool {
         self.blocks.get(&block.slot).is_some_and(|logged| !names(block, logged.block))
     }
+}
+
+/// How many of the newest blocks are kept.
+pub fn most_blocks(seats: u64) -> u64 {
+    (MOST_ROUNDS * seats).min(MOST_BLOCKS)
 }
 
 /// Whether a link to `parent` leads to this block.
@@ -100,7 +121,7 @@ mod tests {
         let mut descent = Descent::default();
         let mut end_after = |links: &mut dyn Iterator<Item = (u64, u64)>| {
             links.for_each(|(slot, parent)| descent.note_block(block(slot), block(parent)));
-            descent.common_end(99).map(|it| it.slot)
+            descent.common_ends(99).next().map(|it| it.slot)
         };
         let run = |slots: std::ops::Range<u64>| slots.map(|slot| (slot, slot - 1));
         assert_eq!(end_after(&mut run(10..30)), Some(9));
@@ -115,6 +136,17 @@ mod tests {
     }
 
     #[test]
+    fn one_seats_hole_counts_though_the_other_seats_are_whole() {
+        let mut descent = Descent { seats: Seats::ONE.then(0, 4), ..Descent::default() };
+        // The first block that is heard of seat 2 is later than those of the others.
+        for slot in (8..100).filter(|slot| ![10, 23].contains(slot)) {
+            descent.note_block(block(slot), block(slot - 4));
+        }
+        let inside = descent.common_ends(99).filter(|it| !descent.is_before_first(it.slot));
+        assert_eq!(Vec::from_iter(inside), [block(23)]);
+    }
+
+    #[test]
     fn a_hole_is_found_below_a_slot_with_another_version() {
         // The log's version is far above the hole and names a false parent, or is just above it.
         for (twice, its_parent) in [(40, 2), (22, 21)] {
@@ -125,7 +157,7 @@ mod tests {
                     false => descent.note_block(block(slot), block(slot - 1)),
                 }
             }
-            assert_eq!(descent.common_end(99), Some(block(twice)));
+            assert_eq!(descent.common_ends(99).next(), Some(block(twice)));
             assert_eq!(descent.first_lacking(block(twice), |slot| slot == 20), Some(block(20)));
             assert_eq!(descent.first_lacking(block(twice), |_| false), None);
         }

@@ -105,13 +105,14 @@ impl Snapshot {
 
     fn chain(&self, page: &mut Page) -> fmt::Result {
         let status = &self.status;
-        let Window { tip, slot_ms, pace_ms, .. } = status.window.unwrap_or_default();
+        let Window { tip, slot_ms, pace_ms, proposers, .. } = status.window.unwrap_or_default();
         let slots_left = status.schedule.unwrap_or_default().slots_left;
         page.gauge("ready", "1 while /ready answers 200.", u64::from(status.ready))?;
         page.gauge("serving", "1 while consumers may subscribe.", u64::from(self.is_serving))?;
         page.gauge("tip_slot", "The window's tip.", tip)?;
         page.seconds("slot_length_seconds", "The length that the tip's slot is set to have.", Duration::from_millis(slot_ms))?;
         page.seconds("slot_pace_seconds", "The time for each slot by which the tip really moves.", Duration::from_millis(pace_ms))?;
+        page.gauge("proposers", "The seats in the tip's round. The two lengths are a round's.", proposers)?;
         page.gauge("last_block_slot", "The highest slot completed.", status.last_block_slot)?;
         page.signed_gauge("lag_slots", "The tip minus the highest slot completed. Negative if blocks are ahead of the tip.", status.last_block_slot.map(|slot| tip.wrapping_sub(slot) as i64))?;
         page.gauge("reload_refused", "1 if the last reload was refused.", u64::from(!status.reload_refusal.is_empty()))?;

@@ -17,7 +17,7 @@ use crate::commands::units::span;
 
 /// A block is recent for this long, or for the slots of three absent leaders if those take longer.
 const RECENT: Duration = Duration::from_secs(5);
-const RECENT_SLOTS: u64 = 12;
+const RECENT_ROUNDS: u32 = 12;
 /// A block that completes this far from its own time, either way, points to the clock.
 const LATE: Duration = Duration::from_secs(10);
 const EARLY: Duration = Duration::from_millis(1600);
@@ -51,7 +51,7 @@ pub fn traffic(interval: &Interval) -> Option<Finding> {
         false => interval.rise(|status| sum(status, &[kind])),
     };
     let recent_block = age(status, status.last_block_unix_ms)
-        .is_some_and(|age| age < RECENT.max(pace(status).time_of(RECENT_SLOTS)));
+        .is_some_and(|age| age < RECENT.max(pace(status).duration() * RECENT_ROUNDS));
     let refusals = [
         Outcome::WrongChainVersion,
         Outcome::TooOld,
@@ -132,7 +132,7 @@ fn receiving(interval: &Interval) -> Finding {
     let age_ms = age(status, status.last_block_unix_ms).unwrap_or_default().as_millis() as u64;
     let (window, pace) = (status.window.unwrap_or_default(), pace(status));
     // The clock's tip has moved on since that block. A host's may have too, or the chain has halted.
-    let least_tip_then = window.tip.saturating_sub(age_ms / pace.ms());
+    let least_tip_then = window.tip.saturating_sub(pace.slots_in(Duration::from_millis(age_ms)));
     let tip = if window.tip_from_host { window.tip } else { least_tip_then };
     let on_time = least_tip_then.saturating_sub(pace.slots_covering(LATE))
         ..=tip.saturating_add(pace.slots_covering(EARLY));

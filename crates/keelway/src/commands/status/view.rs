@@ -65,9 +65,13 @@ fn figures(interval: &Interval) -> Vec<String> {
     } else {
         "clock"
     };
+    let slots = match window.proposers {
+        0 | 1 => "slots".into(),
+        count => format!("{count} proposers; rounds"),
+    };
     let slots = match (window.slot_ms, window.pace_ms) {
-        (set, real) if set != real => format!("slots take {real} ms, but slot-ms is {set}"),
-        _ => format!("slots of {} ms", pace(status).ms()),
+        (set, real) if set != real => format!("{slots} take {real} ms, but slot-ms is {set}"),
+        _ => format!("{slots} of {} ms", pace(status).ms()),
     };
     row(
         "chain",

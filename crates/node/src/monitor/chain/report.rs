@@ -13,7 +13,7 @@ use keelway_types::{Block, SlotTiming};
 
 use super::{Chain, Link, MOST_LEADERS_NAMED, Outcome, WAIT_PAST_SLOT};
 use crate::core::Core;
-use crate::monitor::descent::MOST_BLOCKS;
+use crate::monitor::descent::most_blocks;
 
 /// The lock is held only for copies, since the ledger's thread needs it after each commit.
 pub fn status(core: &Core, root: Option<u64>, timing: &SlotTiming) -> ChainStatus {
@@ -79,11 +79,13 @@ fn troubled_leaders(
 
 /// Reads the links of earlier runs' blocks, so that a restart does not hide a missing ancestor.
 pub async fn recall(core: &Core) -> Option<()> {
-    let slots = core.with_ledger(|ledger| {
+    let (seats, chain) = (core.window().seats, core.history.lock().chain.clone());
+    chain.lock().descent.seats = seats;
+    let slots = core.with_ledger(move |ledger| {
         let newest = ledger.sequencer().tracked_slots().last()?;
-        Some(newest.saturating_sub(MOST_BLOCKS as u64)..newest.saturating_add(1))
+        Some(newest.saturating_sub(most_blocks(seats.at(newest)))..newest.saturating_add(1))
     });
-    let (mut slots, chain) = (slots.await??, core.history.lock().chain.clone());
+    let mut slots = slots.await??;
     while !slots.is_empty() {
         let (archive, asked) = (core.archive.clone(), slots.clone());
         let page = keelway_pool::run(Queue::Upkeep, move || links_in(&archive, asked));

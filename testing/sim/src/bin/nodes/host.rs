@@ -102,6 +102,9 @@ fn settings(node: usize) -> Settings {
     }
     let slot_ms = scenario.slot_time.as_millis().to_string();
     settings.slot_ms = vec![slot_ms.parse().expect("it is valid")];
+    if scenario.seats.count > 1 {
+        settings.proposers = vec![scenario.seats.count.to_string().parse().expect("it is valid")];
+    }
 
     settings.rpc =
         scenario.rpcs().flat_map(|it| format!("http://{}", address(it)).parse()).collect();
@@ -250,7 +253,7 @@ async fn tell_of_chain(node: NodeHandle, index: usize) {
                 fail(format_args!("an epoch was refused: {refusal}"));
             }
         } else {
-            scenario.next_slot().await;
+            scenario.next_round().await;
         }
     }
 }

@@ -1,5 +1,7 @@
-//! The chain grows as the run goes: a leader signs only if its node is ready, and builds on the newest block that it has.
+//! The chain grows as the run goes: a leader signs only if its node is ready, and builds on the newest block that it
+//! has of its seat.
 
+use std::collections::BTreeMap;
 use std::net::UdpSocket;
 use std::ops::Range;
 
@@ -15,7 +17,6 @@ use crate::scenario::{LONGEST_RUN, STORM, Scenario, address};
 use crate::world::{World, scenario, trace, world};
 
 pub const STAKE: u64 = 1_000_000;
-const SLOTS_PER_TURN: usize = 4;
 const LIES: [Lie; 5] = [Lie::Equivocation, Lie::Split, Lie::BadSet, Lie::Overlap, Lie::Chain];
 const LIE_EVERY: u64 = 11;
 
@@ -24,15 +25,18 @@ pub fn chain(scenario: &Scenario) -> Chain {
     let last = scenario.first_slot + scenario.slots_in(LONGEST_RUN) + 2 * scenario.epoch_slots;
     let slots = scenario.epoch_of(scenario.first_slot - 1024).start..scenario.epoch_of(last).end;
     let rng = &mut scenario.seed.rng("leaders", 0);
-    let turns = slots.clone().step_by(SLOTS_PER_TURN);
+    let mut holders = BTreeMap::new();
+    let leader = |slot| {
+        let holder = holders.entry(scenario.seats.tenure(slot));
+        *holder.or_insert_with(|| rng.random_range(0..scenario.members))
+    };
     Chain {
         slot_time: scenario.slot_time,
         shapes: scenario.shapes,
         lies: if scenario.has_lying_leaders { LIES.into() } else { Vec::new() },
         lie_every: LIE_EVERY,
-        leaders: turns
-            .flat_map(|_| [rng.random_range(0..scenario.members); SLOTS_PER_TURN])
-            .collect(),
+        leaders: slots.clone().map(leader).collect(),
+        seats: scenario.seats,
         parents: slots.clone().map(|slot| (slot, None)).collect(),
         ..Chain::honest(scenario.seed, CHAIN_VERSION, slots, scenario.block_bytes)
     }
@@ -57,6 +61,15 @@ fn is_lie(chain: &Chain, slot: u64) -> bool {
     !chain.lies.is_empty() && (slot - chain.slots.start) % LIE_EVERY == LIE_EVERY - 1
 }
 
+/// The newest of these blocks in the slot's own seat, or else in any.
+fn parent_among(
+    mut blocks: impl DoubleEndedIterator<Item = u64> + Clone,
+    slot: u64,
+) -> Option<u64> {
+    let own = blocks.clone().rfind(|it| (slot - it).is_multiple_of(scenario().seats.count));
+    own.or_else(|| blocks.next_back())
+}
+
 /// Without a `parent`, it builds on a block from before the run, which no node has.
 fn sign(world: &mut World, slot: u64, parent: Option<u64>) -> &SignedBlock {
     world.chain.parents.insert(slot, Some(parent.unwrap_or(scenario().first_slot - 1)));
@@ -71,23 +84,26 @@ fn sign(world: &mut World, slot: u64, parent: Option<u64>) -> &SignedBlock {
 /// Submits the blocks of the member whose place the node has.
 pub async fn lead(node: NodeHandle, index: usize) {
     loop {
-        let slot = scenario().next_slot().await;
-        let member = world().chain.leader_node(slot).expect("the chain outlasts the run");
-        if world().places[member] != index || node.readiness().is_err() {
-            continue;
-        }
-        let fragments: Vec<Bytes> = {
-            let world = &mut *world();
-            if is_lie(&world.chain, slot) || world.signed.contains_key(&slot) {
+        for slot in scenario().next_round().await {
+            scenario().await_seat(slot).await;
+            let member = world().chain.leader_node(slot).expect("the chain outlasts the run");
+            if world().places[member] != index || node.readiness().is_err() {
                 continue;
             }
-            let held = world.nodes[index].holdings.blocks.range(..slot).next_back();
-            let sets = &sign(world, slot, held.map(|(&slot, _)| slot)).sets;
-            sets.iter().flat_map(|set| set.fragments.iter().cloned().map(Bytes::from)).collect()
-        };
-        if let Err(refusal) = node.submit_fragments(fragments).await {
-            trace(format_args!("slot {slot} was refused: {refusal}"));
-            world().count(format!("submission refused as {}", refusal.name()));
+            let fragments: Vec<Bytes> = {
+                let world = &mut *world();
+                if is_lie(&world.chain, slot) || world.signed.contains_key(&slot) {
+                    continue;
+                }
+                let held = world.nodes[index].holdings.blocks.range(..slot).map(|(&slot, _)| slot);
+                let parent = parent_among(held, slot);
+                let sets = &sign(world, slot, parent).sets;
+                sets.iter().flat_map(|set| set.fragments.iter().cloned().map(Bytes::from)).collect()
+            };
+            if let Err(refusal) = node.submit_fragments(fragments).await {
+                trace(format_args!("slot {slot} was refused: {refusal}"));
+                world().count(format!("submission refused as {}", refusal.name()));
+            }
         }
     }
 }
@@ -96,20 +112,21 @@ pub async fn lead(node: NodeHandle, index: usize) {
 pub async fn lie() {
     let socket = UdpSocket::bind("0.0.0.0:0").expect("a port is free");
     while os::now() < STORM {
-        let slot = scenario().next_slot().await;
-        let world = &mut *world();
-        if !is_lie(&world.chain, slot) {
-            continue;
-        }
-        let parent = world.honest_blocks().rfind(|&it| it < slot);
-        let block = sign(world, slot, parent);
-        for node in 0..scenario().roles.len() {
-            let sets = match block.plan.lie {
-                Some(Lie::Split) => block.sets.chunks(block.sets.len() / 2).nth(node % 2),
-                _ => Some(&block.sets[..]),
-            };
-            for fragment in sets.into_iter().flatten().flat_map(|set| &set.fragments) {
-                socket.send_to(fragment, address(node)).expect("a send never fails");
+        for slot in scenario().next_round().await {
+            let world = &mut *world();
+            if !is_lie(&world.chain, slot) {
+                continue;
+            }
+            let parent = parent_among(world.honest_blocks().filter(|&it| it < slot), slot);
+            let block = sign(world, slot, parent);
+            for node in 0..scenario().roles.len() {
+                let sets = match block.plan.lie {
+                    Some(Lie::Split) => block.sets.chunks(block.sets.len() / 2).nth(node % 2),
+                    _ => Some(&block.sets[..]),
+                };
+                for fragment in sets.into_iter().flatten().flat_map(|set| &set.fragments) {
+                    socket.send_to(fragment, address(node)).expect("a send never fails");
+                }
             }
         }
     }

@@ -46,6 +46,9 @@ struct Args {
     /// Run each seed twice, and fail unless every turn of a thread and every packet is the same
     #[arg(long)]
     twice: bool,
+    /// Seats for every seed that can have several, in place of the number that it picks
+    #[arg(long)]
+    proposers: Option<u64>,
     /// Print the faults, the nodes' logs and their events, with seconds since the start. Use it with one seed
     #[arg(long)]
     trace: bool,
@@ -55,12 +58,13 @@ struct Args {
 }
 
 /// What the seed's process has printed: a hash of the run, and then a line for each thing that it counted.
-fn run_apart(seed: u64, trace: bool) -> Result<String> {
+fn run_apart(seed: u64, args: &Args, trace: bool) -> Result<String> {
     let folder = TempDir::with_prefix_in(FOLDER_PREFIX, "/dev/shm")
         .or_else(|_| TempDir::with_prefix(FOLDER_PREFIX))?;
     let mut child = Command::new("/proc/self/exe")
         .args(["--here", "--first", &seed.to_string()])
         .args(trace.then_some("--trace"))
+        .args(args.proposers.map(|count| format!("--proposers={count}")))
         .current_dir(&folder)
         .stdout(Stdio::piped())
         .spawn()?;
@@ -79,9 +83,9 @@ fn run_apart(seed: u64, trace: bool) -> Result<String> {
 }
 
 fn check(seed: u64, args: &Args) -> Result<Tally> {
-    let said = run_apart(seed, args.trace)?;
+    let said = run_apart(seed, args, args.trace)?;
     ensure!(
-        !args.twice || run_apart(seed, false).is_ok_and(|it| it == said),
+        !args.twice || run_apart(seed, args, false).is_ok_and(|it| it == said),
         "a second run differs"
     );
     let mut tally = Tally::default();
@@ -94,9 +98,9 @@ fn check(seed: u64, args: &Args) -> Result<Tally> {
 fn main() -> ExitCode {
     let args = Args::parse();
     if args.here {
-        run::run(Scenario::new(args.first), args.trace);
+        run::run(Scenario::new(args.first, args.proposers), args.trace);
     } else if args.seeds == 1 {
-        println!("{:#?}", Scenario::new(args.first));
+        println!("{:#?}", Scenario::new(args.first, args.proposers));
     }
     os::fix_addresses_of_children();
     let outcomes = (args.first..args.first + args.seeds).par_bridge().map(|seed| {

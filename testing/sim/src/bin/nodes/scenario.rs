@@ -4,9 +4,10 @@ use std::net::SocketAddr;
 use std::ops::Range;
 use std::time::Duration;
 
-use keelway_testnet::traffic::{PeerLie, Seed, Shapes};
+use keelway_testnet::traffic::{PeerLie, Seats, Seed, Shapes};
 use rand::Rng;
 use rand::seq::IndexedRandom;
+use tokio::time::sleep;
 
 use crate::faults::{self, Fault};
 use crate::os;
@@ -23,6 +24,8 @@ pub const LIAR: usize = 50;
 pub const FIRST_RPC: usize = 100;
 /// The machine of the simulator itself, and of the leaders that lie.
 pub const OUTSIDE: usize = 200;
+const ROUNDS_PER_TURN: u64 = 4;
+const LONGEST_SEAT_LAG: Duration = Duration::from_millis(140);
 const PORT: u16 = 8002;
 /// How far windows reach back. Outages outlast the shorter ones.
 const WINDOWS: [Duration; 3] =
@@ -63,7 +66,11 @@ pub struct Scenario {
     /// Otherwise there is a peer list.
     pub joins_by_entrypoint: bool,
     pub workers: usize,
+    /// The length of a round.
     pub slot_time: Duration,
+    pub seats: Seats,
+    /// Its leaders sign nothing.
+    pub empty_seat: Option<u64>,
     /// The slot at the start of the run.
     pub first_slot: u64,
     pub epoch_slots: u64,
@@ -88,7 +95,8 @@ pub struct Scenario {
 }
 
 impl Scenario {
-    pub fn new(seed: u64) -> Self {
+    /// With `proposers`, the seed does not pick their number.
+    pub fn new(seed: u64, proposers: Option<u64>) -> Self {
         let (seed, rng) = (Seed(seed), &mut Seed(seed).rng("whole nodes", 0));
         let slow_follower = rng.random_ratio(1, 10).then(|| rng.random_range(0.5..1.0));
         let sizes: &[usize] =
@@ -116,6 +124,8 @@ impl Scenario {
             joins_by_entrypoint: source != Source::ClockAndSchedule && members > 1 && rng.random(),
             workers: if rng.random_ratio(1, 4) { 2 } else { 1 },
             slot_time: Duration::from_millis(if rng.random_ratio(1, 5) { 200 } else { 400 }),
+            seats: Seats { term_rounds: ROUNDS_PER_TURN, ..Seats::default() },
+            empty_seat: None,
             first_slot: rng.random_range(10_000..20_000),
             epoch_slots: if rng.random() { 128 } else { 1024 },
             window_behind: *WINDOWS.choose(rng).expect("there are some"),
@@ -138,8 +148,23 @@ impl Scenario {
         if scenario.window_behind == WINDOWS[0] && slow_follower.is_none() && rng.random() {
             scenario.small_log = Some(rng.random_range(0..scenario.roles.len()));
         }
+        scenario.draw_seats(proposers);
         scenario.faults = faults::draw(&scenario, rng);
         scenario
+    }
+
+    /// Solana, whose RPC some seeds have, has one seat.
+    fn draw_seats(&mut self, proposers: Option<u64>) {
+        let rng = &mut self.seed.rng("seats", 0);
+        let drawn = if rng.random_ratio(1, 6) { rng.random_range(2..=5) } else { 1 };
+        let count = proposers.unwrap_or(drawn);
+        if count > 1 && self.rpcs().is_empty() && self.slow_follower.is_none() {
+            self.seats = Seats { count, longest_lag: LONGEST_SEAT_LAG, surges: true, ..self.seats };
+            self.empty_seat = rng.random_ratio(1, 3).then(|| rng.random_range(0..count));
+            self.first_slot *= count;
+            self.epoch_slots *= count;
+            self.block_bytes += 1000 * count as usize;
+        }
     }
 
     pub fn rpcs(&self) -> Range<usize> {
@@ -170,26 +195,37 @@ impl Scenario {
     }
 
     pub fn slots_in(&self, time: Duration) -> u64 {
-        (time.as_nanos() / self.slot_time.as_nanos()) as u64
+        (time.as_nanos() / self.slot_time.as_nanos()) as u64 * self.seats.count
     }
 
-    /// The chain's true slot.
+    /// The first slot of the chain's true round.
     pub fn tip(&self) -> u64 {
         self.first_slot + self.slots_in(os::now())
     }
 
     pub fn start_of(&self, slot: u64) -> Duration {
-        self.slot_time * (slot - self.first_slot) as u32
+        self.slot_time * ((slot - self.first_slot) / self.seats.count) as u32
     }
 
-    /// Sleeps until the next slot has begun, and returns it.
-    pub async fn next_slot(&self) -> u64 {
-        tokio::time::sleep(self.start_of(self.tip() + 1).saturating_sub(os::now())).await;
-        self.tip()
+    /// Sleeps until the next round has begun, and returns its slots in the order in which they are sent.
+    pub async fn next_round(&self) -> Vec<u64> {
+        sleep(self.start_of(self.tip() + self.seats.count).saturating_sub(os::now())).await;
+        let mut slots = Vec::from_iter(self.tip()..self.tip() + self.seats.count);
+        slots.retain(|slot| self.empty_seat != Some(slot % self.seats.count));
+        slots.sort_by_key(|&slot| self.seats.lag(slot));
+        slots
+    }
+
+    /// Sleeps for as long as the slot's seat lags.
+    pub async fn await_seat(&self, slot: u64) {
+        let left = (self.start_of(slot) + self.seats.lag(slot)).saturating_sub(os::now());
+        if !left.is_zero() {
+            sleep(left).await;
+        }
     }
 
     pub fn genesis_unix(&self) -> Duration {
-        os::BOOT_UNIX - self.slot_time * self.first_slot as u32
+        os::BOOT_UNIX - self.slot_time * (self.first_slot / self.seats.count) as u32
     }
 
     pub fn epoch_of(&self, slot: u64) -> Range<u64> {

@@ -154,7 +154,24 @@ impl Sequencer {
 
     /// How a slot stands.
     pub fn status(&self, slot: u64) -> SlotStatus {
-        match self.slots.get(&slot).map(|state| state.ending) {
+        self.status_of(slot, self.slots.get(&slot))
+    }
+
+    /// How these slots stand, which must come in order. It is several times quicker than asking for each.
+    pub fn statuses(
+        &self,
+        slots: impl Iterator<Item = u64>,
+    ) -> impl Iterator<Item = (u64, SlotStatus)> {
+        let mut tracked = self.slots.iter().peekable();
+        slots.map(move |slot| {
+            while tracked.next_if(|it| *it.0 < slot).is_some() {}
+            let state = tracked.next_if(|it| *it.0 == slot).map(|it| &**it.1);
+            (slot, self.status_of(slot, state))
+        })
+    }
+
+    fn status_of(&self, slot: u64, state: Option<&Slot>) -> SlotStatus {
+        match state.map(|state| state.ending) {
             _ if self.closing.contains_key(&slot) => SlotStatus::Closed,
             Some(Ending::Open | Ending::Expired) => SlotStatus::Open,
             Some(Ending::Complete) => SlotStatus::Complete,

@@ -106,7 +106,9 @@ async fn history(
             HistoryItem::Gap(gap) => gaps.push(gap),
         }
     }
-    if !given.is_sorted() {
+    // A parent that was out of reach at its own turn comes just before its child, and so after other seats' blocks.
+    let seats = scenario().seats.count;
+    if !(0..seats).all(|seat| given.iter().filter(|&slot| slot % seats == seat).is_sorted()) {
         fail(format_args!("a history gave its blocks in the order {given:?}"));
     }
     for slot in slots.filter(|slot| !given.contains(slot)) {

@@ -97,6 +97,8 @@ fn settings(node: usize) -> Settings {
         let named = |&it: &usize| format!("{}@{}", key(it), address(it)).parse();
         settings.upstream = upstreams.iter().flat_map(named).collect();
         if !scenario.observers_use_clock {
+            // Until its upstream tells it of the seats, it counts a full block for each slot of its window.
+            settings.memory_limit.0 *= scenario.seats.count;
             return settings;
         }
     }

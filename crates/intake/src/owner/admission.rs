@@ -19,6 +19,8 @@ use crate::{Origin, Outcome, Packet};
 /// So many of a slot's packets may fail their check after they were put aside, and one more for each of
 /// its sets. Full load's forgeries, spread over the window, give a slot 300 a second.
 const FEW_FORGED: u64 = 256;
+/// A leader's recent packets vouch only for its slots that have had a new fragment within this time.
+const ACCEPTED_LATELY: Duration = Duration::from_secs(2);
 /// A slot counts as sending for this long after it has opened a set.
 const SENDING_LASTS: Duration = Duration::from_millis(100);
 /// The slots that are over their share may together have lately opened so many sets with relay duty.
@@ -150,8 +152,10 @@ impl Owner {
     /// Whether a slot's packets are put aside when the sieve has no room for them:
     /// its leader is sending now, and no forger has aimed at it.
     pub(crate) fn is_likely_authentic(&self, slot: u64) -> bool {
-        let is_trusted =
-            |it: &Slot| it.forged_aside < FEW_FORGED + it.counts.rows.load(Relaxed) as u64;
+        let is_trusted = |it: &Slot| {
+            it.last_accepted + ACCEPTED_LATELY > self.sets.batch_ended
+                && it.forged_aside < FEW_FORGED + it.counts.rows.load(Relaxed) as u64
+        };
         self.reports.queue.packets(slot).0 > 0 && self.sets.slots.get(&slot).is_some_and(is_trusted)
     }
 

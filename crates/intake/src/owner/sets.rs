@@ -49,6 +49,8 @@ pub(crate) struct Slot {
     /// Duplicates included. Workers count those while they look at its sets.
     pub packets_since_relay: RecentPackets,
     pub(super) held: Held,
+    /// About when its last new fragment came.
+    pub(super) last_accepted: Duration,
     /// How many of its openings ended in a drop that has logged evidence, or may yet.
     pub(super) remnants: usize,
     /// How many of its packets that were put aside have failed their check.
@@ -185,6 +187,9 @@ impl Sets {
         self.count_with_workers(change.slot, change.with_workers);
         // A slot is forgotten only once its sets have gone, but a worker may finish one later.
         let Some(slot) = self.slots.get_mut(&change.slot) else { return };
+        if change.accepted > 0 {
+            slot.last_accepted = self.batch_ended.max(change.last_opened);
+        }
         let waiting = change.bytes[Keep::UntilRecovered as usize];
         let more = [change.incomplete_sets, change.bytes.iter().sum(), waiting];
         if more != [0; 3] {

@@ -261,6 +261,8 @@ impl Ancestry {
         {
             self.owed.entry(under).or_default();
         }
+        // A seat that was long empty has thousands of holes, and filling each alone would move all runs above it.
+        self.ended.insert_runs(missing.within(0..u64::MAX));
         missing.runs().for_each(|run| self.note_ended(run));
         missing
     }

@@ -26,6 +26,7 @@ RPC = "http://127.0.0.1:8899"
 # Agave binds some ports from 8000 up, whatever its range.
 GOSSIP_PORT, TURBINE_PORT = 7001, 7002
 PATIENCE_S = 120
+SOL = 10**9
 # The node's window is this short, so that an outage of a few times as many slots reaches behind it.
 WINDOW_SLOTS = 20
 # Any key will do. Each airdrop to it is a transaction.
@@ -47,6 +48,11 @@ def slot(commitment: str = "processed") -> int:
     return rpc("getSlot", {"commitment": commitment}) or 0
 
 
+def balance() -> int:
+    result = rpc("getBalance", ACCOUNT, {"commitment": "processed"})
+    return result["value"] if result else 0
+
+
 def wait(what: str, is_done: Callable[[], object]) -> None:
     deadline = time.monotonic() + PATIENCE_S
     while not is_done():
@@ -56,13 +62,13 @@ def wait(what: str, is_done: Callable[[], object]) -> None:
 
 
 def make_slots(count: int) -> None:
-    """Sends transactions until the chain has made so many more slots."""
+    """Sends transactions until the chain has made so many more slots, and has taken ten of them."""
     wait("the validator", slot)
-    end = slot() + count
+    end, least_balance = slot() + count, balance() + 20 * SOL
 
     def has_ended() -> bool:
-        rpc("requestAirdrop", ACCOUNT, 10**9 + time.monotonic_ns() % 10**9)
-        return slot() >= end
+        rpc("requestAirdrop", ACCOUNT, SOL + time.monotonic_ns() % SOL)
+        return slot() >= end and balance() >= least_balance
 
     wait(f"slot {end}", has_ended)
 

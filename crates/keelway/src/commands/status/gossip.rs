@@ -107,3 +107,43 @@ fn turbine(interval: &Interval, gossip: &GossipStatus, uptime: Duration) -> Opti
     };
     Some(Finding::fail("no_turbine", detail, fix))
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The findings for a second in which so many shreds came by Turbine and by repair.
+    fn findings(uptime_s: u64, (turbine, repair): (u64, u64), gossip: GossipStatus) -> String {
+        let at = |second: u64| NodeStatus {
+            uptime_ms: (uptime_s + second) * 1000,
+            last_packet_unix_ms: (turbine > 0).then_some(0),
+            outcomes: [("accepted".into(), second * (turbine + repair))].into(),
+            gossip: Some(GossipStatus { repair_shreds: second * repair, ..gossip.clone() }),
+            ..NodeStatus::default()
+        };
+        let mut all = Vec::new();
+        amend(&Interval { before: at(0), after: at(1), ..Interval::default() }, &mut all);
+        all.iter().map(ToString::to_string).collect()
+    }
+
+    #[test]
+    fn a_finding_names_the_port_that_is_closed() {
+        let known = GossipStatus {
+            address: "192.0.2.1:1".into(),
+            turbine_address: "192.0.2.1:2".into(),
+            is_listed: true,
+            nodes: 5,
+            validators_asked: 3,
+            validators_answering: 3,
+            ..GossipStatus::default()
+        };
+        let unknown = GossipStatus { is_listed: false, ..known.clone() };
+        let unserved = GossipStatus { validators_answering: 0, ..known.clone() };
+        assert_eq!(findings(100, (900, 50), known.clone()), "");
+        assert_eq!(findings(100, (0, 0), known.clone()), "");
+        assert!(findings(5, (0, 900), unknown.clone()).starts_with("WARN  joining"));
+        assert!(findings(100, (0, 900), unknown).contains("open UDP to 192.0.2.1:1"));
+        assert!(findings(100, (0, 900), known).contains("open UDP to 192.0.2.1:2"));
+        assert!(findings(100, (900, 0), unserved).starts_with("FAIL  no validators"));
+    }
+}

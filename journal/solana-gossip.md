@@ -23,7 +23,7 @@ From the sources of Agave 4.4.0, and Firedancer's of January 2027:
 
 | Question | Chosen | Not chosen |
 | --- | --- | --- |
-| The formats | four messages, written here in 140 lines | `solana-gossip` brings 678 crates. Anza's small crates have keys and hashes, which the node has already, but none of these messages |
+| The formats | four messages, written here in 160 lines | `solana-gossip` brings 678 crates. Anza's small crates have keys and hashes, which the node has already, but none of these messages |
 | Validators' addresses | `getClusterNodes`, at about 50 kB/s | pulling them from gossip needs a table, Bloom filters, and a parser and a signature check for every kind of value. The node needs an RPC for its leaders anyway |
 | The gossip that others push | a socket filter of four instructions drops all but pings | prunes would save the link too, but need that same parser |
 | Whom to ask | the leader of a random slot near the tip, which is a draw by stake that follows epochs by itself | a table of stakes |

@@ -43,7 +43,8 @@ pub fn own_key(settings: &Settings) -> Result<Arc<dyn Signer>, NodeError> {
     Ok(Arc::new(Keypair::read(path)?))
 }
 
-/// Fills in what the settings leave to a trusted upstream. Only a node that has no log yet asks.
+/// Fills in what the settings leave to a trusted upstream. Only a node that has no log yet asks,
+/// or one that has never been told the rules, as after an upgrade from 0.7.0.
 pub fn adopt_chain(
     mut settings: Settings,
     signer: Arc<dyn Signer>,
@@ -54,12 +55,17 @@ pub fn adopt_chain(
     let takes_timing = settings.takes_timing_from_upstream();
     let mut timing = stored_timing(&settings);
     settings.upstreams_rules = stored_rules(&settings);
-    if needs_version || is_new && (takes_timing || settings.takes_rules_from_upstream()) {
+    let needs_rules =
+        settings.takes_rules_from_upstream() && (is_new || settings.upstreams_rules.is_none());
+    if needs_version || needs_rules || is_new && takes_timing {
         match rpc::block_on_own_thread(0, || ask(&settings, signer))? {
             Ok((welcome, rules))
                 if [0, welcome.chain_version].contains(&settings.chain_version) =>
             {
-                (timing, settings.upstreams_rules) = (welcome.timing(), rules);
+                settings.upstreams_rules = rules;
+                if is_new {
+                    timing = welcome.timing();
+                }
                 if needs_version {
                     settings.chain_version = welcome.chain_version;
                 }

@@ -291,7 +291,11 @@ async fn an_observer_takes_its_upstreams_rules_and_is_unready_until_it_has_them(
     rig.settings.observers = 1;
     rig.preload(0, &Vec::from_iter(blocks.iter().map(|it| &it.block))).await;
     start_all(&mut rig).await;
-    for _ in ["the first start", "a restart"] {
+    for start in ["the first", "a restart", "an upgrade"] {
+        if start == "an upgrade" {
+            // Bug 9900: a folder of 0.7.0 has a log, but no rules.
+            std::fs::remove_file(rig.folder.path().join("1/upstream-rules")).unwrap();
+        }
         rig.observe(1, &[0]);
         rig.until_ready().await;
         let events = follow_until(&rig.nodes[&1], Inventory::from_slot(TIP - 5), TIP - 5).await;

@@ -546,6 +546,15 @@ fn a_conflict_that_the_log_gave_does_not_come_again_from_history() {
     assert_eq!(fill.history(), Some(34..=34), "the others are not filled");
 }
 
+/// Bug 9902.
+#[test]
+fn a_slot_is_filled_after_a_tolerated_break() {
+    let (mut fill, _) = Fill::new(Start::Oldest).unwrap();
+    let broken = Conflict { proof: vec![Bytes::new()], tolerated: true, ..conflict(1, "chain") };
+    pass(&mut fill, [Kind::Conflict(broken), gap(1, 1)]);
+    assert_eq!(fill.history(), Some(1..=1));
+}
+
 #[test]
 fn a_conflict_that_the_fill_may_have_given_and_forgotten_has_maybe_had() {
     let (mut fill, _) = Fill::new(Start::Oldest).unwrap();

@@ -47,7 +47,7 @@ impl GivenConflicts {
 
     /// Takes a conflict from the node's stream, and returns whether the consumer is to get it.
     pub fn admit(&mut self, conflict: &mut Conflict) -> bool {
-        if conflict.kind != PARENT_ROOT && !conflict.proof.is_empty() {
+        if conflict.kind != PARENT_ROOT && !conflict.tolerated && !conflict.proof.is_empty() {
             self.logged.insert(conflict.slot);
         }
         if self.logged.len() > MOST_CONFLICTS

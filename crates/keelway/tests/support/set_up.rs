@@ -12,8 +12,8 @@ use super::{Running, keelway, leader};
 
 pub const CONFIG: [&str; 2] = ["--config", "my node/keelway.toml"];
 const START_SLOT: u64 = 10_000;
-/// Only a broken program takes this long.
 const NO_LEADER: &str = "its schedule lacks the leader of the current slot";
+/// Only a broken program takes this long.
 pub const PATIENCE: Duration = Duration::from_secs(60);
 
 pub fn run(folder: &Path, words: &[&str]) -> Output {

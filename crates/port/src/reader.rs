@@ -122,7 +122,10 @@ impl Reader {
         if sockets_hold_more || now_ns >= state.check_due_ns.load(Relaxed) {
             // The older packets go first, or a backlog would tear sets apart.
             let oldest = Duration::from_nanos(state.oldest_ns.load(Relaxed));
-            if self.prefers_ring || rings.oldest_unread(queue).is_some_and(|came| came <= oldest) {
+            if self.prefers_ring
+                || read.port.guard.is_flooded()
+                || rings.oldest_unread(queue).is_some_and(|came| came <= oldest)
+            {
                 read.take_from(rings);
             }
             if read.room() > 0 {

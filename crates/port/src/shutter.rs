@@ -3,8 +3,8 @@
 //! The kernel opens a full socket once a quarter of it has been read. A node that stays short of CPU would
 //! thus lose a part of every block, and finish none. The same drops in a few long runs leave whole blocks between them.
 
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::time::Duration;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::time::{Duration, SystemTime};
 
 use parking_lot::Mutex;
 
@@ -27,6 +27,8 @@ const CALM_PER_S: f32 = 20_000.0;
 pub struct Shutters {
     /// Whether either is outrun or shut. Other batches take no lock.
     are_in_use: AtomicBool,
+    /// When the open queue last opened again, in microseconds since 1970.
+    reopened_us: AtomicU64,
     each: Mutex<[Shutter; 2]>,
 }
 
@@ -85,6 +87,11 @@ impl Port {
         }
     }
 
+    /// When the open queue last opened after it was shut, since 1970. It is zero if it never has.
+    pub fn reopened_unix(&self) -> Duration {
+        Duration::from_micros(self.shutters.reopened_us.load(Relaxed))
+    }
+
     /// For a read that left nothing in a queue.
     pub(crate) fn note_emptied(&self, queue: Queue) {
         if self.shutters.are_in_use.load(Relaxed) {
@@ -108,6 +115,10 @@ impl Port {
                 sys::detach_filter(socket);
                 _ = filter::attach(&self.cells, queue, socket);
             }
+        }
+        if !is_shut && queue == Queue::Open {
+            let unix = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+            self.shutters.reopened_us.store(unix.as_micros() as u64, Relaxed);
         }
     }
 }

@@ -13,11 +13,13 @@ use crate::permit::MOST_KEPT_BYTES;
 
 /// The packets of runs that still have a parked one. At 700,000 forgeries a second, each stays for 11 ms.
 const MOST_HELD: usize = 8192;
-/// Those and the places of the others that came since the oldest.
-const MOST_PLACES: usize = 3 * MOST_HELD;
-/// The most memory that it takes, if all of its packets are copies.
+/// Those and the places of the others that came since the oldest. It leaves room for a few batches below a power of two.
+const MOST_PLACES: usize = 2 * MOST_HELD - 1024;
+/// Packets that were hashed and parked again are copies. They count for more, so that no more than this are held.
+const MOST_COPIES: usize = MOST_HELD / 8 * 7;
+/// The most memory that it takes, beside the port's cells.
 pub(super) const PARKING_BYTES: usize =
-    MOST_HELD * (MOST_KEPT_BYTES + 64) + MOST_PLACES.next_power_of_two() * size_of::<Parked>();
+    MOST_COPIES * (MOST_KEPT_BYTES + 64) + MOST_PLACES.next_power_of_two() * size_of::<Parked>();
 
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum State {
@@ -48,7 +50,8 @@ pub(super) struct Parked {
 struct Held {
     /// `None` once all are gone.
     admitted: Option<Arc<Admitted>>,
-    packets: usize,
+    /// What it counts for, against [`MOST_HELD`].
+    weight: usize,
     left: usize,
     since: Duration,
 }
@@ -98,9 +101,15 @@ impl Parking {
     }
 
     /// Returns the run's number. So many `packets` must follow, and at least one.
-    pub fn begin_run(&mut self, admitted: Arc<Admitted>, packets: usize, since: Duration) -> u32 {
-        self.runs.push_back(Held { admitted: Some(admitted), packets, left: packets, since });
-        (self.len, self.held) = (self.len + packets, self.held + packets);
+    pub fn begin_run(
+        &mut self,
+        admitted: Arc<Admitted>,
+        (packets, are_hashed): (usize, bool),
+        since: Duration,
+    ) -> u32 {
+        let weight = if are_hashed { (packets * MOST_HELD).div_ceil(MOST_COPIES) } else { packets };
+        self.runs.push_back(Held { admitted: Some(admitted), weight, left: packets, since });
+        (self.len, self.held) = (self.len + packets, self.held + weight);
         self.first_run.wrapping_add(self.runs.len() as u32 - 1)
     }
 
@@ -138,7 +147,7 @@ impl Parking {
         let admitted = if run.left > 0 {
             run.admitted.clone()
         } else {
-            self.held -= run.packets;
+            self.held -= run.weight;
             run.admitted.take()
         };
         let admitted = admitted.expect("it had a packet left");
@@ -156,7 +165,7 @@ impl Parking {
     pub fn take_oldest_run(&mut self) -> Option<LetGo> {
         let run = self.runs.front_mut()?;
         let (admitted, left) = (run.admitted.take()?, std::mem::take(&mut run.left));
-        (self.len, self.held) = (self.len - left, self.held - run.packets);
+        (self.len, self.held) = (self.len - left, self.held - run.weight);
         let mut packets = Vec::with_capacity(left);
         for it in self.parked.iter_mut().filter(|it| it.state != State::Gone).take(left) {
             it.state = State::Gone;

@@ -197,7 +197,7 @@ fn a_sampled_set_with_no_packet_to_spare_gets_those_that_were_skipped() {
 }
 
 #[test]
-fn a_flood_at_a_live_slot_fills_little_memory_while_the_node_has_no_time_for_what_is_aside() {
+fn a_flood_at_a_live_slot_fills_no_memory_while_the_node_has_no_time_for_what_is_aside() {
     let mut rig = flooded_rig();
     rig.feed(&block(9, &[EVEN; 2])[0].fragments, Load::Normal);
     let (mut most_aside, flood) = (0, bogus(40_000, false));
@@ -206,5 +206,24 @@ fn a_flood_at_a_live_slot_fills_little_memory_while_the_node_has_no_time_for_wha
         rig.feed(batch, Load::Saturated);
         most_aside = most_aside.max(rig.pipeline.shared.owner().packets_aside());
     }
-    assert!((1..3_000).contains(&most_aside), "{most_aside} packets");
+    assert_eq!(most_aside, 0);
+}
+
+/// A forger names slot 11 at the moment when the port opens, and the leader of slot 9 is sending.
+#[test]
+fn only_a_slot_that_was_under_way_when_the_port_reopened_is_given_up() {
+    let ([spoiled, next], mut rig) = ([9, 11].map(|slot| block(slot, &[EVEN; 2])), Rig::new());
+    rig.now.unix = Duration::from_secs(1);
+    rig.pipeline.shared.note_reopening(rig.now.unix);
+    rig.feed(&altered(&next[0], 1), Load::Busy);
+    rig.feed(spoiled[0].parity(), Load::Busy);
+    rig.now.unix += Duration::from_millis(100);
+    rig.feed(&[spoiled[1].parity(), &everything(&next)].concat(), Load::Busy);
+    wait(&mut rig, RIPE);
+    rig.assert_delivered(&next);
+    assert_eq!((rig.story(9).as_str(), rig.pipeline.counters()[Outcome::TurnedAway]), ("r", 32));
+
+    rig.now.unix += Duration::from_secs(1);
+    rig.feed(spoiled[1].parity(), Load::Busy);
+    rig.assert_delivered(&spoiled);
 }

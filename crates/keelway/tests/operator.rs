@@ -9,7 +9,9 @@ use std::process::Stdio;
 
 use keelway_fragment::{BlockEncoder, BlockPlan, Keypair, Shape};
 use serde_json::Value;
-use support::set_up::{CONFIG, run, set_up, start, status, statuses_when_ready};
+use support::set_up::{
+    CONFIG, run, set_up, start, status, statuses_when_ready, statuses_when_ready_or_leaderless,
+};
 use support::{Running, keelway, leader};
 use tempfile::TempDir;
 
@@ -178,7 +180,8 @@ fn findings_after(end_slot: u64, block: Option<(u16, u64)>) -> Vec<String> {
     assert_eq!(status(&folder)["findings"][0]["name"], "node");
     let _node = start(&folder, &[]);
     let _consumer = consumer(&folder);
-    let mut answers = statuses_when_ready(&folder).filter(|status| status["subscribers"] == 1);
+    let mut answers =
+        statuses_when_ready_or_leaderless(&folder).filter(|status| status["subscribers"] == 1);
 
     let mut answer = answers.next().unwrap();
     if let Some((chain_version, slots_ahead)) = block {
@@ -350,7 +353,8 @@ fn the_stand_in_builds_on_its_last_block_after_a_refusal() {
     let folder = set_up(1);
     let _node = start(&folder, &[]);
     let add_epoch = |name: &str| {
-        let tip = statuses_when_ready(&folder).next().unwrap()["window"]["tip"].clone();
+        let tip =
+            statuses_when_ready_or_leaderless(&folder).next().unwrap()["window"]["tip"].clone();
         let (file, first) = (format!("my node/schedules/{name}"), format!("--first-slot={tip}"));
         run(folder.path(), &["testnet", "schedule", &file, &first, "--slots=10"]);
         assert!(run(folder.path(), &[&["reload"], &CONFIG[..]].concat()).status.success());
@@ -368,7 +372,8 @@ fn the_stand_in_builds_on_its_last_block_after_a_refusal() {
             let is_past = |it: &Value| {
                 it["window"]["tip"].as_u64() > it["schedule"]["last_slot"].as_u64().map(|it| it + 1)
             };
-            statuses_when_ready(&folder).find(is_past).unwrap()["blocks"].as_u64() > blocks
+            statuses_when_ready_or_leaderless(&folder).find(is_past).unwrap()["blocks"].as_u64()
+                > blocks
         });
         assert!(has_led);
     }

@@ -47,8 +47,13 @@ pub fn start(folder: &TempDir, flags: &[&str]) -> Running {
     Running(command.stderr(Stdio::null()).spawn().unwrap())
 }
 
-/// Asks again and again, until patience runs out. A schedule that has run out does not count as unready.
+/// Asks again and again, until patience runs out.
 pub fn statuses_when_ready(folder: &TempDir) -> impl Iterator<Item = Value> {
+    statuses_when_ready_or_leaderless(folder).filter(|status| status["ready"] == true)
+}
+
+/// The same for a node whose schedule may have run out.
+pub fn statuses_when_ready_or_leaderless(folder: &TempDir) -> impl Iterator<Item = Value> {
     let started = Instant::now();
     std::iter::repeat_with(|| status(folder))
         .take_while(move |_| started.elapsed() < PATIENCE)

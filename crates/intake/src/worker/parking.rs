@@ -3,6 +3,7 @@
 //! Links lead only to older packets, so the oldest can go without any search. A packet that leaves
 //! early keeps its place, and a run is given back when its last packet has left.
 
+use std::cell::Cell;
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
@@ -70,6 +71,8 @@ pub(super) struct Parking {
     /// The numbers of those two.
     first: u32,
     first_run: u32,
+    /// The runs before this one are copies, or gone.
+    searched_to: Cell<u32>,
     len: usize,
     /// See [`MOST_HELD`].
     held: usize,
@@ -94,10 +97,18 @@ impl Parking {
     }
 
     pub fn is_full(&self) -> bool {
-        let oldest = self.runs.front().and_then(|it| it.admitted.as_ref());
         self.held > MOST_HELD
             || self.parked.len() > MOST_PLACES
-            || oldest.is_some_and(|it| it.run.is_needed())
+            || self.oldest_in_place().is_some_and(|it| it.run.is_needed())
+    }
+
+    /// Copies are never needed, and must not hide the runs behind them that are.
+    fn oldest_in_place(&self) -> Option<&Admitted> {
+        let skipped = (self.searched_to.get().wrapping_sub(self.first_run) as i32).max(0) as usize;
+        let is_in_place = |run: &Held| run.admitted.as_ref().is_some_and(|it| !it.run.is_copy());
+        let at = skipped + self.runs.range(skipped..).take_while(|it| !is_in_place(it)).count();
+        self.searched_to.set(self.first_run.wrapping_add(at as u32));
+        self.runs.get(at)?.admitted.as_deref()
     }
 
     /// Returns the run's number. So many `packets` must follow, and at least one.

@@ -18,6 +18,11 @@ pub trait Run: Send + Sync {
 
     /// Whether its source wants the room back. Its parked packets are then settled or turned away.
     fn is_needed(&self) -> bool;
+
+    /// Whether it is the sieve's own copy, which takes no room of the source's.
+    fn is_copy(&self) -> bool {
+        false
+    }
 }
 
 /// For packets whose source can't keep them in place.
@@ -50,6 +55,10 @@ impl Run for Copies {
 
     fn is_needed(&self) -> bool {
         false
+    }
+
+    fn is_copy(&self) -> bool {
+        true
     }
 }
 

@@ -103,6 +103,17 @@ fn cells_that_are_needed_are_checked_if_the_savings_allow_and_else_turned_away()
 }
 
 #[test]
+fn a_sparse_batch_is_copied_and_hides_no_needed_cells_behind_it() {
+    let (mut rig, mut forged) = (Rig::new(), bogus(140, false));
+    let sparse = [forged.split_off(100), vec![vec![0; 9]; 200]].concat();
+    let [copied, held] = [sparse, forged].map(|packets| feed_in_place(&mut rig, packets));
+    assert_eq!([&copied, &held].map(Arc::strong_count), [1, 2]);
+    held.is_needed.store(true, Relaxed);
+    wait(&mut rig, Duration::ZERO);
+    assert_eq!(Arc::strong_count(&held), 1);
+}
+
+#[test]
 fn a_stop_counts_the_parked_packets_and_gives_their_cells_back() {
     let mut rig = Rig::new();
     let cells = feed_in_place(&mut rig, bogus(100, false));

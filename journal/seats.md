@@ -53,5 +53,5 @@ A wrong guess was that this would be enough. Over 30 s, the hostile seats still 
 ## What is left
 
 - With hostile seats, `Subscribe` has a p99 of 100 to 120 ms, and the API's thread is 75 to 85% busy with long cursors. `Follow` had 32 ms in one run (bug 9821).
-- Five runs with hostile seats and a `memory-limit` of 260 to 512 MiB lost honest blocks. In three of them the port stopped reading altogether after its ring overflowed. Two, on an earlier build of the sieve, lost 98 of 7,200 and 1,169 of 9,600, and were not traced.
+- With hostile seats and a `memory-limit` of 260 to 512 MiB, seven of the first eight runs lost honest blocks. In five, the port stopped reading altogether, which was bug 9720. The first guess, that the owner's accounts had become too slow, was wrong. Two others lost 98 of 7,200 and 1,169 of 9,600 on an earlier build of the sieve, and were not traced. With a fix for 9720, one run lost none and one lost 25 of 4,800 (bug 9822).
 - A release can't be taught new words. A member of 0.7.0 says that its peers are of a newer release, and they name it as one to upgrade. An observer of 0.7.0 only says that its upstream sent a bad message.

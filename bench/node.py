@@ -52,6 +52,7 @@ CASES = {
     "peak-flood-taken-core": f"{PEAK_FLOOD} --take-core",
     "peak-flood-pulses": f"{PEAK_FLOOD} --pulse 0.3",
     "five-million": f"{PEAK_FLOOD} --noise 2.8",
+    "five-million-at-link": f"{PEAK_FLOOD} --noise 2.8 --node-arg=--filter-link=in",
     "forgers": f"{PEAK} --forgers",
     **{tactic: f"{PEAK} --forgers {tactic}" for tactic in TACTICS},
     # Each block comes again 2 s later, and with the replays that makes half a million a second.
@@ -156,7 +157,7 @@ GROUPS = {
     "rounds": ["round", "quiet-round", "round-hostile", "round-pulses", "round-faults"],
     "costs": ["lone", "early", "bursts", "late-28mb", "restarts"],
 }
-COLUMNS = "case kpackets/s blocks p50 p99 p99.9 cores kernel MiB notes"
+COLUMNS = "case kpackets/s blocks p50 p99 p99.9 cores kernel MiB written notes"
 HEADER = (
     "case: kpackets/s blocks | delivery p50 p99 p99.9 max@second | block p99 | log p99, sync p99"
     " | cores MiB | lost at socket, turned away | sender lag"
@@ -257,6 +258,7 @@ def cells(report: dict[str, Any]) -> list[str]:
         f"{report['node_cores']:.2f}",
         f"{report['receiving_cores']:.2f}",
         f"{report['node_rss_mib']:.0f}",
+        f"{report['written_per_byte'] or 0:.2f}",
         ", ".join(notes(report)),
     ]
 

@@ -26,6 +26,17 @@ At peak load with no flood, one run took 1.25 + 1.0 cores.
 
 Five million a second was not reached on that machine: the senders gave 2.7 to 3.65 million, and the node kept 12, 3 and 0 of 15 blocks. In those runs the ring had overflowed, and probably in the one with 8 blocks above, which also left 9,003 packets uncounted when it ended. See the next section.
 
+With the fixes of the next section and of the sieve, at a load of 60 to 70, one run each:
+
+| Case | Million packets/s | Blocks | Node's + kernel's cores | p99, ms |
+| --- | --- | --- | --- | --- |
+| Peak load | 1.02 | all | 1.6 + 1.2 | 11 |
+| The peak flood; void by 6% | 2.41 | all | 2.3 + 3.6 | 17 |
+| The same at the link | 2.42 | all | 2.3 + 2.4 | 11 |
+| `five-million` at the link; void | 3.98 | all | 3.0 + 4.3 | 11 |
+| The peak flood without rights; void by 3% | 2.41 | all | 6.7 + 4.6 | 78 |
+| The peak flood at `memory-limit = "256MiB"` | 2.42 | none, as on 0.7.0 | 2.1 + 3.1 | never |
+
 ## Choices
 
 **A full ring overflows into the sockets.** The prototype dropped, and took 168 to 252 MB outside the limit to ride out 60 ms. The sockets already hold 0.7 s of full load, and the node promises to lose nothing in a pause that they ride out.
@@ -34,6 +45,7 @@ With them behind it, 48 MiB of ring is enough, a stalled worker's cells stop nob
 - A filter can only cut a packet's end off. So it takes a GRO batch from its last datagram to its first, and returns the length of what it could not place.
 - The first reader took the sockets' packets as soon as it saw an overflow. A test showed them coming a whole ring early, which would tear sets apart. It now takes whichever source has the older packet.
 - **Wrong guess:** that a node would then always catch up. In a flood, oldest-first keeps the ring full, so everything comes by the sockets, which cost too much. One stall could so last for good. In a flood the reader now takes the ring first.
+- **Another:** that half a ring is room enough for the sieve. One parked packet holds all the cells of its read, so after a pause the ring ran out at 2,700 parked packets, and the rest were turned away. The few parked packets of a read are now copied. [9742](bugs/9742-full-pool-stops-reading.md) and [9720](bugs/9720-copies-hide-needed-cells.md) came from the same seam.
 
 **One ring for each queue, and no lanes.** The prototype picked a lane by signature, and spilled when a forger aimed at one. That was written again, and deleted unrun once all workers shared one sieve.
 The cost is one head that all CPUs add to: a tenth of the program's own time in a profile at 3.6 million a second. Half was the exchange that seals a cell, and a sixth the miss in the table of finished sets.

@@ -1,8 +1,10 @@
 //! The filter at a link's ingress, on the loopback of a network namespace of the test's own.
 
+use std::os::fd::AsRawFd;
 use std::process::Command;
 
 use nix::sched::{CloneFlags, unshare};
+use nix::sys::socket::{MsgFlags, sendto};
 
 use super::filter::resized;
 use super::*;
@@ -48,6 +50,22 @@ fn the_link_judges_the_nodes_datagrams_by_the_rules_and_leaves_batches_to_the_so
         rig.send_batch(&vec![message(1, 100); 3]);
         assert_eq!((rig.receive(3).len(), taken_at_sockets(&rig)), (3, 1));
     }
+}
+
+#[test]
+fn the_link_takes_no_frame_for_another_hardware_address_or_a_vlan() {
+    let Some(mut rig) = on_link("127.0.0.1:0") else { return };
+    let socket = Socket::new(Domain::PACKET, Type::RAW, None).unwrap();
+    let mut interfaces = nix::ifaddrs::getifaddrs().unwrap();
+    let loopback = interfaces.find_map(|it| it.address?.as_link_addr().copied()).unwrap();
+    let port = rig.port.address.port().to_be_bytes();
+    for (fill, hardware, vlan) in [(1, 2, &[][..]), (2, 0, &[0x81, 0, 0, 5]), (3, 0, &[])] {
+        let ip = [8, 0, 0x45, 0, 0, 128, 0, 0, 0, 0, 64, 17, 0, 0, 127, 0, 0, 1, 127, 0, 0, 1];
+        let udp = [&port[..], &port, &[0, 108, 0, 0], &message(fill, 100)].concat();
+        let frame = [&[hardware; 12][..], vlan, &ip, &udp].concat();
+        sendto(socket.as_raw_fd(), &frame, &loopback, MsgFlags::empty()).unwrap();
+    }
+    assert_eq!(Vec::from_iter(rig.receive(1).into_iter().map(|it| it.bytes)), [message(3, 100)]);
 }
 
 #[test]

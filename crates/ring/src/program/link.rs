@@ -1,6 +1,6 @@
 //! The same filter at a link's ingress, ahead of IP, UDP and the firewall.
 //!
-//! It takes only a lone, whole datagram for the node's address, in an Ethernet frame with no IP options. Anything
+//! It takes only a lone, whole datagram for the node's address, in an Ethernet frame for this link, with no VLAN or IP options. Anything
 //! else goes on through the kernel, and so does a datagram that finds the ring full. The socket filter then gets it.
 
 use std::net::SocketAddr;
@@ -14,10 +14,13 @@ use crate::cells::{ADDRESS, SEAL, TIME};
 use crate::code::Register::*;
 use crate::code::Test::*;
 use crate::code::Width::*;
-use crate::code::{Code, Helper, Label};
+use crate::code::{Address, Code, Helper, Label};
 use crate::rings::{Queue, Rings};
 use crate::rules::Rules;
 
+/// It is 0 for a frame to the link's own hardware address.
+const SKB_PKT_TYPE: Address = (SKB, 4);
+const SKB_VLAN_PRESENT: Address = (SKB, 20);
 const ETHERNET_BYTES: usize = 14;
 /// The program's results: free the frame, or let it go on.
 const TCX_DROP: i32 = 2;
@@ -68,7 +71,10 @@ impl Headers {
 pub fn build(rings: &Rings, rules: &Rules, address: SocketAddr) -> Vec<u64> {
     let (mut code, headers) = (Code::default(), Headers::to(address));
     let [keep, taken, pass] = code.labels();
-    code.set(SKB, R1).load(U32, R1, SKB_GSO_SIZE).jump_if(R1, Unequal, 0, pass);
+    code.set(SKB, R1);
+    for field in [SKB_GSO_SIZE, SKB_PKT_TYPE, SKB_VLAN_PRESENT] {
+        code.load(U32, R1, field).jump_if(R1, Unequal, 0, pass);
+    }
     code.load(U32, LENGTH, SKB_LEN);
     code.store(U64, END, LENGTH).jump_if(LENGTH, Below, headers.bytes.len(), pass);
     code.subtract(LENGTH, headers.bytes.len()).set(R1, headers.bytes.len()).store(U64, START, R1);

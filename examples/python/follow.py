@@ -16,7 +16,9 @@ from keelway import Client, Follower, KeelwayError
 
 # A validator forgets what its root has passed. This has no root, so it keeps its newest entries.
 # A node allows 32,768. It counts begun versions and conflicts too, of which a liar can make many.
-MOST_ENTRIES = 20_000
+MOST_ENTRIES = 30_000
+# It forgets only a few at a time, since a block may come a minute late.
+FORGOTTEN_ENTRIES = 2_000
 
 
 def follow(follower: Follower) -> None:
@@ -31,7 +33,8 @@ def follow(follower: Follower) -> None:
         elif event.HasField("block"):
             print(event.block.slot, hashes.pop(event.block.slot).hexdigest(), flush=True)
         if len(follower.inventory) >= MOST_ENTRIES:
-            root = follower.inventory.middle_slot()
+            root = follower.inventory.slot_above(FORGOTTEN_ENTRIES)
+            print(f"letting go of the slots below {root}", file=sys.stderr)
             follower.forget_below(root)
             hashes = {slot: it for slot, it in hashes.items() if slot >= root}
 

@@ -38,8 +38,12 @@ class Inventory:
 
     def middle_slot(self) -> int:
         """The slot that has about half of the entries below it."""
+        return self.slot_above(len(self) // 2)
+
+    def slot_above(self, entries: int) -> int:
+        """The slot that has about so many entries below it."""
         slots = sorted([*self.begun, *(it[0] for it in (*self.parents, *self.conflicts))])
-        return slots[len(slots) // 2] if slots else self.lowest_slot or 0
+        return slots[min(entries, len(slots) - 1)] if slots else self.lowest_slot or 0
 
     def note(self, event: messages.FollowEvent) -> bool:
         """Takes in an event. It returns False for one below the lowest slot."""

@@ -28,7 +28,11 @@ fn start(folder: &TempDir, chain_version: u16, window_behind: u32, log_mib: u64)
 
 /// Submits so many of the four sets of a block, whose parent is the slot before it.
 async fn lead(node: &Node, slot: u64, sets: usize) {
-    let plan = BlockPlan { chain_version: 7, slot, parent_offset: 1, parent_id: [9; 32] };
+    lead_on(node, slot, 1, sets).await;
+}
+
+async fn lead_on(node: &Node, slot: u64, parent_offset: u16, sets: usize) {
+    let plan = BlockPlan { chain_version: 7, slot, parent_offset, parent_id: [9; 32] };
     let (leader, bytes) = (leader(), [7; 100_000]);
     let sets = BlockEncoder::new(plan).finish(&leader, Shape::STANDARD, &bytes).take(sets);
     node.submit_fragments(sets.flat_map(|set| set.fragments).map(Into::into).collect())
@@ -158,4 +162,25 @@ fn a_slot_is_dated_by_the_configs_slot_lengths() {
     std::fs::write(folder.path().join("keelway.toml"), config).unwrap();
     let output = run(folder.path(), &["slot", "110", "--config=keelway.toml"]);
     assert!(String::from_utf8_lossy(&output.stdout).contains("T00:00:31.000Z"), "{output:?}");
+}
+
+/// Bug 9920.
+#[tokio::test]
+async fn another_seats_link_does_not_make_a_slot_skipped() {
+    let folder = tempfile::tempdir().unwrap();
+    let node = start(&folder, 7, 20, 16);
+    node.set_tip(Some(104));
+    for slot in [101, 102, 103] {
+        lead_on(&node, slot, 4, 4).await;
+    }
+    node.stop().unwrap();
+    std::fs::write(folder.path().join("seats.toml"), "proposers = 4").unwrap();
+    for flag in ["--json", "--config=seats.toml"] {
+        let said = run(folder.path(), &["slot", "100", "--data-dir=.", flag]).stdout;
+        let said = String::from_utf8(said).unwrap();
+        assert!(
+            said.contains("this node missed it") || said.contains(r#""skipped_by_slot":null"#),
+            "{said}"
+        );
+    }
 }

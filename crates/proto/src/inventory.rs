@@ -138,10 +138,15 @@ impl Inventory {
 
     /// The slot that has about half of the entries below it.
     pub fn middle_slot(&self) -> Option<u64> {
+        self.slot_above(self.entries() / 2)
+    }
+
+    /// The slot that has about so many entries below it.
+    pub fn slot_above(&self, entries: usize) -> Option<u64> {
         let mut slots = Vec::from_iter(self.blocks.keys().map(|block| block.0));
         slots.extend(self.begun.keys().chain(self.conflicts.iter().map(|conflict| &conflict.0)));
         slots.sort_unstable();
-        slots.get(slots.len() / 2).copied()
+        slots.get(entries).copied()
     }
 
     /// Each whole block with its parent, oldest first.

@@ -9,7 +9,7 @@ use keelway_fragment::Schedule;
 use keelway_ledger::LOG_FOLDER;
 use keelway_log::{LogError, LogReader, RealDisk};
 use keelway_node::{Settings, load_schedule};
-use keelway_types::SlotTiming;
+use keelway_types::{Seats, SlotTiming};
 
 #[derive(clap::Args)]
 pub struct FolderArgs {
@@ -62,6 +62,11 @@ impl Folder {
     pub fn start_unix_us(&self, slot: u64) -> Option<u64> {
         let genesis_us = u128::from(self.genesis_unix_ms?) * 1000;
         (genesis_us + self.epochs().timing(&self.timing).start_of(slot).as_micros()).try_into().ok()
+    }
+
+    /// The seats around `slot`, as far as the config and the stored epochs tell.
+    pub fn seats(&self, slot: u64) -> Seats {
+        self.epochs().timing(&self.timing).seats_until(slot)
     }
 
     /// Those that the node has stored for its log's chain.

@@ -14,7 +14,7 @@ use keelway_log::{LogError, LogReader};
 use keelway_stream::archive::{
     Archive, ConflictSummary, Ending, Remembered, SUMMARY_FOLDER, SlotSummary, recall,
 };
-use keelway_types::ConflictKind;
+use keelway_types::{ConflictKind, Seats};
 
 use super::log::FolderArgs;
 
@@ -41,7 +41,7 @@ struct Report {
     finding: Finding,
     /// A logged block that names this slot as its parent, if the slot has no block.
     child: Option<u64>,
-    /// The slots of the next logged block and of its parent, if that link passes over this slot.
+    /// The slots of the next logged block of its seat and of that one's parent, if that link passes over this slot.
     passed_over_by: Option<(u64, u64)>,
     /// The data indices of its torn sets.
     torn: Vec<Range<u32>>,
@@ -103,10 +103,10 @@ pub fn run(Args { slot, folder, json, proof }: Args) -> anyhow::Result<ExitCode>
     let ending = report.summary().and_then(|summary| summary.ending);
     let has_block = matches!(ending, Some((Ending::Complete { .. }, _)));
     if !has_block && !matches!(report.finding, Finding::Forgotten) {
-        let links = links_after(log, slot).unwrap_or_default();
+        let links = links_after(log.clone(), slot).unwrap_or_default();
         report.child = links.iter().find(|link| link.1 == slot).map(|link| link.0);
         report.passed_over_by =
-            links.first().copied().filter(|link| link.1 < slot && report.child.is_none());
+            link_over(log, slot, &links, folder.seats(slot)).filter(|_| report.child.is_none());
     }
 
     let output = if let Some(kind) = proof {
@@ -156,6 +156,18 @@ fn find(log: &LogReader, slot: u64, stored: Option<Remembered>) -> Result<Findin
         None if was_seen => Finding::Forgotten,
         None => Finding::Unseen,
     })
+}
+
+/// The next link of the slot's seat, if it passes over the slot. A link with a logged block beside it may be
+/// a fork's, or that of a seat which the folder does not know of, so it shows nothing.
+fn link_over(log: LogReader, slot: u64, links: &[(u64, u64)], seats: Seats) -> Option<(u64, u64)> {
+    let is_of_seat = |other: u64| seats.of(other) == seats.of(slot);
+    let mut own = links.iter().copied().filter(|link| is_of_seat(link.0));
+    let (child, parent) = own.next().filter(|link| link.1 < slot)?;
+    let below = Archive::new(log).held_in(parent + 1..slot).ok()?.slots;
+    let has_block_beside = own.next().is_some_and(|next| next.1 < child)
+        || below.iter().any(|(&other, held)| is_of_seat(other) && held.block_id().is_some());
+    (!has_block_beside).then_some((child, parent))
 }
 
 /// The next slots that the log has, each with its parent's. Damage there is for `log verify` to report.

@@ -1,5 +1,7 @@
 # The reader works when a set is complete
 
+[The sieve](sieve.md) has since replaced the forecast.
+
 This replaces the reads and the helpers' rules of [packet-path.md](packet-path.md). The variants are in 772614c and 49ce649, behind `KEELWAY_TRY_` variables.
 Unless said otherwise, figures are from `bench/stages.py` and `bench/compare.py` on an idle 32-core Zen 3 VM (AVX2), **one run of 3 to 6 s each**. Two runs of one variant differed by 25% at p99 and 0.07 cores, so only large differences mean anything.
 No idle machine with AVX-512 was at hand.

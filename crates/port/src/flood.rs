@@ -10,6 +10,9 @@ use std::time::Duration;
 pub const REVIEW_GAP: Duration = Duration::from_millis(10);
 /// Twice the forgeries of full load.
 const LEAST_FLOOD_PER_S: f64 = 100_000.0;
+/// With a smaller share of bad packets, drops show no flood. A node that is past its CPU drops in long runs, whose
+/// forgeries would pass for one, and would keep its queue from being shut.
+const LEAST_FLOOD_SHARE: f64 = 1.0 / 3.0;
 /// Shorter bursts are no flood.
 const FLOOD_BURST: Duration = Duration::from_millis(100);
 /// A flood is over, and so is its ration, after this long without it. One that pulses gains nothing.
@@ -93,7 +96,8 @@ impl Watch {
         let came_from = std::mem::replace(&mut self.read_up_to, read_up_to);
         self.hostile.charge(Duration::from_secs_f64(bad as f64 / LEAST_FLOOD_PER_S), came_from);
         self.hostile.cap(2 * FLOOD_BURST, read_up_to);
-        let bad_drops = open.dropped as f64 * self.bad_share;
+        let is_mostly_honest = self.bad_share < LEAST_FLOOD_SHARE;
+        let bad_drops = if is_mostly_honest { 0.0 } else { open.dropped as f64 * self.bad_share };
         if self.hostile.debt(read_up_to) > FLOOD_BURST
             || bad_drops > LEAST_FLOOD_PER_S * (now - since).as_secs_f64()
         {
@@ -183,6 +187,13 @@ mod tests {
             watch.review(Counts { open, ..FLOOD }, now);
             now += REVIEW_GAP;
         }
+        assert_eq!(watch.flooded_time, Duration::ZERO);
+    }
+
+    #[test]
+    fn long_drops_of_mostly_honest_packets_are_no_flood() {
+        let mut watch = Watch::default();
+        run(&mut watch, Counts { open: FORGERS, bad: 750, ..Counts::default() }, 100);
         assert_eq!(watch.flooded_time, Duration::ZERO);
     }
 

@@ -233,6 +233,7 @@ fn only_a_slot_that_was_under_way_when_the_port_reopened_is_given_up() {
     wait(&mut rig, RIPE);
     rig.assert_delivered(&next);
     assert_eq!((rig.story(9).as_str(), rig.pipeline.counters()[Outcome::TurnedAway]), ("r", 32));
+    assert_eq!(rig.pipeline.shared.counters_of_others()[Outcome::TurnedAway], 0);
 
     rig.now.unix += Duration::from_secs(1);
     rig.feed(spoiled[1].parity(), Load::Busy);

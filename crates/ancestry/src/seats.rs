@@ -3,9 +3,10 @@
 use std::ops::Range;
 
 /// How many changes in the number of seats are remembered.
-const MOST_CHANGES: usize = 4;
+const MOST_CHANGES: usize = 16;
 
-/// How many seats a chain has had lately. A slot from before the remembered changes counts as having one seat.
+/// How many seats a chain has had lately. A slot below [`Self::known_from`] counts as having one seat,
+/// so no link may be taken to show that such a slot was skipped.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Seats {
     /// The newest change is first.
@@ -47,6 +48,11 @@ impl Seats {
         let change = self.from_slots.into_iter().zip(self.counts).find(|it| it.0 <= slot);
         let (since, count) = change.map_or((0, 1), |(since, count)| (since, count.into()));
         Seat { since, count, number: slot % count }
+    }
+
+    /// The first slot whose seat is remembered.
+    pub fn known_from(&self) -> u64 {
+        self.from_slots[MOST_CHANGES - 1]
     }
 
     /// How many seats the slot's round has.

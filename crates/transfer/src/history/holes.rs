@@ -224,7 +224,7 @@ impl<S: Sources> History<S> {
     /// can't read, or that not every member can be asked about, are gaps.
     async fn pass_over(&mut self, end: u64) -> Result<(), S::Error> {
         // A walk back by id gives blocks of slots that were passed, and their gaps must come in between.
-        let from = if self.store.is_downstream() { self.slots.start } else { self.passed };
+        let from = if self.names_every_hole() { self.slots.start } else { self.passed };
         let holes = Vec::from_iter(self.holes(from..end));
         let mut gaps = SlotSet::default();
         for hole in &holes {
@@ -274,9 +274,14 @@ impl<S: Sources> History<S> {
         self.ancestry.ended().holes(first..slots.end)
     }
 
+    /// Nothing shows that a slot was skipped if not every member can be asked, or if its seat is forgotten.
+    fn names_every_hole(&self) -> bool {
+        self.store.is_downstream() || self.slots.start < self.witnesses.seats.known_from()
+    }
+
     /// The peers' lists don't rule out a block of an empty slot from this one on.
     fn unasked_from(&self) -> u64 {
-        if self.store.is_downstream() { self.slots.start } else { self.tip }
+        if self.names_every_hole() { self.slots.start } else { self.tip }
     }
 
     /// The part of each hole among these slots from the lowest slot that `first_of` gives for a seat in it.

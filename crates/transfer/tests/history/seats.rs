@@ -82,3 +82,17 @@ async fn each_seat_may_begin_with_a_block_that_has_no_parent() {
     log.values_mut().filter(|parent| parent.0 < 32).for_each(|parent| parent.1 = [0; 32]);
     assert_eq!(cluster(log.clone()).history(0..100).await, given(&log, 0..100));
 }
+
+#[tokio::test]
+async fn lost_blocks_are_gaps_however_often_the_seats_have_changed_since() {
+    let is_lost = |slot: &u64| slot % SEATS == 3 && (200..2000).contains(slot);
+    let mut log = lines(16..4000, |_| true);
+    log.retain(|block, _| !is_lost(&block.0));
+    for changes in [4, 100] {
+        let mut cluster = cluster(log.clone());
+        let change =
+            |seats: Seats, nth: u64| seats.then(4000 + 32 * nth, [8, 16][nth as usize % 2]);
+        cluster.seats = (0..changes).fold(cluster.seats, change);
+        assert_eq!(gaps(&cluster, 100..300).await, Vec::from_iter((100..300).filter(is_lost)));
+    }
+}

@@ -148,12 +148,12 @@ class Run:
             [self.keelway, "status", "--data-dir=data", "--json"], capture_output=True, check=False
         )
         status: dict[str, Any] = json.loads(done.stdout or "{}")
-        return status.get("status", status)
+        return dict(status.get("status", status))
 
     def wait_for_turbine(self) -> None:
         def unrepaired_sets() -> int:
             status = self.status()
-            return status.get("recoveries", 0) - status.get("repaired_sets", 0)
+            return int(status.get("recoveries", 0) - status.get("repaired_sets", 0))
 
         enough = unrepaired_sets() + 20
         wait("sets that Turbine alone has brought", lambda: unrepaired_sets() > enough)

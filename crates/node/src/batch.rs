@@ -70,3 +70,46 @@ impl Drop for Cells {
         self.0.release(self.1.drain(..));
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::net::UdpSocket;
+    use std::time::SystemTime;
+
+    use keelway_fragment::Keypair;
+    use keelway_port::Layout;
+    use keelway_tickets::{Circle, Keyring, Party, TicketSecret};
+
+    use super::*;
+    use crate::settings::MemoryPlan;
+    use crate::{Settings, footprint};
+
+    #[test]
+    fn a_batch_that_ticketed_packets_fill_still_shows_how_long_strangers_wait() {
+        let settings = Settings::default();
+        let layout = Layout { groups: 1, gets_tickets: true, has_room_for_tickets: true };
+        let filter = footprint::filter(&settings, MemoryPlan::new(&settings).unwrap());
+        let port = Arc::new(Port::bind("127.0.0.1:0".parse().unwrap(), layout, filter).unwrap());
+        let (members, keys) = (Keyring::default(), [0, 1].map(|it| Keypair::from_seed([it; 32])));
+        for (own, keyring) in [&*port.keyring, &members].into_iter().enumerate() {
+            let (peer, address) = (TicketSecret::of(&keys[1 - own]), Some(port.address));
+            let peer = Party { identity: peer.identity(), ticket_key: peer.key(), address };
+            let unix = SystemTime::UNIX_EPOCH.elapsed().unwrap();
+            keyring.set((&keys[own], 7), Circle::Members, vec![peer], unix);
+        }
+        port.update_program();
+
+        let (sender, message) = (UdpSocket::bind("127.0.0.1:0").unwrap(), b"keel".repeat(25));
+        let ticketed = [&message[..], &members.book().ticket_for(port.address).unwrap().0].concat();
+        (0..600).for_each(|_| _ = sender.send_to(&ticketed, port.address).unwrap());
+        sender.send_to(&message, port.address).unwrap();
+        // It marks the sockets that have packets.
+        let wake = crate::wake::EventFd::new().unwrap();
+        while port.backlog(Queue::Open) == 0 {
+            wake.wait_with(&port, None, Duration::ZERO);
+        }
+        let batch = Batch::read(&mut Reader::new(), &port, Duration::ZERO).unwrap();
+        let [ticketed, others] = batch.runs.map(|(_, run)| run.map_or(0, |it| it.count()));
+        assert!(ticketed >= BATCH && others == 1, "{ticketed} and {others}");
+    }
+}

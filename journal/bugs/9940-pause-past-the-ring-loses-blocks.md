@@ -1,0 +1,25 @@
+# 9940: with the ring, a pause that the buffers ride out loses blocks
+
+Status: open
+
+**Found by** a model that gave the same backlog to nodes with and without the kernel's filter. No release has the ring.
+
+**Trigger.** A lone node with 11 workers is paused for 1.4 s beside 50,000 packets a second, of which 96% are forged. They fill the ring and go on into the sockets, which drop none. The honest sets are 4:4, and come in random order with nothing to spare.
+
+**How it showed.** The node turned away up to 27,000 packets, lost up to all 12 blocks, and said `overload`. These runs were on a busy machine:
+
+| Case | Runs | Turned packets away | Lost blocks |
+| --- | --- | --- | --- |
+| With the ring | 25 | 18 | 12 |
+| The same, with a pool of 16,384 cells | 16 | 1 | 1 |
+| A backlog that fits the ring | 10 | 0 | 0 |
+| No pause | 7 | 0 | 0 |
+| Without the filter | 19 | 0 | 0 |
+| 0.7.0 | 9 | 1 | 1 |
+
+**Causes.**
+
+- Beside a ring, the sockets' pool has 4,096 cells. The workers' reads and a half-full sieve hold more, so every parked packet counts as needed, and is let go whenever the savings are low.
+- One batch from the sockets can be read before the ring's older packets. `Savings::pass_time` then moves on to its time, the savings' cap throws that time away, and the ring's packets earn no checks. This is inferred from one run's count: 27,195 is the ring's forgeries less the 4,096 checks of full savings.
+
+**Test.** `pause_past_the_ring.py`.

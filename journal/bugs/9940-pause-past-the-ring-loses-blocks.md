@@ -6,7 +6,7 @@ Status: open
 
 **Trigger.** A lone node with 11 workers is paused for 1.4 s beside 50,000 packets a second, of which 96% are forged. They fill the ring and go on into the sockets, which drop none. The honest sets are 4:4, and come in random order with nothing to spare.
 
-**How it showed.** The node turned away up to 27,000 packets, lost up to all 12 blocks, and said `overload`. These runs were on a busy machine:
+**How it showed.** The node turned away up to 9,800 packets, lost up to 11 of 12 blocks, and said `overload`. These runs were on a busy machine:
 
 | Case | Runs | Turned packets away | Lost blocks |
 | --- | --- | --- | --- |
@@ -20,6 +20,6 @@ Status: open
 **Causes.**
 
 - Beside a ring, the sockets' pool has 4,096 cells. The workers' reads and a half-full sieve hold more, so every parked packet counts as needed, and is let go whenever the savings are low.
-- One batch from the sockets can be read before the ring's older packets. `Savings::pass_time` then moves on to its time, the savings' cap throws that time away, and the ring's packets earn no checks. This is inferred from one run's count: 27,195 is the ring's forgeries less the 4,096 checks of full savings.
+- One batch from the sockets can be read before the ring's older packets. `Savings::pass_time` then moves on to its time, the savings' cap throws that time away, and the ring's packets earn no checks. This is inferred from one run with 5 workers: 27,195 is the ring's forgeries less the 4,096 checks of full savings.
 
 **Test.** `pause_past_the_ring.py`.

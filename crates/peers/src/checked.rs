@@ -133,6 +133,9 @@ fn check(request: &Request, answer: Answer, leaders: &impl Leaders) -> Option<Ch
             let polled = *first_slot..first_slot.saturating_add(fingerprints.len() as u64);
             let (mut offers, others): (BTreeMap<_, _>, BTreeMap<_, _>) =
                 held.into_iter().partition(|(slot, _)| polled.contains(slot));
+            if let Some(&excess) = offers.keys().nth(crate::MAX_OFFERED_SLOTS) {
+                offers.split_off(&excess);
+            }
             offers.extend(others.into_iter().rev().take(MOST_UNPOLLED));
             let mut left = MAX_ANSWER_RANGES;
             for held in offers.values_mut() {

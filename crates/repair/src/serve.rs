@@ -8,7 +8,8 @@ use keelway_fragment::{Positions, Root, WholeSet};
 use keelway_types::{ConflictKind, LeakyBucket};
 
 use keelway_peers::{
-    Answer, Holding, MAX_ANSWER_RANGES, MAX_POLL_SLOTS, MAX_REPLY_FRAGMENTS, Proof, Request, Upload,
+    Answer, Holding, MAX_ANSWER_RANGES, MAX_OFFERED_SLOTS, MAX_REPLY_FRAGMENTS, Proof, Request,
+    Upload,
 };
 
 /// A node's durable records. What is trimmed is left out.
@@ -47,6 +48,7 @@ pub fn answer(request: &Request, store: &(impl Store + ?Sized)) -> Answer {
             holdings.retain(|(slot, held)| {
                 held.fingerprint(*salt) != fingerprints[(*slot - first_slot) as usize]
             });
+            holdings.truncate(MAX_OFFERED_SLOTS);
             for newest in store.newest_slots().into_iter().filter(|it| !slots.contains(it)) {
                 holdings.extend(store.holdings(newest..newest + 1));
             }
@@ -56,7 +58,6 @@ pub fn answer(request: &Request, store: &(impl Store + ?Sized)) -> Answer {
                 holdings
                     .push((slot, Holding { proof_kinds: 1 << kind as u8, ..Holding::default() }));
             }
-            holdings.truncate(MAX_POLL_SLOTS);
             holdings.iter_mut().for_each(|(_, held)| *held = std::mem::take(held).into_offer());
             share_ranges(&mut holdings, *salt);
             Answer::Holdings(holdings)

@@ -176,3 +176,44 @@ fn polls_for_stalled_slots_do_not_keep_a_far_partner_from_being_asked_about_the_
     whole_polls.push(9000);
     assert!(whole_polls.windows(2).all(|pair| pair[1] - pair[0] < 3000), "{whole_polls:?}");
 }
+
+/// Bug 9862.
+#[test]
+fn a_node_is_not_ready_without_a_window_that_takes_two_answers() {
+    const SLOTS: u64 = 42_497;
+    let (mut repairer, mut view) = start(1, SLOTS);
+    view.slot_length = keelway_types::SlotLength::SHORTEST.with_seats(32).unwrap();
+    let whole =
+        Holding { ranges: std::iter::once(0..32).collect(), id: Some([1; 32]), proof_kinds: 0 };
+    let (mut offered, mut now) = (Vec::new(), Duration::ZERO);
+    while *repairer.readiness() != Readiness::Ready {
+        assert!(now < Duration::from_secs(10), "it never becomes ready");
+        for slot in offered.drain(..) {
+            view.slots.insert(
+                slot,
+                SlotView { holding: whole.clone(), ended: true, ..SlotView::default() },
+            );
+        }
+        let mut actions = Vec::new();
+        repairer.step(&view, &Unlisted, now, &mut actions);
+        for action in actions {
+            let Action::Call { peer, call } = action else { continue };
+            let answer = match scripted::request(&call) {
+                Request::Holdings { first_slot, fingerprints, .. } => {
+                    let lacked = (first_slot..).zip(fingerprints).filter(|it| it.1 == 0);
+                    offered =
+                        lacked.map(|it| it.0).take(keelway_peers::MAX_OFFERED_SLOTS).collect();
+                    Answer::Holdings(offered.iter().map(|&slot| (slot, whole.clone())).collect())
+                }
+                Request::Blocks { .. } => {
+                    Answer::Blocks { held: vec![], listed_below: u64::MAX, reaches_from: 0 }
+                }
+                _ => Answer::Fragments(vec!["a fragment".into()]),
+            };
+            let reply = scripted::reply(&call, answer, &Unlisted);
+            repairer.on_reply(peer, reply, &Unlisted, now, &mut Vec::new());
+        }
+        now += Duration::from_millis(250);
+    }
+    assert_eq!(view.slots.values().filter(|it| !it.ended).count(), 0);
+}

@@ -4,6 +4,7 @@
 //! | --- | --- |
 //! | a block's id, or an abandoned slot's parent | the holes under that slot, once a block descends from it |
 //! | whether an old slot has ended | that slot, in [doubt](Doubt), once a block names it |
+//! | the older part of one seat's outage | all forgotten slots, in doubt, once its newest block is given up |
 //! | one of too many missing parents | a range of slots around it, in doubt |
 
 use std::collections::BTreeMap;
@@ -94,6 +95,9 @@ impl Ancestry {
 
     /// Fills the lowest holes among the ended slots, until `most` runs are left. The holes under an owed
     /// slot that has ended don't count, up to as many again, and those with an owed slot are never filled.
+    ///
+    /// An outage of one seat among several is a hole in each round. So while that seat is owed a block, the
+    /// holes from there on don't count either, up to twice as many.
     pub fn limit_runs(&mut self, most: usize) {
         if self.ended.runs().len() <= most {
             return;
@@ -107,6 +111,9 @@ impl Ancestry {
                 suspected.insert_run(hole);
             }
         }
+        let outage_from = self.seats_outages().map(|(_, lowest)| lowest).min();
+        suspected.insert_run(outage_from.unwrap_or(u64::MAX)..u64::MAX);
+        let most_spared = if outage_from.is_some() { 2 * most } else { most };
         let (mut plain, mut spared) = (Vec::<Range<u64>>::new(), Vec::new());
         for hole in
             self.ended.holes(self.ended.first().unwrap_or(0)..self.ended.last().unwrap_or(0))
@@ -118,9 +125,32 @@ impl Ancestry {
             }
         }
         plain.truncate((plain.len() + 1).saturating_sub(most));
-        spared.truncate(spared.len().saturating_sub(most));
+        spared.truncate(spared.len().saturating_sub(most_spared));
         plain.iter().chain(&spared).for_each(|hole| self.distrust_below(hole.end));
         self.ended.insert_runs(plain.into_iter().chain(spared));
+    }
+
+    /// Doubts the forgotten slots below `end` if a seat's missing ancestors below it may go on among them.
+    pub fn doubt_forgotten_outages(&mut self, end: u64) {
+        let forgotten = self.floor..self.forgotten_below.min(end);
+        let goes_on = |(stride, lowest): (u64, u64)| {
+            lowest < end && lowest.saturating_sub(stride) < self.forgotten_below
+        };
+        if !forgotten.is_empty() && self.seats_outages().any(goes_on) {
+            self.doubt.slots.insert_run(forgotten);
+        }
+    }
+
+    /// For each outage of one seat among several, how far apart its slots are, and where its lowest hole begins.
+    fn seats_outages(&self) -> impl Iterator<Item = (u64, u64)> {
+        let mut walks = BTreeMap::new();
+        self.owed.keys().rev().filter_map(move |&slot| {
+            let seat = Some(self.seats.of(slot)).filter(|seat| seat.stride() > 1)?;
+            let walked_to = Some(walks.entry(seat).or_insert(u64::MAX)).filter(|to| slot < **to)?;
+            let own = self.holes_under(slot).filter(|hole| seat.may_have_one_of(hole.clone()));
+            *walked_to = own.last()?.start;
+            Some((seat.stride(), *walked_to))
+        })
     }
 
     /// The last slot of a run has really ended, since holes are filled only between two runs.

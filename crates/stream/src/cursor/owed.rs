@@ -151,6 +151,7 @@ impl Cursor {
 
     fn give_up_through(&mut self, last: Option<u64>) {
         if let Some((first, last)) = self.owed_from.zip(last) {
+            self.ancestry.doubt_forgotten_outages(last.saturating_add(1));
             self.unavailable.insert_slots(first..=last);
         }
     }

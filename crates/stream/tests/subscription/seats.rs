@@ -1,6 +1,7 @@
 //! Cursors on a chain with several seats.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use keelway_log::SimDisk;
 use keelway_stream::{IfTooOld, Present, Start, Subscription};
@@ -53,4 +54,32 @@ fn another_log_repeats_no_seats_blocks_that_the_cursor_has_forgotten() {
         catch_up(&mut consumer, &node, 400);
     }
     assert_eq!((consumer.ended.len(), consumer.maybe_had), (chain.0.len(), vec![]));
+}
+
+/// The node misses seat 1's blocks among these slots, and is wiped once it has had the slots up to `last`.
+fn after_an_outage_and_a_wipe(outage: Range<u64>, last: u64) -> (Consumer, Vec<u64>) {
+    let (mut chain, mut consumer) = (three_lines(), Consumer::default());
+    let mut node = TestNode::new(ROOMY_BYTES);
+    let missed = Vec::from_iter(outage.filter(|slot| slot % SEATS == 1));
+    chain.0.retain(|slot, _| !missed.contains(slot));
+    chain.send(&mut node, 4..=last);
+    catch_up(&mut consumer, &node, 400);
+    chain.after_a_wipe(&mut node, last + 1..=last + 8);
+    catch_up(&mut consumer, &node, 400);
+    let is_named =
+        |slot: &u64| consumer.gaps.iter().chain(&consumer.doubts).any(|it| it.contains(slot));
+    let unnamed = missed.into_iter().filter(|slot| !is_named(slot)).collect();
+    (consumer, unnamed)
+}
+
+/// Bug 9925.
+#[test]
+fn a_seats_outage_is_named_whole_though_an_empty_seat_has_filled_the_cursor_since() {
+    let (consumer, unnamed) = after_an_outage_and_a_wipe(40..120, 982);
+    assert_eq!((unnamed, consumer.doubts), (vec![], vec![]));
+}
+
+#[test]
+fn an_outage_that_is_longer_than_the_cursor_remembers_is_named_in_doubt() {
+    assert_eq!(after_an_outage_and_a_wipe(40..960, 982).1, [0; 0]);
 }

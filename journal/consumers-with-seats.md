@@ -48,7 +48,7 @@ The next step now waits 3 µs for each slot past 4,096, which is 51 ms for a ful
 
 The wait makes repair of a lost fragment later, and that run had no loss. The real fix is a view that is kept between steps, which is [bug 9860](bugs/9860-repair-walks-the-whole-window.md).
 
-A poll covered 16,384 slots, or 45 s behind the tip. It now covers 24,576, which is as many as one answer can name. One seat keeps the old limit, since 0.7.0 refuses more.
+A poll covered 16,384 slots, or 45 s behind the tip. It now covers 45,056, and a node that needs more than the 24,576 of one answer asks again. One seat keeps the old limit, since 0.7.0 refuses more.
 
 ## Left as it was
 

@@ -1,6 +1,6 @@
 # 9862: polls cover only part of a window of over 24,576 slots
 
-Status: open
+Status: fixed
 
 Found by a model that read the code.
 
@@ -10,4 +10,6 @@ Found by a model that read the code.
 
 **Cause.** A poll is one request, and its answer must fit in 1.5 MiB.
 
-**A fix to try.** Poll a long window in pages.
+**Fix.** A poll covers up to 45,056 slots, and its answer names the lowest 24,576 that differ. After a full answer, the peer also owes what its next answers name.
+
+**Test.** `a_node_is_not_ready_without_a_window_that_takes_two_answers`.

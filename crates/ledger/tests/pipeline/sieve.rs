@@ -239,3 +239,17 @@ fn only_a_slot_that_was_under_way_when_the_port_reopened_is_given_up() {
     rig.feed(spoiled[1].parity(), Load::Busy);
     rig.assert_delivered(&spoiled);
 }
+
+/// The node was paused for 0.6 s at 50,000 forgeries a second, and reads the newest batch first.
+#[test]
+fn a_backlog_of_full_load_is_checked_whole_in_any_order() {
+    let (forged, mut rig) = (bogus(30_000, false), Rig::new());
+    let gap = Duration::from_micros(20);
+    (rig.now.monotonic, rig.now.unix) = (30_000 * gap, 30_000 * gap);
+    let stamped = |(at, bytes)| Packet { received_unix: gap * at, ..from_network(bytes) };
+    let mut packets = Vec::from_iter((0..).zip(forged.iter().map(Vec::as_slice)).map(stamped));
+    packets.rotate_right(256);
+    rig.pipeline.ingest(&packets, rig.now, Load::Busy);
+    rig.send(&[]);
+    assert_eq!(rig.pipeline.counters()[Outcome::BadSignature], 30_000);
+}

@@ -11,11 +11,20 @@ use crate::{Port, Queue, sys};
 impl Port {
     /// The datagrams that were filtered, by the kernel or by a [`Reader`](crate::Reader), under their outcomes.
     pub fn filtered(&self) -> Counters {
-        let by_kernel = self.cells.rings.as_ref().map(|it| it.filtered()).unwrap_or_default();
         let mut counters = Counters::default();
-        counters[Outcome::Malformed] = by_kernel.junk + self.junk.load(Relaxed);
-        counters[Outcome::Duplicate] = by_kernel.duplicates + self.duplicates.load(Relaxed);
+        for filtered in [self.filtered_by_kernel(), self.filtered_by_readers()] {
+            counters[Outcome::Malformed] += filtered.junk;
+            counters[Outcome::Duplicate] += filtered.duplicates;
+        }
         counters
+    }
+
+    pub(crate) fn filtered_by_kernel(&self) -> Filtered {
+        self.cells.rings.as_ref().map(|it| it.filtered()).unwrap_or_default()
+    }
+
+    pub(crate) fn filtered_by_readers(&self) -> Filtered {
+        Filtered { junk: self.junk.load(Relaxed), duplicates: self.duplicates.load(Relaxed) }
     }
 
     /// When a datagram of 64 bytes or more last came, since 1970. Filtered ones count, and a shorter one is no sign that peers reach the port.

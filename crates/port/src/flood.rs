@@ -84,6 +84,12 @@ impl Watch {
         now < self.flooded_until
     }
 
+    /// How far reading has come since the last review, as a share of the time since then.
+    pub fn share_read(&self, longest_wait: Duration, now: Duration) -> f64 {
+        let read = now.saturating_sub(longest_wait).saturating_sub(self.read_up_to);
+        read.div_duration_f64(now.saturating_sub(self.reviewed_at)).min(1.0)
+    }
+
     pub fn review(&mut self, Counts { ticketed, open, bad }: Counts, now: Duration) -> Verdict {
         let since = std::mem::replace(&mut self.reviewed_at, now);
         self.flooded_time += self.flooded_until.min(now).saturating_sub(since);

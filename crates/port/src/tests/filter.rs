@@ -230,6 +230,20 @@ fn junk_shows_that_the_port_is_reached_unless_it_is_short() {
 }
 
 #[test]
+fn junk_that_the_kernel_counts_is_a_flood_by_its_rate_even_after_a_pause() {
+    for (since_ms, waited_ms, is_flood) in [(10, 0, true), (1500, 1500, false)] {
+        let Some(mut rig) = Rig::on("127.0.0.1:0", lone(1), true) else { return };
+        rig.port.tend(Duration::from_secs(1), Default::default);
+        (0..500).for_each(|_| rig.send_batch(&vec![vec![0]; 60]));
+        rig.read_until(|port, _| port.filtered().packets() == 30_000);
+        let now = Duration::from_millis(1000 + since_ms);
+        rig.port.guard.note_wait(Queue::Open, Duration::from_millis(waited_ms));
+        rig.port.tend(now, Default::default);
+        assert_eq!(rig.port.flood_status(now).is_flooded, is_flood);
+    }
+}
+
+#[test]
 fn sets_that_the_node_watches_are_never_filtered() {
     let (own, other) = (fragments(5), fragments(6));
     for mut rig in rigs() {

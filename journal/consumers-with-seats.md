@@ -50,6 +50,8 @@ The wait makes repair of a lost fragment later, and that run had no loss. The re
 
 A poll covered 16,384 slots, or 45 s behind the tip. It now covers 45,056, and a node that needs more than the 24,576 of one answer asks again. One seat keeps the old limit, since 0.7.0 refuses more.
 
+Later a second cause turned up: peers priced a poll by its slots, which left transfers little time ([bug 9923](bugs/9923-polls-leave-history-no-time.md)). The figures above are from before that fix.
+
 ## Left as it was
 
 A follower's list still has 32,768 entries, which is the 100 s that 16 seats need. The fill still keeps plain runs ([bug 9861](bugs/9861-fill-takes-one-seats-outage-for-many.md)).

@@ -4,8 +4,10 @@
 
 use std::fmt;
 use std::str::FromStr;
+use std::time::Duration;
 
 use keelway_fragment::{PublicKey, Schedule};
+use keelway_types::SlotLength;
 use serde::{Deserialize, Serialize};
 
 /// Stakes that need a longer cycle are rounded.
@@ -13,6 +15,8 @@ const LONGEST_CYCLE: u128 = 1 << 16;
 /// So many epochs are known before the tip's own, for History, and after it.
 const EPOCHS_BEHIND: u64 = 3;
 const EPOCHS_AHEAD: u64 = 2;
+/// With many seats those pass quickly, and `status` warns of a schedule that ends sooner than this.
+const LEAST_TIME_AHEAD: Duration = Duration::from_secs(2 * 3600);
 
 /// `KEY=STAKE`, or `KEY` for a stake of 1.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -59,6 +63,7 @@ pub struct Rotation {
     keys: Vec<PublicKey>,
     /// For each slot of the cycle, an index into `keys`.
     cycle: Vec<u32>,
+    epochs_ahead: u64,
 }
 
 impl Rotation {
@@ -77,14 +82,25 @@ impl Rotation {
         }
         turns.sort_unstable();
         let cycle = turns.into_iter().map(|(_, number)| number).collect();
-        Some(Self { keys: staked.iter().map(|it| it.key).collect(), cycle })
+        Some(Self {
+            keys: staked.iter().map(|it| it.key).collect(),
+            cycle,
+            epochs_ahead: EPOCHS_AHEAD,
+        })
+    }
+
+    /// The same, known far enough ahead for slots of this length.
+    pub fn at(self, length: SlotLength) -> Self {
+        let epochs = length.slots_covering(LEAST_TIME_AHEAD).div_ceil(Schedule::SLOTS_PER_EPOCH);
+        Self { epochs_ahead: epochs.max(EPOCHS_AHEAD), ..self }
     }
 
     /// The leaders around `tip`, unless `known` has them all. What it has of them is shared, not made again.
     pub fn around(&self, tip: u64, known: &Schedule) -> Option<Schedule> {
         const EPOCH: u64 = Schedule::SLOTS_PER_EPOCH;
         let first = (tip / EPOCH).saturating_sub(EPOCHS_BEHIND);
-        let starts = (first..=tip / EPOCH + EPOCHS_AHEAD).filter_map(|it| it.checked_mul(EPOCH));
+        let starts =
+            (first..=tip / EPOCH + self.epochs_ahead).filter_map(|it| it.checked_mul(EPOCH));
         let lacking = starts.filter(|&start| known.leader(start).is_none()).filter_map(|start| {
             let from_start =
                 self.cycle.iter().cycle().skip((start % self.cycle.len() as u64) as usize);
@@ -103,6 +119,16 @@ fn greatest_common_divisor(one: u64, other: u64) -> u64 {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    /// Bug 9924.
+    #[test]
+    fn the_leaders_of_many_seats_are_known_two_hours_ahead() {
+        let length = SlotLength::SHORTEST.with_seats(16).unwrap();
+        let (rotation, tip) =
+            (rotation(&[(1, 1)]).unwrap().at(length), Schedule::SLOTS_PER_EPOCH - 1);
+        let left = rotation.around(tip, &Schedule::default()).unwrap().slots_left(tip);
+        assert!(length.time_of(left) >= LEAST_TIME_AHEAD);
+    }
 
     fn rotation(stakes: &[(u8, u64)]) -> Option<Rotation> {
         let staked =

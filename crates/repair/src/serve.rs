@@ -160,6 +160,7 @@ pub struct RateLimit {
     all: LeakyBucket,
     /// One answer of a transfer can take seconds of a low rate, and repair must not wait for that.
     repair: LeakyBucket,
+    seats: u64,
 }
 
 impl RateLimit {
@@ -169,6 +170,11 @@ impl RateLimit {
     const LIVE_BYTES_PER_S: u64 = 100 << 20;
     /// A node whose sockets are backed up charges this many times as much for its time on an answer.
     pub const BACKED_UP_COST: u32 = 4;
+
+    /// Polls are priced by their rounds. By slots, those of a chain with many seats would leave transfers no time.
+    pub fn set_seats(&mut self, seats: u64) {
+        self.seats = seats;
+    }
 
     /// When the peer's next request may be served. Transfers get what live repair leaves.
     pub fn opens_at(&self, is_transfer: bool) -> Duration {
@@ -189,11 +195,13 @@ impl RateLimit {
         bytes_per_s: u64,
         now: Duration,
     ) {
-        // Small answers are not free: a poll of the default window takes 20 ms, and of one slot 3.
+        // Small answers are not free: a poll of the default window takes 20 ms, and of one round 3.
         let least = match request {
             Request::Holdings { fingerprints, .. } => {
-                Duration::from_micros(3000 + 100 * fingerprints.len().min(170) as u64)
-                    + Duration::from_micros(10 * fingerprints.len().saturating_sub(170) as u64)
+                let rounds = (fingerprints.len() as u64).div_ceil(self.seats.max(1));
+                Duration::from_micros(
+                    3000 + 100 * rounds.min(170) + 10 * rounds.saturating_sub(170),
+                )
             }
             Request::Blocks { .. } => Duration::from_millis(20),
             // Each fragment may be forged, and cost a signature check.

@@ -90,3 +90,13 @@ fn a_transfer_that_overdraws_a_peers_rate_holds_up_no_poll() {
     limit.charge((&request, true), 320 << 10, now, 32 << 10, now);
     assert_eq!((limit.opens_at(false), limit.opens_at(true).as_secs()), (now, 9));
 }
+
+/// Bug 9923.
+#[test]
+fn a_poll_of_a_window_of_many_seats_holds_up_no_transfer() {
+    let (mut limit, now) = (keelway_repair::serve::RateLimit::default(), std::time::Duration::ZERO);
+    let poll = Request::Holdings { first_slot: 0, salt: 0, fingerprints: vec![0; 21_249] };
+    limit.set_seats(16);
+    limit.charge((&poll, false), 0, now, 1 << 30, now);
+    assert_eq!(limit.opens_at(true), now);
+}

@@ -46,6 +46,10 @@ pub trait Host: Sized + Send + Sync + 'static {
     fn has_led(&self, _slot: u64) -> bool {
         false
     }
+    /// How many seats the chain has at its tip.
+    fn seats(&self) -> u64 {
+        1
+    }
     /// Whether its disk takes nothing now.
     fn is_stalled(&self) -> bool {
         false

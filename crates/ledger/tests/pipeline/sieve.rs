@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
-use keelway_fragment::Shape;
+use keelway_fragment::{Shape, offset};
 use keelway_intake::{Load, Outcome, Packet, Run};
 use keelway_types::Command;
 
@@ -252,4 +252,18 @@ fn a_backlog_of_full_load_is_checked_whole_in_any_order() {
     rig.pipeline.ingest(&packets, rig.now, Load::Busy);
     rig.send(&[]);
     assert_eq!(rig.pipeline.counters()[Outcome::BadSignature], 30_000);
+}
+
+#[test]
+fn a_flood_that_is_spread_over_many_live_slots_gets_no_check_for_each() {
+    let (mut rig, slots) = (flooded_rig(), (11..211).step_by(2));
+    slots.clone().for_each(|slot| rig.feed(&block(slot, &[EVEN; 2])[0].fragments, Load::Normal));
+    let mut flood = bogus(30_000, false);
+    for (packet, slot) in flood.iter_mut().zip(slots.cycle()) {
+        packet[offset::SLOT..][..8].copy_from_slice(&slot.to_le_bytes());
+    }
+    let before = rig.pipeline.counters()[Outcome::BadSignature];
+    rig.feed(&flood, Load::Saturated);
+    let checked = rig.pipeline.counters()[Outcome::BadSignature] - before;
+    assert!(checked < 30_000 / 8, "{checked} checks");
 }

@@ -1,8 +1,9 @@
 //! Runs [`Gossip`] on its two sockets, against a node and its RPCs.
 
 use std::cell::RefCell;
-use std::io;
-use std::net::{SocketAddr, SocketAddrV4};
+use std::io::{self, IoSlice, IoSliceMut};
+use std::net::SocketAddrV4;
+use std::os::fd::AsRawFd;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -12,7 +13,13 @@ use keelway_repair::local::Chain;
 use keelway_rpc::Rpc;
 use keelway_signature::Signer;
 use keelway_types::Now;
+use libc::in_pktinfo;
+use nix::sys::socket::sockopt::Ipv4PacketInfo;
+use nix::sys::socket::{
+    ControlMessage, ControlMessageOwned, MsgFlags, SockaddrIn, recvmsg, sendmsg, setsockopt,
+};
 use socket2::{SockFilter, SockRef};
+use tokio::io::Interest;
 use tokio::net::UdpSocket;
 use tokio::sync::mpsc;
 use tokio::time::sleep;
@@ -62,6 +69,7 @@ impl Sockets {
         let bind = |address| {
             let socket = std::net::UdpSocket::bind(address)?;
             socket.set_nonblocking(true)?;
+            setsockopt(&socket, Ipv4PacketInfo, &true)?;
             SockRef::from(&socket).set_recv_buffer_size(SOCKET_BUFFER_BYTES).map(|()| socket)
         };
         let (repair, gossip) = (bind(SocketAddrV4::new(*gossip.ip(), 0))?, bind(gossip)?);
@@ -140,17 +148,22 @@ impl<H: Host> Driver<'_, H> {
         }
     }
 
-    /// A packet that can't be sent counts as lost.
-    fn send(&self) {
+    /// A packet that can't be sent counts as lost. A pong leaves from the address at which its ping `arrived`,
+    /// since validators take no other as proof, and the machine may have several.
+    fn send(&self, arrived: Option<in_pktinfo>) {
+        let source = arrived.map(|it| in_pktinfo { ipi_ifindex: 0, ..it });
+        let control = source.as_ref().map(ControlMessage::Ipv4PacketInfo);
         for it in self.gossip.borrow_mut().outbox().drain(..) {
-            _ = SockRef::from(self.socket(it.protocol)).send_to(&it.bytes, &it.to.into());
+            let (socket, to) = (self.socket(it.protocol).as_raw_fd(), SockaddrIn::from(it.to));
+            let bytes = [IoSlice::new(&it.bytes)];
+            _ = sendmsg(socket, &bytes, control.as_slice(), MsgFlags::empty(), Some(&to));
         }
     }
 
     async fn tend(&self) {
         loop {
             self.gossip.borrow_mut().tend(&self.host.chain(), self.host.now());
-            self.send();
+            self.send(None);
             let rpc_trouble = self.rpc_trouble.borrow().clone();
             let status = GossipStatus { rpc_trouble, ..self.gossip.borrow().status() };
             if !self.host.report(status, self.gossip.borrow().contact_at()) {
@@ -163,9 +176,20 @@ impl<H: Host> Driver<'_, H> {
     async fn receive(&self, protocol: Protocol) -> io::Result<()> {
         // One more byte shows a packet that is too long.
         let mut buffer = [0; MOST_BYTES + 1];
+        let (socket, mut control) = (self.socket(protocol), nix::cmsg_space!(in_pktinfo));
         loop {
-            let (length, from) = self.socket(protocol).recv_from(&mut buffer).await?;
-            let (SocketAddr::V4(from), packet) = (from, &buffer[..length]) else { continue };
+            let read = socket.async_io(Interest::READABLE, || {
+                let (bytes, flags) = (&mut [IoSliceMut::new(&mut buffer)], MsgFlags::empty());
+                let got =
+                    recvmsg::<SockaddrIn>(socket.as_raw_fd(), bytes, Some(&mut control), flags)?;
+                let arrived = got.cmsgs()?.find_map(|it| match it {
+                    ControlMessageOwned::Ipv4PacketInfo(info) => Some(info),
+                    _ => None,
+                });
+                Ok((got.bytes, got.address, arrived))
+            });
+            let (length, Some(from), arrived) = read.await? else { continue };
+            let (from, packet) = (SocketAddrV4::from(from), &buffer[..length]);
             let now = self.host.now();
             if protocol == Protocol::Gossip {
                 self.gossip.borrow_mut().on_gossip(packet, from, now);
@@ -174,7 +198,7 @@ impl<H: Host> Driver<'_, H> {
             {
                 _ = self.answers.try_send(Bytes::copy_from_slice(shred));
             }
-            self.send();
+            self.send(arrived);
             // A flood of pings would otherwise use up the budget that tokio gives all loops of this task.
             if protocol == Protocol::Gossip {
                 tokio::task::yield_now().await;
@@ -194,7 +218,7 @@ impl<H: Host> Driver<'_, H> {
                 if step.holds != holds {
                     self.host.hold(&std::mem::replace(&mut holds, step.holds), &holds);
                 }
-                self.send();
+                self.send(None);
                 pause = step.due.saturating_sub(now.monotonic).clamp(LEAST_VIEW_PAUSE, VIEW_PAUSE);
             }
             sleep(pause).await;

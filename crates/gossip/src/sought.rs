@@ -37,16 +37,19 @@ pub struct Holds {
 #[derive(Debug, Default)]
 pub struct Sought {
     owed_since: BTreeMap<u64, Duration>,
-    /// [`View::filled_bytes`] when no slot behind the window was last owed.
-    filled_before: u64,
+    /// The last view's [`View::filled_bytes`] and [`View::logged_bytes`].
+    last_bytes: [u64; 2],
+    /// What the fill has taken of the log since no slot behind the window was last owed.
+    spent_bytes: u64,
 }
 
 impl Sought {
     pub fn step(&mut self, Lacks { view, owed }: &Lacks, now: Duration) -> (BTreeSet<u64>, Holds) {
         let since = |slot| self.owed_since.get(&slot).copied().unwrap_or(now);
         self.owed_since = owed.iter().map(|&slot| (slot, since(slot))).collect();
+        self.note_spending(view);
         if owed.first().is_none_or(|&slot| slot >= view.polled.start) {
-            self.filled_before = view.filled_bytes;
+            self.spent_bytes = 0;
         }
         let is_wanted = |slot: &u64| match view.slots.get(slot) {
             Some(mine) => !mine.ended && view.lacking.takes_packets(*slot),
@@ -62,7 +65,7 @@ impl Sought {
         let mut slots = BTreeSet::from_iter(live.map(|(&slot, _)| slot).filter(is_wanted));
 
         let mut holds = Holds::default();
-        if view.filled_bytes.saturating_sub(self.filled_before) > view.fill_limit_bytes {
+        if self.spent_bytes > view.fill_limit_bytes {
             return (slots, holds);
         }
         let below = owed.iter().map(|&slot| slot.saturating_sub(SLOTS_BELOW_OWED)..slot + 1);
@@ -81,5 +84,16 @@ impl Sought {
             holds.coming.insert_runs(outage.map(|hole| hole.start..owed + 1));
         }
         (slots, holds)
+    }
+
+    /// Sets come one by one, and each may take a padded commit that is many times its size. So while old
+    /// ones come, all of the log's growth counts.
+    fn note_spending(&mut self, view: &View) {
+        let bytes = [view.filled_bytes, view.logged_bytes.unwrap_or(0)];
+        let last = std::mem::replace(&mut self.last_bytes, bytes);
+        let [filled, grown] = [0, 1].map(|it| bytes[it].saturating_sub(last[it]));
+        if filled > 0 {
+            self.spent_bytes += filled.max(grown);
+        }
     }
 }

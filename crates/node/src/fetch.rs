@@ -60,6 +60,11 @@ pub async fn find_anywhere(
     }
 }
 
+/// Solana's validators count as one unreachable peer. No search asks them, though repair may yet get the block there.
+pub fn unasked_validators(core: &Core) -> u32 {
+    core.settings.solana_gossip.is_some().into()
+}
+
 fn not_found(what: &str, unreachable_peers: u32) -> NotFound {
     let why = match unreachable_peers {
         0 => what.into(),
@@ -133,7 +138,7 @@ pub async fn find_within(
             ).into()),
             Unfound::Missing | Unfound::Again(_) => {
                 let what = format!("no block of slot {slot} with that id was found");
- Refusal::NotFound(not_found(&what, report.unreachable))
+                Refusal::NotFound(not_found(&what, report.unreachable.max(unasked_validators(core))))
             }
             Unfound::DamagedLog(error) => unreadable(error),
             Unfound::Unwritable(error) => {

@@ -14,6 +14,7 @@ use keelway_repair::local::{Chain, LocalLog};
 use keelway_rpc::Rpc;
 use keelway_types::Now;
 
+use crate::cluster::log_room::LogRoom;
 use crate::core::Core;
 use crate::requests::Request;
 use crate::{NodeError, observing};
@@ -32,12 +33,12 @@ pub fn start(
     let sockets = Sockets::bind(bound).map_err(unbound)?;
     // Never the node's identity: a validator with that key would stop when it saw this contact.
     let me = (observing::start::own_key(settings)?, contact);
-    let (host, rpcs) =
-        (Node(core.clone(), LocalLog::new(core.archive.clone()).into()), rpcs.to_vec());
+    let log = LocalLog::new(core.archive.clone()).into();
+    let (host, rpcs) = (Node(core.clone(), log, LogRoom::new(core.clone())), rpcs.to_vec());
     Ok(Some(move || Ok(keelway_gossip::net::run(&host, me, sockets, &rpcs)?)))
 }
 
-struct Node(Arc<Core>, Arc<LocalLog>);
+struct Node(Arc<Core>, Arc<LocalLog>, LogRoom);
 
 impl Host for Node {
     fn now(&self) -> Now {
@@ -61,6 +62,7 @@ impl Host for Node {
             keelway_pool::run(Queue::Upkeep, move || log.refresh()).await;
         }
         self.1.complete(&mut lacks.view);
+        self.2.complete(&mut lacks.view);
         Some(lacks)
     }
 

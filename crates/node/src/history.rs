@@ -200,6 +200,7 @@ impl Plain {
         };
         // An observer or a spare can ask the other members only for a block whose id it knows.
         let unasked = u32::from(id.is_none() && self.node.cluster.is_spare());
+        let unasked = unasked.max(fetch::unasked_validators(&self.node.core));
         let id = id.map(|id| id.to_vec().into()).unwrap_or_default();
         let unreachable_peers =
             self.steps.unreachable().saturating_add(self.absent_spares).max(unasked);

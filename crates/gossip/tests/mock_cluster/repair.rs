@@ -143,3 +143,12 @@ fn a_fill_stops_at_its_share_of_the_log() {
     let filled = (101..299 - WINDOW).filter(|&slot| sim.has_block(slot)).count();
     assert!((30..40).contains(&filled) && sim.holds == Default::default(), "{filled}");
 }
+
+#[test]
+fn a_fill_pays_for_the_padding_of_its_commits() {
+    let mut sim = after_an_outage(&[10, 20]);
+    (sim.fill_limit_bytes, sim.block_bytes) = (150, Some(5));
+    sim.run(8000);
+    let filled = (101..299 - WINDOW).filter(|&slot| sim.has_block(slot)).count();
+    assert!((20..40).contains(&filled) && sim.holds == Default::default(), "{filled}");
+}

@@ -59,6 +59,8 @@ pub struct Sim {
     pub ms: u64,
     pub holds: Holds,
     pub fill_limit_bytes: u64,
+    /// What each block takes of the log, if that is measured.
+    pub block_bytes: Option<u64>,
     /// When each packet was sent.
     pub sent: Vec<(u64, Datagram)>,
     pub rng: ChaCha8Rng,
@@ -88,6 +90,7 @@ impl Sim {
             ms: 0,
             holds: Holds::default(),
             fill_limit_bytes: u64::MAX,
+            block_bytes: None,
             sent: Vec::new(),
             rng,
             held: BTreeMap::new(),
@@ -169,6 +172,7 @@ impl Sim {
             // A byte for each block.
             filled_bytes: complete().filter(|slot| (FIRST + 1..polled.start).contains(slot)).count()
                 as u64,
+            logged_bytes: self.block_bytes.map(|it| it * complete().count() as u64),
             fill_limit_bytes: self.fill_limit_bytes,
             polled,
             slots,

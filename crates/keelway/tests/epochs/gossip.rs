@@ -8,7 +8,7 @@ use keelway_client::{Kind, Start};
 use serde_json::json;
 
 use crate::mock_rpc::{MockRpc, leader_of};
-use crate::mock_validator::{Blocks, Validator};
+use crate::mock_validator::{Blocks, Validator, ping};
 use crate::rig::{CHAIN, Rig, key};
 use crate::support::member::until;
 use crate::support::set_up::PATIENCE;
@@ -123,6 +123,41 @@ async fn a_node_joins_and_repairs_what_turbine_leaves_short_and_then_an_outage()
     cluster.assert_delivered(&rig).await;
     until(async || cluster.contact().unwrap().outset_us > contact.outset_us).await;
     assert_eq!(cluster.contact().unwrap().key, contact.key);
+}
+
+#[tokio::test]
+async fn a_pong_leaves_from_the_address_that_was_pinged() {
+    let cluster = Cluster::start();
+    let (mut rig, first) = cluster.start_node();
+    rig.kill();
+    let second = SocketAddrV4::new([127, 0, 0, 5].into(), first.port());
+    for flag in &mut rig.flags {
+        *flag = flag.replace("--listen=127.0.0.1", "--listen=0.0.0.0");
+        *flag = flag.replace(&format!("gossip={first}"), &format!("gossip={second}"));
+    }
+    rig.restart();
+    rig.until(|it| it.gossip.is_some()).await;
+    let validator = UdpSocket::bind("127.0.0.1:0").unwrap();
+    validator.set_read_timeout(Some(PATIENCE)).unwrap();
+    validator.send_to(&ping(4, &key(1)), second).unwrap();
+    assert_eq!(validator.recv_from(&mut [0; 1500]).unwrap(), (132, second.into()));
+}
+
+#[tokio::test]
+async fn a_node_does_not_say_that_nobody_has_a_block_that_it_has_not_asked_validators_for() {
+    let cluster = Cluster::start();
+    cluster.state.lock().unwrap().1.sets.remove(&225);
+    let (rig, _) = cluster.start_node();
+    rig.until(|it| it.blocks == 5).await;
+    let id = "11".repeat(32);
+    for words in [
+        "history 225 225",
+        &format!("history 225 225 --chain 225:{id}"),
+        &format!("fetch 225 {id}"),
+    ] {
+        let text = rig.output_of(words);
+        assert!(text.contains("1 peer was unreachable"), "{text}");
+    }
 }
 
 #[tokio::test]

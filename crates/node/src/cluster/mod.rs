@@ -4,7 +4,7 @@ mod ahead;
 mod delegation;
 mod host;
 mod last_seen;
-mod log_room;
+pub mod log_room;
 mod member;
 mod peering;
 mod records;

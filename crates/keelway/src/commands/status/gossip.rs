@@ -20,6 +20,10 @@ fn from_validators(status: &NodeStatus) -> u64 {
 
 /// The packets that came to the node's port in between, but for the one that `status` sent.
 fn by_turbine(interval: &Interval) -> u64 {
+    // Repair's counts are read up to 50 ms earlier, so a burst of answers can look like Turbine.
+    if interval.after.last_packet_unix_ms == interval.before.last_packet_unix_ms {
+        return 0;
+    }
     let others = interval.rise(from_validators) + interval.rise(repaired);
     interval.rise(packets).saturating_sub(others + u64::from(interval.probed))
 }
@@ -60,7 +64,19 @@ pub fn amend(interval: &Interval, all: &mut Vec<Finding>) {
         Finding::warn("filling", detail, "wait")
     });
     let validators = validators(gossip).filter(|_| uptime > TIME_TO_MEET);
+    let turbine = turbine.or_else(|| unlisted(gossip).filter(|_| uptime >= TIME_TO_JOIN));
     all.extend([validators, turbine, filling].into_iter().flatten());
+}
+
+/// What feeds and peers send can't be told from Turbine's shreds, so beside them only the RPC's list shows this.
+fn unlisted(gossip: &GossipStatus) -> Option<Finding> {
+    let detail = "the RPC does not list this node, so its shreds may all be from feeds or peers";
+    let is_unlisted = !gossip.is_listed && gossip.rpc_trouble.is_empty();
+    is_unlisted.then(|| Finding::warn("no_turbine", detail, how_to_join(gossip)))
+}
+
+fn how_to_join(GossipStatus { address, .. }: &GossipStatus) -> String {
+    format!("open UDP to {address}, and check that this machine's clock is within 15 s")
 }
 
 fn validators(gossip: &GossipStatus) -> Option<Finding> {
@@ -86,16 +102,13 @@ fn turbine(interval: &Interval, gossip: &GossipStatus, uptime: Duration) -> Opti
     // The counters are not read at one instant, hence the tenth.
     let is_absent = by_turbine(interval) <= interval.rise(from_validators) / 10;
     (is_absent && is_silent(&interval.before)).then_some(())?;
-    let GossipStatus { address, turbine_address, .. } = gossip;
+    let GossipStatus { turbine_address, .. } = gossip;
     let (detail, fix) = match gossip.is_listed {
         _ if uptime < TIME_TO_JOIN => {
             let detail = "Turbine has yet to learn of this node, so blocks come only by repair";
             return Some(Finding::warn("joining", detail, "wait for a minute"));
         }
-        false => (
-            "the cluster does not know this node",
-            format!("open UDP to {address}, and check that this machine's clock is within 15 s"),
-        ),
+        false => ("the cluster does not know this node", how_to_join(gossip)),
         // Without new blocks, the chain may have halted.
         true if interval.rise(from_validators) == 0 => return None,
         true => (
@@ -116,7 +129,7 @@ mod tests {
     fn findings(uptime_s: u64, (turbine, repair): (u64, u64), gossip: GossipStatus) -> String {
         let at = |second: u64| NodeStatus {
             uptime_ms: (uptime_s + second) * 1000,
-            last_packet_unix_ms: (turbine > 0).then_some(0),
+            last_packet_unix_ms: (turbine > 0).then_some(second),
             outcomes: [("accepted".into(), second * (turbine + repair))].into(),
             gossip: Some(GossipStatus { repair_shreds: second * repair, ..gossip.clone() }),
             ..NodeStatus::default()
@@ -142,8 +155,26 @@ mod tests {
         assert_eq!(findings(100, (900, 50), known.clone()), "");
         assert_eq!(findings(100, (0, 0), known.clone()), "");
         assert!(findings(5, (0, 900), unknown.clone()).starts_with("WARN  joining"));
+        // A feed or a peer sends to the port.
+        assert_eq!(findings(5, (900, 0), unknown.clone()), "");
+        assert!(findings(100, (900, 0), unknown.clone()).contains("open UDP to 192.0.2.1:1"));
         assert!(findings(100, (0, 900), unknown).contains("open UDP to 192.0.2.1:1"));
         assert!(findings(100, (0, 900), known).contains("open UDP to 192.0.2.1:2"));
         assert!(findings(100, (900, 0), unserved).starts_with("FAIL  no validators"));
+    }
+
+    #[test]
+    fn answers_that_gossip_has_yet_to_count_do_not_pass_for_turbine() {
+        let at = |second: u64| NodeStatus {
+            uptime_ms: (100 + second) * 1000,
+            outcomes: [("accepted".into(), second * 606)].into(),
+            gossip: Some(GossipStatus { repair_shreds: second * 480, ..GossipStatus::default() }),
+            ..NodeStatus::default()
+        };
+        let (interval, mut all) =
+            (Interval { before: at(0), after: at(1), ..Interval::default() }, Vec::new());
+        amend(&interval, &mut all);
+        assert!(all.iter().any(|it| it.name == "no_turbine"));
+        assert!(rows(&interval)[1].1.starts_with("0/s by Turbine"));
     }
 }

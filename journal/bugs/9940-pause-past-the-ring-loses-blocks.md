@@ -1,6 +1,6 @@
 # 9940: with the ring, a pause that the buffers ride out loses blocks
 
-Status: open
+Status: fixed
 
 **Found by** a model that gave the same backlog to nodes with and without the kernel's filter. No release has the ring.
 
@@ -17,9 +17,13 @@ Status: open
 | Without the filter | 19 | 0 | 0 |
 | 0.7.0 | 9 | 1 | 1 |
 
+If the traffic went on after the pause, 5 of 5 runs lost all 12 blocks. A member, whose ring is smaller, lost blocks in 4 of 5.
+
 **Causes.**
 
 - Beside a ring, the sockets' pool has 4,096 cells. The workers' reads and a half-full sieve hold more, so every parked packet counts as needed, and is let go whenever the savings are low.
 - One batch from the sockets can be read before the ring's older packets. `Savings::pass_time` then moves on to its time, the savings' cap throws that time away, and the ring's packets earn no checks. This is inferred from one run with 5 workers: 27,195 is the ring's forgeries less the 4,096 checks of full savings.
 
-**Test.** `pause_past_the_ring.py`.
+**Fix.** A backlog's longest wait earns checks of its own, in whatever order it is read. They go to the packets that the sieve would otherwise let go. The pool keeps its size. No packet was turned away in 78 runs after that.
+
+**Tests.** `a_backlog_of_full_load_is_checked_whole_in_any_order`, and `pause_past_the_ring.py`.

@@ -2,6 +2,7 @@
 ring and go on into its sockets, which drop none.
 
 Exit 1 if an honest block is lost in any of the runs. With control=1, the node is not paused.
+With packets=110000 resume=60000, the traffic goes on after the pause.
 """
 
 import random
@@ -38,10 +39,13 @@ async def loses_blocks(net, node, packets):
     await node.set_tip(SLOTS.stop)
     assert await until(node.ready, 10)
     consumer, sender, began = Consumer(node), socket.socket(type=socket.SOCK_DGRAM), time.time()
+    resumes_at = opt("resume", PACKETS)
     if not CONTROL:
         node.pause()
     for number, packet in enumerate(packets):
         sender.sendto(packet, (node.host, 8002))
+        if number == resumes_at:
+            node.resume()
         if number % 32 == 0:
             time.sleep(max(0, began + number / RATE - time.time()))
     node.resume()

@@ -267,3 +267,29 @@ fn a_flood_that_is_spread_over_many_live_slots_gets_no_check_for_each() {
     let checked = rig.pipeline.counters()[Outcome::BadSignature] - before;
     assert!(checked < 30_000 / 8, "{checked} checks");
 }
+
+/// Other workers take and release the port's cells at any moment.
+#[test]
+fn cells_that_are_needed_only_now_and_then_are_not_turned_away_while_checks_are_saved() {
+    struct Wavering(Cells);
+    impl Run for Wavering {
+        fn count(&self) -> usize {
+            self.0.count()
+        }
+
+        fn packet(&self, at: usize) -> Packet<'_> {
+            self.0.packet(at)
+        }
+
+        fn is_needed(&self) -> bool {
+            self.0.is_needed.fetch_not(Relaxed)
+        }
+    }
+    let mut rig = Rig::new();
+    let cells = Cells { packets: bogus(100, false), is_needed: true.into() };
+    let run: Arc<dyn Run> = Arc::new(Wavering(cells));
+    let packets = Vec::from_iter((0..100).map(|at| run.packet(at)));
+    rig.pipeline.worker.step_in_place(&packets, Some(&run), rig.now, Load::Busy, || {});
+    rig.send(&[]);
+    assert_eq!(rig.pipeline.counters()[Outcome::BadSignature], 100);
+}

@@ -12,4 +12,6 @@ Status: open
 
 **Partly fixed.** The kernel's counts had the same fault, in 8 of 8 runs. They now count only as far as reading has come, and 10 of 10 runs are calm.
 
+**Tried.** Having the reader note the wait of what it filters was not enough: the script still failed 3 of 3. A review that comes before any read has ended may also move reading up to the present.
+
 **Test.** `pause_passes_for_flood.py`.

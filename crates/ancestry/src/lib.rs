@@ -308,12 +308,26 @@ impl Ancestry {
         self.holes_between(0, slot).next().is_some()
     }
 
+    /// Whether over two thirds of the seat's slots in the [`ANCHOR_SLOTS`] rounds from `first` on have only part of
+    /// a block. No block may then have owed their ancestors, so they are no anchor.
+    fn is_half_heard(&self, seat: Seat, first: u64) -> bool {
+        let slots = seat.slots_in(first..first.saturating_add(ANCHOR_SLOTS * seat.stride()));
+        let parts = slots.filter(|&it| self.parents.contains_key(&it) || self.begun.contains(it));
+        3 * parts.count() as u64 > 2 * ANCHOR_SLOTS
+    }
+
     fn holes_between(&self, floor: u64, slot: u64) -> impl Iterator<Item = Range<u64>> {
         let (seat, mut end) = (self.seats.of(slot), slot.saturating_add(1));
         let anchor_under = move |end| self.anchor_under(end).max(floor);
         let mut anchor = anchor_under(end);
         std::iter::from_fn(move || {
-            while end > anchor {
+            loop {
+                while end <= anchor && anchor > floor && self.is_half_heard(seat, anchor) {
+                    anchor = anchor_under(anchor);
+                }
+                if end <= anchor {
+                    return None;
+                }
                 let sets = [&self.ended, &self.begun].into_iter();
                 let known = sets.filter_map(|set| set.within(0..end).next_back());
                 let known = known.max_by_key(|run| run.end).unwrap_or(0..0);
@@ -326,7 +340,6 @@ impl Ancestry {
                 }
                 end = known.start;
             }
-            None
         })
         .fuse()
     }

@@ -162,3 +162,26 @@ fn an_outage_is_followed_into_the_slots_before_the_seats_changed() {
     chain.note_block(Block::in_slot(1_024), Some(Block::in_slot(1_008)));
     assert_eq!(settle_all(chain), (0..1_024).filter(|&slot| is_lost(slot)).collect());
 }
+
+/// Bug 9926.
+#[test]
+fn slots_that_have_only_part_of_a_block_hide_no_hole_under_them() {
+    for seats in [1, 4] {
+        let mut chain = Ancestry::from_floor(0);
+        chain.set_seats(keelway_ancestry::Seats::ONE.then(0, seats as u8));
+        for slot in 0..200 * seats {
+            match (slot % seats, slot / seats) {
+                (0, 10 | 60..70 | 150..153) => {}
+                (0, 70..150) => {
+                    chain.note_begun(slot, Some(slot - seats));
+                    chain.note_ended(slot..=slot);
+                }
+                _ => chain.note_block(Block::in_slot(slot), None),
+            }
+        }
+        let mut rounds =
+            Vec::from_iter(chain.holes_under(152 * seats).flatten().map(|it| it / seats));
+        rounds.sort_unstable();
+        assert_eq!(rounds, Vec::from_iter((60..70).chain(150..153)));
+    }
+}

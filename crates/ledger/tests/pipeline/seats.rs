@@ -198,3 +198,28 @@ fn a_silent_host_that_was_faster_than_the_setting_costs_no_seat_a_block() {
     assert_eq!((window.pace.ms(), window.pace.seats()), (50, SEATS));
     assert!(window.expire_below > (FIRST_ROUND + 60) * SEATS, "{window:?}");
 }
+
+#[test]
+fn whole_blocks_that_wait_for_their_turn_after_a_pause_do_not_expire() {
+    let mut chain = Chain::new(MemoryLimits::default(), WindowSettings::default());
+    chain.begin_round(FIRST_ROUND + 100);
+    // A step sets the pace of the backlog.
+    chain
+        .rig
+        .pipeline
+        .books
+        .step(&chain.rig.pipeline.shared, |_| chain.rig.setup.window, || chain.rig.now)
+        .unwrap();
+    let slots = FIRST_ROUND * SEATS..(FIRST_ROUND + 100) * SEATS;
+    let packets = Vec::from_iter(slots.clone().flat_map(|slot| chain.sign(slot, 1)));
+    let rig = &mut chain.rig;
+    let packets = Vec::from_iter(packets.iter().map(|it| from_network(it)));
+    rig.pipeline.ingest(&packets, rig.now, keelway_intake::Load::Normal);
+    while rig.pipeline.run_next_timer(&mut rig.now) {}
+    while rig.pipeline.books.has_pending() {
+        rig.now.monotonic += ROUND;
+        rig.logged.extend(rig.pipeline.books.commit(rig.now).unwrap());
+    }
+    let sequencer = rig.pipeline.books.sequencer();
+    assert_eq!((sequencer.counters().blocks, sequencer.counters().abandoned), (1_600, 0));
+}

@@ -96,7 +96,15 @@ impl Sequencer {
         let Some(window) = self.window.filter(|it| *it != Window::EVERYTHING) else { return };
         // A new slot past the last tick's window shows that the tip has moved, so the next tick judges it.
         let is_judged = |slot: &u64| *slot <= window.last || self.timers.contains_key(slot);
-        let mut open = Vec::from_iter(self.open_slots().filter(is_judged));
+        // With several seats, a pause can put more slots in the backlog than may be open. One that has
+        // given no range yet is in no cursor.
+        let only_waits = |slot: &u64| {
+            window.slot_length.seats() > 1
+                && self.slots[slot].next_index == 0
+                && self.backlog.cost_of(*slot) > 0
+        };
+        let mut open =
+            Vec::from_iter(self.open_slots().filter(|it| is_judged(it) && !only_waits(it)));
         self.open_slots = open.len().min(most_open_slots(window));
         if open.len() > self.open_slots {
             open.sort_by_cached_key(|slot| {

@@ -55,6 +55,14 @@ The price: while the node samples, a set of 2:2 whose signature has been copied 
 When the sieve overflowed, the packets of a slot whose leader was sending were put aside until 256 of them had failed. A node in a flood never got to check those, so forgeries at a live slot filled the pool at 1.7 GB/s, to 809 MiB of its 1 GiB.
 Eight of a slot's overflowing packets are now checked at once, and the rest are turned away if all eight fail. The same flood then left the node at 151 MiB.
 
+With 16 seats, hundreds of slots count as sending, and a flood brings each a stray packet. Checking those slot by slot took the owner's lock three times for each. In a flood, a slot with under eight overflowing packets now gets no check.
+That took `round-pulses` from 939 to all 960 blocks, and hostile seats in the peak flood from 403 to 672 of 720, in one run each.
+
+## A pause
+
+A model that paused a node found that the backlog lost honest packets (bug 9940). The savings earned by the packets' own times and hold only 65 ms, so one batch that was read out of order threw away the rest.
+A backlog's longest wait now earns checks of its own. One run in four still lost a batch, since the sieve asked twice whether the port needed its cells, and other threads changed the answer between. With both fixed, 21 of 21 runs were clean.
+
 ## Threads
 
 The forecast woke the reader when a set should be complete. The sieve holds a set's packets until then anyway, so the reader just naps for 0.2 ms. At full load on sockets, one run of each had a p50 of 1.2 ms on 1.6 cores.
@@ -75,3 +83,21 @@ A shut queue also opens in the middle of a slot, whose rest then filled the buff
 | Both | 18 | 14 | 0, and 3 of 15 | 4 |
 
 Scale 0.7 is just what one core holds, so the machine's other work decides that column. A node that is far short still finishes few blocks, since reading an overflow from the sockets about doubles its cost ([9700](bugs/9700-few-blocks-far-past-the-cpu.md)).
+
+## Where it stands
+
+Single runs of 3 or 4 s, with every block delivered: p99 in ms, and the node's + the kernel's cores. The Xeon's build was not a release build, and its machine had a load of 50 to 110. The EPYC's runs are from step 4.
+
+| Case | Target | Xeon, AVX-512 | EPYC, AVX2 |
+| --- | --- | --- | --- |
+| `peak` | 2; 1.3 + 1.5 | 10; 1.65 + 1.15 | 3.4; 2.0 + 2.1 (step 3) |
+| `peak-flood` | 5; 2 + 3.5 | 14 and 38; 2.1 to 2.2 + 3.2 to 3.6 | 6.9; 2.5 + 6.0 |
+| `forgers` | 10; 4 + 4 | 9.5 and 14; 2.7 to 3.0 + 2.6 to 3.5 | 12 and 201; 4.3 + 5.6 to 6.0 |
+| `huge-blocks` | 10; 2 + 3 | 16; 2.8 + 1.4 | 14; 3.2 + 2.7 |
+| `peak-flood-member` | 10; 3 | 23; 3.4 + 4.1 | 7.4; 4.1 + 6.3 |
+| `peak-flood-taken-core` | 20 | 12 to 16 | 68, before the fix under Threads |
+| `peak-flood-no-rights` | every block | 23; 6.5 + 4.4, with late senders | 86; 7.3 + 6.9 (step 3) |
+
+Another model's runs without rights lost 3 of 15 and 3 of 10 blocks on the Xeon. One EPYC run with a core taken lost all ten, while bug 9742 was open.
+The disk's own sync had a p99 of 3 to 5 ms on the Xeon, so no run there could show 2 ms. In the EPYC's peak flood, SHA-256, signatures and the erasure code took 30% of the node, and the ledger and the API 22%. The sieve took about 10%.
+A member's ticketed duplicates are not filtered, and its checks are not gathered by set. That is the next place to look.

@@ -51,3 +51,7 @@ So such cores can't keep 50 ms until a set costs the ledger a third less. The id
 
 **A pass is no fix.** On four quiet cores with AVX-512, the script's p99 was 7 and 14 ms, and 11 with 6c29d806. So it passes there because the cores are faster. Their AVX2 path gave 8 ms, and one run in a busier machine 57.
 Their portable path took all four cores, had a median of 5.4 s, and lost one block of 12 with its memory full.
+
+## With the ring and the sieve
+
+Nothing changed, since the cost is in the sets and the ledger. Side by side on a busy machine, 2:2 had a p99 of 906, 96 and 32 ms, against 1,289, 65 and 9 before. The first pair had slow syncs. No block was lost.

@@ -18,3 +18,8 @@ At 6c29d806, three runs on a quiet machine had a p99 of 32 to 34 ms, and one on 
 **Test.** `tiny_lies_delay_blocks.py`, in testing/known-issues/scripts. CI runs it and expects it to fail, though an idle machine may not show it.
 
 **A pass is no fix.** On four quiet cores with AVX-512, the p99 was 30 and 18 ms, and 33 with 6c29d806. Their AVX2 path gave 83 and 114 ms with a busy disk, and 31 and 46 with the log in memory. A [shorter spin for locks](932-shuffled-small-sets-on-shared-cores.md#against-the-promise) made it worse.
+
+## With the ring and the sieve
+
+It still shows. Side by side on a busy machine, the p99 was 26, 20 and 23 ms, against 18, 16 and 28 before. Two runs beside other scripts had 81 and 199 ms, and one on a quiet machine with AVX2 had 37.
+The liars' packets are authentic, so their checks are paid back, and readers still make them whenever the sieve is half full.

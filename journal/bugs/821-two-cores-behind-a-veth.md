@@ -1,6 +1,6 @@
 # 821: a member on two cores falls behind its ticketed packets in the largest flood
 
-Status: open
+Status: fixed
 
 Found by `keelway testnet --member 1 --node-cores 2 --consumer-cores 1 --attack bogus-wide --noise 4.8 --veth 2,3,4`.
 
@@ -22,3 +22,8 @@ The contract gives full load four cores, and peak load eight. The script sends o
 The promise on tickets names no count of cores, so the row stays for that.
 
 With the fix of [4401](4401-overload-spoils-every-block.md), the script's node finished 16 of 32 blocks where one beside it finished 4. Its `overload` events add up to the kernel's count. The flood behind a veth was not run again.
+
+## With the ring and the sieve
+
+The script's node now takes 0.6 to 0.7 of its core, and finished all 32 blocks in two runs. The build before [the ring](../ring.md) finished 17 on the same machine, with 500,000 drops at its sockets.
+The member's flood behind a veth cost no block in three runs, on 1.5 cores. It cost the earlier build none on that machine either, so only the script shows the gain. A node without the ring's rights still needs the cores that it did.

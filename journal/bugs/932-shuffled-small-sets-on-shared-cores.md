@@ -45,3 +45,8 @@ Beside eight the sockets still overflow, which breaks the promise that nothing i
 | `churn:9` with the log in memory | 17, 30 | **22, 36** |
 
 It was taken back: it saves blocks beyond the contract's load, and was slower in all five pairs within it.
+
+## With the ring and the sieve
+
+The sockets no longer overflow: no run lost a packet there. With `spin=8 k=8` the node got 1.3 to 1.4 cores, and finished 6, 11 and 12 of 12 blocks. The first two runs filled its memory, and it turned packets away.
+With `spin=4 k=8` it finished all in three runs. So it still lacks CPU for these sets.

@@ -26,3 +26,7 @@ That machine grew slower from run to run. The change's test is `tiny_sets_wait_f
 **What is left.** One run still missed the promise. In the liar's turns the workers took up to three cores before the change, and a ninth of that was spinning for locks.
 
 On four quiet cores with AVX-512 and the log in memory, three runs had a p99 of 17, 30 and 33 ms. Nothing was changed for that, so the margin is still thin. A run on a busy disk led to bug [4402](4402-stall-passes-memory-limit.md).
+
+## With the ring and the sieve
+
+`churn:9` had a p99 of 18 ms on a quiet machine with AVX2, and 28 on a busy one with AVX-512. Both keep the promise, but so did the last three runs before, and nothing was changed for it.

@@ -101,13 +101,9 @@ mod tests {
 
         let (sender, message) = (UdpSocket::bind("127.0.0.1:0").unwrap(), b"keel".repeat(25));
         let ticketed = [&message[..], &members.book().ticket_for(port.address).unwrap().0].concat();
-        (0..600).for_each(|_| _ = sender.send_to(&ticketed, port.address).unwrap());
         sender.send_to(&message, port.address).unwrap();
-        // It marks the sockets that have packets.
-        let wake = crate::wake::EventFd::new().unwrap();
-        while port.backlog(Queue::Open) == 0 {
-            wake.wait_with(&port, None, Duration::ZERO);
-        }
+        crate::wake::EventFd::new().unwrap().wait_with(&port, None, Duration::ZERO);
+        (0..600).for_each(|_| _ = sender.send_to(&ticketed, port.address).unwrap());
         let batch = Batch::read(&mut Reader::new(), &port, Duration::ZERO).unwrap();
         let [ticketed, others] = batch.runs.map(|(_, run)| run.map_or(0, |it| it.count()));
         assert!(ticketed >= BATCH && others == 1, "{ticketed} and {others}");

@@ -12,4 +12,7 @@ Found by a model comparing the guarantees with the contract. It was listed there
 
 **What failed.** At first another key counted as silence too. A list with two planned rotations at one address then had half of its keys silent, and never started.
 
+**Cost.** A running member that refuses a starter, as for a list that lacks it, now counts as silent, since it may hold the window. Among three starters, the refused one is ready after 14 s and not at once.
+The script of bug 975 had such a list by accident, and its delegation ran out during that wait. Its list now has all three members.
+
 **Test.** `ready_on_a_starters_word.py how=reject`.

@@ -27,6 +27,7 @@ async def case(net):
             f"{stolen.key.text} {stolen.host}:8002 100 none@{last_slot + 1}\n"
             f"{thief.text} {stolen.host}:8002 100@{last_slot + 1}\n"
             f"{honest.key.text} {honest.host}:8002 100\n"
+            f"{third.key.text} {third.host}:8002 100\n"
         )
     await net.start([stolen, honest, third])
     named = [f"{it.key.text}@{it.host}:8002" for it in (stolen, honest)]

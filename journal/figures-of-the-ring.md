@@ -76,7 +76,7 @@ Each cell has the runs in order. A star marks a void run, and three cases ran tw
 | `round-pulses:3` | | | 847, 960, 960 of 960; never, 19.5, 17.4; rounds never, 143, 20 | 3.73–4.30 | 4.0–4.2 |
 | `peak-flood:600`, once | | | **2,989 of 3,000**; 14.6 | 2.82 | 5.7 |
 
-- No run had a violation, and every packet was counted.
+- No run had a violation, and those without a restart counted every packet.
 - The ring and the sieve halve the node's cores at peak load, and hold the flood on about a third of 0.7.0's. They leave the latency at full and peak load as it was, and take 45 MiB more.
 - No target for latency in a flood is met in every run, and none for cores. The kernel's cores barely fell. They include the IP path of every packet, which the prototype's batches shared.
 - The ten-minute run lost 11 blocks, the first in its 96th second, with 1.25 million packets dropped at the socket. That is [bug 9801](bugs/9801-long-flood-loses-blocks.md).

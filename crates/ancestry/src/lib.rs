@@ -316,6 +316,13 @@ impl Ancestry {
         3 * parts.count() as u64 > 2 * ANCHOR_SLOTS
     }
 
+    /// Whether the seat's last one of these slots is unknown, on a chain with several seats. The unbroken
+    /// stretch above may then be another seat's gap, which has named only a part of this seat's outage.
+    fn goes_on_under(&self, seat: Seat, slots: Range<u64>) -> bool {
+        let is_unknown = |slot| !self.ended.contains(slot) && !self.begun.contains(slot);
+        seat.stride() > 1 && seat.slots_in(slots).next_back().is_some_and(is_unknown)
+    }
+
     fn holes_between(&self, floor: u64, slot: u64) -> impl Iterator<Item = Range<u64>> {
         let (seat, mut end) = (self.seats.of(slot), slot.saturating_add(1));
         let anchor_under = move |end| self.anchor_under(end).max(floor);
@@ -324,6 +331,9 @@ impl Ancestry {
             loop {
                 while end <= anchor && anchor > floor && self.is_half_heard(seat, anchor) {
                     anchor = anchor_under(anchor);
+                }
+                if end <= anchor && self.goes_on_under(seat, floor..end) {
+                    anchor = anchor_under(end);
                 }
                 if end <= anchor {
                     return None;

@@ -171,7 +171,8 @@ fn slots_that_have_only_part_of_a_block_hide_no_hole_under_them() {
         chain.set_seats(keelway_ancestry::Seats::ONE.then(0, seats as u8));
         for slot in 0..200 * seats {
             match (slot % seats, slot / seats) {
-                (0, 10 | 60..70 | 150..153) => {}
+                (seat, 10) if seat == seats - 1 => {}
+                (0, 60..70 | 150..153) => {}
                 (0, 70..150) => {
                     chain.note_begun(slot, Some(slot - seats));
                     chain.note_ended(slot..=slot);
@@ -184,4 +185,18 @@ fn slots_that_have_only_part_of_a_block_hide_no_hole_under_them() {
         rounds.sort_unstable();
         assert_eq!(rounds, Vec::from_iter((60..70).chain(150..153)));
     }
+}
+
+/// Bug 9928.
+#[test]
+fn one_seats_gap_hides_no_part_of_another_seats_outage() {
+    let mut chain = Ancestry::from_floor(4);
+    chain.set_seats(keelway_ancestry::Seats::ONE.then(0, 4));
+    let is_missed = |slot: &u64| matches!((slot % 4, slot / 4), (0, 50..150) | (1, 110..120));
+    for slot in (4..800).filter(|slot| !is_missed(slot)) {
+        chain.note_block(Block::in_slot(slot), (slot >= 8).then(|| Block::in_slot(slot - 4)));
+    }
+    let [first, second] =
+        [119 * 4 + 1, 149 * 4].map(|due| chain.settle(&[due], &SlotSet::default()));
+    assert_eq!(first.union(&second), (0..800).filter(is_missed).collect());
 }

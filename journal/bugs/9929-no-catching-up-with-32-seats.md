@@ -1,6 +1,6 @@
 # 9929: with 32 seats at 50 ms, a member that missed 30 s does not catch up
 
-Status: open
+Status: fixed
 
 Found by a model testing several proposers. No release had it.
 
@@ -8,6 +8,8 @@ Found by a model testing several proposers. No release had it.
 
 **How it shows.** A restarted node was still unready after 44 s, with "no answer within 2 s" for every peer, while those answered each other in 40 ms. After a cut of 50 s, a ready node had none of its 31,207 missed blocks a minute later. With 8 of the 32 seats sending, a node that had missed 45 s was ready at once. With 16 seats, one that had missed 58 s took 28 s.
 
-**Cause.** Not known. The answer to a poll that names about 20,000 slots seems to take longer than a partner's `PATIENCE`, so the node replaces the partner and asks the same again. Meanwhile two peers' `kw-peers` threads took three quarters of a core each, and the asker was nearly idle. [Bug 9860](9860-repair-walks-the-whole-window.md) may be a part of it. It was not tried on idle cores.
+**Cause.** The archive keeps its rows within 15 MiB by letting go of their lists of sets, and it searched all rows for each list. A full window's rows alone passed that limit, so each record cost a search of up to 42,000 rows. The peers' thread reads the log's new records, and so accepted no connection for seconds. We first suspected the size of the answers, and then the accept loop. A backtrace showed the search.
 
-**A fix to try.** Have an answer name only a few thousand slots, since a node already asks again after a full one.
+**Fix.** Past 2,048 rows, a row's fixed size does not count towards the limit, and one search lets go of many lists.
+
+**Test.** `the_rows_of_a_window_of_32_seats_leave_room_for_their_lists`.

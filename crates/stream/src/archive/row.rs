@@ -10,6 +10,11 @@ use super::version::{ArchivedSet, Version};
 
 /// A full block of 32:32 sets has 1,300. A list longer than this is the first to be let go.
 const USUAL_MOST_SETS: usize = 2048;
+/// No default window of one seat has more.
+const USUAL_MOST_ROWS: usize = 2048;
+const EMPTY_ROW_BYTES: usize = size_of::<Row>() + size_of::<Version>();
+/// Past the usual rows, one more list is let go for each so many, since the search visits them all.
+const ROWS_PER_LIST: usize = 64;
 
 /// All that the log has of one slot.
 #[derive(Clone, Default)]
@@ -127,16 +132,25 @@ impl Rows {
         let row = self.by_slot.entry(slot).or_default();
         row.note(position, record);
         self.bytes = self.bytes + row.bytes() - before;
-        while self.bytes > self.most_bytes && self.let_go_of_a_list().is_some() {}
+        // A window of many seats has so many rows that they alone would pass the limit.
+        let more_rows = self.by_slot.len().saturating_sub(USUAL_MOST_ROWS);
+        let most_bytes = self.most_bytes.saturating_add(more_rows * EMPTY_ROW_BYTES);
+        while self.bytes > most_bytes && self.let_go_of_lists(1 + more_rows / ROWS_PER_LIST) {}
     }
 
-    fn let_go_of_a_list(&mut self) -> Option<()> {
-        let order = |version: &&mut Version| {
-            Some((version.listed_sets()?.max(USUAL_MOST_SETS), Reverse(version.first)))
-        };
+    /// Visits every row. Returns whether there was a list.
+    fn let_go_of_lists(&mut self, most: usize) -> bool {
         let versions = self.by_slot.values_mut().flat_map(|row| &mut row.versions);
-        self.bytes -= versions.max_by_key(order)?.let_go_of_list()?;
-        Some(())
+        let mut listing = Vec::from_iter(versions.filter(|it| it.listed_sets().is_some()));
+        if listing.len() > most {
+            let order = |it: &&mut Version| {
+                (Reverse(it.listed_sets().max(Some(USUAL_MOST_SETS))), it.first)
+            };
+            listing.select_nth_unstable_by_key(most, order);
+            listing.truncate(most);
+        }
+        self.bytes -= listing.iter_mut().filter_map(|it| it.let_go_of_list()).sum::<usize>();
+        !listing.is_empty()
     }
 
     pub fn remove(&mut self, slot: u64) -> Option<Row> {

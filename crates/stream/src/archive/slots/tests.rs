@@ -139,3 +139,13 @@ fn sets_whose_list_was_let_go_are_found_on_the_disk() {
     assert!(found.iter().map(|set| set.position).eq([positions[2], positions[0]]));
     assert_eq!(archive.holdings(5).unwrap().ranges, [63..65, 70..71]);
 }
+
+/// Bug 9929.
+#[test]
+fn the_rows_of_a_window_of_32_seats_leave_room_for_their_lists() {
+    let mut rows = Rows::new(super::MOST_UNCLOSED_BYTES);
+    for slot in 0..42_497 {
+        rows.note(slot, Position::start_of(slot), &set(slot, 0));
+    }
+    assert!(rows.by_slot().values().all(|row| row.versions[0].listed_sets() == Some(1)));
+}

@@ -1,6 +1,6 @@
 # 9929: with 32 seats at 50 ms, a member that missed 30 s does not catch up
 
-Status: fixed
+Status: open
 
 Found by a model testing several proposers. No release had it.
 
@@ -8,8 +8,10 @@ Found by a model testing several proposers. No release had it.
 
 **How it shows.** A restarted node was still unready after 44 s, with "no answer within 2 s" for every peer, while those answered each other in 40 ms. After a cut of 50 s, a ready node had none of its 31,207 missed blocks a minute later. With 8 of the 32 seats sending, a node that had missed 45 s was ready at once. With 16 seats, one that had missed 58 s took 28 s.
 
-**Cause.** The archive keeps its rows within 15 MiB by letting go of their lists of sets, and it searched all rows for each list. A full window's rows alone passed that limit, so each record cost a search of up to 42,000 rows. The peers' thread reads the log's new records, and so accepted no connection for seconds. We first suspected the size of the answers, and then the accept loop. A backtrace showed the search.
+**First cause.** The archive keeps its rows within 15 MiB by letting go of their lists of sets, and it searched all rows for each list. A full window's rows alone passed that limit, so each record cost a search of up to 42,000 rows. The peers' thread reads the log's new records, and so accepted no connection for seconds. We first suspected the size of the answers, and then the accept loop. A backtrace showed the search.
 
-**Fix.** Past 2,048 rows, a row's fixed size does not count towards the limit, and one search lets go of many lists.
+**Its fix.** Past 2,048 rows, a row's fixed size does not count towards the limit, and one search lets go of many lists.
 
-**Test.** `the_rows_of_a_window_of_32_seats_leave_room_for_their_lists`.
+**What is left.** Peers now answer in 0.1 s, but the same run was still unready after 49 s, with 12,281 of 30,784 slots to go. That is about 380 a second. The likely cause is the cost of each step, which is [bug 9860](9860-repair-walks-the-whole-window.md).
+
+**Test of the first cause.** `the_rows_of_a_window_of_32_seats_leave_room_for_their_lists`.

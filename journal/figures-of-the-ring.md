@@ -82,3 +82,20 @@ Each cell has the runs in order. A star marks a void run, and three cases ran tw
 - The ten-minute run lost 11 blocks, the first in its 96th second, with 1.25 million packets dropped at the socket. That is [bug 9801](bugs/9801-long-flood-loses-blocks.md).
 - The senders reached 4.6 to 5.0 million packets a second on 23 cores, but 9 to 77% of them late. So that row shows nothing yet.
 - The member's case did not start on that machine, with either build, and we did not see why. On a busy Xeon with AVX-512, an earlier build kept every block and all its duty, with a p99 of 5.2 ms on 5.4 cores. With senders that give no tickets it took 2.6 cores, so ticketed duplicates seem to be the cost.
+
+## After the sieve's last fixes
+
+One run each of a5291f66, on the busy Xeon VM with AVX-512. None was void, and every packet was counted.
+
+| Case | Blocks | p99, ms | Cores, and the kernel's |
+| --- | --- | --- | --- |
+| `peak-flood:3` | all | 7.4 | 1.75 + 3.1 |
+| `forgers:4` | all | 9.7 | 2.68 + 3.3 |
+| `peak-flood-member:3`, with all its duty done | all | 7.4 | 3.18 + 4.2 |
+| `round-pulses:3` | all | 7.0 | 1.94 + 1.7 |
+| `round:4 --forgers` | all | 8.2 | 2.83 + 2.5 |
+| `quiet-round:2 --forgers false-shapes`, with a `memory-limit` of 512MiB | all | 5.9 | 2.96 + 2.1 |
+| `peak-flood:2`, with 256MiB | 2 of 10 | never | 2.00 + 3.0 |
+| `lone:2 --attack flood --veth`, with four cores and `owners = 1` | 0 of 5 | never | 1.35 + 1.5 |
+
+The last two no longer stop reading. They lose blocks while most of their cores are idle, and we did not trace why.

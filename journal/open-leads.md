@@ -136,3 +136,18 @@ Models that wrote or tested these parts named the following. None was traced.
 - A peer list or delegation from a pipe is read twice if the start has to wait for its port.
 - The Rust client's `Blocks` has no bound on the bytes of blocks that wait for a parent.
 - After a partition, a node surveys its partners in every round trip for as long as it lacks a disputed parent.
+
+## After the sieve, seats and Solana's gossip
+
+Models that wrote or tested these parts named the following. None was traced.
+
+- While the sieve samples a flood of copies, a 2:2 set whose signature is copied may show one position, and get no check.
+- After an overload, up to 38,000 packets were still uncounted a second later. One of five runs with early ranges had a p99 of 82 ms.
+- A seat whose first block came a round after another seat's once got a lasting `missing`, and a gap in `history --chain`.
+- By reading, a wiped node that gets only later epochs, none with `proposers`, assumes one seat.
+- The Python and TypeScript example validators follow only one seat's blocks. A 0.7.0 observer of a chain with seats is not told to upgrade in those words.
+- With many parents whose chains were broken, an observer's History took 67 s.
+- By reading, a Solana leader's listed addresses get about 800 bytes a second of gossip without ever answering.
+- With a lagging RPC and no Turbine, repair from validators once stood still until Turbine was back.
+- An observer that starts together with its upstream warns that the upstream's fragments did not come.
+- `filter-link` takes a link that is not Ethernet without a word.

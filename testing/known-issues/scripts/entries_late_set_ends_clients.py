@@ -42,7 +42,12 @@ async def case(net):
         f"the client has {len(client.got[block.slot])} of {len(block.sets) // 2} batches; its "
         f"stream's error: {client.error}"
     )
-    return client.lacks([block])
+    if CONTROL:
+        return client.lacks([block])
+    # A late set holds back only its own batch, so that one may come after others.
+    first, *others = block.batches()
+    got = client.got[block.slot]
+    return client.error or got.count(first) != 1 or [it for it in got if it != first] != others
 
 
 main(case)

@@ -31,7 +31,7 @@ impl Check<'_> {
 ///
 /// Keys that are checked often get a table of 48 KiB, which makes their checks several times as
 /// cheap. Nothing is allocated for tables until traffic calls for it. 9 MiB holds the tables of
-/// 167 leaders.
+/// 167 leaders. If many more keys are in use, all get smaller tables.
 #[derive(Clone)]
 pub struct Verifier {
     engine: Option<Arc<Engine>>,
@@ -62,10 +62,11 @@ impl Verifier {
         &self.verdicts
     }
 
-    /// Gives `key` a table before traffic calls for it, if the budget has room. It takes up to 0.4 ms.
-    pub fn prepare(&self, key: &PublicKey) {
+    /// Gives the keys tables before traffic calls for them, as far as the budget has room. It takes up to
+    /// 0.4 ms for each, and they may repeat.
+    pub fn prepare<'a>(&self, keys: impl Iterator<Item = &'a PublicKey>) {
         if let Some(engine) = &self.engine {
-            engine.prepare(key);
+            engine.prepare(keys);
         }
     }
 

@@ -286,7 +286,7 @@ fn prepared_tables_keep_to_the_budget_and_change_no_verdict() {
     for path in CpuPath::supported().filter(|&path| path != CpuPath::Portable) {
         for (budget_bytes, least_bytes) in [(400 << 10, 380 << 10), (64 << 20, 620 << 10)] {
             let mut verifier = Verifier::with_path(path, budget_bytes);
-            cases.iter().for_each(|case| verifier.prepare(&case.key));
+            verifier.prepare(cases.iter().map(|case| &case.key));
             assert!((least_bytes..=budget_bytes).contains(&verifier.table_bytes()));
             assert_batches_agree(&mut verifier, &cases, random, "prepared");
         }

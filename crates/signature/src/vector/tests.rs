@@ -157,9 +157,9 @@ fn sums_are_exact_for_extreme_scalars_and_keys_of_mixed_order() {
             cases.push((**s, **k, (-sum).compress().0, false));
         }
         let expected: Vec<_> = cases.iter().map(|case| case.3).collect();
-        for backend in backends() {
+        for (backend, combs) in backends().flat_map(|it| KEY_COMBS.map(|combs| (it, combs))) {
             let base = &table_of(backend, &base_point, BASE_COMBS);
-            let key_entries = table_of(backend, &negated(&key), KEY_COMBS);
+            let key_entries = table_of(backend, &negated(&key), combs);
             let equations: Vec<_> = (cases.iter().enumerate())
                 .map(|(index, (s, k, r, _))| Equation {
                     index,
@@ -174,8 +174,8 @@ fn sums_are_exact_for_extreme_scalars_and_keys_of_mixed_order() {
                 let mut verdicts = vec![false; cases.len()];
                 equations
                     .chunks(batch)
-                    .for_each(|group| backend.solve_with_tables(group, base, &mut verdicts));
-                assert!(verdicts == expected, "{backend:?}, batch {batch}");
+                    .for_each(|group| backend.solve_with_tables(group, combs, base, &mut verdicts));
+                assert!(verdicts == expected, "{backend:?}, {:?}, batch {batch}", combs.0);
             }
             let mut verdicts = vec![false; cases.len()];
             equations
@@ -219,7 +219,7 @@ fn decompression_accepts_what_dalek_accepts() {
         let bytes = bytemuck::cast(y);
         let expected = curve25519_dalek::edwards::CompressedEdwardsY(bytes).decompress().is_some();
         for backend in backends() {
-            assert_eq!(backend.fill(&bytes, KEY_COMBS, &mut Vec::new()), expected, "{y:x?}");
+            assert_eq!(backend.fill(&bytes, KEY_COMBS[0], &mut Vec::new()), expected, "{y:x?}");
         }
     }
 }
@@ -242,7 +242,7 @@ impl Traffic {
     }
 
     fn with_room_for(tables: usize, keys: u8) -> Option<Self> {
-        Self::new(keys, BASE_COMBS.table_bytes() + tables * KEY_COMBS.table_bytes())
+        Self::new(keys, BASE_COMBS.table_bytes() + tables * KEY_COMBS[0].table_bytes())
     }
 
     fn check(&self, keys: impl IntoIterator<Item = usize>, now_ms: u64) {
@@ -294,6 +294,25 @@ fn a_flood_gets_all_its_tables_within_the_budget() {
     }
     assert_eq!(traffic.keys_with_tables().len(), 167);
     assert!(traffic.engine.table_bytes() <= budget_bytes);
+}
+
+#[test]
+fn many_keys_that_do_not_fit_all_get_smaller_tables_within_the_budget() {
+    for (keys, size, is_prepared) in [(100, 1, false), (100, 1, true), (220, 2, true)] {
+        let Some(traffic) = Traffic::with_room_for(30, keys) else { return };
+        let keys = usize::from(keys);
+        if is_prepared {
+            traffic.engine.prepare(traffic.signed.iter().chain(&traffic.signed).map(|it| &it.0));
+            assert_eq!(traffic.keys_with_tables().len(), keys);
+        }
+        for round in 0..250 {
+            traffic.check((0..16).map(|index| (16 * round + index) % keys), round as u64);
+        }
+        let budget_bytes = BASE_COMBS.table_bytes() + 30 * KEY_COMBS[0].table_bytes();
+        assert_eq!(traffic.keys_with_tables().len(), keys);
+        assert_eq!(traffic.engine.cache.key_tables().combs().0, KEY_COMBS[size].0);
+        assert!(traffic.engine.table_bytes() <= budget_bytes);
+    }
 }
 
 #[test]

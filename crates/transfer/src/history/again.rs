@@ -22,6 +22,7 @@ impl<S: Sources> History<S> {
 
     pub(super) async fn look_again(&mut self) -> Result<Option<Step<S::Block>>, S::Error> {
         loop {
+            self.name_overdue(u64::MAX);
             if let Some(gap) = self.steps.pop_front() {
                 return Ok(Some(gap));
             }

@@ -1,6 +1,6 @@
 //! Gives blocks in order, and decides which empty slots are gaps and which were skipped.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 
 use keelway_ancestry::{ANCHOR_SLOTS, Ancestry, Block, NO_ID, Seat, SlotSet};
@@ -15,6 +15,8 @@ use super::{BlockName, Sources, Step};
 
 /// Bounds a walk back through blocks that nobody lists.
 const MOST_WANTED: usize = 8192;
+/// So many gaps may wait for a later block, so that holders who all trickle don't keep the call silent.
+const MOST_OVERDUE: usize = 16;
 /// No block names a parent further back.
 const FURTHEST_PARENT_SLOTS: u64 = u16::MAX as u64;
 /// A seat may stay empty for good. So once the other seats have gone on past the range for this many
@@ -49,6 +51,8 @@ pub struct History<S: Sources> {
     unscheduled: SlotSet,
     /// What is yet to be given.
     pub(super) steps: VecDeque<Step<S::Block>>,
+    /// The blocks that ran out of time, and whose gaps have not been given yet.
+    overdue: BTreeSet<BlockName>,
     /// The last block that had to wait for its parent, and that parent.
     pub(super) waiting: Option<(BlockName, Linked<S::Block>)>,
     /// `None` until the rest of the range is done.
@@ -73,6 +77,7 @@ impl<S: Sources> History<S> {
             has_given_up_on_seat: false,
             unscheduled: SlotSet::default(),
             steps: VecDeque::new(),
+            overdue: BTreeSet::new(),
             waiting: None,
             far_links: None,
             is_done: slots.is_empty(),
@@ -173,6 +178,7 @@ impl<S: Sources> History<S> {
             self.check_contact(hole.start).await?;
         }
         unshown.within(self.slots.clone()).for_each(|hole| self.name_slots(hole, None));
+        self.name_overdue(u64::MAX);
         self.is_done = true;
         Ok(())
     }
@@ -190,7 +196,7 @@ impl<S: Sources> History<S> {
         if names_a_parent && parent.0 < self.ancestry.floor() {
             // The call has forgotten whether it gave that block. To give it now could repeat it for ever.
             self.check_contact(parent.0).await?;
-            self.steps.push_back(missing(parent.0..parent.0 + 1, Some(parent.1)));
+            self.give(parent.0, missing(parent.0..parent.0 + 1, Some(parent.1)));
         } else if names_a_parent && !self.is_told(parent) {
             self.wanted.insert(name, wanted);
             self.waiting = Some((name, (block, parent)));
@@ -201,8 +207,11 @@ impl<S: Sources> History<S> {
             }
             return self.want_parent(parent).await;
         }
+        self.overdue.remove(&name);
         self.pass_over(name.0.min(self.slots.end)).await?;
-        self.steps.extend(block.filter(|_| name.0 < self.slots.end).map(Step::Block));
+        if let Some(block) = block.filter(|_| name.0 < self.slots.end) {
+            self.give(name.0, Step::Block(block));
+        }
         self.ancestry.note_block(Block::new(name.0, &name.1), None);
         self.witnesses.insert(name.0, |slot| self.store.leader(slot));
         self.forget_under(name.0).await
@@ -264,8 +273,32 @@ impl<S: Sources> History<S> {
     /// Gives a gap for those of these slots that are in the range.
     pub(super) fn name_slots(&mut self, hole: Range<u64>, id: Option<Root>) {
         let slots = hole.start..hole.end.min(self.slots.end);
-        self.steps.extend((!slots.is_empty()).then_some(missing(slots, id)));
+        if !slots.is_empty() {
+            self.give(slots.start, missing(slots, id));
+        }
         self.ancestry.note_ended(hole.start..=hole.end - 1);
+    }
+
+    /// Gives a step of this slot. A caller resumes after its last step, so the gaps up to there go first.
+    fn give(&mut self, slot: u64, step: Step<S::Block>) {
+        self.name_overdue(slot);
+        self.steps.push_back(step);
+    }
+
+    /// Holds back the gap of a block that ran out of time. The node's own link may have been the cause,
+    /// and if the next block names this one as its parent, it gets all the time that it needs.
+    pub(super) fn put_off_gap(&mut self, name: BlockName) {
+        self.ancestry.note_ended(name.0..=name.0);
+        self.overdue.insert(name);
+        if let Some(&(slot, _)) = self.overdue.iter().nth_back(MOST_OVERDUE) {
+            self.name_overdue(slot);
+        }
+    }
+
+    /// Gives the gaps that were put off, up to this slot.
+    pub(super) fn name_overdue(&mut self, last: u64) {
+        let due = self.overdue.extract_if(..=(last, [u8::MAX; 32]), |_| true);
+        self.steps.extend(due.map(|(slot, id)| missing(slot..slot + 1, Some(id))));
     }
 
     /// The runs among these slots that nothing was told of, as far as the call remembers.

@@ -123,9 +123,8 @@ impl<S: Sources> History<S> {
             return Ok(Some(fetched));
         }
         if !wanted.is_parent && (gives_way || is_damaged) && name.0 < self.slots.end {
-            // It still comes if a later block names it.
             self.check_contact(name.0).await?;
-            self.name_slots(name.0..name.0 + 1, Some(name.1));
+            self.put_off_gap(name);
         }
         Ok(None)
     }

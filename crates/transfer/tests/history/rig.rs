@@ -54,6 +54,8 @@ pub enum Peer {
     Baits(Blocks),
     /// Lists these blocks, and gives one signed set in each fetch, which then runs out of time.
     Trickles(Blocks),
+    /// Holds these blocks, behind a link so slow that only a fetch of a needed block has the time.
+    Crawls(Blocks),
     /// Holds and lists the first blocks. It also lists the second, whose sets are of two versions.
     Spliced(Blocks, Blocks),
     /// Each call waits for its timeout.
@@ -231,6 +233,7 @@ impl Sources for &Cluster {
                     return Ok(Fetched::Missing);
                 }
                 (Peer::Trickles(_), _) => _ = report.givers.insert(key),
+                (Peer::Crawls(_), _) if limit != Limit::Needed => _ = report.givers.insert(key),
                 (_, Some(named)) => (parent, _) = (Some(named), report.givers.insert(key)),
                 (_, None) => {}
             }
@@ -270,6 +273,7 @@ impl Cluster {
             Peer::Holds(blocks)
             | Peer::Unlisted(blocks)
             | Peer::Dawdles(blocks)
+            | Peer::Crawls(blocks)
             | Peer::Spliced(blocks, _)
             | Peer::Busy(blocks, ..) => Some((blocks, 0)),
             Peer::Trims(blocks, oldest) => {

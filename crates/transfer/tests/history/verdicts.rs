@@ -359,6 +359,27 @@ async fn a_trickled_version_does_not_cost_the_one_that_a_prompt_peer_holds() {
 }
 
 #[tokio::test]
+async fn a_slow_block_gets_no_gap_if_the_next_block_names_it() {
+    let whole = chain((10..200).step_by(2));
+    let mut log = whole.clone();
+    log.retain(|(slot, _), _| !(20..=30).contains(slot));
+    let cluster = Cluster::new(log, [Peer::Crawls(whole.clone())]);
+    assert_eq!(cluster.history(12..40).await, given(&whole, 12..40));
+    assert_eq!(cluster.history(12..31).await, given(&whole, 12..31), "its child is past the range");
+}
+
+#[tokio::test]
+async fn slow_blocks_that_nothing_names_get_their_gaps_while_the_call_goes_on() {
+    let slow = chain(10..100);
+    let cluster = Cluster::new(chain(1..10), [Peer::Crawls(slow.clone())]);
+    let mut history = keelway_transfer::history::History::new(&cluster, 10..100);
+    assert_eq!(history.next().await, Ok(Some(missing(10..11, Some(name(10, 0))))));
+    assert!(cluster.fetches.load(Relaxed) < 20);
+    let gaps = slow.into_keys().map(|it| missing(it.0..it.0 + 1, Some(it)));
+    assert_eq!(cluster.history(10..100).await, Vec::from_iter(gaps));
+}
+
+#[tokio::test]
 async fn listers_that_stall_in_turn_get_the_long_wait_only_once() {
     let log = chain((1..10).chain(17..100));
     let bait = |slot| Peer::Baits(Blocks::from([(name(slot, 9), name(slot - 1, 0))]));

@@ -19,4 +19,4 @@ The places count toward the same 16 MiB. They are kept for 64 slots and 32,768 p
 
 **Cost.** A client that is behind costs reads of the log, in the queue of remote readers. A slow one learns of it later, and gets older entries until then. The ring has up to 6 MiB less for bytes.
 
-**Tests.** `a_block_that_a_late_set_frees_reaches_each_client_of_entries_at_its_own_pace`, those of `ring.rs`, and `entries_late_set_ends_clients.py`.
+**Tests.** `a_block_that_a_late_set_frees_reaches_each_client_of_entries_at_its_own_pace`, those of `ring.rs`, and `entries_late_set_ends_clients.py`. Since 0.8 a late set holds back only its own batch, so that script causes no burst any more, and checks only that a client on a slow link gets every batch. The first test guards this bug.

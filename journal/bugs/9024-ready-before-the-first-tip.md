@@ -1,6 +1,6 @@
 # 9024: a lone node is ready before its host's first `SetTip`
 
-Status: open
+Status: fixed
 
 This is what is left of bug 9020.
 
@@ -8,6 +8,8 @@ This is what is left of bug 9020.
 
 **How it shows.** `/ready` says 200, though the node refuses the blocks of a chain that is further on. The contract says that no node is ready without a tip.
 
-**Why it stays.** Slot 0 is the documented tip until the first call. Hosts and test rigs, such as that of `cursor_forgets_parent.py`, wait for such a node to be ready before they set its tip, and would wait for ever.
+**Fix.** Slot 0 is the documented tip until the first call, and a new chain begins there. So the node checks some of the packets that it refuses as too new, as it does on an RPC's tip. Once a leader's signature shows that the chain is further on, it is unready until the host sets a tip.
 
-**A fix to try.** Make it unready only once it has refused an authentic fragment as too far ahead.
+**What we did not do.** It could be unready from the start. But hosts that follow the manual of 0.7.0, and rigs such as that of `cursor_forgets_parent.py`, wait for such a node to be ready before they set its tip, and would wait for ever. So it is still ready while it has heard no leader.
+
+**Test.** `a_node_without_a_tip_is_unready_once_it_has_refused_a_leaders_fragment`.

@@ -10,4 +10,4 @@ Found by a model testing several proposers. Release 0.7.0 has it too, with one s
 
 **Fix.** The search goes on below such slots.
 
-**Tests.** `slots_that_have_only_part_of_a_block_hide_no_hole_under_them`, and the script `ancestors_under_half_heard_slots.py`.
+**Tests.** `slots_that_have_only_part_of_a_block_hide_no_hole_under_them`, and the script `ancestors_under_half_heard_slots.py`. Since the fix of bug 9928 the first checks where the search stops only with one seat. With several, the search may name a further hole of the same seat, which costs a needless gap and hides none.

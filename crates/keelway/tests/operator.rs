@@ -196,6 +196,7 @@ fn findings_after(end_slot: u64, block: Option<(u16, u64)>) -> Vec<String> {
         };
         answer = answers.find(is_counted).unwrap();
     }
+    assert_eq!(answer["ready"], end_slot > 10_000, "{answer}");
     let findings = answer["findings"].as_array().unwrap().iter();
     let telling = findings.filter(|one| one["name"] != "schedule" || one["level"] != "ok");
     let names = telling.map(|one| one["name"].as_str().unwrap().to_owned());

@@ -69,7 +69,7 @@ impl PacketChecker {
         let (slot, schedule) = (fragment.slot(), self.core.schedule());
         let root = *Authentic::check(fragment, schedule.leader(slot)?)?.root();
         let window = self.core.window();
-        if window.is_tip_doubted && slot > window.held_above {
+        if window.may_lag() && slot > window.held_above {
             let mut newest = self.core.rpcs.newest_refused.lock();
             *newest = newest.max(Some(slot));
             return None;

@@ -147,6 +147,11 @@ impl Window {
         (self.tip + self.tip_lag).min(borne_out)
     }
 
+    /// Whether the chain may be far past the tip: an RPC or an upstream gives it, or nobody has yet.
+    pub fn may_lag(&self) -> bool {
+        self.is_tip_doubted || self.tip == 0
+    }
+
     /// The oldest slot that the node looks for.
     pub fn sought_from(&self) -> u64 {
         self.first + self.first_doubt

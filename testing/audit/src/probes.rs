@@ -33,6 +33,11 @@ impl Audit {
         let counted = async || -> Result<u64> {
             Ok(link.status().await.context("no status")?.outcomes.values().sum())
         };
+        let socket_drops = async || -> Result<u64> {
+            let outcomes = link.status().await.context("no status")?.outcomes;
+            Ok(outcomes.get("socket_drop").copied().unwrap_or(0))
+        };
+        let socket_drops_before = socket_drops().await?;
         let (before, from_us) = (counted().await?, now_us());
         let (socket, tip) = (UdpSocket::bind("127.0.0.1:0")?, self.setup.chain.slot_at(from_us));
         self.nodes[0].signal(SIGSTOP)?;
@@ -66,7 +71,8 @@ impl Audit {
         let count = counted().await? - before;
         hold!(self.findings, "counted", count == sent, "{count} of {sent}");
         self.nodes[0].record.disturbed.push(from_us..now_us());
-        self.flood = Some((from_us, dropped));
+        // The kernel's count leaves out the drops before it was first read.
+        self.flood = Some((from_us, dropped.max(socket_drops().await? - socket_drops_before)));
         Ok(())
     }
 

@@ -2,10 +2,10 @@
 been wiped since. Its spare and observer ask History for that slot and its neighbours.
 
 Exit 1 if History neither gives nor names that block, which the same node can fetch.
-control=1 wipes nothing.
+control=1 wipes nothing. With judge=skipped, exit 1 if it names a gap for a slot that was skipped.
 """
 
-from rigs.basics import CONTROL, sleep
+from rigs.basics import CONTROL, opt, sleep
 from rigs.chains import give, leaders, send_next
 from rigs.cluster import Node, main
 from rigs.observers import Observer, keyed
@@ -25,6 +25,10 @@ async def case(net):
     fork, net.head = net.head, parent
     await net.at(fork.slot + 1)
     await give(net, net.block(fork.slot + 1, sets=1, k=4), *members)
+    skipped = net.head.slot + 1
+    if opt("judge", "") == "skipped":
+        await net.at(skipped + 1)
+        await give(net, net.block(skipped + 1, sets=1, k=4), *members)
     await send_next(net, members, 20, sets=1, k=4)
     await sleep(1)
     if not CONTROL:
@@ -34,6 +38,8 @@ async def case(net):
     unnamed = 0
     for node in spare, observer:
         await net.start([node])
+        if opt("judge", "") == "skipped":
+            return (await node.command("history", skipped, skipped))[1] != []
         _, lines, _ = await node.command("history", parent.slot, fork.slot + 1)
         net.say(node, lines)
         assert (await node.command("fetch", fork.slot, fork.id))[0] == 0

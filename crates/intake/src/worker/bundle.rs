@@ -187,7 +187,7 @@ impl Worker {
             self.counters.note_missed(slot, slot);
             return Err(Outcome::TurnedAway);
         } else if slot > self.window.last {
-            if self.window.is_tip_doubted {
+            if self.window.may_lag() {
                 self.keep_refused(fragment);
             }
             return Err(Outcome::TooNew);

@@ -272,3 +272,15 @@ fn a_node_is_ready_only_while_it_has_the_leader_of_its_tip() {
     node.add_schedule(&epoch(TIP + EPOCH)).unwrap();
     assert_eq!(node.readiness(), Ok(()));
 }
+
+/// Bug 9024.
+#[test]
+fn a_node_without_a_tip_is_unready_once_it_has_refused_a_leaders_fragment() {
+    let rig = Rig::new(1);
+    let node = Node::start(rig.settings.clone()).unwrap();
+    wait_for(&node, |it| it.ready);
+    rig.send(&node, &rig.block(TIP, 1).fragments());
+    wait_for(&node, |it| it.not_ready_reason.contains("has not set the tip"));
+    node.set_tip(Some(TIP));
+    assert_eq!(node.readiness(), Ok(()));
+}

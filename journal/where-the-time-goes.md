@@ -1,0 +1,36 @@
+# Where a node's time goes
+
+The main job on one node: from the packet that makes a set recoverable until a consumer in another process holds its durable range. [The network's table](where-the-time-goes-2500.md) has the way from the leader to 2,500 such nodes.
+
+**Method.** `bench/stages.py`, with the feature `stamps`, on an idle AMD EPYC virtual machine with AVX2. The node has eight cores and its default settings. There were three runs of 5 or 6 s, in turn with 0.7.0. Each cell is from the run with the middle p99, in µs, as *mean of all sets / mean of the slowest 1%*. Every run gave every block.
+
+**The limit** is measured, not reasoned: `bench/floor` does only what no node can leave out, for one set at a time. It reads the packets, hashes and rebuilds the set, writes and syncs it on blocks that were written before, and hands it to a second process. It checks no forgery and keeps no accounts. It always runs at full load's pace, so it flatters the heavier loads a little.
+
+## Before the work on cost (f078e601)
+
+| Phase | The set is | Limit | 0.7.0, full load | Full load | Peak load | Round load |
+| --- | --- | --- | --- | --- | --- | --- |
+| until a worker has read it | waiting for the reader's nap or batch | 16 / 27 | 121 / 247 | 144 / 327 | 170 / 405 | 303 / 521 |
+| until it is recovered | computing, or waiting for the rest of its batch | 31 / 32 | 86 / 161 | 114 / 298 | 220 / 455 | 416 / 744 |
+| until its commit begins | waiting for the previous commit | 38 / 123 | 370 / 1,406 | 368 / 825 | 439 / 1,544 | 562 / 1,561 |
+| until it is durable | on disk | 222 / 354 | 523 / 927 | 535 / 762 | 602 / 1,173 | 609 / 1,065 |
+| until the API has it | waiting for a thread | 0 / 1 | 25 / 173 | 25 / 123 | 137 / 576 | 152 / 539 |
+| until the consumer holds it | being sent | 50 / 67 | 110 / 173 | 109 / 161 | 130 / 219 | 131 / 205 |
+| **In all** | | 358 / 604 | 1,235 / 3,087 | 1,295 / 2,496 | 1,699 / 4,372 | 2,173 / 4,636 |
+| p50 | | 347 | 1,204 | 1,270 | 1,641 | 2,079 |
+| p99, in the three runs | | 515 to 642 | 2,026 to 2,227 | 2,039 to 2,170 | 2,853 to 3,242 | 3,945 to 5,665 |
+| p99.9, in the three runs | | 814 to 2,666 | 2,646 to 4,971 | 3,508 to 5,478 | 5,159 to 7,409 | 5,262 to 7,559 |
+| Cores: workers + ledger + API and pool | | 0.8 | 1.37 + 0.43 + 0.05 | 0.98 + 0.43 + 0.06 | 1.30 + 0.38 + 0.22 | 2.36 + 0.42 + 0.18 |
+
+| Share of a mean set's time | Full load | Peak load | Round load |
+| --- | --- | --- | --- |
+| On disk | 41% | 35% | 28% |
+| Waiting for the disk to finish the previous commit | 28% | 26% | 26% |
+| Waiting for a worker or the API's thread | 13% | 18% | 21% |
+| Computing, its batch included | 9% | 13% | 19% |
+| Being sent | 8% | 8% | 6% |
+
+**What it says.** The p99 is four times the limit at full load, and six to eight times at round load. The node uses under three of its eight cores, so a set mostly waits.
+The disk is never idle: 1,550 commits a second take 535 µs each. A commit takes 2.4 times the limit's sync, and since only one runs at a time, a set pays for about 1.7 of them. So the commit comes first, and then the size of the workers' batches, which at round load cost 15 times the limit.
+
+**Why the last were last.** A set of the slowest 1% came just after a slow sync had begun. Its wait for the previous commit grows by 0.5 to 1.1 ms, which is more than any other phase. The limit's own p99.9 varies threefold from run to run for the same reason, so part of that tail is the virtual disk's.

@@ -4,7 +4,7 @@ The main job on one node: from the packet that makes a set recoverable until a c
 
 **Method.** `bench/stages.py`, with the feature `stamps`, on an idle AMD EPYC virtual machine with AVX2. The node has eight cores and its default settings. There were three runs of 5 or 6 s, in turn with 0.7.0. Each cell is from the run with the middle p99, in µs, as *mean of all sets / mean of the slowest 1%*. Every run gave every block.
 
-**The limit** is measured, not reasoned: `bench/floor` does only what no node can leave out, for one set at a time. It reads the packets, hashes and rebuilds the set, writes and syncs it on blocks that were written before, and hands it to a second process. It checks no forgery and keeps no accounts. It always runs at full load's pace, so it flatters the heavier loads a little.
+**The limit** is measured, not reasoned: `bench/floor` does only what no node can leave out, for one set at a time. It reads the packets, works for the 30 µs that hashing and rebuilding take at best, writes and syncs the set on blocks that were written before, and hands it to a second process. It checks nothing and keeps no accounts. It always runs at full load's pace, so it flatters the heavier loads a little.
 
 ## Before the work on cost (f078e601)
 

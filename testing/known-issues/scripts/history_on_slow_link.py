@@ -25,7 +25,9 @@ async def case(net):
         net.throttle([new], opt("rate", "128kbit"))
     code, lines, errors = await new.command("history", first, first + 14, patience=140)
     denied = [it["first_slot"] for it in lines if it.get("reason") == "not_found" and it["id"]]
-    net.say(f"it exited with {code} after {len(lines)} lines, and denied {denied}:", errors)
+    net.say(
+        f"from {first}, it gave {len(lines)} lines, denied {denied}, and exited {code}:", errors
+    )
     return denied if opt("judge", "") == "gap" else "cut off" in str(errors)
 
 

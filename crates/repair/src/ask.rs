@@ -19,6 +19,8 @@ use keelway_peers::{Holding, Request};
 const STREAMING_INDICES: u32 = 2048;
 /// Repaired fragments of older slots than this are not relayed, so whole sets will do.
 const FRESH_TIME: Duration = Duration::from_millis(3200);
+/// A step weighs this many of a partner's slots against each other, beside those that are asked for.
+const SLOTS_AHEAD: usize = 512;
 /// Each stretch of an offer costs about as much work as this many indices.
 const STRETCH_COST: usize = 64;
 /// In a slot with more stretches than this, a request also spans sets that are held already.
@@ -37,28 +39,59 @@ enum Sharing {
 }
 
 impl Repairer {
+    /// Catching up gives up on blocks that may be lies, so they must not hold up the others.
+    fn may_be_a_lie<'a>(&'a self, leaders: &'a impl Leaders) -> impl FnMut(u64) -> bool + 'a {
+        let mut by_leader = BTreeMap::new();
+        move |slot| {
+            self.catch_up.as_ref().is_some_and(|catch_up| {
+                let verdict = by_leader.entry(leaders.leader(slot));
+                *verdict.or_insert_with_key(|&leader| catch_up.may_be_a_lie(leader, &self.roster))
+            })
+        }
+    }
+
+    /// The offered slots whose turn it is, in order: the fresh ones, and each partner's oldest in the
+    /// window and behind it. So a step takes no longer for a backlog of many seats.
+    pub(super) fn next_slots(&self, view: &View, leaders: &impl Leaders) -> Vec<u64> {
+        let (window_from, fresh_from) = (self.window_from(view), view.slot_before_tip(FRESH_TIME));
+        let most = SLOTS_AHEAD + self.open_requests().count();
+        let (mut slots, mut may_be_a_lie) = (Vec::new(), self.may_be_a_lie(leaders));
+        for partner in &self.partners {
+            let offered = |slots: Range<u64>| partner.offers.range(slots).map(|(&slot, _)| slot);
+            for lane in [0..window_from, window_from..u64::MAX] {
+                let mut left = most;
+                slots.extend(offered(lane).take_while(|&slot| {
+                    left -= usize::from(!may_be_a_lie(slot));
+                    left > 0
+                }));
+            }
+            slots.extend(offered(fresh_from..u64::MAX));
+        }
+        slots.sort();
+        slots.dedup();
+        slots
+    }
+
     pub(super) fn ask(
         &mut self,
+        next_slots: &[u64],
         view: &View,
         leaders: &impl Leaders,
         now: Duration,
         out: &mut Vec<Action>,
     ) {
-        let mut costs = BTreeMap::new();
-        for (&slot, offer) in self.partners.iter().flat_map(|partner| &partner.offers) {
+        let cost = |slot: u64| {
             let held = view.slot(slot).map_or(0, |mine| mine.holding.indices());
-            let cost = offer.indices().saturating_sub(held) + STRETCH_COST * offer.ranges.len();
-            costs.entry(slot).and_modify(|least| *least = cost.min(*least)).or_insert(cost);
-        }
+            let offers = self.partners.iter().filter_map(|partner| partner.offers.get(&slot));
+            offers
+                .map(|it| it.indices().saturating_sub(held) + STRETCH_COST * it.ranges.len())
+                .min()
+        };
         let window_from = self.window_from(view);
         let (mut window, past): (Vec<u64>, Vec<u64>) =
-            costs.keys().partition(|&&slot| slot >= window_from || self.is_owed(slot));
-        // Catching up gives up on blocks that may be lies, so they must not hold up the others.
-        let may_be_a_lie = |slot| {
-            let catch_up = self.catch_up.as_ref();
-            catch_up.is_some_and(|it| it.may_be_a_lie(leaders.leader(slot), &self.roster))
-        };
-        window.sort_by_cached_key(|&slot| (may_be_a_lie(slot), costs[&slot]));
+            next_slots.iter().partition(|&&slot| slot >= window_from || self.is_owed(slot));
+        let mut may_be_a_lie = self.may_be_a_lie(leaders);
+        window.sort_by_cached_key(move |&slot| (may_be_a_lie(slot), cost(slot)));
 
         let open = self.open_requests().map(|open| (open.slot < window_from, open.indices()));
         let past_lead: i64 =

@@ -192,8 +192,9 @@ impl FillBudget {
         outage.into_iter().for_each(|it| it.fetched_at = now);
     }
 
-    pub fn has_left(&self, slot: u64) -> bool {
-        self.left_to_history.contains(&slot)
+    /// The slots that are left to History.
+    pub fn left(&self) -> impl Iterator<Item = Range<u64>> {
+        self.left_to_history.iter().cloned()
     }
 
     /// The parts of `slots` that are still looked for.

@@ -122,9 +122,9 @@ impl Comparisons {
     /// A late block may close a slot inside the window. It then takes no packets, so only a comparison shows
     /// the `partner`'s proof or other version.
     pub fn note_closed_offers(&mut self, partner: &Partner, view: &View, now: Duration) {
-        for (&slot, offer) in partner.offers.range(view.polled.clone()) {
+        let closed = view.closed.within(view.polled.clone());
+        for (&slot, offer) in closed.flat_map(|slots| partner.offers.range(slots)) {
             if (offer.id.is_some() || offer.is_conflicted())
-                && view.closed.contains(slot)
                 && self.closed_offers.insert((slot, partner.identity, offer.is_conflicted()))
             {
                 self.add(partner.identity, slot..slot + 1, now);

@@ -177,12 +177,12 @@ impl Repairer {
         let Witnesses { claims, first_named, .. } = &mut self.witnesses;
         let serving = self.partners.iter().filter(|partner| partner.is_serving);
         claims.extend(serving.map(|it| (it.identity, (it.newest_block, now))));
-        let mut leads = Vec::new();
+        let (mut leads, newest_block) = (Vec::new(), view.newest_block());
         claims.retain(|&peer, &mut (theirs, heard_at)| {
             let closed = view.lacking.last_closed_below(theirs.saturating_add(1));
             // The log begins at the node's own tip, which may be wrong. So a node without a block is
             // also behind by as much as the peer has moved on.
-            let mine = view.newest_block().max(closed).unwrap_or_else(|| {
+            let mine = newest_block.max(closed).unwrap_or_else(|| {
                 let first = if theirs > 0 { *first_named.entry(peer).or_insert(theirs) } else { 0 };
                 view.lacking.slots.start.min(first)
             });

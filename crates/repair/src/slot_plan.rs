@@ -154,6 +154,11 @@ impl SlotPlan {
         !self.failed_by.is_empty()
     }
 
+    /// Whether it knows something that a new plan for an ended slot would not.
+    pub fn has_history(&self) -> bool {
+        self.has_failures() || self.has_fetched_proofs()
+    }
+
     pub fn has_failure_of(&self, peer: &PublicKey) -> bool {
         self.failed_by.contains(peer)
     }

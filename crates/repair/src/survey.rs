@@ -74,6 +74,7 @@ impl Partner {
         let wanted = held.into_iter().filter(|(slot, _)| is_wanted(slot));
         self.offers.extend(wanted.map(|(slot, held)| (slot, held.into_offer())));
         self.limit_offers(&listed);
+        self.news.insert_run(listed.clone());
         !listed.is_empty()
     }
 
@@ -113,7 +114,10 @@ impl Repairer {
         for partner in &mut self.partners {
             // A primary that is cut off tells its spare so in polls, and still lists its blocks.
             let lists = partner.is_serving || (self.roster.is_spare() && partner.has_answered());
-            let outside = partner.offered().filter(|slot| !view.polled.contains(slot)).count();
+            let outside = [&partner.offers, &partner.late_offers]
+                .into_iter()
+                .flat_map(|it| it.range(..view.polled.start).chain(it.range(view.polled.end..)));
+            let outside = outside.take(OFFERS_AHEAD).count();
             let survey = &mut partner.survey;
             if !lists || survey.open_id.is_some() {
                 continue;

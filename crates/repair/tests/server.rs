@@ -37,7 +37,7 @@ impl Host for BusyHost {
         Chain { schedule: Arc::new(Schedule::from_leaders([])), version: 7 }
     }
 
-    async fn view(&self, _: SlotSet) -> Option<View> {
+    async fn view(&self, _: SlotSet, _: View) -> Option<View> {
         std::future::pending().await
     }
 

@@ -46,6 +46,8 @@ pub(crate) struct Member {
     routes: Routes,
     pub repairer: Repairer,
     log: LocalLog,
+    /// Repair's last view, and the schedule that it was made under.
+    earlier: (View, Arc<keelway_fragment::Schedule>),
     pub entrance: Entrance,
     comparisons: Comparisons,
     /// By peer and number. 0 is for repair, and the others for images.
@@ -89,6 +91,7 @@ impl Member {
             links: BTreeMap::new(),
             sets: VecDeque::new(),
             actions: Vec::new(),
+            earlier: Default::default(),
             due: at.now,
             ledger_idle_at: at.now,
             forwarding,
@@ -223,9 +226,24 @@ impl Member {
             let mut view = View::of(sequencer, window, &self.schedule.get(), at.scenario.log_bytes);
             view.congested = waited > CONGESTED_WAIT;
             self.log.refresh();
-            self.log.complete(&mut view);
+            let mut whole = view.clone();
+            self.log.complete(&mut whole);
+            let (earlier, schedule) = std::mem::take(&mut self.earlier);
+            let is_usable = Arc::ptr_eq(&schedule, &self.schedule.get());
+            self.log.complete_after(
+                &mut view,
+                if is_usable { earlier } else { View::default() },
+                0,
+            );
+            anyhow::ensure!(
+                view.slots == whole.slots && view.busy().eq(whole.busy()),
+                "repair's kept view is stale: {:?}, and not {:?}",
+                view.slots.iter().find(|&(slot, mine)| whole.slots.get(slot) != Some(mine)),
+                whole.slots.iter().find(|&(slot, mine)| view.slots.get(slot) != Some(mine)),
+            );
             self.due = self.repairer.step(&view, &chain(&self.schedule), at.now, &mut self.actions);
             pipeline.books.hold_open(self.repairer.coming(&view));
+            self.earlier = (view, self.schedule.get());
         }
         self.act(at)?;
         if self.is_ready() && !was_ready {

@@ -41,7 +41,12 @@ pub trait Host: Sized + Send + Sync + 'static {
     /// Its schedule as it is now.
     fn chain(&self) -> Chain;
     /// Holds the `coming` slots open, and gives the window as it is now. `None` once the node has stopped.
-    fn view(&self, coming: SlotSet) -> impl Future<Output = Option<View>> + Send;
+    /// The `earlier` view is for [`LocalLog::complete_after`].
+    fn view(&self, coming: SlotSet, earlier: View) -> impl Future<Output = Option<View>> + Send;
+    /// Those of these slots that are [full](View::full_slots).
+    fn full_among(&self, _slots: Vec<u64>) -> Vec<u64> {
+        Vec::new()
+    }
     /// Whether its validator has submitted fragments of the slot in this run.
     fn has_led(&self, _slot: u64) -> bool {
         false

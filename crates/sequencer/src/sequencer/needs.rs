@@ -98,6 +98,23 @@ impl Lacking {
         self.slots.contains(&slot) && (self.ended.contains(slot) || self.recalled.contains(slot))
     }
 
+    /// The slots that have a block or a conflict, and are not closed yet.
+    pub fn decided(&self) -> &SlotSet {
+        &self.decided
+    }
+
+    /// Those of `slots` that [have ended](Self::has_ended).
+    pub fn ended_among(&self, slots: &SlotSet) -> SlotSet {
+        let slots = SlotSet::from_runs(slots.within(self.slots.clone()));
+        slots.intersection(&self.ended).union(&slots.intersection(&self.recalled))
+    }
+
+    /// Every set that it is made of. A slot's standing changes only with its place in one of them.
+    pub fn sets(&self) -> [SlotSet; 6] {
+        let Self { slots, closed, gaps, decided, ended, recalled } = self.clone();
+        [SlotSet::from_runs([slots]), closed, gaps, decided, ended, recalled]
+    }
+
     /// The highest closed slot below `slot`.
     pub fn last_closed_below(&self, slot: u64) -> Option<u64> {
         self.closed.last_below(slot)
@@ -110,12 +127,13 @@ impl Sequencer {
         let begins_at = self.begins_at.min(self.late.wanted.first().unwrap_or(u64::MAX));
         let began_at = [self.missed.floor, self.missed.first_tail].into_iter().flatten().min();
         let begins_at = began_at.map_or(u64::MAX, |slot| slot.max(begins_at));
-        let decided = (self.slots.iter())
-            .filter(|&(&slot, it)| !it.may_complete() && !self.seeks_torn_sets(slot));
+        let torn = self.torn.intersection(self.slots.numbers());
+        let torn = torn.runs().flatten().filter(|&slot| self.seeks_torn_sets(slot));
+        let undecided = self.slots.unfinished().map(|(slot, _)| slot).merge(torn).collect();
         let mut ended = self.late.wanted.clone();
         // In the regular window, repair goes on with an expired slot as with an open one.
         let mut gaps = self.missed.gaps.clone();
-        for (&slot, state) in &self.slots {
+        for (slot, state) in self.slots.unfinished() {
             if state.ending == Ending::Expired && window.is_regular(slot) && !state.is_worn() {
                 [&mut ended, &mut gaps].into_iter().for_each(|it| it.remove_run(slot..slot + 1));
             }
@@ -133,7 +151,7 @@ impl Sequencer {
             slots: begins_at.min(window.sought_from())..window.last.saturating_add(1),
             closed: self.closed.clone(),
             gaps,
-            decided: decided.map(|(&slot, _)| slot).collect(),
+            decided: self.slots.numbers().without(&undecided),
             ended,
             recalled: self.recalled.page.slots.clone(),
         }
@@ -152,26 +170,20 @@ impl Sequencer {
         self.slots.keys().copied()
     }
 
+    /// The same as a set.
+    pub fn tracked(&self) -> &SlotSet {
+        self.slots.numbers()
+    }
+
+    /// Those of `slots` whose status is [`SlotStatus::Closed`].
+    pub fn closed_among(&self, slots: &SlotSet) -> SlotSet {
+        let untracked = slots.without(self.slots.numbers()).intersection(self.ancestry.ended());
+        untracked.union(&self.closing.keys().copied().filter(|&it| slots.contains(it)).collect())
+    }
+
     /// How a slot stands.
     pub fn status(&self, slot: u64) -> SlotStatus {
-        self.status_of(slot, self.slots.get(&slot))
-    }
-
-    /// How these slots stand, which must come in order. It is several times quicker than asking for each.
-    pub fn statuses(
-        &self,
-        slots: impl Iterator<Item = u64>,
-    ) -> impl Iterator<Item = (u64, SlotStatus)> {
-        let mut tracked = self.slots.iter().peekable();
-        slots.map(move |slot| {
-            while tracked.next_if(|it| *it.0 < slot).is_some() {}
-            let state = tracked.next_if(|it| *it.0 == slot).map(|it| &**it.1);
-            (slot, self.status_of(slot, state))
-        })
-    }
-
-    fn status_of(&self, slot: u64, state: Option<&Slot>) -> SlotStatus {
-        match state.map(|state| state.ending) {
+        match self.slots.get(&slot).map(|state| state.ending) {
             _ if self.closing.contains_key(&slot) => SlotStatus::Closed,
             Some(Ending::Open | Ending::Expired) => SlotStatus::Open,
             Some(Ending::Complete) => SlotStatus::Complete,
@@ -219,9 +231,8 @@ impl Sequencer {
 
     /// What each open slot in the window lacks. It costs a step for each incomplete set.
     pub fn needs(&self, window: Window) -> Vec<SlotNeeds> {
-        (self.slots.range(window.first..).take_while(|(slot, _)| **slot <= window.last))
-            .filter(|(_, state)| state.may_complete())
-            .map(|(&slot, state)| needs_of(slot, state))
+        (self.slots.unfinished().filter(|(slot, _)| (window.first..=window.last).contains(slot)))
+            .map(|(slot, state)| needs_of(slot, state))
             .collect()
     }
 }

@@ -30,6 +30,7 @@ struct Resting {
     /// The parent that each one's first set names, and its own number.
     children: BTreeSet<(u64, u64)>,
     crowded: BTreeSet<u64>,
+    expired: BTreeSet<u64>,
 }
 
 impl Resting {
@@ -37,12 +38,14 @@ impl Resting {
         (self.sets, self.rows) = (self.sets + slot.rows.len(), self.rows + slot.own_rows());
         self.children.extend(first_sets_parent(slot).map(|parent| (parent, number)));
         self.crowded.extend(slot.is_crowded().then_some(number));
+        self.expired.extend(slot.may_complete().then_some(number));
     }
 
     fn remove(&mut self, number: u64, slot: &Slot) {
         (self.sets, self.rows) = (self.sets - slot.rows.len(), self.rows - slot.own_rows());
         first_sets_parent(slot).inspect(|&parent| _ = self.children.remove(&(parent, number)));
         self.crowded.remove(&number);
+        self.expired.remove(&number);
     }
 }
 
@@ -111,6 +114,12 @@ impl Tracked {
     /// Lowest first. A slot that has undelivered sets, or roots that wait for a sweep, is among them.
     pub fn active(&self) -> impl Iterator<Item = (u64, &Slot)> {
         self.active.iter().map(|number| (*number, &*self.slots[number]))
+    }
+
+    /// Those that [may complete](Slot::may_complete), lowest first.
+    pub fn unfinished(&self) -> impl Iterator<Item = (u64, &Slot)> {
+        let numbers = self.active.union(&self.resting.expired);
+        numbers.map(|number| (*number, &*self.slots[number])).filter(|(_, it)| it.may_complete())
     }
 
     /// Lets the ended slots rest.

@@ -3,7 +3,7 @@
 //! Live slots go first, and then those of the window that lack the least. Slots behind it go oldest
 //! first, and get half of what is asked for while the window needs the rest.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
@@ -88,8 +88,11 @@ impl Repairer {
                 .min()
         };
         let window_from = self.window_from(view);
+        let asked = self.open_requests().filter(|open| self.covers_slot(open, view, now));
+        let asked = BTreeSet::from_iter(asked.map(|open| open.slot));
+        let unasked = next_slots.iter().filter(|slot| !asked.contains(slot));
         let (mut window, past): (Vec<u64>, Vec<u64>) =
-            next_slots.iter().partition(|&&slot| slot >= window_from || self.is_owed(slot));
+            unasked.partition(|&&slot| slot >= window_from || self.is_owed(slot));
         let mut may_be_a_lie = self.may_be_a_lie(leaders);
         window.sort_by_cached_key(move |&slot| (may_be_a_lie(slot), cost(slot)));
 
@@ -119,6 +122,15 @@ impl Repairer {
                 }
             }
         }
+    }
+
+    /// Whether the request leaves nothing of an unseen slot to ask for, as is usual with small blocks.
+    fn covers_slot(&self, open: &OpenRequest, view: &View, now: Duration) -> bool {
+        let Want::Sets(stretches) = &open.want else { return false };
+        let mut offers = self.partners.iter().filter_map(|partner| partner.offers.get(&open.slot));
+        now < open.reserved_until()
+            && offers.all(|offer| offer.ranges == *stretches && offer.proof_kinds == 0)
+            && view.slot(open.slot).is_some_and(|mine| !mine.is_seen())
     }
 
     /// Whether the log has room for a slot behind the window. One that is begun is finished.
@@ -161,17 +173,19 @@ impl Repairer {
         }
         // After a failure whole sets are asked for, in case the positions held here were the cause.
         let partial_sets = if plan.has_failures() { &[][..] } else { &mine.partial_sets };
-        let is_live = plan.is_live(now);
+        let need = match plan.is_live(now) {
+            true => Need::Live,
+            false if slot < view.slot_before_tip(FRESH_TIME) => Need::Images,
+            false => Need::Fragments,
+        };
+        if need == Need::Images && now < self.downlink.opens_at() {
+            return;
+        }
 
         let mut nearest_first: Vec<usize> = (0..self.partners.len()).collect();
         nearest_first.sort_by_key(|&at| self.partners[at].round_trip);
         for at in nearest_first {
             let partner = &self.partners[at];
-            let need = match is_live {
-                true => Need::Live,
-                false if slot < view.slot_before_tip(FRESH_TIME) => Need::Images,
-                false => Need::Fragments,
-            };
             if !partner.offers.contains_key(&slot)
                 || partner.room(need).is_none()
                 || now < partner.asked_from

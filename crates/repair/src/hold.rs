@@ -5,8 +5,10 @@
 //! no old slot open.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::time::Duration;
 
+use itertools::Itertools;
 use keelway_signature::PublicKey;
 use keelway_types::SlotSet;
 
@@ -37,7 +39,15 @@ pub(super) struct Holds(BTreeMap<PublicKey, Hold>);
 impl Partner {
     /// What it has offered from slot `from` on, and the lacking slots that it is yet to list.
     fn coming(&self, from: u64, view: &View, budget: &FillBudget, now: Duration) -> SlotSet {
-        let mut slots: SlotSet = self.offered().filter(|&slot| slot >= from).collect();
+        let [open, late] = [&self.offers, &self.late_offers].map(|offers| {
+            let slots = offers.range(from..).map(|(&slot, _)| slot..slot + 1);
+            let join = |a: Range<u64>, b: Range<u64>| match a.end == b.start {
+                true => Ok(a.start..b.end),
+                false => Err((a, b)),
+            };
+            SlotSet::from_runs(slots.coalesce(join))
+        });
+        let mut slots = open.union(&late);
         let is_listing = slots.first().is_some_and(|slot| slot < self.survey.tail())
             || self.survey.delivered_at.is_some_and(|at| now < at + LISTING_TIME);
         if is_listing {

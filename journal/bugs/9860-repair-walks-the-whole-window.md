@@ -1,6 +1,6 @@
 # 9860: each step of repair walks the whole window
 
-Status: open
+Status: fixed
 
 **Trigger.** A node has peers, and its window has many thousands of slots, as with 16 seats at 50 ms.
 
@@ -8,6 +8,6 @@ Status: open
 
 **Cause.** `View::of` and `LocalLog::complete` build a view of every slot for each step, and the ledger's thread does the first part. While a node catches up, each step also walks every partner's offers.
 
-**What was tried.** See [consumers and peers with several seats](../consumers-with-seats.md#repair).
+**Fix.** Repair keeps its view between steps, and reads again only the slots that have changed. See [the design and its figures](../repair-follows-changes.md).
 
-**A fix to try.** Keep the view between steps, and read again only the slots of which the log has a new record, a trim, a refusal or a torn set.
+**Test.** At each step of each member, `keelway-sim` compares the kept view with one that is made anew.

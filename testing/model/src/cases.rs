@@ -4,10 +4,11 @@ use clap::ValueEnum;
 use keelway_peers::Zone;
 use serde_json::{Value, json};
 
+use crate::load::Load;
 use crate::network::{Network, Node, mix};
 use crate::places::{CONTINENTS, continent};
 use crate::repair::{self, Block};
-use crate::{Fault, NEVER, Options, Run, SET_BYTES, TURN_SLOTS, relays, turbine, zones};
+use crate::{Fault, NEVER, Options, Run, START_MS, relays, turbine, zones};
 
 /// The blocks of this long after a fault are reported apart.
 const FIRST_MS: f32 = 2000.0;
@@ -15,6 +16,11 @@ const FIRST_MS: f32 = 2000.0;
 const QUORUM: f64 = 0.8;
 /// In each block of the case `lost-set`.
 const LOST_SETS: usize = 20;
+/// In the case `site-goes-dark`: its seats among 16, when it goes, and the share of all stake that is timed
+/// from a second later.
+const DARK_SEATS: usize = 5;
+const DARK_AFTER_MS: f32 = 400.0;
+const DARK_QUORUM: f64 = 0.6;
 
 #[derive(Clone, Copy, ValueEnum)]
 pub enum Case {
@@ -40,6 +46,10 @@ pub enum Case {
     ThirdLiesAbroad,
     /// The place with the most stake fails, too late for any leader's probes
     SiteFails,
+    /// A quarter of the seats send ten times their share, and a fifth of the stake withholds from one other
+    HostileSeats,
+    /// A fifth of the stake in one place goes dark in the middle of a turn, with 5 of 16 seats
+    SiteGoesDark,
     /// The tree does not bring one set to one node
     LostSet,
     /// The duty that a share of the stake can get
@@ -57,7 +67,7 @@ fn percentiles(mut times: Vec<f32>) -> Value {
 fn pairs<'a>(run: &'a Run) -> impl Iterator<Item = (usize, usize)> + 'a {
     let nodes = |slot| (0..run.faulty.len()).map(move |node| (slot, node));
     let counts = |&(slot, node): &(usize, usize)| !run.faulty[node] && node != run.leaders[slot];
-    (0..run.leaders.len()).flat_map(nodes).filter(counts)
+    (0..run.leaders.len()).filter(|&slot| run.counts(slot)).flat_map(nodes).filter(counts)
 }
 
 fn floor(run: &Run, (slot, node): (usize, usize)) -> f32 {
@@ -65,18 +75,23 @@ fn floor(run: &Run, (slot, node): (usize, usize)) -> f32 {
 }
 
 fn above_floor(run: &Run, complete_at: impl Fn(usize, usize) -> f32) -> Vec<f32> {
-    let last_send = |slot| run.sent_at(run.sets_of(slot).end - 1);
-    let spread = |(slot, node)| complete_at(slot, node) + run.log_ms - last_send(slot);
+    let spread = |(slot, node)| complete_at(slot, node) + run.log_ms - run.last_send(slot);
     pairs(run).map(|pair| spread(pair) - floor(run, pair)).collect()
 }
 
-/// When the healthy nodes that hold a [`QUORUM`] of their stake have a block, if each has it at `time`.
+/// When the healthy nodes that hold a [`QUORUM`] of their stake have a block, if each has it at `time`. Beside
+/// a dark site, they must hold [`DARK_QUORUM`] of all stake.
 fn quorum(run: &Run, time: impl Fn(usize) -> f32) -> f32 {
     let healthy = (0..run.faulty.len()).filter(|&node| !run.faulty[node]);
     let mut nodes =
         Vec::from_iter(healthy.map(|it| (time(it), run.network.nodes[it].stake as f64)));
     nodes.sort_by(|a, b| a.0.total_cmp(&b.0));
-    let mut left = QUORUM * nodes.iter().map(|it| it.1).sum::<f64>();
+    let mut left = match run.fault {
+        Fault::Dark => {
+            DARK_QUORUM * run.network.nodes.iter().map(|it| it.stake as f64).sum::<f64>()
+        }
+        _ => QUORUM * nodes.iter().map(|it| it.1).sum::<f64>(),
+    };
     nodes.iter().find(|it| (left -= it.1, left <= 0.0).1).map_or(NEVER, |it| it.0)
 }
 
@@ -84,16 +99,26 @@ fn quorum(run: &Run, time: impl Fn(usize) -> f32) -> f32 {
 fn figures(run: &Run, times: &[f32], counts: impl Fn(usize) -> bool) -> Value {
     let mut excess = vec![vec![0.0; run.faulty.len()]; run.leaders.len()];
     pairs(run).zip(times).for_each(|((slot, node), &ms)| excess[slot][node] = ms);
-    let slots = || (0..run.leaders.len()).filter(|&slot| counts(slot));
+    let slots = || (0..run.leaders.len()).filter(|&slot| run.counts(slot) && counts(slot));
     let direct =
         |slot, node| if node == run.leaders[slot] { 0.0 } else { floor(run, (slot, node)) };
     // Only the last block of a turn keeps the next leader waiting.
     let next_leader = |slot: usize| {
-        let next = run.leaders.get(slot + 1).filter(|&&next| next != run.leaders[slot])?;
-        Some(excess[slot][*next])
+        let next = *run.leaders.get(slot + run.load.seats)?;
+        (next != run.leaders[slot] && !run.faulty[next]).then(|| excess[slot][next])
     };
+    let round_excess = |round: &[usize]| {
+        let quorum_with = |added: &dyn Fn(usize, usize) -> f32| {
+            let at = |slot, node| run.last_send(slot) + direct(slot, node) + added(slot, node);
+            quorum(run, |node| round.iter().map(|&slot| at(slot, node)).fold(0.0, f32::max))
+        };
+        quorum_with(&|slot, node| excess[slot][node]) - quorum_with(&|_, _| 0.0)
+    };
+    let counted = Vec::from_iter(slots());
+    let rounds = counted.chunk_by(|a, b| a / run.load.seats == b / run.load.seats);
     json!({
-        "turns": slots().count().div_ceil(TURN_SLOTS),
+        "turns": counted.len().div_ceil(run.turn),
+        "round_ms": percentiles(rounds.map(round_excess).collect()),
         "ms": percentiles(pairs(run).zip(times).filter(|it| counts(it.0.0)).map(|it| *it.1).collect()),
         "quorum_ms": percentiles(slots().map(|slot| quorum(run, |it| excess[slot][it] + direct(slot, it))).collect()),
         "direct_quorum_ms": percentiles(slots().map(|slot| quorum(run, |it| direct(slot, it))).collect()),
@@ -104,16 +129,27 @@ fn figures(run: &Run, times: &[f32], counts: impl Fn(usize) -> bool) -> Value {
 /// The spreads in the order of [`pairs`], and a summary.
 fn measure(run: &Run, options: &Options) -> (Vec<f32>, Value) {
     let spread = relays::spread(run);
-    let blocks = repair::blocks(run, &spread, &[]);
+    let (blocks, bill) = repair::blocks(run, &spread, &[]);
     let times = above_floor(run, |slot, node| blocks[slot][node].complete_at());
     let count = |is: fn(&Block) -> bool| pairs(run).filter(|it| is(&blocks[it.0][it.1])).count();
-    let first_blocks = run.slots_in(FIRST_MS).min(run.leaders.len());
-    let (first, later) = times.split_at(times.len() / run.leaders.len() * first_blocks);
+    let first_pairs = pairs(run).take_while(|it| it.0 < run.slots_in(FIRST_MS)).count();
+    let (first, later) = times.split_at(first_pairs);
     let mut summary = figures(run, &times, |_| true);
     summary["blocks"] = times.len().into();
     summary["missing"] = count(|block| block.complete_at() == NEVER).into();
     summary["repaired"] = count(|block| block.is_repaired).into();
     summary["bytes_per_byte"] = ((spread.copies() * 100.0).round() / 100.0).into();
+    summary["cost"] = bill.cost(run);
+    summary["control_packets_per_s"] = bill.control_packets_per_s(run);
+    for (name, times) in ["to_relay", "at_relay", "sending"].into_iter().zip(spread.stages()) {
+        summary["stages_ms"][name] = percentiles(times);
+    }
+    if run.fault == Fault::Dark {
+        let is_later = |slot| run.slot_start(slot) >= run.fault_at + 1000.0;
+        summary["after_1_s"] = figures(run, &times, is_later);
+    } else if run.fault == Fault::Target {
+        summary["first_seat"] = figures(run, &times, |it| it.is_multiple_of(run.load.seats));
+    }
     summary["first_2_s_ms"] = percentiles(first.to_vec());
     summary["later_ms"] = percentiles(later.to_vec());
     for name in CONTINENTS.into_iter().filter(|_| options.sites.is_none()) {
@@ -150,16 +186,18 @@ fn with_fault(run: &Run, fault: Fault, options: &Options) -> Value {
 fn lost_set(run: &Run) -> Value {
     let draw = |number: usize| {
         let random = mix(number as u64, run.network.seed) as usize;
-        (number / LOST_SETS * run.sets + random % run.sets, (random >> 32) % run.faulty.len())
+        let sets = run.load.sets_of(number / LOST_SETS);
+        (sets.start + random % sets.len(), (random >> 32) % run.faulty.len())
     };
+    let slot_of = |set| run.load.place_of(set).0;
     let mut lost: Vec<_> = (0..run.leaders.len() * LOST_SETS).map(draw).collect();
-    lost.retain(|&(set, node)| node != run.leaders[set / run.sets]);
-    lost.sort_by_key(|&(set, node)| (set / run.sets, node));
-    lost.dedup_by_key(|&mut (set, node)| (set / run.sets, node));
+    lost.retain(|&(set, node)| node != run.leaders[slot_of(set)]);
+    lost.sort_by_key(|&(set, node)| (slot_of(set), node));
+    lost.dedup_by_key(|&mut (set, node)| (slot_of(set), node));
     let spread = relays::spread(run);
-    let blocks = repair::blocks(run, &spread, &lost);
+    let (blocks, _) = repair::blocks(run, &spread, &lost);
     let took = |&(set, node): &(usize, usize)| {
-        blocks[set / run.sets][node].late_at(set) - spread.recovered_at(set, node)
+        blocks[slot_of(set)][node].late_at(set) - spread.recovered_at(set, node)
     };
     // A near peer is one of the nearest twentieth.
     let near_round_trip = |node| {
@@ -198,7 +236,9 @@ fn layout(run: &Run, echoes: bool, options: &Options) -> Value {
         "delays_ms": run.network.delays,
         "faulty_echo": echoes,
         "leaders": run.leaders,
-        "block_bytes": options.block_bytes.0,
+        "block_bytes": run.load.bytes,
+        "proposers": options.proposers,
+        "slot_ms": options.slot_ms,
         "loss_percent": options.loss,
     })
 }
@@ -217,6 +257,8 @@ impl Case {
             Self::FortyCrashes => network.random_holders(0.4),
             Self::HosterCrashes => network.largest_hoster(),
             Self::SiteFails => network.largest_site(),
+            Self::HostileSeats => network.random_holders(0.2),
+            Self::SiteGoesDark => network.part_of_largest_site(0.2),
             Self::SmallestWithhold => network.holders((0..count).rev(), 0.2),
         };
         let mut zones =
@@ -231,11 +273,29 @@ impl Case {
                 _ => {}
             }
         }
+        let (seats, mut leaders) =
+            (usize::from(options.proposers), network.leaders(options, &faulty));
+        let (mut hostile_seats, mut fault_at) = (0, START_MS);
+        match self {
+            Self::HostileSeats => hostile_seats = seats / 4,
+            Self::SiteGoesDark => {
+                fault_at += DARK_AFTER_MS;
+                let dark = Vec::from_iter((0..count).filter(|&node| faulty[node]));
+                for round in leaders.chunks_mut(seats) {
+                    let taken = round.iter_mut().rev().take(seats * DARK_SEATS / 16);
+                    taken.zip(&dark).for_each(|(leader, &dark)| *leader = dark);
+                }
+            }
+            _ => {}
+        }
         let run = Run {
             zones,
             network,
-            leaders: network.leaders(options.blocks.into(), &faulty),
-            sets: options.block_bytes.0.div_ceil(SET_BYTES) as usize,
+            leaders,
+            load: Load::new(options, hostile_seats),
+            turn: options.turn(),
+            fault_at,
+            send_ms: options.send_us / 1e3,
             slot_ms: options.slot_ms.into(),
             faulty,
             fault: Fault::None,
@@ -254,6 +314,8 @@ impl Case {
                 with_fault(&run, Fault::Echo, options)
             }
             Self::SiteFails => with_fault(&run, Fault::Surprise, options),
+            Self::HostileSeats => with_fault(&run, Fault::Target, options),
+            Self::SiteGoesDark => with_fault(&run, Fault::Dark, options),
             _ => with_fault(&run, Fault::Crash, options),
         };
         report["case"] = self.to_possible_value().map(|it| it.get_name().to_owned()).into();

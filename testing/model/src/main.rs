@@ -3,7 +3,10 @@
 //!
 //! Routing, probes, substitutes and repair are the production code. Times are `f32` milliseconds.
 
+mod bill;
 mod cases;
+mod downlinks;
+mod load;
 mod network;
 mod observers;
 mod places;
@@ -13,7 +16,6 @@ mod tree;
 mod turbine;
 mod zones;
 
-use std::ops::Range;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -21,17 +23,20 @@ use bytesize::ByteSize;
 use clap::{Parser, ValueEnum};
 use keelway_peers::{Upload, Zone};
 use keelway_signature::PublicKey;
+use keelway_types::SlotLength;
 use rayon::prelude::*;
 
 use crate::cases::Case;
+use crate::load::Load;
 use crate::network::Network;
 
 /// Every set is 32:32.
 const K: usize = 32;
 const POSITIONS: usize = 64;
 const SET_BYTES: u64 = 30_816;
-/// A leader has this many slots in a row.
-const TURN_SLOTS: usize = 4;
+/// A lone proposer has this many slots in a row. With more seats, a turn lasts as long as it does at 400 ms.
+const TURN_SLOTS: u16 = 4;
+const TURN_MS: u16 = 1600;
 const NEVER: f32 = f32::INFINITY;
 /// Slot 0 starts once the nodes have found their partners. Faults start then too.
 const START_MS: f32 = 3000.0;
@@ -44,14 +49,20 @@ struct Options {
     /// Members
     #[arg(long, default_value_t = 2500, value_parser = clap::value_parser!(u16).range(4..=20_000))]
     nodes: u16,
-    /// Blocks in each run. Each leader has four in a row
+    /// Blocks of each seat in a run
     #[arg(long, default_value_t = 48, value_parser = clap::value_parser!(u16).range(6..=400))]
     blocks: u16,
-    /// Size of each block, up to 63 MB
+    /// Seats. With several, blocks differ in size as at round load
+    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..=32))]
+    proposers: u16,
+    /// How many rounds a leader keeps its seat [default: 4, or 1.6 s with several seats]
+    #[arg(long, value_name = "ROUNDS", value_parser = clap::value_parser!(u16).range(1..))]
+    turn: Option<u16>,
+    /// Size of each block, or the most in a round of several, up to 63 MB
     #[arg(long, default_value = "40MB", value_name = "SIZE")]
     block_bytes: ByteSize,
-    /// Length of a slot
-    #[arg(long, default_value_t = 400, value_name = "MS", value_parser = clap::value_parser!(u16).range(100..=2000))]
+    /// Length of a round
+    #[arg(long, default_value_t = 400, value_name = "MS", value_parser = clap::value_parser!(u16).range(50..=2000))]
     slot_ms: u16,
     /// Also run each fault's blocks without the fault, and the calm ones on a Turbine-shaped tree
     #[arg(long)]
@@ -89,11 +100,21 @@ struct Options {
     /// Its time from a set's k-th position until its consumer has the bytes
     #[arg(long, default_value_t = 1.5, value_name = "MS")]
     log_ms: f32,
+    /// A relay's time for each batch to a member, over all its threads: 3.8 µs on each of four cores
+    #[arg(long, default_value_t = 0.95, value_name = "MICROSECONDS")]
+    send_us: f32,
     /// Gives the places, the leaders and the losses
     #[arg(long, default_value_t = 1)]
     seed: u64,
     #[command(flatten)]
     observing: observers::Options,
+}
+
+impl Options {
+    fn turn(&self) -> usize {
+        let usual = if self.proposers == 1 { TURN_SLOTS } else { TURN_MS.div_ceil(self.slot_ms) };
+        self.turn.unwrap_or(usual).into()
+    }
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -106,6 +127,10 @@ enum Fault {
     Echo,
     /// They crash, and each leader meets that as news, as if it had come after its probes.
     Surprise,
+    /// They withhold only the blocks of the first seat, which is a busy one.
+    Target,
+    /// They crash in the middle of a turn, and so do the leaders among them.
+    Dark,
 }
 
 /// A run of blocks. The faulty nodes neither lead nor count, so runs with and without the fault compare.
@@ -113,13 +138,16 @@ enum Fault {
 struct Run<'a> {
     network: &'a Network,
     leaders: Vec<usize>,
-    /// In each block.
-    sets: usize,
+    load: Load,
+    /// In rounds.
+    turn: usize,
     slot_ms: f32,
     faulty: Vec<bool>,
     /// What each node's record says.
     zones: Vec<Zone>,
     fault: Fault,
+    fault_at: f32,
+    send_ms: f32,
     check_ms: f32,
     log_ms: f32,
 }
@@ -129,31 +157,47 @@ impl Run<'_> {
         self.leaders.get(slot as usize).copied().map(network::identity)
     }
 
+    fn slot_length(&self) -> SlotLength {
+        let length = SlotLength::nearest(duration(self.slot_ms));
+        length.with_seats(self.load.seats as u64).expect("the option has the same range")
+    }
+
     /// How many slots last so long.
     fn slots_in(&self, ms: f32) -> usize {
-        (ms / self.slot_ms).ceil() as usize
+        (ms / self.slot_ms).ceil() as usize * self.load.seats
     }
 
     fn slot_start(&self, slot: usize) -> f32 {
-        START_MS + slot as f32 * self.slot_ms
-    }
-
-    fn sets_of(&self, slot: usize) -> Range<usize> {
-        slot * self.sets..(slot + 1) * self.sets
+        START_MS + (slot / self.load.seats) as f32 * self.slot_ms
     }
 
     /// A host submits its sets evenly over the slot.
     fn sent_at(&self, set: usize) -> f32 {
-        self.slot_start(set / self.sets)
-            + (set % self.sets) as f32 * self.slot_ms / self.sets as f32
+        let (slot, number) = self.load.place_of(set);
+        self.slot_start(slot) + number as f32 * self.slot_ms / self.load.sets_of(slot).len() as f32
+    }
+
+    fn last_send(&self, slot: usize) -> f32 {
+        self.sent_at(self.load.sets_of(slot).end - 1)
+    }
+
+    /// Whether the slot's block is one whose times are reported.
+    fn counts(&self, slot: usize) -> bool {
+        !self.load.is_hostile(slot) && !self.faulty[self.leaders[slot]]
     }
 
     fn is_silent(&self, node: usize, now: f32) -> bool {
-        self.fault != Fault::None && self.faulty[node] && now >= START_MS
+        self.fault != Fault::None && self.faulty[node] && now >= self.fault_at
+    }
+
+    fn withholds(&self, node: usize, slot: usize, now: f32) -> bool {
+        self.is_silent(node, now)
+            && (self.fault != Fault::Target || slot.is_multiple_of(self.load.seats))
     }
 
     fn is_down(&self, node: usize, now: f32) -> bool {
-        matches!(self.fault, Fault::Crash | Fault::Surprise) && self.is_silent(node, now)
+        matches!(self.fault, Fault::Crash | Fault::Surprise | Fault::Dark)
+            && self.is_silent(node, now)
     }
 }
 

@@ -12,8 +12,8 @@ use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
+use crate::Options;
 use crate::places::{self, Delays, REGIONS};
-use crate::{Options, TURN_SLOTS};
 
 /// The largest hosting network's share of the stake, on the same chain as the places.
 const LARGEST_HOSTER: f64 = 0.23;
@@ -143,6 +143,14 @@ impl Network {
         self.largest_group(|node| node.place as u64)
     }
 
+    /// Nodes of the largest site, with `share` of all stake or all that it has.
+    pub fn part_of_largest_site(&self, share: f64) -> Vec<bool> {
+        let site = self.largest_site();
+        let mut order = Vec::from_iter((0..site.len()).filter(|&node| site[node]));
+        order.shuffle(&mut ChaCha8Rng::seed_from_u64(self.seed + 1));
+        self.holders(order, share)
+    }
+
     fn largest_group(&self, group: fn(&Node) -> u64) -> Vec<bool> {
         let of = |name| self.nodes.iter().filter(move |node| group(node) == name);
         let stake = |&name: &u64| of(name).map(|node| u128::from(node.stake)).sum::<u128>();
@@ -151,9 +159,11 @@ impl Network {
     }
 
     /// Leaders among the nodes that are not `faulty`. Each place leads as often as its stake says.
-    pub fn leaders(&self, slots: usize, faulty: &[bool]) -> Vec<usize> {
-        let turns = self.draw_leaders(slots.div_ceil(TURN_SLOTS), faulty);
-        turns.into_iter().flat_map(|node| [node; TURN_SLOTS]).take(slots).collect()
+    pub fn leaders(&self, options: &Options, faulty: &[bool]) -> Vec<usize> {
+        let (rounds, seats) = (usize::from(options.blocks), usize::from(options.proposers));
+        let turns = self.draw_leaders(rounds.div_ceil(options.turn()) * seats, faulty);
+        let leader = |slot| turns[slot / seats / options.turn() * seats + slot % seats];
+        (0..rounds * seats).map(leader).collect()
     }
 
     fn draw_leaders(&self, slots: usize, faulty: &[bool]) -> Vec<usize> {

@@ -9,16 +9,16 @@ use keelway_fragment::SetKey;
 use keelway_peers::duty::WIRE_BYTES;
 use keelway_peers::{FragmentId, Upload};
 use keelway_relay::{
-    DIRECT_BACKLOG, Duty, Hop, LONGEST_ROUND, Leading, MAX_WAIT, Own, PROBE_AHEAD, PROBE_INTERVAL,
-    PermitKeys, Probe, Quotas, REPORT_GAP, Reassigned, Routes, Testimony, Turn, Witness,
-    batching_wait,
+    DIRECT_BACKLOG, Duty, Hop, LONGEST_ROUND, Leading, MAX_WAIT, Own, PROBE_AHEAD, PROBE_BYTES,
+    PROBE_INTERVAL, PermitKeys, Probe, Quotas, REPORT_GAP, Reassigned, Routes, Testimony, Turn,
+    Witness, batching_wait,
 };
 
 use keelway_signature::PublicKey;
-use keelway_types::SlotLength;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
+use crate::bill::{FRAGMENT_BYTES, Item};
 use crate::network::{identity, mix};
 use crate::tree::{Broadcast, ORDERS, Spread};
 use crate::{Fault, K, NEVER, POSITIONS, Run, duration, millis};
@@ -27,6 +27,8 @@ use crate::{Fault, K, NEVER, POSITIONS, Run, duration, millis};
 const AFTERMATH_MS: f32 = 1000.0;
 /// How often a relay that lacks its fragment looks whether it has recovered the set.
 const RECOVERY_POLL_MS: f32 = 8.0;
+/// The most datagrams in one send.
+const BATCH: usize = 48;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct Fragment {
@@ -93,8 +95,9 @@ struct Leader {
 
 #[derive(Clone, Default)]
 struct Machine {
-    /// Each with the time at which it came, and its relay. Those that arrived go before those recovered.
-    waiting: [VecDeque<(f32, usize, Fragment, Duty)>; 2],
+    /// Each with the time at which it came, and its relay. Those that arrived go before those recovered,
+    /// and those of hostile seats go last, as the relay's fair queue has it.
+    waiting: [VecDeque<(f32, usize, Fragment, Duty)>; 3],
     free_at: f32,
 }
 
@@ -123,7 +126,7 @@ fn wire_ms(datagrams: usize, upload: Upload) -> f32 {
 pub fn spread<'a>(run: &'a Run<'a>) -> Spread<'a> {
     let zones = (0..).map(identity).zip(run.zones.iter().cloned()).collect();
     let routes = Routes::new(Some((run.network.list.clone(), identity(0))), Vec::new())
-        .with_timing(SlotLength::nearest(duration(run.slot_ms)).into())
+        .with_timing(run.slot_length().into())
         .with_permit_keys(Arc::new(AllKeys))
         .with_zones(&zones);
     let routes = |node: usize| routes.of_member(node as u16);
@@ -135,7 +138,7 @@ pub fn spread<'a>(run: &'a Run<'a>) -> Spread<'a> {
         events: BinaryHeap::new(),
         leaders: HashMap::new(),
         machines: vec![Machine::default(); run.network.nodes.len()],
-        is_taken: vec![false; run.leaders.len() * run.sets * POSITIONS],
+        is_taken: vec![false; run.load.sets() * POSITIONS],
         substituted: BTreeSet::new(),
         packets: 0,
         witnesses: vec![Vec::new(); run.leaders.len()],
@@ -150,10 +153,11 @@ pub fn spread<'a>(run: &'a Run<'a>) -> Spread<'a> {
             world.at(0.0, node, Event::Step);
         }
     }
-    world.at(run.sent_at(0) + run.check_ms, run.leaders[0], Event::Submit { set: 0 });
+    (0..run.leaders.len()).for_each(|slot| world.plan_set(run.load.sets_of(slot).start));
     while let Some(Reverse((now, node, event))) = world.events.pop() {
         world.take(node.into(), event, f32::from_bits(now));
     }
+    world.spread.fill_downlinks();
     world.spread
 }
 
@@ -165,7 +169,12 @@ impl World<'_> {
     }
 
     fn set_of(&self, fragment: Fragment) -> usize {
-        usize::from(fragment.slot) * self.run.sets + usize::from(fragment.number)
+        self.run.load.sets_of(fragment.slot.into()).start + usize::from(fragment.number)
+    }
+
+    fn plan_set(&mut self, set: usize) {
+        let (run, event) = (self.run, Event::Submit { set: set as u32 });
+        self.at(run.sent_at(set) + run.check_ms, run.leaders[run.load.place_of(set).0], event);
     }
 
     fn relay_of(&self, fragment: Fragment) -> Option<usize> {
@@ -183,6 +192,7 @@ impl World<'_> {
     fn take(&mut self, node: usize, event: Event, now: f32) {
         let run = self.run;
         match event {
+            Event::Step | Event::Submit { .. } if run.is_down(node, now) => {}
             Event::Step | Event::Submit { .. } => {
                 let mut leader =
                     self.leaders.remove(&node).expect("only leaders have these events");
@@ -204,7 +214,10 @@ impl World<'_> {
             Event::Report(id) => {
                 let reports = self.reports.remove(&id).unwrap_or_default().take_reports();
                 let leader = self.leaders.get_mut(&node).expect("only leaders summon");
-                reports.iter().for_each(|it| leader.leading.on_report(it, duration(now)));
+                for report in reports {
+                    self.spread.bill.add_datagram(Item::Witnesses, report.seal(&[0; 16]).len());
+                    leader.leading.on_report(&report, duration(now));
+                }
             }
             Event::Round => self.send_round(node, now),
             Event::Echo(fragment) => {
@@ -228,7 +241,10 @@ impl World<'_> {
                 leading.liveness.due(&run.network.list, &identity(node), duration(now))
             {
                 let there = self.carry(node, peer.into(), now);
-                let is_dead = run.fault == Fault::Crash && run.is_silent(peer.into(), there);
+                let is_dead = run.fault != Fault::Surprise && run.is_down(peer.into(), there);
+                for _ in 0..if is_dead { 1 } else { 2 } {
+                    self.spread.bill.add_datagram(Item::Probes, PROBE_BYTES);
+                }
                 let back = self.carry(peer.into(), node, there);
                 let answer =
                     probe.answer(&identity(peer.into())).filter(|_| !is_dead && back < NEVER);
@@ -247,7 +263,11 @@ impl World<'_> {
 
     fn submit(&mut self, node: usize, leader: &mut Leader, set: usize, now: f32) {
         let run = self.run;
-        let (slot, number) = ((set / run.sets) as u16, (set % run.sets) as u16);
+        let (slot, number) = run.load.place_of(set);
+        if set + 1 < run.load.sets_of(slot).end {
+            self.plan_set(set + 1);
+        }
+        let (slot, number) = (slot as u16, number as u16);
         let fragments = Vec::from_iter((0..POSITIONS as u8).map(|position| Fragment {
             slot,
             number,
@@ -256,9 +276,10 @@ impl World<'_> {
         let (schedule, has_upload) =
             (|slot| run.leader(slot), (leader.free_at as f32) < now + millis(DIRECT_BACKLOG));
         let mut turn = Turn::new(&leader.routes, &schedule);
-        for (witness, _) in
+        for (witness, summons) in
             leader.leading.summon(slot.into(), &mut turn, &mut self.rng, duration(now))
         {
+            self.spread.bill.add_datagram(Item::Witnesses, summons.seal(&[0; 16]).len());
             let has_come = self.carry(node, witness.into(), now) < NEVER;
             self.witnesses[usize::from(slot)].push(has_come.then_some(witness.into()));
         }
@@ -281,7 +302,7 @@ impl World<'_> {
             let is_left_out = |&relay: &usize| !is_coming || hop != Hop::Relay(relay as u16);
             if let Some(relay) = self.relay_of(fragment).filter(is_left_out)
                 && relay != node
-                && !run.is_silent(relay, now)
+                && !run.withholds(relay, slot.into(), now)
             {
                 self.at(now + run.network.delay(node, relay), relay, Event::Recover(fragment));
             }
@@ -295,18 +316,12 @@ impl World<'_> {
         for (hop, &fragment) in [understudies, lanes].concat() {
             self.send(node, leader, hop, fragment, now);
         }
-        if let Some(&next) = run.leaders.get((set + 1) / run.sets) {
-            self.at(
-                run.sent_at(set + 1) + run.check_ms,
-                next,
-                Event::Submit { set: set as u32 + 1 },
-            );
-        }
     }
 
     fn send_one(&mut self, node: usize, leader: &mut Leader, to: usize, now: f32) -> f32 {
-        leader.free_at = leader.free_at.max(now.into())
-            + f64::from(wire_ms(1, self.run.network.nodes[node].upload));
+        self.spread.bill.add(Item::Leaders, 1, FRAGMENT_BYTES);
+        let takes = wire_ms(1, self.run.network.nodes[node].upload).max(self.run.send_ms);
+        leader.free_at = leader.free_at.max(now.into()) + f64::from(takes);
         self.carry(node, to, leader.free_at as f32)
     }
 
@@ -329,7 +344,7 @@ impl World<'_> {
     fn hold(&mut self, node: usize, fragment: Fragment, duty: Duty, now: f32) {
         let (run, set) = (self.run, self.set_of(fragment));
         let leader = run.leaders[usize::from(fragment.slot)];
-        if run.is_silent(node, now) {
+        if run.withholds(node, fragment.slot.into(), now) {
             if run.fault == Fault::Echo && duty != Duty::Lane {
                 let at = self.carry(node, leader, now);
                 self.at(at, leader, Event::Echo(fragment));
@@ -349,7 +364,9 @@ impl World<'_> {
         if is_new && quotas.spend(routes, slot, duty) {
             let waiting = (now, node, fragment, reassigned.judge(routes, slot, duty));
             let machine = &mut self.machines[run.network.nodes[node].machine];
-            machine.waiting[usize::from(duty == Duty::Tree)].push_back(waiting);
+            let is_hostile = run.load.is_hostile(fragment.slot.into());
+            let rank = if is_hostile { 2 } else { usize::from(duty == Duty::Tree) };
+            machine.waiting[rank].push_back(waiting);
             if machine.waiting.iter().map(VecDeque::len).sum::<usize>() == 1 {
                 self.plan_round(node);
             }
@@ -390,11 +407,9 @@ impl World<'_> {
     fn send_round(&mut self, relay: usize, now: f32) {
         let (run, nodes) = (self.run, &self.run.network.nodes);
         let machine = &mut self.machines[nodes[relay].machine];
-        let copy_ms = |duty| {
-            let members =
-                if duty == Duty::Lane { self.spread.zone_size(relay) } else { nodes.len() };
-            wire_ms(members - 1, nodes[relay].upload)
-        };
+        let audiences = [nodes.len() - 1, self.spread.zone_size(relay) - 1];
+        let copy_ms =
+            |duty| wire_ms(audiences[usize::from(duty == Duty::Lane)], nodes[relay].upload);
         // To all members, and to the zone.
         let (mut parts, mut round_ms) = ([(0.0, Vec::new()), (0.0, Vec::new())], 0.0);
         for waiting in &mut machine.waiting {
@@ -409,7 +424,13 @@ impl World<'_> {
                 }
             }
         }
-        machine.free_at = now + round_ms;
+        for ((part, audience), item) in
+            parts.iter_mut().zip(audiences).zip([Item::Relays, Item::Lanes])
+        {
+            self.spread.bill.add(item, part.1.len() * audience, FRAGMENT_BYTES);
+            part.0 = part.0.max(run.send_ms * (audience * part.1.len().div_ceil(BATCH)) as f32);
+        }
+        machine.free_at = now + parts[0].0 + parts[1].0;
         let mut starts_at = now;
         for (is_lane, (part_ms, fragments)) in [false, true].into_iter().zip(parts) {
             self.packets += 1;

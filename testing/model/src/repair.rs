@@ -10,11 +10,12 @@ use keelway_peers::{Answer, Call, Holding, Proof, Reply, Request};
 use keelway_repair::serve::{self, Store};
 use keelway_repair::{Action, Leaders, Repairer, SlotView, View};
 use keelway_signature::PublicKey;
-use keelway_types::SlotLength;
+use rayon::prelude::*;
 
+use crate::bill::{Bill, HANDSHAKE_BYTES, Item};
 use crate::network::{identity, mix, node_of};
 use crate::tree::Spread;
-use crate::{K, NEVER, Run, duration, millis};
+use crate::{K, NEVER, Run, START_MS, duration, millis};
 
 /// A set that a node has this long after the floor is followed on its own.
 const LATE_MS: f32 = 150.0;
@@ -70,22 +71,33 @@ struct World<'a> {
     numbered: u64,
     links: HashMap<(usize, usize), Link>,
     steps_at: Vec<f32>,
+    /// By node, the slots that have late sets.
+    late_slots: Vec<Vec<usize>>,
+    bill: Bill,
 }
 
-/// Every block at every node, by slot. `withheld` is a set that the tree never brings to a node.
-pub fn blocks(run: &Run, spread: &Spread, withheld: &[(usize, usize)]) -> Vec<Vec<Block>> {
+/// Every block at every node by slot, and the whole bill. `withheld` is a set that the tree never brings to a node.
+pub fn blocks(run: &Run, spread: &Spread, withheld: &[(usize, usize)]) -> (Vec<Vec<Block>>, Bill) {
     let block = |(rest_at, mut late): (f32, Vec<_>)| {
         late.reverse();
         Block { rest_at, late, is_repaired: false }
     };
-    let of_slot = |slot| spread.outcome(slot, LATE_MS).into_iter().map(block).collect();
-    let mut blocks: Vec<Vec<_>> = (0..run.leaders.len()).map(of_slot).collect();
+    // Nobody fetches what a dead leader has not sent, and a hostile seat's blocks are only load.
+    let of_slot = |slot| match run.counts(slot) {
+        true => spread.outcome(slot, LATE_MS).into_iter().map(block).collect(),
+        false => run.faulty.iter().map(|_| block((0.0, Vec::new()))).collect(),
+    };
+    let mut blocks: Vec<Vec<_>> = (0..run.leaders.len()).into_par_iter().map(of_slot).collect();
     for &(set, node) in withheld {
-        blocks[set / run.sets][node].late = vec![(set, NEVER)];
+        blocks[run.load.place_of(set).0][node].late = vec![(set, NEVER)];
     }
     let (events, links, count) = (BTreeMap::new(), HashMap::new(), run.network.nodes.len());
+    let (steps_at, bill) = (vec![NEVER; count], spread.bill.clone());
+    let late_at =
+        |node: usize| (0..blocks.len()).filter(|&it| !blocks[it][node].late.is_empty()).collect();
+    let late_slots = (0..count).map(late_at).collect();
     let mut world =
-        World { run, spread, blocks, events, numbered: 0, links, steps_at: vec![NEVER; count] };
+        World { run, spread, blocks, events, numbered: 0, links, steps_at, late_slots, bill };
     let new = |node| {
         Repairer::new(
             identity(node),
@@ -105,7 +117,7 @@ pub fn blocks(run: &Run, spread: &Spread, withheld: &[(usize, usize)]) -> Vec<Ve
             world.take(node, &mut repairers[node], event, now);
         }
     }
-    world.blocks
+    (world.blocks, world.bill)
 }
 
 impl Leaders for Run<'_> {
@@ -156,6 +168,11 @@ impl World<'_> {
         self.events.insert((time.to_bits(), self.numbered), (node, event));
     }
 
+    /// Nodes poll before and after the run too, when no block pays for it.
+    fn is_billed(&self, now: f32) -> bool {
+        (START_MS..self.run.slot_start(self.blocks.len())).contains(&now)
+    }
+
     fn step_by(&mut self, node: usize, time: f32) {
         if time < self.steps_at[node] {
             self.steps_at[node] = time;
@@ -165,12 +182,12 @@ impl World<'_> {
 
     /// Sets that are not late come in order, each as long after its sending as the last.
     fn holding(&self, node: usize, slot: usize, now: f32) -> Holding {
-        let (run, block, sets) = (self.run, &self.blocks[slot][node], self.run.sets_of(slot));
+        let (run, block, sets) = (self.run, &self.blocks[slot][node], self.run.load.sets_of(slot));
         let lag = (block.rest_at - run.sent_at(sets.end - 1)).max(0.0) + run.log_ms;
         let come =
-            ((now - lag - run.slot_start(slot)) / run.slot_ms * run.sets as f32 + 1.0) as usize;
+            ((now - lag - run.slot_start(slot)) / run.slot_ms * sets.len() as f32 + 1.0) as usize;
         let lacking = block.late.iter().filter(|late| late.1 + run.log_ms > now);
-        let ends = lacking.map(|late| late.0 - sets.start).chain([run.sets]);
+        let ends = lacking.map(|late| late.0 - sets.start).chain([sets.len()]);
         let (mut ranges, mut start) = (Vec::new(), 0);
         for end in ends {
             ranges.extend(
@@ -178,27 +195,28 @@ impl World<'_> {
             );
             start = end + 1;
         }
-        let is_whole = ranges.first() == Some(&(0..(run.sets * K) as u32));
+        let is_whole = ranges.first() == Some(&(0..(sets.len() * K) as u32));
         Holding { ranges, id: is_whole.then_some([1; 32]), ..Holding::default() }
     }
 
     fn lacks_nothing(&self, node: usize, now: f32) -> bool {
-        let slots = (0..self.blocks.len())
-            .take_while(|&it| self.run.slot_start(it) < now + 2.0 * IDLE_STEP_MS);
-        let mut late = slots.flat_map(|slot| &self.blocks[slot][node].late);
+        let is_near = |&&it: &&usize| self.run.slot_start(it) < now + 2.0 * IDLE_STEP_MS;
+        let slots = self.late_slots[node].iter().take_while(is_near);
+        let mut late = slots.flat_map(|&slot| &self.blocks[slot][node].late);
         now > self.run.slot_start(0) - 2.0 * IDLE_STEP_MS
             && late.all(|late| late.1 + IDLE_STEP_MS < now)
     }
 
     fn view(&self, node: usize, now: f32) -> View {
-        let (run, tip) = (self.run, ((now - self.run.slot_start(0)) / self.run.slot_ms) as usize);
+        let (run, seats) = (self.run, self.run.load.seats);
+        let tip = ((now - START_MS) / run.slot_ms) as usize * seats;
         let slot_view = |slot: usize| {
             let holding = self.holding(node, slot, now);
             let lacking =
                 self.blocks[slot][node].late.iter().filter(|late| late.1 + run.log_ms > now);
             let lacking = lacking.take_while(|late| run.sent_at(late.0) < now);
             let partial = |&(set, _): &(usize, _)| {
-                ((set % run.sets * K) as u32, self.spread.held(set, node, now))
+                ((run.load.place_of(set).1 * K) as u32, self.spread.held(set, node, now))
             };
             let partial_sets = lacking.map(partial).filter(|set| !set.1.is_empty()).collect();
             (
@@ -206,9 +224,10 @@ impl World<'_> {
                 SlotView { ended: holding.id.is_some(), holding, unended_below: 0, partial_sets },
             )
         };
-        let slots = tip.saturating_sub(run.slots_in(WINDOW_MS))..(tip + 2).min(self.blocks.len());
+        let slots =
+            tip.saturating_sub(run.slots_in(WINDOW_MS))..(tip + 2 * seats).min(self.blocks.len());
         let polled = slots.start as u64..slots.end.max(slots.start) as u64;
-        let slot_length = SlotLength::nearest(duration(run.slot_ms));
+        let slot_length = run.slot_length();
         let slots = slots.map(slot_view).collect();
         View { tip: tip as u64, slot_length, polled, slots, ..View::default() }
     }
@@ -230,7 +249,13 @@ impl World<'_> {
             }
             Event::Call(asker, link, Call { id, request }) => {
                 let answer = self.answer(node, &request, now);
-                let reply = Reply { id, answer }.check(&request, self.run);
+                let reply = Reply { id, answer };
+                match &reply.answer {
+                    Answer::Fragments(sets) => self.bill.add_repaired(sets.len() * K),
+                    _ if self.is_billed(now) => self.bill.add_message(Item::Polls, &reply),
+                    _ => {}
+                }
+                let reply = reply.check(&request, self.run);
                 self.send((asker, node), link, now, Event::Reply(node, link, reply));
             }
             Event::Reply(peer, link, reply)
@@ -254,7 +279,7 @@ impl World<'_> {
         let held = self.holding(node, *slot as usize, now).ranges;
         let indices =
             indices.clone().step_by(K).filter(|index| held.iter().any(|it| it.contains(index)));
-        let set = |index| *slot as usize * self.run.sets + index as usize / K;
+        let set = |index| self.run.load.sets_of(*slot as usize).start + index as usize / K;
         Answer::Fragments(
             indices.map(|index| Bytes::from(set(index).to_le_bytes().to_vec())).collect(),
         )
@@ -264,6 +289,11 @@ impl World<'_> {
         match action {
             Action::Call { peer, call } => {
                 let (peer, network) = (node_of(&peer), self.run.network);
+                if self.is_billed(now) {
+                    self.bill.add_message(Item::Polls, &call);
+                    let is_new = !self.links.contains_key(&(node, peer));
+                    self.bill.add(Item::Polls, is_new.into(), HANDSHAKE_BYTES);
+                }
                 // TCP and TLS each take a round trip.
                 let open_at = now + 2.0 * (network.delay(node, peer) + network.delay(peer, node));
                 let busy_until = [open_at + network.delay(node, peer), 0.0];
@@ -279,7 +309,7 @@ impl World<'_> {
                 for set in
                     sets.iter().filter_map(|set| set[..].try_into().ok().map(usize::from_le_bytes))
                 {
-                    let block = &mut self.blocks[set / self.run.sets][node];
+                    let block = &mut self.blocks[self.run.load.place_of(set).0][node];
                     if let Some(late) =
                         block.late.iter_mut().find(|late| late.0 == set && late.1 > now)
                     {

@@ -35,14 +35,14 @@ pub fn blocks(run: &Run) -> Vec<Vec<f32>> {
     let rng = &mut ChaCha8Rng::seed_from_u64(run.network.seed);
     let shuffles: Vec<_> = (0..SHUFFLES).map(|_| shuffle(run, rng)).collect();
     let block = |slot| {
-        let sets = run.sets_of(slot).rev().take(LAST_SETS).map(|it| set(run, &shuffles, it));
+        let sets = run.load.sets_of(slot).rev().take(LAST_SETS).map(|it| set(run, &shuffles, it));
         sets.reduce(|a, b| a.iter().zip(b).map(|(a, b)| a.max(b)).collect()).unwrap_or_default()
     };
     (0..run.leaders.len()).into_par_iter().map(block).collect()
 }
 
 fn set(run: &Run, shuffles: &[Shuffle], set: usize) -> Vec<f32> {
-    let (network, leader) = (run.network, run.leaders[set / run.sets]);
+    let (network, leader) = (run.network, run.leaders[run.load.place_of(set).0]);
     let mut recovered = vec![NEVER; network.nodes.len()];
     let mut arrivals = vec![[NEVER; POSITIONS]; network.nodes.len()];
     for _ in 0..PASSES {

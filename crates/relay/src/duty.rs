@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use keelway_intake::{Permit, Relayed};
-use keelway_peers::{FragmentId, Zone};
+use keelway_peers::{FragmentId, PeerIndex, Zone};
 use keelway_signature::PublicKey;
 
 use crate::permit::keyed;
@@ -88,11 +88,17 @@ impl Routes {
     pub fn quotas(&self, slot: u64) -> [u32; 2] {
         let Some((list, me)) = self.member() else { return [0; 2] };
         let tree = list.tree(slot);
-        let to_all = BLOCKS_BY_DUTY * tree.duty(me)
-            + BLOCKS_AS_SUBSTITUTE * tree.share_as_substitute(me)
+        [self.quota_of(me, slot), lane_quota(self.zones.share_of_lane(me, tree))]
+    }
+
+    /// The first of the [quotas](Self::quotas) of `peer`.
+    pub(crate) fn quota_of(&self, peer: PeerIndex, slot: u64) -> u32 {
+        let Some(list) = &self.list else { return 0 };
+        let tree = list.tree(slot);
+        let to_all = BLOCKS_BY_DUTY * tree.duty(peer)
+            + BLOCKS_AS_SUBSTITUTE * tree.share_as_substitute(peer)
             + BLOCKS_EQUALLY / list.peers().len() as f64;
-        let to_all = (to_all * f64::from(FULL_BLOCK_FRAGMENTS)) as u32;
-        [to_all, lane_quota(self.zones.share_of_lane(me, tree))]
+        (to_all * f64::from(FULL_BLOCK_FRAGMENTS)) as u32
     }
 }
 

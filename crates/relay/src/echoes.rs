@@ -17,7 +17,7 @@ pub const ECHO_WAIT: Duration = Duration::from_millis(300);
 /// A set is repeated once it has taken this much longer than the latest set that came back.
 const JITTER: Duration = Duration::from_millis(15);
 /// A set is safe with this many positions over its k, as others lose a few too.
-const MARGIN: usize = 4;
+pub(crate) const MARGIN: usize = 4;
 /// A set that relays withhold lacks about half as many positions.
 const REROUTED_PER_SET: usize = 20;
 /// 20 MB. Past half of it, a set keeps only what can be rerouted, and then it lasts a full load
@@ -67,7 +67,8 @@ impl<T: Clone> Echoes<T> {
     /// Notes that a fragment has left for its relay.
     pub fn on_sent(&mut self, key: SetKey, position: u8, is_data: bool, it: T, now: Duration) {
         let kept = self.kept;
-        let set = self.count(key, is_data, now);
+        let is_again = self.sets.get(&key).is_some_and(|set| set.handed_on.contains(position));
+        let set = self.count(key, is_data && !is_again, now);
         set.handed_on.insert(position);
         let is_new = set.kept.insert(position, it).is_none();
         let is_over =

@@ -13,6 +13,7 @@ use keelway_signature::PublicKey;
 /// The witnesses of a slot.
 pub(crate) const SEATS: usize = 9;
 const LEAST_ACCUSERS: usize = SEATS / 3;
+const LEAST_SEEING: usize = 2;
 /// A witness may be the last of a relay's round, gather a report, and then have to end its own round.
 const MARGIN: Duration = Duration::from_millis(40);
 /// 1 MB. Later sets of a slot count by their echoes alone.
@@ -26,6 +27,8 @@ pub(crate) enum Verdict {
     Doubted,
     /// Most of them lack it.
     Hidden,
+    /// Nearly all of them are dead or behind, or nothing of the slot has reached them since.
+    Unwitnessed,
 }
 
 #[derive(Default)]
@@ -121,7 +124,11 @@ impl Hearing {
         let set = self.sets.get_mut(&index)?;
         let place = set.open.iter().position(|&it| it == position)?;
         let accuses = |&seat: &usize| !self.is_excused[seat] && !set.seen[seat].contains(position);
+        let seeing = || set.seen.iter().filter(|it| it.contains(position)).count();
         let verdict = match (0..SEATS).filter(accuses).count() {
+            ..LEAST_ACCUSERS if seeing() < LEAST_SEEING => {
+                is_due.then_some(Verdict::Unwitnessed)?
+            }
             ..LEAST_ACCUSERS => Verdict::Seen,
             _ if !is_due => return None,
             accusers if accusers > SEATS / 2 => Verdict::Hidden,

@@ -83,7 +83,6 @@ impl Lane {
 
 /// The lanes of one slot.
 pub(crate) struct Lanes {
-    pub slot: u64,
     /// What the lanes were made from.
     pub zones: Arc<Zones>,
     /// When the host submitted the slot's first set.
@@ -132,7 +131,7 @@ impl Lanes {
         let mut left = timed.iter().map(|it| it.1).sum::<f64>() * 2.0 / 3.0;
         let detour = timed.iter().find(|it| (left -= it.1, left <= 0.0).1);
         let detour = detour.map_or(Duration::ZERO, |it| it.0);
-        Self { slot, zones: zones.clone(), began_at, detour, lanes }
+        Self { zones: zones.clone(), began_at, detour, lanes }
     }
 
     /// Whether the slot's last set is so near that the tree could bring a set after that one's lane.

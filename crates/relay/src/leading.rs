@@ -17,12 +17,16 @@ use crate::echoes::{ECHO_WAIT, Echoes};
 use crate::hearing::{Hearing, SEATS, Verdict};
 use crate::lanes::{Lane, Lanes};
 use crate::liveness::Liveness;
+use crate::near::{Near, Standing};
+use crate::reserve::{Release, Reserve};
 use crate::route::{FEW_MEMBERS, Fitness, Hop, Routes, fragment_id};
 use crate::silence::{Carrier, Silence};
 use crate::witness::Testimony;
 
-/// The next leader is looked for this many slots ahead, which is a whole turn on Solana.
-const TURN_SLOTS: u64 = 4;
+/// The seat's next leader is looked for this many rounds ahead, which is a whole turn on Solana.
+const TURN_ROUNDS: u64 = 4;
+/// One position in so many may try a relay that is new or has been silent.
+const TRIAL_ONE_IN: u8 = 4;
 /// The next leader and lanes get every data fragment, and one in so many of the parity.
 const COPIED_PARITY_ONE_IN: u8 = 4;
 /// The next leader gets nothing directly while the leader's upload is this far behind, since the tree comes first.
@@ -40,8 +44,9 @@ const BUSY_BACKLOG: Duration = Duration::from_millis(4);
 const LEAST_MEMBERS_FOR_WITNESSES: usize = 16;
 /// Each witness is the first near one of so many draws by stake, or else the nearest. Verdicts wait for the furthest.
 const WITNESS_DRAWS: usize = 4;
-/// The slots whose witnesses are still heard.
-const HEARINGS: usize = 3;
+/// A slot's witnesses are heard until the node leads one that begins this much later, and for three rounds at least.
+const HEARD_FOR: Duration = Duration::from_millis(1200);
+const HEARD_ROUNDS: u64 = 3;
 
 /// One of the leader's own fragments.
 pub trait Own: Clone {
@@ -62,27 +67,34 @@ fn is_copied(fragment: &impl Own) -> bool {
 pub struct Turn<'a> {
     routes: &'a Routes,
     leader: &'a dyn Fn(u64) -> Option<PublicKey>,
-    /// The slot that the next two fields are of.
+    /// The slot that the next fields are of.
     slot: Option<u64>,
     is_leader: bool,
+    steers: bool,
     next_leader: Option<PeerIndex>,
 }
 
 impl<'a> Turn<'a> {
     /// `leader` is the schedule.
     pub fn new(routes: &'a Routes, leader: &'a dyn Fn(u64) -> Option<PublicKey>) -> Self {
-        Self { routes, leader, slot: None, is_leader: false, next_leader: None }
+        Self { routes, leader, slot: None, is_leader: false, steers: false, next_leader: None }
+    }
+
+    fn identity(&self, peer: PeerIndex) -> &'a PublicKey {
+        &self.routes.list.as_ref().expect("an index is of the list").peer(peer).identity
     }
 
     fn go_to(&mut self, slot: u64) {
         if self.slot.replace(slot) != Some(slot) {
             let (present, me) =
                 ((self.leader)(slot), self.routes.own_entry().map(|me| me.identity));
+            let seats = self.routes.timing.length_at(slot).seats();
             let mut coming =
-                (1..=TURN_SLOTS).map(|ahead| (self.leader)(slot.saturating_add(ahead)));
+                (1..=TURN_ROUNDS).map(|ahead| (self.leader)(slot.saturating_add(ahead * seats)));
             let next = coming.find(|it| *it != present).flatten().filter(|&it| Some(it) != me);
             self.next_leader = next.and_then(|it| self.routes.list.as_ref()?.index_of(&it));
             self.is_leader = me.is_some() && me == present;
+            self.steers = self.is_leader && me.is_some_and(|me| self.routes.steers(&me, slot));
         }
     }
 }
@@ -94,16 +106,18 @@ pub struct Leading<T> {
     silence: Silence,
     /// Each fragment with where it went first.
     echoes: Echoes<(Hop, T)>,
-    /// Those of the latest slot.
-    lanes: Option<Lanes>,
+    near: Near,
+    reserve: Reserve<T>,
+    /// By seat: its latest slot, when the host submitted that one's first set, and its lanes once a set needs them.
+    lanes: BTreeMap<u64, (u64, Duration, Option<Lanes>)>,
     /// By slot.
     hearings: BTreeMap<u64, Option<Hearing>>,
 }
 
 impl<T> Default for Leading<T> {
     fn default() -> Self {
-        let (liveness, silence, echoes) = Default::default();
-        Self { liveness, silence, echoes, lanes: None, hearings: BTreeMap::new() }
+        let (liveness, silence, echoes, near, reserve, lanes, hearings) = Default::default();
+        Self { liveness, silence, echoes, near, reserve, lanes, hearings }
     }
 }
 
@@ -117,7 +131,13 @@ impl<T: Own> Leading<T> {
         now: Duration,
     ) -> Vec<(PeerIndex, Testimony)> {
         turn.go_to(slot);
-        let is_new = self.hearings.last_key_value().is_none_or(|(&last, _)| last < slot);
+        let length = turn.routes.timing.length_at(slot);
+        let heard = length.slots_in(HEARD_FOR).max(HEARD_ROUNDS * length.seats());
+        let is_new = !self.hearings.contains_key(&slot)
+            && self
+                .hearings
+                .last_key_value()
+                .is_none_or(|(&last, _)| last.saturating_sub(slot) < heard);
         let is_needed = turn.is_leader && turn.routes.members(slot) >= LEAST_MEMBERS_FOR_WITNESSES;
         let Some((list, me)) = turn.routes.member().filter(|_| is_new && is_needed) else {
             return Vec::new();
@@ -145,9 +165,7 @@ impl<T: Own> Leading<T> {
             Hearing::new(seats.map(|it| list.peer(it).identity), longest.min(ECHO_WAIT))
         });
         self.hearings.insert(slot, hearing);
-        if self.hearings.len() > HEARINGS {
-            self.hearings.pop_first();
-        }
+        self.hearings.retain(|&it, _| slot.saturating_sub(it) < heard);
         seats
             .into_iter()
             .flatten()
@@ -181,8 +199,12 @@ impl<T: Own> Leading<T> {
 
     fn on_verdict(&mut self, key: SetKey, position: u8, verdict: Verdict, now: Duration) {
         self.silence.on_verdict(key, position, verdict, now);
-        if verdict == Verdict::Seen {
-            self.echoes.on_echo(key, position, now);
+        match verdict {
+            Verdict::Seen => self.echoes.on_echo(key, position, now),
+            _ if self.reserve.went_near(key, position) => self.reserve.on_unseen(key, position),
+            // A few liars can be all of the near relays, but not all of the tree's.
+            Verdict::Unwitnessed => self.echoes.on_echo(key, position, now),
+            _ => {}
         }
     }
 
@@ -212,12 +234,90 @@ impl<T: Own> Leading<T> {
         routed.iter().filter_map(understudy).collect()
     }
 
-    /// Chooses the fragment's first hop, and from now on waits for its echo.
+    /// Chooses the fragment's first hop, and from now on waits for its echo. Parity that is held back has none.
     pub fn send(&mut self, fragment: &T, turn: &mut Turn<'_>, now: Duration) -> Option<Hop> {
+        let (key, position) = fragment.place();
+        turn.go_to(key.slot);
+        if !turn.steers {
+            let hop = self.first_hop(fragment, turn, now)?;
+            self.watch(fragment, hop, turn, now);
+            return Some(hop);
+        } else if !fragment.is_data() && self.reserve.can_hold(key, position, now) {
+            self.reserve.hold(key, fragment.clone());
+            return None;
+        }
+        self.liveness.on_steered(now);
+        let is_trial = position % TRIAL_ONE_IN == TRIAL_ONE_IN - 1;
+        let near = self.near_hop(fragment, is_trial, turn, now);
+        let fitness = |peer| match self.fitness(peer, turn, now) {
+            Fitness::Silent if is_trial && self.silence.is_retried(turn.identity(peer), now) => {
+                Fitness::Busy
+            }
+            fitness => fitness,
+        };
+        let hop = near.or_else(|| turn.routes.fittest_hop(fragment_id(key, position), &fitness))?;
+        let near = near.and_then(Hop::peer);
+        let counts = near.is_some_and(|it| self.silence.is_proven(turn.identity(it), now));
+        let due = self.watch(fragment, hop, turn, now);
+        self.reserve.on_sent(key, position, fragment.is_data(), now);
+        near.inspect(|&relay| self.reserve.on_near((key, position), relay, counts, due));
+        Some(hop)
+    }
+
+    /// `None` if no member near the leader has room for it.
+    fn near_hop(
+        &mut self,
+        fragment: &T,
+        is_trial: bool,
+        turn: &Turn<'_>,
+        now: Duration,
+    ) -> Option<Hop> {
         let ((key, position), routes) = (fragment.place(), turn.routes);
-        let hop = self.first_hop(fragment, turn, now)?;
+        let (id, list) = (fragment_id(key, position), routes.list.as_ref()?);
+        self.near.refresh(list, key.slot, &self.liveness, now);
+        let standing = |peer| match self.silence.standing(turn.identity(peer), is_trial, now) {
+            Standing::Proven(_) | Standing::Untried(_)
+                if turn.next_leader == Some(peer)
+                    || !self.reserve.admits(key, peer)
+                    || self.liveness.is_dead(turn.identity(peer), now)
+                    || routes.permit_key(peer).is_none() =>
+            {
+                Standing::Unfit
+            }
+            standing => standing,
+        };
+        let peer = self.near.choose(id, is_trial, routes, standing)?;
+        let is_relay = list.tree(key.slot).is_relay(peer, id);
+        Some(if is_relay { Hop::Relay(peer) } else { Hop::Substitute(peer) })
+    }
+
+    /// What a short set still needs, with where that goes.
+    fn release(&mut self, short: Release<T>, turn: &mut Turn<'_>, now: Duration) -> Vec<(Hop, T)> {
+        let Release { key, held, lost } = short;
+        turn.go_to(key.slot);
+        let kept = |at| self.sent(key, at).filter(|it| it.place().1 == at).cloned();
+        let fragments = Vec::from_iter(held.into_iter().chain(lost.into_iter().filter_map(kept)));
+        let send = |fragment: T| {
+            let id = fragment_id(key, fragment.place().1);
+            // The tree's relay takes no permit for a set that it has recovered.
+            let near = self
+                .near_hop(&fragment, false, turn, now)
+                .filter(|it| matches!(it, Hop::Substitute(_)));
+            let relay = turn.routes.first_hop(id).and_then(Hop::peer);
+            let fitness =
+                |it| if Some(it) == relay { Fitness::Dead } else { self.fitness(it, turn, now) };
+            let hop = near.or_else(|| turn.routes.fittest_hop(id, &fitness))?;
+            self.watch(&fragment, hop, turn, now);
+            Some((hop, fragment))
+        };
+        fragments.into_iter().filter_map(send).collect()
+    }
+
+    /// Notes that the fragment has left by `hop`, and returns when its echo is due.
+    fn watch(&mut self, fragment: &T, hop: Hop, turn: &Turn<'_>, now: Duration) -> Duration {
+        let ((key, position), routes) = (fragment.place(), turn.routes);
         // Only a member gets echoes.
-        let Some((list, me)) = routes.member() else { return Some(hop) };
+        let Some((list, me)) = routes.member() else { return now };
         match hop {
             Hop::Members => self.echoes.on_own_duty(key, fragment.is_data(), now),
             _ => {
@@ -245,8 +345,7 @@ impl<T: Own> Leading<T> {
         let relay = list.tree(key.slot).first_hop(fragment_id(key, position));
         let replaced = relay.filter(|&relay| relay != me && Some(relay) != hop.peer());
         let replaced = replaced.map(|relay| &list.peer(relay).identity);
-        self.silence.on_sent((key, position, fragment.tag()), carrier, replaced, now);
-        Some(hop)
+        self.silence.on_sent((key, position, fragment.tag()), carrier, replaced, now)
     }
 
     /// The next leader, and what it gets directly of these fragments of one slot, which have just been routed.
@@ -279,15 +378,25 @@ impl<T: Own> Leading<T> {
         now: Duration,
     ) -> Vec<(Hop, &'a T)> {
         let (routes, mut copies) = (turn.routes, Vec::new());
-        let slot = routed.first().map(|it| it.1.place().0.slot);
-        let Some(mut lanes) = slot.and_then(|slot| self.take_lanes(slot, turn, now)) else {
+        let Some(slot) = routed.first().map(|it| it.1.place().0.slot) else { return copies };
+        let seat = slot % routes.timing.length_at(slot).seats();
+        let is_far = |it: &&(Hop, &T)| is_copied(it.1) && !self.reserve.is_near(it.1.place().0);
+        let taken = Vec::from_iter(routed.iter().filter(is_far).copied());
+        turn.go_to(slot);
+        let (Some(member), true) = (routes.member(), turn.is_leader) else { return copies };
+        let latest = self.lanes.entry(seat).or_insert((slot, now, None));
+        if latest.0 < slot {
+            *latest = (slot, now, None);
+        }
+        if latest.0 > slot || taken.is_empty() || routes.zones.count() < 2 {
             return copies;
-        };
-        let slot_length = routes.timing.length_at(lanes.slot).duration();
+        }
+        let known = latest.2.take().filter(|it| Arc::ptr_eq(&it.zones, &routes.zones));
+        let new = || Lanes::new(member, &routes.zones, &self.liveness, (slot, latest.1));
+        let mut lanes = known.unwrap_or_else(new);
+        let slot_length = routes.timing.length_at(slot).duration();
         let are_open = lanes.are_open(slot_length, self.echoes.latest_took(), now);
         for lane in lanes.lanes.iter_mut().filter(|_| are_open) {
-            let taken = routed.iter().filter(|it| is_copied(it.1));
-            let taken = Vec::from_iter(taken.copied());
             behind += routes.upload().time_for(taken.len() as u64 * WIRE_BYTES);
             if behind > LANE_BACKLOG {
                 break;
@@ -299,7 +408,7 @@ impl<T: Own> Leading<T> {
                 copies.extend(set.iter().filter_map(send));
             }
         }
-        self.lanes = Some(lanes);
+        self.lanes.insert(seat, (slot, lanes.began_at, Some(lanes)));
         copies
     }
 
@@ -333,22 +442,6 @@ impl<T: Own> Leading<T> {
         Some(Hop::Lane(peer))
     }
 
-    /// `None` unless the node leads `slot`, has begun no later one, and knows of several zones.
-    fn take_lanes(&mut self, slot: u64, turn: &mut Turn<'_>, now: Duration) -> Option<Lanes> {
-        turn.go_to(slot);
-        let (member, zones) = (turn.routes.member()?, &turn.routes.zones);
-        let is_latest = self.lanes.as_ref().is_none_or(|it| it.slot <= slot);
-        (turn.is_leader && is_latest && zones.count() > 1).then(|| {
-            match self.lanes.take().filter(|it| it.slot == slot) {
-                Some(known) if Arc::ptr_eq(&known.zones, zones) => known,
-                stale => {
-                    let began_at = stale.map_or(now, |it| it.began_at);
-                    Lanes::new(member, zones, &self.liveness, (slot, began_at))
-                }
-            }
-        })
-    }
-
     /// The fragments of lost sets, with where they go now.
     pub fn overdue(&mut self, turn: &mut Turn<'_>, now: Duration) -> Vec<(Hop, T)> {
         self.silence.expire(now);
@@ -360,8 +453,15 @@ impl<T: Own> Leading<T> {
             }
         }
         let mut overdue = Vec::new();
+        for short in self.reserve.take_short(now) {
+            overdue.extend(self.release(short, turn, now));
+        }
         for (first, fragment) in self.echoes.take_repeats(now) {
             let (key, position) = fragment.place();
+            // The reserve makes up for what near relays lose.
+            if self.reserve.went_near(key, position) {
+                continue;
+            }
             let Some(hop) = self.first_hop(&fragment, turn, now) else { continue };
             if hop != first {
                 self.silence.on_rerouted(key, position);
@@ -427,10 +527,11 @@ impl<T: Own> Leading<T> {
 
     /// Notes that a fragment with this [`Own::tag`] has come back.
     pub fn on_echo(&mut self, key: SetKey, position: u8, tag: u64, now: Duration) {
-        if self.silence.on_echo((key, position, tag), now)
-            && self.hearing(key.slot).is_none_or(|it| it.on_echo(key.index, position, now))
-        {
-            self.on_verdict(key, position, Verdict::Seen, now);
+        if self.silence.on_echo((key, position, tag), now) {
+            self.reserve.on_echo(key, position);
+            if self.hearing(key.slot).is_none_or(|it| it.on_echo(key.index, position, now)) {
+                self.on_verdict(key, position, Verdict::Seen, now);
+            }
         }
     }
 
@@ -442,6 +543,6 @@ impl<T: Own> Leading<T> {
     /// When [`Self::overdue`] may next have anything.
     pub fn next_deadline(&self) -> Option<Duration> {
         let verdicts = self.hearings.values().flatten().filter_map(Hearing::next_deadline);
-        verdicts.chain(self.echoes.next_deadline()).min()
+        verdicts.chain(self.echoes.next_deadline()).chain(self.reserve.next_deadline()).min()
     }
 }

@@ -15,9 +15,11 @@ mod lanes;
 mod late;
 mod leading;
 mod liveness;
+mod near;
 mod outlet;
 mod permit;
 mod queue;
+mod reserve;
 mod round;
 mod route;
 mod silence;
@@ -314,6 +316,7 @@ impl Relay {
         let is_new = |it: &Relayed| shared.permitted.lock().take(it, shared.permits_kept_from());
         let with_duty = |it| match routes.duty(&it, &shared.leader) {
             Duty::Substitute | Duty::Lane if !is_new(&it) => (Duty::None, it),
+            Duty::Tree if routes.is_left_to_leader(&it, &shared.leader) => (Duty::None, it),
             duty => (duty, it),
         };
         shared.push(fragments.drain(..).map(with_duty).collect());

@@ -23,6 +23,8 @@ const BURSTS_PER_ROUND: usize = 40;
 const RETRY: Duration = Duration::from_millis(200);
 /// Time for a lost probe, a second one, and the longest round trip on Earth.
 const DEAD_AFTER: Duration = Duration::from_millis(600);
+/// While a node steers, echoes show which relays die, and it asks a member that has answered only this seldom.
+const WHILE_STEERING: Duration = Duration::from_secs(10);
 /// What was found out longer ago says nothing.
 const STALE: Duration = Duration::from_secs(2);
 
@@ -99,10 +101,16 @@ struct Probed {
 pub struct Liveness {
     probed: HashMap<PublicKey, Probed>,
     next_peer: usize,
+    steered_at: Option<Duration>,
     secret: RandomState,
 }
 
 impl Liveness {
+    /// Notes that the node is sending a slot that it steers.
+    pub(crate) fn on_steered(&mut self, now: Duration) {
+        self.steered_at = Some(now);
+    }
+
     /// The probes that `me` should send now. Call it every [`PROBE_INTERVAL`].
     pub fn due(
         &mut self,
@@ -114,14 +122,20 @@ impl Liveness {
         // A large cluster is probed once before a slot, and a small one all the time.
         let refresh = Duration::from_millis((peers.len() as u64).clamp(100, 1400));
         let burst = peers.len().div_ceil(BURSTS_PER_ROUND).max(PROBES_PER_BURST);
+        let is_steering = self.steered_at.is_some_and(|at| now < at + STALE);
         let mut probes = Vec::new();
         for _ in 0..peers.len() {
             let index = self.next_peer % peers.len();
             self.next_peer = index + 1;
             let peer = &peers[index].identity;
-            let last = self.probed.get(peer).filter(|last| now < last.at + STALE);
+            let last = self.probed.get(peer).filter(|last| is_steering || now < last.at + STALE);
             let silent_since = last.and_then(|last| last.unanswered_since);
-            let wait = if silent_since.is_some() { RETRY } else { refresh };
+            let wait = match silent_since {
+                Some(since) if is_steering && now >= since + DEAD_AFTER => STALE / 2,
+                Some(_) => RETRY,
+                None if is_steering => WHILE_STEERING,
+                None => refresh,
+            };
             if peer == me || last.is_some_and(|last| now < last.at + wait) {
                 continue;
             }
@@ -175,7 +189,8 @@ impl Liveness {
 
     /// Frees the memory between a node's slots.
     pub fn forget_if_stale(&mut self, now: Duration) {
-        if self.probed.values().all(|probed| now >= probed.at + STALE) {
+        let mut used_at = self.probed.values().map(|probed| probed.at).chain(self.steered_at);
+        if used_at.all(|at| now >= at + STALE) {
             self.probed = HashMap::new();
         }
     }

@@ -1,6 +1,6 @@
 //! Where one node sends each fragment, without I/O.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
@@ -26,6 +26,9 @@ const FRESH_TIME: Duration = Duration::from_millis(3200);
 pub(super) const FEW_MEMBERS: usize = 64;
 /// The leader's node is a substitute itself only as one of the first so many candidates, which spares its upload.
 const OWN_RANKS: usize = 4;
+/// Members of 0.7.0 send their positions of the tree whatever the leader does. If they have more of the duty
+/// than this, near relays would only add copies.
+const MOST_OLD_DUTY: f64 = 0.1;
 
 /// Where a fragment goes in the tree.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -76,6 +79,8 @@ pub struct Routes {
     pub(super) timing: SlotTiming,
     pub(super) permit_keys: Option<Arc<dyn PermitKeys>>,
     pub(super) zones: Arc<Zones>,
+    /// The members of 0.7.0, if they are few enough for the others to [steer](Self::steers).
+    pub(super) few_old_members: Option<Arc<BTreeSet<PublicKey>>>,
     /// Is told the zone that the node finds, if it should look for one.
     pub(super) on_zone: Option<Arc<dyn Fn(Zone) + Send + Sync>>,
 }
@@ -114,6 +119,42 @@ impl Routes {
     pub fn with_zones(self, zones: &BTreeMap<PublicKey, Zone>) -> Self {
         let zones = self.list.as_ref().map(|list| Zones::new(list, zones));
         Self { zones: Arc::new(zones.unwrap_or_default()), ..self }
+    }
+
+    /// Lets the node [steer](Self::steers), and heed leaders that do, unless too many members are of 0.7.0.
+    pub fn with_old_members(self, old: BTreeSet<PublicKey>) -> Self {
+        let duty = |it| {
+            self.list.as_ref().and_then(|list| Some(list.tree(u64::MAX).duty(list.index_of(it)?)))
+        };
+        let are_few = old.iter().filter_map(duty).sum::<f64>() <= MOST_OLD_DUTY;
+        Self { few_old_members: are_few.then(|| Arc::new(old)), ..self }
+    }
+
+    /// Whether `leader` sends `slot` through relays near itself, and holds parity back. It then makes up for
+    /// lost fragments itself. In a small cluster, too few members are near, and a set costs little.
+    pub fn steers(&self, leader: &PublicKey, slot: u64) -> bool {
+        self.members(slot) > FEW_MEMBERS
+            && self.few_old_members.as_ref().is_some_and(|old| !old.contains(leader))
+    }
+
+    /// Whether the node keeps a fragment of its own place in the tree, since its leader [steers](Self::steers) and
+    /// has not sent it here. From a member, a first hop comes with a permit, if only one that fails its check.
+    /// A set that needed repair is not left to its leader.
+    pub(super) fn is_left_to_leader(
+        &self,
+        fragment: &Relayed,
+        leader: impl Fn(u64) -> Option<PublicKey>,
+    ) -> bool {
+        let is_second_hand = matches!(
+            fragment.source,
+            RelaySource::Arrived(Origin::Ticketed(..)) | RelaySource::Recovered { repaired: false }
+        );
+        let can_name =
+            |it: &_| self.permit_keys.as_ref().is_some_and(|keys| keys.incoming(it).is_some());
+        let slot = fragment.key.slot;
+        is_second_hand
+            && fragment.permit.is_none()
+            && leader(slot).is_some_and(|it| self.steers(&it, slot) && can_name(&it))
     }
 
     /// The routes of another member that knows the same of the cluster.

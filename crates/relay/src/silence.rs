@@ -3,8 +3,9 @@
 //! A relay sends each fragment to the leader too, so the leader knows when that echo is due. A relay
 //! whose echoes are overdue is *silent*, and its fragments go to substitutes.
 //!
-//! An honest relay that was replaced still sends its position, once it has recovered the set. So a
-//! second echo of a position is its relay's, and ends the silence.
+//! A leader that steers tries a silent relay again now and then. Under any other, an honest relay that was
+//! replaced still sends its position, once it has recovered the set. So a second echo of a position is its
+//! relay's, and ends the silence.
 
 use std::collections::{HashMap, VecDeque};
 use std::time::Duration;
@@ -13,6 +14,7 @@ use keelway_fragment::SetKey;
 use keelway_signature::PublicKey;
 
 use crate::hearing::Verdict;
+use crate::near::Standing;
 use crate::route::fragment_id;
 
 /// An echo may be this late: a relay gathers a run, and may first have to end a round.
@@ -27,6 +29,12 @@ const REMEMBERED_FOR: Duration = Duration::from_secs(600);
 
 /// Nothing can clear a relay while another sends its fragments too, so an accusation lasts for about a turn.
 const HIDES_FOR: Duration = Duration::from_secs(2);
+/// After each accusation a relay is left to the tree's duty for twice as long, from [`HIDES_FOR`] up to this.
+const MOST_SHUNNED: Duration = Duration::from_secs(64);
+/// A silent relay is tried again after twice as long each time, up to this.
+const LONGEST_RETRY: Duration = Duration::from_secs(5);
+/// An echo that is later than this shows that other leaders fill the relay's upload.
+const USUAL_LATENESS: Duration = Duration::from_millis(6);
 
 /// A place in [`Silence::relays`].
 type Number = u16;
@@ -47,9 +55,21 @@ struct Relay {
     /// Of its first fragment since its last echo: when that was sent, and when its echo is due.
     unanswered: Option<(Duration, Duration)>,
     has_echoed: bool,
+    last_sent_at: Duration,
+    /// Until when its upload is probably full, going by its last echo.
+    late_until: Duration,
     /// The slot and run of its last fragment with a verdict, if witnesses lacked that.
     doubted: Option<(u64, u32)>,
     hides_until: Duration,
+    /// From when, and for how long.
+    shunned: (Duration, Duration),
+}
+
+impl Relay {
+    fn is_retried(&self, now: Duration) -> bool {
+        let silent_for = self.unanswered.map(|(since, _)| self.last_sent_at - since);
+        silent_for.is_some_and(|it| now >= self.last_sent_at + it.min(LONGEST_RETRY))
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -87,14 +107,14 @@ pub(crate) struct Silence {
 
 impl Silence {
     /// Notes that a fragment has left for `carrier`, or for all members if there is none. `replaced`
-    /// is its relay in the tree, if that is another member.
+    /// is its relay in the tree, if that is another member. Returns when its echo is due.
     pub fn on_sent(
         &mut self,
         (key, position, tag): (SetKey, u8, u64),
         carrier: Option<Carrier<'_>>,
         replaced: Option<&PublicKey>,
         now: Duration,
-    ) {
+    ) -> Duration {
         self.last_sent_at = now;
         let replaced = replaced.map_or(NOBODY, |it| self.number(it));
         let (mut from, mut due) = ([replaced, NOBODY], now);
@@ -104,6 +124,7 @@ impl Silence {
                 relay.busy_until = relay.busy_until.max(now) + carrier.copy_time;
                 due = relay.busy_until + carrier.round_trip;
                 relay.unanswered.get_or_insert((now, due));
+                relay.last_sent_at = now;
             }
         }
         let set = self.sets.entry(key).or_insert_with(|| {
@@ -114,6 +135,7 @@ impl Silence {
         set.positions.resize(set.positions.len().max(position + 1), UNEXPECTED);
         set.positions[position] =
             Expected { from, carrier: from[0], due_ms: due_ms.try_into().unwrap_or(u16::MAX) };
+        due
     }
 
     /// Notes that the member's upload has been given work that brings no echo.
@@ -162,6 +184,7 @@ impl Silence {
             (relay.unanswered, relay.has_echoed) = (None, true);
             // A relay that is early must not make the others look late.
             let due = now.min(set.sent_at + Duration::from_millis(due_ms.into()));
+            relay.late_until = now + (now - due).saturating_sub(USUAL_LATENESS).min(MARGIN);
             let (sent, heard) = self.heard.unwrap_or_default();
             self.heard = Some((sent.max(set.sent_at), heard.max(due)));
         }
@@ -176,11 +199,40 @@ impl Silence {
         else {
             return;
         };
-        let run = (verdict != Verdict::Seen).then(|| (key.slot, fragment_id(key, position).run()));
+        let is_lacked = matches!(verdict, Verdict::Doubted | Verdict::Hidden);
+        let run = is_lacked.then(|| (key.slot, fragment_id(key, position).run()));
         let runs = std::mem::replace(&mut relay.doubted, run).zip(run);
         if verdict == Verdict::Hidden || runs.is_some_and(|(last, this)| last != this) {
             relay.hides_until = now + HIDES_FOR;
         }
+        let (since, lasts) = relay.shunned;
+        if (verdict == Verdict::Unwitnessed || now < relay.hides_until) && now >= since + lasts {
+            let is_repeat = now < since + 2 * MOST_SHUNNED;
+            relay.shunned = (now, (2 * lasts * is_repeat.into()).clamp(HIDES_FOR, MOST_SHUNNED));
+        }
+    }
+
+    /// How the member would do as a near relay. Only a fragment that `is_trial` goes to a silent one.
+    pub fn standing(&self, identity: &PublicKey, is_trial: bool, now: Duration) -> Standing {
+        let Some(relay) = self.relay(identity) else { return Standing::Untried(Duration::ZERO) };
+        let backlog = relay.busy_until.max(relay.late_until).saturating_sub(now);
+        match self.is_overdue(relay, now) {
+            _ if now < relay.shunned.0 + relay.shunned.1 => Standing::Accused,
+            true if is_trial && relay.is_retried(now) => Standing::Untried(backlog),
+            true => Standing::Unfit,
+            false if relay.has_echoed => Standing::Proven(backlog),
+            false => Standing::Untried(backlog),
+        }
+    }
+
+    /// Whether a fragment that goes to the member will probably come back.
+    pub fn is_proven(&self, identity: &PublicKey, now: Duration) -> bool {
+        self.relay(identity).is_some_and(|it| it.has_echoed && !self.is_overdue(it, now))
+    }
+
+    /// Whether a silent member has waited long enough for another try.
+    pub fn is_retried(&self, identity: &PublicKey, now: Duration) -> bool {
+        self.relay(identity).is_some_and(|it| it.is_retried(now))
     }
 
     /// Whether the member has lately sent fragments to the leader that the witnesses lacked.
@@ -195,7 +247,11 @@ impl Silence {
 
     /// Whether the member's echoes are overdue.
     pub fn is_silent(&self, identity: &PublicKey, now: Duration) -> bool {
-        self.relay(identity).and_then(|it| it.unanswered).zip(self.heard).is_some_and(
+        self.relay(identity).is_some_and(|it| self.is_overdue(it, now))
+    }
+
+    fn is_overdue(&self, relay: &Relay, now: Duration) -> bool {
+        relay.unanswered.zip(self.heard).is_some_and(
             |((sent_at, due), (heard_sent_at, heard_due))| {
                 due + MARGIN < heard_due || sent_at <= heard_sent_at && due + LONG_MARGIN < now
             },

@@ -33,6 +33,10 @@ impl Shared {
         true
     }
 
+    pub(super) fn is_witness_of(&self, slot: u64) -> bool {
+        self.is_summoned.load(Relaxed) && self.witness.lock().is_summoned_for(slot)
+    }
+
     /// The fragments are not checked yet, so only those count whose sender has a ticket to lose.
     pub(super) fn note_as_witness(&self, packets: &[Packet], chain_version: u16) {
         if !self.is_summoned.load(Relaxed) {

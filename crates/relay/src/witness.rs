@@ -80,6 +80,11 @@ impl Witness {
         !self.0.is_empty()
     }
 
+    /// Whether it reports on `slot`.
+    pub fn is_summoned_for(&self, slot: u64) -> bool {
+        self.0.contains_key(&slot)
+    }
+
     /// Notes a fragment from a relay. Returns whether it is the first of a report.
     pub fn on_fragment(&mut self, key: SetKey, position: u8) -> bool {
         let Some(Summoned { unreported, .. }) = self.0.get_mut(&key.slot) else { return false };

@@ -295,6 +295,8 @@ impl Case {
             load: Load::new(options, hostile_seats),
             turn: options.turn(),
             fault_at,
+            repairs: !options.no_repair,
+            tree_only: options.tree_only,
             send_ms: options.send_us / 1e3,
             slot_ms: options.slot_ms.into(),
             faulty,

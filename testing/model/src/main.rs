@@ -70,6 +70,12 @@ struct Options {
     /// Put no node in a zone, so that there are no lanes
     #[arg(long)]
     no_zones: bool,
+    /// Use no near relays and hold no parity back, as beside many members of 0.7.0
+    #[arg(long)]
+    tree_only: bool,
+    /// Leave repair out, which takes most of the model's time with several seats
+    #[arg(long)]
+    no_repair: bool,
     /// Print the case's cluster for `keelway-spread`, and run nothing
     #[arg(long)]
     layout: bool,
@@ -145,6 +151,8 @@ struct Run<'a> {
     faulty: Vec<bool>,
     /// What each node's record says.
     zones: Vec<Zone>,
+    tree_only: bool,
+    repairs: bool,
     fault: Fault,
     fault_at: f32,
     send_ms: f32,

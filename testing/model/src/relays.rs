@@ -129,6 +129,7 @@ pub fn spread<'a>(run: &'a Run<'a>) -> Spread<'a> {
         .with_timing(run.slot_length().into())
         .with_permit_keys(Arc::new(AllKeys))
         .with_zones(&zones);
+    let routes = if run.tree_only { routes } else { routes.with_old_members(BTreeSet::new()) };
     let routes = |node: usize| routes.of_member(node as u16);
     let relay = |node| (routes(node), Quotas::default(), Reassigned::default());
     let mut world = World {
@@ -298,9 +299,10 @@ impl World<'_> {
         let lanes = leader.leading.lanes(&routed, &mut turn, duration(behind), duration(now));
         for (hop, &fragment) in routed {
             let is_coming = self.send(node, leader, hop, fragment, now);
-            // A relay that does not get its fragment sends it once it has recovered the set.
+            // A relay that does not get its fragment sends it once it has recovered the set, unless its leader steers.
             let is_left_out = |&relay: &usize| !is_coming || hop != Hop::Relay(relay as u16);
             if let Some(relay) = self.relay_of(fragment).filter(is_left_out)
+                && !leader.routes.steers(&identity(node), slot.into())
                 && relay != node
                 && !run.withholds(relay, slot.into(), now)
             {

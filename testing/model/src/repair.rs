@@ -91,6 +91,9 @@ pub fn blocks(run: &Run, spread: &Spread, withheld: &[(usize, usize)]) -> (Vec<V
     for &(set, node) in withheld {
         blocks[run.load.place_of(set).0][node].late = vec![(set, NEVER)];
     }
+    if !run.repairs {
+        return (blocks, spread.bill.clone());
+    }
     let (events, links, count) = (BTreeMap::new(), HashMap::new(), run.network.nodes.len());
     let (steps_at, bill) = (vec![NEVER; count], spread.bill.clone());
     let late_at =

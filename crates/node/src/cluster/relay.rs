@@ -46,10 +46,11 @@ pub fn start(core: &Arc<Core>, counters: Arc<Counters>) -> io::Result<Relay> {
     Ok(relay)
 }
 
-/// Adds what comes from members' records: their zones, and the keys of permits.
+/// Adds what comes from members' records: their zones and versions, and the keys of permits.
 pub fn with_records(routes: Routes, core: &Core, directory: Option<&Arc<Directory>>) -> Routes {
     let Some(directory) = directory else { return routes };
     let routes = routes.with_permit_keys(core.port.keyring.clone()).with_zones(&directory.zones());
+    let routes = routes.with_old_members(directory.old_members());
     if core.settings.zone.as_ref().is_some_and(|it| *it != Zone::NONE) {
         return routes;
     }

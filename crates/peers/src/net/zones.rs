@@ -1,10 +1,10 @@
-//! The zones that members' records name.
+//! The zones and versions that members' records name.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use keelway_signature::PublicKey;
 
-use super::Directory;
+use super::{Directory, PROTOCOL_VERSIONS};
 use crate::Zone;
 
 impl Directory {
@@ -12,6 +12,13 @@ impl Directory {
     pub fn zones(&self) -> BTreeMap<PublicKey, Zone> {
         let records = &self.state().book.records;
         records.iter().map(|(&member, record)| (member, record.contact.zone.clone())).collect()
+    }
+
+    /// The members whose records are of the last release.
+    pub fn old_members(&self) -> BTreeSet<PublicKey> {
+        let records = &self.state().book.records;
+        let old = records.iter().filter(|it| it.1.contact.version < *PROTOCOL_VERSIONS.end());
+        old.map(|it| *it.0).collect()
     }
 
     /// Puts the zone that this node has found into its record. If that is news, all members are told.

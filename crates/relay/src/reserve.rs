@@ -1,0 +1,217 @@
+//! The parity that a leader holds back, and when it sends that after all, without I/O.
+//!
+//! Only a position that has gone to a proven relay near the leader **counts**. Once enough of a set count, the
+//! rest of its parity is held. If too few of them come back, or witnesses lack them, the set is **short**.
+
+use std::collections::{HashMap, VecDeque};
+use std::time::Duration;
+
+use keelway_fragment::{Positions, SetKey};
+use keelway_peers::PeerIndex;
+
+use crate::echoes::{ECHO_WAIT, MARGIN};
+
+/// A set goes out with at least one parity fragment for so many of its data. That is for the nodes that lose
+/// more than the leader can see.
+const DATA_PER_PARITY: usize = 2;
+/// It goes out with so many that k still come if the loss is this many standard deviations above the usual.
+const DEVIATIONS: f32 = 6.0;
+/// The usual loss is that of about so many of the last sets.
+const SETS_OF_LOSS: f32 = 32.0;
+/// A set is judged this long after its last echo is due.
+const JITTER: Duration = Duration::from_millis(15);
+/// A relay gets at most one in so many of a set's positions.
+const POSITIONS_PER_RELAY: usize = 12;
+/// 10 MB. Past half of it, the oldest sets whose echoes have come no longer wait for witnesses.
+const MOST_HELD: usize = 8192;
+
+struct Set<T> {
+    sent_at: Duration,
+    /// When the last echo from a near relay is due.
+    due: Duration,
+    sent: usize,
+    data: usize,
+    first_parity: u8,
+    /// The positions that went to near relays, each with its relay.
+    near: Vec<(u8, PeerIndex)>,
+    counted: Positions,
+    echoed: Positions,
+    /// Those that came back, and that witnesses lack.
+    unseen: Positions,
+    held: Vec<T>,
+    is_released: bool,
+}
+
+impl<T> Set<T> {
+    fn is_back(&self, position: u8) -> bool {
+        self.echoed.contains(position) && !self.unseen.contains(position)
+    }
+
+    /// What went down the tree is not due yet, and [`crate::echoes`] watches it.
+    fn is_short(&self) -> bool {
+        let lost = self.near.iter().filter(|it| !self.is_back(it.0)).count();
+        lost > 0 && self.sent - lost < self.sent.min(self.data + MARGIN)
+    }
+}
+
+/// What a short set still needs.
+pub(crate) struct Release<T> {
+    pub key: SetKey,
+    pub held: Vec<T>,
+    /// The positions that near relays have not passed on.
+    pub lost: Vec<u8>,
+}
+
+/// The leader's latest sets. `T` is a fragment.
+pub(crate) struct Reserve<T> {
+    sets: HashMap<SetKey, Set<T>>,
+    /// Oldest first. The first `judged` are past their due time.
+    order: VecDeque<SetKey>,
+    judged: usize,
+    /// Those among them of which witnesses have since lacked a position.
+    doubted: Vec<SetKey>,
+    held: usize,
+    /// The share of the counted positions that do not come back.
+    loss: f32,
+}
+
+impl<T> Default for Reserve<T> {
+    fn default() -> Self {
+        let (sets, order, doubted) = Default::default();
+        Self { sets, order, judged: 0, doubted, held: 0, loss: 0.0 }
+    }
+}
+
+impl<T> Reserve<T> {
+    /// Whether a parity fragment at `position` can wait. It can't before all of its set's data have left.
+    pub fn can_hold(&self, key: SetKey, position: u8, now: Duration) -> bool {
+        self.sets.get(&key).is_some_and(|set| {
+            let (k, counted) = (set.data, set.counted.len());
+            let coming = counted as f32 * (1.0 - self.loss);
+            usize::from(set.first_parity.min(position)) == k
+                && counted >= k + k.div_ceil(DATA_PER_PARITY).max(MARGIN + 2)
+                && coming - DEVIATIONS * (coming * self.loss).sqrt() >= k as f32
+                && !set.is_released
+                && self.held < MOST_HELD
+                // A set is judged only once.
+                && now < set.due
+        })
+    }
+
+    pub fn hold(&mut self, key: SetKey, fragment: T) {
+        self.sets.entry(key).and_modify(|set| set.held.push(fragment));
+        self.held += 1;
+    }
+
+    /// Whether `relay` can have another position. It can't if the set would then depend on it, or if it has lost one.
+    pub fn admits(&self, key: SetKey, relay: PeerIndex) -> bool {
+        self.sets.get(&key).is_none_or(|set| {
+            let mut own = set.near.iter().filter(|it| it.1 == relay);
+            own.clone().count() <= set.sent / POSITIONS_PER_RELAY
+                && (!set.is_released || own.all(|it| set.is_back(it.0)))
+        })
+    }
+
+    /// Notes that a fragment has left for the first time.
+    pub fn on_sent(&mut self, key: SetKey, position: u8, is_data: bool, now: Duration) {
+        let set = self.sets.entry(key).or_insert_with(|| {
+            self.order.push_back(key);
+            let (near, counted, echoed, unseen, held) = Default::default();
+            let (sent_at, due, first_parity, is_released) = (now, now, u8::MAX, false);
+            Set {
+                sent_at,
+                due,
+                sent: 0,
+                data: 0,
+                first_parity,
+                near,
+                counted,
+                echoed,
+                unseen,
+                held,
+                is_released,
+            }
+        });
+        (set.sent, set.data) = (set.sent + 1, set.data + usize::from(is_data));
+        if !is_data {
+            set.first_parity = set.first_parity.min(position);
+        }
+    }
+
+    /// Notes that it went to a near relay, whose echo is `due` then.
+    pub fn on_near(
+        &mut self,
+        (key, position): (SetKey, u8),
+        relay: PeerIndex,
+        counts: bool,
+        due: Duration,
+    ) {
+        let Some(set) = self.sets.get_mut(&key) else { return };
+        set.near.push((position, relay));
+        set.due = set.due.max(due);
+        if counts {
+            set.counted.insert(position);
+        }
+    }
+
+    /// Whether near relays have so much of the set that a lane would gain nothing.
+    pub fn is_near(&self, key: SetKey) -> bool {
+        self.sets.get(&key).is_some_and(|it| it.near.len() >= it.sent.min(it.data + MARGIN))
+    }
+
+    pub fn went_near(&self, key: SetKey, position: u8) -> bool {
+        self.sets.get(&key).is_some_and(|set| set.near.iter().any(|it| it.0 == position))
+    }
+
+    pub fn on_echo(&mut self, key: SetKey, position: u8) {
+        self.sets.entry(key).and_modify(|set| _ = set.echoed.insert(position));
+    }
+
+    /// Notes that witnesses lack a position.
+    pub fn on_unseen(&mut self, key: SetKey, position: u8) {
+        self.sets.entry(key).and_modify(|set| _ = set.unseen.insert(position));
+        if self.doubted.last() != Some(&key) {
+            self.doubted.push(key);
+        }
+    }
+
+    /// When [`Self::take_short`] may next have anything, or let go of a set.
+    pub fn next_deadline(&self) -> Option<Duration> {
+        let forget_at = self.order.front().map(|key| self.sets[key].sent_at + 2 * ECHO_WAIT);
+        forget_at.into_iter().chain(self.next_due()).min()
+    }
+
+    fn next_due(&self) -> Option<Duration> {
+        self.order.get(self.judged).map(|key| self.sets[key].due + JITTER)
+    }
+
+    /// The sets that are short. Each comes out at most once.
+    pub fn take_short(&mut self, now: Duration) -> Vec<Release<T>> {
+        let mut suspects = std::mem::take(&mut self.doubted);
+        while self.next_due().is_some_and(|due| due <= now) {
+            let (key, set) = (self.order[self.judged], &self.sets[&self.order[self.judged]]);
+            if !set.counted.is_empty() {
+                let lost = set.counted.iter().filter(|&it| !set.echoed.contains(it)).count();
+                self.loss += (lost as f32 / set.counted.len() as f32 - self.loss) / SETS_OF_LOSS;
+            }
+            self.judged += 1;
+            suspects.push(key);
+        }
+        let release = |key| {
+            let set = self.sets.get_mut(&key)?;
+            (!set.is_released && set.due + JITTER <= now && set.is_short()).then_some(())?;
+            (set.is_released, self.held) = (true, self.held - set.held.len());
+            let lost = set.near.iter().map(|it| it.0).filter(|&it| !set.is_back(it)).collect();
+            Some(Release { key, held: std::mem::take(&mut set.held), lost })
+        };
+        let short = Vec::from_iter(suspects.into_iter().filter_map(release));
+        while let Some(key) = self.order.front().filter(|_| self.judged > 0)
+            && (self.held >= MOST_HELD / 2 || self.sets[key].sent_at + 2 * ECHO_WAIT <= now)
+        {
+            self.held -= self.sets.remove(key).map_or(0, |set| set.held.len());
+            self.order.pop_front();
+            self.judged -= 1;
+        }
+        short
+    }
+}

@@ -73,6 +73,8 @@ pub struct Links {
     downlinks: Vec<Downlink>,
     /// The fragments that have reached any node.
     pub fragments: AtomicU64,
+    /// The IP bytes that the nodes have sent, lost or not.
+    pub sent_bytes: AtomicU64,
     /// All packets that have been handed over, and those that were over 5 ms late by the rig's own fault.
     pub handed_over: [AtomicU64; 2],
 }
@@ -81,8 +83,8 @@ impl Links {
     /// Carries packets between these devices until the process ends.
     pub fn start(layout: Arc<Layout>, devices: Vec<File>) -> anyhow::Result<Arc<Self>> {
         let downlinks = devices.iter().map(|_| Downlink::default()).collect();
-        let (fragments, handed_over) = Default::default();
-        let links = Arc::new(Self { layout, downlinks, fragments, handed_over });
+        let (fragments, sent_bytes, handed_over) = Default::default();
+        let links = Arc::new(Self { layout, downlinks, fragments, sent_bytes, handed_over });
         for (node, device) in devices.into_iter().enumerate() {
             let (up, down, copy) = (links.clone(), links.clone(), device.try_clone()?);
             std::thread::spawn(move || up.take_from(node, copy));
@@ -106,6 +108,7 @@ impl Links {
             {
                 continue;
             }
+            self.sent_bytes.fetch_add(length as u64, Relaxed);
             let bits = (length + FRAME_BYTES) as u64 * 8;
             free_at = free_at.max(now) + Duration::from_nanos(bits * 1000 / from.upload_mbit);
             if rand::random_bool(self.layout.loss_percent / 100.0) {

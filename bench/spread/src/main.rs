@@ -26,10 +26,12 @@ use tokio::time::{sleep_until, timeout_at};
 use crate::links::Links;
 
 const CHAIN_VERSION: u16 = 4242;
-const FIRST_SLOT: u64 = 1000;
-const SLOT: Duration = Duration::from_millis(400);
+/// The chain has had so many rounds before the first block.
+const ROUNDS_BEFORE: u32 = 1000;
 /// A block is missing if it has not come this long after the last slot.
 const SETTLE: Duration = Duration::from_secs(4);
+/// The nodes must be ready this long before the first slot.
+const READY_BEFORE: Duration = Duration::from_millis(400);
 const QUORUM: f64 = 0.8;
 
 /// Time how blocks spread among real nodes, each in a network namespace. Needs root and `ip`
@@ -55,7 +57,9 @@ struct Layout {
     delays_ms: Vec<Vec<f64>>,
     /// By slot.
     leaders: Vec<usize>,
-    block_bytes: usize,
+    block_bytes: Vec<usize>,
+    proposers: usize,
+    slot_ms: u64,
     loss_percent: f64,
     /// Whether the faulty nodes still send to the leader.
     faulty_echo: bool,
@@ -71,8 +75,21 @@ struct Node {
 }
 
 impl Layout {
+    fn first_slot(&self) -> u64 {
+        u64::from(ROUNDS_BEFORE) * self.proposers as u64
+    }
+
+    fn round(&self) -> Duration {
+        Duration::from_millis(self.slot_ms)
+    }
+
+    /// How long after the first block's slot that of another starts.
+    fn start_of(&self, block: usize) -> Duration {
+        self.round() * (block / self.proposers) as u32
+    }
+
     fn is_withheld(&self, from: usize, to: usize, slot: u64) -> bool {
-        let leader = self.leaders.get(slot.wrapping_sub(FIRST_SLOT) as usize);
+        let leader = self.leaders.get(slot.wrapping_sub(self.first_slot()) as usize);
         self.nodes[from].withholds && !(self.faulty_echo && leader == Some(&to))
     }
 
@@ -101,15 +118,14 @@ fn start_node(node: usize, mut command: Command) -> anyhow::Result<(Running, std
     result.recv()?
 }
 
-fn node_command(program: &Path, folder: &Path, node: usize, genesis: Duration) -> Command {
+fn node_command(program: &Path, folder: &Path, node: usize, chain: &str) -> Command {
     // `setpriv` ends the node with this process, however that ends.
     let mut command = Command::new("setpriv");
     command.args(["--pdeathsig", "KILL"]).arg(program).current_dir(folder);
     let flags = format!(
         "run --listen {}:8002 --identity {node}.key --data-dir {node} --peers peers --schedule schedule.json \
-         --chain-version {CHAIN_VERSION} --genesis-unix-ms {} --owners 1 --log-limit 256MiB --log-level error",
+         {chain} --owners 1 --log-limit 256MiB --log-level error",
         links::address(node),
-        genesis.as_millis(),
     );
     command.args(flags.split_whitespace());
     command
@@ -119,28 +135,36 @@ fn node_command(program: &Path, folder: &Path, node: usize, genesis: Duration) -
 type Block = (Root, Vec<Vec<Bytes>>);
 
 fn sign(layout: &Layout, keys: &[Keypair]) -> Vec<Block> {
-    let mut parent_id = [1; 32];
-    let block = |(slot, &leader): (u64, &usize)| {
-        let plan = BlockPlan { chain_version: CHAIN_VERSION, slot, parent_offset: 1, parent_id };
-        let bytes = Vec::from_iter(rand::random_iter::<u8>().take(layout.block_bytes));
+    let (mut parents, parent_offset) = (vec![[1; 32]; layout.proposers], layout.proposers as u16);
+    let block = |(number, &leader): (usize, &usize)| {
+        let (slot, parent) =
+            (layout.first_slot() + number as u64, &mut parents[number % layout.proposers]);
+        let plan =
+            BlockPlan { chain_version: CHAIN_VERSION, slot, parent_offset, parent_id: *parent };
+        let bytes = Vec::from_iter(rand::random_iter::<u8>().take(layout.block_bytes[number]));
         let sets =
             Vec::from_iter(BlockEncoder::new(plan).finish(&keys[leader], Shape::STANDARD, &bytes));
-        parent_id = sets[sets.len() - 1].root;
+        *parent = sets[sets.len() - 1].root;
         (
-            parent_id,
+            *parent,
             sets.into_iter()
                 .map(|set| set.fragments.into_iter().map(Into::into).collect())
                 .collect(),
         )
     };
-    (FIRST_SLOT..).zip(&layout.leaders).map(block).collect()
+    layout.leaders.iter().enumerate().map(block).collect()
 }
 
 /// Submits the sets evenly over the slot, and returns when it sent the last.
-async fn lead(client: Client, sets: Vec<Vec<Bytes>>, start: Instant) -> anyhow::Result<Instant> {
+async fn lead(
+    client: Client,
+    sets: Vec<Vec<Bytes>>,
+    start: Instant,
+    length: Duration,
+) -> anyhow::Result<Instant> {
     let mut sent_at = start;
     for (number, set) in (0..).zip(&sets) {
-        sleep_until((start + SLOT * number / sets.len() as u32).into()).await;
+        sleep_until((start + length * number / sets.len() as u32).into()).await;
         sent_at = Instant::now();
         client.submit_fragments(set).await?;
     }
@@ -167,8 +191,8 @@ fn percentiles(mut times: Vec<f64>) -> Value {
     json!({"p50": ms(0.5), "p90": ms(0.9), "p99": ms(0.99), "max": ms(1.0)})
 }
 
-/// `spread_ms` is by slot and node.
-fn report(layout: &Layout, spread_ms: &[Vec<f64>]) -> Value {
+/// `spread_ms` is by slot and node, and counts from the slot's `last_send_ms`.
+fn report(layout: &Layout, last_send_ms: &[f64], spread_ms: &[Vec<f64>]) -> Value {
     let honest = || (0..layout.nodes.len()).filter(|&node| !layout.nodes[node].withholds);
     let excess = |slot: usize, node: usize| {
         spread_ms[slot][node] - layout.delay(layout.leaders[slot], node).as_secs_f64() * 1e3
@@ -184,12 +208,24 @@ fn report(layout: &Layout, spread_ms: &[Vec<f64>]) -> Value {
         honest().filter(move |&it| it != layout.leaders[slot]).map(move |it| excess(slot, it))
     };
     let all = Vec::from_iter((0..spread_ms.len()).flat_map(of_slot));
-    let turns = layout.leaders.windows(2).enumerate().filter(|(_, pair)| pair[0] != pair[1]);
+    let next = layout.leaders.iter().zip(&layout.leaders[layout.proposers..]);
+    let turns = next.enumerate().filter(|(_, pair)| pair.0 != pair.1);
+    let round_excess = |first: usize| {
+        let quorum_by = |spread_ms: &dyn Fn(usize, usize) -> f64| {
+            let slots = || first..first + layout.proposers;
+            let at =
+                |node| slots().map(|it| last_send_ms[it] + spread_ms(it, node)).fold(0.0, f64::max);
+            quorum(&(0..layout.nodes.len()).map(at).collect())
+        };
+        quorum_by(&|slot, node| spread_ms[slot][node])
+            - quorum_by(&|slot, node| layout.delay(layout.leaders[slot], node).as_secs_f64() * 1e3)
+    };
     json!({
         "missing": all.iter().filter(|ms| ms.is_infinite()).count(),
         "ms": percentiles(all),
+        "round_ms": percentiles((0..spread_ms.len()).step_by(layout.proposers).map(round_excess).collect()),
         "quorum_ms": percentiles(spread_ms.iter().map(quorum).collect()),
-        "next_leader_ms": percentiles(turns.map(|(slot, pair)| excess(slot, pair[1])).collect()),
+        "next_leader_ms": percentiles(turns.map(|(slot, pair)| excess(slot, *pair.1)).collect()),
     })
 }
 
@@ -213,8 +249,8 @@ async fn main() -> anyhow::Result<()> {
     }
     std::fs::write(folder.join("peers"), peers)?;
     let (idle, slots) =
-        (Keypair::generate().public(), 0..2 * FIRST_SLOT + layout.leaders.len() as u64);
-    let leader = |slot: u64| layout.leaders.get(slot.checked_sub(FIRST_SLOT)? as usize);
+        (Keypair::generate().public(), 0..2 * layout.first_slot() + layout.leaders.len() as u64);
+    let leader = |slot: u64| layout.leaders.get(slot.checked_sub(layout.first_slot())? as usize);
     let schedule = slots.map(|slot| (slot, leader(slot).map_or(idle, |&it| keys[it].public())));
     Schedule::from_leaders(schedule).write_file(folder.join("schedule.json"))?;
     let (ids, blocks): (Vec<_>, Vec<_>) = sign(&layout, &keys).into_iter().unzip();
@@ -222,31 +258,38 @@ async fn main() -> anyhow::Result<()> {
     let warm_up = Duration::from_secs(options.warm_up_s);
     let (start, genesis) = (
         Instant::now() + warm_up,
-        SystemTime::UNIX_EPOCH.elapsed()? + warm_up - SLOT * FIRST_SLOT as u32,
+        SystemTime::UNIX_EPOCH.elapsed()? + warm_up - layout.round() * ROUNDS_BEFORE,
     );
+    let mut chain = format!(
+        "--chain-version {CHAIN_VERSION} --genesis-unix-ms {} --slot-ms {}",
+        genesis.as_millis(),
+        layout.slot_ms
+    );
+    // 0.7.0 knows no such flag.
+    if layout.proposers > 1 {
+        chain += &format!(" --proposers {}", layout.proposers);
+    }
     let started = (0..keys.len()).zip(options.programs.iter().cycle()).map(|(node, program)| {
-        start_node(node, node_command(&program.canonicalize()?, folder, node, genesis))
+        start_node(node, node_command(&program.canonicalize()?, folder, node, &chain))
     });
     let (_nodes, devices): (Vec<_>, Vec<_>) = started.collect::<anyhow::Result<_>>()?;
     let links = Links::start(layout.clone(), devices)?;
     let clients =
         Vec::from_iter((0..keys.len()).map(|it| Client::for_data_dir(folder.join(it.to_string()))));
-    sleep_until((start - SLOT).into()).await;
+    sleep_until((start - READY_BEFORE).into()).await;
     for (node, client) in clients.iter().enumerate() {
         ensure!(client.status().await?.ready, "node {node} is not ready; raise --warm-up-s");
     }
 
-    let (count, end) = (blocks.len(), start + SLOT * blocks.len() as u32 + SETTLE);
+    let (count, end) = (blocks.len(), start + layout.start_of(blocks.len()) + SETTLE);
     let fragments: usize = blocks.iter().flatten().map(Vec::len).sum();
     let consumers =
         Vec::from_iter(clients.iter().map(|it| tokio::spawn(consume(it.clone(), count, end))));
-    let leaders = (0..).zip(blocks).map(|(slot, sets)| {
-        tokio::spawn(lead(
-            clients[layout.leaders[slot as usize]].clone(),
-            sets,
-            start + SLOT * slot,
-        ))
+    let leaders = blocks.into_iter().enumerate().map(|(slot, sets)| {
+        let client = clients[layout.leaders[slot]].clone();
+        tokio::spawn(lead(client, sets, start + layout.start_of(slot), layout.round()))
     });
+    let bytes_before = links.sent_bytes.load(Relaxed);
     let (mut sent_at, mut came) = (Vec::new(), Vec::new());
     for leader in Vec::from_iter(leaders) {
         sent_at.push(leader.await?.context("a leader's node refused its block")?);
@@ -254,15 +297,19 @@ async fn main() -> anyhow::Result<()> {
     for consumer in consumers {
         came.push(consumer.await?);
     }
+    let last_send_ms = Vec::from_iter(sent_at.iter().map(|&at| (at - start).as_secs_f64() * 1e3));
     let spread_ms = ids.iter().zip(sent_at).map(|(id, sent_at)| {
         let ms = |at: &Instant| (*at - sent_at).as_secs_f64() * 1e3;
         Vec::from_iter(came.iter().map(|it| it.get(&id[..]).map_or(f64::INFINITY, ms)))
     });
-    let mut report = report(&layout, &Vec::from_iter(spread_ms));
+    let mut report = report(&layout, &last_send_ms, &Vec::from_iter(spread_ms));
     let per_data_fragment =
         links.fragments.load(Relaxed) as f64 / (fragments / 2 * keys.len()) as f64;
     let [packets, late] = links.handed_over.each_ref().map(|it| it.load(Relaxed) as f64);
     report["bytes_per_byte"] = ((per_data_fragment * 100.0).round() / 100.0).into();
+    let received = layout.block_bytes.iter().sum::<usize>() * (keys.len() - 1);
+    let cost = (links.sent_bytes.load(Relaxed) - bytes_before) as f64 / received as f64;
+    report["cost"] = ((cost * 100.0).round() / 100.0).into();
     report["rig_late_percent"] = ((late / packets * 1e4).round() / 100.0).into();
     println!("{report}");
     Ok(())

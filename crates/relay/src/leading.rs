@@ -528,7 +528,7 @@ impl<T: Own> Leading<T> {
     /// Notes that a fragment with this [`Own::tag`] has come back.
     pub fn on_echo(&mut self, key: SetKey, position: u8, tag: u64, now: Duration) {
         if self.silence.on_echo((key, position, tag), now) {
-            self.reserve.on_echo(key, position);
+            self.reserve.on_echo(key, position, now);
             if self.hearing(key.slot).is_none_or(|it| it.on_echo(key.index, position, now)) {
                 self.on_verdict(key, position, Verdict::Seen, now);
             }

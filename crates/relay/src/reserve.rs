@@ -18,7 +18,7 @@ const DATA_PER_PARITY: usize = 2;
 const DEVIATIONS: f32 = 6.0;
 /// The usual loss is that of about so many of the last sets.
 const SETS_OF_LOSS: f32 = 32.0;
-/// A set is judged this long after its last echo is due.
+/// A set is judged this long after its last echo is due, and twice as long as echoes have lately been late.
 const JITTER: Duration = Duration::from_millis(15);
 /// A relay gets at most one in so many of a set's positions.
 const POSITIONS_PER_RELAY: usize = 12;
@@ -47,9 +47,13 @@ impl<T> Set<T> {
         self.echoed.contains(position) && !self.unseen.contains(position)
     }
 
+    fn lost(&self) -> impl Iterator<Item = u8> {
+        self.near.iter().map(|it| it.0).filter(|&it| !self.is_back(it))
+    }
+
     /// What went down the tree is not due yet, and [`crate::echoes`] watches it.
     fn is_short(&self) -> bool {
-        let lost = self.near.iter().filter(|it| !self.is_back(it.0)).count();
+        let lost = self.lost().count();
         lost > 0 && self.sent - lost < self.sent.min(self.data + MARGIN)
     }
 }
@@ -58,7 +62,7 @@ impl<T> Set<T> {
 pub(crate) struct Release<T> {
     pub key: SetKey,
     pub held: Vec<T>,
-    /// The positions that near relays have not passed on.
+    /// Positions that near relays have not passed on, if the held ones are too few.
     pub lost: Vec<u8>,
 }
 
@@ -73,12 +77,15 @@ pub(crate) struct Reserve<T> {
     held: usize,
     /// The share of the counted positions that do not come back.
     loss: f32,
+    /// How long after its due time half of a set came back, at the most of late. If all machines are behind, sending
+    /// sets again would only add to that.
+    lateness: Duration,
 }
 
 impl<T> Default for Reserve<T> {
     fn default() -> Self {
         let (sets, order, doubted) = Default::default();
-        Self { sets, order, judged: 0, doubted, held: 0, loss: 0.0 }
+        Self { sets, order, judged: 0, doubted, held: 0, loss: 0.0, lateness: Duration::ZERO }
     }
 }
 
@@ -163,8 +170,12 @@ impl<T> Reserve<T> {
         self.sets.get(&key).is_some_and(|set| set.near.iter().any(|it| it.0 == position))
     }
 
-    pub fn on_echo(&mut self, key: SetKey, position: u8) {
-        self.sets.entry(key).and_modify(|set| _ = set.echoed.insert(position));
+    pub fn on_echo(&mut self, key: SetKey, position: u8, now: Duration) {
+        let Some(set) = self.sets.get_mut(&key) else { return };
+        if set.echoed.insert(position) && set.echoed.len() == set.near.len() / 2 {
+            let late = now.saturating_sub(set.due).min(ECHO_WAIT / 4);
+            self.lateness = late.max(self.lateness.mul_f32(1.0 - 1.0 / SETS_OF_LOSS));
+        }
     }
 
     /// Notes that witnesses lack a position.
@@ -182,7 +193,11 @@ impl<T> Reserve<T> {
     }
 
     fn next_due(&self) -> Option<Duration> {
-        self.order.get(self.judged).map(|key| self.sets[key].due + JITTER)
+        self.order.get(self.judged).map(|key| self.sets[key].due + self.patience())
+    }
+
+    fn patience(&self) -> Duration {
+        JITTER + 2 * self.lateness
     }
 
     /// The sets that are short. Each comes out at most once.
@@ -199,9 +214,11 @@ impl<T> Reserve<T> {
         }
         let release = |key| {
             let set = self.sets.get_mut(&key)?;
-            (!set.is_released && set.due + JITTER <= now && set.is_short()).then_some(())?;
+            (!set.is_released && set.due <= now && set.is_short()).then_some(())?;
             (set.is_released, self.held) = (true, self.held - set.held.len());
-            let lost = set.near.iter().map(|it| it.0).filter(|&it| !set.is_back(it)).collect();
+            let mut lost = Vec::from_iter(set.lost());
+            let coming = set.sent - lost.len() + set.held.len();
+            lost.truncate((set.data + 2 * MARGIN).saturating_sub(coming));
             Some(Release { key, held: std::mem::take(&mut set.held), lost })
         };
         let short = Vec::from_iter(suspects.into_iter().filter_map(release));

@@ -417,6 +417,39 @@ fn a_witness_reports_only_ticketed_fragments_of_a_near_slot_whose_leader_has_sum
     let report = Testimony::parse(&receive(&leader)).unwrap();
     assert_eq!((report.slot, report.seat), (TIP, 3));
     assert_eq!(report.sets, [(0, [5].into_iter().collect())]);
+    // Otherwise it would lack all that comes after a set's k-th fragment.
+    let sees_duplicates =
+        [TIP - 1, TIP].map(|slot| relay.watched_sets()(SetKey { slot, index: 0 }));
+    assert_eq!(sees_duplicates, [false, true]);
+}
+
+#[test]
+fn under_a_leader_that_steers_a_relay_keeps_what_it_has_only_from_others() {
+    let (member, address) = listener("127.0.0.1:0");
+    let peer = |node| Peer::new(key(node).public(), address, if node == 1 { 100 } else { 1 });
+    let elsewhere = |node| Peer { address: ([127, 0, 0, node], 9).into(), ..peer(node) };
+    let peers = [peer(0)].into_iter().chain((1..80).map(elsewhere));
+    let list = Arc::new(PeerList::new(peers.collect()).unwrap());
+    let routes =
+        Routes::new(Some((list, key(1).public())), vec![]).with_permit_keys(Arc::new(OneKey));
+    let (rebuilt, ticketed) =
+        (|repaired| RelaySource::Recovered { repaired }, Origin::Ticketed(address, 0));
+    let ways = [
+        (rebuilt(false), None),
+        (RelaySource::Arrived(ticketed), None),
+        (rebuilt(true), None),
+        (RelaySource::Arrived(ticketed), Some(Permit([0; 8]))),
+        (RelaySource::Arrived(Origin::Network(address)), None),
+    ];
+    for (old, kept) in [(BTreeSet::new(), 2), (BTreeSet::from([key(0).public()]), 0)] {
+        let (relay, _) = start(routes.clone().with_old_members(old));
+        let duty = set(TIP, 0).into_iter().filter(|it| routes.wants(it.key, it.position));
+        let came = |(it, &(source, permit))| Relayed { source, permit, ..it };
+        let mut fragments = Vec::from_iter(duty.zip(&ways).map(came));
+        let expected = BTreeSet::from_iter(fragments[kept..].iter().map(|it| it.position));
+        relay.pass_on(&mut fragments);
+        assert_eq!(BTreeSet::from_iter((kept..ways.len()).map(|_| receive(&member)[0])), expected);
+    }
 }
 
 /// Bug 3022.

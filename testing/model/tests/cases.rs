@@ -54,6 +54,16 @@ fn every_block_arrives_when_a_third_of_the_stake_withholds() {
 }
 
 #[test]
+fn near_relays_carry_sixteen_seats_with_less_delay_and_fewer_bytes_than_the_tree() {
+    let round_load = "calm --nodes 600 --proposers 16 --slot-ms 50 --block-bytes 3MB --no-repair";
+    let [near, tree] = ["", " --tree-only"].map(|it| model(&format!("{round_load}{it}")));
+    assert_eq!(number(&near, "/tree/missing"), 0.0);
+    for (figure, share) in [("/tree/ms/p90", 0.9), ("/tree/cost/all", 0.7)] {
+        assert!(number(&near, figure) < share * number(&tree, figure), "{near} {tree}");
+    }
+}
+
+#[test]
 fn observers_lose_no_set_and_hold_up_no_duty_whoever_leaves_or_withholds() {
     let mut command = Command::new(env!("CARGO_BIN_EXE_keelway-model"));
     let output =

@@ -1,0 +1,230 @@
+//! A leader that steers, in virtual time: its near relays, and the parity that it holds back.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use keelway_fragment::SetKey;
+use keelway_peers::{Peer, PeerIndex, PeerList};
+use keelway_relay::{Leading, Own, PermitKeys, Routes, Turn, Witness};
+use keelway_signature::PublicKey;
+use keelway_types::SlotLength;
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+
+const MS: Duration = Duration::from_millis(1);
+const MEMBERS: PeerIndex = 200;
+/// The leader is member 0, and the members below this one are near it.
+const FIRST_FAR: PeerIndex = 40;
+const SETS: u32 = 200;
+/// The first set leaves then, and the others follow so far apart.
+const START_MS: u32 = 200;
+const SET_MS: u32 = 4;
+/// When the fiftieth set leaves.
+const FAULT_MS: u32 = START_MS + 50 * SET_MS;
+
+#[derive(Clone, Copy)]
+struct Fragment(SetKey, u8);
+
+impl Own for Fragment {
+    fn place(&self) -> (SetKey, u8) {
+        (self.0, self.1)
+    }
+
+    fn is_data(&self) -> bool {
+        self.1 < 32
+    }
+
+    fn tag(&self) -> u64 {
+        0
+    }
+}
+
+struct OneKey;
+
+impl PermitKeys for OneKey {
+    fn outgoing(&self, _: &PublicKey) -> Option<[u8; 16]> {
+        Some([1; 16])
+    }
+
+    fn incoming(&self, _: &PublicKey) -> Option<[u8; 16]> {
+        None
+    }
+}
+
+fn identity(member: PeerIndex) -> PublicKey {
+    PublicKey([member as u8; 32])
+}
+
+fn round_trip_ms(member: PeerIndex) -> u32 {
+    if member < FIRST_FAR { 4 } else { 100 }
+}
+
+/// The list and the routes of member 0, with 16 seats at 50 ms. The last so many members are `old`.
+fn cluster(members: PeerIndex, old: PeerIndex) -> (Arc<PeerList>, Routes) {
+    let peer = |n| Peer::new(identity(n), ([127, 0, 0, 1], 1 + n).into(), 1);
+    let list = Arc::new(PeerList::new((0..members).map(peer).collect()).unwrap());
+    let routes = Routes::new(Some((list.clone(), identity(0))), Vec::new())
+        .with_timing(SlotLength::SHORTEST.with_seats(16).unwrap().into())
+        .with_permit_keys(Arc::new(OneKey))
+        .with_old_members((members - old..members).map(identity).collect());
+    (list, routes)
+}
+
+/// What a relay does with a fragment.
+#[derive(Clone, Copy, PartialEq)]
+enum Conduct {
+    PassesOn,
+    /// It takes so many milliseconds more.
+    Slow(u32),
+    Withholds,
+    /// It sends it to the leader alone.
+    Hides,
+}
+
+#[derive(Clone, Default)]
+struct Set {
+    /// The relay of each fragment that the leader sent.
+    relays: Vec<PeerIndex>,
+    /// By position, how long after the set's first send it left for a relay that passed it on.
+    passed_on: BTreeMap<u8, u32>,
+}
+
+impl Set {
+    fn positions_within(&self, ms: u32) -> usize {
+        self.passed_on.values().filter(|&&it| it <= ms).count()
+    }
+
+    fn near(&self) -> usize {
+        self.relays.iter().filter(|&&it| it < FIRST_FAR).count()
+    }
+}
+
+/// Member 0 leads ten sets in each slot of its seat. Returns the sets, and the probes since the first.
+fn lead(mut conduct: impl FnMut(PeerIndex, u32) -> Conduct) -> (Vec<Set>, usize) {
+    let ((list, routes), schedule) = (cluster(MEMBERS, 0), |_| Some(identity(0)));
+    let (mut leading, mut turn) = (Leading::default(), Turn::new(&routes, &schedule));
+    let (mut sets, mut rng) = (vec![Set::default(); SETS as usize], StdRng::seed_from_u64(1));
+    let (mut answers, mut echoes, mut reports, mut probes) = (vec![], vec![], vec![], 0);
+    let mut summonses = BTreeMap::<_, Vec<_>>::new();
+    for (ms, now) in (0..START_MS + SETS * SET_MS + 700).map(|ms| (ms, ms * MS)) {
+        for (to, probe) in leading.liveness.due(&list, &identity(0), now) {
+            answers.push((ms + round_trip_ms(to), probe.answer(&identity(to)).unwrap()));
+            probes += usize::from(ms >= START_MS);
+        }
+        let mut hops = leading.overdue(&mut turn, now);
+        let number = ms.checked_sub(START_MS).filter(|it| it % SET_MS == 0).map(|it| it / SET_MS);
+        if let Some(number) = number.filter(|&it| it < SETS) {
+            let key = SetKey { slot: u64::from(number / 10 * 16), index: number % 10 * 32 };
+            let new = leading.summon(key.slot, &mut turn, &mut rng, now);
+            summonses.entry(key.slot).or_default().extend(new);
+            let send = |it| Some((leading.send(&it, &mut turn, now)?, it));
+            hops.extend((0..64).map(|position| Fragment(key, position)).filter_map(send));
+        }
+        for (hop, Fragment(key, position)) in hops {
+            let (relay, number) = (hop.peer().unwrap(), key.slot as u32 / 16 * 10 + key.index / 32);
+            let (set, conduct) = (&mut sets[number as usize], conduct(relay, ms));
+            set.relays.push(relay);
+            let left_at = if let Conduct::Slow(more) = conduct { ms + more } else { ms };
+            if conduct != Conduct::Withholds {
+                echoes.push((left_at + round_trip_ms(relay), key, position));
+            }
+            if !matches!(conduct, Conduct::Withholds | Conduct::Hides) {
+                set.passed_on.entry(position).or_insert(ms - START_MS - number * SET_MS);
+                for (to, summons) in &summonses[&key.slot] {
+                    let mut witness = Witness::default();
+                    witness.on_summons(summons, now);
+                    witness.on_fragment(key, position);
+                    let at = left_at + round_trip_ms(relay).max(round_trip_ms(*to));
+                    reports.extend(witness.take_reports().into_iter().map(|it| (at, it)));
+                }
+            }
+        }
+        answers
+            .extract_if(.., |it| it.0 <= ms)
+            .for_each(|it| _ = leading.liveness.on_answer(&it.1, now));
+        echoes.extract_if(.., |it| it.0 <= ms).for_each(|it| leading.on_echo(it.1, it.2, 0, now));
+        reports.extract_if(.., |it| it.0 <= ms).for_each(|it| leading.on_report(&it.1, now));
+    }
+    (sets, probes)
+}
+
+#[test]
+fn in_the_calm_near_relays_get_three_quarters_of_each_set_and_nobody_is_probed_again() {
+    let (sets, probes) = lead(|_, _| Conduct::PassesOn);
+    assert_eq!(sets[0].relays.len(), 64, "no relay is proven yet");
+    for set in &sets[10..] {
+        assert_eq!((set.relays.len(), set.near()), (48, 48));
+        assert!(BTreeSet::from_iter(&set.relays).len() >= 12);
+    }
+    assert_eq!(probes, 0);
+}
+
+#[test]
+fn relays_that_begin_to_withhold_delay_a_set_by_25_ms_and_get_their_duty_back_when_they_stop() {
+    let is_faulty = |relay| relay < FIRST_FAR && relay % 2 == 1;
+    let (sets, _) =
+        lead(|relay, ms| match is_faulty(relay) && (FAULT_MS..FAULT_MS + 200).contains(&ms) {
+            true => Conduct::Withholds,
+            false => Conduct::PassesOn,
+        });
+    assert!(sets[50].positions_within(0) < 32);
+    assert!(sets.iter().all(|set| set.positions_within(25) >= 32));
+    assert!(sets[75..].iter().all(|set| set.positions_within(0) >= 48));
+    let used = sets[190..].iter().flat_map(|set| &set.relays).filter(|&&it| is_faulty(it));
+    assert_eq!(BTreeSet::from_iter(used).len(), 20);
+}
+
+#[test]
+fn near_relays_that_all_send_only_to_the_leader_lose_no_set_and_the_tree_takes_over() {
+    let (sets, _) = lead(|relay, ms| match relay < FIRST_FAR && ms >= FAULT_MS {
+        true => Conduct::Hides,
+        false => Conduct::PassesOn,
+    });
+    assert_eq!(sets[50].positions_within(0), 0);
+    assert!(sets.iter().all(|set| set.positions_within(310) >= 36));
+    assert!(sets[100..].iter().all(|set| set.positions_within(0) >= 44));
+}
+
+#[test]
+fn the_more_is_lost_the_less_is_held_back() {
+    let sent = [0.04, 0.12, 0.2].map(|loss| {
+        let mut rng = StdRng::seed_from_u64(2);
+        let (sets, _) = lead(|_, _| {
+            [Conduct::PassesOn, Conduct::Withholds][usize::from(rng.random_bool(loss))]
+        });
+        assert!(sets[100..].iter().all(|set| set.positions_within(0) >= 38));
+        sets[100..].iter().map(|set| set.relays.len()).sum::<usize>() / 100
+    });
+    assert!(matches!(sent, [48..=50, 52..=60, 63..=65]), "{sent:?}");
+}
+
+#[test]
+fn when_all_relays_are_slow_no_position_goes_twice() {
+    let (sets, _) = lead(|_, _| Conduct::Slow(30));
+    assert!(sets[20..].iter().all(|set| set.relays.len() == set.passed_on.len()));
+}
+
+#[test]
+fn a_leader_steers_only_in_a_large_cluster_with_few_members_of_the_last_release() {
+    let steers = |members, old, leader| cluster(members, old).1.steers(&identity(leader), 0);
+    assert_eq!([steers(64, 0, 0), steers(65, 0, 0)], [false, true]);
+    assert_eq!([steers(100, 9, 0), steers(100, 11, 0), steers(100, 9, 99)], [true, false, false]);
+}
+
+#[test]
+fn each_seat_has_its_own_next_leader_and_its_own_witnesses() {
+    // Member 0 has the first two seats until round 2, and then members 100 and 101 have them.
+    let schedule = |slot: u64| match slot % 16 {
+        0 | 1 if slot < 32 => Some(identity(0)),
+        seat => Some(identity(100 + seat as PeerIndex)),
+    };
+    let ((_, routes), mut leading) = (cluster(MEMBERS, 0), Leading::default());
+    let (mut turn, mut rng) = (Turn::new(&routes, &schedule), StdRng::seed_from_u64(1));
+    for (slot, next) in [(1, 101), (0, 100), (17, 101), (16, 100)] {
+        assert_eq!(leading.summon(slot, &mut turn, &mut rng, MS).len(), 9);
+        let fragment = Fragment(SetKey { slot, index: 0 }, 0);
+        let hop = leading.send(&fragment, &mut turn, MS).unwrap();
+        assert_eq!(leading.direct(&[(hop, &fragment)], &mut turn, MS).unwrap().0, next);
+    }
+}

@@ -36,6 +36,9 @@ struct Set<T> {
     near: Vec<(u8, PeerIndex)>,
     counted: Positions,
     echoed: Positions,
+    /// Those that went to a near relay and to no other, and how many of them have come back.
+    timed: Positions,
+    timed_back: usize,
     /// Those that came back, and that witnesses lack.
     unseen: Positions,
     held: Vec<T>,
@@ -77,7 +80,7 @@ pub(crate) struct Reserve<T> {
     held: usize,
     /// The share of the counted positions that do not come back.
     loss: f32,
-    /// How long after its due time half of a set came back, at the most of late. If all machines are behind, sending
+    /// How long after its due time a quarter of a set came back, at the most of late. If all machines are behind, sending
     /// sets again would only add to that.
     lateness: Duration,
 }
@@ -123,7 +126,7 @@ impl<T> Reserve<T> {
     pub fn on_sent(&mut self, key: SetKey, position: u8, is_data: bool, now: Duration) {
         let set = self.sets.entry(key).or_insert_with(|| {
             self.order.push_back(key);
-            let (near, counted, echoed, unseen, held) = Default::default();
+            let (near, counted, echoed, timed, timed_back, unseen, held) = Default::default();
             let (sent_at, due, first_parity, is_released) = (now, now, u8::MAX, false);
             Set {
                 sent_at,
@@ -134,6 +137,8 @@ impl<T> Reserve<T> {
                 near,
                 counted,
                 echoed,
+                timed,
+                timed_back,
                 unseen,
                 held,
                 is_released,
@@ -155,6 +160,7 @@ impl<T> Reserve<T> {
     ) {
         let Some(set) = self.sets.get_mut(&key) else { return };
         set.near.push((position, relay));
+        set.timed.insert(position);
         set.due = set.due.max(due);
         if counts {
             set.counted.insert(position);
@@ -172,7 +178,9 @@ impl<T> Reserve<T> {
 
     pub fn on_echo(&mut self, key: SetKey, position: u8, now: Duration) {
         let Some(set) = self.sets.get_mut(&key) else { return };
-        if set.echoed.insert(position) && set.echoed.len() == set.near.len() / 2 {
+        let is_first_try = set.echoed.insert(position) && set.timed.contains(position);
+        set.timed_back += usize::from(is_first_try);
+        if is_first_try && set.timed_back == set.near.len() / 4 {
             let late = now.saturating_sub(set.due).min(ECHO_WAIT / 4);
             self.lateness = late.max(self.lateness.mul_f32(1.0 - 1.0 / SETS_OF_LOSS));
         }
@@ -219,6 +227,7 @@ impl<T> Reserve<T> {
             let mut lost = Vec::from_iter(set.lost());
             let coming = set.sent - lost.len() + set.held.len();
             lost.truncate((set.data + 2 * MARGIN).saturating_sub(coming));
+            set.timed = set.timed.iter().filter(|it| !lost.contains(it)).collect();
             Some(Release { key, held: std::mem::take(&mut set.held), lost })
         };
         let short = Vec::from_iter(suspects.into_iter().filter_map(release));

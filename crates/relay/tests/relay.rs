@@ -11,7 +11,7 @@ use keelway_fragment::{
     BlockEncoder, BlockPlan, DATA_BYTES, Fragment, PARITY_BYTES, SetKey, Shape,
 };
 use keelway_intake::{Origin, Packet, Permit, RelaySource, Relayed};
-use keelway_peers::{Counter, Counters, FragmentId, Peer, PeerList};
+use keelway_peers::{Counter, Counters, FragmentId, Peer, PeerList, Upload};
 use keelway_relay::{ECHO_WAIT, Hop, Liveness, PermitKeys, Probe, Relay, Routes, Slots, Testimony};
 use keelway_signature::{Keypair, PublicKey};
 
@@ -426,7 +426,10 @@ fn a_witness_reports_only_ticketed_fragments_of_a_near_slot_whose_leader_has_sum
 #[test]
 fn under_a_leader_that_steers_a_relay_keeps_what_it_has_only_from_others() {
     let (member, address) = listener("127.0.0.1:0");
-    let peer = |node| Peer::new(key(node).public(), address, if node == 1 { 100 } else { 1 });
+    let peer = |node| Peer {
+        upload: Upload::from_mbit(100_000),
+        ..Peer::new(key(node).public(), address, if node == 1 { 100 } else { 1 })
+    };
     let elsewhere = |node| Peer { address: ([127, 0, 0, node], 9).into(), ..peer(node) };
     let peers = [peer(0)].into_iter().chain((1..80).map(elsewhere));
     let list = Arc::new(PeerList::new(peers.collect()).unwrap());

@@ -9,7 +9,7 @@ use keelway_observers::message::{Ask, Follow, Told, Welcome};
 use keelway_observers::{Audit, Chooser, Quality, Tally, Upstream};
 use keelway_peers::duty::WIRE_BYTES;
 use keelway_peers::{Message, Upload};
-use keelway_relay::{SpareUpload, Uplink};
+use keelway_peers::{Priority, Uplink};
 
 const MS: Duration = Duration::from_millis(1);
 
@@ -67,17 +67,16 @@ fn junk_counts_as_nothing_and_a_flood_of_it_blames_no_upstream() {
 
 #[test]
 fn observers_that_want_more_than_the_upload_hold_no_run_of_duty_up_for_2_ms() {
-    let (upload, mut spare, mut duty) =
-        (Upload::default(), SpareUpload::default(), Uplink::default());
+    let (upload, mut uplink) = (Upload::default(), Uplink::default());
     let (time, mut wire_free, mut fed) =
         (|datagrams| upload.time_for(datagrams * WIRE_BYTES), Duration::ZERO, 0);
     for (step, now) in (0..100_000).map(|step| (step, MS / 100 * step)) {
         if step % 1500 == 0 {
             assert!(wire_free < now + 2 * MS, "at {now:?}");
-            duty.reserve(10_000, upload, now);
+            uplink.reserve(10_000, upload, now);
             wire_free = wire_free.max(now) + time(10_000);
         }
-        while spare.take(48, upload, &duty, now).is_ok() {
+        while uplink.take(Priority::Feed, time(48), now).is_ok() {
             (wire_free, fed) = (wire_free.max(now) + time(48), fed + 48);
         }
     }

@@ -2,6 +2,7 @@
 //! their checks, and in [`net`] the TLS connections, and the records and greetings by which
 //! members find each other.
 
+mod budget;
 pub mod checked;
 mod counters;
 mod delegation;
@@ -14,6 +15,7 @@ mod tree;
 mod upload;
 mod zone;
 
+pub use budget::{Priority, Uplink, UploadBudget};
 pub use counters::{Counter, Counters};
 pub use delegation::{Delegation, DelegationError, Grant, Lapse};
 pub use list::{Peer, PeerIndex, PeerList, PeerListError, StakeChange};

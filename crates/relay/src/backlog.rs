@@ -5,14 +5,14 @@
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use keelway_peers::Upload;
+use keelway_peers::{Priority, Upload};
 use keelway_types::Window;
 
 use crate::Relay;
 
 /// A step leaves at once, so it has about what the pace allows in this time.
 const BURST: Duration = Duration::from_millis(5);
-/// The rest of the upload is for what the relay does not see, such as repair.
+/// The rest of the upload is for transfers, which give way to the backlog.
 const MOST_FILL: f64 = 0.9;
 /// The backlog's share of an upload that seems full. Its receivers may have a link of their own.
 const LEAST_SHARE: f64 = 0.1;
@@ -27,7 +27,7 @@ const MARGIN: Duration = Duration::from_secs(2);
 #[derive(Clone, Copy, Default)]
 pub struct Traffic {
     at: Duration,
-    /// The time that the upload has needed for members and observers.
+    /// The time that the upload has needed for duty, repair and observers.
     others: Duration,
     /// The fragments for spares and `forward-to`, and the time that the upload needs for one.
     forwarded: u64,
@@ -44,9 +44,11 @@ impl Relay {
     pub fn traffic(&self) -> Traffic {
         let shared = &self.0.shared;
         let (datagram, each) = shared.queue.lock().waiting.times(&shared.routes.load());
+        let uplink = *shared.uplink.lock();
+        let fed = datagram.mul_f64(shared.fed.load(Relaxed) as f64);
         Traffic {
             at: shared.now(),
-            others: shared.uplink.lock().used + datagram.mul_f64(shared.fed.load(Relaxed) as f64),
+            others: uplink.used(Priority::Duty) + uplink.used(Priority::Repair) + fed,
             forwarded: shared.forwarded.load(Relaxed),
             each,
         }

@@ -9,7 +9,7 @@ use std::time::Duration;
 use keelway_fragment::PARITY_BYTES;
 use keelway_intake::Relayed;
 use keelway_peers::duty::WIRE_BYTES;
-use keelway_peers::{Counter, PeerIndex};
+use keelway_peers::{Counter, PeerIndex, Priority};
 
 use super::duty::{Duty, Quotas};
 use super::leading::{DIRECT_BACKLOG, Turn};
@@ -160,6 +160,9 @@ impl<S: Slots> Dispatcher<S> {
             let forwarded = fragments.iter().filter(|it| it.0 != Duty::Late);
             let datagrams = Vec::from_iter(forwarded.map(|it| &it.1.bytes[..]));
             self.shared.forwarded.fetch_add(datagrams.len() as u64, Relaxed);
+            // They have no repair, so they can't wait. Observers and transfers make room for them.
+            let each = self.shared.queue.lock().waiting.times(routes).1;
+            self.shared.uplink.lock().charge(Priority::Feed, each * datagrams.len() as u32, now);
             round.add(datagrams, &routes.forward_to, false);
         }
         routed.add_to(&mut round, routes, &self.slots);

@@ -13,13 +13,12 @@ use arc_swap::ArcSwap;
 use borsh::{BorshDeserialize, BorshSerialize};
 use keelway_intake::Relayed;
 use keelway_peers::duty::{FULL_LOAD_BITS_PER_S, WIRE_BYTES};
-use keelway_peers::{Counter, Counters, Upload};
-use keelway_types::LeakyBucket;
+use keelway_peers::{Counter, Counters, Priority, Upload};
 use parking_lot::Mutex;
 
 use crate::outlet::Outlet;
 use crate::round::{BATCH_DATAGRAMS, Batch};
-use crate::{Relay, Slots, Uplink};
+use crate::{Relay, Slots};
 
 /// 20 MB, or 80 ms of a full load.
 const QUEUED_FRAGMENTS: usize = 16_384;
@@ -57,53 +56,10 @@ impl Stripes {
     }
 }
 
-/// What duty leaves of a node's upload, without I/O.
-#[derive(Default)]
-pub struct SpareUpload {
-    /// Holds duty too, or observers would get a fresh burst after each run of it.
-    bucket: LeakyBucket,
-    /// When it was last asked, and the duty up to then.
-    asked_at: Duration,
-    duty: Duration,
-}
-
-impl SpareUpload {
-    /// No send to an observer starts while the upload is filled further ahead than this. So duty waits at
-    /// most this long, and for one batch.
-    pub const AHEAD: Duration = Duration::from_millis(1);
-    /// A fragment that has waited this long is left to repair.
-    pub const MAX_WAIT: Duration = Duration::from_millis(60);
-
-    /// Takes on `datagrams`, or says when to ask again.
-    pub fn take(
-        &mut self,
-        datagrams: u64,
-        upload: Upload,
-        duty: &Uplink,
-        now: Duration,
-    ) -> Result<(), Duration> {
-        self.bucket.charge(duty.used.saturating_sub(self.duty), self.asked_at);
-        (self.asked_at, self.duty) = (now, duty.used.max(self.duty));
-        let opens_at = self.bucket.due(Self::AHEAD).max(duty.free_at());
-        if opens_at > now {
-            return Err(opens_at);
-        }
-        self.bucket.charge(upload.time_for(datagrams * WIRE_BYTES), now);
-        Ok(())
-    }
-
-    /// About the longest that fragments wait at full load, if duty takes the first of these shares of the
-    /// upload and observers the second. A run for thousands of members takes 10 ms, and runs queue up.
-    pub fn usual_wait(duty: f64, observers: f64) -> Duration {
-        let idle = (1.0 - duty - observers).max(0.001);
-        Self::MAX_WAIT.min(Duration::from_secs_f64((0.05 * duty + 0.0002) / idle))
-    }
-
-    /// The most datagrams that should leave at once.
-    fn batch(upload: Upload) -> usize {
-        let each = upload.time_for(WIRE_BYTES);
-        (Self::AHEAD.div_duration_f32(each) as usize).clamp(1, BATCH_DATAGRAMS)
-    }
+/// The most datagrams that should leave at once. Duty can't pass them.
+fn most_in_batch(upload: Upload) -> usize {
+    let each = upload.time_for(WIRE_BYTES);
+    (Priority::Feed.ahead().div_duration_f32(each) as usize).clamp(1, BATCH_DATAGRAMS)
 }
 
 struct Shared {
@@ -112,7 +68,6 @@ struct Shared {
     /// The stripes that any of them takes.
     wanted: AtomicU8,
     queued: AtomicUsize,
-    spare: Mutex<SpareUpload>,
     /// For a node whose peer list does not give one.
     upload: Upload,
     /// Weak, since the relay holds its tap.
@@ -134,7 +89,7 @@ impl FeedRound {
     fn batches(&self, stripes: Stripes) -> &[Batch] {
         self.batches[&stripes].get_or_init(|| {
             let own = self.fragments.iter().filter(|it| stripes.has(Stripes::of(it.position)));
-            let most = SpareUpload::batch(self.upload);
+            let most = most_in_batch(self.upload);
             Batch::gather(own.map(|it| &it.bytes[..]).collect(), most, false)
         })
     }
@@ -153,7 +108,7 @@ impl Shared {
         let observers = self.observers.load_full();
         Some(FeedRound {
             fragments,
-            gives_up_at: queued_at + SpareUpload::MAX_WAIT,
+            gives_up_at: queued_at + Feed::MAX_WAIT,
             upload: listed.unwrap_or(self.upload),
             batches: observers.iter().map(|it| (it.1, OnceLock::new())).collect(),
             observers,
@@ -175,9 +130,10 @@ impl Shared {
 
     fn wait_for_upload(&self, batch: &Batch, round: &FeedRound) -> bool {
         let Some(relay) = self.relay.upgrade() else { return false };
+        let time = round.upload.time_for(batch.datagrams() as u64 * WIRE_BYTES);
         loop {
-            let (duty, now) = (*relay.uplink.lock(), relay.now());
-            let turn = self.spare.lock().take(batch.datagrams() as u64, round.upload, &duty, now);
+            let now = relay.now();
+            let turn = relay.uplink.lock().take(Priority::Feed, time, now);
             match turn {
                 Err(at) if relay.started + at < round.gives_up_at => std::thread::sleep(at - now),
                 Err(_) => return false,
@@ -198,6 +154,16 @@ pub struct Feed {
 }
 
 impl Feed {
+    /// A fragment that has waited this long is left to repair.
+    pub const MAX_WAIT: Duration = Duration::from_millis(60);
+
+    /// About the longest that fragments wait at full load, if duty takes the first of these shares of the
+    /// upload and observers the second. A run for thousands of members takes 10 ms, and runs queue up.
+    pub fn wait_at_shares(duty: f64, observers: f64) -> Duration {
+        let idle = (1.0 - duty - observers).max(0.001);
+        Self::MAX_WAIT.min(Duration::from_secs_f64((0.05 * duty + 0.0002) / idle))
+    }
+
     /// Starts `threads`, at least one, which send from the address `listen` and yield to `relay`.
     pub fn start(
         relay: &Relay,
@@ -206,9 +172,9 @@ impl Feed {
         upload: Upload,
         slots: impl Slots,
     ) -> io::Result<Self> {
-        let (observers, wanted, queued, spare, counters) = Default::default();
+        let (observers, wanted, queued, counters) = Default::default();
         let relay = Arc::downgrade(&relay.0.shared);
-        let shared = Arc::new(Shared { observers, wanted, queued, spare, upload, relay, counters });
+        let shared = Arc::new(Shared { observers, wanted, queued, upload, relay, counters });
         let keyring = slots.keyring();
         let new_outlet =
             || Outlet::new(listen, keyring.clone(), Arc::default(), shared.counters.clone());
@@ -246,7 +212,7 @@ impl Feed {
         self.shared.wanted.store(wanted, Relaxed);
     }
 
-    /// See [`SpareUpload::usual_wait`].
+    /// See [`Self::wait_at_shares`].
     pub fn usual_wait(&self, tip: u64) -> Duration {
         let Some(routes) = self.shared.relay.upgrade().map(|it| it.routes.load_full()) else {
             return Duration::ZERO;
@@ -258,7 +224,7 @@ impl Feed {
             observers.iter().filter(|it| !it.0.ip().is_loopback()).map(|it| it.1.count()).sum();
         let stripe =
             routes.timing.length_at(tip).scale(FULL_LOAD_BITS_PER_S) / Stripes::COUNT as u64;
-        SpareUpload::usual_wait(
+        Self::wait_at_shares(
             routes.duty_bits_per_s(tip) as f64 / upload,
             (stripes as u64 * stripe) as f64 / upload,
         )

@@ -48,18 +48,19 @@ pub use self::compass::Compass;
 use self::dispatch::Dispatcher;
 pub use self::duty::{Duty, FULL_BLOCK_FRAGMENTS, Quotas, Reassigned};
 pub use self::echoes::ECHO_WAIT;
-pub use self::feed::{Feed, SpareUpload, Stripes};
+pub use self::feed::{Feed, Stripes};
 pub use self::leading::{DIRECT_BACKLOG, Leading, Own, Turn};
 pub use self::liveness::{Liveness, PROBE_AHEAD, PROBE_BYTES, PROBE_INTERVAL, Probe};
 use self::outlet::Outlet;
 pub use self::outlet::{OldKernel, SEND_BUFFER_BYTES, check_kernel};
 pub use self::permit::PermitKeys;
-pub use self::queue::{LONGEST_ROUND, MAX_WAIT, RelayQueue, Uplink, batching_wait};
+pub use self::queue::{LONGEST_ROUND, MAX_WAIT, RelayQueue, batching_wait};
 use self::round::Round;
 pub use self::route::{Hop, Routes};
 pub use self::tap::Tap;
 pub use self::witness::{REPORT_GAP, Testimony, Witness};
-use keelway_peers::{Counter, Counters};
+pub use keelway_peers::Uplink;
+use keelway_peers::{Counter, Counters, UploadBudget};
 
 /// How many of the host's own slots are remembered: 128 rounds of the most seats.
 const OWN_SLOTS: usize = 4096;
@@ -110,7 +111,7 @@ struct Shared {
     tip: Box<dyn Fn() -> u64 + Send + Sync>,
     is_catching_up: Box<dyn Fn() -> bool + Send + Sync>,
     permitted: Mutex<late::Permitted>,
-    uplink: Mutex<Uplink>,
+    uplink: Arc<UploadBudget>,
     /// How many fragments have gone to spares and `forward-to`.
     forwarded: AtomicU64,
     /// How many datagrams for observers have taken the upload.
@@ -247,7 +248,7 @@ impl Relay {
         let stamped = Arc::<departures::Stamped>::default();
         let keyring = slots.keyring();
         let new_outlet = || Outlet::new(listen, keyring.clone(), stamped.clone(), counters.clone());
-        let (schedule, clock) = (slots.clone(), slots.clone());
+        let (schedule, clock, started) = (slots.clone(), slots.clone(), Instant::now());
         let shared = Arc::new(Shared {
             routes: ArcSwap::from_pointee(routes),
             own_slots: [const { AtomicU64::new(u64::MAX) }; OWN_SLOTS],
@@ -265,10 +266,10 @@ impl Relay {
             leader: Box::new(move |slot| schedule.leader(slot)),
             is_watching: AtomicBool::new(false),
             permitted: Mutex::default(),
-            uplink: Mutex::default(),
+            uplink: Arc::new(UploadBudget::new(started)),
             forwarded: AtomicU64::new(0),
             fed: AtomicU64::new(0),
-            started: Instant::now(),
+            started,
             counters: counters.clone(),
             tap: OnceLock::new(),
         });
@@ -417,6 +418,11 @@ impl Relay {
     /// What the relay has done.
     pub fn counters(&self) -> &Arc<Counters> {
         &self.0.shared.counters
+    }
+
+    /// The budget that all of the node's sends share.
+    pub fn upload_budget(&self) -> Arc<UploadBudget> {
+        self.0.shared.uplink.clone()
     }
 
     /// The routes in force.

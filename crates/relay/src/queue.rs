@@ -9,8 +9,8 @@ use keelway_types::{FairQueue, LeakyBucket};
 
 use super::duty::{Duty, Reassigned};
 use super::route::{Routes, fragment_id};
-use keelway_peers::Upload;
 use keelway_peers::duty::WIRE_BYTES;
+use keelway_peers::{Priority, Upload};
 
 /// By then the members have asked for repair.
 pub const MAX_WAIT: Duration = Duration::from_secs(2);
@@ -21,7 +21,7 @@ const FRAGMENTS_PER_ROUND: usize = 512;
 /// 20 MB, or 80 ms of a full load's fragments.
 const QUEUED_FRAGMENTS: usize = 16_384;
 /// A member sends no faster than its listed upload, except for a burst of this long.
-const BURST: Duration = Duration::from_millis(25);
+const BURST: Duration = Priority::Duty.ahead();
 
 /// No round fills the upload further ahead, since nothing can pass what was sent. Beyond a burst, this
 /// still holds a run for 2,500 members.
@@ -241,46 +241,6 @@ impl RelayQueue {
     }
 }
 
-/// Keeps a member's sends within its listed upload.
-#[derive(Clone, Copy, Default)]
-pub struct Uplink {
-    bucket: LeakyBucket,
-    /// The time that all sends so far take on the upload.
-    pub(super) used: Duration,
-}
-
-impl Uplink {
-    /// Takes on `datagrams`, and returns how long their sender must wait first.
-    pub fn reserve(&mut self, datagrams: u64, upload: Upload, now: Duration) -> Duration {
-        let wait = self.bucket.due(BURST).saturating_sub(now);
-        let time = upload.time_for(datagrams * WIRE_BYTES);
-        self.bucket.charge(time, now);
-        self.used += time;
-        wait
-    }
-
-    /// Like [`Self::reserve`], and the wait is such that these too are within the burst.
-    pub(super) fn wait_to_send(
-        &mut self,
-        datagrams: u64,
-        upload: Upload,
-        now: Duration,
-    ) -> Duration {
-        self.reserve(datagrams, upload, now);
-        self.reserve(0, upload, now)
-    }
-
-    /// How many datagrams a burst may have. It is two at the least upload.
-    pub(super) fn burst(upload: Upload) -> usize {
-        (upload.bits_per_s() * BURST.as_millis() as u64 / (WIRE_BYTES * 8000)) as usize
-    }
-
-    /// When it will have carried all that was sent.
-    pub fn free_at(&self) -> Duration {
-        self.bucket.due(Duration::ZERO)
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use std::sync::Arc;
@@ -295,7 +255,7 @@ mod tests {
         Relayed {
             key: SetKey { slot: 1, index: 32 * set },
             position: 0,
-            bytes: Vec::new(),
+            bytes: Default::default(),
             source: RelaySource::Recovered { repaired: false },
             permit: None,
             packets: 64,

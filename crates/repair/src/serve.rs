@@ -9,7 +9,6 @@ use keelway_types::{ConflictKind, LeakyBucket};
 
 use keelway_peers::{
     Answer, Holding, MAX_ANSWER_RANGES, MAX_OFFERED_SLOTS, MAX_REPLY_FRAGMENTS, Proof, Request,
-    Upload,
 };
 
 /// A node's durable records. What is trimmed is left out.
@@ -217,35 +216,5 @@ impl RateLimit {
         if !is_transfer {
             self.repair.charge(cost, now);
         }
-    }
-}
-
-/// Keeps all transfers together to half of what relaying leaves of the node's upload.
-#[derive(Debug, Default)]
-pub struct UploadShare {
-    bucket: LeakyBucket,
-    /// The relay's total at the last answer, and the time of that.
-    relayed: (u64, Duration),
-}
-
-impl UploadShare {
-    /// A relayed fragment waits no longer than this behind transfers.
-    const BURST: Duration = Duration::from_millis(4);
-    /// A relay that has more than its upload to send must not stop transfers for good.
-    const MOST_RELAY_DEBT: Duration = Duration::from_millis(100);
-
-    /// When the next answer may be made.
-    pub fn opens_at(&self) -> Duration {
-        self.bucket.due(Self::BURST)
-    }
-
-    /// Charges for an answer of `bytes`, and for what the relay has sent since the last one.
-    pub fn charge(&mut self, bytes: u64, relayed_bytes: u64, upload: Upload, now: Duration) {
-        let time = |bytes| Duration::from_secs_f64(8.0 * bytes as f64 / upload.bits_per_s() as f64);
-        let (before, since) = std::mem::replace(&mut self.relayed, (relayed_bytes, now));
-        let most = self.bucket.debt(now) + Self::MOST_RELAY_DEBT;
-        self.bucket.charge(time(relayed_bytes - before), since);
-        self.bucket.cap(most, now);
-        self.bucket.charge(time(2 * bytes), now);
     }
 }

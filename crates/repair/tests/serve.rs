@@ -67,23 +67,6 @@ fn slots_full_of_holes_hide_no_block_and_are_all_offered_in_time() {
 }
 
 #[test]
-fn transfers_get_half_of_what_relaying_leaves_of_the_upload() {
-    let upload = keelway_peers::Upload::from_mbit(800);
-    for (relayed_mb_per_s, expected) in [(0, 49..52), (60, 19..22), (80, 9..12), (500, 1..3)] {
-        let (mut share, mut sent) = (keelway_repair::serve::UploadShare::default(), 0);
-        for ms in 1..=10_000 {
-            let now = std::time::Duration::from_millis(ms);
-            while share.opens_at() <= now {
-                share.charge(100_000, relayed_mb_per_s * 1000 * ms, upload, now);
-                sent += 100_000;
-            }
-        }
-        let mb_per_s = (sent + 5_000_000) / 10_000_000;
-        assert!(expected.contains(&mb_per_s), "{mb_per_s} MB/s beside {relayed_mb_per_s}");
-    }
-}
-
-#[test]
 fn a_transfer_that_overdraws_a_peers_rate_holds_up_no_poll() {
     let (mut limit, now) = (keelway_repair::serve::RateLimit::default(), std::time::Duration::ZERO);
     let request = Request::Images { slot: 0, indices: 0..256 };

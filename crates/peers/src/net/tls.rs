@@ -417,10 +417,20 @@ impl<M: Message> Sender<M> {
 
     /// Sends an encoded message. No buffer of its size stays behind, as one would in a codec.
     pub async fn send_frame(&mut self, frame: Bytes) -> io::Result<()> {
-        let length = (frame.len() as u32).to_be_bytes();
-        self.0.write_all_buf(&mut Buf::chain(&length[..], frame)).await?;
+        self.write(framed(frame)).await
+    }
+}
+
+impl<M> Sender<M> {
+    pub(super) async fn write(&mut self, mut bytes: impl Buf) -> io::Result<()> {
+        self.0.write_all_buf(&mut bytes).await?;
         self.0.flush().await
     }
+}
+
+/// An encoded message behind its length.
+pub(super) fn framed(frame: Bytes) -> impl Buf {
+    Buf::chain(io::Cursor::new((frame.len() as u32).to_be_bytes()), frame)
 }
 
 /// The reading half of a connection. It keeps no buffer between messages, as a codec would.

@@ -27,7 +27,7 @@ use crate::local::{Chain, LocalLog};
 use crate::{Readiness, Repairer, View};
 use keelway_peers::PeerList;
 use keelway_peers::net::{Directory, Greeter};
-use keelway_peers::{Counter, Counters};
+use keelway_peers::{Counter, Counters, UploadBudget};
 use keelway_transfer::Transfers;
 use keelway_transfer::draft::{Draft, Drafts};
 
@@ -54,6 +54,10 @@ pub trait Host: Sized + Send + Sync + 'static {
     /// How many seats the chain has at its tip.
     fn seats(&self) -> u64 {
         1
+    }
+    /// The budget that answers share with all else that it sends.
+    fn upload_budget(&self) -> Arc<UploadBudget> {
+        Arc::new(UploadBudget::new(std::time::Instant::now()))
     }
     /// Whether its disk takes nothing now.
     fn is_stalled(&self) -> bool {

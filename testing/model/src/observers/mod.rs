@@ -1,7 +1,7 @@
 //! Observers that find and feed each other. docs/observers.md says what it simplifies.
 //!
 //! Each observer runs the production [`Chooser`](keelway_observers::Chooser), and each feeder's upload the
-//! production [`SpareUpload`](keelway_relay::SpareUpload). Four times a second, one set is followed through
+//! production [`Uplink`](keelway_peers::Uplink). Four times a second, one set is followed through
 //! all of them, position by position.
 
 mod flow;

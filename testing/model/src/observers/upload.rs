@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use keelway_peers::Upload;
 use keelway_peers::duty::WIRE_BYTES;
-use keelway_relay::{SpareUpload, Stripes, Uplink};
+use keelway_peers::{Priority, Uplink, Upload};
+use keelway_relay::{Feed, Stripes};
 use rand::Rng;
 
 use crate::{NEVER, POSITIONS};
@@ -36,11 +36,11 @@ impl Load {
         let (run_time, datagrams) = (upload.time_for(run * WIRE_BYTES), POSITIONS / Stripes::COUNT);
         let sampled = Vec::from_iter((0..SETS).map(|_| rng.random_range(0..self.stripes)));
         let mut gap = || run_time.mul_f64(-(1.0 - rng.random::<f64>()).ln() / duty_share.max(1e-9));
-        let (mut spare, mut uplink) = (SpareUpload::default(), Uplink::default());
-        // When the wire has carried everything. The uplink knows only of duty.
+        let mut uplink = Uplink::default();
+        // When the wire has carried everything.
         let (mut now, mut wire_free, mut next_run) = (Duration::ZERO, Duration::ZERO, gap());
         let fed = upload.time_for((self.stripes * datagrams) as u64 * WIRE_BYTES);
-        let told = SpareUpload::usual_wait(duty_share, fed.div_duration_f64(self.set_time));
+        let told = Feed::wait_at_shares(duty_share, fed.div_duration_f64(self.set_time));
         let mut waits = Waits { stripes: Vec::new(), duty: 0.0, told };
         for (set, sampled) in (0..SETS).zip(sampled) {
             let came_at = self.set_time * set;
@@ -53,13 +53,13 @@ impl Load {
                         waits.duty = waits.duty.max(millis(wire_free - uplink.free_at()));
                         next_run += gap();
                     }
-                    match spare.take(datagrams as u64, upload, &uplink, now) {
+                    let time = upload.time_for(datagrams as u64 * WIRE_BYTES);
+                    match uplink.take(Priority::Feed, time, now) {
                         Ok(()) => {
-                            wire_free =
-                                wire_free.max(now) + upload.time_for(datagrams as u64 * WIRE_BYTES);
+                            wire_free = wire_free.max(now) + time;
                             break millis(wire_free - came_at);
                         }
-                        Err(at) if at < came_at + SpareUpload::MAX_WAIT => now = at,
+                        Err(at) if at < came_at + Feed::MAX_WAIT => now = at,
                         Err(_) => break NEVER,
                     }
                 };

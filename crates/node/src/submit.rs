@@ -4,35 +4,35 @@
 //! The check of a set that comes whole is its recovery, so such a set goes straight to the owner. Other
 //! fragments go through the workers. See journal/submitting.md.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use keelway_api::Refusal;
-use keelway_fragment::{Fragment, SignedSet, Workspace, peek_key};
+use keelway_fragment::{Fragment, peek_key};
 use keelway_intake::Owner;
 use keelway_peers::Counter;
 use keelway_pool::Queue;
-use keelway_types::{SlotSet, Window, authenticate_all};
+use keelway_produce::{Part, check_fragments};
+use keelway_types::{SlotSet, Window};
 
 use crate::NodeHandle;
 use crate::core::Core;
 use crate::runs::runs;
 
-/// The host's fragments are checked in runs of this many, between which consumers are served.
+/// The API's thread works on the host's fragments in runs of this many, between which consumers are served.
 const CHECKED_AT_ONCE: usize = 256;
-/// The API's thread reads a set about as fast as one thread checks it.
-const CHECKING_THREADS: usize = 2;
+/// Up to this many are checked there, since waking a thread of the pool costs as much.
+const CHECKED_HERE: usize = 128;
+/// The pool checks more in runs of this many, on up to so many threads for one call.
+const CHECKED_IN_POOL: usize = 768;
+const CHECKING_THREADS: usize = 4;
+/// The relay and the ledger are woken once for so many sets.
+const FILED_AT_ONCE: usize = 12;
 /// Past this many runs of the host's slots, those that have no work left are forgotten.
 const MOST_HOSTS_RUNS: usize = 64;
 const FLUSH_RETRY: Duration = Duration::from_millis(1);
-
-/// The checked fragments of one set that stand together in a call.
-struct Part {
-    fragments: Vec<Bytes>,
-    /// The set, if they are all of it and it breaks no rule.
-    whole: Option<SignedSet>,
-}
 
 impl NodeHandle {
     /// Takes the host's own fragments. They are verified, logged and delivered like any others, and
@@ -47,14 +47,19 @@ impl NodeHandle {
         self.check_not_observer()?;
         let core = &self.core;
         let parts = self.check(&fragments).await.map_err(Refusal::Invalid)?;
-        let too_late = core.select(&fragments, Owner::is_too_late);
+        // The fragments of a whole set are all too late, or none is.
+        let samples = parts
+            .iter()
+            .flat_map(|it| it.fragments.iter().take(it.whole.as_ref().map_or(usize::MAX, |_| 1)));
+        let samples = Vec::from_iter(samples.cloned());
+        let too_late = core.select(&samples, Owner::is_too_late);
         if let Some(slot) = self.slot_not_logged(too_late).await? {
             return Err(Refusal::Invalid(format!(
                 "slot {slot} has ended and is closed, so this node takes no more of it"
             )));
         }
         let mut slots = SlotSet::default();
-        fragments.iter().filter_map(|bytes| peek_key(bytes)).for_each(|key| slots.insert(key.slot));
+        samples.iter().filter_map(|bytes| peek_key(bytes)).for_each(|key| slots.insert(key.slot));
         if slots.runs().flatten().any(|slot| self.cluster.is_stranded(slot)) {
             return Err(Refusal::CatchingUp(
                 "this spare can't send a block to the cluster while its member does not answer; \
@@ -121,19 +126,22 @@ impl NodeHandle {
     /// its block had gone out. Several threads share a large call.
     async fn check(&self, fragments: &[Bytes]) -> Result<Vec<Part>, String> {
         self.check_admissible(fragments)?;
-        let uses_pool = fragments.len() > CHECKED_AT_ONCE && keelway_pool::most_running() > 1;
+        let uses_pool = fragments.len() > CHECKED_HERE && keelway_pool::most_running() > 1;
         let check = async |run: &[Bytes]| {
-            let (node, run) = (self.clone(), run.to_vec());
+            let (chain, schedule) = (self.core.settings.chain_version, self.core.schedule());
+            let (owned, verifier) = (run.to_vec(), self.verifier.clone());
+            let job = move || check_fragments(owned, chain, &schedule, verifier);
             if uses_pool {
-                return keelway_pool::run(Queue::Host, move || node.check_run(&run)).await;
+                return keelway_pool::run(Queue::Host, job).await;
             }
             if run.len() < fragments.len() {
                 tokio::task::yield_now().await;
             }
-            node.check_run(&run)
+            job()
         };
-        let checks = Vec::from_iter(runs(fragments, CHECKED_AT_ONCE).map(check));
-        let threads = if uses_pool { CHECKING_THREADS } else { 1 };
+        let (at_once, threads) =
+            if uses_pool { (CHECKED_IN_POOL, CHECKING_THREADS) } else { (CHECKED_AT_ONCE, 1) };
+        let checks = Vec::from_iter(runs(fragments, at_once).map(check));
         stream::iter(checks).buffered(threads).try_concat().await
     }
 
@@ -152,70 +160,55 @@ impl NodeHandle {
         Ok(())
     }
 
-    /// Takes fragments that are well formed.
-    fn check_run(&self, run: &[Bytes]) -> Result<Vec<Part>, String> {
-        let (schedule, mut verifier) = (self.core.schedule(), self.verifier.clone());
-        let (mut workspace, mut parts, mut loose) = (Workspace::default(), Vec::new(), Vec::new());
-        for of_set in run.chunk_by(|one, next| peek_key(one) == peek_key(next)) {
-            let parsed = self.core.parse_all(of_set);
-            let slot = parsed[0].slot();
-            let leader = schedule.leader(slot);
-            let leader = leader.ok_or_else(|| format!("slot {slot} is not in the schedule"))?;
-            let whole = SignedSet::of_fragments(&parsed, leader, &mut verifier, &mut workspace);
-            if whole.is_none() {
-                loose.extend(parsed.into_iter().map(|fragment| (fragment, *leader)));
-            }
-            parts.push(Part { fragments: of_set.to_vec(), whole });
-        }
-        authenticate_all(&loose, &mut verifier).map(|_| parts).map_err(|forged| {
-            let (fragment, leader) = loose[forged];
-            let (slot, set) = (fragment.slot(), fragment.key().index);
-            format!("a fragment of set {set} is not signed by {leader}, the leader of slot {slot}")
-        })
-    }
-
     /// Gives the parts to the owner in their order, and returns the fragments that were not taken.
     async fn hand_over(&self, parts: Vec<Part>) -> Vec<Bytes> {
-        let (mut for_workers, mut untaken) = (Vec::new(), Vec::new());
-        for Part { fragments, whole } in parts {
-            self.cluster.relay.counters().add(Counter::SubmittedFragments, fragments.len());
-            if let Some(set) = whole {
+        let count = parts.iter().map(|it| it.fragments.len()).sum();
+        self.cluster.relay.counters().add(Counter::SubmittedFragments, count);
+        let (mut parts, mut for_workers) = (VecDeque::from(parts), Vec::new());
+        let mut untaken = Vec::new();
+        while let Some(part) = parts.front() {
+            if let Some(slot) = part.whole.as_ref().map(|set| set.key().slot) {
                 untaken.extend(self.cluster.submit(std::mem::take(&mut for_workers)).await);
-                if self.file_whole(set, &fragments).await {
-                    continue;
-                }
+                self.cluster.relay.wait_for_room().await;
+                self.core.wait_for_room(slot).await;
+                self.file_whole(slot, &mut parts);
             }
-            for_workers.extend(fragments);
+            let loose = parts.pop_front_if(|it| it.whole.is_none());
+            for_workers.extend(loose.into_iter().flat_map(|it| it.fragments));
         }
         untaken.extend(self.cluster.submit(for_workers).await);
         untaken
     }
 
-    /// Returns whether the owner has taken the set.
-    async fn file_whole(&self, set: SignedSet, fragments: &[Bytes]) -> bool {
-        let (core, relay, slot) = (&self.core, &self.cluster.relay, set.key().slot);
-        self.cluster.wait_for_relay().await;
-        core.wait_for_room(slot).await;
+    /// Files the first of `parts`, and a few more whole sets of its slot while there is room.
+    /// One that the owner does not take stays there, as loose fragments.
+    fn file_whole(&self, slot: u64, parts: &mut VecDeque<Part>) {
+        let (core, relay, mut relayed) = (&self.core, &self.cluster.relay, Vec::new());
         let Window { first, last, .. } = core.window();
         if core.is_stopping() || !(first..=last).contains(&slot) {
-            return false;
+            parts[0].whole = None;
+            return;
         }
         relay.lead(slot);
-        let (fragments, now) = (core.parse_all(fragments), core.now());
-        let taken = core.shared.owner().take_submitted(set, &fragments, now);
-        let Some(mut relayed) = taken else { return false };
+        for _ in 0..FILED_AT_ONCE {
+            let Some(Part { fragments, whole }) = parts.front_mut() else { break };
+            let Some(set) = whole.take_if(|set| set.key().slot == slot) else { break };
+            let (now, mut owner) = (core.now(), core.shared.owner());
+            let Some(taken) = owner.take_submitted(set, fragments, now) else { break };
+            let has_room = owner.has_room(slot);
+            drop(owner);
+            relayed.extend(taken);
+            parts.pop_front();
+            if !has_room {
+                break;
+            }
+        }
         relay.pass_on(&mut relayed);
         core.ledger_thread.unpark();
-        true
     }
 }
 
 impl Core {
-    fn parse_all<'a>(&self, fragments: &'a [Bytes]) -> Vec<Fragment<'a>> {
-        let parse = |bytes: &'a Bytes| Fragment::parse(bytes, self.settings.chain_version);
-        fragments.iter().map(|bytes| parse(bytes).expect("they were checked")).collect()
-    }
-
     /// Those of the host's fragments for which the owner's word is `is_chosen`.
     pub fn select(
         &self,

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use keelway_fragment::{
-    BlockEncoder, BlockPlan, END_OF_BLOCK, EncodedSet, Root, SetPlan, Signature,
+    BlockEncoder, BlockPlan, END_OF_BLOCK, EncodedSet, PARITY_BYTES, Root, SetPlan, Signature,
 };
 use keelway_proto::{MOST_BLOCK_BYTES, MOST_SETS, Refusal};
 
@@ -18,6 +18,19 @@ pub enum Known {
     Offered(Arc<Attempt>),
     /// The id of the slot's whole block in the log. Each root covers the one before, so only the last is compared.
     Logged(Root),
+}
+
+/// A set with the host's signature, which is not checked.
+pub struct Signed {
+    plan: SetPlan,
+    payload: Vec<u8>,
+    pub signature: Signature,
+}
+
+impl Signed {
+    pub fn encode(&self) -> EncodedSet {
+        self.plan.encode_signed(&self.payload, self.signature)
+    }
 }
 
 pub struct Production {
@@ -74,23 +87,24 @@ impl Production {
         Ok(true)
     }
 
-    /// The oldest unsigned set with this signature, which is not checked.
-    pub fn sign(&mut self, signature: &[u8]) -> Result<(EncodedSet, Signature), Refusal> {
+    /// The oldest unsigned set with this signature.
+    pub fn sign(&mut self, signature: &[u8]) -> Result<Signed, Refusal> {
         let signature = Signature::try_from(signature).map_err(|_| {
             Refusal::Invalid(format!("a signature is 64 bytes, not {}", signature.len()))
         })?;
         let (plan, payload) = (self.unsigned.pop_front())
             .ok_or_else(|| Refusal::Invalid("a signature came before its root was sent".into()))?;
-        Ok((plan.encode_signed(&payload, signature), signature))
+        Ok(Signed { plan, payload, signature })
     }
 
     pub fn awaits_signature(&self) -> bool {
         !self.unsigned.is_empty()
     }
 
-    /// The most that the unsigned sets can take.
-    pub fn unsigned_bytes(&self) -> usize {
-        self.unsigned.len() * SHAPE.capacity(false)
+    /// The most that the unsigned sets can take, with the fragments of up to so many `signed` ones.
+    pub fn bytes_with(&self, signed: usize) -> usize {
+        let signed = signed.min(self.sets);
+        self.unsigned.len() * SHAPE.capacity(false) + signed * SHAPE.total() * PARITY_BYTES
     }
 
     /// The block's id, once the host owes nothing more.
@@ -132,7 +146,7 @@ mod tests {
             let block = vec![3; size];
             let (mut production, roots, _) = offer(PLAN, Known::Offered(attempt()), &block);
             assert_eq!(production.id(), None);
-            let sets = roots.iter().map(|root| production.sign(&key.sign(root)).unwrap().0);
+            let sets = roots.iter().map(|root| production.sign(&key.sign(root)).unwrap().encode());
             assert!(sets.eq(BlockEncoder::new(PLAN).finish(&key, SHAPE, &block)), "{size}");
             assert_eq!(production.id().as_ref(), roots.last());
             assert!(production.sign(&[0; 64]).is_err());

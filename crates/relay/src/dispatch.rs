@@ -1,7 +1,8 @@
 //! The relay's first thread. It turns the queue into rounds, sends them with as many helpers as
 //! their size calls for, and probes before the node's own slots.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
+use std::net::SocketAddr;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
@@ -15,28 +16,31 @@ use super::duty::{Duty, Quotas};
 use super::leading::{DIRECT_BACKLOG, Turn};
 use super::liveness::{PROBE_AHEAD, PROBE_INTERVAL};
 use super::outlet::Outlet;
-use super::round::Round;
+use super::round::{Datagram, Round};
 use super::route::{FEW_MEMBERS, Hop, Routes, fragment_id, is_repaired};
-use super::{Shared, Slots, Testimony};
+use super::{Own, Shared, Slots, Testimony};
 
 /// A helper is woken for each so much of a round's cost: about a millisecond of CPU.
 const COST_PER_THREAD: usize = 400;
 /// How often an idle member looks for a coming slot of its own.
 const IDLE_WAIT: Duration = Duration::from_millis(100);
 
+/// Routing the host's fragments takes as long as sending them. So while more of them wait, this many rounds are
+/// left to helpers, if each takes the upload no longer than this.
+const HANDED_OVER: (usize, Duration) = (2, Duration::from_millis(2));
+
 /// What one round sends down the tree.
 #[derive(Default)]
 struct Routed<'a> {
-    /// By hop and slot.
-    hops: BTreeMap<(Hop, u64), Vec<&'a Relayed>>,
+    hops: BTreeMap<Hop, Vec<&'a Relayed>>,
     summonses: Vec<(PeerIndex, Testimony)>,
-    /// To the next leader, by slot.
-    direct: Vec<(u64, PeerIndex, Vec<&'a Relayed>)>,
+    /// To the next leader.
+    direct: Vec<(PeerIndex, Vec<&'a Relayed>)>,
 }
 
 impl<'a> Routed<'a> {
     fn add(&mut self, hop: Hop, fragment: &'a Relayed) {
-        self.hops.entry((hop, fragment.key.slot)).or_default().push(fragment);
+        self.hops.entry(hop).or_default().push(fragment);
     }
 
     fn add_to(mut self, round: &mut Round, routes: &Routes, slots: &impl Slots) {
@@ -46,30 +50,61 @@ impl<'a> Routed<'a> {
                 .permit_key(witness)
                 .inspect(|key| round.add(vec![&summons.seal(key)], &to, false));
         }
-        let direct =
-            self.direct.into_iter().map(|(slot, next, it)| (((Hop::Relay(next), slot), it), false));
+        let direct = self.direct.into_iter().map(|(next, it)| ((Hop::Relay(next), it), false));
         // The node's own duty takes longest, so it goes behind the first hops. Lanes go last.
-        let later = self.hops.split_off(&(Hop::Members, 0));
+        let later = self.hops.split_off(&Hop::Members);
         let [first, later] = [self.hops, later].map(|hops| hops.into_iter().map(|it| (it, true)));
-        for (((hop, slot), fragments), may_name) in first.chain(direct).chain(later) {
-            let mut to = routes.addresses_of(hop, slot, rand::random());
-            if hop == Hop::Zone {
-                // The leader would take it for the echo of another relay.
-                let leader = slots.leader(slot).and_then(|it| routes.list.as_ref()?.find(&it));
-                to.retain(|&to| leader.is_none_or(|leader| to != leader.address));
+        for ((hop, fragments), may_name) in first.chain(direct).chain(later) {
+            for (to, fragments) in by_receivers(hop, fragments, routes, slots) {
+                // Padding lets data and parity share a batch. Its copy is nothing beside so many sends.
+                let pads = to.len() > FEW_MEMBERS && fragments.iter().any(|it| !it.is_data());
+                let datagram = |it: &Relayed| {
+                    if pads && it.is_data() {
+                        let padding = &[0; PARITY_BYTES][it.bytes.len()..];
+                        return Datagram::plain([&it.bytes, padding].concat().into());
+                    }
+                    let id = may_name.then(|| fragment_id(it.key, it.position));
+                    Datagram {
+                        bytes: it.bytes.clone(),
+                        permit: id.and_then(|id| routes.permit(hop, id)),
+                    }
+                };
+                round.add_shared(fragments.into_iter().map(datagram), &to, true);
             }
-            let datagram = |it: &&Relayed| {
-                let permit = may_name.then(|| routes.permit(hop, fragment_id(it.key, it.position)));
-                [&it.bytes[..], permit.flatten().as_slice().as_flattened()].concat()
-            };
-            let mut datagrams = Vec::from_iter(fragments.iter().map(datagram));
-            if to.len() > FEW_MEMBERS && datagrams.iter().any(|it| it.len() == PARITY_BYTES) {
-                // Padding lets data and parity share a batch.
-                datagrams.iter_mut().for_each(|datagram| datagram.resize(PARITY_BYTES, 0));
-            }
-            round.add(datagrams.iter().map(Vec::as_slice).collect(), &to, true);
         }
     }
+}
+
+/// Groups fragments of any slots by who gets them, so that one send to a member serves many seats.
+fn by_receivers<'a>(
+    hop: Hop,
+    mut fragments: Vec<&'a Relayed>,
+    routes: &Routes,
+    slots: &impl Slots,
+) -> Vec<(Vec<SocketAddr>, Vec<&'a Relayed>)> {
+    let Some(list) = &routes.list else { return Vec::new() };
+    let own_zone = routes.me.and_then(|me| routes.zones.of(me));
+    // The leader would take a lane's fragment for the echo of another relay.
+    let left_out = |slot| {
+        let leader = (hop == Hop::Zone).then(|| list.index_of(&slots.leader(slot)?)).flatten();
+        leader.filter(|&it| routes.zones.of(it) == own_zone).map(|it| list.peer(it).address)
+    };
+    let mut groups = Vec::<(_, Vec<&Relayed>)>::new();
+    fragments.sort_by_key(|it| it.key.slot);
+    for of_slot in fragments.chunk_by(|a, b| a.key.slot == b.key.slot) {
+        let slot = of_slot[0].key.slot;
+        let receivers = (std::ptr::from_ref(list.tree(slot)), left_out(slot));
+        match groups.iter_mut().find(|it| it.0 == receivers) {
+            Some(group) => group.1.extend(of_slot),
+            None => groups.push((receivers, of_slot.to_vec())),
+        }
+    }
+    let with_addresses = |((_, left_out), fragments): (_, Vec<&'a Relayed>)| {
+        let mut to = routes.addresses_of(hop, fragments[0].key.slot, rand::random());
+        to.retain(|&to| Some(to) != left_out);
+        (to, fragments)
+    };
+    groups.into_iter().map(with_addresses).collect()
 }
 
 pub(super) struct Dispatcher<S> {
@@ -83,6 +118,7 @@ pub(super) struct Dispatcher<S> {
 impl<S: Slots> Dispatcher<S> {
     pub fn run(mut self) {
         let (mut routes, mut probe_at) = (self.shared.routes.load_full(), Duration::ZERO);
+        let mut unsent = VecDeque::new();
         while self.shared.wait(routes.sends_probes.then(|| self.next_call(probe_at))) {
             routes = self.shared.routes.load_full();
             let (tip, now) = (self.slots.tip(), self.shared.now());
@@ -90,11 +126,22 @@ impl<S: Slots> Dispatcher<S> {
                 self.look_for_zone(&routes, tip, now);
                 probe_at = now + self.probe(&routes, tip, now);
             }
-            let round = Arc::new(self.next_round(&routes, tip, now));
-            for helper in self.helpers.iter().take(round.cost() / COST_PER_THREAD) {
+            let (round, has_more_of_host) = self.next_round(&routes, tip, now);
+            let round = Arc::new(round);
+            let time = routes.upload().time_for(round.datagrams() as u64 * WIRE_BYTES);
+            let is_handed_over = has_more_of_host && time <= HANDED_OVER.1;
+            let kept = if is_handed_over { HANDED_OVER.0.min(self.helpers.len()) } else { 0 };
+            self.helpers[..kept].rotate_right(kept.min(1));
+            for helper in
+                self.helpers.iter().take((round.cost() / COST_PER_THREAD).max(kept.min(1)))
+            {
                 let _ = helper.try_send(round.clone());
             }
-            self.shared.send(&round, &mut self.outlet);
+            // This thread sends whatever no helper has taken by then, so one without a core holds up nothing.
+            unsent.push_back(round);
+            for round in unsent.drain(..unsent.len().saturating_sub(kept)) {
+                self.shared.send(&round, &mut self.outlet);
+            }
         }
     }
 
@@ -135,8 +182,10 @@ impl<S: Slots> Dispatcher<S> {
         wait
     }
 
-    fn next_round(&mut self, routes: &Routes, tip: u64, now: Duration) -> Round {
+    /// Also returns whether it has the host's fragments, and the next round is due already.
+    fn next_round(&mut self, routes: &Routes, tip: u64, now: Duration) -> (Round, bool) {
         let (fragments, too_old) = self.shared.queue.lock().waiting.take(routes, tip, now);
+        self.shared.taken.notify_waiters();
         self.shared.counters.add(Counter::RelayDropped, too_old);
 
         // Every other node has what this one fetches to catch up.
@@ -146,6 +195,7 @@ impl<S: Slots> Dispatcher<S> {
             |(_, it): &&(_, Relayed)| routes.is_fresh(it, tip) && !(is_old_news && is_repaired(it));
         let (own, others): (Vec<_>, Vec<_>) =
             fragments.iter().filter(is_wanted).partition(|it| self.shared.is_own(it.1.key.slot));
+        let has_own = !own.is_empty();
         let (own, mut overdue) = (own.into_iter().map(|it| &it.1).collect(), Vec::new());
         let mut routed = self.route_own(routes, own, &mut overdue, now);
         for (duty, fragment) in others {
@@ -158,15 +208,17 @@ impl<S: Slots> Dispatcher<S> {
         self.shared.add_reports(&mut round, routes, now);
         if !routes.forward_to.is_empty() {
             let forwarded = fragments.iter().filter(|it| it.0 != Duty::Late);
-            let datagrams = Vec::from_iter(forwarded.map(|it| &it.1.bytes[..]));
+            let datagrams = Vec::from_iter(forwarded.map(|it| Datagram::plain(it.1.bytes.clone())));
             self.shared.forwarded.fetch_add(datagrams.len() as u64, Relaxed);
             // They have no repair, so they can't wait. Observers and transfers make room for them.
             let each = self.shared.queue.lock().waiting.times(routes).1;
             self.shared.uplink.lock().charge(Priority::Feed, each * datagrams.len() as u32, now);
-            round.add(datagrams, &routes.forward_to, false);
+            round.add_shared(datagrams, &routes.forward_to, false);
         }
         routed.add_to(&mut round, routes, &self.slots);
-        round
+        let is_due =
+            || self.shared.queue.lock().waiting.due_at.is_some_and(|at| at <= self.shared.now());
+        (round, has_own && is_due())
     }
 
     /// Routes the host's fragments, behind those that have not come back in time.
@@ -201,7 +253,7 @@ impl<S: Slots> Dispatcher<S> {
             };
             let datagrams =
                 sent.len() + understudies.len() + direct.as_ref().map_or(0, |it| it.1.len());
-            routed.direct.extend(direct.map(|(next, it)| (fragments[0].key.slot, next, it)));
+            routed.direct.extend(direct);
             let behind = behind + routes.upload().time_for(datagrams as u64 * WIRE_BYTES);
             if has_time {
                 first_hops.extend(leading.lanes(&sent, &mut turn, behind, now));
@@ -210,15 +262,17 @@ impl<S: Slots> Dispatcher<S> {
         }
         self.shared.is_watching.store(leading.is_watching(), Relaxed);
         drop(leading);
+        let mut substituted = 0;
         for (hop, it) in overdue.iter().map(|(hop, it)| (*hop, it)).chain(first_hops) {
             // The leader's node can be the substitute itself, and then needs no permit.
             let is_substitute = match hop {
                 Hop::Members => !routes.relays(fragment_id(it.key, it.position)),
                 _ => matches!(hop, Hop::Substitute(_)),
             };
-            self.shared.counters.add(Counter::RelaySubstituted, is_substitute.into());
+            substituted += usize::from(is_substitute);
             routed.add(hop, it);
         }
+        self.shared.counters.add(Counter::RelaySubstituted, substituted);
         routed
     }
 

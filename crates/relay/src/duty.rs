@@ -110,12 +110,14 @@ pub(crate) fn lane_quota(share: f64) -> u32 {
 /// The recent slots whose leader gives this node other duty than its own tree does, as when their
 /// lists differ. Doing both could take more than its upload.
 #[derive(Clone, Default)]
-pub struct Reassigned([Option<u64>; 8]);
+pub struct Reassigned(Vec<Option<u64>>);
 
 impl Reassigned {
     /// Notes a fragment's duty, and makes it [`Duty::LeftOut`] if it has no permit in such a slot.
     pub fn judge(&mut self, routes: &Routes, slot: u64, duty: Duty) -> Duty {
-        let known = &mut self.0[slot as usize % self.0.len()];
+        let slots = routes.slots_around(slot) as usize;
+        self.0.resize(slots.max(self.0.len()), None);
+        let known = &mut self.0[slot as usize % slots];
         let is_overcommitted = || routes.me.is_some_and(|me| routes.is_overcommitted(me, slot));
         match duty {
             Duty::Substitute => *known = Some(slot),

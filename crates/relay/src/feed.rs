@@ -17,7 +17,7 @@ use keelway_peers::{Counter, Counters, Priority, Upload};
 use parking_lot::Mutex;
 
 use crate::outlet::Outlet;
-use crate::round::{BATCH_DATAGRAMS, Batch};
+use crate::round::{BATCH_DATAGRAMS, Batch, Datagram};
 use crate::{Relay, Slots};
 
 /// 20 MB, or 80 ms of a full load.
@@ -90,7 +90,7 @@ impl FeedRound {
         self.batches[&stripes].get_or_init(|| {
             let own = self.fragments.iter().filter(|it| stripes.has(Stripes::of(it.position)));
             let most = most_in_batch(self.upload);
-            Batch::gather(own.map(|it| &it.bytes[..]).collect(), most, false)
+            Batch::gather(own.map(|it| Datagram::plain(it.bytes.clone())), most, false)
         })
     }
 }

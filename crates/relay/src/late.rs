@@ -106,7 +106,7 @@ impl Shared {
             && self.routes.load().duty_by(id, Some(permit), &self.leader) == Duty::Substitute
             && self.permitted.lock().may_check(fragment, self.permits_kept_from());
         let (source, permit) = (RelaySource::Arrived(packet.origin), Some(permit));
-        let bytes = is_due.then(|| fragment.bytes().to_vec())?;
+        let bytes = is_due.then(|| fragment.bytes().to_vec().into())?;
         Some(Relayed { key, position, bytes, source, permit, packets: 1 })
     }
 

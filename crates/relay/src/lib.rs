@@ -99,6 +99,8 @@ struct Shared {
     own_slots: [AtomicU64; OWN_SLOTS],
     queue: Mutex<Queue>,
     changed: Condvar,
+    /// Tells the host that a round has left the queue.
+    taken: tokio::sync::Notify,
     leading: Mutex<Leading<Relayed>>,
     /// Spares the workers that lock while no echo would count.
     is_watching: AtomicBool,
@@ -249,11 +251,16 @@ impl Relay {
         let keyring = slots.keyring();
         let new_outlet = || Outlet::new(listen, keyring.clone(), stamped.clone(), counters.clone());
         let (schedule, clock, started) = (slots.clone(), slots.clone(), Instant::now());
+        let leaders = slots.clone();
         let shared = Arc::new(Shared {
             routes: ArcSwap::from_pointee(routes),
             own_slots: [const { AtomicU64::new(u64::MAX) }; OWN_SLOTS],
-            queue: Mutex::default(),
+            queue: Mutex::new(Queue {
+                waiting: RelayQueue::shared_by(move |slot| leaders.leader(slot)),
+                ..Queue::default()
+            }),
             changed: Condvar::new(),
+            taken: tokio::sync::Notify::new(),
             leading: Mutex::default(),
             witness: Mutex::default(),
             is_summoned: AtomicBool::new(false),
@@ -391,9 +398,16 @@ impl Relay {
         self.0.led.lock().contains(&slot)
     }
 
-    /// Whether the host should wait before it submits more.
-    pub fn is_backed_up(&self) -> bool {
-        self.0.shared.queue.lock().waiting.is_backed_up(|slot| self.0.shared.is_own(slot))
+    /// Waits until the queue has room for more of the host's fragments.
+    pub async fn wait_for_room(&self) {
+        let shared = &self.0.shared;
+        loop {
+            let taken = shared.taken.notified();
+            if !shared.queue.lock().waiting.is_backed_up() {
+                return;
+            }
+            taken.await;
+        }
     }
 
     /// Whether it has spares or `forward-to` addresses, which get every fragment.

@@ -14,7 +14,7 @@ use nix::errno::Errno;
 use nix::sys::socket::{setsockopt, sockopt};
 use socket2::{Domain, SockAddr, Socket, Type};
 
-use super::round::{Batch, Send};
+use super::round::{Batch, Datagram, Send};
 use crate::departures::{DATAGRAMS_PER_SAMPLE, Departures, RECEIVE_BUFFER_BYTES, Stamped};
 use keelway_peers::Peer;
 use keelway_peers::{Counter, Counters};
@@ -101,7 +101,7 @@ impl Outlet {
 
     /// Sends one datagram that is no fragment, or loses it. Never waits.
     pub fn send_plain(&mut self, bytes: Vec<u8>, to: SocketAddr) {
-        let batch = Batch { datagram_bytes: bytes.len(), bytes, is_paced: false };
+        let batch = Batch { datagrams: vec![Datagram::plain(bytes.into())], is_paced: false };
         for _ in (0..TRIES).filter(|_| to != Peer::UNKNOWN) {
             match self.try_send_with(&Book::default(), &[(&batch, to)]) {
                 Ok(_) => return,
@@ -196,8 +196,8 @@ impl Outlet {
     }
 
     fn send_singly(&mut self, batch: &Batch, to: SocketAddr, cause: Errno) {
-        let single = |bytes: &[u8]| Batch { bytes: bytes.to_vec(), ..*batch };
-        let singles: Vec<_> = batch.bytes.chunks(batch.datagram_bytes).map(single).collect();
+        let single = |it: &Datagram| Batch { datagrams: vec![it.clone()], ..*batch };
+        let singles: Vec<_> = batch.datagrams.iter().map(single).collect();
         let sends: Vec<_> = singles.iter().map(|single| (single, to)).collect();
         if self.try_send(&sends[..1]).is_err() {
             return self.count(Counter::RelayErrors, &sends);
@@ -234,7 +234,8 @@ impl Outlet {
 
     fn count_sent(&self, sends: &[Send]) {
         self.count(Counter::RelayPackets, sends);
-        self.counters.add(Counter::RelayBytes, sends.iter().map(|send| send.0.bytes.len()).sum());
+        let bytes = sends.iter().map(|(batch, _)| batch.datagrams() * batch.datagram_bytes());
+        self.counters.add(Counter::RelayBytes, bytes.sum());
     }
 
     fn count(&self, counter: Counter, sends: &[Send]) {
@@ -285,22 +286,19 @@ struct SegmentSize {
 /// The kernel gathers each datagram and its receiver's ticket, so one batch serves all receivers.
 #[expect(unsafe_code, reason = "no wrapper of sendmmsg gives each message its own UDP_SEGMENT")]
 fn send_batches(socket: &Socket, tickets: &Book, sends: &[Send]) -> Result<usize, Errno> {
+    let datagrams: usize = sends.iter().map(|(batch, _)| batch.datagrams()).sum();
     let (mut parts, mut pieces) =
-        (Vec::with_capacity(sends.len()), Vec::with_capacity(2 * sends.len()));
+        (Vec::with_capacity(sends.len()), Vec::with_capacity(3 * datagrams));
     for &(batch, to) in sends {
         let (first_piece, ticket) = (pieces.len(), tickets.ticket_for(to));
-        match ticket {
-            Some(ticket) => {
-                let datagrams = batch.bytes.chunks(batch.datagram_bytes);
-                pieces.extend(datagrams.flat_map(|it| [it, &ticket.0].map(IoSlice::new)));
-            }
-            None => pieces.push(IoSlice::new(&batch.bytes)),
+        for datagram in &batch.datagrams {
+            pieces.extend(datagram.parts().chain(ticket.map(|it| &it.0[..])).map(IoSlice::new));
         }
         // SAFETY: all fields are integers, and `CMSG_LEN` only adds numbers.
         let (mut size, length) = unsafe { (std::mem::zeroed::<SegmentSize>(), libc::CMSG_LEN(2)) };
         (size.header.cmsg_level, size.header.cmsg_type) = (libc::SOL_UDP, libc::UDP_SEGMENT);
         size.header.cmsg_len = length as _;
-        let datagram_bytes = batch.datagram_bytes + ticket.map_or(0, |_| TICKET_BYTES);
+        let datagram_bytes = batch.datagram_bytes() + ticket.map_or(0, |_| TICKET_BYTES);
         size.bytes = if batch.datagrams() > 1 { datagram_bytes as u16 } else { 0 };
         parts.push((SockAddr::from(to), size, first_piece..pieces.len()));
     }
@@ -329,8 +327,9 @@ mod tests {
 
     #[test]
     fn neither_spares_nor_one_member_pass_for_a_full_uplink() {
+        let datagrams = || vec![Datagram::plain("0".into())];
         let [duty, stream] =
-            [true, false].map(|is_paced| Batch { bytes: vec![0], datagram_bytes: 1, is_paced });
+            [true, false].map(|is_paced| Batch { datagrams: datagrams(), is_paced });
         let to = |batch, ports: std::ops::Range<u16>| {
             Vec::from_iter(ports.map(|port| (batch, SocketAddr::from(([127, 0, 0, 1], port)))))
         };

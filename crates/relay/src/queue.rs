@@ -1,10 +1,11 @@
 //! What waits to be passed on, and when the upload has room for it, without I/O.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use keelway_fragment::Shape;
 use keelway_intake::{RelaySource, Relayed};
+use keelway_signature::PublicKey;
 use keelway_types::{FairQueue, LeakyBucket};
 
 use super::duty::{Duty, Reassigned};
@@ -41,19 +42,40 @@ pub fn batching_wait(members: usize) -> Duration {
     Duration::from_nanos(members as u64 * 800).min(Duration::from_millis(2))
 }
 
-/// A slot's two flows in the fair queue: for the fragments that arrived, and for those rebuilt.
+/// An account's two flows in the fair queue: for the fragments that arrived, and for those rebuilt.
 ///
 /// The first is charged only for itself, which is one fragment for each packet at most. So what a
 /// leader sent never waits because of what the node added, such as parity that was left out.
-fn flows(slot: u64) -> [u64; 2] {
-    [slot << 1, slot << 1 | 1]
+fn flows(account: u64) -> [u64; 2] {
+    [account << 1, account << 1 | 1]
 }
 
-/// The fragments that wait for a round. Slots share it fairly.
+fn has_seats(routes: &Routes, slot: u64) -> bool {
+    routes.timing.length_at(slot).seats() > 1
+}
+
+/// It is the turn of the tip's slot, and of the next in case the tip lags. Seats lag by a few rounds.
+fn is_in_turn(routes: &Routes, slot: u64, tip: u64) -> bool {
+    match has_seats(routes, tip) {
+        true => slot.abs_diff(tip) <= routes.slots_around(tip),
+        false => slot.wrapping_sub(tip) <= 1,
+    }
+}
+
+type Leaders = Box<dyn Fn(u64) -> Option<PublicKey> + Send + Sync>;
+
+/// The fragments that wait for a round.
+///
+/// With one seat, each slot has an account, and the one that has lately cost the least for each of its packets goes
+/// first. With several, each leader has one. Its packets then buy it nothing, since it can send many times its
+/// seat's share of them, so the leader that has lately cost the least goes first.
 #[derive(Default)]
 pub struct RelayQueue {
     /// Each with the time at which it came, at its cost in datagrams.
     fragments: FairQueue<(Duration, Duty, Relayed)>,
+    leaders: Option<Leaders>,
+    /// The accounts that hold fragments of the host.
+    hosts_accounts: BTreeSet<u64>,
     /// When the next round starts, if anything waits.
     pub due_at: Option<Duration>,
     last_round_at: Option<Duration>,
@@ -71,6 +93,19 @@ pub struct RelayQueue {
 }
 
 impl RelayQueue {
+    /// A queue that knows the schedule, as it must on a chain with several seats.
+    pub fn shared_by(leader: impl Fn(u64) -> Option<PublicKey> + Send + Sync + 'static) -> Self {
+        Self { leaders: Some(Box::new(leader)), ..Self::default() }
+    }
+
+    /// The slot's number, or the start of its leader's key with a bit that no slot has.
+    fn account_of(&self, routes: &Routes, slot: u64) -> u64 {
+        let leader =
+            self.leaders.as_ref().filter(|_| has_seats(routes, slot)).and_then(|it| it(slot));
+        let start = leader.and_then(|it| it.0.first_chunk().copied());
+        start.map_or(slot, |it| u64::from_le_bytes(it) >> 2 | 1 << 62)
+    }
+
     /// Takes all of `fragments`, and returns how many were dropped to make room. `is_own` says
     /// whether the host submitted a slot.
     pub fn push(
@@ -86,16 +121,23 @@ impl RelayQueue {
         self.due_at = Some(self.due_at.map_or(due_at, |known| known.min(due_at)));
         self.forwarding.charge(self.times(routes).1 * fragments.len() as u32, now);
         self.forwarding.cap(MAX_WAIT, now);
-        let (waiting, mut dropped) = (&mut self.fragments, 0);
-        waiting.advance(now);
+        self.fragments.advance(now);
+        let (mut known, mut dropped) = (None, 0);
         for (duty, fragment) in fragments {
             let slot = fragment.key.slot;
             let duty = self.reassigned.judge(routes, slot, duty);
             let copies = routes.forward_to.len() + routes.audience(duty, slot);
             let copies = if is_own(slot) { 1 } else { copies };
-            let [arrived, rebuilt] = flows(slot);
-            for flow in [arrived, rebuilt] {
-                waiting.credit(flow, fragment.packets);
+            known.take_if(|&mut (of, _)| of != slot);
+            let (_, account) = *known.get_or_insert_with(|| {
+                let account = self.account_of(routes, slot);
+                self.hosts_accounts.extend(is_own(slot).then_some(account));
+                (slot, account)
+            });
+            let (waiting, [arrived, rebuilt]) = (&mut self.fragments, flows(account));
+            if !has_seats(routes, slot) {
+                waiting.credit(arrived, fragment.packets);
+                waiting.credit(rebuilt, fragment.packets);
             }
             if copies == 0 {
                 continue;
@@ -155,11 +197,13 @@ impl RelayQueue {
         while fragments.len() < FRAGMENTS_PER_ROUND
             && let Some(flow) = self.fragments.next(|_| true)
         {
-            let is_expensive = self.fragments.cost_per_packet(flow) > price;
-            if is_expensive
-                && !self.fragments.is_shared_turn()
-                && self.duty.debt(now) >= SPARE_BURST
-            {
+            // With seats, another leader's turn can come at any moment, so none may fill the upload far ahead.
+            let is_expensive = || {
+                has_seats(routes, tip)
+                    || self.fragments.cost_per_packet(flow) > price
+                        && !self.fragments.is_shared_turn()
+            };
+            if self.duty.debt(now) >= SPARE_BURST && is_expensive() {
                 self.due_at = Some(self.duty.due(SPARE_BURST / 2));
                 break;
             } else if !fragments.is_empty() && self.duty.debt(now) + copy_time > round_ends {
@@ -180,7 +224,7 @@ impl RelayQueue {
             }
             self.fragments.note_turn(flow, copies);
             let slot = fragment.key.slot;
-            if self.duty.debt(now) > self.patience(duty, slot, tip, now)
+            if self.duty.debt(now) > self.patience(duty, is_in_turn(routes, slot, tip), now)
                 || !routes.is_fresh(&fragment, tip)
             {
                 if duty == Duty::Late {
@@ -193,6 +237,8 @@ impl RelayQueue {
             fragments.push((duty, fragment));
         }
         self.lacking.clear();
+        let accounts = std::mem::take(&mut self.hosts_accounts).into_iter();
+        self.hosts_accounts = accounts.filter(|&it| self.held_for(it) > 0).collect();
         if !fragments.is_empty() {
             self.last_round_at = Some(now);
         }
@@ -202,10 +248,9 @@ impl RelayQueue {
         (fragments, dropped)
     }
 
-    /// What permits add to a slot gets only the upload that is left by the slots whose turn it is: the
-    /// tip's, and the next in case the tip lags.
-    fn patience(&mut self, duty: Duty, slot: u64, tip: u64, now: Duration) -> Duration {
-        if slot.wrapping_sub(tip) <= 1 {
+    /// What permits add to a slot gets only the upload that is left by the slots whose turn it is.
+    fn patience(&mut self, duty: Duty, is_in_turn: bool, now: Duration) -> Duration {
+        if is_in_turn {
             self.turn_served_at = Some(now);
         } else if duty.is_added() && self.turn_served_at.is_some_and(|at| now < at + MAX_WAIT) {
             return duty.patience().min(SPARE_BURST);
@@ -233,11 +278,13 @@ impl RelayQueue {
         self.fragments.items() >= QUEUED_FRAGMENTS / 16
     }
 
-    /// Whether one of these slots has so much waiting that its host should wait too.
-    pub(super) fn is_backed_up(&self, is_own: impl Fn(u64) -> bool) -> bool {
-        let held = |slot| flows(slot).map(|flow| self.fragments.cost_of(flow));
-        let is_long = |slot| held(slot).iter().sum::<usize>() >= QUEUED_FRAGMENTS / 16;
-        self.fragments.next(|flow| is_own(flow >> 1) && is_long(flow >> 1)).is_some()
+    /// Whether so many of the host's fragments wait that the host should too.
+    pub(super) fn is_backed_up(&self) -> bool {
+        self.hosts_accounts.iter().any(|&it| self.held_for(it) >= QUEUED_FRAGMENTS / 16)
+    }
+
+    fn held_for(&self, account: u64) -> usize {
+        flows(account).map(|flow| self.fragments.cost_of(flow)).iter().sum()
     }
 }
 
@@ -247,7 +294,6 @@ mod tests {
 
     use keelway_fragment::SetKey;
     use keelway_peers::{Peer, PeerList};
-    use keelway_signature::PublicKey;
 
     use super::*;
 

@@ -5,9 +5,8 @@ use std::net::SocketAddr;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 
-use keelway_peers::Upload;
-
-use crate::Uplink;
+use bytes::Bytes;
+use keelway_peers::{Uplink, Upload};
 
 /// A batch must fit in 64 KiB.
 pub(super) const BATCH_DATAGRAMS: usize = 48;
@@ -15,27 +14,59 @@ const SENDS_PER_SHARE: usize = 32;
 /// A send costs about as much as copying this many datagrams.
 const DATAGRAMS_PER_SEND: usize = 16;
 
-/// Datagrams of one length, end to end.
+/// The kernel gathers its parts, so the relay copies no fragment.
+#[derive(Clone)]
+pub(super) struct Datagram {
+    pub bytes: Bytes,
+    pub permit: Option<[u8; 8]>,
+}
+
+impl Datagram {
+    pub fn plain(bytes: Bytes) -> Self {
+        Self { bytes, permit: None }
+    }
+
+    pub fn parts(&self) -> impl Iterator<Item = &[u8]> {
+        std::iter::once(&self.bytes[..]).chain(self.permit.as_ref().map(|it| &it[..]))
+    }
+
+    pub fn len(&self) -> usize {
+        self.parts().map(<[u8]>::len).sum()
+    }
+}
+
+/// Datagrams of one length, and at least one.
 pub(super) struct Batch {
-    pub bytes: Vec<u8>,
-    pub datagram_bytes: usize,
-    /// Whether it counts against the member's upload. `forward-to` may be on this machine.
+    pub datagrams: Vec<Datagram>,
+    /// Whether it waits for the member's upload. `forward-to` may be on this machine.
     pub is_paced: bool,
 }
 
 impl Batch {
     /// Puts `datagrams` into as few batches of up to `most` as their lengths allow.
-    pub fn gather(mut datagrams: Vec<&[u8]>, most: usize, is_paced: bool) -> Vec<Self> {
-        datagrams.sort_by_key(|datagram| datagram.len());
-        let batches =
-            datagrams.chunk_by(|a, b| a.len() == b.len()).flat_map(|same| same.chunks(most));
+    pub fn gather(
+        datagrams: impl IntoIterator<Item = Datagram>,
+        most: usize,
+        is_paced: bool,
+    ) -> Vec<Self> {
+        let mut batches = Vec::<Self>::new();
+        for datagram in datagrams {
+            let alike = batches.iter_mut().rfind(|it| it.datagram_bytes() == datagram.len());
+            match alike.filter(|it| it.datagrams() < most) {
+                Some(batch) => batch.datagrams.push(datagram),
+                None => batches.push(Self { datagrams: vec![datagram], is_paced }),
+            }
+        }
+        batches.sort_by_key(Self::datagram_bytes);
         batches
-            .map(|it| Self { bytes: it.concat(), datagram_bytes: it[0].len(), is_paced })
-            .collect()
     }
 
     pub fn datagrams(&self) -> usize {
-        self.bytes.len() / self.datagram_bytes
+        self.datagrams.len()
+    }
+
+    pub fn datagram_bytes(&self) -> usize {
+        self.datagrams[0].len()
     }
 }
 
@@ -57,8 +88,19 @@ impl Round {
         Self { paced_batch: Uplink::burst(upload).min(BATCH_DATAGRAMS), batches, sends, taken }
     }
 
-    /// Sends each of `datagrams` to each address.
+    /// Sends a copy of each of `datagrams` to each address.
     pub fn add(&mut self, datagrams: Vec<&[u8]>, to: &[SocketAddr], is_paced: bool) {
+        let copies = datagrams.into_iter().map(Bytes::copy_from_slice);
+        self.add_shared(copies.map(Datagram::plain), to, is_paced);
+    }
+
+    /// The same without a copy.
+    pub fn add_shared(
+        &mut self,
+        datagrams: impl IntoIterator<Item = Datagram>,
+        to: &[SocketAddr],
+        is_paced: bool,
+    ) {
         let most = if is_paced { self.paced_batch } else { BATCH_DATAGRAMS };
         for batch in Batch::gather(datagrams, most, is_paced) {
             self.sends.extend(to.iter().map(|&to| (self.batches.len(), to)));
@@ -68,8 +110,11 @@ impl Round {
 
     /// About how many lone datagrams would cost as much CPU.
     pub fn cost(&self) -> usize {
-        let datagrams: usize = self.sends.iter().map(|&(at, _)| self.batches[at].datagrams()).sum();
-        self.sends.len() + datagrams / DATAGRAMS_PER_SEND
+        self.sends.len() + self.datagrams() / DATAGRAMS_PER_SEND
+    }
+
+    pub fn datagrams(&self) -> usize {
+        self.sends.iter().map(|&(at, _)| self.batches[at].datagrams()).sum()
     }
 
     /// The next few sends. Any number of threads may share a round in this way.

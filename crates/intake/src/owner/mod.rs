@@ -82,8 +82,8 @@ pub struct Relayed {
     pub key: SetKey,
     /// Its position in the set.
     pub position: u8,
-    /// The wire bytes.
-    pub bytes: Vec<u8>,
+    /// The wire bytes. Those of the host's fragments are a part of its request, and keep all of that in memory.
+    pub bytes: bytes::Bytes,
     /// How it came.
     pub source: RelaySource,
     /// It is unchecked, and with one the [`RelayFilter`] was not asked.

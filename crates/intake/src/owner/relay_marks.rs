@@ -190,7 +190,7 @@ impl Relayed {
 
     pub(crate) fn new(fragment: Fragment<'_>, source: RelaySource, packets: usize) -> Self {
         let (key, position, bytes) =
-            (fragment.key(), fragment.position(), fragment.bytes().to_vec());
+            (fragment.key(), fragment.position(), fragment.bytes().to_vec().into());
         Self { key, position, bytes, source, permit: None, packets }
     }
 }

@@ -71,7 +71,7 @@ impl Owner {
                         self.relayed.push(Relayed {
                             key,
                             position,
-                            bytes,
+                            bytes: bytes.into(),
                             source,
                             permit,
                             packets,

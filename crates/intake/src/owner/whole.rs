@@ -1,8 +1,10 @@
 //! Sets that come whole from a peer's log or from the host, and need no worker.
 
-use keelway_fragment::{Fragment, SetKey, SignedSet};
+use bytes::Bytes;
+use keelway_fragment::{Coding, Fragment, SetKey, SignedSet};
 use keelway_types::{KnownSet, Now, Report, Tag, Window};
 
+use super::relay_marks::indices_of;
 use super::{Owner, RelaySource, Relayed};
 use crate::shard::{Evidence, Row, State, shard_of};
 use crate::{Origin, Outcome};
@@ -74,12 +76,13 @@ impl Owner {
             })
     }
 
-    /// Files a set that the host has given with all its `fragments`, and returns those to pass on.
+    /// Files a set that the host has given with all its `fragments`, by position and without trailing bytes, and
+    /// returns those to pass on.
     /// It takes only a new set for which there is room. The fragments of any other must go to a worker.
     pub fn take_submitted(
         &mut self,
         set: SignedSet,
-        fragments: &[Fragment<'_>],
+        fragments: &[Bytes],
         now: Now,
     ) -> Option<Vec<Relayed>> {
         let (key, shape) = (set.key(), set.coding().shape);
@@ -92,7 +95,7 @@ impl Owner {
             return None;
         }
         self.note_coding(key, set.coding());
-        fragments.iter().for_each(|&fragment| self.relay_submitted(fragment));
+        self.relay_submitted((key, set.coding()), set.chain_version(), fragments);
         // They count as they would at a worker, which recovers the set from the first k.
         self.counters.recoveries += 1;
         self.counters[Outcome::Accepted] += u64::from(shape.k);
@@ -105,15 +108,25 @@ impl Owner {
         Some(std::mem::take(&mut self.relayed))
     }
 
-    fn relay_submitted(&mut self, fragment: Fragment<'_>) {
-        let (key, position) = (fragment.key(), fragment.position());
-        if let Some(wanted) = &self.relay_filter
-            && let Some(slot) = self.sets.slots.get_mut(&key.slot)
+    fn relay_submitted(
+        &mut self,
+        (key, coding): (SetKey, Coding),
+        chain: u16,
+        fragments: &[Bytes],
+    ) {
+        let Some(wanted) = self.relay_filter.clone() else { return };
+        let (source, permit) = (RelaySource::Arrived(Origin::Host), None);
+        self.relayed.reserve(fragments.len());
+        for ((position, bytes), (is_data, index)) in
+            (0..).zip(fragments).zip(indices_of(key, coding))
         {
-            if !slot.marks.mark(fragment.is_data(), fragment.index()) {
+            let Some(slot) = self.sets.slots.get_mut(&key.slot) else { return };
+            if !slot.marks.mark(is_data, index) {
+                let fragment = Fragment::parse(bytes, chain).expect("it is of a signed set");
                 self.forward_evidence(fragment, Evidence::Overlapping);
             } else if wanted(key, position) {
-                self.relayed.push(Relayed::new(fragment, RelaySource::Arrived(Origin::Host), 1));
+                let bytes = bytes.clone();
+                self.relayed.push(Relayed { key, position, bytes, source, permit, packets: 1 });
             }
         }
     }

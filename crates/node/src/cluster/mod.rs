@@ -47,7 +47,6 @@ use crate::{NodeError, NodeHandle, Settings, SettingsSource, observing};
 
 /// The host's fragments are fed in runs of this many, so that the relay's queue can't overflow.
 const SUBMIT_RUN: usize = 2048;
-const RELAY_WAIT: Duration = Duration::from_millis(1);
 
 pub struct Cluster {
     core: Arc<Core>,
@@ -211,18 +210,11 @@ impl Cluster {
     pub async fn submit(&self, fragments: Vec<Bytes>) -> Vec<Bytes> {
         let (relay, mut untaken) = (&self.relay, Vec::new());
         for run in runs(&fragments, SUBMIT_RUN) {
-            self.wait_for_relay().await;
+            relay.wait_for_room().await;
             run.iter().filter_map(|bytes| peek_key(bytes)).for_each(|key| relay.lead(key.slot));
             untaken.extend(self.core.feed(run.to_vec(), Origin::Host).await);
         }
         untaken
-    }
-
-    /// Waits until the relay's queue has room for more of the host's fragments.
-    pub async fn wait_for_relay(&self) {
-        while self.relay.is_backed_up() {
-            tokio::time::sleep(RELAY_WAIT).await;
-        }
     }
 
     /// Adds to `draft` what peers have of it.

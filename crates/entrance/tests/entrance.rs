@@ -45,7 +45,7 @@ impl Node {
         self.rig.commit();
         let from = std::mem::replace(&mut self.noted_records, self.rig.logged.len());
         self.forwarder.note_commit(&self.rig.logged[from..], Some(&schedule_of(0..60)));
-        self.gone.extend(self.rig.pipeline.take_relayed().into_iter().map(|it| it.bytes));
+        self.gone.extend(self.rig.pipeline.take_relayed().into_iter().map(|it| it.bytes.to_vec()));
     }
 
     /// How many fragments the forwarder makes, none of which may have gone before.
@@ -54,7 +54,10 @@ impl Node {
         let before = self.gone.len();
         while let Some(step) = self.forwarder.step(&schedule_of(0..60), usize::MAX) {
             assert_eq!(step.lost, 0);
-            assert!(step.fragments.into_iter().all(|it| self.gone.insert(it.bytes)), "a repeat");
+            assert!(
+                step.fragments.into_iter().all(|it| self.gone.insert(it.bytes.to_vec())),
+                "a repeat"
+            );
         }
         self.gone.len() - before
     }

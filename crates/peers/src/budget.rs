@@ -164,7 +164,8 @@ mod tests {
             let is_due = sent[0] < now * duty_percent / 100;
             if is_due && uplink.take(Duty, 10 * MS, now).is_ok() {
                 held_up = held_up.max(link.debt(now) - alone.debt(now));
-                [&mut link, &mut alone].map(|it| it.charge(10 * MS, now));
+                link.charge(10 * MS, now);
+                alone.charge(10 * MS, now);
                 sent[0] += 10 * MS;
             }
             for &priority in greedy {
@@ -185,7 +186,7 @@ mod tests {
             for greedy in [&[Feed, Transfer][..], &[Transfer, Feed], &[Repair], &[Transfer]] {
                 let (shares, held_up) = share(duty, greedy);
                 assert_eq!(shares[0], duty.into());
-                assert!((99..=101).contains(&shares.iter().sum()), "{shares:?}");
+                assert!((99..=101).contains(&shares.iter().sum::<u128>()), "{shares:?}");
                 assert!(held_up < 5 * MS, "{held_up:?} with {duty}% and {greedy:?}");
             }
         }

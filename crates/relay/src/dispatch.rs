@@ -283,3 +283,60 @@ impl<S: Slots> Dispatcher<S> {
         (is_due && self.quotas.spend(routes, slot, duty)).then_some(hop)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use keelway_fragment::{DATA_BYTES, SetKey};
+    use keelway_intake::RelaySource;
+    use keelway_peers::{Peer, PeerList};
+    use keelway_signature::PublicKey;
+
+    use super::*;
+
+    #[derive(Clone)]
+    struct NoLeaders;
+
+    impl Slots for NoLeaders {
+        fn tip(&self) -> u64 {
+            0
+        }
+
+        fn leader(&self, _: u64) -> Option<PublicKey> {
+            None
+        }
+
+        fn is_catching_up(&self) -> bool {
+            false
+        }
+    }
+
+    #[test]
+    fn each_member_gets_the_fragments_of_sixteen_slots_in_one_send() {
+        let peer = |n: u8| Peer::new(PublicKey([n; 32]), ([127, 0, 0, n], 1).into(), 1);
+        let list = Arc::new(PeerList::new((1..=100).map(peer).collect()).unwrap());
+        let routes = Routes::new(Some((list, PublicKey([1; 32]))), vec![]);
+        let fragments = Vec::from_iter((0..16).map(|slot| Relayed {
+            key: SetKey { slot, index: 0 },
+            position: 0,
+            bytes: vec![slot as u8; [DATA_BYTES, PARITY_BYTES][slot as usize % 2]].into(),
+            source: RelaySource::Recovered { repaired: false },
+            permit: None,
+            packets: 1,
+        }));
+        let (mut routed, mut round) = (Routed::default(), Round::new(routes.upload()));
+        fragments.iter().for_each(|it| routed.add(Hop::Members, it));
+        routed.add_to(&mut round, &routes, &NoLeaders);
+        let sends = Vec::from_iter(std::iter::from_fn(|| round.take_share()).flatten());
+        assert_eq!(sends.len(), 99);
+        for (batch, _) in sends {
+            assert_eq!(batch.datagrams(), 16);
+            assert!(
+                batch
+                    .datagrams
+                    .iter()
+                    .zip(&fragments)
+                    .all(|(it, of)| it.bytes.starts_with(&of.bytes))
+            );
+        }
+    }
+}

@@ -7,9 +7,10 @@
 //!   fragments are *repeated* to the same relays.
 //! - Relays withhold it, or have just died. After [`ECHO_WAIT`], fragments are *rerouted* to substitutes.
 
-use std::collections::{BTreeMap, HashMap, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+use foldhash::HashMap;
 use keelway_fragment::{Positions, SetKey};
 
 /// The longest round trips, and a relay's turn.
@@ -23,6 +24,8 @@ const REROUTED_PER_SET: usize = 20;
 /// 20 MB. Past half of it, a set keeps only what can be rerouted, and then it lasts a full load
 /// for a quarter of a second.
 const MOST_KEPT: usize = 16_384;
+/// Nearby relays have sent a set back by then. At peak load, 5 MB are younger.
+const DETACHED_AFTER: Duration = Duration::from_millis(10);
 /// A leader that hears nothing must not add much to everyone's load.
 const REROUTED_PER_SLOT: usize = 4096;
 
@@ -49,6 +52,8 @@ pub struct Echoes<T> {
     /// When each set was sent, oldest first. The first `judged` have had their chance of a repeat.
     order: VecDeque<(Duration, SetKey)>,
     judged: usize,
+    /// The same for [`Self::detach_old`].
+    detached: usize,
     kept: usize,
     /// Of the sets that have come back, the one sent last: when that was, and how long it took.
     latest: Option<(Duration, Duration)>,
@@ -59,7 +64,7 @@ pub struct Echoes<T> {
 impl<T> Default for Echoes<T> {
     fn default() -> Self {
         let (sets, order) = Default::default();
-        Self { sets, order, judged: 0, kept: 0, latest: None, rerouted: (0, 0) }
+        Self { sets, order, judged: 0, detached: 0, kept: 0, latest: None, rerouted: (0, 0) }
     }
 }
 
@@ -135,6 +140,20 @@ impl<T: Clone> Echoes<T> {
         Some((sent_at + took + JITTER, key))
     }
 
+    /// Gives `detach` what is still kept of each set that has been on its way for a while, once.
+    pub fn detach_old(&mut self, now: Duration, detach: impl Fn(&mut T)) {
+        while let Some((_, key)) =
+            self.order.get(self.detached).filter(|it| it.0 + DETACHED_AFTER <= now)
+        {
+            self.detached += 1;
+            self.sets
+                .get_mut(key)
+                .into_iter()
+                .flat_map(|set| set.kept.values_mut())
+                .for_each(&detach);
+        }
+    }
+
     /// The fragments to send to their relays again. Each comes out at most once.
     pub fn take_repeats(&mut self, now: Duration) -> Vec<T> {
         let mut again = Vec::new();
@@ -153,6 +172,7 @@ impl<T: Clone> Echoes<T> {
         let mut again = Vec::new();
         while let Some((sent_at, key)) = self.order.pop_front_if(|it| it.0 + ECHO_WAIT <= now) {
             self.judged = self.judged.saturating_sub(1);
+            self.detached = self.detached.saturating_sub(1);
             let set = self.sets.remove(&key).expect("each key in the order has its set");
             self.kept -= set.kept.len();
             if set.is_safe() {
@@ -232,6 +252,23 @@ mod tests {
         echoes.take_reroutes(600 * MS);
         echoes.on_sent(SetKey { slot: 8, index: 0 }, 0, true, (0, 0), 600 * MS);
         assert_eq!(echoes.take_repeats(800 * MS), []);
+    }
+
+    #[test]
+    fn only_what_is_still_kept_after_a_while_is_detached_and_only_once() {
+        let mut echoes = Echoes::default();
+        for set in [0, 1, 400] {
+            echoes.take_reroutes(set * MS);
+            send(&mut echoes, set, 0);
+            echo(&mut echoes, set, 0..30, 0);
+            let detached = std::cell::Cell::new(0);
+            for (waited, expected) in
+                [(DETACHED_AFTER / 2, 0), (DETACHED_AFTER, 34), (DETACHED_AFTER, 34)]
+            {
+                echoes.detach_old(set * MS + waited, |_| detached.update(|it| it + 1));
+                assert_eq!(detached.get(), expected);
+            }
+        }
     }
 
     #[test]

@@ -56,6 +56,8 @@ pub trait Own: Clone {
     fn is_data(&self) -> bool;
     /// A part of its set's signature, which a stranger can't guess.
     fn tag(&self) -> u64;
+    /// Gives it memory of its own, so that keeping it does not keep the host's whole request.
+    fn detach(&mut self) {}
 }
 
 /// Whether a second copy of its set needs it. That has no faulty relays to outlast, only lost packets.
@@ -445,6 +447,7 @@ impl<T: Own> Leading<T> {
     /// The fragments of lost sets, with where they go now.
     pub fn overdue(&mut self, turn: &mut Turn<'_>, now: Duration) -> Vec<(Hop, T)> {
         self.silence.expire(now);
+        self.echoes.detach_old(now, |it| it.1.detach());
         for slot in Vec::from_iter(self.hearings.keys().copied()) {
             for (index, position, verdict) in
                 self.hearing(slot).map(|it| it.take_due(now)).unwrap_or_default()

@@ -148,7 +148,7 @@ impl Shared {
 
     fn wants(&self, key: SetKey, position: u8) -> bool {
         let routes = self.routes.load();
-        routes.wants(key, position) || routes.list.is_some() && self.is_own(key.slot)
+        routes.list.is_some() && self.is_own(key.slot) || routes.wants(key, position)
     }
 
     fn push(&self, fragments: Vec<(Duty, Relayed)>) {
@@ -215,6 +215,10 @@ impl Own for Relayed {
 
     fn tag(&self) -> u64 {
         tag_of(&self.bytes)
+    }
+
+    fn detach(&mut self) {
+        self.bytes = bytes::Bytes::copy_from_slice(&self.bytes);
     }
 }
 

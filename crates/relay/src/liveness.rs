@@ -3,10 +3,10 @@
 //! Only the leader needs to know, so a node probes the others only just before its own slots.
 //! However large the cluster, each member then answers a few probes a second.
 
-use std::collections::HashMap;
 use std::hash::{BuildHasher, RandomState};
 use std::time::Duration;
 
+use foldhash::HashMap;
 use keelway_signature::PublicKey;
 use keelway_tickets::TICKET_BYTES;
 
@@ -191,7 +191,7 @@ impl Liveness {
     pub fn forget_if_stale(&mut self, now: Duration) {
         let mut used_at = self.probed.values().map(|probed| probed.at).chain(self.steered_at);
         if used_at.all(|at| now >= at + STALE) {
-            self.probed = HashMap::new();
+            self.probed = HashMap::default();
         }
     }
 }

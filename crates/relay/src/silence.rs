@@ -7,9 +7,10 @@
 //! replaced still sends its position, once it has recovered the set. So a second echo of a position is its
 //! relay's, and ends the silence.
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::VecDeque;
 use std::time::Duration;
 
+use foldhash::HashMap;
 use keelway_fragment::SetKey;
 use keelway_signature::PublicKey;
 

@@ -67,7 +67,7 @@ fn set(slot: u64, index: u32) -> Vec<Relayed> {
     let fragment = |position| Relayed {
         key: SetKey { slot, index },
         position,
-        bytes: vec![position; if position < 32 { DATA_BYTES } else { PARITY_BYTES }],
+        bytes: vec![position; if position < 32 { DATA_BYTES } else { PARITY_BYTES }].into(),
         source: RelaySource::Recovered { repaired: false },
         permit: None,
         packets: 1,
@@ -222,7 +222,7 @@ fn a_slot_that_floods_the_queue_takes_no_room_from_the_tip() {
     let (socket, to) = listener("127.0.0.1:0");
     let (relay, counters) = forwarding(&[to]);
     let mut fragments: Vec<_> = (0..400).flat_map(|index| set(TIP - 20, index)).collect();
-    fragments.iter_mut().for_each(|fragment| fragment.bytes = vec![0; PARITY_BYTES]);
+    fragments.iter_mut().for_each(|fragment| fragment.bytes = vec![0; PARITY_BYTES].into());
     fragments.extend(set(TIP, 0).into_iter().take(32));
     relay.pass_on(&mut fragments);
     assert!((0..32).all(|position| receive(&socket) == [position; DATA_BYTES]));
@@ -234,8 +234,8 @@ fn rebuilt_fragments_that_no_packets_paid_for_get_an_eighth_beside_a_larger_hone
     let (socket, to) = listener("127.0.0.1:0");
     let (relay, _) = forwarding(&[to]);
     // A round takes 512 fragments, and sends the shortest first.
-    let lie = |it| Relayed { bytes: vec![0; DATA_BYTES], packets: 0, ..it };
-    let honest = |it| Relayed { bytes: vec![1; PARITY_BYTES], ..it };
+    let lie = |it| Relayed { bytes: vec![0; DATA_BYTES].into(), packets: 0, ..it };
+    let honest = |it| Relayed { bytes: vec![1; PARITY_BYTES].into(), ..it };
     let mut fragments: Vec<_> = (0..4).flat_map(|index| set(TIP + 1, index)).map(lie).collect();
     fragments.extend((0..8).flat_map(|index| set(TIP - 5, index)).map(honest));
     relay.pass_on(&mut fragments);
@@ -300,7 +300,7 @@ fn a_node_that_is_catching_up_passes_on_only_what_came_down_the_tree() {
     let (socket, other) = listener("127.0.0.1:0");
     let (relay, _) = start_at([0; 4], one_of_two(1, other), Chain { is_catching_up: true });
     let source = RelaySource::Arrived(Origin::Repair);
-    let fetched = |it| Relayed { source, bytes: vec![u8::MAX; DATA_BYTES], ..it };
+    let fetched = |it| Relayed { source, bytes: vec![u8::MAX; DATA_BYTES].into(), ..it };
     let mut fragments: Vec<_> = set(TIP, 0).into_iter().map(fetched).chain(set(TIP, 32)).collect();
     relay.pass_on(&mut fragments);
     assert!((0..32).all(|_| receive(&socket)[0] < 64));
@@ -354,7 +354,9 @@ fn sent_by_leader(echo: fn(&[u8]) -> Option<Vec<u8>>) -> Vec<u8> {
     let sets = BlockEncoder::new(plan).finish(&key(0), Shape::STANDARD, &[0; 100]).next();
     let real = set(TIP, 0).into_iter().zip(sets.unwrap().fragments);
     relay.lead(TIP);
-    relay.pass_on(&mut real.map(|(it, real)| Relayed { bytes: real.to_vec(), ..it }).collect());
+    relay.pass_on(
+        &mut real.map(|(it, real)| Relayed { bytes: real.to_vec().into(), ..it }).collect(),
+    );
     let (mut sent, mut buffer, started) = (Vec::new(), [0; 1500], Instant::now());
     while started.elapsed() < ECHO_WAIT * 5 {
         for (node, (socket, address)) in (0..).zip(&members) {
@@ -502,7 +504,7 @@ fn a_late_permit_sends_an_authentic_fragment_once_and_only_to_members() {
         let permit =
             routes.permit(hop, FragmentId { slot: TIP, set_index: 0, position: it.position });
         let datagram = [&real.to_vec()[..], &permit.unwrap()].concat();
-        (Relayed { bytes: real.to_vec(), permit: permit.map(Permit), ..it }, datagram)
+        (Relayed { bytes: real.to_vec().into(), permit: permit.map(Permit), ..it }, datagram)
     });
     let (named, late): (Vec<_>, Vec<_>) =
         fragments.filter(|it| routes.duty(&it.0, |_| Some(key(0).public())).is_added()).unzip();

@@ -63,7 +63,14 @@ fn repaired_fragments_go_down_the_same_tree_for_the_same_time() {
         for position in 0..64 {
             let key = SetKey { slot: TIP, index: 0 };
             let source = RelaySource::Arrived(Origin::Repair);
-            let it = Relayed { key, position, bytes: Vec::new(), source, permit: None, packets: 1 };
+            let it = Relayed {
+                key,
+                position,
+                bytes: Default::default(),
+                source,
+                permit: None,
+                packets: 1,
+            };
             routes.addresses(&it, true, TIP + slots_behind, &mut to);
         }
         to

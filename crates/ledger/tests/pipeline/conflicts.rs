@@ -262,8 +262,9 @@ fn a_node_that_gets_only_what_is_forwarded_proves_the_same_conflict() {
             (Rig::with(Setup { relay, ..Setup::default() }), Rig::new());
         upstream.send(&sets[0].fragments);
         (0..2).for_each(|_| upstream.send(std::slice::from_ref(second)));
-        let forwarded =
-            Vec::from_iter(upstream.pipeline.take_relayed().into_iter().map(|it| it.bytes));
+        let forwarded = Vec::from_iter(
+            upstream.pipeline.take_relayed().into_iter().map(|it| it.bytes.to_vec()),
+        );
         assert_eq!(forwarded.len(), sets[0].fragments.len() + 1, "each goes once");
         downstream.send(&forwarded);
         assert_eq!(downstream.proven_conflicts(), [kind]);

@@ -51,7 +51,8 @@ fn a_forwarding_loop_dies_out_even_for_a_block_that_is_too_large() {
             let mut arriving = signed.clone();
             while !arriving.is_empty() {
                 rig.send(&arriving);
-                arriving = rig.pipeline.take_relayed().into_iter().map(|one| one.bytes).collect();
+                arriving =
+                    rig.pipeline.take_relayed().into_iter().map(|one| one.bytes.to_vec()).collect();
                 assert!(arriving.iter().all(|bytes| relayed.insert(bytes.clone())), "a repeat");
             }
         }

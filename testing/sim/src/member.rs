@@ -138,7 +138,7 @@ impl Member {
                 let is_own = at.scenario.chain.leader_node(key.slot) == Some(self.index);
                 self.routes.addresses(&fragment, is_own, tip, &mut addresses);
             }
-            let bytes = Bytes::from(fragment.bytes);
+            let bytes = fragment.bytes;
             if let Some(unasked) = conduct.unasked(&bytes) {
                 let to = at.rng.random_range(0..at.scenario.conduct.len());
                 at.network.relay(self.index, to, unasked, at.now, at.rng);

@@ -1,5 +1,6 @@
 //! What a test's options mean in blocks, lies and hostile packets.
 
+use std::num::NonZeroU64;
 use std::time::Duration;
 
 use anyhow::ensure;
@@ -104,6 +105,7 @@ pub(super) fn traffic(options: &Options, is_cluster: bool) -> anyhow::Result<(Ch
     let (seats, rounds) = (seats(options), u64::from(before_change) + after_change as u64);
     let first = first_slot(slot_time, seats);
     let slots = first..first + rounds * seats.count;
+    let rounds_per_step = (options.step_seconds.as_micros() / slot_time.as_micros()) as u64;
     let usual_period =
         |lie: &Lie| if lie.is_flood() { lie.slots_needed(slot_time).max(8) } else { 3 };
     let usual_together = if lies.contains(&Lie::UnfinishedSets) { 4 } else { 1 };
@@ -116,6 +118,7 @@ pub(super) fn traffic(options: &Options, is_cluster: bool) -> anyhow::Result<(Ch
         slot_time,
         seats,
         size_shares: sizes().map(|size| size as f64 / unscaled.max(1) as f64).collect(),
+        step_slots: NonZeroU64::new(rounds_per_step * seats.count),
         shapes: options.shapes,
         data_only_every: options.data_only_every,
         block_every: if options.load == Load::Burst {

@@ -164,6 +164,9 @@ pub struct Options {
     /// Size of each block, in place of the load's; several are taken in turn
     #[arg(long, value_name = "SIZE", value_delimiter = ',', action = ArgAction::Set, help_heading = "Traffic")]
     pub block_bytes: Vec<ByteSize>,
+    /// Each of those sizes holds for this long, so that the load rises in steps
+    #[arg(long, default_value = "0", value_name = "S", value_parser = seconds, conflicts_with_all = ["speed", "slot_change"], help_heading = "Traffic")]
+    pub step_seconds: Duration,
     /// Each block is sent in a burst of this length, and not over its whole slot
     #[arg(long, value_name = "MS", value_parser = value_parser!(u16).range(1..=2000), help_heading = "Traffic")]
     pub burst_ms: Option<u16>,

@@ -37,6 +37,7 @@ pub(super) async fn submit(
                 (next..block.sets.len()).take(SETS_PER_REQUEST).take_while(|&set| due(set) <= now)
             {
                 known.note_ready(set, micros(now));
+                keelway_stamps::sent(block.plan.slot, block.plan.sets[set].index);
                 let sent = block.plan.sets[set].sent.clone();
                 fragments
                     .extend(sent.map(|at| Bytes::copy_from_slice(block.fragment(set as u16, at))));
@@ -50,6 +51,7 @@ pub(super) async fn submit(
     let patience = if run.plan.is_local() { run.plan.settle.max(LONGEST_LAG) } else { LONGEST_LAG };
     let deadline = run.clock.instant(start + span + patience);
     if let Ok(Ok(worst_lag)) = tokio::time::timeout_at(deadline.into(), submit_all).await {
+        keelway_stamps::led(block.plan.slot, block.plan.sets.iter().map(|set| set.bytes).sum());
         run.record(Record::Led {
             slot: block.plan.slot,
             ready_us: known.all_ready_us(),

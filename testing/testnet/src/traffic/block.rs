@@ -19,6 +19,8 @@ pub enum Shapes {
     Even,
     /// Every set is 4:4
     Small,
+    /// Every set is 2:2
+    Tiny,
     /// Each set draws k and m from 1 to 67
     Mixed,
     /// Every set is 32:32, and no parity is sent
@@ -125,6 +127,8 @@ impl BlockPlan {
                 Shape { k: rng.random_range(1..=67), m: rng.random_range(1..=67) }
             } else if shapes == Shapes::Small {
                 Shape { k: 4, m: 4 }
+            } else if shapes == Shapes::Tiny {
+                Shape { k: 2, m: 2 }
             } else {
                 Shape::STANDARD
             };

@@ -1,6 +1,7 @@
 //! What the leader of each slot does, and how the blocks link up.
 
 use std::collections::{BTreeMap, HashMap};
+use std::num::NonZeroU64;
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 use std::time::Duration;
@@ -30,6 +31,9 @@ pub struct Chain {
     /// The shares of that size which slots take in turn, if blocks differ in size.
     #[serde(default)]
     pub size_shares: Vec<f64>,
+    /// Each of those shares holds for this many slots from the run's first, and not for one.
+    #[serde(default)]
+    pub step_slots: Option<NonZeroU64>,
     /// The sets of honest blocks.
     pub shapes: Shapes,
     /// One honest block in this many is sent without parity.
@@ -69,6 +73,7 @@ impl Chain {
             seats: Seats::default(),
             block_bytes,
             size_shares: Vec::new(),
+            step_slots: None,
             shapes: Shapes::Even,
             data_only_every: None,
             block_every: 1,

@@ -92,7 +92,8 @@ impl Chain {
 
     /// The size of the honest block in `slot`.
     pub fn honest_bytes(&self, slot: u64) -> usize {
-        let turn = (slot as usize).checked_rem(self.size_shares.len());
+        let step = self.step_slots.map_or(slot, |slots| (slot - self.slots.start) / slots);
+        let turn = (step as usize).checked_rem(self.size_shares.len());
         let bytes = (self.block_bytes as f64 * turn.map_or(1.0, |it| self.size_shares[it])).round();
         let bytes = self.seat_bytes(slot, bytes);
         if !self.floods.displace {

@@ -8,6 +8,7 @@ from dataclasses import dataclass, field
 from itertools import accumulate
 from math import inf
 from pathlib import Path
+from statistics import linear_regression
 from typing import Any, NamedTuple
 
 from digest import STEP
@@ -32,15 +33,14 @@ class Machine:
             Ping(host, sent, *(sent + it for it in rest))
             for host, sent, *rest in self.notes["ping"]
         ]
-        # Clocks drift, so the offset is a line through the quickest early and late round trips.
-        to_first = [ping for ping in self.pings if ping.host == 0]
-        third = len(to_first) // 3
-        parts = to_first[:third], to_first[-third:]
-        self.early, self.late = (min(part, key=lambda ping: ping.round_trip) for part in parts)
+        # Clocks drift, so the offset to host 0 is a line through the quickest round trips.
+        trips = sorted((it for it in self.pings if it.host == 0), key=lambda it: it.round_trip)
+        best = trips[: max(6, len(trips) // 5)]
+        line = linear_regression([it.sent for it in best], [it.offset for it in best])
+        self.drift, self.offset = line
 
     def time(self, micros: float) -> float:
-        drift = (self.late.offset - self.early.offset) / (self.late.sent - self.early.sent)
-        return (micros + self.early.offset + drift * (micros - self.early.sent)) / 1000
+        return (micros + self.offset + self.drift * micros) / 1000
 
     def rows(self, name: str, keys: int) -> Iterator[tuple[tuple[int, ...], list[float]]]:
         """Undoes `digest.columns`. Each row has so many keys, and then times."""

@@ -259,7 +259,7 @@ def main() -> None:
     parser.add_argument("--without", nargs="+", default=[], metavar="SITE", help="is not timed")
     args = parser.parse_args()
     fleet = Fleet(args.folder)
-    offsets = [abs(it.late.offset) / 1000 for it in fleet.machines.values()]
+    offsets = [abs(it.offset) / 1000 for it in fleet.machines.values()]
     print(f"{len(offsets)} machines. Their clocks were corrected by up to {max(offsets):.1f} ms.")
     print_table(
         ["From", "To", "Direct delay"], [(*it, ms) for it, ms in sorted(fleet.direct.items())]

@@ -286,3 +286,13 @@ fn the_time_to_quorum_goes_by_stake_and_leaves_out_withholders() {
     assert!(quorum_ms(0, &[]) >= 2000.0);
     assert!(quorum_ms(0, &[0]) < 830.0);
 }
+
+#[test]
+fn each_size_of_a_rising_load_holds_for_its_seconds() {
+    let flags = "testnet --seconds=3 --slot-ms=500 --lies --block-bytes=1kB,3kB --step-seconds=1.5";
+    let options = Flags::parse_from(flags.split(' ').chain(["--shapes=tiny"])).options;
+    let chain = Plan::new(&options, Machines::Hosts(vec!["a".into()]), 8002, 5000).unwrap().chain;
+    let fragments = |slot| chain.plan(slot).unwrap().sets.iter().map(|set| set.sent.len()).sum();
+    let sent: Vec<usize> = chain.slots.clone().map(fragments).collect();
+    assert_eq!(sent, [4, 4, 4, 8, 8, 8]);
+}

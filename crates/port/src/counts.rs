@@ -64,6 +64,7 @@ impl Port {
             let rise = count.wrapping_sub(consumed as u32).wrapping_sub(*total as u32) as i32;
             *total += rise.max(0) as u64;
         }
-        *total + self.lost[queue as usize].load(Relaxed)
+        let rings = self.cells.rings.as_ref().filter(|_| queue == Queue::Open);
+        *total + rings.map_or(0, |it| it.refused()) + self.lost[queue as usize].load(Relaxed)
     }
 }

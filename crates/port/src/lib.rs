@@ -169,7 +169,7 @@ impl Port {
             ticketed,
             groups: Vec::new(),
             drops: Default::default(),
-            shutters: Default::default(),
+            shutters: shutter::Shutters::new(!layout.gets_tickets),
         })
     }
 

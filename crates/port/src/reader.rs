@@ -83,7 +83,7 @@ impl Reader {
         now: Duration,
     ) -> io::Result<bool> {
         if !port.may_read(queue, now) {
-            port.note_emptied(queue);
+            port.note_emptied(queue, now);
             return Ok(false);
         }
         let before = cells.len();
@@ -97,7 +97,7 @@ impl Reader {
             port.take_tickets(queue, &mut cells[before..], now);
         }
         if !holds_more {
-            port.note_emptied(queue);
+            port.note_emptied(queue, now);
         }
         Ok(holds_more)
     }
@@ -246,8 +246,11 @@ impl Port {
     pub fn backlog(&self, queue: Queue) -> usize {
         let rings = self.cells.rings.as_ref();
         let rings = rings.filter(|_| queue == Queue::Open || self.has_ticketed_queue());
-        rings.map_or(0, |it| it.backlog(queue))
-            + usize::from(self.socket_states[queue as usize].has_backlog.load(Relaxed))
+        rings.map_or(0, |it| it.backlog(queue)) + usize::from(self.sockets_have_backlog(queue))
+    }
+
+    pub(crate) fn sockets_have_backlog(&self, queue: Queue) -> bool {
+        self.socket_states[queue as usize].has_backlog.load(Relaxed)
     }
 
     /// Sleeps until there may be a packet to read, `also` is readable, or the timeout has passed. Returns
@@ -263,7 +266,12 @@ impl Port {
 
         let has_packet = rings.is_some_and(|it| !queues().all(|queue| it.await_packet(queue)));
         let ration_ends = self.guard.ration_due(now).map(|due| due - now);
-        let timeouts = [timeout, ration_ends, has_packet.then_some(Duration::ZERO)];
+        let timeouts = [
+            timeout,
+            ration_ends,
+            self.shutters.longest_sleep(),
+            has_packet.then_some(Duration::ZERO),
+        ];
         // An interrupted wait is only an early read.
         _ = ppoll(&mut polled, timeouts.into_iter().flatten().min().map(Into::into), None);
         rings.inspect(|it| it.stop_awaiting());

@@ -1,13 +1,20 @@
-//! Keeps a queue that overflows again and again shut until it has been read.
+//! Has the kernel drop some slots whole while the node is past its CPU, so that it can finish the others.
 //!
 //! The kernel opens a full socket once a quarter of it has been read. A node that stays short of CPU would
-//! thus lose a part of every block, and finish none. The same drops in a few long runs leave whole blocks between them.
+//! thus lose a part of every block, and finish none. So a queue that overflows again and again is *shut* until it has been read.
+//!
+//! A node without peers can't repair a slot, so its queue goes by the slots that are sending:
+//!
+//! - While it is shut, it still lets those in. It also shuts long before it would overflow again.
+//! - When a flood fills the sockets, it is first *narrowed*: it drops only the slots before those.
 
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::ops::RangeInclusive;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed, Ordering::SeqCst};
 use std::time::{Duration, SystemTime};
 
 use parking_lot::Mutex;
 
+use super::program::slot_filter;
 use super::{Port, Queue, filter, sys};
 
 const LOOK_EVERY: Duration = Duration::from_millis(20);
@@ -17,167 +24,258 @@ const OUTRUN_LASTS: Duration = Duration::from_secs(1);
 const LONGEST_BURST: Duration = Duration::from_millis(500);
 /// Overflows that are further apart belong to two overloads.
 const OVERLOAD_LASTS: Duration = Duration::from_secs(5);
-/// A queue shuts only above the first of these parts, and opens at the second.
+/// Sockets overflow only above the first of these parts. A queue that lets nothing in opens at the second.
 const FULL: f32 = 0.5;
 const EMPTIED: f32 = 0.125;
 /// It also opens if fewer packets come, which is under a tenth of full load.
 const CALM_PER_S: f32 = 20_000.0;
 
-#[derive(Default)]
+/// A shut queue lets the sending slots in for this long. One that never ends would otherwise keep it shut.
+const SPARED_FOR: Duration = Duration::from_millis(600);
+/// For so long after it has opened, it shuts again at this part of its ring and sockets. The rest is for the slots that it lets in.
+const SHUTS_EARLY_FOR: Duration = Duration::from_secs(1);
+const EARLY: f32 = 0.2;
+/// A flood narrows a queue once it has filled this much more of the sockets. After a pause they only get emptier.
+const FILLING: f32 = 0.125;
+/// It stays narrow for at least this long, since a change of filter takes a system call for each socket.
+const NARROW_FOR: Duration = Duration::from_millis(100);
+/// What a packet takes of a socket's buffer.
+const SOCKET_BYTES_PER_PACKET: usize = 2304;
+
+type Slots = RangeInclusive<u64>;
+const ALL: Slots = 0..=u64::MAX;
+const NONE: Slots = Slots::new(1, 0);
+
 pub struct Shutters {
-    /// Whether either is outrun or shut. Other batches take no lock.
+    is_lone: bool,
+    /// Whether either has anything to decide. Other batches take no lock.
     are_in_use: AtomicBool,
-    /// When the open queue last opened again, in microseconds since 1970.
+    /// When a lone queue last opened again, in microseconds since 1970, and the first slot that it had dropped.
     reopened_us: AtomicU64,
+    first_lost: AtomicU64,
     each: Mutex<[Shutter; 2]>,
 }
 
+impl Shutters {
+    /// For a node that `is_lone`, or has peers.
+    pub fn new(is_lone: bool) -> Self {
+        let (are_in_use, reopened_us, first_lost) = Default::default();
+        let each = Mutex::new([is_lone, false].map(Shutter::new));
+        Self { is_lone, are_in_use, reopened_us, first_lost, each }
+    }
+
+    /// Only a read opens a queue, and what the kernel drops wakes no reader.
+    pub fn longest_sleep(&self) -> Option<Duration> {
+        self.are_in_use.load(Relaxed).then_some(LOOK_EVERY)
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum State {
+    Open,
+    Narrow { since: Duration },
+    Shut { since: Duration },
+}
+
 /// For one queue. Times are monotonic.
-#[derive(Default)]
 struct Shutter {
-    is_shut: bool,
+    is_lone: bool,
+    state: State,
+    /// What the kernel should let in.
+    admitted: Slots,
     outrun_until: Duration,
-    /// The last look at this backlog, with the kernel's count of drops.
+    shuts_early_until: Duration,
+    /// The last count of the kernel's drops in this backlog, with its time.
     last_look: Option<(Duration, u64)>,
+    /// The emptiest that the sockets have been in it.
+    least_fullness: f32,
     /// The first and the last overflow of the latest overload.
     overload: Option<(Duration, Duration)>,
 }
 
+/// A queue's backlog, and what has brought it.
+#[derive(Clone)]
+struct Backlog {
+    /// The part of the sockets that it fills, and of those and the ring together.
+    fullness: f32,
+    with_ring: f32,
+    is_flooded: bool,
+    sending: Option<Slots>,
+}
+
 impl Shutter {
-    fn is_look_due(&self, now: Duration) -> bool {
-        self.last_look.is_none_or(|(at, _)| now >= at + LOOK_EVERY)
+    fn new(is_lone: bool) -> Self {
+        let (outrun_until, shuts_early_until, last_look, overload) = Default::default();
+        Self {
+            is_lone,
+            state: State::Open,
+            admitted: ALL,
+            outrun_until,
+            shuts_early_until,
+            last_look,
+            least_fullness: 1.0,
+            overload,
+        }
     }
 
-    /// Returns whether the queue should be shut.
-    fn look(&mut self, fullness: f32, drops: u64, now: Duration) -> bool {
-        let Some((since, before)) = self.last_look.replace((now, drops)) else { return false };
-        if self.is_shut {
-            let is_calm = ((drops - before) as f32) < CALM_PER_S * (now - since).as_secs_f32();
-            return fullness > EMPTIED && !is_calm;
-        } else if drops == before || now >= self.outrun_until {
-            return false;
+    fn is_shut(&self) -> bool {
+        matches!(self.state, State::Shut { .. })
+    }
+
+    fn is_in_use(&self, now: Duration) -> bool {
+        self.state != State::Open || self.last_look.is_some() || now < self.shuts_early_until
+    }
+
+    /// The drops a second since the last look, if another is due.
+    fn drop_rate(&mut self, drops: impl FnOnce() -> u64, now: Duration) -> Option<f32> {
+        self.last_look.is_none_or(|(at, _)| now >= at + LOOK_EVERY).then_some(())?;
+        let drops = drops();
+        let (since, before) = self.last_look.replace((now, drops))?;
+        Some((drops - before) as f32 / (now - since).as_secs_f32())
+    }
+
+    fn look(&mut self, backlog: Backlog, drops: impl FnOnce() -> u64, now: Duration) {
+        let Backlog { fullness, with_ring, is_flooded, sending } = backlog;
+        let drop_rate = self.drop_rate(drops, now);
+        self.least_fullness = self.least_fullness.min(fullness);
+        if let State::Shut { since } = self.state {
+            let is_calm = drop_rate.is_some_and(|it| it < CALM_PER_S);
+            if self.admitted.is_empty() && (is_calm || (!self.is_lone && fullness <= EMPTIED)) {
+                self.shuts_early_until = now;
+                self.open();
+            } else if now >= since + SPARED_FOR && drop_rate.is_some() {
+                self.admitted = NONE;
+            }
+            return;
         }
+        let overflows = drop_rate > Some(0.0) && fullness > FULL;
+        // In a flood the ring is read first, and so its wait does not grow.
+        let is_outrun = now < self.outrun_until || self.state != State::Open;
+        let is_overloaded = overflows && is_outrun && self.note_overflow(now) > LONGEST_BURST;
+        let was_overloaded = now < self.shuts_early_until;
+        // A forger's pulses would keep a member's honest strangers out for longer than they last.
+        if (is_overloaded || (was_overloaded && with_ring > EARLY)) && (self.is_lone || !is_flooded)
+        {
+            (self.state, self.admitted) = (State::Shut { since: now }, sending.unwrap_or(NONE));
+        } else if let Some(sending) = sending.filter(|_| is_flooded) {
+            let is_filling =
+                overflows || was_overloaded || fullness > self.least_fullness + FILLING;
+            if self.state == State::Open && is_filling {
+                self.state = State::Narrow { since: now };
+            }
+            if self.state != State::Open {
+                self.admitted = *sending.start()..=u64::MAX;
+            }
+        }
+    }
+
+    /// Returns how long this overload has lasted.
+    fn note_overflow(&mut self, now: Duration) -> Duration {
         let ongoing = self.overload.filter(|&(_, last)| now < last + OVERLOAD_LASTS);
         let first = ongoing.map_or(now, |(first, _)| first);
         self.overload = Some((first, now));
-        now > first + LONGEST_BURST && fullness > FULL
+        now.saturating_sub(first)
+    }
+
+    fn note_emptied(&mut self, now: Duration) {
+        (self.last_look, self.least_fullness) = (None, 1.0);
+        match self.state {
+            State::Narrow { since } if now < self.shuts_early_until.max(since + NARROW_FOR) => {
+                return;
+            }
+            State::Shut { .. } if self.is_lone => self.shuts_early_until = now + SHUTS_EARLY_FOR,
+            _ => {}
+        }
+        self.open();
+    }
+
+    fn open(&mut self) {
+        (self.state, self.admitted) = (State::Open, ALL);
     }
 }
 
 impl Port {
-    /// For a batch that left more in the sockets, with the queue whose wait is growing, if any.
-    /// The caller must read again, since no packet may come to wake it.
-    pub fn note_backlog(&self, outrun: Option<Queue>, now: Duration) {
-        if outrun.is_none() && !self.shutters.are_in_use.load(Relaxed) {
+    /// For a batch that left more in the port, with the queue whose wait is growing, if any, and the slots that are `sending`.
+    pub fn note_backlog(
+        &self,
+        outrun: Option<Queue>,
+        sending: impl Fn() -> Option<RangeInclusive<u64>>,
+        now: Duration,
+    ) {
+        let Shutters { is_lone, are_in_use, each, .. } = &self.shutters;
+        let may_narrow =
+            *is_lone && self.guard.is_flooded() && self.sockets_have_backlog(Queue::Open);
+        if outrun.is_none() && !may_narrow && !are_in_use.load(Relaxed) {
             return;
         }
-        let Some(mut shutters) = self.shutters.each.try_lock() else { return };
-        self.shutters.are_in_use.store(true, Relaxed);
-        for (queue, shutter) in Queue::BOTH.into_iter().zip(&mut *shutters) {
+        let Some(mut shutters) = each.try_lock() else { return };
+        are_in_use.store(true, Relaxed);
+        let queues = 1 + usize::from(self.has_ticketed_queue());
+        for (queue, shutter) in Queue::BOTH.into_iter().zip(&mut shutters[..queues]) {
             if outrun == Some(queue) {
                 shutter.outrun_until = now + OUTRUN_LASTS;
             }
-            if shutter.is_look_due(now) {
-                let fullness = self.fullness(queue).unwrap_or(0.0);
-                let shuts = shutter.look(fullness, self.drops_of(queue), now);
-                // A forger's pulses would keep honest strangers out for longer than they last.
-                let is_flooded = queue == Queue::Open && self.guard.is_flooded();
-                self.set_shut(queue, shutter, shuts && !is_flooded);
-            }
+            let backlog = self.measure_backlog(queue, is_lone.then(&sending).flatten());
+            self.change(queue, shutter, |it| it.look(backlog, || self.drops_of(queue), now));
         }
     }
 
-    /// When the open queue last opened after it was shut, since 1970. It is zero if it never has.
-    pub fn reopened_unix(&self) -> Duration {
-        Duration::from_micros(self.shutters.reopened_us.load(Relaxed))
+    fn measure_backlog(&self, queue: Queue, sending: Option<Slots>) -> Backlog {
+        let fullness = self.fullness(queue).unwrap_or(0.0);
+        let in_sockets =
+            self.sockets_per_queue * self.buffer_bytes as usize / SOCKET_BYTES_PER_PACKET;
+        let (unread, in_ring) =
+            self.cells.rings.as_ref().map_or((0, 0), |it| (it.backlog(queue), it.capacity()));
+        let with_ring =
+            (unread as f32 + fullness * in_sockets as f32) / (in_ring + in_sockets) as f32;
+        let is_flooded = queue == Queue::Open && self.guard.is_flooded();
+        Backlog { fullness, with_ring, is_flooded, sending }
+    }
+
+    /// When a node without peers last opened its queue after that was shut, since 1970, and the first slot that it had dropped.
+    pub fn reopening(&self) -> Option<(Duration, u64)> {
+        let unix_us = Some(self.shutters.reopened_us.load(SeqCst)).filter(|&it| it > 0)?;
+        Some((Duration::from_micros(unix_us), self.shutters.first_lost.load(SeqCst)))
     }
 
     /// For a read that left nothing in a queue.
-    pub(crate) fn note_emptied(&self, queue: Queue) {
+    pub(crate) fn note_emptied(&self, queue: Queue, now: Duration) {
         if self.shutters.are_in_use.load(Relaxed) {
             let mut shutters = self.shutters.each.lock();
-            self.set_shut(queue, &mut shutters[queue as usize], false);
-            shutters[queue as usize].last_look = None;
-            let is_in_use = |it: &Shutter| it.is_shut || it.last_look.is_some();
-            self.shutters.are_in_use.store(shutters.iter().any(is_in_use), Relaxed);
+            self.change(queue, &mut shutters[queue as usize], |it| it.note_emptied(now));
+            self.shutters.are_in_use.store(shutters.iter().any(|it| it.is_in_use(now)), Relaxed);
         }
     }
 
-    /// A socket that is refused the filter that shuts it stays open.
-    fn set_shut(&self, queue: Queue, shutter: &mut Shutter, is_shut: bool) {
-        if std::mem::replace(&mut shutter.is_shut, is_shut) == is_shut {
-            return;
+    /// Changes a queue's shutter, and has the kernel follow.
+    fn change(&self, queue: Queue, shutter: &mut Shutter, change: impl FnOnce(&mut Shutter)) {
+        let (was_shut, before) = (shutter.is_shut(), shutter.admitted.clone());
+        change(shutter);
+        if shutter.admitted != before {
+            self.admit_only(queue, &shutter.admitted);
+        }
+        if was_shut && !shutter.is_shut() && shutter.is_lone {
+            let unix = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+            self.shutters.first_lost.store(before.end().saturating_add(1), SeqCst);
+            self.shutters.reopened_us.store(unix.as_micros() as u64, SeqCst);
+        }
+    }
+
+    /// A socket that is refused its classic filter stays as it was.
+    pub(crate) fn admit_only(&self, queue: Queue, slots: &Slots) {
+        if self.shutters.is_lone && self.cells.rings.is_some() {
+            return self.rules.admit_only(slots);
         }
         for socket in self.places(queue).map(|at| &self.sockets[at]) {
-            if is_shut {
-                _ = sys::drop_all(socket);
-            } else {
+            if *slots == ALL {
                 sys::detach_filter(socket);
                 _ = filter::attach(&self.cells, queue, socket);
+            } else {
+                _ = sys::attach_classic_filter(socket, &slot_filter(slots));
             }
-        }
-        if !is_shut && queue == Queue::Open {
-            let unix = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-            self.shutters.reopened_us.store(unix.as_micros() as u64, Relaxed);
         }
     }
 }
 
 #[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::tests::{Rig, message};
-
-    /// Takes so many looks, with `dropped` packets before each. Returns after how many it was shut.
-    fn run(shutter: &mut Shutter, looks: usize, fullness: f32, dropped: u64) -> usize {
-        let look = |_: &usize| {
-            let (at, drops) = shutter.last_look.unwrap_or_default();
-            shutter.is_shut = shutter.look(fullness, drops + dropped, at + LOOK_EVERY);
-            shutter.is_shut
-        };
-        (0..looks).filter(look).count()
-    }
-
-    fn outrun() -> Shutter {
-        Shutter { outrun_until: Duration::MAX, ..Shutter::default() }
-    }
-
-    #[test]
-    fn a_queue_that_keeps_overflowing_is_shut_until_it_is_read_or_the_load_ends() {
-        let shutter = &mut outrun();
-        assert!(run(shutter, 40, 0.9, 1000) > 0);
-        assert_eq!([0.3, 0.1].map(|fullness| run(shutter, 5, fullness, 5000)), [5, 0]);
-        assert_eq!([0, 1000, 10].map(|dropped| run(shutter, 1, 0.9, dropped)), [0, 1, 0]);
-    }
-
-    #[test]
-    fn rare_bursts_and_pauses_shut_no_queue() {
-        let shutter = &mut outrun();
-        for _ in 0..3 {
-            assert_eq!(run(shutter, 20, 1.0, 5000) + run(shutter, 300, 0.9, 0), 0);
-        }
-        assert_eq!(run(&mut Shutter::default(), 100, 1.0, 5000), 0);
-    }
-
-    #[test]
-    fn a_shut_queue_counts_its_drops_and_opens_at_a_read_that_empties_it() {
-        for mut rig in Rig::both(1) {
-            let port = &rig.port;
-            port.note_backlog(Some(Queue::Open), Duration::ZERO);
-            port.set_shut(Queue::Open, &mut port.shutters.each.lock()[0], true);
-            rig.send(&message(1, 5));
-            let began = std::time::Instant::now();
-            while port.drops() == 0 {
-                assert!(began.elapsed() < Duration::from_secs(60), "no drop was counted");
-            }
-            assert_eq!(rig.read(Queue::Open), (Vec::new(), false));
-            rig.send(&message(2, 5));
-            assert_eq!(rig.receive(1)[0].bytes, message(2, 5));
-            assert_eq!(rig.port.filter_status().overflows, 0);
-            assert_eq!(
-                rig.port.cells.rings.as_ref().map(|it| it.consumed(Queue::Open)),
-                rig.has_ring().then_some(1)
-            );
-        }
-    }
-}
+mod tests;

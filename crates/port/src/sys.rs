@@ -51,10 +51,9 @@ pub fn load_program(socket: &UdpSocket, steps: &[libc::sock_filter]) -> io::Resu
     attach(socket, libc::SO_ATTACH_REUSEPORT_CBPF, steps)
 }
 
-/// Has the kernel drop, and count, all that comes for the socket. It replaces any other filter.
-pub fn drop_all(socket: &UdpSocket) -> io::Result<()> {
-    let keep_nothing = libc::sock_filter { code: libc::BPF_RET as u16, jt: 0, jf: 0, k: 0 };
-    attach(socket, libc::SO_ATTACH_FILTER, &[keep_nothing])
+/// Replaces the socket's filter with a classic program. The kernel counts what that drops.
+pub fn attach_classic_filter(socket: &UdpSocket, steps: &[libc::sock_filter]) -> io::Result<()> {
+    attach(socket, libc::SO_ATTACH_FILTER, steps)
 }
 
 /// Replaces the socket's filter with an eBPF program. That takes no rights.

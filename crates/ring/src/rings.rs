@@ -41,6 +41,8 @@ pub(crate) const DUPLICATES: usize = 1;
 pub(crate) const CONSUMED: usize = 2;
 /// When the last datagram of at least [`LEAST_TRAFFIC_BYTES`](crate::LEAST_TRAFFIC_BYTES) came.
 pub(crate) const LAST_TRAFFIC: usize = 4;
+/// The fragments of slots that were not [admitted](Rules::admit_only).
+pub(crate) const REFUSED: usize = 5;
 const COUNT_WORDS: usize = 16;
 
 /// Seals are read this far ahead, so that the waits for memory overlap.
@@ -164,7 +166,7 @@ impl Rings {
     }
 
     /// A ring counts as full with so many. Each CPU may take one more cell, having just found room.
-    pub(crate) fn capacity(&self) -> usize {
+    pub fn capacity(&self) -> usize {
         self.size.cells.saturating_sub(self.counts.entries().len())
     }
 
@@ -287,6 +289,11 @@ impl Rings {
     /// What the program has only counted.
     pub fn filtered(&self) -> Filtered {
         Filtered { junk: self.total(JUNK), duplicates: self.total(DUPLICATES) }
+    }
+
+    /// The fragments that it has dropped since their slots were not [admitted](Rules::admit_only).
+    pub fn refused(&self) -> u64 {
+        self.total(REFUSED)
     }
 
     /// When [traffic](crate::LEAST_TRAFFIC_BYTES) last came, even if that was only counted, since 1970.

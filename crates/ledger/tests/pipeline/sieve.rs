@@ -225,7 +225,7 @@ fn a_flood_at_a_live_slot_fills_no_memory_while_the_node_has_no_time_for_what_is
 fn only_a_slot_that_was_under_way_when_the_port_reopened_is_given_up() {
     let ([spoiled, next], mut rig) = ([9, 11].map(|slot| block(slot, &[EVEN; 2])), Rig::new());
     rig.now.unix = Duration::from_secs(1);
-    rig.pipeline.shared.note_reopening(rig.now.unix);
+    rig.pipeline.shared.note_reopening(rig.now.unix, 9);
     rig.feed(&altered(&next[0], 1), Load::Busy);
     rig.feed(spoiled[0].parity(), Load::Busy);
     rig.now.unix += Duration::from_millis(100);
@@ -238,6 +238,24 @@ fn only_a_slot_that_was_under_way_when_the_port_reopened_is_given_up() {
     rig.now.unix += Duration::from_secs(1);
     rig.feed(spoiled[1].parity(), Load::Busy);
     rig.assert_delivered(&spoiled);
+}
+
+#[test]
+fn slots_that_the_shut_port_let_in_are_not_given_up_and_no_forger_names_them() {
+    let ([spared, forged], mut rig) = ([9, 11].map(|slot| block(slot, &[EVEN; 2])), Rig::new());
+    rig.now.unix = Duration::from_secs(1);
+    rig.pipeline.shared.note_reopening(rig.now.unix, 10);
+    rig.feed(&altered(&forged[0], 1), Load::Busy);
+    assert_eq!(rig.pipeline.shared.sending_slots(), None);
+    spared.iter().for_each(|set| rig.feed(set.parity(), Load::Busy));
+    rig.assert_delivered(&spared);
+
+    let sending = [(12, 100), (13, 400), (14, 500), (10, 0)].map(|(slot, after_ms)| {
+        rig.now.unix += Duration::from_millis(after_ms);
+        rig.feed(block(slot, &[EVEN; 2])[0].parity(), Load::Busy);
+        rig.pipeline.shared.sending_slots()
+    });
+    assert_eq!(sending, [9..=12, 9..=13, 13..=14, 10..=14].map(Some));
 }
 
 /// The node was paused for 0.6 s at 50,000 forgeries a second, and reads the newest batch first.

@@ -32,7 +32,7 @@ fn keypair(member: u16) -> Keypair {
 }
 
 /// The first set of a slot.
-fn fragments(slot: u64) -> Vec<Vec<u8>> {
+pub fn fragments(slot: u64) -> Vec<Vec<u8>> {
     let block = BlockPlan { chain_version: CHAIN, slot, parent_offset: 1, parent_id: [0; 32] };
     let plan = BlockEncoder::new(block).plan(Shape::STANDARD, 0);
     encode_set(&keypair(0), &plan, &[]).fragments

@@ -19,11 +19,11 @@ impl Port {
         counters
     }
 
-    pub(crate) fn filtered_by_kernel(&self) -> Filtered {
+    fn filtered_by_kernel(&self) -> Filtered {
         self.cells.rings.as_ref().map(|it| it.filtered()).unwrap_or_default()
     }
 
-    pub(crate) fn filtered_by_readers(&self) -> Filtered {
+    fn filtered_by_readers(&self) -> Filtered {
         Filtered { junk: self.junk.load(Relaxed), duplicates: self.duplicates.load(Relaxed) }
     }
 

@@ -19,6 +19,8 @@ const FLOOD_BURST: Duration = Duration::from_millis(100);
 const FLOOD_LASTS: Duration = Duration::from_secs(5);
 /// A queue in which packets wait for so long is behind.
 pub const BEHIND: Duration = Duration::from_millis(5);
+/// A backlog is over once no packet has waited so long for this time.
+const BACKLOG_LASTS: Duration = Duration::from_millis(500);
 /// Ticketed packets count as filling the sets for this long after the last one that did.
 const FILLING_LASTS: Duration = Duration::from_millis(200);
 /// Strangers count as needed for this long after any new fragment from one. No share is too small, since
@@ -66,8 +68,11 @@ pub struct Watch {
     /// How long all floods have lasted.
     pub flooded_time: Duration,
     reviewed_at: Duration,
-    /// When the last strangers' packets that were read had come.
-    read_up_to: Duration,
+    /// The strangers' longest wait in the present backlog, and when that backlog is over.
+    longest_wait: Duration,
+    backlog_until: Duration,
+    /// What that wait has not yet excused.
+    credit: Duration,
     hostile: keelway_types::LeakyBucket,
     /// The share of the strangers' recent packets that were bad.
     bad_share: f64,
@@ -84,12 +89,6 @@ impl Watch {
         now < self.flooded_until
     }
 
-    /// How far reading has come since the last review, as a share of the time since then.
-    pub fn share_read(&self, longest_wait: Duration, now: Duration) -> f64 {
-        let read = now.saturating_sub(longest_wait).saturating_sub(self.read_up_to);
-        read.div_duration_f64(now.saturating_sub(self.reviewed_at)).min(1.0)
-    }
-
     pub fn review(&mut self, Counts { ticketed, open, bad }: Counts, now: Duration) -> Verdict {
         let since = std::mem::replace(&mut self.reviewed_at, now);
         self.flooded_time += self.flooded_until.min(now).saturating_sub(since);
@@ -97,14 +96,14 @@ impl Watch {
             // A check can come a review later than its packet, so one review's share says little.
             self.bad_share += ((bad as f64 / open.read as f64).min(1.0) - self.bad_share) / 4.0;
         }
-        // Packets count at the time when they came, or the backlog after a pause would pass for a flood.
-        let read_up_to = self.read_up_to.max(now.saturating_sub(open.longest_wait));
-        let came_from = std::mem::replace(&mut self.read_up_to, read_up_to);
-        self.hostile.charge(Duration::from_secs_f64(bad as f64 / LEAST_FLOOD_PER_S), came_from);
-        self.hostile.cap(2 * FLOOD_BURST, read_up_to);
+        self.note_wait(open.longest_wait, now);
+        let cost = Duration::from_secs_f64(bad as f64 / LEAST_FLOOD_PER_S);
+        self.hostile.charge(cost.saturating_sub(self.credit), since);
+        self.hostile.cap(2 * FLOOD_BURST, now);
+        self.credit = self.credit.saturating_sub(cost);
         let is_mostly_honest = self.bad_share < LEAST_FLOOD_SHARE;
         let bad_drops = if is_mostly_honest { 0.0 } else { open.dropped as f64 * self.bad_share };
-        if self.hostile.debt(read_up_to) > FLOOD_BURST
+        if self.hostile.debt(now) > FLOOD_BURST
             || bad_drops > LEAST_FLOOD_PER_S * (now - since).as_secs_f64()
         {
             self.flooded_until = now + FLOOD_LASTS;
@@ -122,6 +121,19 @@ impl Watch {
             now < self.outrun_until.min(self.filling_until) && now >= self.needed_until;
         let ration = is_rationed.then(|| BAD_PACKET.mul_f64(self.bad_share).max(OTHER_PACKET));
         Verdict { ration, excess: self.excess(ticketed, since, now) }
+    }
+
+    /// A backlog is read quickly and in no fixed order, and would pass for a flood. So its longest wait
+    /// excuses as many bad packets as may come in that time.
+    fn note_wait(&mut self, wait: Duration, now: Duration) {
+        if now > self.backlog_until {
+            (self.longest_wait, self.credit) = Default::default();
+        }
+        if wait > BEHIND {
+            self.credit += wait.saturating_sub(self.longest_wait);
+            (self.longest_wait, self.backlog_until) =
+                (wait.max(self.longest_wait), now + BACKLOG_LASTS);
+        }
     }
 
     fn excess(&mut self, ticketed: QueueCounts, since: Duration, now: Duration) -> Option<f32> {
@@ -194,6 +206,17 @@ mod tests {
             now += REVIEW_GAP;
         }
         assert_eq!(watch.flooded_time, Duration::ZERO);
+    }
+
+    #[test]
+    fn a_pauses_junk_is_no_flood_even_if_it_is_read_all_at_once_after_a_review() {
+        for (bad, is_flood) in [(30_000, false), (300_000, true)] {
+            let (mut watch, paused) = (Watch::default(), Duration::from_millis(1500));
+            watch.review(Counts::default(), paused);
+            let open = QueueCounts { read: bad, longest_wait: paused, ..QueueCounts::default() };
+            run(&mut watch, Counts { open, bad, ..Counts::default() }, 1);
+            assert_eq!(watch.is_flooded(watch.reviewed_at), is_flood);
+        }
     }
 
     #[test]

@@ -11,7 +11,6 @@ use keelway_intake::{Counters, Outcome, Packet, Verdicts};
 use keelway_pool::Task;
 use keelway_proto::FloodStatus;
 use keelway_relay::Testimony;
-use keelway_ring::Filtered;
 use keelway_tickets::{Book, Keyring, Sampler, Ticket};
 use parking_lot::Mutex;
 
@@ -84,8 +83,7 @@ struct State {
     /// Totals, as of the last review.
     ticketed: u64,
     dropped: [u64; 2],
-    by_kernel: Filtered,
-    by_readers: u64,
+    filtered: u64,
     bad: u64,
 }
 
@@ -143,7 +141,7 @@ impl Guard {
     }
 
     /// Notes how long a packet waited in a queue.
-    pub fn note_wait(&self, queue: Queue, wait: Duration) {
+    pub(super) fn note_wait(&self, queue: Queue, wait: Duration) {
         self.meters[queue as usize].longest_wait_ns.fetch_max(nanos(wait), Relaxed);
     }
 
@@ -221,7 +219,7 @@ impl Port {
 
     fn review(&self, state: &mut State, counters: Counters, now: Duration) {
         let (guard, book) = (&self.guard, self.keyring.book());
-        let counts = self.take_counts(state, counters, now);
+        let counts = self.take_counts(state, counters);
         let verdict = state.watch.review(counts, now);
         guard
             .is_open_queue_behind
@@ -269,7 +267,7 @@ impl Port {
         }
     }
 
-    fn take_counts(&self, state: &mut State, counters: Counters, now: Duration) -> Counts {
+    fn take_counts(&self, state: &mut State, counters: Counters) -> Counts {
         let [mut open, ticketed] = Queue::BOTH.map(|queue| {
             let (meter, dropped) = (&self.guard.meters[queue as usize], self.drops_of(queue));
             QueueCounts {
@@ -280,19 +278,11 @@ impl Port {
             }
         });
         state.ticketed += ticketed.read;
-        let (by_kernel, by_readers) = (self.filtered_by_kernel(), self.filtered_by_readers());
-        let filtered = by_readers.junk + by_readers.duplicates;
-        open.read += filtered - std::mem::replace(&mut state.by_readers, filtered);
-        let bad = BAD.into_iter().map(|outcome| counters[outcome]).sum::<u64>() + by_readers.junk;
-        let bad = bad.saturating_sub(std::mem::replace(&mut state.bad, bad));
-        // The kernel counts on during a pause. All of that at once would pass for a flood.
-        let share = state.watch.share_read(open.longest_wait, now);
-        let before = std::mem::replace(&mut state.by_kernel, by_kernel);
-        let [junk, duplicates] =
-            [by_kernel.junk - before.junk, by_kernel.duplicates - before.duplicates]
-                .map(|count| (count as f64 * share) as u64);
-        open.read += junk + duplicates;
-        Counts { open, ticketed, bad: bad + junk }
+        let filtered = self.filtered();
+        open.read +=
+            filtered.packets() - std::mem::replace(&mut state.filtered, filtered.packets());
+        let bad = BAD.into_iter().map(|it| counters[it] + filtered[it]).sum::<u64>();
+        Counts { open, ticketed, bad: bad.saturating_sub(std::mem::replace(&mut state.bad, bad)) }
     }
 
     /// Loads as many of the prefixes as the kernel takes. If it takes no program, the last one stays.

@@ -50,6 +50,8 @@ struct Read<'a> {
     most: usize,
     /// The datagrams so far, with those that were filtered here.
     count: usize,
+    /// When the oldest of them came, since 1970.
+    oldest_unix: Option<Duration>,
 }
 
 impl Read<'_> {
@@ -61,6 +63,13 @@ impl Read<'_> {
         let before = self.cells.len();
         rings.read(self.queue, self.cells, self.room());
         self.count += self.cells.len() - before;
+        if let Some(first) = self.cells.get(before) {
+            self.note_time(self.port.cells.envelope(first).received_unix);
+        }
+    }
+
+    fn note_time(&mut self, unix: Duration) {
+        self.oldest_unix = Some(self.oldest_unix.map_or(unix, |it| it.min(unix)));
     }
 }
 
@@ -87,11 +96,15 @@ impl Reader {
             return Ok(false);
         }
         let before = cells.len();
-        let mut read = Read { port, queue, cells, most, count: 0 };
+        let mut read = Read { port, queue, cells, most, count: 0, oldest_unix: None };
         let holds_more = match &port.cells.rings {
             Some(rings) => self.read_with_ring(&mut read, rings, now)?,
             None => self.read_sockets(&mut read)?,
         };
+        if let Some(oldest) = read.oldest_unix {
+            let unix = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+            port.guard.note_wait(queue, unix.saturating_sub(oldest));
+        }
         if read.count > 0 {
             port.guard.note_read(queue, read.cells.len() - before, read.count, now);
             port.take_tickets(queue, &mut cells[before..], now);
@@ -213,6 +226,7 @@ impl Reader {
         let received =
             self.receiver.receive(&port.sockets[socket], &port.cells, read.cells, keeps)?;
         if let Some(time) = received.last_unix.map(|it| it.as_nanos() as u64) {
+            read.note_time(Duration::from_nanos(time));
             port.read_up_to[socket].store(time, Relaxed);
             if has_traffic {
                 port.last_traffic_ns.store(time, Relaxed);

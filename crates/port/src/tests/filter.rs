@@ -244,6 +244,19 @@ fn junk_that_the_kernel_counts_is_a_flood_by_its_rate_even_after_a_pause() {
 }
 
 #[test]
+fn junk_that_a_reader_filters_shows_how_long_it_has_waited() {
+    let mut rig = Rig::on("127.0.0.1:0", lone(1), false).unwrap();
+    rig.port.tend(Duration::from_secs(1), Default::default);
+    (0..200).for_each(|_| rig.send_batch(&vec![vec![0]; 60]));
+    // They are a flood unless they have waited 10 ms, and a longer sleep only excuses more.
+    std::thread::sleep(Duration::from_millis(50));
+    rig.read_until(|port, _| port.filtered().packets() == 12_000);
+    let now = Duration::from_millis(1010);
+    rig.port.tend(now, Default::default);
+    assert!(!rig.port.flood_status(now).is_flooded);
+}
+
+#[test]
 fn sets_that_the_node_watches_are_never_filtered() {
     let (own, other) = (fragments(5), fragments(6));
     for mut rig in rigs() {

@@ -11,6 +11,10 @@ On a busy machine, `'round:3 --forgers'` also lost 0, 15 and 1 of 960 blocks, in
 
 **Cause.** What overflows the ring is read from the sockets, at about twice the cost, so even one block's backlog overflows those too. In a flood the queue is never shut, so the node loses a part of each slot.
 
-**Proposed fix.** Have the kernel's filter drop the packets of slots that were given up, and give a slot up before the ring overflows.
+**Partly fixed.** A shut queue now lets in the slots that are under way, shuts before it overflows, and also shuts in a flood. See [past the CPU](../past-the-cpu.md) for the figures.
 
-**Test.** The benchmark above.
+**What is left.** A block is lost if it overflows the ring and the sockets by itself. A node that is behind has finished none of the sets that are coming, so the kernel drops no copy, and all 200,000 packets of a block at peak load must wait.
+
+**A fix to try.** While the ring is full, have the kernel drop exact repeats, by a keyed hash of the whole datagram. A hash of the header alone would let a forger's early copy hide the real fragment.
+
+**Test.** `overload_spoils_every_block.py fifths=12 blocks=28`.

@@ -1,6 +1,6 @@
 # 9803: a node with little memory or one worker loses most blocks in a flood
 
-Status: open
+Status: fixed
 
 Found by a model that measured the sieve.
 
@@ -8,4 +8,8 @@ Found by a model that measured the sieve.
 
 **How it shows.** One run of each kept 2 of 10 and 0 of 5 blocks, while cores were idle. At that limit, 0.7.0 kept none either. See [the figures](../figures-of-the-ring.md).
 
-**Cause.** Not traced. Both settings leave the node few workers, and the first also a small ring.
+**Cause.** The idle cores had no worker: those settings leave one or two, and they were busy. With a ring of 32,768 cells they just held the flood. A small ring overflowed at the first stall, and a packet from the sockets costs ten times as much to read, so they never caught up.
+
+**Fix.** When a flood fills the sockets, the kernel drops the slots before those that are sending, which is nine tenths of a flood over the window. See [past the CPU](../past-the-cpu.md). With `owners = 1`, the flood's first 20 ms can still cost a block, since the buffers hold no more.
+
+**Test.** `only_a_flood_that_fills_the_sockets_narrows_a_lone_queue` and `the_kernel_drops_just_the_slots_that_a_lone_queue_shuts_out`.

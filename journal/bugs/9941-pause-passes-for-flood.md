@@ -1,6 +1,6 @@
 # 9941: without the kernel's filter, a pause beside junk passes for a flood
 
-Status: open
+Status: fixed
 
 **Found by** a model that gave the same backlog to nodes with and without the filter.
 
@@ -14,4 +14,6 @@ Status: open
 
 **Tried.** Having the reader note the wait of what it filters was not enough: the script still failed 3 of 3. A review that comes before any read has ended may also move reading up to the present.
 
-**Test.** `pause_passes_for_flood.py`.
+**Fix.** Dating could not work, since eleven workers read the whole backlog within one review, and all of it then got its oldest packet's date. A backlog's longest wait now excuses as many bad packets as may come in that time, in whatever order they are read. The reader notes that wait for what it filters too. This replaced the dating and the partial fix.
+
+**Test.** `a_pauses_junk_is_no_flood_even_if_it_is_read_all_at_once_after_a_review`, `junk_that_a_reader_filters_shows_how_long_it_has_waited`, and `pause_passes_for_flood.py`.

@@ -1,7 +1,8 @@
 """A lone node shares one core with spin=3 busy programs, and gets more honest packets than it can
-read. Each block would fill two fifths of its sockets. control=1 sends them ten times as slowly.
+read. Each block would fill fifths=2 of its sockets. control=1 sends them ten times as slowly.
 
-Exit 1 if under three of the last 100 blocks come, or if it loses packets and does not say so.
+Exit 1 if under three of the last 100 blocks come, or of the last 20 with blocks=28,
+or if it loses packets and does not say so.
 """
 
 import re
@@ -17,7 +18,8 @@ PACKET_BYTES, RATE = 2304, 25_000 if opt("control", 0) else 250_000
 net, node = lone(1, args=["--owners", "1", "--window-behind", "400", "--memory-limit", "1GiB"])
 sockets = subprocess.check_output(["ss", "-uamn"], text=True)
 room = sum(map(int, re.findall(r"\brb(\d+)", sockets))) // PACKET_BYTES
-blocks = chain(range(860, 1000), max(1, room * 2 // 5 // 64))
+BLOCKS = opt("blocks", 140)
+blocks = chain(range(1000 - BLOCKS, 1000), max(1, room * opt("fifths", 2) // 5 // 64))
 busy = ["taskset", "-c", node.cpus, "timeout", "60", "sh", "-c", "while :; do :; done"]
 programs = [net.spawn(busy) for _ in range(opt("spin", 3))]
 for block in blocks:
@@ -29,7 +31,7 @@ for program in programs:
 net.blocks = {block.slot: block for block in blocks}
 for _ in range(5):
     settle(net, node)
-    result = net.check(node.tails[0], slots=range(900, 1000))
+    result = net.check(node.tails[0], slots=range(1000 - BLOCKS * 5 // 7, 1000))
     outcomes = node.outcomes()
     is_told = result.count.get("lost_at_socket", 0) == outcomes.get("socket_drop", 0)
     is_counted = sum(outcomes.values()) == sum(block.count for block in blocks)

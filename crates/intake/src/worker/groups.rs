@@ -30,6 +30,11 @@ impl Shown {
     pub fn count(self) -> u32 {
         self.0.count_ones()
     }
+
+    /// Whether they are the first few, which may be all the data of a set.
+    pub fn is_prefix(self) -> bool {
+        self.0 & self.0.wrapping_add(1) == 0
+    }
 }
 
 /// How far a signature is with its check.

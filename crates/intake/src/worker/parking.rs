@@ -25,11 +25,22 @@ pub(super) const PARKING_BYTES: usize =
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum State {
     Fresh,
+    /// It is ripe, but [waits](super::gathering) for the rest of its set.
+    Gathering,
+    /// It has done so for long enough.
+    Overdue,
     /// It was left out of its group's sample.
     Skipped,
     /// Its root has got no check, and begins with these bytes.
     Hashed([u8; 3]),
     Gone,
+}
+
+impl State {
+    /// Whether no worker has passed over it yet.
+    pub fn is_fresh(self) -> bool {
+        matches!(self, Self::Fresh | Self::Gathering | Self::Overdue)
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -74,6 +85,7 @@ pub(super) struct Parking {
     /// The runs before this one are copies, or gone.
     searched_to: Cell<u32>,
     len: usize,
+    gathering: usize,
     /// See [`MOST_HELD`].
     held: usize,
 }
@@ -81,6 +93,11 @@ pub(super) struct Parking {
 impl Parking {
     pub fn len(&self) -> usize {
         self.len
+    }
+
+    /// How many of them are [`State::Gathering`].
+    pub fn gathering(&self) -> usize {
+        self.gathering
     }
 
     pub fn first(&self) -> u32 {
@@ -145,8 +162,12 @@ impl Parking {
         self.runs[packet.run.wrapping_sub(self.first_run) as usize].since
     }
 
-    pub fn skip(&mut self, number: u32) {
-        self.parked[number.wrapping_sub(self.first) as usize].state = State::Skipped;
+    /// For a packet that is not gone, and stays.
+    pub fn set_state(&mut self, number: u32, state: State) {
+        let it = &mut self.parked[number.wrapping_sub(self.first) as usize];
+        self.gathering -= usize::from(it.state == State::Gathering);
+        self.gathering += usize::from(state == State::Gathering);
+        it.state = state;
     }
 
     /// Takes a packet that is not gone.
@@ -154,6 +175,7 @@ impl Parking {
     pub fn take(&mut self, number: u32) -> Taken {
         let it = &mut self.parked[number.wrapping_sub(self.first) as usize];
         let run = &mut self.runs[it.run.wrapping_sub(self.first_run) as usize];
+        self.gathering -= usize::from(it.state == State::Gathering);
         (it.state, run.left, self.len) = (State::Gone, run.left - 1, self.len - 1);
         let admitted = if run.left > 0 {
             run.admitted.clone()
@@ -179,6 +201,7 @@ impl Parking {
         (self.len, self.held) = (self.len - left, self.held - run.weight);
         let mut packets = Vec::with_capacity(left);
         for it in self.parked.iter_mut().filter(|it| it.state != State::Gone).take(left) {
+            self.gathering -= usize::from(it.state == State::Gathering);
             it.state = State::Gone;
             packets.push((it.at, it.slot));
         }

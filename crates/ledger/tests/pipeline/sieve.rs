@@ -220,6 +220,60 @@ fn a_flood_at_a_live_slot_fills_no_memory_while_the_node_has_no_time_for_what_is
     assert_eq!(most_aside, 0);
 }
 
+/// Feeds a packet in each such `gap`, and lets a helper check whatever is ripe. Returns how many were accepted so far.
+fn trickle(rig: &mut Rig, packets: &[Vec<u8>], gap: Duration) -> u64 {
+    for packet in packets {
+        rig.now.monotonic += gap;
+        rig.feed(std::slice::from_ref(packet), Load::Busy);
+        rig.pipeline.worker.check_oldest(64, true, rig.now);
+    }
+    rig.pipeline.counters()[Outcome::Accepted]
+}
+
+#[test]
+fn a_set_that_comes_slowly_is_opened_only_once_it_can_be_recovered() {
+    let sets = block(11, &[EVEN]);
+    for packets in [sets[0].data(), sets[0].parity()] {
+        let (mut rig, gap) = (busy_rig(), RIPE / 2);
+        assert_eq!(trickle(&mut rig, &packets[..31], gap), 0);
+        assert_eq!(rig.pipeline.shared.worth_checking(rig.now.monotonic), Some(2));
+        assert_eq!(trickle(&mut rig, &packets[31..], gap), 32);
+        wait(&mut rig, RIPE);
+        rig.assert_delivered(&sets);
+    }
+}
+
+#[test]
+fn a_slow_set_that_stays_short_is_opened_after_20_ms_or_a_backlogs_worth_of_packets() {
+    let sets = block(11, &[EVEN]);
+    for (forgeries, ms) in [(0, 10), (1024, 0)] {
+        let mut rig = busy_rig();
+        assert_eq!(trickle(&mut rig, &sets[0].parity()[..10], RIPE / 2), 0);
+        wait(&mut rig, 10 * RIPE);
+        assert_eq!(rig.pipeline.counters()[Outcome::Accepted], 0);
+        let forged = bogus(9, false);
+        rig.feed(&Vec::from_iter(forged.into_iter().cycle().take(forgeries)), Load::Busy);
+        wait(&mut rig, ms * RIPE);
+        assert_eq!(rig.pipeline.counters()[Outcome::Accepted], 10);
+    }
+}
+
+#[test]
+fn slow_data_alone_is_opened_after_five_of_its_own_gaps() {
+    let sets = block(11, &[Shape { k: 10, m: 32 }]);
+    for gap in [RIPE / 4, RIPE / 2] {
+        let mut rig = busy_rig();
+        assert_eq!(trickle(&mut rig, sets[0].data(), gap), 0);
+        let accepted = [4, 1].map(|gaps| {
+            wait(&mut rig, gaps * gap);
+            rig.pipeline.counters()[Outcome::Accepted]
+        });
+        assert_eq!(accepted, [0, 10]);
+        wait(&mut rig, RIPE);
+        rig.assert_delivered(&sets);
+    }
+}
+
 /// A forger names slot 11 at the moment when the port opens, and the leader of slot 9 is sending.
 #[test]
 fn only_a_slot_that_was_under_way_when_the_port_reopened_is_given_up() {

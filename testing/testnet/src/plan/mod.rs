@@ -328,8 +328,8 @@ impl Plan {
             "--proposers can't go with --speed, --slot-change or a lie that is a flood"
         );
         ensure!(
-            seats.hostile == 0 || seats.hostile * 4 <= seats.count && !self.is_cluster(),
-            "--hostile-seats can be a quarter of --proposers at most, and needs --feed direct"
+            seats.hostile * 4 <= seats.count,
+            "--hostile-seats can be a quarter of --proposers at most"
         );
         ensure!(
             *lie_every >= 2 && *block_every >= 1 && !self.interval.is_zero(),

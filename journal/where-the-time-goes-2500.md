@@ -134,11 +134,12 @@ The others' excess was 59; 180 while they did, and 67; 201 in the 15 s after. Bl
 
 ## What a run with a machine for each member still lacks
 
-The rig needs no change for 100 to 200 members with a machine each, a site's power cut, or a partition. The testnet lacks these:
+The rig needs no change for 100 to 200 members with a machine each, a site's power cut, or a partition. For the rest, the testnet has since gained `--slot-change` with `--proposers`, `--hostile-seats` in a cluster, and `--fault-stake`.
+Together they passed with six members on one machine, and have not been tried across machines. These are still missing:
 
-- **A change of seats at an epoch's turn.** A plan has one number of seats, and refuses `--slot-change` with several.
-- **Hostile seats in a cluster.** `--hostile-seats` needs nodes without peers.
-- **Withholders by stake.** `--faults withhold` draws a number of nodes, so a fifth of them has only about a fifth of the stake. Each machine needs `nft`.
+- **The change of seats comes from the nodes' settings,** and not from `SetEpoch`.
+- **The seat that signs two versions sends them straight to 64 members.** In sets of 32:32 that is 82,000 packets a second from one machine, which no tunnel carries. Two hostile seats leave it out.
+- **Withholding needs `nft` on each machine,** and the table times the withholders too.
 - **The model's figures for the same run.** Its `--sites` are of equal size.
 
 A third of such a machine's link is about 6,000 packets a second, or 150 kB in a round of 50 ms, in sets of 4:4 without lanes. Sixteen seats in sets of 32:32 are at least 20,480, which is all that it carries.

@@ -19,6 +19,12 @@ STEP = 100
 Stamps = dict[int, list[tuple[int, int, int]]]
 
 
+def round_of(chain: dict[str, Any], slot: int) -> int:
+    """The number of the round that has `slot`, on the `chain` of a testnet's plan."""
+    change, seats = int(chain["seats"].get("from", 0)), int(chain["seats"]["count"])
+    return min(slot, change) + max(0, slot - change) // seats
+
+
 def read_stamps(path: Path, start: int) -> Stamps:
     stamps: Stamps = defaultdict(list)
     for stage, key, index, nanos in RECORD.iter_unpack(path.read_bytes()):

@@ -26,7 +26,7 @@ from itertools import count, cycle
 from pathlib import Path
 from typing import Any
 
-from digest import digest
+from digest import digest, round_of
 from echo import FRAGMENT_BYTES, Echo, now, sleep_until
 from usage import Usage, metrics
 
@@ -175,7 +175,7 @@ def run_testnet(args: argparse.Namespace, echo: Echo, notes: Notes) -> None:
     slots = chain["slots"]["end"] - chain["slots"]["start"]
     every = -(-slots // args.blocks)
     nodes = {int(pid): node for known in notes.all()["nodes"] for pid, node in known.items()}
-    times = digest(stamps, nodes, echo.start, lambda it: it // chain["seats"]["count"] % every == 0)
+    times = digest(stamps, nodes, echo.start, lambda it: round_of(chain, it) % every == 0)
     shutil.rmtree(stamps)
     save(args, echo, notes, times | {"nodes": None})
     for path in records.glob("*.jsonl"):

@@ -14,7 +14,7 @@ from pathlib import Path
 from statistics import fmean
 from typing import NamedTuple
 
-from digest import STEP
+from digest import STEP, round_of
 from results import Block, Fleet, Hop, quantile, read_json
 
 DATA_FRAGMENTS = {"even": 32, "small": 4, "tiny": 2}
@@ -145,7 +145,7 @@ class Run:
     def print_quorum(self, blocks: list[Block]) -> None:
         rounds: dict[int, list[Block]] = defaultdict(list)
         for block in blocks:
-            rounds[block.slot // self.chain["seats"]["count"]].append(block)
+            rounds[round_of(self.chain, block.slot)].append(block)
         real, least = [], []
         for seats in rounds.values():
             submitted = max(it.submitted for it in seats)

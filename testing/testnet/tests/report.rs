@@ -289,10 +289,46 @@ fn the_time_to_quorum_goes_by_stake_and_leaves_out_withholders() {
 
 #[test]
 fn each_size_of_a_rising_load_holds_for_its_seconds() {
-    let flags = "testnet --seconds=3 --slot-ms=500 --lies --block-bytes=1kB,3kB --step-seconds=1.5";
-    let options = Flags::parse_from(flags.split(' ').chain(["--shapes=tiny"])).options;
-    let chain = Plan::new(&options, Machines::Hosts(vec!["a".into()]), 8002, 5000).unwrap().chain;
+    let steps = "--block-bytes=1kB,3kB --step-seconds=1.5";
+    let chain = plan_of(&format!("--seconds=3 --slot-ms=500 --lies --shapes=tiny {steps}")).chain;
     let fragments = |slot| chain.plan(slot).unwrap().sets.iter().map(|set| set.sent.len()).sum();
     let sent: Vec<usize> = chain.slots.clone().map(fragments).collect();
     assert_eq!(sent, [4, 4, 4, 8, 8, 8]);
+}
+
+fn plan_of(flags: &str) -> Plan {
+    let options = Flags::parse_from(["testnet"].into_iter().chain(flags.split(' '))).options;
+    Plan::new(&options, Machines::Hosts(vec!["a".into()]), 8002, 10_000_000).unwrap()
+}
+
+#[test]
+fn one_proposer_gives_way_to_sixteen_seats() {
+    let plan =
+        plan_of("--seconds=2 --slot-change=1 --slot-ms=50 --proposers=16 --hostile-seats=4 --lies");
+    let (chain, change) = (&plan.chain, plan.slot_change().unwrap());
+    assert!(change.is_multiple_of(16));
+    assert_eq!(chain.slots, change - 5..change + 20 * 16);
+    assert_eq!(plan.genesis_unix_ms(), plan.start_unix_ms - chain.slots.start * 200);
+    for (slot, ms) in [(change - 1, 800), (change, 1000), (change + 16, 1050)] {
+        assert_eq!(plan.slot_start(slot), Duration::from_millis(ms));
+        assert_eq!(plan.slot_at(Duration::from_millis(ms + 49)), slot);
+    }
+    assert_eq!(plan.sending(change - 1), (Duration::from_millis(800), Duration::from_millis(200)));
+    assert_eq!(
+        [change - 1, change + 16].map(|it| chain.parent(it)),
+        [Some(change - 2), Some(change)]
+    );
+    assert_eq!(chain.slots.clone().find(|&slot| !chain.is_honest(slot)), Some(change + 12));
+}
+
+#[test]
+fn a_fault_by_stake_hits_just_under_that_share() {
+    let plan = plan_of("--nodes=200 --faults=withhold --fault-stake=0.2");
+    let stakes = plan.stakes();
+    assert_eq!(plan.faults.len(), 3);
+    for fault in &plan.faults {
+        let hit: u64 = fault.nodes.iter().map(|&node| stakes[node]).sum();
+        let share = hit as f64 / stakes.iter().sum::<u64>() as f64;
+        assert!((0.199..=0.2).contains(&share), "{share}");
+    }
 }

@@ -344,13 +344,15 @@ fn write_shared_files(run: &Run) -> anyhow::Result<()> {
         plan.genesis_unix_ms()
     );
     if let Some(slot) = plan.slot_change() {
-        config += &format!("slot-ms = \"{}@{slot}\"\n", chain.slot_time.as_millis());
+        let [before, after] = [plan.early_slot_time(), chain.slot_time].map(|it| it.as_millis());
+        config += &format!("slot-ms = [{before}, \"{after}@{slot}\"]\n");
     } else if chain.slot_time != FULL_SLOT {
         // Only then, since `--upgrade-from` may name a release that does not know this setting.
         config += &format!("slot-ms = {}\n", chain.slot_time.as_millis());
     }
     if chain.seats.count > 1 {
-        config += &format!("proposers = {}\n", chain.seats.count);
+        let from = plan.slot_change().map_or(String::new(), |slot| format!("@{slot}"));
+        config += &format!("proposers = \"{}{from}\"\n", chain.seats.count);
     }
     if plan.nodes > 1 && !chain.lies.iter().any(|lie| lie.is_flood()) {
         // Many nodes share a disk, so each gets room for the run or for two windows and two outages,
@@ -359,10 +361,13 @@ fn write_shared_files(run: &Run) -> anyhow::Result<()> {
             plan.faults.iter().map(|fault| fault.to - fault.from).max().unwrap_or_default();
         let slots = (chain.slots.end - chain.slots.start)
             .min(2 * chain.slots_in(Duration::from_secs(68) + outage));
-        config += &format!(
-            "log-limit = {}\n",
-            slots * (chain.block_bytes as u64 / chain.seats.count + 20_000) * 3 / 2 + (4 << 20)
-        );
+        let rounds = chain
+            .slots
+            .clone()
+            .take(slots as usize)
+            .filter(|&it| chain.seats.round(it).start == it);
+        let bytes = rounds.count() as u64 * chain.block_bytes as u64 + slots * 20_000;
+        config += &format!("log-limit = {}\n", bytes * 3 / 2 + (4 << 20));
     }
     if run.own_nodes().len() > 1 && chain.block_bytes < 10_000_000 {
         config += "owners = 1\n";

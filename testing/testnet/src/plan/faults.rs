@@ -63,8 +63,9 @@ pub struct Fault {
     pub nodes: Vec<usize>,
 }
 
-/// As many faults as fit in the run, none of them overlapping.
-pub(super) fn draw(options: &Options, honest: usize) -> anyhow::Result<Vec<Fault>> {
+/// As many faults as fit in the run, none of them overlapping. `stakes` are the honest nodes'.
+pub(super) fn draw(options: &Options, stakes: &[u64]) -> anyhow::Result<Vec<Fault>> {
+    let honest = stakes.len();
     let (length, gap) = (options.fault_seconds, options.fault_gap);
     let hit = options.fault_nodes.unwrap_or(honest / 10).clamp(1, honest);
     let members = honest - usize::from(options.observers);
@@ -85,6 +86,13 @@ pub(super) fn draw(options: &Options, honest: usize) -> anyhow::Result<Vec<Fault
             FaultKind::KillAll | FaultKind::Partition => (0..honest).collect(),
             // Node 0 and its spare take turns as the member.
             FaultKind::Failover | FaultKind::Takeover => vec![faults.len() % 2 * (members - 1)],
+            _ if let Some(share) = options.fault_stake => {
+                let order = rand::seq::index::sample(&mut rng, members, members);
+                let mut left = (stakes[..members].iter().sum::<u64>() as f64 * share) as u64;
+                let fits =
+                    |&node: &usize| left.checked_sub(stakes[node]).map(|it| left = it).is_some();
+                order.into_iter().filter(fits).collect()
+            }
             _ if options.fault_largest => (0..hit).collect(),
             _ if options.upgrade_from.is_some() => {
                 (0..hit).map(|nth| (faults.len() * hit + nth) % honest).collect()

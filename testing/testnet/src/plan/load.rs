@@ -7,10 +7,10 @@ use anyhow::ensure;
 use clap::ValueEnum;
 use serde::{Deserialize, Serialize};
 
-use super::{Attack, Load, Options, first_slot, sped_up};
+use super::{Attack, Load, Options, first_slot, slot_before_change, sped_up};
 use crate::CHAIN_VERSION;
 use crate::traffic::{
-    Chain, FULL_BLOCK_BYTES, FULL_BOGUS_PER_S, FULL_SLOT, Floods, Lie, Seats, Seed, Tactic, Weather,
+    Chain, FULL_BLOCK_BYTES, FULL_BOGUS_PER_S, Floods, Lie, Seats, Seed, Tactic, Weather,
 };
 
 /// 2,048 sets of 32:32 use up a slot's indices.
@@ -100,11 +100,16 @@ pub(super) fn traffic(options: &Options, is_cluster: bool) -> anyhow::Result<(Ch
     let lies = options.lies.clone().unwrap_or(usual_lies);
     let slot_time = Duration::from_millis(options.slot_ms.into());
     let before_change = slots_before_change(options);
-    let rest = options.seconds.saturating_sub(FULL_SLOT * before_change);
+    let rest =
+        options.seconds.saturating_sub(slot_before_change(options.proposers) * before_change);
     let after_change = rest.as_micros() / sped_up(slot_time, options.speed).as_micros();
-    let (seats, rounds) = (seats(options), u64::from(before_change) + after_change as u64);
-    let first = first_slot(slot_time, seats);
-    let slots = first..first + rounds * seats.count;
+    let mut seats = seats(options);
+    let first = first_slot(slot_time, seats.count, before_change);
+    let change = first + u64::from(before_change);
+    let slots = first..change + after_change as u64 * seats.count;
+    if seats.count > 1 && before_change > 0 {
+        seats.from = change;
+    }
     let rounds_per_step = (options.step_seconds.as_micros() / slot_time.as_micros()) as u64;
     let usual_period =
         |lie: &Lie| if lie.is_flood() { lie.slots_needed(slot_time).max(8) } else { 3 };
@@ -139,6 +144,7 @@ fn seats(options: &Options) -> Seats {
         1 => Seats { hostile, ..Seats::default() },
         count => Seats {
             count,
+            from: 0,
             term_rounds: options.term_rounds,
             longest_lag: Duration::from_millis(options.seat_lag_ms),
             surges: options.load == Load::QuietRound,
@@ -148,7 +154,7 @@ fn seats(options: &Options) -> Seats {
 }
 
 pub(super) fn slots_before_change(options: &Options) -> u32 {
-    (options.slot_change.as_millis() / FULL_SLOT.as_millis()) as u32
+    (options.slot_change.as_millis() / slot_before_change(options.proposers).as_millis()) as u32
 }
 
 pub(super) fn noise(options: &Options, nodes_per_host: usize) -> Noise {

@@ -24,7 +24,7 @@ pub use crate::member::Member;
 use crate::clock::micros;
 use crate::host::own_cores;
 use crate::member::MEMBERS;
-use crate::traffic::{Chain, FULL_SLOT, Floods, Lie, MEAN_STAKE, Seats, Weather, stakes};
+use crate::traffic::{Chain, FULL_SLOT, Floods, Lie, MEAN_STAKE, Weather, stakes};
 
 /// A node leads no slot that starts this near to one of its faults.
 const LEADER_MARGIN: Duration = Duration::from_millis(800);
@@ -93,7 +93,7 @@ pub struct Plan {
     /// How many times as fast as usual the slots go by, if the testnet sets the tip.
     #[serde(default)]
     pub speed: Option<f64>,
-    /// So many of the run's slots, the first ones, last 400 ms and not the chain's time.
+    /// So many of the run's slots, the first ones, have one seat and last [`Self::early_slot_time`].
     #[serde(default)]
     pub slots_before_change: u32,
     /// The time over which a block is sent.
@@ -174,9 +174,17 @@ pub struct Plan {
     pub metrics_port: Option<u16>,
 }
 
-/// The start of a round that is far enough from slot 0 for a whole window of bogus keys.
-fn first_slot(slot_time: Duration, seats: Seats) -> u64 {
-    seats.count * if slot_time < Duration::from_millis(100) { 2000 } else { 1000 }
+/// Far enough from slot 0 for a whole window of bogus keys. The slots before a change have one seat,
+/// and the first round with all `seats` begins at a multiple of that number.
+fn first_slot(slot_time: Duration, seats: u64, slots_before_change: u32) -> u64 {
+    let before = u64::from(slots_before_change);
+    let rounds = if slot_time < Duration::from_millis(100) { 2000 } else { 1000 };
+    seats * rounds + before.next_multiple_of(seats) - before
+}
+
+/// The length of a slot before the change to a chain of so many `seats`.
+fn slot_before_change(seats: u64) -> Duration {
+    if seats == 1 { FULL_SLOT } else { FULL_SLOT / 2 }
 }
 
 fn sped_up(time: Duration, speed: Option<f64>) -> Duration {
@@ -264,7 +272,7 @@ impl Plan {
             has_veth: options.veth.is_some(),
             veth_cores: options.veth.iter().flatten().map(|&core| core.into()).collect(),
             noise: load::noise(options, nodes.div_ceil(hosts)),
-            faults: faults::draw(options, honest)?,
+            faults: Vec::new(),
             loss_percent: options.loss,
             stalled_consumer: options.attack.contains(&Attack::StalledConsumer),
             backlog_reader: options.attack.contains(&Attack::BacklogReader),
@@ -291,6 +299,7 @@ impl Plan {
             node_cores,
             metrics_port: options.metrics_port,
         };
+        plan.faults = faults::draw(options, &plan.stakes()[..honest])?;
         if is_cluster {
             plan.chain.leaders =
                 plan.chain.slots.clone().map(|slot| plan.choose_leader(slot)).collect();
@@ -317,15 +326,13 @@ impl Plan {
             "the seats are out of range"
         );
         ensure!(
-            slots.start == first_slot(*slot_time, *seats) && !slots.is_empty(),
+            slots.start == first_slot(*slot_time, seats.count, self.slots_before_change)
+                && !slots.is_empty(),
             "a run needs at least one slot"
         );
         ensure!(
-            seats.count == 1
-                || self.speed.is_none()
-                    && self.slot_change().is_none()
-                    && !lies.iter().any(|lie| lie.is_flood()),
-            "--proposers can't go with --speed, --slot-change or a lie that is a flood"
+            seats.count == 1 || self.speed.is_none() && !lies.iter().any(|lie| lie.is_flood()),
+            "--proposers can't go with --speed or a lie that is a flood"
         );
         ensure!(
             seats.hostile * 4 <= seats.count,
@@ -603,7 +610,13 @@ impl Plan {
         self.chain.schedule(self.scheduled_slots())
     }
 
-    /// The first slot that has the chain's length, if earlier ones last 400 ms.
+    /// How long the run's first slots last.
+    pub fn early_slot_time(&self) -> Duration {
+        let before = slot_before_change(self.chain.seats.count);
+        self.slot_change().map_or(self.chain.slot_time, |_| before)
+    }
+
+    /// The first slot that has the chain's length and seats, if earlier ones don't.
     pub fn slot_change(&self) -> Option<u64> {
         let slots = u64::from(self.slots_before_change);
         (slots > 0).then_some(self.chain.slots.start + slots)
@@ -611,10 +624,9 @@ impl Plan {
 
     /// When slot 0 started.
     pub fn genesis_unix_ms(&self) -> u64 {
-        let began_full = self.slot_change().is_some();
-        let slot_time = if began_full { FULL_SLOT } else { self.chain.slot_time };
-        let rounds = self.chain.slots.start / self.chain.seats.count;
-        self.start_unix_ms.saturating_sub(rounds * slot_time.as_millis() as u64)
+        let first = self.chain.slots.start;
+        let rounds = first / self.chain.seats.at(first).count;
+        self.start_unix_ms.saturating_sub(rounds * self.early_slot_time().as_millis() as u64)
     }
 
     /// Whether slots are shorter or longer than the lone node's clock makes them.
@@ -629,17 +641,18 @@ impl Plan {
 
     /// When the round of `slot` starts.
     pub fn slot_start(&self, slot: u64) -> Duration {
-        let slots = (slot.saturating_sub(self.chain.slots.start) / self.chain.seats.count) as u32;
-        let full = slots.min(self.slots_before_change);
-        FULL_SLOT * full + self.slot_time() * (slots - full)
+        let slots = slot.saturating_sub(self.chain.slots.start);
+        let early = slots.min(self.slots_before_change.into());
+        let rounds = (slots - early) / self.chain.seats.count;
+        self.early_slot_time() * early as u32 + self.slot_time() * rounds as u32
     }
 
     /// The first slot of the round that is current at `time`.
     pub fn slot_at(&self, time: Duration) -> u64 {
-        let before = time.min(FULL_SLOT * self.slots_before_change);
+        let before = time.min(self.early_slot_time() * self.slots_before_change);
         let slots = |time, length| micros(time) / micros(length);
-        let rounds = slots(before, FULL_SLOT) + slots(time - before, self.slot_time());
-        self.chain.slots.start + rounds * self.chain.seats.count
+        let later = slots(time - before, self.slot_time()) * self.chain.seats.count;
+        self.chain.slots.start + slots(before, self.early_slot_time()) + later
     }
 
     /// When the last slot ends.
@@ -663,7 +676,8 @@ impl Plan {
 
     /// When the packets of `slot` start, and the time over which they are spread.
     pub fn sending(&self, slot: u64) -> (Duration, Duration) {
-        let span = if Some(slot) < self.slot_change() { FULL_SLOT } else { self.block_span };
+        let is_early = Some(slot) < self.slot_change();
+        let span = if is_early { self.early_slot_time() } else { self.block_span };
         let start = self.slot_start(slot) + self.block_delay + self.chain.seats.lag(slot);
         self.chain.flood_time(slot).unwrap_or((start, span))
     }

@@ -152,7 +152,7 @@ pub struct Options {
     /// Seats that lie in every round: with ten times their share, sets of 1:1, two versions, or unfinished sets
     #[arg(long, default_value_t = 0, value_name = "N", help_heading = "Traffic")]
     pub hostile_seats: u64,
-    /// Slots last 400 ms until this second, and then change to --slot-ms
+    /// Slots last 400 ms until this second, and then --slot-ms. With --proposers, one proposer has slots of 200 ms until then
     #[arg(long, default_value = "0", value_name = "S", value_parser = seconds, conflicts_with_all = ["speed", "burst_ms"], help_heading = "Traffic")]
     pub slot_change: Duration,
     /// Multiplies the load; past 63 MB a block, the rest is duplicates
@@ -249,6 +249,9 @@ pub struct Options {
     /// Nodes that each fault hits [default: a tenth]
     #[arg(long, value_name = "N", help_heading = "Faults")]
     pub fault_nodes: Option<usize>,
+    /// Each fault hits random members with up to this share of the honest stake
+    #[arg(long, value_name = "X", value_parser = share, conflicts_with_all = ["fault_nodes", "fault_largest", "upgrade_from"], help_heading = "Faults")]
+    pub fault_stake: Option<f64>,
     /// Faults hit the largest stakes, and not nodes drawn at random
     #[arg(long, help_heading = "Faults")]
     pub fault_largest: bool,

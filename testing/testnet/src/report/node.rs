@@ -66,10 +66,10 @@ impl<'a> NodeFigures<'a> {
     }
 
     fn time_rounds(&mut self, all: &Tally) {
-        let (plan, seats) = (&all.plan, all.plan.chain.seats.count);
+        let (plan, seats) = (&all.plan, all.plan.chain.seats);
         let is_timed = |slot: &u64| plan.slot_start(*slot) >= plan.timed_from;
         let owed = Vec::from_iter(all.blocks_owed(self.tally).filter(is_timed));
-        for round in owed.chunk_by(|one, other| one / seats == other / seats) {
+        for round in owed.chunk_by(|&one, other| seats.round(one).contains(other)) {
             let held_us = |slot| self.tally.blocks.get(slot).map_or(NEVER, |&(at_us, _)| at_us);
             let held_us = round.iter().map(held_us).max().unwrap_or(NEVER);
             let ready_us = round.iter().filter_map(|slot| all.led.get(slot)).max().unwrap_or(&0);

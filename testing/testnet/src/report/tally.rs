@@ -330,7 +330,7 @@ impl Tally {
             let lie = self.plan.chain.lie(slot)?;
             let is_reportable = match lie {
                 Lie::ParentRoot => {
-                    let parent = slot - self.plan.chain.seats.count;
+                    let parent = slot - self.plan.chain.seats.at(slot).count;
                     node.blocks.contains_key(&parent)
                         && self.owes(node, parent)
                         && !self.forgot_parent(node, slot)
@@ -376,8 +376,9 @@ impl Tally {
         let (mut latest_us, mut has_next, seats) = (to_us, false, self.plan.chain.seats);
         let mut round = None;
         for slot in self.blocks_owed(node) {
-            let sent_us = micros(self.plan.slot_start(slot + seats.count) + seats.longest_lag);
-            let begins_round = round.replace(slot / seats.count) != Some(slot / seats.count);
+            let next_round = seats.round(slot).end;
+            let sent_us = micros(self.plan.slot_start(next_round) + seats.at(slot).longest_lag);
+            let begins_round = round.replace(next_round) != Some(next_round);
             if has_next && begins_round && latest_us < sent_us + LIVE_LAG_US {
                 break;
             }

@@ -185,7 +185,8 @@ impl Source<'_> {
 
     /// That of a seat drawn at random.
     fn slot_being_sent(&mut self, now: Duration) -> u64 {
-        let (plan, seats) = (&self.run.plan, self.run.plan.chain.seats);
+        let plan = &self.run.plan;
+        let seats = plan.chain.seats.at(plan.slot_at(now));
         let seat = self.rng.random_range(0..seats.count);
         plan.slot_at(now.saturating_sub(seats.lag(seat))) + seat
     }

@@ -145,8 +145,9 @@ impl Chain {
 
     /// The block of this run on which the block of `slot` builds.
     pub fn parent(&self, slot: u64) -> Option<u64> {
-        let begins_branch = self.seats.count == 1 && slot.is_multiple_of(Self::BRANCH_SLOTS);
-        let usual = slot.checked_sub(self.seats.count).filter(|_| !begins_branch);
+        let seats = self.seats.at(slot).count;
+        let begins_branch = seats == 1 && slot.is_multiple_of(Self::BRANCH_SLOTS);
+        let usual = slot.checked_sub(seats).filter(|_| !begins_branch);
         let named = self.parents.get(&slot).copied().unwrap_or(usual);
         named.filter(|&parent| self.has_block(parent) && !self.is_flood(slot))
     }
@@ -170,13 +171,14 @@ impl Chain {
         if lie.is_none() && !self.is_honest(slot) {
             return None;
         }
+        let seats = self.seats.at(slot).count;
         let offset = if let Some(Some(named)) = self.parents.get(&slot) {
             (slot - named) as u16
         } else if self.parent(slot).is_some() || lie == Some(Lie::ParentRoot) {
-            self.seats.count as u16
+            seats as u16
         } else {
-            let rounds = (slot - self.slots.start) / self.seats.count + 1;
-            (rounds * self.seats.count).min(u64::from(u16::MAX - 1)) as u16
+            let rounds = (slot - self.slots.start) / seats + 1;
+            (rounds * seats).min(u64::from(u16::MAX - 1)) as u16
         };
         let mut plan = match lie {
             Some(lie) => self.plan_lie(lie, slot, offset),
@@ -209,7 +211,8 @@ impl Chain {
 
     /// A number that the slots of one branch, or else of one seat, have. One signer takes them all.
     pub fn branch(&self, slot: u64) -> u64 {
-        if self.seats.count == 1 { slot / Self::BRANCH_SLOTS } else { slot % self.seats.count }
+        let seats = self.seats.at(slot).count;
+        if seats == 1 { slot / Self::BRANCH_SLOTS } else { slot % seats }
     }
 }
 

@@ -1,5 +1,6 @@
 //! Several proposers: how the seats of a round share its bytes, how late each is, and which are hostile.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use keelway_fragment::{END_OF_BLOCK, Shape};
@@ -21,6 +22,9 @@ const HOSTILE_LIES: [Lie; 4] = [Lie::Oversized, Lie::SingleSets, Lie::Split, Lie
 pub struct Seats {
     /// From 1 to 32.
     pub count: u64,
+    /// Rounds before this slot, which is a multiple of `count`, have one seat.
+    #[serde(default)]
+    pub from: u64,
     /// All seats pass to new keys after this many rounds.
     pub term_rounds: u64,
     /// The seats send their blocks late by steady delays, evenly spread up to this.
@@ -33,33 +37,48 @@ pub struct Seats {
 
 impl Default for Seats {
     fn default() -> Self {
-        Self { count: 1, term_rounds: 1, longest_lag: Duration::ZERO, surges: false, hostile: 0 }
+        let longest_lag = Duration::ZERO;
+        Self { count: 1, from: 0, term_rounds: 1, longest_lag, surges: false, hostile: 0 }
     }
 }
 
 impl Seats {
+    /// The seats of the round that has `slot`.
+    pub fn at(self, slot: u64) -> Self {
+        if slot < self.from { Self::default() } else { self }
+    }
+
+    /// The slots of that round.
+    pub fn round(self, slot: u64) -> Range<u64> {
+        let count = self.at(slot).count;
+        slot - slot % count..slot - slot % count + count
+    }
+
     /// How long after its round begins `slot` is sent. The two busy seats are the first and the last to send.
     pub fn lag(self, slot: u64) -> Duration {
-        let rank = (self.count - slot % self.count) % self.count;
-        self.longest_lag * rank as u32 / (self.count as u32 - 1).max(1)
+        let Self { count, longest_lag, .. } = self.at(slot);
+        let rank = (count - slot % count) % count;
+        longest_lag * rank as u32 / (count as u32 - 1).max(1)
     }
 
     /// A number that just the slots of one seat in one term have.
     pub fn tenure(self, slot: u64) -> u64 {
-        slot / self.count / self.term_rounds * self.count + slot % self.count
+        let Self { count, from, term_rounds, .. } = self.at(slot);
+        from + (slot - from) / count / term_rounds * count + slot % count
     }
 
     /// The lie of the slot's seat, if that is hostile.
     pub(super) fn lie(self, slot: u64) -> Option<Lie> {
-        let from_last = self.count - 1 - slot % self.count;
-        (from_last < self.hostile).then(|| HOSTILE_LIES[from_last as usize % HOSTILE_LIES.len()])
+        let Self { count, hostile, .. } = self.at(slot);
+        let from_last = count - 1 - slot % count;
+        (from_last < hostile).then(|| HOSTILE_LIES[from_last as usize % HOSTILE_LIES.len()])
     }
 }
 
 impl Chain {
     /// The size of the block in `slot`, if its round may have up to `most` bytes.
     pub(super) fn seat_bytes(&self, slot: u64, most: f64) -> f64 {
-        let Seats { count, surges, .. } = self.seats;
+        let Seats { count, surges, .. } = self.seats.at(slot);
         if count == 1 {
             return most;
         }
